@@ -14,7 +14,6 @@ struct Allowance {
   Bytes window;  // A flow may send while it has less than this in flight, so it can be far below one packet.
   Rate rate;
   Duration probe_interval = kForever;  // While it waits with nothing in flight.
-  double weight = 1;
 };
 
 /// What a controller may look at. All of it outlives the controller.
@@ -43,6 +42,8 @@ class Controller {
   virtual void on_found(Time sent) = 0;
 
   virtual Allowance allowance(Time now) = 0;
+  /// Relative to a flow that shares fairly. Only for statistics.
+  virtual double weight() const = 0;
 };
 
 std::unique_ptr<Controller> make_controller(const FlowView& flow);

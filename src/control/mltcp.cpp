@@ -20,7 +20,7 @@ void Mltcp::on_received(Bytes size, Time sent) {
   // A window that the NIC cannot fill must not grow.
   const double usable = 2 * (flow_.nic_rate * flow_.path.smoothed_round_trip() / flow_.packet) + kInitialPackets;
   if (loss_round_.covers(sent) || packets_ > usable) return;
-  packets_ += size / flow_.packet * (packets_ < slow_start_below_ ? 1 : aggressiveness() / packets_);
+  packets_ += size / flow_.packet * (packets_ < slow_start_below_ ? 1 : weight() / packets_);
 }
 
 void Mltcp::on_lost(Time sent, Time now) {
@@ -37,10 +37,10 @@ Allowance Mltcp::allowance(Time /*now*/) {
   const Bytes window = flow_.packet * packets_;
   const double headroom = packets_ < slow_start_below_ ? 2 : 1.2;  // As Linux paces.
   const Rate paced = window / std::max(flow_.path.smoothed_round_trip(), Duration(1)) * headroom;
-  return {.window = window, .rate = std::min(paced, flow_.nic_rate), .weight = aggressiveness()};
+  return {.window = window, .rate = std::min(paced, flow_.nic_rate)};
 }
 
-double Mltcp::aggressiveness() const {
+double Mltcp::weight() const {
   const auto burst = flow_.bursts.progress();
   return burst ? 1.75 * burst->fraction() + 0.25 : 1;
 }

@@ -16,11 +16,10 @@ class Mltcp final : public Controller {
   void on_lost(Time sent, Time now) override;
   void on_found(Time sent) override;
   Allowance allowance(Time now) override;
+  double weight() const override;
 
  private:
   static constexpr double kInitialPackets = 10;
-
-  double aggressiveness() const;
 
   FlowView flow_;
   double packets_ = kInitialPackets;

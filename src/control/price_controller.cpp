@@ -158,8 +158,11 @@ Allowance PriceController::allowance(Time /*now*/) {
                                 claimed * from_seconds(coming * kWindowSlack));
   return {.window = window + Bytes(1),
           .rate = std::min(std::max(granted * (expected / coming), claimed), full),
-          .probe_interval = std::max(from_seconds(budget_ * kProbeGap), kProbeSize / (full * kProbeShare)),
-          .weight = std::pow(tolerance_ / (budget_ * kFairTolerance), exponent()) * std::exp(-penalty_)};
+          .probe_interval = std::max(from_seconds(budget_ * kProbeGap), kProbeSize / (full * kProbeShare))};
+}
+
+double PriceController::weight() const {
+  return std::pow(tolerance_ / (budget_ * kFairTolerance), exponent()) * std::exp(-penalty_);
 }
 
 }  // namespace taketurns

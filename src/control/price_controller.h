@@ -21,6 +21,7 @@ class PriceController final : public Controller {
   void on_lost(Time sent, Time now) override;
   void on_found(Time sent) override;
   Allowance allowance(Time now) override;
+  double weight() const override;
 
  private:
   void update_tolerance();

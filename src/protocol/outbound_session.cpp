@@ -277,7 +277,7 @@ Duration OutboundSession::unanswered_for() const {
 
 void OutboundSession::describe(FlowStatistics& statistics) const {
   statistics.rate = allowance_.rate;
-  statistics.weight = allowance_.weight;
+  statistics.weight = controller_->weight();
   statistics.queueing_delay = path_.queueing();
   statistics.round_trip = path_.round_trip();
   const bool lacks_credit = std::any_of(outboxes_.begin(), outboxes_.end(),
