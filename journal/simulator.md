@@ -39,6 +39,18 @@ That gave 0.9 us a packet on rack-scale, a third of it in the simulator and the 
 Handing hosts whole trains of packets would not help: at 100 Mbit/s they come 120 us apart, and the host would have to
 act late.
 
+A second pass, for searches that run many small scenarios on one thread each. The profile is flat: a third is the
+simulator, an eighth is `pow`, `exp` and `log`, and no function passes 10%. Times are CPU seconds, the median of three
+alternating runs. All but the third row leave the records byte for byte the same.
+
+| | generated 1330 | generated 1331 | 8 s of mesh-200 | kept |
+| --- | --- | --- | --- | --- |
+| before | 1.01 | 0.78 | 3.14 | |
+| slots a quarter as wide, or four times | 0.98, 1.01 | 0.75, 0.76 | 3.00, 3.06 | no |
+| one shard in place of two | | | 2.87 | no: it would lose the second thread |
+| profile-guided, link-time and native code generation | 0.92 | 0.73 | 2.90 | no: two builds for 8% |
+| a lone timer fires without being copied and sorted; no branch on an empty list; no prefetching in mesh-200; no unused `pow` | 0.94 | 0.71 | 2.80 | yes |
+
 ## Shards
 
 No packet reaches another shard in less than a link's delay, so shards run independently for that long and then swap

@@ -30,16 +30,18 @@ void EventQueue::run_until(Time end) {
   for (stopped_ = false; !stopped_;) {
     if (next_open_ == open_.size()) {
       if (open_slot_ >= slot_of(end)) break;
-      advance();
+      Timer* const first = advance();
+      if (first != nullptr && first->next_ == nullptr && first->due_ <= end) {
+        fire(*first);  // Most slots hold one timer, which needs no sorting.
+      } else {
+        open(first);
+      }
       continue;
     }
     const Entry entry = open_[next_open_];
     if (entry.due > end) break;
     ++next_open_;
-    if (entry.timer == nullptr) continue;
-    now_ = entry.due;
-    entry.timer->due_ = kNever;
-    entry.timer->fire();
+    if (entry.timer != nullptr) fire(*entry.timer);
   }
   if (!stopped_) now_ = std::max(now_, end);
 }
@@ -68,7 +70,7 @@ void EventQueue::prefetch_ahead_of(uint64_t slot) const {
   for (const Timer* timer = near_[(slot + 2) % kNearSlots]; timer != nullptr; timer = timer->next_) timer->prefetch();
 }
 
-void EventQueue::advance() {
+inline Timer* EventQueue::advance() {
   open_.clear();
   next_open_ = 0;
 
@@ -86,16 +88,25 @@ void EventQueue::advance() {
   if (prefetches_) prefetch_ahead_of(slot);
 
   const uint64_t index = slot % kNearSlots;
+  if (index == 0) begin_round();
   occupied_[index / 64] &= ~(uint64_t{1} << (index % 64));
-  for (Timer* timer = std::exchange(near_[index], nullptr); timer != nullptr; timer = timer->next_) {
+  return std::exchange(near_[index], nullptr);
+}
+
+void EventQueue::begin_round() {
+  for (Timer* timer = std::exchange(far_[(open_slot_ >> kNearBits) % kFarSlots], nullptr); timer != nullptr;) {
+    Timer& waiting = *std::exchange(timer, timer->next_);
+    // Those of the first slot join its list, which is about to be opened.
+    slot_of(waiting.due_) == open_slot_ ? push(near_[0], waiting) : file(waiting);
+  }
+}
+
+void EventQueue::open(Timer* first) {
+  for (Timer* timer = first; timer != nullptr; timer = timer->next_) {
     timer->link_ = nullptr;
     open_.push_back({timer->due_, timer->turn_, timer});
   }
-  if (open_.size() > 1) std::sort(open_.begin(), open_.end());
-  if (index != 0) return;
-  for (Timer* timer = std::exchange(far_[(slot >> kNearBits) % kFarSlots], nullptr); timer != nullptr;) {
-    file(*std::exchange(timer, timer->next_));
-  }
+  std::sort(open_.begin(), open_.end());
 }
 
 }  // namespace taketurns::sim

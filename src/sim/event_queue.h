@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <list>
+#include <utility>
 #include <vector>
 
 #include "taketurns/units.h"
@@ -44,7 +45,7 @@ class Timer {
 /// A two-level timing wheel, so scheduling and cancelling cost the same however much waits. True time starts at zero.
 class alignas(64) EventQueue {
  public:
-  /// Runs fastest when a few events fall in each `slot`. The order of events does not depend on it. Prefetching
+  /// Runs fastest when few events share a `slot`. The order of events does not depend on it. Prefetching
   /// pays only in a simulation that has outgrown the cache.
   explicit EventQueue(Duration slot = std::chrono::microseconds(16), bool prefetches = false);
 
@@ -105,14 +106,21 @@ class alignas(64) EventQueue {
   }
   static void push(Timer*& head, Timer& timer) {
     timer.next_ = head;
+    // The processor cannot predict whether the list is empty, so both cases write.
+    (head != nullptr ? head : &timer)->link_ = &timer.next_;
     timer.link_ = &head;
-    if (head != nullptr) head->link_ = &timer.next_;
     head = &timer;
   }
   void add_to_open_slot(Timer& timer);
   void remove(Timer& timer);
-  /// Opens the next slot that may hold anything.
-  void advance();
+  void fire(Timer& timer) {
+    now_ = std::exchange(timer.due_, kNever);
+    timer.fire();
+  }
+  /// Moves on to the next slot that may hold anything, and takes out its list.
+  Timer* advance();
+  void begin_round();
+  void open(Timer* first);
   void prefetch_ahead_of(uint64_t slot) const;
 
   Time now_{};

@@ -1,5 +1,7 @@
 #include "sim/fabric.h"
 
+#include <arpa/inet.h>
+
 #include <algorithm>
 #include <cstring>
 
@@ -18,10 +20,15 @@ constexpr size_t kStockLot = 64;
 Address address_of(HostId host, uint16_t udp_port) {
   static const Address kPrefix = Address::ipv4(0, 0);
   Address address{kPrefix.host, udp_port};
-  for (size_t index = 0; index < 4; ++index) {
-    address.host[kIpv4Offset + index] = static_cast<uint8_t>((kFirstAddress + host) >> (24 - 8 * index));
-  }
+  const uint32_t number = htonl(kFirstAddress + host);
+  std::memcpy(&address.host[kIpv4Offset], &number, sizeof number);
   return address;
+}
+
+HostId host_at(const Address& address) {
+  uint32_t number = 0;
+  std::memcpy(&number, &address.host[kIpv4Offset], sizeof number);
+  return ntohl(number) - kFirstAddress;
 }
 
 Fabric::Fabric(const std::vector<EventQueue*>& queues, FabricOptions options)
@@ -51,13 +58,6 @@ uint64_t Fabric::datagrams_sent() const {
   uint64_t total = 0;
   for (const Shard& shard : shards_) total += shard.datagrams_sent;
   return total;
-}
-
-std::optional<HostId> Fabric::find_host(const Address& address) const {
-  uint32_t number = 0;
-  for (size_t index = kIpv4Offset; index < address.host.size(); ++index) number = number << 8 | address.host[index];
-  const HostId host = number - kFirstAddress;
-  return host < hosts_.size() ? std::optional(host) : std::nullopt;
 }
 
 const Fabric::Hop* Fabric::first_hop(HostId from, HostId to) {
@@ -146,8 +146,12 @@ void Fabric::Packet::prefetch() const {
   hop->shard->fabric.hosts_[to].receiver->prefetch();
 }
 
-void Fabric::arrive(Packet& packet) {
-  if (packet.hop->port != nullptr) return cross(packet);
+void Fabric::Packet::fire() {
+  Fabric& fabric = hop->shard->fabric;
+  hop->port != nullptr ? fabric.cross(*this) : fabric.deliver(*this);
+}
+
+void Fabric::deliver(Packet& packet) {
   hosts_[packet.to].receiver->receive(unpack(packet));
   release(packet);
 }
@@ -186,7 +190,7 @@ void Fabric::spoil(Packet& packet, const Passage& passage) {
   if (passage.corrupted) packet.hop->port->port.corrupt(is_payload_checked ? carried : carried.last(kTagSize));
 }
 
-inline void Fabric::forward(Packet& packet, Time arrival) {
+[[gnu::always_inline]] inline void Fabric::forward(Packet& packet, Time arrival) {
   Shard& here = *packet.hop->shard;
   const Hop& next = *++packet.hop;
   if (next.shard == &here) return here.queue.schedule(packet, arrival);

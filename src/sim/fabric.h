@@ -21,6 +21,7 @@ using ShardId = uint32_t;
 
 /// Each host has one IPv4 address.
 Address address_of(HostId host, uint16_t udp_port);
+HostId host_at(const Address& address);
 
 struct Datagram {
   HostId from = 0;
@@ -71,8 +72,7 @@ class Fabric {
 
   /// Into the first port of its route, now.
   void send(const Datagram& datagram);
-  /// The host with that address, if any.
-  std::optional<HostId> find_host(const Address& address) const;
+  size_t host_count() const { return hosts_.size(); }
 
   Port& port(PortId id) { return ports_[id].port; }
   /// Not while any shard but the caller's is running.
@@ -97,7 +97,7 @@ class Fabric {
     ServedPort* port = nullptr;
   };
   struct alignas(64) Packet : Timer {
-    void fire() override { hop->shard->fabric.arrive(*this); }
+    void fire() override;
     void prefetch() const override;
     std::span<std::byte> carried() { return long_bytes ? std::span(*long_bytes) : std::span(bytes).first(kept); }
 
@@ -145,7 +145,7 @@ class Fabric {
   void restock(Shard& shard);
   void release(Packet& packet);
   static Datagram unpack(Packet& packet);
-  void arrive(Packet& packet);
+  void deliver(Packet& packet);
   void cross(Packet& packet);
   void spoil(Packet& packet, const Passage& passage);
   void forward(Packet& packet, Time arrival);

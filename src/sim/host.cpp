@@ -106,9 +106,9 @@ void Host::take_in_waiting() {
 
 Time Host::transmit(const Address& to, size_t length, size_t stride) {
   ++batches_sent_;
-  const std::optional<HostId> peer = fabric_.find_host(to);
-  for (size_t offset = 0; peer && !dying_ && offset < length; offset += stride) {
-    fabric_.send({id_, *peer, udp_port_, to.port, batch_buffer().subspan(offset, std::min(stride, length - offset))});
+  const HostId peer = host_at(to);
+  for (size_t offset = 0; peer < fabric_.host_count() && !dying_ && offset < length; offset += stride) {
+    fabric_.send({id_, peer, udp_port_, to.port, batch_buffer().subspan(offset, std::min(stride, length - offset))});
   }
   return clock();
 }
