@@ -118,6 +118,7 @@ Bytes Host::mtu_toward(const Address& /*peer*/) {
 }
 
 Rate Host::nic_rate_toward(const Address& /*peer*/) {
+  if (options_.interface_rate > Rate()) return options_.interface_rate;
   throw Error(ErrorCode::invalid_argument, "a simulated host's settings must give the NIC's rate");
 }
 

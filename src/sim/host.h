@@ -18,6 +18,7 @@ struct HostOptions {
   Bytes receive_capacity{8 << 20};
   DiskOptions disk;
   ShardId shard = 0;
+  Rate interface_rate;  ///< What the host reports to a process whose settings state no NIC rate.
 };
 
 struct ProcessOptions {
