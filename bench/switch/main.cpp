@@ -8,6 +8,7 @@
 
 #include <cstring>
 #include <deque>
+#include <numeric>
 
 #include "launch/placement.h"
 #include "switch/addresses.h"
@@ -34,17 +35,23 @@ struct Count {
 
 class Rig {
  public:
-  explicit Rig(Scenario scenario) : scenario_(std::move(scenario)), placement_(place(scenario_, 1, 1e9)) {
+  Rig(Scenario scenario, bool apart) : scenario_(std::move(scenario)), placement_(place(scenario_, 1, 1e9)) {
     for (Link& link : scenario_.links) link.rate = Rate::bits_per_second(1e15);
     scenario_.delay = {};
     scenario_.events.clear();
     for (WorkerId id = 0; id < scenario_.workers.size(); ++id) workers_.emplace_back(worker_address(id, port()));
-    for (size_t part = 0; part < placement_.parts.size(); ++part) {
-      trunks_.push_back(sockets_.emplace_back(kLoopback).trunk.address());
+    std::vector<PartId> parts(placement_.parts.size());
+    std::iota(parts.begin(), parts.end(), 0);
+    while (sockets_.size() < parts.size()) {
+      sockets_.emplace_back(kLoopback);
+      if (apart) trunks_.push_back(sockets_.back().trunk.address());
     }
-    for (PartId part = 0; part < placement_.parts.size(); ++part) {
+    for (const PartId& part : parts) {
+      if (apart || hosts_.empty())
+        hosts_.emplace_back(scenario_, placement_.owners, std::span(&part, apart ? 1 : parts.size()));
       const SwitchSetup setup{.part = part,
                               .owners = placement_.owners,
+                              .neighbours = hosts_.back().end_of(part),
                               .trunks = trunks_,
                               .worker_port = port(),
                               .origin = std::chrono::steady_clock::now()};
@@ -117,6 +124,7 @@ class Rig {
   UdpSocket reservation_{kLoopback};
   std::deque<UdpSocket> workers_;
   std::deque<SwitchSockets> sockets_;
+  std::deque<LocalTrunks> hosts_;
   std::vector<Address> trunks_;
   SwitchTally tally_;
   std::deque<SwitchProcess> switches_;
@@ -147,12 +155,14 @@ int main(int argc, char** argv) {
   std::string file = "scenarios/rack-scale.toml";
   std::vector<size_t> batches{1, 2, 4, 8, 16};
   double seconds = 2;
+  bool apart = false;
   program.add_option("scenario", file, "Whose flows to play")->capture_default_str();
   program.add_option("--batch", batches, "Packets in each worker's batch")->check(CLI::Range(1, 40));
   program.add_option("--seconds", seconds, "For each batch size")->capture_default_str();
+  program.add_flag("--apart", apart, "Join the switches by UDP, as if each had a host of its own");
   CLI11_PARSE(program, argc, argv);
   try {
-    Rig rig(load_scenario(file));
+    Rig rig(load_scenario(file), apart);
     for (const size_t batch : batches) report(rig, batch, from_seconds(seconds));
   } catch (const std::exception& error) {
     fmt::print(stderr, "switch_bench: {}\n", error.what());

@@ -7,7 +7,7 @@
 
 #include "kernel/network_namespace.h"
 #include "lab/fabric.h"
-#include "lab/shared_array.h"
+#include "runtime/shared_array.h"
 #include "scenario/link_samples.h"
 
 namespace taketurns::kernel {

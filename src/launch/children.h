@@ -10,8 +10,8 @@
 #include <string>
 #include <vector>
 
-#include "lab/shared_array.h"
 #include "runtime/descriptor.h"
+#include "runtime/shared_array.h"
 #include "taketurns/units.h"
 
 namespace taketurns {

@@ -46,6 +46,7 @@ SoftwareFabric::SoftwareFabric(const Scenario& scenario, const Placement& placem
       slow_(slow),
       reservation_(kAnyLoopbackPort),
       parts_(parts_on(placement, cluster != nullptr ? cluster->index : 0)),
+      local_trunks_(scenario, placement.owners, parts_),
       tallies_(parts_.size()),
       link_samples_(scenario.trunk_count() * (scenario.duration / link_sample_interval(scenario))) {
   scenario.refuse_tcp();
@@ -55,7 +56,7 @@ SoftwareFabric::SoftwareFabric(const Scenario& scenario, const Placement& placem
   }
   for (const Part& part : placement.parts) {
     if (cluster == nullptr) {
-      trunks_.push_back(sockets_.emplace_back(kAnyLoopbackPort).trunk.address());
+      sockets_.emplace_back(kAnyLoopbackPort);
       continue;
     }
     trunks_.push_back(trunk_address(cluster->hosts[part.host].address, part, *cluster));
@@ -83,6 +84,7 @@ std::vector<SwitchId> SoftwareFabric::switch_processes() const {
 void SoftwareFabric::run_switch(size_t process, Time origin) {
   const SwitchSetup setup{.part = parts_[process],
                           .owners = placement_.owners,
+                          .neighbours = local_trunks_.end_of(parts_[process]),
                           .trunks = trunks_,
                           .link_samples = link_samples_,
                           .worker_port = reservation_.address().port,

@@ -4,9 +4,9 @@
 #include <deque>
 
 #include "lab/fabric.h"
-#include "lab/shared_array.h"
 #include "launch/cluster.h"
 #include "launch/placement.h"
+#include "runtime/shared_array.h"
 #include "switch/switch_process.h"
 
 namespace taketurns {
@@ -33,9 +33,10 @@ class SoftwareFabric : public Fabric {
   UdpSocket reservation_;
   std::vector<PartId> parts_;  // This host's, as are the sockets and tallies.
   std::deque<SwitchSockets> sockets_;
+  LocalTrunks local_trunks_;
   SharedArray<SwitchTally> tallies_;
   SharedArray<LinkSample> link_samples_;
-  std::vector<Address> trunks_;  // By PartId.
+  std::vector<Address> trunks_;  // By PartId, if there are several hosts.
 };
 
 }  // namespace taketurns

@@ -57,6 +57,43 @@ std::optional<ReplySources::Host> find_destination(msghdr& message) {
   return info ? std::optional(std::to_array(info->ipi6_addr.s6_addr)) : std::nullopt;
 }
 
+/// What a msghdr points to.
+struct MessageParts {
+  SocketAddress peer;
+  ControlRoom control;
+  iovec room;
+
+  msghdr for_sending(int family, const ReplySources::Host* source, const Address& to, std::span<const iovec> pieces,
+                     size_t segment) {
+    peer = SocketAddress(to, family);
+    control = {};
+    msghdr message{.msg_name = peer.get(),
+                   .msg_namelen = peer.length,
+                   .msg_iov = const_cast<iovec*>(pieces.data()),
+                   .msg_iovlen = pieces.size(),
+                   .msg_control = &control};
+    if (segment != 0) append_control(message, SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(segment));
+    if (source != nullptr) append_source(message, family, *source);
+    return message;
+  }
+
+  msghdr for_receiving(std::span<std::byte> into) {
+    room = {into.data(), into.size()};
+    return {.msg_name = peer.get(),
+            .msg_namelen = peer.length,
+            .msg_iov = &room,
+            .msg_iovlen = 1,
+            .msg_control = &control,
+            .msg_controllen = sizeof control};
+  }
+};
+
+bool is_one_datagram(std::span<const iovec> pieces, size_t stride) {
+  size_t length = 0;
+  for (const iovec& piece : pieces) length += piece.iov_len;
+  return length <= stride || stride == 0;
+}
+
 bool set_option(const Descriptor& socket, int level, int option, int value) {
   return setsockopt(socket.get(), level, option, &value, sizeof value) == 0;
 }
@@ -126,9 +163,26 @@ bool UdpSocket::send(const Address& to, std::span<const iovec> pieces, size_t st
   return send_batch(nullptr, to, pieces, stride) == 0;
 }
 
-bool UdpSocket::send_from(const ReplySources::Host& source, const Address& to, std::span<const iovec> pieces,
-                          size_t stride) {
-  return send_batch(&source, to, pieces, stride) == 0;
+bool UdpSocket::send_many(std::span<const OutgoingBatch> batches) {
+  bool sent_all = true;
+  while (!batches.empty()) {
+    std::array<MessageParts, kMostAtOnce> parts;
+    std::array<mmsghdr, kMostAtOnce> messages;
+    const size_t count = kernel_segments_ ? std::min(batches.size(), kMostAtOnce) : 0;
+    for (size_t index = 0; index < count; ++index) {
+      const auto& [source, to, pieces, stride] = batches[index];
+      const size_t segment = is_one_datagram(pieces, stride) ? 0 : stride;
+      messages[index] = {parts[index].for_sending(family_, &source, to, pieces, segment)};
+    }
+    int sent = count > 0 ? sendmmsg(socket_.get(), messages.data(), count, 0) : 0;
+    if (sent <= 0) {  // The first was refused, and may yet go another way.
+      const auto& [source, to, pieces, stride] = batches.front();
+      sent_all &= send_batch(&source, to, pieces, stride) == 0;
+      sent = 1;
+    }
+    batches = batches.subspan(sent);
+  }
+  return sent_all;
 }
 
 bool UdpSocket::send_in_place(const Address& to, ByteSpan datagrams, size_t stride) {
@@ -164,9 +218,7 @@ bool UdpSocket::splice_batch(const Address& to, ByteSpan datagrams, size_t segme
 
 int UdpSocket::send_batch(const ReplySources::Host* source, const Address& to, std::span<const iovec> pieces,
                           size_t stride) {
-  size_t length = 0;
-  for (const iovec& piece : pieces) length += piece.iov_len;
-  if (length <= stride || stride == 0) return send_once(source, to, pieces, 0);
+  if (is_one_datagram(pieces, stride)) return send_once(source, to, pieces, 0);
   if (kernel_segments_) {
     // These come from a route or device that cannot segment, or whose MTU is below the stride. Both can change and
     // differ between peers, and asking again costs little beside sending singly, so nothing is remembered.
@@ -198,30 +250,16 @@ int UdpSocket::send_singly(const ReplySources::Host* source, const Address& to, 
 
 int UdpSocket::send_once(const ReplySources::Host* source, const Address& to, std::span<const iovec> pieces,
                          size_t segment, int flags) {
-  SocketAddress target(to, family_);
-  ControlRoom control{};
-  msghdr message{.msg_name = target.get(),
-                 .msg_namelen = target.length,
-                 .msg_iov = const_cast<iovec*>(pieces.data()),
-                 .msg_iovlen = pieces.size(),
-                 .msg_control = &control};
-  if (segment != 0) append_control(message, SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(segment));
-  if (source != nullptr) append_source(message, family_, *source);
+  MessageParts parts;
+  const msghdr message = parts.for_sending(family_, source, to, pieces, segment);
   return TEMP_FAILURE_RETRY(options_.send_message(socket_.get(), &message, flags)) >= 0 ? 0 : errno;
 }
 
 std::optional<ReceivedBatch> UdpSocket::receive(std::span<std::byte> room) {
   // A flood of useless datagrams must not keep the caller here.
   for (int tries_left = 64; tries_left > 0; --tries_left) {
-    SocketAddress from;
-    ControlRoom control;
-    iovec piece{room.data(), room.size()};
-    msghdr message{.msg_name = from.get(),
-                   .msg_namelen = from.length,
-                   .msg_iov = &piece,
-                   .msg_iovlen = 1,
-                   .msg_control = &control,
-                   .msg_controllen = sizeof control};
+    MessageParts parts;
+    msghdr message = parts.for_receiving(room);
     const Time asked = std::chrono::steady_clock::now();
     const ssize_t length = recvmsg(socket_.get(), &message, 0);
     if (length < 0 && errno == EINTR) continue;
@@ -229,34 +267,57 @@ std::optional<ReceivedBatch> UdpSocket::receive(std::span<std::byte> room) {
       last_empty_ = asked;
       return std::nullopt;
     }
-    if (length == 0 || (message.msg_flags & (MSG_TRUNC | MSG_CTRUNC)) != 0) continue;
-
-    const auto stamp = find_control<timespec>(message, SOL_SOCKET, SCM_TIMESTAMPNS);
-    const int stride = find_control<int>(message, SOL_UDP, UDP_GRO).value_or(0);
-    const auto local = find_destination(message);
-    const ReceivedBatch batch{.from = to_address(from.get()),
-                              .to = local.value_or(address_.host),
-                              .datagrams = room.first(length),
-                              .stride = static_cast<size_t>(stride > 0 ? stride : length),
-                              .arrived = stamp ? arrival_time(*stamp, asked) : asked};
-    if (local && options_.remember_reply_sources) reply_sources_.note(batch.from, *local);
-    return batch;
+    if (const auto batch = describe(message, length, follow_wall_clock(asked))) return batch;
   }
   return std::nullopt;
 }
 
+std::span<ReceivedBatch> UdpSocket::receive_many(std::span<std::byte> room, std::span<ReceivedBatch> batches) {
+  std::array<MessageParts, kMostAtOnce> parts;
+  std::array<mmsghdr, kMostAtOnce> messages;
+  const size_t wanted = std::min({batches.size(), room.size() / kReceiveRoom, kMostAtOnce});
+  for (size_t index = 0; index < wanted; ++index) {
+    messages[index] = {parts[index].for_receiving(room.subspan(index * kReceiveRoom, kReceiveRoom))};
+  }
+  const Time asked = std::chrono::steady_clock::now();
+  const size_t got = std::max(recvmmsg(socket_.get(), messages.data(), wanted, 0, nullptr), 0);
+  const Time now = got > 0 ? follow_wall_clock(asked) : asked;
+  size_t count = 0;
+  for (mmsghdr& message : std::span(messages).first(got)) {
+    if (const auto batch = describe(message.msg_hdr, message.msg_len, now)) batches[count++] = *batch;
+  }
+  if (got < wanted) last_empty_ = asked;
+  return batches.first(count);
+}
+
 // The kernel stamps by the wall clock, whose lead on the monotonic one changes only when it is set. So the lead is
-// kept for as long as it fits fresh readings, and a stamp from the other side of such a change is not believed.
-Time UdpSocket::arrival_time(const timespec& stamp, Time asked) {
+// kept for as long as it fits fresh readings. Returns the time now.
+Time UdpSocket::follow_wall_clock(Time asked) {
   const Duration wall = std::chrono::system_clock::now().time_since_epoch();
   const Time now = std::chrono::steady_clock::now();
   const Duration least_lead = wall - now.time_since_epoch();
   const Duration most_lead = wall - asked.time_since_epoch();
   if (wall_clock_lead_ < least_lead || wall_clock_lead_ > most_lead) wall_clock_lead_ = least_lead;
+  return now;
+}
 
-  constexpr Duration kLongestInStack = std::chrono::milliseconds(100);  // From the stamp to the socket's queue.
-  const Time arrived(std::chrono::seconds(stamp.tv_sec) + Duration(stamp.tv_nsec) - wall_clock_lead_);
-  return arrived > now || arrived < last_empty_ - kLongestInStack ? now : arrived;
+std::optional<ReceivedBatch> UdpSocket::describe(msghdr& message, size_t length, Time now) {
+  if (length == 0 || (message.msg_flags & (MSG_TRUNC | MSG_CTRUNC)) != 0) return std::nullopt;
+  const int stride = find_control<int>(message, SOL_UDP, UDP_GRO).value_or(0);
+  const auto local = find_destination(message);
+  ReceivedBatch batch{.from = to_address(static_cast<const sockaddr*>(message.msg_name)),
+                      .to = local.value_or(address_.host),
+                      .datagrams = {static_cast<std::byte*>(message.msg_iov->iov_base), length},
+                      .stride = stride > 0 ? static_cast<size_t>(stride) : length,
+                      .arrived = now};
+  if (const auto stamp = find_control<timespec>(message, SOL_SOCKET, SCM_TIMESTAMPNS)) {
+    constexpr Duration kLongestInStack = std::chrono::milliseconds(100);  // From the stamp to the socket's queue.
+    const Time arrived(std::chrono::seconds(stamp->tv_sec) + Duration(stamp->tv_nsec) - wall_clock_lead_);
+    // A stamp from before the wall clock was set is not believed.
+    if (arrived <= now && arrived >= last_empty_ - kLongestInStack) batch.arrived = arrived;
+  }
+  if (local && options_.remember_reply_sources) reply_sources_.note(batch.from, *local);
+  return batch;
 }
 
 }  // namespace taketurns

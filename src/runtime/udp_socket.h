@@ -24,10 +24,20 @@ struct ReceivedBatch {
   Time arrived;  ///< When the kernel took it in, by the system's monotonic clock.
 };
 
+/// What send() takes, and the address of this host to send it from.
+struct OutgoingBatch {
+  ReplySources::Host source;
+  Address to;
+  std::span<const iovec> pieces;
+  size_t stride = 0;
+};
+
 class UdpSocket {
  public:
   /// Room for any batch that the kernel hands over by default.
   static constexpr size_t kReceiveRoom = 65'536;
+  /// Batches in one system call.
+  static constexpr size_t kMostAtOnce = 16;
 
   struct Options {
     Bytes buffer{32 << 20};              ///< Asked for in each direction. Without privilege, net.core.rmem_max caps it.
@@ -53,14 +63,16 @@ class UdpSocket {
   bool send(const Address& to, ByteSpan datagrams, size_t stride);
   /// The same for bytes in up to 1,024 pieces, which need not part where the datagrams do.
   bool send(const Address& to, std::span<const iovec> pieces, size_t stride);
-  /// The same, from one of this host's addresses.
-  bool send_from(const ReplySources::Host& source, const Address& to, std::span<const iovec> pieces, size_t stride);
+  /// The same for several batches in few system calls, each from one of this host's addresses.
+  bool send_many(std::span<const OutgoingBatch> batches);
   /// Like send(), but the kernel keeps the caller's pages, and reads them for as long as the datagrams are on their
   /// way through this host. Where it cannot, it copies. The bytes lie within 16 pages.
   bool send_in_place(const Address& to, ByteSpan datagrams, size_t stride);
 
   /// The next batch, in `room`, or nothing if none waits. One that does not fit is dropped.
   std::optional<ReceivedBatch> receive(std::span<std::byte> room);
+  /// As many as wait and fit in `batches`, with kReceiveRoom of `room` for each, in one system call. Returns those.
+  std::span<ReceivedBatch> receive_many(std::span<std::byte> room, std::span<ReceivedBatch> batches);
 
  private:
   // These return 0 or an errno.
@@ -69,7 +81,8 @@ class UdpSocket {
                 int flags = 0);
   int send_singly(const ReplySources::Host* source, const Address& to, std::span<const iovec> pieces, size_t stride);
   bool splice_batch(const Address& to, ByteSpan datagrams, size_t segment);
-  Time arrival_time(const timespec& stamp, Time asked);
+  Time follow_wall_clock(Time asked);
+  std::optional<ReceivedBatch> describe(msghdr& message, size_t length, Time now);
 
   Options options_;
   Descriptor socket_;

@@ -17,7 +17,7 @@ static_assert(std::endian::native == std::endian::little, "Bundles are copied as
 struct BundleHeader {
   uint64_t run = 0;  ///< Keeps out the strays of other runs.
   Duration age{};    ///< From the instant that its frames' times count from, until it was sent.
-  Time sent;         ///< By the sender's clock. Only to measure the network's noise.
+  Time sent;         ///< By the sender's clock. Another host only measures the network's noise by it.
 };
 
 /// Precedes each packet.

@@ -1,13 +1,13 @@
 #include "switch/forwarder.h"
 
 #include <algorithm>
-#include <array>
 
 namespace taketurns {
 namespace {
 
 /// The longest that a packet waits for the rest of its batch, which may have been dropped, as a part of the buffer.
 constexpr int kGatheringsPerBuffer = 10;
+constexpr size_t kDeliveriesAtOnce = 16;
 
 }  // namespace
 
@@ -18,6 +18,7 @@ Forwarder::Forwarder(const Scenario& scenario, const ForwarderOptions& options, 
       largest_(std::min(static_cast<size_t>(scenario.mtu.count()) - kIpUdpHeaderSize, kLargestBundledPacket)),
       pool_(largest_),
       sample_interval_(link_sample_interval(scenario)) {
+  pieces_.reserve(kDeliveriesAtOnce * kMaxBatchDatagrams);
   for (LinkId link = 0; link < options.owners.size(); ++link) {
     if (options.owners[link] != options.part) continue;
     Port& port = ports_.emplace(link, scenario.make_port(link)).first->second;
@@ -41,11 +42,12 @@ void Forwarder::from_worker(WorkerId source, WorkerId target, ByteSpan datagrams
   }
 }
 
-std::optional<BundleHeader> Forwarder::from_switch(ByteSpan bundle, Time arrived) {
+std::optional<BundleHeader> Forwarder::from_switch(ByteSpan bundle, std::optional<Time> arrived) {
   BundleReader reader(bundle);
   const auto header = reader.read<BundleHeader>();
   const auto is_plausible = [](Duration time) { return time > -std::chrono::hours(1) && time < std::chrono::hours(1); };
   if (!header || header->run != options_.run || !is_plausible(header->age)) return std::nullopt;
+  const Time base = arrived.value_or(header->sent) - header->age;
   Path* path = nullptr;
   while (const auto frame = reader.read<Frame>()) {
     const auto bytes = reader.read_bytes(frame->size);
@@ -55,7 +57,7 @@ std::optional<BundleHeader> Forwarder::from_switch(ByteSpan bundle, Time arrived
     }
     if (!enters_here(path, frame->hop, frame->size)) continue;
     // Bundles take unequal times to get here, which must not reorder a path's packets.
-    path->last_entry = std::max(path->last_entry, arrived - header->age + frame->arrival);
+    path->last_entry = std::max(path->last_entry, base + frame->arrival);
     on_links_.push({path->last_entry, order_++, path, pool_.copy_of(*bytes, frame->hop, frame->more != 0)});
   }
   return header;
@@ -76,7 +78,7 @@ Time Forwarder::poll(Time now) {
 
   if (now >= next_sample_) sample_links(now);
   const Time next_stale = close_stale_trains(now);
-  for (; !arriving_.empty() && arriving_.top().due <= now; arriving_.pop()) deliver(arriving_.top());
+  deliver_due(now);
   const auto first_of = [](const Timeline& timeline) { return timeline.empty() ? kNever : timeline.top().due; };
   return std::min({next_bundle, next_stale, next_sample_, first_of(on_links_), first_of(arriving_)});
 }
@@ -173,14 +175,23 @@ Time Forwarder::close_stale_trains(Time now) {
   return kNever;
 }
 
-void Forwarder::deliver(const Timed& train) {
-  std::array<iovec, kMaxBatchDatagrams> pieces;
-  size_t count = 0;
-  for (Packet* packet = train.packet; packet != nullptr; packet = packet->next) {
-    pieces[count++] = {packet->bytes().data(), packet->size};
+void Forwarder::deliver_due(Time now) {
+  const auto is_due = [&] { return !arriving_.empty() && arriving_.top().due <= now; };
+  while (is_due()) {
+    for (; deliveries_.size() < kDeliveriesAtOnce && is_due(); arriving_.pop()) {
+      const Timed& train = arriving_.top();
+      const size_t first = pieces_.size();
+      // A released packet keeps its bytes until the pool is next asked for one.
+      for (Packet* packet = train.packet; packet != nullptr; pool_.release(std::exchange(packet, packet->next))) {
+        pieces_.push_back({packet->bytes().data(), packet->size});
+      }
+      const auto datagrams = std::span(pieces_).subspan(first);
+      deliveries_.push_back({train.path->source, train.path->target, datagrams, datagrams.front().iov_len, train.due});
+    }
+    outlet_.deliver(deliveries_);
+    deliveries_.clear();
+    pieces_.clear();
   }
-  outlet_.deliver(train.path->source, train.path->target, {pieces.data(), count}, train.packet->size, train.due);
-  for (Packet* packet = train.packet; packet != nullptr;) pool_.release(std::exchange(packet, packet->next));
 }
 
 void Forwarder::relay(Path& path, Packet* packet, Time arrival) {

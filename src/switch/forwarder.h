@@ -31,12 +31,20 @@ struct ForwarderOptions {
   Duration lookahead{};
 };
 
+/// Datagrams of `stride` bytes for a worker, of which the last may be shorter and was due at `due`.
+struct Delivery {
+  WorkerId source = 0;
+  WorkerId target = 0;
+  std::span<const iovec> datagrams;
+  size_t stride = 0;
+  Time due;
+};
+
 class ForwarderOutlet {
  public:
   virtual ~ForwarderOutlet() = default;
   virtual Time now() = 0;
-  /// Hands a worker datagrams of `stride` bytes, of which the last may be shorter and was due at `due`.
-  virtual void deliver(WorkerId source, WorkerId target, std::span<const iovec> datagrams, size_t stride, Time due) = 0;
+  virtual void deliver(std::span<const Delivery> deliveries) = 0;
   virtual void relay(PartId part, ByteSpan bundle) = 0;
   /// The size past which a bundle for `part` takes no further packet.
   virtual size_t bundle_limit(PartId part) = 0;
@@ -52,8 +60,8 @@ class Forwarder {
   void set_time(Time now);
   /// Takes in a worker's batch. What is oversized, or has no route from here, is dropped.
   void from_worker(WorkerId source, WorkerId target, ByteSpan datagrams, size_t stride, Time arrived);
-  /// Returns the bundle's header, if it is one of this run's.
-  std::optional<BundleHeader> from_switch(ByteSpan bundle, Time arrived);
+  /// Returns the bundle's header, if it is one of this run's. With no time of arrival, its sender shares this clock.
+  std::optional<BundleHeader> from_switch(ByteSpan bundle, std::optional<Time> arrived);
   /// Sends what is due, and returns when more will be.
   Time poll(Time now);
 
@@ -106,7 +114,7 @@ class Forwarder {
   void gather(Path& path, Packet* packet, Time arrival);
   void close_train(Path& path);
   Time close_stale_trains(Time now);
-  void deliver(const Timed& train);
+  void deliver_due(Time now);
   void relay(Path& path, Packet* packet, Time arrival);
   void send_bundle(Trunk& trunk);
   Time send_due_bundles(Time horizon);
@@ -127,6 +135,8 @@ class Forwarder {
   Timeline on_links_;
   Timeline arriving_;
   std::deque<Timed> gathering_;  // When to stop waiting for the rest of each train.
+  std::vector<Delivery> deliveries_;
+  std::vector<iovec> pieces_;  // Theirs. It never grows past what was reserved.
   uint64_t order_ = 0;
   Time earliest_ = Time::min();
 };

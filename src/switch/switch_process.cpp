@@ -53,13 +53,14 @@ SwitchProcess::SwitchProcess(const Scenario& scenario, const SwitchSetup& setup,
       trunk_count_(scenario.trunk_count()),
       quantum_(std::max(scenario.buffer / kRoundsPerBuffer, from_seconds(to_seconds(kShortestRound) / setup.slow))),
       forwarder_(scenario, {setup.part, setup.owners, setup.run, setup.origin, quantum_}, *this),
-      room_(UdpSocket::kReceiveRoom) {
+      room_(UdpSocket::kMostAtOnce * UdpSocket::kReceiveRoom) {
   for (const Worker& worker : scenario.workers) has_workers_ |= setup.owners[worker.uplink] == setup.part;
+  setup_.neighbours.receive([](ByteSpan /*stale*/) {});
   for (UdpSocket* socket : {&sockets.edge, &sockets.trunk}) {
     while (socket->receive(room_)) {
     }
-    overflows_seen_ += socket->overflows();
   }
+  overflows_seen_ = overflows();
 }
 
 void SwitchProcess::run() {
@@ -68,7 +69,8 @@ void SwitchProcess::run() {
     const Time began = now();
     const Time due = serve();
     if (began >= next_count) {
-      count_overflows();
+      const uint64_t dropped = overflows();
+      tally_.overflowed += dropped - std::exchange(overflows_seen_, dropped);
       next_count = began + std::chrono::milliseconds(100);
     }
     // When busy, sleep through arrivals: the kernel stamps them, and their senders are spared waking this process.
@@ -77,24 +79,35 @@ void SwitchProcess::run() {
   }
 }
 
+size_t SwitchProcess::read(UdpSocket& socket, const auto& take) {
+  std::array<ReceivedBatch, UdpSocket::kMostAtOnce> slots;
+  size_t count = 0;
+  for (bool has_more = true; has_more && count < kMostBatchesPerRound;) {
+    const std::span<ReceivedBatch> batches = socket.receive_many(room_, slots);
+    for (const ReceivedBatch& batch : batches) take(batch, clock_.from_real(batch.arrived));
+    count += batches.size();
+    has_more = batches.size() == slots.size();
+  }
+  return count;
+}
+
 Time SwitchProcess::serve() {
   forwarder_.set_time(now());
-  batches_read_ = 0;
-  for (size_t count = 0; count < kMostBatchesPerRound; ++count, ++batches_read_) {
-    const auto batch = sockets_.trunk.receive(room_);
-    if (!batch) break;
-    // A NIC's GRO may have joined bundles of one size.
-    for (size_t start = 0; start < batch->datagrams.size(); start += batch->stride) {
-      const ByteSpan rest = batch->datagrams.subspan(start);
-      take_bundle(batch->from, rest.first(std::min(batch->stride, rest.size())), clock_.from_real(batch->arrived));
-    }
+  batches_read_ = setup_.neighbours.receive([this](ByteSpan bundle) { forwarder_.from_switch(bundle, std::nullopt); });
+  if (!setup_.trunks.empty()) {
+    batches_read_ += read(sockets_.trunk, [this](const ReceivedBatch& batch, Time arrived) {
+      // A NIC's GRO may have joined bundles of one size.
+      for (size_t start = 0; start < batch.datagrams.size(); start += batch.stride) {
+        const ByteSpan rest = batch.datagrams.subspan(start);
+        take_bundle(batch.from, rest.first(std::min(batch.stride, rest.size())), arrived);
+      }
+    });
   }
-  for (size_t count = 0; has_workers_ && count < kMostBatchesPerRound; ++count, ++batches_read_) {
-    const auto batch = sockets_.edge.receive(room_);
-    if (!batch) break;
-    if (batch->from.port != setup_.worker_port) continue;
-    forwarder_.from_worker(worker_at(batch->from.host), worker_at(batch->to), batch->datagrams, batch->stride,
-                           clock_.from_real(batch->arrived));
+  if (has_workers_) {
+    batches_read_ += read(sockets_.edge, [this](const ReceivedBatch& batch, Time arrived) {
+      if (batch.from.port != setup_.worker_port) return;
+      forwarder_.from_worker(worker_at(batch.from.host), worker_at(batch.to), batch.datagrams, batch.stride, arrived);
+    });
   }
   return forwarder_.poll(now());
 }
@@ -110,19 +123,25 @@ void SwitchProcess::take_bundle(const Address& from, ByteSpan bundle, Time arriv
 
 Time SwitchProcess::now() { return clock_.now(); }
 
-void SwitchProcess::deliver(WorkerId source, WorkerId target, std::span<const iovec> datagrams, size_t stride,
-                            Time due) {
-  tally_.lateness.add(now() - due);
-  tally_.delivered += datagrams.size();
-  sockets_.edge.send_from(worker_address(source, 0).host, worker_address(target, setup_.worker_port), datagrams,
-                          stride);
+void SwitchProcess::deliver(std::span<const Delivery> deliveries) {
+  outgoing_.clear();
+  for (const auto& [source, target, datagrams, stride, due] : deliveries) {
+    outgoing_.push_back(
+        {worker_address(source, 0).host, worker_address(target, setup_.worker_port), datagrams, stride});
+    tally_.delivered += datagrams.size();
+  }
+  sockets_.edge.send_many(outgoing_);
+  const Time sent = now();
+  for (const Delivery& delivery : deliveries) tally_.lateness.add(sent - delivery.due);
 }
 
 void SwitchProcess::relay(PartId part, ByteSpan bundle) {
+  if (setup_.neighbours.reaches(part)) return setup_.neighbours.send(part, bundle);
   sockets_.trunk.send(setup_.trunks[part], bundle, bundle.size());
 }
 
 size_t SwitchProcess::bundle_limit(PartId part) {
+  if (setup_.neighbours.reaches(part)) return kMaxBatchBytes;
   const auto route = find_route(setup_.trunks[part]);
   const size_t unfragmented = route ? static_cast<size_t>(route->mtu.count()) - kIpv6UdpHeaderSize : 0;
   return std::clamp(unfragmented, kSmallestBundleLimit, kMaxBatchBytes);
@@ -137,13 +156,16 @@ void SwitchProcess::wait(Time until, bool wake_for_input) {
   const Duration left = clock_.to_real(until) - std::chrono::steady_clock::now();
   if (left <= Duration::zero()) return;
   const timespec timeout{left / std::chrono::seconds(1), (left % std::chrono::seconds(1)).count()};
-  std::array<pollfd, 2> inputs{{{sockets_.trunk.descriptor(), POLLIN}, {sockets_.edge.descriptor(), POLLIN}}};
-  ::ppoll(inputs.data(), wake_for_input ? 1 + has_workers_ : 0, &timeout, nullptr);
+  if (!wake_for_input) return void(::ppoll(nullptr, 0, &timeout, nullptr));
+  std::array<pollfd, 3> inputs{{{setup_.neighbours.bell(), POLLIN},
+                                {setup_.trunks.empty() ? -1 : sockets_.trunk.descriptor(), POLLIN},
+                                {has_workers_ ? sockets_.edge.descriptor() : -1, POLLIN}}};
+  if (setup_.neighbours.listen()) ::ppoll(inputs.data(), inputs.size(), &timeout, nullptr);
+  setup_.neighbours.stop_listening(inputs.front().revents != 0);
 }
 
-void SwitchProcess::count_overflows() {
-  const uint64_t overflows = sockets_.edge.overflows() + sockets_.trunk.overflows();
-  tally_.overflowed += overflows - std::exchange(overflows_seen_, overflows);
+uint64_t SwitchProcess::overflows() const {
+  return sockets_.edge.overflows() + sockets_.trunk.overflows() + setup_.neighbours.overflows();
 }
 
 }  // namespace taketurns

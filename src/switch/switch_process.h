@@ -8,6 +8,7 @@
 #include "runtime/udp_socket.h"
 #include "switch/forwarder.h"
 #include "switch/lateness.h"
+#include "switch/local_trunks.h"
 
 namespace taketurns {
 
@@ -20,7 +21,7 @@ struct SwitchSockets {
   explicit SwitchSockets(const Address& trunk_address);
 
   UdpSocket edge;   ///< For workers. It hears this machine only.
-  UdpSocket trunk;  ///< For other switch processes.
+  UdpSocket trunk;  ///< For the switch processes of other hosts.
 };
 
 /// Plain data, so that the launcher can read it even after a SIGKILL.
@@ -28,13 +29,14 @@ struct SwitchTally {
   Lateness lateness;        ///< Of the batches handed to workers, in scenario time.
   Lateness transit;         ///< Of bundles on their way here, beyond the quickest from the same process.
   uint64_t delivered = 0;   ///< Packets handed to workers.
-  uint64_t overflowed = 0;  ///< Batches and bundles that the kernel dropped before the switch could read them.
+  uint64_t overflowed = 0;  ///< Batches and bundles that were dropped before the switch could read them.
 };
 
 struct SwitchSetup {
   PartId part = 0;
   std::span<const PartId> owners;   ///< By LinkId.
-  std::span<const Address> trunks;  ///< By PartId.
+  LocalTrunks::End neighbours;      ///< On this host.
+  std::span<const Address> trunks;  ///< By PartId. Empty if there is no other host.
   /// By interval, then by link between switches. Each part fills in its own links'.
   std::span<LinkSample> link_samples;
   uint16_t worker_port = 0;
@@ -55,14 +57,15 @@ class SwitchProcess : ForwarderOutlet {
 
  private:
   Time now() override;
-  void deliver(WorkerId source, WorkerId target, std::span<const iovec> datagrams, size_t stride, Time due) override;
+  void deliver(std::span<const Delivery> deliveries) override;
   void relay(PartId part, ByteSpan bundle) override;
   size_t bundle_limit(PartId part) override;
   void record(size_t interval, const LinkSample& sample) override;
 
+  size_t read(UdpSocket& socket, const auto& take);
   void take_bundle(const Address& from, ByteSpan bundle, Time arrived);
   void wait(Time until, bool wake_for_input);
-  void count_overflows();
+  uint64_t overflows() const;
 
   SwitchSetup setup_;
   TransportClock clock_;
@@ -74,7 +77,9 @@ class SwitchProcess : ForwarderOutlet {
   std::vector<std::byte> room_;
   /// The least that a sender's bundles have lately taken, with the offset between the clocks, and as of when.
   std::map<Address, std::pair<Duration, Time>> quickest_;
+  std::vector<OutgoingBatch> outgoing_;
   bool has_workers_ = false;
+
   size_t batches_read_ = 0;  // In the last round.
   uint64_t overflows_seen_ = 0;
 };

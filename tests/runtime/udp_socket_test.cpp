@@ -137,6 +137,35 @@ TEST_F(UdpSocketTest, RetriesAnInterruptionAndDropsOnAFullBuffer) {
   EXPECT_EQ(next_datagrams(receiver_, 2), split(random_bytes(200, 3), 100));
 }
 
+TEST_F(UdpSocketTest, SendsAndReceivesManyBatchesAtOnceAndGoesOnPastOneThatIsRefused) {
+  constexpr size_t kBatches = 2 * UdpSocket::kMostAtOnce + 3;
+  constexpr size_t kRefused = 5;
+  UdpSocket sender(Address::ipv4(0, 0));
+  Datagrams contents(kBatches);
+  std::vector<iovec> pieces(kBatches);
+  std::vector<OutgoingBatch> outgoing;
+  for (size_t index = 0; index < kBatches; ++index) {
+    contents[index] = random_bytes(100 * index + 1, index);
+    pieces[index] = {contents[index].data(), contents[index].size()};
+    outgoing.push_back({Address::ipv4(0x7f000100 + index, 0).host, receiver_.address(), {&pieces[index], 1}, 1000});
+  }
+  outgoing[kRefused].to.port = 0;
+  EXPECT_FALSE(sender.send_many(outgoing));
+
+  room_.resize(UdpSocket::kMostAtOnce * UdpSocket::kReceiveRoom);
+  std::array<ReceivedBatch, UdpSocket::kMostAtOnce> slots;
+  for (size_t index = 0; index < kBatches;) {
+    pollfd readable{.fd = receiver_.descriptor(), .events = POLLIN};
+    ASSERT_EQ(poll(&readable, 1, 20'000), 1);
+    for (const ReceivedBatch& batch : receiver_.receive_many(room_, slots)) {
+      if (index == kRefused) ++index;
+      EXPECT_EQ(batch.from.host, outgoing[index].source);
+      EXPECT_EQ(split(batch.datagrams, batch.stride), split(contents[index++], 1000));
+    }
+  }
+  EXPECT_TRUE(receiver_.receive_many(room_, slots).empty());
+}
+
 TEST_F(UdpSocketTest, SkipsEmptyAndTruncatedDatagrams) {
   UdpSocket sender(loopback());
   sender.send(receiver_.address(), ByteSpan(), 0);

@@ -19,7 +19,7 @@ constexpr Duration kDelay = 10us;
 constexpr uint64_t kRun = 7;
 const Time kOrigin(100s);
 
-struct Delivery {
+struct Arrival {
   WorkerId source;
   WorkerId target;
   std::vector<std::vector<std::byte>> datagrams;
@@ -59,25 +59,27 @@ class Network : ForwarderOutlet {
 
   std::vector<int> numbers() const {
     std::vector<int> all;
-    for (const Delivery& delivery : deliveries) {
+    for (const Arrival& delivery : deliveries) {
       for (const auto& datagram : delivery.datagrams) all.push_back(static_cast<int>(datagram.back()));
     }
     return all;
   }
 
-  std::vector<Delivery> deliveries;
+  std::vector<Arrival> deliveries;
   std::vector<std::vector<std::byte>> bundles;
   std::vector<LinkSample> samples;
   std::function<Duration()> transit = [] { return Duration(); };
 
  private:
   Time now() override { return now_; }
-  void deliver(WorkerId source, WorkerId target, std::span<const iovec> pieces, size_t stride, Time due) override {
-    Delivery& delivery = deliveries.emplace_back(Delivery{source, target, {}, due - kOrigin, now_ - kOrigin});
-    for (const iovec& piece : pieces) {
-      EXPECT_TRUE(piece.iov_len == stride || (&piece == &pieces.back() && piece.iov_len < stride));
-      const auto* bytes = static_cast<const std::byte*>(piece.iov_base);
-      delivery.datagrams.emplace_back(bytes, bytes + piece.iov_len);
+  void deliver(std::span<const Delivery> batches) override {
+    for (const auto& [source, target, pieces, stride, due] : batches) {
+      Arrival& delivery = deliveries.emplace_back(Arrival{source, target, {}, due - kOrigin, now_ - kOrigin});
+      for (const iovec& piece : pieces) {
+        EXPECT_TRUE(piece.iov_len == stride || (&piece == &pieces.back() && piece.iov_len < stride));
+        const auto* bytes = static_cast<const std::byte*>(piece.iov_base);
+        delivery.datagrams.emplace_back(bytes, bytes + piece.iov_len);
+      }
     }
   }
   void relay(PartId to, ByteSpan bundle) override {
@@ -103,7 +105,7 @@ TEST(Forwarder, APacketTakesEachLinksTimeAndDelay) {
   network.send(0, 1, 1);
   network.run_for(1ms);
   ASSERT_EQ(network.deliveries.size(), 1);
-  const Delivery& delivery = network.deliveries.front();
+  const Arrival& delivery = network.deliveries.front();
   EXPECT_EQ(std::pair(delivery.source, delivery.target), std::pair(0U, 1U));
   EXPECT_EQ(delivery.at, 3 * (kPacketTime + kDelay));
   EXPECT_THAT(delivery.datagrams, ElementsAre(std::vector<std::byte>(kFull)));
@@ -134,7 +136,7 @@ TEST(Forwarder, ASharedLinkHoldsItsRateHoweverLateTheSwitchesWake) {
       network.run_for(3ms, step);
     }
     double packets = 0;
-    for (const Delivery& delivery : network.deliveries) {
+    for (const Arrival& delivery : network.deliveries) {
       ASSERT_GE(delivery.at, delivery.due);
       packets += static_cast<double>(delivery.datagrams.size());
     }

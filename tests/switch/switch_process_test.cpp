@@ -14,8 +14,13 @@ using namespace std::chrono_literals;
 
 const Address kLoopback = Address::ipv4(0x7f000001, 0);
 
+/// Whether the two switches are joined as on two hosts, by UDP, or as on one.
+class TwoSwitches : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(SwitchProcess, TwoSwitches, testing::Bool(),
+                         [](const auto& apart) { return apart.param ? "Apart" : "Together"; });
+
 // In slow motion the buffer lasts two seconds, so the queue stays full however busy the machine is.
-TEST(SwitchProcess, HoldsALinksRateWithinOnePercentOnRealSockets) {
+TEST_P(TwoSwitches, HoldALinksRateWithinOnePercentOnRealSockets) {
   constexpr double kSlow = 200;
   constexpr size_t kBatch = 4;
   constexpr size_t kFull = 1472;
@@ -29,12 +34,22 @@ TEST(SwitchProcess, HoldsALinksRateWithinOnePercentOnRealSockets) {
   std::vector<PartId> owners;
   for (const Link& link : scenario.links) owners.push_back(link.from.id);  // Worker n hangs off switch n.
   const std::vector<Address> trunks{a.trunk.address(), b.trunk.address()};
-  SwitchSetup setup{.owners = owners, .trunks = trunks, .worker_port = port, .slow = kSlow};
-  setup.origin = TransportClock(kSlow).now();
+  const std::vector<PartId> parts{0, 1};
+  const LocalTrunks together(scenario, owners, parts);
+  const std::array apart{LocalTrunks(scenario, owners, {&parts[0], 1}), LocalTrunks(scenario, owners, {&parts[1], 1})};
+  const Time origin = TransportClock(kSlow).now();
+  const auto setup = [&](PartId part) {
+    return SwitchSetup{.part = part,
+                       .owners = owners,
+                       .neighbours = (GetParam() ? apart[part] : together).end_of(part),
+                       .trunks = std::span(trunks).first(GetParam() ? trunks.size() : 0),
+                       .worker_port = port,
+                       .origin = origin,
+                       .slow = kSlow};
+  };
   SwitchTally tally;
-  SwitchProcess first(scenario, setup, a, tally);
-  setup.part = 1;
-  SwitchProcess second(scenario, setup, b, tally);
+  SwitchProcess first(scenario, setup(0), a, tally);
+  SwitchProcess second(scenario, setup(1), b, tally);
 
   // A busy machine can only delay a batch. So the least lag behind the link's rate, early and late, must agree.
   const Duration packet_time = Bytes(1500) / (scenario.nic / kSlow);

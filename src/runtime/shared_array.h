@@ -28,7 +28,8 @@ class SharedArray : public std::span<Item> {
   static size_t length_of(size_t count) { return std::max<size_t>(count, 1) * sizeof(Item); }
 
   static Item* map(size_t count) {
-    void* memory = ::mmap(nullptr, length_of(count), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    constexpr int kFlags = MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE;  // Items may leave most of their pages unused.
+    void* memory = ::mmap(nullptr, length_of(count), PROT_READ | PROT_WRITE, kFlags, -1, 0);
     if (memory == MAP_FAILED) throw errno_error("cannot map shared memory");
     return static_cast<Item*>(memory);
   }
