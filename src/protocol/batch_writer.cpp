@@ -11,8 +11,7 @@ constexpr size_t kSmallestLoan = 32 << 10;
 }  // namespace
 
 // The kernel segments a batch, so all its datagrams have the first one's size, except that the last may be shorter.
-BatchWriter::Sent BatchWriter::send(Outbox& outbox, Bytes packet_size, Bytes budget,
-                                    const ClosingFlags& closing_flags) {
+BatchWriter::Sent BatchWriter::send(Outbox& outbox, Bytes packet_size, Bytes budget, const AsksForAck& asks_for_ack) {
   SendQueue& queue = outbox.queue();
   const size_t framing = network_overhead(peer_);
   const auto longest = static_cast<uint32_t>(
@@ -37,8 +36,8 @@ BatchWriter::Sent BatchWriter::send(Outbox& outbox, Bytes packet_size, Bytes bud
     last = ++count == most || datagram < stride || !next || next->length + kDataOverhead > stride;
 
     const size_t on_wire = length + datagram + count * framing;
-    const uint8_t flags = (queue.is_end(fragment.message) ? kind::kEnd : 0) |
-                          (last ? closing_flags(Bytes(on_wire), next.has_value()) : 0);
+    const uint8_t flags = (queue.is_end(fragment.message) ? kind::kEnd : 0) | (last ? kind::kTimed : 0) |
+                          (last && asks_for_ack(Bytes(on_wire), next.has_value()) ? kind::kAckNow : 0);
     const PacketNumber number = recovery_.next_number();
     const ByteSpan message = queue.bytes_of(fragment.message);
     const DataContext covered{

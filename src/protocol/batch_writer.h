@@ -13,8 +13,8 @@ class Outbox;
 /// Seals a stream's next fragments into one batch of datagrams, and transmits it.
 class BatchWriter {
  public:
-  /// Gives the flags for a batch's last packet, from the batch's size on the wire and whether more data waits.
-  using ClosingFlags = std::function<uint8_t(Bytes batch, bool has_more)>;
+  /// Says whether a batch should be acknowledged at once, from its size on the wire and whether more data waits.
+  using AsksForAck = std::function<bool(Bytes batch, bool has_more)>;
   struct Sent {
     Time time;
     Bytes on_wire;
@@ -27,7 +27,7 @@ class BatchWriter {
   ~BatchWriter() { give_back_below(UINT64_MAX); }
 
   /// Sends IP packets of up to `packet_size`: one, and as many more as fit `budget`. The outbox must have a fragment.
-  Sent send(Outbox& outbox, Bytes packet_size, Bytes budget, const ClosingFlags& closing_flags);
+  Sent send(Outbox& outbox, Bytes packet_size, Bytes budget, const AsksForAck& asks_for_ack);
   /// Returns to the network the buffers whose packets have all been received or lost.
   void give_back_settled() { give_back_below(recovery_.settled_below()); }
 

@@ -5,25 +5,8 @@
 namespace taketurns {
 namespace {
 
-using namespace std::chrono_literals;
-
-constexpr Duration kLongestProbeInterval = 50ms;
-constexpr Duration kFirstSurveyGap = 3ms;
-constexpr size_t kSurveyDoublings = 9;
 // Urgent data beyond this much in flight waits, since it escapes congestion control.
 constexpr Bytes kUrgentWindow{16 << 10};
-// A batch holds the flow for a small part of the queue budget, or its bunching would drown the delay signal. But each
-// one costs the hosts as much as a large one, so a slow flow waits longer to send a few packets together.
-constexpr double kUsualBatch = 0.025;
-constexpr double kLongestBatch = 0.05;
-constexpr double kWorthwhilePackets = 4;
-// Late timers mean that the host is short of CPU, which fewer and larger batches relieve.
-constexpr double kBatchPerLateness = 8;
-constexpr double kBusyBatch = 0.12;
-constexpr double kWindowPerBatch = 0.5;
-// Acks then cost about 1% of the way back.
-constexpr double kPacketsPerAck = 4;
-constexpr double kWindowPerAck = 0.25;
 
 template <class Quantity>
 Quantity chosen_or(Quantity chosen, auto ask) {
@@ -52,11 +35,12 @@ OutboundSession::OutboundSession(Context& context, const Address& peer, const Gr
                             Bytes(kMaxBatchBytes + 28))),
       path_(nic_rate_, packet_size_.current()),
       controller_(make_controller({context.settings, nic_rate_, packet_size_.current(), path_, context.bursts})),
+      probes_(context.clock, path_, context.settings.queue_budget),
+      sizer_(context.clock, context.settings.queue_budget),
       timer_(context.clock, [this] { on_timer(); }),
       survey_(context.clock, [this] { survey(); }),
-      last_sent_(context.clock.now()),
-      last_active_(last_sent_) {
-  survey_.set(last_sent_ + kFirstSurveyGap);
+      last_active_(context.clock.now()) {
+  survey_.set(probes_.plan_survey());
 }
 
 OutboundSession::~OutboundSession() {
@@ -70,7 +54,7 @@ std::optional<ByteSpan> OutboundSession::open_reply(ByteSpan packet, FrameBuffer
       replies_.has(number) ? std::nullopt : opener_.open_frames(number, packet, room);
   if (!frames) return std::nullopt;
   replies_.add(number);
-  unanswered_since_.reset();
+  probes_.on_reply();
   return frames;
 }
 
@@ -115,7 +99,7 @@ void OutboundSession::on_lost(const SentPacket& packet) {
   if (outbox == nullptr) return;  // The receiver drops what belongs to no stream, which says nothing of the path.
   outbox->queue().on_lost(packet.fragment);
   if (!packet.urgent) controller_->on_lost(packet.sent, now);
-  if (unanswered_for() < kLongestProbeInterval) packet_size_.on_lost(Bytes(packet.size), packet.sent, now);
+  if (!probes_.path_is_silent()) packet_size_.on_lost(Bytes(packet.size), packet.sent, now);
 }
 
 void OutboundSession::on_found(const SentPacket& packet) { controller_->on_found(packet.sent); }
@@ -126,27 +110,24 @@ void OutboundSession::request(ByteSpan frames) {
   const auto size = static_cast<uint32_t>(length + network_overhead(peer_));
   const Time sent = context_.platform.network.transmit(peer_, length, length);
   recovery_.on_sent({.sent = sent, .size = size, .batch_size = size});
-  on_transmitted(sent, Bytes(size));
+  on_transmitted(sent, Bytes(size), false);
   loss_check_ = recovery_.detect_losses(context_.clock.now());
 }
 
-void OutboundSession::on_transmitted(Time sent, Bytes on_wire) {
-  last_sent_ = sent;
-  context_.clock.advance(last_sent_);
+void OutboundSession::on_transmitted(Time sent, Bytes on_wire, bool urgent) {
+  context_.clock.advance(sent);
   recovery_.latest().nic_wait = context_.nic.backlog();
-  context_.nic.on_sent(on_wire / nic_rate_, last_sent_);
-  if (!unanswered_since_) unanswered_since_ = context_.clock.awake();
+  context_.nic.on_sent(on_wire / nic_rate_, sent);
+  probes_.on_sent(sent, urgent);
 }
 
-// Small and large probes by turns, ever more rarely, look for the delay of the empty path.
 void OutboundSession::survey() {
-  if (!has_bulk_ && !unanswered_since_) {
+  if (!has_bulk_ && !probes_.awaits_reply()) {
     FrameBuffer padding;
     padding.fill(std::byte{0xff});  // No frame starts so, and the listener reads no further.
-    request(std::span(padding).first(surveys_ % 2 * padding.size()));
+    request(probes_.survey_is_large() ? ByteSpan(padding) : ByteSpan());
   }
-  const Duration gap = kFirstSurveyGap * (1 << std::min(++surveys_ / 4, kSurveyDoublings));
-  survey_.set(context_.clock.now() + gap);
+  survey_.set(probes_.plan_survey());
 }
 
 void OutboundSession::on_timer() {
@@ -165,7 +146,7 @@ void OutboundSession::plan() {
   const bool busy = has_bulk_ || recovery_.in_flight() > urgent_in_flight_;
   if (std::exchange(is_busy_, busy) != busy) context_.bursts.on_flow_busy(busy);
   if (has_bulk_ && !was_active && now - last_active_ > reply_time()) {
-    resuming_ = true;
+    sizer_.on_resume();
     controller_->on_resume(now, now - last_active_);
   }
   if (was_active || has_bulk_) last_active_ = now;
@@ -188,34 +169,19 @@ Time OutboundSession::bulk_allowed_at() const {
   return pacer_.free_at() - context_.nic.lead();
 }
 
-// A whole job waits for a barrier, and sending it again costs no more than asking after it.
-Time OutboundSession::urgent_due() const {
-  if (urgent_in_flight_ == Bytes()) return kNever;
-  const Duration patience =
-      path_.has_samples() ? path_.least_round_trip() + context_.settings.queue_budget : reply_time();
-  return last_urgent_ + std::max(patience + 2 * kLazyReply, std::min(unanswered_for() / 4, kLongestProbeInterval));
-}
+Time OutboundSession::urgent_due() const { return urgent_in_flight_ > Bytes() ? probes_.urgent_resend_due() : kNever; }
 
-// A probe finds the loss of the last packets sent. It also keeps a sender that is yielding aware of the queue.
 Time OutboundSession::probe_due() const {
-  const Duration backed_off = unanswered_since_ ? last_sent_ - (context_.clock.now() - unanswered_for()) : Duration{};
-  if (recovery_.in_flight() > Bytes()) {
-    const Duration lazy = since_ack_request_ > Bytes() ? kLazyReply : Duration{};
-    return last_sent_ + std::min(std::max(reply_time() + lazy, backed_off / 2), kLongestProbeInterval);
-  }
-  if (!has_bulk_ || allowance_.probe_interval == kForever || held_back_) return kNever;
-  const Time due = last_sent_ + std::max(allowance_.probe_interval, std::min(backed_off / 2, kLongestProbeInterval));
-  return due + allowance_.probe_interval / 2 < bulk_allowed_at() ? due : kNever;
+  if (recovery_.in_flight() > Bytes()) return probes_.tail_probe_due(sizer_.ack_is_lazy());
+  return has_bulk_ && !held_back_ ? probes_.queue_probe_due(allowance_.probe_interval, bulk_allowed_at()) : kNever;
 }
 
 void OutboundSession::take_turn() {
   if (Outbox* urgent = next_sender(true)) {
     send_batch(*urgent, kUrgentWindow - urgent_in_flight_);
-    last_urgent_ = last_sent_;
   } else if (Outbox* bulk = next_sender(false); bulk != nullptr && bulk_allowed_at() <= context_.clock.now()) {
     next_slot_ = bulk->binding().slot + size_t{1};
-    send_batch(*bulk, batch_size());
-    resuming_ = false;
+    send_batch(*bulk, sizer_.next_batch(allowance_.rate, room()));
   }
   plan();
 }
@@ -236,43 +202,14 @@ Bytes OutboundSession::window() const {
   return std::min(allowance_.window, std::max(receiver_window_, packet_size_.current() * 2));
 }
 
-Bytes OutboundSession::batch_size() const {
-  // One packet alone shows the path's delay for that size.
-  if (resuming_) return packet_size_.current();
-  const auto sent_in = [&](double budgets) { return allowance_.rate * context_.settings.queue_budget * budgets; };
-  const Bytes worthwhile = std::min(packet_size_.current() * kWorthwhilePackets, sent_in(kLongestBatch));
-  const Bytes affordable =
-      std::min(allowance_.rate * context_.clock.lateness() * kBatchPerLateness, sent_in(kBusyBatch));
-  return std::min(std::max({sent_in(kUsualBatch), worthwhile, affordable}), window() * kWindowPerBatch);
-}
-
 void OutboundSession::send_batch(Outbox& outbox, Bytes budget) {
   const auto [sent, on_wire] = writer_.send(outbox, packet_size_.current(), budget, [&](Bytes batch, bool has_more) {
-    return closing_flags(outbox, batch, has_more);
+    return outbox.urgent() ? sizer_.asks_for_urgent_ack(batch, kUrgentWindow)
+                           : sizer_.asks_for_ack(batch, has_more, room());
   });
-  on_transmitted(sent, on_wire);
+  on_transmitted(sent, on_wire, outbox.urgent());
   outbox.urgent() ? void(urgent_in_flight_ += on_wire) : pacer_.on_sent(on_wire, sent);
   outbox.on_queue_changed();
-}
-
-// For the last packet of a batch.
-uint8_t OutboundSession::closing_flags(const Outbox& outbox, Bytes batch, bool has_more) {
-  since_ack_request_ += batch;
-  const Bytes packet = packet_size_.current();
-  const Bytes stride = outbox.urgent() ? kUrgentWindow * 0.5
-                       : has_more      ? std::min(packet * kPacketsPerAck, window() * kWindowPerAck)
-                                       : std::min({packet, window() * 0.25, Bytes(4096)});
-  if (since_ack_request_ < stride) return kind::kTimed;
-  since_ack_request_ = {};
-  return kind::kTimed | kind::kAckNow;
-}
-
-Duration OutboundSession::reply_time() const {
-  return path_.has_samples() ? path_.round_trip_bound() + 2 * context_.clock.lateness() + 20us : 10ms;
-}
-
-Duration OutboundSession::unanswered_for() const {
-  return unanswered_since_ ? context_.clock.awake() - *unanswered_since_ : Duration{};
 }
 
 void OutboundSession::describe(FlowStatistics& statistics) const {

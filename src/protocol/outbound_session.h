@@ -2,11 +2,13 @@
 
 #include "control/controller.h"
 #include "protocol/arrivals.h"
+#include "protocol/batch_sizer.h"
 #include "protocol/batch_writer.h"
 #include "protocol/context.h"
 #include "protocol/loss_recovery.h"
 #include "protocol/pacer.h"
 #include "protocol/packet_size.h"
+#include "protocol/probe_schedule.h"
 #include "protocol/session_keys.h"
 
 namespace taketurns {
@@ -28,9 +30,8 @@ class OutboundSession final : private Nic::User, private LossRecovery::Observer 
   /// Works out what to do next, and when. Call it after anything that may change that.
   void plan();
 
-  Duration reply_time() const;
-  /// Since the first packet that went out after the last reply.
-  Duration unanswered_for() const;
+  Duration reply_time() const { return probes_.reply_time(); }
+  Duration unanswered_for() const { return probes_.unanswered_for(); }
   void describe(FlowStatistics& statistics) const;
 
  private:
@@ -43,13 +44,12 @@ class OutboundSession final : private Nic::User, private LossRecovery::Observer 
   void on_timer();
   Outbox* next_sender(bool urgent) const;
   Bytes window() const;
-  Bytes batch_size() const;
+  BatchSizer::Room room() const { return {packet_size_.current(), window()}; }
   Time bulk_allowed_at() const;
   Time probe_due() const;
   Time urgent_due() const;
   void send_batch(Outbox& outbox, Bytes budget);
-  uint8_t closing_flags(const Outbox& outbox, Bytes batch, bool has_more);
-  void on_transmitted(Time sent, Bytes on_wire);
+  void on_transmitted(Time sent, Bytes on_wire, bool urgent);
 
   Context& context_;
   const Address peer_;
@@ -66,23 +66,19 @@ class OutboundSession final : private Nic::User, private LossRecovery::Observer 
   std::unique_ptr<Controller> controller_;
   Allowance allowance_;
   Pacer pacer_;
+  ProbeSchedule probes_;
+  BatchSizer sizer_;
   Timer timer_;
   Timer survey_;
-  size_t surveys_ = 0;
 
   Bytes receiver_window_;
   Bytes urgent_in_flight_;
-  Bytes since_ack_request_;
   size_t next_slot_ = 0;
   bool has_bulk_ = false;
   bool is_busy_ = false;
   bool held_back_ = false;  // The receiver has said to wait.
-  bool resuming_ = true;    // No bulk data has gone out since the last pause.
-  Time last_sent_;
-  Time last_urgent_;
-  Time last_active_;  // When bulk data was last waiting or in flight.
+  Time last_active_;        // When bulk data was last waiting or in flight.
   Time loss_check_ = kNever;
-  std::optional<Time> unanswered_since_;
 };
 
 }  // namespace taketurns

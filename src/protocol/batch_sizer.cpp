@@ -1,0 +1,45 @@
+#include "protocol/batch_sizer.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace taketurns {
+namespace {
+
+// A batch holds the flow for a small part of the queue budget, or its bunching would drown the delay signal. But each
+// one costs the hosts as much as a large one, so a slow flow waits longer to send a few packets together.
+constexpr double kUsualBatch = 0.025;
+constexpr double kLongestBatch = 0.05;
+constexpr double kWorthwhilePackets = 4;
+// Late timers mean that the host is short of CPU, which fewer and larger batches relieve.
+constexpr double kBatchPerLateness = 8;
+constexpr double kBusyBatch = 0.12;
+constexpr double kWindowPerBatch = 0.5;
+// Acks then cost about 1% of the way back.
+constexpr double kPacketsPerAck = 4;
+constexpr double kWindowPerAck = 0.25;
+
+}  // namespace
+
+Bytes BatchSizer::next_batch(Rate rate, const Room& room) {
+  // One packet alone shows the path's delay for that size.
+  if (std::exchange(resuming_, false)) return room.packet;
+  const auto sent_in = [&](double budgets) { return rate * queue_budget_ * budgets; };
+  const Bytes worthwhile = std::min(room.packet * kWorthwhilePackets, sent_in(kLongestBatch));
+  const Bytes affordable = std::min(rate * clock_.lateness() * kBatchPerLateness, sent_in(kBusyBatch));
+  return std::min(std::max({sent_in(kUsualBatch), worthwhile, affordable}), room.window * kWindowPerBatch);
+}
+
+bool BatchSizer::asks_for_ack(Bytes batch, bool has_more, const Room& room) {
+  return passes(batch, has_more ? std::min(room.packet * kPacketsPerAck, room.window * kWindowPerAck)
+                                : std::min({room.packet, room.window * 0.25, Bytes(4096)}));
+}
+
+bool BatchSizer::passes(Bytes batch, Bytes between_acks) {
+  since_ack_request_ += batch;
+  if (since_ack_request_ < between_acks) return false;
+  since_ack_request_ = {};
+  return true;
+}
+
+}  // namespace taketurns

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "protocol/timer.h"
+
+namespace taketurns {
+
+/// Decides how much one flow sends in a batch, and after which batches it asks for an Ack.
+class BatchSizer {
+ public:
+  /// What a flow may use at the moment.
+  struct Room {
+    Bytes packet;
+    Bytes window;
+  };
+
+  BatchSizer(const Clock& clock, Duration queue_budget) : clock_(clock), queue_budget_(queue_budget) {}
+
+  /// There is bulk data again after a pause.
+  void on_resume() { resuming_ = true; }
+  /// The most that the batch of bulk data which goes out now may hold.
+  Bytes next_batch(Rate rate, const Room& room);
+
+  /// Counts a batch of bulk data, and says whether it should be acknowledged at once.
+  bool asks_for_ack(Bytes batch, bool has_more, const Room& room);
+  /// The same for urgent data, of which `window` may be in flight.
+  bool asks_for_urgent_ack(Bytes batch, Bytes window) { return passes(batch, window * 0.5); }
+  /// Whether the listener may sit on its Ack of the latest batch.
+  bool ack_is_lazy() const { return since_ack_request_ > Bytes(); }
+
+ private:
+  bool passes(Bytes batch, Bytes between_acks);
+
+  const Clock& clock_;
+  const Duration queue_budget_;
+  bool resuming_ = true;
+  Bytes since_ack_request_;
+};
+
+}  // namespace taketurns

@@ -1,0 +1,54 @@
+#include "protocol/probe_schedule.h"
+
+#include "protocol/context.h"
+
+namespace taketurns {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kLongestProbeInterval = 50ms;
+constexpr Duration kFirstSurveyGap = 3ms;
+constexpr size_t kSurveysPerDoubling = 4;
+constexpr size_t kSurveyDoublings = 9;
+
+}  // namespace
+
+void ProbeSchedule::on_sent(Time sent, bool urgent) {
+  last_sent_ = sent;
+  if (urgent) last_urgent_ = sent;
+  if (!unanswered_since_) unanswered_since_ = clock_.awake();
+}
+
+Duration ProbeSchedule::reply_time() const {
+  return path_.has_samples() ? path_.round_trip_bound() + 2 * clock_.lateness() + 20us : 10ms;
+}
+
+bool ProbeSchedule::path_is_silent() const { return unanswered_for() >= kLongestProbeInterval; }
+
+// Half the time from the first unanswered packet to the last.
+Duration ProbeSchedule::backoff() const {
+  return unanswered_since_ ? (last_sent_ - (clock_.now() - unanswered_for())) / 2 : Duration{};
+}
+
+Time ProbeSchedule::tail_probe_due(bool ack_is_lazy) const {
+  const Duration patience = reply_time() + (ack_is_lazy ? kLazyReply : Duration{});
+  return last_sent_ + std::min(std::max(patience, backoff()), kLongestProbeInterval);
+}
+
+Time ProbeSchedule::queue_probe_due(Duration interval, Time next_batch) const {
+  if (interval == kForever) return kNever;
+  const Time due = last_sent_ + std::max(interval, std::min(backoff(), kLongestProbeInterval));
+  return due + interval / 2 < next_batch ? due : kNever;
+}
+
+Time ProbeSchedule::urgent_resend_due() const {
+  const Duration patience = path_.has_samples() ? path_.least_round_trip() + queue_budget_ : reply_time();
+  return last_urgent_ + std::max(patience + 2 * kLazyReply, std::min(unanswered_for() / 4, kLongestProbeInterval));
+}
+
+Time ProbeSchedule::plan_survey() {
+  return clock_.now() + kFirstSurveyGap * (1 << std::min(surveys_planned_++ / kSurveysPerDoubling, kSurveyDoublings));
+}
+
+}  // namespace taketurns
