@@ -2,9 +2,12 @@
 
 #include <algorithm>
 #include <cmath>
+#include <deque>
 #include <map>
 
 #include "launch/demand.h"
+#include "launch/slicing.h"
+#include "scenario/load.h"
 
 namespace taketurns {
 namespace {
@@ -13,66 +16,88 @@ namespace {
 constexpr double kMostWorkPerPart = 0.45;
 /// A port between switches costs this much more when its bundles cross a network.
 constexpr double kNetworkCost = 2;
+/// CPU seconds that each end of a real network spends on a packet and its share of the acknowledgements.
+constexpr double kCrossingPerPacket = 6e-6;
 
 /// A worker with its two links, or one link between switches.
 struct Piece {
   LinkId link;  // Leaves a switch.
-  int64_t host_work;
+  double host_work;
   double part_work;
 };
 
-/// Whole numbers, so that no processor's rounding can move a piece.
-int64_t in_millionths(double cores) { return 1 + static_cast<int64_t>(std::min(cores, 1e6) * 1e6); }
-
-/// In an order that keeps those which exchange packets close: each switch's own, with the ports that lead to it from
-/// switches that have no workers.
+/// In the order in which packets pass: for each switch, the ports that lead to it from switches that have no workers,
+/// then its workers, and then its own ports. A cut anywhere in a rack is then crossed by only one link's worth of a
+/// ring.
 std::vector<Piece> list_pieces(const Scenario& scenario, bool crosses_network) {
   const CpuDemand demand = cpu_demand(scenario);
-  std::vector<std::vector<Piece>> near(scenario.switches.size());
+  std::vector<std::deque<Piece>> near(scenario.switches.size());
+  std::vector<bool> has_workers(near.size());
   for (WorkerId id = 0; id < scenario.workers.size(); ++id) {
     const Worker& worker = scenario.workers[id];
     const double ports = demand.ports[worker.uplink] + demand.ports[worker.downlink];
-    near[worker.attached_to].push_back({worker.downlink, in_millionths(demand.workers[id] + ports), ports});
+    near[worker.attached_to].push_back({worker.downlink, demand.workers[id] + ports, ports});
+    has_workers[worker.attached_to] = true;
   }
-  std::vector<bool> has_workers;
-  has_workers.reserve(near.size());
-  for (const auto& pieces : near) has_workers.push_back(!pieces.empty());
-  for (LinkId id = 0; id < scenario.links.size(); ++id) {
+  for (LinkId id = 0; id < scenario.trunk_count(); ++id) {
     const Link& link = scenario.links[id];
-    if (link.from.is_worker || link.to.is_worker) continue;
-    const double work = demand.ports[id] * (crosses_network ? kNetworkCost : 1);
+    const Piece port{id, demand.ports[id], demand.ports[id] * (crosses_network ? kNetworkCost : 1)};
     const bool follows_target = !has_workers[link.from.id] && has_workers[link.to.id];
-    near[follows_target ? link.to.id : link.from.id].push_back({id, in_millionths(work), work});
+    follows_target ? near[link.to.id].push_front(port) : near[link.from.id].push_back(port);
   }
   std::vector<Piece> pieces;
   for (const auto& own : near) pieces.insert(pieces.end(), own.begin(), own.end());
   return pieces;
 }
 
-/// A piece cannot be split, so one that is more than a host's share counts as just that. Returns the sum.
-int64_t cap_at_one_host(std::vector<Piece>& pieces, size_t hosts) {
-  constexpr int kRounds = 20;
-  int64_t total = 0;
-  for (int round = 0; round <= kRounds; ++round) {
-    const int64_t share = round == 0 ? INT64_MAX : 1 + total / static_cast<int64_t>(std::min(hosts, pieces.size()));
-    total = 0;
-    for (Piece& piece : pieces) total += piece.host_work = std::min(piece.host_work, share);
+/// Cores that each end would spend on what one piece hands to another, by their places in the list.
+std::map<std::pair<size_t, size_t>, double> crossing_work(const Scenario& scenario, const std::vector<Piece>& pieces) {
+  std::vector<size_t> piece_of(scenario.links.size());
+  for (size_t index = 0; index < pieces.size(); ++index) piece_of[pieces[index].link] = index;
+  for (const Worker& worker : scenario.workers) piece_of[worker.uplink] = piece_of[worker.downlink];
+  const std::vector<Rate> offered = offered_load(scenario).links;
+  std::map<std::pair<size_t, size_t>, double> work;
+  for (const Job& job : scenario.jobs) {
+    for (const Flow& flow : job.flows) {
+      const Rate rate = std::min(offered[flow.route.front()], scenario.nic) * flow.part;
+      const double packets = rate.bytes_per_second() / static_cast<double>(scenario.mtu.count());
+      for (size_t hop = 1; hop < flow.route.size(); ++hop) {
+        work[{piece_of[flow.route[hop - 1]], piece_of[flow.route[hop]]}] += packets * kCrossingPerPacket;
+      }
+    }
   }
-  return total;
+  return work;
+}
+
+/// Where each host's pieces begin, and then the list's end.
+std::vector<size_t> share_out(const Scenario& scenario, const std::vector<Piece>& pieces, size_t hosts) {
+  if (hosts == 1) return {0, pieces.size()};
+  const auto crossings = crossing_work(scenario, pieces);
+  double total = 1e-9;
+  for (const Piece& piece : pieces) total += piece.host_work;
+  for (const auto& [ends, work] : crossings) total += 2 * work;
+  const auto whole = [&](double work) { return static_cast<int64_t>(work / total * (kMostLineCost / 2.0)); };
+
+  std::vector<PieceCosts> line;
+  line.reserve(pieces.size());
+  for (const Piece& piece : pieces) line.push_back({1 + whole(piece.host_work)});
+  for (const auto& [ends, work] : crossings) {
+    line[ends.first].apart[ends.second] += whole(work);
+    line[ends.second].apart[ends.first] += whole(work);
+  }
+  return slice_evenly(line, hosts);
 }
 
 }  // namespace
 
 Placement place(const Scenario& scenario, size_t hosts, double slow) {
-  std::vector<Piece> pieces = list_pieces(scenario, hosts > 1);
-  const int64_t total = cap_at_one_host(pieces, hosts);
+  const std::vector<Piece> pieces = list_pieces(scenario, hosts > 1);
+  const std::vector<size_t> cuts = share_out(scenario, pieces, hosts);
   std::map<std::pair<HostIndex, SwitchId>, std::vector<Piece>> groups;
-  int64_t before = 0;
-  for (const Piece& piece : pieces) {
-    const auto host =
-        static_cast<HostIndex>((before + piece.host_work / 2) / (1 + total / static_cast<int64_t>(hosts)));
-    groups[{host, scenario.links[piece.link].from.id}].push_back(piece);
-    before += piece.host_work;
+  for (HostIndex host = 0; host < hosts; ++host) {
+    for (size_t index = cuts[host]; index < cuts[host + 1]; ++index) {
+      groups[{host, scenario.links[pieces[index].link].from.id}].push_back(pieces[index]);
+    }
   }
 
   Placement placement{{}, std::vector<PartId>(scenario.links.size()), std::vector<HostIndex>(scenario.workers.size())};

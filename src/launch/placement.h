@@ -24,7 +24,7 @@ struct Placement {
   std::vector<HostIndex> hosts;  ///< By WorkerId.
 };
 
-/// Gives the hosts equal work, keeps neighbours together, and splits any switch that would keep a core busy.
+/// Gives the hosts equal work, keeps traffic between them low, and splits any switch that would keep a core busy.
 Placement place(const Scenario& scenario, size_t hosts, double slow);
 
 }  // namespace taketurns

@@ -70,6 +70,34 @@ TEST(Placement, HostsGetEqualWorkAndTalkToFewOthers) {
   }
 }
 
+// A host that relays a ring's link twice is the first whose network falls behind.
+TEST(Placement, NoHostCarriesMoreThanOneLinkOfARingEachWay) {
+  const Scenario scenario = shipped_scenario("larchmont");
+  for (const size_t hosts : {2, 8, 50, 57, 64, 128, 256, 1000}) {
+    const Placement placement = place(scenario, hosts, 8);
+    std::vector<size_t> sent(hosts);
+    std::vector<size_t> received(hosts);
+    size_t crossings = 0;
+    for (const Job& job : scenario.jobs) {
+      for (const Flow& flow : job.flows) {
+        const auto host_of = [&](size_t hop) { return placement.parts[placement.owners[flow.route[hop]]].host; };
+        for (size_t hop = 1; hop < flow.route.size(); ++hop) {
+          if (host_of(hop - 1) == host_of(hop)) continue;
+          ++sent[host_of(hop - 1)];
+          ++received[host_of(hop)];
+          ++crossings;
+        }
+      }
+    }
+    EXPECT_LE(*std::max_element(sent.begin(), sent.end()), scenario.jobs.size()) << hosts;
+    EXPECT_LE(*std::max_element(received.begin(), received.end()), scenario.jobs.size()) << hosts;
+    EXPECT_LE(crossings, 2.1 * 3000) << hosts;
+    std::set<HostIndex> used;
+    for (const Part& part : placement.parts) used.insert(part.host);
+    EXPECT_EQ(used.size(), hosts);
+  }
+}
+
 TEST(Demand, ASmallerMachineNeedsMoreSlowMotion) {
   const Scenario scenario = shipped_scenario("larchmont");
   const Bytes plenty(int64_t{1} << 40);

@@ -1,0 +1,75 @@
+#include "launch/slicing.h"
+
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
+namespace taketurns {
+namespace {
+
+using Line = std::vector<PieceCosts>;
+
+/// A piece cannot be split, so one that is more than a slice's share counts as just that.
+std::vector<int64_t> work_capped_at_one_slice(const Line& line, size_t slices) {
+  constexpr int kRounds = 20;
+  std::vector<int64_t> work;
+  work.reserve(line.size());
+  for (const PieceCosts& piece : line) work.push_back(piece.work);
+  for (int round = 0; round < kRounds; ++round) {
+    const int64_t share =
+        1 + std::reduce(work.begin(), work.end()) / static_cast<int64_t>(std::min(slices, line.size()));
+    for (int64_t& own : work) own = std::min(own, share);
+  }
+  return work;
+}
+
+std::vector<size_t> slice_by_work_alone(const Line& line, size_t slices) {
+  const std::vector<int64_t> work = work_capped_at_one_slice(line, slices);
+  const int64_t total = std::reduce(work.begin(), work.end());
+  std::vector<size_t> cuts{0};
+  int64_t before = 0;
+  for (size_t piece = 0; piece < line.size(); before += work[piece++]) {
+    cuts.resize(1 + (before + work[piece] / 2) * static_cast<int64_t>(slices) / total, piece);
+  }
+  cuts.resize(slices + 1, line.size());
+  return cuts;
+}
+
+/// What a slice from `begin` to `end` pays more once it takes in `piece`.
+int64_t cost_of_joining(const PieceCosts& piece, size_t begin, size_t end) {
+  int64_t cost = piece.work;
+  for (const auto& [other, traffic] : piece.apart) cost += begin <= other && other < end ? -traffic : traffic;
+  return cost;
+}
+
+/// The cut between two slices that gives the least sum of squared costs, which favours both balance and little traffic.
+size_t best_cut(const Line& line, size_t begin, size_t present, size_t end) {
+  std::vector<int64_t> squares(end - begin + 1);
+  int64_t left = 0;
+  int64_t right = 0;
+  for (size_t count = 1; count <= end - begin; ++count) {
+    left += cost_of_joining(line[begin + count - 1], begin, begin + count);
+    right += cost_of_joining(line[end - count], end - count, end);
+    squares[count] += left * left;
+    squares[end - begin - count] += right * right;
+  }
+  const auto least = std::min_element(squares.begin(), squares.end());
+  return *least < squares[present - begin] ? begin + (least - squares.begin()) : present;
+}
+
+}  // namespace
+
+std::vector<size_t> slice_evenly(const Line& line, size_t slices) {
+  constexpr int kMostSweeps = 100;
+  std::vector<size_t> cuts = slice_by_work_alone(line, slices);
+  bool has_moved = true;
+  for (int sweep = 0; sweep < kMostSweeps && std::exchange(has_moved, false); ++sweep) {
+    for (size_t cut = 1; cut < slices; ++cut) {
+      const size_t best = best_cut(line, cuts[cut - 1], cuts[cut], cuts[cut + 1]);
+      has_moved |= std::exchange(cuts[cut], best) != best;
+    }
+  }
+  return cuts;
+}
+
+}  // namespace taketurns
