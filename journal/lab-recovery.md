@@ -39,10 +39,30 @@ A sender that has lost its disk needs none of this. It queues its history again,
   middle of the next compute. Now it ends when the first worker resumes.
 - The audit wanted a stall 1.25 s after a kill, but a switch that wakes from a pause delivers a dead worker's packets.
 
-What is left is in "Limits" in docs/audit.md: true records that the rules take for false. In 6,000 fresh scenarios there
-were 15, and no broken delivery or hung job.
-A roll call before any late hand-over would remove the commonest, a burst inside another worker's outage. It would add a round to
-the barrier for the record's sake alone, and was left out.
+After those fixes, 6,000 fresh scenarios had 15 record faults, and no broken delivery or hung job. I took them all for true
+records that the rules misjudge. That was wrong: a wider search, over every key of the format and judged by a separate
+program, traced most of them to five causes that could be removed.
+
+| seen as | cause | now |
+| --- | --- | --- |
+| a burst during its outage | The last worker came back while another, whose part was done, was still down. | A worker that is behind calls the roll. |
+| nothing from the start on | The first hand-over waited for every handshake, which could outlast a short run. | A worker that was there at its job's start has nothing to learn, and hands over on time. |
+| a burst up to 368x its fair share | A `pairs` job's barrier crossed a cut that none of its flows did: 25 of 600 scenarios, in a family with many pairs inside one rack. | Such barrier messages bypass the trunks. |
+| a burst 3 to 6x its fair share, after a rollback | The disks' copy caught the job in mid-burst. It repeated that part with no row, and the next row held two computes. | The failed row lasts until the job begins a whole iteration. |
+| a link over its rate | Not a lost barrier, as I had assumed. An endpoint whose expected turn to send had lapsed read nothing until its next timer, up to 50 ms later. | See `is_pacing()`. |
+
+The roll call is one more pair of levels in the barrier's message: the latest call known, and the latest that all neighbours
+have echoed. A call is named by its time in tenths of a second, so the workers of a large job share one, and an answer that a
+pause has made stale is seen to be. It is made 125 ms before the hand-over, so it costs a healthy job nothing. Asking whether
+any stream is stalled would have needed no messages, but a stall takes up to 1 s to show and the rule allows 0.5 s.
+
+For the barrier I first built a detour over cables that no event hits. It cured the leaf-spine cases with two spines, and none
+with one, so the bypass replaced it. Counting compute from the burst's true end would hide every late barrier, and with it a
+real cost, so it was not built.
+
+Of 6,000 fresh scenarios, one then had a fault, from the last cause above. What remains is in "Limits" in docs/audit.md. "Slow to
+recover" cannot be cured in the record: a burst that was already over its bound when the outage came is misjudged whether its
+row is kept, cut short or left out.
 
 ## The record
 

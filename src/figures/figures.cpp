@@ -20,6 +20,9 @@ Duration time_taken(const Scenario& scenario, const Burst& burst) {
   return burst.end - std::min(burst.start, latest_start) - scenario.buffer;
 }
 
+/// The worst is negative if every burst took under one buffer time, so the first must replace the zero.
+void keep_worst(double& worst, double ratio, size_t before) { worst = before == 0 ? ratio : std::max(worst, ratio); }
+
 void count(const Job& job, const Burst& burst, const BurstFigures& figures, Bounds& bounds) {
   if (figures.excused) {
     ++bounds.excused;
@@ -27,13 +30,12 @@ void count(const Job& job, const Burst& burst, const BurstFigures& figures, Boun
   }
   bounds.failed_without_cause += !burst.ok;
   if (job.has_own_policy) {
-    bounds.own_policy_worst_over_equal_share =
-        std::max(bounds.own_policy_worst_over_equal_share, figures.over_equal_share());
+    keep_worst(bounds.own_policy_worst_over_equal_share, figures.over_equal_share(), bounds.with_own_policy++);
     return;
   }
+  keep_worst(bounds.worst_over_equal_share, figures.over_equal_share(), bounds.judged);
+  keep_worst(bounds.worst_over_replay, figures.over_replay(), bounds.judged);
   ++bounds.judged;
-  bounds.worst_over_equal_share = std::max(bounds.worst_over_equal_share, figures.over_equal_share());
-  bounds.worst_over_replay = std::max(bounds.worst_over_replay, figures.over_replay());
   bounds.over_equal_share_bound += figures.over_equal_share() > kShareBound;
   bounds.over_replay_bound += figures.over_replay() > kShareBound;
 }

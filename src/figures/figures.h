@@ -23,10 +23,11 @@ struct BurstFigures {
   double over_replay() const { return to_seconds(took) / to_seconds(replay); }
 };
 
-/// Of the bursts that are not excused. Jobs with a policy of their own count only in the last.
+/// Of the bursts that are not excused. Jobs with a policy of their own are not among the judged.
 struct Bounds {
   size_t judged = 0;
   size_t excused = 0;
+  size_t with_own_policy = 0;
   size_t failed_without_cause = 0;
   double worst_over_equal_share = 0;
   double worst_over_replay = 0;

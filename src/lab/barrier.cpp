@@ -24,6 +24,8 @@ uint32_t hub_of(const Job& job) {
   return static_cast<uint32_t>(Random(0).branch(job.name).below(job.worker_count));
 }
 
+uint32_t roll_at(Duration time) { return 1 + std::max(time, Duration(0)) / std::chrono::milliseconds(100); }
+
 std::string stream_name(uint32_t from, uint32_t to) { return fmt::format("barrier-{}-{}", from, to); }
 
 }  // namespace
@@ -70,6 +72,13 @@ void Barrier::begin_generation(uint64_t generation) {
   advance();
 }
 
+void Barrier::call_roll(Duration time) {
+  roll_ = std::max(roll_, roll_at(time));
+  advance();
+}
+
+bool Barrier::is_roll_answered(Duration time) const { return roll_answered_ >= roll_at(time); }
+
 void Barrier::open_to(Neighbour& neighbour) {
   SenderOptions options;
   options.urgent = true;
@@ -99,7 +108,9 @@ void Barrier::open_from(Neighbour& neighbour) {
 }
 
 void Barrier::listen(Neighbour& neighbour) {
-  const auto shown = [this] { return std::tuple(generation_, iteration_, is_in_touch(), has_gathered_); };
+  const auto shown = [this] {
+    return std::tuple(generation_, iteration_, is_in_touch(), has_gathered_, roll_answered_);
+  };
   const auto before = shown();
   while (const std::optional<Message> message = neighbour.from->receive()) {
     neighbour.from->commit(message->end);  // Else the sender keeps asking for it.
@@ -107,6 +118,9 @@ void Barrier::listen(Neighbour& neighbour) {
     if (message->payload.bytes.size() != sizeof status) continue;
     std::memcpy(&status, message->payload.bytes.data(), sizeof status);
     if (!std::exchange(neighbour.is_heard, true)) --unheard_;
+    neighbour.roll = status.roll;
+    neighbour.roll_echoed = status.roll_echoed;
+    roll_ = std::max(roll_, neighbour.roll);
     if (status.generation > generation_) adopt(status.generation);
     if (status.generation == generation_) {
       neighbour.has_joined = true;
@@ -128,8 +142,18 @@ void Barrier::adopt(uint64_t generation) {
   }
 }
 
+void Barrier::count_roll() {
+  if (roll_answered_ == roll_) return;
+  roll_echoed_ = roll_answered_ = roll_;
+  for (const Neighbour& neighbour : neighbours_) {
+    roll_echoed_ = std::min(roll_echoed_, neighbour.roll);
+    roll_answered_ = std::min(roll_answered_, neighbour.roll_echoed);
+  }
+}
+
 /// Passes the barrier if it can, and tells the neighbours whatever they are waiting to hear.
 void Barrier::advance() {
+  count_roll();
   held_ = std::max(held_, iteration_);
   if (!is_spoke_) {
     uint64_t least = receives_ ? held_ : UINT64_MAX;
@@ -141,14 +165,14 @@ void Barrier::advance() {
                                                  [](const Neighbour& neighbour) { return neighbour.has_joined; });
   }
   if (is_hub_ && !is_in_touch()) return;  // The spokes take its word for the whole job.
-  const std::tuple news(generation_, has_gathered_, is_hub_ ? iteration_ : receives_ ? held_ : 0);
+  const std::tuple news(generation_, has_gathered_, is_hub_ ? iteration_ : receives_ ? held_ : 0, roll_, roll_echoed_);
   if (std::exchange(told_, news) == news) return;
   for (Neighbour& neighbour : neighbours_) tell(neighbour);
 }
 
 void Barrier::tell(Neighbour& neighbour) {
   if (!neighbour.to || neighbour.to->state() == StreamState::failed) return;
-  const Status status{generation_, iteration_, held_, has_gathered_};
+  const Status status{generation_, iteration_, held_, has_gathered_, roll_, roll_echoed_};
   neighbour.to->send(Payload::copy_of(std::as_bytes(std::span(&status, 1))));
 }
 

@@ -37,12 +37,19 @@ class Barrier {
   void report(uint64_t held, uint64_t iteration);
   void begin_generation(uint64_t generation);
 
+  /// Asks whether the whole job is up at this scenario time. Calls made within about 100 ms share their answers.
+  void call_roll(Duration time);
+  /// Since that call, every worker has been heard by all its neighbours.
+  bool is_roll_answered(Duration time) const;
+
  private:
   struct Status {
     uint64_t generation = 0;
     uint64_t iteration = 0;
     uint64_t held = 0;
-    uint64_t has_gathered = 0;
+    uint64_t has_gathered : 2 = 0;
+    uint64_t roll : 31 = 0;         // The latest call that the sender knows of,
+    uint64_t roll_echoed : 31 = 0;  // and the latest that it has heard of from all its neighbours.
   };
 
   struct Neighbour {
@@ -51,6 +58,8 @@ class Barrier {
     bool is_heard = false;
     bool has_joined = false;
     uint64_t held = 0;
+    uint32_t roll = 0;
+    uint32_t roll_echoed = 0;
     std::unique_ptr<SendStream> to;
     std::unique_ptr<ReceiveStream> from;
   };
@@ -59,6 +68,7 @@ class Barrier {
   void open_from(Neighbour& neighbour);
   void listen(Neighbour& neighbour);
   void adopt(uint64_t generation);
+  void count_roll();
   void advance();
   void tell(Neighbour& neighbour);
 
@@ -76,7 +86,11 @@ class Barrier {
   uint64_t iteration_ = 0;
   uint64_t held_ = 0;
   bool has_gathered_ = false;
-  std::optional<std::tuple<uint64_t, bool, uint64_t>> told_;  // Of what the neighbours last got, the part they wait on.
+  uint32_t roll_ = 0;
+  uint32_t roll_echoed_ = 0;
+  uint32_t roll_answered_ = 0;
+  // Of what the neighbours last got, the part they wait on.
+  std::optional<std::tuple<uint64_t, bool, uint64_t, uint32_t, uint32_t>> told_;
 };
 
 }  // namespace taketurns

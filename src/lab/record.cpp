@@ -90,7 +90,11 @@ class JobRecorder {
     const auto turn = std::find_if(resumptions_.begin(), resumptions_.end(), [&](const LogEntry* entry) {
       return entry->time > start && entry->generation == next.first && entry->iteration <= next.second;
     });
-    if (turn != resumptions_.end()) add_row(pending->first, start, (*turn)->time, false);
+    if (turn == resumptions_.end()) return;
+    // Disks that were put back to the middle of a burst make the job repeat a part of it, which is no row's time.
+    const auto part = open_.find({next.first, next.second - 1});
+    const Duration part_end = part == open_.end() ? Duration::min() : latest(part->second.held);
+    add_row(pending->first, start, std::max((*turn)->time, std::min(part_end, next_start)), false);
   }
 
   /// Marks of the next burst stay, since on many hosts the order of times is only as good as their clocks.

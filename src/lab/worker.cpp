@@ -7,6 +7,7 @@
 #include "lab/barrier.h"
 #include "lab/files.h"
 #include "lab/flow_ends.h"
+#include "lab/roll_call.h"
 
 namespace taketurns {
 namespace {
@@ -30,11 +31,12 @@ class SyntheticWorker::Implementation {
         generation_(setup_.generation.value),
         barrier_(
             transport, job_, rank_, [this](uint32_t rank) { return address_of(rank); }, generation_,
-            [this] { step(); }) {
+            [this] { step(); }),
+        roll_call_(scenario, job_, barrier_, now()) {
     note(LogKind::started);
     if (!setup_.durable) note(LogKind::ephemeral);
     open_flows();
-    transport_.call_at(setup_.origin + job_.stop, [this] {
+    at(job_.stop, [this] {
       has_stopped_ = true;
       step();
     });
@@ -42,6 +44,9 @@ class SyntheticWorker::Implementation {
   }
 
  private:
+  Duration now() const { return transport_.now() - setup_.origin; }
+  void at(Duration time, std::function<void()> action) { transport_.call_at(setup_.origin + time, std::move(action)); }
+  const Step& step_of(uint64_t iteration) const { return job_.steps[iteration % job_.steps.size()]; }
   Address address_of(uint32_t rank) const { return setup_.address_of(job_.first_worker + rank); }
 
   void note(LogKind kind) {
@@ -67,15 +72,15 @@ class SyntheticWorker::Implementation {
     if (barrier_.generation() != generation_) return soon(&Implementation::change_generation);
     report_to_barrier();
     if (barrier_.is_in_touch() && has_lost_history()) return soon(&Implementation::give_up_generation);
-    const bool may_compute = barrier_.has_gathered() || transport_.now() <= setup_.origin + job_.start;
+    const bool may_compute = barrier_.has_gathered() || now() <= job_.start;
     if (may_compute && iteration_ != barrier_.iteration()) begin_iteration();
-    if (is_computed_ && barrier_.is_in_touch()) hand_over();
+    if (is_computed_ && roll_call_.allows_hand_over(now())) hand_over();
     if (has_stopped_ && !has_finished_) finish_if_drained();
   }
 
   /// For what destroys flows, one of which may be calling.
   void soon(void (Implementation::*action)()) {
-    transport_.call_at(transport_.now(), [this, action] { (this->*action)(); });
+    at(now(), [this, action] { (this->*action)(); });
   }
 
   void report_to_barrier() {
@@ -132,9 +137,16 @@ class SyntheticWorker::Implementation {
     for (Outflow& flow : outflows_) flow.queue_before(iteration);
     if (setup_.on_progress) setup_.on_progress(iteration);
 
-    const Time computed = std::max(transport_.now(), setup_.origin + job_.start) + compute_time(iteration);
+    const Duration begun = std::max(now(), job_.start);
+    const Duration computed = begun + compute_time(iteration);
     if (outflows_.empty() || is_too_late(computed, iteration)) return;
-    transport_.call_at(computed + lateness(iteration, rank_), [this, compute = compute_] {
+    const Duration ready = computed + lateness(iteration, rank_);
+    if (const std::optional<Duration> call_time = roll_call_.on_compute(begun, ready)) {
+      at(*call_time, [this, compute = compute_] {
+        if (compute == compute_) roll_call_.call(now());
+      });
+    }
+    at(ready, [this, compute = compute_] {
       if (compute != compute_) return;
       is_computed_ = true;
       step();
@@ -143,7 +155,7 @@ class SyntheticWorker::Implementation {
 
   Duration compute_time(uint64_t iteration) const {
     const double jitter = draws_.branch("jitter", iteration).gaussian() * to_seconds(job_.jitter);
-    return std::max(job_.steps[iteration % job_.steps.size()].compute + from_seconds(jitter), Duration(0));
+    return std::max(step_of(iteration).compute + from_seconds(jitter), Duration(0));
   }
 
   Duration lateness(uint64_t iteration, uint32_t rank) const {
@@ -152,16 +164,16 @@ class SyntheticWorker::Implementation {
   }
 
   /// Goes by the job's latest worker, so that all its workers decide alike.
-  bool is_too_late(Time computed, uint64_t iteration) const {
-    const Time stop = setup_.origin + job_.stop;
-    if (computed + 9 * job_.skew <= stop) return false;  // No Gaussian draw exceeds 8.6.
+  bool is_too_late(Duration computed, uint64_t iteration) const {
+    if (computed + 9 * job_.skew <= job_.stop) return false;  // No Gaussian draw exceeds 8.6.
     return std::any_of(job_.flows.begin(), job_.flows.end(),
-                       [&](const Flow& flow) { return computed + lateness(iteration, flow.source) > stop; });
+                       [&](const Flow& flow) { return computed + lateness(iteration, flow.source) > job_.stop; });
   }
 
   void hand_over() {
     is_computed_ = false;
-    if (transport_.now() > setup_.origin + job_.stop) return;
+    if (now() > job_.stop) return;
+    roll_call_.on_hand_over(now(), step_of(barrier_.iteration()));
     Bytes total;
     for (const Outflow& flow : outflows_) total += flow.unqueued_before(barrier_.iteration() + 1);
     if (total > Bytes(0)) transport_.declare_burst(total);
@@ -185,6 +197,7 @@ class SyntheticWorker::Implementation {
 
   uint64_t generation_;  // Of the open flows.
   Barrier barrier_;
+  RollCall roll_call_;
   std::deque<Outflow> outflows_;
   std::deque<Inflow> inflows_;
 

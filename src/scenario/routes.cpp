@@ -54,6 +54,21 @@ Route Routes::between(const Scenario& scenario, const Worker& source, const Work
   return hashed_route(own.connects(source.attached_to, target.attached_to) ? own : everywhere_, source, target);
 }
 
+Route Routes::or_bypass(const Scenario& scenario, const Worker& source, const Worker& target) const {
+  Route route = between(scenario, source, target);
+  const auto hits_route = [&](const Event& event) {
+    return std::any_of(route.begin() + 1, route.end() - 1, [&](LinkId link) {
+      return std::count(event.links.begin(), event.links.end(), link) > 0 ||
+             std::binary_search(event.switches.begin(), event.switches.end(), scenario.links[link].to.id);
+    });
+  };
+  if (std::none_of(scenario.events.begin(), scenario.events.end(), hits_route) ||
+      within_job(scenario, source.job).connects(source.attached_to, target.attached_to)) {
+    return route;
+  }
+  return {source.uplink, target.downlink};
+}
+
 const Router& Routes::within_job(const Scenario& scenario, JobId job) const {
   const std::scoped_lock lock(mutex_);
   if (const auto known = within_jobs_.find(job); known != within_jobs_.end()) return known->second;

@@ -17,6 +17,8 @@ class Routes {
   Route for_flow(const Worker& source, const Worker& target) const;
   /// See Scenario::route().
   Route between(const Scenario& scenario, const Worker& source, const Worker& target) const;
+  /// See Scenario::route_or_bypass().
+  Route or_bypass(const Scenario& scenario, const Worker& source, const Worker& target) const;
 
  private:
   const Router& within_job(const Scenario& scenario, JobId job) const;

@@ -50,6 +50,10 @@ std::string Scenario::link_name(LinkId link) const {
 
 Route Scenario::route(WorkerId from, WorkerId to) const { return routes->between(*this, workers[from], workers[to]); }
 
+Route Scenario::route_or_bypass(WorkerId from, WorkerId to) const {
+  return routes->or_bypass(*this, workers[from], workers[to]);
+}
+
 Port Scenario::make_port(LinkId link) const {
   return {links[link].rate, buffer, delay, Random(seed).branch("port", link)};
 }

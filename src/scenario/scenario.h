@@ -160,8 +160,11 @@ struct Scenario {
   std::string link_name(LinkId link) const;
 
   /// The fixed route between any two workers of one job: their flow's, or else the opposite flow's reversed, or else a
-  /// shortest one over the cables that the job's flows use, or else over any. So other cables' faults spare the job.
+  /// shortest one over the cables that the job's flows use, or else over any.
   Route route(WorkerId from, WorkerId to) const;
+  /// The same, unless the job's own cables do not join the two and an event hits that route. Their barrier messages
+  /// then skip the cables between their switches, as on a management network, so only its own outages stop a job.
+  Route route_or_bypass(WorkerId from, WorkerId to) const;
   /// A fresh port for the link, with its own seed.
   Port make_port(LinkId link) const;
   /// For a worker's endpoint. Under a TCP policy, its `policy` means nothing.

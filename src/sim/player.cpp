@@ -43,10 +43,11 @@ class Player {
         options_(options),
         random_(scenario.seed),
         partition_(partition(scenario)),
-        fabric_(make_queues(), {.route = [&scenario](HostId from, HostId to) { return scenario.route(from, to); },
-                                .hollow = options.payloads == Payloads::hollow,
-                                .delay_jitter = scenario.noise.delay_jitter,
-                                .random = random_.branch("delay jitter")}),
+        fabric_(make_queues(),
+                {.route = [&scenario](HostId from, HostId to) { return scenario.route_or_bypass(from, to); },
+                 .hollow = options.payloads == Payloads::hollow,
+                 .delay_jitter = scenario.noise.delay_jitter,
+                 .random = random_.branch("delay jitter")}),
         runner_(fabric_, scenario.delay, options.threads),
         has_finished_(scenario.workers.size()) {
     result_.run = {.scenario = scenario, .mode = "sim", .logs = Logs(scenario.workers.size())};

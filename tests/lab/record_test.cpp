@@ -70,6 +70,19 @@ TEST_F(RecordTest, ABurstStillUnderWayAfterTheGracePeriodHasFailed) {
   EXPECT_THAT(record(), ElementsAre(FieldsAre(0, 0, 0, 0ms, 91ms, 11s, false, 0)));
 }
 
+TEST_F(RecordTest, TheRepeatOfPartOfAnOldBurstBelongsToTheFailedRow) {
+  log_burst(90ms, 0);
+  log_burst(150ms, 1);
+  log(250ms, 0, LogKind::sent, 2);
+  log(250ms, 1, LogKind::sent, 2);
+  log(500ms, 0, LogKind::resumed, 0);
+  log(590ms, 0, LogKind::sent, 0);
+  log(600ms, 1, LogKind::held, 0);
+  log_burst(650ms, 1);
+  EXPECT_THAT(record(), ElementsAre(testing::_, testing::_, FieldsAre(0, 2, 0, 160ms, 250ms, 600ms, false, 0),
+                                    FieldsAre(0, 3, 1, 600ms, 650ms, 660ms, true, 1)));
+}
+
 TEST_F(RecordTest, ANewGenerationGivesUpTheBurstUnderWay) {
   log(90ms, 0, LogKind::sent, 0);
   log(90ms, 1, LogKind::sent, 0);

@@ -38,8 +38,6 @@ links = [{{ between = ["s0", "s1"], rate = "160Mbit" }}, {{ between = ["s1", "s2
     if (pattern == "pairs") workers += workers % 2;
     std::vector<std::string> switches(workers);
     for (std::string& name : switches) name = fmt::format("\"s{}\"", between(0, 2));
-    // Else the barrier might cross a link that no flow does, and a cut there would be no excuse.
-    if (pattern == "pairs") std::fill_n(switches.begin(), workers / 2, std::string(switches.front()));
     std::vector<std::string> computes;
     std::vector<std::string> bursts;
     for (int steps = random_.chance(0.3) ? 3 : 1; steps > 0; --steps) {

@@ -134,10 +134,66 @@ TEST(Recovery, WithoutDurabilityARestartLosesTheHistory) {
   EXPECT_GT(judged.run.bursts.back().start, 2800ms);
 }
 
+TEST(Recovery, ABurstThatIsDueBeforeTheHandshakeEndsHasItsRow) {
+  const JudgedRun judged(two_switches("200ms", "delay = \"50ms\"\n" + pair_jobs(1)));
+  EXPECT_THAT(judged.figures.record_faults, IsEmpty());
+  ASSERT_EQ(judged.run.bursts.size(), 1);
+  EXPECT_EQ(judged.run.bursts[0].start, 90ms);
+  EXPECT_TRUE(judged.run.bursts[0].ok);
+}
+
+TEST(Recovery, AWorkerThatComesBackWaitsForOneThatDidItsPartAndWentDown) {
+  for (const Shape shape : {Shape{"incast", 3}, Shape{"pairs", 4}, Shape{"pairs", 10}}) {
+    for (const std::string_view action : {"kill", "pause"}) {
+      // The first blow falls in the first compute.
+      const std::string second = shape.pattern == "incast" ? R"(workers = ["job/2"])" : R"(workers = ["job/0"])";
+      const JudgedRun judged(two_switches("5s", job_of(shape) + event(action, R"(workers = ["job/1"])", "30ms", "2s") +
+                                                    event("pause", second, "1s", "3s")));
+      SCOPED_TRACE(judged.summary());
+      EXPECT_THAT(judged.figures.record_faults, IsEmpty());
+      EXPECT_THAT(judged.run.bursts.front().start, testing::AllOf(testing::Ge(4s), testing::Lt(4500ms)));
+    }
+  }
+}
+
+TEST(Recovery, ACutThatNoFlowCrossesDoesNotStopAJob) {
+  const JudgedRun judged(two_switches("3s", R"(
+[[job]]
+name = "job"
+pattern = "pairs"
+workers = ["a", "b", "a", "b"]
+compute = "90ms"
+burst = "1MB"
+)" + event("cut", R"(link = ["a", "b"])", "1s")));
+  EXPECT_THAT(judged.figures.record_faults, IsEmpty());
+  EXPECT_EQ(judged.run.bursts.size(), 29);
+}
+
+TEST(Recovery, ARollbackToAnyMomentOfABurstMakesNoLaterBurstLate) {
+  // The flows end at different times, so some copies of the disks hold only a part of a burst.
+  constexpr std::string_view kJob = R"(delay = "200us"
+[[job]]
+name = "job"
+pattern = "pairs"
+workers = ["a", "a", "a", "a", "b", "b"]
+compute = "40ms"
+burst = "2MB"
+)";
+  for (int at = 1000; at < 1090; at += 5) {
+    const JudgedRun judged(two_switches(
+        "2s", std::string(kJob) + event("rollback", R"(jobs = ["job"])", fmt::format("{}ms", at), "100ms")));
+    for (size_t row = 0; row < judged.run.bursts.size(); ++row) {
+      const Burst& burst = judged.run.bursts[row];
+      if (judged.figures.bursts[row].excused) continue;
+      EXPECT_LT(burst.start - burst.compute_start, 45ms) << at;
+    }
+  }
+}
+
 class RandomOutages : public testing::TestWithParam<int> {};
 
-/// Overlapping outages can make a true record look faulty (see docs/audit.md), so this asks of the record only what
-/// always holds: that no time is missing from it, and that a job which is whole again soon goes on.
+/// A burst or a barrier that is slow for its own reasons can make a true record look faulty in two ways (see
+/// docs/audit.md). So this allows those, and itself checks that a job which is whole again soon goes on.
 TEST_P(RandomOutages, KeepDeliveryAndNeverHangAJob) {
   constexpr int kSeedsEach = 50;
   for (int seed = GetParam() * kSeedsEach; seed < (GetParam() + 1) * kSeedsEach; ++seed) {
@@ -146,7 +202,8 @@ TEST_P(RandomOutages, KeepDeliveryAndNeverHangAJob) {
     SCOPED_TRACE(scenario.text + judged.summary());
     ASSERT_TRUE(judged.verdicts.delivery_kept());
     ASSERT_EQ(judged.figures.bounds.failed_without_cause, 0);
-    ASSERT_THAT(judged.figures.record_faults, testing::Not(testing::Contains(HasSubstr("nothing from"))));
+    ASSERT_THAT(judged.figures.record_faults,
+                testing::Each(testing::AnyOf(HasSubstr("slow to recover"), HasSubstr("carries more"))));
     for (const Burst& burst : judged.run.bursts) {
       Duration whole_since = burst.compute_start;
       const Outages outages(scenario, scenario.jobs[burst.job]);
