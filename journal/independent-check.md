@@ -59,13 +59,16 @@ One documented result was incomplete. Rubbish past the acknowledged bytes is rep
 survives. With both faults the file looks like someone else's, and is refused untouched. That is the safe answer, so the
 manual now says so, and `files` accepts that refusal only at the very offset of its own rubbish.
 
-## Two changes to tests, reviewed
+## Three changes to tests, reviewed
 
 - `overload` may be 1% slower than `fair`, and not strictly faster. Sound: eight bursts of 60 ms and their headers fill
   the link, which puts the floor near 1.92 for every policy. Its limit of 1.99 is unchanged, and no other scenario has
   the allowance. It is a weaker assertion than before, but the old one asked for the impossible.
 - The fault search's applications sleep at most 60 times in each incarnation. Sound: the limit for a hang is unchanged and
   now measures the transport. It loses slow applications late in long streams.
+- The test of `fair`'s equal shares leaves out each job's last two bursts. Sound: a last burst outlives its competitors, so the old
+  test failed a run in which every other burst took 3.11 to 3.14 times its solo time, because one of 2.20 pulled the mean to 3.02.
+  The margin is unchanged, and it averages ten bursts where the old one had eight or nine. It now also checks that there are enough.
 
 ## Repeated after the last fixes
 

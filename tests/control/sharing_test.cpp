@@ -39,6 +39,7 @@ TEST(Sharing, FairGivesEqualSharesWheneverJobsJoin) {
   for (const JobId job : {0, 1, 2}) {
     // The run's last bursts have fewer competitors.
     const auto all = bursts_of(played.run.bursts, job);
+    ASSERT_GE(all.size(), 12);
     EXPECT_NEAR(slowdown_of(played.run.scenario.jobs[job], all.last(12).first(10)), 3 * 1.045, 0.1) << job;
   }
 }
