@@ -1,7 +1,7 @@
 # Measuring a queue of a few hundred microseconds
 
 Every share in this transport comes from one number, the forward queueing delay. The law raises it to a power, so a
-flow that misreads it by 10% gets a third more or less than it should. Four biases turned up, each found by its effect.
+flow that misreads it by 10% gets a third more or less than it should. Five biases turned up, each found by its effect.
 
 ## 1. Packet size looks like a queue
 
@@ -43,6 +43,30 @@ quarter changed nothing (1.040).
 The base of the one-way delay is not a windowed minimum. It moves only when a sample would otherwise give a negative
 queue, or more queue than the whole round trip has. That comes from the prototype study and held: tight-gap with 50 ppm
 of drift ran at 1.015 for 100 s.
+
+## 5. Jitter looks like a standing queue
+
+The floor is a minimum, so all jitter lies above it. Once its mean passes a young burst's tolerance, flows yield to a queue that is
+not there, and the link idles. It showed in a simulation meant to stand for many hosts: even a ring's *fastest* flow took 75 ms,
+not 65. The table is larchmont cut to 6 racks and 5 s, with 100 us links and `delay_jitter` as shown, one run each.
+
+| reading | no jitter | 150 us | 300 us |
+| --- | --- | --- | --- |
+| each sample as it is | 1.031 | 1.047 | 1.101 |
+| the least of the last 2 | 1.031 | 1.045 | 1.091 |
+| the least of the last 3 | 1.031 | 1.044 | 1.088 |
+| less 1 bend | 1.032 | 1.044 | 1.078 |
+| **less 2 bends** | 1.031 | 1.041 | 1.067 |
+| less 4 bends | 1.034 | 1.037 | 1.056 |
+| less 2 bends, but never below the least of the last 3 | 1.033 | 1.039 | 1.075 |
+
+A bend is the median distance of a sample from the line between its neighbours. A queue that rises or falls steadily has none, and
+for the usual shapes of jitter the mean is 1.5 to 2.3 bends. The minimum filters, which were the first guess, gain little, probably since packets
+keep their order, so that one late packet makes its neighbours late too. Subtracting also adds no lag to the loop.
+
+Other flows' batches make real bends, which are discounted as well. With 2 that made no difference beyond the spread between seeds on
+mixed-cluster (six seeds, 1.149 before and 1.150 after), mesh-200 (three, 1.264 and 1.260) or 30 generated scenarios. With 3 and 4, one run
+each of mesh-200 lost 0.01. The variants are in [jitter-filters.patch](alternatives/jitter-filters.patch).
 
 ## What is left
 

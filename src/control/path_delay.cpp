@@ -34,7 +34,9 @@ void PathDelay::add(const DelaySample& sample) {
   const Duration above_base = ((one_way - base_.value_or(one_way)) % period + period * 3 / 2) % period - period / 2;
   const Duration waited = std::clamp(above_base, Duration{}, both_ways);
   base_ = one_way - waited;
-  queueing_ = std::max(waited - sample.nic_wait, Duration{});
+  const Duration beyond_nic = std::max(waited - sample.nic_wait, Duration{});
+  jitter_.add(sample.sent, beyond_nic, 2 * smoothed_);
+  queueing_ = std::max(beyond_nic - jitter_.mean(), Duration{});
 }
 
 }  // namespace taketurns

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "control/delay_floor.h"
+#include "control/path_jitter.h"
 
 namespace taketurns {
 
@@ -22,7 +23,7 @@ struct DelaySample {
 ///
 /// The round trip above its floor is the queueing in both directions. That bounds the forward part from above, and
 /// zero bounds it from below. The base of the one-way delay moves only as those bounds push it, so it follows the
-/// clocks' drift but not a standing queue.
+/// clocks' drift but not a standing queue. The path's usual jitter is not counted.
 class PathDelay {
  public:
   PathDelay(Rate nic_rate, Bytes packet) : blank_floor_(nic_rate, packet), floor_(blank_floor_), next_floor_(floor_) {}
@@ -45,6 +46,7 @@ class PathDelay {
   DelayFloor next_floor_;  // Takes over in time, in case the route has grown longer.
   Time next_floor_since_;
   std::optional<Duration> base_;
+  PathJitter jitter_;
   Duration queueing_{};
   Duration round_trip_{};
   Duration smoothed_{};

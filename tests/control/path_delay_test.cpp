@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "base/random.h"
+
 namespace taketurns {
 namespace {
 
@@ -74,6 +76,31 @@ TEST_F(Path, StandingQueueOutlastsClockDriftEitherWay) {
     for (int i = 1; i <= 20'000; ++i) send(kPacket, i % 500 == 0 ? 0ms : 1ms);
     send(kPacket, 1ms);
     EXPECT_NEAR(queueing_us(), 1000, 30) << drift;
+  }
+}
+
+TEST_F(Path, JitterIsNotMistakenForAQueue) {
+  survey();
+  Random random(1);
+  const auto mean_reading_us = [&](Duration queue) {
+    constexpr int kSamples = 2000;
+    double sum = 0;
+    for (int i = 0; i < kSamples; ++i) {
+      send(kPacket, queue + random.exponential(150us) + random.exponential(150us), 2ms);
+      sum += queueing_us();
+    }
+    return sum / kSamples;
+  };
+  EXPECT_LT(mean_reading_us(0ms), 100);  // Of the 300 that jitter adds.
+  EXPECT_NEAR(mean_reading_us(1ms), 1000, 100);
+}
+
+TEST_F(Path, AQueueThatSwingsIsNotMistakenForJitter) {
+  survey();
+  for (int i = 0; i < 2000; ++i) {
+    const int queue_us = 300 * std::abs(i % 20 - 10);
+    send(kPacket, queue_us * 1us, 2ms);
+    ASSERT_NEAR(queueing_us(), queue_us, 5) << i;
   }
 }
 
