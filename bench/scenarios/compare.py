@@ -6,6 +6,7 @@ guests [SCENARIO...]   how jobs that keep the fair policy fare among ours
 generated              ours against fair on random scenarios
 recovery [SCENARIO...] the bystanders of each outage, after its repair (default: relaunch and outages)
 drift [SCENARIO...]    the first and last fifth of a long run (default: tight-gap and mesh-200)
+robustness [SCENARIO...] unscaled, with loss, clock drift, a halved link and exact ties (default: three small ones)
 """
 
 import argparse
@@ -18,6 +19,7 @@ from statistics import fmean, median
 
 from course import outages, recovery_from, slowdown_of_part
 from generate import generate
+from hardships import hardships
 from runs import OURS, Figures, Run, Simulator
 from variants import GUEST, alone, lasting, with_guests
 
@@ -234,6 +236,36 @@ def drift(simulator: Simulator, arguments: argparse.Namespace) -> list[str]:
     return misses
 
 
+def robustness(simulator: Simulator, arguments: argparse.Namespace) -> list[str]:
+    scenarios = read_scenarios(arguments, ["four-jobs", "three-bottlenecks", "rack-scale"])
+    cases = {
+        (name, hardship): seeded_runs(name, hardship.text, arguments, random_starts=False)
+        for name, text in scenarios.items()
+        for hardship in hardships(text)
+    }
+    as_fair = {
+        run: replace(run, policy="fair")
+        for (name, hardship), runs in cases.items()
+        for run in runs
+        if hardship.cost is None or name not in TARGETS
+    }
+    played = simulator.play_all([*(run for runs in cases.values() for run in runs), *as_fair.values()])
+    rows, misses = [], []
+    for (name, hardship), runs in cases.items():
+        case, ours = f"{name}, {hardship.name}", [played[run] for run in runs]
+        if runs[0] in as_fair:
+            limit = MOST_OVER_FAIR * fmean(played[as_fair[run]]["slowdown"] for run in runs)
+        else:
+            limit = TARGETS[name] + (hardship.cost or 0)
+        slowdowns = column(ours, "slowdown")
+        rows.append([case, spread(slowdowns), f"{limit:.3f}", f"{max(column(ours, 'worst_over_replay')):.2f}"])
+        if fmean(slowdowns) > limit:
+            misses.append(f"{case}: slowdown {fmean(slowdowns):.3f}, above {limit:.3f}")
+        misses += [f"{case}: {broken}" for broken in broken_promises(ours)]
+    print_table(["case", "slowdown", "limit", "worst over replay"], rows)
+    return misses
+
+
 def positive(text: str) -> int:
     if int(text) < 1:
         raise argparse.ArgumentTypeError("must be at least 1")
@@ -241,7 +273,7 @@ def positive(text: str) -> int:
 
 
 def main() -> int:
-    modes = {"table": table, "guests": guests, "generated": generated, "recovery": recovery, "drift": drift}
+    modes = {mode.__name__: mode for mode in (table, guests, generated, recovery, drift, robustness)}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("mode", nargs="?", choices=modes, default="table")
     parser.add_argument("scenario", nargs="*", help="a shipped scenario's name, or a file (default: all shipped)")
