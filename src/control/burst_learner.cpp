@@ -36,10 +36,13 @@ bool BurstLearner::on_queued(Time now, Bytes size) {
     remember(kPauseBeforeAll);
     begins = true;
   } else if (idle_since_ && now - *idle_since_ >= kShortestPause) {
-    begins = ends_burst(now - *idle_since_);
+    begins = on_pause(now - *idle_since_, now);
     if (begins) pause_before_burst_ = now - *idle_since_;
   }
-  if (begins) burst_start_ = position_;
+  if (begins) {
+    burst_start_ = position_;
+    overlap_.on_burst(rhythm_ && rhythm_->exact ? rhythm_->size : Bytes(), now);
+  }
   idle_since_.reset();
   position_ += size;
   return begins;
@@ -53,6 +56,20 @@ std::optional<Bytes> BurstLearner::expected_size() const {
   const Bytes queued = position_ - burst_start_;
   if (!rhythm_ || queued > rhythm_->size * kMostOverrun) return std::nullopt;
   return std::max(rhythm_->size, queued);
+}
+
+/// Returns whether the pause ends the burst.
+bool BurstLearner::on_pause(Duration pause, Time now) {
+  if (!expected_size() || !rhythm_->exact) return ends_burst(pause);
+  const Bytes queued = position_ - burst_start_;
+  const bool is_inner = queued < rhythm_->size && !same_size(queued, rhythm_->size);
+  // A backward pass often holds a longer pause than the forward one. But an iteration ends where the job waits.
+  const Overlap::Verdict verdict = overlap_.on_pause(is_inner ? queued : Bytes(), pause, now);
+  if (verdict == Overlap::Verdict::none) return ends_burst(pause);
+  if (verdict == Overlap::Verdict::false_start) return false;
+  remember(pause);
+  rhythm_->pause = pause;
+  return true;
 }
 
 bool BurstLearner::ends_burst(Duration pause) {

@@ -4,7 +4,7 @@
 #include <deque>
 #include <optional>
 
-#include "taketurns/units.h"
+#include "control/overlap.h"
 
 namespace taketurns {
 
@@ -21,6 +21,7 @@ class BurstLearner {
   /// The whole size of the present burst, never less than what it has queued. Nothing while that is unknown, or once
   /// the burst has far outgrown the forecast. It can change at any on_queued().
   std::optional<Bytes> expected_size() const;
+  const Overlap& overlap() const { return overlap_; }
 
  private:
   struct Pause {
@@ -36,6 +37,7 @@ class BurstLearner {
     Duration held{};  // All the pauses that it has foretold.
   };
 
+  bool on_pause(Duration pause, Time now);
   bool ends_burst(Duration pause);
   bool follow_rhythm(Duration pause);
   bool should_adopt(const Rhythm& found) const;
@@ -47,6 +49,7 @@ class BurstLearner {
 
   std::deque<Pause> pauses_;
   std::optional<Rhythm> rhythm_;
+  Overlap overlap_;
   std::optional<Time> idle_since_;
   Bytes position_;
   Bytes burst_start_;

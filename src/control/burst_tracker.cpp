@@ -8,6 +8,8 @@ namespace {
 
 // A longer silence is an outage. If it counted as age, a job that resumed would crush its neighbours.
 constexpr Duration kLongestAgeStep = std::chrono::milliseconds(20);
+// Bytes that overlap computing wait only for as long as this share of the best rate would still bring them in time.
+constexpr double kOverlapPace = 0.5;
 constexpr double kNewestBurstWeight = 0.25;
 
 }  // namespace
@@ -24,7 +26,10 @@ void BurstTracker::on_backlog_changed(Bytes change, Time now) {
       begin(now);
       declared_.reset();
     }
-    if (backlog_ == Bytes()) aged_until_ = now;
+    if (backlog_ == Bytes()) {
+      aged_until_ = now;
+      follow_overlap(now);
+    }
   } else {
     on_path_alive(now);
     delivered_ -= change;
@@ -41,12 +46,21 @@ void BurstTracker::on_path_alive(Time now) {
   const Duration step = std::min(now - std::exchange(aged_until_, now), kLongestAgeStep);
   age_ += step;
   unmeasured_ += step;
+  follow_overlap(now);
+}
+
+// Waiting that cost the job nothing must not lift the rest of its burst over others.
+void BurstTracker::follow_overlap(Time now) {
+  overlapped_ =
+      !declared_ && rate_.best() > Rate() && learner_.overlap().has_slack(delivered_, rate_.best() * kOverlapPace, now);
+  if (overlapped_) age_ = std::min(age_, delivered_ / rate_.best());
 }
 
 std::optional<BurstProgress> BurstTracker::progress() const {
   const std::optional<Bytes> size = declared_ ? declared_ : learner_.expected_size();
   if (!size) return std::nullopt;
   BurstProgress burst{*size, delivered_, age_};
+  burst.overlapped = overlapped_;
   burst.slowest = job_.slowest(burst.fraction(), aged_until_);
   if (usual_seconds_per_byte_ > 0) burst.usual_rate = Rate::bytes_per_second(1 / usual_seconds_per_byte_);
   return burst;
@@ -67,7 +81,7 @@ void BurstTracker::begin(Time now) {
   complete();
   ++begun_;
   job_.forget();
-  counted_ = false;
+  counted_ = overlapped_ = false;
   delivered_ = {};
   age_ = {};
   aged_until_ = now;

@@ -12,9 +12,10 @@ namespace taketurns {
 struct BurstProgress {
   Bytes size;
   Bytes delivered;
-  Duration age{};      // Without the time that it was stalled, or had nothing to send.
-  double slowest = 0;  // The least fraction delivered, by this worker or one of its job's nearby.
-  Rate usual_rate;     // Of the last few bursts, from start to end. Zero before there are any.
+  Duration age{};           // Without the time that it was stalled, or had nothing to send.
+  double slowest = 0;       // The least fraction delivered, by this worker or one of its job's nearby.
+  Rate usual_rate;          // Of the last few bursts, from start to end. Zero before there are any.
+  bool overlapped = false;  // The job is still computing, and these bytes can wait at no cost to it.
 
   double fraction() const { return size > delivered ? delivered / size : 1; }
 };
@@ -49,6 +50,7 @@ class BurstTracker {
  private:
   void begin(Time now);
   void complete();
+  void follow_overlap(Time now);
 
   BurstLearner learner_;
   std::optional<Bytes> declared_;
@@ -58,6 +60,7 @@ class BurstTracker {
   Time aged_until_;
   uint64_t begun_ = 0;
   double usual_seconds_per_byte_ = 0;
+  bool overlapped_ = false;
   bool counted_ = true;
   int busy_flows_ = 0;
 

@@ -24,8 +24,10 @@ struct FlowView {
   const PathDelay& path;
   const BurstTracker& bursts;
 
-  /// What the flow could have alone, as far as it knows.
+  /// The most that the flow sends at.
   Rate full_rate() const { return std::min(nic_rate, bursts.rate().ceiling()); }
+  /// What it could have alone, as far as it knows.
+  Rate path_rate() const { return std::min(nic_rate, bursts.rate().path()); }
 };
 
 class Controller {

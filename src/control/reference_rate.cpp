@@ -24,6 +24,8 @@ constexpr Duration kLongestSpan = std::chrono::seconds(1);
 
 ReferenceRate::ReferenceRate(Rate stated) : stated_(stated), ceiling_(stated > Rate() ? stated : kFirstGuess) {}
 
+Rate ReferenceRate::path() const { return stated_ > Rate() ? stated_ : ceiling_ / kHeadroom; }
+
 void ReferenceRate::on_delivered(Bytes size, Duration busy) {
   since_drained_ += size;
   span_size_ += size;

@@ -20,6 +20,8 @@ class ReferenceRate {
   void on_drained();
 
   Rate ceiling() const { return ceiling_; }
+  /// The ceiling without the headroom that it keeps for finding a higher rate.
+  Rate path() const;
   /// Zero until a rate has been measured.
   Rate best() const { return best_; }
 
