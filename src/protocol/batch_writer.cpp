@@ -8,59 +8,97 @@ namespace {
 // Sending in place takes more system calls, which only a large batch repays.
 constexpr size_t kSmallestLoan = 32 << 10;
 
+/// Where the packets of a batch lie. The kernel cuts it into datagrams of one size, of which only the last may be
+/// shorter. So the batch goes on past a short packet only if another can fill the rest of its datagram.
+class Layout {
+ public:
+  Layout(size_t stride, size_t limit) : stride_(stride), limit_(limit), datagram_end_(std::min(stride, limit)) {}
+
+  /// Of the packets so far, and of their datagrams.
+  size_t length() const { return length_; }
+  size_t datagrams() const { return datagrams_; }
+  size_t last_datagram() const { return length_ - (datagrams_ - 1) * stride_; }
+  /// Where the next packet would start, and the payload that it could carry: none if the batch is complete.
+  size_t next_start() const { return next_start_; }
+  uint32_t room() const { return next_start_ < limit_ ? datagram_end_ - next_start_ - kDataOverhead : 0; }
+
+  void add(size_t payload, bool may_be_followed) {
+    if (next_start_ == datagrams_ * stride_) ++datagrams_;
+    next_start_ = length_ = next_start_ + kDataOverhead + payload;
+    if (length_ < datagram_end_ && !may_be_followed) {
+      next_start_ = limit_;
+    } else if (length_ + kDataOverhead >= datagram_end_) {
+      next_start_ = std::exchange(datagram_end_, datagram_end_ + stride_);
+    }
+  }
+
+ private:
+  size_t stride_;
+  size_t limit_;
+  size_t datagram_end_;
+  size_t datagrams_ = 0;
+  size_t length_ = 0;
+  size_t next_start_ = 0;
+};
+
 }  // namespace
 
-// The kernel segments a batch, so all its datagrams have the first one's size, except that the last may be shorter.
 BatchWriter::Sent BatchWriter::send(Outbox& outbox, Bytes packet_size, Bytes budget, const AsksForAck& asks_for_ack) {
   SendQueue& queue = outbox.queue();
   const size_t framing = network_overhead(peer_);
-  const auto longest = static_cast<uint32_t>(
-      std::min(static_cast<size_t>(packet_size.count()) - framing, kMaxBatchBytes) - kDataOverhead);
-  std::optional<Fragment> next = outbox.peek(longest);
-  const size_t stride = next->length + kDataOverhead;
-  const size_t most = std::clamp<size_t>(static_cast<size_t>(budget.count()) / (stride + framing), 1,
-                                         std::min(kMaxBatchDatagrams, kMaxBatchBytes / stride));
-  const size_t rest_of_message = queue.bytes_of(next->message).size() - next->offset;
-  std::byte* const loan = std::min(most * stride, rest_of_message) >= kSmallestLoan ? network_.lend_buffer() : nullptr;
+  const size_t stride = std::min(static_cast<size_t>(packet_size.count()) - framing, kMaxBatchBytes);
+  std::optional<Fragment> next = outbox.peek(stride - kDataOverhead);
+  const auto allowed = static_cast<size_t>(budget.count());
+  const size_t datagrams = std::min({allowed / (stride + framing), kMaxBatchDatagrams, kMaxBatchBytes / stride});
+  const size_t limit =
+      datagrams > 0 ? datagrams * stride : std::max(allowed, next->length + kDataOverhead + framing) - framing;
+  std::byte* const loan = std::min(limit, queue.bytes_from(*next)) >= kSmallestLoan ? network_.lend_buffer() : nullptr;
   std::byte* const out = loan != nullptr ? loan : network_.batch_buffer().data();
 
-  size_t length = 0;
-  size_t count = 0;
+  Layout layout(stride, limit);
+  const PacketNumber first = recovery_.next_number();
+  size_t on_wire = 0;
   for (bool last = false; !last;) {
     const Fragment fragment = *next;
     totals_.sent += Bytes(fragment.length);
     if (queue.has_lost()) totals_.retransmitted += Bytes(fragment.length);
     queue.take(fragment);
-    next = outbox.peek(longest);
-    const size_t datagram = fragment.length + kDataOverhead;
-    last = ++count == most || datagram < stride || !next || next->length + kDataOverhead > stride;
+    std::byte* const packet = out + layout.next_start();
+    std::fill(out + layout.length(), packet, std::byte{kind::kPadding});
+    layout.add(fragment.length, shares_datagrams_ && queue.ends_message(fragment));
+    next = outbox.peek(layout.room());
+    last = !next || layout.room() == 0;
 
-    const size_t on_wire = length + datagram + count * framing;
-    const uint8_t flags = (queue.is_end(fragment.message) ? kind::kEnd : 0) | (last ? kind::kTimed : 0) |
-                          (last && asks_for_ack(Bytes(on_wire), next.has_value()) ? kind::kAckNow : 0);
-    const PacketNumber number = recovery_.next_number();
-    const ByteSpan message = queue.bytes_of(fragment.message);
-    const DataContext covered{
-        {packet_header(kind::kData | flags, session_, number), outbox.binding().slot,
-         static_cast<uint16_t>(fragment.message), static_cast<uint32_t>(message.size()), fragment.offset},
-        outbox.binding().number,
-        fragment.message};
-    std::memcpy(&out[length], &covered.header, sizeof(DataHeader));
-    sealer_.cipher(number).seal(number, bytes_of(covered), message.subspan(fragment.offset, fragment.length),
-                                &out[length + sizeof(DataHeader)]);
+    const size_t before = std::exchange(on_wire, layout.length() + layout.datagrams() * framing);
+    const bool ack_now = last && asks_for_ack(Bytes(on_wire), next.has_value());
+    seal(outbox, fragment, (last ? kind::kTimed : 0) | (ack_now ? kind::kAckNow : 0), packet);
     recovery_.on_sent({.fragment = fragment,
                        .binding = outbox.binding(),
-                       .size = static_cast<uint32_t>(datagram + framing),
+                       .size = static_cast<uint32_t>(on_wire - before),
+                       .datagram_size = static_cast<uint32_t>(layout.last_datagram() + framing),
                        .batch_size = static_cast<uint32_t>(on_wire),
                        .urgent = outbox.urgent()});
-    length += datagram;
   }
 
   if (loan != nullptr) loans_.push_back({loan, recovery_.next_number() - 1});
-  const Time sent = loan != nullptr ? network_.transmit_lent(peer_, {loan, length}, stride)
-                                    : network_.transmit(peer_, length, stride);
-  recovery_.stamp_latest(count, sent);
-  return {sent, Bytes(length + count * framing)};
+  const Time sent = loan != nullptr ? network_.transmit_lent(peer_, {loan, layout.length()}, stride)
+                                    : network_.transmit(peer_, layout.length(), stride);
+  recovery_.stamp_latest(recovery_.next_number() - first, sent);
+  return {sent, Bytes(on_wire)};
+}
+
+void BatchWriter::seal(Outbox& outbox, const Fragment& fragment, uint8_t flags, std::byte* out) {
+  const PacketNumber number = recovery_.next_number();
+  const ByteSpan message = outbox.queue().bytes_of(fragment.message);
+  if (outbox.queue().is_end(fragment.message)) flags |= kind::kEnd;
+  const DataContext covered{
+      {packet_header(kind::kData | flags, session_, number), outbox.binding().slot,
+       static_cast<uint16_t>(fragment.message), static_cast<uint32_t>(message.size()), fragment.offset},
+      outbox.binding().number,
+      fragment.message};
+  std::memcpy(out, &covered.header, sizeof(DataHeader));
+  sealer_.cipher(number).seal(number, bytes_of(covered), message.subspan(fragment.offset, fragment.length),
+                              out + sizeof(DataHeader));
 }
 
 void BatchWriter::give_back_below(PacketNumber number) {

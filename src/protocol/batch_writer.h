@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "protocol/handshake.h"
 #include "protocol/loss_recovery.h"
 #include "protocol/session_keys.h"
 #include "taketurns/statistics.h"
@@ -20,13 +21,19 @@ class BatchWriter {
     Bytes on_wire;
   };
 
-  BatchWriter(Network& network, const Address& peer, SessionId session, PacketKeys& sealer, LossRecovery& recovery,
-              FlowStatistics& totals)
-      : network_(network), peer_(peer), session_(session), sealer_(sealer), recovery_(recovery), totals_(totals) {}
+  BatchWriter(Network& network, const Address& peer, const Greeting& welcome, PacketKeys& sealer,
+              LossRecovery& recovery, FlowStatistics& totals)
+      : network_(network),
+        peer_(peer),
+        session_(welcome.listener_session),
+        shares_datagrams_(is_second_edition(welcome)),
+        sealer_(sealer),
+        recovery_(recovery),
+        totals_(totals) {}
   BatchWriter(const BatchWriter&) = delete;
   ~BatchWriter() { give_back_below(UINT64_MAX); }
 
-  /// Sends IP packets of up to `packet_size`: one, and as many more as fit `budget`. The outbox must have a fragment.
+  /// Sends IP packets of up to `packet_size`: one fragment, which the outbox must have, and what else fits `budget`.
   Sent send(Outbox& outbox, Bytes packet_size, Bytes budget, const AsksForAck& asks_for_ack);
   /// Returns to the network the buffers whose packets have all been received or lost.
   void give_back_settled() { give_back_below(recovery_.settled_below()); }
@@ -37,11 +44,13 @@ class BatchWriter {
     PacketNumber last_packet = 0;
   };
 
+  void seal(Outbox& outbox, const Fragment& fragment, uint8_t flags, std::byte* out);
   void give_back_below(PacketNumber number);
 
   Network& network_;
   const Address peer_;
   const SessionId session_;
+  const bool shares_datagrams_;
   PacketKeys& sealer_;
   LossRecovery& recovery_;
   FlowStatistics& totals_;

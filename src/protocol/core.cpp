@@ -67,9 +67,9 @@ class Switchboard final : public Core {
   void ingest(Time now, const Address& from, ByteSpan datagrams, size_t stride, Time arrived) override {
     set_time(now);
     while (!datagrams.empty()) {
-      const ByteSpan packet = stride == 0 ? datagrams : datagrams.first(std::min(stride, datagrams.size()));
-      if (!route(from, packet, arrived)) ++rejected_;
-      datagrams = datagrams.subspan(packet.size());
+      const ByteSpan datagram = stride == 0 ? datagrams : datagrams.first(std::min(stride, datagrams.size()));
+      datagrams = datagrams.subspan(datagram.size());
+      if (!take_in(from, datagram, arrived)) ++rejected_;
     }
   }
 
@@ -88,7 +88,16 @@ class Switchboard final : public Core {
  private:
   // In an exchange of small messages, a lazy reply is cheapest just behind the answer, while both ends are awake.
   void follow_with_reply() {
-    if (const auto session = sessions_.find(last_heard_); session != sessions_.end()) session->second.flush_if_ripe();
+    if (last_heard_ != nullptr) last_heard_->flush_if_ripe();
+  }
+
+  bool take_in(const Address& from, ByteSpan datagram, Time arrived) {
+    do {
+      const ByteSpan packet = first_packet(datagram);
+      if (!route(from, packet, arrived)) return false;
+      datagram = datagram.subspan(packet.size());
+    } while (!datagram.empty() && datagram[0] != std::byte{kind::kPadding});
+    return true;
   }
 
   bool route(const Address& from, ByteSpan packet, Time arrived) {
@@ -96,9 +105,11 @@ class Switchboard final : public Core {
     const auto header = read_header<PacketHeader>(packet);
     const SessionId id = header.session;
     if (kind::is_data(header.kind) || header.kind == kind::kRequest) {
-      const auto session = sessions_.find(id);
-      last_heard_ = id;
-      return session != sessions_.end() && session->second.on_packet(from, packet, arrived);
+      if (last_heard_ == nullptr || last_heard_->welcome().listener_session != id) {
+        const auto session = sessions_.find(id);
+        last_heard_ = session != sessions_.end() ? &session->second : nullptr;
+      }
+      return last_heard_ != nullptr && last_heard_->on_packet(from, packet, arrived);
     }
     if (header.kind == kind::kReply) {
       const auto flow = flows_.find(id);
@@ -124,8 +135,10 @@ class Switchboard final : public Core {
       Greeting welcome = hello;
       welcome.kind = kind::kWelcome;
       welcome.listener_session = free_id(sessions_);
+      welcome.replaces = kSecondEdition;
       welcome.token = handshake.fresh_nonce();
       const auto forget = [this, id = welcome.listener_session, nonce = hello.dialler_nonce] {
+        if (last_heard_ != nullptr && last_heard_->welcome().listener_session == id) last_heard_ = nullptr;
         sessions_by_nonce_.erase(nonce);
         sessions_.erase(id);
       };
@@ -166,7 +179,7 @@ class Switchboard final : public Core {
   std::map<Nonce, InboundSession*> sessions_by_nonce_;
   std::list<std::optional<Timer>> calls_;  // Last, since they may hold streams.
   SessionId last_id_ = 0;
-  SessionId last_heard_ = 0;
+  InboundSession* last_heard_ = nullptr;
   uint64_t rejected_ = 0;
   uint64_t ephemeral_epoch_ = 0;
 };

@@ -18,9 +18,10 @@ struct SentPacket {
   Time sent;
   std::chrono::duration<uint32_t, std::nano> nic_wait{};
   Fragment fragment;
-  Binding binding;          // Its number is zero in a control packet.
-  uint32_t size = 0;        // On the wire.
-  uint32_t batch_size = 0;  // Of its batch, up to and including it.
+  Binding binding;             // Its number is zero in a control packet.
+  uint32_t size = 0;           // What it added to the wire.
+  uint32_t datagram_size = 0;  // Of its IP packet,
+  uint32_t batch_size = 0;     // and of its batch, up to and including it.
   bool urgent = false;
   Fate fate = Fate::open;
 

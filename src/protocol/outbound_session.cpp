@@ -30,7 +30,7 @@ OutboundSession::OutboundSession(Context& context, const Address& peer, const Gr
       sealer_(context.platform.crypto, context.handshake.session_secret(welcome), kind::kRequest),
       opener_(context.platform.crypto, context.handshake.session_secret(welcome), kind::kReply),
       recovery_(*this),
-      writer_(context.platform.network, peer, listener_session_, sealer_, recovery_, totals),
+      writer_(context.platform.network, peer, welcome, sealer_, recovery_, totals),
       packet_size_(std::min(chosen_or(context.settings.mtu, [&] { return context.platform.network.mtu_toward(peer); }),
                             Bytes(kMaxBatchBytes + 28))),
       path_(nic_rate_, packet_size_.current()),
@@ -86,7 +86,7 @@ void OutboundSession::on_ack(const Ack& ack, Time arrived) {
 }
 
 void OutboundSession::on_received(const SentPacket& packet) {
-  packet_size_.on_received(Bytes(packet.size), context_.clock.now());
+  packet_size_.on_received(Bytes(packet.datagram_size), context_.clock.now());
   packet.urgent ? void(urgent_in_flight_ -= Bytes(packet.size))
                 : controller_->on_received(Bytes(packet.size), packet.sent);
   if (Outbox* outbox = bound_outbox(outboxes_, packet.binding)) outbox->queue().on_received(packet.fragment);
@@ -99,7 +99,7 @@ void OutboundSession::on_lost(const SentPacket& packet) {
   if (outbox == nullptr) return;  // The receiver drops what belongs to no stream, which says nothing of the path.
   outbox->queue().on_lost(packet.fragment);
   if (!packet.urgent) controller_->on_lost(packet.sent, now);
-  if (!probes_.path_is_silent()) packet_size_.on_lost(Bytes(packet.size), packet.sent, now);
+  if (!probes_.path_is_silent()) packet_size_.on_lost(Bytes(packet.datagram_size), packet.sent, now);
 }
 
 void OutboundSession::on_found(const SentPacket& packet) { controller_->on_found(packet.sent); }

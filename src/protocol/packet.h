@@ -1,6 +1,7 @@
 // The clear headers of sealed packets. A session is one-way: its dialler sends data, and its listener replies.
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstring>
 
@@ -12,6 +13,7 @@ static_assert(std::endian::native == std::endian::little, "headers are copied to
 
 /// A packet's first byte.
 namespace kind {
+inline constexpr uint8_t kPadding = 0;  // After a data packet: the rest of the datagram is to be ignored.
 inline constexpr uint8_t kHello = 1;
 inline constexpr uint8_t kChallenge = 2;
 inline constexpr uint8_t kWelcome = 3;
@@ -71,6 +73,13 @@ Header read_header(ByteSpan packet) {
   Header header;
   std::memcpy(&header, packet.data(), sizeof header);
   return header;
+}
+
+/// The first packet of a datagram. Only data that reaches the end of its message can be followed by more.
+inline ByteSpan first_packet(ByteSpan datagram) {
+  if (datagram.size() < kDataOverhead || !kind::is_data(static_cast<uint8_t>(datagram[0]))) return datagram;
+  const auto header = read_header<DataHeader>(datagram);
+  return datagram.first(std::min(datagram.size(), kDataOverhead + (header.message_length - header.offset)));
 }
 
 inline PacketHeader packet_header(uint8_t first_byte, SessionId session, PacketNumber number) {

@@ -100,6 +100,17 @@ void SendQueue::on_received(const Fragment& fragment) {
   unreceived_ -= Bytes(fragment.length);
 }
 
+// Neighbours are put together again, since a short piece from the midst of a message would end its batch.
+void SendQueue::on_lost(const Fragment& fragment) {
+  ++losses_in_a_row_;
+  if (Fragment* last = lost_.empty() ? nullptr : &lost_.back();
+      last != nullptr && last->message == fragment.message && last->offset + last->length == fragment.offset) {
+    last->length += fragment.length;
+  } else {
+    lost_.push_back(fragment);
+  }
+}
+
 void SendQueue::digest_until(Place place) {
   while (digested_ < place) {
     Queued& queued = at(digested_.message);

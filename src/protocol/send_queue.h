@@ -38,12 +38,12 @@ class SendQueue {
   bool has_unsent() const { return next_.message < base_.messages + messages_.size(); }
   ByteSpan bytes_of(uint64_t message) const { return at(message).payload.bytes; }
   bool is_end(uint64_t message) const { return at(message).end.ended; }
+  bool ends_message(const Fragment& part) const { return part.offset + part.length == bytes_of(part.message).size(); }
+  /// All that is queued from the start of `part` on.
+  size_t bytes_from(const Fragment& part) const { return end().bytes - before(part.message).bytes - part.offset; }
 
   void on_received(const Fragment& fragment);
-  void on_lost(const Fragment& fragment) {
-    lost_.push_back(fragment);
-    ++losses_in_a_row_;
-  }
+  void on_lost(const Fragment& fragment);
   /// Whether so much has been lost since anything arrived that the path seems to carry no data.
   bool is_blocked() const { return losses_in_a_row_ >= kBlockingLosses; }
 

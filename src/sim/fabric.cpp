@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "protocol/packet.h"
+
 namespace taketurns::sim {
 namespace {
 
@@ -76,7 +78,8 @@ void Fabric::send(const Datagram& datagram) {
   ++hosts_[datagram.from].shard->datagrams_sent;
   if (options_.filter && !options_.filter(datagram)) return;
   const size_t size = datagram.bytes.size();
-  const bool is_abridged = options_.hollow && size > kLongestControlDatagram + kLongestDataHeader;
+  const bool is_abridged = options_.hollow && size > kLongestControlDatagram + kLongestDataHeader &&
+                           first_packet(datagram.bytes).size() == size;
   Packet& packet =
       make_packet(first_hop(datagram.from, datagram.to), datagram, is_abridged ? kLongestDataHeader + kTagSize : size);
   if (is_abridged) {
