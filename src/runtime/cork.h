@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "protocol/platform.h"
 
 namespace taketurns {
@@ -10,25 +12,35 @@ class Cork {
  public:
   static constexpr Duration kLongestHold = std::chrono::microseconds(100);
 
-  /// Whether the work of a call that began at `start` and queued `bytes` may wait for company.
-  bool hold(Time start, size_t bytes) {
-    run_ = start - last_call_ < kBackToBack ? run_ + 1 : 0;
-    held_ += bytes + 1;
-    return run_ >= kShortestRun && held_ + bytes < kMaxBatchBytes;
+  /// Counts a call that came `gap` after its thread's last, and says whether it belongs to a run.
+  bool is_in_run(Duration gap) {
+    if (gap >= kBackToBack) {
+      calls_ = 0;
+      waited_in_run_ = false;
+    }
+    return ++calls_ > kShortestRun || waited_in_run_;
   }
-  void on_call_ended(Time now) { last_call_ = now; }
+  /// A run goes on past a wait, as a receiver's does that keeps up. An exchange of single messages is no run.
+  void on_caller_waits() { waited_in_run_ = std::exchange(calls_, 0) >= kShortestRun; }
 
+  /// Whether the work of a call in a run, which began at `start` and queued `bytes`, may wait for company.
+  bool hold(Time start, size_t bytes) {
+    if (!is_holding()) holding_since_ = start;
+    held_ += bytes + 1;
+    return held_ < kMostHeld && start - holding_since_ < kLongestHold / 2;
+  }
   bool is_holding() const { return held_ > 0; }
   /// The transport has done all that was held.
   void on_released() { held_ = 0; }
-  void on_caller_waits() { run_ = 0; }
 
  private:
-  static constexpr Duration kBackToBack = std::chrono::microseconds(3);
+  static constexpr Duration kBackToBack = std::chrono::microseconds(10);  // About what a transmission costs.
   static constexpr uint64_t kShortestRun = 8;
+  static constexpr size_t kMostHeld = 4 * kMaxBatchBytes;
 
-  Time last_call_;
-  uint64_t run_ = 0;
+  uint64_t calls_ = 0;
+  bool waited_in_run_ = false;
+  Time holding_since_;
   size_t held_ = 0;
 };
 

@@ -64,7 +64,7 @@ void Endpoint::with_transport(const std::function<void(Transport&)>& action) {
 
 void Endpoint::wait_until(const std::function<bool()>& done, const Wait& wait) {
   Access access(reactor(), Access::change);
-  if (!access.wait_until(done, deadline_of(wait), wait.stop)) throw cut_short(wait, "the wait");
+  if (!access.wait_until(done, access.deadline_of(wait), wait.stop)) throw cut_short(wait, "the wait");
 }
 
 }  // namespace taketurns

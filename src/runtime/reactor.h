@@ -23,6 +23,8 @@ class Reactor {
 
   /// With its clock brought up to date. Follow its use with poll() or serve().
   Transport& transport();
+  /// Brings that clock up to a reading of the system's monotonic one.
+  void set_time(Time real) { core_->set_time(clock_.from_real(real)); }
   /// Runs what is due, and transmits.
   void poll();
   /// Makes a poll due within `delay` of real time, in place of one now.

@@ -7,12 +7,19 @@
 namespace taketurns {
 namespace {
 
+// A bounded step seldom takes longer.
+constexpr Duration kLongStep = std::chrono::milliseconds(1);
+
+// Taken after the lock is given up, so that a gap between calls holds none of the time spent fighting for it.
+thread_local struct {
+  const SharedReactor* reactor = nullptr;
+  Time ended;
+} last_call;
+
 Time real_now() { return std::chrono::steady_clock::now(); }
 Error closed_error() { return {ErrorCode::cancelled, "the endpoint was closed"}; }
 
 }  // namespace
-
-Time deadline_of(const Wait& wait) { return real_now() + std::clamp(wait.timeout, Duration(0), kForever); }
 
 Error cut_short(const Wait& wait, std::string_view call) {
   if (wait.stop.stop_requested()) return {ErrorCode::cancelled, fmt::format("{} was cancelled", call)};
@@ -55,7 +62,9 @@ void SharedReactor::serve_in_background() {
     std::unique_lock lock(mutex_);
     if (failure_) return;
     bool busy = false;
-    if (server_ == nullptr) {
+    if (woken) standing_off_ = false;
+    if (server_ == nullptr && !standing_off_) {
+      standby_.watch(true);
       if (woken) reactor_->poller().clear();
       step(&Reactor::serve);
       busy = reactor_->busy();
@@ -72,6 +81,7 @@ void SharedReactor::serve_while_waiting(Waiter& waiter) {
   const std::stop_callback interrupt(waiter.stop, [&poller] { poller.wake(); });
   server_ = &waiter;
   standby_.watch(false);
+  if (standing_off_) stand_off(kLongStep);
   while (!waiter.finished && !waiter.stop.stop_requested() && real_now() < waiter.deadline) {
     const bool busy = reactor_->busy();
     if (!busy) schedule();
@@ -81,7 +91,6 @@ void SharedReactor::serve_while_waiting(Waiter& waiter) {
     step(&Reactor::serve);
   }
   server_ = nullptr;
-  standby_.watch(true);
 }
 
 void SharedReactor::follow(Waiter& waiter) {
@@ -129,34 +138,68 @@ void SharedReactor::schedule() {
   reactor_->schedule(server_ != nullptr ? server_->deadline : kNever);
 }
 
+void SharedReactor::act_now() {
+  step(&Reactor::poll);
+  schedule();
+  if (server_ != nullptr) return;
+  standing_off_ = false;
+  standby_.watch(true);
+}
+
+// The caller serves the reactor between its calls. A second thread that did would take the lock from it at each one.
+void SharedReactor::act_in_run(bool holds) {
+  if (server_ != nullptr) {
+    holds ? reactor_->poll_within(Cork::kLongestHold) : step(&Reactor::poll);
+    return schedule();
+  }
+  if (!holds) {
+    stand_off(kLongStep);
+    step(&Reactor::serve);
+  }
+  stand_off(Cork::kLongestHold);
+}
+
+void SharedReactor::stand_off(Duration time) {
+  standing_off_ = true;
+  standby_.watch(false);
+  standby_.wake_by(real_now() + time);
+}
+
 SharedReactor::Access::Access(SharedReactor& shared, Purpose purpose)
     : shared_(shared), purpose_(purpose), nested_(shared.mutex_.held_by_caller()) {
   if (nested_) return;
   shared_.mutex_.lock();
   ++shared_.accesses_;
-  if (shared_.reactor_) shared_.reactor_->transport();
+  if (shared_.reactor_) shared_.reactor_->set_time(start_);
 }
 
 SharedReactor::Access::~Access() {
   if (nested_) return;
-  if (purpose_ != read && !shared_.closing_) {
-    const bool was_holding = shared_.cork_.is_holding();
-    if (purpose_ == change || !shared_.cork_.hold(start_, bytes_)) {
-      shared_.step(&Reactor::poll);
-      shared_.schedule();
-    } else if (!was_holding) {
-      shared_.reactor_->poll_within(Cork::kLongestHold);
-      shared_.schedule();
+  const bool changed = purpose_ != read && !shared_.closing_;
+  bool was_quick = false;  // Reading the clock again would be a good part of such a call.
+  if (changed) {
+    Cork& cork = shared_.cork_;
+    if (cork.is_in_run(last_call.reactor == &shared_ ? start_ - last_call.ended : kForever) && purpose_ == queue) {
+      const bool was_holding = cork.is_holding();
+      const bool holds = cork.hold(start_, bytes_);
+      was_quick = holds && was_holding;
+      if (!was_quick) shared_.act_in_run(holds);
+    } else {
+      shared_.act_now();
     }
-    shared_.cork_.on_call_ended(real_now());
   }
   if (--shared_.accesses_ == 0 && shared_.closing_) shared_.vacated_.notify_all();
   shared_.mutex_.unlock();
+  if (changed) last_call = {&shared_, was_quick ? start_ : real_now()};
 }
 
 Transport& SharedReactor::Access::transport() const {
   if (shared_.closing_) throw closed_error();
   return shared_.reactor_->transport();
+}
+
+Time SharedReactor::Access::deadline_of(const Wait& wait) const {
+  return start_ + std::clamp(wait.timeout, Duration(0), kForever);
 }
 
 bool SharedReactor::Access::wait_until(const std::function<bool()>& done, Time deadline, const std::stop_token& stop) {

@@ -1,5 +1,5 @@
 // A Reactor for many threads. A thread that must wait serves the reactor itself, so that what it waits for reaches it
-// without a second wake-up. A background thread serves it at other times.
+// without a second wake-up. So does one in a run of calls. A background thread serves it at other times.
 #pragma once
 
 #include <condition_variable>
@@ -33,7 +33,6 @@ class FairMutex {
   std::atomic<std::thread::id> holder_;
 };
 
-Time deadline_of(const Wait& wait);
 /// The error for a `call` that its wait cut short.
 Error cut_short(const Wait& wait, std::string_view call);
 
@@ -55,6 +54,8 @@ class SharedReactor {
 
     /// Throws Error(cancelled) once closed.
     Transport& transport() const;
+    /// Counted from when this began.
+    Time deadline_of(const Wait& wait) const;
     /// Lets other threads in until `done` returns true, which it may do on one of theirs. Its exceptions pass through.
     /// Returns false if the deadline or the stop comes first.
     bool wait_until(const std::function<bool()>& done, Time deadline, const std::stop_token& stop);
@@ -99,11 +100,16 @@ class SharedReactor {
   void check(Waiter& waiter);
   void check_waiters();
   void schedule();
+  void act_now();
+  void act_in_run(bool holds);
+  /// Keeps the background thread asleep for up to `time`.
+  void stand_off(Duration time);
 
   FairMutex mutex_;
   std::optional<Reactor> reactor_;
   const Address address_;
-  Poller standby_;  // Where the background thread sleeps. It watches the reactor unless a waiter serves.
+  Poller standby_;  // Where the background thread sleeps. It watches the reactor unless a caller serves.
+  bool standing_off_ = false;
   Cork cork_;
   std::vector<Waiter*> waiters_;
   Waiter* server_ = nullptr;

@@ -29,7 +29,7 @@ bool holds(const State& state, const Cursor& place) {
 bool wait_for_room(Access& access, const State& state, const Payload& message, const Wait& wait) {
   const auto ready = [&] { return state.working<SendStream>().seek_request() || state.backlog.has_room_for(message); };
   // Another thread may take the room before this one wakes.
-  const Time deadline = deadline_of(wait);
+  const Time deadline = access.deadline_of(wait);
   do {
     state.wait_until(access, ready, wait, deadline, "send");
   } while (!ready());
@@ -42,7 +42,7 @@ bool wait_for_acknowledgement(Access& access, const State& state, const Cursor& 
     if (state.open<SendStream>().seek_request()) return true;
     return reached = holds(state, place);
   };
-  state.wait_until(access, settled, wait, deadline_of(wait), "waiting for an acknowledgement");
+  state.wait_until(access, settled, wait, access.deadline_of(wait), "waiting for an acknowledgement");
   return reached;
 }
 
@@ -168,15 +168,15 @@ Message Receiver::receive(const Wait& wait) {
     if (!own.receiving_into) message = take_message(own);
     return message.has_value();
   };
-  own.wait_until(access, taken, wait, deadline_of(wait), "receive");
+  own.wait_until(access, taken, wait, access.deadline_of(wait), "receive");
   access.will_queue(0);
   return std::move(*message);
 }
 
 Message Receiver::receive_into(std::span<std::byte> buffer, const Wait& wait) {
   State& own = state();
-  Access access(*own.reactor, Access::change);
-  const Time deadline = deadline_of(wait);
+  Access access(*own.reactor, Access::queue);
+  const Time deadline = access.deadline_of(wait);
   const auto my_turn = [&] { return !own.receiving_into; };
   while (!my_turn()) own.wait_until(access, my_turn, wait, deadline, "receive");
   auto& stream = own.working<ReceiveStream>();
@@ -216,10 +216,10 @@ void Receiver::withdraw() {
 
 void Receiver::commit(const Cursor& end, const Wait& wait) {
   const State& own = state();
-  Access access(*own.reactor, Access::change);
+  Access access(*own.reactor, Access::queue);
   if (!is_acknowledged(own.open(), end)) own.open<ReceiveStream>().commit(end);
   own.wait_until(
-      access, [&] { return holds(own, end); }, wait, deadline_of(wait), "commit");
+      access, [&] { return holds(own, end); }, wait, access.deadline_of(wait), "commit");
 }
 
 void Receiver::start_commit(const Cursor& end) {
