@@ -14,6 +14,7 @@ namespace taketurns::bench {
 struct Options {
   Bytes size{1'000'000'000};
   Bytes message{64'000'000};
+  Bytes ping{64};
   std::vector<int> mtus = {1500, 9000, 65'535};
   int rounds = 5;
   int threads = 3;

@@ -21,6 +21,7 @@ int main(int argc, char** argv) {
   };
   add_size("--size", options.size, "Of a burst; 1GB by default");
   add_size("--message", options.message, "Of a burst's messages; 64MB by default");
+  add_size("--ping", options.ping, "Of the message that goes there and back; 64B by default");
   app.add_option("--mtu", options.mtus)->delimiter(',')->allow_extra_args(false)->capture_default_str();
   app.add_option("--rounds", options.rounds)->check(CLI::PositiveNumber)->capture_default_str();
   app.add_option("--threads", options.threads)->check(CLI::PositiveNumber)->capture_default_str();
@@ -30,7 +31,7 @@ int main(int argc, char** argv) {
                "Peers never sleep, so that the hub does not pay to wake them");
   app.add_option("--only", options.only, "Run only the rows whose names hold this text");
   app.add_subcommand("throughput", "One burst, beside TCP")->callback([&] { measure_throughput(options); });
-  app.add_subcommand("latency", "Small round trips, beside TCP")->callback([&] { measure_latency(options); });
+  app.add_subcommand("latency", "Round trips, beside TCP")->callback([&] { measure_latency(options); });
   app.add_subcommand("peers", "Many peers, beside one")->callback([&] { measure_peers(options); });
   app.add_subcommand("memory", "Memory beyond the application's buffers")->callback([&] { measure_memory(options); });
   try {
