@@ -82,7 +82,8 @@ class Switchboard final : public Core {
 
   bool is_pacing() const override {
     const Duration soon = std::min<Duration>(context_.settings.queue_budget / 16, std::chrono::milliseconds(1));
-    return context_.nic.next_turn() <= now() + soon;
+    // A turn that was expected may have lapsed, and its timer with it. Arrivals must not then wait for a later one.
+    return std::max(context_.nic.next_turn(), context_.clock.next_due()) <= now() + soon;
   }
 
  private:

@@ -35,7 +35,7 @@ void Clock::run_due() {
 }
 
 Time Clock::sleep() {
-  const Time due = heap_.empty() ? kNever : heap_.front().due;
+  const Time due = next_due();
   asleep_ = due > now_;
   wake_by_ = std::max(due, now_);
   return wake_by_;

@@ -20,6 +20,8 @@ class Clock {
   /// How late timers have lately been run.
   Duration lateness() const { return lateness_; }
 
+  Time next_due() const { return heap_.empty() ? kNever : heap_.front().due; }
+
   void advance(Time now);
   /// Runs the timers that are due. One that they set waits for the next call, so this always ends.
   void run_due();
