@@ -190,6 +190,28 @@ burst = "2MB"
   }
 }
 
+// After a pause, a sender may plan to resend what then turns out to have arrived. It must go on listening.
+TEST(Recovery, TheBarrierAfterAPauseIsPrompt) {
+  constexpr std::string_view kJob = R"(
+[[job]]
+name = "job"
+pattern = "incast"
+workers = ["a", "a", "a", "a", "b", "b", "b", "b"]
+compute = "50ms"
+burst = "1MB"
+)";
+  for (int at = 50; at < 130; at += 2) {
+    const JudgedRun judged(
+        two_switches("500ms", std::string(kJob) + event("pause", R"(jobs = ["job"])", fmt::format("{}ms", at), "90ms"),
+                     {.scale = 10}));
+    for (size_t row = 0; row < judged.run.bursts.size(); ++row) {
+      const Burst& burst = judged.run.bursts[row];
+      if (judged.figures.bursts[row].excused) continue;
+      EXPECT_LT(burst.start - burst.compute_start, 55ms) << at;
+    }
+  }
+}
+
 class RandomOutages : public testing::TestWithParam<int> {};
 
 /// A burst or a barrier that is slow for its own reasons can make a true record look faulty in two ways (see
