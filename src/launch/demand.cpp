@@ -64,11 +64,14 @@ Bytes memory_of(const Scenario& scenario, WorkerId worker) {
   return kProcessMemory + burst * bursts_held;
 }
 
-Machine Machine::here() {
+size_t allowed_cores() {
   cpu_set_t allowed;
   const bool knows_affinity = ::sched_getaffinity(0, sizeof allowed, &allowed) == 0;
-  Machine machine{static_cast<double>(knows_affinity ? CPU_COUNT(&allowed) : ::sysconf(_SC_NPROCESSORS_ONLN)),
-                  Bytes(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE))};
+  return knows_affinity ? CPU_COUNT(&allowed) : ::sysconf(_SC_NPROCESSORS_ONLN);
+}
+
+Machine Machine::here() {
+  Machine machine{static_cast<double>(allowed_cores()), Bytes(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE))};
   // These hold "max" where there is no limit, which reads as no number.
   if (double quota = 0, period = 0; std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period) {
     machine.cores = std::min(machine.cores, quota / period);

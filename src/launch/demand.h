@@ -21,6 +21,9 @@ CpuDemand cpu_demand(const Scenario& scenario);
 /// What a worker's process will hold, its burst buffers included.
 Bytes memory_of(const Scenario& scenario, WorkerId worker);
 
+/// How many cores this process's CPU affinity allows.
+size_t allowed_cores();
+
 struct Machine {
   double cores = 1;
   Bytes memory;

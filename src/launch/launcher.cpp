@@ -128,7 +128,7 @@ class Launcher {
   std::unique_ptr<Fabric> make_fabric() const {
     if (options_.fabric == "software") {
       return std::make_unique<SoftwareFabric>(scenario_, placement_, cluster_ ? &*cluster_ : nullptr, run_,
-                                              options_.slow);
+                                              options_.slow, is_crowded());
     }
     if (options_.fabric == "kernel") {
       if (cluster_) throw Error(ErrorCode::invalid_argument, "the kernel fabric is for one machine, without --hosts");

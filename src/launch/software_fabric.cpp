@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "launch/demand.h"
 #include "switch/addresses.h"
 
 namespace taketurns {
@@ -39,7 +40,7 @@ bool is_ever_paused(const Scenario& scenario, SwitchId id) {
 }  // namespace
 
 SoftwareFabric::SoftwareFabric(const Scenario& scenario, const Placement& placement, const Cluster* cluster,
-                               uint64_t run, double slow)
+                               uint64_t run, double slow, bool is_crowded)
     : scenario_(scenario),
       placement_(placement),
       run_(run),
@@ -50,13 +51,15 @@ SoftwareFabric::SoftwareFabric(const Scenario& scenario, const Placement& placem
       tallies_(parts_.size()),
       link_samples_(scenario.trunk_count() * (scenario.duration / link_sample_interval(scenario))) {
   scenario.refuse_tcp();
+  if (is_crowded) cores_ = plan_cores(scenario, placement, cluster != nullptr ? cluster->index : 0, allowed_cores());
   if (scenario.mtu > Bytes(kLargestBundledPacket + kIpUdpHeaderSize)) {
     throw Error(ErrorCode::invalid_argument, fmt::format("the software fabric carries an mtu of at most {}",
                                                          kLargestBundledPacket + kIpUdpHeaderSize));
   }
   for (const Part& part : placement.parts) {
     if (cluster == nullptr) {
-      sockets_.emplace_back(kAnyLoopbackPort);
+      const Address trunk = sockets_.emplace_back(kAnyLoopbackPort).trunk.address();
+      if (!scenario.events.empty()) trunks_.push_back(trunk);  // A bypass joins parts that no cable does.
       continue;
     }
     trunks_.push_back(trunk_address(cluster->hosts[part.host].address, part, *cluster));
@@ -65,6 +68,7 @@ SoftwareFabric::SoftwareFabric(const Scenario& scenario, const Placement& placem
 }
 
 std::unique_ptr<WorkerLoop> SoftwareFabric::open(WorkerId worker, EndpointOptions options) {
+  if (cores_) keep_to_core(cores_->workers[worker]);
   options.listen = worker_address(worker, reservation_.address().port);
   return std::make_unique<UdpWorkerLoop>(options);
 }
@@ -82,6 +86,7 @@ std::vector<SwitchId> SoftwareFabric::switch_processes() const {
 }
 
 void SoftwareFabric::run_switch(size_t process, Time origin) {
+  if (cores_) keep_to_core(cores_->parts[parts_[process]]);
   const SwitchSetup setup{.part = parts_[process],
                           .owners = placement_.owners,
                           .neighbours = local_trunks_.end_of(parts_[process]),

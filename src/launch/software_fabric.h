@@ -5,6 +5,7 @@
 
 #include "lab/fabric.h"
 #include "launch/cluster.h"
+#include "launch/core_plan.h"
 #include "launch/placement.h"
 #include "runtime/shared_array.h"
 #include "switch/switch_process.h"
@@ -15,7 +16,7 @@ class SoftwareFabric : public Fabric {
  public:
   /// Binds this host's sockets. `cluster` is null on a single machine. Throws Error(invalid_argument) or Error(system).
   SoftwareFabric(const Scenario& scenario, const Placement& placement, const Cluster* cluster, uint64_t run,
-                 double slow);
+                 double slow, bool is_crowded);
 
   std::unique_ptr<WorkerLoop> open(WorkerId worker, EndpointOptions options) override;
   Address address_of(WorkerId from, WorkerId to) const override;
@@ -33,10 +34,11 @@ class SoftwareFabric : public Fabric {
   UdpSocket reservation_;
   std::vector<PartId> parts_;  // This host's, as are the sockets and tallies.
   std::deque<SwitchSockets> sockets_;
+  std::optional<CorePlan> cores_;
   LocalTrunks local_trunks_;
   SharedArray<SwitchTally> tallies_;
   SharedArray<LinkSample> link_samples_;
-  std::vector<Address> trunks_;  // By PartId, if there are several hosts.
+  std::vector<Address> trunks_;  // By PartId, or empty if shared memory carries every bundle.
 };
 
 }  // namespace taketurns

@@ -6,21 +6,8 @@
 
 #include "lab/flow_content.h"
 #include "lab/worker.h"
-#include "launch/demand.h"
 
 namespace taketurns {
-namespace {
-
-/// On a large machine, workers of the idle class wait for some cores while others rest. With enough of them, dealing
-/// them round the cores balances better than the kernel does.
-bool needs_dealing(size_t workers) {
-  constexpr double kLargestSmallMachine = 16;
-  constexpr double kLeastWorkersPerCore = 32;
-  const double cores = Machine::here().cores;
-  return cores > kLargestSmallMachine && static_cast<double>(workers) >= kLeastWorkersPerCore * cores;
-}
-
-}  // namespace
 
 Stage::Stage(const Scenario& scenario, std::vector<WorkerId> workers, WorkerLaunch common, Fabric& fabric,
              const Disks& disks, Children& children)
@@ -37,10 +24,8 @@ Stage::Stage(const Scenario& scenario, std::vector<WorkerId> workers, WorkerLaun
   gate_lock_ = Descriptor(ends[1]);
 
   common.await_origin = [this] { return await_origin(); };
-  const bool deals_cores = common.gives_way && needs_dealing(workers_.size());
   for (size_t index = 0; index < workers_.size(); ++index) {
     WorkerLaunch launch = common;
-    if (deals_cores) launch.core = index;
     launch.id = workers_[index];
     launch.state_folder = disks.folder_of(launch.id);
     children.add("taketurns-work", "worker " + scenario.workers[launch.id].name,

@@ -16,21 +16,10 @@ Key job_key(uint64_t run, JobId job) {
   return key;
 }
 
-void keep_to_core(size_t nth) {
-  cpu_set_t cores;
-  if (::sched_getaffinity(0, sizeof cores, &cores) != 0) return;
-  nth %= CPU_COUNT(&cores);
-  for (size_t core = 0, seen = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &cores) && seen++ != nth) CPU_CLR(core, &cores);
-  }
-  ::sched_setaffinity(0, sizeof cores, &cores);
-}
-
 }  // namespace
 
 void run_worker(const Scenario& scenario, Fabric& fabric, const WorkerLaunch& launch, WorkerStatus& status) {
   if (const sched_param none{}; launch.gives_way) ::sched_setscheduler(0, SCHED_IDLE, &none);
-  if (launch.core) keep_to_core(*launch.core);
   const JobId job = scenario.workers[launch.id].job;
   const std::unique_ptr<WorkerLoop> loop = fabric.open(launch.id, {.key = job_key(launch.run, job),
                                                                    .settings = scenario.settings(launch.id),

@@ -4,7 +4,6 @@
 #include <atomic>
 #include <filesystem>
 #include <functional>
-#include <optional>
 
 #include "lab/fabric.h"
 
@@ -27,8 +26,6 @@ struct WorkerLaunch {
   /// Run only when no switch wants the core. A switch is one busy process among many light ones, so on a crowded
   /// machine an equal share of a core would starve it.
   bool gives_way = false;
-  /// Keep to this one of the allowed cores, counted round them.
-  std::optional<size_t> core;
   std::filesystem::path run_folder;
   std::filesystem::path state_folder;
   /// Blocks until the launcher knows scenario time zero, on the transport's clock.

@@ -91,7 +91,7 @@ Forwarder::Path* Forwarder::find_path(WorkerId source, WorkerId target) {
       std::max(source, target) < workers.size() && source != target && workers[source].job == workers[target].job;
   if (!has_route) return nullptr;
   Path& path = paths_[key] = {.source = source, .target = target};
-  for (const LinkId link : scenario_.route(source, target)) {
+  for (const LinkId link : scenario_.route_or_bypass(source, target)) {
     if (const PartId owner = options_.owners[link]; owner == options_.part) {
       path.hops.push_back({&ports_.at(link), nullptr});
     } else {

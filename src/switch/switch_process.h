@@ -21,7 +21,7 @@ struct SwitchSockets {
   explicit SwitchSockets(const Address& trunk_address);
 
   UdpSocket edge;   ///< For workers. It hears this machine only.
-  UdpSocket trunk;  ///< For the switch processes of other hosts.
+  UdpSocket trunk;  ///< For the switch processes that shared memory does not reach.
 };
 
 /// Plain data, so that the launcher can read it even after a SIGKILL.
@@ -36,7 +36,7 @@ struct SwitchSetup {
   PartId part = 0;
   std::span<const PartId> owners;   ///< By LinkId.
   LocalTrunks::End neighbours;      ///< On this host.
-  std::span<const Address> trunks;  ///< By PartId. Empty if there is no other host.
+  std::span<const Address> trunks;  ///< By PartId, for the rest. Empty if there can be none.
   /// By interval, then by link between switches. Each part fills in its own links'.
   std::span<LinkSample> link_samples;
   uint16_t worker_port = 0;
