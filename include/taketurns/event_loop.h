@@ -32,9 +32,12 @@ class EventLoop {
 
   /// Serves the transport and calls its callbacks until stop(). An exception from a callback passes through.
   void run();
-  /// These two may be called from any thread.
+  /// These three may be called from any thread.
   void stop();
   void post(std::function<void()> action);
+  /// For so long from now it polls where it would sleep, unless another thread wants its core. That saves the tens of
+  /// microseconds that waking takes. It does not wake a loop that sleeps.
+  void stay_awake(Duration time);
 
  private:
   class Implementation;

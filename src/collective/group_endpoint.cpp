@@ -71,8 +71,10 @@ GroupEndpoint::Lanes::Lanes(const GroupEndpointOptions& options) {
   for (int lane = 0; lane < count; ++lane) {
     Thread& thread = *threads_.emplace_back(std::make_unique<Thread>(each));
     EventLoop& loop = thread.loop;
-    lanes_.push_back({&thread.transport, loop.address().port,
-                      [&loop](std::function<void()> action) { loop.post(std::move(action)); }});
+    lanes_.push_back({&thread.transport, loop.address().port, [&loop](std::function<void()> action) {
+                        loop.stay_awake(collective::kPollTime);
+                        loop.post(std::move(action));
+                      }});
     each.listen.port = 0;
   }
 }

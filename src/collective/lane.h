@@ -8,6 +8,8 @@
 namespace taketurns::collective {
 
 inline constexpr int kMostLanes = 15;
+/// How long a lane that has been given work, or a caller that waits, polls before it sleeps.
+inline constexpr Duration kPollTime = std::chrono::microseconds(500);
 
 /// A transport with a thread of its own.
 struct Lane {

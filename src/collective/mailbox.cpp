@@ -9,6 +9,12 @@
 #include "collective/planner.h"
 
 namespace taketurns::collective {
+namespace {
+
+/// Bounds the memory that receivers spend on messages which they have not asked for.
+constexpr size_t kMostParcelBytes = 4 << 20;
+
+}  // namespace
 
 /// A failure empties the mailbox, so it is raised only once nothing points into that.
 template <class Action>
@@ -33,6 +39,10 @@ Mailbox::Mailbox(const std::vector<Lane>& lanes, const GroupOptions& options, Me
                           .members = options.members,
                           .urgent = true,
                           .on_change = [this](int peer) { guarded([&] { read_notes(peer); }); }}),
+      parcels_(transport_, {.name = options.name + "/parcels",
+                            .rank = rank_,
+                            .members = options.members,
+                            .on_change = [this](int peer) { guarded([&] { read_parcels(peer); }); }}),
       freight_(lanes, options, [this](const Error& error) { membership_.fail(error); }),
       alarm_(transport_, [this] { guarded([&] { check_deadlines(); }); }) {}
 
@@ -44,12 +54,17 @@ Mailbox::Pending Mailbox::pending(int peer, int tag, Ticket ticket) {
 
 void Mailbox::send(Input data, int destination, int tag, Ticket ticket) {
   const uint64_t number = offers_made_++;
-  sends_.emplace(number, Send{pending(destination, tag, std::move(ticket)), data});
+  const bool is_small = data.size() <= kMostQuickBytes;
+  const bool as_parcel =
+      !is_small && lanes_for(data.size(), kMostLanes) == 1 && parcel_bytes_ + data.size() <= kMostParcelBytes;
+  if (as_parcel) parcel_bytes_ += data.size();
+  sends_.emplace(number, Send{pending(destination, tag, std::move(ticket)), data, as_parcel});
   guarded([&] {
     check_present(destination, "send to");
     notes_.open(destination);
-    notes_.send(destination, write_note(Head{Word::offer, tag, number, data.size(), freight_.lanes()},
-                                        data.size() <= kMostQuickBytes ? data : Input()));
+    notes_.send(destination, write_note(Head{Word::offer, tag, number, data.size(), as_parcel ? 0 : freight_.lanes()},
+                                        is_small ? data : Input()));
+    if (as_parcel) parcels_.send(destination, Payload::copy_of(data));
   });
 }
 
@@ -78,7 +93,7 @@ void Mailbox::read_notes(int peer) {
     Payload note = message->payload;
     const auto head = read_head<Head>(note.bytes);
     if (head.word == Word::offer) {
-      on_offer({peer, head, std::move(note)});
+      arriving_[peer].push_back({peer, head, std::move(note)});
     } else if (const auto entry = sends_.find(head.number); entry != sends_.end()) {
       if (head.word == Word::wanted) {
         on_wanted(entry->second, head);
@@ -89,6 +104,20 @@ void Mailbox::read_notes(int peer) {
     }
   }
   notes_.commit(peer);
+  read_parcels(peer);
+}
+
+void Mailbox::read_parcels(int peer) {
+  for (std::deque<Offer>& arriving = arriving_[peer]; !arriving.empty(); arriving.pop_front()) {
+    Offer& offer = arriving.front();
+    if (offer.head.announces_parcel()) {
+      const std::optional<Message> parcel = parcels_.receive(peer);
+      if (!parcel) return;
+      parcels_.commit(peer);
+      offer.data = parcel->payload;
+    }
+    on_offer(std::move(offer));
+  }
 }
 
 void Mailbox::on_wanted(Send& send, const Head& head) {
@@ -137,6 +166,7 @@ void Mailbox::complete(Receives::iterator receive) {
 void Mailbox::complete_if_done(uint64_t send_number) {
   const Send& send = sends_.at(send_number);
   if (!send.taken || send.in_transit) return;
+  if (send.as_parcel) parcel_bytes_ -= send.data.size();
   send.ticket.finish(std::nullopt, rank_);
   sends_.erase(send_number);
 }
@@ -144,7 +174,9 @@ void Mailbox::complete_if_done(uint64_t send_number) {
 void Mailbox::on_departure(int rank) {
   guarded([&] {
     notes_.close(rank);
+    parcels_.close(rank);
     freight_.release(rank);
+    arriving_.erase(rank);
     offers_.remove_if([&](const Offer& offer) { return offer.peer == rank; });
     for (const auto& [number, send] : sends_) {
       if (!send.taken) check_present(send.peer, "send to");
@@ -181,6 +213,7 @@ void Mailbox::check_deadline(const Pending& operation, std::string_view verb) {
 
 void Mailbox::stop(const Error& error, std::function<void()> on_stopped) {
   offers_.clear();
+  arriving_.clear();
   freight_.stop([error, sends = std::exchange(sends_, {}), receives = std::exchange(receives_, {}),
                  on_stopped = std::move(on_stopped)] {
     for (const auto& [number, send] : sends) send.ticket.finish(error, -1);

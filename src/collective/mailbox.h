@@ -1,6 +1,7 @@
 // Sends and receives between two ranks.
 #pragma once
 
+#include <deque>
 #include <list>
 #include <map>
 
@@ -11,7 +12,8 @@
 namespace taketurns::collective {
 
 /// A sender offers a message, and the receiver asks for it once a receive matches. So tags can be taken in any order,
-/// and large messages go straight into their buffers. A small message travels with its offer.
+/// and large messages go straight into their buffers. A small message travels with its offer, and a middling one
+/// follows it unasked as a parcel, since copying that costs less than a round trip.
 class Mailbox {
  public:
   Mailbox(const std::vector<Lane>& lanes, const GroupOptions& options, Membership& membership,
@@ -34,6 +36,8 @@ class Mailbox {
     uint64_t number = 0;
     uint64_t size = 0;
     int64_t lanes = 1;  // Those that the sender can use, or those that the receiver chose from them.
+
+    bool announces_parcel() const { return lanes == 0; }
   };
 
   struct Pending {
@@ -45,6 +49,7 @@ class Mailbox {
 
   struct Send : Pending {
     Input data;
+    bool as_parcel = false;
     bool in_transit = false;
     bool taken = false;
   };
@@ -66,6 +71,7 @@ class Mailbox {
   void guarded(Action action);
   Pending pending(int peer, int tag, Ticket ticket);
   void read_notes(int peer);
+  void read_parcels(int peer);
   void on_wanted(Send& send, const Head& head);
   void on_offer(Offer offer);
   void match(Receives::iterator receive, const Offer& offer);
@@ -81,12 +87,15 @@ class Mailbox {
   Membership& membership_;
   std::function<void()> on_change_;
   Channels notes_;
+  Channels parcels_;
   Freight freight_;
   Alarm alarm_;
   uint64_t offers_made_ = 0;
   std::map<uint64_t, Send> sends_;
   Receives receives_;
+  std::map<int, std::deque<Offer>> arriving_;  // By peer. The first lacks its parcel, and none may pass it.
   std::list<Offer> offers_;
+  size_t parcel_bytes_ = 0;  // Sent and not yet taken.
 };
 
 }  // namespace taketurns::collective

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "collective/lane.h"
 #include "collective/operation_state.h"
+#include "runtime/spare_core.h"
 
 namespace taketurns {
 
@@ -10,23 +12,25 @@ void Operation::State::finish(const std::optional<Error>& error, int source) {
   std::vector<std::function<void()>> actions;
   {
     const std::lock_guard lock(mutex_);
-    done_ = true;
     error_ = error;
     source_ = source;
     actions.swap(actions_);
+    done_ = true;
   }
   finished_.notify_all();
   for (const auto& action : actions) action();
 }
 
-bool Operation::done() const {
-  const std::lock_guard lock(state_->mutex_);
-  return state_->done_;
-}
+bool Operation::done() const { return state_->done_; }
 
 bool Operation::wait_for(Duration limit) const {
+  const Time start = std::chrono::steady_clock::now();
+  const Time sleep_at = start + std::min(limit, collective::kPollTime);
+  while (!done() && std::chrono::steady_clock::now() < sleep_at && core_is_spare()) {
+  }
+  if (done()) return true;
   std::unique_lock lock(state_->mutex_);
-  return state_->finished_.wait_for(lock, std::min(limit, kForever), [this] { return state_->done_; });
+  return state_->finished_.wait_until(lock, start + std::min(limit, kForever), [this] { return done(); });
 }
 
 void Operation::wait(Duration limit) const {
@@ -35,15 +39,9 @@ void Operation::wait(Duration limit) const {
   if (const std::optional<Error> failure = error()) throw Error(*failure);
 }
 
-std::optional<Error> Operation::error() const {
-  const std::lock_guard lock(state_->mutex_);
-  return state_->error_;
-}
+std::optional<Error> Operation::error() const { return done() ? state_->error_ : std::nullopt; }
 
-int Operation::source() const {
-  const std::lock_guard lock(state_->mutex_);
-  return state_->source_;
-}
+int Operation::source() const { return done() ? state_->source_ : -1; }
 
 void Operation::on_done(std::function<void()> action) const {
   std::unique_lock lock(state_->mutex_);

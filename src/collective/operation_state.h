@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 
@@ -16,7 +17,7 @@ class Operation::State {
 
   std::mutex mutex_;
   std::condition_variable finished_;
-  bool done_ = false;
+  std::atomic<bool> done_ = false;  // Once it is set, the next two never change.
   std::optional<Error> error_;
   int source_ = -1;
   std::vector<std::function<void()>> actions_;

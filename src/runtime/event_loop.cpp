@@ -1,6 +1,7 @@
 #include "taketurns/event_loop.h"
 
 #include "runtime/reactor.h"
+#include "runtime/spare_core.h"
 
 namespace taketurns {
 
@@ -8,6 +9,7 @@ class EventLoop::Implementation : public Reactor {
  public:
   using Reactor::Reactor;
   std::atomic<bool> stopping = false;
+  std::atomic<Time> awake_until;
 };
 
 EventLoop::EventLoop(const EndpointOptions& options) : implementation_(std::make_unique<Implementation>(options)) {}
@@ -24,6 +26,7 @@ void EventLoop::run() {
     loop.serve();
     if (loop.stopping.exchange(false)) return;
     if (loop.busy()) continue;
+    if (std::chrono::steady_clock::now() < loop.awake_until.load() && core_is_spare()) continue;
     loop.schedule();
     loop.poller().wait();
   }
@@ -32,6 +35,10 @@ void EventLoop::run() {
 void EventLoop::stop() {
   implementation_->stopping = true;
   implementation_->poller().wake();
+}
+
+void EventLoop::stay_awake(Duration time) {
+  implementation_->awake_until = std::chrono::steady_clock::now() + std::min(time, kForever);
 }
 
 void EventLoop::post(std::function<void()> action) { implementation_->post(std::move(action)); }

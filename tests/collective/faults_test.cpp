@@ -230,14 +230,15 @@ INSTANTIATE_TEST_SUITE_P(RanksAndCounts, Faults,
                          testing::Combine(testing::Values(2, 3, 8, 21), testing::Values(10, 50'000)));
 
 TEST(LargeMessages, SurviveLossEvenIfRanksLeaveAtOnce) {
-  for (uint64_t seed = 0; seed < 50; ++seed) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
     SimulatedJob job(2, seed);
     job.loss = 0.1;
     job.closes_when_done = true;
-    job.send(50'000);
+    const size_t count = seed % 2 == 0 ? 50'000 : 100'000;  // Sent unasked, and not.
+    job.send(count);
     job.pass(kTimeout);
     for (const Outcome& outcome : job.outcomes) EXPECT_TRUE(outcome.time && !outcome.error) << seed;
-    EXPECT_TRUE(job.data[1] == pattern(0, 50'000)) << seed;
+    EXPECT_TRUE(job.data[1] == pattern(0, count)) << seed;
   }
 }
 

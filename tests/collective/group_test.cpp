@@ -32,6 +32,24 @@ TEST(Messages, TagsAreTakenInAnyOrderAndEachInItsOwn) {
   for (const Operation& send : sends) send.wait();
 }
 
+TEST(Messages, KeepTheirOrderWhenMoreAreSentThanMayTravelUnasked) {
+  LocalJob job(2);
+  std::vector<Numbers> sent(90);
+  std::vector<Operation> sends;
+  for (int index = 0; index < std::ssize(sent); ++index) {
+    sent[index] = pattern(index, index % 3 == 0 ? 10 : 50'000);
+    sends.push_back(job.groups[0]->send(bytes(sent[index]), 1, index % 2));
+  }
+  for (const int tag : {1, 0}) {
+    for (size_t index = tag; index < sent.size(); index += 2) {
+      Numbers got(sent[index].size());
+      job.groups[1]->receive(bytes(got), 0, tag).wait();
+      EXPECT_TRUE(got == sent[index]) << index;
+    }
+  }
+  for (const Operation& send : sends) send.wait();
+}
+
 TEST(Messages, AnySourceNamesTheSender) {
   LocalJob job(8);
   std::vector<Numbers> sent = job.patterns(20'000);
