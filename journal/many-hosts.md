@@ -9,7 +9,7 @@ process whose load grows with the cluster.
 | What a note says | Everything that its sender knows, again and again. Loss needs no handling, and a restarted host is simply told. | Messages for ready, start and stop would each need retries. |
 | Where a worker's switch runs | Its own two ports are on its machine, so it sends on loopback, and only bundles cross the network. | One machine for each switch would put every worker's batch through the network twice more. |
 | Time between switches | Differences only. The real network's delay and jitter reach the transport. | A common clock and a fixed allowance would hide the jitter, which is what the run is there to test. |
-| Placement | Equal slices of one list in which neighbours are adjacent, in whole numbers. | A graph partitioner would cut fewer links on a mesh, but every host must get the same answer. |
+| Placement | Slices of one list in which neighbours are adjacent, cut by work and traffic, in whole numbers. | A graph partitioner would cut fewer links on a mesh, but every host must get the same answer. |
 
 ## What real machines showed
 
@@ -22,7 +22,29 @@ followers hear of the end. The leaves' next copies took those for hosts with ano
 scenario they would have rejoined a finished run. Now a host that knows its run is over answers only that run, and reports to
 no one. No test on one machine had run two in a row.
 
-**Placement that ignores racks costs.** With 57 machines for 50 racks, a packet crosses the network up to three times, not once.
-The machines that served a rack's uplink had jitter of 1.5 to 2.6 ms, and the slowdown was 1.27, against 1.09 to 1.14 on 50. The
-model doubles a trunk port's cost across a network, which is too little for tunnels. Keeping racks whole while the machines are
-fewer than twice the racks is the next thing to try.
+## Why eight machines missed the target
+
+Seven or eight machines gave 1.07 to 1.11, where the simulator gives 1.03. The suspects were noise in the delay signal, the switches'
+wake-ups, the disks and the barrier. The workers' logs show which hop of each ring ends last, and that settled it (6138068, 8 × 8 cores):
+
+| run | slowdown | median flow | last flow | gap beyond compute | the last flow is one of three hops in |
+| --- | --- | --- | --- | --- | --- |
+| `--slow 8` | 1.104 | 67.2 ms | 84.1 ms | 2.0 ms | 75% of bursts |
+| the same with `--ephemeral` | 1.145 | 69.7 ms | 93.6 ms | 2.0 ms | 77% |
+| `--slow 12` | 1.046 | 65.9 ms | 71.1 ms | 1.7 ms | 29% |
+| one job alone, `--slow 8` | 1.030 | 63.9 ms | 65.9 ms | 2.0 ms | |
+
+All three hops touched one machine. The cut had fallen between a rack's workers and its two trunk ports, so that machine took in and sent
+out two links' traffic, 380 Mbit/s each way. Traces of its flows show the delay climbing to 22 ms over ten batches and then draining: a
+real queue, in a tunnel that had fallen behind. The senders were right to yield, and no filter would have helped. The same had cost
+57 machines a slowdown of 1.27.
+
+| placement | links of a ring through the worst host | note |
+| --- | --- | --- |
+| Equal slices of workers, then both ports | 2 | The above. |
+| Whole racks | 1 | Not built: it leaves 14 of 64 machines idle, and cannot use 256. |
+| **The port into a rack, its workers, the port out; cuts that weigh traffic** | 1 | In this order, any cut is crossed by exactly one link's worth. |
+
+The cuts start from equal work. Each then moves to where the squares of its two hosts' costs add up to least, until none moves. That
+finds by itself that a rack's uplink and the spine's port to the next rack belong together, so on 256 or 1,000 machines a packet crosses
+the network twice, not three times. It takes 4 ms.
