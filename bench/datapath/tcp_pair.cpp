@@ -3,7 +3,7 @@
 #include <netinet/tcp.h>
 
 #include "harness.h"
-#include "runtime/aes_gcm.h"
+#include "runtime/ciphers.h"
 #include "runtime/socket_address.h"
 
 namespace taketurns::bench {

@@ -43,6 +43,17 @@ class Layout {
 
 }  // namespace
 
+BatchWriter::BatchWriter(const Platform& platform, const Address& peer, const Greeting& welcome, PacketKeys& sealer,
+                         LossRecovery& recovery, FlowStatistics& totals)
+    : network_(platform.network),
+      peer_(peer),
+      session_(welcome.listener_session),
+      shares_datagrams_(is_second_edition(welcome)),
+      least_bulk_payload_(is_second_edition(welcome) ? platform.crypto.least_bulk_payload() : SIZE_MAX),
+      sealer_(sealer),
+      recovery_(recovery),
+      totals_(totals) {}
+
 BatchWriter::Sent BatchWriter::send(Outbox& outbox, Bytes packet_size, Bytes budget, const AsksForAck& asks_for_ack) {
   SendQueue& queue = outbox.queue();
   const size_t framing = network_overhead(peer_);
@@ -91,14 +102,15 @@ void BatchWriter::seal(Outbox& outbox, const Fragment& fragment, uint8_t flags, 
   const PacketNumber number = recovery_.next_number();
   const ByteSpan message = outbox.queue().bytes_of(fragment.message);
   if (outbox.queue().is_end(fragment.message)) flags |= kind::kEnd;
+  if (fragment.length >= least_bulk_payload_) flags |= kind::kBulk;
   const DataContext covered{
       {packet_header(kind::kData | flags, session_, number), outbox.binding().slot,
        static_cast<uint16_t>(fragment.message), static_cast<uint32_t>(message.size()), fragment.offset},
       outbox.binding().number,
       fragment.message};
   std::memcpy(out, &covered.header, sizeof(DataHeader));
-  sealer_.cipher(number).seal(number, bytes_of(covered), message.subspan(fragment.offset, fragment.length),
-                              out + sizeof(DataHeader));
+  sealer_.cipher(number, flags)
+      .seal(number, bytes_of(covered), message.subspan(fragment.offset, fragment.length), out + sizeof(DataHeader));
 }
 
 void BatchWriter::give_back_below(PacketNumber number) {

@@ -21,15 +21,8 @@ class BatchWriter {
     Bytes on_wire;
   };
 
-  BatchWriter(Network& network, const Address& peer, const Greeting& welcome, PacketKeys& sealer,
-              LossRecovery& recovery, FlowStatistics& totals)
-      : network_(network),
-        peer_(peer),
-        session_(welcome.listener_session),
-        shares_datagrams_(is_second_edition(welcome)),
-        sealer_(sealer),
-        recovery_(recovery),
-        totals_(totals) {}
+  BatchWriter(const Platform& platform, const Address& peer, const Greeting& welcome, PacketKeys& sealer,
+              LossRecovery& recovery, FlowStatistics& totals);
   BatchWriter(const BatchWriter&) = delete;
   ~BatchWriter() { give_back_below(UINT64_MAX); }
 
@@ -51,6 +44,7 @@ class BatchWriter {
   const Address peer_;
   const SessionId session_;
   const bool shares_datagrams_;
+  const size_t least_bulk_payload_;
   PacketKeys& sealer_;
   LossRecovery& recovery_;
   FlowStatistics& totals_;

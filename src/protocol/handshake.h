@@ -20,8 +20,8 @@ struct Greeting {
   Nonce token{};     // The cookie. In a Welcome, the listener's nonce.
 };
 
-/// A listener of the second edition takes packets that share a datagram. It says so in its Welcome's `replaces`, where
-/// one of the first merely repeats the Hello's.
+/// A listener of the second edition takes packets that share a datagram, and the bulk cipher. It says so in its
+/// Welcome's `replaces`, where one of the first merely repeats the Hello's.
 inline constexpr Nonce kSecondEdition{std::byte{2}};
 inline bool is_second_edition(const Greeting& welcome) { return welcome.replaces == kSecondEdition; }
 

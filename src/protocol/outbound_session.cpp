@@ -30,7 +30,7 @@ OutboundSession::OutboundSession(Context& context, const Address& peer, const Gr
       sealer_(context.platform.crypto, context.handshake.session_secret(welcome), kind::kRequest),
       opener_(context.platform.crypto, context.handshake.session_secret(welcome), kind::kReply),
       recovery_(*this),
-      writer_(context.platform.network, peer, welcome, sealer_, recovery_, totals),
+      writer_(context.platform, peer, welcome, sealer_, recovery_, totals),
       packet_size_(std::min(chosen_or(context.settings.mtu, [&] { return context.platform.network.mtu_toward(peer); }),
                             Bytes(kMaxBatchBytes + 28))),
       path_(nic_rate_, packet_size_.current()),

@@ -18,11 +18,10 @@ std::optional<ByteSpan> PacketKeys::open_frames(PacketNumber number, ByteSpan pa
   return std::span(room).first(packet.size() - kControlOverhead);
 }
 
-Cipher& PacketKeys::derive(uint64_t phase) {
-  const std::array<uint64_t, 2> label = {direction_, phase};
-  Phase& kept = phases_[phase % 2];
-  kept = {phase, crypto_.make_cipher(crypto_.authenticate(session_secret_, bytes_of(label)))};
-  return *kept.cipher;
+PacketKeys::Phase PacketKeys::derive(uint64_t phase, bool bulk) const {
+  const std::array<uint64_t, 2> label = {bulk ? direction_ | uint64_t{kind::kBulk} : direction_, phase};
+  const Secret key = crypto_.authenticate(session_secret_, bytes_of(label));
+  return {phase, bulk ? crypto_.make_bulk_cipher(key) : crypto_.make_cipher(key)};
 }
 
 }  // namespace taketurns

@@ -1,4 +1,4 @@
-#include "runtime/aes_gcm.h"
+#include "runtime/ciphers.h"
 
 #ifdef __x86_64__
 #include <intel-ipsec-mb.h>
@@ -34,7 +34,7 @@ class IpsecMbCipher final : public Cipher {
 
   void seal(uint64_t nonce, ByteSpan header, ByteSpan plain, std::byte* out) override {
     gcm_context_data context;
-    routines_.encrypt(&key_, &context, octets(out), octets(plain.data()), plain.size(), gcm_iv(nonce).data(),
+    routines_.encrypt(&key_, &context, octets(out), octets(plain.data()), plain.size(), iv_of(nonce).data(),
                       octets(header.data()), header.size(), octets(out + plain.size()), kTagSize);
   }
 
@@ -44,7 +44,7 @@ class IpsecMbCipher final : public Cipher {
     if (length > 0 && out == nullptr) return false;  // The library would return without computing a tag.
     gcm_context_data context;
     uint8_t tag[kTagSize];
-    routines_.decrypt(&key_, &context, octets(out), octets(sealed.data()), length, gcm_iv(nonce).data(),
+    routines_.decrypt(&key_, &context, octets(out), octets(sealed.data()), length, iv_of(nonce).data(),
                       octets(header.data()), header.size(), tag, kTagSize);
     return CRYPTO_memcmp(tag, sealed.data() + length, kTagSize) == 0;
   }

@@ -1,7 +1,7 @@
 #include <openssl/err.h>
 #include <openssl/evp.h>
 
-#include "runtime/aes_gcm.h"
+#include "runtime/ciphers.h"
 
 namespace taketurns {
 namespace {
@@ -29,7 +29,7 @@ class OpenSslCipher final : public Cipher {
 
  private:
   void transform(bool encrypt, uint64_t nonce, ByteSpan header, ByteSpan in, std::byte* out) {
-    require_openssl(EVP_CipherInit_ex(context_.get(), nullptr, nullptr, nullptr, gcm_iv(nonce).data(), encrypt) == 1);
+    require_openssl(EVP_CipherInit_ex(context_.get(), nullptr, nullptr, nullptr, iv_of(nonce).data(), encrypt) == 1);
     update(header, nullptr);
     update(in, out);
   }

@@ -4,7 +4,7 @@
 #include <openssl/hmac.h>
 #include <openssl/rand.h>
 
-#include "runtime/aes_gcm.h"
+#include "runtime/ciphers.h"
 
 namespace taketurns {
 namespace {
@@ -17,6 +17,15 @@ class SystemCrypto final : public Crypto {
 #else
     return make_openssl_cipher(key);
 #endif
+  }
+
+  std::unique_ptr<Cipher> make_bulk_cipher(const Secret& key) override { return make_ocb_cipher(key); }
+  // OCB costs more to start and less for each byte, by far so where GCM has no AVX-512 to work with.
+  size_t least_bulk_payload() const override {
+#ifdef __x86_64__
+    if (__builtin_cpu_supports("avx512f")) return 4096;
+#endif
+    return 768;
   }
 
   Secret authenticate(const Secret& key, ByteSpan message) override {

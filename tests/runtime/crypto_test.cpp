@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
+#include <openssl/evp.h>
 
-#include "runtime/aes_gcm.h"
+#include "runtime/ciphers.h"
 #include "runtime/system_crypto.h"
 #include "taketurns/key.h"
 #include "test_bytes.h"
@@ -17,14 +18,18 @@ ByteVector sealed_by(Cipher& cipher, uint64_t nonce, ByteSpan header, ByteSpan p
   return sealed;
 }
 
+constexpr std::array kNames = {"System", "OpenSsl", "Ocb"};
 class CipherTest : public testing::TestWithParam<MakeCipher> {};
-INSTANTIATE_TEST_SUITE_P(Libraries, CipherTest, testing::Values(make_system_cipher, make_openssl_cipher),
-                         [](const auto& choice) { return choice.index == 0 ? "System" : "OpenSsl"; });
+INSTANTIATE_TEST_SUITE_P(Libraries, CipherTest,
+                         testing::Values(make_system_cipher, make_openssl_cipher, make_ocb_cipher),
+                         [](const auto& choice) { return kNames[choice.index]; });
 
 // Test case 2 of the GCM specification.
-TEST_P(CipherTest, GivesThePublishedAnswer) {
+TEST(Gcm, GivesThePublishedAnswer) {
   const Key expected = Key::from_text("0388dace60b6a392f328c2b971b2fe78ab6e47d42cec13bdf53a67b21257bddf");
-  EXPECT_EQ(sealed_by(*GetParam()(Secret{}), 0, {}, ByteVector(16)), to_vector(expected.bytes));
+  for (const MakeCipher make : {make_system_cipher, make_openssl_cipher}) {
+    EXPECT_EQ(sealed_by(*make(Secret{}), 0, {}, ByteVector(16)), to_vector(expected.bytes));
+  }
 }
 
 TEST_P(CipherTest, WorksInPlace) {
@@ -86,6 +91,37 @@ TEST(SystemCrypto, AgreesWithOpenSslAtEverySize) {
       expected.resize(out.size(), std::byte{0x55});
       ASSERT_EQ(out, expected) << size;
     }
+  }
+}
+
+ByteVector ocb_by_openssl(const Secret& key, uint64_t nonce, ByteSpan header, ByteSpan plain) {
+  const std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> context(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free);
+  ByteVector sealed(plain.size() + kTagSize);
+  int written = 0;
+  EVP_EncryptInit(context.get(), EVP_aes_128_ocb(), octets(key.data()), iv_of(nonce).data());
+  EVP_EncryptUpdate(context.get(), nullptr, &written, octets(header.data()), static_cast<int>(header.size()));
+  EVP_EncryptUpdate(context.get(), octets(sealed.data()), &written, octets(plain.data()),
+                    static_cast<int>(plain.size()));
+  EVP_EncryptFinal(context.get(), octets(&sealed[written]), &written);
+  EVP_CIPHER_CTX_ctrl(context.get(), EVP_CTRL_AEAD_GET_TAG, kTagSize, &sealed[plain.size()]);
+  return sealed;
+}
+
+TEST(SystemCrypto, BulkCipherAgreesWithOpenSslAtEverySize) {
+  const Secret key = Key::generate().bytes;
+  const auto cipher = make_system_crypto()->make_bulk_cipher(key);
+  const ByteVector source = random_bytes(kMaxBatchBytes);
+  for (size_t size = 1; size < source.size(); size += size < 2000 ? 1 : 997) {
+    const ByteSpan plain = std::span(source).last(size);
+    const ByteSpan header = std::span(source).first(1 + size % 300);
+    const uint64_t nonce = size * 0x9e37'79b9'7f4a'7c15;
+    const ByteVector sealed = sealed_by(*cipher, nonce, header, plain);
+    ASSERT_EQ(sealed, ocb_by_openssl(key, nonce, header, plain)) << size;
+    ByteVector out(size + 64, std::byte{0x55});
+    ASSERT_TRUE(cipher->open(nonce, header, sealed, out.data())) << size;
+    ByteVector expected = to_vector(plain);
+    expected.resize(out.size(), std::byte{0x55});
+    ASSERT_EQ(out, expected) << size;
   }
 }
 

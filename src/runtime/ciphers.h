@@ -1,4 +1,4 @@
-// AES-128-GCM from two libraries, which give the same bytes. The key is the first half of the secret.
+// The libraries' ciphers. Each takes the first half of the secret for its key.
 #pragma once
 
 #include <endian.h>
@@ -11,13 +11,16 @@
 
 namespace taketurns {
 
+/// AES-128-OCB.
+std::unique_ptr<Cipher> make_ocb_cipher(const Secret& key);
+/// AES-128-GCM from two libraries, which give the same bytes.
 std::unique_ptr<Cipher> make_openssl_cipher(const Secret& key);
 #ifdef __x86_64__
 std::unique_ptr<Cipher> make_ipsec_mb_cipher(const Secret& key);
 #endif
 
 /// Four zero bytes, then the nonce with its high byte first.
-inline std::array<uint8_t, 12> gcm_iv(uint64_t nonce) {
+inline std::array<uint8_t, 12> iv_of(uint64_t nonce) {
   std::array<uint8_t, 12> iv{};
   const uint64_t big_endian = htobe64(nonce);
   std::memcpy(&iv[4], &big_endian, sizeof big_endian);
