@@ -29,6 +29,9 @@ class EventLoop {
 
   Transport& transport();
   Address address() const;
+  /// Has run() call `action` with each address whose host says that nothing listens there. Hosts say so at most about
+  /// once a second, firewalls may drop it, and nothing authenticates it.
+  void on_refusal(std::function<void(const Address&)> action);
 
   /// Serves the transport and calls its callbacks until stop(). An exception from a callback passes through.
   void run();

@@ -23,9 +23,10 @@ Communicator::Communicator(const std::vector<Lane>& lanes, const GroupOptions& o
       options_(options),
       size_(static_cast<int>(options.members.size())),
       on_failure_(std::move(on_failure)),
-      membership_(transport_, options,
+      membership_(home_, options,
                   {.on_failure = [this](const Error& error) { stop(error); },
                    .on_departure = [this](int rank, uint64_t collectives) { on_departure(rank, collectives); },
+                   .on_death = [this](int rank, const Error& error) { on_death(rank, error); },
                    .collectives_called = [this] { return called_; },
                    .on_change = [this] { continue_closing(); }}),
       mailbox_(lanes, options, membership_, [this] { continue_closing(); }),
@@ -152,6 +153,13 @@ void Communicator::on_departure(int rank, uint64_t collectives) {
   check_departure();
   quick_.release(rank);
   bulk_.release(rank);
+  mailbox_.on_departure(rank);
+}
+
+void Communicator::on_death(int rank, const Error& error) {
+  if (stopped_) return;
+  quick_.fail_for_lack_of(rank, error);
+  bulk_.fail_for_lack_of(rank, error);
   mailbox_.on_departure(rank);
 }
 

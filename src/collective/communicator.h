@@ -48,6 +48,7 @@ class Communicator {
   void on_mismatch(const Step& step, Input got);
   void on_part_done();
   void on_departure(int rank, uint64_t collectives);
+  void on_death(int rank, const Error& error);
   void check_departure();
   void check_deadline();
   void stop(const Error& error);

@@ -13,6 +13,7 @@ namespace {
 /// About what one thread can send and receive at the same time.
 constexpr Rate kRateOfOneLane = Rate::bits_per_second(12.5e9);
 constexpr int kMostAutomaticLanes = 8;
+constexpr size_t kMostRefusals = 4096;
 
 bool is_loopback(const Address& address) {
   Address ipv6;
@@ -54,8 +55,17 @@ void append(std::vector<Item>& all, const std::vector<Item>& more) {
 GroupEndpoint::Lanes::Thread::Thread(const EndpointOptions& options)
     : loop(options), thread([this] {
         pthread_setname_np(pthread_self(), "taketurns");
+        loop.on_refusal([this](const Address& peer) {
+          if (refusals.size() >= kMostRefusals) refusals.clear();
+          refusals[peer] = loop.transport().now();
+        });
         loop.run();
       }) {}
+
+bool GroupEndpoint::Lanes::Thread::was_refused(const Address& peer, Time since) const {
+  const auto refusal = refusals.find(peer);
+  return refusal != refusals.end() && refusal->second >= since;
+}
 
 GroupEndpoint::Lanes::Thread::~Thread() {
   loop.post([this] { loop.stop(); });
@@ -71,10 +81,12 @@ GroupEndpoint::Lanes::Lanes(const GroupEndpointOptions& options) {
   for (int lane = 0; lane < count; ++lane) {
     Thread& thread = *threads_.emplace_back(std::make_unique<Thread>(each));
     EventLoop& loop = thread.loop;
-    lanes_.push_back({&thread.transport, loop.address().port, [&loop](std::function<void()> action) {
+    lanes_.push_back({&thread.transport, loop.address().port,
+                      [&loop](std::function<void()> action) {
                         loop.stay_awake(collective::kPollTime);
                         loop.post(std::move(action));
-                      }});
+                      },
+                      std::bind_front(&Thread::was_refused, &thread)});
     each.listen.port = 0;
   }
 }

@@ -17,6 +17,8 @@ struct Lane {
   uint16_t port;
   /// Runs an action on that thread, later, and in the order of the calls. Any thread may call it.
   std::function<void(std::function<void()>)> post;
+  /// Whether the host at an address has said, since some time, that nothing listens there. For the lane's thread.
+  std::function<bool(const Address&, Time since)> was_refused;
 };
 
 /// How many of the lanes get a stripe of so many bytes.

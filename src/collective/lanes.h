@@ -2,6 +2,7 @@
 #pragma once
 
 #include <future>
+#include <map>
 #include <thread>
 
 #include "collective/lane.h"
@@ -31,6 +32,9 @@ class GroupEndpoint::Lanes {
     explicit Thread(const EndpointOptions& options);
     ~Thread();
 
+    bool was_refused(const Address& peer, Time since) const;
+
+    std::map<Address, Time> refusals;  // The latest from each peer.
     EventLoop loop;
     Transport& transport = loop.transport();  // Asking sets its clock, so it is done before the thread starts.
     std::thread thread;

@@ -186,7 +186,9 @@ void Mailbox::on_departure(int rank) {
 }
 
 void Mailbox::check_present(int peer, std::string_view verb) const {
-  if (peer == Group::kAnySource || !membership_.has_left(peer)) return;
+  if (peer == Group::kAnySource) return;
+  if (membership_.has_died(peer)) throw membership_.death_of(peer);
+  if (!membership_.has_left(peer)) return;
   throw Error(ErrorCode::aborted, fmt::format("{} has left the group, so {} cannot {} it", membership_.name(peer),
                                               membership_.name(rank_), verb));
 }

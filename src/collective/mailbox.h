@@ -22,6 +22,7 @@ class Mailbox {
   void connect(const std::vector<std::vector<Address>>& members) { freight_.connect(members); }
   void send(Input data, int destination, int tag, Ticket ticket);
   void receive(Output data, int source, int tag, Ticket ticket);
+  /// The rank has left or died.
   void on_departure(int rank);
   /// Ends every operation with the error once the lanes have let go of their buffers, and then reports.
   void stop(const Error& error, std::function<void()> on_stopped);

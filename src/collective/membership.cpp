@@ -16,21 +16,24 @@ constexpr Duration kSilenceBeforeStall = 800ms;
 constexpr Duration kLongestInquiry = 2s;
 /// The same news within this time is an echo.
 constexpr Duration kEcho = 1s;
+constexpr Duration kRefusalCheck = 50ms;
 constexpr size_t kMostNamed = 8;
 
 }  // namespace
 
-Membership::Membership(Transport& transport, const GroupOptions& options, Callbacks callbacks)
-    : transport_(transport),
+Membership::Membership(const Lane& lane, const GroupOptions& options, Callbacks callbacks)
+    : transport_(*lane.transport),
+      was_refused_(lane.was_refused),
       options_(options),
       callbacks_(std::move(callbacks)),
-      channels_(transport, {.name = options.name + "/news",
-                            .rank = options.rank,
-                            .members = options.members,
-                            .urgent = true,
-                            .on_change = [this](int peer) { on_change(peer); }}),
-      alarm_(transport, [this] { check_silence(); }),
-      left_(options.members.size()) {
+      channels_(transport_, {.name = options.name + "/news",
+                             .rank = options.rank,
+                             .members = options.members,
+                             .urgent = true,
+                             .on_change = [this](int peer) { on_change(peer); }}),
+      alarm_(transport_, [this] { check_silence(); }),
+      left_(options.members.size()),
+      died_(options.members.size()) {
   set_timeout(options.timeout);
   const auto size = static_cast<int>(options.members.size());
   for (int distance = 1; distance < size; distance *= 2) {
@@ -42,6 +45,11 @@ Membership::Membership(Transport& transport, const GroupOptions& options, Callba
 
 std::string Membership::name(int rank) const {
   return fmt::format("rank {}", options_.job_ranks.empty() ? rank : options_.job_ranks[rank]);
+}
+
+Error Membership::death_of(int rank) const {
+  return {ErrorCode::peer_silent, fmt::format("{} at {} is dead or cut off: it is silent, and its port is closed",
+                                              name(rank), to_string(options_.members[rank]))};
 }
 
 Duration Membership::inquiry_lead(Duration timeout) { return std::min(timeout / 4, kLongestInquiry); }
@@ -102,7 +110,7 @@ void Membership::on_change(int peer) {
     since.reset();
   } else if (!since) {
     since = transport_.now() - kSilenceBeforeStall;
-    alarm_.ring_by(*since + silence_);
+    alarm_.ring_by(transport_.now());
     if (transport_.now() < inquiry_ends_) report_silence();
   }
   if (status.error && !left_[peer]) {
@@ -123,6 +131,12 @@ void Membership::hear(const Head& head, std::string_view text) {
     channels_.close(head.rank);
     spread(head);
     return callbacks_.on_departure(head.rank, head.number);
+  }
+  if (head.news == News::death) {
+    if (left_[head.rank] || died_[head.rank]) return;
+    died_[head.rank] = true;
+    spread(head);
+    return callbacks_.on_death(head.rank, death_of(head.rank));
   }
   if (!is_fresh(head)) return;
   spread(head);
@@ -161,11 +175,21 @@ void Membership::report_silence() {
   }
 }
 
+// Anybody can forge a refusal, so it counts only from within a silence, which nobody can.
+void Membership::check_refusal(int neighbour, Time silent_since) {
+  if (died_[neighbour] || failure_) return;
+  if (was_refused_(options_.members[neighbour], silent_since - kRefusalCheck)) {
+    return hear({News::death, 0, neighbour}, {});
+  }
+  alarm_.ring_by(transport_.now() + kRefusalCheck);
+}
+
 void Membership::check_silence() {
   for (const auto& [neighbour, since] : silent_since_) {
     if (!since || left_[neighbour]) continue;
     if (transport_.now() < *since + silence_) {
       alarm_.ring_by(*since + silence_);
+      check_refusal(neighbour, *since);
     } else if (is_cut_off()) {
       fail(Error(ErrorCode::peer_silent, fmt::format("{} is cut off: for {} it has heard neither {} nor any other",
                                                      name(options_.rank), to_string(silence_), name(neighbour))));

@@ -5,6 +5,7 @@
 
 #include "collective/alarm.h"
 #include "collective/channels.h"
+#include "collective/lane.h"
 #include "taketurns/group.h"
 
 namespace taketurns::collective {
@@ -16,15 +17,19 @@ class Membership {
   struct Callbacks {
     std::function<void(const Error&)> on_failure;  // Once.
     std::function<void(int rank, uint64_t collectives)> on_departure;
+    /// The rank's process has ended without a goodbye. It may have done its part, so only those that need it fail.
+    std::function<void(int rank, const Error&)> on_death;
     std::function<uint64_t()> collectives_called;
     std::function<void()> on_change;
   };
 
-  Membership(Transport& transport, const GroupOptions& options, Callbacks callbacks);
+  Membership(const Lane& lane, const GroupOptions& options, Callbacks callbacks);
 
   /// Such as "rank 3".
   std::string name(int rank) const;
   const std::optional<Error>& failure() const { return failure_; }
+  bool has_died(int rank) const { return died_[rank]; }
+  Error death_of(int rank) const;
   bool has_left(int rank) const { return left_[rank]; }
 
   void set_timeout(Duration timeout);
@@ -44,7 +49,7 @@ class Membership {
   static Duration inquiry_lead(Duration timeout);
 
  private:
-  enum class News : uint16_t { failure, departure, inquiry, silent, late };
+  enum class News : uint16_t { failure, departure, inquiry, silent, late, death };
 
   struct Head {
     News news;
@@ -58,10 +63,12 @@ class Membership {
   void spread(const Head& head, std::string_view text = {});
   bool is_fresh(const Head& head);
   void report_silence();
+  void check_refusal(int neighbour, Time silent_since);
   void check_silence();
   bool is_cut_off() const;
 
   Transport& transport_;
+  std::function<bool(const Address&, Time)> was_refused_;
   GroupOptions options_;
   Callbacks callbacks_;
   Channels channels_;
@@ -69,6 +76,7 @@ class Membership {
   Duration silence_{};
   std::map<int, std::optional<Time>> silent_since_;  // By neighbour.
   std::vector<bool> left_;
+  std::vector<bool> died_;
   std::map<std::tuple<News, int, uint64_t>, Time> heard_;
   Time inquiry_ends_{};
   std::optional<Error> failure_;

@@ -61,6 +61,11 @@ void StepRunner::release(int peer) {
   advance();
 }
 
+void StepRunner::fail_for_lack_of(int peer, const Error& error) {
+  dead_.emplace(peer, error);
+  advance();
+}
+
 void StepRunner::stop() {
   running_ = false;
   channels_.close_all();
@@ -73,6 +78,10 @@ void StepRunner::advance() {
     for (bool moved = true; moved && !mismatch_;) {
       moved = false;
       for (Queue& queue : queues_) moved |= advance(queue);
+    }
+    for (const Queue& queue : queues_) {
+      const auto dead = dead_.find(queue.peer);
+      if (!mismatch_ && dead != dead_.end() && waits_for_peer(queue)) throw Error(dead->second);
     }
   } catch (const Error& error) {
     running_ = false;
@@ -94,7 +103,7 @@ bool StepRunner::advance(Queue& queue) {
   while (queue.next < queue.steps.size()) {
     const int index = queue.steps[queue.next];
     const Step& step = steps_[index];
-    const size_t more = perform(step, done_[index], step.after == Step::kNone ? step.size : done_[step.after]);
+    const size_t more = perform(step, done_[index], ready(step));
     if (more == 0) break;
     moved = true;
     done_[index] += more;
@@ -151,6 +160,15 @@ size_t StepRunner::copy_piece(const Step& step, size_t done) {
     });
   }
   return piece;
+}
+
+/// For a queue that cannot move.
+bool StepRunner::waits_for_peer(const Queue& queue) const {
+  const bool has_steps = queue.next < queue.steps.size();
+  if (queue.kind == Step::Kind::send) return has_steps || !channels_.all_delivered(queue.peer);
+  if (!has_steps || !may_receive_) return false;
+  const Step& step = steps_[queue.steps[queue.next]];
+  return ready(step) == step.size;
 }
 
 bool StepRunner::finished() const {

@@ -29,6 +29,8 @@ class StepRunner {
   void allow_receiving();
   /// The peer has left after doing its part, so its last acknowledgement is not waited for.
   void release(int peer);
+  /// The peer is dead. Reports the error if, now or later, a step needs more from it than it has given.
+  void fail_for_lack_of(int peer, const Error& error);
   /// For good. No buffer is touched after this.
   void stop();
 
@@ -45,6 +47,8 @@ class StepRunner {
   size_t perform(const Step& step, size_t done, size_t ready);
   size_t take_message(const Step& step, size_t done);
   size_t copy_piece(const Step& step, size_t done);
+  size_t ready(const Step& step) const { return step.after == Step::kNone ? step.size : done_[step.after]; }
+  bool waits_for_peer(const Queue& queue) const;
   bool finished() const;
 
   Transport& transport_;
@@ -53,6 +57,7 @@ class StepRunner {
   Callbacks callbacks_;
   std::shared_ptr<StepRunner*> self_ = std::make_shared<StepRunner*>(this);  // For timers, which cannot be withdrawn.
 
+  std::map<int, Error> dead_;
   bool running_ = false;
   bool may_receive_ = false;
   bool resting_ = false;  // Between two pieces of a local copy.

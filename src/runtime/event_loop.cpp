@@ -20,6 +20,10 @@ Transport& EventLoop::transport() { return implementation_->transport(); }
 
 Address EventLoop::address() const { return implementation_->address(); }
 
+void EventLoop::on_refusal(std::function<void(const Address&)> action) {
+  implementation_->socket().on_refusal(std::move(action));
+}
+
 void EventLoop::run() {
   Implementation& loop = *implementation_;
   while (true) {

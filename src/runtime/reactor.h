@@ -19,6 +19,7 @@ class Reactor {
   ~Reactor();
 
   Address address() const { return network_.socket().address(); }
+  UdpSocket& socket() { return network_.socket(); }
   Poller& poller() { return poller_; }
 
   /// With its clock brought up to date. Follow its use with poll() or serve().

@@ -16,6 +16,7 @@ class SocketNetwork final : public Network {
   SocketNetwork(const Address& listen, TransportClock clock) : socket_(listen), clock_(clock) {}
 
   const UdpSocket& socket() const { return socket_; }
+  UdpSocket& socket() { return socket_; }
   /// The next batch, which lasts until the next call. Its time is by the transport's clock.
   std::optional<ReceivedBatch> receive();
 

@@ -1,6 +1,7 @@
 #include "runtime/udp_socket.h"
 
 #include <fcntl.h>
+#include <linux/errqueue.h>
 #include <linux/sock_diag.h>
 #include <netinet/udp.h>
 
@@ -13,9 +14,10 @@
 namespace taketurns {
 namespace {
 
-/// Room for a segment size, a timestamp, and a local address in each family.
+/// Room for a segment size, a timestamp, a local address in each family, and an error.
 struct alignas(cmsghdr) ControlRoom {
-  char bytes[CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec)) + 2 * CMSG_SPACE(sizeof(in6_pktinfo))];
+  char bytes[CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec)) + 2 * CMSG_SPACE(sizeof(in6_pktinfo)) +
+             CMSG_SPACE(sizeof(sock_extended_err) + sizeof(sockaddr_in6))];
 };
 
 template <typename Value>
@@ -212,6 +214,7 @@ bool UdpSocket::splice_batch(const Address& to, ByteSpan datagrams, size_t segme
   const ssize_t spliced =
       TEMP_FAILURE_RETRY(splice(pipe_out_.get(), nullptr, socket_.get(), nullptr, length, SPLICE_F_NONBLOCK));
   if (spliced == length) return true;
+  has_errors_ = true;
   set_option(socket_, SOL_UDP, UDP_CORK, 0);  // Ends the datagram, if it is still open, or the next would join it.
   return false;
 }
@@ -252,17 +255,46 @@ int UdpSocket::send_once(const ReplySources::Host* source, const Address& to, st
                          size_t segment, int flags) {
   MessageParts parts;
   const msghdr message = parts.for_sending(family_, source, to, pieces, segment);
-  return TEMP_FAILURE_RETRY(options_.send_message(socket_.get(), &message, flags)) >= 0 ? 0 : errno;
+  const auto attempt = [&] {
+    return TEMP_FAILURE_RETRY(options_.send_message(socket_.get(), &message, flags)) >= 0 ? 0 : errno;
+  };
+  const int failure = attempt();
+  if (failure == 0 || !on_refusal_) return failure;
+  has_errors_ = true;
+  return attempt();  // The kernel fails the next call with the error of an earlier datagram, to whichever peer.
+}
+
+void UdpSocket::on_refusal(std::function<void(const Address&)> action) {
+  on_refusal_ = std::move(action);
+  set_option(socket_, SOL_IP, IP_RECVERR, 1);
+  if (family_ == AF_INET6) set_option(socket_, SOL_IPV6, IPV6_RECVERR, 1);
+}
+
+// Until all are read, the socket wakes its poller.
+void UdpSocket::read_errors() {
+  for (int left = 64; left > 0 && has_errors_ && on_refusal_; --left) {
+    MessageParts parts;
+    msghdr message = parts.for_receiving({});
+    has_errors_ = recvmsg(socket_.get(), &message, MSG_ERRQUEUE) >= 0;
+    if (!has_errors_) return;
+    const auto error = family_ == AF_INET ? find_control<sock_extended_err>(message, SOL_IP, IP_RECVERR)
+                                          : find_control<sock_extended_err>(message, SOL_IPV6, IPV6_RECVERR);
+    if (error && error->ee_errno == ECONNREFUSED) on_refusal_(to_address(parts.peer.get()));
+  }
 }
 
 std::optional<ReceivedBatch> UdpSocket::receive(std::span<std::byte> room) {
   // A flood of useless datagrams must not keep the caller here.
   for (int tries_left = 64; tries_left > 0; --tries_left) {
+    read_errors();
     MessageParts parts;
     msghdr message = parts.for_receiving(room);
     const Time asked = std::chrono::steady_clock::now();
     const ssize_t length = recvmsg(socket_.get(), &message, 0);
-    if (length < 0 && errno == EINTR) continue;
+    if (length < 0 && errno != EAGAIN) {
+      has_errors_ = true;
+      continue;
+    }
     if (length < 0) {
       last_empty_ = asked;
       return std::nullopt;
@@ -280,7 +312,10 @@ std::span<ReceivedBatch> UdpSocket::receive_many(std::span<std::byte> room, std:
     messages[index] = {parts[index].for_receiving(room.subspan(index * kReceiveRoom, kReceiveRoom))};
   }
   const Time asked = std::chrono::steady_clock::now();
-  const size_t got = std::max(recvmmsg(socket_.get(), messages.data(), wanted, 0, nullptr), 0);
+  const int result = recvmmsg(socket_.get(), messages.data(), wanted, 0, nullptr);
+  has_errors_ |= result < 0 && errno != EAGAIN;
+  read_errors();
+  const size_t got = std::max(result, 0);
   const Time now = got > 0 ? follow_wall_clock(asked) : asked;
   size_t count = 0;
   for (mmsghdr& message : std::span(messages).first(got)) {

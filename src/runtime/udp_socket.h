@@ -74,7 +74,11 @@ class UdpSocket {
   /// As many as wait and fit in `batches`, with kReceiveRoom of `room` for each, in one system call. Returns those.
   std::span<ReceivedBatch> receive_many(std::span<std::byte> room, std::span<ReceivedBatch> batches);
 
+  /// From now on, receiving calls `action` with each address whose host has said that nothing listens there.
+  void on_refusal(std::function<void(const Address&)> action);
+
  private:
+  void read_errors();
   // These return 0 or an errno.
   int send_batch(const ReplySources::Host* source, const Address& to, std::span<const iovec> pieces, size_t stride);
   int send_once(const ReplySources::Host* source, const Address& to, std::span<const iovec> pieces, size_t segment,
@@ -94,6 +98,8 @@ class UdpSocket {
   Descriptor pipe_out_;  // Pages pass through a pipe on their way to the socket.
   Descriptor pipe_in_;
   Time splice_again_{};
+  std::function<void(const Address&)> on_refusal_;
+  bool has_errors_ = false;  // The kernel may have queued some.
   Time last_empty_{};
   Duration wall_clock_lead_{};
 };

@@ -46,17 +46,21 @@ class SimulatedJob {
 
   void start(int rank) {
     options_.rank = rank;
-    hosts[rank].start({.key = key_,
-                       .settings = {.nic_rate = kNicRate, .mtu = Bytes(9000)},
-                       .make_application = [this, rank](Transport& transport) {
-                         const Lane lane{&transport, 0, [&transport](std::function<void()> action) {
-                                           transport.call_at(transport.now(), std::move(action));
-                                         }};
-                         auto communicator =
-                             std::make_shared<Communicator>(std::vector{lane}, options_, [](const Error&) {});
-                         ranks_[rank] = communicator.get();
-                         return communicator;
-                       }});
+    hosts[rank].start(
+        {.key = key_,
+         .settings = {.nic_rate = kNicRate, .mtu = Bytes(9000)},
+         .make_application = [this, rank](Transport& transport) {
+           const auto post = [&transport](std::function<void()> action) {
+             transport.call_at(transport.now(), std::move(action));
+           };
+           const Lane lane{&transport, 0, post, [this](const Address& peer, Time) {
+                             const std::vector<Address>& all = options_.members;
+                             return refuses(static_cast<int>(std::find(all.begin(), all.end(), peer) - all.begin()));
+                           }};
+           auto communicator = std::make_shared<Communicator>(std::vector{lane}, options_, [](const Error&) {});
+           ranks_[rank] = communicator.get();
+           return communicator;
+         }});
   }
 
   void all_reduce(int rank, size_t count) {
@@ -114,6 +118,7 @@ class SimulatedJob {
 
   double loss = 0;
   std::function<bool(int from, int to)> is_cut = [](int, int) { return false; };
+  std::function<bool(int rank)> refuses = [](int) { return false; };
   bool closes_when_done = false;
   std::vector<Numbers> data;
   std::vector<Outcome> outcomes;
@@ -159,6 +164,57 @@ TEST_P(Faults, EveryRankNamesADeadOne) {
   job.hosts[culprit].kill();
   job.pass(kTimeout);
   job.expect_others_name(culprit);
+}
+
+TEST_P(Faults, AClosedPortIsNamedWithinASecond) {
+  for (const Duration into_call : {0us, 30us, 300us, 1000us}) {
+    SimulatedJob killed(job.size());
+    killed.pass(1s);
+    killed.all_reduce_except(-1, count);
+    killed.pass(into_call);
+    killed.hosts[culprit].kill();
+    killed.refuses = [&](int rank) { return rank == culprit; };
+    killed.barrier();
+    killed.pass(1s);
+    killed.expect_others_name(culprit, "at");
+  }
+}
+
+TEST_P(Faults, ARefusalFromARankThatAnswersIsIgnored) {
+  job.refuses = [](int) { return true; };
+  job.all_reduce_except(culprit, count);
+  job.pass(kTimeout / 2);
+  job.all_reduce(culprit, count);
+  job.pass(1s);
+  job.expect_sums(count);
+}
+
+TEST(ClosedPorts, FailOnlyTheCallsThatNeedTheRank) {
+  SimulatedJob job(3);
+  job.barrier();
+  job.pass(1s);
+  job.hosts[2].kill();
+  job.refuses = [](int rank) { return rank == 2; };
+  job.pass(2s);
+  job.send(100'000);
+  job.pass(1s);
+  EXPECT_TRUE(job.outcomes[0].time && !job.outcomes[0].error && job.data[0] == job.data[1]);
+  job.barrier();
+  job.pass(10ms);
+  job.expect_others_name(2, "at");
+}
+
+TEST(ClosedPorts, EndALargeMessageAtEitherEnd) {
+  for (const int culprit : {0, 1}) {
+    SimulatedJob job(2);
+    job.pass(1s);
+    job.send(1'000'000);
+    job.pass(10ms);
+    job.hosts[culprit].kill();
+    job.refuses = [&](int rank) { return rank == culprit; };
+    job.pass(1s);
+    job.expect_others_name(culprit, "at");
+  }
 }
 
 TEST_P(Faults, EveryRankNamesOneThatDiesAfterKeepingThemWaiting) {

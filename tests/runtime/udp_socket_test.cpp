@@ -4,6 +4,7 @@
 #include <poll.h>
 
 #include <thread>
+#include <utility>
 
 #include "support/throws_error.h"
 #include "test_bytes.h"
@@ -64,6 +65,28 @@ TEST_F(UdpSocketTest, CarriesBatchesOfEveryShape) {
     EXPECT_EQ(next_datagrams(receiver_, expected.size()), expected) << length << " by " << stride;
   }
   EXPECT_FALSE(receiver_.receive(room_));
+}
+
+TEST_F(UdpSocketTest, ReportsAClosedPortAndLosesNothingToOthers) {
+  for (const Address& listen : {loopback(), Address::ipv4(0, 0)}) {
+    UdpSocket sender(listen);
+    std::vector<Address> refused;
+    sender.on_refusal([&](const Address& peer) { refused.push_back(peer); });
+    const Address closed = UdpSocket(loopback()).address();
+    const ByteVector bytes = random_bytes(100, 1);
+    pollfd waking{.fd = sender.descriptor(), .events = POLLIN};
+    for (const bool sends_next : {true, false}) {
+      sender.send(closed, bytes, bytes.size());
+      ASSERT_EQ(poll(&waking, 1, 20'000), 1);
+      if (sends_next) {
+        EXPECT_TRUE(sender.send(receiver_.address(), bytes, bytes.size()));
+        EXPECT_EQ(next_datagrams(receiver_, 1), Datagrams{bytes});
+      }
+      EXPECT_FALSE(sender.receive(room_));
+      EXPECT_EQ(std::exchange(refused, {}), std::vector{closed});
+      EXPECT_EQ(poll(&waking, 1, 0), 0);
+    }
+  }
 }
 
 TEST_F(UdpSocketTest, SendsInPlaceToOnePeerAfterAnother) {

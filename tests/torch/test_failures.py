@@ -45,6 +45,19 @@ def test_every_other_rank_names_it(fault):
     ranks.run(lose_a_rank, 8, fault, ends_badly=[CULPRIT])
 
 
+def kill_a_rank():
+    dist.init_process_group("taketurns")
+    dist.barrier()
+    if dist.get_rank() == 1:
+        os.kill(os.getpid(), signal.SIGKILL)
+    with pytest.raises(dist.DistBackendError, match=r"rank 1 .* its port is closed"):
+        dist.all_reduce(torch.ones(1_000_000))
+
+
+def test_a_killed_rank_is_named_without_waiting_for_a_timeout():
+    ranks.run(kill_a_rank, 4, ends_badly=[1])
+
+
 def abort_while_waiting():
     dist.init_process_group("taketurns")
     if dist.get_rank() == 0:
