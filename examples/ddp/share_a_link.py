@@ -1,9 +1,10 @@
-"""Runs four copies of train.py, of two ranks each, across one link that the kernel shapes: on Gloo and on Taketurns.
+"""Runs some copies of train.py, of two ranks each, across one link that the kernel shapes: on Gloo and on Taketurns.
 
 It also runs the same jobs with a link each. Time lost is how much longer an iteration spends waiting, not computing,
-when the link is shared: a processor's speed can drift by more than that between two runs.
+when the link is shared: a processor's speed can drift by more than that between two runs. A job is computing until
+its slower rank is done.
 
-It needs iproute2, ten cores or more, and either root or user namespaces. It leaves nothing behind.
+It needs iproute2, a core for each rank and two more, and either root or user namespaces. It leaves nothing behind.
 """
 
 import argparse
@@ -18,7 +19,6 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
 
-JOBS = 4
 # Each contender's backend, and the congestion control of its TCP connections.
 CONTENDERS = {"gloo-cubic": ("gloo", "cubic"), "gloo-bbr": ("gloo", "bbr"), "taketurns": ("taketurns", "reno")}
 INSIDE = "SHARE_A_LINK_INSIDE"
@@ -33,9 +33,10 @@ class Iteration(NamedTuple):
     waiting: float
 
     @staticmethod
-    def read(line: str) -> "Iteration":
-        whole, computing = (1e3 * float(word) for word in line.split()[1:3])
-        return Iteration(whole, whole - computing)
+    def read(*lines: str) -> "Iteration":
+        """From each rank's line."""
+        whole, computing = ([1e3 * float(line.split()[column]) for line in lines] for column in (1, 2))
+        return Iteration(statistics.fmean(whole), statistics.fmean(whole) - max(computing))
 
     @staticmethod
     def mean(iterations: Iterable["Iteration"]) -> "Iteration":
@@ -53,7 +54,7 @@ def lay_out(options: argparse.Namespace, router_core: int) -> None:
     run("mount -t tmpfs none /run", "mount -t sysfs none /sys")
     Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
     limit = int(options.gbit * 1e9 / 8 * options.buffer_ms / 1e3)
-    for link in range(JOBS):
+    for link in range(options.jobs):
         for side in range(2):
             host, net = f"host{link}-{side}", f"192.168.{2 * link + side}"
             run(
@@ -96,19 +97,20 @@ def line_up(leaders: list[Process]) -> None:
         leader.send_signal(signal.SIGCONT)
 
 
-def train(contender: str, links: int, iterations: int, more_arguments: list[str]) -> list[list[Iteration]]:
+def train(contender: str, links: int, iterations: int, options: argparse.Namespace) -> list[list[Iteration]]:
     """Returns each job's iterations."""
     backend, congestion_control = CONTENDERS[contender]
-    arguments = [f"--backend={backend}", f"--iterations={iterations + 2}", *more_arguments]
+    arguments = [f"--backend={backend}", f"--iterations={iterations + 2}", *options.train]
     ranks = [
-        start_rank(job, rank, job % links, congestion_control, arguments) for job in range(JOBS) for rank in (0, 1)
+        start_rank(job, rank, job % links, congestion_control, arguments) for job in range(options.jobs) for rank in (0, 1)
     ]
     line_up(ranks[::2])
     outputs = [rank.communicate()[0] for rank in ranks]
     if any(rank.returncode for rank in ranks):
         sys.exit(f"A job failed on {contender}.")
-    # The first line is of the iteration that was held.
-    return [[Iteration.read(line) for line in output.splitlines()[1:]] for output in outputs[::2]]
+    # This leaves out the first iteration, and the one that was held.
+    lines = [output.splitlines()[-iterations:] for output in outputs]
+    return [list(map(Iteration.read, *lines[first : first + 2])) for first in range(0, len(lines), 2)]
 
 
 def describe(apart: list[list[Iteration]], together: list[list[Iteration]]) -> list[str]:
@@ -129,6 +131,7 @@ def describe(apart: list[list[Iteration]], together: list[list[Iteration]]) -> l
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--contenders", nargs="+", choices=CONTENDERS, default=list(CONTENDERS))
+    parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--iterations", type=int, default=100)
     parser.add_argument("--gbit", type=float, default=3, help="the link's rate")
     parser.add_argument("--buffer-ms", type=float, default=10)
@@ -136,6 +139,8 @@ def main() -> None:
     options = parser.parse_args()
     if options.iterations < 20:
         parser.error("--iterations must be at least 20")
+    if not 2 <= options.jobs <= 100:
+        parser.error("--jobs must be from 2 to 100")
     if INSIDE not in os.environ:
         if "taketurns" in options.contenders:
             subprocess.run([sys.executable, "-m", "taketurns_torch"], check=True, stdout=subprocess.DEVNULL)
@@ -150,8 +155,8 @@ def main() -> None:
     print("| backend | a link each, ms | one link, ms | lost, ms | settled after | lost, by tens of iterations |")
     print("| --- " * 6 + "|", flush=True)
     for contender in options.contenders:
-        apart = train(contender, JOBS, options.iterations // 3, options.train)
-        together = train(contender, 1, options.iterations, options.train)
+        apart = train(contender, options.jobs, options.iterations // 3, options)
+        together = train(contender, 1, options.iterations, options)
         print(f"| {contender} | {' | '.join(describe(apart, together))} |", flush=True)
 
 
