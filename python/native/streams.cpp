@@ -1,4 +1,5 @@
 // Message, Sender and Receiver.
+#include "base/fresh_memory.h"
 #include "bindings.h"
 #include "loan.h"
 
@@ -20,12 +21,24 @@ void raise_unless_done(bool done) {
   if (!done) throw_seek_requested();
 }
 
+/// That a view is read-only is not enough, since what lies under it may be writable.
+bool never_changes(py::handle data) {
+  if (PyMemoryView_Check(data.ptr())) return never_changes(data.attr("obj"));
+  return PyBytes_Check(data.ptr());
+}
+
+Payload snapshot_of(Input bytes) {
+  const std::shared_ptr<std::byte[]> copy = fresh_memory(bytes.size());
+  std::copy(bytes.begin(), bytes.end(), copy.get());
+  return {{copy.get(), bytes.size()}, copy};
+}
+
 void send(Sender& sender, py::handle data, bool copy, Timeout timeout, const Cancel* cancel) {
   const Deadline deadline(timeout, cancel);
   auto loan = std::make_shared<Loan>();
   Payload payload{loan->input(data), loan};
-  if (copy && !PyBytes_Check(data.ptr())) {
-    payload = without_gil([&] { return Payload::copy_of(payload.bytes); });
+  if (copy && !never_changes(data)) {
+    payload = without_gil([&] { return snapshot_of(payload.bytes); });
     loan->give_back();
   }
   try {
@@ -123,7 +136,8 @@ void bind_message(py::module_& module) {
 void bind_sender(py::module_& module) {
   auto type = stream_class<Sender>(module, "Sender", "The sending end of a stream.");
   define_blocking(type, "send",
-                  "Queues a message, and blocks only for room in the queue. `bytes` are never copied. With copy=False "
+                  "Queues a message, and blocks only for room in the queue. `bytes` and views of them are never "
+                  "copied. With copy=False "
                   "nor is any other buffer, which must then stay unchanged until it is acknowledged.",
                   &send, "data"_a, py::kw_only(), "copy"_a = true);
   define_blocking(type, "flush", "Blocks until `place`, or all that is queued now, is acknowledged.", &flush,

@@ -1,10 +1,11 @@
 #include "collective/planner.h"
 
 #include <fmt/format.h>
-#include <sys/mman.h>
 
 #include <algorithm>
 #include <bit>
+
+#include "base/fresh_memory.h"
 
 namespace taketurns::collective {
 namespace {
@@ -87,12 +88,7 @@ void note_layout(Signature& call, const std::vector<Block>& blocks) {
 }
 
 Output allocate_scratch(Plan& plan, size_t size) {
-  plan.scratch = std::make_unique_for_overwrite<std::byte[]>(size);
-  // Faulting in fresh memory page by page takes longer than sending it.
-  constexpr size_t kHugePage = 2 << 20;
-  void* start = plan.scratch.get();
-  if (size_t room = size; std::align(kHugePage, kHugePage, start, room))
-    madvise(start, room / kHugePage * kHugePage, MADV_HUGEPAGE);
+  plan.scratch = fresh_memory(size);
   return {plan.scratch.get(), size};
 }
 

@@ -65,6 +65,17 @@ def test_a_buffer_is_read_in_place_only_when_asked(ends, copy, arrives):
     assert np.shares_memory(np.frombuffer(message.data, np.uint8), target)
 
 
+@pytest.mark.parametrize(("kind", "copied"), [(bytes, False), (bytearray, True)])
+def test_a_read_only_view_is_copied_only_if_what_lies_under_it_can_change(ends, kind, copied):
+    sender, receiver = open_stream(ends)
+    view = memoryview(kind(range(200))).toreadonly()[100:]
+    alive = weakref.ref(view)
+    sender.send(view)
+    del view
+    assert (alive() is None) == copied
+    assert receiver.receive(timeout=PATIENCE).data == bytes(range(100, 200))
+
+
 def test_a_lent_buffer_lives_until_it_is_acknowledged_and_no_longer(ends):
     sender, receiver = open_stream(ends)
     source = np.arange(1 << 18)
