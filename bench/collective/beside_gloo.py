@@ -30,6 +30,14 @@ def at_root(tensor: torch.Tensor, group: Any) -> list[torch.Tensor] | None:
     return blocks(tensor, group) if group.rank() == 0 else None
 
 
+def exchange_unevenly(output: torch.Tensor, whole: torch.Tensor, group: Any) -> None:
+    """As when a mixture of experts has a favourite: rank k gets a part that falls as 1 / (k + 1) squared."""
+    weights = [1 / (rank + 1) ** 2 for rank in range(group.size())]
+    sizes = [int(weight * len(whole) / group.size()) for weight in weights]
+    own = sizes[group.rank()]
+    dist.all_to_all_single(output[: own * len(sizes)], whole[: sum(sizes)], [own] * len(sizes), sizes, group)
+
+
 # Each takes an output that starts as a copy of the input, the input, and a group. Both have the size being timed.
 CALLS: dict[str, Callable[[torch.Tensor, torch.Tensor, Any], Any]] = {
     "all_reduce": lambda out, whole, group: dist.all_reduce(out, group=group),
@@ -42,6 +50,7 @@ CALLS: dict[str, Callable[[torch.Tensor, torch.Tensor, Any], Any]] = {
     "gather": lambda out, whole, group: dist.gather(blocks(whole, group)[0], at_root(out, group), 0, group),
     "scatter": lambda out, whole, group: dist.scatter(blocks(out, group)[0], at_root(whole, group), 0, group),
     "all_to_all": lambda out, whole, group: dist.all_to_all_single(out, whole, group=group),
+    "uneven_all_to_all": exchange_unevenly,
     "send": pass_round,
     "barrier": lambda out, whole, group: dist.barrier(group),
 }

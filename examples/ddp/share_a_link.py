@@ -102,7 +102,9 @@ def train(contender: str, links: int, iterations: int, options: argparse.Namespa
     backend, congestion_control = CONTENDERS[contender]
     arguments = [f"--backend={backend}", f"--iterations={iterations + 2}", *options.train]
     ranks = [
-        start_rank(job, rank, job % links, congestion_control, arguments) for job in range(options.jobs) for rank in (0, 1)
+        start_rank(job, rank, job % links, congestion_control, arguments)
+        for job in range(options.jobs)
+        for rank in (0, 1)
     ]
     line_up(ranks[::2])
     outputs = [rank.communicate()[0] for rank in ranks]

@@ -30,7 +30,9 @@ def main() -> None:
     dist.init_process_group(options.backend)
     torch.manual_seed(dist.get_rank())
     width = options.width
-    layers = [nn.TransformerEncoderLayer(width, 4, 4 * width, dropout=0, batch_first=True) for _ in range(options.layers)]
+    layers = [
+        nn.TransformerEncoderLayer(width, 4, 4 * width, dropout=0, batch_first=True) for _ in range(options.layers)
+    ]
     network = nn.Sequential(nn.Embedding(VOCABULARY, width), *layers, nn.Linear(width, VOCABULARY))
     model = nn.parallel.DistributedDataParallel(network, bucket_cap_mb=options.bucket_mb)
     optimizer = torch.optim.SGD(model.parameters(), lr=0.3)
