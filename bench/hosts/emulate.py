@@ -20,6 +20,8 @@ import time
 from collections import defaultdict
 from pathlib import Path
 
+from list_outages import Outage, list_outages
+
 ROOT = Path(__file__).resolve().parents[2]
 SOLO_ITERATION = 0.26
 RELAUNCHED = {f"gpt{number}" for number in range(30)}
@@ -76,28 +78,35 @@ class Hosts:
         with (self.folder / f"host{index}.log").open("a") as log:
             return subprocess.Popen(list(map(str, command)), stdout=log, stderr=log)
 
-    def play_faults(self) -> None:
+    def play_faults(self) -> list[Outage]:
         """The launcher announces the relaunch, which tells this script the scenario's time."""
         while "kill of" not in (self.folder / "host0.log").read_text() and self.copies[0].poll() is None:
             time.sleep(0.01)
         origin = time.monotonic() - RELAUNCH_AT * self.arguments.slow
 
-        def sleep_until(seconds: float) -> None:
+        def sleep_until(seconds: float) -> float:
             time.sleep(max(0.0, origin + seconds * self.arguments.slow - time.monotonic()))
+            return time.time()
 
-        victims = random.Random(1).sample(range(self.arguments.hosts), 6)
-        sleep_until(CRASH_AT)
-        for index in victims[:3]:
-            self.copies[index].kill()
-            self.copies[index].wait()
-        sleep_until(CRASH_AT + OUTAGE)
-        for index in victims[:3]:
-            self.copies[index] = self.start(index)
-        for verb, seconds in (("add", PARTITION_AT), ("del", PARTITION_AT + OUTAGE)):
-            sleep_until(seconds)
+        def partition(verb: str) -> None:
             for index in victims[3:]:
                 for direction in ("from", "to"):
                     ip(f"rule {verb} pref 1 {direction} {self.addresses[index]} blackhole")
+
+        victims = random.Random(1).sample(range(self.arguments.hosts), 6)
+        crashed = sleep_until(CRASH_AT)
+        for index in victims[:3]:
+            self.copies[index].kill()
+            self.copies[index].wait()
+        restarted = sleep_until(CRASH_AT + OUTAGE)
+        for index in victims[:3]:
+            self.copies[index] = self.start(index)
+        parted = sleep_until(PARTITION_AT)
+        partition("add")
+        sleep_until(PARTITION_AT + OUTAGE)
+        partition("del")
+        crashes = [Outage(index, crashed, restarted) for index in victims[:3]]
+        return crashes + [Outage(index, parted, time.time()) for index in victims[3:]]
 
     def wait(self) -> None:
         for index, copy in enumerate(self.copies):
@@ -165,12 +174,13 @@ def main() -> None:
         folder.mkdir(parents=True, exist_ok=arguments.out is None)
         hosts = Hosts(arguments, folder)
         try:
-            if arguments.faults:
-                hosts.play_faults()
+            outages = hosts.play_faults() if arguments.faults else []
             hosts.wait()
         finally:
             for copy in hosts.copies:
                 copy.kill()
+        if outages:
+            list_outages(hosts.outs, outages)
         report(arguments, hosts.outs)
 
 

@@ -148,6 +148,7 @@ class Launcher {
       first_offset_ = *roll_call_->offset();
     }
     const Time origin = clock_.from_real(start);
+    unix_start_ = std::chrono::system_clock::now().time_since_epoch() + (start - real_now());
     stage.begin(origin, clock_.now() - origin);
     start = std::max(start, real_now());
     outcome.health.startup = start - launched_;
@@ -211,6 +212,7 @@ class Launcher {
                                 {"index", options_.cluster.index},
                                 {"hosts", hosts_},
                                 {"slow", options_.slow},
+                                {"unix_start", to_seconds(unix_start_)},
                                 {"complete", !outcome.interruption},
                                 {"trusted", !outcome.distrust},
                                 {"workers", workers_.size()},
@@ -254,6 +256,7 @@ class Launcher {
   uint64_t run_ = draw_run_number();
   Children children_;
   std::optional<RollCall> roll_call_;
+  Duration unix_start_{};  // When scenario time was zero, to line the record up with what happened outside it.
   Time roll_call_due_{};
   RollCall::Offset first_offset_;
 };

@@ -230,6 +230,8 @@ def test_hosts_share_a_run_and_one_that_crashes_rejoins_it(tmp_path, start, rest
     parts = [json.loads((folder / "host.json").read_text()) for folder in hosts.folders]
     assert len({part["run"] for part in parts}) == 1 and sum(part["workers"] for part in parts) == 6
     assert [part["rejoined"] for part in parts] == [index == restarted for index in range(3)]
+    assert [part["unix_start"] for part in parts] == pytest.approx([parts[0]["unix_start"]] * 3, abs=0.5)
+    assert 6 < time.time() - parts[0]["unix_start"] < 3 * PATIENCE
     audit = run("audit", *hosts.folders).stdout.splitlines()
     assert [" kept " in line for line in audit if line.startswith(("1.", "2."))] == [True, True], audit
     assert "3 hosts" in run("report", *hosts.folders).stdout
