@@ -153,6 +153,7 @@ void OutboundSession::plan() {
   if (has_bulk_) {
     allowance_ = controller_->allowance(now);
     pacer_.set_rate(allowance_.rate, now);
+    unpaced_ = needs_no_pacing();
   }
   const Time bulk = bulk_allowed_at();
   if (const bool urgent = next_sender(true) != nullptr; urgent || bulk <= now) {
@@ -164,9 +165,21 @@ void OutboundSession::plan() {
   }
 }
 
+// A rate that nobody stated is learned from what gets through, and short messages show little more than their round
+// trip. So they would pace themselves ever after. What fits one window goes at once, unless the flow is yielding.
+bool OutboundSession::needs_no_pacing() const {
+  if (context_.settings.nic_rate > Rate() || allowance_.rate < std::min(nic_rate_, context_.bursts.rate().ceiling()))
+    return false;
+  Bytes unreceived;
+  for (Outbox* outbox : outboxes_) {
+    if (outbox != nullptr) unreceived += outbox->queue().unreceived();
+  }
+  return unreceived <= window();
+}
+
 Time OutboundSession::bulk_allowed_at() const {
   if (!has_bulk_ || recovery_.in_flight() - urgent_in_flight_ >= window()) return kNever;
-  return pacer_.free_at() - context_.nic.lead();
+  return unpaced_ ? context_.clock.now() : pacer_.free_at() - context_.nic.lead();
 }
 
 Time OutboundSession::urgent_due() const { return urgent_in_flight_ > Bytes() ? probes_.urgent_resend_due() : kNever; }
@@ -181,7 +194,7 @@ void OutboundSession::take_turn() {
     send_batch(*urgent, kUrgentWindow - urgent_in_flight_);
   } else if (Outbox* bulk = next_sender(false); bulk != nullptr && bulk_allowed_at() <= context_.clock.now()) {
     next_slot_ = bulk->binding().slot + size_t{1};
-    send_batch(*bulk, sizer_.next_batch(allowance_.rate, room()));
+    send_batch(*bulk, sizer_.next_batch(unpaced_ ? nic_rate_ : allowance_.rate, room()));
   }
   plan();
 }
@@ -208,7 +221,11 @@ void OutboundSession::send_batch(Outbox& outbox, Bytes budget) {
                            : sizer_.asks_for_ack(batch, has_more, room());
   });
   on_transmitted(sent, on_wire, outbox.urgent());
-  outbox.urgent() ? void(urgent_in_flight_ += on_wire) : pacer_.on_sent(on_wire, sent);
+  if (outbox.urgent()) {
+    urgent_in_flight_ += on_wire;
+  } else if (!unpaced_) {
+    pacer_.on_sent(on_wire, sent);
+  }
   outbox.on_queue_changed();
 }
 

@@ -45,6 +45,7 @@ class OutboundSession final : private Nic::User, private LossRecovery::Observer 
   Outbox* next_sender(bool urgent) const;
   Bytes window() const;
   BatchSizer::Room room() const { return {packet_size_.current(), window()}; }
+  bool needs_no_pacing() const;
   Time bulk_allowed_at() const;
   Time probe_due() const;
   Time urgent_due() const;
@@ -75,6 +76,7 @@ class OutboundSession final : private Nic::User, private LossRecovery::Observer 
   Bytes urgent_in_flight_;
   size_t next_slot_ = 0;
   bool has_bulk_ = false;
+  bool unpaced_ = false;
   bool is_busy_ = false;
   bool held_back_ = false;  // The receiver has said to wait.
   Time last_active_;        // When bulk data was last waiting or in flight.
