@@ -15,13 +15,19 @@ class Cork {
   /// Counts a call that came `gap` after its thread's last, and says whether it belongs to a run.
   bool is_in_run(Duration gap) {
     if (gap >= kBackToBack) {
-      calls_ = 0;
+      calls_ = waits_ = 0;
       waited_in_run_ = false;
     }
     return ++calls_ > kShortestRun || waited_in_run_;
   }
   /// A run goes on past a wait, as a receiver's does that keeps up. An exchange of single messages is no run.
-  void on_caller_waits() { waited_in_run_ = std::exchange(calls_, 0) >= kShortestRun; }
+  void on_caller_waits() {
+    waited_in_run_ = std::exchange(calls_, 0) >= kShortestRun;
+    ++waits_;
+  }
+  /// Whether the caller has lately gone from each wait straight to the next.
+  bool is_in_exchange() const { return waits_ >= kShortestRun; }
+  void end_exchange() { waits_ = 0; }
 
   /// Whether the work of a call in a run, which began at `start` and queued `bytes`, may wait for company.
   bool hold(Time start, size_t bytes) {
@@ -39,6 +45,7 @@ class Cork {
   static constexpr size_t kMostHeld = 4 * kMaxBatchBytes;
 
   uint64_t calls_ = 0;
+  uint64_t waits_ = 0;
   bool waited_in_run_ = false;
   Time holding_since_;
   size_t held_ = 0;

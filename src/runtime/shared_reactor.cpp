@@ -7,8 +7,10 @@
 namespace taketurns {
 namespace {
 
-// A bounded step seldom takes longer.
-constexpr Duration kLongStep = std::chrono::milliseconds(1);
+// Longer than a step or a nearby round trip, and no longer than a paced sender leaves its socket unread.
+constexpr Duration kLongestStandOff = std::chrono::microseconds(500);
+// After sending more than this, the endpoint must listen for Acks.
+constexpr size_t kLargestExchanged = 16 << 10;
 
 // Taken after the lock is given up, so that a gap between calls holds none of the time spent fighting for it.
 thread_local struct {
@@ -62,7 +64,7 @@ void SharedReactor::serve_in_background() {
     std::unique_lock lock(mutex_);
     if (failure_) return;
     bool busy = false;
-    if (woken) standing_off_ = false;
+    if (woken && std::exchange(standing_off_, false)) cork_.end_exchange();
     if (server_ == nullptr && !standing_off_) {
       standby_.watch(true);
       if (woken) reactor_->poller().clear();
@@ -81,7 +83,7 @@ void SharedReactor::serve_while_waiting(Waiter& waiter) {
   const std::stop_callback interrupt(waiter.stop, [&poller] { poller.wake(); });
   server_ = &waiter;
   standby_.watch(false);
-  if (standing_off_) stand_off(kLongStep);
+  if (standing_off_) stand_off(kLongestStandOff);
   while (!waiter.finished && !waiter.stop.stop_requested() && real_now() < waiter.deadline) {
     const bool busy = reactor_->busy();
     if (!busy) schedule();
@@ -138,8 +140,9 @@ void SharedReactor::schedule() {
   reactor_->schedule(server_ != nullptr ? server_->deadline : kNever);
 }
 
-void SharedReactor::act_now() {
+void SharedReactor::act_now(bool caller_returns) {
   step(&Reactor::poll);
+  if (caller_returns && server_ == nullptr && !reactor_->busy()) return stand_off(kLongestStandOff);
   schedule();
   if (server_ != nullptr) return;
   standing_off_ = false;
@@ -153,7 +156,7 @@ void SharedReactor::act_in_run(bool holds) {
     return schedule();
   }
   if (!holds) {
-    stand_off(kLongStep);
+    stand_off(kLongestStandOff);
     step(&Reactor::serve);
   }
   stand_off(Cork::kLongestHold);
@@ -185,7 +188,7 @@ SharedReactor::Access::~Access() {
       was_quick = holds && was_holding;
       if (!was_quick) shared_.act_in_run(holds);
     } else {
-      shared_.act_now();
+      shared_.act_now(cork.is_in_exchange() && bytes_ <= kLargestExchanged);
     }
   }
   if (--shared_.accesses_ == 0 && shared_.closing_) shared_.vacated_.notify_all();

@@ -100,7 +100,7 @@ class SharedReactor {
   void check(Waiter& waiter);
   void check_waiters();
   void schedule();
-  void act_now();
+  void act_now(bool caller_returns);
   void act_in_run(bool holds);
   /// Keeps the background thread asleep for up to `time`.
   void stand_off(Duration time);
