@@ -10,6 +10,8 @@
 #include <deque>
 #include <numeric>
 
+#include "launch/core_plan.h"
+#include "launch/demand.h"
 #include "launch/placement.h"
 #include "switch/addresses.h"
 #include "switch/switch_process.h"
@@ -59,8 +61,9 @@ class Rig {
     }
   }
 
-  /// By part. In each round every flow has one batch on its way, and one acknowledgement.
-  std::vector<Count> play(size_t batch, Duration time) {
+  /// By part. In each round every flow has one batch on its way, and one acknowledgement. The thread moves round
+  /// `cores`, so that with several a switch finds its input in another core's cache.
+  std::vector<Count> play(size_t batch, Duration time, size_t cores) {
     std::vector<Count> counts(switches_.size());
     const size_t size = scenario_.mtu.count() - kIpUdpHeaderSize;
     std::vector<std::byte> data(batch * size);
@@ -83,10 +86,12 @@ class Rig {
       for (int passes = 0; awaited > 0; awaited -= drain(size)) {
         if (++passes > 1000) throw std::runtime_error("packets were lost: raise net.core.rmem_max");
         for (size_t part = 0; part < switches_.size(); ++part) {
+          if (cores > 1) keep_to_core((part + 1) % cores);
           const Duration before = cpu_time();
           switches_[part].serve();
           counts[part].cpu += cpu_time() - before;
         }
+        if (cores > 1) keep_to_core(0);
       }
     }
     return counts;
@@ -131,10 +136,10 @@ class Rig {
   std::vector<std::byte> room_ = std::vector<std::byte>(UdpSocket::kReceiveRoom);
 };
 
-void report(Rig& rig, size_t batch, Duration time) {
+void report(Rig& rig, size_t batch, Duration time, size_t cores) {
   std::array<Count, 2> kinds;  // Without workers, and with.
   Count all;
-  const std::vector<Count> counts = rig.play(batch, time);
+  const std::vector<Count> counts = rig.play(batch, time, cores);
   for (PartId part = 0; part < counts.size(); ++part) {
     for (Count* sum : {&kinds[rig.has_workers(part) ? 1 : 0], &all}) {
       sum->cpu += counts[part].cpu;
@@ -156,14 +161,17 @@ int main(int argc, char** argv) {
   std::vector<size_t> batches{1, 2, 4, 8, 16};
   double seconds = 2;
   bool apart = false;
+  size_t cores = 1;
   program.add_option("scenario", file, "Whose flows to play")->capture_default_str();
   program.add_option("--batch", batches, "Packets in each worker's batch")->check(CLI::Range(1, 40));
   program.add_option("--seconds", seconds, "For each batch size")->capture_default_str();
   program.add_flag("--apart", apart, "Join the switches by UDP, as if each had a host of its own");
+  program.add_option("--cores", cores, "To play the switches on, in turn")
+      ->check(CLI::Range(size_t{1}, allowed_cores()));
   CLI11_PARSE(program, argc, argv);
   try {
     Rig rig(load_scenario(file), apart);
-    for (const size_t batch : batches) report(rig, batch, from_seconds(seconds));
+    for (const size_t batch : batches) report(rig, batch, from_seconds(seconds), cores);
   } catch (const std::exception& error) {
     fmt::print(stderr, "switch_bench: {}\n", error.what());
     return 1;

@@ -114,8 +114,12 @@ std::optional<CorePlan> plan_cores(const Scenario& scenario, const Placement& pl
 }
 
 void keep_to_core(size_t nth) {
-  cpu_set_t cores;
-  if (::sched_getaffinity(0, sizeof cores, &cores) != 0) return;
+  static const cpu_set_t allowed = [] {
+    cpu_set_t cores{};
+    ::sched_getaffinity(0, sizeof cores, &cores);
+    return cores;
+  }();
+  cpu_set_t cores = allowed;
   for (size_t core = 0, seen = 0; core < CPU_SETSIZE; ++core) {
     if (CPU_ISSET(core, &cores) && seen++ != nth) CPU_CLR(core, &cores);
   }

@@ -18,7 +18,7 @@ struct CorePlan {
 /// interrupts between cores. Nothing if the processes are better left free.
 std::optional<CorePlan> plan_cores(const Scenario& scenario, const Placement& placement, HostIndex host, size_t cores);
 
-/// Binds this process to the `nth` of the cores that it may use.
+/// Binds this process to the `nth` of the cores that it could use before the first call.
 void keep_to_core(size_t nth);
 
 }  // namespace taketurns
