@@ -57,8 +57,7 @@ the machine idle. One run of 3.2 s each, on a host whose hypervisor took the sha
 | nice 19, in groups of 8 | 371 | 78% | 6% |
 | **idle class, dealt round the cores one by one** | 500 | 74% | 3% |
 
-The last then gave 1.075 over 7 s. Unlike pinning by rack, it spreads each job over all the cores, and leaves the switches free to
-move. It is used only where it was seen to be needed: over 16 cores, with at least 32 workers for each.
+The last then gave 1.075 over 7 s, but only once: [crowded machines](crowded-machine.md) goes on from there.
 
 ## A wrong guess: that jitter was why real runs trailed the simulator
 
@@ -86,6 +85,37 @@ cost twice as much with cold caches. With that in the model the spine gets five.
 ## Forwarding speed
 
 Bundling a packet as soon as its departure is settled, and not when it is due, halved the heap operations. With batches of 8,
-three alternate runs gave 0.86 to 0.92 million packets a second before, and 0.97 to 0.99 after. What remains at the edge is two
-sends and two receives for each batch and its acknowledgement. Fewer, larger batches are the only large gain left, and those
-are the controller's to choose.
+three alternate runs gave 0.86 to 0.92 million packets a second before, and 0.97 to 0.99 after.
+
+Batches of 4, which rack-scale really has, stayed at 0.77 on a quiet core, and the guess was that only larger batches could help.
+A bare program then showed what the kernel must be paid for a batch and its acknowledgement, in µs:
+
+| calls | receive 50 B, 5,888 B | send 50 B, 5,888 B | sum |
+| --- | --- | --- | --- |
+| one for each | 0.95, 1.19 | 3.39, 3.94 | 9.5 |
+| `recvmmsg`, `sendmmsg` | 0.63, 0.86 | 2.72, 3.20 | 7.4 |
+| `recvmmsg`, and a connected socket for each pair | 0.63, 0.86 | 2.81, 3.18 | 7.5 |
+
+The switches were spending 15.6, so half was their own, mostly on bundles: two system calls and two kernel copies at each hop.
+Workers must speak UDP, but switches of one host need not. They now use a ring in shared memory for each pair of neighbours.
+
+| design | million packets a second per core | a rack's switch | the spine |
+| --- | --- | --- | --- |
+| UDP bundles, one call for each batch | 0.77 | 0.60 | 1.86 |
+| UDP bundles, `recvmmsg` and `sendmmsg` (`--apart`) | 0.87 | 0.70 | 1.68 |
+| **rings**, and those calls | 1.10 | 0.80 | 4.0 |
+
+In a real run of 15 racks the switches fell only from 2.64 to 2.29 cores. There a round holds few packets, workers have emptied the
+cache, and waking them is a tenth of the cost. The benchmark had hidden that by playing all on one core, hence its `--cores`.
+
+Events kill and stop switches, so no ring has a lock or a second writer. A ring of 8 MB that was used round and round would never be
+in the cache, so a writer that finds it empty goes back to the start. Barrier messages that bypass a cut can pass between any two
+processes. They use UDP, since a ring for every pair would have to be looked at in every round.
+
+Not kept:
+
+- **Passing references, with payloads in one shared store** (not built). Copies are a sixth of the switches' time in a real run.
+  But slots that are freed by hand leak when their holder is killed, and a stopped spine would exhaust a rack's store and so drop
+  unrelated flows. Slots that are simply overwritten must last five buffers at every NIC's full rate: 3 GB of cold memory for larchmont.
+- **A heap comparison with no branch** was slower (0.86 and 0.50 against 1.01 and 1.05, on a noisy machine).
+- **Prefetching bundles,** and **a direct-mapped cache of paths,** each saved about 0.5% of a real run.
