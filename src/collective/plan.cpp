@@ -5,6 +5,8 @@
 #include <array>
 #include <map>
 
+#include "collective/lane.h"
+
 namespace taketurns::collective {
 
 std::string describe(const Signature& call) {
@@ -27,6 +29,18 @@ std::string describe(const Signature& call) {
     default:
       return fmt::format("{}{}", name, root);
   }
+}
+
+int lanes_for(const Step& step, int lanes) { return lanes_for(step.size * step.siblings, lanes); }
+
+Step part_of(Step step, int lane, int lanes) {
+  const int spread = lanes_for(step, lanes);
+  const int first = step.sibling * lanes_for(step.size, lanes) % spread;
+  const Stripe stripe = stripe_of(step.size, lane < spread ? (lane + spread - first) % spread : lane, lanes);
+  if (step.from) step.from += stripe.start;
+  if (step.to) step.to += stripe.start;
+  step.size = stripe.size;
+  return step;
 }
 
 void sign(Plan& plan, uint64_t sequence, int rank, int size) {

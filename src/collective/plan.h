@@ -28,7 +28,7 @@ struct Signature {
   CallKind kind = CallKind::barrier;
   DataType type = DataType::uint8;
   Reduction reduction = Reduction::sum;
-  uint8_t version = 1;
+  uint8_t version = 2;
   int32_t root = -1;
   uint64_t sequence = 0;
   uint64_t size = 0;       // In bytes, where every rank knows it.
@@ -58,7 +58,14 @@ struct Step {
   int after = kNone;       // An earlier step of the same size, which this one never overtakes.
   int divisor = 1;         // For the fold.
   bool own_first = false;  // The order of the fold's operands, which can matter to the bits.
+  // It is one of so many unlinked steps, which start on different lanes. Both ends must number it alike.
+  int sibling = 0;
+  int siblings = 1;
 };
+
+/// How many of the lanes must look at a step, and one lane's part of it, which may be empty.
+int lanes_for(const Step& step, int lanes);
+Step part_of(Step step, int lane, int lanes);
 
 struct Plan {
   Signature call;

@@ -253,12 +253,23 @@ Plan Planner::all_gather(Input input, const std::vector<Output>& outputs, bool a
   return plan;
 }
 
+/// Blocks too small to be striped over all lanes then still use them all. The own block's copy has distance zero.
+Plan Planner::spread_over_lanes(Plan plan) const {
+  for (Step& step : plan.bulk) {
+    const int ahead_by = step.kind == Step::Kind::copy ? 0 : step.peer - rank_;
+    const int distance = (size_ + (step.kind == Step::Kind::send ? ahead_by : -ahead_by)) % size_;
+    step.siblings = size_;
+    step.sibling = (distance + size_ - 1) % size_;
+  }
+  return plan;
+}
+
 Plan Planner::gather(Input input, const std::vector<Output>& outputs, int root) const {
   check_rank(root, "root");
   Plan plan{.call = {.kind = CallKind::gather, .root = root}};
   if (rank_ != root) {
     send(steps_for(plan, input.size()), root, input);
-    return plan;
+    return spread_over_lanes(std::move(plan));
   }
   check_blocks(outputs.size());
   check_apart({&input, 1}, outputs, 0, rank_);
@@ -267,7 +278,7 @@ Plan Planner::gather(Input input, const std::vector<Output>& outputs, int root) 
     const Output block = outputs[ahead(distance)];
     receive(steps_for(plan, block.size()), ahead(distance), block);
   }
-  return plan;
+  return spread_over_lanes(std::move(plan));
 }
 
 Plan Planner::scatter(const std::vector<Input>& inputs, Output output, int root) const {
@@ -275,7 +286,7 @@ Plan Planner::scatter(const std::vector<Input>& inputs, Output output, int root)
   Plan plan{.call = {.kind = CallKind::scatter, .root = root}};
   if (rank_ != root) {
     receive(steps_for(plan, output.size()), root, output);
-    return plan;
+    return spread_over_lanes(std::move(plan));
   }
   check_blocks(inputs.size());
   check_apart(inputs, {&output, 1}, rank_, 0);
@@ -284,7 +295,7 @@ Plan Planner::scatter(const std::vector<Input>& inputs, Output output, int root)
     const Input block = inputs[ahead(distance)];
     send(steps_for(plan, block.size()), ahead(distance), block);
   }
-  return plan;
+  return spread_over_lanes(std::move(plan));
 }
 
 Plan Planner::all_to_all(const std::vector<Input>& inputs, const std::vector<Output>& outputs) const {
@@ -299,7 +310,7 @@ Plan Planner::all_to_all(const std::vector<Input>& inputs, const std::vector<Out
     send(steps_for(plan, outgoing.size()), ahead(distance), outgoing);
     receive(steps_for(plan, incoming.size()), ahead(-distance), incoming);
   }
-  return plan;
+  return spread_over_lanes(std::move(plan));
 }
 
 }  // namespace taketurns::collective

@@ -29,6 +29,7 @@ class Planner {
   /// The rank that is `distance` further round the ring.
   int ahead(int distance) const { return ((rank_ + distance) % size_ + size_) % size_; }
   void check_blocks(size_t count) const;
+  Plan spread_over_lanes(Plan plan) const;
   void double_recursively(Plan& plan, Output data) const;
   void circulate(std::vector<Step>& steps, const std::vector<Output>& blocks, Input own, int own_ready) const;
 

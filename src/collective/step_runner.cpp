@@ -4,22 +4,12 @@
 #include <cstring>
 #include <utility>
 
-#include "collective/lane.h"
-
 namespace taketurns::collective {
 namespace {
 
 /// A chunk is still in the cache when it is folded, and is large enough to make its own cost small. It is just under
 /// four full batches.
 constexpr size_t kChunk = 256'000;
-
-Step part_of(Step step, int lane, int lanes) {
-  const Stripe stripe = stripe_of(step.size, lane, lanes);
-  if (step.from) step.from += stripe.start;
-  if (step.to) step.to += stripe.start;
-  step.size = stripe.size;
-  return step;
-}
 
 }  // namespace
 

@@ -21,7 +21,7 @@ void Stripes::start(const Plan& plan, bool may_receive) {
   if (runners_.stopped()) return;
   const int lanes = runners_.size();
   used_ = 1;
-  for (const Step& step : plan.bulk) used_ = std::max(used_, lanes_for(step.size, lanes));
+  for (const Step& step : plan.bulk) used_ = std::max(used_, lanes_for(step, lanes));
   running_ = used_;
   runners_.run(used_, [&plan, lanes, may_receive](StepRunner& runner, int lane) {
     runner.start(plan.bulk, plan.fold, lane, lanes, may_receive);

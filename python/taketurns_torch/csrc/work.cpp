@@ -9,8 +9,10 @@ namespace taketurns::pytorch {
 c10::intrusive_ptr<Work> Work::follow(Operation operation, Buffers buffers, Label label, int rank, uint64_t sequence) {
   auto work = c10::make_intrusive<Work>(std::move(operation), std::move(buffers), label, rank, sequence);
   // The network thread must give its reference away, since freeing a tensor can need the GIL.
-  work->operation_.on_done([work, &completer = Completer::for_calls_from_this_thread()]() mutable {
-    completer.run([work = std::move(work)] { work->complete(); });
+  work->keeper_->work = work;
+  work->operation_.on_done([keeper = work->keeper_, &completer = Completer::for_calls_from_this_thread()] {
+    const std::lock_guard lock(keeper->mutex);
+    if (keeper->work && keeper->waiters == 0) completer.run([work = std::move(keeper->work)] { work->complete(); });
   });
   return work;
 }
@@ -24,11 +26,23 @@ Work::Work(Operation operation, Buffers buffers, Label label, int rank, uint64_t
 
 bool Work::wait(std::chrono::milliseconds timeout) {
   const Duration limit = timeout == kNoTimeout ? kForever : duration_of(timeout);
-  TORCH_CHECK_WITH(DistBackendError, operation_.wait_for(limit), "taketurns: the wait timed out after ",
+  TORCH_CHECK_WITH(DistBackendError, wait_for_operation(limit), "taketurns: the wait timed out after ",
                    to_string(limit), "; the operation goes on");
-  complete();  // Here, to save waiting for another thread to wake.
+  complete();
   future_->wait();
   return c10d::Work::wait(kNoTimeout);
+}
+
+bool Work::wait_for_operation(Duration limit) {
+  std::unique_lock lock(keeper_->mutex);
+  ++keeper_->waiters;
+  lock.unlock();
+  operation_.wait_for(limit);
+  lock.lock();
+  --keeper_->waiters;
+  if (!operation_.done()) return false;
+  keeper_->work.reset();  // The caller has a reference too.
+  return true;
 }
 
 void Work::complete() {

@@ -5,6 +5,7 @@
 #include <torch/csrc/distributed/c10d/Work.hpp>
 
 #include <atomic>
+#include <mutex>
 
 #include "buffers.h"
 
@@ -34,12 +35,21 @@ class Work final : public c10d::Work {
   uint64_t getSequencenumber() const override { return sequence_; }
 
  private:
+  /// Keeps the work alive until it is complete. A thread that is waiting anyway completes it, which saves waking one.
+  struct Keeper {
+    std::mutex mutex;
+    c10::intrusive_ptr<Work> work;
+    int waiters = 0;
+  };
+
+  bool wait_for_operation(Duration limit);
   void complete();
 
   Operation operation_;
   Buffers buffers_;
   uint64_t sequence_;
   c10::intrusive_ptr<c10::ivalue::Future> future_;
+  std::shared_ptr<Keeper> keeper_ = std::make_shared<Keeper>();
   std::atomic<bool> completing_ = false;
 };
 
