@@ -24,6 +24,9 @@ void StepRunner::start(std::span<const Step> steps, Fold fold, int lane, int lan
   running_ = true;
   may_receive_ = may_receive;
   fold_ = fold;
+  // A packet is decrypted before it is known to be genuine. In a reduction, that could spoil input which is still
+  // needed.
+  unposted_ = !urgent_ && fold == nullptr;
   unverified_ = 0;
   steps_.clear();
   queues_.clear();
@@ -65,6 +68,7 @@ void StepRunner::advance() {
   if (!running_) return;
   const bool was_verified = unverified_ == 0;
   try {
+    if (may_receive_ && std::exchange(unposted_, false)) post_destinations();
     for (bool moved = true; moved && !mismatch_;) {
       moved = false;
       for (Queue& queue : queues_) moved |= advance(queue);
@@ -112,7 +116,15 @@ size_t StepRunner::perform(const Step& step, size_t done, size_t ready) {
   return chunk.size();
 }
 
-/// No buffer is posted. In a reduction in place, it would be input that is still to be sent or folded.
+/// Chunks then arrive where they belong, with no copy.
+void StepRunner::post_destinations() {
+  for (const Step& step : steps_) {
+    if (step.kind != Step::Kind::receive) continue;
+    for (size_t start = 0; start < step.size; start += kChunk)
+      channels_.post(step.peer, {step.to + start, std::min(kChunk, step.size - start)});
+  }
+}
+
 size_t StepRunner::take_message(const Step& step, size_t done) {
   const std::optional<Message> message = channels_.receive(step.peer);
   if (!message) return 0;
@@ -129,7 +141,7 @@ size_t StepRunner::take_message(const Step& step, size_t done) {
     const std::byte* own = step.from + done;
     fold_(step.to + done, step.own_first ? own : got.data(), step.own_first ? got.data() : own, got.size(),
           step.divisor);
-  } else {
+  } else if (got.data() != step.to + done) {
     std::memcpy(step.to + done, got.data(), got.size());
   }
   return got.size();

@@ -45,6 +45,7 @@ class StepRunner {
   void advance();
   bool advance(Queue& queue);
   size_t perform(const Step& step, size_t done, size_t ready);
+  void post_destinations();
   size_t take_message(const Step& step, size_t done);
   size_t copy_piece(const Step& step, size_t done);
   size_t ready(const Step& step) const { return step.after == Step::kNone ? step.size : done_[step.after]; }
@@ -60,6 +61,7 @@ class StepRunner {
   std::map<int, Error> dead_;
   bool running_ = false;
   bool may_receive_ = false;
+  bool unposted_ = false;
   bool resting_ = false;  // Between two pieces of a local copy.
   int unverified_ = 0;
   Fold fold_ = nullptr;

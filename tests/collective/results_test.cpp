@@ -140,7 +140,7 @@ TEST_P(Results, QueuedCallsRunInOrder) {
 
 INSTANTIATE_TEST_SUITE_P(RanksAndLanes, Results,
                          testing::Values(std::pair(1, 1), std::pair(2, 3), std::pair(3, 2), std::pair(4, 1),
-                                         std::pair(7, 1)));
+                                         std::pair(5, 4), std::pair(7, 1)));
 
 }  // namespace
 }  // namespace taketurns
