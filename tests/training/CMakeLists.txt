@@ -1,0 +1,1 @@
+taketurns_test(training taketurns_sim)
