@@ -18,21 +18,25 @@ constexpr double kWindowPerBatch = 0.5;
 // Acks then cost about 1% of the way back.
 constexpr double kPacketsPerAck = 4;
 constexpr double kWindowPerAck = 0.25;
+constexpr Bytes kMostPerAck{250'000};
 
 }  // namespace
 
-Bytes BatchSizer::next_batch(Rate rate, const Room& room) {
+Bytes BatchSizer::next_batch(const Room& room) {
   // One packet alone shows the path's delay for that size.
   if (std::exchange(resuming_, false)) return room.packet;
-  const auto sent_in = [&](double budgets) { return rate * queue_budget_ * budgets; };
+  const auto sent_in = [&](double budgets) { return room.rate * queue_budget_ * budgets; };
   const Bytes worthwhile = std::min(room.packet * kWorthwhilePackets, sent_in(kLongestBatch));
-  const Bytes affordable = std::min(rate * clock_.lateness() * kBatchPerLateness, sent_in(kBusyBatch));
+  const Bytes affordable = std::min(room.rate * clock_.lateness() * kBatchPerLateness, sent_in(kBusyBatch));
   return std::min(std::max({sent_in(kUsualBatch), worthwhile, affordable}), room.window * kWindowPerBatch);
 }
 
 bool BatchSizer::asks_for_ack(Bytes batch, bool has_more, const Room& room) {
-  return passes(batch, has_more ? std::min(room.packet * kPacketsPerAck, room.window * kWindowPerAck)
-                                : std::min({room.packet, room.window * 0.25, Bytes(4096)}));
+  if (!has_more) return passes(batch, std::min({room.packet, room.window * 0.25, Bytes(4096)}));
+  if (room.is_turn) return passes(batch, room.window);
+  // A fast flow's usual batch is more than the kernel takes at once, and its parts need not each be answered.
+  const Bytes usual = std::min(room.rate * queue_budget_ * (kUsualBatch / 2), kMostPerAck);
+  return passes(batch, std::min(std::max(room.packet * kPacketsPerAck, usual), room.window * kWindowPerAck));
 }
 
 bool BatchSizer::passes(Bytes batch, Bytes between_acks) {

@@ -11,6 +11,8 @@ class BatchSizer {
   struct Room {
     Bytes packet;
     Bytes window;
+    Rate rate;
+    bool is_turn;  ///< The receiver has given this one window, and will then say to wait.
   };
 
   BatchSizer(const Clock& clock, Duration queue_budget) : clock_(clock), queue_budget_(queue_budget) {}
@@ -18,7 +20,7 @@ class BatchSizer {
   /// There is bulk data again after a pause.
   void on_resume() { resuming_ = true; }
   /// The most that the batch of bulk data which goes out now may hold.
-  Bytes next_batch(Rate rate, const Room& room);
+  Bytes next_batch(const Room& room);
 
   /// Counts a batch of bulk data, and says whether it should be acknowledged at once.
   bool asks_for_ack(Bytes batch, bool has_more, const Room& room);

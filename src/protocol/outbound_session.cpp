@@ -62,6 +62,7 @@ void OutboundSession::on_ack(const Ack& ack, Time arrived) {
   const Time now = context_.clock.now();
   // A turn that comes when there is nothing to send is not kept for later.
   const bool forgoes_turn = held_back_ && !has_bulk_;
+  has_turn_ = held_back_ && ack.window > 0;
   held_back_ = ack.window == 0;
   receiver_window_ = Bytes((forgoes_turn ? std::min(ack.window, 1U) : ack.window) * Ack::kWindowUnit);
   if (ack.has_rumour) context_.bursts.hear(this, ack.rumour, now);
@@ -166,10 +167,12 @@ void OutboundSession::plan() {
 }
 
 // A rate that nobody stated is learned from what gets through, and short messages show little more than their round
-// trip. So they would pace themselves ever after. What fits one window goes at once, unless the flow is yielding.
+// trip. So they would pace themselves ever after. What fits one window goes at once, unless the flow is yielding. So
+// does a turn, for which the receiver has set its buffer aside.
 bool OutboundSession::needs_no_pacing() const {
   if (context_.settings.nic_rate > Rate() || allowance_.rate < std::min(nic_rate_, context_.bursts.rate().ceiling()))
     return false;
+  if (has_turn_) return true;
   Bytes unreceived;
   for (Outbox* outbox : outboxes_) {
     if (outbox != nullptr) unreceived += outbox->queue().unreceived();
@@ -194,7 +197,7 @@ void OutboundSession::take_turn() {
     send_batch(*urgent, kUrgentWindow - urgent_in_flight_);
   } else if (Outbox* bulk = next_sender(false); bulk != nullptr && bulk_allowed_at() <= context_.clock.now()) {
     next_slot_ = bulk->binding().slot + size_t{1};
-    send_batch(*bulk, sizer_.next_batch(unpaced_ ? nic_rate_ : allowance_.rate, room()));
+    send_batch(*bulk, sizer_.next_batch(room()));
   }
   plan();
 }

@@ -44,7 +44,9 @@ class OutboundSession final : private Nic::User, private LossRecovery::Observer 
   void on_timer();
   Outbox* next_sender(bool urgent) const;
   Bytes window() const;
-  BatchSizer::Room room() const { return {packet_size_.current(), window()}; }
+  BatchSizer::Room room() const {
+    return {packet_size_.current(), window(), unpaced_ ? nic_rate_ : allowance_.rate, has_turn_};
+  }
   bool needs_no_pacing() const;
   Time bulk_allowed_at() const;
   Time probe_due() const;
@@ -78,7 +80,8 @@ class OutboundSession final : private Nic::User, private LossRecovery::Observer 
   bool has_bulk_ = false;
   bool unpaced_ = false;
   bool is_busy_ = false;
-  bool held_back_ = false;  // The receiver has said to wait.
+  bool held_back_ = false;  // The receiver has said to wait,
+  bool has_turn_ = false;   // or has just ended that wait.
   Time last_active_;        // When bulk data was last waiting or in flight.
   Time loss_check_ = kNever;
 };

@@ -72,7 +72,7 @@ void ReceiveShare::count(int64_t& counted_in) {
 }
 
 bool ReceiveShare::is_crowd(int sessions) const {
-  return sessions > kSmallestCrowd && network_.receive_capacity() < Bytes(kMaxBatchBytes) * sessions;
+  return sessions > kSmallestCrowd && network_.receive_capacity() < kLargestTurn * sessions;
 }
 
 // While a crowd is arriving, shares of a half, a third, a quarter and so on would add up to many buffers.
