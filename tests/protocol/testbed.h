@@ -32,11 +32,13 @@ class Machine {
  public:
   static constexpr Rate kRate = Rate::bits_per_second(1e9);
 
-  Machine(sim::Fabric& fabric, Crypto& crypto) : host(fabric, crypto, {}, Random(1)) { restart(); }
+  Machine(sim::Fabric& fabric, Crypto& crypto) : host(fabric, crypto, {.interface_rate = kRate * 400}, Random(1)) {
+    restart();
+  }
 
   void restart(const Key& key = {{std::byte{1}}}) {
     host.start({.key = key,
-                .settings = {.policy = policy, .nic_rate = kRate, .mtu = Bytes(1500)},
+                .settings = {.policy = policy, .nic_rate = stated_rate, .mtu = Bytes(1500)},
                 .make_application = [this](Transport& started) {
                   transport = &started;
                   auto holdings = std::make_shared<Holdings>();
@@ -66,7 +68,8 @@ class Machine {
     return sink;
   }
 
-  Policy policy = Policy::taketurns;  ///< Of the next process.
+  Policy policy = Policy::taketurns;  ///< These two are of the next process.
+  Rate stated_rate = kRate;
   sim::Host host;
   Transport* transport = nullptr;
 

@@ -47,6 +47,24 @@ TEST_F(EndpointPair, WorksWhileNoCallerWaits) {
   }
 }
 
+TEST_F(EndpointPair, WorksOnceAQuickExchangeHasEnded) {
+  Sender out = left_.open_sender(right_.address(), "out");
+  Receiver in = right_.open_receiver("out", {.prompt_commits = true});
+  std::jthread committer([&] {
+    for (int trip = 0; trip < 1000; ++trip) in.commit(in.receive(kPatient).end, kPatient);
+  });
+  Sender back = right_.open_sender(left_.address(), "back");
+  Receiver unattended = left_.open_receiver("back");
+  for (int trip = 0; trip < 1000; ++trip) {
+    out.send(Payload{}, kPatient);
+    out.flush(kPatient);
+  }
+  committer.join();
+  back.send(random_bytes(5'000'000), kPatient);
+  right_.wait_until([&] { return right_.statistics().flows.at(0).sent >= Bytes(5'000'000); }, kPatient);
+  EXPECT_EQ(unattended.receive(kPatient).payload.bytes.size(), 5'000'000);
+}
+
 TEST_F(EndpointPair, RunsEventDrivenCode) {
   bool rang = false;
   left_.with_transport([&](Transport& transport) { transport.call_at(transport.now() + 10ms, [&] { rang = true; }); });
