@@ -57,16 +57,48 @@ Median ms round a ring, in three alternating runs of `beside_gloo.py --calls sen
 | 4, 100 MB, likewise | 135, 112, 137 | 39, 40, 38 |
 
 On 32 cores, `broadcast`, `scatter` and `all_to_all` of 1 MB stayed at 0.6 to 0.9 of Gloo's speed. On 12 cores with 3 lanes,
-that broadcast ran at 1.1 to 1.6 and that send at 1.1 to 1.2. So 8 stripes of 125 KB may be too many, but the two were
-different machines, and a larger least stripe has not been tried.
+that broadcast ran at 1.1 to 1.6 and that send at 1.1 to 1.2. The guess that 8 stripes of 125 KB are too many was
+wrong; see the next section.
 
 At first even the first lane reported through its loop's queue, which is simpler to reason about. 64 KB on 2 ranks then
 took 0.38, 0.31 and 0.26 ms against 0.30, 0.26 and 0.25, so it now reports at once. The runs above cannot tell whether
-that was the cause. At that size a send still loses to Gloo; sending it with its offer has not been tried.
+that was the cause.
 
 **A race found by reading.** A lane told the first lane that its stripe of a collective was done before its own loop had
 sent the acknowledgement. A process that ended at once, without a goodbye, could so leave its peer waiting. It was never
 seen to happen. A lane now reports one turn of its loop later.
+
+## Up to 1 MB, the time was in waking threads
+
+A call woke four threads in a row: the lane, the peer's lane, the lane again and the caller.
+Running the call on the caller's thread, as `Endpoint` does, would save two of the four and
+nothing on further lanes. Polling saves all. Median ms on 2 ranks and 10 cores, from PyTorch:
+
+| who polls | all-reduce, 4 KB | broadcast, 64 KB | scatter, 1 MB |
+| --- | --- | --- | --- |
+| nobody | 0.154 | 0.218 | 0.340 |
+| the caller | 0.108 | 0.115 | 0.336 |
+| the lanes | 0.109 | 0.116 | 0.216 |
+| both (kept) | 0.053 | 0.074 | 0.138 |
+| Gloo | 0.26 to 0.32 | 0.21 to 0.24 | 0.28 to 0.38 |
+
+Training often fills every core, and a count of cores cannot know that. So a poller yields, and if another thread takes
+the core for long, it does not poll for 30 times as long. Beside a busy loop on every core, all-reduces on 2 to 8 ranks took
+the same with and without polling, within a noise of about 30%. Polling runs from a call, and not from the last packet,
+or it would hold a core through a whole burst.
+
+Then, as times Gloo's speed on 32 cores, one run each:
+
+| change | effect |
+| --- | --- |
+| Messages under 240 KB go before they are asked for | With polling, a 64 KB send went from 0.5 and 0.6 to 2.0 and 1.7 on 2 and 4 ranks. Without it, on 10 cores, polling gave 1.2 and 1.4. |
+| Each peer's block starts on another lane. All blocks under 240 KB had gone by the first. | 1 MB: all-to-all on 4 ranks 1.2 to 2.1, scatter on 8 ranks 0.9 to 2.0 |
+| A thread that waits completes its own work, and wakes no other | 4 KB on 2 ranks: broadcast 3.0 to 4.6, all-to-all 2.9 to 6.7 |
+| Collectives that fold nothing receive into their output | 16 MB: 0 to 15% less time |
+| A least stripe of 60 or 250 KB, not 120; chunks of 64 or 128 KB, not 256 | Nothing beyond the noise. Not kept. |
+
+The last three that were kept were measured together. On 8 ranks, 32 cores give four lanes each, all busy with the cipher
+and the kernel, and Gloo has no cipher. There 1 MB and more stays at 0.9 to 2.
 
 ## What did not make the ring faster
 
@@ -81,8 +113,8 @@ medians of alternating runs in ms:
 | destinations posted, to save the copy (`alternatives/collectives-post-buffers.patch`) | 49, 46, 43, 57 | Perhaps 8%, within the noise, and unsafe as it stands. |
 
 The second is unsafe because a packet is decrypted into a posted buffer before its tag is known to be good. In a reduction
-in place, that buffer is input which may still have to be sent, so one forged packet could change the sum. Sends and
-receives do post their buffers, since those hold nothing yet.
+in place, that buffer is input which may still have to be sent, so one forged packet could change the sum. Other
+calls do post their buffers, since those hold nothing yet.
 
 Chunks of 256,000 bytes beat 131,072 (50 against 62 ms): the latter is two full batches and a third of a few bytes.
 
@@ -106,6 +138,24 @@ rank that is near its deadline floods an inquiry, and every rank answers for its
 
 A rank that can send but not hear would accuse an innocent neighbour, and be believed. So one that hears none of several
 neighbours names itself.
+
+## A killed rank
+
+TCP tells Gloo at once. Here it took the whole silence, 60 s. The kernel of a killed rank answers with ICMP, and there
+were three ways to hear that:
+
+| option | verdict |
+| --- | --- |
+| A TCP connection to each neighbour, kept only to see it close | Needs TCP through the firewall too. |
+| A connected UDP socket that probes a silent rank | Leaves the main socket alone. But hosts send about one such error a second, and the transport's own retries would use up nearly all. |
+| **`IP_RECVERR` on the lanes' sockets** | Kept. The kernel then fails the next send to any peer with the old error, so a failed send is tried twice. |
+
+ICMP can be forged, so it counts only within a silence of 0.8 s. Between namespaces, three ranks named a killed one after
+0.6 to 0.7 s.
+
+The first design failed the group at once. But a process may end without a goodbye as soon as its own call has succeeded,
+as the children of `multiprocessing` do, while others go on for a while. So the news is flooded, and only a step that
+still lacks something from that rank fails.
 
 ## The PyTorch side
 

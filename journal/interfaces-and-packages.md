@@ -13,7 +13,14 @@ with no error.
 | copy whatever can change, unless `copy=False` | yes | one, unless asked | nothing measurable up to 1 MiB; 501 ms against 144 ms at 512 MiB |
 
 The third was chosen, and the first is one keyword away. `bytes` cannot change, so they are never copied. A read-only
-`memoryview` is copied, because what lies under it may be writable. Receiving and collectives never copy.
+`memoryview` is copied unless it is of `bytes`, because what lies under it may be writable. Receiving and collectives never
+copy.
+
+A default that is both safe and free of copies was sought a second time. The documented contract lets a program change the
+buffer as soon as `send` returns, so the bytes must by then be acknowledged, copied or write-protected. Protecting pages
+needs a process-wide fault handler, and makes a `readinto()` on the buffer fail. Taking over an object that has one
+reference depends on the interpreter's version, and misses the usual reused array. So the copy stays. Most of its cost was
+page faults: in huge pages, 512 MiB takes 223 ms, not 501.
 
 ## Letting go of a buffer without the GIL
 

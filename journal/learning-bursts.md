@@ -57,4 +57,4 @@ The rig had three faults of its own:
 **No gain:** DDP's small first bucket leaves 100 ms before the main one. It has little progress, so it waits, and the age
 that it gathers then lifts the main bucket over jobs whose turn it is. Forgiving that age at the next pause
 (`alternatives/forgive-hidden-buckets.patch`) lost 7, 11, 16 and 34 ms an iteration over the first 30, against 0, 8, 17 and
-21 without, and 27 to 39 on Gloo under CUBIC. The jobs were paced by sleeping.
+21 without, and 27 to 39 on Gloo under CUBIC. The jobs were paced by sleeping. [The later work on real DDP jobs](overlapped-buckets.md) took this up again.
