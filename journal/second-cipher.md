@@ -1,0 +1,33 @@
+# A second cipher
+
+On Zen 3, which lacks AVX-512, AES-GCM took half of each end's time, and one stream stayed at 12 to 18 Gbit/s. That
+processor has 256-bit AES instructions, but intel-ipsec-mb 1.3 does not use them, and no later version is packaged for
+Debian 12 or on conda-forge. Writing our own GCM would have been quickest, and is not a thing to maintain.
+
+Nanoseconds to seal one payload that is read from memory
+([alternatives/cipher_libraries.cpp](alternatives/cipher_libraries.cpp)):
+
+| bytes | 64 | 1,439 | 8,939 | 65,474 |
+| --- | --- | --- | --- | --- |
+| Zen 3, GCM, intel-ipsec-mb | 50 | 385 | 2,220 | 16,000 |
+| Zen 3, GCM, Libgcrypt 1.10 | 120 | 440 | 2,230 | 16,600 |
+| Zen 3, OCB, Libgcrypt 1.10 | 133 | 275 | 1,230 | 8,300 |
+| Zen 4, GCM, intel-ipsec-mb | 46 | 168 | 1,030 | 7,500 |
+| Zen 4, OCB, Libgcrypt 1.10 | 107 | 218 | 830 | 6,600 |
+
+OCB (RFC 7253) needs one AES block for each block of data and no GHASH, and Libgcrypt runs it on the wide instructions.
+It costs 60 to 80 ns more to start.
+
+| option | verdict |
+| --- | --- |
+| OCB for everything | One library fewer, but Zen 4 at an MTU of 1,500 fell from 28 to 24 Gbit/s, and older peers need GCM anyway. |
+| One cipher for each session | Acks and small messages would pay OCB's start. |
+| **A flag in each packet** | Chosen. The sender uses OCB from 768 bytes up, or from 4,096 if it has AVX-512. |
+
+The key is derived when first needed, so an endpoint that never sends a large payload holds nothing more. The tests
+compare Libgcrypt's output with OpenSSL's at every size up to 2,000, and at steps beyond.
+
+## What did not help at an MTU of 1,500
+
+- Prefetching the next packets' input and output ([patch](alternatives/prefetch-around-ocb.patch)), in four
+  arrangements. The best runs of all were 23 to 24 Gbit/s, with it or without.
