@@ -43,6 +43,28 @@ Two smaller guards came from the second guess, and stay because the sums demand 
 equal share among all sessions. And while a crowd is arriving, shares fall with the square of its count, since a half,
 a third, a quarter and so on add up to seven buffers.
 
-What remains: receiving keeps 63 to 73% of the one-peer rate, so it misses the target more often than not. Each turn
+That kept 63 to 73% of the one-peer rate. Each turn
 costs a grant, a first packet that goes alone, and their acks. And the very first burst after a thousand handshakes
 still overflowed the 32 MB buffer, and sent two thirds of its payload again.
+
+## One ack a turn
+
+A count of system calls showed 88,000 replies for 105,000 batches, and a third of the batches under 16 KB. On loopback
+each reply wakes a thread, at the hub's expense. Turns ended once fewer than 512 senders were left, a turn was paced at
+the sender's guess of its rate, and each of its batches was answered. On Zen 4, two runs each:
+
+| attack | Gbit/s |
+| --- | --- |
+| as before | 15.5, 15.3 |
+| turns whenever an equal share is under 256 KB | 16.6, 15.6 |
+| and one ack a turn | 17.6, 17.1 |
+| and a turn goes unpaced (chosen) | 17.9, 18.2 |
+| the same with turns of 512 KB | 20.2, 15.6 |
+
+Larger turns lost many more batches in the first burst after the handshakes. With the chosen ones, about 200 of 130,000
+were lost in eight bursts.
+
+Asking for fewer acks while the hub's own line is long ([patch](alternatives/one-ack-in-a-long-line.patch)) did nothing
+for sending: 15.0 to 17.3 against 14.7 to 18.7. Data drew only 28,000 of its 50,000 replies, and the rest answered
+heartbeats and probes. Heartbeats fall due together, and halve the rate for 25 ms in every 200. Sending each in its
+flow's turn has not been tried.

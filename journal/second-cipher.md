@@ -2,7 +2,7 @@
 
 On Zen 3, which lacks AVX-512, AES-GCM took half of each end's time, and one stream stayed at 12 to 18 Gbit/s. That
 processor has 256-bit AES instructions, but intel-ipsec-mb 1.3 does not use them, and no later version is packaged for
-Debian 12 or on conda-forge. Writing our own GCM would have been quickest, and is not a thing to maintain.
+Debian 12 or on conda-forge. A GCM of our own on those instructions was not tried: a cipher is for a library to maintain.
 
 Nanoseconds to seal one payload that is read from memory
 ([alternatives/cipher_libraries.cpp](alternatives/cipher_libraries.cpp)):
@@ -27,7 +27,21 @@ It costs 60 to 80 ns more to start.
 The key is derived when first needed, so an endpoint that never sends a large payload holds nothing more. The tests
 compare Libgcrypt's output with OpenSSL's at every size up to 2,000, and at steps beyond.
 
+Three alternating runs on Zen 3, in Gbit/s. The later build also asks for fewer acks.
+
+| MTU | before | after |
+| --- | --- | --- |
+| 1,500 | 15.3, 12.5, 15.0 | 13.5, 18.7, 18.8 |
+| 9,000 | 18.0, 16.9, 14.2 | 22.6, 22.8, 24.5 |
+| 65,535 | 15.7, 17.0, 16.0 | 26.6, 26.5, 24.8 |
+
 ## What did not help at an MTU of 1,500
 
 - Prefetching the next packets' input and output ([patch](alternatives/prefetch-around-ocb.patch)), in four
   arrangements. The best runs of all were 23 to 24 Gbit/s, with it or without.
+- A receiver that sleeps 150 us on a timer, so that the sender need not wake it for each batch
+  ([patch](alternatives/receiver-naps.patch)). Zen 4's best runs rose from 27 to 29. Zen 3 gave 16.7 to 20.4 with it and
+  17.1 to 19.6 without. It would also need a flag from the sender, or it would delay the end of every message.
+
+At 20 Gbit/s a packet has 575 ns. On Zen 3 the cipher takes 275 of them, and the kernel most of the rest. Sealing several
+datagrams as one packet would spread the cipher's start, but one lost datagram would then lose them all. It was not built.

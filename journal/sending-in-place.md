@@ -45,7 +45,7 @@ to lines that a far cache holds runs at about 2 GB/s. Splicing lets us choose th
 
 On a Zen 3 machine it gains little. There intel-ipsec-mb 1.3 has no wide AES routine, and sealing and opening take 0.3
 to 0.5 s/GB each. The experiment gave 13 to 16 Gbit/s in place and 9 to 18 by copying, and the product 10 to 16 both
-before and after. A cipher with 256-bit VAES is the next thing to try there.
+before and after. [A second cipher](second-cipher.md) did more there.
 
 ## Wrong guesses
 

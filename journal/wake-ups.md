@@ -15,6 +15,10 @@ not built. Two other ways were considered and dropped:
 Instead the loop thread sleeps on an epoll that holds the reactor's, and a caller turns that off while it waits. It
 costs two `epoll_ctl` calls for each wait, and the median round trip is 4 to 7 us longer than through callbacks.
 
+The lease came back later, for quick exchanges only. A reply that arrived between two waits woke the loop thread in about
+one trip of 40, which set the blocking interface's 99th percentile: 1.38 to 1.51 times TCP's on Zen 4. After eight waits
+in a row the thread now sleeps on a timer of 0.5 ms, and that gave 1.12 to 1.28. If the timer rings, the exchange is over.
+
 ## The 99th percentile was timers
 
 Medians were level with TCP's from the start, but the 99th percentile was 1.3 to 1.5 times TCP's through callbacks and
@@ -40,5 +44,4 @@ Every blocking `send` transmitted at once, so 1 KB messages went at 0.5 Gbit/s. 
 within 3 us of the last, the work now waits for a full batch, a blocking call or 100 us. That gave 2.0 to 3.6 Gbit/s.
 The first attempt counted the system calls of a flush as a gap between calls, and so hardly ever engaged.
 
-Messages of 16 KB stay at 5.5 Gbit/s. Each ends in a short datagram, which ends its batch. Padding that datagram would
-mend it, at the price of a change to the wire format.
+[small-messages.md](small-messages.md) goes on from there.
