@@ -43,8 +43,8 @@ Two smaller guards came from the second guess, and stay because the sums demand 
 equal share among all sessions. And while a crowd is arriving, shares fall with the square of its count, since a half,
 a third, a quarter and so on add up to seven buffers.
 
-That kept 63 to 73% of the one-peer rate. Each turn
-costs a grant, a first packet that goes alone, and their acks. And the very first burst after a thousand handshakes
+That kept 63 to 73% of the one-peer rate, and so missed the target more often than not. Each turn
+cost a grant, a first packet that goes alone, and their acks. And the very first burst after a thousand handshakes
 still overflowed the 32 MB buffer, and sent two thirds of its payload again.
 
 ## One ack a turn
