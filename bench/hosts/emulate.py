@@ -105,8 +105,8 @@ class Hosts:
         partition("add")
         sleep_until(PARTITION_AT + OUTAGE)
         partition("del")
-        crashes = [Outage(index, crashed, restarted) for index in victims[:3]]
-        return crashes + [Outage(index, parted, time.time()) for index in victims[3:]]
+        crashes = [Outage(index, crashed, restarted, True) for index in victims[:3]]
+        return crashes + [Outage(index, parted, time.time(), False) for index in victims[3:]]
 
     def wait(self) -> None:
         for index, copy in enumerate(self.copies):

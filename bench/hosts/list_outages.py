@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Adds outages of whole machines to the scenario of a finished run, so that the audit excuses the bursts that they hit.
 
-Each becomes a cut of the links that the machine served. The folders' scenario.toml files are changed in place.
+A partition becomes a cut of the links that the machine served, and a crash also a kill of its workers. The folders'
+scenario.toml files are changed in place. HOST is an index, and FROM and TO are Unix times.
 """
 
 import argparse
@@ -17,20 +18,22 @@ class Outage(NamedTuple):
     host: int
     began: float  # This and `ended` are Unix times.
     ended: float
+    is_crash: bool
 
 
-def served_links(folder: Path) -> Iterator[str]:
-    """As the fields of an event."""
+def events_for(folder: Path, is_crash: bool) -> Iterator[str]:
+    """Each without its times."""
     nics = []
     for job in tomllib.loads((folder / "scenario.toml").read_text())["job"]:
         names = [f"{job['name']}{number}" for number in range(job["count"])] if "count" in job else [job["name"]]
         nics += [[f"{name}/{rank}", switch] for name in names for rank, switch in enumerate(job["workers"])]
     for log in sorted((folder / "logs").glob("worker-*.csv")):
-        yield f"link = {json.dumps(nics[int(log.stem.removeprefix('worker-'))])}"
+        nic = nics[int(log.stem.removeprefix("worker-"))]
+        yield f'do = "kill"\nworkers = {json.dumps(nic[:1])}' if is_crash else f'do = "cut"\nlink = {json.dumps(nic)}'
     if (folder / "links.csv").exists():
         with (folder / "links.csv").open() as file:
             for name in sorted({row["name"] for row in csv.DictReader(file)} - {""}):
-                yield f"link = {json.dumps(name.split('>'))}\none_way = true"
+                yield f'do = "cut"\nlink = {json.dumps(name.split(">"))}\none_way = true'
 
 
 def list_outages(folders: list[Path], outages: list[Outage]) -> None:
@@ -40,7 +43,8 @@ def list_outages(folders: list[Path], outages: list[Outage]) -> None:
     text = (folders[0] / "scenario.toml").read_text()
     for outage in outages:
         times = f'at = "{(outage.began - origin) / slow:.3f}s"\nfor = "{(outage.ended - outage.began) / slow:.3f}s"'
-        text += "".join(f'\n[[event]]\ndo = "cut"\n{times}\n{link}\n' for link in served_links(folder_of[outage.host]))
+        for event in events_for(folder_of[outage.host], outage.is_crash):
+            text += f"\n[[event]]\n{times}\n{event}\n"
     for folder in folders:
         (folder / "scenario.toml").write_text(text)
 
@@ -48,17 +52,12 @@ def list_outages(folders: list[Path], outages: list[Outage]) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("folders", type=Path, nargs="+", help="of all the hosts")
-    parser.add_argument(
-        "--outage",
-        type=float,
-        nargs=3,
-        action="append",
-        required=True,
-        metavar=("HOST", "FROM", "TO"),
-        help="a host's index, and two Unix times",
-    )
+    for option in ("--crash", "--partition"):
+        parser.add_argument(option, type=float, nargs=3, action="append", default=[], metavar=("HOST", "FROM", "TO"))
     arguments = parser.parse_args()
-    list_outages(arguments.folders, [Outage(int(host), began, ended) for host, began, ended in arguments.outage])
+    outages = [Outage(int(host), began, ended, True) for host, began, ended in arguments.crash]
+    outages += [Outage(int(host), began, ended, False) for host, began, ended in arguments.partition]
+    list_outages(arguments.folders, outages)
 
 
 if __name__ == "__main__":
