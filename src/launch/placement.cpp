@@ -18,6 +18,9 @@ constexpr double kMostWorkPerPart = 0.45;
 constexpr double kNetworkCost = 2;
 /// CPU seconds that each end of a real network spends on a packet and its share of the acknowledgements.
 constexpr double kCrossingPerPacket = 6e-6;
+/// That cost follows datagrams. A host with fewer workers than this sends them in small bundles, which cost more,
+constexpr double kWorkersForFullBundles = 30;
+constexpr double kMostSmallBundleCost = 4;  // until each holds a single batch.
 
 /// A worker with its two links, or one link between switches.
 struct Piece {
@@ -51,7 +54,10 @@ std::vector<Piece> list_pieces(const Scenario& scenario, bool crosses_network) {
 }
 
 /// Cores that each end would spend on what one piece hands to another, by their places in the list.
-std::map<std::pair<size_t, size_t>, double> crossing_work(const Scenario& scenario, const std::vector<Piece>& pieces) {
+std::map<std::pair<size_t, size_t>, double> crossing_work(const Scenario& scenario, const std::vector<Piece>& pieces,
+                                                          size_t hosts) {
+  const double workers_on_a_host = static_cast<double>(scenario.workers.size()) / static_cast<double>(hosts);
+  const double small_bundle_cost = std::clamp(kWorkersForFullBundles / workers_on_a_host, 1.0, kMostSmallBundleCost);
   std::vector<size_t> piece_of(scenario.links.size());
   for (size_t index = 0; index < pieces.size(); ++index) piece_of[pieces[index].link] = index;
   for (const Worker& worker : scenario.workers) piece_of[worker.uplink] = piece_of[worker.downlink];
@@ -62,7 +68,10 @@ std::map<std::pair<size_t, size_t>, double> crossing_work(const Scenario& scenar
       const Rate rate = std::min(offered[flow.route.front()], scenario.nic) * flow.part;
       const double packets = rate.bytes_per_second() / static_cast<double>(scenario.mtu.count());
       for (size_t hop = 1; hop < flow.route.size(); ++hop) {
-        work[{piece_of[flow.route[hop - 1]], piece_of[flow.route[hop]]}] += packets * kCrossingPerPacket;
+        const LinkId from = flow.route[hop - 1];
+        const LinkId to = flow.route[hop];
+        const bool joins_trunks = std::max(from, to) < scenario.trunk_count();
+        work[{piece_of[from], piece_of[to]}] += packets * kCrossingPerPacket * (joins_trunks ? 1 : small_bundle_cost);
       }
     }
   }
@@ -72,7 +81,7 @@ std::map<std::pair<size_t, size_t>, double> crossing_work(const Scenario& scenar
 /// Where each host's pieces begin, and then the list's end.
 std::vector<size_t> share_out(const Scenario& scenario, const std::vector<Piece>& pieces, size_t hosts) {
   if (hosts == 1) return {0, pieces.size()};
-  const auto crossings = crossing_work(scenario, pieces);
+  const auto crossings = crossing_work(scenario, pieces, hosts);
   double total = 1e-9;
   for (const Piece& piece : pieces) total += piece.host_work;
   for (const auto& [ends, work] : crossings) total += 2 * work;

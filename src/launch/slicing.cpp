@@ -8,6 +8,9 @@ namespace taketurns {
 namespace {
 
 using Line = std::vector<PieceCosts>;
+using Wide = __int128_t;
+
+Wide fourth_power(int64_t cost) { return Wide{cost} * cost * cost * cost; }
 
 /// A piece cannot be split, so one that is more than a slice's share counts as just that.
 std::vector<int64_t> work_capped_at_one_slice(const Line& line, size_t slices) {
@@ -42,19 +45,20 @@ int64_t cost_of_joining(const PieceCosts& piece, size_t begin, size_t end) {
   return cost;
 }
 
-/// The cut between two slices that gives the least sum of squared costs, which favours both balance and little traffic.
+/// The cut between two slices that gives the least sum of their costs' fourth powers. That chiefly spares the busier,
+/// who sets the pace, but takes a large saving of traffic at a small cost in balance.
 size_t best_cut(const Line& line, size_t begin, size_t present, size_t end) {
-  std::vector<int64_t> squares(end - begin + 1);
+  std::vector<Wide> scores(end - begin + 1);
   int64_t left = 0;
   int64_t right = 0;
   for (size_t count = 1; count <= end - begin; ++count) {
     left += cost_of_joining(line[begin + count - 1], begin, begin + count);
     right += cost_of_joining(line[end - count], end - count, end);
-    squares[count] += left * left;
-    squares[end - begin - count] += right * right;
+    scores[count] += fourth_power(left);
+    scores[end - begin - count] += fourth_power(right);
   }
-  const auto least = std::min_element(squares.begin(), squares.end());
-  return *least < squares[present - begin] ? begin + (least - squares.begin()) : present;
+  const auto least = std::min_element(scores.begin(), scores.end());
+  return *least < scores[present - begin] ? begin + (least - scores.begin()) : present;
 }
 
 }  // namespace
