@@ -37,7 +37,10 @@ computing, it keeps its end. `Overlap` weighs that for each place where the job 
 
 Moving the boundary on light evidence gave 3.6 in place of 7 to 9 over the first 50 iterations of a job with a long
 backward pass. But it split the bursts of jobs with mere noise in their pauses, which the learner's tests caught, so it
-needs strong evidence at both pauses. Taking a small first bucket as overlapped until shown otherwise gained 0.2 ms, and
+needs strong evidence at both pauses. Asking less only where the burst ends in a small bucket
+([the patch](alternatives/move-start-sooner.patch)) gave 7.2 for 9.3, and still failed one of those tests.
+
+Taking a small first bucket as overlapped until shown otherwise gained 0.2 ms, and
 would delay one that is not.
 
 **The ceiling taken for the link.** With no stated rate, a sender may go at 1.5 times the best that it has seen. Urgency
@@ -47,7 +50,8 @@ jobs 11 in place of 21. Lowering the ceiling itself did less, and slowed the fir
 
 **Progress is flat at the start of a burst,** which is where the order is decided. A term of `1.5 ln(r + 0.05)` took six
 short jobs from 11 ms to 3, and jittery ones from 15 to 9. It also keeps short bursts from passing long ones: added to
-the law of the time, mixed-cluster went from 1.151 to 1.167, with 29 bursts over the replay bound.
+the law of the time, mixed-cluster went from 1.151 to 1.167, with 29 bursts over the replay bound. The law took it with
+a weight of 0.65.
 
 ## A cause in the measure
 
