@@ -54,6 +54,11 @@ class Fabric {
   /// The whole life of one of those. `origin` is scenario time zero, on the clock of the workers' transports.
   virtual void run_switch(size_t /*process*/, Time /*origin*/) {}
 
+  /// Called in the worker's own process as each of its iterations ends.
+  virtual void between_bursts(WorkerId /*worker*/) {}
+  /// Called in the launcher many times a second during the run, with the scenario's time.
+  virtual void tend(Duration /*now*/) {}
+
   /// Called in the launcher as each event begins or is undone, once it has killed, paused or restarted the processes.
   virtual void apply(const Change& /*change*/) {}
 

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cmath>
 #include <fstream>
+#include <numeric>
 #include <sstream>
 
 #include "launch/demand.h"
@@ -22,32 +23,40 @@ constexpr int kTolerancesPerBuffer = 10;
 /// Batches lost in the kernel, for each packet delivered.
 constexpr double kMostOverflow = 1e-4;
 
-/// The mean over the cores that this process may use.
-Duration idle_time() {
+/// Of each core that this process may use.
+std::vector<Duration> idle_times() {
   cpu_set_t allowed;
   const bool knows_affinity = ::sched_getaffinity(0, sizeof allowed, &allowed) == 0;
   std::ifstream file("/proc/stat");
-  double ticks = 0;
-  int cores = 0;
+  std::vector<Duration> times;
   for (std::string line; std::getline(file, line) && line.starts_with("cpu");) {
     if (line.starts_with("cpu ")) continue;
     size_t core = 0;
     double user = 0, nice = 0, system = 0, idle = 0, waiting = 0;
     std::istringstream(line.substr(3)) >> core >> user >> nice >> system >> idle >> waiting;
     if (knows_affinity && !CPU_ISSET(core, &allowed)) continue;
-    ticks += idle + waiting;
-    ++cores;
+    times.push_back(from_seconds((idle + waiting) / static_cast<double>(::sysconf(_SC_CLK_TCK))));
   }
-  return from_seconds(ticks / std::max(cores, 1) / static_cast<double>(::sysconf(_SC_CLK_TCK)));
+  return times;
 }
 
 }  // namespace
 
-BusyMeter::BusyMeter() : began_(std::chrono::steady_clock::now()), idle_(idle_time()) {}
+BusyMeter::BusyMeter() : began_(std::chrono::steady_clock::now()), idle_(idle_times()) {}
+
+std::vector<double> BusyMeter::shares() const {
+  const std::vector<Duration> idle = idle_times();
+  const double elapsed = to_seconds(std::chrono::steady_clock::now() - began_);
+  std::vector<double> shares(std::min(idle.size(), idle_.size()));
+  for (size_t core = 0; core < shares.size(); ++core) {
+    shares[core] = std::clamp(1 - to_seconds(idle[core] - idle_[core]) / elapsed, 0.0, 1.0);
+  }
+  return shares;
+}
 
 double BusyMeter::share() const {
-  const double idle = to_seconds(idle_time() - idle_) / to_seconds(std::chrono::steady_clock::now() - began_);
-  return std::clamp(1 - idle, 0.0, 1.0);
+  const std::vector<double> each = shares();
+  return std::accumulate(each.begin(), each.end(), 0.0) / static_cast<double>(std::max<size_t>(each.size(), 1));
 }
 
 std::optional<Distrust> judge(const Health& health, Duration buffer) {

@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "lab/fabric.h"
 
@@ -12,11 +13,13 @@ namespace taketurns {
 class BusyMeter {
  public:
   BusyMeter();
+  std::vector<double> shares() const;
+  /// Their mean.
   double share() const;
 
  private:
   Time began_;
-  Duration idle_;
+  std::vector<Duration> idle_;
 };
 
 struct Health {

@@ -51,7 +51,10 @@ SoftwareFabric::SoftwareFabric(const Scenario& scenario, const Placement& placem
       tallies_(parts_.size()),
       link_samples_(scenario.trunk_count() * (scenario.duration / link_sample_interval(scenario))) {
   scenario.refuse_tcp();
-  if (is_crowded) cores_ = plan_cores(scenario, placement, cluster != nullptr ? cluster->index : 0, allowed_cores());
+  const HostIndex host = cluster != nullptr ? cluster->index : 0;
+  if (const auto plan = is_crowded ? plan_cores(scenario, placement, host, allowed_cores()) : std::nullopt) {
+    cores_.emplace(scenario, placement, host, *plan, slow);
+  }
   if (scenario.mtu > Bytes(kLargestBundledPacket + kIpUdpHeaderSize)) {
     throw Error(ErrorCode::invalid_argument, fmt::format("the software fabric carries an mtu of at most {}",
                                                          kLargestBundledPacket + kIpUdpHeaderSize));
@@ -68,7 +71,7 @@ SoftwareFabric::SoftwareFabric(const Scenario& scenario, const Placement& placem
 }
 
 std::unique_ptr<WorkerLoop> SoftwareFabric::open(WorkerId worker, EndpointOptions options) {
-  if (cores_) keep_to_core(cores_->workers[worker]);
+  if (cores_) cores_->bind_worker(worker);
   options.listen = worker_address(worker, reservation_.address().port);
   return std::make_unique<UdpWorkerLoop>(options);
 }
@@ -86,7 +89,7 @@ std::vector<SwitchId> SoftwareFabric::switch_processes() const {
 }
 
 void SoftwareFabric::run_switch(size_t process, Time origin) {
-  if (cores_) keep_to_core(cores_->parts[parts_[process]]);
+  if (cores_) cores_->bind_part(parts_[process]);
   const SwitchSetup setup{.part = parts_[process],
                           .owners = placement_.owners,
                           .neighbours = local_trunks_.end_of(parts_[process]),
@@ -97,6 +100,14 @@ void SoftwareFabric::run_switch(size_t process, Time origin) {
                           .origin = origin,
                           .slow = slow_};
   SwitchProcess(scenario_, setup, sockets_[process], tallies_[process]).run();
+}
+
+void SoftwareFabric::between_bursts(WorkerId worker) {
+  if (cores_) cores_->bind_worker(worker);
+}
+
+void SoftwareFabric::tend(Duration now) {
+  if (cores_) cores_->tend(now);
 }
 
 FabricStrain SoftwareFabric::strain() const {

@@ -5,7 +5,7 @@
 
 #include "lab/fabric.h"
 #include "launch/cluster.h"
-#include "launch/core_plan.h"
+#include "launch/core_keeper.h"
 #include "launch/placement.h"
 #include "runtime/shared_array.h"
 #include "switch/switch_process.h"
@@ -22,6 +22,8 @@ class SoftwareFabric : public Fabric {
   Address address_of(WorkerId from, WorkerId to) const override;
   std::vector<SwitchId> switch_processes() const override;
   void run_switch(size_t process, Time origin) override;
+  void between_bursts(WorkerId worker) override;
+  void tend(Duration now) override;
   FabricStrain strain() const override;
   void write_links(const std::filesystem::path& folder) const override;
 
@@ -34,7 +36,7 @@ class SoftwareFabric : public Fabric {
   UdpSocket reservation_;
   std::vector<PartId> parts_;  // This host's, as are the sockets and tallies.
   std::deque<SwitchSockets> sockets_;
-  std::optional<CorePlan> cores_;
+  std::optional<CoreKeeper> cores_;
   LocalTrunks local_trunks_;
   SharedArray<SwitchTally> tallies_;
   SharedArray<LinkSample> link_samples_;

@@ -78,6 +78,7 @@ Duration Stage::play_events(Duration now, const std::function<void(const Change&
     play(cue);
     if (!cue.is_copy) announce(cue.change);
   }
+  fabric_.tend(now);
   return cues_.empty() ? kForever : cues_.begin()->first;
 }
 

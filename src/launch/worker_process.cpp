@@ -39,6 +39,7 @@ void run_worker(const Scenario& scenario, Fabric& fabric, const WorkerLaunch& la
       status.slowdown = to_seconds(now - *last_progress) / to_seconds(step.compute + step.solo);
       status.timers.add(transport.statistics().timer_lateness);
     }
+    fabric.between_bursts(launch.id);
     last_progress = now;
     status.iteration = iteration;
   };

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "launch/core_keeper.h"
 #include "launch/demand.h"
 #include "support/scenarios.h"
 
@@ -36,6 +37,26 @@ TEST(CorePlan, LeavesProcessesFreeOnASmallMachineOrWithFewWorkers) {
     const Scenario scenario = shipped_scenario(name);
     EXPECT_FALSE(plan_cores(scenario, place(scenario, 1, 8), 0, cores)) << name;
   }
+}
+
+TEST(CoreKeeper, EvensOutCoresThatAreSlowOrHaveOtherWorkAndThenLeavesThemAlone) {
+  constexpr size_t kCores = 32;
+  const Scenario scenario = shipped_scenario("larchmont");
+  const Placement placement = place(scenario, 1, 8);
+  CoreKeeper keeper(scenario, placement, 0, plan_cores(scenario, placement, 0, kCores).value(), 8);
+  const auto measure = [&] {
+    std::vector<double> busy(kCores, 0.25);
+    for (WorkerId id = 0; id < scenario.workers.size(); ++id) busy.at(keeper.core_of(id)) += 0.005;
+    busy[3] += 0.25;
+    busy[7] *= 1.3;
+    return busy;
+  };
+  for (int round = 0; round < 10; ++round) keeper.even_out(measure());
+  const std::vector<double> settled = measure();
+  const auto [least, most] = std::minmax_element(settled.begin(), settled.end());
+  EXPECT_LT(*most - *least, 0.03);
+  keeper.even_out(settled);
+  EXPECT_EQ(measure(), settled);
 }
 
 }  // namespace
