@@ -40,6 +40,19 @@ on the same share of every job. A test then showed that all the cores passed on 
 
 Bound processes cannot dodge another program, so small machines leave them free.
 
+## Correcting the plan
+
+Every job has workers on every core, so the busiest core holds up all of them. Under the fixed plan the cores ran from 68% busy
+(the spine's, whose cost was overestimated twofold) to 95% (the one that serves the disk's interrupts). The launcher now reads each core's
+idle time every iteration and a half, and workers move between bursts. Three alternate runs of 5.5 s at `--slow 8`, on a host with other tenants:
+
+| | cores busy | slowdown, with the share of time that the hypervisor took |
+| --- | --- | --- |
+| fixed plan | 65 to 95% | 1.099 (5%), 1.152 (7%), 1.441 (21%) |
+| **corrected** | 80 to 92% | 1.101 (3%), 1.093 (5%), 1.212 (13%) |
+
+The cores are clearly more even. The slowdown follows the hypervisor more than the design, so a gain there is not shown.
+
 ## Do switches or hosts add to breaches of the bound?
 
 mesh-200 for 10 s, about 5,950 bursts, one seed, under the control law of the time:
@@ -55,11 +68,14 @@ mesh-200 for 10 s, about 5,950 bursts, one seed, under the control law of the ti
 | the same, switches real-time (85% busy) | 1.273 | 3 | 1.57 |
 
 The rounds cost 0.01 of slowdown and no breaches. What adds breaches is a process that loses its core: in the busier runs, switches
-woke 5 to 17 ms late between 7 and 24 times. A real-time class removed those, but needs root, took 30% more CPU, and would let an
+woke over 5 ms late between 7 and 24 times. A real-time class removed those, but needs root, took 30% more CPU, and would let an
 overloaded run freeze the machine. A larger `--slow` is the remedy.
 
 ## Tried without enough gain
 
+- **A spinning process on every core,** so that no virtual core halts and waits for the hypervisor: 1.079 to 1.089, against 1.075 to 1.086.
+- **Batches that grow twice as fast with a late timer** (`kBatchPerLateness`): 1.15 and 1.11 against 1.17 and 1.18 on 10 overloaded cores.
+  It is the most promising of these, but would change every real run's batches, so the control law would need tuning with it.
 - **Rounds twice as long** saved 13% of the switches' time and 3% of the run's, for twice the jitter.
 - **Not listening until the pace allows a batch, even with the window shut** (`alternatives/doze-until-paced.patch`) was meant to halve
   the wake-ups. It saved 9% of them and about 2% of the CPU.

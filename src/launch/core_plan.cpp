@@ -39,6 +39,11 @@ class Planner {
  private:
   PartId part_of(WorkerId worker) const { return placement_.owners[scenario_.workers[worker].uplink]; }
 
+  void bind(WorkerId worker, size_t core) {
+    plan_.workers[worker] = core;
+    ++members_[scenario_.workers[worker].job][core];
+  }
+
   /// Heaviest first, where the part fits and leaves the most room for its workers.
   void bind_parts() {
     std::vector<double> own(placement_.parts.size());
@@ -77,33 +82,41 @@ class Planner {
         continue;
       }
       credit[core] -= 1;
-      load_[plan_.workers[id] = core] += demand_.workers[id];
+      bind(id, core);
+      load_[core] += demand_.workers[id];
     }
     return others;
   }
 
-  /// Fills every core's room at the same pace, which spreads each job over them.
+  /// Fills every core's room at the same pace, but passes over one that already has too many of the job.
   void deal(const std::vector<WorkerId>& workers) {
     const auto share_of_room = [&](WorkerId id, size_t core) {
       return demand_.workers[id] / std::max(level_ - load_[core], level_ * 1e-9);
     };
     std::vector<double> filled(load_.size());
-    std::vector<double> filled_with(load_.size());
+    std::vector<std::pair<bool, double>> costs(load_.size());
     for (const WorkerId id : workers) {
-      for (size_t core = 0; core < filled.size(); ++core) filled_with[core] = filled[core] + share_of_room(id, core);
-      const size_t core = plan_.workers[id] = least(filled_with);
-      filled[core] = filled_with[core];
+      const JobId job = scenario_.workers[id].job;
+      const size_t plenty = scenario_.jobs[job].worker_count / filled.size() + 2;
+      for (size_t core = 0; core < filled.size(); ++core) {
+        costs[core] = {members_[job][core] >= plenty, filled[core] + share_of_room(id, core)};
+      }
+      const size_t core = least(costs);
+      bind(id, core);
+      filled[core] = costs[core].second;
     }
   }
 
   const Scenario& scenario_;
   const Placement& placement_;
   const HostIndex host_;
-  const CpuDemand demand_ = cpu_demand(scenario_);
+  const CpuDemand demand_ = cpu_demand_within_host(scenario_);
   std::vector<WorkerId> workers_;
   std::vector<double> load_;    // By core: the work given to it so far.
   std::vector<double> wished_;  // By core: its work if every worker were with its switch.
-  double level_ = 0;            // A core's equal share.
+  std::vector<std::vector<size_t>> members_{scenario_.jobs.size(),
+                                            std::vector<size_t>(load_.size())};  // By job and core.
+  double level_ = 0;                                                             // A core's equal share.
   CorePlan plan_{std::vector<size_t>(placement_.parts.size()), std::vector<size_t>(scenario_.workers.size())};
 };
 

@@ -22,7 +22,8 @@ constexpr double kWorkerPerPacket = 1e-6;
 constexpr double kEdgePortPerBatch = 13e-6;
 constexpr double kEdgePortPerPacket = 0.5e-6;
 constexpr double kTrunkPortPerPacket = 2e-6;
-constexpr double kTrunkPortPerBundle = 10e-6;  // One in and one out.
+constexpr double kTrunkPortPerBundle = 10e-6;   // One in and one out.
+constexpr double kSharedMemoryTrunkCost = 0.5;  // Of those two.
 /// A sender's batch holds about this much of its NIC's time.
 constexpr Duration kBatchTime = std::chrono::microseconds(400);
 constexpr Bytes kProcessMemory{2 << 20};
@@ -50,6 +51,12 @@ CpuDemand cpu_demand(const Scenario& scenario) {
     demand.workers[(link.from.is_worker ? link.from : link.to).id] +=
         packets * (kWorkerPerPacket + kWorkerPerBatch / per_batch);
   }
+  return demand;
+}
+
+CpuDemand cpu_demand_within_host(const Scenario& scenario) {
+  CpuDemand demand = cpu_demand(scenario);
+  for (double& port : std::span(demand.ports).first(scenario.trunk_count())) port *= kSharedMemoryTrunkCost;
   return demand;
 }
 

@@ -17,6 +17,8 @@ struct CpuDemand {
 };
 
 CpuDemand cpu_demand(const Scenario& scenario);
+/// The same without its margin for bundles that travel by UDP.
+CpuDemand cpu_demand_within_host(const Scenario& scenario);
 
 /// What a worker's process will hold, its burst buffers included.
 Bytes memory_of(const Scenario& scenario, WorkerId worker);

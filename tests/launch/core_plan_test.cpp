@@ -11,7 +11,7 @@ namespace {
 
 TEST(CorePlan, GivesCoresEqualWorkSpreadsEachJobAndKeepsMostWorkersWithTheirSwitch) {
   const Scenario scenario = shipped_scenario("larchmont");
-  const CpuDemand demand = cpu_demand(scenario);
+  const CpuDemand demand = cpu_demand_within_host(scenario);
   const Placement placement = place(scenario, 1, 8);
   for (const size_t cores : {17, 32, 48, 64}) {
     const CorePlan plan = plan_cores(scenario, placement, 0, cores).value();
