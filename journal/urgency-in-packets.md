@@ -1,7 +1,7 @@
 # The urgency law, in packets
 
 [The fluid model](urgency-in-the-fluid-model.md) chose the terms. This page is about what changed once they met real queues,
-and how the constants were set. All figures are from the packet simulator unless they say otherwise.
+and how the constants were set. [A flatter law](flatter-shares.md) has since replaced this one. All figures are from the packet simulator unless they say otherwise.
 
 ## What the starting law got wrong
 

@@ -19,7 +19,7 @@ void BurstTracker::declare(Bytes size, Time now) {
   declared_ = size;
 }
 
-void BurstTracker::on_backlog_changed(Bytes change, Time now) {
+void BurstTracker::on_backlog_changed(BurstPart& part, Bytes change, Time now) {
   if (change > Bytes()) {
     const bool learned_start = learner_.on_queued(now, change);
     if (declared_ ? delivered_ >= *declared_ : learned_start) {
@@ -36,10 +36,28 @@ void BurstTracker::on_backlog_changed(Bytes change, Time now) {
     rate_.on_delivered(Bytes() - change, std::exchange(unmeasured_, {}));
   }
   backlog_ += change;
+  follow_part(part, change);
   if (backlog_ > Bytes()) return;
   learner_.on_drained(now);
   rate_.on_drained();
   if (const auto burst = progress(); burst && burst->delivered >= burst->size) complete();
+}
+
+void BurstTracker::follow_part(BurstPart& part, Bytes change) {
+  if (std::exchange(part.burst, begun_) != begun_) part.delivered = {};
+  part.backlog += change;
+  if (change < Bytes()) part.delivered -= change;
+  // A flow with nothing queued holds nobody up, and one that carries everything is the whole burst.
+  const bool may_lag = part.backlog > Bytes() && part.delivered + part.backlog < delivered_ + backlog_;
+  const std::optional<BurstProgress> own = may_lag ? progress(part) : std::nullopt;
+  const double fraction = own ? own->fraction() : 1;
+  if (laggard_ != &part && fraction >= laggard_fraction_) return;
+  laggard_ = &part;
+  laggard_fraction_ = fraction;
+}
+
+double BurstTracker::slowest_flow(const BurstProgress& whole) const {
+  return std::min(whole.fraction(), laggard_fraction_);
 }
 
 void BurstTracker::on_path_alive(Time now) {
@@ -61,14 +79,25 @@ std::optional<BurstProgress> BurstTracker::progress() const {
   if (!size) return std::nullopt;
   BurstProgress burst{*size, delivered_, age_};
   burst.overlapped = overlapped_;
-  burst.slowest = job_.slowest(burst.fraction(), aged_until_);
+  burst.slowest = job_.slowest(slowest_flow(burst), aged_until_);
   if (usual_seconds_per_byte_ > 0) burst.usual_rate = Rate::bytes_per_second(1 / usual_seconds_per_byte_);
+  return burst;
+}
+
+std::optional<BurstProgress> BurstTracker::progress(const BurstPart& part) const {
+  std::optional<BurstProgress> burst = progress();
+  const Bytes delivered = part.burst == begun_ ? part.delivered : Bytes();
+  if (!burst || delivered + part.backlog == Bytes()) return burst;
+  burst->part = (delivered + part.backlog) / (delivered_ + backlog_);
+  burst->size = burst->size * burst->part;
+  burst->delivered = delivered;
+  burst->slowest = std::min(burst->slowest, burst->fraction());
   return burst;
 }
 
 std::optional<Rumour> BurstTracker::rumour(Time now) const {
   const auto burst = backlog_ > Bytes() ? progress() : std::nullopt;
-  return burst ? std::optional(job_.tell(burst->fraction(), now)) : std::nullopt;
+  return burst ? std::optional(job_.tell(slowest_flow(*burst), now)) : std::nullopt;
 }
 
 BurstStatistics BurstTracker::statistics() const {
@@ -81,6 +110,7 @@ void BurstTracker::begin(Time now) {
   complete();
   ++begun_;
   job_.forget();
+  laggard_fraction_ = 1;
   counted_ = overlapped_ = false;
   delivered_ = {};
   age_ = {};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/burst_learner.h"
+#include "control/burst_part.h"
 #include "control/job_progress.h"
 #include "control/reference_rate.h"
 #include "taketurns/settings.h"
@@ -8,13 +9,14 @@
 
 namespace taketurns {
 
-/// Where an endpoint stands in its present burst.
+/// Where an endpoint, or one of its flows, stands in its present burst.
 struct BurstProgress {
   Bytes size;
   Bytes delivered;
   Duration age{};           // Without the time that it was stalled, or had nothing to send.
-  double slowest = 0;       // The least fraction delivered, by this worker or one of its job's nearby.
-  Rate usual_rate;          // Of the last few bursts, from start to end. Zero before there are any.
+  double slowest = 0;       // The least fraction delivered, by a flow of this worker or of one of its job's nearby.
+  Rate usual_rate;          // Of the endpoint's last few bursts, from start to end. Zero before there are any.
+  double part = 1;          // Of the endpoint's burst.
   bool overlapped = false;  // The job is still computing, and these bytes can wait at no cost to it.
 
   double fraction() const { return size > delivered ? delivered / size : 1; }
@@ -27,7 +29,7 @@ class BurstTracker {
 
   void declare(Bytes size, Time now);
   /// Payload was queued, if `change` is positive, or has left for good.
-  void on_backlog_changed(Bytes change, Time now);
+  void on_backlog_changed(BurstPart& part, Bytes change, Time now);
   /// A peer has answered a flow that has data to send.
   void on_path_alive(Time now);
   void on_round_trip(Duration time) { rate_.on_round_trip(time); }
@@ -42,6 +44,8 @@ class BurstTracker {
 
   /// Nothing while the burst's size is unknown.
   std::optional<BurstProgress> progress() const;
+  /// The same for one flow, whose size is its share of what has been queued so far.
+  std::optional<BurstProgress> progress(const BurstPart& part) const;
   /// How many bursts have begun.
   uint64_t begun() const { return begun_; }
   const ReferenceRate& rate() const { return rate_; }
@@ -51,6 +55,8 @@ class BurstTracker {
   void begin(Time now);
   void complete();
   void follow_overlap(Time now);
+  void follow_part(BurstPart& part, Bytes change);
+  double slowest_flow(const BurstProgress& whole) const;
 
   BurstLearner learner_;
   std::optional<Bytes> declared_;
@@ -63,6 +69,8 @@ class BurstTracker {
   bool overlapped_ = false;
   bool counted_ = true;
   int busy_flows_ = 0;
+  const BurstPart* laggard_ = nullptr;  // The flow that is furthest behind. It is only compared, so it may be gone.
+  double laggard_fraction_ = 1;
 
   Duration unmeasured_{};  // Time with data to send, since the last delivery.
   ReferenceRate rate_;

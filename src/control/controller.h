@@ -23,6 +23,7 @@ struct FlowView {
   Bytes packet;
   const PathDelay& path;
   const BurstTracker& bursts;
+  const BurstPart& part;
 
   /// The most that the flow sends at.
   Rate full_rate() const { return std::min(nic_rate, bursts.rate().ceiling()); }

@@ -10,31 +10,24 @@ namespace {
 // Delays here are in queue budgets, and lags in round trips.
 
 // A higher exponent makes turns sharper, but H busy links cost a flow a factor of H to this power.
-constexpr double kExponent = 1.75;
+constexpr double kExponent = 1.25;
+// Far above its tolerance a flow gives way more steeply, so that a crowd's queue fits the buffer.
+constexpr double kFarAbove = 1.6;  // The logarithm of the ratio.
+constexpr double kFarExponent = 1.7;
 // With an exponent of 1, N such flows build N times this queue. It also holds its own among flows that take turns.
-constexpr double kFairTolerance = 0.09;
+constexpr double kFairTolerance = 0.067;
 
-constexpr double kGain = 0.5;
-constexpr double kCushion = 0.7;      // The part of the fixed delay that softens the gain at small queues.
+constexpr double kGain = 0.31;
+constexpr double kCushion = 0.27;     // The part of the fixed delay that softens the gain at small queues.
 constexpr double kLeastPrice = 0.28;  // Of the queue, which the price must not lag by more.
-constexpr double kLag = 0.55;         // Over which the queue's slope is taken.
-constexpr double kLeadUp = 2.3;       // How far a rising queue is extrapolated,
-constexpr double kLeadDown = 1.2;     // and a falling one.
+constexpr double kLag = 0.45;         // Over which the queue's slope is taken.
+constexpr double kLeadUp = 2.7;       // How far a rising queue is extrapolated,
+constexpr double kLeadDown = 0.85;    // and a falling one.
 constexpr double kFixedGain = 0.5;
 
-constexpr double kWindowSlack = 1.05;
-constexpr double kFirstQueue = 0.033;
-constexpr double kFirstSeen = 0.8;         // The part of a queue already there that the first window allows for.
-constexpr double kWindowGrowth = 0.35;     // For each byte received.
+constexpr double kFirstQueue = 0.02;
+constexpr double kWindowGrowth = 0.27;     // For each byte received.
 constexpr int kMostFirstWindowParts = 32;  // Smaller parts would be too small to batch.
-
-constexpr double kLossPenalty = 0.3;
-constexpr double kMostPenalty = 2;
-constexpr double kPenaltyLife = 40;
-constexpr double kPenaltyKept = 0.9;  // Over a pause, since a short burst ends before it hears of its losses.
-constexpr double kOverflowQueue = 0.7;
-constexpr double kRandomLoss = 0.04;
-constexpr double kLossMemory = 128;  // Packets.
 
 constexpr double kProbeGap = 0.05;
 constexpr double kProbeShare = 0.005;
@@ -43,28 +36,30 @@ constexpr Bytes kProbeSize{64};
 }  // namespace
 
 PriceController::PriceController(const FlowView& flow)
-    : flow_(flow), budget_(to_seconds(flow.settings.queue_budget)), urgency_(flow), guard_(flow.settings.queue_budget) {
+    : flow_(flow), budget_(to_seconds(flow.settings.queue_budget)), urgency_(flow), losses_(flow), guard_(flow) {
   PriceController::on_resume({}, {});
 }
 
 void PriceController::update_tolerance() {
   if (std::exchange(burst_number_, flow_.bursts.begun()) != flow_.bursts.begun()) {
     urgency_.on_burst();
+    losses_.on_burst(flow_.part.backlog);
     guard_.on_burst();
   }
-  const auto burst = flow_.settings.policy == Policy::taketurns ? flow_.bursts.progress() : std::nullopt;
+  const auto burst = flow_.settings.policy == Policy::taketurns ? flow_.bursts.progress(flow_.part) : std::nullopt;
   solo_.reset();
-  tolerance_ = budget_ * kFairTolerance;
-  if (!burst) return;
-  urgency_.follow(*burst);
-  solo_ = urgency_.solo_time(*burst);
-  tolerance_ = budget_ * urgency_.tolerance(*burst);
+  if (burst) {
+    urgency_.follow(*burst);
+    solo_ = urgency_.solo_time(*burst);
+  }
+  const double room = losses_.room();
+  tolerance_ = budget_ * room * (burst ? urgency_.tolerance(*burst, room) : kFairTolerance);
 }
 
 void PriceController::on_resume(Time /*now*/, Duration /*pause*/) {
   update_tolerance();
   resuming_ = true;
-  penalty_ *= kPenaltyKept;
+  losses_.on_pause();
   price_ = forecast_ = tolerance_;
   if (flow_.path.has_samples()) {
     fixed_delay_ = std::min(fixed_delay_, to_seconds(flow_.path.least_round_trip()) + budget_ * kFirstQueue / 2);
@@ -75,8 +70,8 @@ void PriceController::on_resume(Time /*now*/, Duration /*pause*/) {
 // Enough for the full rate on an empty path. A burst must earn more, or many that start together would overflow the
 // buffer before any had heard of it.
 void PriceController::restart_window(double queue) {
-  const double delay = fixed_delay_ + kFirstSeen * queue + budget_ * (solo_ ? kFirstQueue : kFairTolerance);
-  first_window_ = flow_.full_rate() * std::exp(-penalty_) * from_seconds(delay);
+  const double delay = fixed_delay_ + queue + budget_ * (solo_ ? kFirstQueue : kFairTolerance);
+  first_window_ = flow_.full_rate() * std::exp(-losses_.penalty()) * from_seconds(delay);
   earned_window_ = {};
 }
 
@@ -86,12 +81,12 @@ Bytes PriceController::window_limit() const {
 }
 
 void PriceController::on_received(Bytes size, Time /*sent*/) {
-  loss_rate_ -= loss_rate_ / kLossMemory;
+  losses_.on_received(lagging_ / budget_);
   earned_window_ += size * kWindowGrowth;
-  urgency_.on_received(size);
+  guard_.on_received(size);
 }
 
-void PriceController::on_delay(Time sent, Time /*now*/) {
+void PriceController::on_delay(Time sent, Time now) {
   const double queue = to_seconds(flow_.path.queueing());
   const Duration round_trip = std::max(flow_.path.round_trip(), Duration(1));
   const double rest = std::max(to_seconds(round_trip) - queue, 1e-9);
@@ -104,15 +99,14 @@ void PriceController::on_delay(Time sent, Time /*now*/) {
   } else {
     // Weighing samples by time makes fast and slow flows filter alike, and discounts a stall.
     const double round_trips = std::min(to_seconds(elapsed) / to_seconds(round_trip), 1.0);
-    penalty_ *= std::exp(-round_trips / kPenaltyLife);
+    losses_.on_round_trips(round_trips);
     fixed_delay_ +=
         round_trips * kFixedGain * (std::min(rest, 2 * fixed_delay_ + budget_ * kFirstQueue) - fixed_delay_);
     follow_queue(queue, round_trips);
-    // The guard reckons in shares of this flow's part of the NIC.
-    if (solo_) guard_.on_delay(from_seconds(lagging_), share() * busy_flows(), *solo_, elapsed, round_trips);
+    guard_.on_delay(sent, now, elapsed, round_trips);
   }
   // Below this the flow is at its full rate, and a lower price would only be slow to rise again.
-  price_ = std::max(price_, tolerance_ * std::exp(-penalty_ / exponent()));
+  price_ = std::max(price_, tolerance_ * std::exp(-losses_.penalty() / exponent()));
 }
 
 void PriceController::follow_queue(double queue, double round_trips) {
@@ -124,28 +118,21 @@ void PriceController::follow_queue(double queue, double round_trips) {
   price_ = std::max(price_, kLeastPrice * std::min(queue, lagging_));
 }
 
-// Light loss with no queue behind it is a bad cable, which slowing down would not mend.
 void PriceController::on_lost(Time sent, Time now) {
-  urgency_.on_lost();
-  loss_rate_ += (1 - loss_rate_) / kLossMemory;
-  if (!loss_round_.on_lost(sent, now)) return;
-  penalty_before_cut_ = penalty_;
-  if (lagging_ > budget_ * kOverflowQueue || loss_rate_ > kRandomLoss) {
-    penalty_ = std::min(penalty_ + kLossPenalty, kMostPenalty);
-  }
-  guard_.on_loss();
+  guard_.on_lost();
+  losses_.on_lost(lagging_ / budget_, sent, now);
 }
 
-void PriceController::on_found(Time sent) {
-  if (loss_round_.on_found(sent)) penalty_ = std::min(penalty_, penalty_before_cut_);
-}
+void PriceController::on_found(Time sent) { losses_.on_found(sent); }
 
 int PriceController::busy_flows() const { return std::max(flow_.bursts.busy_flows(), 1); }
 
 double PriceController::exponent() const { return solo_ ? kExponent : 1; }
 
 double PriceController::share() const {
-  return std::min(1.0, std::exp(exponent() * std::log(tolerance_ / price_) - penalty_));
+  const double above = std::log(price_ / tolerance_);
+  const double steeper = solo_ ? (kFarExponent - kExponent) * std::max(0.0, above - kFarAbove) : 0;
+  return std::min(1.0, std::exp(-exponent() * above - steeper - losses_.penalty()));
 }
 
 Allowance PriceController::allowance(Time /*now*/) {
@@ -153,16 +140,16 @@ Allowance PriceController::allowance(Time /*now*/) {
   const double coming = forecast_ + fixed_delay_;
   const Rate full = flow_.full_rate();
   const Rate granted = full * share();
-  const Rate claimed = full * guard_.claim() / busy_flows();
-  const Bytes window = std::max(std::min(granted * from_seconds(expected * kWindowSlack), window_limit()),
-                                claimed * from_seconds(coming * kWindowSlack));
-  return {.window = window + Bytes(1),
+  const Rate claimed = full * guard_.claim(coming) / busy_flows();
+  const Bytes window =
+      std::max(std::min(granted * from_seconds(expected), window_limit()), claimed * from_seconds(coming));
+  return {.window = guard_.is_silent() ? Bytes() : window + Bytes(1),
           .rate = std::min(std::max(granted * (expected / coming), claimed), full),
           .probe_interval = std::max(from_seconds(budget_ * kProbeGap), kProbeSize / (full * kProbeShare))};
 }
 
 double PriceController::weight() const {
-  return std::pow(tolerance_ / (budget_ * kFairTolerance), exponent()) * std::exp(-penalty_);
+  return std::pow(tolerance_ / (budget_ * kFairTolerance), exponent()) * std::exp(-losses_.penalty());
 }
 
 }  // namespace taketurns

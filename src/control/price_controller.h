@@ -1,7 +1,7 @@
 #pragma once
 
 #include "control/controller.h"
-#include "control/loss_round.h"
+#include "control/loss_response.h"
 #include "control/starvation_guard.h"
 #include "control/urgency.h"
 
@@ -35,6 +35,7 @@ class PriceController final : public Controller {
   FlowView flow_;
   double budget_;
   Urgency urgency_;
+  LossResponse losses_;
   StarvationGuard guard_;
   std::optional<Duration> solo_;  // Of the present burst, if the flow is taking turns.
   uint64_t burst_number_ = 0;
@@ -48,11 +49,6 @@ class PriceController final : public Controller {
   Time last_sample_;
   Bytes first_window_;
   Bytes earned_window_;
-
-  double penalty_ = 0;  // For losses, as the logarithm of a share.
-  double loss_rate_ = 0;
-  double penalty_before_cut_ = 0;
-  LossRound loss_round_;
 };
 
 }  // namespace taketurns

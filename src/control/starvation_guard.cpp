@@ -1,127 +1,134 @@
 #include "control/starvation_guard.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace taketurns {
 namespace {
 
-// Beside one other flow, a burst that waits this long and then takes this much ends within 1.5x its equal share.
-constexpr double kFirstPatience = 0.55;
-constexpr double kWaryPatience = 0.3;
-constexpr double kPatienceInBudgets = 0.1;
-constexpr double kMostClaim = 0.8;
-constexpr double kWaryStarvedShare = 0.4;
-// Without experience, only a share too small to be one among many counts as starvation. A crowd of our own kind
-// shares equally at first, and starves a flow only later, if it fills the buffer.
-constexpr double kEarlyStarvedShare = 0.135;
-constexpr double kEarlyAge = 3;
-constexpr double kLateStarvedShare = 0.06;
-// A trusting flow waits much longer, until it has missed a few turns in a row, and always for as long as its turns have
-// taken to come. That memory fades unless turns renew it, so misplaced trust ends.
-constexpr double kTrustingStarvedShare = 0.4;
-constexpr double kTrustingPatience = 5;
-constexpr double kDoubtingPatience = 0.8;
-constexpr double kTurnsToMiss = 3;
-constexpr double kTrustingPatienceInBudgets = 2;
-constexpr double kOverUsualAge = 1.5;
-constexpr double kAgeMemory = 0.92;
+// Time at less than this share of the path counts as starvation. Beside a known stranger, a third would be too little.
+constexpr double kStarvedShare = 0.24;
+constexpr double kWaryStarvedShare = 0.45;
+// A queue that falls this far, and not from overflow, shows that a burst has ended. So turns are passing.
+constexpr double kHandover = 0.55;
+// A burst cannot be timed more finely than the queues that it meets.
+constexpr double kBudgetsAllowed = 1.5;
+// Transfers of fewer budgets than this fill the queue in crowds, and silence costs them most. They seldom answer
+// a call, and their waits count for little.
+constexpr double kShortTransfer = 3;
+constexpr double kShortWaitWeight = 0.1;
+// A stranger that stalls also lets the queue empty. A transfer of more budgets than this can afford to ask again.
+constexpr double kLongTransfer = 12;
 
-// The signs of our own kind. One is a turn: this share, granted by delay alone, for this long, with a queue under this
-// many budgets. The other is to give way to a claim at a still shorter queue. A neighbour that was just cut shows both.
-constexpr double kServedShare = 0.35;
-constexpr double kTurn = 0.4;
-constexpr double kTurnQueue = 0.6;
-constexpr double kPoliteQueue = 0.4;
-constexpr double kPoliteBurstsToForgive = 3;
+// Beside one stranger, a burst that waits this long and then claims ends within 1.5x its equal share.
+constexpr double kFirstPatience = 0.34;
+constexpr double kLeastPatience = 0.03;
+constexpr double kGainPerAnswer = 2.5;
+constexpr double kKeptPerAnswer = 0.4;
+constexpr double kMostPatienceAfterStranger = 0.5;
+// A burst that got its turn with no claim also adds to it, up to a limit.
+constexpr double kGainPerTurn = 4;
+constexpr double kMostPatienceFromTurns = 5;
+constexpr double kForgetting = 0.02;  // For each burst.
 
-// A burst that takes this long in spite of a claim is in a crowd, where claims only overflow the buffer. The flow goes
-// back to waiting, though not as long, since a rude neighbour may be there too. After a few late claims that pay off,
-// with no turn between them, it drops that belief.
-constexpr double kCrowdedAge = 6.5;
-constexpr double kFirstCrowdedAge = 5;  // A crowd is easiest to leave before all of it is claiming.
-constexpr double kCrowdedWait = 0.65;
-constexpr double kMostLateClaims = 2;
-// A flow that usually waits for n others claims this many n-ths.
-constexpr double kSharesToClaim = 3;
-
-// A loss-based neighbour needs a few round trips to make room. Loss that outlasts those comes from other claims.
-constexpr double kRoundsToHold = 4;
-constexpr double kGentleCut = 0.95;
-constexpr double kHardCut = 0.8;
-constexpr double kRecoveryPerRound = 0.02;
-constexpr double kRecoveryPerSecond = 0.5;
+// A claim leaves a stranger the rest of the buffer. Windows are in budgets.
+constexpr double kLargestWindow = 0.65;
+constexpr double kCrowdedWindow = 0.33;  // It takes other claims to cut one below this.
+constexpr double kLateWindow = 0.18;  // To begin with in a full queue, where claims would collide and crush a stranger.
+constexpr double kLeastWindow = 0.03;
+constexpr double kLargestShare = 0.8;
+constexpr double kCutPerLoss = 0.37;  // In packets.
+// It grows by a ratio each round trip, so that many claims grow no faster than one, and only while the buffer has room.
+constexpr double kWindowGrowth = 0.012;
+constexpr double kGrowthQueue = 0.88;
+constexpr double kWindowRegained = 0.15;  // Of what it has lost, for each burst.
 
 }  // namespace
 
-StarvationGuard::StarvationGuard(Duration queue_budget) : queue_budget_(queue_budget), claim_(kMostClaim) {}
+StarvationGuard::StarvationGuard(const FlowView& flow)
+    : flow_(flow), roll_call_(flow.settings.queue_budget), patience_(kFirstPatience), window_(kLargestWindow) {}
 
 void StarvationGuard::on_burst() {
-  if (burst_.age == 0) return;
-  const bool had_turn = burst_.served > kTurn;
-  polite_bursts_ = had_turn || (burst_.claiming && !burst_.resisted) ? polite_bursts_ + 1 : 0;
-  paying_claims_ = had_turn || burst_.overpowered ? 0 : paying_claims_ + (burst_.claiming ? 1 : 0);
-  if (outlook_ == Outlook::unknown) bursts_since_turn_ = static_cast<int>(kTurnsToMiss);
-  bursts_since_turn_ = had_turn ? 0 : bursts_since_turn_ + 1;
-  usual_age_ *= kAgeMemory;
-  if (has_met_own_kind()) {
-    outlook_ = Outlook::trusting;
-    usual_age_ = std::max(usual_age_, burst_.age * (burst_.resisted ? kCrowdedWait : 1));
-  } else if (burst_.claiming) {
-    outlook_ = Outlook::wary;
+  patience_ += kForgetting * (kFirstPatience - patience_);
+  if (burst_.is_watched && !burst_.has_claimed && burst_.starved < kLeastPatience) {
+    patience_ = std::max(patience_, std::min(patience_ * kGainPerTurn, kMostPatienceFromTurns));
   }
-  if (outlook_ == Outlook::trusting) claim_ = std::min(kMostClaim, kSharesToClaim / usual_age_);
+  window_ += kWindowRegained * (kLargestWindow - window_);
   burst_ = {};
 }
 
-bool StarvationGuard::has_met_own_kind() const {
-  if (polite_bursts_ >= (outlook_ == Outlook::wary ? kPoliteBurstsToForgive : 1)) return true;
-  if (!burst_.claiming) return outlook_ == Outlook::unknown;
-  if (outlook_ == Outlook::unknown) return burst_.age > kFirstCrowdedAge;
-  return burst_.age > kCrowdedAge && paying_claims_ <= kMostLateClaims;
-}
-
-void StarvationGuard::on_delay(Duration queueing, double share, Duration solo, Duration elapsed, double round_trips) {
-  const double part = to_seconds(elapsed) / to_seconds(solo);
-  burst_.age += part;
-  // A claim cuts a rude neighbour, which then looks polite for a moment. A wary flow waits for more than one such sign.
-  const bool is_telling = !burst_.claiming || outlook_ == Outlook::wary;
-  if (is_telling && share > kServedShare && queueing < queue_budget_ * kTurnQueue) burst_.served += part;
-  if (outlook_ == Outlook::wary) claim_ *= 1 + kRecoveryPerSecond * to_seconds(elapsed);
-  if (!burst_.claiming) {
-    // Good spells cancel bad ones, so that a swinging queue alone never adds up to starvation.
-    burst_.starved = std::max(0.0, burst_.starved + part * std::max(-1.0, 1 - share / starved_share()));
-    burst_.claiming = has_lost_patience(solo);
-  } else {
-    burst_.resisted |= queueing > queue_budget_ * kPoliteQueue;
-    if ((rounds_since_loss_ += round_trips) > 2) {
-      lossy_rounds_ = 0;
-      claim_ *= 1 + kRecoveryPerRound * round_trips;
-    }
+void StarvationGuard::on_delay(Time sent, Time now, Duration elapsed, double round_trips) {
+  const Duration queueing = flow_.path.queueing();
+  count_starvation(elapsed);
+  if (burst_.claiming && queueing < flow_.settings.queue_budget * kGrowthQueue) {
+    window_ = std::min(window_ * (1 + kWindowGrowth * round_trips), kLargestWindow);
   }
-  claim_ = std::min(claim_, kMostClaim);
+  if (!burst_.asked) learn(roll_call_.on_delay(queueing, sent, now, elapsed, role()));
 }
 
-double StarvationGuard::starved_share() const {
-  if (outlook_ == Outlook::wary) return std::min(claim_, kWaryStarvedShare);
-  if (outlook_ == Outlook::trusting) return kTrustingStarvedShare;
-  return burst_.age < kEarlyAge ? kEarlyStarvedShare : kLateStarvedShare;
+RollCall::Role StarvationGuard::role() const {
+  if (burst_.claiming) return RollCall::Role::asks;
+  return burst_.is_short ? RollCall::Role::answers_seldom : RollCall::Role::answers;
 }
 
-bool StarvationGuard::has_lost_patience(Duration solo) const {
-  const double budget = to_seconds(queue_budget_) / to_seconds(solo);
-  if (outlook_ == Outlook::trusting) {
-    const double wait = bursts_since_turn_ < kTurnsToMiss ? kTrustingPatience : kDoubtingPatience;
-    return burst_.starved > wait * (1 + kTrustingPatienceInBudgets * budget) && burst_.age > kOverUsualAge * usual_age_;
+bool StarvationGuard::is_wary() const { return patience_ < kFirstPatience; }
+
+void StarvationGuard::count_starvation(Duration elapsed) {
+  const Bytes received = std::exchange(received_, {});
+  if (burst_.claiming) return;
+  const std::optional<BurstProgress> burst = flow_.bursts.progress();
+  if (!burst) return;
+  const int flows = std::max(flow_.bursts.busy_flows(), 1);
+  const double budget = to_seconds(flow_.settings.queue_budget);
+  const double solo = to_seconds(burst->size / flow_.path_rate());
+  burst_.is_short |= solo / flows < kShortTransfer * budget;
+  burst_.is_long = solo / flows > kLongTransfer * budget;
+  if (flow_.settings.policy != Policy::taketurns || burst->overlapped) return;
+  burst_.is_watched = true;
+
+  const Duration queueing = flow_.path.queueing();
+  const double share = (is_wary() ? kWaryStarvedShare : kStarvedShare) / flows;
+  const double waited = roll_call_.is_empty(queueing) ? 0 : to_seconds(elapsed);
+  // Good spells cancel bad ones, so that a swinging queue alone never adds up to starvation.
+  const double lost = waited - to_seconds(received / flow_.path_rate()) / share;
+  const double weight = lost > 0 && burst_.is_short && !is_wary() ? kShortWaitWeight : 1;
+  burst_.starved = std::max(0.0, burst_.starved + weight * lost / (solo + kBudgetsAllowed * budget));
+  burst_.longest_queue = std::max(burst_.longest_queue, queueing);
+  if (roll_call_.has_room(burst_.longest_queue) && queueing < burst_.longest_queue * kHandover) {
+    burst_.starved = 0;
+    burst_.longest_queue = queueing;
   }
-  return burst_.starved > (outlook_ == Outlook::wary ? kWaryPatience : kFirstPatience) + kPatienceInBudgets * budget;
+  burst_.claiming = burst_.starved > patience_;
+  burst_.has_claimed |= burst_.claiming;
+  burst_.claimed_first = roll_call_.has_room(queueing);
+  if (burst_.claiming && !burst_.claimed_first) window_ = std::min(window_, kLateWindow);
 }
 
-void StarvationGuard::on_loss() {
+// Overflow can cut a stranger down to nothing for a moment, so only a burst's first answer adds to its patience. And
+// claims that are out of step with the call pass for strangers, so only a claim that was alone learns of one.
+void StarvationGuard::learn(RollCall::Answer answer) {
+  if (answer == RollCall::Answer::none) return;
+  const bool may_be_stall = answer == RollCall::Answer::own_kind && burst_.claiming && patience_ <= kFirstPatience;
+  if (may_be_stall && burst_.is_long && !std::exchange(burst_.asked_again, true)) return;
+  const bool claimed_alone = burst_.claiming && burst_.claimed_first && window_ > kCrowdedWindow;
+  if (answer == RollCall::Answer::own_kind && !std::exchange(burst_.learned, true)) {
+    patience_ = std::max(patience_, kGainPerAnswer * std::min(burst_.starved, patience_));
+    burst_.claiming &= burst_.starved > patience_;
+  } else if (answer == RollCall::Answer::stranger && claimed_alone) {
+    patience_ = std::clamp(patience_ * kKeptPerAnswer, kLeastPatience, kMostPatienceAfterStranger);
+    burst_.learned = true;
+  }
+  burst_.asked = burst_.claiming;
+}
+
+void StarvationGuard::on_lost() {
   if (!burst_.claiming) return;
-  rounds_since_loss_ = 0;
-  claim_ *= ++lossy_rounds_ > kRoundsToHold ? kHardCut : kGentleCut;
-  burst_.resisted = true;
-  burst_.overpowered |= lossy_rounds_ > kRoundsToHold;
+  const double packet = flow_.packet / (flow_.full_rate() * flow_.settings.queue_budget);
+  window_ = std::max(window_ - kCutPerLoss * packet * std::max(flow_.bursts.busy_flows(), 1), kLeastWindow);
+}
+
+double StarvationGuard::claim(double round_trip) const {
+  return burst_.claiming ? std::min(window_ * to_seconds(flow_.settings.queue_budget) / round_trip, kLargestShare) : 0;
 }
 
 }  // namespace taketurns

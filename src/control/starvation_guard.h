@@ -1,58 +1,57 @@
 #pragma once
 
-#include "taketurns/units.h"
+#include "control/controller.h"
+#include "control/roll_call.h"
 
 namespace taketurns {
 
-/// Notices that a flow's turn is not coming, and then claims a share that only loss can lower.
+/// Keeps a flow from starving beside a stranger that fills buffers, such as CUBIC.
 ///
-/// A neighbour that fills buffers, such as CUBIC, would starve a flow that only yields to delay. But waiting for
-/// several of its own kind looks much the same, and there a claim does harm. So the guard goes by experience.
+/// A flow that has been starved for too long claims a part of the buffer, whatever the delay. It may only have been
+/// waiting for its own kind, and there a claim does harm. But the claim fills the queue and so starts a roll call,
+/// whose answer makes the flow more patient or less. The guard sees nothing of the urgency.
 class StarvationGuard {
  public:
-  explicit StarvationGuard(Duration queue_budget);
+  explicit StarvationGuard(const FlowView& flow);
 
   /// A new burst begins.
   void on_burst();
-  /// For `elapsed`, which is `round_trips` long, the delay has allowed the flow `share` of its full rate.
-  void on_delay(Duration queueing, double share, Duration solo, Duration elapsed, double round_trips);
-  /// At most once a round trip.
-  void on_loss();
+  /// The path has a new sample, which stands for the time `elapsed`, or for `round_trips`.
+  void on_delay(Time sent, Time now, Duration elapsed, double round_trips);
+  void on_received(Bytes size) { received_ += size; }
+  void on_lost();
 
-  /// The share of its full rate that the flow takes whatever the delay.
-  double claim() const { return burst_.claiming ? claim_ : 0; }
+  /// The flow must send nothing but probes.
+  bool is_silent() const { return roll_call_.is_silent(); }
+  /// The share of its full rate that the flow takes whatever the delay, at a round trip of so many seconds.
+  double claim(double round_trip) const;
 
  private:
-  enum class Outlook : uint8_t {
-    unknown,
-    trusting,  // Turns have been coming.
-    wary,      // The last burst had to fight for its share.
-  };
+  RollCall::Role role() const;
+  bool is_wary() const;
+  void count_starvation(Duration elapsed);
+  void learn(RollCall::Answer answer);
 
-  /// Times are in units of the burst's time alone.
-  struct Experience {
-    double age = 0;
-    double starved = 0;
-    double served = 0;
+  struct Burst {
+    double starved = 0;  // In units of the burst's time alone, as patience is.
+    Duration longest_queue{};
+    bool is_short = false;
+    bool is_long = false;
+    bool is_watched = false;  // It is taking turns, and its size is known.
+    bool has_claimed = false;
     bool claiming = false;
-    bool resisted = false;     // The claim met loss or a long queue.
-    bool overpowered = false;  // It met lasting loss, as from other claims.
+    bool claimed_first = false;  // The queue had room, so no other claim was under way.
+    bool asked = false;          // The claim has had its roll call.
+    bool asked_again = false;
+    bool learned = false;
   };
 
-  bool has_met_own_kind() const;
-  double starved_share() const;
-  bool has_lost_patience(Duration solo) const;
-
-  Duration queue_budget_;
-  Outlook outlook_ = Outlook::unknown;
-  Experience burst_;
-  double usual_age_ = 0;   // About the longest that bursts have lately taken among our own kind.
-  int polite_bursts_ = 0;  // In a row.
-  int paying_claims_ = 0;  // Since the last turn.
-  int bursts_since_turn_ = 0;
-  double claim_;
-  double rounds_since_loss_ = 0;
-  int lossy_rounds_ = 0;
+  FlowView flow_;
+  RollCall roll_call_;
+  Burst burst_;
+  double patience_;
+  double window_;   // Of a claim, in queue budgets.
+  Bytes received_;  // Since the last sample.
 };
 
 }  // namespace taketurns

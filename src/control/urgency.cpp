@@ -9,74 +9,87 @@ namespace {
 
 constexpr double kPayloadShare = 0.96;
 // A burst cannot be timed more finely than the queues that it meets.
-constexpr double kBudgetsAllowed = 0.2;
+constexpr double kBudgetsAllowed = 0.03;
 
 // These terms add up to the logarithm of the tolerance.
-constexpr double kBase = -5.15;
-constexpr double kSmall = 4.1;  // Short bursts pass long ones. One of kSmallSeconds gets half of this.
-constexpr double kSmallSeconds = 0.043;
-constexpr double kSmallSlope = 1.4;
-constexpr double kProgress = 1.25;  // Widens the offset between like jobs. It is steepest at the burst's end.
-constexpr double kProgressEnd = 1.2;
-constexpr double kAge = 0.55;      // The same at all of a job's workers, so all links agree on one order.
-constexpr double kInherit = 0.65;  // Lifts a job that keeps losing, such as one that crosses more busy links.
-constexpr double kAhead = 2;       // Running ahead of the job's slowest worker gains nothing.
-constexpr double kLeast = 0.026;   // Above the noise of real hosts.
-constexpr double kMost = 0.38;     // Leaves the rest of the buffer for crowds and overshoots.
-constexpr double kSoftness = 0.3;
+constexpr double kBase = -5.35;
 
-// Where all bursts are short, favouring them only overflows the buffer.
-constexpr double kHeavyLoss = 0.03;
-constexpr double kFavourKept = 0.85;
-constexpr double kFavourRegained = 0.015;
+// Short bursts pass long ones. One of kSmallSeconds gets half of kSmall.
+constexpr double kSmall = 4.35;
+constexpr double kSmallSeconds = 0.03;
+constexpr double kSmallSlope = 1.35;
+constexpr double kSmallInCrowd = 0.5;  // Where all are short, favouring them leaves no range for the other terms.
+constexpr double kWhole = 0.33;        // How far a flow's size is that of its worker's whole burst.
 
-// The guard of the 1.5x bound. A queue shows at least one competitor, so fair sharing would give at most half the
-// link; less if the last bursts went slower than that. A burst that falls behind this pace outbids all that have not.
-constexpr double kBusyQueue = 0.02;
+// Progress widens the offset between like jobs. It is steep at a burst's start, where the order is decided, and again
+// at its end.
+constexpr double kEarly = 0.5;
+constexpr double kEarlyStart = 0.1;
+constexpr double kEarlyEnd = 0.5;
+constexpr double kProgress = 0.97;
+constexpr double kProgressEnd = 1.37;
+// A long burst is still far from its end when a short one is near it.
+constexpr double kRemaining = 0.42;
+constexpr double kLeastRemaining = 0.005;
+constexpr double kUsualRemaining = 0.035;
+
+constexpr double kAge = 1;              // The same at all of a job's workers, so all links agree on one order.
+constexpr double kInherit = 0.55;       // Lifts a job that keeps losing, such as one that crosses more busy links.
+constexpr double kMostInherited = 2.9;  // Slower than this is a crowd, in which lifting all lifts nobody.
+constexpr double kAhead = 3.3;          // Running ahead of the job's slowest flow gains nothing.
+
+// Beside one competitor, fair sharing gives half the rate. A burst that has lately had less bids more.
 constexpr double kSharedPace = 0.5;
-constexpr double kAboveUsual = 1.3;
-constexpr double kExcuse = 3;  // For its lead over the slowest worker, who alone can make the burst late.
-constexpr double kSlack = 0.28;
-constexpr double kBehind = 1.5;
-constexpr double kMostWhenBehind = 0.7;
+constexpr double kStarved = 0.95;
+constexpr double kPaceMemory = 0.06;  // Of the burst's time alone.
+
+constexpr double kLeast = 0.0105;  // Above the noise of real hosts.
+constexpr double kMost = 0.41;     // Leaves the rest of the buffer for crowds and overshoots.
+constexpr double kSoftness = 0.88;
 
 }  // namespace
 
 void Urgency::on_burst() {
-  favour_ =
-      burst_.lost > burst_.received * kHeavyLoss ? favour_ * kFavourKept : std::min(favour_ + kFavourRegained, 1.0);
-  burst_ = {};
+  pace_ = kSharedPace;
+  paced_age_ = {};
+  paced_fraction_ = 0;
 }
 
 void Urgency::follow(const BurstProgress& burst) {
-  const double usual = burst.usual_rate > Rate() ? burst.usual_rate / flow_.full_rate() * kAboveUsual : 1;
-  const bool busy = flow_.path.queueing() >= flow_.settings.queue_budget * kBusyQueue;
-  const double pace = std::min(usual, kSharedPace) / (busy ? 1 : kSharedPace);
-  burst_.due += pace * (to_seconds(burst.age - std::exchange(burst_.age, burst.age)));
+  const double elapsed = to_seconds(burst.age - std::exchange(paced_age_, burst.age));
+  if (elapsed <= 0) return;
+  const double served = (burst.slowest - std::exchange(paced_fraction_, burst.slowest)) * to_seconds(solo_time(burst));
+  const double memory = kPaceMemory * time_scale(burst) + to_seconds(flow_.path.round_trip());
+  pace_ += std::min(1.0, elapsed / memory) * (served / elapsed - pace_);
 }
 
 Duration Urgency::solo_time(const BurstProgress& burst) const {
-  return std::max(burst.size / (flow_.full_rate() * kPayloadShare), Duration(1));
+  return std::max(burst.size / (flow_.path_rate() * kPayloadShare), Duration(1));
 }
 
 double Urgency::time_scale(const BurstProgress& burst) const {
   return to_seconds(solo_time(burst)) + kBudgetsAllowed * to_seconds(flow_.settings.queue_budget);
 }
 
-double Urgency::tolerance(const BurstProgress& burst) const {
-  const double scale = time_scale(burst);
-  const double small = favour_ / (1 + std::pow(scale / kSmallSeconds, kSmallSlope));
+double Urgency::tolerance(const BurstProgress& burst, double room) const {
+  if (burst.overlapped) return kLeast / 2;
+  const double whole = time_scale(burst) / burst.part;
+  const double size = burst.part < 1 ? whole * std::pow(burst.part, 1 - kWhole) : whole;
+  const double usual = burst.usual_rate > Rate() ? flow_.path_rate() * kPayloadShare / burst.usual_rate : 1;
+
+  const double small = std::pow(room, kSmallInCrowd) / (1 + std::pow(size / kSmallSeconds, kSmallSlope));
+  const double early = std::log((std::min(burst.slowest, kEarlyEnd) + kEarlyStart) / (kEarlyEnd + kEarlyStart));
   const double progress = -std::log(1 - burst.slowest / kProgressEnd);
-  const double age = std::log1p(to_seconds(burst.age) / scale);
-  const double inherited =
-      burst.usual_rate > Rate() ? std::log(std::max(flow_.full_rate() * kPayloadShare / burst.usual_rate, 1.0)) : 0;
+  const double remaining = std::log(((1 - burst.slowest) * size + kLeastRemaining) / kUsualRemaining);
+  const double age = std::log1p(to_seconds(burst.age) / whole);
+  const double inherited = std::log(std::clamp(usual, 1.0, kMostInherited));
   const double ahead = burst.fraction() - burst.slowest;
-  const double wanted = std::max(kLeast, std::exp(kBase + kSmall * small + kProgress * progress + kAge * age +
-                                                  kInherit * inherited - kAhead * ahead));
+  const double starved = kSharedPace - std::clamp(pace_, 0.0, kSharedPace);
+  const double wanted = kBase + kSmall * small + kEarly * early + kProgress * progress - kRemaining * remaining +
+                        kAge * age + kInherit * inherited - kAhead * ahead + kStarved * starved;
+
   // A soft limit keeps the order among the bursts that near it.
-  const double limited = kMost * std::pow(1 + std::pow(kMost / wanted, 1 / kSoftness), -kSoftness);
-  const double behind = (burst_.due - burst.fraction() * to_seconds(solo_time(burst))) / scale;
-  return std::min(limited * std::exp(kBehind * std::max(0.0, behind - kSlack - kExcuse * ahead)), kMostWhenBehind);
+  return kLeast + kMost * std::pow(1 + std::exp((std::log(kMost) - wanted) / kSoftness), -kSoftness);
 }
 
 }  // namespace taketurns

@@ -7,33 +7,25 @@ namespace taketurns {
 /// Says how much one flow of a burst deserves, as its tolerance: the queueing delay that it bears before it gives way.
 class Urgency {
  public:
-  explicit Urgency(const FlowView& flow) : flow_(flow) {}
+  explicit Urgency(const FlowView& flow) : flow_(flow) { on_burst(); }
 
   /// A new burst begins.
   void on_burst();
   /// For each sample of the path's delay.
   void follow(const BurstProgress& burst);
-  void on_received(Bytes size) { burst_.received += size; }
-  void on_lost() { burst_.lost += flow_.packet; }
 
   /// The burst's time at the flow's full rate.
   Duration solo_time(const BurstProgress& burst) const;
-  /// In queue budgets.
-  double tolerance(const BurstProgress& burst) const;
+  /// In queue budgets. `room` is below 1 where the buffer keeps overflowing.
+  double tolerance(const BurstProgress& burst, double room) const;
 
  private:
   double time_scale(const BurstProgress& burst) const;
 
-  struct Tally {
-    double due = 0;  // The seconds at full rate that fair sharing would have served by now, by estimate.
-    Duration age{};
-    Bytes received;
-    Bytes lost;
-  };
-
   FlowView flow_;
-  Tally burst_;
-  double favour_ = 1;  // How much its smallness counts.
+  double pace_ = 0;  // Of the job's slowest flow lately, as a share of its full rate.
+  Duration paced_age_{};
+  double paced_fraction_ = 0;
 };
 
 }  // namespace taketurns

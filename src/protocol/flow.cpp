@@ -58,7 +58,7 @@ bool Flow::on_greeting(const Greeting& greeting) {
   hello_.listener_session = greeting.listener_session;
   hello_.replaces = greeting.token;
   hello_.token = {};
-  session_.emplace(context_, peer_, greeting, outboxes_, totals_);
+  session_.emplace(context_, peer_, greeting, outboxes_, burst_part_, totals_);
   for (Outbox* outbox : outboxes_) {
     if (outbox != nullptr) outbox->on_new_session();
   }

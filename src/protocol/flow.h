@@ -12,6 +12,7 @@ class Flow {
   Flow(Context& context, const Address& peer, SessionId id, std::function<void()> on_unused);
 
   const Address& peer() const { return peer_; }
+  BurstPart& burst_part() { return burst_part_; }
   FlowStatistics statistics() const;
 
   /// False if the packet is malformed, forged or a replay.
@@ -39,6 +40,7 @@ class Flow {
   std::vector<Outbox*> outboxes_;  // By slot.
   uint32_t bindings_ = 0;
   FlowStatistics totals_;
+  BurstPart burst_part_;
   Greeting hello_;
   Duration dial_interval_;
   Timer dial_;

@@ -21,7 +21,7 @@ Outbox* bound_outbox(const std::vector<Outbox*>& outboxes, const Binding& bindin
 }
 
 OutboundSession::OutboundSession(Context& context, const Address& peer, const Greeting& welcome,
-                                 const std::vector<Outbox*>& outboxes, FlowStatistics& totals)
+                                 const std::vector<Outbox*>& outboxes, const BurstPart& part, FlowStatistics& totals)
     : context_(context),
       peer_(peer),
       outboxes_(outboxes),
@@ -34,7 +34,7 @@ OutboundSession::OutboundSession(Context& context, const Address& peer, const Gr
       packet_size_(std::min(chosen_or(context.settings.mtu, [&] { return context.platform.network.mtu_toward(peer); }),
                             Bytes(kMaxBatchBytes + 28))),
       path_(nic_rate_, packet_size_.current()),
-      controller_(make_controller({context.settings, nic_rate_, packet_size_.current(), path_, context.bursts})),
+      controller_(make_controller({context.settings, nic_rate_, packet_size_.current(), path_, context.bursts, part})),
       probes_(context.clock, path_, context.settings.queue_budget),
       sizer_(context.clock, context.settings.queue_budget),
       timer_(context.clock, [this] { on_timer(); }),

@@ -20,7 +20,7 @@ Outbox* bound_outbox(const std::vector<Outbox*>& outboxes, const Binding& bindin
 class OutboundSession final : private Nic::User, private LossRecovery::Observer {
  public:
   OutboundSession(Context& context, const Address& peer, const Greeting& welcome, const std::vector<Outbox*>& outboxes,
-                  FlowStatistics& totals);
+                  const BurstPart& part, FlowStatistics& totals);
   ~OutboundSession() override;
 
   /// Returns a reply's frames, which lie in `room`, if it is genuine and new.

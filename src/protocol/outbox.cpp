@@ -219,7 +219,7 @@ void Outbox::on_queue_changed() {
   if (queue_.contradicts_witness()) diverge(acknowledged());
   if (!urgent_) {
     const Bytes change = queue_.unreceived() - std::exchange(reported_backlog_, queue_.unreceived());
-    if (change != Bytes()) context_.bursts.on_backlog_changed(change, context_.clock.now());
+    if (change != Bytes()) context_.bursts.on_backlog_changed(flow_.burst_part(), change, context_.clock.now());
   }
   ask_when_waiting();
 }

@@ -33,7 +33,7 @@ class TwoBuckets {
 
   /// Queues the first bucket, and delivers none of it for so long.
   bool is_overlapped_after(Duration wait) {
-    tracker.on_backlog_changed(kFirst, now_ += 50ms);
+    tracker.on_backlog_changed(part_, kFirst, now_ += 50ms);
     tracker.on_path_alive(now_ += wait);
     return progress().overlapped;
   }
@@ -62,13 +62,14 @@ class TwoBuckets {
   /// Returns how things stood at the start.
   BurstProgress carry(Bytes size) {
     constexpr int kSteps = 50;
-    tracker.on_backlog_changed(size, now_);
+    tracker.on_backlog_changed(part_, size, now_);
     const BurstProgress start = progress();
     const Duration wait = random_.up_to(30ms);
     tracker.on_path_alive(now_ += wait / 2);
     tracker.on_path_alive(now_ += wait / 2);
     const Bytes step(size.count() / kSteps);
-    for (int index = 0; index < kSteps; ++index) tracker.on_backlog_changed(Bytes() - step, now_ += step / kLink);
+    for (int index = 0; index < kSteps; ++index)
+      tracker.on_backlog_changed(part_, Bytes() - step, now_ += step / kLink);
     return start;
   }
 
@@ -76,6 +77,7 @@ class TwoBuckets {
   bool waits_for_first_;
   Random random_;
   Time now_{1h};
+  BurstPart part_;
 };
 
 TEST(Overlap, ABucketSentWhileComputingMayWaitAndGainsNoAge) {

@@ -11,27 +11,55 @@ constexpr Rate kGigabit = Rate::bits_per_second(1e9);
 
 /// Queues `size` and delivers it in steps of 64 KB, at the lower of `path` and the tracker's own ceiling.
 void carry(BurstTracker& tracker, Time& now, Bytes size, Rate path) {
-  tracker.on_backlog_changed(size, now);
+  BurstPart part;
+  tracker.on_backlog_changed(part, size, now);
   while (size > Bytes()) {
     const Bytes step = std::min(size, Bytes(64'000));
     now += step / std::min(path, tracker.rate().ceiling());
-    tracker.on_backlog_changed(Bytes() - step, now);
+    tracker.on_backlog_changed(part, Bytes() - step, now);
     size -= step;
   }
 }
 
 TEST(BurstTracker, FollowsADeclaredBurstButNotThroughAnOutage) {
   BurstTracker tracker({.nic_rate = kGigabit});
+  BurstPart part;
   const Time start;
   tracker.declare(Bytes(1000), start);
-  tracker.on_backlog_changed(Bytes(1000), start);
-  tracker.on_backlog_changed(Bytes(-250), start + 2ms);
+  tracker.on_backlog_changed(part, Bytes(1000), start);
+  tracker.on_backlog_changed(part, Bytes(-250), start + 2ms);
   EXPECT_EQ(tracker.progress()->fraction(), 0.25);
   EXPECT_EQ(tracker.progress()->age, 2ms);
 
-  tracker.on_backlog_changed(Bytes(-750), start + 5s);
+  tracker.on_backlog_changed(part, Bytes(-750), start + 5s);
   EXPECT_LT(tracker.progress()->age, 50ms);
   EXPECT_EQ(tracker.statistics().completed, 1);
+}
+
+TEST(BurstTracker, FollowsEachFlowOfABurstAndTheSlowestOfThem) {
+  BurstTracker tracker({.nic_rate = kGigabit});
+  BurstPart fast;
+  BurstPart slow;
+  const Time now;
+  tracker.declare(Bytes(4000), now);
+  tracker.on_backlog_changed(fast, Bytes(3000), now);
+  tracker.on_backlog_changed(slow, Bytes(1000), now);
+  tracker.on_backlog_changed(fast, Bytes(-1500), now);
+  tracker.on_backlog_changed(slow, Bytes(-100), now);
+  EXPECT_EQ(tracker.progress()->fraction(), 0.4);
+  EXPECT_EQ(tracker.progress(slow)->size, Bytes(1000));
+  EXPECT_EQ(tracker.progress(slow)->fraction(), 0.1);
+  EXPECT_EQ(tracker.progress(fast)->fraction(), 0.5);
+  EXPECT_EQ(tracker.progress(fast)->slowest, 0.1);
+
+  tracker.on_backlog_changed(slow, Bytes(-900), now);
+  EXPECT_EQ(tracker.progress(fast)->slowest, 0.5);
+
+  tracker.on_backlog_changed(fast, Bytes(-1500), now);
+  tracker.declare(Bytes(2000), now);
+  tracker.on_backlog_changed(slow, Bytes(2000), now);
+  EXPECT_EQ(tracker.progress(slow)->size, Bytes(2000));
+  EXPECT_EQ(tracker.progress(slow)->fraction(), 0);
 }
 
 TEST(BurstTracker, ReportsTheTimeLost) {
