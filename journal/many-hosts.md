@@ -45,6 +45,43 @@ real queue, in a tunnel that had fallen behind. The senders were right to yield,
 | Whole racks | 1 | Not built: it leaves 14 of 64 machines idle, and cannot use 256. |
 | **The port into a rack, its workers, the port out; cuts that weigh traffic** | 1 | In this order, any cut is crossed by exactly one link's worth. |
 
-The cuts start from equal work. Each then moves to where the squares of its two hosts' costs add up to least, until none moves. That
-finds by itself that a rack's uplink and the spine's port to the next rack belong together, so on 256 or 1,000 machines a packet crosses
-the network twice, not three times. It takes 4 ms.
+The cuts start from equal work. Each then moves to where its two hosts' costs are best, until none moves. It takes 4 ms.
+
+## A wrong guess: that fewer crossings are always better
+
+The first score was the sum of the squared costs, with one price for any packet that crossed. On 256 machines it put a rack's uplink and
+the spine's port to the next rack together, so that a packet crossed the network twice and not three times. That looked like a win. But
+those 49 machines were the busiest, and their switches used only 0.1 of a core. The rest went to the tunnel, whose cost seems to follow
+datagrams: the bundles from and to four small hosts hold a batch or two each.
+
+| placement, on the same 256 machines at `--slow 16` | crossings | busiest machine | slowdown |
+| --- | --- | --- | --- |
+| squares, one price (07a2353) | 2.0 | 67% | 1.159 |
+| **fourth powers, and small bundles cost more** (fd57bf2) | 3.0 | 55% | 1.094 |
+
+With the higher price alone, 22 such pairs stayed together, since squares trade the worst host against the total. Fourth powers
+also cut the most workers on one of 64 hosts from 60 to 51. A cheaper price between ports, in place of a higher one at workers, made 8
+hosts uneven (420 workers against 378).
+
+## The runs
+
+| machines | runs | code |
+| --- | --- | --- |
+| 8 | all in the manual, and `--slow 5`: 1.160, with 27 bursts over replay | 21498f2 |
+| 64 | `--slow 8`, `--slow 12` at 1.071, `fair`, and faults at `--slow 12` | 21498f2 |
+| 2 | `send` and `recv`, with the disks held to 1,000 operations a second so that cuts fall inside syncs | 21498f2 |
+| 256 | `--slow 24`, `fair`, and the 1.159 above | f158f04 |
+| 256, 1,000 | `--slow 16` at 1.094, and `--slow 40` | f158f04 with the placement of fd57bf2 |
+| 64, another set | `--slow 12` at 1.129, and faults at `--slow 16` | f2d1349 with a late draft of the revised law and guard, and 2 bends of jitter discounted |
+| simulated | the table of large clusters | e47ec37 |
+
+The draft of the revised law was more sensitive to jitter: 1.085 against 1.067 in the 300 us case of [the delay floor](delay-floor.md).
+In the large clusters it gave 1.039 for 1.046 in the first row, and the same 1.019 in the last.
+
+The 1.129 includes a real outage. One machine's bundles came 82 ms late in scenario time (its 99.9th percentile), two links ran at a
+tenth of their rate for 80 ms, and no process had stopped. Only `--slow 40` was tried on 1,000 machines, whose load suggests that less would do.
+
+**The fault runs.** The first, at `--slow 12`, had five bursts over the replay bound. All began within 25 ms of the relaunch, long before
+the relaunched jobs sent a burst, so the likely cause is 25 processes starting on each two cores. That was not confirmed or mended: the
+second run had more slow motion and other code. The first audit also found promise 2 broken, wrongly. `list_outages.py` had listed the
+power cuts as cut links, and a dead process cannot show a stall. They are now listed as kills.
