@@ -68,8 +68,8 @@ Other flows' batches make real bends, which are discounted as well. With 2 that 
 mixed-cluster (six seeds, 1.149 before and 1.150 after), mesh-200 (three, 1.264 and 1.260) or 30 generated scenarios. With 3 and 4, one run
 each of mesh-200 lost 0.01. The variants are in [jitter-filters.patch](alternatives/jitter-filters.patch).
 
-[The flatter law](flatter-shares.md) starts a burst at a lower tolerance, and gave 1.030, 1.045 and 1.079 on those three cases. So it
-allows 3 bends, which gives 1.030, 1.040 and 1.065, and leaves the meshes as they were.
+[The flatter law](flatter-shares.md) starts a burst at a lower tolerance, and gave 1.030, 1.045 and 1.079 on those three cases. Allowing
+3 bends gave 1.030, 1.040 and 1.065, but hid too much of a real queue for the path's own test, and two tests of the bound failed with it.
 
 ## What is left
 

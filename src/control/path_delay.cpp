@@ -36,7 +36,7 @@ void PathDelay::add(const DelaySample& sample) {
   base_ = one_way - waited;
   const Duration beyond_nic = std::max(waited - sample.nic_wait, Duration{});
   jitter_.add(sample.sent, beyond_nic, 2 * smoothed_);
-  queueing_ = std::max(beyond_nic - jitter_.allowance(), Duration{});
+  queueing_ = std::max(beyond_nic - jitter_.mean(), Duration{});
 }
 
 }  // namespace taketurns

@@ -20,8 +20,8 @@ class PathJitter {
     latest_ = {latest_[1], {sent, delay}};
   }
 
-  /// What jitter adds to most samples, at most.
-  Duration allowance() const { return from_seconds(kBendsAllowed * (median_bend_ - kLeastBend)); }
+  /// What jitter adds to a sample, on average.
+  Duration mean() const { return from_seconds(kMeanPerBend * (median_bend_ - kLeastBend)); }
 
  private:
   struct Sample {
@@ -32,8 +32,8 @@ class PathJitter {
   /// A step of a fixed ratio follows the median, at any scale, and a stall moves it no more than any other sample.
   static constexpr double kStep = 1.04;
   static constexpr double kLeastBend = 1e-6;
-  /// The mean is 1.5 bends for one exponential wait, 1.9 for two in a row or an even one, and 2.3 for three.
-  static constexpr double kBendsAllowed = 3;
+  /// It is 1.5 for one exponential wait, 1.9 for two in a row or an even one, and 2.3 for three.
+  static constexpr double kMeanPerBend = 2;
 
   std::array<Sample, 2> latest_;
   double median_bend_ = kLeastBend;  // In seconds: how far a sample lies from the line between its neighbours.
