@@ -94,6 +94,16 @@ within the bound meanwhile. Starvation cuts the tail of the meshes. The start an
 
 ## What is left
 
+With random starts the three-link job takes a median of 12 iterations to fall in (18 runs). A history term of 0.8 makes that 6, and
+costs little elsewhere. But with it three tests of the guard against strangers failed, which shows how thin their margins are. We kept
+0.55 and did not look for a nearby value that happens to pass.
+
+That guard is not free either. With it on, hard has 682 late bursts for 437, and overload has some in 4 runs of 12, for none. Most are
+in a run's first iterations, when a starved job cannot yet know who starves it.
+
+`fair` shares the loop and the response to loss. It now parts jobs sooner by itself: 1.09 on rack-scale for 1.23, and 1.21 on four-jobs
+for 1.28. So it is a harder baseline, and further from the fluid model's exact equal shares.
+
 The mesh's tail and the fragmented cluster pull in opposite directions on every term that sharpens turns. A late burst in a mesh
 meets neighbours on two or three links at once. Max-min sharing gives it half the rate there, and a sum of delays a third or a
 quarter. A signal of the **longest** queue on a path, such as ECN marks or a switch's stamp, would remove that. We know of nothing
