@@ -85,3 +85,6 @@ tenth of their rate for 80 ms, and no process had stopped. Only `--slow 40` was 
 the relaunched jobs sent a burst, so the likely cause is 25 processes starting on each two cores. That was not confirmed or mended: the
 second run had more slow motion and other code. The first audit also found promise 2 broken, wrongly. `list_outages.py` had listed the
 power cuts as cut links, and a dead process cannot show a stall. They are now listed as kills.
+
+**The full 100,000 workers were not simulated to the end.** `large_cluster.py` with its defaults needs 9.3 GB, and was stopped after 39
+minutes on three shared cores.
