@@ -7,7 +7,7 @@
 #include "lab/barrier.h"
 #include "lab/files.h"
 #include "lab/flow_ends.h"
-#include "lab/roll_call.h"
+#include "lab/job_roll_call.h"
 
 namespace taketurns {
 namespace {
@@ -197,7 +197,7 @@ class SyntheticWorker::Implementation {
 
   uint64_t generation_;  // Of the open flows.
   Barrier barrier_;
-  RollCall roll_call_;
+  JobRollCall roll_call_;
   std::deque<Outflow> outflows_;
   std::deque<Inflow> inflows_;
 

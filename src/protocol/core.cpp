@@ -5,9 +5,9 @@
 #include <list>
 #include <unordered_map>
 
-#include "protocol/flow.h"
 #include "protocol/inbound_session.h"
 #include "protocol/inbox.h"
+#include "protocol/outbound_flow.h"
 #include "protocol/outbox.h"
 
 namespace taketurns {
@@ -152,7 +152,7 @@ class Switchboard final : public Core {
     return true;
   }
 
-  Flow& flow_to(const Address& peer) {
+  OutboundFlow& flow_to(const Address& peer) {
     if (const auto known = flows_by_peer_.find(peer); known != flows_by_peer_.end()) return *known->second;
     if (peer.port == 0) throw Error(ErrorCode::invalid_argument, to_string(peer) + " has no port to send to");
     if (flows_.size() == kMaxSessions) {
@@ -174,8 +174,8 @@ class Switchboard final : public Core {
 
   Context context_;
   ReceiveShare share_;
-  std::unordered_map<SessionId, Flow> flows_;
-  std::map<Address, Flow*> flows_by_peer_;
+  std::unordered_map<SessionId, OutboundFlow> flows_;
+  std::map<Address, OutboundFlow*> flows_by_peer_;
   std::unordered_map<SessionId, InboundSession> sessions_;
   std::map<Nonce, InboundSession*> sessions_by_nonce_;
   std::list<std::optional<Timer>> calls_;  // Last, since they may hold streams.

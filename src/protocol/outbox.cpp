@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "protocol/flow.h"
+#include "protocol/outbound_flow.h"
 
 namespace taketurns {
 namespace {
@@ -16,7 +16,7 @@ constexpr Duration kLinger = 1s;
 
 }  // namespace
 
-Outbox::Outbox(Context& context, Flow& flow, std::string name, const SenderOptions& options)
+Outbox::Outbox(Context& context, OutboundFlow& flow, std::string name, const SenderOptions& options)
     : StreamEnd(context, std::move(name), options, "sender"),
       flow_(flow),
       urgent_(options.urgent),

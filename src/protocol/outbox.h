@@ -5,13 +5,13 @@
 
 namespace taketurns {
 
-class Flow;
+class OutboundFlow;
 
 /// The sending end of a stream. It attaches to each new session of its flow, and proves that it continues the same
 /// bytes before it sends or acknowledges any.
 class Outbox final : public SendStream, public StreamEnd {
  public:
-  Outbox(Context& context, Flow& flow, std::string name, const SenderOptions& options);
+  Outbox(Context& context, OutboundFlow& flow, std::string name, const SenderOptions& options);
   ~Outbox() override;
 
   StreamState state() const override { return state_; }
@@ -58,7 +58,7 @@ class Outbox final : public SendStream, public StreamEnd {
   void ask_soon();
   void ask_when_waiting();
 
-  Flow& flow_;
+  OutboundFlow& flow_;
   const bool urgent_;
   SendQueue queue_;
   Bytes reported_backlog_;

@@ -27,9 +27,9 @@ class Directory {
 };
 
 /// Counts toward one of the scenario limits.
-class Allowance {
+class Quota {
  public:
-  Allowance(size_t limit, std::string_view what) : limit_(limit), what_(what) {}
+  Quota(size_t limit, std::string_view what) : limit_(limit), what_(what) {}
 
   void spend(size_t amount, const Field& origin) {
     if ((spent_ += amount) > limit_) origin.refuse(fmt::format("a scenario can have at most {} {}", limit_, what_));

@@ -26,7 +26,7 @@ void refuse_keys(const Table& table, Action action, std::initializer_list<std::s
   }
 }
 
-void read_processes(const Table& table, const Draft& draft, Allowance& targets, Event& event) {
+void read_processes(const Table& table, const Draft& draft, Quota& targets, Event& event) {
   refuse_keys(table, event.action, {"link", "one_way"});
   const bool has_disk = event.action == Action::wipe || event.action == Action::rollback;
   if (has_disk) refuse_keys(table, event.action, {"switches"});
@@ -94,8 +94,8 @@ Impairment read_degradation(const Table& table, const Link& link, double scale) 
 }  // namespace
 
 void read_events(std::span<const Field> events, Draft& draft) {
-  Allowance count(scenario_limits::kEvents, "events");
-  Allowance targets(scenario_limits::kEventTargets, "workers over all its events");
+  Quota count(scenario_limits::kEvents, "events");
+  Quota targets(scenario_limits::kEventTargets, "workers over all its events");
   for (const Field& field : events) {
     count.spend(1, field);
     const Table table(field, {"at", "do", "for", "jobs", "workers", "switches", "link", "one_way", "rate", "loss",

@@ -74,7 +74,7 @@ void check_reach(const JobEntry& entry, const Scenario& scenario) {
   }
 }
 
-void add_job(const JobEntry& entry, const std::string& name, Allowance& hops, Draft& draft) {
+void add_job(const JobEntry& entry, const std::string& name, Quota& hops, Draft& draft) {
   Scenario& scenario = draft.scenario;
   const JobId id = scenario.jobs.size();
   if (!draft.jobs.add(name, id)) entry.name.refuse(fmt::format("two jobs are named \"{}\"", name));
@@ -98,9 +98,9 @@ void add_job(const JobEntry& entry, const std::string& name, Allowance& hops, Dr
 }  // namespace
 
 void read_jobs(const Field& jobs, Draft& draft) {
-  Allowance workers(scenario_limits::kWorkers, "workers");
-  Allowance flows(scenario_limits::kFlows, "flows");
-  Allowance steps(scenario_limits::kSteps, "steps");
+  Quota workers(scenario_limits::kWorkers, "workers");
+  Quota flows(scenario_limits::kFlows, "flows");
+  Quota steps(scenario_limits::kSteps, "steps");
   std::vector<JobEntry> entries;
   for (const Field& field : jobs.items()) {
     const JobEntry& entry = entries.emplace_back(read_entry(field, draft));
@@ -112,7 +112,7 @@ void read_jobs(const Field& jobs, Draft& draft) {
   if (entries.empty()) jobs.refuse("a scenario needs at least one job");
 
   draft.scenario.routes = std::make_shared<Routes>(draft.scenario);
-  Allowance hops(scenario_limits::kHops, "links over all the routes of its flows");
+  Quota hops(scenario_limits::kHops, "links over all the routes of its flows");
   for (const JobEntry& entry : entries) {
     check_reach(entry, draft.scenario);
     for (size_t copy = 0; copy < entry.count.value_or(1); ++copy) {

@@ -7,10 +7,10 @@
 namespace taketurns {
 
 /// All its times are scenario times.
-class RollCall {
+class JobRollCall {
  public:
   /// A worker made after its job's start is behind from the first.
-  RollCall(const Scenario& scenario, const Job& job, Barrier& barrier, Duration now);
+  JobRollCall(const Scenario& scenario, const Job& job, Barrier& barrier, Duration now);
 
   /// The worker will be ready to hand over at `ready`. Returns when to call(), if it is behind. That is early enough
   /// for a healthy job to lose no time.

@@ -1,4 +1,4 @@
-#include "protocol/flow.h"
+#include "protocol/outbound_flow.h"
 
 #include <fmt/format.h>
 
@@ -16,7 +16,7 @@ constexpr Duration kUnusedLife = 5s;
 
 }  // namespace
 
-Flow::Flow(Context& context, const Address& peer, SessionId id, std::function<void()> on_unused)
+OutboundFlow::OutboundFlow(Context& context, const Address& peer, SessionId id, std::function<void()> on_unused)
     : context_(context),
       peer_(peer),
       totals_{.peer = peer},
@@ -29,7 +29,7 @@ Flow::Flow(Context& context, const Address& peer, SessionId id, std::function<vo
   dial_.set_now();
 }
 
-FlowStatistics Flow::statistics() const {
+FlowStatistics OutboundFlow::statistics() const {
   FlowStatistics statistics = totals_;
   if (session_) session_->describe(statistics);
   if (!session_ || session_->unanswered_for() > StreamEnd::kStallAfter / 2) statistics.activity = FlowActivity::stalled;
@@ -37,7 +37,7 @@ FlowStatistics Flow::statistics() const {
 }
 
 // A listener that still knows the session ignores this Hello, so a slow or cut path costs no session.
-void Flow::dial() {
+void OutboundFlow::dial() {
   const Duration patience = session_ ? kRedialAfter - session_->unanswered_for() : Duration{};
   if (patience == kRedialAfter) return;
   if (patience > Duration{}) return dial_.set(context_.clock.now() + patience);
@@ -46,7 +46,7 @@ void Flow::dial() {
   dial_interval_ = std::min(2 * dial_interval_, kLongestDialInterval);
 }
 
-bool Flow::on_greeting(const Greeting& greeting) {
+bool OutboundFlow::on_greeting(const Greeting& greeting) {
   if (greeting.dialler_nonce != hello_.dialler_nonce) return false;
   if (greeting.kind == kind::kChallenge) {
     if (std::exchange(hello_.token, greeting.token) != greeting.token) greet();
@@ -65,7 +65,7 @@ bool Flow::on_greeting(const Greeting& greeting) {
   return true;
 }
 
-bool Flow::on_reply(ByteSpan packet, Time arrived) {
+bool OutboundFlow::on_reply(ByteSpan packet, Time arrived) {
   FrameBuffer room;
   const std::optional<ByteSpan> frames = session_ ? session_->open_reply(packet, room) : std::nullopt;
   if (!frames) return false;
@@ -78,7 +78,7 @@ bool Flow::on_reply(ByteSpan packet, Time arrived) {
   return true;
 }
 
-void Flow::on_frame(const Frame& frame) {
+void OutboundFlow::on_frame(const Frame& frame) {
   std::visit(
       [&](const auto& body) {
         if constexpr (requires(Outbox & outbox) { outbox.on_frame(body); }) {
@@ -88,7 +88,7 @@ void Flow::on_frame(const Frame& frame) {
       frame);
 }
 
-Binding Flow::add(Outbox& outbox) {
+Binding OutboundFlow::add(Outbox& outbox) {
   const size_t slot = std::find(outboxes_.begin(), outboxes_.end(), nullptr) - outboxes_.begin();
   if (slot == kMaxStreamsPerPeer) {
     throw Error(ErrorCode::invalid_argument,
@@ -100,22 +100,22 @@ Binding Flow::add(Outbox& outbox) {
   return rebind({static_cast<uint8_t>(slot)});
 }
 
-void Flow::remove(const Outbox& outbox) {
+void OutboundFlow::remove(const Outbox& outbox) {
   outboxes_[outbox.binding().slot] = nullptr;
   while (!outboxes_.empty() && outboxes_.back() == nullptr) outboxes_.pop_back();
   if (outboxes_.empty()) unused_.set(context_.clock.now() + kUnusedLife);
 }
 
-void Flow::on_data_ready() {
+void OutboundFlow::on_data_ready() {
   if (session_) session_->plan();
 }
 
-void Flow::request(const FrameWriter& frames) {
+void OutboundFlow::request(const FrameWriter& frames) {
   if (!session_) return;
   session_->request(frames.bytes());
   dial_.set_by(context_.clock.now() + kRedialAfter);
 }
 
-Duration Flow::reply_time() const { return session_ ? session_->reply_time() : kLongestDialInterval; }
+Duration OutboundFlow::reply_time() const { return session_ ? session_->reply_time() : kLongestDialInterval; }
 
 }  // namespace taketurns

@@ -6,10 +6,10 @@ namespace taketurns {
 
 /// All that an endpoint sends to one address: its streams, and a session that is dialled again whenever the listener
 /// turns out to have forgotten it.
-class Flow {
+class OutboundFlow {
  public:
   /// `on_unused` is called some time after the last stream has closed, and should destroy the flow.
-  Flow(Context& context, const Address& peer, SessionId id, std::function<void()> on_unused);
+  OutboundFlow(Context& context, const Address& peer, SessionId id, std::function<void()> on_unused);
 
   const Address& peer() const { return peer_; }
   BurstPart& burst_part() { return burst_part_; }
