@@ -175,10 +175,11 @@ void Membership::report_silence() {
   }
 }
 
-// Anybody can forge a refusal, so it counts only from within a silence, which nobody can.
+// A refusal can be forged, or date from before the neighbour opened its port. So it counts only once the neighbour has
+// been heard and has then long been silent.
 void Membership::check_refusal(int neighbour, Time silent_since) {
   if (died_[neighbour] || failure_) return;
-  if (was_refused_(options_.members[neighbour], silent_since - kRefusalCheck)) {
+  if (was_refused_(options_.members[neighbour], silent_since + kSilenceBeforeStall)) {
     return hear({News::death, 0, neighbour}, {});
   }
   alarm_.ring_by(transport_.now() + kRefusalCheck);

@@ -53,9 +53,10 @@ class SimulatedJob {
            const auto post = [&transport](std::function<void()> action) {
              transport.call_at(transport.now(), std::move(action));
            };
-           const Lane lane{&transport, 0, post, [this](const Address& peer, Time) {
+           const Lane lane{&transport, 0, post, [this](const Address& peer, Time since) {
                              const std::vector<Address>& all = options_.members;
-                             return refuses(static_cast<int>(std::find(all.begin(), all.end(), peer) - all.begin()));
+                             return since <= last_refusal &&
+                                    refuses(static_cast<int>(std::find(all.begin(), all.end(), peer) - all.begin()));
                            }};
            auto communicator = std::make_shared<Communicator>(std::vector{lane}, options_, [](const Error&) {});
            ranks_[rank] = communicator.get();
@@ -119,6 +120,7 @@ class SimulatedJob {
   double loss = 0;
   std::function<bool(int from, int to)> is_cut = [](int, int) { return false; };
   std::function<bool(int rank)> refuses = [](int) { return false; };
+  Time last_refusal = kNever;
   bool closes_when_done = false;
   std::vector<Numbers> data;
   std::vector<Outcome> outcomes;
@@ -202,6 +204,19 @@ TEST(ClosedPorts, FailOnlyTheCallsThatNeedTheRank) {
   job.barrier();
   job.pass(10ms);
   job.expect_others_name(2, "at");
+}
+
+TEST(ClosedPorts, ARefusalFromBeforeARankCameDoesNotMakeItsPauseADeath) {
+  SimulatedJob job(3);
+  job.refuses = [](int rank) { return rank == 2; };
+  job.last_refusal = job.hosts[0].clock();
+  job.pass(10ms);
+  job.hosts[2].pause();
+  job.all_reduce_except(-1, 10);
+  job.pass(3s);
+  job.hosts[2].resume();
+  job.pass(1s);
+  job.expect_sums(10);
 }
 
 TEST(ClosedPorts, EndALargeMessageAtEitherEnd) {
