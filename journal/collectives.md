@@ -150,8 +150,9 @@ were three ways to hear that:
 | A connected UDP socket that probes a silent rank | Leaves the main socket alone. But hosts send about one such error a second, and the transport's own retries would use up nearly all. |
 | **`IP_RECVERR` on the lanes' sockets** | Kept. The kernel then fails the next send to any peer with the old error, so a failed send is tried twice. |
 
-ICMP can be forged, so it counts only within a silence of 0.8 s. Between namespaces, three ranks named a killed one after
-0.6 to 0.7 s.
+ICMP can be forged, so it counts only after a silence of 0.8 s. At first any refusal within that silence counted, or 50 ms
+before it. The independent check then froze a rank just after it had joined late, and the refusals from before it had
+opened its port had it declared dead. Between namespaces, a killed rank is now named after 0.8 to 1.6 s.
 
 The first design failed the group at once. But a process may end without a goodbye as soon as its own call has succeeded,
 as the children of `multiprocessing` do, while others go on for a while. So the news is flooded, and only a step that
