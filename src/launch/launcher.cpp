@@ -8,8 +8,8 @@
 #include "lab/files.h"
 #include "lab/record.h"
 #include "launch/demand.h"
-#include "launch/progress.h"
-#include "launch/roll_call.h"
+#include "launch/host_roll_call.h"
+#include "launch/progress_line.h"
 #include "launch/software_fabric.h"
 #include "launch/stage.h"
 #include "runtime/transport_clock.h"
@@ -163,12 +163,12 @@ class Launcher {
     outcome.health.machine_busy = busy.share();
     stage.end(real_now() - start, outcome.health);
     if (roll_call_ && roll_call_->is_over() && roll_call_->has_followers()) {
-      for (const Time until = real_now() + RollCall::kLinger; real_now() < until;) wait(until);
+      for (const Time until = real_now() + HostRollCall::kLinger; real_now() < until;) wait(until);
     }
   }
 
   void perform(Stage& stage, Time origin) {
-    Progress progress(scenario_, stage.workers());
+    ProgressLine progress(scenario_, stage.workers());
     const Duration deadline = scenario_.duration + kGracePeriod;
     for (Duration now{}; (now = clock_.now() - origin) < deadline;) {
       const Duration next = stage.play_events(now, [&](const Change& change) { progress.announce(change); });
@@ -235,7 +235,7 @@ class Launcher {
     }
     if (roll_call_) {
       // The logs already allow for the first offset. A host that rejoined measured that afresh, partway through.
-      const RollCall::Offset last = *roll_call_->offset();
+      const HostRollCall::Offset last = *roll_call_->offset();
       const Duration span = last.taken - first_offset_.taken;
       file["rejoined"] = rejoined;
       file["clock_error_seconds"] = to_seconds(std::max(first_offset_.error, last.error));
@@ -255,10 +255,10 @@ class Launcher {
   std::vector<WorkerId> workers_;
   uint64_t run_ = draw_run_number();
   Children children_;
-  std::optional<RollCall> roll_call_;
+  std::optional<HostRollCall> roll_call_;
   Duration unix_start_{};  // When scenario time was zero, to line the record up with what happened outside it.
   Time roll_call_due_{};
-  RollCall::Offset first_offset_;
+  HostRollCall::Offset first_offset_;
 };
 
 }  // namespace

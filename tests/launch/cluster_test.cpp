@@ -3,7 +3,7 @@
 #include <thread>
 
 #include "lab/files.h"
-#include "launch/roll_call.h"
+#include "launch/host_roll_call.h"
 #include "support/temporary_folder.h"
 #include "support/throws_error.h"
 
@@ -75,21 +75,21 @@ class Hosts {
       for (auto& call : calls) call ? call->serve() : Time();
     }
   }
-  void serve_until_all(const std::function<bool(const RollCall&)>& holds) {
+  void serve_until_all(const std::function<bool(const HostRollCall&)>& holds) {
     serve_until(
         [&] { return std::all_of(calls.begin(), calls.end(), [&](auto& call) { return !call || holds(*call); }); });
   }
 
-  std::vector<std::optional<RollCall>> calls;
+  std::vector<std::optional<HostRollCall>> calls;
 
  private:
   UdpSocket reservation_{Address::ipv4(0x7f000001, 0)};
   std::vector<Cluster> clusters_;
 };
 
-bool has_start(const RollCall& call) { return call.start().has_value(); }
+bool has_start(const HostRollCall& call) { return call.start().has_value(); }
 
-TEST(RollCall, AllAgreeOnTheRunAndItsStartAndEndOnlyWhenTheLastHasFinished) {
+TEST(HostRollCall, AllAgreeOnTheRunAndItsStartAndEndOnlyWhenTheLastHasFinished) {
   Hosts hosts(300);  // Three levels under host 0.
   hosts.start_all_but({});
   hosts.serve_until_all(has_start);
@@ -103,21 +103,21 @@ TEST(RollCall, AllAgreeOnTheRunAndItsStartAndEndOnlyWhenTheLastHasFinished) {
   hosts.serve_until([&] { return std::chrono::steady_clock::now() > later; });
   EXPECT_FALSE(hosts.calls[0]->is_over());
   hosts.calls.back()->set_finished(true);
-  hosts.serve_until_all(&RollCall::is_over);
+  hosts.serve_until_all(&HostRollCall::is_over);
 }
 
-TEST(RollCall, EveryHostNamesJustTheMissingEvenIfItsParentIsOne) {
+TEST(HostRollCall, EveryHostNamesJustTheMissingEvenIfItsParentIsOne) {
   Hosts hosts(40);
   hosts.start_all_but({1, 39});
   hosts.serve_until_all(
-      [](const RollCall& call) { return call.describe_missing() == "missing host 1 (h1), host 39 (h39)"; });
+      [](const HostRollCall& call) { return call.describe_missing() == "missing host 1 (h1), host 39 (h39)"; });
   EXPECT_FALSE(hosts.calls[0]->start());
   hosts.start(1);
   hosts.start(39);
   hosts.serve_until_all(has_start);
 }
 
-TEST(RollCall, AHostThatPlaysSomethingElseIsToldAndNamed) {
+TEST(HostRollCall, AHostThatPlaysSomethingElseIsToldAndNamed) {
   Hosts hosts(3);
   hosts.start_all_but({2});
   EXPECT_EQ(hosts.calls[1]->describe_missing(), "no word from host 0 (h0)");
@@ -127,14 +127,14 @@ TEST(RollCall, AHostThatPlaysSomethingElseIsToldAndNamed) {
   EXPECT_THAT(hosts.calls[0]->describe_missing(), AllOf(HasSubstr("host 2 (h2) with another"), Not(HasSubstr("h0"))));
 }
 
-TEST(RollCall, HostsThatBeginTheNextRunWaitForThoseThatLingerInTheLast) {
+TEST(HostRollCall, HostsThatBeginTheNextRunWaitForThoseThatLingerInTheLast) {
   for (const uint64_t next_fingerprint : {1, 2}) {
     Hosts hosts(20);
     hosts.start_all_but({});
     hosts.serve_until_all(has_start);
     const uint64_t last_run = hosts.calls[0]->run();
     for (auto& call : hosts.calls) call->set_finished(true);
-    hosts.serve_until_all(&RollCall::is_over);
+    hosts.serve_until_all(&HostRollCall::is_over);
     for (size_t host = 0; host < 20; ++host) {
       if (host != 1) hosts.start(host, next_fingerprint);
     }
@@ -146,7 +146,7 @@ TEST(RollCall, HostsThatBeginTheNextRunWaitForThoseThatLingerInTheLast) {
   }
 }
 
-TEST(RollCall, AnyHostCanRejoinARunUnderWay) {
+TEST(HostRollCall, AnyHostCanRejoinARunUnderWay) {
   Hosts hosts(3);
   hosts.start_all_but({});
   hosts.serve_until_all(has_start);

@@ -1,4 +1,4 @@
-#include "launch/roll_call.h"
+#include "launch/host_roll_call.h"
 
 #include <fmt/format.h>
 
@@ -33,7 +33,7 @@ bool is_ancestor(HostIndex ancestor, HostIndex host) {
 
 }  // namespace
 
-struct RollCall::Note {
+struct HostRollCall::Note {
   uint64_t magic = kMagic;
   uint64_t fingerprint = 0;
   uint64_t run = 0;
@@ -54,7 +54,7 @@ uint64_t draw_run_number() {
   return number | 1;
 }
 
-RollCall::RollCall(const Cluster& cluster, uint64_t fingerprint, Duration lead)
+HostRollCall::HostRollCall(const Cluster& cluster, uint64_t fingerprint, Duration lead)
     : cluster_(cluster),
       fingerprint_(fingerprint),
       lead_(lead),
@@ -65,7 +65,7 @@ RollCall::RollCall(const Cluster& cluster, uint64_t fingerprint, Duration lead)
   if (cluster.hosts.size() == 1) run_ = draw_run_number();
 }
 
-Time RollCall::serve() {
+Time HostRollCall::serve() {
   constexpr size_t kMostNotesAtOnce = 1000;
   for (size_t count = 0; count < kMostNotesAtOnce; ++count) {
     const auto batch = socket_.receive(room_);
@@ -84,7 +84,7 @@ Time RollCall::serve() {
   return next_report_;
 }
 
-void RollCall::take_report(const Note& note, const ReceivedBatch& batch) {
+void HostRollCall::take_report(const Note& note, const ReceivedBatch& batch) {
   if (is_over_ && note.run != run_) return;  // It has begun the next run, which this host is about to join.
   const bool plays_another = note.fingerprint != fingerprint_;
   if (cluster_.index == 0 && run_ == 0 && !plays_another) {
@@ -103,7 +103,7 @@ void RollCall::take_report(const Note& note, const ReceivedBatch& batch) {
   send(batch.from, answer, present_);
 }
 
-void RollCall::take_answer(const Note& note, const ReceivedBatch& batch) {
+void HostRollCall::take_answer(const Note& note, const ReceivedBatch& batch) {
   if (batch.from != cluster_.hosts[note.from].address) return;
   const bool is_another_run = note.run != 0 && run_ != 0 && note.run != run_;
   if (note.fingerprint != fingerprint_ || is_another_run) {
@@ -124,7 +124,7 @@ void RollCall::take_answer(const Note& note, const ReceivedBatch& batch) {
   is_over_ |= note.is_finished != 0;
 }
 
-void RollCall::report(Time now) {
+void HostRollCall::report(Time now) {
   if (is_over_) return;  // Else the next run's host 0 would take this run for its own.
   HostIndex ancestor = cluster_.index;
   for (Duration silence{}; ancestor != 0 && silence <= now - parent_heard_; silence += kSilence) {
@@ -134,13 +134,13 @@ void RollCall::report(Time now) {
   }
 }
 
-void RollCall::decide(Time now) {
+void HostRollCall::decide(Time now) {
   present_ = present_below(now);
   if (start_ == Time{} && present_.count() >= cluster_.hosts.size()) start_ = now + lead_;
   is_over_ |= is_finished_below();
 }
 
-void RollCall::send(const Address& to, Note note, const Presence& present) {
+void HostRollCall::send(const Address& to, Note note, const Presence& present) {
   note.fingerprint = fingerprint_;
   note.run = run_;
   note.start = start_;
@@ -154,7 +154,7 @@ void RollCall::send(const Address& to, Note note, const Presence& present) {
   socket_.send(to, std::as_bytes(std::span(&note, 1)).first(size), size);
 }
 
-RollCall::Presence RollCall::present_below(Time now) const {
+HostRollCall::Presence HostRollCall::present_below(Time now) const {
   Presence present;
   present[cluster_.index] = is_ready_;
   for (const auto& [host, follower] : followers_) {
@@ -163,7 +163,7 @@ RollCall::Presence RollCall::present_below(Time now) const {
   return present;
 }
 
-bool RollCall::is_finished_below() const {
+bool HostRollCall::is_finished_below() const {
   const size_t end = std::min<size_t>((cluster_.index + 1) * kFanOut + 1, cluster_.hosts.size());
   for (HostIndex child = cluster_.index * kFanOut + 1; child < end; ++child) {
     const auto follower = followers_.find(child);
@@ -172,17 +172,17 @@ bool RollCall::is_finished_below() const {
   return is_finished_;
 }
 
-std::optional<Time> RollCall::start() const {
+std::optional<Time> HostRollCall::start() const {
   return start_ == Time{} ? std::nullopt : std::optional(start_ - offset()->lead);
 }
 
-std::optional<RollCall::Offset> RollCall::offset() const {
+std::optional<HostRollCall::Offset> HostRollCall::offset() const {
   if (cluster_.index != 0 && samples_.size() < kLeastSamples) return std::nullopt;
   const auto by_error = [](const Offset& a, const Offset& b) { return a.error < b.error; };
   return *std::min_element(samples_.begin(), samples_.end(), by_error);
 }
 
-std::string RollCall::describe_missing() const {
+std::string HostRollCall::describe_missing() const {
   if (cluster_.index != 0 && run_ == 0) return "no word from " + cluster_.describe(0);
   std::vector<std::string> missing;
   for (HostIndex host = 0; host < cluster_.hosts.size(); ++host) {

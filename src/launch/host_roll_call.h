@@ -15,11 +15,11 @@
 
 namespace taketurns {
 
-class RollCall {
+class HostRollCall {
  public:
   /// Only hosts with one `fingerprint` hear each other. The start comes `lead` after the last is ready. All times are
   /// the system's monotonic ones. Throws Error(system).
-  RollCall(const Cluster& cluster, uint64_t fingerprint, Duration lead);
+  HostRollCall(const Cluster& cluster, uint64_t fingerprint, Duration lead);
 
   int descriptor() const { return socket_.descriptor(); }
   /// Reads, answers and reports. Returns when it next wants to. Throws Error(incompatible) if an ancestor plays

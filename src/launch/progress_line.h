@@ -7,12 +7,12 @@
 namespace taketurns {
 
 /// On standard error: one line that changes on a terminal, and a line every few seconds elsewhere.
-class Progress {
+class ProgressLine {
  public:
-  Progress(const Scenario& scenario, std::span<const WorkerStatus> workers);
-  Progress(const Progress&) = delete;
-  Progress& operator=(const Progress&) = delete;
-  ~Progress();
+  ProgressLine(const Scenario& scenario, std::span<const WorkerStatus> workers);
+  ProgressLine(const ProgressLine&) = delete;
+  ProgressLine& operator=(const ProgressLine&) = delete;
+  ~ProgressLine();
 
   void show(Duration time);
   void announce(const Change& change);

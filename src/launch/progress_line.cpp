@@ -1,4 +1,4 @@
-#include "launch/progress.h"
+#include "launch/progress_line.h"
 
 #include <fmt/core.h>
 #include <unistd.h>
@@ -24,15 +24,15 @@ std::string targets_of(const Scenario& scenario, const Event& event) {
 
 }  // namespace
 
-Progress::Progress(const Scenario& scenario, std::span<const WorkerStatus> workers)
+ProgressLine::ProgressLine(const Scenario& scenario, std::span<const WorkerStatus> workers)
     : scenario_(scenario),
       workers_(workers),
       is_terminal_(::isatty(STDERR_FILENO) != 0),
       next_line_(std::chrono::steady_clock::now() + (is_terminal_ ? Duration::zero() : kFilePeriod)) {}
 
-Progress::~Progress() { clear_line(); }
+ProgressLine::~ProgressLine() { clear_line(); }
 
-void Progress::show(Duration time) {
+void ProgressLine::show(Duration time) {
   const Time now = std::chrono::steady_clock::now();
   if (now < next_line_) return;
   next_line_ = now + (is_terminal_ ? kTerminalPeriod : kFilePeriod);
@@ -53,7 +53,7 @@ void Progress::show(Duration time) {
   std::fputs((is_terminal_ ? line : line + "\n").c_str(), stderr);
 }
 
-void Progress::announce(const Change& change) {
+void ProgressLine::announce(const Change& change) {
   const Event& event = scenario_.events[change.event];
   clear_line();
   std::fputs(fmt::format("{:6.1f} s: {}{} of {}\n", to_seconds(change.at), change.begins ? "" : "end of the ",
@@ -62,7 +62,7 @@ void Progress::announce(const Change& change) {
              stderr);
 }
 
-void Progress::clear_line() const {
+void ProgressLine::clear_line() const {
   if (is_terminal_) std::fputs("\r\033[K", stderr);
 }
 
