@@ -30,7 +30,10 @@ CHECKS: dict[str, Callable[[Rig], None]] = {
     "ephemeral": streams.check_ephemeral,
     "full-speed": streams.check_full_speed,
     "spoiled-packets": streams.check_spoiled_packets,
+    "crowded-datagrams": streams.check_crowded_datagrams,
     "collectives": collectives.check,
+    "closed-ports": collectives.check_closed_ports,
+    "late-joiner": collectives.check_late_joiner,
     "changes": changes.check,
     "timing": streams.check_timing,
     "long-outages": streams.check_long_outages,
@@ -40,8 +43,8 @@ CHECKS: dict[str, Callable[[Rig], None]] = {
 QUIET = {"timing", "long-outages", "outages.toml", "overlapping-faults.toml"}
 
 
-def run(name: str, program: Path, folder: Path, seed: int, seconds: float, judge: Path | None) -> bool:
-    rig = Rig(program, folder / name, f"{seed}/{name}", seconds, judge)
+def run(name: str, programs: list[Path], folder: Path, seed: int, seconds: float, judge: Path | None) -> bool:
+    rig = Rig(programs, folder / name, f"{seed}/{name}", seconds, judge)
     try:
         CHECKS[name](rig)
     finally:
@@ -59,6 +62,7 @@ def run(name: str, program: Path, folder: Path, seed: int, seconds: float, judge
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--program", type=Path, default=Path("build/taketurns"))
+    parser.add_argument("--older", type=Path, help="another build, which half of all ends of streams then start as")
     parser.add_argument("--seconds", type=float, default=150, help="how long to go on starting faults, in all")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 30))
     parser.add_argument("--only", nargs="+", choices=CHECKS, default=list(CHECKS))
@@ -67,10 +71,11 @@ def main() -> int:
     folder = Path(tempfile.mkdtemp(prefix="taketurns-independent-"))
     print(f"seed {arguments.seed}", flush=True)
     phases = [names for quiet in (True, False) if (names := [n for n in arguments.only if (n in QUIET) == quiet])]
+    programs = [program.resolve() for program in (arguments.program, arguments.older) if program]
     passed = True
     for names in phases:
         with ProcessPoolExecutor(len(names)) as pool:
-            shared = (arguments.program.resolve(), folder, arguments.seed, arguments.seconds / len(phases))
+            shared = (programs, folder, arguments.seed, arguments.seconds / len(phases))
             results = [pool.submit(run, name, *shared, arguments.judge) for name in names]
             passed &= sum(not each.result() for each in results) == 0
     if passed:

@@ -4,11 +4,18 @@ import contextlib
 import functools
 import itertools
 import time
+from pathlib import Path
 
 from relay import Relay
 from rig import Rig, events, free_address, freeze, kill, thaw, wait_for
 
 TIMEOUT, SILENCE = 8, 3
+
+
+def moves(rig: Rig, log: Path, ranks: int) -> bool:
+    before = len(events(log, "result"))
+    moving = wait_for(lambda: len(events(log, "result")) > before + 10 * ranks, 20)
+    return rig.expect(moving, f"a healthy group stopped: {events(log, 'failed')}")
 
 
 def trial(rig: Rig, how: str, listens: list[str], members: list[str]) -> None:
@@ -19,9 +26,7 @@ def trial(rig: Rig, how: str, listens: list[str], members: list[str]) -> None:
     start = functools.partial(rig.start_client, "rank_client.py", log, timeout=TIMEOUT, silence=SILENCE, **plan)
     ranks = [start(rank=rank) for rank in range(len(members))]
     for _ in range(3):
-        before = len(events(log, "result"))
-        moving = wait_for(lambda n=before: len(events(log, "result")) > n + 10 * len(ranks), 20)  # type: ignore[misc]
-        if not rig.expect(moving, f"a healthy group stopped: {events(log, 'failed')}"):
+        if not moves(rig, log, len(ranks)):
             return
         frozen = draw.choice(ranks)
         freeze(frozen)
@@ -43,11 +48,16 @@ def trial(rig: Rig, how: str, listens: list[str], members: list[str]) -> None:
     if how == "freeze":
         thaw(ranks[victim])
         rig.expect(wait_for(lambda: ranks[victim].poll() == 0, TIMEOUT + 5), "a woken rank hangs or crashes")
+    judge(rig, log)
+    rig.counts[how] += 1
+
+
+def judge(rig: Rig, log: Path) -> None:
     rig.close()
     for result in events(log, "result"):
         rig.expect(result["right"], f"WRONG result: {result}")
         rig.counts.update(results=1, bytes=result["size"])
-    rig.counts.update(["groups", how])
+    rig.counts["groups"] += 1
 
 
 def check(rig: Rig) -> None:
@@ -59,3 +69,60 @@ def check(rig: Rig) -> None:
             if rig.counts["groups"] % 2:
                 members = [relays.enter_context(Relay(listen, rig.seed, harm=0.01)).address for listen in listens]
             trial(rig, how, listens, members)
+
+
+def check_closed_ports(rig: Rig) -> None:
+    """A rank that starts late, so that its port is closed at first, or is frozen, lives. A killed one is soon named."""
+    draw = rig.random
+    while rig.running():
+        log = rig.folder / f"{rig.counts['groups']}.log"
+        members = [free_address() for _ in range(draw.choice([2, 3, 4, 6]))]
+        plan = {"members": members, "listens": members, "lanes": draw.choice([1, 3]), "mtu": draw.choice([0, 1500])}
+        start = functools.partial(rig.start_client, "rank_client.py", log, timeout=40, silence=30, sends=True, **plan)
+        late = draw.randrange(len(members))
+        ranks = {rank: start(rank=rank) for rank in range(len(members)) if rank != late}
+        time.sleep(draw.uniform(1, 3))
+        ranks[late] = start(rank=late)
+        for frozen in ([ranks[late]], draw.sample(list(ranks.values()), draw.choice([1, 2]))):
+            time.sleep(draw.uniform(0, 0.8))
+            for child in frozen:
+                freeze(child)
+            time.sleep(draw.uniform(1.5, 3.5))
+            for child in frozen:
+                thaw(child)
+            rig.counts["long freeze"] += 1
+            if not moves(rig, log, len(members)):
+                return
+        victim = draw.randrange(len(members))
+        if draw.random() < 0.3:
+            freeze(ranks[victim])
+            time.sleep(1.5)
+        rig.expect(not events(log, "failed"), f"a living rank was given up: {events(log, 'failed')}")
+        kill(ranks.pop(victim))
+        struck = time.monotonic()
+        wait_for(lambda r=ranks: all(rank.poll() == 0 for rank in r.values()), 35)  # type: ignore[misc]
+        failures = events(log, "failed")
+        rig.expect(len(failures) == len(ranks), f"{len(failures)} of {len(ranks)} ranks saw the kill")
+        for failure in failures:
+            rig.expect(f"rank {victim} at {members[victim]} is dead" in failure["text"], f"kill of {victim}: {failure}")
+            rig.measure("failure after a kill, with a silence of 30 s", failure["at"] - struck, 2)
+        judge(rig, log)
+
+
+def check_late_joiner(rig: Rig) -> None:
+    """Refusals from before a rank opened its port say nothing about a freeze that begins just after it joins."""
+    while rig.running():
+        log = rig.folder / f"{rig.counts['groups']}.log"
+        members = [free_address() for _ in range(4)]
+        plan = {"members": members, "listens": members, "lanes": 1, "mtu": 0, "timeout": 40, "silence": 30}
+        for rank in range(3):
+            rig.start_client("rank_client.py", log, rank=rank, **plan)
+        time.sleep(rig.random.uniform(0.1, 0.6))
+        late = rig.start_client("rank_client.py", log, rank=3, **plan)
+        rig.expect(wait_for(functools.partial(events, log, "result"), 20), "no start")
+        freeze(late)
+        time.sleep(1.3)
+        thaw(late)
+        if rig.expect(not events(log, "failed"), f"a living rank was given up: {events(log, 'failed')[:1]}"):
+            moves(rig, log, len(members))
+        judge(rig, log)

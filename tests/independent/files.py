@@ -32,7 +32,7 @@ class Transfer:
 
     def start(self, end: str, listen: str | None = None) -> Child:
         draw = self.rig.random
-        command: list[object] = [self.rig.program, end, "--key", self.rig.key, "--state", self.state[end]]
+        command: list[object] = [self.rig.any_version(), end, "--key", self.rig.key, "--state", self.state[end]]
         if end == "send":
             burst, every = draw.choice([("64MB", "400ms"), ("16MB", "100ms"), ("333333B", "3ms")])
             to = self.relay.targets[0] if self.direct else self.relay.address

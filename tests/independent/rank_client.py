@@ -25,8 +25,16 @@ def play(group: taketurns.Group, step: int) -> tuple[str, int, bool]:
     inputs = [pool[offset : offset + block * ranks] for offset in draw.sample(range(1 << 20), ranks)]
     my_blocks = [part[rank * block : (rank + 1) * block] for part in inputs]
     data = bytearray(inputs[rank])
-    kind = draw.choice(["all_reduce", "all_reduce", "broadcast", "all_gather", "all_to_all", "reduce_scatter"])
-    if kind == "all_reduce":
+    kinds = ["all_reduce", "all_reduce", "broadcast", "all_gather", "all_to_all", "reduce_scatter"]
+    kind = draw.choice(kinds + ["send"] * 3 * plan.get("sends", False))
+    if kind == "send":
+        size = min(len(data), draw.choice([len(data), draw.randrange(1, 300_000)]))
+        sending = group.send(inputs[rank][:size], (rank + 1) % ranks, step, wait=False)
+        data = bytearray(size)
+        group.receive(data, (rank - 1) % ranks, step)
+        sending.wait()
+        wanted = inputs[rank - 1][:size]
+    elif kind == "all_reduce":
         group.all_reduce(data, "sum")
         wanted = total(inputs)
     elif kind == "broadcast":

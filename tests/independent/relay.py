@@ -9,11 +9,13 @@ import select
 import socket
 import struct
 import time
+from collections import Counter
 from multiprocessing.connection import Connection
 
 from rig import free_address
 
 UDP_SEGMENT, UDP_GRO = 103, 104
+DATA, BULK, DATA_OVERHEAD = 0x40, 8, 33
 Place = tuple[str, int]
 
 
@@ -36,6 +38,7 @@ class Relay:
     def __init__(self, target: str, seed: str, harm: float = 0) -> None:
         self.address = free_address()
         self.targets, self.cut, self.harm = [target], "none", harm
+        self.seen: Counter[str] = Counter()  # As of the last apply().
         self._orders, theirs = multiprocessing.Pipe()
         self._process = multiprocessing.get_context("fork").Process(
             target=serve, args=(self.address, theirs, seed, os.getpid()), daemon=True
@@ -46,7 +49,8 @@ class Relay:
     def apply(self, new_ports: bool = False) -> float:
         """Returns when it took effect. With `new_ports`, senders seem to move, as behind a NAT that restarts."""
         self._orders.send(([place(target) for target in self.targets], self.cut, self.harm, new_ports))
-        return float(self._orders.recv())
+        when, self.seen = self._orders.recv()
+        return float(when)
 
     def __enter__(self) -> "Relay":
         return self
@@ -75,12 +79,22 @@ def harmed(data: bytes, harm: float, draw: random.Random) -> list[tuple[float, b
     return [(0, data)]
 
 
+def features(datagram: bytes) -> list[str]:
+    """From the first header, by docs/protocol.md: evidence that a check reached what it aims at."""
+    if len(datagram) < DATA_OVERHEAD or not datagram[0] & DATA:
+        return []
+    length, offset = struct.unpack_from("<II", datagram, 9)
+    shared = any(datagram[DATA_OVERHEAD + length - offset :][:1])
+    return ["shared datagrams"] * shared + ["bulk-cipher datagrams"] * bool(datagram[0] & BULK)
+
+
 def serve(address: str, orders: Connection, seed: str, parent: int) -> None:
     draw = random.Random(seed)
     front = open_socket(address)
     backs: dict[Place, socket.socket] = {}
     clients: dict[socket.socket, Place] = {}
     held: list[tuple[float, float, socket.socket, Place, bytes, int]] = []
+    seen: Counter[str] = Counter()
     targets, cut, harm, _ = [], "both", 0.0, False
 
     def forward(through: socket.socket, to: Place, data: bytes, stride: int) -> None:
@@ -99,7 +113,7 @@ def serve(address: str, orders: Connection, seed: str, parent: int) -> None:
                     for back in clients:
                         back.close()
                     backs, clients = {}, {}
-                orders.send(time.monotonic())
+                orders.send((time.monotonic(), seen))
                 continue
             for _ in range(32):
                 try:
@@ -107,6 +121,7 @@ def serve(address: str, orders: Connection, seed: str, parent: int) -> None:
                 except OSError:
                     break
                 stride = struct.unpack("i", control[0][2])[0] if control else 0
+                seen.update(features(data[: stride or None]))
                 if ready is front and source not in backs:
                     backs[source] = open_socket("127.0.0.1:0")
                     clients[backs[source]] = source

@@ -19,8 +19,10 @@ Child = subprocess.Popen[bytes]
 
 
 class Rig:
-    def __init__(self, program: Path, folder: Path, seed: str, seconds: float, judge: Path | None) -> None:
-        self.program, self.folder, self.seed, self.judge = program, folder, seed, judge
+    def __init__(self, programs: list[Path], folder: Path, seed: str, seconds: float, judge: Path | None) -> None:
+        self.programs, self.folder, self.seed, self.judge = programs, folder, seed, judge
+        self.program = programs[0]
+        self.versions = random.Random(f"{seed}/versions")
         self.random = random.Random(seed)
         self.counts: Counter[str] = Counter()
         self.worst: dict[str, float] = {}
@@ -29,7 +31,7 @@ class Rig:
         folder.mkdir()
         self.key = folder / "key"
         self.key.touch(0o600)
-        self.key.write_bytes(subprocess.check_output([program, "keygen"]))
+        self.key.write_bytes(subprocess.check_output([programs[-1], "keygen"]))
         self.deadline = time.monotonic() + seconds
 
     def running(self) -> bool:
@@ -44,17 +46,23 @@ class Rig:
         self.worst[name] = max(self.worst.get(name, 0), round(seconds, 3))
         self.expect(seconds <= limit, f"{name}: {seconds:.3f} s, over {limit} s")
 
-    def start(self, command: Sequence[object], log: Path) -> Child:
+    def any_version(self) -> Path:
+        program = self.versions.choice(self.programs)
+        if len(self.programs) > 1:
+            self.counts["newer starts" if program == self.program else "older starts"] += 1
+        return program
+
+    def start(self, command: Sequence[object], log: Path, version: Path | None = None) -> Child:
         """The child's output is added to `log`, and its errors to LOG.err."""
-        environment = os.environ | {"PYTHONPATH": str(self.program.parent / "python")}
+        environment = os.environ | {"PYTHONPATH": str((version or self.program).parent / "python")}
         with log.open("ab") as out, log.with_suffix(".err").open("ab") as err:
             guarded = ["setpriv", "--pdeathsig", "KILL", *map(str, command)]
             self.children.append(subprocess.Popen(guarded, stdout=out, stderr=err, env=environment))
         return self.children[-1]
 
-    def start_client(self, script: str, log: Path, **plan: object) -> Child:
+    def start_client(self, script: str, log: Path, version: Path | None = None, **plan: object) -> Child:
         plan = {"key": str(self.key), "seed": self.seed} | plan
-        return self.start([sys.executable, Path(__file__).with_name(script), json.dumps(plan)], log)
+        return self.start([sys.executable, Path(__file__).with_name(script), json.dumps(plan)], log, version)
 
     def close(self) -> None:
         for child in self.children:

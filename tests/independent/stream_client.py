@@ -28,7 +28,7 @@ opened: dict[int, taketurns.Sender | taketurns.Receiver] = {}
 
 
 def payload(stream: int, number: int) -> memoryview:
-    offset, size = content.extent(stream, number, plan["largest"])
+    offset, size = content.extent(stream, number, plan["largest"], plan["volleys"])
     return pool[offset : offset + size]
 
 
@@ -42,6 +42,25 @@ def seek(sender: taketurns.Sender, stream: int) -> None:
             sender.seek(wanted._replace(digest=digest))
 
 
+def send_volley(sender: taketurns.Sender, stream: int) -> None:
+    """Nothing comes between the calls, so that they share packets, or make quick round trips."""
+    first = sender.queued.messages
+    end = first + random.randrange(1, 200)
+    if plan["totals"]:
+        end = min(end, plan["totals"][stream])
+    volley = [payload(stream, number) for number in range(first, end)]
+    note("queued", stream=stream, number=end - 1, acked=sender.acknowledged.messages)
+    round_trips = not durable and random.random() < 0.1
+    for data in volley:
+        sender.send(data)
+        if round_trips:
+            sender.flush()
+    if durable:  # A flush would wait for ever while a restarted sender is behind the receiver's commit.
+        time.sleep(0.02)
+    elif random.random() < 0.2:
+        sender.flush()
+
+
 def send(stream: int) -> None:
     sender = opened[stream] = endpoint.open_sender(plan["peer"], f"s{stream}", queue_limit=64 << 20, **options)
     reused = bytearray(plan["largest"] if plan["kind"] == "ephemeral" else 0)
@@ -51,6 +70,9 @@ def send(stream: int) -> None:
             if plan["totals"] and number >= plan["totals"][stream]:
                 sender.finish()
                 break
+            if plan["volleys"]:
+                send_volley(sender, stream)
+                continue
             data = payload(stream, number)
             note("queued", stream=stream, number=number, acked=sender.acknowledged.messages)
             if reused and number % 8 == 7:  # The transport must have let go of it by the time that flush returns.

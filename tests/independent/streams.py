@@ -26,6 +26,7 @@ class Pair:
         (self.folder / "ledgers").mkdir(parents=True)
         self.direct = plan.pop("direct", False)
         self.plan = {"timeout": 30, "pause": 0, "totals": None, "mtu": rig.random.choice([1500, 9000, 0])} | plan
+        self.plan.setdefault("volleys", False)
         self.plan |= {"kind": kind, "streams": streams, "largest": largest, "ledgers": str(self.folder / "ledgers")}
         self.lost: list[list[Event]] = [[] for _ in range(streams)]
         self.ends = {end: self.start(end) for end in ENDS}
@@ -35,6 +36,7 @@ class Pair:
         return self.rig.start_client(
             "stream_client.py",
             self.folder / f"{end}.log",
+            self.rig.any_version(),
             state=None if self.kind == "ephemeral" else str(self.folder / end),
             listen=self.relay.targets[0] if end == "recv" else free_address(),
             peer=peer if end == "send" else None,
@@ -76,7 +78,8 @@ class Pair:
             for entry in self.lost[stream] + got:
                 count, _, _, ended = entry["end"]
                 first[count] = min(first.get(count, entry["at"]), entry["at"])
-                offset, size = (0, 0) if ended else content.extent(stream, count - 1, self.largest)
+                extent = content.extent(stream, count - 1, self.largest, bool(self.plan["volleys"]))
+                offset, size = (0, 0) if ended else extent
                 sent = (size, zlib.crc32(pool(rig.seed)[offset : offset + size]))
                 rig.expect((entry["size"], entry["crc"]) == sent, f"{name}: message {count - 1} is CORRUPT")
                 true_end = isinstance(totals, list) and count == totals[stream] + 1
@@ -140,13 +143,14 @@ class Pair:
         self.rig.expect(wait_for(lambda: all(map(self.settled, ENDS)), 40), f"{self.kind} streams hang")
 
 
-def storm(rig: Rig, kind: str, shapes: list[tuple[int, int]]) -> None:
+def storm(rig: Rig, kind: str, shapes: list[tuple[int, int]], volleys: bool = False) -> None:
     for streams, largest in itertools.cycle(shapes):
         if not rig.running():
             return
         with Relay(free_address(), rig.seed, harm=0.002) as relay:
             pause = streams / 2000
-            pair = Pair(rig, relay, kind, streams, largest, pause=pause, direct=rig.random.random() < 0.3)
+            direct = rig.random.random() < 0.3
+            pair = Pair(rig, relay, kind, streams, largest, pause=pause, volleys=volleys, direct=direct)
             until = time.monotonic() + 10
             while rig.running() and time.monotonic() < until:
                 if rig.random.random() < 0.8:
@@ -163,6 +167,7 @@ def storm(rig: Rig, kind: str, shapes: list[tuple[int, int]]) -> None:
                 rig.counts[failure["error"]] += 1
             pair.judge(complete=True)
             rig.counts["streams"] += streams
+            rig.counts.update(relay.seen)
 
 
 def check_saved_cursor(rig: Rig) -> None:
@@ -239,6 +244,29 @@ def check_spoiled_packets(rig: Rig) -> None:
             rig.expect(pair.moves(10), "no data")
             rig.expect(not pair.log("send", "failed") + pair.log("recv", "failed"), "a stream failed")
             pair.judge(complete=False)
+
+
+def check_crowded_datagrams(rig: Rig) -> None:
+    """Volleys of tiny messages with large ones among them, so that one datagram holds many packets and both ciphers."""
+    durable_until = (time.monotonic() + rig.deadline) / 2
+    deadline, rig.deadline = rig.deadline, durable_until
+    storm(rig, "cursor", [(1, 300_000), (4, 30_000)], volleys=True)
+    rig.deadline = deadline
+    while rig.running():
+        with Relay(free_address(), rig.seed, harm=0.03) as relay:
+            pair = Pair(rig, relay, "ephemeral", rig.random.choice([1, 3]), 100_000, volleys=True)
+            for _ in range(20):
+                rig.expect(pair.moves(10), "volleys stopped")
+                time.sleep(rig.random.uniform(0, 0.2))
+                victim = pair.ends[rig.random.choice(ENDS)]
+                freeze(victim)
+                time.sleep(rig.random.choice([0.002, 0.02, 0.2]))
+                thaw(victim)
+                rig.counts["freeze"] += 1
+            rig.expect(not pair.log("send", "failed") + pair.log("recv", "failed"), "a stream failed")
+            pair.judge(complete=False)
+            relay.apply()
+            rig.counts.update(relay.seen)
 
 
 def check_timing(rig: Rig) -> None:
