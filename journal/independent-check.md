@@ -75,3 +75,51 @@ manual now says so, and `files` accepts that refusal only at the very offset of 
 The same harness, unchanged, was run twice more. On `1b0cea7` all 13 checks passed; so did 100,000 seeds of the fault search, and
 1,002 SIGKILLs and SIGSTOPs of `send` and `recv`. On `a3d8dc7`, after a tidying that left simulated records unchanged, 12 passed
 and **the replay miss above recurred**: one burst of 486, at 1.61x (`--seed 648300083`). That makes two real runs in five.
+
+## After the second cipher, shared datagrams and the new law
+
+The promises were listed afresh. Four things were new and unchecked, and each now has a check. The relay counts shared and
+bulk-cipher datagrams from their headers, to show that they were reached. All runs had 8 cores, shared with other work.
+
+| Promise | Check | Count | Result |
+| --- | --- | --- | --- |
+| Promises 1 and 2, as in the first table | The whole check, on `995757d` (seed 203335571) and `abfc915` (95702581) | 5.6 GB of files, 146,882 durable messages, 51 timed outages; stalled in 0.86 s and data in 103 ms at worst | Kept |
+| The same when tiny and large messages share datagrams | `crowded-datagrams`: volleys of up to 200 calls, up to 18% of batches harmed | 332,249 messages, 346 freezes, 48 restarts | Kept |
+| State written by `6138068` resumes, and the two versions talk | `--older PROGRAM`: each start of an end is of either version | 8 files of 700 MB over 211 starts; 444,328 messages | Kept |
+| A killed rank is named in a second or two, and sends of every size are right | `closed-ports`, with a silence of 30 s | 19 kills; 0.82 s at worst | Kept |
+| A late or frozen rank is not taken for dead | `late-joiner`, `closed-ports`, `collectives` | Since the fix: 90 late joiners, and 78 other freezes | **Fault 5** |
+| Both bounds hold through outages | Both scenarios | See below | **Miss 6** |
+
+5. **A living rank was declared dead. Fixed in `abfc915`.** A refusal from before a rank had opened its port was counted
+   toward a silence that began just after it joined. The unchanged `collectives` check met it once in 5 groups. `late-joiner`
+   then hit 3 groups of 6, against none of 10 on `6138068`. The simulated tests had missed it.
+6. **The new law misses the replay bound more often just after a repair. Open at `abfc915`.** In the simulator, over seeds 1
+   to 40 of `outages.toml`, one burst is over in each of seeds 4, 26 and 35 (1.62x, 1.93x and 1.57x). `6138068` has none, and
+   1.32x at worst. Neither misses in 10 seeds of `overlapping-faults.toml`. The equal-share bound held in every run below too.
+
+   | Real runs | Bursts over the replay bound, where the run trusted its machine | Where it did not |
+   | --- | --- | --- |
+   | `outages.toml` | 3 (1.64x at worst, with every core busy), and 0 | 4 and 5, beside 1 and 1 for `6138068` at the same time |
+   | `overlapping-faults.toml` | 0 | 5 |
+
+A group whose ranks are of both versions is refused on joining, with `incompatible` (2 tries). So `--older` leaves groups alone.
+
+Three more runs failed through the harness's own faults. In two, the first draft of the volleys called `flush` on a restarted
+sender that was behind the receiver's commit, which waits for ever, as [the promises](../docs/promises.md) say. In one, a
+rank could not bind a port from the ephemeral range, so ports now come from below it. All were repeated with the same seeds.
+
+Still not checked here: power cuts, several machines, IPv6, ICMP that is rate-limited or filtered, the C and PyTorch
+interfaces, and promise 4. Shared-memory trunks and the barrier's bypass are met only as far as the two scenarios use them.
+
+### Changes to tests, reviewed
+
+The placement test's limit on a host's workers is **not as strict everywhere**:
+
+| Hosts | 8 | 64 | 256 | 1,000 |
+| --- | --- | --- | --- | --- |
+| Old limit | 488 | 61 | 16 | 4 |
+| New limit | 413 | 52 | 22 | 4 |
+
+It is justified. If 100 of 256 hosts serve only a trunk port, some other must take 20 workers, and that placement was
+measured to be better (a slowdown of 1.094 against 1.159). But the test grants those hosts without asserting that ports have
+them to themselves. No other assertion since `6138068` is weaker, and the random outages have become stricter.

@@ -1,5 +1,6 @@
 """What every check needs: a folder, child processes, their logs, and a tally."""
 
+import contextlib
 import json
 import os
 import random
@@ -96,10 +97,12 @@ def wait_for(condition: Callable[[], object], seconds: float) -> bool:
 
 
 def free_address() -> str:
-    """On a loopback address of its own, so that nothing else takes it while its owner is dead."""
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
-        probe.bind((f"127.93.{random.randrange(256)}.{random.randrange(1, 255)}", 0))
-        return "{}:{}".format(*probe.getsockname())
+    """A loopback address of its own, below the ephemeral ports, so that nothing takes it while its owner is dead."""
+    for _ in range(100):
+        with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe, contextlib.suppress(OSError):
+            probe.bind((f"127.93.{random.randrange(256)}.{random.randrange(1, 255)}", random.randrange(10_000, 32_000)))
+            return "{}:{}".format(*probe.getsockname())
+    raise OSError("no free port on 127.93.0.0/16")
 
 
 def replace_folder(folder: Path, source: Path | None) -> None:
