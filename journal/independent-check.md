@@ -84,7 +84,7 @@ bulk-cipher datagrams from their headers, to show that they were reached. All ru
 | Promise | Check | Count | Result |
 | --- | --- | --- | --- |
 | Promises 1 and 2, as in the first table | The whole check, on `995757d` (seed 203335571) and `abfc915` (95702581) | 5.6 GB of files, 146,882 durable messages, 51 timed outages; stalled in 0.86 s and data in 103 ms at worst | Kept |
-| The same when tiny and large messages share datagrams | `crowded-datagrams`: volleys of up to 200 calls, up to 18% of batches harmed | 332,249 messages, 346 freezes, 48 restarts | Kept |
+| The same when tiny and large messages share datagrams | `crowded-datagrams`: volleys of up to 200 calls, up to 18% of batches harmed | 332,249 messages, 346 freezes, 45 restarts | Kept |
 | State written by `6138068` resumes, and the two versions talk | `--older PROGRAM`: each start of an end is of either version | 8 files of 700 MB over 211 starts; 444,328 messages | Kept |
 | A killed rank is named in a second or two, and sends of every size are right | `closed-ports`, with a silence of 30 s | 19 kills; 0.82 s at worst | Kept |
 | A late or frozen rank is not taken for dead | `late-joiner`, `closed-ports`, `collectives` | Since the fix: 90 late joiners, and 78 other freezes | **Fault 5** |
