@@ -71,6 +71,10 @@ The rounds cost 0.01 of slowdown and no breaches. What adds breaches is a proces
 woke over 5 ms late between 7 and 24 times. A real-time class removed those, but needs root, took 30% more CPU, and would let an
 overloaded run freeze the machine. A larger `--slow` is the remedy.
 
+The flatter law showed the same on mixed-cluster: 69 bursts over the replay bound in real time, with 1% of the workers' timers
+0.9 ms late, and none at `--slow 2` or in `sim`. The first run was still called `trusted`, so that verdict is too lenient for the bounds.
+On relaunch, one run in four had 23 breaches, those looked at all within 0.2 s, with prompt switches and late workers. The others had 0 or 1.
+
 ## Tried without enough gain
 
 - **A spinning process on every core,** so that no virtual core halts and waits for the hypervisor: 1.079 to 1.089, against 1.075 to 1.086.
