@@ -98,7 +98,7 @@ With random starts the three-link job takes a median of 12 iterations to fall in
 costs little elsewhere. But with it three tests of the guard against strangers failed, which shows how thin their margins are. We kept
 0.55 and did not look for a nearby value that happens to pass.
 
-That guard is not free either. With it on, hard has 682 late bursts for 437, and overload has some in 4 runs of 12, for none. Most are
+That guard is not free either. With it on, hard has about 700 late bursts for 437, and overload has some in 4 runs of 12, for none. Most are
 in a run's first iterations, when a starved job cannot yet know who starves it.
 
 `fair` shares the loop and the response to loss. It now parts jobs sooner by itself: 1.09 on rack-scale for 1.23, and 1.21 on four-jobs

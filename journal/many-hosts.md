@@ -73,6 +73,7 @@ hosts uneven (420 workers against 378).
 | 256 | `--slow 24`, `fair`, and the 1.159 above | f158f04 |
 | 256, 1,000 | `--slow 16` at 1.094, and `--slow 40` | f158f04 with the placement of fd57bf2 |
 | 64, another set | `--slow 12` at 1.129, and faults at `--slow 16` | f2d1349 with a late draft of the revised law and guard, and 2 bends of jitter discounted |
+| 64, a third set | `--slow 12` at 1.096 with 2 bursts over replay, and `--slow 16` at 1.071. The law before held at 12 (1.071), and a draft gave 1.129 there, with a network stall of a second | 995757d |
 | simulated | the table of large clusters | e47ec37 |
 
 The draft of the revised law was more sensitive to jitter: 1.085 against 1.067 in the 300 us case of [the delay floor](delay-floor.md).
