@@ -47,11 +47,8 @@ void PriceController::update_tolerance() {
     guard_.on_burst();
   }
   const auto burst = flow_.settings.policy == Policy::taketurns ? flow_.bursts.progress(flow_.part) : std::nullopt;
-  solo_.reset();
-  if (burst) {
-    urgency_.follow(*burst);
-    solo_ = urgency_.solo_time(*burst);
-  }
+  takes_turns_ = burst.has_value();
+  if (burst) urgency_.follow(*burst);
   const double room = losses_.room();
   tolerance_ = budget_ * room * (burst ? urgency_.tolerance(*burst, room) : kFairTolerance);
 }
@@ -70,7 +67,7 @@ void PriceController::on_resume(Time /*now*/, Duration /*pause*/) {
 // Enough for the full rate on an empty path. A burst must earn more, or many that start together would overflow the
 // buffer before any had heard of it.
 void PriceController::restart_window(double queue) {
-  const double delay = fixed_delay_ + queue + budget_ * (solo_ ? kFirstQueue : kFairTolerance);
+  const double delay = fixed_delay_ + queue + budget_ * (takes_turns_ ? kFirstQueue : kFairTolerance);
   first_window_ = flow_.full_rate() * std::exp(-losses_.penalty()) * from_seconds(delay);
   earned_window_ = {};
 }
@@ -127,11 +124,11 @@ void PriceController::on_found(Time sent) { losses_.on_found(sent); }
 
 int PriceController::busy_flows() const { return std::max(flow_.bursts.busy_flows(), 1); }
 
-double PriceController::exponent() const { return solo_ ? kExponent : 1; }
+double PriceController::exponent() const { return takes_turns_ ? kExponent : 1; }
 
 double PriceController::share() const {
   const double above = std::log(price_ / tolerance_);
-  const double steeper = solo_ ? (kFarExponent - kExponent) * std::max(0.0, above - kFarAbove) : 0;
+  const double steeper = takes_turns_ ? (kFarExponent - kExponent) * std::max(0.0, above - kFarAbove) : 0;
   return std::min(1.0, std::exp(-exponent() * above - steeper - losses_.penalty()));
 }
 

@@ -37,7 +37,7 @@ class PriceController final : public Controller {
   Urgency urgency_;
   LossResponse losses_;
   StarvationGuard guard_;
-  std::optional<Duration> solo_;  // Of the present burst, if the flow is taking turns.
+  bool takes_turns_ = false;  // Or shares fairly, as it must while its burst's size is unknown.
   uint64_t burst_number_ = 0;
   double tolerance_ = 0;
 

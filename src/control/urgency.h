@@ -14,12 +14,12 @@ class Urgency {
   /// For each sample of the path's delay.
   void follow(const BurstProgress& burst);
 
-  /// The burst's time at the flow's full rate.
-  Duration solo_time(const BurstProgress& burst) const;
   /// In queue budgets. `room` is below 1 where the buffer keeps overflowing.
   double tolerance(const BurstProgress& burst, double room) const;
 
  private:
+  /// The burst's time at the flow's full rate.
+  Duration solo_time(const BurstProgress& burst) const;
   double time_scale(const BurstProgress& burst) const;
 
   FlowView flow_;
