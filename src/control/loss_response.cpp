@@ -31,17 +31,23 @@ constexpr double kOverflowBursts = 2;
 constexpr double kLightOverflow = 0.002;
 constexpr double kShrinking = 0.38;
 
+// An average that faded for ever would end among the denormal numbers, which some processors are slow with.
+void blend(double& average, double sample, double memory) {
+  constexpr double kNegligible = 1e-30;
+  average += (sample - average) / memory;
+  if (average < kNegligible) average = 0;
+}
+
 }  // namespace
 
 LossResponse::LossResponse(const FlowView& flow) : flow_(flow), spoiled_(kFirstSpoiled) {}
 
 void LossResponse::count(double queue, bool lost) {
   const double sample = lost ? 1 : 0;
-  lost_ += (sample - lost_) / kLossMemory;
+  blend(lost_, sample, kLossMemory);
   longest_queue_ = std::max(longest_queue_, queue);
-  if (queue <= std::min(kEmptyQueue, kEmptyPart * longest_queue_)) spoiled_ += (sample - spoiled_) / kSpoiledMemory;
-  overflowed_ += ((shows_overflow(queue) ? sample : 0) - overflowed_) /
-                 std::max(kOverflowMemory, kOverflowBursts * burst_packets_);
+  if (queue <= std::min(kEmptyQueue, kEmptyPart * longest_queue_)) blend(spoiled_, sample, kSpoiledMemory);
+  blend(overflowed_, shows_overflow(queue) ? sample : 0, std::max(kOverflowMemory, kOverflowBursts * burst_packets_));
 }
 
 bool LossResponse::shows_overflow(double queue) const {
@@ -50,12 +56,11 @@ bool LossResponse::shows_overflow(double queue) const {
 
 void LossResponse::on_received(double queue) { count(queue, false); }
 
-bool LossResponse::on_lost(double queue, Time sent, Time now) {
+void LossResponse::on_lost(double queue, Time sent, Time now) {
   count(queue, true);
-  if (!round_.on_lost(sent, now)) return false;
+  if (!round_.on_lost(sent, now)) return;
   penalty_before_cut_ = penalty_;
   if (shows_overflow(queue)) penalty_ = std::min(penalty_ + kLossPenalty, kMostPenalty);
-  return true;
 }
 
 void LossResponse::on_found(Time sent) {

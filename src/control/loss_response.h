@@ -12,8 +12,7 @@ class LossResponse {
 
   /// For these two, `queue` is the queueing delay in budgets.
   void on_received(double queue);
-  /// True for the first loss of a round trip.
-  bool on_lost(double queue, Time sent, Time now);
+  void on_lost(double queue, Time sent, Time now);
   void on_found(Time sent);
   void on_round_trips(double count);
   void on_pause();

@@ -13,7 +13,7 @@ class Losses : public testing::Test {
   void carry(int period, double queue) {
     for (int packet = 1; packet <= 20'000; ++packet) {
       now_ += 1ms;
-      packet % period == 0 ? void(response_.on_lost(queue, now_, now_)) : response_.on_received(queue);
+      packet % period == 0 ? response_.on_lost(queue, now_, now_) : response_.on_received(queue);
     }
   }
 
