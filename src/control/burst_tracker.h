@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "control/burst_learner.h"
 #include "control/burst_part.h"
 #include "control/job_progress.h"
@@ -36,7 +38,8 @@ class BurstTracker {
 
   /// A flow has begun, or ceased, to have bulk data waiting or in flight.
   void on_flow_busy(bool busy) { busy_flows_ += busy ? 1 : -1; }
-  int busy_flows() const { return busy_flows_; }
+  /// How many share the NIC: at least one, since the flow that asks may not be counted yet.
+  int busy_flows() const { return std::max(busy_flows_, 1); }
 
   /// What to tell senders of the job's progress. Nothing between bursts.
   std::optional<Rumour> rumour(Time now) const;

@@ -74,7 +74,7 @@ void PriceController::restart_window(double queue) {
 
 // The flows of one endpoint share its NIC, and so its first window.
 Bytes PriceController::window_limit() const {
-  return first_window_ * (1.0 / std::min(busy_flows(), kMostFirstWindowParts)) + earned_window_;
+  return first_window_ * (1.0 / std::min(flow_.bursts.busy_flows(), kMostFirstWindowParts)) + earned_window_;
 }
 
 void PriceController::on_received(Bytes size, Time /*sent*/) {
@@ -122,8 +122,6 @@ void PriceController::on_lost(Time sent, Time now) {
 
 void PriceController::on_found(Time sent) { losses_.on_found(sent); }
 
-int PriceController::busy_flows() const { return std::max(flow_.bursts.busy_flows(), 1); }
-
 double PriceController::exponent() const { return takes_turns_ ? kExponent : 1; }
 
 double PriceController::share() const {
@@ -137,7 +135,7 @@ Allowance PriceController::allowance(Time /*now*/) {
   const double coming = forecast_ + fixed_delay_;
   const Rate full = flow_.full_rate();
   const Rate granted = full * share();
-  const Rate claimed = full * guard_.claim(coming) / busy_flows();
+  const Rate claimed = full * guard_.claim(coming) / flow_.bursts.busy_flows();
   const Bytes window =
       std::max(std::min(granted * from_seconds(expected), window_limit()), claimed * from_seconds(coming));
   return {.window = guard_.is_silent() ? Bytes() : window + Bytes(1),

@@ -28,7 +28,6 @@ class PriceController final : public Controller {
   void follow_queue(double queue, double round_trips);
   void restart_window(double queue);
   Bytes window_limit() const;
-  int busy_flows() const;
   double exponent() const;
   double share() const;
 

@@ -78,7 +78,7 @@ void StarvationGuard::count_starvation(Duration elapsed) {
   if (burst_.claiming) return;
   const std::optional<BurstProgress> burst = flow_.bursts.progress();
   if (!burst) return;
-  const int flows = std::max(flow_.bursts.busy_flows(), 1);
+  const int flows = flow_.bursts.busy_flows();
   const double budget = to_seconds(flow_.settings.queue_budget);
   const double solo = to_seconds(burst->size / flow_.path_rate());
   burst_.is_short |= solo / flows < kShortTransfer * budget;
@@ -124,7 +124,7 @@ void StarvationGuard::learn(RollCall::Answer answer) {
 void StarvationGuard::on_lost() {
   if (!burst_.claiming) return;
   const double packet = flow_.packet / (flow_.full_rate() * flow_.settings.queue_budget);
-  window_ = std::max(window_ - kCutPerLoss * packet * std::max(flow_.bursts.busy_flows(), 1), kLeastWindow);
+  window_ = std::max(window_ - kCutPerLoss * packet * flow_.bursts.busy_flows(), kLeastWindow);
 }
 
 double StarvationGuard::claim(double round_trip) const {

@@ -29,14 +29,12 @@ CoreKeeper::CoreKeeper(const Scenario& scenario, const Placement& placement, Hos
                        double slow)
     : scenario_(scenario),
       placement_(placement),
+      workers_(placement.workers_on(host)),
       part_cores_(plan.parts),
       worker_cores_(plan.workers.size()),
       period_(from_seconds(
           std::max(kIterationsPerPeriod * to_seconds(longest_iteration(scenario)), kShortestPeriodSeconds / slow))) {
-  for (WorkerId id = 0; id < plan.workers.size(); ++id) {
-    worker_cores_[id] = plan.workers[id];
-    if (placement.hosts[id] == host) workers_.push_back(id);
-  }
+  for (WorkerId id = 0; id < plan.workers.size(); ++id) worker_cores_[id] = plan.workers[id];
 }
 
 void CoreKeeper::tend(Duration now) {

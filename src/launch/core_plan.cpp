@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <cmath>
 #include <numbers>
-#include <numeric>
 
 #include "launch/demand.h"
 
@@ -22,11 +21,12 @@ size_t least(const auto& amounts) { return std::min_element(amounts.begin(), amo
 class Planner {
  public:
   Planner(const Scenario& scenario, const Placement& placement, HostIndex host, size_t cores)
-      : scenario_(scenario), placement_(placement), host_(host), load_(cores), wished_(cores) {
-    for (WorkerId id = 0; id < scenario.workers.size(); ++id) {
-      if (placement.hosts[id] == host) workers_.push_back(id);
-    }
-  }
+      : scenario_(scenario),
+        placement_(placement),
+        host_(host),
+        workers_(placement.workers_on(host)),
+        load_(cores),
+        wished_(cores) {}
 
   std::optional<CorePlan> plan() {
     const size_t cores = load_.size();
@@ -50,9 +50,7 @@ class Planner {
     for (LinkId link = 0; link < scenario_.links.size(); ++link) own[placement_.owners[link]] += demand_.ports[link];
     std::vector<double> family = own;
     for (const WorkerId id : workers_) family[part_of(id)] += demand_.workers[id];
-    std::vector<PartId> parts(own.size());
-    std::iota(parts.begin(), parts.end(), 0);
-    std::erase_if(parts, [&](PartId part) { return placement_.parts[part].host != host_; });
+    std::vector<PartId> parts = placement_.parts_on(host_);
     std::stable_sort(parts.begin(), parts.end(), [&](PartId a, PartId b) { return own[a] > own[b]; });
     for (const PartId part : parts) level_ += family[part] / static_cast<double>(load_.size());
     std::vector<std::pair<double, double>> costs(load_.size());

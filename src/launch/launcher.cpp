@@ -51,9 +51,7 @@ class Launcher {
         cluster_(options.cluster.hosts_file.empty() ? std::nullopt : std::optional(Cluster::load(options.cluster))),
         hosts_(cluster_ ? cluster_->hosts.size() : 1),
         placement_(place(scenario, hosts_, options.slow)) {
-    for (WorkerId worker = 0; worker < scenario.workers.size(); ++worker) {
-      if (placement_.hosts[worker] == options.cluster.index) workers_.push_back(worker);
-    }
+    workers_ = placement_.workers_on(options.cluster.index);
   }
 
   RunOutcome run() {

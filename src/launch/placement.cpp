@@ -99,6 +99,22 @@ std::vector<size_t> share_out(const Scenario& scenario, const std::vector<Piece>
 
 }  // namespace
 
+std::vector<PartId> Placement::parts_on(HostIndex host) const {
+  std::vector<PartId> found;
+  for (PartId part = 0; part < parts.size(); ++part) {
+    if (parts[part].host == host) found.push_back(part);
+  }
+  return found;
+}
+
+std::vector<WorkerId> Placement::workers_on(HostIndex host) const {
+  std::vector<WorkerId> found;
+  for (WorkerId worker = 0; worker < hosts.size(); ++worker) {
+    if (hosts[worker] == host) found.push_back(worker);
+  }
+  return found;
+}
+
 Placement place(const Scenario& scenario, size_t hosts, double slow) {
   const std::vector<Piece> pieces = list_pieces(scenario, hosts > 1);
   const std::vector<size_t> cuts = share_out(scenario, pieces, hosts);

@@ -22,6 +22,9 @@ struct Placement {
   /// By LinkId. Both of a worker's links belong to one part, on the worker's host, so only bundles cross the network.
   std::vector<PartId> owners;
   std::vector<HostIndex> hosts;  ///< By WorkerId.
+
+  std::vector<PartId> parts_on(HostIndex host) const;
+  std::vector<WorkerId> workers_on(HostIndex host) const;
 };
 
 /// Gives the hosts equal work, keeps traffic between them low, and splits any switch that would keep a core busy.

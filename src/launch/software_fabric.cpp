@@ -12,14 +12,6 @@ namespace {
 
 const Address kAnyLoopbackPort = Address::ipv4(0x7f000001, 0);
 
-std::vector<PartId> parts_on(const Placement& placement, HostIndex host) {
-  std::vector<PartId> parts;
-  for (PartId part = 0; part < placement.parts.size(); ++part) {
-    if (placement.parts[part].host == host) parts.push_back(part);
-  }
-  return parts;
-}
-
 /// `first` has the port of the host's roll call.
 Address trunk_address(Address first, const Part& part, const Cluster& cluster) {
   const size_t needed = part.number_on_host + 2;
@@ -46,7 +38,7 @@ SoftwareFabric::SoftwareFabric(const Scenario& scenario, const Placement& placem
       run_(run),
       slow_(slow),
       reservation_(kAnyLoopbackPort),
-      parts_(parts_on(placement, cluster != nullptr ? cluster->index : 0)),
+      parts_(placement.parts_on(cluster != nullptr ? cluster->index : 0)),
       local_trunks_(scenario, placement.owners, parts_),
       tallies_(parts_.size()),
       link_samples_(scenario.trunk_count() * (scenario.duration / link_sample_interval(scenario))) {
