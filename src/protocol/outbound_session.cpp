@@ -34,7 +34,8 @@ OutboundSession::OutboundSession(Context& context, const Address& peer, const Gr
       packet_size_(std::min(chosen_or(context.settings.mtu, [&] { return context.platform.network.mtu_toward(peer); }),
                             Bytes(kMaxBatchBytes + 28))),
       path_(nic_rate_, packet_size_.current()),
-      controller_(make_controller({context.settings, nic_rate_, packet_size_.current(), path_, context.bursts, part})),
+      view_{context.settings, nic_rate_, packet_size_.current(), path_, context.bursts, part},
+      controller_(make_controller(view_)),
       probes_(context.clock, path_, context.settings.queue_budget),
       sizer_(context.clock, context.settings.queue_budget),
       timer_(context.clock, [this] { on_timer(); }),
@@ -170,14 +171,8 @@ void OutboundSession::plan() {
 // trip. So they would pace themselves ever after. What fits one window goes at once, unless the flow is yielding. So
 // does a turn, for which the receiver has set its buffer aside.
 bool OutboundSession::needs_no_pacing() const {
-  if (context_.settings.nic_rate > Rate() || allowance_.rate < std::min(nic_rate_, context_.bursts.rate().ceiling()))
-    return false;
-  if (has_turn_) return true;
-  Bytes unreceived;
-  for (Outbox* outbox : outboxes_) {
-    if (outbox != nullptr) unreceived += outbox->queue().unreceived();
-  }
-  return unreceived <= window();
+  if (context_.settings.nic_rate > Rate() || allowance_.rate < view_.full_rate()) return false;
+  return has_turn_ || view_.part.backlog <= window();
 }
 
 Time OutboundSession::bulk_allowed_at() const {

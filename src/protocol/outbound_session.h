@@ -66,6 +66,7 @@ class OutboundSession final : private Nic::User, private LossRecovery::Observer 
   BatchWriter writer_;
   PacketSize packet_size_;
   PathDelay path_;
+  const FlowView view_;
   std::unique_ptr<Controller> controller_;
   Allowance allowance_;
   Pacer pacer_;
