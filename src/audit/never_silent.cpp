@@ -36,6 +36,10 @@ class SilenceCheck {
     for (const WorkerLog& log : run.logs) {
       if (!log.empty()) last_entry_ = std::max(last_entry_, log.back().time);
     }
+    for (const Event& event : run.scenario.events) {
+      if (event.action == Action::pause && event.until) pauses_.push_back(&event);
+    }
+    std::sort(pauses_.begin(), pauses_.end(), [](const Event* a, const Event* b) { return a->until < b->until; });
   }
 
   Verdict run() {
@@ -61,24 +65,28 @@ class SilenceCheck {
            });
   }
 
-  /// A switch that wakes from a pause sends on what it held, so the silence begins later than the outage.
-  bool old_packets_arrive(Duration from, Duration to) const {
-    return std::any_of(run_.scenario.events.begin(), run_.scenario.events.end(), [&](const Event& event) {
-      return event.action == Action::pause && !event.switches.empty() && from < end_of(event) && end_of(event) <= to;
-    });
+  /// A switch that wakes from a pause sends on what it held, and a peer answers what had reached it before the outage.
+  /// The silence then begins anew.
+  Duration stall_due(const FlowHistory& history, Duration outage) const {
+    Duration due = outage + kStallDeadline;
+    for (const Event* pause : pauses_) {
+      const bool holds_packets =
+          !pause->switches.empty() || hits_worker(*pause, history.source()) || hits_worker(*pause, history.target());
+      if (holds_packets && outage < end_of(*pause) && end_of(*pause) <= due) due = end_of(*pause) + kStallDeadline;
+    }
+    return due;
   }
 
   void check_stalls(const FlowHistory& history, WorkerId worker, const std::vector<const LogEntry*>& end) {
     for (const Event& event : run_.scenario.events) {
-      const Duration due = event.at + kStallDeadline;
+      const Duration due = stall_due(history, event.at);
       if (!is_total(event) || due >= std::min(end_of(event), last_entry_)) continue;
       if (!takes_down(run_.scenario, event, *history.job, *history.flow) || was_down(worker, event.at, due)) continue;
-      if (old_packets_arrive(event.at, due)) continue;
       ++stalls_due_;
       if (!showed_flowing(end, due)) continue;
       add_breach(verdict_, history.describe(due, fmt::format("{} still showed a flowing stream, {} into a {}",
                                                              run_.scenario.workers[worker].name,
-                                                             to_string(kStallDeadline), to_string(event.action))));
+                                                             to_string(due - event.at), to_string(event.action))));
     }
   }
 
@@ -106,6 +114,7 @@ class SilenceCheck {
 
   const Run& run_;
   Verdict verdict_{.promise = "Failures show", .outcome = Verdict::Outcome::kept};
+  std::vector<const Event*> pauses_;  // In the order that they end.
   Duration last_entry_{};
   size_t stalls_due_ = 0;
   size_t flows_ = 0;

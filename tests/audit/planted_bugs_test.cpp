@@ -198,6 +198,29 @@ TEST(PlantedBug, AStallIsHidden) {
   EXPECT_THAT(play(true).promises[1].breaches, Contains(HasSubstr("job0/1 still showed a flowing stream")));
 }
 
+// The acks' way stays whole, so the receiver wakes and answers packets from before the sender's way was cut.
+TEST(PlantedBug, AStallIsDueLaterWhenAPausedPeerAnswersOldPackets) {
+  const Scenario scenario = parse_scenario(R"(duration = "5s"
+[fabric]
+nic = "80Mbit"
+leaf_spine = { racks = 3, spines = 2, uplink = "80Mbit" }
+[[job]]
+name = "job0"
+pattern = "ring"
+workers = ["rack2", "rack1"]
+compute = "90ms"
+burst = "100KB"
+)" + event("pause", R"(workers = ["job0/0"])", "500ms", "1400ms") +
+                                               event("kill", R"(switches = ["spine1"])", "1s", "3s"),
+                                           "test.toml");
+  taketurns::Run run = sim::play(scenario).run;
+  EXPECT_THAT(audit_of(run).promises[1].breaches, testing::IsEmpty());
+  std::erase_if(run.logs[1], [](const LogEntry& entry) {
+    return entry.kind == LogKind::sender_stalled && entry.time > std::chrono::seconds(2);
+  });
+  EXPECT_THAT(audit_of(run).promises[1].breaches, Contains(HasSubstr("flowing stream, 2.15s into a kill")));
+}
+
 /// Faults that are easier to plant in the logs of a sound run than in the transport.
 class DoctoredLogs : public testing::Test {
  protected:
