@@ -1,25 +1,32 @@
 #!/usr/bin/python3
-"""Checks the promises about faults from outside, on real processes. See journal/independent-check.md.
+"""Checks the promises from outside, on real processes. See journal/independent-check.md.
 
-It needs the Python module that the build puts beside the program. The timing and scenario checks need a quiet machine.
+It needs the library and the Python module that the build puts beside the program; tests/independent/run sees to all
+that. The timing and scenario checks need a quiet machine.
 """
 
 import argparse
 import functools
+import os
 import random
 import shutil
 import sys
 import tempfile
+import traceback
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import changes
+import churn
 import collectives
 import files
+import pytorch
+import refusals
 import runs
 import streams
-from rig import Rig
+import syncs
+from rig import Rig, Tools
 
 HERE = Path(__file__).resolve().parent
 CHECKS: dict[str, Callable[[Rig], None]] = {
@@ -34,26 +41,40 @@ CHECKS: dict[str, Callable[[Rig], None]] = {
     "collectives": collectives.check,
     "closed-ports": collectives.check_closed_ports,
     "late-joiner": collectives.check_late_joiner,
+    "partitions": collectives.check_partitions,
     "changes": changes.check,
+    "syncs": syncs.check,
+    "refusals": refusals.check,
+    "simulated-churn": functools.partial(runs.check_churn, "sim", churn.SHAPES, 6, 400),
+    "real-churn": functools.partial(runs.check_churn, "run", ["one link"], 3, 800),
+    "slow-receiver": refusals.check_slow_receiver,
+    "pytorch": pytorch.check,
     "timing": streams.check_timing,
     "long-outages": streams.check_long_outages,
     "outages.toml": functools.partial(runs.check, HERE.parents[1] / "scenarios/outages.toml"),
     "overlapping-faults.toml": functools.partial(runs.check, HERE / "overlapping-faults.toml"),
 }
-QUIET = {"timing", "long-outages", "outages.toml", "overlapping-faults.toml"}
+QUIET = {"timing", "long-outages", "outages.toml", "overlapping-faults.toml", "real-churn", "slow-receiver", "pytorch"}
+THROUGH_C = ["saved-cursor", "own-cursor", "seekable", "ephemeral", "refusals", "timing", "collectives", "partitions"]
+NAMES = [*CHECKS, *(f"c-{name}" for name in THROUGH_C)]
 
 
-def run(name: str, programs: list[Path], folder: Path, seed: int, seconds: float, judge: Path | None) -> bool:
-    rig = Rig(programs, folder / name, f"{seed}/{name}", seconds, judge)
+def run(name: str, tools: Tools, folder: Path, seed: int, seconds: float) -> bool:
+    rig = Rig(tools, folder / name, f"{seed}/{name}", seconds)
+    rig.through_c = name.startswith("c-")
     try:
-        CHECKS[name](rig)
+        CHECKS[name.removeprefix("c-")](rig)
+    except Exception:
+        rig.faults.append(f"the check itself failed: {traceback.format_exc()}")
     finally:
         rig.close()
     lines = [f"{name}: {'FAILED' if rig.faults else 'ok'}"]
     lines += ["  " + ", ".join(f"{what} {count:,}" for what, count in sorted(rig.counts.items()))]
     lines += [f"  worst {what}: {value} s" for what, value in sorted(rig.worst.items())]
+    lines += [f"  {note}" for note in rig.notes]
     lines += [f"  FAULT {fault}" for fault in rig.faults[:8]]
-    print("\n".join(lines), flush=True)
+    lines += [f"  and {len(rig.faults) - 8} more faults"] * (len(rig.faults) > 8)
+    print("\n".join(line for line in lines if line.strip()), flush=True)
     if not rig.faults:
         shutil.rmtree(rig.folder)
     return not rig.faults
@@ -63,21 +84,28 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--program", type=Path, default=Path("build/taketurns"))
     parser.add_argument("--older", type=Path, help="another build, which half of all ends of streams then start as")
-    parser.add_argument("--seconds", type=float, default=150, help="how long to go on starting faults, in all")
+    parser.add_argument("--seconds", type=float, default=75, help="how long each check goes on starting faults")
+    parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 2), help="checks at a time")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 30))
-    parser.add_argument("--only", nargs="+", choices=CHECKS, default=list(CHECKS))
+    parser.add_argument("--only", nargs="+", choices=NAMES, default=NAMES)
+    parser.add_argument("--torch-python", type=Path, help="an interpreter that has PyTorch and this build's wheel")
     parser.add_argument("--judge", type=Path, help="run as JUDGE SCENARIO DIR, it prints figures in place of the run's")
     arguments = parser.parse_args()
+    programs = [program.resolve() for program in (arguments.program, arguments.older) if program]
+    tools = Tools(programs, arguments.judge, arguments.torch_python)
+    lacking = {"pytorch": not tools.torch_python and "--torch-python", "syncs": not shutil.which("strace") and "strace"}
+    left_out = [name for name in arguments.only if lacking.get(name)]
+    chosen = [name for name in arguments.only if name not in left_out]
     folder = Path(tempfile.mkdtemp(prefix="taketurns-independent-"))
     print(f"seed {arguments.seed}", flush=True)
-    phases = [names for quiet in (True, False) if (names := [n for n in arguments.only if (n in QUIET) == quiet])]
-    programs = [program.resolve() for program in (arguments.program, arguments.older) if program]
     passed = True
-    for names in phases:
-        with ProcessPoolExecutor(len(names)) as pool:
-            shared = (programs, folder, arguments.seed, arguments.seconds / len(phases))
-            results = [pool.submit(run, name, *shared, arguments.judge) for name in names]
+    for quiet in (True, False):
+        with ProcessPoolExecutor(arguments.jobs) as pool:
+            names = [name for name in chosen if (name.removeprefix("c-") in QUIET) == quiet]
+            results = [pool.submit(run, name, tools, folder, arguments.seed, arguments.seconds) for name in names]
             passed &= sum(not each.result() for each in results) == 0
+    for name in left_out:
+        print(f"{name}: NOT RUN, since it needs {lacking[name]}")
     if passed:
         folder.rmdir()
     else:

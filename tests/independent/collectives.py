@@ -126,3 +126,43 @@ def check_late_joiner(rig: Rig) -> None:
         if rig.expect(not events(log, "failed"), f"a living rank was given up: {events(log, 'failed')[:1]}"):
             moves(rig, log, len(members))
         judge(rig, log)
+
+
+def partition(rig: Rig, relays: list[Relay]) -> None:
+    log = rig.folder / f"{rig.counts['groups']}.log"
+    listens = [relay.targets[0] for relay in relays]
+    plan = {"members": [relay.address for relay in relays], "listens": listens, "lanes": 1, "mtu": 0, "sends": True}
+    start = functools.partial(rig.start_client, "rank_client.py", log, timeout=TIMEOUT, silence=SILENCE, **plan)
+    ranks = [start(rank=rank) for rank in range(len(relays))]
+
+    def cut_off(victim: int | None) -> float:
+        for rank, relay in enumerate(relays):
+            relay.cut = "both" if rank == victim else "none"
+            relay.shunned = [] if victim is None else [listens[victim]]
+        return max(relay.apply() for relay in relays)
+
+    for _ in range(2):
+        if not moves(rig, log, len(ranks)):
+            return
+        cut_off(rig.random.randrange(len(ranks)))
+        time.sleep(rig.random.choice([0.2, 1.2]))
+        cut_off(None)
+        rig.counts["short cut"] += 1
+    if not moves(rig, log, len(ranks)):
+        return
+    victim = rig.random.randrange(len(ranks))
+    struck = cut_off(victim)
+    rig.expect(wait_for(lambda: all(rank.poll() == 0 for rank in ranks), TIMEOUT + 5), "ranks hang or crash")
+    for failure in events(log, "failed"):
+        named = failure["rank"] == victim or f"rank {victim} at {relays[victim].address} is dead" in failure["text"]
+        rig.expect(named, f"cutting off rank {victim} gave {failure}")
+        rig.measure(f"failure after a cut, with a silence of {SILENCE} s", failure["at"] - struck, TIMEOUT)
+    judge(rig, log)
+
+
+def check_partitions(rig: Rig) -> None:
+    """A rank that is cut off for a moment is waited for. One that stays so fails, and all the others name it."""
+    while rig.running():
+        with contextlib.ExitStack() as stack:
+            size = rig.random.choice([2, 3, 4, 5])
+            partition(rig, [stack.enter_context(Relay(free_address(), rig.seed, harm=0.002)) for _ in range(size)])

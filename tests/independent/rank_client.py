@@ -8,6 +8,7 @@ from typing import Any
 
 import content
 import taketurns
+from interface import api
 from rig import note
 
 plan: dict[str, Any] = json.loads(sys.argv[1])
@@ -54,9 +55,9 @@ def play(group: taketurns.Group, step: int) -> tuple[str, int, bool]:
 
 
 def main() -> None:
-    key = taketurns.Key.from_file(plan["key"])
-    endpoint = taketurns.GroupEndpoint(key, plan["listens"][rank], lanes=plan["lanes"], mtu=plan["mtu"])
-    with taketurns.Group(endpoint, rank, plan["members"], timeout=plan["timeout"], silence=plan["silence"]) as group:
+    key = api.Key.from_file(plan["key"])
+    endpoint = api.GroupEndpoint(key, plan["listens"][rank], lanes=plan["lanes"], mtu=plan["mtu"])
+    with api.Group(endpoint, rank, plan["members"], timeout=plan["timeout"], silence=plan["silence"]) as group:
         try:
             for step in itertools.count():
                 kind, size, right = play(group, step)

@@ -33,11 +33,13 @@ def open_socket(address: str) -> socket.socket:
 
 
 class Relay:
-    """Set `targets`, `cut` (none, out, back or both) and `harm` (the chance of each harm), then call apply()."""
+    """Set `targets`, `cut` (none, out, back or both), `harm` (the chance of each harm) and `shunned` (the addresses
+    of senders that are cut off both ways), then call apply()."""
 
     def __init__(self, target: str, seed: str, harm: float = 0) -> None:
         self.address = free_address()
         self.targets, self.cut, self.harm = [target], "none", harm
+        self.shunned: list[str] = []
         self.seen: Counter[str] = Counter()  # As of the last apply().
         self._orders, theirs = multiprocessing.Pipe()
         self._process = multiprocessing.get_context("fork").Process(
@@ -48,7 +50,8 @@ class Relay:
 
     def apply(self, new_ports: bool = False) -> float:
         """Returns when it took effect. With `new_ports`, senders seem to move, as behind a NAT that restarts."""
-        self._orders.send(([place(target) for target in self.targets], self.cut, self.harm, new_ports))
+        targets, shunned = list(map(place, self.targets)), list(map(place, self.shunned))
+        self._orders.send((targets, shunned, self.cut, self.harm, new_ports))
         when, self.seen = self._orders.recv()
         return float(when)
 
@@ -95,10 +98,12 @@ def serve(address: str, orders: Connection, seed: str, parent: int) -> None:
     clients: dict[socket.socket, Place] = {}
     held: list[tuple[float, float, socket.socket, Place, bytes, int]] = []
     seen: Counter[str] = Counter()
-    targets, cut, harm, _ = [], "both", 0.0, False
+    targets: list[Place] = []
+    shunned: list[Place] = []
+    cut, harm = "both", 0.0
 
     def forward(through: socket.socket, to: Place, data: bytes, stride: int) -> None:
-        if cut in ("both", "back" if through is front else "out"):
+        if cut in ("both", "back" if through is front else "out") or clients.get(through, to) in shunned:
             return
         control = [(socket.SOL_UDP, UDP_SEGMENT, struct.pack("H", stride))] if 0 < stride < len(data) else []
         with contextlib.suppress(OSError):
@@ -108,7 +113,7 @@ def serve(address: str, orders: Connection, seed: str, parent: int) -> None:
         wait = min(0.5, max(0, held[0][0] - time.monotonic())) if held else 0.5
         for ready in select.select([front, *clients, orders], [], [], wait)[0]:
             if not isinstance(ready, socket.socket):
-                targets, cut, harm, new_ports = orders.recv()
+                targets, shunned, cut, harm, new_ports = orders.recv()
                 if new_ports:
                     for back in clients:
                         back.close()

@@ -13,30 +13,41 @@ import time
 from collections import Counter
 from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 Event = dict[str, Any]
 Child = subprocess.Popen[bytes]
 
 
+class Tools(NamedTuple):
+    programs: list[Path]  # The one under test, and perhaps an older one.
+    judge: Path | None
+    torch_python: Path | None
+
+
 class Rig:
-    def __init__(self, programs: list[Path], folder: Path, seed: str, seconds: float, judge: Path | None) -> None:
-        self.programs, self.folder, self.seed, self.judge = programs, folder, seed, judge
-        self.program = programs[0]
+    def __init__(self, tools: Tools, folder: Path, seed: str, seconds: float) -> None:
+        self.tools, self.folder, self.seed = tools, folder, seed
+        self.programs, self.program = tools.programs, tools.programs[0]
+        self.through_c = False
         self.versions = random.Random(f"{seed}/versions")
         self.random = random.Random(seed)
         self.counts: Counter[str] = Counter()
         self.worst: dict[str, float] = {}
         self.faults: list[str] = []
+        self.notes: list[str] = []
         self.children: list[Child] = []
         folder.mkdir()
         self.key = folder / "key"
         self.key.touch(0o600)
-        self.key.write_bytes(subprocess.check_output([programs[-1], "keygen"]))
+        self.key.write_bytes(subprocess.check_output([self.programs[-1], "keygen"]))
         self.deadline = time.monotonic() + seconds
 
+    def has_time(self) -> bool:
+        return time.monotonic() < self.deadline
+
     def running(self) -> bool:
-        return time.monotonic() < self.deadline and not self.faults
+        return self.has_time() and not self.faults
 
     def expect(self, holds: bool, fault: str) -> bool:
         if not holds:
@@ -53,17 +64,24 @@ class Rig:
             self.counts["newer starts" if program == self.program else "older starts"] += 1
         return program
 
-    def start(self, command: Sequence[object], log: Path, version: Path | None = None) -> Child:
+    def start(self, command: Sequence[object], log: Path, **environment: str) -> Child:
         """The child's output is added to `log`, and its errors to LOG.err."""
-        environment = os.environ | {"PYTHONPATH": str((version or self.program).parent / "python")}
         with log.open("ab") as out, log.with_suffix(".err").open("ab") as err:
             guarded = ["setpriv", "--pdeathsig", "KILL", *map(str, command)]
-            self.children.append(subprocess.Popen(guarded, stdout=out, stderr=err, env=environment))
+            self.children.append(subprocess.Popen(guarded, stdout=out, stderr=err, env=os.environ | environment))
         return self.children[-1]
 
-    def start_client(self, script: str, log: Path, version: Path | None = None, **plan: object) -> Child:
-        plan = {"key": str(self.key), "seed": self.seed} | plan
-        return self.start([sys.executable, Path(__file__).with_name(script), json.dumps(plan)], log, version)
+    def start_client(self, script: str, log: Path, version: Path | None = None, /, **plan: object) -> Child:
+        build = (version or self.program).parent
+        library = {"TAKETURNS_LIBRARY": str(build / "libtaketurns.so")} if self.through_c else {}
+        return self.start([sys.executable, *self.script(script, plan)], log, PYTHONPATH=f"{build}/python", **library)
+
+    def start_torch_client(self, log: Path, /, **plan: object) -> Child:
+        """Its interpreter has the wheel installed."""
+        return self.start([self.tools.torch_python, *self.script("torch_client.py", plan)], log, PYTHONPATH="")
+
+    def script(self, name: str, plan: dict[str, object]) -> list[object]:
+        return [Path(__file__).with_name(name), json.dumps({"key": str(self.key), "seed": self.seed} | plan)]
 
     def close(self) -> None:
         for child in self.children:

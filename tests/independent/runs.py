@@ -1,4 +1,4 @@
-"""`taketurns run` on a scenario with events, judged from its record."""
+"""`taketurns run` and `sim` on scenarios with events, judged from their records."""
 
 import csv
 import itertools
@@ -6,34 +6,77 @@ import json
 import subprocess
 import tomllib
 from pathlib import Path
+from typing import Any
 
+import churn
 from rig import Rig, wait_for
 
+Figures = dict[str, Any]
+# By docs/audit.md: "measurably" is 1%, and nothing is left to gain where fair sharing is within 5% of perfect.
+MARGIN, NOTHING_TO_GAIN = 0.01, 1.05
 
-def check(scenario: Path, rig: Rig) -> None:
+
+def play(rig: Rig, engine: str, scenario: Path, out: Path, *options: object) -> Figures | None:
+    """The run's figures, and whether it `trusted` its machine. None if it did not reach its end."""
     duration = float(tomllib.loads(scenario.read_text())["duration"].removesuffix("s"))
-    out = rig.folder / "run"
-    command = [rig.program, "run", scenario, "--out", out, "--seed", rig.random.randrange(1000)]
-    run = rig.start(command, rig.folder / "run.log")
+    run = rig.start([rig.program, engine, scenario, "--out", out, *options], out.with_suffix(".log"))
     wait_for(lambda: run.poll() is not None, duration + 25)
-    if not rig.expect(run.returncode == 0, f"the run gave {run.returncode}"):
-        return
+    if not rig.expect(run.returncode == 0, f"{out.name} gave {run.returncode}"):
+        return None
     with (out / "bursts.csv").open() as file:
         rows = sorted(csv.DictReader(file), key=lambda row: (row["job"], int(row["iteration"])))
     for job, group in itertools.groupby(rows, key=lambda row: row["job"]):
         bursts = list(group)
-        rig.expect([int(row["iteration"]) for row in bursts] == list(range(len(bursts))), f"{job} skips a row")
-        rig.expect(float(bursts[-1]["burst_end"]) > duration - 2, f"{job} stopped early")
+        in_order = [int(row["iteration"]) for row in bursts] == list(range(len(bursts)))
+        rig.expect(in_order, f"{out.name}: {job} skips a row")
+        lasted = job == churn.VISITOR or float(bursts[-1]["burst_end"]) > duration - 2
+        rig.expect(lasted, f"{out.name}: {job} stopped early")
     rig.counts.update(f"{row['outcome']} bursts" for row in rows)
 
-    text = subprocess.check_output([rig.judge, scenario, out]) if rig.judge else (out / "figures.json").read_bytes()
-    figures = json.loads(text)
-    rig.expect(not figures["record_faults"], f"record faults: {figures['record_faults']}")
-    rig.expect(not figures["bursts_failed_without_cause"], "bursts failed without cause")
+    judge = rig.tools.judge
+    text = subprocess.check_output([judge, scenario, out]) if judge else (out / "figures.json").read_bytes()
+    figures: Figures = json.loads(text)
+    rig.expect(not figures["record_faults"], f"{out.name}: record faults: {figures['record_faults']}")
+    rig.expect(not figures["bursts_failed_without_cause"], f"{out.name}: bursts failed without cause")
     # A starved machine makes bursts late, which says nothing about the transport.
-    trusted = json.loads((out / "host.json").read_text())["trusted"]
-    rig.counts["runs too busy to judge times"] += not trusted
+    figures["trusted"] = engine == "sim" or json.loads((out / "host.json").read_text())["trusted"]
+    rig.counts["runs too busy to judge times"] += not figures["trusted"]
+    return figures
+
+
+def judge_bounds(rig: Rig, name: str, figures: Figures) -> None:
     for bound in ("equal_share", "replay"):
         over, worst = figures[f"over_{bound}_bound"], figures[f"worst_over_{bound}"]
         rig.counts[f"over the {bound} bound"] += over
-        rig.expect(not (over and trusted), f"{over} bursts over the {bound} bound, at worst {worst}")
+        rig.expect(not (over and figures["trusted"]), f"{name}: {over} bursts over the {bound} bound, at worst {worst}")
+
+
+def judge_gain(rig: Rig, name: str, ours: float, fair: float) -> None:
+    """The slowdowns count from the 50th iteration after the last churn, or sooner."""
+    rig.notes.append(f"{name}: a slowdown of {ours:.3f}, against {fair:.3f} under fair")
+    if fair <= NOTHING_TO_GAIN and abs(ours / fair - 1) < MARGIN:
+        rig.counts["nothing to gain"] += 1
+    elif rig.expect(ours <= fair * (1 - MARGIN), f"NOT FASTER: {rig.notes[-1]}"):
+        rig.counts["faster than fair"] += 1
+
+
+def check(scenario: Path, rig: Rig) -> None:
+    if figures := play(rig, "run", scenario, rig.folder / "run", "--seed", rig.random.randrange(1000)):
+        judge_bounds(rig, scenario.stem, figures)
+
+
+def check_churn(engine: str, shapes: list[str], most_sharers: int, scale: int, rig: Rig) -> None:
+    """Promises 3 and 4. Every shape is played at least once, and a miss does not end the search."""
+    for number, shape in enumerate(itertools.cycle(shapes)):
+        if number >= len(shapes) and not rig.has_time():
+            break
+        name = f"{number}-{shape.replace(' ', '-')}"
+        scenario = rig.folder / f"{name}.toml"
+        scenario.write_text(churn.scenario(rig.random, shape, most_sharers, scale))
+        ours = play(rig, engine, scenario, rig.folder / name)
+        fair = play(rig, engine, scenario, rig.folder / f"{name}-fair", "--policy", "fair")
+        if ours:
+            judge_bounds(rig, name, ours)
+        if ours and fair and ours["trusted"] and fair["trusted"]:
+            judge_gain(rig, name, ours["slowdown"], fair["slowdown"])
+    rig.expect(rig.counts["faster than fair"] > 0, "no scenario showed a gain")

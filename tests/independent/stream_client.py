@@ -13,6 +13,7 @@ from typing import Any
 
 import content
 import taketurns
+from interface import api
 from rig import events, note
 
 ZEROS = bytes(4 << 20)
@@ -20,9 +21,7 @@ ZEROS = bytes(4 << 20)
 plan: dict[str, Any] = json.loads(sys.argv[1])
 pool = memoryview(content.pool(plan["seed"]))
 durable, seekable = plan["kind"] != "ephemeral", plan["kind"] == "seekable"
-endpoint = taketurns.Endpoint(
-    taketurns.Key.from_file(plan["key"]), plan["listen"], state_folder=plan["state"], mtu=plan["mtu"]
-)
+endpoint = api.Endpoint(api.Key.from_file(plan["key"]), plan["listen"], state_folder=plan["state"], mtu=plan["mtu"])
 options: dict[str, Any] = {"durable": durable, "seekable": seekable, "timeout": plan["timeout"]}
 opened: dict[int, taketurns.Sender | taketurns.Receiver] = {}
 
@@ -114,6 +113,7 @@ def receive(stream: int) -> None:
     buffers = [bytearray(plan["largest"]) for _ in range(2)]
     file = os.open(ledger, os.O_WRONLY | os.O_APPEND | os.O_CREAT)
     end = resume or receiver.committed
+    time.sleep(plan["nap"])
     while not end.ended:
         message, data = take(receiver, buffers, posted_only or random.random() < 0.5)
         end = message.end

@@ -26,8 +26,9 @@ class Pair:
         (self.folder / "ledgers").mkdir(parents=True)
         self.direct = plan.pop("direct", False)
         self.plan = {"timeout": 30, "pause": 0, "totals": None, "mtu": rig.random.choice([1500, 9000, 0])} | plan
-        self.plan.setdefault("volleys", False)
+        self.plan = {"volleys": False, "nap": 0} | self.plan
         self.plan |= {"kind": kind, "streams": streams, "largest": largest, "ledgers": str(self.folder / "ledgers")}
+        self.only_for: dict[str, dict[str, object]] = {end: {} for end in ENDS}
         self.lost: list[list[Event]] = [[] for _ in range(streams)]
         self.ends = {end: self.start(end) for end in ENDS}
 
@@ -40,7 +41,7 @@ class Pair:
             state=None if self.kind == "ephemeral" else str(self.folder / end),
             listen=self.relay.targets[0] if end == "recv" else free_address(),
             peer=peer if end == "send" else None,
-            **self.plan,
+            **self.plan | self.only_for[end],
         )
 
     def log(self, end: str, what: str, current: bool = False) -> list[Event]:
@@ -68,6 +69,8 @@ class Pair:
             rig.expect(not whole_lines(self.folder / f"{end}.err"), f"see {self.folder / end}.err")
         overruns = self.log("recv", "overrun")
         rig.expect(not overruns, f"{len(overruns)} posted buffers were changed past the end of their message")
+        for loan in self.log("send", "mishandled loan"):
+            rig.expect(False, f"a loan was {loan['how']}")
         acks: list[list[Event]] = [[] for _ in range(self.streams)]
         for ack in self.log("send", "queued") + self.log("send", "finished"):
             acks[ack["stream"]].append(ack)
