@@ -110,6 +110,10 @@ void OutboundFlow::on_data_ready() {
   if (session_) session_->plan();
 }
 
+void OutboundFlow::hurry() {
+  if (session_ ? session_->unanswered_for() >= kRedialAfter : dial_interval_ == kLongestDialInterval) dial_.set_now();
+}
+
 void OutboundFlow::request(const FrameWriter& frames) {
   if (!session_) return;
   session_->request(frames.bytes());

@@ -24,6 +24,8 @@ class OutboundFlow {
   Binding rebind(const Binding& old) { return {old.slot, ++bindings_}; }
   void remove(const Outbox& outbox);
   void on_data_ready();
+  /// If it has been dialling for some time, it tries again now.
+  void hurry();
   /// Asks now whether the listener still knows the session, and gets a new one if not.
   void greet() { context_.handshake.send(peer_, hello_); }
   /// Sends the frames at once, if there is a session.

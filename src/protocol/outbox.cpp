@@ -49,6 +49,8 @@ void Outbox::enqueue(Payload message, bool is_end) {
     throw Error(ErrorCode::message_too_large,
                 fmt::format("a message has {} bytes, and the limit is {}", size.count(), kMaxMessageSize.count()));
   }
+  // An application that has data again may know that the peer is back.
+  if (queue_.unreceived() == Bytes()) flow_.hurry();
   queue_.push(std::move(message), is_end);
   if (answer_ && !proven_) reconcile();
   on_queue_changed();

@@ -189,5 +189,18 @@ TEST_F(Restart, LateWelcomeFromADeadListenerCostsLittle) {
   EXPECT_LT(bed.run_until([&] { return sender->state() == StreamState::flowing; }), 250ms);
 }
 
+TEST_F(Restart, FreshDataDoesNotWaitForTheNextDial) {
+  deliver_all(kDurable);
+  for (Duration outage = 1s; outage < 1050ms; outage += 10ms) {
+    b.host.kill();
+    bed.run_for(outage);
+    b.restart();
+    sink = &b.open_sink(kDurable);
+    sender->send({messages[0]});
+    EXPECT_LT(bed.run_until([&] { return !sink->messages.empty(); }), 10ms) << to_string(outage);
+    bed.run_for(100ms);
+  }
+}
+
 }  // namespace
 }  // namespace taketurns
