@@ -15,6 +15,10 @@ Each assumption was read against the source named, or tried.
 | They always write a tag | the same, and the library's parameter checks | **False**: given a null buffer and a length, they return silently. `open` refuses that case itself. |
 | Its key structure is aligned by its header | `intel-ipsec-mb.h` | **False** unless `LINUX` is defined. We align it. |
 | It runs on any x86-64 | `init_mb_mgr_auto` | It needs AES-NI, and reports no architecture otherwise. That is an error here. |
+| Setting a nonce resets all of Libgcrypt's OCB state, also after a bad tag | `_gcry_cipher_ocb_set_nonce` in 1.10.2's `cipher-ocb.c` | True, including the mark that `gcry_cipher_final` sets. So one handle serves every packet. |
+| Libgcrypt needs only `gcry_check_version` before threads use it | its manual, "Multi-Threading" | True; a function-local static gives the ordering that it asks for. `gcry_strerror` is not thread-safe, but runs only after a failure. |
+| OCB works on a host in FIPS mode | a transfer under `LIBGCRYPT_FORCE_FIPS_MODE=1` | True for Debian's 1.10.1. Other versions and vendors' builds were not tried. |
+| A refusal in the error queue also fails the next call on the socket | `__udp4_lib_err`, `sock_queue_err_skb` | True, which is how the socket knows to read that queue. The queue counts against the receive buffer, so a full socket loses the refusal; a later probe brings another. |
 | Both ciphers give the same bytes | a published vector, and each other at every size to 2,000 and a sample above | True. |
 
 A 300 MB file also crossed a veth pair intact in each of these conditions: IPv4, IPv6 and mapped addresses; a wildcard

@@ -1,94 +1,16 @@
 #include "runtime/udp_socket.h"
 
 #include <fcntl.h>
-#include <linux/errqueue.h>
 #include <linux/sock_diag.h>
 #include <netinet/udp.h>
 
 #include <algorithm>
 #include <climits>
-#include <cstring>
 
-#include "runtime/socket_address.h"
+#include "runtime/socket_message.h"
 
 namespace taketurns {
 namespace {
-
-/// Room for a segment size, a timestamp, a local address in each family, and an error.
-struct alignas(cmsghdr) ControlRoom {
-  char bytes[CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec)) + 2 * CMSG_SPACE(sizeof(in6_pktinfo)) +
-             CMSG_SPACE(sizeof(sock_extended_err) + sizeof(sockaddr_in6))];
-};
-
-template <typename Value>
-void append_control(msghdr& message, int level, int type, const Value& value) {
-  auto* header = reinterpret_cast<cmsghdr*>(static_cast<char*>(message.msg_control) + message.msg_controllen);
-  *header = {.cmsg_len = CMSG_LEN(sizeof value), .cmsg_level = level, .cmsg_type = type};
-  std::memcpy(CMSG_DATA(header), &value, sizeof value);
-  message.msg_controllen += CMSG_SPACE(sizeof value);
-}
-
-template <typename Value>
-std::optional<Value> find_control(msghdr& message, int level, int type) {
-  for (cmsghdr* header = CMSG_FIRSTHDR(&message); header != nullptr; header = CMSG_NXTHDR(&message, header)) {
-    if (header->cmsg_level != level || header->cmsg_type != type) continue;
-    Value value;
-    std::memcpy(&value, CMSG_DATA(header), sizeof value);
-    return value;
-  }
-  return std::nullopt;
-}
-
-void append_source(msghdr& message, int family, const ReplySources::Host& source) {
-  if (family == AF_INET) {
-    in_pktinfo info{};
-    std::memcpy(&info.ipi_spec_dst, &source[source.size() - sizeof(in_addr)], sizeof(in_addr));
-    append_control(message, SOL_IP, IP_PKTINFO, info);
-  } else {  // The kernel takes a mapped IPv4 address here too.
-    in6_pktinfo info{};
-    std::memcpy(&info.ipi6_addr, source.data(), source.size());
-    append_control(message, SOL_IPV6, IPV6_PKTINFO, info);
-  }
-}
-
-std::optional<ReplySources::Host> find_destination(msghdr& message) {
-  if (const auto info = find_control<in_pktinfo>(message, SOL_IP, IP_PKTINFO)) {
-    return Address::ipv4(ntohl(info->ipi_spec_dst.s_addr), 0).host;
-  }
-  const auto info = find_control<in6_pktinfo>(message, SOL_IPV6, IPV6_PKTINFO);
-  return info ? std::optional(std::to_array(info->ipi6_addr.s6_addr)) : std::nullopt;
-}
-
-/// What a msghdr points to.
-struct MessageParts {
-  SocketAddress peer;
-  ControlRoom control;
-  iovec room;
-
-  msghdr for_sending(int family, const ReplySources::Host* source, const Address& to, std::span<const iovec> pieces,
-                     size_t segment) {
-    peer = SocketAddress(to, family);
-    control = {};
-    msghdr message{.msg_name = peer.get(),
-                   .msg_namelen = peer.length,
-                   .msg_iov = const_cast<iovec*>(pieces.data()),
-                   .msg_iovlen = pieces.size(),
-                   .msg_control = &control};
-    if (segment != 0) append_control(message, SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(segment));
-    if (source != nullptr) append_source(message, family, *source);
-    return message;
-  }
-
-  msghdr for_receiving(std::span<std::byte> into) {
-    room = {into.data(), into.size()};
-    return {.msg_name = peer.get(),
-            .msg_namelen = peer.length,
-            .msg_iov = &room,
-            .msg_iovlen = 1,
-            .msg_control = &control,
-            .msg_controllen = sizeof control};
-  }
-};
 
 bool is_one_datagram(std::span<const iovec> pieces, size_t stride) {
   size_t length = 0;
@@ -138,7 +60,7 @@ UdpSocket::UdpSocket(const Address& listen, Options options) : options_(std::mov
     throw errno_error("cannot use the interface " + device);
   }
 
-  last_empty_ = std::chrono::steady_clock::now();
+  arrivals_.on_socket_empty(std::chrono::steady_clock::now());
   const SocketAddress local(anywhere && family_ == AF_INET6 ? Address() : listen, family_);
   if (bind(socket_.get(), local.get(), local.length) != 0) throw errno_error("cannot listen on " + to_string(listen));
   address_ = {.host = listen.host, .port = local_address(socket_.get()).port};
@@ -276,10 +198,7 @@ void UdpSocket::read_errors() {
     MessageParts parts;
     msghdr message = parts.for_receiving({});
     has_errors_ = recvmsg(socket_.get(), &message, MSG_ERRQUEUE) >= 0;
-    if (!has_errors_) return;
-    const auto error = family_ == AF_INET ? find_control<sock_extended_err>(message, SOL_IP, IP_RECVERR)
-                                          : find_control<sock_extended_err>(message, SOL_IPV6, IPV6_RECVERR);
-    if (error && error->ee_errno == ECONNREFUSED) on_refusal_(to_address(parts.peer.get()));
+    if (has_errors_ && is_refusal(message, family_)) on_refusal_(peer_of(message));
   }
 }
 
@@ -296,10 +215,11 @@ std::optional<ReceivedBatch> UdpSocket::receive(std::span<std::byte> room) {
       continue;
     }
     if (length < 0) {
-      last_empty_ = asked;
+      arrivals_.on_socket_empty(asked);
       return std::nullopt;
     }
-    if (const auto batch = describe(message, length, follow_wall_clock(asked))) return batch;
+    compare_clocks(asked);
+    if (const auto batch = describe(message, length)) return batch;
   }
   return std::nullopt;
 }
@@ -316,41 +236,29 @@ std::span<ReceivedBatch> UdpSocket::receive_many(std::span<std::byte> room, std:
   has_errors_ |= result < 0 && errno != EAGAIN;
   read_errors();
   const size_t got = std::max(result, 0);
-  const Time now = got > 0 ? follow_wall_clock(asked) : asked;
+  if (got > 0) compare_clocks(asked);
   size_t count = 0;
   for (mmsghdr& message : std::span(messages).first(got)) {
-    if (const auto batch = describe(message.msg_hdr, message.msg_len, now)) batches[count++] = *batch;
+    if (const auto batch = describe(message.msg_hdr, message.msg_len)) batches[count++] = *batch;
   }
-  if (got < wanted) last_empty_ = asked;
+  if (got < wanted) arrivals_.on_socket_empty(asked);
   return batches.first(count);
 }
 
-// The kernel stamps by the wall clock, whose lead on the monotonic one changes only when it is set. So the lead is
-// kept for as long as it fits fresh readings. Returns the time now.
-Time UdpSocket::follow_wall_clock(Time asked) {
+void UdpSocket::compare_clocks(Time asked) {
   const Duration wall = std::chrono::system_clock::now().time_since_epoch();
-  const Time now = std::chrono::steady_clock::now();
-  const Duration least_lead = wall - now.time_since_epoch();
-  const Duration most_lead = wall - asked.time_since_epoch();
-  if (wall_clock_lead_ < least_lead || wall_clock_lead_ > most_lead) wall_clock_lead_ = least_lead;
-  return now;
+  arrivals_.compare_clocks(asked, wall, std::chrono::steady_clock::now());
 }
 
-std::optional<ReceivedBatch> UdpSocket::describe(msghdr& message, size_t length, Time now) {
+std::optional<ReceivedBatch> UdpSocket::describe(msghdr& message, size_t length) {
   if (length == 0 || (message.msg_flags & (MSG_TRUNC | MSG_CTRUNC)) != 0) return std::nullopt;
-  const int stride = find_control<int>(message, SOL_UDP, UDP_GRO).value_or(0);
-  const auto local = find_destination(message);
-  ReceivedBatch batch{.from = to_address(static_cast<const sockaddr*>(message.msg_name)),
-                      .to = local.value_or(address_.host),
-                      .datagrams = {static_cast<std::byte*>(message.msg_iov->iov_base), length},
-                      .stride = stride > 0 ? static_cast<size_t>(stride) : length,
-                      .arrived = now};
-  if (const auto stamp = find_control<timespec>(message, SOL_SOCKET, SCM_TIMESTAMPNS)) {
-    constexpr Duration kLongestInStack = std::chrono::milliseconds(100);  // From the stamp to the socket's queue.
-    const Time arrived(std::chrono::seconds(stamp->tv_sec) + Duration(stamp->tv_nsec) - wall_clock_lead_);
-    // A stamp from before the wall clock was set is not believed.
-    if (arrived <= now && arrived >= last_empty_ - kLongestInStack) batch.arrived = arrived;
-  }
+  const auto local = destination_of(message);
+  const auto stamp = stamp_of(message);
+  const ReceivedBatch batch{.from = peer_of(message),
+                            .to = local.value_or(address_.host),
+                            .datagrams = {static_cast<std::byte*>(message.msg_iov->iov_base), length},
+                            .stride = stride_of(message).value_or(length),
+                            .arrived = stamp ? arrivals_.arrival_of(*stamp) : arrivals_.now()};
   if (local && options_.remember_reply_sources) reply_sources_.note(batch.from, *local);
   return batch;
 }

@@ -5,11 +5,11 @@
 #include <sys/uio.h>
 
 #include <functional>
-#include <memory>
 #include <optional>
 #include <span>
 
 #include "protocol/platform.h"
+#include "runtime/arrival_clock.h"
 #include "runtime/descriptor.h"
 #include "runtime/reply_sources.h"
 
@@ -85,8 +85,8 @@ class UdpSocket {
                 int flags = 0);
   int send_singly(const ReplySources::Host* source, const Address& to, std::span<const iovec> pieces, size_t stride);
   bool splice_batch(const Address& to, ByteSpan datagrams, size_t segment);
-  Time follow_wall_clock(Time asked);
-  std::optional<ReceivedBatch> describe(msghdr& message, size_t length, Time now);
+  void compare_clocks(Time asked);
+  std::optional<ReceivedBatch> describe(msghdr& message, size_t length);
 
   Options options_;
   Descriptor socket_;
@@ -100,8 +100,7 @@ class UdpSocket {
   Time splice_again_{};
   std::function<void(const Address&)> on_refusal_;
   bool has_errors_ = false;  // The kernel may have queued some.
-  Time last_empty_{};
-  Duration wall_clock_lead_{};
+  ArrivalClock arrivals_;
 };
 
 }  // namespace taketurns
