@@ -84,6 +84,7 @@ void Communicator::send(Input data, int destination, int tag, Ticket ticket) {
 void Communicator::receive(Output data, int source, int tag, Ticket ticket) {
   if (stopped_) return ticket.finish(stopped_, -1);
   mailbox_.receive(data, source, tag, std::move(ticket));
+  check_abandoned_receives();
 }
 
 void Communicator::abort(std::string_view reason) {
@@ -145,6 +146,7 @@ void Communicator::on_part_done() {
   jobs_.pop_front();
   continue_closing();
   start_next();
+  check_abandoned_receives();
 }
 
 void Communicator::on_departure(int rank, uint64_t collectives) {
@@ -154,6 +156,7 @@ void Communicator::on_departure(int rank, uint64_t collectives) {
   quick_.release(rank);
   bulk_.release(rank);
   mailbox_.on_departure(rank);
+  check_abandoned_receives();
 }
 
 void Communicator::on_death(int rank, const Error& error) {
@@ -161,6 +164,7 @@ void Communicator::on_death(int rank, const Error& error) {
   quick_.fail_for_lack_of(rank, error);
   bulk_.fail_for_lack_of(rank, error);
   mailbox_.on_departure(rank);
+  check_abandoned_receives();
 }
 
 void Communicator::check_departure() {
@@ -168,6 +172,14 @@ void Communicator::check_departure() {
   membership_.fail(Error(ErrorCode::aborted,
                          fmt::format("{} left the group without finishing {}", membership_.name(first_departure_->rank),
                                      describe(jobs_.front().plan.call))));
+}
+
+/// Those from any rank, which the mailbox cannot blame on one. A collective that the others finished may end first.
+void Communicator::check_abandoned_receives() {
+  if (stopped_ || !jobs_.empty() || !mailbox_.has_receives() || !membership_.is_alone()) return;
+  membership_.fail(Error(
+      ErrorCode::aborted,
+      fmt::format("{} waits for a message, but no other rank is left in the group", membership_.name(options_.rank))));
 }
 
 void Communicator::check_deadline() {

@@ -50,6 +50,7 @@ class Communicator {
   void on_departure(int rank, uint64_t collectives);
   void on_death(int rank, const Error& error);
   void check_departure();
+  void check_abandoned_receives();
   void check_deadline();
   void stop(const Error& error);
   void continue_closing();

@@ -26,6 +26,7 @@ class Mailbox {
   void on_departure(int rank);
   /// Ends every operation with the error once the lanes have let go of their buffers, and then reports.
   void stop(const Error& error, std::function<void()> on_stopped);
+  bool has_receives() const { return !receives_.empty(); }
   bool settled() const { return notes_.settled(); }
 
  private:

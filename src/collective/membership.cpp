@@ -52,6 +52,13 @@ Error Membership::death_of(int rank) const {
                                               name(rank), to_string(options_.members[rank]))};
 }
 
+bool Membership::is_alone() const {
+  for (int rank = 0; rank < std::ssize(left_); ++rank) {
+    if (rank != options_.rank && !left_[rank] && !died_[rank]) return false;
+  }
+  return true;
+}
+
 Duration Membership::inquiry_lead(Duration timeout) { return std::min(timeout / 4, kLongestInquiry); }
 
 void Membership::set_timeout(Duration timeout) {

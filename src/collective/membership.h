@@ -31,6 +31,8 @@ class Membership {
   bool has_died(int rank) const { return died_[rank]; }
   Error death_of(int rank) const;
   bool has_left(int rank) const { return left_[rank]; }
+  /// Whether every other rank has left or died.
+  bool is_alone() const;
 
   void set_timeout(Duration timeout);
   /// Fails the group on every rank, unless it has failed already.

@@ -219,18 +219,20 @@ TEST(ClosedPorts, ARefusalFromBeforeARankCameDoesNotMakeItsPauseADeath) {
   job.expect_sums(10);
 }
 
-TEST(ClosedPorts, EndALargeMessageAtEitherEnd) {
+void expect_the_end_that_dies_midway_is_named(bool port_is_closed, Duration within, const std::string& text) {
   for (const int culprit : {0, 1}) {
     SimulatedJob job(2);
     job.pass(1s);
     job.send(1'000'000);
     job.pass(10ms);
     job.hosts[culprit].kill();
-    job.refuses = [&](int rank) { return rank == culprit; };
-    job.pass(1s);
-    job.expect_others_name(culprit, "at");
+    job.refuses = [&](int rank) { return port_is_closed && rank == culprit; };
+    job.pass(within);
+    job.expect_others_name(culprit, text);
   }
 }
+
+TEST(ClosedPorts, EndALargeMessageAtEitherEnd) { expect_the_end_that_dies_midway_is_named(true, 1s, "at"); }
 
 TEST_P(Faults, EveryRankNamesOneThatDiesAfterKeepingThemWaiting) {
   job.all_reduce_except(culprit, count);
@@ -313,17 +315,7 @@ TEST(LargeMessages, SurviveLossEvenIfRanksLeaveAtOnce) {
   }
 }
 
-TEST(LargeMessages, NameTheEndThatDiesMidway) {
-  for (const int culprit : {0, 1}) {
-    SimulatedJob job(2);
-    job.pass(1s);
-    job.send(1'000'000);
-    job.pass(10ms);
-    job.hosts[culprit].kill();
-    job.pass(kTimeout);
-    job.expect_others_name(culprit);
-  }
-}
+TEST(LargeMessages, NameTheEndThatDiesMidway) { expect_the_end_that_dies_midway_is_named(false, kTimeout, ""); }
 
 TEST(Blame, AReceiveNamesADeadRankThatIsNoNeighbour) {
   SimulatedJob job(8);

@@ -167,6 +167,18 @@ TEST(Messages, FlowAfterAnotherRankHasLeft) {
   expect_all_fail({job.groups[0]->receive(bytes(got), 2)}, ErrorCode::aborted, "rank 2 has left");
 }
 
+TEST(Messages, AReceiveFromAnybodyFailsOnceAllHaveLeft) {
+  LocalJob job(3);
+  const Operation waiting = job.groups[0]->receive({});
+  job.groups[2].reset();
+  EXPECT_FALSE(waiting.wait_for(50ms));
+  const Operation last = job.groups[0]->receive({}, Group::kAnySource, 7);
+  job.groups[1]->send({}, 0, 7).wait();
+  job.groups[1].reset();
+  last.wait();
+  expect_all_fail({waiting}, ErrorCode::aborted, "no other rank is left");
+}
+
 TEST(Mismatch, IsAnErrorOnEveryRank) {
   using Odd = std::function<Operation(Group&, Output)>;
   const std::vector<std::pair<Odd, std::string>> cases{
