@@ -70,7 +70,7 @@ class Operation {
   std::optional<Error> error() const;
   /// The rank whose message a successful receive() took.
   int source() const;
-  /// Calls `action` once it is done: at once, or on a network thread, where it must not block.
+  /// Calls `action` once it is done: at once, or on a network thread, where it must neither block nor throw.
   void on_done(std::function<void()> action) const;
 
  private:

@@ -1,6 +1,7 @@
 #include "loan.h"
 
 #include <fmt/core.h>
+#include <pthread.h>
 
 #include <mutex>
 
@@ -14,9 +15,12 @@ struct Dropped {
   std::vector<Loan::View> views;
 };
 
-// Never destroyed, since network threads may outlive the interpreter.
+// Never destroyed, since network threads may outlive the interpreter. A forked child starts afresh, since one of those
+// may have held the mutex.
 Dropped& dropped() {
-  static auto* const instance = new Dropped;
+  static Dropped* instance = nullptr;
+  [[maybe_unused]] static const int once =
+      (instance = new Dropped, pthread_atfork(nullptr, nullptr, [] { instance = new Dropped; }));
   return *instance;
 }
 

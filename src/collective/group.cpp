@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <atomic>
+#include <tuple>
 
 #include "collective/communicator.h"
 #include "collective/lanes.h"
@@ -136,7 +137,10 @@ class Group::Implementation {
 Group::Group(const GroupEndpoint& endpoint, GroupOptions options)
     : implementation_(std::make_unique<Implementation>(endpoint, *endpoint.lanes_, std::move(options))) {}
 
-Group::~Group() = default;
+Group::~Group() {
+  // A forked child has no lane to wait for, and the group is still its parent's.
+  if (endpoint().lanes_->are_inherited()) std::ignore = implementation_.release();
+}
 
 int Group::rank() const { return implementation_->rank; }
 int Group::size() const { return implementation_->size; }

@@ -1,10 +1,10 @@
 #include <fmt/format.h>
-#include <pthread.h>
 #include <sched.h>
 
 #include <algorithm>
 
 #include "collective/lanes.h"
+#include "runtime/background_thread.h"
 #include "runtime/route.h"
 
 namespace taketurns {
@@ -53,14 +53,13 @@ void append(std::vector<Item>& all, const std::vector<Item>& more) {
 }  // namespace
 
 GroupEndpoint::Lanes::Thread::Thread(const EndpointOptions& options)
-    : loop(options), thread([this] {
-        pthread_setname_np(pthread_self(), "taketurns");
+    : loop(options), thread(start_background_thread("taketurns", [this] {
         loop.on_refusal([this](const Address& peer) {
           if (refusals.size() >= kMostRefusals) refusals.clear();
           refusals[peer] = loop.transport().now();
         });
         loop.run();
-      }) {}
+      })) {}
 
 bool GroupEndpoint::Lanes::Thread::was_refused(const Address& peer, Time since) const {
   const auto refusal = refusals.find(peer);
@@ -69,7 +68,6 @@ bool GroupEndpoint::Lanes::Thread::was_refused(const Address& peer, Time since) 
 
 GroupEndpoint::Lanes::Thread::~Thread() {
   loop.post([this] { loop.stop(); });
-  thread.join();
 }
 
 GroupEndpoint::Lanes::Lanes(const GroupEndpointOptions& options) {
@@ -82,7 +80,8 @@ GroupEndpoint::Lanes::Lanes(const GroupEndpointOptions& options) {
     Thread& thread = *threads_.emplace_back(std::make_unique<Thread>(each));
     EventLoop& loop = thread.loop;
     lanes_.push_back({&thread.transport, loop.address().port,
-                      [&loop](std::function<void()> action) {
+                      [this, &loop](std::function<void()> action) {
+                        home_.require_current();
                         loop.stay_awake(collective::kPollTime);
                         loop.post(std::move(action));
                       },
@@ -96,7 +95,8 @@ GroupEndpoint::Lanes::~Lanes() {
   while (!threads_.empty()) threads_.pop_back();
 }
 
-GroupEndpoint::GroupEndpoint(const GroupEndpointOptions& options) : lanes_(std::make_shared<Lanes>(options)) {}
+GroupEndpoint::GroupEndpoint(const GroupEndpointOptions& options)
+    : lanes_(make_shared_in_this_process<Lanes>(options)) {}
 
 Address GroupEndpoint::address() const { return lanes_->address(); }
 int GroupEndpoint::lanes() const { return static_cast<int>(lanes_->all().size()); }

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "collective/lane.h"
+#include "runtime/home_process.h"
 #include "taketurns/group.h"
 
 namespace taketurns {
@@ -16,6 +17,7 @@ class GroupEndpoint::Lanes {
   ~Lanes();
 
   const std::vector<collective::Lane>& all() const { return lanes_; }
+  bool are_inherited() const { return !home_.is_current(); }
   Address address() const { return threads_[0]->loop.address(); }
 
   /// Runs an action on a lane's thread, and hands back its result or its exception.
@@ -37,9 +39,10 @@ class GroupEndpoint::Lanes {
     std::map<Address, Time> refusals;  // The latest from each peer.
     EventLoop loop;
     Transport& transport = loop.transport();  // Asking sets its clock, so it is done before the thread starts.
-    std::thread thread;
+    std::jthread thread;
   };
 
+  const HomeProcess home_;
   std::vector<std::unique_ptr<Thread>> threads_;
   std::vector<collective::Lane> lanes_;
 };

@@ -20,7 +20,7 @@ std::shared_ptr<StreamHandle::State> adopt(const std::shared_ptr<SharedReactor>&
 
 }  // namespace
 
-Endpoint::Endpoint(const EndpointOptions& options) : reactor_(std::make_shared<SharedReactor>(options)) {}
+Endpoint::Endpoint(const EndpointOptions& options) : reactor_(make_shared_in_this_process<SharedReactor>(options)) {}
 
 Endpoint& Endpoint::operator=(Endpoint&& other) noexcept {
   const Endpoint replaced(std::move(*this));

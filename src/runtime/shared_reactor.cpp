@@ -35,6 +35,7 @@ SharedReactor::SharedReactor(const EndpointOptions& options)
       background_(start_background_thread("taketurns-loop", [this] { serve_in_background(); })) {}
 
 void SharedReactor::close() {
+  if (is_inherited()) return;
   if (mutex_.held_by_caller()) throw Error(ErrorCode::invalid_argument, "a callback cannot close its endpoint");
   std::call_once(closed_, [this] {
     std::unique_lock lock(mutex_);
@@ -170,6 +171,7 @@ void SharedReactor::stand_off(Duration time) {
 
 SharedReactor::Access::Access(SharedReactor& shared, Purpose purpose)
     : shared_(shared), purpose_(purpose), nested_(shared.mutex_.held_by_caller()) {
+  shared_.home_.require_current();
   if (nested_) return;
   shared_.mutex_.lock();
   ++shared_.accesses_;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "runtime/cork.h"
+#include "runtime/home_process.h"
 #include "runtime/reactor.h"
 #include "taketurns/endpoint.h"
 
@@ -48,6 +49,7 @@ class SharedReactor {
       change,
     };
 
+    /// Throws Error(invalid_argument) in a forked child.
     Access(SharedReactor& shared, Purpose purpose);
     Access(const Access&) = delete;
     ~Access();
@@ -76,6 +78,7 @@ class SharedReactor {
   ~SharedReactor() { close(); }
 
   Address address() const { return address_; }
+  bool is_inherited() const { return !home_.is_current(); }
   void close();
 
   /// Use these two under an Access. close() destroys the streams.
@@ -105,6 +108,7 @@ class SharedReactor {
   /// Keeps the background thread asleep for up to `time`.
   void stand_off(Duration time);
 
+  const HomeProcess home_;
   FairMutex mutex_;
   std::optional<Reactor> reactor_;
   const Address address_;

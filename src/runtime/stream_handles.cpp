@@ -82,7 +82,7 @@ StreamHandle& StreamHandle::operator=(StreamHandle&& other) noexcept {
 StreamHandle::~StreamHandle() { close(); }
 
 void StreamHandle::close() {
-  if (!state_) return;
+  if (!state_ || state_->reactor->is_inherited()) return;
   const Access access(*state_->reactor, Access::change);
   state_->reactor->streams.extract(std::exchange(state_->stream, nullptr));
 }

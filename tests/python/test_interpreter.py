@@ -58,6 +58,51 @@ time.sleep(0.1)
     assert (result.returncode, result.stderr) == (0, "")
 
 
+def test_a_forked_child_leaves_its_parents_endpoints_alone(tmp_path):
+    script = f"""
+import os, sys
+def refuses(kind, call):
+    try:
+        call()
+    except kind:
+        return True
+durable = taketurns.Endpoint(key, "127.0.0.1:0", state_folder={str(tmp_path)!r})
+sender = durable.open_sender(endpoint.address, "data")
+other = taketurns.Group(ranks[1], 1, [rank.address for rank in ranks])
+def exchange():
+    sender.send(b"next")
+    receiver.commit(receiver.receive().end)
+    pending = other.barrier(wait=False)
+    group.barrier()
+    pending.wait()
+exchange()
+if (child := os.fork()) == 0:
+    signal.alarm(60)
+    for call in (lambda: sender.send(b"no"), receiver.receive, group.barrier, ranks[0].statistics):
+        assert refuses(taketurns.InvalidArgumentError, call)
+    sender.close()
+    durable.close()
+    own = taketurns.Endpoint(key, "127.0.0.1:0")
+    own.statistics()
+    sys.exit()
+assert os.waitpid(child, 0)[1] == 0
+exchange()
+assert refuses(taketurns.StorageError, lambda: taketurns.Endpoint(key, state_folder={str(tmp_path)!r}))
+"""
+    result = run("-c", SETUP + script)
+    assert result.returncode == 0, result.stderr
+
+
+def test_no_network_thread_takes_a_signal_that_the_program_waits_for():
+    script = """
+import os
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+os.kill(os.getpid(), signal.SIGTERM)
+print(signal.sigwait([signal.SIGTERM]) == signal.SIGTERM)
+"""
+    assert run("-c", SETUP + script).stdout == "True\n"
+
+
 @pytest.mark.parametrize("example", sorted(ROOT.glob("examples/python/*.py")), ids=lambda path: path.name)
 def test_example(example):
     result = run(example)

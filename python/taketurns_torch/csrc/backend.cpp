@@ -41,12 +41,7 @@ void Backend::close_all(Duration patience) {
 }
 
 void Backend::close(Duration patience) {
-  if (getpid() != process_) {
-    // A forked child has no network threads to wait for, and the group is still its parent's.
-    std::ignore = group_.release();
-    std::ignore = new std::shared_ptr(std::move(endpoint_));
-    return;
-  }
+  if (getpid() != process_) return;  // A forked child's collectives never end, and the group is still its parent's.
   std::unique_lock lock(mutex_);
   const std::optional<Operation> last = last_collective_;
   lock.unlock();  // So that abort() can end the wait.

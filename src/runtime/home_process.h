@@ -1,0 +1,32 @@
+// A forked child gets a copy of each endpoint, but none of its threads, and shares its socket, keys and lock with the
+// parent. So it must neither use the copy nor run its destructor.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <utility>
+
+namespace taketurns {
+
+/// The process in which it was made. Asking takes no system call.
+class HomeProcess {
+ public:
+  HomeProcess();
+
+  bool is_current() const;
+  /// Throws Error(invalid_argument) in a forked child.
+  void require_current() const;
+
+ private:
+  uint64_t forks_;
+};
+
+/// As std::make_shared, but a forked child lets go of the object without destroying it.
+template <typename Object, typename... Arguments>
+std::shared_ptr<Object> make_shared_in_this_process(Arguments&&... arguments) {
+  return {new Object(std::forward<Arguments>(arguments)...), [home = HomeProcess()](Object* object) {
+            if (home.is_current()) delete object;
+          }};
+}
+
+}  // namespace taketurns
