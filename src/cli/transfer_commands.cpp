@@ -31,6 +31,7 @@ void add_shared_options(CLI::App& command, transfer::TransferOptions& options) {
       ->required();
   command.add_option("--state", options.endpoint.state_folder, "This end's own folder, from which it resumes")
       ->type_name("DIR")
+      ->check([](const std::string& folder) { return folder.empty() ? "it must name a folder" : ""; })
       ->required();
   add_parsed(command, "--timeout", options.timeout, parse_duration, "TIME",
              "How long the peer may be silent (default 30s)");

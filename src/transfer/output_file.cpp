@@ -6,10 +6,20 @@
 #include <cstring>
 
 namespace taketurns::transfer {
+namespace {
+
+// Older state folders have it as "output", but a file of that name and another size is the user's.
+std::filesystem::path claim_path(const std::filesystem::path& state_folder) {
+  std::error_code missing;
+  const bool is_old = std::filesystem::file_size(state_folder / "output", missing) == sizeof(ClaimRecord);
+  return state_folder / (is_old ? "output" : "output.claim");
+}
+
+}  // namespace
 
 OutputFile::OutputFile(const std::filesystem::path& path, const std::filesystem::path& state_folder)
-    : file_(File::open_to_write(path)), claim_(File::open_to_write(state_folder / "output")), left_as_(file_.stamp()) {
-  std::array<uint64_t, 2> record{};
+    : file_(File::open_to_write(path)), claim_(File::open_to_write(claim_path(state_folder))), left_as_(file_.stamp()) {
+  ClaimRecord record{};
   if (claim_.stamp().size == sizeof record) claim_.read(0, std::as_writable_bytes(std::span(record)));
   found_size_ = record[0];
   claim_saved_ = true;
@@ -76,7 +86,7 @@ void OutputFile::require_digest(const Cursor& place) const {
   }
 }
 
-std::array<uint64_t, 2> OutputFile::claim_record(uint64_t found_size) const {
+ClaimRecord OutputFile::claim_record(uint64_t found_size) const {
   const std::string text =
       fmt::format("{} {} {}", found_size, file_.inode(), std::filesystem::weakly_canonical(file_.name()).string());
   return {found_size, extend_digest(0, std::as_bytes(std::span(text)))};

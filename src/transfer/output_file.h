@@ -1,11 +1,15 @@
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "taketurns/stream.h"
 #include "transfer/file.h"
 
 namespace taketurns::transfer {
+
+/// The bytes found in the file, and a digest of that and of which file it is.
+using ClaimRecord = std::array<uint64_t, 2>;
 
 /// The file being received. Bytes that are there already are compared, not written again. Those that it held before
 /// this state folder first met it are never changed: they are the user's, or were acknowledged under a lost state.
@@ -28,7 +32,7 @@ class OutputFile {
   size_t length_already_held(uint64_t offset, ByteSpan bytes);
   void finish(const Cursor& end);
   void require_digest(const Cursor& place) const;
-  std::array<uint64_t, 2> claim_record(uint64_t found_size) const;
+  ClaimRecord claim_record(uint64_t found_size) const;
   void save_claim();
   [[noreturn]] void refuse(std::string_view difference) const;
 

@@ -112,6 +112,18 @@ class PlainUse(TransferTest):
         os.mkfifo(self.transfer.source)
         self.fails(self.transfer.send(), "not a regular file")
 
+    def test_state_folder_may_hold_the_users_files(self):
+        self.transfer.recv_state.mkdir()
+        own = self.transfer.recv_state / "output"
+        own.write_text("what some other program printed")
+        self.completes()
+        self.assertEqual(own.read_text(), "what some other program printed")
+
+    def test_state_folder_needs_a_name(self):
+        self.transfer.recv_state = ""
+        self.assertRegex(outcome(self.transfer.recv())[1], "--state: it must name a folder")
+        self.assertFalse(self.transfer.out.exists())
+
     def test_state_folder_takes_one_process(self):
         self.transfer.recv()
         self.transfer.send(*SLOWLY[:3], "1000s")
@@ -198,6 +210,13 @@ class Resuming(TransferTest):
 
     def test_rubbish_past_the_acknowledged_bytes(self):
         self.interrupt_at(1_000_000)
+        with self.transfer.out.open("ab") as out:
+            out.write(bytes(SIZE))
+        self.completes()
+
+    def test_rubbish_past_the_acknowledged_bytes_under_the_older_state_folder(self):
+        self.interrupt_at(1_000_000)
+        (self.transfer.recv_state / "output.claim").rename(self.transfer.recv_state / "output")
         with self.transfer.out.open("ab") as out:
             out.write(bytes(SIZE))
         self.completes()
