@@ -17,11 +17,11 @@ struct Unit {
   double value;
 };
 
-constexpr Unit kTimeUnits[] = {{"ns", 1}, {"us", 1e3}, {"ms", 1e6}, {"s", 1e9}};
+constexpr Unit kTimeUnits[] = {{"ns", 1}, {"us", 1e3}, {"ms", 1e6}, {"s", 1e9}, {"min", 60e9}, {"h", 3600e9}};
 constexpr Unit kSizeUnits[] = {{"B", 1},        {"KB", 1e3},     {"MB", 1e6},    {"GB", 1e9},
                                {"KiB", 0x1p10}, {"MiB", 0x1p20}, {"GiB", 0x1p30}};
-constexpr size_t kDecimalSizeUnits = 4;
 constexpr Unit kRateUnits[] = {{"Kbit", 1e3}, {"Mbit", 1e6}, {"Gbit", 1e9}, {"Tbit", 1e12}};
+constexpr size_t kPrintedUnits = 4;        // The first of each kind. The rest are only read.
 constexpr double kLargestQuantity = 1e18;  // Leaves room in 64 bits to add a few.
 
 double parse_quantity(std::string_view text, std::string_view kind, std::span<const Unit> units) {
@@ -46,7 +46,7 @@ double parse_quantity(std::string_view text, std::string_view kind, std::span<co
 
 std::string format_quantity(double value, std::span<const Unit> units) {
   Unit best = units.front();
-  for (const Unit& unit : units) {
+  for (const Unit& unit : units.first(kPrintedUnits)) {
     if (std::abs(value) >= 0.9995 * unit.value) best = unit;
   }
   const double number = value / best.value;
@@ -63,9 +63,7 @@ Bytes parse_bytes(std::string_view text) { return Bytes(std::llround(parse_quant
 Rate parse_rate(std::string_view text) { return Rate::bits_per_second(parse_quantity(text, "rate", kRateUnits)); }
 
 std::string to_string(Duration time) { return format_quantity(static_cast<double>(time.count()), kTimeUnits); }
-std::string to_string(Bytes size) {
-  return format_quantity(static_cast<double>(size.count()), std::span(kSizeUnits).first(kDecimalSizeUnits));
-}
+std::string to_string(Bytes size) { return format_quantity(static_cast<double>(size.count()), kSizeUnits); }
 std::string to_string(Rate rate) { return format_quantity(rate.bits_per_second(), kRateUnits); }
 
 }  // namespace taketurns

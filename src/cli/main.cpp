@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include "cli/commands.h"
+#include "runtime/descriptor.h"
 
 int main(int argc, char** argv) {
   CLI::App program("A transport that lets training bursts on shared links fall into taking turns.", "taketurns");
@@ -13,7 +14,10 @@ int main(int argc, char** argv) {
   taketurns::add_transfer_commands(program);
   try {
     program.parse(argc, argv);
+    taketurns::checked(std::fflush(stdout), "cannot write to standard output");
   } catch (const CLI::ParseError& error) {
+    // With no command, or a misspelt one, the list of them is the answer.
+    if (program.get_subcommands().empty()) program.failure_message(CLI::FailureMessage::help);
     return program.exit(error);
   } catch (const std::bad_alloc&) {
     fmt::print(stderr, "taketurns: out of memory\n");

@@ -3,9 +3,19 @@
 
 #include <CLI/CLI.hpp>
 
+#include <charconv>
+
 #include "scenario/scenario.h"
 
 namespace taketurns {
+
+/// CLI11 would read "010" as octal, and let "-1" and larger numbers wrap.
+inline uint64_t parse_seed(const std::string& text) {
+  uint64_t seed = 0;
+  const auto [stop, problem] = std::from_chars(text.data(), text.data() + text.size(), seed);
+  if (problem == std::errc() && stop == text.data() + text.size()) return seed;
+  throw CLI::ValidationError("--seed", "it must be a whole number from 0 to " + std::to_string(UINT64_MAX));
+}
 
 struct ScenarioOptions {
   std::filesystem::path file;
@@ -17,7 +27,11 @@ struct ScenarioOptions {
     command.add_option_function<std::string>(
         "--policy", [this](const std::string& name) { overrides.policy = parse_lab_policy(name); },
         "taketurns (the default), fair or mltcp; on the kernel fabric also tcp-cubic, tcp-reno or tcp-bbr");
-    command.add_option("--seed", overrides.seed, "In place of the file's seed");
+    command
+        .add_option_function<std::string>(
+            "--seed", [this](const std::string& text) { overrides.seed = parse_seed(text); },
+            "In place of the file's seed")
+        ->type_name("UINT");
     command.add_option("--scale", overrides.scale, "In place of the file's scale, which divides every size and rate");
     command.add_flag("--random-starts", overrides.random_starts,
                      "Delay each job's start by a seeded draw within its solo iteration time");

@@ -62,6 +62,28 @@ std::string describe_busiest_links(const Scenario& scenario, const Load& load) {
   return tabulate(rows) + (is_overloaded ? "Demand is over 100%, so some jobs must wait under any policy.\n" : "");
 }
 
+/// No error, since a file may be played for less than its whole length.
+std::string describe_what_never_happens(const Scenario& scenario) {
+  std::string text;
+  const auto mention = [&](const auto& all, const auto& is_idle, const auto& describe_one) {
+    const auto count = std::ranges::count_if(all, is_idle);
+    if (count == 0) return;
+    text += describe_one(*std::ranges::find_if(all, is_idle));
+    text += count > 1 ? fmt::format(", like {} more.\n", count - 1) : ".\n";
+  };
+  mention(
+      scenario.jobs, [](const Job& job) { return job.start + job.steps.front().compute > job.stop; },
+      [](const Job& job) {
+        return fmt::format("Job {} stops at {}, before its first burst", job.name, to_string(job.stop));
+      });
+  mention(
+      scenario.events, [&](const Event& event) { return event.at > scenario.duration; },
+      [](const Event& event) {
+        return fmt::format("The {} at {} comes after the duration", to_string(event.action), to_string(event.at));
+      });
+  return text;
+}
+
 }  // namespace
 
 std::string describe(const Scenario& scenario) {
@@ -69,7 +91,8 @@ std::string describe(const Scenario& scenario) {
   return fmt::format("{}: {} at scale {}; jobs {}, workers {}, switches {}, events {}; {:.1f} million data packets\n",
                      scenario.name, to_string(scenario.duration), scenario.scale, scenario.jobs.size(),
                      scenario.workers.size(), scenario.switches.size(), scenario.events.size(), load.packets / 1e6) +
-         '\n' + describe_jobs(scenario) + '\n' + describe_busiest_links(scenario, load);
+         '\n' + describe_jobs(scenario) + '\n' + describe_busiest_links(scenario, load) +
+         describe_what_never_happens(scenario);
 }
 
 }  // namespace taketurns

@@ -43,6 +43,8 @@ JobEntry read_entry(const Field& field, Draft& draft) {
     entry.name.refuse(R"(a job's name cannot hold "/", or be "." or "..")");
   }
   if (const auto count = table.find("count")) entry.count = count->integer(1, scenario_limits::kWorkers / 2);
+  if (entry.workers.is_number())
+    entry.workers.refuse(R"(it must list each worker's switch, such as ["left", "right"])");
   for (const Field& worker : entry.workers.items()) {
     const std::optional<SwitchId> known = draft.switches.find(worker.name());
     entry.switches.push_back(known ? *known : draft.switch_named(worker.name(), worker));

@@ -11,6 +11,8 @@ using namespace std::chrono_literals;
 TEST(Units, AreReadAsPeopleTypeThem) {
   EXPECT_EQ(parse_duration("2.5ms"), 2500us);
   EXPECT_EQ(parse_duration(" 10 US "), 10us);
+  EXPECT_EQ(parse_duration("5min"), 300s);
+  EXPECT_EQ(parse_duration("1.5 h"), 5400s);
   EXPECT_EQ(parse_bytes("1.5GB"), Bytes(1'500'000'000));
   EXPECT_EQ(parse_bytes("4kib"), Bytes(4096));
   EXPECT_EQ(parse_rate("200gbit").bytes_per_second(), 25e9);

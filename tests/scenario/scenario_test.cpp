@@ -92,14 +92,22 @@ TEST(Scenario, ReadsAFileAsPeopleSaveIt) {
   EXPECT_EQ(describe(parse(saved)), describe(parse(kPlain)));
 }
 
+TEST(Scenario, ItsDescriptionSaysWhatNeverHappens) {
+  EXPECT_THAT(describe(parse(kPlain)), testing::Not(HasSubstr("before its first burst")));
+  const std::string text = describe(parse(kPlain + "start = '1min'\n[[event]]\nat = '1h'\ndo = 'kill'\njobs = 'gpt0'"));
+  EXPECT_THAT(text, HasSubstr("Job gpt0 stops at 30s, before its first burst, like 3 more."));
+  EXPECT_THAT(text, HasSubstr("The kill at 3600s comes after the duration."));
+}
+
 TEST(Scenario, ComplaintsNameFileLineAndCause) {
-  const std::array<std::array<std::string_view, 3>, 16> cases{{
+  const std::array<std::array<std::string_view, 3>, 17> cases{{
       {"count", "copies", "some/file.toml:9: unknown key \"copies\""},
       {"1.5GB", "1.5Gbit", ":13: burst: \"1.5Gbit\" is not a size"},
       {"\"200ms\"", "200", ":12: compute: it must be text in quotes"},
       {"\"200ms\"", R"(["1ms", "2ms"])", ":13: burst: it needs as many values as compute"},
       {R"(s = ["left", "right"])", R"(s = ["left", "rihgt"])", ":10: workers: worker 1 of gpt is unreachable"},
       {R"(s = ["left", "right"])", R"(s = ["left"])", ":10: workers: a job needs at least two"},
+      {R"(s = ["left", "right"])", "s = 8", ":10: workers: it must list each worker's switch"},
       {"pairs", "tree", ":11: pattern: \"tree\" is not one of pairs, ring"},
       {"pattern = \"pairs\"", "", ":7: job: the key \"pattern\" is missing"},
       {"\"30s\"", "\"30s", "file.toml:2: "},

@@ -1,0 +1,1 @@
+taketurns_pytest(command_line)

@@ -1,0 +1,41 @@
+"""What the program does with mistyped commands and options."""
+
+import json
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+SCENARIO = Path(__file__).parents[2] / "scenarios/two-jobs.toml"
+
+
+def run(*arguments, stdout=subprocess.PIPE):
+    command = [os.environ["TAKETURNS_PROGRAM"], *arguments]
+    return subprocess.run(command, stdout=stdout, stderr=subprocess.PIPE, text=True, timeout=120)
+
+
+@pytest.mark.parametrize("arguments", [[], ["simulate"]])
+def test_a_missing_or_unknown_command_gets_the_list_of_them(arguments):
+    result = run(*arguments)
+    assert result.returncode != 0
+    assert "Play a scenario in virtual time" in result.stderr
+
+
+@pytest.mark.parametrize("seed", ["-1", str(2**64), "1.5", ""])
+def test_a_seed_that_is_no_whole_number_in_range_is_refused(seed):
+    result = run("check", SCENARIO, "--seed", seed)
+    assert result.returncode != 0
+    assert "--seed" in result.stderr
+
+
+def test_a_seed_with_leading_zeros_is_decimal(tmp_path):
+    assert run("sim", SCENARIO, "--scale", "20000", "--seed", "010", "--out", tmp_path).returncode == 0
+    assert json.loads((tmp_path / "run.json").read_text())["seed"] == 10
+
+
+def test_output_that_cannot_be_written_is_a_failure():
+    with open("/dev/full", "w") as full:
+        result = run("check", SCENARIO, stdout=full)
+    assert result.returncode == 1
+    assert "cannot write to standard output" in result.stderr
