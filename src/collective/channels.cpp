@@ -79,7 +79,9 @@ bool Channels::delivered(int peer, uint64_t messages) const {
 bool Channels::settled() const {
   return std::all_of(links_.begin(), links_.end(), [this](const auto& entry) {
     const SendStream* stream = if_working(entry.second.sender);
-    return !stream || stream->state() == StreamState::stalled || all_delivered(entry.first);
+    // A peer closes both streams together, but cannot abort one that is still opening.
+    const bool peer_closed = entry.second.receiver && !if_working(entry.second.receiver);
+    return !stream || peer_closed || stream->state() == StreamState::stalled || all_delivered(entry.first);
   });
 }
 

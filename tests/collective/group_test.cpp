@@ -283,6 +283,17 @@ TEST(Closing, RightAfterTheLastCallHarmsNobody) {
   }
 }
 
+// A stream that was offered before its receiver opened can still be opening when the group ends.
+TEST(Closing, WaitsForNoRankThatHeardTheGoodbyeFromAnother) {
+  for (int round = 0; round < 300; ++round) {
+    LocalJob job(3);
+    job.run([](Group& group, int) { return group.barrier(); });
+    const Time start = std::chrono::steady_clock::now();
+    job.groups[0].reset();
+    ASSERT_LT(std::chrono::steady_clock::now() - start, 2s) << round;
+  }
+}
+
 TEST(Subgroups, ShareAnEndpointAndNotTheirFate) {
   LocalJob job(3);
   const std::vector members{job.members[2], job.members[1]};
