@@ -2,12 +2,19 @@
 
 import json
 import random
-from typing import Any
+import statistics
+import zlib
+from typing import Any, NamedTuple
 
 Table = dict[str, Any]
 SHAPES = ["one link", "rings", "chain", "two spines"]
 RATE, BYTES_PER_MS, CALM_ITERATIONS = "200Gbit", 25_000_000, 80
 VISITOR = "visitor"
+
+
+class Scenario(NamedTuple):
+    text: str
+    floor: float  # The least slowdown that the links' load allows.
 
 
 def layout(shape: str, sharers: int) -> tuple[Table, list[list[str]], list[str]]:
@@ -34,7 +41,13 @@ def upset(draw: random.Random, names: list[str], link: list[str]) -> Table:
     return draw.choice(choices)
 
 
-def scenario(draw: random.Random, shape: str, most_sharers: int, scale: int) -> str:
+def floor_on_spines(names: list[str], load_of_each: float) -> float:
+    """Routes are hashed, and may overload one spine. Its jobs are then slowed by its load, under any policy."""
+    spines = [zlib.crc32(f"{name}/0>1".encode()) % 2 for name in names]
+    return statistics.fmean(max(1, spines.count(spine) * load_of_each) for spine in spines)
+
+
+def scenario(draw: random.Random, shape: str, most_sharers: int, scale: int) -> Scenario:
     sharers = draw.randint(2, most_sharers)
     fabric, placements, link = layout(shape, sharers)
     period_ms = draw.randrange(200, 320)
@@ -57,7 +70,8 @@ def scenario(draw: random.Random, shape: str, most_sharers: int, scale: int) -> 
     head = {"seed": draw.randrange(1000), "duration": f"{(now_ms + CALM_ITERATIONS * period_ms) / 1000}s"}
     tables: list[tuple[str, Table]] = [("", head | {"scale": scale}), ("[fabric]", {"nic": RATE} | fabric)]
     tables += [("[[job]]", job) for job in jobs] + [("[[event]]", event) for event in events]
-    return "\n".join("\n".join([title, *assignments(table), ""]) for title, table in tables)
+    text = "\n".join("\n".join([title, *assignments(table), ""]) for title, table in tables)
+    return Scenario(text, floor_on_spines(names, burst_ms / period_ms) if shape == "two spines" else 1)
 
 
 def assignments(table: Table) -> list[str]:

@@ -3,8 +3,10 @@
 import csv
 import itertools
 import json
+import statistics
 import subprocess
 import tomllib
+from collections import defaultdict
 from pathlib import Path
 from typing import Any
 
@@ -12,7 +14,7 @@ import churn
 from rig import Rig, wait_for
 
 Figures = dict[str, Any]
-# By docs/audit.md: "measurably" is 1%, and nothing is left to gain where fair sharing is within 5% of perfect.
+# By docs/audit.md: "measurably" is 1%, and nothing is left to gain where fair sharing is within 5% of the floor.
 MARGIN, NOTHING_TO_GAIN = 0.01, 1.05
 
 
@@ -51,12 +53,11 @@ def judge_bounds(rig: Rig, name: str, figures: Figures) -> None:
         rig.expect(not (over and figures["trusted"]), f"{name}: {over} bursts over the {bound} bound, at worst {worst}")
 
 
-def judge_gain(rig: Rig, name: str, ours: float, fair: float) -> None:
+def judge_gain(rig: Rig, name: str, ours: float, fair: float, floor: float) -> None:
     """The slowdowns count from the 50th iteration after the last churn, or sooner."""
-    rig.notes.append(f"{name}: a slowdown of {ours:.3f}, against {fair:.3f} under fair")
-    if fair <= NOTHING_TO_GAIN and abs(ours / fair - 1) < MARGIN:
+    if fair <= NOTHING_TO_GAIN * floor and abs(ours / fair - 1) < MARGIN:
         rig.counts["nothing to gain"] += 1
-    elif rig.expect(ours <= fair * (1 - MARGIN), f"NOT FASTER: {rig.notes[-1]}"):
+    elif rig.expect(ours <= fair * (1 - MARGIN), f"{name}: NOT FASTER: {ours:.3f}, and {fair:.3f} under fair"):
         rig.counts["faster than fair"] += 1
 
 
@@ -67,16 +68,22 @@ def check(scenario: Path, rig: Rig) -> None:
 
 def check_churn(engine: str, shapes: list[str], most_sharers: int, scale: int, rig: Rig) -> None:
     """Promises 3 and 4. Every shape is played at least once, and a miss does not end the search."""
+    slowdowns: defaultdict[str, list[tuple[float, float]]] = defaultdict(list)
     for number, shape in enumerate(itertools.cycle(shapes)):
         if number >= len(shapes) and not rig.has_time():
             break
         name = f"{number}-{shape.replace(' ', '-')}"
         scenario = rig.folder / f"{name}.toml"
-        scenario.write_text(churn.scenario(rig.random, shape, most_sharers, scale))
+        text, floor = churn.scenario(rig.random, shape, most_sharers, scale)
+        scenario.write_text(text)
         ours = play(rig, engine, scenario, rig.folder / name)
         fair = play(rig, engine, scenario, rig.folder / f"{name}-fair", "--policy", "fair")
         if ours:
             judge_bounds(rig, name, ours)
         if ours and fair and ours["trusted"] and fair["trusted"]:
-            judge_gain(rig, name, ours["slowdown"], fair["slowdown"])
+            judge_gain(rig, name, ours["slowdown"], fair["slowdown"], floor)
+            slowdowns[shape].append((ours["slowdown"], fair["slowdown"]))
+    for shape, pairs in slowdowns.items():
+        means = [statistics.fmean(column) for column in zip(*pairs, strict=True)]
+        rig.notes.append(f"{shape}, mean slowdown of {len(pairs)}: {means[0]:.3f}, and {means[1]:.3f} under fair")
     rig.expect(rig.counts["faster than fair"] > 0, "no scenario showed a gain")

@@ -14,7 +14,7 @@ from typing import NamedTuple
 from rig import Child, Rig, free_address, kill, replace_folder, wait_for, whole_lines
 
 SIZE = 60_000_007
-SLOW, FAILING = "delay_enter=40000", "error=EIO:when=3+"
+FAILING_END = {"the output's disk fails": "recv", "all of recv's disks fail": "recv", "send's disk fails": "send"}
 LINE = re.compile(r"([\d.]+) (\w+)\(\d+<(.*?)>(.*)\) += (\S+)(?:.* <([\d.]+)>)?")
 
 
@@ -34,9 +34,9 @@ def traced_calls(folder: Path) -> Iterator[Call]:
             yield Call(float(began), float(began) + float(took or 0), name, Path(path), arguments, result.isdecimal())
 
 
-def judge(rig: Rig, out: Path) -> None:
+def judge(rig: Rig, folder: Path, out: Path) -> None:
     """Each write must be followed by a whole sync, before any of its bytes is first acknowledged."""
-    calls = sorted(traced_calls(out.parent))
+    calls = sorted(traced_calls(folder))
     syncs = [call for call in calls if call.name in ("fsync", "fdatasync") and call.succeeded]
     acks = [(call.began, int(n[1])) for call in calls if (n := re.match(r', "acked (\d+)', call.arguments))]
     highest = list(itertools.accumulate((count for _, count in acks), max))
@@ -53,46 +53,53 @@ def judge(rig: Rig, out: Path) -> None:
         written += size
         rig.counts["writes"] += 1
     rig.expect(written >= SIZE, f"the trace shows only {written} bytes being written")
-    rig.counts.update(acknowledgements=len(acks), transfers=1)
+    rig.counts.update(acknowledgements=len(acks))
 
 
 def transfer(rig: Rig, source: Path, address: str) -> None:
     folder = rig.folder / "transfer"
     replace_folder(folder, None)
-    folder.mkdir()
-    out = folder / "out"
+    out = folder / "output/out"  # In a folder of its own, which the state has no cause to sync.
+    out.parent.mkdir(parents=True)
     options: dict[str, list[object]] = {
         "send": ["--to", address, "--burst", "1MB", "--every", "50ms", source],
         "recv": ["--listen", address, "--out", out],
     }
 
-    def start(end: str, name: str, disk: str) -> Child:
+    def start(end: str, name: str, how: str) -> Child:
         # With -D the child is the program itself, and strace ends with it.
         strace = ["strace", "-D", "-ff", "-ttt", "-T", "-y", "-o", folder / f"trace-{name}"]
-        strace += ["-e", "trace=write,pwrite64,fsync,fdatasync", "-e", f"inject=fdatasync:{disk}"]
+        strace += ["-e", "trace=write,pwrite64,fsync,fdatasync"]
+        if FAILING_END.get(how) == end:
+            strace += ["-e", "inject=fdatasync:error=EIO:when=3+"]
+        elif end == "recv":
+            strace += ["-e", "inject=fdatasync:delay_enter=40000"]
+        # Were the state's disk as bad as the output's, it would hide a commit that ignores the output's sync.
+        if end == "recv" and how != "all of recv's disks fail":
+            strace += ["-P", out, "-P", out.parent]
         command = [rig.program, end, "--key", rig.key, "--state", folder / end, "--timeout", "10s", *options[end]]
         return rig.start([*strace, *command], folder / f"{name}.log")
 
     def attempt(number: int, how: str) -> None:
-        ends = {end: start(end, f"{number}-{end}", FAILING if how == end else SLOW) for end in options}
-        if how in ends:
-            wait_for(lambda: ends[how].poll() is not None, 20)
-            error = (folder / f"{number}-{how}.err").read_text()
-            rig.expect(ends[how].returncode == 1 and "storage" in error, f"{how} on a failing disk gave {error!r}")
-            rig.counts["failing disk"] += 1
+        ends = {end: start(end, f"{number}-{end}", how) for end in options}
+        rig.counts[how] += 1
+        if how in FAILING_END:
+            failing = FAILING_END[how]
+            wait_for(lambda: ends[failing].poll() is not None, 20)
+            error = (folder / f"{number}-{failing}.err").read_text()
+            rig.expect(ends[failing].returncode == 1 and "storage" in error, f"{how}: {failing} said {error!r}")
         elif how == "kill":
             rig.expect(wait_for(lambda: whole_lines(folder / f"{number}-send.log"), 20), "nothing was acknowledged")
             time.sleep(rig.random.uniform(0, 0.2))
-            rig.counts["kill"] += 1
         else:
             rig.expect(wait_for(lambda: all(child.poll() == 0 for child in ends.values()), 60), "no end")
         for child in ends.values():
             kill(child)
 
-    for number, how in enumerate([*rig.random.sample(["kill", "kill", "send", "recv"], 4), "finish"]):
+    for number, how in enumerate([*rig.random.sample(["kill", "kill", *FAILING_END], 5), "finish"]):
         attempt(number, how)
     rig.expect(filecmp.cmp(source, out, shallow=False), "the output differs from the source")
-    judge(rig, out)
+    judge(rig, folder, out)
 
 
 def has_ipv6() -> bool:
