@@ -72,7 +72,7 @@ woke over 5 ms late between 7 and 24 times. A real-time class removed those, but
 overloaded run freeze the machine. A larger `--slow` is the remedy.
 
 The flatter law showed the same on mixed-cluster: 69 bursts over the replay bound in real time, with 1% of the workers' timers
-0.9 ms late, and none at `--slow 2` or in `sim`. The first run was still called `trusted`, so that verdict is too lenient for the bounds.
+0.9 ms late, and none at `--slow 2` or in `sim`. The first run was still called `trusted`, which led to [a stricter rule](trusting-a-run.md).
 On relaunch, one run in four had 23 breaches, those looked at all within 0.2 s, with prompt switches and late workers. The others had 0 or 1.
 
 ## Tried without enough gain

@@ -15,11 +15,17 @@
 namespace taketurns {
 namespace {
 
-/// All but these shares must come within a tenth of the buffer. A late delivery reads as a queue, so that its sender
-/// yields. A late timer only costs time, since delays are read from the kernel's stamps.
-constexpr double kLateDeliveries = 0.02;
-constexpr double kLateTimers = 0.1;
-constexpr int kTolerancesPerBuffer = 10;
+/// All but `share` of the samples must come within this part of the buffer.
+struct Tolerance {
+  double share;
+  double buffers;
+};
+
+/// A late delivery reads as a queue, so that its sender yields.
+constexpr Tolerance kDeliveries{.share = 0.02, .buffers = 0.1};
+/// A sample is a mean over some 16 wake-ups, so this is one wait of most of a buffer. Only a few workers need be that
+/// late, in the moments when many bursts meet, for their jobs to lose their turns.
+constexpr Tolerance kTimers{.share = 0.01, .buffers = 0.05};
 /// Batches lost in the kernel, for each packet delivered.
 constexpr double kMostOverflow = 1e-4;
 
@@ -60,16 +66,16 @@ double BusyMeter::share() const {
 }
 
 std::optional<Distrust> judge(const Health& health, Duration buffer) {
-  const Duration tolerance = buffer / kTolerancesPerBuffer;
   std::vector<std::string> signs;
   double lateness = 0;
-  for (const auto& [what, samples, share] :
-       {std::tuple("the switches' deliveries", &health.fabric.lateness, kLateDeliveries),
-        std::tuple("the workers' timers", &health.worker_timers, kLateTimers)}) {
-    const Duration late = samples->quantile(1 - share);
-    if (late <= tolerance) continue;
-    signs.push_back(fmt::format("{:g}% of {} were {} late or more", 100 * share, what, to_string(late)));
-    lateness = std::max(lateness, to_seconds(late) / to_seconds(tolerance));
+  for (const auto& [what, samples, tolerance] :
+       {std::tuple("the switches' deliveries", &health.fabric.lateness, kDeliveries),
+        std::tuple("the workers' timers", &health.worker_timers, kTimers)}) {
+    const Duration late = samples->quantile(1 - tolerance.share);
+    const double excess = to_seconds(late) / (tolerance.buffers * to_seconds(buffer));
+    if (excess <= 1) continue;
+    signs.push_back(fmt::format("{:g}% of {} were {} late or more", 100 * tolerance.share, what, to_string(late)));
+    lateness = std::max(lateness, excess);
   }
   if (static_cast<double>(health.fabric.overflowed) > kMostOverflow * static_cast<double>(health.fabric.delivered)) {
     signs.push_back(

@@ -36,6 +36,20 @@ TEST(Health, OtherProgramsAreBlamedWhenTheRunWasLight) {
   EXPECT_THAT(distrust->warning, HasSubstr("Other programs"));
 }
 
+TEST(Health, TimersThatAreLateOnlyWhenManyBurstsMeetSpoilARun) {
+  const auto with_late_timers = [](int in_a_thousand, Duration late) {
+    Health health = with_late_deliveries(0, 6.6);
+    for (int index = 0; index < 1000; ++index) health.worker_timers.add(index < in_a_thousand ? late : 150us);
+    return judge(health, kBuffer);
+  };
+  EXPECT_FALSE(with_late_timers(5, 3ms));
+  EXPECT_FALSE(with_late_timers(100, 400us));
+  const auto distrust = with_late_timers(20, 850us);
+  ASSERT_TRUE(distrust);
+  EXPECT_EQ(distrust->slow_needed, 3);
+  EXPECT_THAT(distrust->warning, HasSubstr("1% of the workers' timers"));
+}
+
 TEST(Health, LateTimersOrKernelDropsAloneSpoilARun) {
   Health health = with_late_deliveries(0, 1);
   health.fabric.overflowed = 10;
