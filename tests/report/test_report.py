@@ -172,6 +172,13 @@ def test_each_choice_redraws_its_chart(page, runs):
         assert drawn(page, chart) != before
 
 
+def test_excused_bursts_do_not_stretch_the_scale_of_the_bound(page, runs):
+    printed = show(page, *runs)
+    worst = max(map(float, re.search(r"^worst burst over replay  (.*)", printed, re.M)[1].split()))
+    ceiling = page.execute_script("return Chart.all.find((chart) => chart instanceof BoundPlot).ceiling")
+    assert ceiling == pytest.approx(1.1 * max(1.5, worst), abs=0.01)
+
+
 def test_names_stay_text(page, tmp_path):
     (run,) = simulate(tmp_path, scenario(HOSTILE, duration="2s"), "taketurns", name="<b>&\x1b[31m")
     folder = shutil.copytree(run, tmp_path / "</script><i>")

@@ -70,7 +70,8 @@ class BoundPlot extends Chart {
 
   // All runs get one scale. It ends at four times the bound, and what lies beyond is drawn on the edge.
   showRatio(field) {
-    const worst = this.report.runs.flatMap((run) => run.jobs.map((job) => greatest(job[field], 0)));
+    const shown = (job) => job[field].filter((_, k) => job.state[k] !== EXCUSED);
+    const worst = this.report.runs.flatMap((run) => run.jobs.map((job) => greatest(shown(job), 0)));
     this.field = field;
     this.ceiling = 1.1 * Math.min(4 * this.report.bound, greatest(worst, this.report.bound));
   }
