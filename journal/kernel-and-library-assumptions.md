@@ -25,6 +25,13 @@ A 300 MB file also crossed a veth pair intact in each of these conditions: IPv4,
 listener called at its second address; no segmentation offload; no scatter-gather; no checksum offload; and an MTU that
 shrank in mid-transfer.
 
+## What PyTorch asks of a backend
+
+Beyond the tests, these ran on two ranks of PyTorch 2.13 and printed what they print with Gloo: `batch_isend_irecv`,
+functional collectives, DTensor, device meshes, FSDP2, `ZeroRedundancyOptimizer`, DDP's `join`, distributed checkpoints
+(also `async_save`), local synchronization of subgroups, the coalescing manager, differentiable collectives, forked
+data loaders and a GPipe schedule. Only sparse gradients differed: they are refused, as documented.
+
 ## Fragmentation stays allowed
 
 QUIC forbids fragmentation and probes for the path's MTU. Here the kernel's default stands: it sets "don't fragment" on

@@ -6,6 +6,7 @@ import dataclasses
 import hashlib
 import os
 import socket
+import warnings
 from typing import Any
 
 from . import extension, network
@@ -56,6 +57,7 @@ def join(request: Any, options: Options | None) -> Any:
         _job.key = _job.key or key
     if not interface:
         host = network.settle_address(host, [card["host"] for card in cards])
+        _warn_if_out_of_reach(host, sorted({card["machine"] for card in cards}))
     neighbours = sum(card["machine"] == cards[rank]["machine"] for card in cards)
     neighbours = max(neighbours, int(os.environ.get("LOCAL_WORLD_SIZE") or 1))
 
@@ -64,6 +66,16 @@ def join(request: Any, options: Options | None) -> Any:
     backend = native.join(endpoint, rendezvous.name, rank, members, job_ranks, timeout, group_settings)
     backend.barrier().wait()
     return backend
+
+
+def _warn_if_out_of_reach(host: str, machines: list[str]) -> None:
+    # No error, since containers with different names can share a network.
+    if host == network.LOOPBACK and len(machines) > 1:
+        warnings.warn(
+            f"taketurns: the ranks listen on loopback, but are on both {machines[0]} and {machines[1]}. "
+            "If joining hangs, set TAKETURNS_INTERFACE.",
+            stacklevel=1,
+        )
 
 
 def _check_key_files(digests: list[str | None], job_ranks: list[int]) -> None:

@@ -1,6 +1,7 @@
 """Groups, settings and tensors as people really use them."""
 
 import os
+import socket
 import sys
 from datetime import timedelta
 
@@ -128,6 +129,17 @@ def test_settings(tmp_path):
     (tmp_path / "key0").write_text("1" * 64 + "\n")
     (tmp_path / "key1").write_text("2" * 64 + "\n")
     ranks.run(use_settings, 2, str(tmp_path))
+
+
+def join_from_machines_with_no_address():
+    socket.gethostname = lambda: f"node{os.environ['RANK']}"
+    with pytest.warns(match="on both node0 and node1.*TAKETURNS_INTERFACE"):
+        dist.init_process_group("taketurns")
+    assert sum_of_ranks() == 1
+
+
+def test_loopback_between_machines_gets_a_warning():
+    ranks.run(join_from_machines_with_no_address, 2)
 
 
 def use_debug_wrapper():
