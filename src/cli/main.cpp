@@ -17,7 +17,11 @@ int main(int argc, char** argv) {
     taketurns::checked(std::fflush(stdout), "cannot write to standard output");
   } catch (const CLI::ParseError& error) {
     // With no command, or a misspelt one, the list of them is the answer.
-    if (program.get_subcommands().empty()) program.failure_message(CLI::FailureMessage::help);
+    if (program.get_subcommands().empty()) {
+      program.failure_message([](const CLI::App* all, const CLI::Error& cause) {
+        return fmt::format("{}.\n\n{}", cause.what(), all->help());
+      });
+    }
     return program.exit(error);
   } catch (const std::bad_alloc&) {
     fmt::print(stderr, "taketurns: out of memory\n");
