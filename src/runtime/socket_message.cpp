@@ -2,11 +2,15 @@
 
 #include <netinet/udp.h>
 
+#include <algorithm>
+#include <array>
 #include <cerrno>
 #include <cstring>
 
 namespace taketurns {
 namespace {
+
+constexpr std::array kUsualHopLimits{64, 128, 255};
 
 template <typename Value>
 void append_control(msghdr& message, int level, int type, const Value& value) {
@@ -41,8 +45,8 @@ void append_source(msghdr& message, int family, const ReplySources::Host& source
 
 }  // namespace
 
-msghdr MessageParts::for_sending(int family, const ReplySources::Host* source, const Address& to,
-                                 std::span<const iovec> pieces, size_t segment) {
+msghdr MessageParts::for_sending(int family, Origin origin, const Address& to, std::span<const iovec> pieces,
+                                 size_t segment) {
   peer_ = SocketAddress(to, family);
   std::memset(control_, 0, sizeof control_);
   msghdr message{.msg_name = peer_.get(),
@@ -51,7 +55,12 @@ msghdr MessageParts::for_sending(int family, const ReplySources::Host* source, c
                  .msg_iovlen = pieces.size(),
                  .msg_control = control_};
   if (segment != 0) append_control(message, SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(segment));
-  if (source != nullptr) append_source(message, family, *source);
+  if (origin.source != nullptr) append_source(message, family, *origin.source);
+  if (origin.routers > 0) {
+    const int limit = std::max(kUsualHopLimits.front() - origin.routers, 1);
+    to.is_ipv4() ? append_control(message, SOL_IP, IP_TTL, limit)
+                 : append_control(message, SOL_IPV6, IPV6_HOPLIMIT, limit);
+  }
   return message;
 }
 
@@ -78,6 +87,12 @@ std::optional<ReplySources::Host> destination_of(msghdr& message) {
 std::optional<size_t> stride_of(msghdr& message) {
   const int stride = find_control<int>(message, SOL_UDP, UDP_GRO).value_or(0);
   return stride > 0 ? std::optional<size_t>(stride) : std::nullopt;
+}
+
+int routers_of(msghdr& message) {
+  std::optional<int> left = find_control<int>(message, SOL_IP, IP_TTL);
+  if (!left) left = find_control<int>(message, SOL_IPV6, IPV6_HOPLIMIT);
+  return left ? *std::ranges::lower_bound(kUsualHopLimits, *left) - *left : 0;
 }
 
 std::optional<Duration> stamp_of(msghdr& message) {

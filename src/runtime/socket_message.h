@@ -15,18 +15,23 @@
 
 namespace taketurns {
 
+/// Where a datagram is to seem to come from.
+struct Origin {
+  const ReplySources::Host* source = nullptr;  ///< Without one, the kernel chooses.
+  int routers = 0;                             ///< That it has crossed already, for a program that forwards.
+};
+
 /// What a msghdr points to.
 class MessageParts {
  public:
-  /// With no `source` the kernel chooses one, and with a `segment` of zero it sends one datagram.
-  msghdr for_sending(int family, const ReplySources::Host* source, const Address& to, std::span<const iovec> pieces,
-                     size_t segment);
+  /// With a `segment` of zero the kernel sends one datagram.
+  msghdr for_sending(int family, Origin origin, const Address& to, std::span<const iovec> pieces, size_t segment);
   msghdr for_receiving(std::span<std::byte> into);
 
  private:
   SocketAddress peer_;
-  // For a segment size, a timestamp, a local address in each family, and an error.
-  alignas(cmsghdr) char control_[CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec)) +
+  // For a segment size, a hop limit, a timestamp, a local address in each family, and an error.
+  alignas(cmsghdr) char control_[2 * CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec)) +
                                  2 * CMSG_SPACE(sizeof(in6_pktinfo)) +
                                  CMSG_SPACE(sizeof(sock_extended_err) + sizeof(sockaddr_in6))];
   iovec room_;
@@ -39,6 +44,8 @@ Address peer_of(const msghdr& message);
 std::optional<ReplySources::Host> destination_of(msghdr& message);
 /// Of the datagrams that were merged, if several were.
 std::optional<size_t> stride_of(msghdr& message);
+/// How many routers it crossed, if its sender began with a usual hop limit.
+int routers_of(msghdr& message);
 /// By the wall clock.
 std::optional<Duration> stamp_of(msghdr& message);
 /// Whether one from the error queue says that nothing listens at its peer.

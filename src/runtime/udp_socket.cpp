@@ -7,8 +7,6 @@
 #include <algorithm>
 #include <climits>
 
-#include "runtime/socket_message.h"
-
 namespace taketurns {
 namespace {
 
@@ -49,6 +47,8 @@ UdpSocket::UdpSocket(const Address& listen, Options options) : options_(std::mov
   kernel_segments_ = set_option(socket_, SOL_UDP, UDP_SEGMENT, 0);
   set_option(socket_, SOL_UDP, UDP_GRO, 1);
   set_option(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  set_option(socket_, SOL_IP, IP_RECVTTL, 1);
+  if (family_ == AF_INET6) set_option(socket_, SOL_IPV6, IPV6_RECVHOPLIMIT, 1);
   if (is_wildcard(listen)) {
     const auto [level, option] =
         family_ == AF_INET ? std::pair(SOL_IP, IP_PKTINFO) : std::pair(SOL_IPV6, IPV6_RECVPKTINFO);
@@ -80,11 +80,11 @@ bool UdpSocket::send(const Address& to, ByteSpan datagrams, size_t stride) {
 
 bool UdpSocket::send(const Address& to, std::span<const iovec> pieces, size_t stride) {
   const ReplySources::Host* source = reply_sources_.find(to);
-  const int failure = send_batch(source, to, pieces, stride);
+  const int failure = send_batch({source}, to, pieces, stride);
   const bool source_gone = source != nullptr && (failure == ENETUNREACH || failure == EINVAL);
   if (!source_gone) return failure == 0;
   reply_sources_.forget(to);
-  return send_batch(nullptr, to, pieces, stride) == 0;
+  return send_batch({}, to, pieces, stride) == 0;
 }
 
 bool UdpSocket::send_many(std::span<const OutgoingBatch> batches) {
@@ -94,14 +94,14 @@ bool UdpSocket::send_many(std::span<const OutgoingBatch> batches) {
     std::array<mmsghdr, kMostAtOnce> messages;
     const size_t count = kernel_segments_ ? std::min(batches.size(), kMostAtOnce) : 0;
     for (size_t index = 0; index < count; ++index) {
-      const auto& [source, to, pieces, stride] = batches[index];
+      const auto& [source, to, pieces, stride, routers] = batches[index];
       const size_t segment = is_one_datagram(pieces, stride) ? 0 : stride;
-      messages[index] = {parts[index].for_sending(family_, &source, to, pieces, segment)};
+      messages[index] = {parts[index].for_sending(family_, {&source, routers}, to, pieces, segment)};
     }
     int sent = count > 0 ? sendmmsg(socket_.get(), messages.data(), count, 0) : 0;
     if (sent <= 0) {  // The first was refused, and may yet go another way.
-      const auto& [source, to, pieces, stride] = batches.front();
-      sent_all &= send_batch(&source, to, pieces, stride) == 0;
+      const auto& [source, to, pieces, stride, routers] = batches.front();
+      sent_all &= send_batch({&source, routers}, to, pieces, stride) == 0;
       sent = 1;
     }
     batches = batches.subspan(sent);
@@ -132,7 +132,7 @@ bool UdpSocket::splice_batch(const Address& to, ByteSpan datagrams, size_t segme
   const auto length = static_cast<ssize_t>(datagrams.size());
   const iovec pages{const_cast<std::byte*>(datagrams.data()), datagrams.size()};
   if (vmsplice(pipe_in_.get(), &pages, 1, SPLICE_F_NONBLOCK) != length) return false;
-  if (send_once(reply_sources_.find(to), to, {}, segment, MSG_MORE) != 0) return false;
+  if (send_once({reply_sources_.find(to)}, to, {}, segment, MSG_MORE) != 0) return false;
   const ssize_t spliced =
       TEMP_FAILURE_RETRY(splice(pipe_out_.get(), nullptr, socket_.get(), nullptr, length, SPLICE_F_NONBLOCK));
   if (spliced == length) return true;
@@ -141,20 +141,18 @@ bool UdpSocket::splice_batch(const Address& to, ByteSpan datagrams, size_t segme
   return false;
 }
 
-int UdpSocket::send_batch(const ReplySources::Host* source, const Address& to, std::span<const iovec> pieces,
-                          size_t stride) {
-  if (is_one_datagram(pieces, stride)) return send_once(source, to, pieces, 0);
+int UdpSocket::send_batch(Origin origin, const Address& to, std::span<const iovec> pieces, size_t stride) {
+  if (is_one_datagram(pieces, stride)) return send_once(origin, to, pieces, 0);
   if (kernel_segments_) {
     // These come from a route or device that cannot segment, or whose MTU is below the stride. Both can change and
     // differ between peers, and asking again costs little beside sending singly, so nothing is remembered.
-    const int failure = send_once(source, to, pieces, stride);
+    const int failure = send_once(origin, to, pieces, stride);
     if (failure != EIO && failure != EINVAL && failure != EMSGSIZE) return failure;
   }
-  return send_singly(source, to, pieces, stride);
+  return send_singly(origin, to, pieces, stride);
 }
 
-int UdpSocket::send_singly(const ReplySources::Host* source, const Address& to, std::span<const iovec> pieces,
-                           size_t stride) {
+int UdpSocket::send_singly(Origin origin, const Address& to, std::span<const iovec> pieces, size_t stride) {
   iovec datagram[IOV_MAX];
   size_t count = 0;
   size_t length = 0;
@@ -166,17 +164,16 @@ int UdpSocket::send_singly(const ReplySources::Host* source, const Address& to, 
       rest = {static_cast<char*>(rest.iov_base) + taken, rest.iov_len - taken};
       length += taken;
       if (length < stride) continue;
-      if (const int failure = send_once(source, to, {datagram, count}, 0)) return failure;
+      if (const int failure = send_once(origin, to, {datagram, count}, 0)) return failure;
       count = length = 0;
     }
   }
-  return length > 0 ? send_once(source, to, {datagram, count}, 0) : 0;
+  return length > 0 ? send_once(origin, to, {datagram, count}, 0) : 0;
 }
 
-int UdpSocket::send_once(const ReplySources::Host* source, const Address& to, std::span<const iovec> pieces,
-                         size_t segment, int flags) {
+int UdpSocket::send_once(Origin origin, const Address& to, std::span<const iovec> pieces, size_t segment, int flags) {
   MessageParts parts;
-  const msghdr message = parts.for_sending(family_, source, to, pieces, segment);
+  const msghdr message = parts.for_sending(family_, origin, to, pieces, segment);
   const auto attempt = [&] {
     return TEMP_FAILURE_RETRY(options_.send_message(socket_.get(), &message, flags)) >= 0 ? 0 : errno;
   };
@@ -258,7 +255,8 @@ std::optional<ReceivedBatch> UdpSocket::describe(msghdr& message, size_t length)
                             .to = local.value_or(address_.host),
                             .datagrams = {static_cast<std::byte*>(message.msg_iov->iov_base), length},
                             .stride = stride_of(message).value_or(length),
-                            .arrived = stamp ? arrivals_.arrival_of(*stamp) : arrivals_.now()};
+                            .arrived = stamp ? arrivals_.arrival_of(*stamp) : arrivals_.now(),
+                            .routers = routers_of(message)};
   if (local && options_.remember_reply_sources) reply_sources_.note(batch.from, *local);
   return batch;
 }

@@ -12,6 +12,7 @@
 #include "runtime/arrival_clock.h"
 #include "runtime/descriptor.h"
 #include "runtime/reply_sources.h"
+#include "runtime/socket_message.h"
 
 namespace taketurns {
 
@@ -21,7 +22,8 @@ struct ReceivedBatch {
   ReplySources::Host to{};  ///< The address of this host that the sender wrote to.
   std::span<std::byte> datagrams;
   size_t stride = 0;
-  Time arrived;  ///< When the kernel took it in, by the system's monotonic clock.
+  Time arrived;     ///< When the kernel took it in, by the system's monotonic clock.
+  int routers = 0;  ///< That it crossed, going by its hop limit.
 };
 
 /// What send() takes, and the address of this host to send it from.
@@ -30,6 +32,7 @@ struct OutgoingBatch {
   Address to;
   std::span<const iovec> pieces;
   size_t stride = 0;
+  int routers = 0;  ///< By how many to lower its hop limit.
 };
 
 class UdpSocket {
@@ -80,10 +83,9 @@ class UdpSocket {
  private:
   void read_errors();
   // These return 0 or an errno.
-  int send_batch(const ReplySources::Host* source, const Address& to, std::span<const iovec> pieces, size_t stride);
-  int send_once(const ReplySources::Host* source, const Address& to, std::span<const iovec> pieces, size_t segment,
-                int flags = 0);
-  int send_singly(const ReplySources::Host* source, const Address& to, std::span<const iovec> pieces, size_t stride);
+  int send_batch(Origin origin, const Address& to, std::span<const iovec> pieces, size_t stride);
+  int send_once(Origin origin, const Address& to, std::span<const iovec> pieces, size_t segment, int flags = 0);
+  int send_singly(Origin origin, const Address& to, std::span<const iovec> pieces, size_t stride);
   bool splice_batch(const Address& to, ByteSpan datagrams, size_t segment);
   void compare_clocks(Time asked);
   std::optional<ReceivedBatch> describe(msghdr& message, size_t length);

@@ -186,7 +186,8 @@ void Forwarder::deliver_due(Time now) {
         pieces_.push_back({packet->bytes().data(), packet->size});
       }
       const auto datagrams = std::span(pieces_).subspan(first);
-      deliveries_.push_back({train.path->source, train.path->target, datagrams, datagrams.front().iov_len, train.due});
+      deliveries_.push_back({train.path->source, train.path->target, datagrams, datagrams.front().iov_len, train.due,
+                             static_cast<int>(train.path->hops.size()) - 1});
     }
     outlet_.deliver(deliveries_);
     deliveries_.clear();

@@ -38,6 +38,7 @@ struct Delivery {
   std::span<const iovec> datagrams;
   size_t stride = 0;
   Time due;
+  int switches = 0;  ///< That they crossed.
 };
 
 class ForwarderOutlet {

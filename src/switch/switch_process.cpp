@@ -125,9 +125,9 @@ Time SwitchProcess::now() { return clock_.now(); }
 
 void SwitchProcess::deliver(std::span<const Delivery> deliveries) {
   outgoing_.clear();
-  for (const auto& [source, target, datagrams, stride, due] : deliveries) {
+  for (const auto& [source, target, datagrams, stride, due, switches] : deliveries) {
     outgoing_.push_back(
-        {worker_address(source, 0).host, worker_address(target, setup_.worker_port), datagrams, stride});
+        {worker_address(source, 0).host, worker_address(target, setup_.worker_port), datagrams, stride, switches});
     tally_.delivered += datagrams.size();
   }
   sockets_.edge.send_many(outgoing_);

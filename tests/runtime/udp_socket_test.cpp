@@ -189,6 +189,29 @@ TEST_F(UdpSocketTest, SendsAndReceivesManyBatchesAtOnceAndGoesOnPastOneThatIsRef
   EXPECT_TRUE(receiver_.receive_many(room_, slots).empty());
 }
 
+TEST_F(UdpSocketTest, CountsRoutersFromAnyUsualHopLimit) {
+  // The wildcard socket is of the IPv6 family, where there is one.
+  UdpSocket wildcard(Address::ipv4(0, 0));
+  for (UdpSocket* receiver : {&receiver_, &wildcard}) {
+    UdpSocket sender(Address::ipv4(0, 0));
+    const Address to{loopback().host, receiver->address().port};
+    const auto routers_seen = [&] {
+      pollfd readable{.fd = receiver->descriptor(), .events = POLLIN};
+      poll(&readable, 1, 20'000);
+      return receiver->receive(room_).value_or(ReceivedBatch{.routers = -1}).routers;
+    };
+    for (const auto& [left, routers] : {std::pair(64, 0), {61, 3}, {128, 0}, {123, 5}, {255, 0}, {253, 2}}) {
+      ASSERT_EQ(setsockopt(sender.descriptor(), SOL_IP, IP_TTL, &left, sizeof left), 0);
+      sender.send(to, random_bytes(10), 10);
+      EXPECT_EQ(routers_seen(), routers) << left;
+    }
+    std::vector<std::byte> forwarded = random_bytes(300);
+    const iovec piece{forwarded.data(), forwarded.size()};
+    sender.send_many(std::array{OutgoingBatch{loopback().host, to, {&piece, 1}, 100, 4}});
+    EXPECT_EQ(routers_seen(), 4);
+  }
+}
+
 TEST_F(UdpSocketTest, SkipsEmptyAndTruncatedDatagrams) {
   UdpSocket sender(loopback());
   sender.send(receiver_.address(), ByteSpan(), 0);

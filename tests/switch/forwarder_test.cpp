@@ -25,6 +25,7 @@ struct Arrival {
   std::vector<std::vector<std::byte>> datagrams;
   Duration due;
   Duration at;
+  int switches;
 };
 
 /// Switch "a" and switch "b", one part each, in virtual time. Jobs send from even workers on "a" to odd ones on "b".
@@ -73,8 +74,8 @@ class Network : ForwarderOutlet {
  private:
   Time now() override { return now_; }
   void deliver(std::span<const Delivery> batches) override {
-    for (const auto& [source, target, pieces, stride, due] : batches) {
-      Arrival& delivery = deliveries.emplace_back(Arrival{source, target, {}, due - kOrigin, now_ - kOrigin});
+    for (const auto& [source, target, pieces, stride, due, switches] : batches) {
+      Arrival& delivery = deliveries.emplace_back(Arrival{source, target, {}, due - kOrigin, now_ - kOrigin, switches});
       for (const iovec& piece : pieces) {
         EXPECT_TRUE(piece.iov_len == stride || (&piece == &pieces.back() && piece.iov_len < stride));
         const auto* bytes = static_cast<const std::byte*>(piece.iov_base);
@@ -108,6 +109,7 @@ TEST(Forwarder, APacketTakesEachLinksTimeAndDelay) {
   const Arrival& delivery = network.deliveries.front();
   EXPECT_EQ(std::pair(delivery.source, delivery.target), std::pair(0U, 1U));
   EXPECT_EQ(delivery.at, 3 * (kPacketTime + kDelay));
+  EXPECT_EQ(delivery.switches, 2);
   EXPECT_THAT(delivery.datagrams, ElementsAre(std::vector<std::byte>(kFull)));
 }
 
