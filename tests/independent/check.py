@@ -20,6 +20,7 @@ from pathlib import Path
 import changes
 import churn
 import collectives
+import exits
 import files
 import pytorch
 import refusals
@@ -44,6 +45,7 @@ CHECKS: dict[str, Callable[[Rig], None]] = {
     "partitions": collectives.check_partitions,
     "changes": changes.check,
     "syncs": syncs.check,
+    "exits": exits.check,
     "refusals": refusals.check,
     "simulated-churn": functools.partial(runs.check_churn, "sim", churn.SHAPES, 6, 400),
     "real-churn": functools.partial(runs.check_churn, "run", ["one link"], 3, 800),

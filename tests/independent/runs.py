@@ -16,6 +16,7 @@ from rig import Rig, wait_for
 Figures = dict[str, Any]
 # By docs/audit.md: "measurably" is 1%, and nothing is left to gain where fair sharing is within 5% of the floor.
 MARGIN, NOTHING_TO_GAIN = 0.01, 1.05
+SPARE_SCENARIOS = 3
 
 
 def play(rig: Rig, engine: str, scenario: Path, out: Path, *options: object) -> Figures | None:
@@ -41,9 +42,18 @@ def play(rig: Rig, engine: str, scenario: Path, out: Path, *options: object) -> 
     rig.expect(not figures["record_faults"], f"{out.name}: record faults: {figures['record_faults']}")
     rig.expect(not figures["bursts_failed_without_cause"], f"{out.name}: bursts failed without cause")
     # A starved machine makes bursts late, which says nothing about the transport.
-    figures["trusted"] = engine == "sim" or json.loads((out / "host.json").read_text())["trusted"]
+    figures["trusted"] = engine == "sim" or trusts_its_machine(rig, out)
     rig.counts["runs too busy to judge times"] += not figures["trusted"]
     return figures
+
+
+def trusts_its_machine(rig: Rig, out: Path) -> bool:
+    """The run's own verdict, which can overlook other work on its cores. That is noted, to help explain a miss."""
+    host = json.loads((out / "host.json").read_text())
+    other_work = host["machine_busy"] - (host["worker_cores"] + host["switch_cores"]) / host["cores"]
+    if other_work > 0.25:
+        rig.notes.append(f"{out.name}: other work took {other_work:.0%} of the cores")
+    return bool(host["trusted"])
 
 
 def judge_bounds(rig: Rig, name: str, figures: Figures) -> None:
@@ -67,10 +77,14 @@ def check(scenario: Path, rig: Rig) -> None:
 
 
 def check_churn(engine: str, shapes: list[str], most_sharers: int, scale: int, rig: Rig) -> None:
-    """Promises 3 and 4. Every shape is played at least once, and a miss does not end the search."""
+    """Promises 3 and 4. Every shape is played at least once, and a miss does not end the search.
+
+    Churn may leave the jobs in turns by chance, which shows nothing. A few more scenarios then make up for it.
+    """
     slowdowns: defaultdict[str, list[tuple[float, float]]] = defaultdict(list)
     for number, shape in enumerate(itertools.cycle(shapes)):
-        if number >= len(shapes) and not rig.has_time():
+        undecided = not rig.faults and not rig.counts["faster than fair"]
+        if number >= len(shapes) + SPARE_SCENARIOS * undecided and not rig.has_time():
             break
         name = f"{number}-{shape.replace(' ', '-')}"
         scenario = rig.folder / f"{name}.toml"
