@@ -128,6 +128,7 @@ void OutboundSession::survey() {
     FrameBuffer padding;
     padding.fill(std::byte{0xff});  // No frame starts so, and the listener reads no further.
     request(probes_.survey_is_large() ? ByteSpan(padding) : ByteSpan());
+    probes_.on_surveyed();
   }
   survey_.set(probes_.plan_survey());
 }

@@ -16,6 +16,7 @@ constexpr size_t kSurveyDoublings = 9;
 
 void ProbeSchedule::on_sent(Time sent, bool urgent) {
   last_sent_ = sent;
+  awaits_reply_ = true;
   if (urgent) last_urgent_ = sent;
   if (!unanswered_since_) unanswered_since_ = clock_.awake();
 }

@@ -12,13 +12,18 @@ class ProbeSchedule {
       : clock_(clock), path_(path), queue_budget_(queue_budget), last_sent_(clock.now()) {}
 
   void on_sent(Time sent, bool urgent);
-  void on_reply() { unanswered_since_.reset(); }
+  /// What was just sent was a survey. It is not sent again, so its loss must not pass for a silent path.
+  void on_surveyed() { unanswered_since_.reset(); }
+  void on_reply() {
+    unanswered_since_.reset();
+    awaits_reply_ = false;
+  }
 
   /// How long a reply should take.
   Duration reply_time() const;
-  /// Since the first packet that went out after the last reply.
+  /// Since the first packet, other than a survey, that went out after the last reply.
   Duration unanswered_for() const { return unanswered_since_ ? clock_.awake() - *unanswered_since_ : Duration{}; }
-  bool awaits_reply() const { return unanswered_since_.has_value(); }
+  bool awaits_reply() const { return awaits_reply_; }
   /// Whether even the slowest probes would have been answered by now.
   bool path_is_silent() const;
 
@@ -42,6 +47,7 @@ class ProbeSchedule {
   Time last_sent_;
   Time last_urgent_;
   std::optional<Time> unanswered_since_;
+  bool awaits_reply_ = false;
   size_t surveys_planned_ = 0;
 };
 

@@ -1,3 +1,4 @@
+#include "protocol/packet.h"
 #include "protocol/two_machines.h"
 
 namespace taketurns {
@@ -46,6 +47,28 @@ TEST_P(Loss, OfAllLargePacketsIsMadeUpFor) {
 }
 
 INSTANTIATE_TEST_SUITE_P(EphemeralAndDurable, Loss, testing::Bool());
+
+// An idle dialler surveys its path, and does not ask again if a survey is lost.
+TEST(IdleLoss, DoesNotPutOffTheRepairOfALaterOne) {
+  for (int lost = 0; lost < 30; ++lost) {
+    TwoMachines pair;
+    const Sink& sink = pair.b.open_sink();
+    SendStream& sender = pair.a.open_sender(pair.b);
+    pair.bed.run_for(5ms);
+    int sent = 0;
+    bool drops_data = true;
+    pair.bed.filter = [&](const sim::Datagram& packet) {
+      const auto packet_kind = static_cast<uint8_t>(packet.bytes[0]);
+      if (kind::is_data(packet_kind)) return !std::exchange(drops_data, false);
+      return packet_kind != kind::kRequest || sent++ != lost;
+    };
+    pair.bed.run_until([&] { return sent > lost; });
+    pair.bed.run_for(40ms);
+    sender.send({pair.messages[0]});
+    EXPECT_LT(pair.bed.run_until([&] { return !sink.messages.empty(); }), 5ms) << "request " << lost;
+    pair.bed.filter = nullptr;
+  }
+}
 
 }  // namespace
 }  // namespace taketurns
