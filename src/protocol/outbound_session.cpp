@@ -184,7 +184,7 @@ Time OutboundSession::bulk_allowed_at() const {
 Time OutboundSession::urgent_due() const { return urgent_in_flight_ > Bytes() ? probes_.urgent_resend_due() : kNever; }
 
 Time OutboundSession::probe_due() const {
-  if (recovery_.in_flight() > Bytes()) return probes_.tail_probe_due(sizer_.ack_is_lazy());
+  if (recovery_.in_flight() > Bytes()) return probes_.tail_probe_due(has_bulk_, sizer_.ack_is_lazy());
   return has_bulk_ && !held_back_ ? probes_.queue_probe_due(allowance_.probe_interval, bulk_allowed_at()) : kNever;
 }
 

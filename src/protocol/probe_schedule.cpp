@@ -25,6 +25,13 @@ Duration ProbeSchedule::reply_time() const {
   return path_.has_samples() ? path_.round_trip_bound() + 2 * clock_.lateness() + 20us : 10ms;
 }
 
+// The queue that dropped a flow's last packets has also stretched its round trips, and drains long before one of those
+// is over. A probe that goes too soon only waits behind the data.
+Duration ProbeSchedule::last_reply_time() const {
+  if (!path_.has_samples()) return reply_time();
+  return std::min(reply_time(), 2 * (path_.least_round_trip() + clock_.lateness()) + queue_budget_ / 4);
+}
+
 bool ProbeSchedule::path_is_silent() const { return unanswered_for() >= kLongestProbeInterval; }
 
 // Half the time from the first unanswered packet to the last.
@@ -32,8 +39,8 @@ Duration ProbeSchedule::backoff() const {
   return unanswered_since_ ? (last_sent_ - (clock_.now() - unanswered_for())) / 2 : Duration{};
 }
 
-Time ProbeSchedule::tail_probe_due(bool ack_is_lazy) const {
-  const Duration patience = reply_time() + (ack_is_lazy ? kLazyReply : Duration{});
+Time ProbeSchedule::tail_probe_due(bool has_more, bool ack_is_lazy) const {
+  const Duration patience = (has_more ? reply_time() : last_reply_time()) + (ack_is_lazy ? kLazyReply : Duration{});
   return last_sent_ + std::min(std::max(patience, backoff()), kLongestProbeInterval);
 }
 

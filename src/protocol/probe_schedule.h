@@ -27,8 +27,8 @@ class ProbeSchedule {
   /// Whether even the slowest probes would have been answered by now.
   bool path_is_silent() const;
 
-  /// A probe finds the loss of the last packets sent.
-  Time tail_probe_due(bool ack_is_lazy) const;
+  /// A probe finds the loss of the last packets sent. It goes sooner if there are no more to send.
+  Time tail_probe_due(bool has_more, bool ack_is_lazy) const;
   /// A probe every `interval` keeps a sender that is yielding aware of the queue, unless its next batch will do.
   Time queue_probe_due(Duration interval, Time next_batch) const;
   /// A whole job waits for a barrier, and sending it again costs no more than asking after it.
@@ -39,6 +39,7 @@ class ProbeSchedule {
   bool survey_is_large() const { return surveys_planned_ % 2 == 0; }
 
  private:
+  Duration last_reply_time() const;
   Duration backoff() const;
 
   const Clock& clock_;

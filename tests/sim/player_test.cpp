@@ -135,5 +135,27 @@ INSTANTIATE_TEST_SUITE_P(EveryEvent, Outage,
                                          "do = 'degrade'\nlink = ['b', 'c']\ncorrupt = 1"),
                          [](const auto& info) { return std::to_string(info.index); });
 
+// The buffer holds half of the burst, so some flows lose their last packets while round trips are at their longest.
+TEST(Player, AnIncastMakesUpForLostTailsOnceItsQueueHasDrained) {
+  const Scenario scenario = parse_scenario(R"(
+duration = "10s"
+[fabric]
+nic = "80Mbit"
+links = [{ between = ["a", "b"], rate = "160Mbit" }, { between = ["b", "c"], rate = "160Mbit" }]
+[[job]]
+name = "incast"
+workers = ["b", "c", "b", "c", "b", "c", "a", "b", "c"]
+pattern = "incast"
+compute = "149ms"
+burst = "23KB"
+)",
+                                           "incast.toml");
+  const Playback playback = play(scenario);
+  ASSERT_TRUE(std::ranges::any_of(playback.ports, [](const PortCounters& port) { return port.overflowed > 0; }));
+  for (const Burst& burst : playback.run.bursts) {
+    EXPECT_LT(burst.end - burst.start, scenario.jobs[0].steps[0].solo * 3 / 2) << to_string(burst.start);
+  }
+}
+
 }  // namespace
 }  // namespace taketurns::sim
