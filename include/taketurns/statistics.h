@@ -29,6 +29,7 @@ struct FlowStatistics {
   Duration round_trip{};
   Bytes sent;  ///< Payload, retransmissions included.
   Bytes retransmitted;
+  int routers = 0;  ///< On the way to the peer, or 0 if unknown.
 };
 
 struct BurstStatistics {

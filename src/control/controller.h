@@ -24,6 +24,7 @@ struct FlowView {
   const PathDelay& path;
   const BurstTracker& bursts;
   const BurstPart& part;
+  int routers = 0;  // On the way to the peer, or 0 if unknown.
 
   /// The most that the flow sends at.
   Rate full_rate() const { return std::min(nic_rate, bursts.rate().ceiling()); }

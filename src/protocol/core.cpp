@@ -64,12 +64,12 @@ class Switchboard final : public Core {
     return all;
   }
 
-  void ingest(Time now, const Address& from, ByteSpan datagrams, size_t stride, Time arrived) override {
+  void ingest(Time now, const Journey& journey, ByteSpan datagrams, size_t stride) override {
     set_time(now);
     while (!datagrams.empty()) {
       const ByteSpan datagram = stride == 0 ? datagrams : datagrams.first(std::min(stride, datagrams.size()));
       datagrams = datagrams.subspan(datagram.size());
-      if (!take_in(from, datagram, arrived)) ++rejected_;
+      if (!take_in(journey, datagram)) ++rejected_;
     }
   }
 
@@ -92,16 +92,17 @@ class Switchboard final : public Core {
     if (last_heard_ != nullptr) last_heard_->flush_if_ripe();
   }
 
-  bool take_in(const Address& from, ByteSpan datagram, Time arrived) {
+  bool take_in(const Journey& journey, ByteSpan datagram) {
     do {
       const ByteSpan packet = first_packet(datagram);
-      if (!route(from, packet, arrived)) return false;
+      if (!route(journey, packet)) return false;
       datagram = datagram.subspan(packet.size());
     } while (!datagram.empty() && datagram[0] != std::byte{kind::kPadding});
     return true;
   }
 
-  bool route(const Address& from, ByteSpan packet, Time arrived) {
+  bool route(const Journey& journey, ByteSpan packet) {
+    const auto& [from, arrived, routers] = journey;
     if (packet.size() < kControlOverhead) return false;
     const auto header = read_header<PacketHeader>(packet);
     const SessionId id = header.session;
@@ -118,12 +119,12 @@ class Switchboard final : public Core {
     }
     const std::optional<Greeting> greeting = context_.handshake.read(packet);
     if (!greeting) return false;
-    if (greeting->kind == kind::kHello) return on_hello(from, *greeting);
+    if (greeting->kind == kind::kHello) return on_hello(from, routers, *greeting);
     const auto flow = flows_.find(greeting->dialler_session);
     return flow != flows_.end() && flow->second.on_greeting(*greeting);
   }
 
-  bool on_hello(const Address& from, const Greeting& hello) {
+  bool on_hello(const Address& from, int routers, const Greeting& hello) {
     Handshake& handshake = context_.handshake;
     if (const auto known = sessions_by_nonce_.find(hello.dialler_nonce); known != sessions_by_nonce_.end()) {
       handshake.send(from, known->second->welcome());
@@ -136,7 +137,7 @@ class Switchboard final : public Core {
       Greeting welcome = hello;
       welcome.kind = kind::kWelcome;
       welcome.listener_session = free_id(sessions_);
-      welcome.replaces = kSecondEdition;
+      welcome.replaces = second_edition_mark(routers);
       welcome.token = handshake.fresh_nonce();
       const auto forget = [this, id = welcome.listener_session, nonce = hello.dialler_nonce] {
         if (last_heard_ != nullptr && last_heard_->welcome().listener_session == id) last_heard_ = nullptr;

@@ -9,6 +9,7 @@ namespace {
 static_assert(std::has_unique_object_representations_v<Greeting>, "a Greeting goes on the wire as it lies");
 constexpr size_t kGreetingPacket = sizeof(Greeting) + sizeof(Nonce);
 constexpr Duration kCookiePeriod = Handshake::kCookieLife / 2;
+constexpr size_t kRoutersOffset = 1;  // In the second edition's mark.
 
 Secret derive(Crypto& crypto, const Key& key, std::string_view purpose) {
   return crypto.authenticate(key.bytes, std::as_bytes(std::span(purpose)));
@@ -21,6 +22,20 @@ bool equal_in_constant_time(const Nonce& a, const Nonce& b) {
 }
 
 }  // namespace
+
+Nonce second_edition_mark(int routers) {
+  Nonce mark{std::byte{2}};
+  mark[kRoutersOffset] = static_cast<std::byte>(routers);
+  return mark;
+}
+
+bool is_second_edition(const Greeting& welcome) {
+  return welcome.replaces == second_edition_mark(static_cast<int>(welcome.replaces[kRoutersOffset]));
+}
+
+int routers_to_listener(const Greeting& welcome) {
+  return is_second_edition(welcome) ? static_cast<int>(welcome.replaces[kRoutersOffset]) : 0;
+}
 
 Handshake::Handshake(Crypto& crypto, Network& network, const Key& key)
     : crypto_(crypto),

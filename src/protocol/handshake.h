@@ -20,10 +20,12 @@ struct Greeting {
   Nonce token{};     // The cookie. In a Welcome, the listener's nonce.
 };
 
-/// A listener of the second edition takes packets that share a datagram, and the bulk cipher. It says so in its
+/// A listener of the second edition takes packets that share a datagram, and the bulk cipher. It puts this in its
 /// Welcome's `replaces`, where one of the first merely repeats the Hello's.
-inline constexpr Nonce kSecondEdition{std::byte{2}};
-inline bool is_second_edition(const Greeting& welcome) { return welcome.replaces == kSecondEdition; }
+Nonce second_edition_mark(int routers);
+bool is_second_edition(const Greeting& welcome);
+/// How many the Hello crossed, or 0 if the Welcome does not say.
+int routers_to_listener(const Greeting& welcome);
 
 class Handshake {
  public:

@@ -34,7 +34,8 @@ OutboundSession::OutboundSession(Context& context, const Address& peer, const Gr
       packet_size_(std::min(chosen_or(context.settings.mtu, [&] { return context.platform.network.mtu_toward(peer); }),
                             Bytes(kMaxBatchBytes + 28))),
       path_(nic_rate_, packet_size_.current()),
-      view_{context.settings, nic_rate_, packet_size_.current(), path_, context.bursts, part},
+      view_{context.settings, nic_rate_, packet_size_.current(),      path_,
+            context.bursts,   part,      routers_to_listener(welcome)},
       controller_(make_controller(view_)),
       probes_(context.clock, path_, context.settings.queue_budget),
       sizer_(context.clock, context.settings.queue_budget),
@@ -233,6 +234,7 @@ void OutboundSession::describe(FlowStatistics& statistics) const {
   statistics.weight = controller_->weight();
   statistics.queueing_delay = path_.queueing();
   statistics.round_trip = path_.round_trip();
+  statistics.routers = view_.routers;
   const bool lacks_credit = std::any_of(outboxes_.begin(), outboxes_.end(),
                                         [](Outbox* outbox) { return outbox != nullptr && outbox->waits_for_credit(); });
   if (has_bulk_ ? recovery_.in_flight() >= receiver_window_ : lacks_credit) {

@@ -95,7 +95,7 @@ void Reactor::take_in() {
     const std::optional<ReceivedBatch> batch = network_.receive();
     unread_ = batch.has_value();
     if (!batch) return;
-    core_->ingest(clock_.now(), batch->from, batch->datagrams, batch->stride, batch->arrived);
+    core_->ingest(clock_.now(), {batch->from, batch->arrived, batch->routers}, batch->datagrams, batch->stride);
     bytes += batch->datagrams.size();
   }
 }

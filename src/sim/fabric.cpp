@@ -68,7 +68,7 @@ const Fabric::Hop* Fabric::first_hop(HostId from, HostId to) {
   if (route == routes.end() || route->first != to) {
     std::vector<Hop> hops;
     for (const PortId port : options_.route(from, to)) hops.push_back({ports_[port].shard, &ports_[port]});
-    hops.push_back({hosts_[to].shard});
+    hops.push_back({.shard = hosts_[to].shard, .switches = static_cast<int>(hops.size()) - 1});
     route = routes.emplace(route, to, std::move(hops));
   }
   return route->second.data();
@@ -140,7 +140,7 @@ Datagram Fabric::unpack(Packet& packet) {
     std::memcpy(whole.last(kTagSize).data(), &packet.bytes[kLongestDataHeader], kTagSize);
     bytes = whole;
   }
-  return {packet.from, packet.to, packet.from_port, packet.to_port, bytes};
+  return {packet.from, packet.to, packet.from_port, packet.to_port, bytes, packet.hop->switches};
 }
 
 void Fabric::Packet::prefetch() const {

@@ -29,6 +29,7 @@ struct Datagram {
   uint16_t from_port = 0;
   uint16_t to_port = 0;
   ByteSpan bytes;
+  int switches = 0;  ///< That it crossed, once it is received.
 };
 
 class Receiver {
@@ -95,6 +96,7 @@ class Fabric {
   struct Hop {
     Shard* shard = nullptr;
     ServedPort* port = nullptr;
+    int switches = 0;  // On the whole route. Only its end says.
   };
   struct alignas(64) Packet : Timer {
     void fire() override;

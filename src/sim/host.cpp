@@ -83,13 +83,13 @@ Time Host::clock_at(Time true_time) const {
 
 void Host::receive(const Datagram& datagram) {
   if (!core_ || datagram.to_port != udp_port_ || datagram.bytes.empty()) return;
-  const Address from = address_of(datagram.from, datagram.from_port);
   const Time now = clock();
+  const Journey journey{address_of(datagram.from, datagram.from_port), now, datagram.switches};
   if (!paused_ && !pacing_) {
-    core_->ingest(now, from, datagram.bytes, datagram.bytes.size(), now);
+    core_->ingest(now, journey, datagram.bytes, datagram.bytes.size());
     poll();
   } else if (Bytes(waiting_bytes_.size()) < options_.receive_capacity) {
-    waiting_datagrams_.push_back({from, datagram.bytes.size(), now});
+    waiting_datagrams_.push_back({journey, datagram.bytes.size()});
     waiting_bytes_.insert(waiting_bytes_.end(), datagram.bytes.begin(), datagram.bytes.end());
   }
 }
@@ -97,7 +97,7 @@ void Host::receive(const Datagram& datagram) {
 void Host::take_in_waiting() {
   ByteSpan rest = waiting_bytes_;
   for (const WaitingDatagram& datagram : waiting_datagrams_) {
-    core_->ingest(clock(), datagram.from, rest.first(datagram.size), datagram.size, datagram.arrived);
+    core_->ingest(clock(), datagram.journey, rest.first(datagram.size), datagram.size);
     rest = rest.subspan(datagram.size);
   }
   waiting_datagrams_.clear();

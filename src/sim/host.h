@@ -64,9 +64,8 @@ class Host : private Timer, private Receiver, private Network {
 
  private:
   struct WaitingDatagram {
-    Address from;
+    Journey journey;
     size_t size = 0;
-    Time arrived;
   };
 
   void fire() override { poll(); }

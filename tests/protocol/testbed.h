@@ -87,7 +87,7 @@ class Testbed {
   explicit Testbed(std::unique_ptr<Crypto> crypto = sim::make_seeded_crypto(Random(1))) : crypto_(std::move(crypto)) {}
 
   Machine& add_machine() {
-    fabric_.add_port(Port(Machine::kRate, 10ms, 50us, Random(1)));
+    routes_.push_back({add_port()});
     return machines_.emplace_back(fabric_, *crypto_);
   }
 
@@ -116,10 +116,17 @@ class Testbed {
     injecting_ = false;
   }
 
+  /// Puts switches on the way to a machine. Call it before anything is sent there.
+  void add_switches_before(const Machine& machine, int count) {
+    std::vector<sim::PortId>& route = routes_[machine.host.id()];
+    while (count-- > 0) route.insert(route.begin(), add_port());
+  }
+
   /// Sees each packet that a machine sends, and drops it by returning false.
   std::function<bool(const sim::Datagram&)> filter;
 
  private:
+  sim::PortId add_port() { return fabric_.add_port(Port(Machine::kRate, 10ms, 50us, Random(1))); }
   void serve() {
     for (Machine& machine : machines_) {
       if (!machine.host.is_paused()) machine.host.run([] {});
@@ -128,10 +135,11 @@ class Testbed {
 
   std::unique_ptr<Crypto> crypto_;
   bool injecting_ = false;
+  std::vector<std::vector<sim::PortId>> routes_;  // By destination.
   sim::EventQueue queue_{256us};
   sim::Fabric fabric_{
       queue_,
-      {.route = [](sim::HostId, sim::HostId to) { return std::vector<sim::PortId>{to}; },
+      {.route = [this](sim::HostId, sim::HostId to) { return routes_[to]; },
        .filter = [this](const sim::Datagram& packet) { return injecting_ || !filter || filter(packet); }}};
   std::deque<Machine> machines_;
 };

@@ -1,0 +1,57 @@
+#include "protocol/handshake.h"
+#include "protocol/two_machines.h"
+
+namespace taketurns {
+namespace {
+
+int routers_known_to(const Machine& sender) { return sender.transport->statistics().flows.at(0).routers; }
+
+class RouterCount : public testing::Test, protected TwoMachines {
+ protected:
+  void deliver(Machine& from, Machine& to) {
+    const Sink& sink = to.open_sink();
+    SendStream& sender = from.open_sender(to);
+    send_all(sender);
+    sender.finish();
+    ASSERT_TRUE(finishes(sender, sink));
+  }
+};
+
+class RouterCountByPath : public RouterCount, public testing::WithParamInterface<int> {};
+
+TEST_P(RouterCountByPath, IsThatOfTheWayThereNotBack) {
+  bed.add_switches_before(b, GetParam());
+  bed.add_switches_before(a, 7);
+  deliver(a, b);
+  EXPECT_EQ(routers_known_to(a), GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(Switches, RouterCountByPath, testing::Range(0, 5));
+
+TEST_F(RouterCount, OutlastsAWaitAtAPausedListener) {
+  bed.add_switches_before(b, 3);
+  a.open_sender(b);
+  for (int hellos = 0; hellos < 2; ++hellos) {
+    b.host.pause();
+    bed.run_for(5ms);
+    b.host.resume();
+  }
+  b.host.pause();
+  bed.run_for(5ms);
+  EXPECT_EQ(routers_known_to(a), 3);
+}
+
+// Such a listener repeats the Hello's field: zeros at first, and later a random nonce, which may begin as the mark
+// does.
+TEST(FirstEditionWelcome, GivesNoCountOfRouters) {
+  Nonce like_the_mark = second_edition_mark(3);
+  like_the_mark.back() = std::byte{1};
+  for (const Nonce& repeated : {Nonce{}, like_the_mark}) {
+    const Greeting welcome{.kind = kind::kWelcome, .replaces = repeated};
+    EXPECT_FALSE(is_second_edition(welcome));
+    EXPECT_EQ(routers_to_listener(welcome), 0);
+  }
+}
+
+}  // namespace
+}  // namespace taketurns
