@@ -22,6 +22,10 @@ void list(std::vector<std::string>& lines, std::string line) {
 
 bool is_broken(const Verdict& verdict) { return verdict.outcome == Verdict::Outcome::broken; }
 
+bool is_baseline(const Scenario& scenario) {
+  return std::ranges::none_of(scenario.jobs, [](const Job& job) { return job.policy == LabPolicy::taketurns; });
+}
+
 std::string describe(const std::optional<Rhythm>& rhythm) {
   if (!rhythm) return "No steady state: no job has ten iterations after the last change.";
   return fmt::format(
@@ -49,8 +53,13 @@ bool Audit::delivery_kept() const { return !is_broken(promises[0]) && !is_broken
 bool Audit::all_kept() const { return std::none_of(promises.begin(), promises.end(), is_broken); }
 
 Audit audit(const Run& run, const Figures& figures, const std::optional<Rhythm>& fair) {
-  return {{check_exactly_once(run), check_never_silent(run), check_share_bound(run, figures),
-           check_gain(run.scenario, figures, fair)}};
+  Audit verdicts{{check_exactly_once(run), check_never_silent(run), check_share_bound(run, figures),
+                  check_gain(run.scenario, figures, fair)}};
+  if (is_baseline(run.scenario) && (is_broken(verdicts.promises[2]) || is_broken(verdicts.promises[3]))) {
+    verdicts.baseline_remark =
+        "This run is a baseline to compare with. Only the taketurns policy makes promises 3 and 4.";
+  }
+  return verdicts;
 }
 
 std::string summarize(const Run& run, const Figures& figures, const Audit& audit) {
@@ -65,6 +74,7 @@ std::string summarize(const Run& run, const Figures& figures, const Audit& audit
     for (const std::string& breach : verdict.breaches) text += fmt::format("     {}\n", breach);
     for (const std::string& note : verdict.notes) text += fmt::format("     note: {}\n", note);
   }
+  if (!audit.baseline_remark.empty()) text += audit.baseline_remark + '\n';
   return text;
 }
 

@@ -26,6 +26,8 @@ std::string_view to_string(Verdict::Outcome outcome);
 struct Audit {
   /// Exactly once; never silent; the share bound; better than fair sharing.
   std::array<Verdict, 4> promises;
+  /// Says so if a timing promise is broken under a policy that does not make it. Else empty.
+  std::string baseline_remark;
 
   /// Neither of the first two is broken.
   bool delivery_kept() const;

@@ -85,7 +85,7 @@ int play_demo(const DemoOptions& options) {
       to_string(scenario.nic), to_string(step.compute), to_string(step.burst), to_string(step.compute + step.solo),
       style.legend());
 
-  fmt::print("\nSharing fairly, for {}:\n", to_string(options.duration));
+  fmt::print("\nSharing fairly, as the baseline, for {}:\n", to_string(options.duration));
   const Result fair = play(scenario, options.out / "fair", style);
   fmt::print("\nTaking turns, for {}:\n", to_string(options.duration));
   const Result turns = play(sized_scenario(LabPolicy::taketurns, options.duration), options.out / "taketurns", style);

@@ -98,6 +98,7 @@ std::string comparison_text(const Report& report) {
       if (verdict.outcome != Verdict::Outcome::broken) continue;
       remark(verdict.promise + ": " + (verdict.breaches.empty() ? verdict.evidence : verdict.breaches.front()));
     }
+    if (!judged.audit.baseline_remark.empty()) remark(judged.audit.baseline_remark);
     std::ranges::for_each(judged.warnings, remark);
   }
   return aligned(table) + (remarks.empty() ? "" : "\n" + remarks);

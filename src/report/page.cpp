@@ -144,6 +144,7 @@ Json run_json(const JudgedRun& judged, Duration end) {
   std::ranges::stable_sort(events, {}, &Event::at);
   Json json = {{"label", judged.label},
                {"slowdown", judged.figures.rhythm ? Json(judged.figures.rhythm->slowdown) : Json()},
+               {"baseline_remark", judged.audit.baseline_remark},
                {"jobs", jobs_json(judged)},
                {"links", links_json(judged, crossing)},
                {"faults", Json::array()}};

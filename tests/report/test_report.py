@@ -116,6 +116,17 @@ def test_a_broken_promise_shows_as_broken(page, runs, tmp_path):
     assert "BROKEN" in show(page, spoiled)
     assert "broken" in texts(page, "#promises .verdict.broken")
     assert "broken" in find(page, ".headline .verdict.broken").text
+    assert "baseline" not in find(page, ".headline").text
+
+
+def test_a_baseline_that_breaks_a_timing_promise_is_called_one(page, runs, tmp_path):
+    spoiled = shutil.copytree(runs[1], tmp_path / "spoiled")
+    file = spoiled / "scenario.toml"
+    file.write_text(file.read_text().replace(FAULTS, ""))
+    for printed in (show(page, spoiled), taketurns("audit", spoiled, check=False).stdout):
+        assert re.search(r"^3\. .* BROKEN", printed, re.M)
+        assert "This run is a baseline" in printed
+    assert "This run is a baseline" in find(page, ".headline").text
 
 
 def test_the_timeline_names_the_burst_or_fault_under_the_pointer(page, runs):

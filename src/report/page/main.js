@@ -39,7 +39,9 @@ function showSummary({ title, subtitle, warnings, promises, figures, runs }) {
     const slowdown = [element("strong", {}, slowdownText(run.slowdown)), element("span", { className: "note" }, "slowdown; 1 is perfect")];
     const tally = ["broken", "kept", "untested"].filter(count).map((each) => `${count(each)} ${each}`);
     const kept = verdictWord(outcome, `Promises: ${tally.join(", ")}`);
-    byId("headlines").append(element("div", { className: "headline" }, runName("h3", run), element("p", {}, ...slowdown), kept));
+    const headline = element("div", { className: "headline" }, runName("h3", run), element("p", {}, ...slowdown), kept);
+    if (run.baseline_remark) headline.append(element("p", { className: "note" }, run.baseline_remark));
+    byId("headlines").append(headline);
   }
 
   const verdictCell = ({ outcome, details }) => {
