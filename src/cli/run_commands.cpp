@@ -1,5 +1,7 @@
 #include <fmt/core.h>
 
+#include <cerrno>
+
 #include "audit/audit.h"
 #include "cli/commands.h"
 #include "cli/scenario_options.h"
@@ -93,6 +95,7 @@ void add_run(CLI::App& program) {
 
 void add_demo(CLI::App& program) {
   const auto options = std::make_shared<DemoOptions>();
+  options->program = program_invocation_name;
   CLI::App& command = *program.add_subcommand("demo", "Show four real jobs sharing fairly, and then taking turns");
   command.add_option("--out", options->out, "The folder for the two runs' folders")
       ->type_name("DIR")

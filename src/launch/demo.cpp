@@ -95,7 +95,7 @@ int play_demo(const DemoOptions& options) {
     fmt::print("\nTaking turns made an iteration {:.0f}% {}, with no scheduler and no message between jobs.\n",
                100 * std::abs(saved), saved >= 0 ? "shorter" : "longer");
   }
-  fmt::print("For the whole story: taketurns report {} {}\n", (options.out / "taketurns").string(),
+  fmt::print("For the whole story: {} report {} {}\n", options.program, (options.out / "taketurns").string(),
              (options.out / "fair").string());
   return fair.is_delivered && turns.is_delivered ? 0 : 1;
 }

@@ -2,12 +2,14 @@
 #pragma once
 
 #include <filesystem>
+#include <string>
 
 #include "taketurns/units.h"
 
 namespace taketurns {
 
 struct DemoOptions {
+  std::string program;  ///< As it was invoked, since it may not be on the PATH.
   std::filesystem::path out = "out/demo";
   Duration duration = std::chrono::seconds(25);  ///< Of each of the two runs.
 };

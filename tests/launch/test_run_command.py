@@ -250,3 +250,4 @@ def test_the_demo_draws_both_runs(tmp_path):
     for drawing in result.stdout.split("Taking turns, for"):
         assert sum(line.startswith("  job3 ") for line in drawing.splitlines()) == 2
     assert rows(tmp_path / "fair") and rows(tmp_path / "taketurns")
+    assert f": {PROGRAM} report " in result.stdout
