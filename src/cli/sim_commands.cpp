@@ -21,10 +21,11 @@ struct SimOptions : ScenarioOptions {
 
 void warn_if_long(const Scenario& scenario) {
   constexpr double kManyPackets = 1e9;
-  const double packets = offered_load(scenario).packets;
+  const Load load = offered_load(scenario);
+  const double packets = load.packets + load.chatter;
   if (packets < kManyPackets) return;
-  fmt::print(stderr, "{} has about {:.0f} billion data packets, so it will take long. A larger --scale makes fewer.\n",
-             scenario.name, packets / 1e9);
+  fmt::print(stderr, "{} has about {:.0f} billion packets, so simulating it will take long. A {} makes fewer.\n",
+             scenario.name, packets / 1e9, load.packets > load.chatter ? "larger --scale" : "shorter duration");
 }
 
 std::function<void(Duration)> progress_line(const Scenario& scenario) {
@@ -84,6 +85,7 @@ void add_sim_commands(CLI::App& program) {
   check_command.callback([check] {
     const Scenario scenario = check->load();
     fmt::print("{}\n{}\n", describe(scenario), describe_fit(scenario));
+    warn_if_long(scenario);
   });
 }
 

@@ -114,11 +114,11 @@ std::string describe_fit(const Scenario& scenario, const Machine& machine) {
   std::string verdict = "it should keep up in real time";
   if (estimate.least_slow > 1) verdict = fmt::format("it needs about --slow {}", estimate.least_slow);
   if (!estimate.fits_memory) verdict = "it has too little memory: raise --scale, or use `taketurns sim`";
+  const std::string cores = estimate.cores < 0.1 ? "under 0.1" : fmt::format("{:.1f}", estimate.cores);
   return fmt::format(
-      "A real run takes {} processes, about {} of memory and {:.1f} busy cores. This machine has {} and "
+      "A real run takes {} processes, about {} of memory and {} busy cores. This machine has {} and "
       "{:g} cores, so {}.",
-      estimate.processes, to_string(estimate.memory), estimate.cores, to_string(machine.memory), machine.cores,
-      verdict);
+      estimate.processes, to_string(estimate.memory), cores, to_string(machine.memory), machine.cores, verdict);
 }
 
 }  // namespace taketurns

@@ -4,6 +4,13 @@
 #include <cmath>
 
 namespace taketurns {
+namespace {
+
+// For each flow, as the simulator counts them with bursts of one byte.
+constexpr double kChatterPerBurst = 5;
+constexpr double kChatterPerSecond = 32;
+
+}  // namespace
 
 Load offered_load(const Scenario& scenario) {
   Load load{.links = std::vector<Rate>(scenario.links.size())};
@@ -12,10 +19,12 @@ Load offered_load(const Scenario& scenario) {
     for (const Step& step : job.steps) cycle += step.burst;
     const Bytes mean_burst = cycle * (1 / static_cast<double>(job.steps.size()));
     const Duration iteration = std::max(job.solo_iteration(), 2 * scenario.delay + Duration(1));
-    const double iterations = std::max(0.0, to_seconds(job.stop - job.start) / to_seconds(iteration));
+    const double seconds = std::max(0.0, to_seconds(job.stop - job.start));
+    const double iterations = seconds / to_seconds(iteration);
     for (const Flow& flow : job.flows) {
       const Bytes size = flow.share_of(mean_burst);
       load.packets += iterations * std::ceil(size / scenario.mtu);
+      load.chatter += iterations * kChatterPerBurst + seconds * kChatterPerSecond;
       for (const LinkId link : flow.route) load.links[link] = load.links[link] + size / iteration;
     }
   }

@@ -10,6 +10,7 @@ namespace taketurns {
 struct Load {
   std::vector<Rate> links;  ///< By LinkId: payload, averaged over whole iterations, with every job running.
   double packets = 0;       ///< Of data, over the whole run.
+  double chatter = 0;       ///< Roughly, the other packets: barriers, commits and heartbeats, with their replies.
 };
 
 Load offered_load(const Scenario& scenario);

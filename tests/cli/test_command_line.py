@@ -39,3 +39,25 @@ def test_output_that_cannot_be_written_is_a_failure():
         result = run("check", SCENARIO, stdout=full)
     assert result.returncode == 1
     assert "cannot write to standard output" in result.stderr
+
+
+def check_pair(folder, duration, compute, burst):
+    path = folder / "pair.toml"
+    path.write_text(
+        f'duration = "{duration}"\n[fabric]\nnic = "100Gbit"\nlinks = [{{ between = ["a", "b"], rate = "100Gbit" }}]\n'
+        f'[[job]]\nname = "j"\nworkers = ["a", "b"]\npattern = "pairs"\ncompute = "{compute}"\nburst = "{burst}"\n'
+    )
+    result = run("check", path)
+    assert result.returncode == 0, result.stderr
+    return result
+
+
+def test_check_calls_a_tiny_load_small_and_gives_no_warning(tmp_path):
+    result = check_pair(tmp_path, "168h", "200ms", "1B")
+    assert "under 0.1 busy cores" in result.stdout
+    assert result.stderr == ""
+
+
+@pytest.mark.parametrize(("burst", "remedy"), [("1B", "shorter duration"), ("1GB", "larger --scale")])
+def test_check_warns_of_a_long_simulation_and_names_what_shortens_it(tmp_path, burst, remedy):
+    assert remedy in check_pair(tmp_path, "168h", "1ms", burst).stderr
