@@ -18,7 +18,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 PROJECT = tomllib.loads((ROOT / "pyproject.toml").read_text(encoding="utf-8"))["project"]
-# A system may well lack these, so the wheel carries them. It uses the system's OpenSSL and Libgcrypt.
+# A system may well lack these, so the wheel carries them. It uses the system's Libgcrypt.
 BUNDLED = ("libfmt.", "libisal.", "libIPSec_MB.")
 
 Settings = dict[str, str] | None

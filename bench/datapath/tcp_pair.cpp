@@ -1,13 +1,22 @@
 #include "tcp_pair.h"
 
 #include <netinet/tcp.h>
+#include <openssl/err.h>
+
+#include <cstring>
 
 #include "harness.h"
-#include "runtime/ciphers.h"
 #include "runtime/socket_address.h"
 
 namespace taketurns::bench {
 namespace {
+
+void require_openssl(bool succeeded) {
+  if (succeeded) return;
+  char cause[256];
+  ERR_error_string_n(ERR_get_error(), cause, sizeof cause);
+  throw Error(ErrorCode::system, std::string("OpenSSL failed: ") + cause);
+}
 
 Descriptor tcp_socket(int mtu) {
   Descriptor socket(checked(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"));

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <string_view>
 
+#include "base/constant_time.h"
+
 namespace taketurns {
 namespace {
 
@@ -13,12 +15,6 @@ constexpr size_t kRoutersOffset = 1;  // In the second edition's mark.
 
 Secret derive(Crypto& crypto, const Key& key, std::string_view purpose) {
   return crypto.authenticate(key.bytes, std::as_bytes(std::span(purpose)));
-}
-
-bool equal_in_constant_time(const Nonce& a, const Nonce& b) {
-  std::byte difference{};
-  for (size_t i = 0; i < a.size(); ++i) difference |= a[i] ^ b[i];
-  return difference == std::byte{};
 }
 
 }  // namespace

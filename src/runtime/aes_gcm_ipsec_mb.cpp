@@ -2,7 +2,8 @@
 
 #ifdef __x86_64__
 #include <intel-ipsec-mb.h>
-#include <openssl/crypto.h>
+
+#include "base/constant_time.h"
 
 namespace taketurns {
 namespace {
@@ -43,10 +44,10 @@ class IpsecMbCipher final : public Cipher {
     const size_t length = sealed.size() - kTagSize;
     if (length > 0 && out == nullptr) return false;  // The library would return without computing a tag.
     gcm_context_data context;
-    uint8_t tag[kTagSize];
+    std::array<std::byte, kTagSize> tag;
     routines_.decrypt(&key_, &context, octets(out), octets(sealed.data()), length, iv_of(nonce).data(),
-                      octets(header.data()), header.size(), tag, kTagSize);
-    return CRYPTO_memcmp(tag, sealed.data() + length, kTagSize) == 0;
+                      octets(header.data()), header.size(), octets(tag.data()), kTagSize);
+    return equal_in_constant_time(tag, sealed.last<kTagSize>());
   }
 
  private:

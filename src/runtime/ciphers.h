@@ -14,7 +14,7 @@ namespace taketurns {
 /// AES-128-OCB.
 std::unique_ptr<Cipher> make_ocb_cipher(const Secret& key);
 /// AES-128-GCM from two libraries, which give the same bytes.
-std::unique_ptr<Cipher> make_openssl_cipher(const Secret& key);
+std::unique_ptr<Cipher> make_portable_gcm_cipher(const Secret& key);
 #ifdef __x86_64__
 std::unique_ptr<Cipher> make_ipsec_mb_cipher(const Secret& key);
 #endif
@@ -29,8 +29,5 @@ inline std::array<uint8_t, 12> iv_of(uint64_t nonce) {
 
 inline const uint8_t* octets(const std::byte* bytes) { return reinterpret_cast<const uint8_t*>(bytes); }
 inline uint8_t* octets(std::byte* bytes) { return reinterpret_cast<uint8_t*>(bytes); }
-
-/// Throws Error(system) unless an OpenSSL call succeeded.
-void require_openssl(bool succeeded);
 
 }  // namespace taketurns

@@ -1,10 +1,11 @@
 #include "runtime/system_crypto.h"
 
 #include <isa-l/crc64.h>
-#include <openssl/hmac.h>
-#include <openssl/rand.h>
+#include <sys/random.h>
 
 #include "runtime/ciphers.h"
+#include "runtime/descriptor.h"
+#include "runtime/libgcrypt.h"
 
 namespace taketurns {
 namespace {
@@ -15,7 +16,7 @@ class SystemCrypto final : public Crypto {
 #ifdef __x86_64__
     return make_ipsec_mb_cipher(key);
 #else
-    return make_openssl_cipher(key);
+    return make_portable_gcm_cipher(key);
 #endif
   }
 
@@ -29,14 +30,20 @@ class SystemCrypto final : public Crypto {
   }
 
   Secret authenticate(const Secret& key, ByteSpan message) override {
+    start_libgcrypt();
+    const auto buffer_of = [](ByteSpan bytes) {
+      return gcry_buffer_t{.len = bytes.size(), .data = const_cast<std::byte*>(bytes.data())};
+    };
+    const std::array parts{buffer_of(key), buffer_of(message)};
     Secret tag;
-    require_openssl(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), octets(message.data()), message.size(),
-                         octets(tag.data()), nullptr) != nullptr);
+    require_libgcrypt(gcry_md_hash_buffers(GCRY_MD_SHA256, GCRY_MD_FLAG_HMAC, tag.data(), parts.data(), parts.size()));
     return tag;
   }
 
   void randomize(std::span<std::byte> bytes) override {
-    require_openssl(RAND_bytes_ex(nullptr, octets(bytes.data()), bytes.size(), 0) == 1);
+    while (!bytes.empty()) {
+      bytes = bytes.subspan(checked(TEMP_FAILURE_RETRY(getrandom(bytes.data(), bytes.size(), 0)), "getrandom"));
+    }
   }
 
   uint64_t extend_digest(uint64_t digest, ByteSpan bytes) override {

@@ -1,3 +1,4 @@
-taketurns_test(runtime taketurns_runtime)
+find_package(OpenSSL REQUIRED)
+taketurns_test(runtime taketurns_runtime OpenSSL::Crypto)
 add_dependencies(runtime_test example_running_total)
 target_compile_definitions(runtime_test PRIVATE RUNNING_TOTAL_EXAMPLE="$<TARGET_FILE:example_running_total>")

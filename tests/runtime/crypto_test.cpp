@@ -11,6 +11,9 @@ namespace {
 
 using MakeCipher = std::unique_ptr<Cipher> (*)(const Secret&);
 std::unique_ptr<Cipher> make_system_cipher(const Secret& key) { return make_system_crypto()->make_cipher(key); }
+std::unique_ptr<Cipher> make_system_bulk_cipher(const Secret& key) {
+  return make_system_crypto()->make_bulk_cipher(key);
+}
 
 ByteVector sealed_by(Cipher& cipher, uint64_t nonce, ByteSpan header, ByteSpan plain) {
   ByteVector sealed(plain.size() + kTagSize);
@@ -18,16 +21,16 @@ ByteVector sealed_by(Cipher& cipher, uint64_t nonce, ByteSpan header, ByteSpan p
   return sealed;
 }
 
-constexpr std::array kNames = {"System", "OpenSsl", "Ocb"};
+constexpr std::array kNames = {"System", "Portable", "Ocb"};
 class CipherTest : public testing::TestWithParam<MakeCipher> {};
 INSTANTIATE_TEST_SUITE_P(Libraries, CipherTest,
-                         testing::Values(make_system_cipher, make_openssl_cipher, make_ocb_cipher),
+                         testing::Values(make_system_cipher, make_portable_gcm_cipher, make_system_bulk_cipher),
                          [](const auto& choice) { return kNames[choice.index]; });
 
 // Test case 2 of the GCM specification.
 TEST(Gcm, GivesThePublishedAnswer) {
   const Key expected = Key::from_text("0388dace60b6a392f328c2b971b2fe78ab6e47d42cec13bdf53a67b21257bddf");
-  for (const MakeCipher make : {make_system_cipher, make_openssl_cipher}) {
+  for (const MakeCipher make : {make_system_cipher, make_portable_gcm_cipher}) {
     EXPECT_EQ(sealed_by(*make(Secret{}), 0, {}, ByteVector(16)), to_vector(expected.bytes));
   }
 }
@@ -73,32 +76,12 @@ TEST_P(CipherTest, ChecksAHeaderWithNoPayloadAndNoBuffer) {
   EXPECT_FALSE(cipher->open(2, header, sealed, nullptr));
 }
 
-TEST(SystemCrypto, AgreesWithOpenSslAtEverySize) {
-  const Secret key = Key::generate().bytes;
-  const auto system = make_system_cipher(key);
-  const auto openssl = make_openssl_cipher(key);
-  const ByteVector source = random_bytes(kMaxBatchBytes);
-  for (size_t size = 0; size < source.size(); size += size < 2000 ? 1 : 997) {
-    const ByteSpan plain = std::span(source).last(size);
-    const ByteSpan header = std::span(source).first(size % 300);
-    const uint64_t nonce = size * 0x9e37'79b9'7f4a'7c15;
-    const ByteVector sealed = sealed_by(*system, nonce, header, plain);
-    ASSERT_EQ(sealed, sealed_by(*openssl, nonce, header, plain)) << size;
-    for (Cipher* cipher : {system.get(), openssl.get()}) {
-      ByteVector out(size + 64, std::byte{0x55});
-      ASSERT_TRUE(cipher->open(nonce, header, sealed, out.data())) << size;
-      ByteVector expected = to_vector(plain);
-      expected.resize(out.size(), std::byte{0x55});
-      ASSERT_EQ(out, expected) << size;
-    }
-  }
-}
-
-ByteVector ocb_by_openssl(const Secret& key, uint64_t nonce, ByteSpan header, ByteSpan plain) {
+ByteVector sealed_by_openssl(const EVP_CIPHER* kind, const Secret& key, uint64_t nonce, ByteSpan header,
+                             ByteSpan plain) {
   const std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> context(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free);
   ByteVector sealed(plain.size() + kTagSize);
   int written = 0;
-  EVP_EncryptInit(context.get(), EVP_aes_128_ocb(), octets(key.data()), iv_of(nonce).data());
+  EVP_EncryptInit(context.get(), kind, octets(key.data()), iv_of(nonce).data());
   EVP_EncryptUpdate(context.get(), nullptr, &written, octets(header.data()), static_cast<int>(header.size()));
   EVP_EncryptUpdate(context.get(), octets(sealed.data()), &written, octets(plain.data()),
                     static_cast<int>(plain.size()));
@@ -107,16 +90,17 @@ ByteVector ocb_by_openssl(const Secret& key, uint64_t nonce, ByteSpan header, By
   return sealed;
 }
 
-TEST(SystemCrypto, BulkCipherAgreesWithOpenSslAtEverySize) {
+TEST_P(CipherTest, AgreesWithOpenSslAtEverySize) {
+  const EVP_CIPHER* kind = GetParam() == make_system_bulk_cipher ? EVP_aes_128_ocb() : EVP_aes_128_gcm();
   const Secret key = Key::generate().bytes;
-  const auto cipher = make_system_crypto()->make_bulk_cipher(key);
+  const auto cipher = GetParam()(key);
   const ByteVector source = random_bytes(kMaxBatchBytes);
-  for (size_t size = 1; size < source.size(); size += size < 2000 ? 1 : 997) {
+  for (size_t size = 0; size < source.size(); size += size < 2000 ? 1 : 997) {
     const ByteSpan plain = std::span(source).last(size);
-    const ByteSpan header = std::span(source).first(1 + size % 300);
+    const ByteSpan header = std::span(source).first(size % 301);
     const uint64_t nonce = size * 0x9e37'79b9'7f4a'7c15;
     const ByteVector sealed = sealed_by(*cipher, nonce, header, plain);
-    ASSERT_EQ(sealed, ocb_by_openssl(key, nonce, header, plain)) << size;
+    ASSERT_EQ(sealed, sealed_by_openssl(kind, key, nonce, header, plain)) << size;
     ByteVector out(size + 64, std::byte{0x55});
     ASSERT_TRUE(cipher->open(nonce, header, sealed, out.data())) << size;
     ByteVector expected = to_vector(plain);
