@@ -6,24 +6,35 @@
 #include <cstring>
 
 namespace taketurns::transfer {
-namespace {
-
-// Older state folders have it as "output", but a file of that name and another size is the user's.
-std::filesystem::path claim_path(const std::filesystem::path& state_folder) {
-  std::error_code missing;
-  const bool is_old = std::filesystem::file_size(state_folder / "output", missing) == sizeof(ClaimRecord);
-  return state_folder / (is_old ? "output" : "output.claim");
-}
-
-}  // namespace
 
 OutputFile::OutputFile(const std::filesystem::path& path, const std::filesystem::path& state_folder)
-    : file_(File::open_to_write(path)), claim_(File::open_to_write(claim_path(state_folder))), left_as_(file_.stamp()) {
+    : file_(File::open_to_write(path)), claim_(open_claim(state_folder)), left_as_(file_.stamp()) {
+  const std::optional<uint64_t> found_size = found_size_in(claim_);
+  if (found_size && *found_size <= size()) {
+    found_size_ = *found_size;
+    claim_saved_ = true;
+  } else {
+    disown();
+  }
+}
+
+// Older state folders have it as "output". A file of that name which is no claim on this one may be the user's.
+File OutputFile::open_claim(const std::filesystem::path& state_folder) const {
+  const std::filesystem::path path = state_folder / "output.claim";
+  const std::filesystem::path older = state_folder / "output";
+  std::error_code missing;
+  if (!std::filesystem::exists(path, missing) && std::filesystem::file_size(older, missing) == sizeof(ClaimRecord) &&
+      found_size_in(File::open_to_read(older))) {
+    std::filesystem::rename(older, path);
+  }
+  return File::open_to_write(path);
+}
+
+std::optional<uint64_t> OutputFile::found_size_in(const File& claim) const {
   ClaimRecord record{};
-  if (claim_.stamp().size == sizeof record) claim_.read(0, std::as_writable_bytes(std::span(record)));
-  found_size_ = record[0];
-  claim_saved_ = true;
-  if (record != claim_record(found_size_) || found_size_ > size()) disown();
+  if (claim.stamp().size != sizeof record) return std::nullopt;
+  claim.read(0, std::as_writable_bytes(std::span(record)));
+  return record == claim_record(record[0]) ? std::optional(record[0]) : std::nullopt;
 }
 
 void OutputFile::disown() {

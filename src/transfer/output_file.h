@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <vector>
 
 #include "taketurns/stream.h"
@@ -32,6 +33,9 @@ class OutputFile {
   size_t length_already_held(uint64_t offset, ByteSpan bytes);
   void finish(const Cursor& end);
   void require_digest(const Cursor& place) const;
+  File open_claim(const std::filesystem::path& state_folder) const;
+  /// Nothing unless it is a claim on this file.
+  std::optional<uint64_t> found_size_in(const File& claim) const;
   ClaimRecord claim_record(uint64_t found_size) const;
   void save_claim();
   [[noreturn]] void refuse(std::string_view difference) const;

@@ -119,6 +119,13 @@ class PlainUse(TransferTest):
         self.completes()
         self.assertEqual(own.read_text(), "what some other program printed")
 
+    def test_users_file_of_a_claims_size_is_not_taken_for_one(self):
+        self.transfer.recv_state.mkdir()
+        own = self.transfer.recv_state / "output"
+        own.write_text("just 16 letters.")
+        self.completes()
+        self.assertEqual(own.read_text(), "just 16 letters.")
+
     def test_state_folder_needs_a_name(self):
         self.transfer.recv_state = ""
         self.assertRegex(outcome(self.transfer.recv())[1], "--state: it must name a folder")
