@@ -3,6 +3,25 @@
 #include "cli/commands.h"
 #include "runtime/descriptor.h"
 
+namespace {
+
+int run_command(CLI::App& program, int argc, char** argv) {
+  try {
+    program.parse(argc, argv);
+    return 0;
+  } catch (const CLI::ParseError& error) {
+    // With no command, or a misspelt one, the list of them is the answer.
+    if (program.get_subcommands().empty()) {
+      program.failure_message([](const CLI::App* all, const CLI::Error& cause) {
+        return fmt::format("{}.\n\n{}", cause.what(), all->help());
+      });
+    }
+    return program.exit(error);
+  }
+}
+
+}  // namespace
+
 int main(int argc, char** argv) {
   CLI::App program("A transport that lets training bursts on shared links fall into taking turns.", "taketurns");
   program.set_version_flag("--version", TAKETURNS_VERSION);
@@ -13,16 +32,11 @@ int main(int argc, char** argv) {
   taketurns::add_audit_commands(program);
   taketurns::add_transfer_commands(program);
   try {
-    program.parse(argc, argv);
-    taketurns::checked(std::fflush(stdout), "cannot write to standard output");
-  } catch (const CLI::ParseError& error) {
-    // With no command, or a misspelt one, the list of them is the answer.
-    if (program.get_subcommands().empty()) {
-      program.failure_message([](const CLI::App* all, const CLI::Error& cause) {
-        return fmt::format("{}.\n\n{}", cause.what(), all->help());
-      });
+    const int code = run_command(program, argc, argv);
+    if (code == 0 && (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)) {
+      throw taketurns::errno_error("cannot write to standard output");
     }
-    return program.exit(error);
+    return code;
   } catch (const std::bad_alloc&) {
     fmt::print(stderr, "taketurns: out of memory\n");
     return 1;
@@ -30,5 +44,4 @@ int main(int argc, char** argv) {
     fmt::print(stderr, "taketurns: {}\n", error.what());
     return 1;
   }
-  return 0;
 }

@@ -34,9 +34,10 @@ def test_a_seed_with_leading_zeros_is_decimal(tmp_path):
     assert json.loads((tmp_path / "run.json").read_text())["seed"] == 10
 
 
-def test_output_that_cannot_be_written_is_a_failure():
+@pytest.mark.parametrize("arguments", [["check", SCENARIO], ["--version"], ["--help"]])
+def test_output_that_cannot_be_written_is_a_failure(arguments):
     with open("/dev/full", "w") as full:
-        result = run("check", SCENARIO, stdout=full)
+        result = run(*arguments, stdout=full)
     assert result.returncode == 1
     assert "cannot write to standard output" in result.stderr
 
