@@ -79,6 +79,7 @@ std::optional<BurstProgress> BurstTracker::progress() const {
   if (!size) return std::nullopt;
   BurstProgress burst{*size, delivered_, age_};
   burst.overlapped = overlapped_;
+  burst.is_joint = job_.has_heard();
   burst.slowest = job_.slowest(slowest_flow(burst), aged_until_);
   if (usual_seconds_per_byte_ > 0) burst.usual_rate = Rate::bytes_per_second(1 / usual_seconds_per_byte_);
   return burst;

@@ -20,6 +20,7 @@ struct BurstProgress {
   Rate usual_rate;          // Of the endpoint's last few bursts, from start to end. Zero before there are any.
   double part = 1;          // Of the endpoint's burst.
   bool overlapped = false;  // The job is still computing, and these bytes can wait at no cost to it.
+  bool is_joint = false;    // Other workers of the job send at the same time.
 
   double fraction() const { return size > delivered ? delivered / size : 1; }
 };

@@ -30,6 +30,8 @@ struct FlowView {
   Rate full_rate() const { return std::min(nic_rate, bursts.rate().ceiling()); }
   /// What it could have alone, as far as it knows.
   Rate path_rate() const { return std::min(nic_rate, bursts.rate().path()); }
+  /// The links between routers that it crosses, where it may meet other jobs. Few paths have more busy ones than this.
+  int trunks() const { return std::clamp(routers - 1, 1, 4); }
 };
 
 class Controller {

@@ -11,7 +11,7 @@ constexpr double kFullQueue = 0.7;
 constexpr double kEmptyQueue = 0.02;
 constexpr double kEmptyPart = 0.1;  // Of the longest seen, since the whole buffer may be less than that.
 
-constexpr double kLossPenalty = 0.2;
+constexpr double kLossPenalty = 0.12;
 constexpr double kMostPenalty = 2;
 constexpr double kPenaltyLife = 15;  // Round trips.
 constexpr double kPenaltyKept = 0.4;

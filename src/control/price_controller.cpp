@@ -9,24 +9,28 @@ namespace {
 
 // Delays here are in queue budgets, and lags in round trips.
 
-// A higher exponent makes turns sharper, but H busy links cost a flow a factor of H to this power.
-constexpr double kExponent = 1.25;
-// Far above its tolerance a flow gives way more steeply, so that a crowd's queue fits the buffer.
-constexpr double kFarAbove = 1.6;  // The logarithm of the ratio.
-constexpr double kFarExponent = 1.7;
-// With an exponent of 1, N such flows build N times this queue. It also holds its own among flows that take turns.
+// Below this share a flow that takes turns gives way more steeply, so that a crowd's queue fits the buffer.
+constexpr double kSmallShare = 0.48;
+constexpr double kSteeper = 0.53;
+// N flows that share fairly build N times this queue. It also holds its own among flows that take turns.
 constexpr double kFairTolerance = 0.067;
 
-constexpr double kGain = 0.31;
-constexpr double kCushion = 0.27;     // The part of the fixed delay that softens the gain at small queues.
-constexpr double kLeastPrice = 0.28;  // Of the queue, which the price must not lag by more.
+constexpr double kGainUp = 0.3;
+constexpr double kGainDown = 0.22;
+constexpr double kCushion = 0.51;     // The part of the fixed delay that softens the gain at small queues.
+constexpr double kLeastPrice = 0.21;  // Of the queue, which the price must not lag by more.
 constexpr double kLag = 0.45;         // Over which the queue's slope is taken.
-constexpr double kLeadUp = 2.7;       // How far a rising queue is extrapolated,
-constexpr double kLeadDown = 0.85;    // and a falling one.
-constexpr double kFixedGain = 0.5;
+constexpr double kLeadUp = 4.09;      // How far a rising queue is extrapolated,
+constexpr double kLeadDown = 0.72;    // and a falling one.
+constexpr double kFixedGain = 0.81;
 
-constexpr double kFirstQueue = 0.02;
-constexpr double kWindowGrowth = 0.27;     // For each byte received.
+// A queue below this part of the price has drained. The longer it stays so, the faster the price falls.
+constexpr double kDrained = 0.072;
+constexpr double kDrainedGain = 0.66;
+constexpr double kMostDrainedTrips = 3;
+
+constexpr double kFirstQueue = 0.037;
+constexpr double kWindowGrowth = 0.42;     // For each byte received.
 constexpr int kMostFirstWindowParts = 32;  // Smaller parts would be too small to batch.
 
 constexpr double kProbeGap = 0.05;
@@ -56,6 +60,7 @@ void PriceController::update_tolerance() {
 void PriceController::on_resume(Time /*now*/, Duration /*pause*/) {
   update_tolerance();
   resuming_ = true;
+  drained_trips_ = 0;
   losses_.on_pause();
   price_ = forecast_ = tolerance_;
   if (flow_.path.has_samples()) {
@@ -103,7 +108,7 @@ void PriceController::on_delay(Time sent, Time now) {
     guard_.on_delay(sent, now, elapsed, round_trips);
   }
   // Below this the flow is at its full rate, and a lower price would only be slow to rise again.
-  price_ = std::max(price_, tolerance_ * std::exp(-losses_.penalty() / exponent()));
+  price_ = std::max(price_, tolerance_ * std::exp(-losses_.penalty()));
 }
 
 void PriceController::follow_queue(double queue, double round_trips) {
@@ -111,7 +116,13 @@ void PriceController::follow_queue(double queue, double round_trips) {
   forecast_ = std::max(0.0, queue + (queue > lagging_ ? kLeadUp : kLeadDown) * (queue - lagging_));
   // The ratio of round trips is the factor by which all the windows together are too large.
   const double cushion = kCushion * fixed_delay_;
-  price_ *= std::pow((forecast_ + cushion) / (price_ + cushion), kGain * round_trips / exponent());
+  const double gain = forecast_ > price_ ? kGainUp : kGainDown;
+  price_ *= std::pow((forecast_ + cushion) / (price_ + cushion), gain * round_trips);
+  // The cushion would leave a path idle for long where the acks are slow. The more urgent flows take it first.
+  drained_trips_ = queue < kDrained * price_ ? std::min(drained_trips_ + round_trips, kMostDrainedTrips) : 0;
+  if (drained_trips_ > 0) {
+    price_ *= std::exp(-kDrainedGain * std::sqrt(tolerance_ / budget_) * drained_trips_ * round_trips);
+  }
   price_ = std::max(price_, kLeastPrice * std::min(queue, lagging_));
 }
 
@@ -122,12 +133,10 @@ void PriceController::on_lost(Time sent, Time now) {
 
 void PriceController::on_found(Time sent) { losses_.on_found(sent); }
 
-double PriceController::exponent() const { return takes_turns_ ? kExponent : 1; }
-
 double PriceController::share() const {
-  const double above = std::log(price_ / tolerance_);
-  const double steeper = takes_turns_ ? (kFarExponent - kExponent) * std::max(0.0, above - kFarAbove) : 0;
-  return std::min(1.0, std::exp(-exponent() * above - steeper - losses_.penalty()));
+  const double share = tolerance_ / price_;
+  const double steeper = takes_turns_ && share < kSmallShare ? std::pow(share / kSmallShare, kSteeper) : 1;
+  return std::min(1.0, share * steeper * std::exp(-losses_.penalty()));
 }
 
 Allowance PriceController::allowance(Time /*now*/) {
@@ -144,7 +153,7 @@ Allowance PriceController::allowance(Time /*now*/) {
 }
 
 double PriceController::weight() const {
-  return std::pow(tolerance_ / (budget_ * kFairTolerance), exponent()) * std::exp(-losses_.penalty());
+  return tolerance_ / (budget_ * kFairTolerance) * std::exp(-losses_.penalty());
 }
 
 }  // namespace taketurns

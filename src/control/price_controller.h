@@ -7,7 +7,7 @@
 
 namespace taketurns {
 
-/// Shares a FIFO link by its queueing delay q, a price that all its flows see: rate = NIC x (tolerance / q)^n.
+/// Shares a FIFO link by its queueing delay q, a price that all its flows see: rate = NIC x tolerance / q.
 ///
 /// Every flow filters q in the same way, so they agree on the price, and a change of tolerance acts at once. A window
 /// applies the rate, which keeps the loop self-clocked. Times are held as seconds, for the logarithms.
@@ -28,7 +28,6 @@ class PriceController final : public Controller {
   void follow_queue(double queue, double round_trips);
   void restart_window(double queue);
   Bytes window_limit() const;
-  double exponent() const;
   double share() const;
 
   FlowView flow_;
@@ -40,10 +39,11 @@ class PriceController final : public Controller {
   uint64_t burst_number_ = 0;
   double tolerance_ = 0;
 
-  double price_ = 0;        // The filtered queueing delay.
-  double lagging_ = 0;      // The same with a short lag, which shows its slope.
-  double forecast_ = 0;     // What a packet sent now will meet.
-  double fixed_delay_ = 0;  // The rest of the round trip.
+  double price_ = 0;          // The filtered queueing delay.
+  double lagging_ = 0;        // The same with a short lag, which shows its slope.
+  double forecast_ = 0;       // What a packet sent now will meet.
+  double fixed_delay_ = 0;    // The rest of the round trip.
+  double drained_trips_ = 0;  // For which the queue has been next to empty.
   bool resuming_ = true;
   Time last_sample_;
   Bytes first_window_;

@@ -3,132 +3,132 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/queue_levels.h"
+
 namespace taketurns {
 namespace {
 
+// Queues, and the times of transfers, are in queue budgets.
+
+// A flow sees the sum of the queues on its path, of which a roll call drains only one.
+constexpr double kDrainedPerTrunk = 0.09;
+constexpr double kNearFullPerTrunk = 0.19;
+
 // Time at less than this share of the path counts as starvation. Beside a known stranger, a third would be too little.
-constexpr double kStarvedShare = 0.24;
-constexpr double kWaryStarvedShare = 0.45;
-// A queue that falls this far, and not from overflow, shows that a burst has ended. So turns are passing.
-constexpr double kHandover = 0.55;
+constexpr double kStarvedShare = 0.21;
+constexpr double kWaryStarvedShare = 0.48;
+constexpr double kLargestShare = 0.88;
 // A burst cannot be timed more finely than the queues that it meets.
-constexpr double kBudgetsAllowed = 1.5;
-// Transfers of fewer budgets than this fill the queue in crowds, and silence costs them most. They seldom answer
-// a call, and their waits count for little.
-constexpr double kShortTransfer = 3;
-constexpr double kShortWaitWeight = 0.1;
-// A stranger that stalls also lets the queue empty. A transfer of more budgets than this can afford to ask again.
-constexpr double kLongTransfer = 12;
-
-// Beside one stranger, a burst that waits this long and then claims ends within 1.5x its equal share.
-constexpr double kFirstPatience = 0.34;
-constexpr double kLeastPatience = 0.03;
-constexpr double kGainPerAnswer = 2.5;
-constexpr double kKeptPerAnswer = 0.4;
-constexpr double kMostPatienceAfterStranger = 0.5;
-// A burst that got its turn with no claim also adds to it, up to a limit.
-constexpr double kGainPerTurn = 4;
-constexpr double kMostPatienceFromTurns = 5;
-constexpr double kForgetting = 0.02;  // For each burst.
-
-// A claim leaves a stranger the rest of the buffer. Windows are in budgets.
-constexpr double kLargestWindow = 0.65;
-constexpr double kCrowdedWindow = 0.33;  // It takes other claims to cut one below this.
-constexpr double kLateWindow = 0.18;  // To begin with in a full queue, where claims would collide and crush a stranger.
-constexpr double kLeastWindow = 0.03;
-constexpr double kLargestShare = 0.8;
-constexpr double kCutPerLoss = 0.37;  // In packets.
-// It grows by a ratio each round trip, so that many claims grow no faster than one, and only while the buffer has room.
-constexpr double kWindowGrowth = 0.012;
-constexpr double kGrowthQueue = 0.88;
-constexpr double kWindowRegained = 0.15;  // Of what it has lost, for each burst.
+constexpr double kCoarseness = 1.18;
+// Transfers shorter than this fill the queue in crowds, and silence costs them most. They seldom answer a call, and
+// their waits count for little.
+constexpr double kShortTransfer = 2.15;
+constexpr double kShortWaitWeight = 0.041;
+// A burst that begins during a call passes for a faint stranger. A transfer longer than this can afford to ask again.
+constexpr double kLongTransfer = 10;
 
 }  // namespace
 
-StarvationGuard::StarvationGuard(const FlowView& flow)
-    : flow_(flow), roll_call_(flow.settings.queue_budget), patience_(kFirstPatience), window_(kLargestWindow) {}
-
 void StarvationGuard::on_burst() {
-  patience_ += kForgetting * (kFirstPatience - patience_);
-  if (burst_.is_watched && !burst_.has_claimed && burst_.starved < kLeastPatience) {
-    patience_ = std::max(patience_, std::min(patience_ * kGainPerTurn, kMostPatienceFromTurns));
-  }
-  window_ += kWindowRegained * (kLargestWindow - window_);
+  if (burst_.is_watched && !burst_.has_claimed) trust_.on_burst_ended(burst_.starved);
+  claim_.on_burst();
+  handover_ = {};
   burst_ = {};
 }
 
 void StarvationGuard::on_delay(Time sent, Time now, Duration elapsed, double round_trips) {
-  const Duration queueing = flow_.path.queueing();
-  count_starvation(elapsed);
-  if (burst_.claiming && queueing < flow_.settings.queue_budget * kGrowthQueue) {
-    window_ = std::min(window_ * (1 + kWindowGrowth * round_trips), kLargestWindow);
-  }
-  if (!burst_.asked) learn(roll_call_.on_delay(queueing, sent, now, elapsed, role()));
+  const double queue = in_budgets(flow_.path.queueing());
+  const double served = in_budgets(std::exchange(received_, {}) / flow_.path_rate());
+  if (!is_silent()) burst_.is_held &= queue > kHeldQueue;
+  if (burst_.is_held) trust_.on_still_held(in_budgets(elapsed));
+  if (claim_.kind() == Claim::Kind::none) wait(queue, in_budgets(elapsed), served);
+  if (!is_silent()) claim_.follow(queue, marks().near_full - queue, round_trips);
+  if (burst_.is_settled && !is_silent()) return;
+
+  const RollCall::Answer answer = roll_call_.on_delay(flow_.path.queueing(), sent, now, elapsed, role(), marks());
+  if (answer == RollCall::Answer::own_kind) on_own_kind();
+  if (answer == RollCall::Answer::stranger) on_stranger(queue);
+}
+
+RollCall::Marks StarvationGuard::marks() const {
+  const int others = flow_.trunks() - 1;
+  return {.near_full = kNearFullQueue + kNearFullPerTrunk * others, .drained = kEmptyQueue + kDrainedPerTrunk * others};
 }
 
 RollCall::Role StarvationGuard::role() const {
-  if (burst_.claiming) return RollCall::Role::asks;
+  if (claim_.kind() != Claim::Kind::none) return RollCall::Role::asks;
   return burst_.is_short ? RollCall::Role::answers_seldom : RollCall::Role::answers;
 }
 
-bool StarvationGuard::is_wary() const { return patience_ < kFirstPatience; }
-
-void StarvationGuard::count_starvation(Duration elapsed) {
-  const Bytes received = std::exchange(received_, {});
-  if (burst_.claiming) return;
+// `served` is the time that the path would have taken for what has arrived in the time `elapsed`.
+void StarvationGuard::wait(double queue, double elapsed, double served) {
   const std::optional<BurstProgress> burst = flow_.bursts.progress();
   if (!burst) return;
   const int flows = flow_.bursts.busy_flows();
-  const double budget = to_seconds(flow_.settings.queue_budget);
-  const double solo = to_seconds(burst->size / flow_.path_rate());
-  burst_.is_short |= solo / flows < kShortTransfer * budget;
-  burst_.is_long = solo / flows > kLongTransfer * budget;
+  const double solo = in_budgets(burst->size / flow_.path_rate());
+  burst_.is_long = solo / flows > kLongTransfer;
+  burst_.is_short |= solo / flows < kShortTransfer;
   if (flow_.settings.policy != Policy::taketurns || burst->overlapped) return;
   burst_.is_watched = true;
 
-  const Duration queueing = flow_.path.queueing();
-  const double share = (is_wary() ? kWaryStarvedShare : kStarvedShare) / flows;
-  const double waited = roll_call_.is_empty(queueing) ? 0 : to_seconds(elapsed);
+  const double share = (trust_.is_wary() ? kWaryStarvedShare : kStarvedShare) / flows;
   // Good spells cancel bad ones, so that a swinging queue alone never adds up to starvation.
-  const double lost = waited - to_seconds(received / flow_.path_rate()) / share;
-  const double weight = lost > 0 && burst_.is_short && !is_wary() ? kShortWaitWeight : 1;
-  burst_.starved = std::max(0.0, burst_.starved + weight * lost / (solo + kBudgetsAllowed * budget));
-  burst_.longest_queue = std::max(burst_.longest_queue, queueing);
-  if (roll_call_.has_room(burst_.longest_queue) && queueing < burst_.longest_queue * kHandover) {
+  const double lost = (queue < kEmptyQueue ? 0 : elapsed) - served / share;
+  const double weight = lost > 0 && burst_.is_short && !trust_.is_wary() ? kShortWaitWeight : 1;
+  burst_.starved = std::max(0.0, burst_.starved + weight * lost / (solo + kCoarseness));
+  if (is_silent()) return;
+
+  if (handover_.on_queue(queue, elapsed, solo)) {
+    trust_.on_handover(solo);
     burst_.starved = 0;
-    burst_.longest_queue = queueing;
+  } else if (burst_.starved > trust_.patience(flow_.trunks()) && (trust_.is_wary() || !handover_.is_near(queue))) {
+    lose_patience(queue);
   }
-  burst_.claiming = burst_.starved > patience_;
-  burst_.has_claimed |= burst_.claiming;
-  burst_.claimed_first = roll_call_.has_room(queueing);
-  if (burst_.claiming && !burst_.claimed_first) window_ = std::min(window_, kLateWindow);
 }
 
-// Overflow can cut a stranger down to nothing for a moment, so only a burst's first answer adds to its patience. And
-// claims that are out of step with the call pass for strangers, so only a claim that was alone learns of one.
-void StarvationGuard::learn(RollCall::Answer answer) {
-  if (answer == RollCall::Answer::none) return;
-  const bool may_be_stall = answer == RollCall::Answer::own_kind && burst_.claiming && patience_ <= kFirstPatience;
-  if (may_be_stall && burst_.is_long && !std::exchange(burst_.asked_again, true)) return;
-  const bool claimed_alone = burst_.claiming && burst_.claimed_first && window_ > kCrowdedWindow;
-  if (answer == RollCall::Answer::own_kind && !std::exchange(burst_.learned, true)) {
-    patience_ = std::max(patience_, kGainPerAnswer * std::min(burst_.starved, patience_));
-    burst_.claiming &= burst_.starved > patience_;
-  } else if (answer == RollCall::Answer::stranger && claimed_alone) {
-    patience_ = std::clamp(patience_ * kKeptPerAnswer, kLeastPatience, kMostPatienceAfterStranger);
-    burst_.learned = true;
+void StarvationGuard::lose_patience(double queue) {
+  burst_.has_claimed = true;
+  if (trust_.is_wary()) {
+    claim_.take_share(kNearFullQueue - queue);
+  } else {
+    claim_.ask(marks().near_full - queue);
   }
-  burst_.asked = burst_.claiming;
+}
+
+// Overflow can cut a stranger down to nothing for a moment, so a wary flow believes only one answer in a burst.
+void StarvationGuard::on_own_kind() {
+  if (!trust_.is_wary() || !std::exchange(burst_.has_wary_answer, true)) trust_.on_own_kind(burst_.has_lost);
+  handover_ = {};
+  if (trust_.is_wary()) {
+    burst_.is_settled = claim_.kind() == Claim::Kind::share;
+  } else {
+    claim_.withdraw();
+    burst_.has_asked_again = false;
+    burst_.starved = 0;
+  }
+}
+
+void StarvationGuard::on_stranger(double queue) {
+  const bool is_faint = queue <= kHeldQueue;
+  const bool doubts = claim_.kind() == Claim::Kind::question && burst_.is_long && is_faint;
+  if (doubts && !std::exchange(burst_.has_asked_again, true)) return;
+  if (claim_.kind() != Claim::Kind::none) {
+    trust_.on_stranger();
+    claim_.take_share(0);
+    burst_.is_settled = true;
+  } else if (!is_faint) {
+    trust_.on_queue_held();
+    burst_.is_held = true;
+  }
 }
 
 void StarvationGuard::on_lost() {
-  if (!burst_.claiming) return;
-  const double packet = flow_.packet / (flow_.full_rate() * flow_.settings.queue_budget);
-  window_ = std::max(window_ - kCutPerLoss * packet * flow_.bursts.busy_flows(), kLeastWindow);
+  burst_.has_lost = true;
+  claim_.on_lost(flow_.packet / (flow_.full_rate() * flow_.settings.queue_budget) * flow_.bursts.busy_flows());
 }
 
 double StarvationGuard::claim(double round_trip) const {
-  return burst_.claiming ? std::min(window_ * to_seconds(flow_.settings.queue_budget) / round_trip, kLargestShare) : 0;
+  return std::min(claim_.window() * to_seconds(flow_.settings.queue_budget) / round_trip, kLargestShare);
 }
 
 }  // namespace taketurns

@@ -1,18 +1,21 @@
 #pragma once
 
+#include "control/claim.h"
 #include "control/controller.h"
+#include "control/handover_watch.h"
 #include "control/roll_call.h"
+#include "control/trust.h"
 
 namespace taketurns {
 
 /// Keeps a flow from starving beside a stranger that fills buffers, such as CUBIC.
 ///
-/// A flow that has been starved for too long claims a part of the buffer, whatever the delay. It may only have been
-/// waiting for its own kind, and there a claim does harm. But the claim fills the queue and so starts a roll call,
-/// whose answer makes the flow more patient or less. The guard sees nothing of the urgency.
+/// A flow that has been starved for too long may only be waiting for its own kind, and there a claim on the buffer does
+/// harm. So it first asks, by a roll call, and takes its share only if the queue stands. The answer is remembered as
+/// trust. The guard sees nothing of the urgency. Queues are in queue budgets.
 class StarvationGuard {
  public:
-  explicit StarvationGuard(const FlowView& flow);
+  explicit StarvationGuard(const FlowView& flow) : flow_(flow), roll_call_(flow.settings.queue_budget) {}
 
   /// A new burst begins.
   void on_burst();
@@ -27,30 +30,33 @@ class StarvationGuard {
   double claim(double round_trip) const;
 
  private:
+  double in_budgets(Duration time) const { return to_seconds(time) / to_seconds(flow_.settings.queue_budget); }
+  RollCall::Marks marks() const;
   RollCall::Role role() const;
-  bool is_wary() const;
-  void count_starvation(Duration elapsed);
-  void learn(RollCall::Answer answer);
+  void wait(double queue, double elapsed, double served);
+  void lose_patience(double queue);
+  void on_own_kind();
+  void on_stranger(double queue);
 
   struct Burst {
     double starved = 0;  // In units of the burst's time alone, as patience is.
-    Duration longest_queue{};
     bool is_short = false;
     bool is_long = false;
+    bool has_asked_again = false;
     bool is_watched = false;  // It is taking turns, and its size is known.
     bool has_claimed = false;
-    bool claiming = false;
-    bool claimed_first = false;  // The queue had room, so no other claim was under way.
-    bool asked = false;          // The claim has had its roll call.
-    bool asked_again = false;
-    bool learned = false;
+    bool has_lost = false;
+    bool has_wary_answer = false;
+    bool is_settled = false;  // Its claim needs no more roll calls.
+    bool is_held = false;     // The queue has been high ever since a roll call left it so.
   };
 
   FlowView flow_;
   RollCall roll_call_;
+  Trust trust_;
+  Claim claim_;
+  HandoverWatch handover_;
   Burst burst_;
-  double patience_;
-  double window_;   // Of a claim, in queue budgets.
   Bytes received_;  // Since the last sample.
 };
 

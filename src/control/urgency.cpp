@@ -11,41 +11,55 @@ constexpr double kPayloadShare = 0.96;
 // A burst cannot be timed more finely than the queues that it meets.
 constexpr double kBudgetsAllowed = 0.03;
 
-// These terms add up to the logarithm of the tolerance.
-constexpr double kBase = -5.35;
+// These terms add up to the logarithm of the tolerance that a flow wants.
+constexpr double kBase = -6.07;
 
 // Short bursts pass long ones. One of kSmallSeconds gets half of kSmall.
-constexpr double kSmall = 4.35;
-constexpr double kSmallSeconds = 0.03;
-constexpr double kSmallSlope = 1.35;
-constexpr double kSmallInCrowd = 0.5;  // Where all are short, favouring them leaves no range for the other terms.
-constexpr double kWhole = 0.33;        // How far a flow's size is that of its worker's whole burst.
+constexpr double kSmall = 3.4;
+constexpr double kSmallSeconds = 0.029;
+constexpr double kPart = 0.22;  // One of a worker's several flows gets more, since all of them must end.
 
 // Progress widens the offset between like jobs. It is steep at a burst's start, where the order is decided, and again
 // at its end.
-constexpr double kEarly = 0.5;
-constexpr double kEarlyStart = 0.1;
+constexpr double kEarly = 0.41;
+constexpr double kEarlyStart = 0.094;
 constexpr double kEarlyEnd = 0.5;
-constexpr double kProgress = 0.97;
-constexpr double kProgressEnd = 1.37;
+constexpr double kProgress = 0.68;
+constexpr double kProgressEnd = 1.42;
 // A long burst is still far from its end when a short one is near it.
-constexpr double kRemaining = 0.42;
-constexpr double kLeastRemaining = 0.005;
+constexpr double kRemaining = 0.85;
+constexpr double kLeastRemaining = 0.0055;
 constexpr double kUsualRemaining = 0.035;
 
-constexpr double kAge = 1;              // The same at all of a job's workers, so all links agree on one order.
-constexpr double kInherit = 0.55;       // Lifts a job that keeps losing, such as one that crosses more busy links.
-constexpr double kMostInherited = 2.9;  // Slower than this is a crowd, in which lifting all lifts nobody.
-constexpr double kAhead = 3.3;          // Running ahead of the job's slowest flow gains nothing.
+constexpr double kAge = 0.71;            // The same at all of a job's workers, so all links agree on one order.
+constexpr double kInherit = 0.79;        // Lifts a job that keeps losing.
+constexpr double kMostInherited = 1.84;  // Slower than this is a crowd, in which lifting all lifts nobody.
+
+// Running ahead of the job's slowest flow gains nothing. But a lead of a few round trips may be only late news.
+constexpr double kAhead = 7.4;
+constexpr double kNewsTrips = 3.44;
 
 // Beside one competitor, fair sharing gives half the rate. A burst that has lately had less bids more.
 constexpr double kSharedPace = 0.5;
-constexpr double kStarved = 0.95;
-constexpr double kPaceMemory = 0.06;  // Of the burst's time alone.
+constexpr double kStarved = 0.37;
+constexpr double kStarvedWithAge = 0.39;
+constexpr double kPaceMemory = 0.14;  // Of the burst's time alone.
 
-constexpr double kLeast = 0.0105;  // Above the noise of real hosts.
-constexpr double kMost = 0.41;     // Leaves the rest of the buffer for crowds and overshoots.
-constexpr double kSoftness = 0.88;
+// A flow pays the sum of the queues on its path, so it bears more on a longer one.
+constexpr double kLength = 1.14;
+constexpr double kStarvedWithLength = 1.3;  // There it can also wait for one neighbour after another.
+
+// A job whose workers all send needs all its links at once, and gains nothing from a part of one. So its bursts begin
+// lower, and rise more steeply with their progress and their shortness.
+constexpr double kJointBase = -1.4;
+constexpr double kJointProgress = 1.5;
+constexpr double kJointSmall = 2;
+
+constexpr double kLeast = 0.0077;  // Above the noise of real hosts.
+// The limit leaves room in the buffer for overshoots. It is lower for short bursts, which come in crowds.
+constexpr double kMost = 0.64;
+constexpr double kMostWhenSmall = 1.57;
+constexpr double kMostWithLength = 0.38;
 
 }  // namespace
 
@@ -73,23 +87,29 @@ double Urgency::time_scale(const BurstProgress& burst) const {
 
 double Urgency::tolerance(const BurstProgress& burst, double room) const {
   if (burst.overlapped) return kLeast / 2;
-  const double whole = time_scale(burst) / burst.part;
-  const double size = burst.part < 1 ? whole * std::pow(burst.part, 1 - kWhole) : whole;
+  const double size = time_scale(burst);
   const double usual = burst.usual_rate > Rate() ? flow_.path_rate() * kPayloadShare / burst.usual_rate : 1;
+  const double news_lag = kNewsTrips * to_seconds(flow_.path.smoothed_round_trip());
 
-  const double small = std::pow(room, kSmallInCrowd) / (1 + std::pow(size / kSmallSeconds, kSmallSlope));
+  const double small = room / (1 + size / kSmallSeconds);
+  const double part = -std::log(burst.part);
   const double early = std::log((std::min(burst.slowest, kEarlyEnd) + kEarlyStart) / (kEarlyEnd + kEarlyStart));
   const double progress = -std::log(1 - burst.slowest / kProgressEnd);
   const double remaining = std::log(((1 - burst.slowest) * size + kLeastRemaining) / kUsualRemaining);
-  const double age = std::log1p(to_seconds(burst.age) / whole);
+  const double age = std::log1p(to_seconds(burst.age) * burst.part / size);
   const double inherited = std::log(std::clamp(usual, 1.0, kMostInherited));
-  const double ahead = burst.fraction() - burst.slowest;
+  const double ahead = (burst.fraction() - burst.slowest) * size / (size + news_lag);
   const double starved = kSharedPace - std::clamp(pace_, 0.0, kSharedPace);
-  const double wanted = kBase + kSmall * small + kEarly * early + kProgress * progress - kRemaining * remaining +
-                        kAge * age + kInherit * inherited - kAhead * ahead + kStarved * starved;
+  const double length = std::log(flow_.trunks());
+  const double joint = burst.is_joint ? kJointBase + kJointProgress * progress + kJointSmall * small : 0;
+  const double starved_weight = kStarved + kStarvedWithAge * age + kStarvedWithLength * length;
 
+  const double wanted = std::exp(kBase + kSmall * small + kPart * part + kEarly * early + kProgress * progress -
+                                 kRemaining * remaining + kAge * age + kInherit * inherited - kAhead * ahead +
+                                 starved_weight * starved + kLength * length + joint);
+  const double most = kMost * std::exp(kMostWithLength * length - kMostWhenSmall * small);
   // A soft limit keeps the order among the bursts that near it.
-  return kLeast + kMost * std::pow(1 + std::exp((std::log(kMost) - wanted) / kSoftness), -kSoftness);
+  return kLeast + wanted * most / (wanted + most);
 }
 
 }  // namespace taketurns

@@ -11,6 +11,7 @@ using Role = RollCall::Role;
 
 constexpr Duration kBudget = 10ms;
 constexpr Duration kFull = 9ms;
+constexpr RollCall::Marks kMarks{.near_full = 0.63, .drained = 0.04};
 
 /// A flow that samples the queue every millisecond.
 struct Listener {
@@ -22,7 +23,7 @@ struct Listener {
   Answer hear(Duration queueing, Duration time) {
     for (const Time end = now + time; now < end;) {
       now += 1ms;
-      const Answer answer = call.on_delay(queueing, now - queueing, now, 1ms, role);
+      const Answer answer = call.on_delay(queueing, now - queueing, now, 1ms, role, kMarks);
       if (answer != Answer::none) return answer;
     }
     return Answer::none;
@@ -42,8 +43,17 @@ TEST(RollCall, AQueueThatEmptiesWasOurOwnKinds) {
   Listener flow{Role::answers};
   flow.hear(kFull, 2 * kBudget);
   ASSERT_TRUE(flow.call.is_silent());
-  EXPECT_EQ(flow.hear({}, 1ms), Answer::own_kind);
+  EXPECT_EQ(flow.hear({}, kBudget + 1ms), Answer::own_kind);
   EXPECT_FALSE(flow.call.is_silent());
+}
+
+TEST(RollCall, TheSilenceLastsUntilSlowerFlowsHaveSeenTheEmptyQueue) {
+  Listener flow{Role::asks};
+  flow.hear(kFull, 2 * kBudget);
+  EXPECT_EQ(flow.hear({}, kBudget / 4), Answer::none);
+  EXPECT_TRUE(flow.call.is_silent());
+  // Those that saw it sooner fill the queue again.
+  EXPECT_EQ(flow.hear(3ms, kBudget), Answer::own_kind);
 }
 
 TEST(RollCall, AQueueThatStaysIsAStrangers) {

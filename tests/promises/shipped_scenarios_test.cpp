@@ -46,6 +46,14 @@ TEST(Overload, LateStartersWaitTheirTurn) {
   EXPECT_EQ(played.verdicts.promises[2].outcome, Verdict::Outcome::kept) << played.summary();
 }
 
+TEST(LongPath, AJobOnThreeBusyLinksFallsInFromAnyStartWithinTheBound) {
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    const JudgedRun played(shipped_scenario("three-bottlenecks", {.seed = seed, .random_starts = true}));
+    EXPECT_LE(played.slowdown(), 1.04) << played.summary();
+    EXPECT_EQ(played.verdicts.promises[2].outcome, Verdict::Outcome::kept) << played.summary();
+  }
+}
+
 TEST(Durability, AddsAtMostAHundredthToTheSlowdown) {
   const Scenario scenario = shipped_scenario("four-jobs");
   EXPECT_LE(JudgedRun(scenario).slowdown(), JudgedRun(scenario, {.durable = false}).slowdown() + 0.01);
