@@ -13,7 +13,9 @@ namespace {
 constexpr double kSmallShare = 0.48;
 constexpr double kSteeper = 0.53;
 // N flows that share fairly build N times this queue. It also holds its own among flows that take turns.
-constexpr double kFairTolerance = 0.067;
+constexpr double kFairTolerance = 0.04;
+// Data whose burst has no known size may be a message that is waited for, or a stream that needs a wide window.
+constexpr double kUnsizedTolerance = 0.067;
 
 constexpr double kGainUp = 0.3;
 constexpr double kGainDown = 0.22;
@@ -54,7 +56,8 @@ void PriceController::update_tolerance() {
   takes_turns_ = burst.has_value();
   if (burst) urgency_.follow(*burst);
   const double room = losses_.room();
-  tolerance_ = budget_ * room * (burst ? urgency_.tolerance(*burst, room) : kFairTolerance);
+  const double flat = flow_.settings.policy == Policy::fair ? kFairTolerance : kUnsizedTolerance;
+  tolerance_ = budget_ * room * (burst ? urgency_.tolerance(*burst, room) : flat);
 }
 
 void PriceController::on_resume(Time /*now*/, Duration /*pause*/) {
@@ -72,7 +75,7 @@ void PriceController::on_resume(Time /*now*/, Duration /*pause*/) {
 // Enough for the full rate on an empty path. A burst must earn more, or many that start together would overflow the
 // buffer before any had heard of it.
 void PriceController::restart_window(double queue) {
-  const double delay = fixed_delay_ + queue + budget_ * (takes_turns_ ? kFirstQueue : kFairTolerance);
+  const double delay = fixed_delay_ + queue + budget_ * (takes_turns_ ? kFirstQueue : kUnsizedTolerance);
   first_window_ = flow_.full_rate() * std::exp(-losses_.penalty()) * from_seconds(delay);
   earned_window_ = {};
 }
