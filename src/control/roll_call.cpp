@@ -7,7 +7,7 @@ namespace {
 
 // In queue budgets. The overshoots of bursts that begin are over sooner.
 constexpr double kLeastTimeNearFull = 1.45;
-constexpr double kRest = 224;  // Of a flow that seldom answers.
+constexpr double kRest = 1500;  // Of a flow that seldom answers.
 // The silence goes on after the queue has drained, until flows that sample it seldom have seen that too.
 constexpr double kLinger = 0.67;
 // As multiples of the time that the queue takes to drain. A paced stranger lets it drain too, but more slowly.

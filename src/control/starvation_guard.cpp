@@ -22,7 +22,7 @@ constexpr double kLargestShare = 0.88;
 constexpr double kCoarseness = 1.18;
 // Transfers shorter than this fill the queue in crowds, and silence costs them most. They seldom answer a call, and
 // their waits count for little.
-constexpr double kShortTransfer = 2.15;
+constexpr double kShortTransfer = 3.3;
 constexpr double kShortWaitWeight = 0.041;
 // A burst that begins during a call passes for a faint stranger. A transfer longer than this can afford to ask again.
 constexpr double kLongTransfer = 10;
