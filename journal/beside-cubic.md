@@ -8,7 +8,9 @@ the link cannot tell seven of its own kind from one CUBIC.
 Times are in solo times, and queues in budgets. "Reno" is the simulator's stand-in, a paced `mltcp` job that never pauses.
 The designs were tried as the control law changed, so compare figures only within a paragraph or a table.
 
-## What is there: a roll call
+[Asking before claiming](trust.md) has since replaced the guard on this page. The roll call remains.
+
+## A roll call
 
 Every flow of ours falls silent when the queue has been near full for 1.6 budgets. All see the same queue, so they do it
 together, with no message and no clock. If the queue empties, only our own kind was there. A claim is a window of 0.65,

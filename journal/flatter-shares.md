@@ -1,7 +1,7 @@
 # A flatter law, for the bound
 
 [The first law in packets](urgency-in-packets.md) met most slowdown targets, but broke the 1.5x bound in 61 of 200 generated
-scenarios, where `fair` broke it in 28. This page is about the law that replaced it. All figures are from the packet simulator,
+scenarios, where `fair` broke it in 28. This page is about the law that replaced it, before [a path's length](path-length.md) and [joint bursts](joint-bursts.md) were added. All figures are from the packet simulator,
 with the guard against [strangers](beside-cubic.md) off. "Hard" is the 57 worst of generated seeds 1 to 199, one run each. Counts
 on it move by about 15% from run to run, and one scenario has a third of them.
 

@@ -1,0 +1,34 @@
+# Sharper turns for jobs whose workers all send
+
+larchmont-fragmented stood at 1.38 against a target of 1.36, through two laws. Every search over all scenarios left it there, so we
+took that for a limit. It was only a compromise. A search on small fragmented clusters **alone** (20 rings in 25 racks) went from
+1.321 to 1.250 in 1,000 steps, with 2 late bursts in 32 runs. It tripled the remainder term and more than doubled the progress.
+
+The same constants ruin everything with one flow to a job:
+
+| simulated, slowdown (late bursts) | small fragmented | small meshes | 127 hard generated |
+| --- | --- | --- | --- |
+| the common law | 1.321 (0) | 1.263 (2) | 1.287 (754) |
+| tuned on fragmented clusters alone | 1.250 (2) | 1.297 (2,113) | 1.321 (1,435) |
+
+A ring needs all its links at once, so half of one is worth nothing to it. And its fair time is set by its worst link, so it has slack
+that a single flow lacks. A sender can tell which kind it is: its acks carry [rumours](job-progress.md) only if the receiver is
+sending too. So those flows get terms of their own. [Ten were searched](alternatives/urgency/joint-family.cpp).
+
+| for joint bursts | small fragmented | mixed-cluster | hard: late bursts |
+| --- | --- | --- | --- |
+| nothing | 1.327 | 1.151 (short) | 668 |
+| progress and start, as a search over everything left them | 1.309 | 1.152 | 669 |
+| twice that, with less for starvation, and a steeper power | 1.263 | 1.155 | 919 |
+| all ten, searched with mixed-cluster weighted most | 1.307 | 1.148 | 703 |
+| progress 1.5, size 1.5, base -1.3 | 1.297 | 1.149 (short) | 672 |
+| the same with size 2.5, and less for starvation | 1.281 | 1.149 (short) | 788 |
+
+We took three terms, between the last two rows. Progress serves the fragmented clusters, and size wins back what that costs
+mixed-cluster. On 400 other generated scenarios they cost about a tenth more late bursts (1,076 for 943), which is near the noise.
+The stretch target of 1.25 is within reach of a sharper law, but not together with the bound.
+
+mixed-cluster would not move: twelve further changes all gave 1.149 to 1.151.
+
+We had hoped to read a ring's width from the rumour's hops. Progress only rises, so older news is always lower, and a ring of two
+looks as deep as a ring of fifty.
