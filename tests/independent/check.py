@@ -22,6 +22,7 @@ import churn
 import collectives
 import exits
 import files
+import forks
 import pytorch
 import refusals
 import runs
@@ -46,6 +47,7 @@ CHECKS: dict[str, Callable[[Rig], None]] = {
     "changes": changes.check,
     "syncs": syncs.check,
     "exits": exits.check,
+    "forks": forks.check,
     "refusals": refusals.check,
     "simulated-churn": functools.partial(runs.check_churn, "sim", churn.SHAPES, 6, 400),
     "real-churn": functools.partial(runs.check_churn, "run", ["one link"], 3, 800),

@@ -137,9 +137,13 @@ def run(stream: int) -> None:
         note("failed", stream=stream, error=type(error).__name__, text=str(error))
 
 
-def main() -> None:
+def start_streams() -> None:
     for stream in range(plan["streams"]):
         threading.Thread(target=run, args=(stream,), daemon=True).start()
+
+
+def main() -> None:
+    start_streams()
     shown = ""
     while True:
         if 0 in opened and (state := opened[0].status.state) != shown:
@@ -148,4 +152,5 @@ def main() -> None:
         time.sleep(0.005)
 
 
-main()
+if __name__ == "__main__":
+    main()

@@ -25,6 +25,7 @@ class Pair:
         replace_folder(self.folder, None)
         (self.folder / "ledgers").mkdir(parents=True)
         self.direct = plan.pop("direct", False)
+        self.script = str(plan.pop("script", "stream_client.py"))
         self.plan = {"timeout": 30, "pause": 0, "totals": None, "mtu": rig.random.choice([1500, 9000, 0])} | plan
         self.plan = {"volleys": False, "nap": 0} | self.plan
         self.plan |= {"kind": kind, "streams": streams, "largest": largest, "ledgers": str(self.folder / "ledgers")}
@@ -35,7 +36,7 @@ class Pair:
     def start(self, end: str) -> Child:
         peer = self.relay.targets[0] if self.direct else self.relay.address
         return self.rig.start_client(
-            "stream_client.py",
+            self.script,
             self.folder / f"{end}.log",
             self.rig.any_version(),
             state=None if self.kind == "ephemeral" else str(self.folder / end),
