@@ -1,7 +1,7 @@
 # An independent check of the promises about faults
 
 `tests/independent/check.py --program build/taketurns` makes real processes fail under load, records what their clients
-sent and got, and judges only that. It shares no code with the other tests. It takes under 3 minutes by default
+sent and got, and judges only that. It shares no code with the other tests. It takes about 12 minutes on 8 cores
 (`--seconds`, `--seed`, `--only`). It is not in `make test`, since it measures wall-clock limits. Run it in the foreground:
 when a shell exited under it, its frozen children died of SIGHUP, as a frozen `sleep` does too.
 
@@ -123,3 +123,42 @@ The placement test's limit on a host's workers is **not as strict everywhere**:
 It is justified. If 100 of 256 hosts serve only a trunk port, some other must take 20 workers, and that placement was
 measured to be better (a slowdown of 1.094 against 1.159). But the test grants those hosts without asserting that ports have
 them to themselves. No other assertion since `6138068` is weaker, and the random outages have become stricter.
+
+## After the law of path lengths, the guard's trust and the removal of OpenSSL
+
+All 32 checks ran once on `b1ad266` (seed 829697080), on 8 cores beside other work, with figures from a separate judge.
+30 passed. No byte was lost, repeated or wrong. The promises were listed afresh, and `forks` was added.
+
+| Promise | Check | Count | Result |
+| --- | --- | --- | --- |
+| Promises 1 and 2, through the commands, Python, C and PyTorch | The whole check | 2.8 GB of files, 670,719 messages, 23,171 results of collectives, 1,220 traced writes, 43 timed outages; stalled in 0.86 s and data in 51 ms at worst | Kept |
+| Streams and state of `d587806` work with this version | `--older`, 8 checks (seed 515508620) | 3.5 GB of files and 566,966 messages, over 596 starts | Kept |
+| A program may exit with its endpoint open, and a forked child does no harm | `exits`, and `forks`, which fails on `d587806` | 10 exits, 563 children | Kept |
+| `recv` spares a user's file named `output`, takes over an older claim, and refuses an empty `--state` | One-off commands | 5 cases | Kept |
+| Promise 3, simulated | `simulated-churn` | 13 scenarios; no burst over the equal-share bound | **Miss 7** |
+| Promise 3, real | Both scenarios | Both runs distrusted their machine: 3 and 5 bursts over the replay bound, none over the other. On `4cd69c5` both trusted it: none of 1,722 over either | Kept where trusted |
+| Promise 4, simulated | `simulated-churn` | 10 faster than `fair`, 3 with nothing to gain | Kept |
+| Promise 4, real | `real-churn` | 4 pairs of runs | **Failure 8** |
+
+7. **Two bursts missed the replay bound, at 1.76x and 1.57x. Open.** They took under 0.6 of their equal-share time. One came
+   just after a worker of another ring was killed, and one as it restarted. That ring's other workers were sending, as the
+   links' records show. The replay lacks this traffic, since a burst starts there when its last worker does. `d587806` has
+   three misses in the same scenario, and `fair` none. In 48 more scenarios (`churn.scenario`, seeds 0 to 47), 3 have a
+   miss (1.98x at worst), against 6 on `d587806` and 10 under `fair`. 42 are faster than `fair`, and 6 have nothing to gain.
+8. **`real-churn` showed no gain, since one run of each pair distrusted its machine.** It was not repeated. The slowdowns were
+   1.039, 1.052, 1.034 and 1.044, against 1.030, 1.037, 1.189 and 1.042 under `fair`. So `fair` was near the floor in three,
+   and up to 1.4% ahead. One burst of the third, which was not trusted, took 1.59x its replay time.
+
+Not checked here: strangers and roll calls, the count of routers, the probe's timer, a receive from any rank, PyTorch's warning
+about loopback, groups of mixed versions, forks from C, C++ or with a `GroupEndpoint`, C++'s own interfaces, power cuts and
+several machines.
+
+### Changes to the roll call's tests, reviewed
+
+The test that now allows a budget for the answer is sound: the design holds the silence for 0.67 of one, so the old limit of
+one sample cannot hold. With the new test beside it, that time is bounded on both sides. Planted values of 0, 0.2, 1.05 and
+1.3 were caught, and 0.3 and 1 passed. A call that forgets the drain, renews the wait or never ends was caught too.
+
+Two things are less well held. No test of the class makes a second call after a drained one, so removing `drained_ = false`
+passes, though a stranger would then count as our own kind. And the tests now bring their own marks, so they no longer bound
+the product's. No other assertion in `3f3566a` changed.
