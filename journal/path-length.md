@@ -42,3 +42,29 @@ gained nothing.
 
 The count is of links that could be busy. A flow on three idle links and one busy one bears four times too much, and gets more than
 its share. The search chose this knowing both kinds of path. A bridged fabric shows no routers, and gets the law without the term.
+
+## Ablation
+
+Of the whole law as shipped, with [joint bursts](joint-bursts.md) and [the guard](trust.md). Each cell is the mean slowdown from iteration 5 on,
+and in brackets the bursts over the replay bound. It is of 4 to 57 short runs, half of them with random starts. The fragmented clusters vary by 0.015,
+and the meshes by 0.004. "Hard" is the 57 worst of generated seeds 600 to 999, which vary by 0.015 and a tenth of their count.
+
+| | four-jobs | three-bottlenecks | mice-and-elephants | mixed-cluster | small meshes | small fragmented | hard |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| whole | 1.014 | 1.020 | 1.099 | 1.149 | 1.261 | 1.312 | 1.418 (469) |
+| no start | 1.014 | 1.022 | 1.096 | 1.151 | 1.267 (2) | 1.310 | 1.405 (568) |
+| no progress | 1.014 | 1.023 | 1.095 | 1.154 | 1.266 | 1.400 | 1.420 (475) |
+| no remainder | 1.018 | 1.039 | 1.125 | 1.151 | 1.284 | 1.332 | 1.396 (535) |
+| no size | 1.014 | 1.029 | 1.119 | 1.169 (2) | 1.269 (4) | 1.362 | 1.405 (347) |
+| no part | 1.014 | 1.020 | 1.099 | 1.149 | 1.261 | 1.312 | 1.420 (525) |
+| no age | 1.014 | 1.026 | 1.097 | 1.149 | 1.266 (1) | 1.308 | 1.398 (583) |
+| no history | 1.014 | 1.022 | 1.098 | 1.153 | 1.264 (2) | 1.315 | 1.402 (607) |
+| no length | 1.014 | 1.083 (25) | 1.099 | 1.152 | 1.266 (22) | 1.321 | 1.412 (461) |
+| no starvation | 1.014 | 1.019 | 1.099 | 1.150 | 1.257 (31) | 1.286 | 1.420 (562) |
+| no lead | 1.014 | 1.020 | 1.099 | 1.155 | 1.261 | 1.360 | 1.409 (671) |
+| no joint terms | 1.014 | 1.020 | 1.099 | 1.149 | 1.261 | 1.340 | 1.407 (508) |
+| no guard | 1.014 | 1.019 | 1.099 | 1.149 | 1.263 (1) | 1.305 | 1.414 (461) |
+
+The length and the starvation keep the bound. The remainder does most for single flows, and progress and the lead for rings. The part, the
+start, the age and the history each save only some late bursts among the hard ones. The size term costs late bursts there, and we keep it for
+mice-and-elephants and mixed-cluster.

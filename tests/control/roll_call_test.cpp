@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "control/queue_levels.h"
+
 namespace taketurns {
 namespace {
 
@@ -11,7 +13,7 @@ using Role = RollCall::Role;
 
 constexpr Duration kBudget = 10ms;
 constexpr Duration kFull = 9ms;
-constexpr RollCall::Marks kMarks{.near_full = 0.63, .drained = 0.04};
+constexpr RollCall::Marks kMarks{.near_full = kNearFullQueue, .drained = kEmptyQueue};
 
 /// A flow that samples the queue every millisecond.
 struct Listener {
@@ -61,6 +63,13 @@ TEST(RollCall, AQueueThatStaysIsAStrangers) {
   flow.hear(kFull, 2 * kBudget);
   EXPECT_EQ(flow.hear(3ms, 2 * kBudget), Answer::stranger);
   EXPECT_FALSE(flow.call.is_silent());
+}
+
+TEST(RollCall, ACallThatDrainedSaysNothingOfTheNext) {
+  Listener flow{Role::asks};
+  flow.hear(kFull, 2 * kBudget);
+  ASSERT_EQ(flow.hear({}, 2 * kBudget), Answer::own_kind);
+  EXPECT_EQ(flow.hear(kFull, 1s), Answer::stranger);
 }
 
 TEST(RollCall, AQueueThatIsAlwaysFullSilencesAFlowOnlyOnce) {
