@@ -28,6 +28,24 @@ We took three terms, between the last two rows. Progress serves the fragmented c
 mixed-cluster. On 400 other generated scenarios they cost about a tenth more late bursts (1,076 for 943), which is near the noise.
 The stretch target of 1.25 is within reach of a sharper law, but not together with the bound.
 
+## Real hosts paid for it
+
+On real processes rack-scale went from 1.067 to 1.103 (three runs of 9 s each, side by side). The simulator with noisy hosts had shown nothing.
+The lower start put a ring's new bursts on the floor of the tolerance, 77 us, and the hosts' jitter was 81.
+
+| for joint bursts | real rack-scale, against the old law beside it | small fragmented, simulated |
+| --- | --- | --- |
+| as above | 1.10 to 1.12, against 1.07 | 1.285 to 1.295 |
+| a base of -0.5 or -0.6 | 1.073, against 1.067 | 1.312 |
+| a floor of 1.4% or 2% of the budget | 1.074 and 1.047, against 1.067 and 1.048 | 1.320 and 1.310 |
+| the floor plus the path's jitter | not measured: the machine was overloaded | 1.314 |
+| **the floor plus twice the least jitter of the last burst** | 1.063, against 1.065 | 1.313 |
+
+Other flows' batches read as jitter too, so we took the least of a burst, and expected that to cost nothing in the simulator. It costs about as much
+as a fixed floor. We kept it because it follows the hosts, where a fixed floor would be fitted to one machine.
+
+## What did not work
+
 mixed-cluster would not move: twelve further changes all gave 1.149 to 1.151.
 
 We had hoped to read a ring's width from the rumour's hops. Progress only rises, so older news is always lower, and a ring of two

@@ -34,6 +34,7 @@ class PathDelay {
   /// These two are the latest sample's.
   Duration queueing() const { return queueing_; }
   Duration round_trip() const { return round_trip_; }
+  Duration jitter() const { return jitter_.mean(); }
   Duration smoothed_round_trip() const { return smoothed_; }
   /// Of the largest batch on an empty path.
   Duration least_round_trip() const { return floor_.at(floor_.largest_batch()); }

@@ -54,6 +54,9 @@ constexpr double kStarvedWithLength = 1.3;  // There it can also wait for one ne
 constexpr double kJointBase = -1.4;
 constexpr double kJointProgress = 1.5;
 constexpr double kJointSmall = 2;
+// So low a start would yield to noise, and the job waits for whichever flow did. The hosts' noise is borne on top.
+constexpr double kNoise = 2;
+constexpr double kMostNoise = 0.012;
 
 constexpr double kLeast = 0.0077;  // Above the noise of real hosts.
 // The limit leaves room in the buffer for overshoots. It is lower for short bursts, which come in crowds.
@@ -67,9 +70,11 @@ void Urgency::on_burst() {
   pace_ = kSharedPace;
   paced_age_ = {};
   paced_fraction_ = 0;
+  noise_ = std::exchange(least_jitter_, std::nullopt).value_or(noise_);
 }
 
 void Urgency::follow(const BurstProgress& burst) {
+  least_jitter_ = std::min(least_jitter_.value_or(kForever), flow_.path.jitter());
   const double elapsed = to_seconds(burst.age - std::exchange(paced_age_, burst.age));
   if (elapsed <= 0) return;
   const double served = (burst.slowest - std::exchange(paced_fraction_, burst.slowest)) * to_seconds(solo_time(burst));
@@ -108,8 +113,10 @@ double Urgency::tolerance(const BurstProgress& burst, double room) const {
                                  kRemaining * remaining + kAge * age + kInherit * inherited - kAhead * ahead +
                                  starved_weight * starved + kLength * length + joint);
   const double most = kMost * std::exp(kMostWithLength * length - kMostWhenSmall * small);
+  const double noise = to_seconds(noise_) / to_seconds(flow_.settings.queue_budget);
+  const double least = kLeast + (burst.is_joint ? std::min(kNoise * noise, kMostNoise) : 0);
   // A soft limit keeps the order among the bursts that near it.
-  return kLeast + wanted * most / (wanted + most);
+  return least + wanted * most / (wanted + most);
 }
 
 }  // namespace taketurns

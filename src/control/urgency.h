@@ -26,6 +26,9 @@ class Urgency {
   double pace_ = 0;  // Of the job's slowest flow lately, as a share of its full rate.
   Duration paced_age_{};
   double paced_fraction_ = 0;
+  // Other flows' batches add jitter too, so the hosts' own is the least that a burst has seen.
+  std::optional<Duration> least_jitter_;
+  Duration noise_{};  // That of the last burst.
 };
 
 }  // namespace taketurns
