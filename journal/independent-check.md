@@ -162,3 +162,25 @@ one sample cannot hold. With the new test beside it, that time is bounded on bot
 Two things are less well held. No test of the class makes a second call after a drained one, so removing `drained_ = false`
 passes, though a stranger would then count as our own kind. And the tests now bring their own marks, so they no longer bound
 the product's. No other assertion in `3f3566a` changed.
+
+## After joint bursts came to bear the hosts' noise
+
+31 of the 33 checks ran once on `64bc7e9`, in four groups (seeds 503894034, 1004191006, 358543779 and 157521155), on 12 cores
+beside other work, with figures from a separate judge. 30 passed. No byte was lost, repeated or wrong.
+
+| Promise | Check | Count | Result |
+| --- | --- | --- | --- |
+| Promises 1 and 2, through the commands, Python and C | 28 checks | 2.8 GB of files, 508,733 messages, 16,800 results of collectives, 43 timed outages; stalled in 0.85 s and data in 50 ms at worst | Kept |
+| Promise 3, real | `outages.toml` | Trusted its machine: none of 1,232 bursts over either bound | Kept |
+| Promise 3, real | `overlapping-faults.toml` | Distrusted its machine: 11 of 473 over the replay bound (3 and 5 in the two scenarios on `b1ad266`), none over the other | Passed, but times not judged |
+| Promise 3, simulated | `simulated-churn` (seed 503894034) | 13 scenarios, 9,154 bursts; none over the equal-share bound | **Miss 9** |
+| Promise 4, simulated | `simulated-churn` | 12 faster than `fair`, 1 with nothing to gain | Kept |
+
+9. **One burst of `5-rings` missed the replay bound, at 1.505x. Open.** Its cause was not traced. The seed is not that of
+   miss 7, so this is another scenario, and it does not show whether those two bursts have changed.
+
+Not repeated: `real-churn` (so failure 8 stands), `pytorch`, `--older`, the one-off commands, miss 7's scenario and the 48 others.
+
+The roll call's tests now close both gaps. Removing `drained_ = false` fails the new test of a second call. The marks are the
+product's, though bounded loosely: planted values of 0.2 and 0.95 for `kNearFullQueue`, and 0 and 0.35 for `kEmptyQueue`, were
+caught, while 0.31 and 0.89, and 0.29, passed. These tests do not cover what the guard adds to the marks for each further trunk.
