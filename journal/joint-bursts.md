@@ -44,6 +44,9 @@ The lower start put a ring's new bursts on the floor of the tolerance, 77 us, an
 Other flows' batches read as jitter too, so we took the least of a burst, and expected that to cost nothing in the simulator. It costs about as much
 as a fixed floor. We kept it because it follows the hosts, where a fixed floor would be fitted to one machine.
 
+At full size, larchmont-fragmented had 1.349 without it, with or without random starts. With it, it has 1.344 and 1.361, and the seeds lie further apart.
+One real run of rack-scale at full length on 32 cores still gave 1.090, and we have no run of the old law to set beside it.
+
 ## What did not work
 
 mixed-cluster would not move: twelve further changes all gave 1.149 to 1.151.
