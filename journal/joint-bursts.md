@@ -45,7 +45,8 @@ Other flows' batches read as jitter too, so we took the least of a burst, and ex
 as a fixed floor. We kept it because it follows the hosts, where a fixed floor would be fitted to one machine.
 
 At full size, larchmont-fragmented had 1.349 without it, with or without random starts. With it, it has 1.344 and 1.361, and the seeds lie further apart.
-One real run of rack-scale at full length on 32 cores still gave 1.090, and we have no run of the old law to set beside it.
+At full length on 32 cores, real rack-scale gave 1.090 once. Run in turn with the old law it gave 1.067 against 1.083, and then, both distrusting
+the machine, 1.126 against 1.210.
 
 ## What did not work
 
