@@ -55,7 +55,7 @@ def compile_into(staging: Path, build: Path) -> None:
     jobs = os.environ.get("JOBS", str(len(os.sched_getaffinity(0))))
     options = ["-DTAKETURNS_PYTHON=ON", f"-DPython_EXECUTABLE={sys.executable}"]
     if not (build / "CMakeCache.txt").exists():
-        options += ["-GNinja", "-DTAKETURNS_TESTS=OFF"]
+        options += ["-GNinja", "-DTAKETURNS_LAB=OFF"]
     try:
         subprocess.run(["cmake", "-S", ROOT, "-B", build, *options], check=True)
     except (OSError, subprocess.CalledProcessError):

@@ -5,9 +5,9 @@
 #include <deque>
 
 #include "audit/audit.h"
-#include "lab/flow_ends.h"
 #include "sim/player.h"
 #include "support/scenarios.h"
+#include "workload/flow_ends.h"
 
 namespace taketurns {
 namespace {

@@ -1,1 +1,1 @@
-taketurns_test(figures taketurns_figures)
+taketurns_test(figures taketurns_audit)

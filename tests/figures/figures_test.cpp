@@ -1,4 +1,4 @@
-#include "figures/figures.h"
+#include "audit/figures.h"
 
 #include <gmock/gmock.h>
 

@@ -1,1 +1,1 @@
-taketurns_test(lab taketurns_lab)
+taketurns_test(lab taketurns_workload)

@@ -1,4 +1,4 @@
-#include "lab/flow_content.h"
+#include "workload/flow_content.h"
 
 #include <gtest/gtest.h>
 

@@ -1,12 +1,12 @@
-#include "lab/record.h"
+#include "workload/record.h"
 
 #include <gmock/gmock.h>
 
 #include <fstream>
 
-#include "lab/files.h"
 #include "support/scenarios.h"
 #include "support/temporary_folder.h"
+#include "workload/files.h"
 
 namespace taketurns {
 namespace {

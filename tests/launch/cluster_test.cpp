@@ -2,10 +2,10 @@
 
 #include <thread>
 
-#include "lab/files.h"
 #include "launch/host_roll_call.h"
 #include "support/temporary_folder.h"
 #include "support/throws_error.h"
+#include "workload/files.h"
 
 namespace taketurns {
 namespace {

@@ -1,7 +1,7 @@
 // Jobs of every pattern come through every event.
 #include <gmock/gmock.h>
 
-#include "figures/outages.h"
+#include "audit/outages.h"
 #include "judged_run.h"
 #include "random_outages.h"
 #include "support/scenarios.h"

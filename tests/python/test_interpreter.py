@@ -110,7 +110,7 @@ def test_example(example):
 
 
 def test_the_stub_has_the_modules_members_and_arguments():
-    stub = ast.parse((ROOT / "python/taketurns/_native.pyi").read_text())
+    stub = ast.parse((ROOT / "bindings/python/taketurns/_native.pyi").read_text())
     classes = {node.name: node for node in stub.body if isinstance(node, ast.ClassDef)}
 
     def members(node):

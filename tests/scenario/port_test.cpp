@@ -1,4 +1,4 @@
-#include "fabric/port.h"
+#include "scenario/port.h"
 
 #include <gtest/gtest.h>
 

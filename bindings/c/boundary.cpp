@@ -1,0 +1,49 @@
+#include "c/boundary.h"
+
+#include <array>
+#include <cstring>
+
+#include "base/arguments.h"
+
+namespace taketurns::capi {
+namespace {
+
+static_assert(static_cast<int>(ErrorCode::message_too_large) == TAKETURNS_MESSAGE_TOO_LARGE);
+
+// Of a fixed size, so that running out of memory can be reported too.
+thread_local std::array<char, 1024> last_error{};
+
+}  // namespace
+
+taketurns_result failure(taketurns_result result, std::string_view cause) noexcept {
+  last_error[cause.copy(last_error.data(), last_error.size() - 1)] = '\0';
+  return result;
+}
+
+std::span<const std::byte> bytes_at(const void* bytes, size_t size) {
+  return {static_cast<const std::byte*>(size == 0 ? bytes : required(bytes, "the buffer")), size};
+}
+
+std::span<std::byte> bytes_at(void* bytes, size_t size) {
+  return {static_cast<std::byte*>(size == 0 ? bytes : required(bytes, "the buffer")), size};
+}
+
+Wait from_c(const taketurns_wait& wait) {
+  return {seconds_argument(wait.timeout, "timeout"), wait.cancel ? wait.cancel->source.get_token() : std::stop_token()};
+}
+
+EndpointOptions from_c(const taketurns_endpoint_options& options) {
+  EndpointOptions result;
+  std::memcpy(result.key.bytes.data(), required(options.key, "the key")->bytes, result.key.bytes.size());
+  if (options.listen) result.listen = Address::resolve(options.listen);
+  if (options.state_folder) result.state_folder = options.state_folder;
+  if (options.policy) result.settings.policy = parse_policy(options.policy);
+  result.settings.nic_rate = Rate::bits_per_second(not_negative(options.nic_bits_per_second, "nic_bits_per_second"));
+  result.settings.mtu = Bytes(options.mtu);
+  if (options.queue_budget != 0) result.settings.queue_budget = seconds_argument(options.queue_budget, "queue_budget");
+  return result;
+}
+
+}  // namespace taketurns::capi
+
+const char* taketurns_last_error() { return taketurns::capi::last_error.data(); }

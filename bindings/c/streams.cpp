@@ -1,0 +1,175 @@
+// Senders and receivers.
+#include "base/arguments.h"
+#include "c/boundary.h"
+
+using namespace taketurns;
+using namespace taketurns::capi;
+
+struct taketurns_sender {
+  Sender stream;
+};
+
+struct taketurns_receiver {
+  Receiver stream;
+};
+
+namespace {
+
+using Owner = std::shared_ptr<const void>;
+
+constexpr taketurns_stream_options kDefaultOptions{};
+
+template <typename Handle>
+auto& stream_of(Handle* handle) {
+  return required(handle, "the stream")->stream;
+}
+
+Cursor from_c(const taketurns_cursor& place) { return {place.messages, place.bytes, place.digest, place.ended}; }
+taketurns_cursor to_c(const Cursor& place) { return {place.messages, place.bytes, place.digest, place.ended}; }
+
+template <typename Options>
+Options common_options(const taketurns_stream_options& given) {
+  Options options;
+  options.durable = given.durable;
+  options.seekable = given.seekable;
+  if (given.timeout != 0) options.timeout = seconds_argument(given.timeout, "timeout");
+  if (given.resume_from) options.resume_from = from_c(*given.resume_from);
+  return options;
+}
+
+template <typename Receive>
+taketurns_result receive_with(taketurns_message* message, const Receive& receive) {
+  return store(message, [&] {
+    *message = {};
+    // Allocated first, since a message that has been taken cannot be put back.
+    auto owner = std::make_unique<Owner>();
+    Message received = receive();
+    *owner = std::move(received.payload.owner);
+    const auto bytes = received.payload.bytes;
+    return taketurns_message{bytes.data(), bytes.size(), to_c(received.end), *owner ? owner.release() : nullptr};
+  });
+}
+
+}  // namespace
+
+taketurns_result taketurns_sender_open(taketurns_endpoint* endpoint, const char* peer, const char* name,
+                                       const taketurns_stream_options* options, taketurns_sender** sender) {
+  return create(sender, [&] {
+    const auto& given = options ? *options : kDefaultOptions;
+    auto chosen = common_options<SenderOptions>(given);
+    chosen.urgent = given.urgent;
+    const Bytes limit = given.queue_limit != 0 ? bytes_argument(given.queue_limit) : Endpoint::kDefaultQueueLimit;
+    const Address address = Address::resolve(required(peer, "peer"));
+    Endpoint& owner = required(endpoint, "endpoint")->endpoint;
+    return new taketurns_sender{owner.open_sender(address, required(name, "name"), std::move(chosen), limit)};
+  });
+}
+
+taketurns_result taketurns_sender_send(taketurns_sender* sender, const void* bytes, size_t size, taketurns_wait wait) {
+  return guarded([&] { return stream_of(sender).send(bytes_at(bytes, size), from_c(wait)); });
+}
+
+taketurns_result taketurns_sender_lend(taketurns_sender* sender, const void* bytes, size_t size,
+                                       void (*release)(void* context), void* context, taketurns_wait wait) {
+  return guarded([&] {
+    Payload payload;
+    // The owner must point somewhere even if the context is NULL, or it would pass for no owner.
+    if (release) payload.owner = Owner(&kDefaultOptions, [release, context](const void*) { release(context); });
+    payload.bytes = bytes_at(bytes, size);
+    return stream_of(sender).send(std::move(payload), from_c(wait));
+  });
+}
+
+taketurns_result taketurns_sender_wait_acknowledged(taketurns_sender* sender, taketurns_cursor place,
+                                                    taketurns_wait wait) {
+  return guarded([&] { return stream_of(sender).wait_acknowledged(from_c(place), from_c(wait)); });
+}
+
+taketurns_result taketurns_sender_flush(taketurns_sender* sender, taketurns_wait wait) {
+  return guarded([&] { return stream_of(sender).flush(from_c(wait)); });
+}
+
+taketurns_result taketurns_sender_finish(taketurns_sender* sender, taketurns_wait wait) {
+  return guarded([&] { return stream_of(sender).finish(from_c(wait)); });
+}
+
+taketurns_result taketurns_sender_queued(const taketurns_sender* sender, taketurns_cursor* place) {
+  return store(place, [&] { return to_c(stream_of(sender).queued()); });
+}
+
+taketurns_result taketurns_sender_acknowledged(const taketurns_sender* sender, taketurns_cursor* place) {
+  return store(place, [&] { return to_c(stream_of(sender).acknowledged()); });
+}
+
+taketurns_result taketurns_sender_seek_request(const taketurns_sender* sender, taketurns_cursor* place) {
+  return store(place, [&] {
+    const auto request = stream_of(sender).seek_request();
+    if (!request) throw Error(ErrorCode::invalid_argument, "no seek has been requested");
+    return to_c(*request);
+  });
+}
+
+taketurns_result taketurns_sender_seek(taketurns_sender* sender, taketurns_cursor place) {
+  return guarded([&] { stream_of(sender).seek(from_c(place)); });
+}
+
+taketurns_result taketurns_sender_abort(taketurns_sender* sender, const char* reason) {
+  return guarded([&] { stream_of(sender).abort(required(reason, "reason")); });
+}
+
+void taketurns_sender_free(taketurns_sender* sender) { delete sender; }
+
+void taketurns_message_release(taketurns_message* message) {
+  if (message == nullptr) return;
+  delete static_cast<Owner*>(message->owner);
+  *message = {.end = message->end};
+}
+
+taketurns_result taketurns_receiver_open(taketurns_endpoint* endpoint, const char* name,
+                                         const taketurns_stream_options* options, taketurns_receiver** receiver) {
+  return create(receiver, [&] {
+    const auto& given = options ? *options : kDefaultOptions;
+    auto chosen = common_options<ReceiverOptions>(given);
+    if (given.window != 0) chosen.window = bytes_argument(given.window);
+    if (given.posted_only) chosen.window = Bytes(0);
+    if (given.max_message != 0) chosen.max_message = bytes_argument(given.max_message);
+    Endpoint& owner = required(endpoint, "endpoint")->endpoint;
+    return new taketurns_receiver{owner.open_receiver(required(name, "name"), std::move(chosen))};
+  });
+}
+
+taketurns_result taketurns_receiver_receive(taketurns_receiver* receiver, taketurns_wait wait,
+                                            taketurns_message* message) {
+  return receive_with(message, [&] { return stream_of(receiver).receive(from_c(wait)); });
+}
+
+taketurns_result taketurns_receiver_receive_into(taketurns_receiver* receiver, void* buffer, size_t size,
+                                                 taketurns_wait wait, taketurns_message* message) {
+  return receive_with(message, [&] { return stream_of(receiver).receive_into(bytes_at(buffer, size), from_c(wait)); });
+}
+
+taketurns_result taketurns_receiver_post(taketurns_receiver* receiver, void* buffer, size_t size) {
+  return guarded([&] { stream_of(receiver).post(bytes_at(buffer, size)); });
+}
+
+taketurns_result taketurns_receiver_commit(taketurns_receiver* receiver, taketurns_cursor end, taketurns_wait wait) {
+  return guarded([&] { stream_of(receiver).commit(from_c(end), from_c(wait)); });
+}
+
+taketurns_result taketurns_receiver_start_commit(taketurns_receiver* receiver, taketurns_cursor end) {
+  return guarded([&] { stream_of(receiver).start_commit(from_c(end)); });
+}
+
+taketurns_result taketurns_receiver_committed(const taketurns_receiver* receiver, taketurns_cursor* place) {
+  return store(place, [&] { return to_c(stream_of(receiver).committed()); });
+}
+
+taketurns_result taketurns_receiver_acknowledged(const taketurns_receiver* receiver, taketurns_cursor* place) {
+  return store(place, [&] { return to_c(stream_of(receiver).acknowledged()); });
+}
+
+taketurns_result taketurns_receiver_abort(taketurns_receiver* receiver, const char* reason) {
+  return guarded([&] { stream_of(receiver).abort(required(reason, "reason")); });
+}
+
+void taketurns_receiver_free(taketurns_receiver* receiver) { delete receiver; }

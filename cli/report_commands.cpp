@@ -1,0 +1,45 @@
+#include <fmt/core.h>
+
+#include "cli/commands.h"
+#include "report/report.h"
+#include "workload/files.h"
+
+namespace taketurns {
+namespace {
+
+struct ReportOptions {
+  std::vector<std::filesystem::path> folders;
+  std::filesystem::path picture;
+};
+
+void run_report(const ReportOptions& options) {
+  const Report report = judge_runs(options.folders);
+  fmt::print("{}\n", comparison_text(report));
+  const auto write = [](const std::filesystem::path& file, const std::string& text) {
+    write_file(file, text);
+    fmt::print("wrote {}\n", file.string());
+  };
+  for (const JudgedRun& judged : report) {
+    if (judged.folders.size() == 1) continue;
+    // No one host could make the record, since a job's workers may be on several.
+    const std::filesystem::path& first = judged.folders.front();
+    write_record(first, judged.run.scenario, judged.run.bursts);
+    fmt::print("wrote {}\n", (first / "bursts.csv").string());
+    write(first / "figures.json", to_json(judged.figures));
+  }
+  write(options.folders.front() / "report.html", page_html(report));
+  if (!options.picture.empty()) write(options.picture, picture_svg(report));
+}
+
+}  // namespace
+
+void add_report_commands(CLI::App& program) {
+  const auto options = std::make_shared<ReportOptions>();
+  CLI::App* command = program.add_subcommand("report", "Compare runs, and write report.html into the first folder");
+  command->add_option("DIR", options->folders, "Folders from `run` or `sim`. Those of one run's hosts are merged")
+      ->required();
+  command->add_option("--svg", options->picture, "Also draw the first iterations of each run")->type_name("FILE");
+  command->callback([options] { run_report(*options); });
+}
+
+}  // namespace taketurns

@@ -1,0 +1,1 @@
+taketurns_module(audit taketurns_workload)

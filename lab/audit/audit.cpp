@@ -1,0 +1,90 @@
+#include "audit/audit.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "audit/checks.h"
+#include "workload/files.h"
+
+namespace taketurns {
+namespace {
+
+constexpr size_t kMostListed = 5;
+
+void list(std::vector<std::string>& lines, std::string line) {
+  if (lines.size() < kMostListed) {
+    lines.push_back(std::move(line));
+  } else if (lines.size() == kMostListed) {
+    lines.emplace_back("and more");
+  }
+}
+
+bool is_broken(const Verdict& verdict) { return verdict.outcome == Verdict::Outcome::broken; }
+
+bool is_baseline(const Scenario& scenario) {
+  return std::ranges::none_of(scenario.jobs, [](const Job& job) { return job.policy == LabPolicy::taketurns; });
+}
+
+std::string describe(const std::optional<Rhythm>& rhythm) {
+  if (!rhythm) return "No steady state: no job has ten iterations after the last change.";
+  return fmt::format(
+      "Slowdown {:.3f} (99th percentile {:.3f}, worst job {:.3f}); {}; order swaps {:.1f}%", rhythm->slowdown,
+      rhythm->p99_slowdown, rhythm->worst_job_slowdown,
+      rhythm->settled_after ? fmt::format("settled after {} iterations", *rhythm->settled_after) : "never settled",
+      100 * rhythm->order_swaps);
+}
+
+}  // namespace
+
+void add_breach(Verdict& verdict, std::string breach) {
+  verdict.outcome = Verdict::Outcome::broken;
+  list(verdict.breaches, std::move(breach));
+}
+
+void add_note(Verdict& verdict, std::string note) { list(verdict.notes, std::move(note)); }
+
+std::string_view to_string(Verdict::Outcome outcome) {
+  constexpr std::array<std::string_view, 3> kNames = {"kept", "BROKEN", "untested"};
+  return kNames.at(static_cast<size_t>(outcome));
+}
+
+bool Audit::delivery_kept() const { return !is_broken(promises[0]) && !is_broken(promises[1]); }
+bool Audit::all_kept() const { return std::none_of(promises.begin(), promises.end(), is_broken); }
+
+Audit audit(const Run& run, const Figures& figures, const std::optional<Rhythm>& fair) {
+  Audit verdicts{{check_exactly_once(run), check_never_silent(run), check_share_bound(run, figures),
+                  check_gain(run.scenario, figures, fair)}};
+  if (is_baseline(run.scenario) && (is_broken(verdicts.promises[2]) || is_broken(verdicts.promises[3]))) {
+    verdicts.baseline_remark =
+        "This run is a baseline to compare with. Only the taketurns policy makes promises 3 and 4.";
+  }
+  return verdicts;
+}
+
+std::string summarize(const Run& run, const Figures& figures, const Audit& audit) {
+  const Scenario& scenario = run.scenario;
+  std::string text = fmt::format("{} ({}, policy {}, seed {}): {} jobs, {} workers, {} bursts\n{}\n", scenario.name,
+                                 run.mode, to_string(scenario.overrides.policy), scenario.seed, scenario.jobs.size(),
+                                 scenario.workers.size(), run.bursts.size(), describe(figures.rhythm));
+  for (size_t index = 0; index < audit.promises.size(); ++index) {
+    const Verdict& verdict = audit.promises[index];
+    text +=
+        fmt::format("{}. {:<31} {:<8}  {}\n", index + 1, verdict.promise, to_string(verdict.outcome), verdict.evidence);
+    for (const std::string& breach : verdict.breaches) text += fmt::format("     {}\n", breach);
+    for (const std::string& note : verdict.notes) text += fmt::format("     note: {}\n", note);
+  }
+  if (!audit.baseline_remark.empty()) text += audit.baseline_remark + '\n';
+  return text;
+}
+
+bool conclude_run(const std::filesystem::path& folder, const Run& run) {
+  write_record(folder, run.scenario, run.bursts);
+  const Figures figures = compute_figures(run.scenario, run.bursts);
+  write_file(folder / "figures.json", to_json(figures));
+  const Audit verdicts = audit(run, figures);
+  fmt::print("{}", summarize(run, figures, verdicts));
+  return verdicts.delivery_kept();
+}
+
+}  // namespace taketurns

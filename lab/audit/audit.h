@@ -1,0 +1,47 @@
+// Checks a run against each promise, from the workers' logs. It shares no code with the protocol.
+#pragma once
+
+#include <array>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "audit/figures.h"
+#include "workload/record.h"
+
+namespace taketurns {
+
+struct Verdict {
+  enum class Outcome : uint8_t { kept, broken, untested };
+
+  std::string promise;  ///< In a few words.
+  Outcome outcome = Outcome::untested;
+  std::string evidence;               ///< One line on what was checked, or why nothing could be.
+  std::vector<std::string> breaches;  ///< The first few.
+  std::vector<std::string> notes;     ///< What breaks no promise but should be known, such as a lost history.
+};
+
+std::string_view to_string(Verdict::Outcome outcome);
+
+struct Audit {
+  /// Exactly once; never silent; the share bound; better than fair sharing.
+  std::array<Verdict, 4> promises;
+  /// Says so if a timing promise is broken under a policy that does not make it. Else empty.
+  std::string baseline_remark;
+
+  /// Neither of the first two is broken.
+  bool delivery_kept() const;
+  bool all_kept() const;
+};
+
+/// The fourth promise is untested without `fair`: the rhythm of the same scenario under the fair policy.
+Audit audit(const Run& run, const Figures& figures, const std::optional<Rhythm>& fair = {});
+
+/// A few lines for a terminal.
+std::string summarize(const Run& run, const Figures& figures, const Audit& audit);
+
+/// The last step of `run` and `sim`: writes bursts.csv and figures.json, and prints the summary. Returns whether the
+/// delivery promises were kept.
+bool conclude_run(const std::filesystem::path& folder, const Run& run);
+
+}  // namespace taketurns

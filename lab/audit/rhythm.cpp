@@ -1,0 +1,158 @@
+// Slowdown, settling and order, after the last change.
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "audit/figures.h"
+
+namespace taketurns {
+namespace {
+
+constexpr size_t kIterationsToConverge = 50;
+constexpr size_t kSettlingWindow = 5;
+constexpr double kSettlingMargin = 1.02;
+
+using Bursts = std::span<const Burst>;
+
+struct CalmJob {
+  JobId id = 0;
+  const Job* job = nullptr;
+  std::vector<Burst> bursts;
+
+  Bursts from(size_t first, size_t count = SIZE_MAX) const {
+    first = std::min(first, bursts.size());
+    return Bursts(bursts).subspan(first, std::min(count, bursts.size() - first));
+  }
+  Bursts steady() const { return from(std::min(kIterationsToConverge, 2 * bursts.size() / 3)); }
+};
+
+/// A random delay of the starts is part of the run, not a change to it.
+Duration last_change(const Scenario& scenario) {
+  if (scenario.overrides.random_starts) {
+    Overrides undelayed = scenario.overrides;
+    undelayed.random_starts = false;
+    return last_change(parse_scenario(scenario.text, scenario.name, undelayed));
+  }
+  Duration last{};
+  const auto consider = [&](Duration time) {
+    if (time < scenario.duration) last = std::max(last, time);
+  };
+  for (const Change& change : scenario.changes()) consider(change.at);
+  for (const Job& job : scenario.jobs) {
+    consider(job.start);
+    consider(job.stop);
+  }
+  return last;
+}
+
+template <typename Part>
+double mean_slowdown(const std::vector<CalmJob>& jobs, Part part_of) {
+  double sum = 0;
+  double workers = 0;
+  for (const CalmJob& calm : jobs) {
+    const Bursts part = part_of(calm);
+    if (part.empty()) continue;
+    sum += slowdown_of(*calm.job, part) * calm.job->worker_count;
+    workers += calm.job->worker_count;
+  }
+  return sum / workers;
+}
+
+bool are_alike(const Job& a, const Job& b) {
+  return std::equal(a.steps.begin(), a.steps.end(), b.steps.begin(), b.steps.end(),
+                    [](const Step& x, const Step& y) { return x.compute == y.compute && x.burst == y.burst; });
+}
+
+/// For each job, the later ones that cross one of its links.
+std::vector<std::set<size_t>> later_neighbours(const std::vector<CalmJob>& jobs) {
+  std::map<LinkId, std::vector<size_t>> users;
+  for (size_t index = 0; index < jobs.size(); ++index) {
+    for (const Flow& flow : jobs[index].job->flows) {
+      for (const LinkId link : flow.route) {
+        if (auto& list = users[link]; list.empty() || list.back() != index) list.push_back(index);
+      }
+    }
+  }
+  std::set<std::vector<size_t>> groups;
+  for (auto& [link, list] : users) groups.insert(std::move(list));
+  std::vector<std::set<size_t>> neighbours(jobs.size());
+  for (const std::vector<size_t>& group : groups) {
+    for (auto one = group.begin(); one != group.end(); ++one) neighbours[*one].insert(one + 1, group.end());
+  }
+  return neighbours;
+}
+
+/// Two jobs keep their order while each iteration of the one holds exactly one burst of the other.
+double order_swaps(const std::vector<CalmJob>& jobs) {
+  size_t iterations = 0;
+  size_t swaps = 0;
+  const std::vector<std::set<size_t>> neighbours = later_neighbours(jobs);
+  for (size_t one = 0; one < jobs.size(); ++one) {
+    for (const size_t other : neighbours[one]) {
+      if (!are_alike(*jobs[one].job, *jobs[other].job)) continue;
+      const Bursts theirs = jobs[other].steady();
+      size_t passed = 0;
+      for (const Burst& burst : jobs[one].steady()) {
+        if (burst.end <= theirs.front().end || burst.end >= theirs.back().end) continue;
+        const size_t before = passed;
+        while (theirs[passed].end <= burst.end) ++passed;
+        if (before == 0) continue;
+        ++iterations;
+        swaps += passed - before != 1;
+      }
+    }
+  }
+  return iterations == 0 ? 0 : static_cast<double>(swaps) / static_cast<double>(iterations);
+}
+
+std::optional<size_t> settled_after(const std::vector<CalmJob>& jobs, double steady_slowdown) {
+  size_t fewest = SIZE_MAX;
+  for (const CalmJob& calm : jobs) fewest = std::min(fewest, calm.bursts.size());
+  for (size_t first = 0; first < fewest; ++first) {
+    const auto window = [first](const CalmJob& calm) { return calm.from(first, kSettlingWindow); };
+    if (mean_slowdown(jobs, window) <= kSettlingMargin * steady_slowdown) return first;
+  }
+  return {};
+}
+
+}  // namespace
+
+double slowdown_of(const Job& job, std::span<const Burst> bursts) {
+  Duration taken{};
+  Duration alone{};
+  for (const Burst& burst : bursts) {
+    taken += burst.end - burst.compute_start;
+    alone += job.steps[burst.step].compute + job.steps[burst.step].solo;
+  }
+  return to_seconds(taken) / to_seconds(std::max(alone, Duration(1)));
+}
+
+std::optional<Rhythm> compute_rhythm(const Scenario& scenario, const Record& record) {
+  Rhythm rhythm{.calm_from = last_change(scenario)};
+  std::vector<CalmJob> jobs;
+  for (JobId id = 0; id < scenario.jobs.size(); ++id) jobs.push_back({id, &scenario.jobs[id]});
+  for (const Burst& burst : record) {
+    if (burst.ok && burst.compute_start >= rhythm.calm_from) jobs[burst.job].bursts.push_back(burst);
+  }
+  std::erase_if(jobs, [](const CalmJob& calm) { return calm.bursts.size() < 2 * kSettlingWindow; });
+  if (jobs.empty()) return {};
+
+  rhythm.slowdown = mean_slowdown(jobs, [](const CalmJob& calm) { return calm.steady(); });
+  rhythm.slowdown_from_iteration_5 = mean_slowdown(jobs, [](const CalmJob& calm) { return calm.from(5); });
+  rhythm.settled_after = settled_after(jobs, rhythm.slowdown);
+  rhythm.order_swaps = order_swaps(jobs);
+  rhythm.job_slowdowns.resize(scenario.jobs.size());
+  std::vector<double> each;
+  for (const CalmJob& calm : jobs) {
+    const double slowdown = slowdown_of(*calm.job, calm.steady());
+    rhythm.job_slowdowns[calm.id] = slowdown;
+    rhythm.worst_job_slowdown = std::max(rhythm.worst_job_slowdown, slowdown);
+    for (const Burst& burst : calm.steady()) each.push_back(slowdown_of(*calm.job, {&burst, 1}));
+  }
+  const auto p99 = each.begin() + static_cast<ptrdiff_t>(0.99 * static_cast<double>(each.size()));
+  std::nth_element(each.begin(), p99, each.end());
+  rhythm.p99_slowdown = *p99;
+  return rhythm;
+}
+
+}  // namespace taketurns

@@ -1,0 +1,1 @@
+taketurns_module(kernel taketurns_scenario taketurns_workload taketurns_runtime)

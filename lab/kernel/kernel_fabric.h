@@ -1,0 +1,49 @@
+// A scenario's fabric made of the kernel's own parts: a network namespace for each worker and switch, a veth pair for
+// each cable, and a tbf queue for each port.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "kernel/network_namespace.h"
+#include "runtime/shared_array.h"
+#include "scenario/link_samples.h"
+#include "workload/fabric.h"
+
+namespace taketurns::kernel {
+
+class KernelFabric : public Fabric {
+ public:
+  /// Takes this process off the machine's network for good. Throws Error(invalid_argument) for a scenario that tbf
+  /// cannot play, or Error(system).
+  KernelFabric(const Scenario& scenario, double slow);
+
+  std::unique_ptr<WorkerLoop> open(WorkerId worker, EndpointOptions options) override;
+  Address address_of(WorkerId from, WorkerId to) const override;
+  /// The kernel does the switching. These processes only sample their switches' queues.
+  std::vector<SwitchId> switch_processes() const override;
+  void run_switch(size_t process, Time origin) override;
+  void write_links(const std::filesystem::path& folder) const override;
+  void apply(const Change& change) override;
+
+ private:
+  size_t index_of(Node node) const { return node.is_worker ? scenario_.switches.size() + node.id : node.id; }
+  void set_up_stack(const NetworkNamespace& space) const;
+  void lay_cables() const;
+  void add_routes(std::vector<std::string>& commands) const;
+  /// Gives these links the queues that they should have at `time`.
+  void shape(const std::vector<LinkId>& links, Duration time) const;
+  /// In scenario time, and with the Ethernet header that tbf counts.
+  Rate charged_rate(LinkId link, Duration time) const;
+  std::string queue_of(LinkId link, Duration time) const;
+
+  const Scenario& scenario_;
+  double slow_;
+  std::vector<NetworkNamespace> spaces_;  // The switches', then the workers'.
+  // A worker has an address for each of its peers to send to, so that plain routes by destination can give each pair
+  // its own path. By sender and receiver.
+  std::map<std::pair<WorkerId, WorkerId>, uint32_t> addresses_;
+  SharedArray<LinkSample> samples_;  // By interval, then by link. Those never taken have no time.
+};
+
+}  // namespace taketurns::kernel

@@ -1,0 +1,103 @@
+#include "launch/demo.h"
+
+#include <fmt/core.h>
+
+#include "audit/audit.h"
+#include "launch/children.h"
+#include "launch/demand.h"
+#include "launch/launcher.h"
+#include "launch/timeline.h"
+#include "workload/files.h"
+
+namespace taketurns {
+namespace {
+
+constexpr std::string_view kScenario = R"(# Four jobs that together need 92% of one link.
+seed = 1
+duration = "{:.3f}s"
+scale = {}
+
+[fabric]
+nic = "200Gbit"
+links = [{{ between = ["left", "right"], rate = "200Gbit" }}]
+
+[[job]]
+name = "job"
+count = 4
+workers = ["left", "right"]
+pattern = "pairs"
+compute = "200ms"
+burst = "1.5GB"
+jitter = "2ms"
+)";
+
+/// Leaves the rest of the machine to whatever else its owner is doing.
+constexpr double kMostCpuShare = 0.15;
+constexpr Duration kTimeDrawn = std::chrono::milliseconds(2000);
+
+/// With the fastest link that this machine carries easily.
+Scenario sized_scenario(LabPolicy policy, Duration duration) {
+  Scenario scenario;
+  for (const int scale : {400, 1000, 2000}) {
+    scenario = parse_scenario(fmt::format(kScenario, to_seconds(duration), scale), "demo.toml", {.policy = policy});
+    if (cpu_demand(scenario).total() <= kMostCpuShare * Machine::here().cores) break;
+  }
+  return scenario;
+}
+
+struct Result {
+  std::optional<Rhythm> rhythm;
+  bool is_delivered = false;
+};
+
+Result play(const Scenario& scenario, const std::filesystem::path& folder, const TimelineStyle& style) {
+  std::fflush(stdout);
+  const RunOutcome outcome = launch(scenario, {.out = folder});
+  if (outcome.interruption) throw Interrupted(*outcome.interruption);
+  const Run run = load_run(folder);
+  const Figures figures = compute_figures(scenario, run.bursts);
+  write_record(folder, scenario, run.bursts);
+  write_file(folder / "figures.json", to_json(figures));
+
+  const Duration drawn = std::min(kTimeDrawn, scenario.duration);
+  fmt::print("{}{}", draw_timeline(scenario, run.bursts, {}, drawn, style),
+             draw_timeline(scenario, run.bursts, scenario.duration - drawn, scenario.duration, style));
+  if (const auto& rhythm = figures.rhythm) {
+    const Duration solo = scenario.jobs.front().solo_iteration();
+    fmt::print("  An iteration takes {} in the end: a slowdown of {:.2f}.\n",
+               to_string(from_seconds(rhythm->slowdown * to_seconds(solo))), rhythm->slowdown);
+  }
+  if (outcome.distrust) fmt::print("  The machine was busy, so these figures are worse than the transport's own.\n");
+  const Audit verdicts = audit(run, figures);
+  if (!verdicts.delivery_kept()) fmt::print("{}", summarize(run, figures, verdicts));
+  return {figures.rhythm, verdicts.delivery_kept()};
+}
+
+}  // namespace
+
+int play_demo(const DemoOptions& options) {
+  const TimelineStyle style = TimelineStyle::of_terminal();
+  const Scenario scenario = sized_scenario(LabPolicy::fair, options.duration);
+  const Step& step = scenario.jobs.front().steps.front();
+  fmt::print(
+      "Four jobs share one {}/s link, as 8 worker processes and 2 switch processes on real UDP sockets.\n"
+      "Each computes for {} and then sends {}, so alone an iteration takes {}. All start at once.\n{}\n",
+      to_string(scenario.nic), to_string(step.compute), to_string(step.burst), to_string(step.compute + step.solo),
+      style.legend());
+
+  fmt::print("\nSharing fairly, as the baseline, for {}:\n", to_string(options.duration));
+  const Result fair = play(scenario, options.out / "fair", style);
+  fmt::print("\nTaking turns, for {}:\n", to_string(options.duration));
+  const Result turns = play(sized_scenario(LabPolicy::taketurns, options.duration), options.out / "taketurns", style);
+
+  if (fair.rhythm && turns.rhythm) {
+    const double saved = 1 - turns.rhythm->slowdown / fair.rhythm->slowdown;
+    fmt::print("\nTaking turns made an iteration {:.0f}% {}, with no scheduler and no message between jobs.\n",
+               100 * std::abs(saved), saved >= 0 ? "shorter" : "longer");
+  }
+  fmt::print("For the whole story: {} report {} {}\n", options.program, (options.out / "taketurns").string(),
+             (options.out / "fair").string());
+  return fair.is_delivered && turns.is_delivered ? 0 : 1;
+}
+
+}  // namespace taketurns

@@ -1,0 +1,269 @@
+#include "launch/launcher.h"
+
+#include <fmt/core.h>
+#include <nlohmann/json.hpp>
+#include <sys/resource.h>
+
+#include "kernel/kernel_fabric.h"
+#include "launch/demand.h"
+#include "launch/host_roll_call.h"
+#include "launch/progress_line.h"
+#include "launch/software_fabric.h"
+#include "launch/stage.h"
+#include "runtime/transport_clock.h"
+#include "workload/files.h"
+#include "workload/record.h"
+
+namespace taketurns {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kLookPeriod = 50ms;
+
+Time real_now() { return std::chrono::steady_clock::now(); }
+
+/// Of all that the hosts must agree on.
+uint64_t fingerprint(const Scenario& scenario, const RunOptions& options, const Placement& placement, size_t hosts) {
+  std::string text = scenario.text;
+  std::erase(text, '\r');
+  Random mixer = Random(hosts).branch(text).branch(
+      fmt::format("{} {} {} {} {} {} {}", TAKETURNS_VERSION, to_string(scenario.overrides.policy), scenario.seed,
+                  scenario.scale, scenario.overrides.random_starts, options.slow, options.durable));
+  for (const PartId owner : placement.owners) mixer = mixer.branch("", placement.parts[owner].host).branch("", owner);
+  return mixer.next();
+}
+
+/// A switch process takes two descriptors in the launcher, and the usual soft limit is 1,024.
+void allow_many_descriptors() {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+class Launcher {
+ public:
+  Launcher(const Scenario& scenario, const RunOptions& options)
+      : scenario_(scenario),
+        options_(options),
+        clock_(options.slow),
+        cluster_(options.cluster.hosts_file.empty() ? std::nullopt : std::optional(Cluster::load(options.cluster))),
+        hosts_(cluster_ ? cluster_->hosts.size() : 1),
+        placement_(place(scenario, hosts_, options.slow)) {
+    workers_ = placement_.workers_on(options.cluster.index);
+  }
+
+  RunOutcome run() {
+    check_machine();
+    const Descriptor claim = claim_folder(options_.out);
+    const bool rejoins = join();
+    const std::unique_ptr<Fabric> fabric = make_fabric();
+    const Disks disks(options_.state.empty() ? options_.out : options_.state, rejoins);
+    RunOutcome outcome{.health = {.slow = options_.slow, .cores = machine_.cores}, .is_whole = hosts_ == 1};
+    try {
+      if (!rejoins || !std::filesystem::exists(options_.out / "run.json")) {
+        begin_run_folder(options_.out, scenario_, options_.fabric);
+      }
+      Stage stage(scenario_, workers_,
+                  {.run = run_,
+                   .slow = options_.slow,
+                   .durable = options_.durable,
+                   .gives_way = is_crowded(),
+                   .run_folder = options_.out},
+                  *fabric, disks, children_);
+      play(stage, outcome);
+    } catch (...) {
+      disks.remove_all();
+      throw;
+    }
+    outcome.distrust = judge(outcome.health, scenario_.buffer);
+    fabric->write_links(options_.out);
+    write_host_file(outcome, rejoins);
+    disks.remove_all();
+    return outcome;
+  }
+
+ private:
+  void check_machine() const {
+    double memory = 0;
+    for (const WorkerId worker : workers_) memory += static_cast<double>(memory_of(scenario_, worker).count());
+    if (memory > static_cast<double>(machine_.memory.count())) {
+      throw Error(ErrorCode::invalid_argument,
+                  fmt::format("{} workers would need about {:.0f}GB of memory, and this machine has {}: raise --scale, "
+                              "use more hosts, or use `taketurns sim`",
+                              workers_.size(), memory / 1e9, to_string(machine_.memory)));
+    }
+    if (hosts_ > 1) return;
+    const int least_slow = estimate_run(scenario_, machine_).least_slow;
+    if (options_.slow < least_slow) {
+      fmt::print(stderr, "This machine may not keep up: it is likely to need --slow {}.\n", least_slow);
+    }
+  }
+
+  bool is_crowded() const {
+    constexpr double kCrowdedShare = 0.2;
+    return cpu_demand(scenario_).total() / options_.slow / static_cast<double>(hosts_) > kCrowdedShare * machine_.cores;
+  }
+
+  /// Learns the run's number. Returns whether the run is already under way, as after this host lost its power.
+  bool join() {
+    if (!cluster_) return false;
+    // Time for the news to go round, and for the workers' first packets to find their way.
+    const Duration lead =
+        2s + 10ms * hosts_ + from_seconds(0.4 * options_.slow) + time_to_connect(scenario_.workers.size() / hosts_, 1);
+    roll_call_.emplace(*cluster_, fingerprint(scenario_, options_, placement_, hosts_), lead);
+    await_hosts([&] { return roll_call_->run() != 0; });
+    run_ = roll_call_->run();
+    return roll_call_->start().has_value();
+  }
+
+  /// For workers to open their streams, which takes a few syncs and round trips.
+  Duration time_to_connect(size_t workers, double cores) const {
+    return 200ms + from_seconds(0.05 * options_.slow + 0.02 * static_cast<double>(workers) / cores);
+  }
+
+  std::unique_ptr<Fabric> make_fabric() const {
+    if (options_.fabric == "software") {
+      return std::make_unique<SoftwareFabric>(scenario_, placement_, cluster_ ? &*cluster_ : nullptr, run_,
+                                              options_.slow, is_crowded());
+    }
+    if (options_.fabric == "kernel") {
+      if (cluster_) throw Error(ErrorCode::invalid_argument, "the kernel fabric is for one machine, without --hosts");
+      return std::make_unique<kernel::KernelFabric>(scenario_, options_.slow);
+    }
+    throw Error(ErrorCode::invalid_argument, fmt::format("there is no fabric \"{}\"", options_.fabric));
+  }
+
+  void play(Stage& stage, RunOutcome& outcome) {
+    stage.start();
+    while (!stage.is_ready()) wait(real_now() + 5ms);
+    Time start = real_now() + time_to_connect(workers_.size(), machine_.cores);
+    if (roll_call_) {
+      roll_call_->set_ready();
+      await_hosts([&] { return roll_call_->start().has_value(); });
+      start = *roll_call_->start();
+      first_offset_ = *roll_call_->offset();
+    }
+    const Time origin = clock_.from_real(start);
+    unix_start_ = std::chrono::system_clock::now().time_since_epoch() + (start - real_now());
+    stage.begin(origin, clock_.now() - origin);
+    start = std::max(start, real_now());
+    outcome.health.startup = start - launched_;
+    while (real_now() < start) wait(start);
+
+    const BusyMeter busy;
+    try {
+      perform(stage, origin);
+    } catch (const Interrupted& interruption) {
+      outcome.interruption = interruption;
+    }
+    outcome.health.machine_busy = busy.share();
+    stage.end(real_now() - start, outcome.health);
+    if (roll_call_ && roll_call_->is_over() && roll_call_->has_followers()) {
+      for (const Time until = real_now() + HostRollCall::kLinger; real_now() < until;) wait(until);
+    }
+  }
+
+  void perform(Stage& stage, Time origin) {
+    ProgressLine progress(scenario_, stage.workers());
+    const Duration deadline = scenario_.duration + kGracePeriod;
+    for (Duration now{}; (now = clock_.now() - origin) < deadline;) {
+      const Duration next = stage.play_events(now, [&](const Change& change) { progress.announce(change); });
+      if (roll_call_) roll_call_->set_finished(stage.is_finished());
+      if (roll_call_ ? roll_call_->is_over() : stage.is_finished()) return;
+      progress.show(now);
+      wait(std::min(clock_.to_real(origin + std::min(next, deadline)), real_now() + kLookPeriod));
+    }
+  }
+
+  void await_hosts(const std::function<bool()>& is_done) {
+    const Time deadline = real_now() + options_.cluster.patience;
+    for (Time next_word = real_now() + 10s; !is_done(); wait(deadline)) {
+      if (real_now() >= deadline) {
+        throw Error(ErrorCode::peer_silent,
+                    fmt::format("the run did not start within {}: {}", to_string(options_.cluster.patience),
+                                roll_call_->describe_missing()));
+      }
+      if (real_now() < next_word) continue;
+      fmt::print(stderr, "Waiting: {}\n", roll_call_->describe_missing());
+      next_word += 10s;
+    }
+  }
+
+  /// May return earlier.
+  void wait(Time until) {
+    if (!roll_call_) return children_.wait(until);
+    children_.wait(std::min(until, roll_call_due_), roll_call_->descriptor());
+    roll_call_due_ = roll_call_->serve();
+  }
+
+  void write_host_file(const RunOutcome& outcome, bool rejoined) const {
+    const Health& health = outcome.health;
+    const auto seconds = [](const Lateness& lateness) {
+      return nlohmann::ordered_json{{"p50", to_seconds(lateness.quantile(0.5))},
+                                    {"p90", to_seconds(lateness.quantile(0.9))},
+                                    {"p99", to_seconds(lateness.quantile(0.99))},
+                                    {"p99.9", to_seconds(lateness.quantile(0.999))}};
+    };
+    nlohmann::ordered_json file{{"run", fmt::format("{:016x}", Random(run_).next())},
+                                {"index", options_.cluster.index},
+                                {"hosts", hosts_},
+                                {"slow", options_.slow},
+                                {"unix_start", to_seconds(unix_start_)},
+                                {"complete", !outcome.interruption},
+                                {"trusted", !outcome.distrust},
+                                {"workers", workers_.size()},
+                                {"switch_processes", children_.size() - workers_.size()},
+                                {"startup_seconds", to_seconds(health.startup)},
+                                {"cores", health.cores},
+                                {"machine_busy", health.machine_busy},
+                                {"worker_cores", health.worker_cores},
+                                {"switch_cores", health.switch_cores},
+                                {"busiest_process", health.busiest_process},
+                                {"packets_delivered", health.fabric.delivered},
+                                {"batches_delivered", health.fabric.lateness.count()},
+                                {"kernel_drops", health.fabric.overflowed},
+                                {"delivery_lateness", seconds(health.fabric.lateness)},
+                                {"transit_jitter", seconds(health.fabric.transit)},
+                                {"timer_lateness", seconds(health.worker_timers)}};
+    if (outcome.distrust) {
+      file["warning"] = outcome.distrust->warning;
+      file["slow_needed"] = outcome.distrust->slow_needed;
+    }
+    if (roll_call_) {
+      // The logs already allow for the first offset. A host that rejoined measured that afresh, partway through.
+      const HostRollCall::Offset last = *roll_call_->offset();
+      const Duration span = last.taken - first_offset_.taken;
+      file["rejoined"] = rejoined;
+      file["clock_error_seconds"] = to_seconds(std::max(first_offset_.error, last.error));
+      file["clock_drift"] = rejoined || span < 1s ? 0.0 : to_seconds(last.lead - first_offset_.lead) / to_seconds(span);
+    }
+    write_file(options_.out / "host.json", file.dump(1) + "\n");
+  }
+
+  const Scenario& scenario_;
+  const RunOptions& options_;
+  const Time launched_ = real_now();
+  const Machine machine_ = Machine::here();
+  const TransportClock clock_;
+  const std::optional<Cluster> cluster_;
+  const size_t hosts_;
+  const Placement placement_;
+  std::vector<WorkerId> workers_;
+  uint64_t run_ = draw_run_number();
+  Children children_;
+  std::optional<HostRollCall> roll_call_;
+  Duration unix_start_{};  // When scenario time was zero, to line the record up with what happened outside it.
+  Time roll_call_due_{};
+  HostRollCall::Offset first_offset_;
+};
+
+}  // namespace
+
+RunOutcome launch(const Scenario& scenario, const RunOptions& options) {
+  allow_many_descriptors();
+  return Launcher(scenario, options).run();
+}
+
+}  // namespace taketurns

@@ -1,0 +1,57 @@
+#include "launch/worker_process.h"
+
+#include <sched.h>
+
+#include "runtime/transport_clock.h"
+#include "workload/worker.h"
+
+namespace taketurns {
+namespace {
+
+/// The payloads are synthetic, so it need only tell runs and jobs apart.
+Key job_key(uint64_t run, JobId job) {
+  Random random = Random(run).branch("key", job);
+  Key key;
+  for (std::byte& byte : key.bytes) byte = static_cast<std::byte>(random.next());
+  return key;
+}
+
+}  // namespace
+
+void run_worker(const Scenario& scenario, Fabric& fabric, const WorkerLaunch& launch, WorkerStatus& status) {
+  if (const sched_param none{}; launch.gives_way) ::sched_setscheduler(0, SCHED_IDLE, &none);
+  const JobId job = scenario.workers[launch.id].job;
+  const std::unique_ptr<WorkerLoop> loop = fabric.open(launch.id, {.key = job_key(launch.run, job),
+                                                                   .settings = scenario.settings(launch.id),
+                                                                   .state_folder = launch.state_folder,
+                                                                   .slow_motion = launch.slow});
+  status.is_ready = true;
+  const Time origin = launch.await_origin();
+  const auto scenario_time = [clock = TransportClock(launch.slow), origin] { return clock.now() - origin; };
+  FileLog log(launch.run_folder, launch.id, scenario_time);
+
+  Transport& transport = loop->transport();
+  std::optional<Duration> last_progress;
+  const auto show_progress = [&](uint64_t iteration) {
+    const Duration now = std::max(scenario_time(), scenario.jobs[job].start);
+    if (last_progress && iteration > status.iteration) {
+      const Step& step = scenario.jobs[job].steps[status.iteration % scenario.jobs[job].steps.size()];
+      status.slowdown = to_seconds(now - *last_progress) / to_seconds(step.compute + step.solo);
+      status.timers.add(transport.statistics().timer_lateness);
+    }
+    fabric.between_bursts(launch.id);
+    last_progress = now;
+    status.iteration = iteration;
+  };
+  const SyntheticWorker worker(scenario, transport, log,
+                               {.id = launch.id,
+                                .origin = origin,
+                                .address_of = [&](WorkerId peer) { return fabric.address_of(launch.id, peer); },
+                                .generation = SavedGeneration::in_folder(launch.state_folder),
+                                .durable = launch.durable && !is_tcp(scenario.jobs[job].policy),
+                                .on_progress = show_progress,
+                                .on_finished = [&] { status.is_finished = true; }});
+  loop->run();
+}
+
+}  // namespace taketurns

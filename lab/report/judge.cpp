@@ -1,0 +1,116 @@
+// Reads run folders, and has each run measured and audited.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <future>
+#include <map>
+
+#include "report/report.h"
+#include "workload/json_file.h"
+
+namespace taketurns {
+namespace {
+
+/// What a real run's launcher says about its own part.
+struct HostNote {
+  std::string shared_run;  ///< Empty unless the run had other hosts too.
+  std::string warning;
+};
+
+HostNote read_host_note(const std::filesystem::path& folder) {
+  if (!std::filesystem::exists(folder / "host.json")) return {};
+  return from_json_file(folder / "host.json", [](const Json& json) {
+    return HostNote{json.value("hosts", 1) > 1 ? json.value("run", "") : "",
+                    json.value("complete", true) ? json.value("warning", "") : "the run was stopped before its end"};
+  });
+}
+
+Report group_parts(std::span<const std::filesystem::path> folders) {
+  Report report;
+  std::map<std::string, size_t> shared;
+  for (const std::filesystem::path& folder : folders) {
+    const HostNote note = read_host_note(folder);
+    size_t index = report.size();
+    if (!note.shared_run.empty()) index = shared.try_emplace(note.shared_run, index).first->second;
+    if (index == report.size()) report.emplace_back();
+    report[index].folders.push_back(folder);
+    if (!note.warning.empty()) report[index].warnings.push_back(fmt::format("{}: {}", folder.string(), note.warning));
+  }
+  return report;
+}
+
+void measure(JudgedRun& judged) {
+  judged.run = load_whole_run(judged.folders);
+  judged.figures = compute_figures(judged.run.scenario, judged.run.bursts);
+  for (const std::filesystem::path& folder : judged.folders) {
+    const auto samples = read_link_samples(folder, judged.run.scenario);
+    judged.link_samples.insert(judged.link_samples.end(), samples.begin(), samples.end());
+  }
+  std::ranges::stable_sort(judged.link_samples, {}, &LinkSample::time);
+
+  constexpr size_t kMostWarnings = 3;
+  if (const size_t count = judged.warnings.size(); count > kMostWarnings) {
+    judged.warnings.resize(kMostWarnings - 1);
+    judged.warnings.push_back(fmt::format("{} more of its hosts give warnings", count - judged.warnings.size()));
+  }
+  for (const std::string& fault : judged.figures.record_faults) judged.warnings.push_back("record fault: " + fault);
+}
+
+/// Of several fair runs, the one most like this one counts.
+std::optional<Rhythm> fair_rhythm(const Run& run, const Report& report) {
+  const Scenario& own = run.scenario;
+  if (own.overrides.policy == LabPolicy::fair) return {};
+  std::optional<Rhythm> found;
+  int best = -1;
+  for (const JudgedRun& candidate : report) {
+    const Scenario& other = candidate.run.scenario;
+    if (other.overrides.policy != LabPolicy::fair || !same_workload(own, other)) continue;
+    const int likeness = 4 * static_cast<int>(candidate.run.mode == run.mode) +
+                         2 * static_cast<int>(other.overrides.random_starts == own.overrides.random_starts) +
+                         static_cast<int>(other.seed == own.seed);
+    if (likeness > best) std::tie(found, best) = std::pair(candidate.figures.rhythm, likeness);
+  }
+  return found;
+}
+
+const char* why_not_compared(const JudgedRun& judged) {
+  if (judged.run.scenario.overrides.policy == LabPolicy::fair) return "this run is the baseline";
+  return "the report has no run of this scenario under --policy fair that is long enough to have a steady state";
+}
+
+/// By policy, and by folder too if that is not enough.
+void label(Report& report) {
+  std::map<LabPolicy, int> uses;
+  for (const JudgedRun& judged : report) ++uses[judged.run.scenario.overrides.policy];
+  for (JudgedRun& judged : report) {
+    judged.label = to_string(judged.run.scenario.overrides.policy);
+    if (uses.size() < report.size()) judged.label += fmt::format(" ({})", judged.folders.front().string());
+  }
+}
+
+}  // namespace
+
+Report judge_runs(std::span<const std::filesystem::path> folders) {
+  Report report = group_parts(folders);
+  std::vector<std::future<void>> measurements;
+  for (JudgedRun& judged : report) measurements.push_back(std::async(std::launch::async, measure, std::ref(judged)));
+  for (auto& measurement : measurements) measurement.get();
+  for (JudgedRun& judged : report) {
+    judged.fair = fair_rhythm(judged.run, report);
+    judged.audit = audit(judged.run, judged.figures, judged.fair);
+    if (!judged.fair) judged.audit.promises.back().evidence = why_not_compared(judged);
+    judged.run.logs = {};
+  }
+  label(report);
+  return report;
+}
+
+Duration close_up(const Scenario& scenario, int iterations) {
+  std::vector<Duration> periods;
+  periods.reserve(scenario.jobs.size());
+  for (const Job& job : scenario.jobs) periods.push_back(job.solo_iteration());
+  std::ranges::sort(periods);
+  return std::min(scenario.duration, from_seconds(iterations * to_seconds(periods.at(periods.size() / 2))));
+}
+
+}  // namespace taketurns

@@ -1,0 +1,1 @@
+taketurns_module(sim taketurns_scenario taketurns_workload taketurns_runtime taketurns_protocol)

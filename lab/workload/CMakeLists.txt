@@ -1,0 +1,2 @@
+find_package(nlohmann_json REQUIRED)
+taketurns_module(workload taketurns_scenario nlohmann_json::nlohmann_json)

@@ -1,0 +1,144 @@
+#include "workload/flow_ends.h"
+
+#include <algorithm>
+
+namespace taketurns {
+namespace {
+
+/// Enough for the bytes in flight on any path that real processes can fill, and on any simulated one.
+constexpr uint64_t kMostRealBuffers = 64;
+constexpr uint64_t kMostHollowBuffers = 2048;
+
+std::span<std::byte> hollow_buffer() {
+  thread_local std::vector<std::byte> buffer(FlowContent::kLargestMessage);
+  return buffer;
+}
+
+}  // namespace
+
+FlowEnd::FlowEnd(const FlowHost& host, FlowContent content, uint32_t peer, const Kinds& kinds)
+    : host_(host), content_(std::move(content)), peer_(peer), kinds_(kinds) {}
+
+void FlowEnd::fill_in(StreamOptions& options, std::function<void()> on_change) const {
+  options.durable = host_.durable;
+  options.timeout = kForever;  // A job outwaits any outage.
+  options.on_change = std::move(on_change);
+}
+
+void FlowEnd::note(LogKind kind, const Cursor& place, uint8_t error) {
+  const bool ends_burst = kind == LogKind::sent || kind == LogKind::held || kind == kinds_.acknowledged;
+  host_.log.append({.kind = kind,
+                    .error = error,
+                    .peer = peer_,
+                    .generation = content_.generation(),
+                    .iteration = content_.iteration_at(place.bytes - (ends_burst ? 1 : 0)),
+                    .offset = place.bytes,
+                    .digest = place.digest});
+}
+
+bool FlowEnd::watch(const Stream& stream) {
+  const Cursor acknowledged = stream.acknowledged();
+  const bool has_advanced = acknowledged.bytes > acknowledged_.bytes;
+  if (has_advanced) {
+    acknowledged_ = acknowledged;
+    note(kinds_.acknowledged, acknowledged_);
+  }
+  const StreamState before = std::exchange(state_, stream.state());
+  if (state_ == before) return has_advanced;
+  if (state_ == StreamState::stalled) note(kinds_.stalled, acknowledged_);
+  if (state_ == StreamState::flowing) note(kinds_.flowing, acknowledged_);
+  if (state_ == StreamState::failed) {
+    const std::optional<Error> error = stream.status().error;
+    const ErrorCode code = error ? error->code() : ErrorCode::aborted;
+    note(kinds_.failed, acknowledged_, static_cast<uint8_t>(code));
+    // A broken disk would break every generation.
+    has_lost_history_ = code != ErrorCode::storage;
+  }
+  return true;
+}
+
+Outflow::Outflow(const FlowHost& host, FlowContent content, uint32_t peer, const Address& address)
+    : FlowEnd(host, std::move(content), peer,
+              {LogKind::acknowledged, LogKind::sender_stalled, LogKind::sender_flowing, LogKind::sender_failed}) {
+  SenderOptions options;
+  fill_in(options, [this] {
+    if (watch(*stream_)) host_.on_change();
+  });
+  stream_ = host_.transport.open_sender(address, content_.stream_name(), std::move(options));
+  acknowledged_ = stream_->acknowledged();
+  queued_ = stream_->queued().bytes;
+  note(LogKind::sender_opened, acknowledged_);
+}
+
+Bytes Outflow::unqueued_before(uint64_t iteration) const {
+  return Bytes(std::max(content_.offset_of(iteration), queued_) - queued_);
+}
+
+void Outflow::queue_before(uint64_t iteration) {
+  const uint64_t end = content_.offset_of(iteration);
+  while (queued_ < end && stream_->state() != StreamState::failed) {
+    const std::span<const std::byte> message = content_.message_at(queued_);
+    stream_->send({.bytes = message});
+    queued_ += message.size();
+  }
+}
+
+void Outflow::hand_over(uint64_t iteration) {
+  if (next_iteration() > iteration || stream_->state() == StreamState::failed) return;
+  note(LogKind::sent, {.bytes = content_.offset_of(iteration + 1)});
+  queue_before(iteration + 1);
+}
+
+Inflow::Inflow(const FlowHost& host, FlowContent content, uint32_t peer)
+    : FlowEnd(host, std::move(content), peer,
+              {LogKind::committed, LogKind::receiver_stalled, LogKind::receiver_flowing, LogKind::receiver_failed}) {
+  ReceiverOptions options;
+  options.window = Bytes(0);
+  fill_in(options, [this] {
+    const bool has_changed = watch(*stream_);
+    if (take_messages() || has_changed) host_.on_change();
+  });
+  stream_ = host_.transport.open_receiver(content_.stream_name(), std::move(options));
+  acknowledged_ = stream_->committed();
+  received_ = acknowledged_.bytes;
+  next_iteration_ = content_.iteration_at(received_);
+  note(LogKind::receiver_opened, acknowledged_);
+  post_buffers();
+}
+
+/// Room for a whole burst and the start of the next, so that no sender waits for a buffer.
+void Inflow::post_buffers() {
+  const uint64_t size = std::min(content_.largest_burst(), FlowContent::kLargestMessage);
+  const uint64_t count =
+      std::min(content_.largest_burst() / size + 3, content_.is_hollow() ? kMostHollowBuffers : kMostRealBuffers);
+  if (!content_.is_hollow()) memory_.resize(count * size);
+  for (uint64_t index = 0; index < count && stream_->state() != StreamState::failed; ++index) {
+    posted_.push_back(content_.is_hollow() ? hollow_buffer() : std::span(memory_).subspan(index * size, size));
+    stream_->post(posted_.back());
+  }
+}
+
+/// Says whether a burst was completed.
+bool Inflow::take_messages() {
+  const uint64_t before = next_iteration_;
+  while (stream_->state() != StreamState::failed) {
+    const std::optional<Message> message = stream_->receive();
+    if (!message) break;
+    const std::span<const std::byte> bytes = message->payload.bytes;
+    if (message->end.bytes != received_ + bytes.size() || !content_.matches(received_, bytes)) {
+      note(LogKind::corrupt, {.bytes = received_});
+    }
+    received_ += content_.message_at(received_).size();
+    posted_.push_back(posted_.front());
+    posted_.pop_front();
+    stream_->post(posted_.back());
+    if (received_ == content_.offset_of(next_iteration_ + 1)) {
+      ++next_iteration_;
+      note(LogKind::held, {.bytes = received_, .digest = message->end.digest});
+      stream_->commit(message->end);
+    }
+  }
+  return next_iteration_ != before;
+}
+
+}  // namespace taketurns

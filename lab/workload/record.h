@@ -1,0 +1,56 @@
+// A run's folder: scenario.toml, run.json, logs/ and bursts.csv.
+#pragma once
+
+#include <filesystem>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "scenario/scenario.h"
+#include "workload/log.h"
+
+namespace taketurns {
+
+/// A row of bursts.csv.
+struct Burst {
+  JobId job = 0;
+  uint64_t iteration = 0;
+  uint32_t step = 0;
+  Duration compute_start{};
+  Duration start{};
+  Duration end{};
+  bool ok = true;
+  uint32_t generation = 0;  ///< How often the job has lost its history so far.
+};
+
+/// By job, then by iteration.
+using Record = std::vector<Burst>;
+
+Record make_record(const Scenario& scenario, const Logs& logs);
+std::span<const Burst> bursts_of(const Record& record, JobId job);
+
+struct Run {
+  Scenario scenario;
+  std::string mode;  ///< How it was played: "sim", "software" or "kernel".
+  Logs logs;
+  Record bursts;
+};
+
+// All of these throw Error(storage), or Error(invalid_argument) for a folder that does not hold a run.
+
+/// Before a run: makes the folder, removes an earlier run's record and logs, and writes scenario.toml and run.json.
+void begin_run_folder(const std::filesystem::path& folder, const Scenario& scenario, const std::string& mode);
+/// After it: writes bursts.csv.
+void write_record(const std::filesystem::path& folder, const Scenario& scenario, const Record& bursts);
+
+/// Reads the scenario and the logs, and makes the record from them. Several folders are the parts that the hosts of one
+/// run wrote. The times in a folder whose host.json gives a `clock_drift` are multiplied by one plus that.
+Run load_run(std::span<const std::filesystem::path> folders);
+inline Run load_run(const std::filesystem::path& folder) { return load_run({&folder, 1}); }
+/// Also refuses a run with some worker's log missing, for which a judge would blame the transport.
+Run load_whole_run(std::span<const std::filesystem::path> folders);
+
+/// Whether runs of the two can be compared.
+bool same_workload(const Scenario& a, const Scenario& b);
+
+}  // namespace taketurns

@@ -1,0 +1,127 @@
+// Writes and reads the files of a run's folder.
+#include <fmt/format.h>
+
+#include "base/csv.h"
+#include "workload/json_file.h"
+#include "workload/record.h"
+
+namespace taketurns {
+namespace {
+
+constexpr std::array kResults = {"bursts.csv", "figures.json", "host.json", "links.csv", "report.html"};
+
+Run read_description(const std::filesystem::path& folder) {
+  if (!std::filesystem::exists(folder / "run.json")) {
+    throw Error(ErrorCode::invalid_argument, fmt::format("{} holds no run: it has no run.json", folder.string()));
+  }
+  return from_json_file(folder / "run.json", [&](const Json& json) {
+    const Overrides overrides{.policy = parse_lab_policy(json.at("policy").get<std::string>()),
+                              .seed = json.at("seed").get<uint64_t>(),
+                              .scale = json.at("scale").get<double>(),
+                              .random_starts = json.at("random_starts").get<bool>()};
+    Run run{.scenario = load_scenario(folder / "scenario.toml", overrides), .mode = json.at("mode").get<std::string>()};
+    run.scenario.name = json.at("scenario").get<std::string>();
+    return run;
+  });
+}
+
+double clock_drift(const std::filesystem::path& folder) {
+  if (!std::filesystem::exists(folder / "host.json")) return 0;
+  return from_json_file(folder / "host.json", [](const Json& json) { return json.value("clock_drift", 0.0); });
+}
+
+/// A folder with our run.json is ours. In any other, a file with one of our names is the user's.
+void refuse_to_overwrite_others(const std::filesystem::path& folder, const Scenario& scenario) {
+  const auto refuse_if_present = [&](const char* file) {
+    if (!std::filesystem::exists(folder / file)) return;
+    throw Error(ErrorCode::invalid_argument, fmt::format("{} is not from an earlier run, and would be overwritten. "
+                                                         "Choose another folder.",
+                                                         (folder / file).string()));
+  };
+  if (std::filesystem::exists(folder / "run.json")) {
+    const Json json = Json::parse(read_file(folder / "run.json"), nullptr, false);
+    if (json.contains("scenario") && json.contains("random_starts")) return;
+  }
+  refuse_if_present("run.json");
+  for (const char* file : kResults) refuse_if_present(file);
+  if (std::filesystem::exists(folder / "scenario.toml") && read_file(folder / "scenario.toml") != scenario.text) {
+    refuse_if_present("scenario.toml");
+  }
+}
+
+}  // namespace
+
+void begin_run_folder(const std::filesystem::path& folder, const Scenario& scenario, const std::string& mode) {
+  make_folder(folder);
+  refuse_to_overwrite_others(folder, scenario);
+  for (const char* earlier : kResults) std::filesystem::remove(folder / earlier);
+  // The folder may be one that the user keeps other things in, so only our own logs go.
+  make_folder(folder / "logs");
+  for (const auto& file : std::filesystem::directory_iterator(folder / "logs")) {
+    if (file.path().filename().string().starts_with("worker-") && file.path().extension() == ".csv") {
+      std::filesystem::remove(file.path());
+    }
+  }
+  write_file(folder / "scenario.toml", scenario.text);
+  const Json description = {{"scenario", scenario.name},
+                            {"mode", mode},
+                            {"policy", to_string(scenario.overrides.policy)},
+                            {"seed", scenario.seed},
+                            {"scale", scenario.scale},
+                            {"random_starts", scenario.overrides.random_starts}};
+  write_file(folder / "run.json", description.dump(1, ' ', false, Json::error_handler_t::replace) + "\n");
+}
+
+void write_record(const std::filesystem::path& folder, const Scenario& scenario, const Record& bursts) {
+  std::string text = "job,iteration,step,compute_start,burst_start,burst_end,outcome,generation,alone\n";
+  for (const Burst& burst : bursts) {
+    const Step& step = scenario.jobs[burst.job].steps[burst.step];
+    fmt::format_to(std::back_inserter(text), "{},{},{},{:.9f},{:.9f},{:.9f},{},{},{:.9f}\n",
+                   csv_field(scenario.jobs[burst.job].name), burst.iteration, burst.step,
+                   to_seconds(burst.compute_start), to_seconds(burst.start), to_seconds(burst.end),
+                   burst.ok ? "ok" : "failed", burst.generation, to_seconds(step.compute + step.solo));
+  }
+  write_file(folder / "bursts.csv", text);
+}
+
+Run load_run(std::span<const std::filesystem::path> folders) {
+  if (folders.empty()) throw Error(ErrorCode::invalid_argument, "no run folder was given");
+  Run run = read_description(folders.front());
+  run.logs.resize(run.scenario.workers.size());
+  for (const std::filesystem::path& folder : folders) {
+    for (const char* file : {"scenario.toml", "run.json"}) {
+      if (read_file(folder / file) == read_file(folders.front() / file)) continue;
+      throw Error(ErrorCode::invalid_argument, fmt::format("{} and {} are not parts of one run: their {} differ",
+                                                           folders.front().string(), folder.string(), file));
+    }
+    const double drift = clock_drift(folder);
+    for (WorkerId worker = 0; worker < run.logs.size(); ++worker) {
+      WorkerLog log = read_log(folder, worker);
+      if (log.empty()) continue;
+      if (!run.logs[worker].empty()) {
+        throw Error(ErrorCode::invalid_argument,
+                    fmt::format("{} is not another part of the same run: it has a second log of {}", folder.string(),
+                                run.scenario.workers[worker].name));
+      }
+      for (LogEntry& entry : log) entry.time += from_seconds(to_seconds(entry.time) * drift);
+      run.logs[worker] = std::move(log);
+    }
+  }
+  run.bursts = make_record(run.scenario, run.logs);
+  return run;
+}
+
+Run load_whole_run(std::span<const std::filesystem::path> folders) {
+  Run run = load_run(folders);
+  for (WorkerId worker = 0; worker < run.logs.size(); ++worker) {
+    if (!run.logs[worker].empty() || run.scenario.is_dead({true, worker}, {})) continue;
+    throw Error(ErrorCode::invalid_argument,
+                fmt::format("{} has no log of worker {}. For a run on several hosts, name all their folders.",
+                            folders.front().string(), run.scenario.workers[worker].name));
+  }
+  return run;
+}
+
+bool same_workload(const Scenario& a, const Scenario& b) { return a.text == b.text && a.scale == b.scale; }
+
+}  // namespace taketurns

@@ -1,1 +1,0 @@
-taketurns_module(audit taketurns_figures)

@@ -1,8 +1,0 @@
-find_package(CLI11 REQUIRED)
-
-file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-add_executable(taketurns_program ${sources})
-set_target_properties(taketurns_program PROPERTIES OUTPUT_NAME taketurns RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
-target_compile_definitions(taketurns_program PRIVATE TAKETURNS_VERSION="${PROJECT_VERSION}")
-target_link_libraries(taketurns_program PRIVATE taketurns_launch taketurns_sim taketurns_report taketurns_transfer
-                                                CLI11::CLI11)

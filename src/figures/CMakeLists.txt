@@ -1,1 +1,0 @@
-taketurns_module(figures taketurns_lab)

@@ -1,1 +1,0 @@
-taketurns_module(kernel taketurns_scenario taketurns_lab taketurns_runtime)

@@ -1,2 +1,0 @@
-find_package(nlohmann_json REQUIRED)
-taketurns_module(lab taketurns_scenario nlohmann_json::nlohmann_json)
