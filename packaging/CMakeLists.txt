@@ -29,7 +29,7 @@ install(FILES ${PROJECT_SOURCE_DIR}/LICENSE TYPE DOC RENAME copyright)
 
 set(cmake_folder ${CMAKE_INSTALL_LIBDIR}/cmake/taketurns)
 install(EXPORT taketurns NAMESPACE taketurns:: FILE taketurns-config.cmake DESTINATION ${cmake_folder})
-write_basic_package_version_file(taketurns-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(taketurns-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/taketurns-config-version.cmake DESTINATION ${cmake_folder})
 
 file(RELATIVE_PATH prefix_from_pkgconfig ${CMAKE_INSTALL_FULL_LIBDIR}/pkgconfig ${CMAKE_INSTALL_PREFIX})
