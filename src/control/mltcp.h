@@ -8,20 +8,21 @@ namespace taketurns {
 /// The baseline from the MLTCP paper: paced Reno, with its increase scaled by 1.75 x fraction delivered + 0.25.
 class Mltcp final : public Controller {
  public:
-  explicit Mltcp(const FlowView& flow) : flow_(flow) {}
+  explicit Mltcp(const FlowSetup& setup) : setup_(setup) {}
 
-  void on_resume(Time now, Duration pause) override;
-  void on_delay(Time /*sent*/, Time /*now*/) override {}
-  void on_received(Bytes size, Time sent) override;
-  void on_lost(Time sent, Time now) override;
-  void on_found(Time sent) override;
-  Allowance allowance(Time now) override;
+  void on_resume(const FlowSample& flow, Duration pause) override;
+  void on_sample(const FlowSample& flow) override { flow_ = flow; }
+  void on_received(Bytes size, Time sent, Time now) override;
+  void on_lost(Bytes size, Time sent, Time now) override;
+  void on_spurious_loss(Time sent) override;
+  Allowance allowance(Time now) const override;
   double weight() const override;
 
  private:
   static constexpr double kInitialPackets = 10;
 
-  FlowView flow_;
+  const FlowSetup setup_;
+  FlowSample flow_;
   double packets_ = kInitialPackets;
   double slow_start_below_ = 1e18;
   LossRound loss_round_;

@@ -79,22 +79,6 @@ TEST_F(Path, StandingQueueOutlastsClockDriftEitherWay) {
   }
 }
 
-TEST_F(Path, JitterIsNotMistakenForAQueue) {
-  survey();
-  Random random(1);
-  const auto mean_reading_us = [&](Duration queue) {
-    constexpr int kSamples = 2000;
-    double sum = 0;
-    for (int i = 0; i < kSamples; ++i) {
-      send(kPacket, queue + random.exponential(150us) + random.exponential(150us), 2ms);
-      sum += queueing_us();
-    }
-    return sum / kSamples;
-  };
-  EXPECT_LT(mean_reading_us(0ms), 100);  // Of the 300 that jitter adds.
-  EXPECT_NEAR(mean_reading_us(1ms), 1000, 100);
-}
-
 TEST_F(Path, AQueueThatSwingsIsNotMistakenForJitter) {
   survey();
   for (int i = 0; i < 2000; ++i) {

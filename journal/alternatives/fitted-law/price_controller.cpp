@@ -31,9 +31,6 @@ constexpr double kDrained = 0.072;
 constexpr double kDrainedGain = 0.66;
 constexpr double kMostDrainedTrips = 3;
 
-// On several paths the window covers this much more, so that a batch on a slow one does not hold up the others.
-constexpr double kSpreadSlack = 0.1;
-
 constexpr double kFirstQueue = 0.037;
 constexpr double kWindowGrowth = 0.42;     // For each byte received.
 constexpr int kMostFirstWindowParts = 32;  // Smaller parts would be too small to batch.
@@ -119,9 +116,7 @@ void PriceController::on_delay(Time sent, Time now) {
 
 void PriceController::follow_queue(double queue, double round_trips) {
   lagging_ += std::min(1.0, round_trips / kLag) * (queue - lagging_);
-  // On several paths, a rise is mostly a change of path.
-  const double lead_up = flow_.path.is_spread() ? 0 : kLeadUp;
-  forecast_ = std::max(0.0, queue + (queue > lagging_ ? lead_up : kLeadDown) * (queue - lagging_));
+  forecast_ = std::max(0.0, queue + (queue > lagging_ ? kLeadUp : kLeadDown) * (queue - lagging_));
   // The ratio of round trips is the factor by which all the windows together are too large.
   const double cushion = kCushion * fixed_delay_;
   const double gain = forecast_ > price_ ? kGainUp : kGainDown;
@@ -153,9 +148,8 @@ Allowance PriceController::allowance(Time /*now*/) {
   const Rate full = flow_.full_rate();
   const Rate granted = full * share();
   const Rate claimed = full * guard_.claim(coming) / flow_.bursts.busy_flows();
-  const double slack = flow_.path.is_spread() ? kSpreadSlack * budget_ : 0;
   const Bytes window =
-      std::max(std::min(granted * from_seconds(expected + slack), window_limit()), claimed * from_seconds(coming));
+      std::max(std::min(granted * from_seconds(expected), window_limit()), claimed * from_seconds(coming));
   return {.window = guard_.is_silent() ? Bytes() : window + Bytes(1),
           .rate = std::min(std::max(granted * (expected / coming), claimed), full),
           .probe_interval = std::max(from_seconds(budget_ * kProbeGap), kProbeSize / (full * kProbeShare))};
