@@ -1,15 +1,19 @@
 #!/usr/bin/env python3
 """Writes random, uneven scenarios. The same seed always gives the same file.
 
+Of every three seeds, two give small fabrics of many shapes with fixed routes, and one gives a Clos fabric of two or three
+tiers with ECMP. One in three of those holds a job of hundreds of workers.
+
 Seeds below 1000 are for tuning. Keep those from 1000 up for the final check of a control law.
 """
 
 import argparse
 import math
 import random
-from collections import Counter, deque
+from collections import defaultdict, deque
 from dataclasses import dataclass, field
-from itertools import pairwise, permutations
+from functools import cache
+from itertools import pairwise, permutations, product
 from pathlib import Path
 
 NIC_GBIT = 200
@@ -18,30 +22,55 @@ PACKET_BYTES = 1400
 
 # A scenario is scaled so that it is quick to simulate, yet not so coarse that packets decide the outcome.
 MOST_PACKETS = 2_000_000
+MOST_PACKETS_WITH_WIDE_JOB = 6_000_000
 LEAST_PACKETS_PER_FLOW = 24
 LEAST_PACKETS_PER_BUFFER = 48
 CALM_ITERATIONS = 45  # of the slowest job if it were alone, after the last change
 
+WIDE_JOB_WORKERS = [128, 192, 256, 384]
+LEAST_CLOS_LOAD = 0.55  # Many uplinks and few jobs would leave nothing to take turns on.
+
 Link = tuple[str, str]
 
 
-@dataclass
+@dataclass(frozen=True)
 class Topology:
-    cables: list[Link]
-    racks: list[str]  # the switches that workers may hang off
+    cables: tuple[Link, ...]
+    racks: tuple[str, ...]  # the switches that workers may hang off
+    ecmp: bool = False
 
-    def route(self, source: str, target: str) -> list[Link]:
-        """One shortest path. It only serves to estimate loads, so it need not be the one that a run takes."""
-        paths = {source: [source]}
-        frontier = deque([source])
-        while target not in paths:
-            here = frontier.popleft()
-            for cable in self.cables:
-                for near, far in permutations(cable):
-                    if near == here and far not in paths:
-                        paths[far] = [*paths[here], far]
-                        frontier.append(far)
-        return list(pairwise(paths[target]))
+
+@cache
+def neighbours(topology: Topology, switch: str) -> list[str]:
+    return [far for cable in topology.cables for near, far in permutations(cable) if near == switch]
+
+
+@cache
+def next_hops(topology: Topology, target: str) -> dict[str, list[str]]:
+    """For each switch, its neighbours that are one link nearer to `target`."""
+    distance = {target: 0}
+    hops: dict[str, list[str]] = defaultdict(list)
+    frontier = deque([target])
+    while frontier:
+        here = frontier.popleft()
+        for far in neighbours(topology, here):
+            if far not in distance:
+                distance[far] = distance[here] + 1
+                frontier.append(far)
+            if distance[far] > distance[here]:
+                hops[far].append(here)
+    return hops
+
+
+@cache
+def route(topology: Topology, source: str, target: str) -> dict[Link, float]:
+    """The part of a flow that each link carries. It only serves to estimate loads, so a run may take another route."""
+    parts: dict[Link, float] = defaultdict(float)
+    hops = next_hops(topology, target)[source][: None if topology.ecmp else 1]
+    for hop in hops:
+        for link, part in {(source, hop): 1, **route(topology, hop, target)}.items():
+            parts[link] += part / len(hops)
+    return parts
 
 
 @dataclass
@@ -69,12 +98,12 @@ class Job:
             case _:
                 return [(i, j, 1 / (n - 1)) for i, j in permutations(range(n), 2)]
 
-    def use(self, topology: Topology) -> Counter[Link]:
+    def use(self, topology: Topology) -> dict[Link, float]:
         """How many whole bursts cross each link in one iteration."""
-        bursts: Counter[Link] = Counter()
+        bursts: dict[Link, float] = defaultdict(float)
         for source, target, part in self.flows():
-            for link in topology.route(self.workers[source], self.workers[target]):
-                bursts[link] += part  # type: ignore[assignment]
+            for link, carried in route(topology, self.workers[source], self.workers[target]).items():
+                bursts[link] += part * carried
         return bursts
 
     def copies(self) -> list[str]:
@@ -134,7 +163,20 @@ def draw_topology(rng: random.Random) -> Topology:
             cables = [(rack, f"pod{i % 2}") for i, rack in enumerate(racks)] + [("pod0", "core"), ("pod1", "core")]
         case _:
             cables = [(racks[i], racks[j]) for i in range(9) for j in ((i + 3) % 9, i // 3 * 3 + (i + 1) % 3)]
-    return Topology(cables, racks)
+    return Topology(tuple(cables), tuple(racks))
+
+
+def draw_clos(rng: random.Random) -> Topology:
+    """Racks under spines, or pods of those whose spines each lead to their own plane of core switches."""
+    if rng.random() < 0.6:
+        racks = [f"rack{i}" for i in range(rng.randint(4, 16))]
+        cables = list(product(racks, [f"spine{i}" for i in range(rng.choice([2, 3, 4, 4, 6, 8]))]))
+    else:
+        pods, spines, cores = rng.randint(2, 4), rng.randint(2, 4), rng.randint(1, 3)
+        racks = [f"rack{i}" for i in range(pods * rng.randint(2, 4))]
+        cables = [(rack, f"spine{i * pods // len(racks)}-{j}") for i, rack in enumerate(racks) for j in range(spines)]
+        cables += [(f"spine{i}-{j}", f"core{j}-{k}") for i, j, k in product(range(pods), range(spines), range(cores))]
+    return Topology(tuple(cables), tuple(racks), ecmp=True)
 
 
 def draw_steps(rng: random.Random) -> list[tuple[float, float]]:
@@ -173,6 +215,16 @@ def draw_jobs(rng: random.Random, topology: Topology) -> list[Job]:
     return jobs
 
 
+def draw_wide_job(rng: random.Random, topology: Topology, size: int) -> Job:
+    """A job that a scheduler has packed into racks in runs of neighbouring ranks."""
+    run = rng.choice([4, 8, 16, 32])
+    racks = rng.sample(topology.racks, len(topology.racks))
+    workers = [racks[rank // run % len(racks)] for rank in range(size)]
+    steps = draw_steps(rng)
+    shortest = min(compute for compute, _ in steps)
+    return Job("wide", 1, workers, "ring", steps, jitter=0.01 * shortest, skew=0.005 * shortest)
+
+
 def fit_rates(rng: random.Random, scenario: Scenario) -> None:
     """Gives the cables the rates that bring the busiest link closest to a drawn load."""
     wanted = rng.uniform(0.55, 1.1) if rng.random() < 0.8 else rng.uniform(1.1, 2)
@@ -206,27 +258,34 @@ def draw_churn(rng: random.Random, scenario: Scenario) -> float:
     return 4
 
 
-def fit_scale(scenario: Scenario) -> bool:
+def fit_scale(scenario: Scenario, most_packets: int) -> bool:
     """Chooses the scale. False if none makes the scenario both small enough and fine enough."""
     senders = sum(job.count * scenario.duty(job) * sum(part for *_, part in job.flows()) for job in scenario.jobs)
     packets_per_s = NIC_BYTES_PER_S / PACKET_BYTES
     shortest_flow = min(burst * job.flows()[0][2] for job in scenario.jobs for _, burst in job.steps)
     shortest_buffer = scenario.buffer * min(1, *scenario.rates.values())
     coarsest = packets_per_s * min(shortest_flow / LEAST_PACKETS_PER_FLOW, shortest_buffer / LEAST_PACKETS_PER_BUFFER)
-    scenario.scale = max(200, math.ceil(senders * scenario.duration * packets_per_s / MOST_PACKETS))
+    scenario.scale = max(200, math.ceil(senders * scenario.duration * packets_per_s / most_packets))
     return scenario.scale <= coarsest
 
 
-def draw_scenario(rng: random.Random) -> Scenario:
-    topology = draw_topology(rng)
-    buffer = rng.choice([0.002, 0.005, 0.01, 0.01, 0.01, 0.02])
+def draw_scenario(seed: int) -> Scenario:
+    rng = random.Random(seed)
+    topology = draw_clos(rng) if seed % 3 == 2 else draw_topology(rng)
+    wide_job_size = rng.choice(WIDE_JOB_WORKERS) if seed % 9 == 8 else 0
+    # A wide job needs a coarse scale, at which a shallow buffer would hold too few packets.
+    buffer = rng.choice([0.01, 0.01, 0.02] if wide_job_size else [0.002, 0.005, 0.01, 0.01, 0.01, 0.02])
     while True:
         scenario = Scenario(topology, draw_jobs(rng, topology), buffer)
+        if wide_job_size:
+            scenario.jobs.append(draw_wide_job(rng, topology, wide_job_size))
         fit_rates(rng, scenario)
+        if topology.ecmp and max(scenario.loads().values()) < LEAST_CLOS_LOAD:
+            continue
         calm_from = draw_churn(rng, scenario)
         slowest = max(scenario.solo_period(job) for job in scenario.jobs)
         scenario.duration = math.ceil(calm_from + CALM_ITERATIONS * slowest * max(1, *scenario.loads().values()))
-        if fit_scale(scenario):
+        if fit_scale(scenario, MOST_PACKETS_WITH_WIDE_JOB if wide_job_size else MOST_PACKETS):
             return scenario
 
 
@@ -257,7 +316,7 @@ def job_lines(job: Job) -> list[str]:
 
 def generate(seed: int) -> str:
     """The text of the scenario file for `seed`."""
-    scenario = draw_scenario(random.Random(seed))
+    scenario = draw_scenario(seed)
     lines = [
         f"# Generated from seed {seed}. The busiest link is asked for about {max(scenario.loads().values()):.0%}.",
         f"seed = {seed}",
@@ -266,6 +325,7 @@ def generate(seed: int) -> str:
         "\n[fabric]",
         f'nic = "{NIC_GBIT}Gbit"',
         f"buffer = {time(scenario.buffer)}",
+        f'routing = "{"ecmp" if scenario.topology.ecmp else "fixed"}"',
         "links = [",
         *(f'  {{ between = {names([*c])}, rate = "{r * NIC_GBIT:.0f}Gbit" }},' for c, r in scenario.rates.items()),
         "]",
