@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Writes random, uneven scenarios. The same seed always gives the same file.
 
-Of every three seeds, two give small fabrics of many shapes with fixed routes, and one gives a Clos fabric of two or three
-tiers with ECMP. One in three of those holds a job of hundreds of workers.
+Of every three seeds, two give small fabrics of many shapes with fixed routes, and one gives a Clos fabric of two or
+three tiers with ECMP. One in three of those holds a job of hundreds of workers.
 
 Seeds below 1000 are for tuning. Keep those from 1000 up for the final check of a control law.
 """
@@ -68,7 +68,7 @@ def route(topology: Topology, source: str, target: str) -> dict[Link, float]:
     parts: dict[Link, float] = defaultdict(float)
     hops = next_hops(topology, target)[source][: None if topology.ecmp else 1]
     for hop in hops:
-        for link, part in {(source, hop): 1, **route(topology, hop, target)}.items():
+        for link, part in {(source, hop): 1.0, **route(topology, hop, target)}.items():
             parts[link] += part / len(hops)
     return parts
 
