@@ -23,7 +23,9 @@ int run(const Scenario& scenario, const RunOptions& options) {
     return outcome.interruption->exit_code();
   }
   if (outcome.is_whole) {
-    is_kept = conclude_run(options.out, load_run(options.out));
+    const Run played = load_run(options.out);
+    write_flows(options.out, played);
+    is_kept = conclude_run(options.out, played);
   } else {
     fmt::print("This host's part is in {}. Give all the hosts' folders to `taketurns report`.\n", options.out.string());
   }

@@ -80,14 +80,16 @@ Impairment read_degradation(const Table& table, const Link& link, double scale) 
   Impairment impairment{.loss = probability("loss"),
                         .corrupt = probability("corrupt"),
                         .duplicate = probability("duplicate"),
-                        .reorder = probability("reorder")};
+                        .reorder = probability("reorder"),
+                        .delay = table.time_or("delay", {})};
+  is_given |= table.find("delay").has_value();
   if (const auto rate = table.find("rate")) {
     impairment.rate = rate->rate(scale);
     if (*impairment.rate > link.rate) {
       rate->refuse(fmt::format("a degrade cannot raise the link's rate of {}", to_string(link.rate * scale)));
     }
   }
-  if (!is_given && !impairment.rate) table.refuse("a degrade needs rate, loss, corrupt, duplicate or reorder");
+  if (!is_given && !impairment.rate) table.refuse("a degrade needs rate, delay, loss, corrupt, duplicate or reorder");
   return impairment;
 }
 
@@ -99,7 +101,7 @@ void read_events(std::span<const Field> events, Draft& draft) {
   for (const Field& field : events) {
     count.spend(1, field);
     const Table table(field, {"at", "do", "for", "jobs", "workers", "switches", "link", "one_way", "rate", "loss",
-                              "corrupt", "duplicate", "reorder"});
+                              "corrupt", "duplicate", "reorder", "delay"});
     Event event{.action = table.get("do").choice<Action>(kActionNames), .at = table.get("at").time()};
     if (const auto length = table.find("for")) event.until = event.at + length->positive_time();
     if (event.action == Action::cut || event.action == Action::degrade) {
@@ -110,7 +112,7 @@ void read_events(std::span<const Field> events, Draft& draft) {
     if (event.action == Action::degrade) {
       event.impairment = read_degradation(table, draft.scenario.links[event.links.front()], draft.scenario.scale);
     } else {
-      refuse_keys(table, event.action, {"rate", "loss", "corrupt", "duplicate", "reorder"});
+      refuse_keys(table, event.action, {"rate", "loss", "corrupt", "duplicate", "reorder", "delay"});
       event.impairment.cut = event.action == Action::cut;
     }
     draft.scenario.events.push_back(std::move(event));

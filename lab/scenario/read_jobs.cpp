@@ -14,6 +14,7 @@ struct JobEntry {
   Job job;
   std::optional<size_t> count;
   std::vector<SwitchId> switches;  // By rank.
+  Rate nic;
   Field name;
   Field workers;
 };
@@ -33,8 +34,8 @@ std::vector<Step> read_steps(const Table& table, double scale) {
 }
 
 JobEntry read_entry(const Field& field, Draft& draft) {
-  const Table table(
-      field, {"name", "count", "workers", "pattern", "compute", "burst", "jitter", "skew", "start", "stop", "policy"});
+  const Table table(field, {"name", "count", "workers", "pattern", "compute", "burst", "jitter", "skew", "start",
+                            "stop", "nic", "policy"});
   const Scenario& scenario = draft.scenario;
   JobEntry entry{.name = table.get("name"), .workers = table.get("workers")};
   Job& job = entry.job;
@@ -56,6 +57,8 @@ JobEntry read_entry(const Field& field, Draft& draft) {
     entry.workers.refuse("the pattern \"pairs\" needs an even number of workers");
   }
   job.steps = read_steps(table, scenario.scale);
+  const std::optional<Field> nic = table.find("nic");
+  entry.nic = nic ? nic->rate(scenario.scale) : scenario.nic;
   job.jitter = table.time_or("jitter", {});
   job.skew = table.time_or("skew", {});
   job.start = table.time_or("start", {});
@@ -85,7 +88,7 @@ void add_job(const JobEntry& entry, const std::string& name, Quota& hops, Draft&
   job.first_worker = scenario.workers.size();
   for (uint32_t rank = 0; rank < job.worker_count; ++rank) {
     const WorkerId worker = job.first_worker + rank;
-    const LinkId uplink = draft.add_cable({true, worker}, {false, entry.switches[rank]}, scenario.nic);
+    const LinkId uplink = draft.add_cable({true, worker}, {false, entry.switches[rank]}, entry.nic);
     scenario.workers.push_back({fmt::format("{}/{}", name, rank), id, rank, entry.switches[rank], uplink, uplink + 1});
     draft.workers.add(scenario.workers.back().name, worker);
   }

@@ -74,11 +74,12 @@ Port Scenario::make_port(LinkId link) const {
 
 Settings Scenario::settings(WorkerId worker) const {
   const LabPolicy policy = jobs[workers[worker].job].policy;
-  return {.policy = is_tcp(policy) ? Policy::fair : parse_policy(to_string(policy)),
-          .nic_rate = nic,
-          .mtu = mtu,
-          .queue_budget = buffer,
-          .paths = overrides.paths};
+  Settings chosen{
+      .policy = is_tcp(policy) ? Policy::fair : parse_policy(to_string(policy)), .mtu = mtu, .paths = overrides.paths};
+  if (overrides.untuned) return chosen;
+  chosen.nic_rate = nic_of(worker);
+  chosen.queue_budget = buffer;
+  return chosen;
 }
 
 void Scenario::refuse_tcp() const {
@@ -110,6 +111,7 @@ Impairment Scenario::impairment(LinkId link, Duration time) const {
     const Impairment& one = event.impairment;
     all.cut |= one.cut;
     if (one.rate) all.rate = std::min(*one.rate, all.rate.value_or(*one.rate));
+    all.delay += one.delay;
     all.loss = either(all.loss, one.loss);
     all.corrupt = either(all.corrupt, one.corrupt);
     all.duplicate = either(all.duplicate, one.duplicate);

@@ -42,6 +42,8 @@ struct Run {
 void begin_run_folder(const std::filesystem::path& folder, const Scenario& scenario, const std::string& mode);
 /// After it: writes bursts.csv.
 void write_record(const std::filesystem::path& folder, const Scenario& scenario, const Record& bursts);
+/// And flows.csv, which has a row for each time that a worker handed over a flow's part of a burst.
+void write_flows(const std::filesystem::path& folder, const Run& run);
 
 /// Reads the scenario and the logs, and makes the record from them. Several folders are the parts that the hosts of one
 /// run wrote. The times in a folder whose host.json gives a `clock_drift` are multiplied by one plus that.

@@ -8,7 +8,7 @@
 namespace taketurns {
 namespace {
 
-constexpr std::array kResults = {"bursts.csv", "figures.json", "host.json", "links.csv", "report.html"};
+constexpr std::array kResults = {"bursts.csv", "flows.csv", "figures.json", "host.json", "links.csv", "report.html"};
 
 Run read_description(const std::filesystem::path& folder) {
   if (!std::filesystem::exists(folder / "run.json")) {
@@ -18,7 +18,9 @@ Run read_description(const std::filesystem::path& folder) {
     const Overrides overrides{.policy = parse_lab_policy(json.at("policy").get<std::string>()),
                               .seed = json.at("seed").get<uint64_t>(),
                               .scale = json.at("scale").get<double>(),
-                              .random_starts = json.at("random_starts").get<bool>()};
+                              .random_starts = json.at("random_starts").get<bool>(),
+                              .paths = json.value("paths", 0),
+                              .untuned = json.value("untuned", false)};
     Run run{.scenario = load_scenario(folder / "scenario.toml", overrides), .mode = json.at("mode").get<std::string>()};
     run.scenario.name = json.at("scenario").get<std::string>();
     return run;
@@ -68,7 +70,9 @@ void begin_run_folder(const std::filesystem::path& folder, const Scenario& scena
                             {"policy", to_string(scenario.overrides.policy)},
                             {"seed", scenario.seed},
                             {"scale", scenario.scale},
-                            {"random_starts", scenario.overrides.random_starts}};
+                            {"random_starts", scenario.overrides.random_starts},
+                            {"paths", scenario.overrides.paths},
+                            {"untuned", scenario.overrides.untuned}};
   write_file(folder / "run.json", description.dump(1, ' ', false, Json::error_handler_t::replace) + "\n");
 }
 
