@@ -28,8 +28,9 @@ uint64_t fingerprint(const Scenario& scenario, const RunOptions& options, const 
   std::string text = scenario.text;
   std::erase(text, '\r');
   Random mixer = Random(hosts).branch(text).branch(
-      fmt::format("{} {} {} {} {} {} {}", TAKETURNS_VERSION, to_string(scenario.overrides.policy), scenario.seed,
-                  scenario.scale, scenario.overrides.random_starts, options.slow, options.durable));
+      fmt::format("{} {} {} {} {} {} {} {} {}", TAKETURNS_VERSION, to_string(scenario.overrides.policy), scenario.seed,
+                  scenario.scale, scenario.overrides.random_starts, scenario.overrides.paths,
+                  scenario.overrides.untuned, options.slow, options.durable));
   for (const PartId owner : placement.owners) mixer = mixer.branch("", placement.parts[owner].host).branch("", owner);
   return mixer.next();
 }
@@ -262,6 +263,11 @@ class Launcher {
 }  // namespace
 
 RunOutcome launch(const Scenario& scenario, const RunOptions& options) {
+  for (const Job& job : scenario.jobs) {
+    if (job.clock_steps.empty()) continue;
+    throw Error(ErrorCode::invalid_argument,
+                fmt::format("job {} has a clock_step, which needs `taketurns sim`", job.name));
+  }
   allow_many_descriptors();
   return Launcher(scenario, options).run();
 }

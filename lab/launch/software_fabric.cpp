@@ -42,7 +42,7 @@ SoftwareFabric::SoftwareFabric(const Scenario& scenario, const Placement& placem
       local_trunks_(scenario, placement.owners, parts_),
       tallies_(parts_.size()),
       link_samples_(scenario.trunk_count() * (scenario.duration / link_sample_interval(scenario))) {
-  scenario.refuse_tcp();
+  scenario.refuse_policies({LabPolicy::tcp_cubic, LabPolicy::tcp_reno, LabPolicy::tcp_bbr});
   if (scenario.routing == Routing::ecmp) {
     throw Error(ErrorCode::invalid_argument, "the software fabric cannot play ECMP; use --fabric kernel");
   }

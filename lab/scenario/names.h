@@ -10,6 +10,7 @@ namespace taketurns {
 inline constexpr std::array<std::string_view, 6> kLabPolicyNames = {"taketurns", "fair",     "mltcp",
                                                                     "tcp-cubic", "tcp-reno", "tcp-bbr"};
 inline constexpr std::array<std::string_view, 2> kRoutingNames = {"fixed", "ecmp"};
+inline constexpr std::array<std::string_view, 2> kClockNames = {"monotonic", "wall"};
 inline constexpr std::array<std::string_view, 4> kPatternNames = {"pairs", "ring", "all-to-all", "incast"};
 inline constexpr std::array<std::string_view, 6> kActionNames = {"kill", "wipe", "rollback", "pause", "cut", "degrade"};
 

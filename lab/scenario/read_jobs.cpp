@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "base/text.h"
 #include "scenario/draft.h"
 #include "scenario/limits.h"
 #include "scenario/names.h"
@@ -33,9 +34,30 @@ std::vector<Step> read_steps(const Table& table, double scale) {
   return steps;
 }
 
+void read_declarations(const Field& field, double scale, std::vector<Step>& steps) {
+  const std::vector<Field> sizes = field.items();
+  if (sizes.size() != 1 && sizes.size() != steps.size()) {
+    field.refuse(fmt::format("it needs one value, or as many as burst, which has {}", steps.size()));
+  }
+  for (size_t index = 0; index < steps.size(); ++index) {
+    const Field& size = sizes[index % sizes.size()];
+    const bool is_none = !size.is_number() && equal_ignoring_case(trimmed(size.text()), "none");
+    steps[index].declared = is_none ? 0 : size.size(scale) / steps[index].burst;
+  }
+}
+
+ClockStep read_clock_step(const Field& field, const Job& job) {
+  const Table table(field, {"worker", "at", "by", "clock"});
+  ClockStep step{.rank = static_cast<uint32_t>(table.get("worker").integer(0, job.worker_count - 1)),
+                 .at = table.get("at").time(),
+                 .by = table.get("by").positive_time()};
+  if (const auto clock = table.find("clock")) step.clock = clock->choice<ClockStep::Clock>(kClockNames);
+  return step;
+}
+
 JobEntry read_entry(const Field& field, Draft& draft) {
   const Table table(field, {"name", "count", "workers", "pattern", "compute", "burst", "jitter", "skew", "start",
-                            "stop", "nic", "policy"});
+                            "stop", "nic", "policy", "declare", "clock_step"});
   const Scenario& scenario = draft.scenario;
   JobEntry entry{.name = table.get("name"), .workers = table.get("workers")};
   Job& job = entry.job;
@@ -57,6 +79,8 @@ JobEntry read_entry(const Field& field, Draft& draft) {
     entry.workers.refuse("the pattern \"pairs\" needs an even number of workers");
   }
   job.steps = read_steps(table, scenario.scale);
+  if (const auto declare = table.find("declare")) read_declarations(*declare, scenario.scale, job.steps);
+  for (const Field& step : table.items("clock_step")) job.clock_steps.push_back(read_clock_step(step, job));
   const std::optional<Field> nic = table.find("nic");
   entry.nic = nic ? nic->rate(scenario.scale) : scenario.nic;
   job.jitter = table.time_or("jitter", {});
@@ -112,7 +136,7 @@ void read_jobs(const Field& jobs, Draft& draft) {
     const size_t copies = entry.count.value_or(1);
     workers.spend(copies * entry.job.worker_count, field);
     flows.spend(copies * count_flows(entry.job.pattern, entry.job.worker_count), field);
-    steps.spend(copies * entry.job.steps.size(), field);
+    steps.spend(copies * (entry.job.steps.size() + entry.job.clock_steps.size()), field);
   }
   if (entries.empty()) jobs.refuse("a scenario needs at least one job");
 

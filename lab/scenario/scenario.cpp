@@ -69,22 +69,24 @@ Route Scenario::hashed_route(WorkerId from, WorkerId to, uint16_t from_port, uin
 }
 
 Port Scenario::make_port(LinkId link) const {
-  return {links[link].rate, buffer, delay, Random(seed).branch("port", link)};
+  const Random random = Random(seed).branch("port", link);
+  if (const auto bucket = links[link].policer) return Port::policer(links[link].rate, *bucket, delay, random);
+  return {links[link].rate, buffer, delay, random, classes};
 }
 
 Settings Scenario::settings(WorkerId worker) const {
   const LabPolicy policy = jobs[workers[worker].job].policy;
   Settings chosen{
       .policy = is_tcp(policy) ? Policy::fair : parse_policy(to_string(policy)), .mtu = mtu, .paths = overrides.paths};
-  if (overrides.untuned) return chosen;
+  if (overrides.untuned && !is_tcp(policy)) return chosen;
   chosen.nic_rate = nic_of(worker);
   chosen.queue_budget = buffer;
   return chosen;
 }
 
-void Scenario::refuse_tcp() const {
+void Scenario::refuse_policies(std::initializer_list<LabPolicy> policies) const {
   for (const Job& job : jobs) {
-    if (is_tcp(job.policy)) {
+    if (std::ranges::count(policies, job.policy) > 0) {
       throw Error(ErrorCode::invalid_argument,
                   fmt::format("job {} has the policy {}, which needs `taketurns run --fabric kernel`", job.name,
                               to_string(job.policy)));

@@ -1,1 +1,1 @@
-taketurns_module(sim taketurns_scenario taketurns_workload taketurns_runtime taketurns_protocol)
+taketurns_module(sim taketurns_baselines taketurns_scenario taketurns_workload taketurns_runtime taketurns_protocol)

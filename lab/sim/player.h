@@ -33,7 +33,9 @@ struct Playback {
   uint64_t batches = 0;  ///< On real hosts, CPU time follows these rather than the datagrams.
 };
 
-/// The same scenario and seed give the same result. Throws Error(invalid_argument) for a TCP policy.
+/// Throws Error(invalid_argument) for a policy that only the kernel has.
+void check_playable(const Scenario& scenario);
+/// The same scenario and seed give the same result. Throws as check_playable() does.
 Playback play(const Scenario& scenario, const PlayOptions& options = {});
 
 }  // namespace taketurns::sim

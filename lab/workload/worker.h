@@ -31,6 +31,8 @@ struct WorkerSetup {
   WorkerId id = 0;
   /// Scenario time zero on the transport's clock. A worker may be made before it, and connects to its peers at once.
   Time origin{};
+  /// Optional. How far that clock has jumped since. The worker keeps to scenario time all the same.
+  std::function<Duration()> clock_jump;
   std::function<Address(WorkerId)> address_of;
   Payloads payloads = Payloads::real;
   SavedGeneration generation;

@@ -1,0 +1,1 @@
+taketurns_module(baselines taketurns_control)

@@ -1,0 +1,49 @@
+#include "baselines/simulated_tcp.h"
+
+#include <algorithm>
+
+namespace taketurns::baselines {
+namespace {
+
+constexpr double kMinWindow = 2;
+/// What Linux lets one socket queue at its own NIC (TCP Small Queues). It counts as in flight.
+constexpr Duration kOwnQueue = std::chrono::milliseconds(1);
+
+}  // namespace
+
+void SimulatedTcp::on_resume(const FlowSample& flow, Duration pause) {
+  flow_ = flow;
+  if (pause != kForever) growth_->skip(pause);
+}
+
+void SimulatedTcp::on_sample(const FlowSample& flow) {
+  flow_ = flow;
+  if (is_in_slow_start() && growth_->ends_slow_start(window_, flow.path.round_trip, flow.path.least_round_trip)) {
+    slow_start_below_ = window_;
+  }
+}
+
+bool SimulatedTcp::is_window_limited() const {
+  const Bytes most_in_flight = std::min(nic_rate_ * (flow_.path.smoothed_round_trip + kOwnQueue), flow_.backlog);
+  return window_ < most_in_flight / flow_.packet * (is_in_slow_start() ? 2 : 1);
+}
+
+void SimulatedTcp::on_received(Bytes size, Time sent, Time now) {
+  if (loss_round_.covers(sent) || !is_window_limited()) return;
+  const double acked = size / flow_.packet;
+  window_ = is_in_slow_start() ? window_ + acked : growth_->grow(window_, acked, now);
+}
+
+void SimulatedTcp::on_lost(Bytes /*size*/, Time sent, Time now) {
+  if (!loss_round_.on_lost(sent, now)) return;
+  before_cut_ = window_;
+  slow_start_below_ = window_ = std::max(growth_->cut(window_), kMinWindow);
+}
+
+void SimulatedTcp::on_spurious_loss(Time sent) {
+  if (loss_round_.on_found(sent)) slow_start_below_ = window_ = std::max(window_, before_cut_);
+}
+
+Allowance SimulatedTcp::allowance(Time /*now*/) const { return {.window = flow_.packet * window_, .rate = nic_rate_}; }
+
+}  // namespace taketurns::baselines
