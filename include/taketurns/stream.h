@@ -17,7 +17,7 @@ namespace taketurns {
 
 inline constexpr Bytes kMaxMessageSize{0xffff'ffff};
 inline constexpr size_t kMaxStreamNameLength = 100;
-inline constexpr size_t kMaxStreamsPerPeer = 256;
+inline constexpr size_t kMaxStreamsPerPeer = 65'536;
 
 /// A place between two messages of a stream. Plain data, for an application to save beside its own state.
 struct Cursor {

@@ -58,10 +58,11 @@ class Encoder : public Codec<Encoder> {
     for (; number >= 0x80; number >>= 7) put(static_cast<std::byte>(number | 0x80));
     put(static_cast<std::byte>(number));
   }
-  void primitive(std::string_view text) {
-    primitive(text.size());
-    for (const char letter : text) put(static_cast<std::byte>(letter));
+  void primitive(ByteSpan bytes) {
+    primitive(bytes.size());
+    for (const std::byte byte : bytes) put(byte);
   }
+  void primitive(std::string_view text) { primitive(std::as_bytes(std::span(text))); }
   template <size_t N>
   void primitive(const std::array<std::byte, N>& bytes) {
     for (const std::byte byte : bytes) put(byte);
@@ -96,10 +97,14 @@ class Decoder : public Codec<Decoder> {
     require(value <= std::numeric_limits<Number>::max());
     number = static_cast<Number>(value);
   }
-  void primitive(std::string_view& text) {
+  void primitive(ByteSpan& bytes) {
     size_t length = 0;
     primitive(length);
-    const ByteSpan bytes = take(length);
+    bytes = take(length);
+  }
+  void primitive(std::string_view& text) {
+    ByteSpan bytes;
+    primitive(bytes);
     text = {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
   }
   template <size_t N>

@@ -193,7 +193,7 @@ std::optional<Status> Inbox::take_status() {
 void Inbox::owe_status(Duration within) {
   if (!confirmed_) return;
   status_owed_ = true;
-  session_->reply_within(within);
+  session_->owe_status(binding_, within);
 }
 
 std::optional<Address> Inbox::peer() const { return session_ != nullptr ? session_->peer() : last_peer_; }

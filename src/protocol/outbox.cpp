@@ -54,7 +54,7 @@ void Outbox::enqueue(Payload message, bool is_end) {
   queue_.push(std::move(message), is_end);
   if (answer_ && !proven_) reconcile();
   on_queue_changed();
-  flow_.on_data_ready();
+  flow_.on_data_ready(*this);
 }
 
 void Outbox::seek(const Cursor& place) {
@@ -131,7 +131,7 @@ void Outbox::align() {
   }
   queue_.send_from(place.messages);
   reconcile();
-  flow_.on_data_ready();
+  flow_.on_data_ready(*this);
 }
 
 // Checks the receiver's places against the queue's digests as far as they reach, and saves what has been committed.
@@ -182,7 +182,7 @@ void Outbox::diverge(const Cursor& place) {
 void Outbox::on_frame(const Status& status) {
   if (!answer_ || is_over()) return;
   if (!queue_.is_blocked()) hear_peer();  // A path that carries only heartbeats is as good as cut.
-  if (std::exchange(unanswered_, false)) ask_.set(context_.clock.now() + kHeartbeat);
+  if (std::exchange(unanswered_, false)) ask_.set(flow_.next_heartbeat(kHeartbeat));
   const Credit before = credit_;
   credit_ = {std::max(before.posted_below, status.credit.posted_below),
              std::max(before.messages_below, status.credit.messages_below),

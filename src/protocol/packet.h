@@ -19,6 +19,7 @@ inline constexpr uint8_t kChallenge = 2;
 inline constexpr uint8_t kWelcome = 3;
 inline constexpr uint8_t kRequest = 4;  // Frames from the dialler, acknowledged at once. With none, it is a probe.
 inline constexpr uint8_t kReply = 5;    // Frames from the listener.
+inline constexpr uint8_t kVersionRefusal = 6;
 inline constexpr uint8_t kData = 0x40;  // With any of these flags:
 inline constexpr uint8_t kTimed = 1;    //   report when this packet arrived,
 inline constexpr uint8_t kAckNow = 2;   //   acknowledge it without delay,
@@ -40,7 +41,7 @@ struct [[gnu::packed]] PacketHeader {
 
 struct [[gnu::packed]] DataHeader {
   PacketHeader packet;
-  uint8_t slot;
+  uint16_t slot;
   uint16_t message;
   uint32_t message_length;
   uint32_t offset;
@@ -54,9 +55,10 @@ struct [[gnu::packed]] DataContext {
   uint64_t message;
 };
 
-static_assert(sizeof(PacketHeader) == 6 && sizeof(DataHeader) == 17);
+static_assert(sizeof(PacketHeader) == 6 && sizeof(DataHeader) == 18);
 inline constexpr size_t kDataOverhead = sizeof(DataHeader) + kTagSize;
 inline constexpr size_t kControlOverhead = sizeof(PacketHeader) + kTagSize;
+/// The largest that this release sends, which fits any MTU. It takes larger ones.
 inline constexpr size_t kMaxControlPacket = 512;
 using FrameBuffer = std::array<std::byte, kMaxControlPacket - kControlOverhead>;
 

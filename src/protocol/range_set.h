@@ -16,7 +16,7 @@ class RangeSet {
 
   const std::vector<Range>& ranges() const { return ranges_; }
   bool empty() const { return ranges_.empty(); }
-  void drop_lowest() { ranges_.erase(ranges_.begin()); }
+  void drop_lowest(std::ptrdiff_t count = 1) { ranges_.erase(ranges_.begin(), ranges_.begin() + count); }
 
   bool overlaps(uint64_t begin, uint64_t end) const {
     if (empty() || begin >= ranges_.back().end) return false;
@@ -37,7 +37,9 @@ class RangeSet {
       begin = std::min(begin, last->begin);
       end = std::max(end, last->end);
     }
-    ranges_.insert(ranges_.erase(first, last), {begin, end});
+    if (first == last) return void(ranges_.insert(first, {begin, end}));
+    *first = {begin, end};
+    ranges_.erase(first + 1, last);
   }
 
  private:

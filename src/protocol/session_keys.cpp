@@ -9,10 +9,10 @@ size_t PacketKeys::seal_frames(SessionId session, PacketNumber number, ByteSpan 
   return frames.size() + kControlOverhead;
 }
 
-std::optional<ByteSpan> PacketKeys::open_frames(PacketNumber number, ByteSpan packet, FrameBuffer& room) {
-  if (packet.size() < kControlOverhead || packet.size() > kMaxControlPacket ||
-      !cipher(number).open(number, packet.first(sizeof(PacketHeader)), packet.subspan(sizeof(PacketHeader)),
-                           room.data())) {
+std::optional<ByteSpan> PacketKeys::open_frames(PacketNumber number, ByteSpan packet, std::vector<std::byte>& room) {
+  if (room.size() < packet.size()) room.resize(packet.size());
+  if (packet.size() < kControlOverhead || !cipher(number).open(number, packet.first(sizeof(PacketHeader)),
+                                                               packet.subspan(sizeof(PacketHeader)), room.data())) {
     return std::nullopt;
   }
   return std::span(room).first(packet.size() - kControlOverhead);

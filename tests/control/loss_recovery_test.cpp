@@ -16,13 +16,14 @@ class Recovery : public testing::Test, private LossRecovery::Observer {
  protected:
   void send(int count) {
     for (int i = 0; i < count; ++i) {
-      recovery_.on_sent({.sent = now_, .fragment = {recovery_.next_number()}, .binding = {0, 1}, .size = 1000});
+      recovery_.on_packet_built({.fragment = {recovery_.next_number()}, .binding = {0, 1}, .size = 1000});
+      recovery_.on_sent({.sent = now_});
     }
   }
 
   void arrive(std::initializer_list<PacketNumber> numbers) {
     for (const PacketNumber number : numbers) arrivals_.add(number);
-    recovery_.on_ack(arrivals_.make_ack(now_), now_);
+    arrivals_.take_acks(now_, [&](const Ack& ack) { recovery_.on_ack(ack, now_); });
     wait({});
   }
 
@@ -32,12 +33,15 @@ class Recovery : public testing::Test, private LossRecovery::Observer {
   LossRecovery recovery_{*this};
   Arrivals arrivals_;
   std::vector<uint64_t> lost_;
-  std::vector<uint64_t> found_;
+  std::vector<Time> found_;
+  std::vector<std::tuple<uint32_t, uint32_t, uint32_t>> received_;  // Offset, length and size on the wire.
 
  private:
-  void on_received(const SentPacket& /*packet*/) override {}
+  void on_received(const SentPacket& packets) override {
+    received_.emplace_back(packets.fragment.offset, packets.fragment.length, packets.size);
+  }
   void on_lost(const SentPacket& packet) override { lost_.push_back(packet.fragment.message); }
-  void on_found(const SentPacket& packet) override { found_.push_back(packet.fragment.message); }
+  void on_found(Time sent) override { found_.push_back(sent); }
 };
 
 TEST_F(Recovery, OvertakenPacketIsLostOnceItHasHadTimeToFollow) {
@@ -59,7 +63,7 @@ TEST_F(Recovery, ReorderingIsMistakenForLossOnlyOnce) {
     arrive({first});
   }
   EXPECT_THAT(lost_, ElementsAre(0));
-  EXPECT_THAT(found_, ElementsAre(0));
+  EXPECT_THAT(found_, ElementsAre(Time()));
   EXPECT_EQ(recovery_.in_flight(), Bytes(0));
 }
 
@@ -68,10 +72,38 @@ TEST_F(Recovery, LaterAckMakesUpForALostOne) {
   wait(1ms);
   arrivals_.add(0);
   arrivals_.add(2);
-  arrivals_.make_ack(now_);
+  arrivals_.take_acks(now_, [](const Ack&) {});
   arrive({4});
   wait(1ms);
   EXPECT_THAT(lost_, ElementsAre(1, 3));
+}
+
+TEST_F(Recovery, PacketsOfOneBatchAreReportedTogetherAroundALoss) {
+  for (uint32_t offset = 0; offset < 4500; offset += 1000) {
+    const uint32_t length = std::min(1000U, 4500 - offset);
+    recovery_.on_packet_built({.fragment = {7, offset, length}, .binding = {0, 1}, .size = length + 62});
+  }
+  recovery_.on_sent({.sent = now_});
+  wait(1ms);
+  arrive({0, 1, 3, 4});
+  EXPECT_THAT(received_, ElementsAre(std::tuple(3000, 1500, 1624), std::tuple(0, 2000, 2124)));
+  EXPECT_EQ(recovery_.recount(false), Bytes(1062));
+  wait(1ms);
+  EXPECT_THAT(lost_, ElementsAre(7));
+  EXPECT_EQ(recovery_.in_flight(), Bytes(0));
+}
+
+TEST_F(Recovery, LatePacketsAreAcknowledgedBeneathAThousandGaps) {
+  send(2000);
+  for (PacketNumber number = 1; number < 2000; number += 2) arrivals_.add(number);
+  for (int acks = 0; acks < 10; ++acks) {
+    arrivals_.take_acks(now_, [&](const Ack& ack) { recovery_.on_ack(ack, now_); });
+  }
+  EXPECT_EQ(recovery_.in_flight(), Bytes(1000 * 1000));
+  EXPECT_FALSE(arrivals_.seen().has(0));
+  arrivals_.add(0);
+  arrivals_.take_acks(now_, [&](const Ack& ack) { recovery_.on_ack(ack, now_); });
+  EXPECT_EQ(recovery_.in_flight(), Bytes(999 * 1000));
 }
 
 TEST_F(Recovery, AckOfWhatWasNeverSentChangesNothing) {

@@ -7,13 +7,13 @@
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace taketurns;
   Decoder input(std::as_bytes(std::span(data, std::min(size, sizeof(FrameBuffer)))));
-  for (Frame frame; read_frame(input, frame);) {
+  for (Frame frame; read_tlv(input, frame);) {
     FrameWriter once;
     FrameWriter twice;
     if (!once.add(frame)) std::abort();
     Decoder written(once.bytes());
     Frame copy;
-    if (!read_frame(written, copy) || !written.rest().empty() || !twice.add(copy)) std::abort();
+    if (!read_tlv(written, copy) || !written.rest().empty() || !twice.add(copy)) std::abort();
     if (!std::ranges::equal(once.bytes(), twice.bytes())) std::abort();
   }
   return 0;

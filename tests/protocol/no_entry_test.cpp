@@ -162,7 +162,7 @@ TEST(PacketKeys, OpenPacketsReorderedAcrossAChange) {
     std::vector<std::byte> packet(frames.size() + kControlOverhead);
     sealer.seal_frames(1, number, frames, packet);
     ASSERT_EQ(expand(read_header<PacketHeader>(packet).number, kPacketNumberBits, kChange - 1), number);
-    FrameBuffer room;
+    std::vector<std::byte> room;
     EXPECT_FALSE(opener.open_frames(number - (1 << kPacketNumberBits), packet, room));
     EXPECT_TRUE(std::ranges::equal(opener.open_frames(number, packet, room).value(), frames));
   }

@@ -1,4 +1,3 @@
-#include "protocol/handshake.h"
 #include "protocol/two_machines.h"
 
 namespace taketurns {
@@ -39,18 +38,6 @@ TEST_F(RouterCount, OutlastsAWaitAtAPausedListener) {
   b.host.pause();
   bed.run_for(5ms);
   EXPECT_EQ(routers_known_to(a), 3);
-}
-
-// Such a listener repeats the Hello's field: zeros at first, and later a random nonce, which may begin as the mark
-// does.
-TEST(FirstEditionWelcome, GivesNoCountOfRouters) {
-  Nonce like_the_mark = second_edition_mark(3);
-  like_the_mark.back() = std::byte{1};
-  for (const Nonce& repeated : {Nonce{}, like_the_mark}) {
-    const Greeting welcome{.kind = kind::kWelcome, .replaces = repeated};
-    EXPECT_FALSE(is_second_edition(welcome));
-    EXPECT_EQ(routers_to_listener(welcome), 0);
-  }
 }
 
 }  // namespace

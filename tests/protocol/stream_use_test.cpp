@@ -18,16 +18,20 @@ TEST_F(StreamUse, MessageNumbersWrapUnderLoss) {
   EXPECT_TRUE(sink.messages == many);
 }
 
-TEST_F(StreamUse, AllSlotsCarryTheirOwnStream) {
+TEST_F(StreamUse, OneStreamPastTheLimitIsRefused) {
+  for (size_t i = 0; i < kMaxStreamsPerPeer; ++i) a.open_sender(b, {}, std::to_string(i));
+  EXPECT_THAT([&] { a.open_sender(b); }, throws_error(ErrorCode::invalid_argument, "the limit"));
+}
+
+TEST_F(StreamUse, HundredsOfSlotsCarryTheirOwnStream) {
   std::vector<std::pair<const SendStream*, const Sink*>> streams;
-  for (size_t i = 0; i < kMaxStreamsPerPeer; ++i) {
+  for (size_t i = 0; i < 600; ++i) {
     const std::string name = std::string(kMaxStreamNameLength - 3, 'n') + std::to_string(i);
     SendStream& sender = a.open_sender(b, kDurable, name);
     sender.send(Payload::copy_of(random_bytes(3000, i)));
     sender.finish();
     streams.emplace_back(&sender, &b.open_sink(kDurable, name));
   }
-  EXPECT_THAT([&] { a.open_sender(b); }, throws_error(ErrorCode::invalid_argument, "the limit"));
   for (uint64_t i = 0; const auto& [sender, sink] : streams) {
     ASSERT_TRUE(finishes(*sender, *sink));
     EXPECT_THAT(sink->messages, testing::ElementsAre(random_bytes(3000, i++)));

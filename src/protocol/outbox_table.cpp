@@ -1,0 +1,44 @@
+#include "protocol/outbox_table.h"
+
+#include "protocol/outbox.h"
+
+namespace taketurns {
+
+static_assert(kMaxStreamsPerPeer - 1 <= std::numeric_limits<decltype(Binding::slot)>::max());
+
+Outbox* OutboxTable::find(const Binding& binding) const {
+  Outbox* outbox = binding.slot < slots_.size() ? slots_[binding.slot].outbox : nullptr;
+  return outbox != nullptr && outbox->binding() == binding ? outbox : nullptr;
+}
+
+uint16_t OutboxTable::add(Outbox& outbox) {
+  if (free_.empty()) {
+    free_.push_back(static_cast<uint16_t>(slots_.size()));
+    slots_.emplace_back();
+  }
+  const uint16_t slot = free_.back();
+  free_.pop_back();
+  slots_[slot].outbox = &outbox;
+  return slot;
+}
+
+void OutboxTable::remove(const Outbox& outbox) {
+  slots_[outbox.binding().slot].outbox = nullptr;
+  free_.push_back(outbox.binding().slot);
+}
+
+void OutboxTable::mark_ready(const Outbox& outbox) {
+  const uint16_t slot = outbox.binding().slot;
+  if (!std::exchange(slots_[slot].is_in_line[outbox.urgent()], true)) lines_[outbox.urgent()].push_back(slot);
+}
+
+Outbox* OutboxTable::next_ready(bool urgent) {
+  for (Ring<uint16_t>& line = lines_[urgent]; !line.empty(); line.pop_front()) {
+    Slot& slot = slots_[line.front()];
+    if (slot.outbox != nullptr && slot.outbox->urgent() == urgent && slot.outbox->peek(1)) return slot.outbox;
+    slot.is_in_line[urgent] = false;
+  }
+  return nullptr;
+}
+
+}  // namespace taketurns

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "protocol/ring.h"
+#include "protocol/stream_frames.h"
+
+namespace taketurns {
+
+class Outbox;
+
+/// The streams to one peer, by slot. Those that may have something to send stand in line, so that idle ones cost
+/// nothing for each packet.
+class OutboxTable {
+ public:
+  bool empty() const { return free_.size() == slots_.size(); }
+  bool full() const { return free_.empty() && slots_.size() == kMaxStreamsPerPeer; }
+  /// The stream that is still under this binding, or null.
+  Outbox* find(const Binding& binding) const;
+  void for_each(const auto& action) const {
+    for (const Slot& slot : slots_) {
+      if (slot.outbox != nullptr) action(*slot.outbox);
+    }
+  }
+
+  /// Returns its slot.
+  uint16_t add(Outbox& outbox);
+  void remove(const Outbox& outbox);
+
+  /// Call it after anything that may have given the stream something to send.
+  void mark_ready(const Outbox& outbox);
+  /// The first in line that has something to send, or null.
+  Outbox* next_ready(bool urgent);
+  /// That stream has had its turn.
+  void rotate(bool urgent) { lines_[urgent].push_back(lines_[urgent].pop_front()); }
+
+ private:
+  struct Slot {
+    Outbox* outbox = nullptr;
+    std::array<bool, 2> is_in_line{};
+  };
+
+  std::vector<Slot> slots_;
+  std::vector<uint16_t> free_;
+  std::array<Ring<uint16_t>, 2> lines_;  // Of bulk streams, and of urgent ones.
+};
+
+}  // namespace taketurns

@@ -1,0 +1,124 @@
+// The frames that the two ends of a stream exchange. Add fields only at a frame's end.
+#pragma once
+
+#include "protocol/codec.h"
+
+namespace taketurns {
+
+/// Names one attachment of a stream to a session. A slot is reused, but a number only grows.
+struct Binding {
+  uint16_t slot = 0;
+  uint32_t number = 0;
+
+  bool operator==(const Binding&) const = default;
+  static void fields(auto& self, auto& codec) { codec(self.slot, self.number); }
+};
+
+/// Who one end of a stream is, and whom it takes the other to be.
+struct Credentials {
+  uint64_t incarnation = 0;    // Random, for each opening.
+  uint64_t epoch = 0;          // Issued to this incarnation by the peer. Zero until then.
+  uint64_t highest_epoch = 0;  // Of any incarnation of this end, as far as it knows.
+  uint64_t peer_incarnation = 0;
+  uint64_t peer_epoch = 0;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.incarnation, self.epoch, self.highest_epoch, self.peer_incarnation, self.peer_epoch);
+  }
+};
+
+/// Sender: "attach this stream". The reply is an Answer, a Detached or a Reset.
+struct Offer {
+  static constexpr int kType = 16;
+
+  Binding binding;
+  std::string_view name;
+  bool durable = false;
+  Credentials credentials;
+
+  static void fields(auto& self, auto& codec) { codec(self.binding, self.name, self.durable, self.credentials); }
+};
+
+/// Receiver: "attached, and this is where I stand".
+struct Answer {
+  static constexpr int kType = 17;
+
+  Binding binding;
+  Credentials credentials;
+  bool seekable = false;
+  Cursor committed;
+  Cursor handed_over;  // The application may yet commit up to here, so the sender goes on from here.
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.binding, self.credentials, self.seekable, self.committed, self.handed_over);
+  }
+};
+
+/// Sender: its heartbeat. The reply is a Status, a Detached or a Reset.
+struct Progress {
+  static constexpr int kType = 18;
+
+  Binding binding;
+  uint64_t receiver_epoch = 0;
+  Cursor acknowledged;
+  bool hears_receiver = false;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.binding, self.receiver_epoch, self.acknowledged, self.hears_receiver);
+  }
+};
+
+/// Which messages the receiver has room for.
+struct Credit {
+  uint64_t posted_below = 0;    // Those numbered below this,
+  uint64_t messages_below = 0;  // and those numbered below this
+  uint64_t starting_below = 0;  // that also start below this offset.
+
+  bool covers(uint64_t message, uint64_t offset) const {
+    return message < messages_below && (message < posted_below || offset < starting_below);
+  }
+  static void fields(auto& self, auto& codec) { codec(self.posted_below, self.messages_below, self.starting_below); }
+};
+
+struct Status {
+  static constexpr int kType = 19;
+
+  Binding binding;
+  Cursor committed;
+  Credit credit;
+  bool finished = false;
+
+  static void fields(auto& self, auto& codec) { codec(self.binding, self.committed, self.credit, self.finished); }
+};
+
+/// Receiver: "no stream is attached under this binding".
+struct Detached {
+  static constexpr int kType = 20;
+
+  Binding binding;
+  uint64_t sender_epoch = 0;  // The latest issued, if the stream is open here.
+
+  static void fields(auto& self, auto& codec) { codec(self.binding, self.sender_epoch); }
+};
+
+/// Either end: "the stream has failed".
+struct Reset {
+  static constexpr int kType = 21;
+  static constexpr size_t kMaxReason = 200;
+
+  Binding binding;
+  uint8_t code = 0;
+  std::string_view reason;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.binding, self.code, self.reason);
+    // A later release may have more codes.
+    if constexpr (!std::is_const_v<std::remove_reference_t<decltype(self)>>) {
+      if (self.code == 0 || self.code > static_cast<uint8_t>(ErrorCode::message_too_large)) {
+        self.code = static_cast<uint8_t>(ErrorCode::aborted);
+      }
+    }
+  }
+};
+
+}  // namespace taketurns

@@ -1,0 +1,149 @@
+// What lets the wire grow, and what it costs.
+#include "protocol/frames.h"
+#include "protocol/handshake.h"
+#include "protocol/two_machines.h"
+
+namespace taketurns {
+namespace {
+
+using testing::HasSubstr;
+
+struct FutureFrame {
+  static constexpr int kType = 900;
+  std::string_view text = "unknown";
+  static void fields(auto& self, auto& codec) { codec(self.text); }
+};
+
+struct LongerWindow {
+  static constexpr int kType = Window::kType;
+  uint32_t units = 7;
+  uint64_t added = UINT64_MAX;
+  static void fields(auto& self, auto& codec) { codec(self.units, self.added); }
+};
+
+TEST(Frames, UnknownTypesFieldsAndCodesAreSkipped) {
+  FrameWriter frames;
+  frames.add(FutureFrame{});
+  frames.add(LongerWindow{});
+  frames.add(Padding{200});
+  frames.add(Reset{{40'000, 1}, 250, "why"});
+  Decoder input(frames.bytes());
+  Frame frame;
+  ASSERT_TRUE(read_tlv(input, frame));
+  EXPECT_EQ(std::get<Window>(frame).units, 7);
+  ASSERT_TRUE(read_tlv(input, frame));
+  EXPECT_EQ(std::get<Reset>(frame).binding.slot, 40'000);
+  EXPECT_EQ(std::get<Reset>(frame).code, static_cast<uint8_t>(ErrorCode::aborted));
+  EXPECT_FALSE(read_tlv(input, frame));
+}
+
+TEST(Frames, TheLargestAckFitsAControlPacket) {
+  Ack ack{.next = UINT64_MAX, .run_count = Ack::kMaxRuns, .timing_count = Ack::kMaxTimings};
+  ack.runs.fill(UINT32_MAX);
+  ack.timings.fill({UINT32_MAX, UINT32_MAX});
+  EXPECT_TRUE(FrameWriter().add(ack));
+}
+
+class Wire : public testing::Test, protected TwoMachines {
+ protected:
+  static uint8_t kind_of(const sim::Datagram& packet) { return static_cast<uint8_t>(packet.bytes[0]); }
+
+  /// Sends a greeting on as a holder of the key would have written it, with these bytes before its tag.
+  void send_tagged(const sim::Datagram& envelope, std::vector<std::byte> bytes) {
+    const std::string_view purpose = "taketurns greeting";
+    const Secret key = crypto->authenticate(Key{{std::byte{1}}}.bytes, std::as_bytes(std::span(purpose)));
+    const Secret tag = crypto->authenticate(key, bytes);
+    bytes.insert(bytes.end(), tag.begin(), tag.begin() + sizeof(Nonce));
+    bed.inject(envelope, bytes);
+  }
+  static std::vector<std::byte> body_of(const sim::Datagram& greeting) {
+    return {greeting.bytes.begin(), greeting.bytes.end() - sizeof(Nonce)};
+  }
+
+  const std::unique_ptr<Crypto> crypto = sim::make_seeded_crypto(Random(2));
+};
+
+TEST_F(Wire, ListenerRefusesAnotherVersionInNoMoreBytesThanItGot) {
+  std::vector<GreetingHeader> replies;
+  bed.filter = [&](const sim::Datagram& packet) {
+    EXPECT_LE(packet.bytes.size(), sizeof(GreetingHeader) + sizeof(Nonce));
+    replies.push_back(read_header<GreetingHeader>(packet.bytes));
+    return false;
+  };
+  const GreetingHeader hello{.kind = kind::kHello, .version = 9, .dialler_nonce = {std::byte{5}}};
+  send_tagged({a.host.id(), b.host.id(), 7000, 7000}, {bytes_of(hello).begin(), bytes_of(hello).end()});
+  bed.run_for(10ms);
+  ASSERT_EQ(replies.size(), 1);
+  EXPECT_EQ(replies[0].kind, kind::kVersionRefusal);
+  EXPECT_EQ(replies[0].version, kWireVersion);
+  EXPECT_EQ(replies[0].dialler_nonce, hello.dialler_nonce);
+}
+
+class OtherVersion : public Wire, public testing::WithParamInterface<uint8_t> {};
+
+// A listener of version 1 challenges Hellos of its own version and ignores the rest. A later one refuses them.
+TEST_P(OtherVersion, IsNamedInTheSendersError) {
+  bed.filter = [&](const sim::Datagram& packet) {
+    auto reply = read_header<GreetingHeader>(packet.bytes);
+    if (GetParam() == 1 && (reply.version != 1 || packet.bytes.size() != 70)) return false;
+    reply.kind = GetParam() == 1 ? kind::kChallenge : kind::kVersionRefusal;
+    reply.version = GetParam();
+    send_tagged({packet.to, packet.from, packet.to_port, packet.from_port},
+                {bytes_of(reply).begin(), bytes_of(reply).end()});
+    return false;
+  };
+  const SendStream& sender = a.open_sender(b);
+  bed.run_for(1s);
+  ASSERT_EQ(failure_of(sender), ErrorCode::incompatible);
+  EXPECT_THAT(sender.status().error->what(), HasSubstr("wire version " + std::to_string(GetParam())));
+}
+
+INSTANTIATE_TEST_SUITE_P(Versions, OtherVersion, testing::Values(1, 3));
+
+TEST_F(Wire, WelcomeGrantsOnlyKnownFeaturesAndSkipsUnknownOptions) {
+  std::optional<uint64_t> granted;
+  bed.filter = [&](const sim::Datagram& packet) {
+    if (kind_of(packet) == kind::kWelcome)
+      granted = read_header<uint64_t>(packet.bytes.subspan(sizeof(GreetingHeader)));
+    if (kind_of(packet) != kind::kHello) return true;
+    std::vector<std::byte> hello = body_of(packet);
+    TlvWriter options;
+    options.add(FutureFrame{});
+    std::ranges::copy(options.bytes(), std::fill_n(hello.begin() + sizeof(GreetingHeader), 8, std::byte{0xff}));
+    send_tagged(packet, hello);
+    return false;
+  };
+  const Sink& sink = b.open_sink();
+  send_all(a.open_sender(b));
+  bed.run_for(50ms);
+  EXPECT_EQ(granted, kFeatures);
+  EXPECT_THAT(sink.messages, testing::IsEmpty()) << "the ends saw different Hellos, so their keys must differ";
+}
+
+TEST_F(Wire, HeadersAndAcksCostAtMostSixPercent) {
+  const std::vector<std::byte> message(20'000'000);
+  size_t on_wire = 0;
+  bed.filter = [&](const sim::Datagram& packet) { return (on_wire += packet.bytes.size() + 28) > 0; };
+  const Sink& sink = b.open_sink();
+  a.open_sender(b).send({message});
+  ASSERT_NE(bed.run_until([&] { return !sink.messages.empty(); }), kForever);
+  EXPECT_LE(1 - static_cast<double>(message.size()) / static_cast<double>(on_wire), 0.06);
+}
+
+TEST_F(Wire, HeartbeatsOfManyStreamsSharePackets) {
+  constexpr int kStreams = 1000;
+  for (int stream = 0; stream < kStreams; ++stream) {
+    b.open_sink({}, std::to_string(stream));
+    a.open_sender(b, {}, std::to_string(stream));
+    bed.run_for(300us);
+  }
+  bed.run_for(1s);
+  int requests = 0;
+  bed.filter = [&](const sim::Datagram& packet) { return (requests += kind_of(packet) == kind::kRequest) >= 0; };
+  bed.run_for(1s);
+  EXPECT_LT(requests, 5 * kStreams / 15);
+  for (const StreamStatus& status : a.transport->statistics().senders) EXPECT_EQ(status.state, StreamState::flowing);
+}
+
+}  // namespace
+}  // namespace taketurns
