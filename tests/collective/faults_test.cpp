@@ -162,7 +162,7 @@ class Faults : public testing::TestWithParam<std::tuple<int, size_t>> {
 };
 
 TEST_P(Faults, EveryRankNamesADeadOne) {
-  job.all_reduce_except(-1, count);
+  job.all_reduce_except(culprit, count);  // Its first message may be all that some ranks need.
   job.hosts[culprit].kill();
   job.pass(kTimeout);
   job.expect_others_name(culprit);
