@@ -1,5 +1,4 @@
-// The two sides of a transfer run in separate processes, as they do in use. In one they would slow each other, since
-// intel-ipsec-mb writes to a global variable for every packet.
+// The two sides of a transfer run in separate processes, as they do in use.
 #pragma once
 
 #include <sys/mman.h>

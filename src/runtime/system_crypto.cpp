@@ -3,31 +3,16 @@
 #include <isa-l/crc64.h>
 #include <sys/random.h>
 
-#include "runtime/ciphers.h"
 #include "runtime/descriptor.h"
 #include "runtime/libgcrypt.h"
+#include "runtime/ocb_cipher.h"
 
 namespace taketurns {
 namespace {
 
 class SystemCrypto final : public Crypto {
  public:
-  std::unique_ptr<Cipher> make_cipher(const Secret& key) override {
-#ifdef __x86_64__
-    return make_ipsec_mb_cipher(key);
-#else
-    return make_portable_gcm_cipher(key);
-#endif
-  }
-
-  std::unique_ptr<Cipher> make_bulk_cipher(const Secret& key) override { return make_ocb_cipher(key); }
-  // OCB costs more to start and less for each byte, by far so where GCM has no AVX-512 to work with.
-  size_t least_bulk_payload() const override {
-#ifdef __x86_64__
-    if (__builtin_cpu_supports("avx512f")) return 4096;
-#endif
-    return 768;
-  }
+  std::unique_ptr<Cipher> make_cipher(const Secret& key) override { return make_ocb_cipher(key); }
 
   Secret authenticate(const Secret& key, ByteSpan message) override {
     start_libgcrypt();

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 #include <openssl/evp.h>
 
-#include "runtime/ciphers.h"
+#include "runtime/ocb_cipher.h"
 #include "runtime/system_crypto.h"
 #include "taketurns/key.h"
 #include "test_bytes.h"
@@ -9,11 +9,7 @@
 namespace taketurns {
 namespace {
 
-using MakeCipher = std::unique_ptr<Cipher> (*)(const Secret&);
-std::unique_ptr<Cipher> make_system_cipher(const Secret& key) { return make_system_crypto()->make_cipher(key); }
-std::unique_ptr<Cipher> make_system_bulk_cipher(const Secret& key) {
-  return make_system_crypto()->make_bulk_cipher(key);
-}
+std::unique_ptr<Cipher> make_cipher(const Secret& key) { return make_system_crypto()->make_cipher(key); }
 
 ByteVector sealed_by(Cipher& cipher, uint64_t nonce, ByteSpan header, ByteSpan plain) {
   ByteVector sealed(plain.size() + kTagSize);
@@ -21,22 +17,8 @@ ByteVector sealed_by(Cipher& cipher, uint64_t nonce, ByteSpan header, ByteSpan p
   return sealed;
 }
 
-constexpr std::array kNames = {"System", "Portable", "Ocb"};
-class CipherTest : public testing::TestWithParam<MakeCipher> {};
-INSTANTIATE_TEST_SUITE_P(Libraries, CipherTest,
-                         testing::Values(make_system_cipher, make_portable_gcm_cipher, make_system_bulk_cipher),
-                         [](const auto& choice) { return kNames[choice.index]; });
-
-// Test case 2 of the GCM specification.
-TEST(Gcm, GivesThePublishedAnswer) {
-  const Key expected = Key::from_text("0388dace60b6a392f328c2b971b2fe78ab6e47d42cec13bdf53a67b21257bddf");
-  for (const MakeCipher make : {make_system_cipher, make_portable_gcm_cipher}) {
-    EXPECT_EQ(sealed_by(*make(Secret{}), 0, {}, ByteVector(16)), to_vector(expected.bytes));
-  }
-}
-
-TEST_P(CipherTest, WorksInPlace) {
-  const auto cipher = GetParam()(Key::generate().bytes);
+TEST(Cipher, WorksInPlace) {
+  const auto cipher = make_cipher(Key::generate().bytes);
   const ByteVector header = random_bytes(13);
   const ByteVector plain = random_bytes(1431);
   ByteVector packet = plain;
@@ -48,8 +30,8 @@ TEST_P(CipherTest, WorksInPlace) {
   EXPECT_EQ(packet, plain);
 }
 
-TEST_P(CipherTest, RefusesAnyChangeAndThenStillWorks) {
-  const auto cipher = GetParam()(Key::generate().bytes);
+TEST(Cipher, RefusesAnyChangeAndThenStillWorks) {
+  const auto cipher = make_cipher(Key::generate().bytes);
   ByteVector header = random_bytes(13);
   ByteVector sealed = sealed_by(*cipher, 7, header, random_bytes(40));
   ByteVector out(40);
@@ -64,24 +46,23 @@ TEST_P(CipherTest, RefusesAnyChangeAndThenStillWorks) {
     EXPECT_FALSE(cipher->open(7, header, std::span(sealed).first(length), out.data()));
   }
   EXPECT_FALSE(cipher->open(7 + (uint64_t{1} << 63), header, sealed, out.data()));
-  EXPECT_FALSE(GetParam()(Key::generate().bytes)->open(7, header, sealed, out.data()));
+  EXPECT_FALSE(make_cipher(Key::generate().bytes)->open(7, header, sealed, out.data()));
   EXPECT_TRUE(cipher->open(7, header, sealed, out.data()));
 }
 
-TEST_P(CipherTest, ChecksAHeaderWithNoPayloadAndNoBuffer) {
-  const auto cipher = GetParam()(Key::generate().bytes);
+TEST(Cipher, ChecksAHeaderWithNoPayloadAndNoBuffer) {
+  const auto cipher = make_cipher(Key::generate().bytes);
   const ByteVector header = random_bytes(30);
   const ByteVector sealed = sealed_by(*cipher, 1, header, {});
   EXPECT_TRUE(cipher->open(1, header, sealed, nullptr));
   EXPECT_FALSE(cipher->open(2, header, sealed, nullptr));
 }
 
-ByteVector sealed_by_openssl(const EVP_CIPHER* kind, const Secret& key, uint64_t nonce, ByteSpan header,
-                             ByteSpan plain) {
+ByteVector sealed_by_openssl(const Secret& key, uint64_t nonce, ByteSpan header, ByteSpan plain) {
   const std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> context(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free);
   ByteVector sealed(plain.size() + kTagSize);
   int written = 0;
-  EVP_EncryptInit(context.get(), kind, octets(key.data()), iv_of(nonce).data());
+  EVP_EncryptInit(context.get(), EVP_aes_128_ocb(), octets(key.data()), iv_of(nonce).data());
   EVP_EncryptUpdate(context.get(), nullptr, &written, octets(header.data()), static_cast<int>(header.size()));
   EVP_EncryptUpdate(context.get(), octets(sealed.data()), &written, octets(plain.data()),
                     static_cast<int>(plain.size()));
@@ -90,17 +71,16 @@ ByteVector sealed_by_openssl(const EVP_CIPHER* kind, const Secret& key, uint64_t
   return sealed;
 }
 
-TEST_P(CipherTest, AgreesWithOpenSslAtEverySize) {
-  const EVP_CIPHER* kind = GetParam() == make_system_bulk_cipher ? EVP_aes_128_ocb() : EVP_aes_128_gcm();
+TEST(Cipher, AgreesWithOpenSslAtEverySize) {
   const Secret key = Key::generate().bytes;
-  const auto cipher = GetParam()(key);
+  const auto cipher = make_cipher(key);
   const ByteVector source = random_bytes(kMaxBatchBytes);
   for (size_t size = 0; size < source.size(); size += size < 2000 ? 1 : 997) {
     const ByteSpan plain = std::span(source).last(size);
     const ByteSpan header = std::span(source).first(size % 301);
     const uint64_t nonce = size * 0x9e37'79b9'7f4a'7c15;
     const ByteVector sealed = sealed_by(*cipher, nonce, header, plain);
-    ASSERT_EQ(sealed, sealed_by_openssl(kind, key, nonce, header, plain)) << size;
+    ASSERT_EQ(sealed, sealed_by_openssl(key, nonce, header, plain)) << size;
     ByteVector out(size + 64, std::byte{0x55});
     ASSERT_TRUE(cipher->open(nonce, header, sealed, out.data())) << size;
     ByteVector expected = to_vector(plain);

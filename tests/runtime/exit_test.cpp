@@ -19,7 +19,7 @@ struct Ends {
 };
 Ends* ends = nullptr;
 
-// It takes a handshake and both ciphers.
+// It takes a handshake and the cipher.
 void send_a_last_message() {
   const ByteVector message = random_bytes(100'000);
   Receiver receiver = ends->right.open_receiver("last");

@@ -1,4 +1,3 @@
-// The libraries' ciphers. Each takes the first half of the secret for its key.
 #pragma once
 
 #include <endian.h>
@@ -11,13 +10,8 @@
 
 namespace taketurns {
 
-/// AES-128-OCB.
+/// AES-128-OCB, with the first half of the secret for its key.
 std::unique_ptr<Cipher> make_ocb_cipher(const Secret& key);
-/// AES-128-GCM from two libraries, which give the same bytes.
-std::unique_ptr<Cipher> make_portable_gcm_cipher(const Secret& key);
-#ifdef __x86_64__
-std::unique_ptr<Cipher> make_ipsec_mb_cipher(const Secret& key);
-#endif
 
 /// Four zero bytes, then the nonce with its high byte first.
 inline std::array<uint8_t, 12> iv_of(uint64_t nonce) {
