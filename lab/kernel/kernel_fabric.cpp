@@ -54,6 +54,7 @@ void refuse_what_tbf_cannot_play(const Scenario& scenario) {
   for (const Event& event : scenario.events) {
     const Impairment& fault = event.impairment;
     if (fault.corrupt + fault.duplicate + fault.reorder > 0) refuse("random corruption, duplicates or reordering");
+    if (fault.delay > kLongestDelay) refuse("a delay of more than " + to_string(kLongestDelay));
   }
 }
 
@@ -96,7 +97,7 @@ KernelFabric::KernelFabric(const Scenario& scenario, double slow)
   for (LinkId link = 0; link < scenario.links.size(); ++link) {
     const Node from = scenario.links[link].from;
     const bool is_tcp_nic = from.is_worker && is_tcp(scenario.jobs[scenario.workers[from.id].job].policy);
-    const Bytes batch = is_tcp_nic ? batch_at(scenario.nic, scenario) : kLargestBatch * 2;
+    const Bytes batch = is_tcp_nic ? batch_at(scenario.links[link].rate, scenario) : kLargestBatch * 2;
     commands[index_of(from)] += fmt::format(
         "link set link{0} addrgenmode none\n"
         "link set link{0} address {1} mtu {2} gso_max_segs {4} up\n"

@@ -35,7 +35,6 @@ double CpuDemand::total() const {
 }
 
 CpuDemand cpu_demand(const Scenario& scenario) {
-  const double per_batch = std::clamp(scenario.nic * kBatchTime / scenario.mtu, 2.0, 44.0);
   const std::vector<Rate> offered = offered_load(scenario).links;
   CpuDemand demand{std::vector<double>(scenario.workers.size()), {}};
   for (LinkId id = 0; id < scenario.links.size(); ++id) {
@@ -47,6 +46,7 @@ CpuDemand cpu_demand(const Scenario& scenario) {
       demand.ports.push_back(packets * kTrunkPortPerPacket + bundles * kTrunkPortPerBundle);
       continue;
     }
+    const double per_batch = std::clamp(link.rate * kBatchTime / scenario.mtu, 2.0, 44.0);
     demand.ports.push_back(packets * (kEdgePortPerPacket + kEdgePortPerBatch / per_batch));
     demand.workers[(link.from.is_worker ? link.from : link.to).id] +=
         packets * (kWorkerPerPacket + kWorkerPerBatch / per_batch);

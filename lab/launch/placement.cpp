@@ -65,7 +65,7 @@ std::map<std::pair<size_t, size_t>, double> crossing_work(const Scenario& scenar
   std::map<std::pair<size_t, size_t>, double> work;
   for (const Job& job : scenario.jobs) {
     for (const Flow& flow : job.flows) {
-      const Rate rate = std::min(offered[flow.route.front()], scenario.nic) * flow.part;
+      const Rate rate = std::min(offered[flow.route.front()], scenario.links[flow.route.front()].rate) * flow.part;
       const double packets = rate.bytes_per_second() / static_cast<double>(scenario.mtu.count());
       for (size_t hop = 1; hop < flow.route.size(); ++hop) {
         const LinkId from = flow.route[hop - 1];

@@ -43,9 +43,6 @@ SoftwareFabric::SoftwareFabric(const Scenario& scenario, const Placement& placem
       tallies_(parts_.size()),
       link_samples_(scenario.trunk_count() * (scenario.duration / link_sample_interval(scenario))) {
   scenario.refuse_policies({LabPolicy::tcp_cubic, LabPolicy::tcp_reno, LabPolicy::tcp_bbr});
-  if (scenario.routing == Routing::ecmp) {
-    throw Error(ErrorCode::invalid_argument, "the software fabric cannot play ECMP; use --fabric kernel");
-  }
   const HostIndex host = cluster != nullptr ? cluster->index : 0;
   if (const auto plan = is_crowded ? plan_cores(scenario, placement, host, allowed_cores()) : std::nullopt) {
     cores_.emplace(scenario, placement, host, *plan, slow);
@@ -68,7 +65,6 @@ SoftwareFabric::SoftwareFabric(const Scenario& scenario, const Placement& placem
 std::unique_ptr<WorkerLoop> SoftwareFabric::open(WorkerId worker, EndpointOptions options) {
   if (cores_) cores_->bind_worker(worker);
   options.listen = worker_address(worker, reservation_.address().port);
-  options.settings.paths = 1;  // The switches carry no other port.
   return std::make_unique<UdpWorkerLoop>(options);
 }
 

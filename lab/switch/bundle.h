@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "protocol/platform.h"
-#include "scenario/scenario.h"
+#include "switch/packet.h"
 
 namespace taketurns {
 
@@ -23,11 +23,10 @@ struct BundleHeader {
 /// Precedes each packet.
 struct Frame {
   Duration arrival{};  ///< When the packet reaches the far end of the link that it is on.
-  WorkerId source = 0;
-  WorkerId target = 0;
+  Headers headers;
   uint16_t size = 0;
-  uint16_t hop = 0;
-  uint32_t more = 0;
+  uint16_t hop : 15 = 0;
+  uint16_t more : 1 = 0;
 };
 
 inline constexpr size_t kLargestBundledPacket = kMaxBatchBytes - sizeof(BundleHeader) - sizeof(Frame);

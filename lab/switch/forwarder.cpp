@@ -8,6 +8,7 @@ namespace {
 /// The longest that a packet waits for the rest of its batch, which may have been dropped, as a part of the buffer.
 constexpr int kGatheringsPerBuffer = 10;
 constexpr size_t kDeliveriesAtOnce = 16;
+constexpr uint8_t kMaxDscp = 63;
 
 }  // namespace
 
@@ -31,14 +32,14 @@ Forwarder::Forwarder(const Scenario& scenario, const ForwarderOptions& options, 
   }
 }
 
-void Forwarder::from_worker(WorkerId source, WorkerId target, ByteSpan datagrams, size_t stride, Time arrived) {
-  Path* path = find_path(source, target);
+void Forwarder::from_worker(const Headers& headers, ByteSpan datagrams, size_t stride, Time arrived) {
+  Path* path = find_path(headers);
   if (!enters_here(path, 0, stride)) return;
   while (!datagrams.empty()) {
     const ByteSpan datagram = datagrams.first(std::min(stride, datagrams.size()));
     datagrams = datagrams.subspan(datagram.size());
     // A worker's own link carries no one else's packets, so there are none to merge with.
-    cross_link(*path, pool_.copy_of(datagram, 0, !datagrams.empty()), arrived);
+    cross_link(*path, pool_.copy_of(datagram, headers.ports, 0, !datagrams.empty()), arrived);
   }
 }
 
@@ -49,16 +50,16 @@ std::optional<BundleHeader> Forwarder::from_switch(ByteSpan bundle, std::optiona
   if (!header || header->run != options_.run || !is_plausible(header->age)) return std::nullopt;
   const Time base = arrived.value_or(header->sent) - header->age;
   Path* path = nullptr;
+  Headers headers;
   while (const auto frame = reader.read<Frame>()) {
     const auto bytes = reader.read_bytes(frame->size);
     if (!bytes || !is_plausible(frame->arrival)) break;
-    if (path == nullptr || path->source != frame->source || path->target != frame->target) {
-      path = find_path(frame->source, frame->target);
-    }
+    if (path == nullptr || headers != frame->headers) path = find_path(headers = frame->headers);
     if (!enters_here(path, frame->hop, frame->size)) continue;
     // Bundles take unequal times to get here, which must not reorder a path's packets.
     path->last_entry = std::max(path->last_entry, base + frame->arrival);
-    on_links_.push({path->last_entry, order_++, path, pool_.copy_of(*bytes, frame->hop, frame->more != 0)});
+    on_links_.push(
+        {path->last_entry, order_++, path, pool_.copy_of(*bytes, headers.ports, frame->hop, frame->more != 0)});
   }
   return header;
 }
@@ -83,15 +84,22 @@ Time Forwarder::poll(Time now) {
   return std::min({next_bundle, next_stale, next_sample_, first_of(on_links_), first_of(arriving_)});
 }
 
-Forwarder::Path* Forwarder::find_path(WorkerId source, WorkerId target) {
-  const uint64_t key = uint64_t{source} << 32 | target;
-  if (const auto known = paths_.find(key); known != paths_.end()) return &known->second;
+Forwarder::Path* Forwarder::find_path(const Headers& headers) {
+  const auto& [source, target, ports, dscp] = headers;
   const auto& workers = scenario_.workers;
   const bool has_route =
       std::max(source, target) < workers.size() && source != target && workers[source].job == workers[target].job;
-  if (!has_route) return nullptr;
-  Path& path = paths_[key] = {.source = source, .target = target};
-  for (const LinkId link : scenario_.route_or_bypass(source, target)) {
+  if (!has_route || std::max(ports.source, ports.target) >= kPortSlots || dscp > kMaxDscp) return nullptr;
+  const uint64_t pair = source * workers.size() + target;
+  Path*& known = paths_by_headers_[((pair * kPortSlots + ports.source) * kPortSlots + ports.target) << 8 | dscp];
+  if (known != nullptr) return known;
+  const Route route = scenario_.routing == Routing::ecmp
+                          ? scenario_.hashed_route(source, target, ports.source, ports.target)
+                          : scenario_.route_or_bypass(source, target);
+  const auto [entry, is_new] = paths_.try_emplace({route, dscp}, Path{source, target, dscp});
+  Path& path = *(known = &entry->second);
+  if (!is_new) return known;
+  for (const LinkId link : route) {
     if (const PartId owner = options_.owners[link]; owner == options_.part) {
       path.hops.push_back({&ports_.at(link), nullptr});
     } else {
@@ -128,11 +136,11 @@ void Forwarder::sample_links(Time now) {
 void Forwarder::cross_link(Path& path, Packet* packet, Time now) {
   now = std::max(now, earliest_);
   const Hop& hop = path.hops[packet->hop++];
-  const Passage passage = hop.port->offer(now, packet->size);
+  const Passage passage = hop.port->offer(now, packet->size, path.dscp);
   if (passage.copies == 0) return pool_.release(packet);
   if (passage.corrupted) hop.port->corrupt(packet->bytes());
   if (passage.reordered) packet->more = false;
-  if (passage.copies > 1) leave_link(path, pool_.copy_of(packet->bytes(), packet->hop, false), passage);
+  if (passage.copies > 1) leave_link(path, pool_.copy_of(packet->bytes(), packet->ports, packet->hop, false), passage);
   leave_link(path, packet, passage);
 }
 
@@ -145,7 +153,7 @@ void Forwarder::leave_link(Path& path, Packet* packet, const Passage& passage) {
 
 void Forwarder::gather(Path& path, Packet* packet, Time arrival) {
   Train& train = path.gathering;
-  if (train.count > 0 && packet->size > train.first->size) close_train(path);
+  if (train.count > 0 && (packet->size > train.first->size || packet->ports != train.first->ports)) close_train(path);
   if (train.count++ == 0) {
     train.first = packet;
     train.number = ++order_;
@@ -186,8 +194,8 @@ void Forwarder::deliver_due(Time now) {
         pieces_.push_back({packet->bytes().data(), packet->size});
       }
       const auto datagrams = std::span(pieces_).subspan(first);
-      deliveries_.push_back({train.path->source, train.path->target, datagrams, datagrams.front().iov_len, train.due,
-                             static_cast<int>(train.path->hops.size()) - 1});
+      deliveries_.push_back({train.path->source, train.path->target, train.packet->ports, datagrams,
+                             datagrams.front().iov_len, train.due, static_cast<int>(train.path->hops.size()) - 1});
     }
     outlet_.deliver(deliveries_);
     deliveries_.clear();
@@ -202,7 +210,11 @@ void Forwarder::relay(Path& path, Packet* packet, Time arrival) {
   if (trunk.bundle.empty()) trunk.base = trunk.due = arrival;
   if (!std::exchange(trunk.is_listed, true)) unsent_.push_back(&trunk);
   trunk.due = std::min(trunk.due, arrival);
-  trunk.bundle.add({arrival - trunk.base, path.source, path.target, packet->size, packet->hop, packet->more},
+  trunk.bundle.add({arrival - trunk.base,
+                    {path.source, path.target, packet->ports, path.dscp},
+                    packet->size,
+                    packet->hop,
+                    packet->more},
                    packet->bytes());
   pool_.release(packet);
 }

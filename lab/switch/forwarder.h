@@ -7,6 +7,7 @@
 #include <sys/uio.h>
 
 #include <deque>
+#include <map>
 #include <queue>
 #include <unordered_map>
 #include <vector>
@@ -35,6 +36,7 @@ struct ForwarderOptions {
 struct Delivery {
   WorkerId source = 0;
   WorkerId target = 0;
+  PortPair ports;
   std::span<const iovec> datagrams;
   size_t stride = 0;
   Time due;
@@ -60,7 +62,7 @@ class Forwarder {
   /// Moves the clock on. Call it before each round of input.
   void set_time(Time now);
   /// Takes in a worker's batch. What is oversized, or has no route from here, is dropped.
-  void from_worker(WorkerId source, WorkerId target, ByteSpan datagrams, size_t stride, Time arrived);
+  void from_worker(const Headers& headers, ByteSpan datagrams, size_t stride, Time arrived);
   /// Returns the bundle's header, if it is one of this run's. With no time of arrival, its sender shares this clock.
   std::optional<BundleHeader> from_switch(ByteSpan bundle, std::optional<Time> arrived);
   /// Sends what is due, and returns when more will be.
@@ -89,9 +91,12 @@ class Forwarder {
     Time due;
     uint64_t number = 0;
   };
+  /// The packets of one pair of workers that take the same links and queues, whatever their ports. They keep their
+  /// order.
   struct Path {
     WorkerId source;
     WorkerId target;
+    uint8_t dscp;
     std::vector<Hop> hops;
     Train gathering;
     Time last_entry = Time::min();
@@ -107,7 +112,7 @@ class Forwarder {
   };
   using Timeline = std::priority_queue<Timed, std::vector<Timed>, std::greater<>>;
 
-  Path* find_path(WorkerId source, WorkerId target);
+  Path* find_path(const Headers& headers);
   bool enters_here(const Path* path, size_t hop, size_t size) const;
   void sample_links(Time now);
   void cross_link(Path& path, Packet* packet, Time now);
@@ -126,7 +131,8 @@ class Forwarder {
   size_t largest_;
   PacketPool pool_;
   std::unordered_map<LinkId, Port> ports_;
-  std::unordered_map<uint64_t, Path> paths_;
+  std::map<std::pair<Route, uint8_t>, Path> paths_;  // By route and DSCP.
+  std::unordered_map<uint64_t, Path*> paths_by_headers_;
   std::unordered_map<PartId, Trunk> trunks_;
   std::vector<Trunk*> unsent_;
   std::deque<Change> link_events_;

@@ -10,8 +10,31 @@
 #include <vector>
 
 #include "protocol/platform.h"
+#include "scenario/scenario.h"
 
 namespace taketurns {
+
+/// Stands for one of a worker's UDP ports. See edge_ports.h.
+using PortSlot = uint8_t;
+inline constexpr PortSlot kListeningSlot = 0;
+inline constexpr int kPortSlots = kMaxPaths;
+
+struct PortPair {
+  PortSlot source = kListeningSlot;
+  PortSlot target = kListeningSlot;
+
+  bool operator==(const PortPair&) const = default;
+};
+
+/// What a switch reads in a packet's IP and UDP headers.
+struct Headers {
+  WorkerId source = 0;
+  WorkerId target = 0;
+  PortPair ports;
+  uint8_t dscp = 0;
+
+  bool operator==(const Headers&) const = default;
+};
 
 /// One datagram. Its bytes follow it in memory.
 struct Packet {
@@ -19,6 +42,7 @@ struct Packet {
   uint16_t size = 0;
   uint16_t hop = 0;   ///< How many links of its route it has crossed.
   bool more = false;  ///< Its sender's batch goes on after it.
+  PortPair ports;
 
   std::span<std::byte> bytes() { return {reinterpret_cast<std::byte*>(this + 1), size}; }
 };
@@ -28,11 +52,11 @@ class PacketPool {
  public:
   explicit PacketPool(size_t largest) : slot_size_((sizeof(Packet) + largest + kLine - 1) / kLine * kLine) {}
 
-  Packet* copy_of(ByteSpan bytes, uint16_t hop, bool more) {
+  Packet* copy_of(ByteSpan bytes, PortPair ports, uint16_t hop, bool more) {
     if (free_ == nullptr) grow();
     Packet* packet = free_;
     free_ = packet->next;
-    *packet = {.size = static_cast<uint16_t>(bytes.size()), .hop = hop, .more = more};
+    *packet = {.size = static_cast<uint16_t>(bytes.size()), .hop = hop, .more = more, .ports = ports};
     std::memcpy(packet->bytes().data(), bytes.data(), bytes.size());
     return packet;
   }

@@ -22,13 +22,6 @@ constexpr size_t kSmallestBundleLimit = 16'000;
 constexpr int kTimePerDrift = 10'000;
 constexpr size_t kIpv6UdpHeaderSize = 48;
 
-UdpSocket open_edge() {
-  UdpSocket::Options options;
-  options.device = "lo";
-  options.remember_reply_sources = false;
-  return {Address::ipv4(0, 0), options};
-}
-
 UdpSocket open_trunk(const Address& address) {
   UdpSocket::Options options;
   options.remember_reply_sources = false;
@@ -42,13 +35,17 @@ UdpSocket open_trunk(const Address& address) {
 
 }  // namespace
 
-SwitchSockets::SwitchSockets(const Address& trunk_address) : edge(open_edge()), trunk(open_trunk(trunk_address)) {}
+SwitchSockets::SwitchSockets(const Address& trunk_address)
+    : edge(open_edge_socket()), trunk(open_trunk(trunk_address)) {}
 
 SwitchProcess::SwitchProcess(const Scenario& scenario, const SwitchSetup& setup, SwitchSockets& sockets,
                              SwitchTally& tally)
-    : setup_(setup),
+    : scenario_(scenario),
+      setup_(setup),
       clock_(setup.slow),
       sockets_(sockets),
+      edges_(sockets.edge),
+      slots_(setup.worker_port),
       tally_(tally),
       trunk_count_(scenario.trunk_count()),
       quantum_(std::max(scenario.buffer / kRoundsPerBuffer, from_seconds(to_seconds(kShortestRound) / setup.slow))),
@@ -104,12 +101,19 @@ Time SwitchProcess::serve() {
     });
   }
   if (has_workers_) {
-    batches_read_ += read(sockets_.edge, [this](const ReceivedBatch& batch, Time arrived) {
-      if (batch.from.port != setup_.worker_port) return;
-      forwarder_.from_worker(worker_at(batch.from.host), worker_at(batch.to), batch.datagrams, batch.stride, arrived);
-    });
+    for (const PortSlot slot : edges_.readable()) {
+      batches_read_ +=
+          read(edges_.at(slot), [&](const ReceivedBatch& batch, Time arrived) { take_batch(slot, batch, arrived); });
+    }
   }
   return forwarder_.poll(now());
+}
+
+void SwitchProcess::take_batch(PortSlot target, const ReceivedBatch& batch, Time arrived) {
+  const WorkerId source = worker_at(batch.from.host);
+  if (source >= scenario_.workers.size()) return;
+  forwarder_.from_worker({source, worker_at(batch.to), {slots_.slot_of(source, batch.from.port), target}},
+                         batch.datagrams, batch.stride, arrived);
 }
 
 void SwitchProcess::take_bundle(const Address& from, ByteSpan bundle, Time arrived) {
@@ -124,13 +128,16 @@ void SwitchProcess::take_bundle(const Address& from, ByteSpan bundle, Time arriv
 Time SwitchProcess::now() { return clock_.now(); }
 
 void SwitchProcess::deliver(std::span<const Delivery> deliveries) {
-  outgoing_.clear();
-  for (const auto& [source, target, datagrams, stride, due, switches] : deliveries) {
-    outgoing_.push_back(
-        {worker_address(source, 0).host, worker_address(target, setup_.worker_port), datagrams, stride, switches});
-    tally_.delivered += datagrams.size();
+  for (size_t index = 0; index < deliveries.size(); ++index) {
+    const auto& [source, target, ports, datagrams, stride, due, switches] = deliveries[index];
+    if (const std::optional<uint16_t> port = slots_.port_of(target, ports.target)) {
+      outgoing_.push_back({worker_address(source, 0).host, worker_address(target, *port), datagrams, stride, switches});
+      tally_.delivered += datagrams.size();
+    }
+    if (index + 1 < deliveries.size() && deliveries[index + 1].ports.source == ports.source) continue;
+    edges_.at(ports.source).send_many(outgoing_);
+    outgoing_.clear();
   }
-  sockets_.edge.send_many(outgoing_);
   const Time sent = now();
   for (const Delivery& delivery : deliveries) tally_.lateness.add(sent - delivery.due);
 }
@@ -157,15 +164,16 @@ void SwitchProcess::wait(Time until, bool wake_for_input) {
   if (left <= Duration::zero()) return;
   const timespec timeout{left / std::chrono::seconds(1), (left % std::chrono::seconds(1)).count()};
   if (!wake_for_input) return void(::ppoll(nullptr, 0, &timeout, nullptr));
-  std::array<pollfd, 3> inputs{{{setup_.neighbours.bell(), POLLIN},
+  std::array<pollfd, 4> inputs{{{setup_.neighbours.bell(), POLLIN},
                                 {setup_.trunks.empty() ? -1 : sockets_.trunk.descriptor(), POLLIN},
-                                {has_workers_ ? sockets_.edge.descriptor() : -1, POLLIN}}};
+                                {has_workers_ ? sockets_.edge.descriptor() : -1, POLLIN},
+                                {edges_.others(), POLLIN}}};
   if (setup_.neighbours.listen()) ::ppoll(inputs.data(), inputs.size(), &timeout, nullptr);
   setup_.neighbours.stop_listening(inputs.front().revents != 0);
 }
 
 uint64_t SwitchProcess::overflows() const {
-  return sockets_.edge.overflows() + sockets_.trunk.overflows() + setup_.neighbours.overflows();
+  return edges_.overflows() + sockets_.trunk.overflows() + setup_.neighbours.overflows();
 }
 
 }  // namespace taketurns

@@ -6,6 +6,7 @@
 
 #include "runtime/transport_clock.h"
 #include "runtime/udp_socket.h"
+#include "switch/edge_ports.h"
 #include "switch/forwarder.h"
 #include "switch/lateness.h"
 #include "switch/local_trunks.h"
@@ -20,7 +21,7 @@ struct SwitchSockets {
   /// Throws Error(system).
   explicit SwitchSockets(const Address& trunk_address);
 
-  UdpSocket edge;   ///< For workers. It hears this machine only.
+  UdpSocket edge;   ///< For workers, which dial each other at its port.
   UdpSocket trunk;  ///< For the switch processes that shared memory does not reach.
 };
 
@@ -63,13 +64,17 @@ class SwitchProcess : ForwarderOutlet {
   void record(size_t interval, const LinkSample& sample) override;
 
   size_t read(UdpSocket& socket, const auto& take);
+  void take_batch(PortSlot target, const ReceivedBatch& batch, Time arrived);
   void take_bundle(const Address& from, ByteSpan bundle, Time arrived);
   void wait(Time until, bool wake_for_input);
   uint64_t overflows() const;
 
+  const Scenario& scenario_;
   SwitchSetup setup_;
   TransportClock clock_;
   SwitchSockets& sockets_;
+  EdgeSockets edges_;
+  PortSlots slots_;
   SwitchTally& tally_;
   size_t trunk_count_;
   Duration quantum_;

@@ -45,7 +45,7 @@ class Network : ForwarderOutlet {
   void send(WorkerId source, WorkerId target, size_t count, size_t size = kFull) {
     std::vector<std::byte> batch;
     for (size_t index = 0; index < count; ++index) batch.insert(batch.end(), size, static_cast<std::byte>(sent_++));
-    part(source % 2).from_worker(source, target, batch, size, now_);
+    part(source % 2).from_worker({source, target}, batch, size, now_);
   }
 
   /// The switches wake only every `step`.
@@ -74,7 +74,7 @@ class Network : ForwarderOutlet {
  private:
   Time now() override { return now_; }
   void deliver(std::span<const Delivery> batches) override {
-    for (const auto& [source, target, pieces, stride, due, switches] : batches) {
+    for (const auto& [source, target, ports, pieces, stride, due, switches] : batches) {
       Arrival& delivery = deliveries.emplace_back(Arrival{source, target, {}, due - kOrigin, now_ - kOrigin, switches});
       for (const iovec& piece : pieces) {
         EXPECT_TRUE(piece.iov_len == stride || (&piece == &pieces.back() && piece.iov_len < stride));
@@ -212,7 +212,7 @@ TEST(Forwarder, DropsWhatIsOversizedOrHasNoRoute) {
   network.send(0, 3, 1);
   network.send(0, 0, 1);
   network.send(0, 1'000'000, 1);
-  network.part(1).from_worker(0, 1, std::vector<std::byte>(10), 10, kOrigin);  // Not that switch's worker.
+  network.part(1).from_worker({0, 1}, std::vector<std::byte>(10), 10, kOrigin);  // Not that switch's worker.
   network.run_for(1ms);
   EXPECT_THAT(network.deliveries, IsEmpty());
 }
