@@ -17,6 +17,8 @@ class BurstLearner {
   bool on_queued(Time now, Bytes size);
   /// All that was queued has been delivered. The burst may yet go on.
   void on_drained(Time now);
+  /// Bytes that were queued earlier are being sent again, so the time since on_drained() was no pause of the job's.
+  void on_resumed() { idle_since_.reset(); }
 
   /// The whole size of the present burst, never less than what it has queued. Nothing while that is unknown, or once
   /// the burst has far outgrown the forecast. It can change at any on_queued().

@@ -21,6 +21,7 @@ Outbox::Outbox(Context& context, OutboundFlow& flow, std::string name, const Sen
       flow_(flow),
       urgent_(options.urgent),
       queue_(options.resume_from.value_or(file_.saved().cursor), durable_ ? &context.platform.crypto : nullptr),
+      burst_(context.bursts, flow.burst_part()),
       ask_(context.clock, [this] { ask(); }),
       nudge_(context.clock, [this] { ask(); }) {
   if (context.outboxes.contains(name_)) refuse("a sender of this name is already open");
@@ -219,11 +220,15 @@ bool Outbox::waits_for_credit() { return proven_ && queue_.has_unsent() && !peek
 
 void Outbox::on_queue_changed() {
   if (queue_.contradicts_witness()) diverge(acknowledged());
-  if (!urgent_) {
-    const Bytes change = queue_.unreceived() - std::exchange(reported_backlog_, queue_.unreceived());
-    if (change != Bytes()) context_.bursts.on_backlog_changed(flow_.burst_part(), change, context_.clock.now());
-  }
+  report_to_burst();
   ask_when_waiting();
+}
+
+void Outbox::report_to_burst() {
+  if (urgent_) return;
+  const bool blocked = !proven_ || state_ == StreamState::stalled || (!queue_.has_outstanding() && waits_for_credit());
+  burst_.update({.backlog = queue_.unreceived(), .acknowledged = queue_.take_received(), .blocked = blocked},
+                context_.clock.now());
 }
 
 // The receiver sends news unasked, but only once. An end that is held up by it must not wait for a heartbeat.
@@ -243,6 +248,7 @@ void Outbox::ask_soon() {
 
 void Outbox::ask() {
   nudge_.cancel();
+  report_to_burst();
   const Time now = context_.clock.now();
   const std::optional<Reset> failure = reset_for(binding_);
   if (silenced_ || (is_over() && !failure)) return;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/burst_account.h"
 #include "protocol/send_queue.h"
 #include "protocol/stream_end.h"
 
@@ -54,6 +55,7 @@ class Outbox final : public SendStream, public StreamEnd {
   void align();
   void reconcile();
   void diverge(const Cursor& place);
+  void report_to_burst();
   void ask();
   void ask_soon();
   void ask_when_waiting();
@@ -61,7 +63,7 @@ class Outbox final : public SendStream, public StreamEnd {
   OutboundFlow& flow_;
   const bool urgent_;
   SendQueue queue_;
-  Bytes reported_backlog_;
+  BurstAccount burst_;
   std::optional<Cursor> seek_request_;
 
   Binding binding_;

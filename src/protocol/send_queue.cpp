@@ -10,6 +10,10 @@ Cursor SendQueue::end() const {
   return place;
 }
 
+bool SendQueue::has_outstanding() const {
+  return unreceived_ > (has_unsent() ? Bytes(bytes_from({next_.message, next_.offset})) : Bytes());
+}
+
 void SendQueue::push(Payload payload, bool is_end) {
   const Cursor start = end();
   const auto length = static_cast<uint32_t>(payload.bytes.size());
@@ -56,7 +60,8 @@ void SendQueue::release_before(uint64_t message) {
     const Queued released = messages_.pop_front();
     base_ = released.end;
     losses_in_a_row_ = 0;
-    unreceived_ -= Bytes(released.unreceived);
+    unreceived_ -= Bytes(released.unreceived);  // The commit has overtaken their Ack.
+    received_ += Bytes(released.unreceived);
   }
 }
 
@@ -98,6 +103,7 @@ void SendQueue::on_received(const Fragment& fragment) {
   if (fragment.message - base_.messages >= messages_.size()) return;
   at(fragment.message).unreceived -= fragment.length;
   unreceived_ -= Bytes(fragment.length);
+  received_ += Bytes(fragment.length);
 }
 
 // Neighbours are put together again, since a short piece from the midst of a message would end its batch.

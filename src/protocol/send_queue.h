@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "protocol/loss_recovery.h"
 
 namespace taketurns {
@@ -19,6 +21,10 @@ class SendQueue {
   const Cursor& before(uint64_t message) const { return message == base_.messages ? base_ : at(message - 1).end; }
   /// Payload that the receiving host does not yet have.
   Bytes unreceived() const { return unreceived_; }
+  /// Payload that has reached the receiving host since the last call.
+  Bytes take_received() { return std::exchange(received_, {}); }
+  /// Whether any payload is in flight, or lost and yet to be sent again.
+  bool has_outstanding() const;
   /// Whether the bytes so far contradict the witness.
   bool contradicts_witness() const { return contradicted_; }
 
@@ -75,6 +81,7 @@ class SendQueue {
   Place digested_;
   uint64_t digest_ = 0;
   Bytes unreceived_;
+  Bytes received_;
   Cursor witness_;
   bool contradicted_ = false;
 };

@@ -33,7 +33,7 @@ class TwoBuckets {
 
   /// Queues the first bucket, and delivers none of it for so long.
   bool is_overlapped_after(Duration wait) {
-    tracker.on_backlog_changed(part_, kFirst, now_ += 50ms);
+    tracker.on_queued(part_, kFirst, now_ += 50ms);
     tracker.on_path_alive(now_ += wait);
     return progress().overlapped;
   }
@@ -62,14 +62,13 @@ class TwoBuckets {
   /// Returns how things stood at the start.
   BurstProgress carry(Bytes size) {
     constexpr int kSteps = 50;
-    tracker.on_backlog_changed(part_, size, now_);
+    tracker.on_queued(part_, size, now_);
     const BurstProgress start = progress();
     const Duration wait = random_.up_to(30ms);
     tracker.on_path_alive(now_ += wait / 2);
     tracker.on_path_alive(now_ += wait / 2);
     const Bytes step(size.count() / kSteps);
-    for (int index = 0; index < kSteps; ++index)
-      tracker.on_backlog_changed(part_, Bytes() - step, now_ += step / kLink);
+    for (int index = 0; index < kSteps; ++index) tracker.on_acknowledged(part_, step, now_ += step / kLink);
     return start;
   }
 

@@ -12,11 +12,11 @@ constexpr Rate kGigabit = Rate::bits_per_second(1e9);
 /// Queues `size` and delivers it in steps of 64 KB, at the lower of `path` and the tracker's own ceiling.
 void carry(BurstTracker& tracker, Time& now, Bytes size, Rate path) {
   BurstPart part;
-  tracker.on_backlog_changed(part, size, now);
+  tracker.on_queued(part, size, now);
   while (size > Bytes()) {
     const Bytes step = std::min(size, Bytes(64'000));
     now += step / std::min(path, tracker.rate().ceiling());
-    tracker.on_backlog_changed(part, Bytes() - step, now);
+    tracker.on_acknowledged(part, step, now);
     size -= step;
   }
 }
@@ -26,14 +26,48 @@ TEST(BurstTracker, FollowsADeclaredBurstButNotThroughAnOutage) {
   BurstPart part;
   const Time start;
   tracker.declare(Bytes(1000), start);
-  tracker.on_backlog_changed(part, Bytes(1000), start);
-  tracker.on_backlog_changed(part, Bytes(-250), start + 2ms);
+  tracker.on_queued(part, Bytes(1000), start);
+  tracker.on_acknowledged(part, Bytes(250), start + 2ms);
   EXPECT_EQ(tracker.progress()->fraction(), 0.25);
   EXPECT_EQ(tracker.progress()->age, 2ms);
 
-  tracker.on_backlog_changed(part, Bytes(-750), start + 5s);
+  tracker.on_acknowledged(part, Bytes(750), start + 5s);
   EXPECT_LT(tracker.progress()->age, 50ms);
   EXPECT_EQ(tracker.statistics().completed, 1);
+  EXPECT_EQ(tracker.statistics().last_time, 5s);
+}
+
+TEST(BurstTracker, CountsDiscardedBytesNeitherAsProgressNorTowardTheRate) {
+  BurstTracker tracker(Settings{});
+  BurstPart part;
+  Time now;
+  carry(tracker, now, Bytes(200'000'000), kGigabit);
+  const Rate before = tracker.rate().ceiling();
+  tracker.declare(Bytes(1'000'000'000), now += 1s);
+  tracker.on_queued(part, Bytes(1'000'000'000), now);
+  tracker.on_discarded(part, Bytes(1'000'000'000), now += 20ms);
+  EXPECT_EQ(tracker.rate().ceiling(), before);
+  EXPECT_EQ(tracker.progress()->delivered, Bytes());
+  EXPECT_EQ(part.backlog, Bytes());
+
+  const uint64_t abandoned = tracker.begun();
+  tracker.on_queued(part, Bytes(1000), now += 1s);
+  EXPECT_EQ(tracker.begun(), abandoned + 1);
+}
+
+TEST(BurstTracker, CountsStallsAsTimeLostButNotTheApplicationsPauses) {
+  BurstTracker tracker({.nic_rate = kGigabit});
+  BurstPart part;
+  Time now;
+  tracker.declare(Bytes(25'001'000), now);
+  carry(tracker, now += 1s, Bytes(12'500'000), kGigabit);
+  carry(tracker, now += 1s, Bytes(12'500'000), kGigabit);
+  tracker.on_queued(part, Bytes(1000), now);
+  tracker.on_discarded(part, Bytes(1000), now += 20ms);
+  tracker.on_resumed(part, Bytes(1000), now += 2980ms);
+  tracker.on_acknowledged(part, Bytes(1000), now);
+  EXPECT_NEAR(to_seconds(tracker.statistics().last_time), 4.2, 0.001);
+  EXPECT_NEAR(to_seconds(tracker.statistics().last_time_lost), 3, 0.012);
 }
 
 TEST(BurstTracker, FollowsEachFlowOfABurstAndTheSlowestOfThem) {
@@ -42,22 +76,22 @@ TEST(BurstTracker, FollowsEachFlowOfABurstAndTheSlowestOfThem) {
   BurstPart slow;
   const Time now;
   tracker.declare(Bytes(4000), now);
-  tracker.on_backlog_changed(fast, Bytes(3000), now);
-  tracker.on_backlog_changed(slow, Bytes(1000), now);
-  tracker.on_backlog_changed(fast, Bytes(-1500), now);
-  tracker.on_backlog_changed(slow, Bytes(-100), now);
+  tracker.on_queued(fast, Bytes(3000), now);
+  tracker.on_queued(slow, Bytes(1000), now);
+  tracker.on_acknowledged(fast, Bytes(1500), now);
+  tracker.on_acknowledged(slow, Bytes(100), now);
   EXPECT_EQ(tracker.progress()->fraction(), 0.4);
   EXPECT_EQ(tracker.progress(slow)->size, Bytes(1000));
   EXPECT_EQ(tracker.progress(slow)->fraction(), 0.1);
   EXPECT_EQ(tracker.progress(fast)->fraction(), 0.5);
   EXPECT_EQ(tracker.progress(fast)->slowest, 0.1);
 
-  tracker.on_backlog_changed(slow, Bytes(-900), now);
+  tracker.on_acknowledged(slow, Bytes(900), now);
   EXPECT_EQ(tracker.progress(fast)->slowest, 0.5);
 
-  tracker.on_backlog_changed(fast, Bytes(-1500), now);
+  tracker.on_acknowledged(fast, Bytes(1500), now);
   tracker.declare(Bytes(2000), now);
-  tracker.on_backlog_changed(slow, Bytes(2000), now);
+  tracker.on_queued(slow, Bytes(2000), now);
   EXPECT_EQ(tracker.progress(slow)->size, Bytes(2000));
   EXPECT_EQ(tracker.progress(slow)->fraction(), 0);
 }

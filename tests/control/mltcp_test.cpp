@@ -14,7 +14,7 @@ class MltcpWindow : public testing::Test {
   MltcpWindow() {
     path_.add({now_, kPacket, 5ms, 68s, 10ms, 10ms});
     bursts_.declare(Bytes(1000), now_);
-    bursts_.on_backlog_changed(part_, Bytes(1000), now_);
+    bursts_.on_queued(part_, Bytes(1000), now_);
   }
 
   double packets() { return reno_.allowance(now_).window / kPacket; }
@@ -53,7 +53,7 @@ TEST_F(MltcpWindow, GrowsFasterLateInTheBurst) {
   for (int i = 0; i < 4; ++i) round_trip();
   reno_.on_lost(now_ - 1ms, now_);
   EXPECT_NEAR(round_trip(), 0.25, 0.01);
-  bursts_.on_backlog_changed(part_, Bytes(-800), now_);
+  bursts_.on_acknowledged(part_, Bytes(800), now_);
   EXPECT_NEAR(round_trip(), 1.65, 0.03);
 }
 

@@ -1,0 +1,50 @@
+#include "protocol/burst_account.h"
+
+#include <utility>
+
+namespace taketurns {
+namespace {
+
+// Shorter waits for credit are part of any burst: they are round trips, and the receiver's scheduling.
+constexpr Duration kHoldBackAfter = std::chrono::milliseconds(20);
+// A receiver that is merely late for its own job's burst catches up sooner than this.
+constexpr Duration kBackgroundAfter = std::chrono::seconds(1);
+
+}  // namespace
+
+void BurstAccount::update(const Reading& reading, Time now) {
+  const Bytes change = reading.backlog - (backlog_ - reading.acknowledged);
+  if (backlog_ == Bytes()) backlogged_since_ = now;
+  if (last_blocked_) blocked_for_ += now - *last_blocked_;
+  last_blocked_ = reading.blocked && reading.backlog > Bytes() ? std::optional(now) : std::nullopt;
+
+  if (state_ == State::held_back) {
+    if (tracker_.begun() != held_in_burst_ && now - backlogged_since_ >= kBackgroundAfter) {
+      state_ = State::background;
+    } else if (reading.backlog == Bytes() && reading.acknowledged == Bytes()) {
+      state_ = State::background;  // All was dropped, and the tracker has let go of it already.
+    } else if (!reading.blocked || reading.backlog != backlog_) {
+      state_ = State::active;
+      tracker_.on_resumed(part_, backlog_, now);
+    }
+  }
+  backlog_ = reading.backlog;
+  if (state_ == State::active) report(reading.acknowledged, change, now);
+
+  if (backlog_ == Bytes()) {
+    state_ = State::active;
+    blocked_for_ = {};
+  } else if (state_ == State::active && reading.blocked && blocked_for_ >= kHoldBackAfter) {
+    state_ = State::held_back;
+    held_in_burst_ = tracker_.begun();
+    tracker_.on_discarded(part_, backlog_, now);
+  }
+}
+
+void BurstAccount::report(Bytes acknowledged, Bytes change, Time now) {
+  if (change > Bytes()) tracker_.on_queued(part_, change, now);
+  if (acknowledged > Bytes()) tracker_.on_acknowledged(part_, acknowledged, now);
+  if (change < Bytes()) tracker_.on_discarded(part_, Bytes() - change, now);
+}
+
+}  // namespace taketurns
