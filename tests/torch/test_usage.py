@@ -95,6 +95,46 @@ def test_odd_tensors():
     ranks.run(use_odd_tensors, 2)
 
 
+def rely_on_the_order_of_calls():
+    dist.init_process_group("taketurns")
+    rank = dist.get_rank()
+
+    def strided(value=1.0):
+        return torch.full((64, 64, 16, 16), value).to(memory_format=torch.channels_last)
+
+    def last(tensor):
+        return tensor[(-1,) * tensor.dim()].item()
+
+    for _ in range(10):
+        for fence in (dist.barrier, lambda: dist.barrier(async_op=True).get_future().wait(), sum_of_ranks):
+            work = dist.all_reduce(image := strided(), async_op=True)
+            fence()
+            assert last(image) == 2 and work.is_completed()
+            dist.all_reduce_coalesced(pair := [torch.ones(500_000), torch.ones(500_000)], async_op=True)
+            fence()
+            assert last(pair[1]) == 2
+
+        work = dist.irecv(image := strided(0.0), 1) if rank == 0 else dist.send(image := strided(), 0)
+        dist.barrier()
+        assert last(image) == 1
+
+        # Each call takes the result of the one before, whichever of the two goes through a copy.
+        dist.all_reduce(square := torch.ones(1000, 1000), async_op=True)
+        dist.all_reduce(square.t(), async_op=True)
+        dist.all_reduce(square, async_op=True)
+        dist.all_reduce_coalesced([square, torch.ones(1)], async_op=True)
+        dist.all_gather_into_tensor(both := torch.zeros(2000, 1000), square)
+        assert both.min() == both.max() == 16
+
+    dist.all_reduce(image := strided(), async_op=True)
+    dist.destroy_process_group()
+    assert last(image) == 2
+
+
+def test_results_that_go_through_a_copy_keep_the_order_of_calls():
+    ranks.run(rely_on_the_order_of_calls, 2)
+
+
 def use_settings(folder):
     rank = int(os.environ["RANK"])
 

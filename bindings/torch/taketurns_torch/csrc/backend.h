@@ -6,7 +6,7 @@
 
 #include <mutex>
 
-#include "work.h"
+#include "backlog.h"
 
 namespace taketurns::pytorch {
 
@@ -69,6 +69,7 @@ class Backend final : public c10d::Backend {
   std::shared_ptr<GroupEndpoint> endpoint_;
   std::unique_ptr<Group> group_;
   c10::intrusive_ptr<Options> options_;
+  std::shared_ptr<Backlog> backlog_ = std::make_shared<Backlog>();
   std::optional<Operation> last_collective_;
   uint64_t collectives_ = 0;
   pid_t process_ = getpid();

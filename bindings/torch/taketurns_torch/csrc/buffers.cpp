@@ -22,17 +22,26 @@ void copy(const at::Tensor& from, const at::Tensor& to) {
   to.copy_(from);
 }
 
-at::Tensor plain_like(const at::Tensor& tensor, bool with_values) {
-  at::Tensor plain = at::empty(tensor.sizes(), tensor.options());
-  if (with_values) copy(tensor, plain);
-  return plain;
-}
+at::Tensor plain_like(const at::Tensor& tensor) { return at::empty(tensor.sizes(), tensor.options()); }
 
 Input bytes_of(const at::Tensor& tensor) {
   return {static_cast<const std::byte*>(tensor.const_data_ptr()), tensor.nbytes()};
 }
 Output mutable_bytes_of(const at::Tensor& tensor) {
   return {static_cast<std::byte*>(tensor.mutable_data_ptr()), tensor.nbytes()};
+}
+
+Input extent_of(const at::Tensor& tensor) {
+  if (tensor.numel() == 0) return {};
+  int64_t last = 0;
+  for (int64_t dimension = 0; dimension < tensor.dim(); ++dimension) {
+    last += (tensor.size(dimension) - 1) * tensor.stride(dimension);
+  }
+  return {bytes_of(tensor).data(), (last + 1) * tensor.itemsize()};
+}
+
+bool overlaps(Input one, Input other) {
+  return std::max(one.data(), other.data()) < std::min(one.data() + one.size(), other.data() + other.size());
 }
 
 bool overlaps(const std::map<const std::byte*, const std::byte*>& extents, Input bytes) {
@@ -42,7 +51,13 @@ bool overlaps(const std::map<const std::byte*, const std::byte*>& extents, Input
 
 }  // namespace
 
-Output Buffers::target(const at::Tensor& tensor, bool keeps_values) {
+const at::Tensor& Buffers::use(const at::Tensor& tensor, Access access, at::Tensor stand_in) {
+  has_stand_ins_ |= stand_in.defined();
+  uses_.push_back({tensor, std::move(stand_in), extent_of(tensor), access});
+  return uses_.back().stand_in.defined() ? uses_.back().stand_in : tensor;
+}
+
+Output Buffers::target(const at::Tensor& tensor, Access access) {
   check_supported(tensor);
   for (int64_t dimension = 0; dimension < tensor.dim(); ++dimension) {
     TORCH_CHECK(tensor.stride(dimension) != 0 || tensor.size(dimension) < 2 || tensor.numel() == 0,
@@ -50,9 +65,9 @@ Output Buffers::target(const at::Tensor& tensor, bool keeps_values) {
   }
   results_.push_back(tensor);
   if (!is_plain(tensor) || overlaps(targets_, mutable_bytes_of(tensor))) {
-    return mutable_bytes_of(copies_.emplace_back(tensor, plain_like(tensor, keeps_values)).second);
+    return mutable_bytes_of(use(tensor, access, plain_like(tensor)));
   }
-  const Output bytes = mutable_bytes_of(tensor);
+  const Output bytes = mutable_bytes_of(use(tensor, access));
   if (!bytes.empty()) targets_[bytes.data()] = bytes.data() + bytes.size();
   return bytes;
 }
@@ -71,11 +86,11 @@ Output Buffers::updated_together(const Tensors& tensors) {
     check_supported(tensor);
     count += tensor.numel();
   }
-  const at::Tensor& all = inputs_.emplace_back(at::empty({count}, tensors[0].options()));
+  const at::Tensor all = at::empty({count}, tensors[0].options());
   int64_t start = 0;
   for (const at::Tensor& tensor : tensors) {
     results_.push_back(tensor);
-    copy(tensor, copies_.emplace_back(tensor, all.narrow(0, start, tensor.numel()).view(tensor.sizes())).second);
+    use(tensor, Access::update, all.narrow(0, start, tensor.numel()).view(tensor.sizes()));
     start += tensor.numel();
   }
   return mutable_bytes_of(all);
@@ -90,7 +105,7 @@ Input Buffers::read(const at::Tensor& tensor, const std::byte* in_place, size_t 
   check_supported(tensor);
   const bool usable =
       is_plain(tensor) && (bytes_of(tensor).data() + offset == in_place || !overlaps(targets_, bytes_of(tensor)));
-  return bytes_of(inputs_.emplace_back(usable ? tensor : plain_like(tensor, true)));
+  return bytes_of(use(tensor, Access::read, usable ? at::Tensor() : plain_like(tensor)));
 }
 
 std::vector<Input> Buffers::read(const Tensors& tensors) {
@@ -100,8 +115,27 @@ std::vector<Input> Buffers::read(const Tensors& tensors) {
   return blocks;
 }
 
+bool Buffers::must_follow(const Buffers& earlier) const {
+  for (const Use& before : earlier.uses_) {
+    if (before.access == Access::read || (!before.stand_in.defined() && !has_stand_ins_)) continue;
+    for (const Use& now : uses_) {
+      const bool copied = before.stand_in.defined() || (now.stand_in.defined() && now.access != Access::write);
+      if (copied && overlaps(before.extent, now.extent)) return true;
+    }
+  }
+  return false;
+}
+
+void Buffers::copy_in() const {
+  for (const Use& use : uses_) {
+    if (use.stand_in.defined() && use.access != Access::write) copy(use.tensor, use.stand_in);
+  }
+}
+
 void Buffers::write_back() const {
-  for (const auto& [tensor, stand_in] : copies_) copy(stand_in, tensor);
+  for (const Use& use : uses_) {
+    if (use.stand_in.defined() && use.access != Access::read) copy(use.stand_in, use.tensor);
+  }
 }
 
 DataType reduced_type(const at::Tensor& tensor, Reduction reduction) {

@@ -16,8 +16,8 @@ using Tensors = std::vector<at::Tensor>;
 /// c10::Error for a tensor that is not supported.
 class Buffers {
  public:
-  Output updated(const at::Tensor& tensor) { return target(tensor, true); }
-  Output written(const at::Tensor& tensor) { return target(tensor, false); }
+  Output updated(const at::Tensor& tensor) { return target(tensor, Access::update); }
+  Output written(const at::Tensor& tensor) { return target(tensor, Access::write); }
   std::vector<Output> written(const Tensors& tensors);
   /// Several tensors of one type, end to end.
   Output updated_together(const Tensors& tensors);
@@ -29,17 +29,35 @@ class Buffers {
   Input read(const at::Tensor& tensor, const std::byte* in_place = nullptr, size_t offset = 0);
   std::vector<Input> read(const Tensors& tensors);
 
+  /// Whether these use memory that `earlier` writes, in a way that the group's own order does not cover: through a
+  /// stand-in that is filled too soon, or before a stand-in has been written back.
+  bool must_follow(const Buffers& earlier) const;
+  /// Fills the stand-ins from the caller's tensors.
+  void copy_in() const;
   /// Moves the results from the copies to the caller's tensors.
   void write_back() const;
+  bool has_stand_ins() const { return has_stand_ins_; }
   const Tensors& results() const { return results_; }
 
  private:
-  Output target(const at::Tensor& tensor, bool keeps_values);
+  enum class Access : uint8_t { read, write, update };
+
+  Output target(const at::Tensor& tensor, Access access);
+  /// Returns the tensor whose memory the group is to use.
+  const at::Tensor& use(const at::Tensor& tensor, Access access, at::Tensor stand_in = {});
+
+  /// One of the caller's tensors.
+  struct Use {
+    at::Tensor tensor;
+    at::Tensor stand_in;  // Undefined if the tensor is used where it lies.
+    Input extent;         // From the tensor's first byte to its last.
+    Access access;
+  };
 
   Tensors results_;
-  Tensors inputs_;
-  std::vector<std::pair<at::Tensor, at::Tensor>> copies_;  // Each of the caller's tensors with its stand-in.
-  std::map<const std::byte*, const std::byte*> targets_;   // From start to end.
+  std::vector<Use> uses_;
+  bool has_stand_ins_ = false;
+  std::map<const std::byte*, const std::byte*> targets_;  // From start to end.
 };
 
 /// A complex number is two of its parts, which allows only a sum or an average.

@@ -16,6 +16,8 @@ inline Duration duration_of(std::chrono::milliseconds time) {
   return from_seconds(static_cast<double>(time.count()) / 1e3);
 }
 
+class Backlog;
+
 class Work final : public c10d::Work {
  public:
   struct Label {
@@ -24,15 +26,23 @@ class Work final : public c10d::Work {
   };
 
   /// The work completes by itself, whether or not anybody keeps it.
-  static c10::intrusive_ptr<Work> follow(Operation operation, Buffers buffers, Label label, int rank,
-                                         uint64_t sequence);
-  Work(Operation operation, Buffers buffers, Label label, int rank, uint64_t sequence);
+  static c10::intrusive_ptr<Work> follow(Operation operation, Buffers buffers, Label label, int rank, uint64_t sequence,
+                                         const std::shared_ptr<Backlog>& backlog);
+  Work(Operation operation, Buffers buffers, Label label, int rank, uint64_t sequence,
+       std::shared_ptr<Backlog> backlog);
 
   bool wait(std::chrono::milliseconds timeout = kNoTimeout) override;
   int sourceRank() const override { return operation_.source(); }
   Tensors result() override { return buffers_.results(); }
   c10::intrusive_ptr<c10::ivalue::Future> getFuture() override { return future_; }
   uint64_t getSequencenumber() const override { return sequence_; }
+
+  const Operation& operation() const { return operation_; }
+  const Buffers& buffers() const { return buffers_; }
+  bool is_collective() const { return !c10d::isP2POp(opType_); }
+  /// Once the operation is done: puts its results in the caller's tensors, or waits for the thread that is doing so.
+  /// Unlike completing the future, this runs none of the caller's code.
+  void settle();
 
  private:
   /// Keeps the work alive until it is complete. A thread that is waiting anyway completes it, which saves waking one.
@@ -48,6 +58,8 @@ class Work final : public c10d::Work {
   Operation operation_;
   Buffers buffers_;
   uint64_t sequence_;
+  std::shared_ptr<Backlog> backlog_;
+  std::once_flag settled_;
   c10::intrusive_ptr<c10::ivalue::Future> future_;
   std::shared_ptr<Keeper> keeper_ = std::make_shared<Keeper>();
   std::atomic<bool> completing_ = false;

@@ -1,0 +1,28 @@
+// The works of one group whose results have not yet reached the caller's tensors.
+#pragma once
+
+#include <mutex>
+
+#include "work.h"
+
+namespace taketurns::pytorch {
+
+/// A group runs its collectives in order, but the copies to and from stand-ins happen outside that order, on whichever
+/// thread is at hand. This keeps the caller from seeing the difference.
+class Backlog {
+ public:
+  void add(const c10::intrusive_ptr<Work>& work);
+  void remove(const Work& work);
+  /// Writes back the results of all whose operations are done.
+  void settle_finished();
+  /// The earlier collectives whose results must be in place before a collective on `buffers` can begin.
+  std::vector<c10::intrusive_ptr<Work>> prerequisites_of(const Buffers& buffers) const;
+
+ private:
+  std::vector<c10::intrusive_ptr<Work>> works() const;
+
+  mutable std::mutex mutex_;
+  std::vector<c10::weak_intrusive_ptr<Work>> works_;  // Weak, since freeing a tensor can need the GIL.
+};
+
+}  // namespace taketurns::pytorch
