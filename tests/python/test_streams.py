@@ -210,3 +210,9 @@ def test_statistics_come_as_values_and_as_prometheus_text(ends):
     assert [stream.name for stream in statistics.senders] == ["data"]
     assert statistics.bursts.completed == 1
     assert 'job="gpt"' in here.prometheus({"job": "gpt"})
+
+
+def test_a_deadline_names_the_whole_timeout():
+    endpoint = taketurns.Endpoint(taketurns.Key.generate(), "127.0.0.1:0")
+    with endpoint, pytest.raises(taketurns.DeadlineError, match="within 230ms"):
+        endpoint.open_receiver("data").receive(timeout=0.23)

@@ -71,6 +71,15 @@ uint64_t extend_digest(Endpoint& endpoint, uint64_t digest, py::handle data) {
   return digest;
 }
 
+/// Takes any mapping, where pybind11's own conversion may insist on a dict.
+std::map<std::string, std::string> labels_argument(const py::object& labels) {
+  try {
+    return py::dict(labels).cast<std::map<std::string, std::string>>();
+  } catch (const py::cast_error&) {
+    throw py::type_error("labels must map strings to strings");
+  }
+}
+
 /// With what both kinds of endpoint have. The settings follow `arguments` in its constructor.
 template <typename Self, typename Open, typename... Arguments>
 py::class_<Self, Holder<Self>> endpoint_class(py::module_& module, const char* name, const char* help, Open open,
@@ -89,18 +98,29 @@ py::class_<Self, Holder<Self>> endpoint_class(py::module_& module, const char* n
       .def(
           "prometheus",
           [](Self& self, const py::object& labels) {
-            const auto named = py::dict(labels).cast<std::map<std::string, std::string>>();
+            const auto named = labels_argument(labels);
             return without_gil([&] { return to_prometheus(self.statistics(), named); });
           },
           "labels"_a = py::dict(), "The statistics in Prometheus's text format, with `labels` on every sample.");
   return type;
 }
 
-/// Defines a method that opens a stream. A stream keeps its endpoint alive.
+/// Makes the stream that `open` returns keep its endpoint alive. py::keep_alive<0, 1> would, but in pybind11 3.1.0 it
+/// also runs when the arguments did not convert, and then crashes for want of a result.
+template <typename Stream, typename... Arguments>
+auto keeping_endpoint(Holder<Stream> (*open)(Endpoint&, Arguments...)) {
+  return [open](Endpoint& endpoint, Arguments... arguments) {
+    py::object stream = py::cast(open(endpoint, arguments...));
+    py::detail::keep_alive_impl(stream, py::cast(&endpoint, py::return_value_policy::reference));
+    return stream;
+  };
+}
+
+/// Defines a method that opens a stream.
 template <typename Open, typename... Names>
 auto opener(py::class_<Endpoint, Holder<Endpoint>>& type, const char* name, Open open, const Names&... names) {
   return [=, &type](const auto&... own_options) {
-    type.def(name, open, py::keep_alive<0, 1>(), names..., py::kw_only(), "durable"_a = false, "seekable"_a = false,
+    type.def(name, keeping_endpoint(open), names..., py::kw_only(), "durable"_a = false, "seekable"_a = false,
              "timeout"_a = to_seconds(StreamOptions().timeout), "resume_from"_a = py::none(), own_options...,
              "The two ends of a stream find each other by name, and may open in either order.");
   };

@@ -240,8 +240,8 @@ void bind_groups(py::module_& module) {
       module, "Group", "Collective operations, which all ranks must call in the same order. They work in place.");
   type.def(py::init(&open_group), "endpoint"_a, "rank"_a, "members"_a, by_name, "name"_a = usual.name,
            "timeout"_a = to_seconds(usual.timeout), "silence"_a = to_seconds(usual.silence))
-      .def_property_readonly("rank", &ClosableGroup::rank)
-      .def_property_readonly("size", &ClosableGroup::size)
+      .def_property_readonly("rank", [](const ClosableGroup& self) { return self.rank(); })
+      .def_property_readonly("size", [](const ClosableGroup& self) { return self.size(); })
       .def_property_readonly(
           "error",
           [](const ClosableGroup& self) { return to_python(self.use([](Group& group) { return group.error(); })); },

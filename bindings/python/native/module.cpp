@@ -20,7 +20,7 @@ PYBIND11_MODULE(_native, module) {
       .def_static("generate", &Key::generate)
       .def_static("from_text", &Key::from_text, "text"_a, "Reads what `taketurns keygen` prints.")
       .def_static("from_file", &Key::from_file, "path"_a)
-      .def("to_text", &Key::to_text)
+      .def("to_text", [](const Key& self) { return self.to_text(); })
       .def(py::pickle([](const Key& key) { return key.to_text(); },
                       [](const std::string& text) { return Key::from_text(text); }));
 

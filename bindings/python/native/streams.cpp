@@ -125,7 +125,7 @@ void bind_message(py::module_& module) {
                                static_cast<py::ssize_t>(bytes.size()));
       })
       .def_property_readonly(
-          "data", [](const py::object& self) { return py::memoryview(self); }, "Its bytes, with no copy.")
+          "data", [](const Message& self) { return py::memoryview(py::cast(&self)); }, "Its bytes, with no copy.")
       .def_property_readonly("size", [](const Message& self) { return self.payload.bytes.size(); })
       .def_readonly("end", &Message::end, "The place just after it, for Receiver.commit().")
       .def_property_readonly(

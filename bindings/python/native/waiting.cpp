@@ -25,7 +25,17 @@ void resume(PyThreadState* thread) {
 }
 
 Deadline::Deadline(std::optional<double> timeout, const Cancel* cancel)
-    : end_(std::chrono::steady_clock::now() + (timeout ? seconds_argument(*timeout, "timeout") : kForever)),
+    : timeout_(timeout ? seconds_argument(*timeout, "timeout") : kForever),
+      end_(std::chrono::steady_clock::now() + timeout_),
       stop_(cancel != nullptr ? cancel->source.get_token() : std::stop_token()) {}
+
+Error Deadline::with_whole_timeout(const Error& error, Duration slice) const {
+  std::string message = error.what();
+  const std::string part = "within " + to_string(slice);
+  if (const size_t at = message.find(part); at != std::string::npos) {
+    message.replace(at, part.size(), "within " + to_string(timeout_));
+  }
+  return {ErrorCode::deadline, message};
+}
 
 }  // namespace taketurns::python

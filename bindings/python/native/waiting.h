@@ -76,7 +76,8 @@ class Deadline {
       try {
         return without_gil([&] { return attempt(Wait(std::min(left, kSlice), stop_)); });
       } catch (const Error& error) {
-        if (error.code() != ErrorCode::deadline || left <= kSlice) throw;
+        if (error.code() != ErrorCode::deadline) throw;
+        if (left <= kSlice) throw with_whole_timeout(error, left);
       }
       if (PyErr_CheckSignals() != 0) throw pybind11::error_already_set();
     }
@@ -88,13 +89,17 @@ class Deadline {
     retry([&](const Wait& slice) {
       if (ready_within(slice.timeout)) return;
       if (stop_.stop_requested()) throw Error(ErrorCode::cancelled, std::string("cancelled while ") + obstacle);
-      throw Error(ErrorCode::deadline, std::string("the timeout passed while ") + obstacle);
+      throw Error(ErrorCode::deadline, "the timeout of " + to_string(timeout_) + " passed while " + obstacle);
     });
   }
 
  private:
   static constexpr Duration kSlice = std::chrono::milliseconds(50);
 
+  /// The library names the time that it was given, which was only the last slice.
+  Error with_whole_timeout(const Error& error, Duration slice) const;
+
+  Duration timeout_;
   Time end_;
   std::stop_token stop_;
 };
