@@ -46,4 +46,10 @@ class Descriptor {
   int number_ = -1;
 };
 
+/// Makes the names in a folder durable. Returns false, with errno set, if that fails. Some network and shared-folder
+/// file systems have no such operation, because their server saves each name as it is made; that is no failure.
+inline bool sync_folder(const Descriptor& folder) {
+  return ::fsync(folder.get()) == 0 || errno == EINVAL || errno == ENOTSUP || errno == ENOSYS;
+}
+
 }  // namespace taketurns
