@@ -10,7 +10,7 @@
 namespace taketurns {
 namespace {
 
-constexpr std::array kUsualHopLimits{64, 128, 255};
+constexpr std::array kUsualHopLimits{kHopLimit, 128, 255};
 
 template <typename Value>
 void append_control(msghdr& message, int level, int type, const Value& value) {
@@ -57,7 +57,7 @@ msghdr MessageParts::for_sending(int family, Origin origin, const Address& to, s
   if (segment != 0) append_control(message, SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(segment));
   if (origin.source != nullptr) append_source(message, family, *origin.source);
   if (origin.routers > 0) {
-    const int limit = std::max(kUsualHopLimits.front() - origin.routers, 1);
+    const int limit = std::max(kHopLimit - origin.routers, 1);
     to.is_ipv4() ? append_control(message, SOL_IP, IP_TTL, limit)
                  : append_control(message, SOL_IPV6, IPV6_HOPLIMIT, limit);
   }

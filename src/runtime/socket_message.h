@@ -15,6 +15,9 @@
 
 namespace taketurns {
 
+/// Every datagram starts with this TTL or hop limit, whatever the host's default, so that receivers can count routers.
+inline constexpr int kHopLimit = 64;
+
 /// Where a datagram is to seem to come from.
 struct Origin {
   const ReplySources::Host* source = nullptr;  ///< Without one, the kernel chooses.
