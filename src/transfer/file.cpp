@@ -16,9 +16,14 @@ uint64_t extend_digest(uint64_t digest, ByteSpan bytes) {
   return crypto->extend_digest(digest, bytes);
 }
 
-// O_NONBLOCK keeps the opening of a named pipe from waiting for its other end. Regular files ignore it.
-File::File(const std::filesystem::path& path, int flags)
-    : name_(path.string()), descriptor_(::open(path.c_str(), flags | O_CLOEXEC | O_NONBLOCK, 0666)) {
+File::File(const std::filesystem::path& path, int flags) : name_(path.string()) {
+  const auto open = [&](int more) {
+    return Descriptor(TEMP_FAILURE_RETRY(::open(path.c_str(), flags | O_CLOEXEC | more, 0666)));
+  };
+  // O_NONBLOCK keeps a named pipe from waiting for its other end. It also refuses a file on which a file server holds a
+  // lease. That wait is wanted, and the kernel ends it after fs.lease-break-time.
+  descriptor_ = open(O_NONBLOCK);
+  if (!descriptor_ && errno == EWOULDBLOCK) descriptor_ = open(0);
   if (!descriptor_) fail("open");
 }
 
@@ -35,9 +40,10 @@ File File::open_to_write(const std::filesystem::path& path) {
   if (::flock(file.descriptor_.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
     throw Error(ErrorCode::storage, fmt::format("another process is writing {}", file.name_));
   }
-  const File folder(std::filesystem::canonical(path).parent_path(), O_RDONLY | O_DIRECTORY);
   if (::fsync(file.descriptor_.get()) != 0) file.fail("sync");
-  if (::fsync(folder.descriptor_.get()) != 0) folder.fail("sync");
+  const Descriptor folder(::open(std::filesystem::canonical(path).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
+  // A drop box may be written but not opened, so its whole file system is synced.
+  if (!(folder ? sync_folder(folder) : ::syncfs(file.descriptor_.get()) == 0)) file.fail("sync the folder of");
   return file;
 }
 
@@ -52,10 +58,7 @@ File::Stamp File::stamp() const {
   if (!S_ISREG(now.st_mode)) {
     throw Error(ErrorCode::storage, fmt::format("{} is not a regular file, which resuming needs", name_));
   }
-  const auto since_epoch = [](const timespec& time) {
-    return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-  };
-  return {static_cast<uint64_t>(now.st_size), since_epoch(now.st_mtim), since_epoch(now.st_ctim)};
+  return {static_cast<uint64_t>(now.st_size), std::chrono::seconds(now.st_mtim.tv_sec) + Duration(now.st_mtim.tv_nsec)};
 }
 
 bool File::is_still_at_its_path() const {
@@ -72,6 +75,13 @@ void File::read(uint64_t offset, std::span<std::byte> bytes) const {
     offset += count;
     bytes = bytes.subspan(count);
   }
+}
+
+bool File::has_byte_at(uint64_t offset) const {
+  std::byte byte;
+  const ssize_t count = TEMP_FAILURE_RETRY(::pread(descriptor_.get(), &byte, 1, offset));
+  if (count < 0) fail("read");
+  return count > 0;
 }
 
 uint64_t File::digest_range(uint64_t digest, uint64_t begin, uint64_t end) const {

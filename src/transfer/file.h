@@ -17,11 +17,10 @@ uint64_t extend_digest(uint64_t digest, ByteSpan bytes);
 /// An open regular file. Every failure throws Error(storage), with the path and the cause.
 class File {
  public:
-  /// What changes when anyone writes to a file.
+  /// Most writes to a file change this. One through a memory mapping need not, and the time can be set back.
   struct Stamp {
     uint64_t size = 0;
     Duration modified{};
-    Duration touched{};  ///< Cannot be set back, but also moves for a new name or mode.
     bool operator==(const Stamp&) const = default;
   };
 
@@ -36,6 +35,7 @@ class File {
   bool is_still_at_its_path() const;
 
   void read(uint64_t offset, std::span<std::byte> bytes) const;
+  bool has_byte_at(uint64_t offset) const;
   /// `digest` continued over the bytes from `begin` to `end`.
   uint64_t digest_range(uint64_t digest, uint64_t begin, uint64_t end) const;
 

@@ -8,7 +8,7 @@
 namespace taketurns::transfer {
 
 OutputFile::OutputFile(const std::filesystem::path& path, const std::filesystem::path& state_folder)
-    : file_(File::open_to_write(path)), claim_(open_claim(state_folder)), left_as_(file_.stamp()) {
+    : file_(File::open_to_write(path)), claim_(open_claim(state_folder)), size_(file_.stamp().size) {
   const std::optional<uint64_t> found_size = found_size_in(claim_);
   if (found_size && *found_size <= size()) {
     found_size_ = *found_size;
@@ -63,18 +63,13 @@ void OutputFile::store(const Message& message) {
   if (offset + held < found_size_) refuse(fmt::format("byte {} differs from the sender's", offset + held));
   if (!claim_saved_) save_claim();
   file_.write(offset + held, bytes.subspan(held));
-  const uint64_t expected_size = std::max(size(), message.end.bytes);
-  left_as_ = file_.stamp();
-  left_as_.size = expected_size;
+  size_ = std::max(size_, message.end.bytes);
 }
 
-void OutputFile::notice_other_writers() {
-  const File::Stamp now = file_.stamp();
-  if (now.size != size() || !file_.is_still_at_its_path()) {
+void OutputFile::notice_other_writers() const {
+  if (file_.stamp().size != size() || !file_.is_still_at_its_path()) {
     throw Error(ErrorCode::diverged, fmt::format("{} was resized, moved or removed during the transfer", file_.name()));
   }
-  // Network file systems move the time by themselves, so this is only a reason to check at the end.
-  touched_by_another_ |= now != left_as_;
 }
 
 size_t OutputFile::length_already_held(uint64_t offset, ByteSpan bytes) {
@@ -87,7 +82,7 @@ size_t OutputFile::length_already_held(uint64_t offset, ByteSpan bytes) {
 
 void OutputFile::finish(const Cursor& end) {
   if (end.bytes < found_size_) refuse(fmt::format("it has {} bytes, and the sender's has {}", size(), end.bytes));
-  if (touched_by_another_) require_digest(end);
+  require_digest(end);  // The file's times cannot tell another program's writes from ours.
   if (size() > end.bytes) file_.truncate(end.bytes);  // The remains of a write that was never acknowledged.
 }
 

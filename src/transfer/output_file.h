@@ -18,7 +18,7 @@ class OutputFile {
  public:
   OutputFile(const std::filesystem::path& path, const std::filesystem::path& state_folder);
 
-  uint64_t size() const { return left_as_.size; }
+  uint64_t size() const { return size_; }
   /// Treats all that the file holds now as found, whatever the state folder says.
   void disown();
   /// Throws Error(diverged) unless the file holds what lies before `place`. Storing continues from there.
@@ -29,7 +29,7 @@ class OutputFile {
   void sync() { file_.sync(); }
 
  private:
-  void notice_other_writers();
+  void notice_other_writers() const;
   size_t length_already_held(uint64_t offset, ByteSpan bytes);
   void finish(const Cursor& end);
   void require_digest(const Cursor& place) const;
@@ -42,10 +42,9 @@ class OutputFile {
 
   File file_;
   File claim_;  // Says which file this state folder writes, and how many of its bytes were found there.
-  File::Stamp left_as_;
+  uint64_t size_;
   uint64_t found_size_ = 0;
   bool claim_saved_ = false;
-  bool touched_by_another_ = false;
   std::vector<std::byte> held_;
 };
 

@@ -32,7 +32,10 @@ class FileReceiver {
     }
   }
 
-  void run() { end_.run(); }
+  Outcome run() {
+    end_.run();
+    return stream_->status().peer ? Outcome::peer_heard : Outcome::no_peer_heard;
+  }
 
  private:
   void open_stream(const std::optional<Cursor>& resume_from) {
@@ -117,6 +120,6 @@ class FileReceiver {
 
 }  // namespace
 
-void receive_file(const TransferOptions& options) { FileReceiver(options).run(); }
+Outcome receive_file(const TransferOptions& options) { return FileReceiver(options).run(); }
 
 }  // namespace taketurns::transfer

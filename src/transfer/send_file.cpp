@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "transfer/file_thread.h"
+#include "transfer/receiver_list.h"
 #include "transfer/source_file.h"
 #include "transfer/transfer_end.h"
 
@@ -12,34 +13,61 @@ constexpr size_t kMostUnacknowledgedPieces = 96;
 
 class FileSender {
  public:
-  explicit FileSender(const SendOptions& options) : options_(options), source_(options.file), end_(options) {
-    SenderOptions stream_options;
-    end_.set_stream_options(stream_options, [this] { advance(); });
-    stream_ = end_.transport().open_sender(options.to, kStreamName, std::move(stream_options));
-    continue_from(stream_->acknowledged());
+  explicit FileSender(const SendOptions& options)
+      : options_(options), source_(options.file), end_(options), receivers_(options.endpoint.state_folder) {
+    open_stream({});
+    const Cursor saved = stream_->acknowledged();
+    if (!saved.ended) receivers_.reset_to(options.to);
+    Cursor start = saved;
+    if (!receivers_.has(options.to)) {
+      // The saved end says nothing of this receiver. A stream that stands before its end has to hear from it.
+      open_stream(start = {});
+    }
+    confirming_ = true;
+    reader_.run([this, saved] { source_.confirm(saved); }, [this, start] { continue_from(start); });
   }
 
-  void run() { end_.run(); }
+  Outcome run() {
+    end_.run();
+    if (outcome_ == Outcome::peer_heard) receivers_.add(options_.to);
+    return outcome_;
+  }
 
  private:
+  void open_stream(const std::optional<Cursor>& resume_from) {
+    SenderOptions options;
+    end_.set_stream_options(options, [this] { advance(); });
+    options.resume_from = resume_from;
+    stream_.reset();
+    stream_ = end_.transport().open_sender(Address::resolve(options_.to), kStreamName, std::move(options));
+  }
+
   /// Nothing is sent until the source has proved to hold what was delivered, so two versions are never spliced.
   void continue_from(const Cursor& place) {
     confirming_ = true;
     ++attempt_;
-    reader_.run([this, place] { source_.confirm(place); },
-                [this, place] {
-                  confirming_ = false;
-                  if (stream_->seek_request() == place) stream_->seek(place);
-                  next_read_ = burst_end_ = place.bytes;
-                  end_queued_ = place.ended;
-                  declared_ = false;
-                  advance();
-                });
+    const bool sought = stream_->seek_request() == place;
+    const Cursor saved = stream_->acknowledged();
+    if (sought && place.bytes <= saved.bytes) unproven_place_ = place.bytes;
+    reader_.run(
+        [this, place, lacks_end = sought && saved.ended && place != saved] {
+          if (lacks_end) receivers_.remove(options_.to);
+          source_.confirm(place);
+        },
+        [this, place] {
+          confirming_ = false;
+          if (stream_->seek_request() == place) stream_->seek(place);
+          next_read_ = burst_end_ = place.bytes;
+          end_queued_ = place.ended;
+          declared_ = false;
+          advance();
+        });
   }
 
   void advance() {
-    if (confirming_ || end_.concluded()) return;
     const StreamState state = stream_->state();
+    if (state == StreamState::flowing || state == StreamState::stalled) outcome_ = Outcome::peer_heard;
+    if (confirming_ || end_.concluded()) return;
     if (stream_->seek_request()) return continue_from(*stream_->seek_request());
     if (state == StreamState::failed) return end_.conclude(stream_->status().error);
     end_.report(*stream_, acknowledged(), source_.size());
@@ -50,7 +78,9 @@ class FileSender {
   /// Leaves out what the receiver has lost, or may have, until it is sent again.
   uint64_t acknowledged() const {
     if (stream_->state() == StreamState::opening) return 0;
-    return std::min(stream_->acknowledged().bytes, stream_->queued().bytes - held_bytes_);
+    if (stream_->state() == StreamState::finished) return source_.size();
+    const uint64_t released = stream_->queued().bytes - held_bytes_;
+    return released == unproven_place_ ? 0 : std::min(stream_->acknowledged().bytes, released);
   }
 
   void read_ahead() {
@@ -111,9 +141,12 @@ class FileSender {
   PiecePool pool_;
   uint64_t held_bytes_ = 0;  // Queued, and not yet committed.
   TransferEnd end_;
+  ReceiverList receivers_;
   std::unique_ptr<SendStream> stream_;
   FileThread reader_{end_.loop(), [this](const Error& error) { end_.abort(*stream_, error); }};
 
+  Outcome outcome_ = Outcome::no_peer_heard;
+  uint64_t unproven_place_ = 0;  // A receiver that had fallen behind stands here, but may not have synced so far.
   bool confirming_ = false;
   uint64_t attempt_ = 0;  // Counts changes of place, which make the reads under way useless.
   uint64_t next_read_ = 0;
@@ -125,9 +158,9 @@ class FileSender {
 
 }  // namespace
 
-void send_file(const SendOptions& options) {
+Outcome send_file(const SendOptions& options) {
   if (options.burst <= Bytes(0)) throw Error(ErrorCode::invalid_argument, "a burst must hold at least one byte");
-  FileSender(options).run();
+  return FileSender(options).run();
 }
 
 }  // namespace taketurns::transfer

@@ -4,8 +4,9 @@
 
 namespace taketurns::transfer {
 
-SourceFile::SourceFile(const std::filesystem::path& path)
-    : file_(File::open_to_read(path)), opened_as_(file_.stamp()) {}
+SourceFile::SourceFile(const std::filesystem::path& path) : file_(File::open_to_read(path)), opened_as_(file_.stamp()) {
+  require_stated_length();
+}
 
 void SourceFile::confirm(const Cursor& place) {
   const auto refuse = [&](const std::string& difference) {
@@ -31,14 +32,25 @@ void SourceFile::read(std::span<std::byte> bytes) {
   place_.digest = extend_digest(place_.digest, bytes);
 }
 
+// No stamp shows every write, so the file is read again. If both passes agree, it held these bytes between them.
 void SourceFile::confirm_end() const {
+  if (file_.digest_range(0, 0, size()) != place_.digest) fail_as_changed();
   require_unchanged();
-  if (file_.stamp() != opened_as_ && file_.digest_range(0, 0, size()) != place_.digest) fail_as_changed();
+  require_stated_length();
+}
+
+// The files of /proc and /sys, and some of FUSE, make up their contents at each read and state a size of 0 or a page.
+void SourceFile::require_stated_length() const {
+  const bool longer = file_.has_byte_at(size());
+  if (!longer && (size() == 0 || file_.has_byte_at(size() - 1))) return;
+  require_unchanged();
+  throw Error(ErrorCode::storage, fmt::format("{} states a size of {} bytes but holds {}. Copy it to an ordinary file, "
+                                              "and send that",
+                                              file_.name(), size(), longer ? "more" : "fewer"));
 }
 
 void SourceFile::require_unchanged() const {
-  const File::Stamp now = file_.stamp();
-  if (now.size != size() || now.modified != opened_as_.modified) fail_as_changed();
+  if (file_.stamp() != opened_as_) fail_as_changed();
 }
 
 void SourceFile::fail_as_changed() const {

@@ -19,6 +19,7 @@ class SourceFile {
   void confirm_end() const;
 
  private:
+  void require_stated_length() const;
   void require_unchanged() const;
   [[noreturn]] void fail_as_changed() const;
 

@@ -24,14 +24,19 @@ struct TransferOptions {
 };
 
 struct SendOptions : TransferOptions {
-  Address to;
+  std::string to;  ///< HOST:PORT
   Bytes burst{16'000'000};
   Duration every{};  ///< From the start of one burst to the start of the next.
 };
 
+enum class Outcome : uint8_t {
+  peer_heard,
+  no_peer_heard,  ///< The state folder says that the transfer had finished.
+};
+
 /// Returns once the whole file is acknowledged. Throws Error.
-void send_file(const SendOptions& options);
+Outcome send_file(const SendOptions& options);
 /// Returns once the whole file is on disk, and the sender has confirmed that or the timeout has passed. Throws Error.
-void receive_file(const TransferOptions& options);
+Outcome receive_file(const TransferOptions& options);
 
 }  // namespace taketurns::transfer

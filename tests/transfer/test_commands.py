@@ -1,5 +1,7 @@
 """keygen, send and recv, as a user runs them."""
 
+import fcntl
+import mmap
 import os
 import pty
 import random
@@ -7,7 +9,9 @@ import shutil
 import signal
 import subprocess
 import tempfile
+import time
 import unittest
+from pathlib import Path
 
 from harness import PROGRAM, Transfer, keygen, kill, outcome, wait_until
 
@@ -111,6 +115,24 @@ class PlainUse(TransferTest):
         self.fails(self.transfer.send(), "cannot open .*source: No such file")
         os.mkfifo(self.transfer.source)
         self.fails(self.transfer.send(), "not a regular file")
+
+    def test_source_must_be_as_long_as_it_states(self):
+        for path, difference in (("/proc/version", "more"), ("/sys/devices/system/cpu/online", "fewer")):
+            self.transfer.source = Path(path)
+            self.fails(self.transfer.send(), f"storage: {path} states a size of .* but holds {difference}")
+
+    def test_source_under_a_lease(self):
+        with self.transfer.source.open("r+b") as held:
+            previous = signal.signal(signal.SIGIO, lambda *_: fcntl.fcntl(held, fcntl.F_SETLEASE, fcntl.F_UNLCK))
+            self.addCleanup(signal.signal, signal.SIGIO, previous)
+            fcntl.fcntl(held, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+            self.completes()
+
+    def test_output_folder_that_cannot_be_synced(self):
+        receiver = self.transfer.recv(UNSYNCABLE_FOLDER=self.transfer.folder)
+        self.succeeds(self.transfer.send())
+        self.succeeds(receiver)
+        self.transfer.check_complete()
 
     def test_state_folder_may_hold_the_users_files(self):
         self.transfer.recv_state.mkdir()
@@ -338,6 +360,29 @@ class Interference(TransferTest):
         self.fails(self.sender, "aborted")
 
 
+class MappedWrites(TransferTest):
+    """A write to a mapped page that is already dirty moves none of the file's times."""
+
+    def change_first_byte_midway(self, path):
+        with path.open("r+b") as file, mmap.mmap(file.fileno(), 1) as mapped:
+            mapped[0] = mapped[0]
+            receiver, sender = self.transfer.recv(), self.transfer.send("--burst", "100KB", "--every", "100ms")
+            self.wait_for_ack(self.transfer.highest("acked") + 100_000)
+            mapped[0] ^= 1
+        return receiver, sender
+
+    def test_source(self):
+        receiver, sender = self.change_first_byte_midway(self.transfer.source)
+        self.fails(sender, "diverged: .*changed while it was being sent")
+        self.fails(receiver, "aborted")
+
+    def test_output(self):
+        self.interrupt_at(1_000_000)
+        receiver, sender = self.change_first_byte_midway(self.transfer.out)
+        self.fails(receiver, "diverged: .*differ")
+        self.fails(sender, "aborted")
+
+
 class ExistingOutput(TransferTest):
     def test_unrelated(self):
         self.transfer.out.write_text("a thesis")
@@ -356,9 +401,41 @@ class ExistingOutput(TransferTest):
 class Closing(TransferTest):
     def test_finished_ends_need_no_peer(self):
         self.completes()
-        self.succeeds(self.transfer.send())
-        self.succeeds(self.transfer.recv())
+        self.assertRegex(self.succeeds(self.transfer.send()), "no receiver was heard")
+        self.assertRegex(self.succeeds(self.transfer.recv()), "no sender was heard")
         self.completes()
+
+    def test_finished_state_is_no_proof_for_another_receiver(self):
+        self.completes()
+        first = self.transfer.listen
+        self.transfer.move_receiver()
+        self.transfer.out.unlink()
+        shutil.rmtree(self.transfer.recv_state)
+        self.forget_log()
+        self.fails(self.transfer.send("--timeout", "1500ms"), "peer_silent")
+        self.assertEqual(self.transfer.events(), [])
+        sender = self.transfer.send("--burst", "700KB")
+        time.sleep(1.5)  # Longer than a finished sender listens.
+        self.succeeds(self.transfer.recv())
+        self.assertNotIn("heard", self.succeeds(sender))
+        self.transfer.check_complete()
+        for self.transfer.listen in (self.transfer.listen, first):
+            self.assertRegex(self.succeeds(self.transfer.send()), "no receiver was heard")
+
+    def test_finished_state_is_no_proof_once_the_receiver_has_lost_the_file(self):
+        self.completes()
+        self.transfer.out.unlink()
+        self.forget_log()
+        self.interrupt_at(1_000_000)
+        self.fails(self.transfer.send("--timeout", "1500ms"), "peer_silent")
+        self.completes()
+
+    def test_finished_state_that_names_no_receiver_asks_it(self):
+        self.completes()
+        (self.transfer.send_state / "finished.receivers").unlink()  # As release 0.1 left it.
+        self.fails(self.transfer.send("--timeout", "1500ms"), "peer_silent")
+        self.completes()
+        self.succeeds(self.transfer.send())
 
     def test_finished_state_is_no_proof_for_another_file(self):
         self.completes()

@@ -1,5 +1,5 @@
 // Preloaded into recv, it appends each write and sync of the file $WATCHED_FILE to $WRITE_LOG. With $DISK_ROOM set,
-// that file cannot grow past so many bytes.
+// that file cannot grow past so many bytes. The folder $UNSYNCABLE_FOLDER refuses to be synced.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -11,11 +11,12 @@
 
 namespace {
 
-/// The watched file's size, or -1 for any other file.
-off_t watched_size(int descriptor) {
+/// The file's size if the variable names it, or else -1.
+off_t watched_size(int descriptor, const char* variable = "WATCHED_FILE") {
+  const char* path = std::getenv(variable);
   struct stat open {};
   struct stat watched {};
-  if (fstat(descriptor, &open) != 0 || stat(std::getenv("WATCHED_FILE"), &watched) != 0) return -1;
+  if (path == nullptr || fstat(descriptor, &open) != 0 || stat(path, &watched) != 0) return -1;
   return open.st_dev == watched.st_dev && open.st_ino == watched.st_ino ? open.st_size : -1;
 }
 
@@ -47,6 +48,12 @@ extern "C" ssize_t pwrite(int descriptor, const void* bytes, size_t count, off_t
 extern "C" int ftruncate(int descriptor, off_t size) noexcept {
   if (watched_size(descriptor) >= 0) log("writing", size);
   return original<decltype(ftruncate)>("ftruncate")(descriptor, size);
+}
+
+extern "C" int fsync(int descriptor) {
+  if (watched_size(descriptor, "UNSYNCABLE_FOLDER") < 0) return original<decltype(fsync)>("fsync")(descriptor);
+  errno = EINVAL;
+  return -1;
 }
 
 extern "C" int fdatasync(int descriptor) {
