@@ -11,7 +11,7 @@ struct AuditOptions {
   std::vector<std::filesystem::path> against;
 };
 
-std::optional<Rhythm> fair_rhythm(const Scenario& scenario, const std::vector<std::filesystem::path>& folders) {
+std::optional<Figures> fair_figures(const Scenario& scenario, const std::vector<std::filesystem::path>& folders) {
   if (folders.empty()) return {};
   const Run fair = load_whole_run(folders);
   const auto refuse = [&](std::string_view cause) {
@@ -21,7 +21,7 @@ std::optional<Rhythm> fair_rhythm(const Scenario& scenario, const std::vector<st
     refuse("is a run of another scenario, or at another scale");
   }
   if (fair.scenario.overrides.policy != LabPolicy::fair) refuse("was not run with --policy fair");
-  return compute_rhythm(fair.scenario, fair.bursts);
+  return compute_figures(fair.scenario, fair.bursts);
 }
 
 enum ExitCode { kAllKept = 0, kDeliveryBroken = 1, kTimingBroken = 2, kCannotAudit = 3 };
@@ -29,7 +29,8 @@ enum ExitCode { kAllKept = 0, kDeliveryBroken = 1, kTimingBroken = 2, kCannotAud
 ExitCode run_audit(const AuditOptions& options) try {
   const Run run = load_whole_run(options.folders);
   const Figures figures = compute_figures(run.scenario, run.bursts);
-  const Audit verdicts = audit(run, figures, fair_rhythm(run.scenario, options.against));
+  const std::optional<Figures> fair = fair_figures(run.scenario, options.against);
+  const Audit verdicts = audit(run, figures, fair ? &*fair : nullptr);
   fmt::print("{}", summarize(run, figures, verdicts));
   if (!verdicts.delivery_kept()) return kDeliveryBroken;
   return verdicts.all_kept() ? kAllKept : kTimingBroken;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "audit/checks.h"
+#include "scenario/description.h"
 #include "workload/files.h"
 
 namespace taketurns {
@@ -52,7 +53,7 @@ std::string_view to_string(Verdict::Outcome outcome) {
 bool Audit::delivery_kept() const { return !is_broken(promises[0]) && !is_broken(promises[1]); }
 bool Audit::all_kept() const { return std::none_of(promises.begin(), promises.end(), is_broken); }
 
-Audit audit(const Run& run, const Figures& figures, const std::optional<Rhythm>& fair) {
+Audit audit(const Run& run, const Figures& figures, const Figures* fair) {
   Audit verdicts{{check_exactly_once(run), check_never_silent(run), check_share_bound(run, figures),
                   check_gain(run.scenario, figures, fair)}};
   if (is_baseline(run.scenario) && (is_broken(verdicts.promises[2]) || is_broken(verdicts.promises[3]))) {
@@ -67,6 +68,11 @@ std::string summarize(const Run& run, const Figures& figures, const Audit& audit
   std::string text = fmt::format("{} ({}, policy {}, seed {}): {} jobs, {} workers, {} bursts\n{}\n", scenario.name,
                                  run.mode, to_string(scenario.overrides.policy), scenario.seed, scenario.jobs.size(),
                                  scenario.workers.size(), run.bursts.size(), describe(figures.rhythm));
+  if (const std::optional<double> slowdown = figures.whole_run.all.slowdown()) {
+    text += fmt::format("Whole-run slowdown {:.3f} (worst job {:.3f})\n", *slowdown,
+                        figures.whole_run.worst_job_slowdown().value_or(0));
+  }
+  if (figures.rhythm && figures.rhythm->part_of_workers < 1) text += describe_left_out(scenario, figures) + '\n';
   for (size_t index = 0; index < audit.promises.size(); ++index) {
     const Verdict& verdict = audit.promises[index];
     text +=
@@ -75,6 +81,7 @@ std::string summarize(const Run& run, const Figures& figures, const Audit& audit
     for (const std::string& note : verdict.notes) text += fmt::format("     note: {}\n", note);
   }
   if (!audit.baseline_remark.empty()) text += audit.baseline_remark + '\n';
+  if (const std::string warning = describe_coarse_scale(scenario); !warning.empty()) text += warning + '\n';
   return text;
 }
 

@@ -34,8 +34,8 @@ struct Audit {
   bool all_kept() const;
 };
 
-/// The fourth promise is untested without `fair`: the rhythm of the same scenario under the fair policy.
-Audit audit(const Run& run, const Figures& figures, const std::optional<Rhythm>& fair = {});
+/// The fourth promise is untested without `fair`: the figures of the same scenario under the fair policy.
+Audit audit(const Run& run, const Figures& figures, const Figures* fair = nullptr);
 
 /// A few lines for a terminal.
 std::string summarize(const Run& run, const Figures& figures, const Audit& audit);

@@ -8,7 +8,7 @@ namespace taketurns {
 Verdict check_exactly_once(const Run& run);
 Verdict check_never_silent(const Run& run);
 Verdict check_share_bound(const Run& run, const Figures& figures);
-Verdict check_gain(const Scenario& scenario, const Figures& figures, const std::optional<Rhythm>& fair);
+Verdict check_gain(const Scenario& scenario, const Figures& figures, const Figures* fair);
 
 void add_breach(Verdict& verdict, std::string breach);
 void add_note(Verdict& verdict, std::string note);

@@ -15,8 +15,8 @@ constexpr size_t kFaultsListed = 10;
 
 Duration time_taken(const Scenario& scenario, const Burst& burst) {
   const Job& job = scenario.jobs[burst.job];
-  const Duration latest_start =
-      burst.compute_start + job.steps[burst.step].compute + 6 * (job.jitter + job.skew) + 2 * scenario.buffer;
+  const Duration compute = job.steps[burst.step].compute + 6 * (job.jitter + job.skew);
+  const Duration latest_start = burst.compute_start + compute + drift_over(scenario, compute) + 2 * scenario.buffer;
   return burst.end - std::min(burst.start, latest_start) - scenario.buffer;
 }
 
@@ -40,9 +40,52 @@ void count(const Job& job, const Burst& burst, const BurstFigures& figures, Boun
   bounds.over_replay_bound += figures.over_replay() > kShareBound;
 }
 
+WholeRun measure_whole_run(const Scenario& scenario, const Record& record, std::span<const BurstFigures> figures) {
+  WholeRun whole_run{.jobs = std::vector<WorkerTime>(scenario.jobs.size())};
+  for (size_t row = 0; row < record.size(); ++row) {
+    const Burst& burst = record[row];
+    const bool is_warm = row >= kWarmUpIterations && record[row - kWarmUpIterations].job == burst.job;
+    if (!is_warm || figures[row].excused) continue;
+    const Job& job = scenario.jobs[burst.job];
+    for (WorkerTime* sum : {&whole_run.all, &whole_run.jobs[burst.job]}) {
+      sum->taken_seconds += job.worker_count * to_seconds(burst.end - burst.compute_start);
+      sum->alone_seconds += job.worker_count * to_seconds(job.steps[burst.step].compute + job.steps[burst.step].solo);
+    }
+  }
+  return whole_run;
+}
+
 double rounded(double figure) { return std::round(figure * 1e4) / 1e4; }
+Json rounded(std::optional<double> figure) { return figure ? Json(rounded(*figure)) : Json(); }
 
 }  // namespace
+
+std::optional<double> WholeRun::worst_job_slowdown() const {
+  std::optional<double> worst;
+  for (const WorkerTime& job : jobs) worst = std::max(worst, job.slowdown());
+  return worst;
+}
+
+std::string describe_left_out(const Scenario& scenario, const Figures& figures) {
+  constexpr size_t kMaxNamed = 6;
+  std::vector<const Job*> jobs;
+  size_t workers = 0;
+  for (JobId id = 0; id < scenario.jobs.size(); ++id) {
+    if (figures.is_in_steady_state(id)) continue;
+    jobs.push_back(&scenario.jobs[id]);
+    workers += jobs.back()->worker_count;
+  }
+  if (jobs.empty()) return {};
+  std::ranges::stable_sort(jobs, std::greater(), &Job::worker_count);
+  std::string names = jobs.front()->name;
+  for (size_t index = 1; index < std::min(jobs.size(), kMaxNamed); ++index) names += ", " + jobs[index]->name;
+  if (jobs.size() > kMaxNamed) names += fmt::format(" and {} more", jobs.size() - kMaxNamed);
+  return fmt::format(
+      "The steady state leaves out {} of {} workers, whose jobs have under ten iterations after the last start, stop "
+      "or "
+      "event: {}.",
+      workers, scenario.workers.size(), names);
+}
 
 Figures compute_figures(const Scenario& scenario, const Record& record) {
   Figures figures{.rhythm = compute_rhythm(scenario, record)};
@@ -55,6 +98,7 @@ Figures compute_figures(const Scenario& scenario, const Record& record) {
                                 .took = time_taken(scenario, burst)});
     }
   }
+  figures.whole_run = measure_whole_run(scenario, record, figures.bursts);
   work_out_fair_shares(scenario, record, figures.bursts);
   for (size_t row = 0; row < record.size(); ++row) {
     count(scenario.jobs[record[row].job], record[row], figures.bursts[row], figures.bounds);
@@ -73,6 +117,9 @@ std::string to_json(const Figures& figures) {
     json["settled_after"] = rhythm->settled_after ? Json(*rhythm->settled_after) : Json();
     json["order_swaps"] = rounded(rhythm->order_swaps);
   }
+  json["part_of_workers_in_slowdown"] = rounded(figures.rhythm ? figures.rhythm->part_of_workers : 0);
+  json["whole_run_slowdown"] = rounded(figures.whole_run.all.slowdown());
+  json["whole_run_worst_job_slowdown"] = rounded(figures.whole_run.worst_job_slowdown());
   const Bounds& bounds = figures.bounds;
   json["bursts_judged"] = bounds.judged;
   json["bursts_excused"] = bounds.excused;
@@ -83,9 +130,17 @@ std::string to_json(const Figures& figures) {
   json["over_replay_bound"] = bounds.over_replay_bound;
   json["own_policy_worst_over_equal_share"] = rounded(bounds.own_policy_worst_over_equal_share);
   json["worst_job_slowdown"] = figures.rhythm ? Json(rounded(figures.rhythm->worst_job_slowdown)) : Json();
-  Json& jobs = json["job_slowdowns"] = Json::object();
-  for (JobId id = 0; figures.rhythm && id < figures.job_names.size(); ++id) {
-    if (const auto slowdown = figures.rhythm->job_slowdowns[id]) jobs[figures.job_names[id]] = rounded(*slowdown);
+  json["job_slowdowns"] = Json::object();
+  json["whole_run_job_slowdowns"] = Json::object();
+  json["jobs_left_out_of_slowdown"] = Json::array();
+  for (JobId id = 0; id < figures.job_names.size(); ++id) {
+    const std::string& name = figures.job_names[id];
+    json["whole_run_job_slowdowns"][name] = rounded(figures.whole_run.jobs[id].slowdown());
+    if (figures.rhythm && figures.is_in_steady_state(id)) {
+      json["job_slowdowns"][name] = rounded(figures.rhythm->job_slowdowns[id]);
+    } else {
+      json["jobs_left_out_of_slowdown"].push_back(name);
+    }
   }
   return json.dump(1, ' ', false, Json::error_handler_t::replace) + "\n";
 }

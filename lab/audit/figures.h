@@ -23,6 +23,9 @@ struct BurstFigures {
   double over_replay() const { return to_seconds(took) / to_seconds(replay); }
 };
 
+/// Iterations in which a job is still learning its path.
+inline constexpr size_t kWarmUpIterations = 5;
+
 /// Of the bursts that are not excused. Jobs with a policy of their own are not among the judged.
 struct Bounds {
   size_t judged = 0;
@@ -40,6 +43,7 @@ struct Bounds {
 struct Rhythm {
   Duration calm_from{};  ///< That change.
   double slowdown = 0;
+  double part_of_workers = 0;  ///< That these figures cover.
   double slowdown_from_iteration_5 = 0;
   double p99_slowdown = 0;
   std::optional<size_t> settled_after;
@@ -48,12 +52,34 @@ struct Rhythm {
   std::vector<std::optional<double>> job_slowdowns;  ///< By JobId. None for a job with under ten such iterations.
 };
 
+/// What some iterations took, and would have taken alone, summed over the workers that ran them.
+struct WorkerTime {
+  double taken_seconds = 0;
+  double alone_seconds = 0;
+
+  /// None if there were no such iterations.
+  std::optional<double> slowdown() const {
+    return alone_seconds > 0 ? std::optional(taken_seconds / alone_seconds) : std::nullopt;
+  }
+};
+
+/// Of every iteration from each job's sixth that no outage excuses.
+struct WholeRun {
+  WorkerTime all;
+  std::vector<WorkerTime> jobs;  ///< By JobId.
+
+  std::optional<double> worst_job_slowdown() const;
+};
+
 struct Figures {
   std::vector<std::string> job_names;  ///< By JobId.
   std::vector<BurstFigures> bursts;    ///< One for each row of the record.
   Bounds bounds;
   std::optional<Rhythm> rhythm;  ///< None if no job has ten iterations after the last change.
+  WholeRun whole_run;
   std::vector<std::string> record_faults;
+
+  bool is_in_steady_state(JobId job) const { return rhythm && rhythm->job_slowdowns[job]; }
 };
 
 Figures compute_figures(const Scenario& scenario, const Record& record);
@@ -62,6 +88,9 @@ std::optional<Rhythm> compute_rhythm(const Scenario& scenario, const Record& rec
 
 /// The time that these iterations of `job` took, over their time alone.
 double slowdown_of(const Job& job, std::span<const Burst> bursts);
+
+/// A sentence that names the jobs which the steady-state figures leave out, the widest first. Empty if there are none.
+std::string describe_left_out(const Scenario& scenario, const Figures& figures);
 
 /// The text of figures.json.
 std::string to_json(const Figures& figures);

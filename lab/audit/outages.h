@@ -12,6 +12,12 @@ inline constexpr Duration kRounding = std::chrono::milliseconds(1);
 /// What a job is given to get going again after a repair.
 inline constexpr Duration kRecoveryTime = std::chrono::seconds(5);
 
+/// How much longer or shorter than `time` a worker may wait, because the scenario makes its clock drift.
+inline Duration drift_over(const Scenario& scenario, Duration time) {
+  const double drift = scenario.noise.clock_drift_ppm * 1e-6;
+  return from_seconds(to_seconds(time) * drift / (1 - drift));
+}
+
 inline Duration end_of(const Event& event) { return event.until.value_or(kForever); }
 /// The share of packets that a degraded link loses or corrupts.
 inline double spoiled_share(const Event& event) { return event.impairment.loss + event.impairment.corrupt; }

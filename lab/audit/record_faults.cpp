@@ -18,17 +18,18 @@ using Faults = std::vector<std::string>;
 /// A burst that was already on its way may still end this long into an outage.
 constexpr Duration kOutageOnset = std::chrono::milliseconds(500);
 
-Duration longest_iteration(const Job& job) {
+Duration longest_iteration(const Scenario& scenario, const Job& job) {
   Duration longest{};
   for (const Step& step : job.steps) {
     longest = std::max(longest, step.compute + from_seconds(kShareBound * to_seconds(step.equal_share)));
   }
-  return longest + 6 * (job.jitter + job.skew);
+  longest += 6 * (job.jitter + job.skew);
+  return longest + drift_over(scenario, longest);
 }
 
 void check_timeline(const Scenario& scenario, const Job& job, std::span<const Burst> bursts, Faults& faults) {
   const Outages outages(scenario, job);
-  const Duration longest = longest_iteration(job);
+  const Duration longest = longest_iteration(scenario, job);
   // Outages that follow each other closely, each with its time to recover, may account for one long stretch.
   const auto is_accounted_for = [&](Duration from, Duration to) {
     for (const Event* event : outages.events()) {
@@ -56,16 +57,17 @@ void check_timeline(const Scenario& scenario, const Job& job, std::span<const Bu
     }
     previous = &burst;
   }
-  check_hole((previous ? previous->end : job.start) + longest, job.stop);
+  check_hole((previous ? previous->end : job.start) + longest, job.stop - drift_over(scenario, job.stop));
 }
 
-void check_compute(const Job& job, std::span<const Burst> bursts, std::span<const BurstFigures> figures,
-                   Faults& faults) {
+void check_compute(const Scenario& scenario, const Job& job, std::span<const Burst> bursts,
+                   std::span<const BurstFigures> figures, Faults& faults) {
   double excess = 0;
   double count = 0;
   for (size_t row = 0; row < bursts.size(); ++row) {
     if (figures[row].excused) continue;
-    excess += to_seconds(bursts[row].start - bursts[row].compute_start - job.steps[bursts[row].step].compute);
+    const Duration compute = job.steps[bursts[row].step].compute;
+    excess += to_seconds(bursts[row].start - bursts[row].compute_start - compute + drift_over(scenario, compute));
     ++count;
   }
   // Five standard errors of the mean jitter.
@@ -121,7 +123,8 @@ void check_links(const Scenario& scenario, const Record& record, std::span<const
       for (const Burst& burst : bursts_of(record, id)) {
         if (!burst.ok || figures[&burst - record.data()].excused) continue;
         // A burst starts with its last worker, and the others have been sending.
-        demands.push_back({burst.start - 6 * job.skew - 2 * scenario.buffer, burst.end,
+        const Duration spread = 6 * job.skew + 2 * drift_over(scenario, job.steps[burst.step].compute);
+        demands.push_back({burst.start - spread - 2 * scenario.buffer, burst.end,
                            from_seconds(static_cast<double>(job.steps[burst.step].burst.count()) * seconds_per_byte)});
       }
     }
@@ -137,7 +140,7 @@ Faults find_record_faults(const Scenario& scenario, const Record& record, std::s
   for (JobId id = 0; id < scenario.jobs.size(); ++id) {
     const std::span<const Burst> bursts = bursts_of(record, id);
     check_timeline(scenario, scenario.jobs[id], bursts, faults);
-    check_compute(scenario.jobs[id], bursts, figures.subspan(bursts.data() - record.data()), faults);
+    check_compute(scenario, scenario.jobs[id], bursts, figures.subspan(bursts.data() - record.data()), faults);
   }
   return faults;
 }

@@ -138,17 +138,21 @@ std::optional<Rhythm> compute_rhythm(const Scenario& scenario, const Record& rec
   if (jobs.empty()) return {};
 
   rhythm.slowdown = mean_slowdown(jobs, [](const CalmJob& calm) { return calm.steady(); });
-  rhythm.slowdown_from_iteration_5 = mean_slowdown(jobs, [](const CalmJob& calm) { return calm.from(5); });
+  rhythm.slowdown_from_iteration_5 =
+      mean_slowdown(jobs, [](const CalmJob& calm) { return calm.from(kWarmUpIterations); });
   rhythm.settled_after = settled_after(jobs, rhythm.slowdown);
   rhythm.order_swaps = order_swaps(jobs);
   rhythm.job_slowdowns.resize(scenario.jobs.size());
   std::vector<double> each;
+  double workers = 0;
   for (const CalmJob& calm : jobs) {
     const double slowdown = slowdown_of(*calm.job, calm.steady());
     rhythm.job_slowdowns[calm.id] = slowdown;
+    workers += calm.job->worker_count;
     rhythm.worst_job_slowdown = std::max(rhythm.worst_job_slowdown, slowdown);
     for (const Burst& burst : calm.steady()) each.push_back(slowdown_of(*calm.job, {&burst, 1}));
   }
+  rhythm.part_of_workers = workers / static_cast<double>(scenario.workers.size());
   const auto p99 = each.begin() + static_cast<ptrdiff_t>(0.99 * static_cast<double>(each.size()));
   std::nth_element(each.begin(), p99, each.end());
   rhythm.p99_slowdown = *p99;

@@ -1,6 +1,8 @@
 // The third and fourth promises, which rest on the record's figures.
 #include <fmt/core.h>
 
+#include <cmath>
+
 #include "audit/checks.h"
 #include "scenario/load.h"
 
@@ -14,12 +16,13 @@ constexpr double kMargin = 0.01;
 constexpr double kUncontended = 1.05;
 constexpr double kWithHeaders = 1.05;
 
+bool is_slower(double slowdown, double other) { return slowdown > other * (1 + kMargin); }
+
 /// More than 1 where links are offered more than they can carry, so that no schedule could help.
-double least_slowdown(const Scenario& scenario, const Rhythm& rhythm) {
+double least_slowdown(const Scenario& scenario) {
   const std::vector<Rate> offered = offered_load(scenario).links;
   double sum = 0;
   for (JobId id = 0; id < scenario.jobs.size(); ++id) {
-    if (!rhythm.job_slowdowns[id]) return 1;  // The load counts jobs that are not running.
     double overload = 1;
     for (const Flow& flow : scenario.jobs[id].flows) {
       for (const LinkId link : flow.route)
@@ -59,21 +62,37 @@ Verdict check_share_bound(const Run& run, const Figures& figures) {
   return verdict;
 }
 
-Verdict check_gain(const Scenario& scenario, const Figures& figures, const std::optional<Rhythm>& fair) {
+Verdict check_gain(const Scenario& scenario, const Figures& figures, const Figures* fair) {
   Verdict verdict{.promise = "Faster than fair sharing"};
-  if (!figures.rhythm || !fair) {
-    verdict.evidence = figures.rhythm ? "needs a fair run to compare with: taketurns audit DIR --against FAIR_DIR"
-                                      : "no job has ten iterations after the last change";
+  if (fair == nullptr) {
+    verdict.evidence = "needs a fair run to compare with: taketurns audit DIR --against FAIR_DIR";
+    return verdict;
+  }
+  const std::optional<double> whole = figures.whole_run.all.slowdown();
+  const std::optional<double> fair_whole = fair->whole_run.all.slowdown();
+  const std::string whole_run =
+      whole && fair_whole ? fmt::format("; whole run {:.3f} against {:.3f}", *whole, *fair_whole) : "";
+  if (!figures.rhythm || !fair->rhythm) {
+    verdict.evidence = "no job has ten iterations after the last change" + whole_run;
     return verdict;
   }
   const double slowdown = figures.rhythm->slowdown;
-  verdict.evidence = fmt::format("slowdown {:.3f}, against {:.3f} under fair sharing", slowdown, fair->slowdown);
-  if (slowdown < fair->slowdown * (1 - kMargin)) {
+  const double fair_slowdown = fair->rhythm->slowdown;
+  verdict.evidence =
+      fmt::format("slowdown {:.3f}, against {:.3f} under fair sharing{}", slowdown, fair_slowdown, whole_run);
+
+  // The jobs that the steady state leaves out may be the ones that pay for the others' gain.
+  if (const double part = std::min(figures.rhythm->part_of_workers, fair->rhythm->part_of_workers); part < 1) {
+    verdict.evidence += fmt::format("; the steady state covers only {:.0f}% of the workers", std::floor(100 * part));
+    if (whole && fair_whole && is_slower(*whole, *fair_whole) && is_slower(slowdown, fair_slowdown)) {
+      add_breach(verdict, "slower than fair sharing");
+    }
+  } else if (slowdown < fair_slowdown * (1 - kMargin)) {
     verdict.outcome = Verdict::Outcome::kept;
-  } else if (slowdown > fair->slowdown * (1 + kMargin)) {
+  } else if (is_slower(slowdown, fair_slowdown)) {
     add_breach(verdict, "slower than fair sharing");
-  } else if (fair->slowdown < kUncontended * least_slowdown(scenario, *fair)) {
-    verdict.evidence += ", which leaves nothing to gain";
+  } else if (fair_slowdown < kUncontended * least_slowdown(scenario)) {
+    verdict.evidence += "; there is nothing to gain";
   } else {
     add_breach(verdict, "no measurable gain over fair sharing");
   }

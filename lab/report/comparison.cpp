@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "report/report.h"
 
@@ -18,7 +19,18 @@ std::string how_played(const JudgedRun& judged) {
   return judged.run.mode + " fabric" + (hosts > 1 ? fmt::format(", {} hosts", hosts) : "");
 }
 
-Column figures_of(const JudgedRun& judged) {
+std::string slowdown_text(std::optional<double> slowdown) {
+  return slowdown ? fmt::format("{:.3f}", *slowdown) : kNone;
+}
+
+std::string change_text(std::optional<double> slowdown, std::optional<double> before) {
+  return slowdown && before ? fmt::format("{:+.1f}%", 100 * (*slowdown / *before - 1)) : kNone;
+}
+
+Column figures_of(const JudgedRun& judged, const Report& report) {
+  const Figures none;
+  const Figures& fair = judged.fair ? report[*judged.fair].figures : none;
+  const WholeRun& whole_run = judged.figures.whole_run;
   const Scenario& scenario = judged.run.scenario;
   const std::optional<Rhythm>& rhythm = judged.figures.rhythm;
   const Bounds& bounds = judged.figures.bounds;
@@ -28,9 +40,12 @@ Column figures_of(const JudgedRun& judged) {
       {"scenario", scenario.name},
       {"played on", how_played(judged)},
       {"seed", fmt::format("{}{}", scenario.seed, scenario.overrides.random_starts ? ", random starts" : "")},
+      {"whole-run slowdown", slowdown_text(whole_run.all.slowdown())},
+      {"whole-run slowdown against fair", change_text(whole_run.all.slowdown(), fair.whole_run.all.slowdown())},
+      {"whole-run slowdown of the slowest job", slowdown_text(whole_run.worst_job_slowdown())},
+      {"workers in the steady state", fmt::format("{:.0f}%", rhythm ? std::floor(100 * rhythm->part_of_workers) : 0)},
       {"slowdown", steady(&Rhythm::slowdown)},
-      {"slowdown against fair",
-       rhythm && judged.fair ? fmt::format("{:+.1f}%", 100 * (rhythm->slowdown / judged.fair->slowdown - 1)) : kNone},
+      {"slowdown against fair", rhythm && fair.rhythm ? change_text(rhythm->slowdown, fair.rhythm->slowdown) : kNone},
       {"slowdown, 99th percentile", steady(&Rhythm::p99_slowdown)},
       {"slowdown of the slowest job", steady(&Rhythm::worst_job_slowdown)},
       {"slowdown from iteration 5", steady(&Rhythm::slowdown_from_iteration_5)},
@@ -73,10 +88,10 @@ std::string aligned(const Table& table) {
 
 Table figures_table(const Report& report) {
   Table table;
-  for (const auto& [heading, cell] : figures_of(report.front())) table.push_back({std::string(heading)});
+  for (const auto& [heading, cell] : figures_of(report.front(), report)) table.push_back({std::string(heading)});
   for (const JudgedRun& judged : report) {
     auto row = table.begin();
-    for (auto& [heading, cell] : figures_of(judged)) (row++)->push_back(std::move(cell));
+    for (auto& [heading, cell] : figures_of(judged, report)) (row++)->push_back(std::move(cell));
   }
   return table;
 }

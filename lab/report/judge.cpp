@@ -6,6 +6,7 @@
 #include <map>
 
 #include "report/report.h"
+#include "scenario/description.h"
 #include "workload/json_file.h"
 
 namespace taketurns {
@@ -43,7 +44,9 @@ void measure(JudgedRun& judged) {
   judged.run = load_whole_run(judged.folders);
   judged.figures = compute_figures(judged.run.scenario, judged.run.bursts);
   for (const std::filesystem::path& folder : judged.folders) {
-    const auto samples = read_link_samples(folder, judged.run.scenario);
+    const std::filesystem::path file = folder / kLinkSamplesFile;
+    if (!std::filesystem::exists(file)) continue;
+    const auto samples = parse_link_samples(read_file(file), file, judged.run.scenario);
     judged.link_samples.insert(judged.link_samples.end(), samples.begin(), samples.end());
   }
   std::ranges::stable_sort(judged.link_samples, {}, &LinkSample::time);
@@ -53,14 +56,18 @@ void measure(JudgedRun& judged) {
     judged.warnings.resize(kMostWarnings - 1);
     judged.warnings.push_back(fmt::format("{} more of its hosts give warnings", count - judged.warnings.size()));
   }
+  for (const std::string& warning :
+       {describe_left_out(judged.run.scenario, judged.figures), describe_coarse_scale(judged.run.scenario)}) {
+    if (!warning.empty()) judged.warnings.push_back(warning);
+  }
   for (const std::string& fault : judged.figures.record_faults) judged.warnings.push_back("record fault: " + fault);
 }
 
 /// Of several fair runs, the one most like this one counts.
-std::optional<Rhythm> fair_rhythm(const Run& run, const Report& report) {
+std::optional<size_t> find_fair_twin(const Run& run, const Report& report) {
   const Scenario& own = run.scenario;
   if (own.overrides.policy == LabPolicy::fair) return {};
-  std::optional<Rhythm> found;
+  std::optional<size_t> found;
   int best = -1;
   for (const JudgedRun& candidate : report) {
     const Scenario& other = candidate.run.scenario;
@@ -68,14 +75,14 @@ std::optional<Rhythm> fair_rhythm(const Run& run, const Report& report) {
     const int likeness = 4 * static_cast<int>(candidate.run.mode == run.mode) +
                          2 * static_cast<int>(other.overrides.random_starts == own.overrides.random_starts) +
                          static_cast<int>(other.seed == own.seed);
-    if (likeness > best) std::tie(found, best) = std::pair(candidate.figures.rhythm, likeness);
+    if (likeness > best) std::tie(found, best) = std::pair(&candidate - report.data(), likeness);
   }
   return found;
 }
 
 const char* why_not_compared(const JudgedRun& judged) {
   if (judged.run.scenario.overrides.policy == LabPolicy::fair) return "this run is the baseline";
-  return "the report has no run of this scenario under --policy fair that is long enough to have a steady state";
+  return "the report has no run of this scenario under --policy fair";
 }
 
 /// By policy, and by folder too if that is not enough.
@@ -96,8 +103,8 @@ Report judge_runs(std::span<const std::filesystem::path> folders) {
   for (JudgedRun& judged : report) measurements.push_back(std::async(std::launch::async, measure, std::ref(judged)));
   for (auto& measurement : measurements) measurement.get();
   for (JudgedRun& judged : report) {
-    judged.fair = fair_rhythm(judged.run, report);
-    judged.audit = audit(judged.run, judged.figures, judged.fair);
+    judged.fair = find_fair_twin(judged.run, report);
+    judged.audit = audit(judged.run, judged.figures, judged.fair ? &report[*judged.fair].figures : nullptr);
     if (!judged.fair) judged.audit.promises.back().evidence = why_not_compared(judged);
     judged.run.logs = {};
   }

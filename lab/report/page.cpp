@@ -22,6 +22,8 @@ enum class BurstState : uint8_t { kept, over_bound, failed, excused };
 double rounded(double value, double steps_in_one) { return std::round(value * steps_in_one) / steps_in_one; }
 double seconds(Duration time) { return rounded(to_seconds(time), 1e7); }
 
+Json or_null(std::optional<double> figure) { return figure ? Json(*figure) : Json(); }
+
 BurstState state_of(const Job& job, const Burst& burst, const BurstFigures& figures) {
   if (figures.excused) return BurstState::excused;
   if (!burst.ok) return BurstState::failed;
@@ -35,7 +37,9 @@ Json jobs_json(const JudgedRun& judged) {
   const std::optional<Rhythm>& rhythm = judged.figures.rhythm;
   Json jobs = Json::array();
   for (const Job& job : scenario.jobs) {
-    Json json = {{"name", job.name}, {"slowdown", nullptr}};
+    Json json = {{"name", job.name},
+                 {"slowdown", nullptr},
+                 {"whole_run_slowdown", or_null(judged.figures.whole_run.jobs[jobs.size()].slowdown())}};
     if (rhythm && rhythm->job_slowdowns[jobs.size()]) json["slowdown"] = *rhythm->job_slowdowns[jobs.size()];
     for (const Step& step : job.steps) {
       json["compute"].push_back(seconds(step.compute));
@@ -144,6 +148,8 @@ Json run_json(const JudgedRun& judged, Duration end) {
   std::ranges::stable_sort(events, {}, &Event::at);
   Json json = {{"label", judged.label},
                {"slowdown", judged.figures.rhythm ? Json(judged.figures.rhythm->slowdown) : Json()},
+               {"part_of_workers", judged.figures.rhythm ? judged.figures.rhythm->part_of_workers : 0},
+               {"whole_run_slowdown", or_null(judged.figures.whole_run.all.slowdown())},
                {"baseline_remark", judged.audit.baseline_remark},
                {"jobs", jobs_json(judged)},
                {"links", links_json(judged, crossing)},

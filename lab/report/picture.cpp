@@ -82,8 +82,11 @@ class Picture {
  private:
   static std::string caption(const JudgedRun& judged) {
     const auto& rhythm = judged.figures.rhythm;
-    return rhythm ? fmt::format("in steady state, iterations take {:.2f} times as long as alone", rhythm->slowdown)
-                  : "";
+    if (rhythm && rhythm->part_of_workers == 1) {
+      return fmt::format("in steady state, iterations take {:.2f} times as long as alone", rhythm->slowdown);
+    }
+    const std::optional<double> slowdown = judged.figures.whole_run.all.slowdown();
+    return slowdown ? fmt::format("over the whole run, iterations take {:.2f} times as long as alone", *slowdown) : "";
   }
 
   void add_axis() {

@@ -16,7 +16,8 @@ struct JudgedRun {
   std::vector<std::filesystem::path> folders;
   Run run;
   Figures figures;
-  std::optional<Rhythm> fair;  ///< Of the report's fair run of the same scenario, unless this is a fair run.
+  std::optional<size_t>
+      fair;  ///< The place in the report of the fair run of the same scenario, unless this is a fair run.
   Audit audit;
   std::vector<LinkSample> link_samples;
   std::vector<std::string> warnings;  ///< Why its figures may mislead.

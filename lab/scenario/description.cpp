@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #include "scenario/load.h"
@@ -86,13 +87,45 @@ std::string describe_what_never_happens(const Scenario& scenario) {
 
 }  // namespace
 
+std::string describe_coarse_scale(const Scenario& scenario) {
+  // Verdicts were seen to reverse at 33 packets in a buffer, and at 50 in a burst: see journal/judging-a-run.md.
+  constexpr double kMinPackets = 64;
+  if (scenario.scale <= 1) return {};
+  double fewest = kMinPackets;
+  std::string holder;
+  const auto consider = [&](double bytes, const auto& name) {
+    const double packets = bytes / static_cast<double>(scenario.mtu.count());
+    if (packets < fewest) std::tie(fewest, holder) = std::pair(packets, name());
+  };
+  for (const Job& job : scenario.jobs) {
+    for (const Flow& flow : job.flows) {
+      for (const LinkId link : flow.route) {
+        consider(scenario.links[link].rate.bytes_per_second() * to_seconds(scenario.buffer),
+                 [&] { return "the buffer of " + scenario.link_name(link); });
+      }
+    }
+  }
+  // Small bursts beside large ones decide little.
+  Bytes largest;
+  for (const Job& job : scenario.jobs) {
+    for (const Step& step : job.steps) largest = std::max(largest, step.burst);
+  }
+  consider(static_cast<double>(largest.count()), [] { return std::string("the largest burst"); });
+  if (holder.empty()) return {};
+  return fmt::format(
+      "Warning: scale {} is so coarse that {} holds only {:.1f} packets, and which policy wins may differ from full "
+      "size. Use --scale {:.0f} or less.",
+      scenario.scale, holder, fewest, std::max(1.0, std::floor(scenario.scale * fewest / kMinPackets)));
+}
+
 std::string describe(const Scenario& scenario) {
+  const std::string warning = describe_coarse_scale(scenario);
   const Load load = offered_load(scenario);
   return fmt::format("{}: {} at scale {}; jobs {}, workers {}, switches {}, events {}; {:.1f} million data packets\n",
                      scenario.name, to_string(scenario.duration), scenario.scale, scenario.jobs.size(),
                      scenario.workers.size(), scenario.switches.size(), scenario.events.size(), load.packets / 1e6) +
          '\n' + describe_jobs(scenario) + '\n' + describe_busiest_links(scenario, load) +
-         describe_what_never_happens(scenario);
+         describe_what_never_happens(scenario) + (warning.empty() ? "" : warning + '\n');
 }
 
 }  // namespace taketurns

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/csv.h"
 #include "base/text.h"
 #include "scenario/limits.h"
 #include "scenario/names.h"
@@ -33,6 +34,10 @@ const std::string& Field::name() const {
   }
   if (std::any_of(name.begin(), name.end(), [](unsigned char letter) { return std::iscntrl(letter); })) {
     refuse("a name cannot hold control characters");
+  }
+  // Programs match the record's rows to the scenario by name, so the record cannot escape one.
+  if (is_spreadsheet_formula(name)) {
+    refuse("a name cannot begin with =, +, - or @, since a spreadsheet would run it as a formula");
   }
   return name;
 }

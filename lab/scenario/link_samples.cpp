@@ -2,18 +2,19 @@
 
 #include <fmt/format.h>
 
-#include <cinttypes>
+#include <array>
 #include <cmath>
 #include <cstring>
 #include <fstream>
 
 #include "base/csv.h"
+#include "scenario/limits.h"
 #include "taketurns/error.h"
 
 namespace taketurns {
 namespace {
 
-constexpr std::string_view kFileName = "links.csv";
+constexpr std::string_view kHeader = "time,link,utilization,queue,drops,name";
 
 }  // namespace
 
@@ -44,28 +45,36 @@ void write_link_samples(const std::filesystem::path& run_folder, const Scenario&
                         std::span<const LinkSample> samples) {
   std::vector<std::string> names;
   for (LinkId link = 0; link < scenario.links.size(); ++link) names.push_back(csv_field(scenario.link_name(link)));
-  std::string text = "time,link,utilization,queue,drops,name\n";
+  std::string text = fmt::format("{}\n", kHeader);
   for (const LinkSample& sample : samples) {
     fmt::format_to(std::back_inserter(text), "{:.4f},{},{:.3f},{:.6f},{},{}\n", to_seconds(sample.time), sample.link,
                    sample.utilization, to_seconds(sample.queue), sample.drops, names[sample.link]);
   }
-  const std::filesystem::path path = run_folder / kFileName;
+  const std::filesystem::path path = run_folder / kLinkSamplesFile;
   if (!(std::ofstream(path) << text << std::flush)) {
     throw Error(ErrorCode::storage, fmt::format("cannot write {}: {}", path.string(), std::strerror(errno)));
   }
 }
 
-std::vector<LinkSample> read_link_samples(const std::filesystem::path& run_folder, const Scenario& scenario) {
+std::vector<LinkSample> parse_link_samples(std::string_view text, const std::filesystem::path& file,
+                                           const Scenario& scenario) {
+  const auto is_time = [](double seconds) { return seconds >= 0 && seconds <= 2 * to_seconds(scenario_limits::kTime); };
   std::vector<LinkSample> samples;
-  std::ifstream file(run_folder / kFileName);
-  for (std::string row; std::getline(file, row);) {
+  for (CsvReader row(text, kHeader, file); row.next();) {
     LinkSample sample;
     double time = 0;
     double queue = 0;
-    const int fields = std::sscanf(row.c_str(), "%lf,%" SCNu32 ",%lf,%lf,%" SCNu64, &time, &sample.link,
-                                   &sample.utilization, &queue, &sample.drops);
-    const bool is_sane = time >= 0 && queue >= 0 && std::isfinite(sample.utilization);
-    if (fields != 5 || !is_sane || sample.link >= scenario.links.size()) continue;
+    const std::array is_sound = {row.read(0, time) && is_time(time),
+                                 row.read(1, sample.link) && sample.link < scenario.links.size(),
+                                 row.read(2, sample.utilization) && std::isfinite(sample.utilization),
+                                 row.read(3, queue) && is_time(queue),
+                                 row.read(4, sample.drops),
+                                 row.fields().size() >= row.columns().size()};
+    if (const size_t bad = std::ranges::find(is_sound, false) - is_sound.begin(); bad < is_sound.size()) {
+      const bool is_torn = !row.has_newline() && bad + 1 >= row.fields().size();
+      if (is_torn) break;
+      throw row.unreadable(bad);
+    }
     sample.time = from_seconds(time);
     sample.queue = from_seconds(queue);
     samples.push_back(sample);

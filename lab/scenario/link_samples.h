@@ -9,6 +9,8 @@
 
 namespace taketurns {
 
+inline constexpr std::string_view kLinkSamplesFile = "links.csv";
+
 /// Of the interval that ends at `time`.
 struct LinkSample {
   Duration time{};
@@ -38,7 +40,9 @@ class LinkMeter {
 /// Throws Error(storage).
 void write_link_samples(const std::filesystem::path& run_folder, const Scenario& scenario,
                         std::span<const LinkSample> samples);
-/// None if the folder has no such file. Skips rows that are not samples of this scenario's links.
-std::vector<LinkSample> read_link_samples(const std::filesystem::path& run_folder, const Scenario& scenario);
+/// Passes over a torn last line, and throws Error(invalid_argument) for any other that is not a sample of one of this
+/// scenario's links. `file` is for that message.
+std::vector<LinkSample> parse_link_samples(std::string_view text, const std::filesystem::path& file,
+                                           const Scenario& scenario);
 
 }  // namespace taketurns

@@ -1,7 +1,7 @@
 #include "workload/files.h"
 
+#include <array>
 #include <fstream>
-#include <sstream>
 
 #include "runtime/descriptor.h"
 
@@ -10,9 +10,11 @@ namespace taketurns {
 std::string read_file(const std::filesystem::path& path) {
   std::ifstream file(path, std::ios::binary);
   if (!file) throw errno_error("cannot read " + path.string(), ErrorCode::storage);
-  std::ostringstream text;
-  text << file.rdbuf();
-  return std::move(text).str();
+  std::string text;
+  std::array<char, 16384> block{};
+  while (file) text.append(block.data(), file.read(block.data(), block.size()).gcount());
+  if (file.bad()) throw errno_error("cannot read " + path.string(), ErrorCode::storage);
+  return text;
 }
 
 void write_file(const std::filesystem::path& path, std::string_view text) {

@@ -5,24 +5,23 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 
+#include "base/csv.h"
 #include "workload/files.h"
 
 namespace taketurns {
 namespace {
 
-constexpr std::string_view kHeader = "nanoseconds,life,kind,error,peer,generation,iteration,offset,digest\n";
+constexpr std::string_view kHeader = "nanoseconds,life,kind,error,peer,generation,iteration,offset,digest";
 constexpr std::array<std::string_view, 18> kKindNames = {
     "started", "ephemeral",    "generation",     "resumed",          "finished",         "sender_opened",
     "sent",    "acknowledged", "sender_stalled", "sender_flowing",   "sender_failed",    "receiver_opened",
     "held",    "committed",    "corrupt",        "receiver_stalled", "receiver_flowing", "receiver_failed"};
 static_assert(kKindNames.size() == static_cast<size_t>(LogKind::receiver_failed) + 1);
+constexpr size_t kKindColumn = 2;
 constexpr size_t kDigestDigits = 16;
-
-std::filesystem::path log_path(const std::filesystem::path& run_folder, WorkerId worker) {
-  return run_folder / "logs" / fmt::format("worker-{}.csv", worker);
-}
+/// Three years, which is beyond any run and far from overflow.
+constexpr int64_t kMaxNanoseconds = 100'000'000'000'000'000;
 
 uint32_t next_life(const WorkerLog& earlier) {
   uint32_t life = 0;
@@ -36,36 +35,58 @@ void print(fmt::memory_buffer& text, const LogEntry& entry) {
                  entry.iteration, entry.offset, entry.digest);
 }
 
-std::string_view take_until(char separator, std::string_view& text) {
-  const std::string_view taken = text.substr(0, text.find(separator));
-  text.remove_prefix(std::min(taken.size() + 1, text.size()));
-  return taken;
+bool read_kind(std::string_view field, LogKind& kind) {
+  const auto* name = std::ranges::find_if(kKindNames, [&](auto known) { return equal_ignoring_case(known, field); });
+  kind = static_cast<LogKind>(name - kKindNames.begin());
+  return name != kKindNames.end();
 }
 
-template <typename Number>
-bool take_number(std::string_view& line, Number& number, int base = 10) {
-  const std::string_view field = take_until(',', line);
-  const auto [end, error] = std::from_chars(field.begin(), field.end(), number, base);
-  return error == std::errc() && end == field.end();
-}
-
-/// The last field has a fixed width, so no torn line passes for a whole one.
-std::optional<LogEntry> parse(std::string_view line) {
-  LogEntry entry;
+/// Returns the first column that is bad, missing or surplus, if any. The last has a fixed width, so no torn line
+/// passes for a whole one.
+std::optional<size_t> parse(const CsvReader& row, LogEntry& entry) {
+  const std::vector<std::string_view>& fields = row.fields();
   int64_t nanoseconds = 0;
-  if (line.ends_with('\r')) line.remove_suffix(1);
-  if (!take_number(line, nanoseconds) || !take_number(line, entry.life)) return {};
+  const std::array is_sound = {row.read(0, nanoseconds) && -kMaxNanoseconds < nanoseconds &&
+                                   nanoseconds<kMaxNanoseconds, row.read(1, entry.life), fields.size()> kKindColumn &&
+                                   read_kind(fields[kKindColumn], entry.kind),
+                               row.read(3, entry.error),
+                               row.read(4, entry.peer),
+                               row.read(5, entry.generation),
+                               row.read(6, entry.iteration),
+                               row.read(7, entry.offset),
+                               row.read(8, entry.digest, 16) && fields[8].size() == kDigestDigits,
+                               fields.size() == row.columns().size()};
   entry.time = Duration(nanoseconds);
-  const auto* name = std::find(kKindNames.begin(), kKindNames.end(), take_until(',', line));
-  entry.kind = static_cast<LogKind>(name - kKindNames.begin());
-  const bool is_whole = name != kKindNames.end() && take_number(line, entry.error) && take_number(line, entry.peer) &&
-                        take_number(line, entry.generation) && take_number(line, entry.iteration) &&
-                        take_number(line, entry.offset) && line.size() == kDigestDigits &&
-                        take_number(line, entry.digest, 16);
-  return is_whole ? std::optional(entry) : std::nullopt;
+  const auto* bad = std::ranges::find(is_sound, false);
+  return bad == is_sound.end() ? std::nullopt : std::optional<size_t>(bad - is_sound.begin());
+}
+
+/// Whether a row that fails at `bad_column` is the beginning of a line, or of the header. A power cut may leave zero
+/// bytes in place of the rest. The beginning of a report of corruption is too grave to pass over.
+bool may_be_torn(const CsvReader& row, size_t bad_column, const LogEntry& entry) {
+  const std::vector<std::string_view>& fields = row.fields();
+  if (fields.size() > row.columns().size()) return false;
+  if (row.line() == 1 && fields.front() == row.columns().front()) return true;
+  return bad_column + 1 >= fields.size() && !(bad_column > kKindColumn && entry.kind == LogKind::corrupt);
+}
+
+/// Damage to the log must not stop a worker. It is the audit that reports it.
+uint32_t next_life(const std::filesystem::path& path) {
+  if (!std::filesystem::exists(path)) return 0;
+  const std::string text = read_file(path);
+  uint32_t life = 0;
+  LogEntry entry;
+  for (CsvReader row(text, kHeader, path); row.next();) {
+    if (!parse(row, entry)) life = std::max(life, entry.life + 1);
+  }
+  return life;
 }
 
 }  // namespace
+
+std::filesystem::path log_path(const std::filesystem::path& run_folder, WorkerId worker) {
+  return run_folder / "logs" / fmt::format("worker-{}.csv", worker);
+}
 
 MemoryLog::MemoryLog(WorkerLog& entries, Clock clock)
     : entries_(entries), clock_(std::move(clock)), life_(next_life(entries)) {}
@@ -77,12 +98,12 @@ void MemoryLog::append(LogEntry entry) {
 }
 
 FileLog::FileLog(const std::filesystem::path& run_folder, WorkerId worker, Clock clock)
-    : path_(log_path(run_folder, worker)), clock_(std::move(clock)), life_(next_life(read_log(run_folder, worker))) {
+    : path_(log_path(run_folder, worker)), clock_(std::move(clock)), life_(next_life(path_)) {
   make_folder(path_.parent_path());
   file_ = Descriptor(::open(path_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666));
   if (!file_) throw errno_error("cannot open " + path_.string(), ErrorCode::storage);
   // The newline closes any line that a power cut tore.
-  write(std::filesystem::is_empty(path_) ? kHeader : "\n");
+  write(fmt::format("{}\n", std::filesystem::is_empty(path_) ? kHeader : ""));
 }
 
 void FileLog::append(LogEntry entry) {
@@ -105,6 +126,7 @@ void write_logs(const std::filesystem::path& run_folder, const Logs& logs) {
   for (WorkerId worker = 0; worker < logs.size(); ++worker) {
     fmt::memory_buffer text;
     text.append(kHeader);
+    text.push_back('\n');
     for (const LogEntry& entry : logs[worker]) print(text, entry);
     write_file(log_path(run_folder, worker), {text.data(), text.size()});
   }
@@ -115,9 +137,21 @@ WorkerLog read_log(const std::filesystem::path& run_folder, WorkerId worker) {
   if (!std::filesystem::exists(path)) return {};
   const std::string text = read_file(path);
   WorkerLog entries;
-  for (std::string_view rest = text; !rest.empty();) {
-    if (const std::optional<LogEntry> entry = parse(take_until('\n', rest))) entries.push_back(*entry);
+  std::optional<Error> torn;  // Stands unless the file ends in mid-line, or a new life follows.
+  for (CsvReader row(text, kHeader, path); row.next();) {
+    LogEntry entry;
+    if (const std::optional<size_t> bad_column = parse(row, entry)) {
+      if (!may_be_torn(row, *bad_column, entry)) throw row.unreadable(*bad_column);
+      if (!row.has_newline()) break;
+      if (torn) throw Error(*torn);
+      torn = row.unreadable(*bad_column);
+      continue;
+    }
+    if (entries.empty() ? entry.kind == LogKind::started : entry.life > entries.back().life) torn.reset();
+    if (torn) break;
+    entries.push_back(entry);
   }
+  if (torn) throw Error(*torn);
   return entries;
 }
 

@@ -91,9 +91,11 @@ class FileLog : public LogSink {
   uint32_t life_;
 };
 
+std::filesystem::path log_path(const std::filesystem::path& run_folder, WorkerId worker);
 /// Writes the files that FileLog would have. Throws Error(storage).
 void write_logs(const std::filesystem::path& run_folder, const Logs& logs);
-/// Empty if the folder has no log of this worker. Skips lines that a power cut tore.
+/// Empty if the folder has no log of this worker. Passes over the last line of a life if a kill or a power cut tore
+/// it. Throws Error(invalid_argument), with the file and the line, for any other that it cannot read.
 WorkerLog read_log(const std::filesystem::path& run_folder, WorkerId worker);
 
 }  // namespace taketurns

@@ -1,6 +1,8 @@
 // Writes and reads the files of a run's folder.
 #include <fmt/format.h>
 
+#include <set>
+
 #include "base/csv.h"
 #include "workload/json_file.h"
 #include "workload/record.h"
@@ -27,7 +29,48 @@ Run read_description(const std::filesystem::path& folder) {
 
 double clock_drift(const std::filesystem::path& folder) {
   if (!std::filesystem::exists(folder / "host.json")) return 0;
-  return from_json_file(folder / "host.json", [](const Json& json) { return json.value("clock_drift", 0.0); });
+  const double drift =
+      from_json_file(folder / "host.json", [](const Json& json) { return json.value("clock_drift", 0.0); });
+  if (std::abs(drift) < 1) return drift;
+  throw Error(ErrorCode::invalid_argument,
+              fmt::format("{}: clock_drift must be between -1 and 1", (folder / "host.json").string()));
+}
+
+bool is_log(const std::filesystem::path& file) {
+  return file.filename().string().starts_with("worker-") && file.extension() == ".csv";
+}
+
+/// No check would look at the log of a worker that the scenario lacks.
+void refuse_stray_logs(const std::filesystem::path& folder, const Scenario& scenario) {
+  if (!std::filesystem::exists(folder / "logs")) return;
+  std::set<std::filesystem::path> logs;
+  for (const auto& file : std::filesystem::directory_iterator(folder / "logs")) {
+    if (is_log(file.path())) logs.insert(file.path());
+  }
+  for (WorkerId worker = 0; worker < scenario.workers.size(); ++worker) logs.erase(log_path(folder, worker));
+  if (logs.empty()) return;
+  throw Error(ErrorCode::invalid_argument, fmt::format("{} is the log of none of the scenario's {} workers",
+                                                       logs.begin()->string(), scenario.workers.size()));
+}
+
+/// Nor would any look at an entry about a flow that the job lacks.
+void refuse_stray_entries(const std::filesystem::path& folder, const Scenario& scenario, WorkerId id,
+                          const WorkerLog& log) {
+  const Worker& worker = scenario.workers[id];
+  std::set<uint32_t> targets;
+  std::set<uint32_t> sources;
+  for (const Flow& flow : scenario.jobs[worker.job].flows) {
+    if (flow.source == worker.rank) targets.insert(flow.target);
+    if (flow.target == worker.rank) sources.insert(flow.source);
+  }
+  for (const LogEntry& entry : log) {
+    const bool is_sender = entry.kind < LogKind::receiver_opened;
+    if (entry.kind < LogKind::sender_opened || (is_sender ? targets : sources).contains(entry.peer)) continue;
+    throw Error(ErrorCode::invalid_argument,
+                fmt::format("{}: the line that begins with {} is about a flow {} rank {}, which {} does not have",
+                            log_path(folder, id).string(), entry.time.count(), is_sender ? "to" : "from", entry.peer,
+                            worker.name));
+  }
 }
 
 /// A folder with our run.json is ours. In any other, a file with one of our names is the user's.
@@ -58,9 +101,7 @@ void begin_run_folder(const std::filesystem::path& folder, const Scenario& scena
   // The folder may be one that the user keeps other things in, so only our own logs go.
   make_folder(folder / "logs");
   for (const auto& file : std::filesystem::directory_iterator(folder / "logs")) {
-    if (file.path().filename().string().starts_with("worker-") && file.path().extension() == ".csv") {
-      std::filesystem::remove(file.path());
-    }
+    if (is_log(file.path())) std::filesystem::remove(file.path());
   }
   write_file(folder / "scenario.toml", scenario.text);
   const Json description = {{"scenario", scenario.name},
@@ -95,6 +136,7 @@ Run load_run(std::span<const std::filesystem::path> folders) {
                                                            folders.front().string(), folder.string(), file));
     }
     const double drift = clock_drift(folder);
+    refuse_stray_logs(folder, run.scenario);
     for (WorkerId worker = 0; worker < run.logs.size(); ++worker) {
       WorkerLog log = read_log(folder, worker);
       if (log.empty()) continue;
@@ -103,6 +145,7 @@ Run load_run(std::span<const std::filesystem::path> folders) {
                     fmt::format("{} is not another part of the same run: it has a second log of {}", folder.string(),
                                 run.scenario.workers[worker].name));
       }
+      refuse_stray_entries(folder, run.scenario, worker, log);
       for (LogEntry& entry : log) entry.time += from_seconds(to_seconds(entry.time) * drift);
       run.logs[worker] = std::move(log);
     }

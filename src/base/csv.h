@@ -1,16 +1,100 @@
+// The lab's CSV files: writing a name as a field, and reading rows without passing any over.
 #pragma once
 
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <charconv>
+#include <filesystem>
 #include <string>
 #include <string_view>
+#include <vector>
+
+#include "base/text.h"
+#include "taketurns/error.h"
 
 namespace taketurns {
 
-/// `text` as one field of a CSV row, quoted if it has to be.
+/// Whether a spreadsheet would evaluate a cell that holds `text`. Quotes do not prevent that.
+inline bool is_spreadsheet_formula(std::string_view text) { return trimmed(text).find_first_of("=+-@") == 0; }
+
+/// `text` as one field of a CSV row, which a spreadsheet shows as text. A formula gets an apostrophe in front.
 inline std::string csv_field(std::string_view text) {
-  if (text.find_first_of(",\"\r\n") == std::string_view::npos) return std::string(text);
-  std::string field = "\"";
+  std::string field = is_spreadsheet_formula(text) ? "'" : "";
+  // In many countries a spreadsheet splits rows at semicolons.
+  if (text.find_first_of(",;\"\t\r\n") == std::string_view::npos) return field.append(text);
   for (const char letter : text) field.append(letter == '"' ? 2 : 1, letter);
-  return field + '"';
+  return '"' + field + '"';
 }
+
+/// Goes through the rows of a CSV file whose columns are known. It accepts a byte order mark, CRLF, empty rows, and
+/// blanks or quotes around a field. It splits at every comma, so only the last column may hold free text.
+class CsvReader {
+ public:
+  /// `text` and `header` must outlive the reader. `file` is for messages.
+  CsvReader(std::string_view text, std::string_view header, std::filesystem::path file)
+      : rest_(text), header_(header), file_(std::move(file)) {
+    if (constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF"; rest_.starts_with(kByteOrderMark)) {
+      rest_.remove_prefix(kByteOrderMark.size());
+    }
+    split(header_, columns_);
+  }
+
+  /// Moves to the next row that is neither empty nor the header. Returns false at the end.
+  bool next() {
+    while (!rest_.empty()) {
+      const size_t newline = rest_.find('\n');
+      has_newline_ = newline != std::string_view::npos;
+      split(rest_.substr(0, newline), fields_);
+      rest_.remove_prefix(has_newline_ ? newline + 1 : rest_.size());
+      ++line_;
+      const bool is_empty = std::ranges::all_of(fields_, &std::string_view::empty);
+      if (!is_empty && !std::ranges::equal(fields_, columns_, equal_ignoring_case)) return true;
+    }
+    return false;
+  }
+
+  size_t line() const { return line_; }
+  /// False only for a last row, whose writer may have been killed partway.
+  bool has_newline() const { return has_newline_; }
+  const std::vector<std::string_view>& fields() const { return fields_; }
+  const std::vector<std::string_view>& columns() const { return columns_; }
+
+  /// Whether the row has that column, and all of it is a number that fits. `base` is for whole numbers.
+  template <typename Number, typename... Base>
+  bool read(size_t column, Number& number, Base... base) const {
+    if (column >= fields_.size()) return false;
+    const auto [end, error] = std::from_chars(fields_[column].begin(), fields_[column].end(), number, base...);
+    return error == std::errc() && end == fields_[column].end();
+  }
+
+  /// The complaint about the current row, whose first bad or missing field is `column`.
+  Error unreadable(size_t column) const {
+    const std::string cause = column < columns_.size() ? fmt::format("its `{}` is missing or wrong", columns_[column])
+                                                       : "it has too many fields";
+    return {ErrorCode::invalid_argument,
+            fmt::format("{}:{}: cannot read this line: {}. The columns are {}", file_.string(), line_, cause, header_)};
+  }
+
+ private:
+  static void split(std::string_view row, std::vector<std::string_view>& fields) {
+    fields.clear();
+    for (size_t from = 0; from <= row.size();) {
+      const size_t comma = std::min(row.find(',', from), row.size());
+      const std::string_view field = trimmed(row.substr(from, comma - from));
+      const bool is_quoted = field.size() >= 2 && field.front() == '"' && field.back() == '"';
+      fields.push_back(is_quoted ? field.substr(1, field.size() - 2) : field);
+      from = comma + 1;
+    }
+  }
+
+  std::string_view rest_;
+  std::string_view header_;
+  std::filesystem::path file_;
+  std::vector<std::string_view> columns_;
+  std::vector<std::string_view> fields_;
+  size_t line_ = 0;
+  bool has_newline_ = true;
+};
 
 }  // namespace taketurns

@@ -1,4 +1,7 @@
+import csv
+import json
 import os
+import re
 import subprocess
 from pathlib import Path
 
@@ -60,3 +63,103 @@ def test_bad_input_names_its_cause_and_exits_3(ours, tmp_path):
     assert "no log of worker gpt1/1" in complaint(ours)
     (ours / "run.json").write_text("{")
     assert "run.json" in complaint(ours)
+
+
+def rewrite(file, change):
+    lines = file.read_text().splitlines(keepends=True)
+    change(lines)
+    file.write_text("".join(lines))
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        "5,0,corupt,0,0,0,1,1,0000000000000000\n",
+        "5,0,held,0,0,0,1,1,0\n",
+        "5,0,held,0,0,0,1,1,0000000000000000,7\n",
+        "5;0;corrupt;0;0;0;1;1;0000000000000000\n",
+        "5,0,hel\n",
+        "9223372036854775807,0,held,0,0,0,1,1,0000000000000000\n",
+    ],
+)
+@pytest.mark.parametrize("command", ["audit", "report"])
+def test_an_unreadable_line_is_named(ours, command, line):
+    rewrite(ours / "logs" / "worker-1.csv", lambda lines: lines.insert(9, line))
+    result = taketurns(command, ours)
+    assert result.returncode == {"audit": 3, "report": 1}[command]
+    assert "worker-1.csv:10:" in result.stderr
+
+
+@pytest.mark.parametrize(("tail", "code"), [("5,0,held,0,0", 0), ("5,0\0\0", 0), ("5,0,held\n", 3), ("5,0,corrupt,0", 3)])
+def test_only_a_torn_last_line_is_passed_over(ours, tail, code):
+    rewrite(ours / "logs" / "worker-1.csv", lambda lines: lines.append(tail))
+    assert taketurns("audit", ours).returncode == code
+
+
+def test_blanks_case_and_line_ends_hide_no_corruption(ours):
+    log = ours / "logs" / "worker-1.csv"
+    log.write_text("\ufeff" + log.read_text().replace(",held,", ", Corrupt,", 1), newline="\r\n")
+    assert taketurns("audit", ours).returncode == 1
+
+
+def test_what_no_check_would_look_at_is_refused(ours):
+    stray = ours / "logs" / "worker-8.csv"
+    stray.write_text("")
+    assert "worker-8.csv" in taketurns("audit", ours).stderr
+    stray.unlink()
+    rewrite(ours / "logs" / "worker-1.csv", lambda lines: lines.append("5,0,corrupt,0,7,0,1,1,0000000000000000\n"))
+    assert "from rank 7" in taketurns("audit", ours).stderr
+
+
+def test_an_unreadable_link_sample_is_named_unless_it_is_torn(ours):
+    rewrite(ours / "links.csv", lambda lines: lines.append("1.5,0,0."))
+    assert taketurns("report", ours).returncode == 0
+    rewrite(ours / "links.csv", lambda lines: lines.insert(3, "1.5,0,full,0,0,left>right\n"))
+    assert "links.csv:4:" in taketurns("report", ours).stderr
+
+
+def write_scenario(folder, jobs, fabric="", duration="20s"):
+    """Each job is a name and further keys."""
+    text = f'duration = "{duration}"\nscale = 2000\n[fabric]\nnic = "200Gbit"\n{fabric}\n'
+    text += 'links = [{ between = ["a", "b"], rate = "200Gbit" }]\n'
+    for name, keys in jobs.items():
+        text += f'[[job]]\nname = "{name}"\nworkers = ["a", "b"]\npattern = "pairs"\nburst = "1.5GB"\n{keys}\n'
+    (folder / "play.toml").write_text(text)
+    return folder / "play.toml"
+
+
+@pytest.mark.parametrize("name", ["=1+1", "+x", "-x", "@x", " =x"])
+def test_a_name_that_is_a_formula_is_refused(tmp_path, name):
+    assert "formula" in taketurns("check", write_scenario(tmp_path, {name: 'compute = "1s"'})).stderr
+
+
+def test_a_gain_on_part_of_the_cluster_keeps_no_promise(tmp_path):
+    scenario = write_scenario(tmp_path, {"quick": 'count = 4\ncompute = "200ms"', "slow": 'compute = "2500ms"'})
+    for policy in ("taketurns", "fair"):
+        taketurns("sim", scenario, "--out", tmp_path / policy, "--policy", policy)
+    printed = taketurns("audit", tmp_path / "taketurns", "--against", tmp_path / "fair").stdout
+    assert re.search(r"^4\. .* untested .* only 80% of the workers", printed, re.M)
+    for text in (printed, taketurns("report", tmp_path / "taketurns").stdout):
+        assert re.search(r"leaves out 2 of 10 workers.*: slow\.", text)
+
+    with open(tmp_path / "fair" / "bursts.csv", newline="") as file:
+        rows = [row for row in csv.DictReader(file) if int(row["iteration"]) >= 5]
+    taken = sum(float(row["burst_end"]) - float(row["compute_start"]) for row in rows)
+    figures = json.loads((tmp_path / "fair" / "figures.json").read_text())
+    assert figures["whole_run_slowdown"] == pytest.approx(taken / sum(float(row["alone"]) for row in rows), abs=1e-4)
+    assert (figures["part_of_workers_in_slowdown"], figures["jobs_left_out_of_slowdown"]) == (0.8, ["slow"])
+
+
+def test_a_coarse_scale_gets_a_warning_that_names_a_sound_one(tmp_path):
+    scenario = write_scenario(tmp_path, {"job": 'compute = "200ms"'}, 'buffer = "250us"', "2s")
+    for command in (["check", scenario], ["sim", scenario, "--out", tmp_path / "out"], ["report", tmp_path / "out"]):
+        assert "holds only 2.1 packets" in taketurns(*command).stdout
+    sound = re.search(r"--scale (\d+) or less", taketurns("check", scenario).stdout)[1]
+    assert "coarse" not in taketurns("check", scenario, "--scale", sound).stdout
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_the_scenarios_own_clock_drift_breaks_no_promise(tmp_path, seed):
+    scenario = write_scenario(tmp_path, {"job": 'count = 2\ncompute = "20s"'}, "clock_drift_ppm = 10000", "200s")
+    taketurns("sim", scenario, "--out", tmp_path / "out", "--seed", str(seed))
+    assert taketurns("audit", tmp_path / "out").returncode == 0

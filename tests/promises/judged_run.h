@@ -7,8 +7,7 @@ namespace taketurns {
 
 /// Plays a scenario in the simulator, and judges it.
 struct JudgedRun {
-  explicit JudgedRun(const Scenario& scenario, const sim::PlayOptions& options = {},
-                     const std::optional<Rhythm>& fair = {})
+  explicit JudgedRun(const Scenario& scenario, const sim::PlayOptions& options = {}, const Figures* fair = nullptr)
       : run(sim::play(scenario, options).run),
         figures(compute_figures(run.scenario, run.bursts)),
         verdicts(audit(run, figures, fair)) {}

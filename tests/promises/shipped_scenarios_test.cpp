@@ -24,7 +24,7 @@ TEST_P(ShippedScenario, KeepsAllFourPromises) {
   const JudgedRun fair(shipped_scenario(GetParam().name, {.policy = LabPolicy::fair}));
   EXPECT_TRUE(fair.verdicts.delivery_kept()) << fair.summary();
 
-  const JudgedRun ours(shipped_scenario(GetParam().name), {}, fair.figures.rhythm);
+  const JudgedRun ours(shipped_scenario(GetParam().name), {}, &fair.figures);
   SCOPED_TRACE(ours.summary());
   for (const size_t promise : {0, 1, 2}) EXPECT_EQ(ours.verdicts.promises.at(promise).outcome, Verdict::Outcome::kept);
   // It goes untested only where fair sharing has fallen into turns by chance.

@@ -37,9 +37,10 @@ function showSummary({ title, subtitle, warnings, promises, figures, runs }) {
     const count = (outcome) => run.verdicts.filter((verdict) => verdict.outcome === outcome).length;
     const outcome = count("broken") ? "broken" : "kept";
     const slowdown = [element("strong", {}, slowdownText(run.slowdown)), element("span", { className: "note" }, "slowdown; 1 is perfect")];
+    const coverage = `Steady state of ${Math.floor(100 * run.part_of_workers)}% of the workers. Whole run, all workers: ${slowdownText(run.whole_run_slowdown)}.`;
     const tally = ["broken", "kept", "untested"].filter(count).map((each) => `${count(each)} ${each}`);
     const kept = verdictWord(outcome, `Promises: ${tally.join(", ")}`);
-    const headline = element("div", { className: "headline" }, runName("h3", run), element("p", {}, ...slowdown), kept);
+    const headline = element("div", { className: "headline" }, runName("h3", run), element("p", {}, ...slowdown), element("p", { className: "coverage" }, coverage), kept);
     if (run.baseline_remark) headline.append(element("p", { className: "note" }, run.baseline_remark));
     byId("headlines").append(headline);
   }
@@ -51,9 +52,9 @@ function showSummary({ title, subtitle, warnings, promises, figures, runs }) {
   };
   fillTable("promises", runs, promises.map((promise, k) => [promise, ...runs.map((run) => verdictCell(run.verdicts[k]))]));
   fillTable("figures", runs, figures);
-  const slowdowns = runs.map((run) => new Map(run.jobs.map((job) => [job.name, job.slowdown])));
+  const slowdowns = runs.map((run) => new Map(run.jobs.map((job) => [job.name, `${slowdownText(job.whole_run_slowdown)} / ${slowdownText(job.slowdown)}`])));
   const jobNames = namesOf(runs.flatMap((run) => run.jobs));
-  fillTable("jobs", runs, jobNames.map((name) => [name, ...slowdowns.map((each) => slowdownText(each.get(name)))]));
+  fillTable("jobs", runs, jobNames.map((name) => [name, ...slowdowns.map((each) => each.get(name) ?? "\u2013")]));
 }
 
 function showTimelines({ runs, duration }, timeWindow, closeUp) {
