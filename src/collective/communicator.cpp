@@ -27,6 +27,7 @@ Communicator::Communicator(const std::vector<Lane>& lanes, const GroupOptions& o
                   {.on_failure = [this](const Error& error) { stop(error); },
                    .on_departure = [this](int rank, uint64_t collectives) { on_departure(rank, collectives); },
                    .on_death = [this](int rank, const Error& error) { on_death(rank, error); },
+                   .on_last_chance = [this] { on_last_chance(); },
                    .collectives_called = [this] { return called_; },
                    .on_change = [this] { continue_closing(); }}),
       mailbox_(lanes, options, membership_, [this] { continue_closing(); }),
@@ -59,6 +60,7 @@ void Communicator::join(const std::vector<Lane>& lanes) {
 }
 
 void Communicator::connect_lanes() {
+  membership_.expect_all();
   size_t lanes = kMostLanes;
   for (const Card& card : cards_) lanes = std::clamp<size_t>(card.lanes, 1, lanes);
   std::vector<std::vector<Address>> members(lanes, options_.members);
@@ -76,14 +78,14 @@ void Communicator::submit(Plan plan, Ticket ticket) {
   start_next();
 }
 
-void Communicator::send(Input data, int destination, int tag, Ticket ticket) {
+void Communicator::send(Input data, int destination, int tag, ElementType type, Ticket ticket) {
   if (stopped_) return ticket.finish(stopped_, -1);
-  mailbox_.send(data, destination, tag, std::move(ticket));
+  mailbox_.send(data, destination, tag, type, std::move(ticket));
 }
 
-void Communicator::receive(Output data, int source, int tag, Ticket ticket) {
+void Communicator::receive(Output data, int source, int tag, ElementType type, Ticket ticket) {
   if (stopped_) return ticket.finish(stopped_, -1);
-  mailbox_.receive(data, source, tag, std::move(ticket));
+  mailbox_.receive(data, source, tag, type, std::move(ticket));
   check_abandoned_receives();
 }
 
@@ -92,9 +94,13 @@ void Communicator::abort(std::string_view reason) {
       Error(ErrorCode::aborted, fmt::format("{} aborted the group: {}", membership_.name(options_.rank), reason)));
 }
 
+void Communicator::fail_locally(const Error& error) {
+  membership_.fail(Error(error.code(), fmt::format("on {}, {}", membership_.name(options_.rank), error.what())));
+}
+
 void Communicator::start_next() {
   if (std::exchange(starting_, true)) return;  // A job that ends at once comes back here.
-  while (!stopped_ && parts_left_ == 0 && !jobs_.empty()) {
+  while (!stopped_ && !membership_.is_about_to_fail() && parts_left_ == 0 && !jobs_.empty()) {
     const Job& job = jobs_.front();
     const bool has_bulk = !job.plan.bulk.empty();
     parts_left_ = has_bulk ? 2 : 1;
@@ -127,6 +133,9 @@ void Communicator::on_mismatch(const Step& step, Input got) {
     cause = fmt::format("{} called {}, but {} called {}", self, describe(own), peer, describe(other));
   } else if (own.sequence != other.sequence) {
     cause = fmt::format("{} and {} differed in an earlier call", self, peer);
+  } else if (!own.element.goes_with(other.element)) {
+    cause = fmt::format("in {}, {} has {}, but {} has {}", describe(own), self, own.element.name(), peer,
+                        other.element.name());
   } else if (own.kind == CallKind::join) {
     cause = fmt::format("{} and {} disagree on the size of the group", self, peer);
   } else if (own.layout != other.layout) {
@@ -165,6 +174,13 @@ void Communicator::on_death(int rank, const Error& error) {
   bulk_.fail_for_lack_of(rank, error);
   mailbox_.on_departure(rank);
   check_abandoned_receives();
+}
+
+void Communicator::on_last_chance() {
+  if (stopped_) return;
+  quick_.release_stalled();
+  bulk_.release_stalled();
+  mailbox_.release_taken();
 }
 
 void Communicator::check_departure() {

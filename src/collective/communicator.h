@@ -18,10 +18,12 @@ class Communicator {
                std::function<void(const Error&)> on_failure);
 
   void submit(Plan plan, Ticket ticket);
-  void send(Input data, int destination, int tag, Ticket ticket);
-  void receive(Output data, int source, int tag, Ticket ticket);
+  void send(Input data, int destination, int tag, ElementType type, Ticket ticket);
+  void receive(Output data, int source, int tag, ElementType type, Ticket ticket);
   void set_timeout(Duration timeout) { membership_.set_timeout(timeout); }
   void abort(std::string_view reason);
+  /// Fails the group on every rank, for a cause that lies in this process.
+  void fail_locally(const Error& error);
   void close(std::function<void()> on_closed);
 
  private:
@@ -49,6 +51,7 @@ class Communicator {
   void on_part_done();
   void on_departure(int rank, uint64_t collectives);
   void on_death(int rank, const Error& error);
+  void on_last_chance();
   void check_departure();
   void check_abandoned_receives();
   void check_deadline();

@@ -3,8 +3,11 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <bit>
+#include <cfenv>
 #include <cmath>
 #include <cstring>
+#include <limits>
 #include <type_traits>
 
 #include "collective/small_floats.h"
@@ -40,6 +43,15 @@ TypeFacts facts_of(DataType type) {
 std::string_view to_string(DataType type) { return facts_of(type).name; }
 size_t size_of(DataType type) { return facts_of(type).size; }
 
+ElementType::ElementType(std::string_view name) {
+  if (name.size() > name_.size()) {
+    throw Error(ErrorCode::invalid_argument, fmt::format("a type's name may have {} bytes at most", name_.size()));
+  }
+  name.copy(name_.data(), name.size());
+}
+
+std::string_view ElementType::name() const { return {name_.data(), strnlen(name_.data(), name_.size())}; }
+
 std::string_view to_string(Reduction reduction) {
   static constexpr std::array<std::string_view, 8> kNames{"sum",     "product", "min",    "max",
                                                           "average", "bit_and", "bit_or", "bit_xor"};
@@ -50,17 +62,56 @@ std::string_view to_string(Reduction reduction) {
 namespace collective {
 namespace {
 
+/// A thread inherits its creator's rounding mode, traps and flushing of subnormals, and a callback can change them.
+class DefaultFloatingPointModes {
+ public:
+  DefaultFloatingPointModes() {
+    std::fegetenv(&before_);
+    std::fesetenv(FE_DFL_ENV);
+  }
+  ~DefaultFloatingPointModes() { std::fesetenv(&before_); }
+
+ private:
+  std::fenv_t before_;
+};
+
+/// A partial average travels as a sum divided by at least its number of ranks, so it cannot overflow. The wide types
+/// divide by a power of two, which rounds as a plain sum does. The 16-bit types carry the mean itself, since a sum of
+/// a few hundred ranks would have too few digits to grow.
+template <class T>
+struct Weights {
+  using Number = std::conditional_t<std::is_same_v<T, double>, double, float>;
+
+  explicit Weights(Operands operands) {
+    const auto ranks = static_cast<unsigned>(operands.left_ranks + operands.right_ranks);
+    const auto scaled = [&](unsigned count, bool is_mean) {
+      return static_cast<Number>(is_mean || sizeof(T) == 2 ? count : std::bit_ceil(count)) /
+             static_cast<Number>(std::bit_ceil(ranks));
+    };
+    left = scaled(operands.left_ranks, false);
+    right = scaled(operands.right_ranks, false);
+    divisor = scaled(ranks, operands.completes);
+  }
+
+  Number left;
+  Number right;
+  Number divisor;
+};
+
 template <Reduction kHow, class T>
-[[gnu::always_inline]] inline T combine(T left, T right, int divisor) {
+[[gnu::always_inline]] inline T combine(T left, T right, const auto& weights) {
   if constexpr (std::is_class_v<T>) {
-    return T::nearest(combine<kHow>(left.widened(), right.widened(), divisor));
+    return T::nearest(combine<kHow>(left.widened(), right.widened(), weights));
   } else if constexpr (kHow == Reduction::min || kHow == Reduction::max) {
     const bool takes_right = kHow == Reduction::min ? right < left : left < right;
     if constexpr (std::is_floating_point_v<T>) return takes_right || std::isnan(right) ? right : left;
     return takes_right ? right : left;
   } else if constexpr (std::is_floating_point_v<T>) {
-    if constexpr (kHow == Reduction::average) return (left + right) / static_cast<T>(divisor);
-    return kHow == Reduction::sum ? left + right : left * right;
+    const T result = kHow == Reduction::average ? (left * weights.left + right * weights.right) / weights.divisor
+                     : kHow == Reduction::sum   ? left + right
+                                                : left * right;
+    // A NaN's sign and payload would depend on the processor, and on the order that the compiler gave the operands.
+    return std::isnan(result) ? std::numeric_limits<T>::quiet_NaN() : result;
   } else {
     // Unsigned arithmetic wraps where signed overflow would be undefined.
     using Wide = std::common_type_t<unsigned, std::make_unsigned_t<T>>;
@@ -76,7 +127,9 @@ template <Reduction kHow, class T>
 
 template <Reduction kHow, class T>
 [[gnu::always_inline]] inline void fold_plainly(std::byte* out, const std::byte* left, const std::byte* right,
-                                                size_t size, int divisor) {
+                                                size_t size, Operands operands) {
+  const DefaultFloatingPointModes modes;
+  const Weights<T> weights(operands);
   using Bits = std::conditional_t<std::is_class_v<T>, uint16_t, T>;
 #pragma omp simd
   for (size_t index = 0; index < size / sizeof(T); ++index) {
@@ -84,7 +137,7 @@ template <Reduction kHow, class T>
     Bits b;
     std::memcpy(&a, left + index * sizeof(T), sizeof(T));
     std::memcpy(&b, right + index * sizeof(T), sizeof(T));
-    const T result = combine<kHow>(T{a}, T{b}, divisor);
+    const T result = combine<kHow>(T{a}, T{b}, weights);
     if constexpr (std::is_class_v<T>)
       a = result.bits;
     else
@@ -96,8 +149,8 @@ template <Reduction kHow, class T>
 #ifdef __x86_64__
 template <Reduction kHow, class T>
 [[gnu::target("avx2")]] void fold_with_avx2(std::byte* out, const std::byte* left, const std::byte* right, size_t size,
-                                            int divisor) {
-  fold_plainly<kHow, T>(out, left, right, size, divisor);
+                                            Operands operands) {
+  fold_plainly<kHow, T>(out, left, right, size, operands);
 }
 #endif
 

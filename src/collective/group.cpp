@@ -15,6 +15,7 @@ namespace taketurns {
 using collective::Communicator;
 using collective::Plan;
 using collective::Ticket;
+using Completion = GroupEndpoint::Lanes::Completion;
 
 namespace {
 
@@ -49,11 +50,12 @@ std::vector<Output> split_evenly(Output buffer, int blocks) { return split(buffe
 /// Hands calls from any thread to the Communicator on the first lane's.
 class Group::Implementation {
  public:
-  Implementation(GroupEndpoint endpoint, const GroupEndpoint::Lanes& lanes, GroupOptions options)
+  Implementation(GroupEndpoint endpoint, GroupEndpoint::Lanes& lanes, GroupOptions options)
       : endpoint(std::move(endpoint)),
         rank(options.rank),
         size(static_cast<int>(options.members.size())),
         planner(rank, size),
+        lanes_(lanes),
         home_(lanes.all()[0]) {
     require(size > 0, "a group needs at least one member");
     planner.check_rank(rank, "rank");
@@ -62,36 +64,35 @@ class Group::Implementation {
             "job_ranks must have one number for each member");
     timeout_ = options.timeout = checked_timeout(options.timeout);
     options.silence = checked_timeout(options.silence);
-    communicator_ = lanes.call(0, [&] {
-      return std::make_unique<Communicator>(lanes.all(), options,
-                                            [this](const Error& error) { record_failure(error); });
+    lanes.call(0, [&] {
+      communicator_ = lanes.groups().emplace(lanes.groups().end(), lanes.all(), options,
+                                             [this](const Error& error) { record_failure(error); });
     });
   }
 
   ~Implementation() {
-    const auto closed = std::make_shared<std::promise<void>>();
-    const std::future<void> done = closed->get_future();
-    home_.post([this, closed] {
+    const Operation closing = lanes_.start(0, [this](const Completion& closed) {
       communicator_->close([this, closed] {
-        communicator_.reset();
-        closed->set_value();
+        lanes_.groups().erase(communicator_);
+        lanes_.finish(closed);
       });
     });
-    done.wait();
+    closing.wait_for(kForever);
   }
 
   template <class Action>
   Operation start(Action action) {
-    auto state = std::make_shared<Operation::State>();
-    // The waiter hears only after the loop has sent what the peers still need, for it may then end the process.
-    Ticket ticket{timeout_, [&home = home_, state](const std::optional<Error>& error, int source) {
-                    home.post([state, error, source] { state->finish(error, source); });
-                  }};
-    home_.post([this, action, ticket = std::move(ticket)] { action(*communicator_, ticket); });
-    return Operation(std::move(state));
+    return lanes_.start(0, [this, action, timeout = timeout_.load()](const Completion& completion) {
+      // The waiter hears only after the loop has sent what the peers still need, for it may then end the process.
+      const auto finish = [&lanes = lanes_, completion](const std::optional<Error>& error, int source) {
+        lanes.all()[0].post([&lanes, completion, error, source] { lanes.finish(completion, error, source); });
+      };
+      action(*communicator_, Ticket{timeout, finish});
+    });
   }
 
-  Operation submit(Plan plan) {
+  Operation submit(Plan plan, ElementType type = {}) {
+    plan.call.element = type;
     return start([shared = std::make_shared<Plan>(std::move(plan))](Communicator& communicator, const Ticket& ticket) {
       communicator.submit(std::move(*shared), ticket);
     });
@@ -113,7 +114,7 @@ class Group::Implementation {
 
   std::optional<Error> error() const {
     const std::lock_guard lock(mutex_);
-    return error_;
+    return error_ ? error_ : lanes_.failure();
   }
 
   const GroupEndpoint endpoint;
@@ -127,9 +128,10 @@ class Group::Implementation {
     error_ = error;
   }
 
+  GroupEndpoint::Lanes& lanes_;
   const collective::Lane& home_;
   std::atomic<Duration> timeout_;
-  std::unique_ptr<Communicator> communicator_;
+  std::list<Communicator>::iterator communicator_;  // For the first lane's thread.
   mutable std::mutex mutex_;
   std::optional<Error> error_;
 };
@@ -148,8 +150,8 @@ const GroupEndpoint& Group::endpoint() const { return implementation_->endpoint;
 
 Operation Group::barrier() { return implementation_->submit(implementation_->planner.barrier()); }
 
-Operation Group::broadcast(Output data, int root) {
-  return implementation_->submit(implementation_->planner.broadcast(data, root));
+Operation Group::broadcast(Output data, int root, ElementType type) {
+  return implementation_->submit(implementation_->planner.broadcast(data, root), type);
 }
 
 Operation Group::all_reduce(Output data, DataType type, Reduction reduction) {
@@ -164,32 +166,33 @@ Operation Group::reduce_scatter(const std::vector<Input>& inputs, Output output,
   return implementation_->submit(implementation_->planner.reduce_scatter(inputs, output, type, reduction));
 }
 
-Operation Group::all_gather(Input input, const std::vector<Output>& outputs) {
-  return implementation_->submit(implementation_->planner.all_gather(input, outputs));
+Operation Group::all_gather(Input input, const std::vector<Output>& outputs, ElementType type) {
+  return implementation_->submit(implementation_->planner.all_gather(input, outputs), type);
 }
 
-Operation Group::gather(Input input, const std::vector<Output>& outputs, int root) {
-  return implementation_->submit(implementation_->planner.gather(input, outputs, root));
+Operation Group::gather(Input input, const std::vector<Output>& outputs, int root, ElementType type) {
+  return implementation_->submit(implementation_->planner.gather(input, outputs, root), type);
 }
 
-Operation Group::scatter(const std::vector<Input>& inputs, Output output, int root) {
-  return implementation_->submit(implementation_->planner.scatter(inputs, output, root));
+Operation Group::scatter(const std::vector<Input>& inputs, Output output, int root, ElementType type) {
+  return implementation_->submit(implementation_->planner.scatter(inputs, output, root), type);
 }
 
-Operation Group::all_to_all(const std::vector<Input>& inputs, const std::vector<Output>& outputs) {
-  return implementation_->submit(implementation_->planner.all_to_all(inputs, outputs));
+Operation Group::all_to_all(const std::vector<Input>& inputs, const std::vector<Output>& outputs, ElementType type) {
+  return implementation_->submit(implementation_->planner.all_to_all(inputs, outputs), type);
 }
 
-Operation Group::send(Input data, int destination, int tag) {
+Operation Group::send(Input data, int destination, int tag, ElementType type) {
   implementation_->check_peer(destination, "destination");
-  return implementation_->start(
-      [=](Communicator& communicator, const Ticket& ticket) { communicator.send(data, destination, tag, ticket); });
+  return implementation_->start([=](Communicator& communicator, const Ticket& ticket) {
+    communicator.send(data, destination, tag, type, ticket);
+  });
 }
 
-Operation Group::receive(Output data, int source, int tag) {
+Operation Group::receive(Output data, int source, int tag, ElementType type) {
   if (source != kAnySource) implementation_->check_peer(source, "source");
   return implementation_->start(
-      [=](Communicator& communicator, const Ticket& ticket) { communicator.receive(data, source, tag, ticket); });
+      [=](Communicator& communicator, const Ticket& ticket) { communicator.receive(data, source, tag, type, ticket); });
 }
 
 void Group::set_timeout(Duration timeout) { implementation_->set_timeout(checked_timeout(timeout)); }

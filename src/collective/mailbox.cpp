@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "collective/note.h"
@@ -46,30 +47,31 @@ Mailbox::Mailbox(const std::vector<Lane>& lanes, const GroupOptions& options, Me
       freight_(lanes, options, [this](const Error& error) { membership_.fail(error); }),
       alarm_(transport_, [this] { guarded([&] { check_deadlines(); }); }) {}
 
-Mailbox::Pending Mailbox::pending(int peer, int tag, Ticket ticket) {
+Mailbox::Pending Mailbox::pending(int peer, int tag, ElementType type, Ticket ticket) {
   const Time deadline = transport_.now() + ticket.timeout;
   alarm_.ring_by(deadline - Membership::inquiry_lead(ticket.timeout));
-  return {peer, tag, std::move(ticket), deadline};
+  return {peer, tag, type, std::move(ticket), deadline};
 }
 
-void Mailbox::send(Input data, int destination, int tag, Ticket ticket) {
+void Mailbox::send(Input data, int destination, int tag, ElementType type, Ticket ticket) {
   const uint64_t number = offers_made_++;
   const bool is_small = data.size() <= kMostQuickBytes;
   const bool as_parcel =
       !is_small && lanes_for(data.size(), kMostLanes) == 1 && parcel_bytes_ + data.size() <= kMostParcelBytes;
   if (as_parcel) parcel_bytes_ += data.size();
-  sends_.emplace(number, Send{pending(destination, tag, std::move(ticket)), data, as_parcel});
+  sends_.emplace(number, Send{pending(destination, tag, type, std::move(ticket)), data, as_parcel});
   guarded([&] {
     check_present(destination, "send to");
     notes_.open(destination);
-    notes_.send(destination, write_note(Head{Word::offer, tag, number, data.size(), as_parcel ? 0 : freight_.lanes()},
-                                        is_small ? data : Input()));
+    notes_.send(destination,
+                write_note(Head{Word::offer, tag, number, data.size(), as_parcel ? 0 : freight_.lanes(), type},
+                           is_small ? data : Input()));
     if (as_parcel) parcels_.send(destination, Payload::copy_of(data));
   });
 }
 
-void Mailbox::receive(Output data, int source, int tag, Ticket ticket) {
-  const auto receive = receives_.insert(receives_.end(), {pending(source, tag, std::move(ticket)), data});
+void Mailbox::receive(Output data, int source, int tag, ElementType type, Ticket ticket) {
+  const auto receive = receives_.insert(receives_.end(), {pending(source, tag, type, std::move(ticket)), data});
   guarded([&] {
     check_present(source, "receive from");
     const auto offer = std::find_if(offers_.begin(), offers_.end(), [&](const Offer& made) {
@@ -90,6 +92,7 @@ void Mailbox::receive(Output data, int source, int tag, Ticket ticket) {
 
 void Mailbox::read_notes(int peer) {
   while (const std::optional<Message> message = notes_.receive(peer)) {
+    membership_.expect(peer);
     Payload note = message->payload;
     const auto head = read_head<Head>(note.bytes);
     if (head.word == Word::offer) {
@@ -104,6 +107,7 @@ void Mailbox::read_notes(int peer) {
     }
   }
   notes_.commit(peer);
+  finish_receipts(peer);
   read_parcels(peer);
 }
 
@@ -145,6 +149,11 @@ void Mailbox::match(Receives::iterator receive, const Offer& offer) {
                 fmt::format("{} sent {} bytes with tag {}, but {} expects {}", membership_.name(offer.peer),
                             offer.head.size, offer.head.tag, membership_.name(rank_), receive->data.size()));
   }
+  if (!receive->type.goes_with(offer.head.type)) {
+    throw Error(ErrorCode::incompatible,
+                fmt::format("{} sent {} with tag {}, but {} expects {}", membership_.name(offer.peer),
+                            offer.head.type.name(), offer.head.tag, membership_.name(rank_), receive->type.name()));
+  }
   receive->peer = offer.peer;
   receive->number = offer.head.number;
   if (offer.data.bytes.size() == offer.head.size) {
@@ -159,8 +168,14 @@ void Mailbox::match(Receives::iterator receive, const Offer& offer) {
 
 void Mailbox::complete(Receives::iterator receive) {
   notes_.send(receive->peer, write_note(Head{.word = Word::taken, .number = *receive->number}));
-  receive->ticket.finish(std::nullopt, receive->peer);
+  receipts_[receive->peer].push_back({notes_.messages_sent(receive->peer), std::move(receive->ticket)});
   receives_.erase(receive);
+}
+
+void Mailbox::finish_receipts(int peer) {
+  auto& receipts = receipts_[peer];
+  for (; !receipts.empty() && notes_.delivered(peer, receipts.front().notes_sent); receipts.pop_front())
+    receipts.front().ticket.finish(std::nullopt, peer);
 }
 
 void Mailbox::complete_if_done(uint64_t send_number) {
@@ -174,6 +189,7 @@ void Mailbox::complete_if_done(uint64_t send_number) {
 void Mailbox::on_departure(int rank) {
   guarded([&] {
     notes_.close(rank);
+    finish_receipts(rank);
     parcels_.close(rank);
     freight_.release(rank);
     arriving_.erase(rank);
@@ -183,6 +199,14 @@ void Mailbox::on_departure(int rank) {
     }
     for (const Receive& receive : receives_) check_present(receive.peer, "receive from");
   });
+}
+
+void Mailbox::release_taken() {
+  std::set<int> peers;
+  for (const auto& [number, send] : sends_) {
+    if (send.taken) peers.insert(send.peer);
+  }
+  for (const int peer : peers) freight_.release(peer);
 }
 
 void Mailbox::check_present(int peer, std::string_view verb) const {
@@ -214,6 +238,9 @@ void Mailbox::check_deadline(const Pending& operation, std::string_view verb) {
 }
 
 void Mailbox::stop(const Error& error, std::function<void()> on_stopped) {
+  for (const auto& [peer, receipts] : std::exchange(receipts_, {})) {
+    for (const Receipt& receipt : receipts) receipt.ticket.finish(std::nullopt, peer);
+  }
   offers_.clear();
   arriving_.clear();
   freight_.stop([error, sends = std::exchange(sends_, {}), receives = std::exchange(receives_, {}),

@@ -20,10 +20,12 @@ class Mailbox {
           std::function<void()> on_change);
 
   void connect(const std::vector<std::vector<Address>>& members) { freight_.connect(members); }
-  void send(Input data, int destination, int tag, Ticket ticket);
-  void receive(Output data, int source, int tag, Ticket ticket);
+  void send(Input data, int destination, int tag, ElementType type, Ticket ticket);
+  void receive(Output data, int source, int tag, ElementType type, Ticket ticket);
   /// The rank has left or died.
   void on_departure(int rank);
+  /// For a group that is about to fail: sends that were taken wait for no further acknowledgement.
+  void release_taken();
   /// Ends every operation with the error once the lanes have let go of their buffers, and then reports.
   void stop(const Error& error, std::function<void()> on_stopped);
   bool has_receives() const { return !receives_.empty(); }
@@ -38,6 +40,7 @@ class Mailbox {
     uint64_t number = 0;
     uint64_t size = 0;
     int64_t lanes = 1;  // Those that the sender can use, or those that the receiver chose from them.
+    ElementType type;
 
     bool announces_parcel() const { return lanes == 0; }
   };
@@ -45,6 +48,7 @@ class Mailbox {
   struct Pending {
     int peer;
     int tag;
+    ElementType type;
     Ticket ticket;
     Time deadline;
   };
@@ -67,17 +71,24 @@ class Mailbox {
     Payload data;
   };
 
+  /// A receive that holds its message. It ends once the sender has heard so, since this process may then exit.
+  struct Receipt {
+    uint64_t notes_sent;
+    Ticket ticket;
+  };
+
   using Receives = std::list<Receive>;
 
   template <class Action>
   void guarded(Action action);
-  Pending pending(int peer, int tag, Ticket ticket);
+  Pending pending(int peer, int tag, ElementType type, Ticket ticket);
   void read_notes(int peer);
   void read_parcels(int peer);
   void on_wanted(Send& send, const Head& head);
   void on_offer(Offer offer);
   void match(Receives::iterator receive, const Offer& offer);
   void complete(Receives::iterator receive);
+  void finish_receipts(int peer);
   void complete_if_done(uint64_t send_number);
   void check_deadlines();
   void check_deadline(const Pending& operation, std::string_view verb);
@@ -95,7 +106,8 @@ class Mailbox {
   uint64_t offers_made_ = 0;
   std::map<uint64_t, Send> sends_;
   Receives receives_;
-  std::map<int, std::deque<Offer>> arriving_;  // By peer. The first lacks its parcel, and none may pass it.
+  std::map<int, std::deque<Receipt>> receipts_;  // By peer.
+  std::map<int, std::deque<Offer>> arriving_;    // By peer. The first lacks its parcel, and none may pass it.
   std::list<Offer> offers_;
   size_t parcel_bytes_ = 0;  // Sent and not yet taken.
 };

@@ -17,6 +17,8 @@ constexpr Duration kLongestInquiry = 2s;
 /// The same news within this time is an echo.
 constexpr Duration kEcho = 1s;
 constexpr Duration kRefusalCheck = 50ms;
+/// A silent rank may have succeeded and exited. The others get this long to end the operation that it had finished.
+constexpr Duration kLastChance = 50ms;
 constexpr size_t kMostNamed = 8;
 
 }  // namespace
@@ -33,7 +35,8 @@ Membership::Membership(const Lane& lane, const GroupOptions& options, Callbacks 
                              .on_change = [this](int peer) { on_change(peer); }}),
       alarm_(transport_, [this] { check_silence(); }),
       left_(options.members.size()),
-      died_(options.members.size()) {
+      died_(options.members.size()),
+      expected_(options.members.size()) {
   set_timeout(options.timeout);
   const auto size = static_cast<int>(options.members.size());
   for (int distance = 1; distance < size; distance *= 2) {
@@ -60,6 +63,16 @@ bool Membership::is_alone() const {
 }
 
 Duration Membership::inquiry_lead(Duration timeout) { return std::min(timeout / 4, kLongestInquiry); }
+
+void Membership::expect(int rank) {
+  if (expected_[rank]) return;
+  expected_[rank] = true;
+  if (silent_since_.contains(rank)) watch(rank);
+}
+
+void Membership::expect_all() {
+  for (const auto& [neighbour, since] : silent_since_) expect(neighbour);
+}
 
 void Membership::set_timeout(Duration timeout) {
   silence_ = std::min(options_.silence, timeout - inquiry_lead(timeout) / 2);
@@ -111,15 +124,8 @@ void Membership::on_change(int peer) {
   } catch (const Error& error) {
     fail(error);
   }
+  watch(peer);
   const StreamStatus status = channels_.status(peer);
-  std::optional<Time>& since = silent_since_[peer];
-  if (left_[peer] || status.state != StreamState::stalled) {
-    since.reset();
-  } else if (!since) {
-    since = transport_.now() - kSilenceBeforeStall;
-    alarm_.ring_by(transport_.now());
-    if (transport_.now() < inquiry_ends_) report_silence();
-  }
   if (status.error && !left_[peer]) {
     fail(Error(status.error->code(),
                fmt::format("{} lost {}: {}", name(options_.rank), name(peer), status.error->what())));
@@ -127,11 +133,31 @@ void Membership::on_change(int peer) {
   callbacks_.on_change();
 }
 
+void Membership::watch(int neighbour) {
+  const StreamState state = channels_.status(neighbour).state;
+  const bool stalled = state == StreamState::stalled;
+  std::optional<Time>& since = silent_since_[neighbour];
+  if (left_[neighbour] || !(stalled || (state == StreamState::opening && expected_[neighbour]))) {
+    since.reset();
+  } else if (!since) {
+    since = transport_.now() - (stalled ? kSilenceBeforeStall : 0s);
+    alarm_.ring_by(transport_.now());
+    if (transport_.now() < inquiry_ends_) report_silence();
+  }
+}
+
 void Membership::hear(const Head& head, std::string_view text) {
   if (head.rank < 0 || static_cast<size_t>(head.rank) >= left_.size()) {
     throw Error(ErrorCode::incompatible, "the ranks disagree on the size of the group");
   }
   if (head.news == News::failure) return fail(Error(static_cast<ErrorCode>(head.code), std::string(text)));
+  if (head.news == News::timed_out) {
+    if (pending_failure_ || failure_) return;
+    pending_failure_ = {transport_.now() + kLastChance, Error(ErrorCode::peer_silent, std::string(text))};
+    alarm_.ring_by(pending_failure_->first);
+    spread(head, text);
+    return callbacks_.on_last_chance();
+  }
   if (head.news == News::departure) {
     if (left_[head.rank]) return;
     left_[head.rank] = true;
@@ -193,18 +219,20 @@ void Membership::check_refusal(int neighbour, Time silent_since) {
 }
 
 void Membership::check_silence() {
+  if (pending_failure_ && transport_.now() >= pending_failure_->first) return fail(pending_failure_->second);
+  if (pending_failure_) return alarm_.ring_by(pending_failure_->first);
   for (const auto& [neighbour, since] : silent_since_) {
     if (!since || left_[neighbour]) continue;
     if (transport_.now() < *since + silence_) {
       alarm_.ring_by(*since + silence_);
       check_refusal(neighbour, *since);
     } else if (is_cut_off()) {
-      fail(Error(ErrorCode::peer_silent, fmt::format("{} is cut off: for {} it has heard neither {} nor any other",
-                                                     name(options_.rank), to_string(silence_), name(neighbour))));
+      hear({News::timed_out}, fmt::format("{} is cut off: for {} it has heard neither {} nor any other",
+                                          name(options_.rank), to_string(silence_), name(neighbour)));
     } else {
-      fail(Error(ErrorCode::peer_silent,
-                 fmt::format("{} at {} is dead or cut off: {} has not heard it for {}", name(neighbour),
-                             to_string(options_.members[neighbour]), name(options_.rank), to_string(silence_))));
+      hear({News::timed_out},
+           fmt::format("{} at {} is dead or cut off: {} has not heard it for {}", name(neighbour),
+                       to_string(options_.members[neighbour]), name(options_.rank), to_string(silence_)));
     }
   }
 }

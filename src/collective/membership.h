@@ -19,6 +19,8 @@ class Membership {
     std::function<void(int rank, uint64_t collectives)> on_departure;
     /// The rank's process has ended without a goodbye. It may have done its part, so only those that need it fail.
     std::function<void(int rank, const Error&)> on_death;
+    /// Silence is about to fail the group. An operation that lacks only acknowledgements may still succeed.
+    std::function<void()> on_last_chance;
     std::function<uint64_t()> collectives_called;
     std::function<void()> on_change;
   };
@@ -28,12 +30,16 @@ class Membership {
   /// Such as "rank 3".
   std::string name(int rank) const;
   const std::optional<Error>& failure() const { return failure_; }
+  bool is_about_to_fail() const { return pending_failure_.has_value(); }
   bool has_died(int rank) const { return died_[rank]; }
   Error death_of(int rank) const;
   bool has_left(int rank) const { return left_[rank]; }
   /// Whether every other rank has left or died.
   bool is_alone() const;
 
+  /// The rank is known to listen, so its silence counts even if it has never answered.
+  void expect(int rank);
+  void expect_all();
   void set_timeout(Duration timeout);
   /// Fails the group on every rank, unless it has failed already.
   void fail(const Error& error);
@@ -51,7 +57,7 @@ class Membership {
   static Duration inquiry_lead(Duration timeout);
 
  private:
-  enum class News : uint16_t { failure, departure, inquiry, silent, late, death };
+  enum class News : uint16_t { failure, departure, inquiry, silent, late, death, timed_out };
 
   struct Head {
     News news;
@@ -61,6 +67,7 @@ class Membership {
   };
 
   void on_change(int peer);
+  void watch(int neighbour);
   void hear(const Head& head, std::string_view text);
   void spread(const Head& head, std::string_view text = {});
   bool is_fresh(const Head& head);
@@ -79,8 +86,10 @@ class Membership {
   std::map<int, std::optional<Time>> silent_since_;  // By neighbour.
   std::vector<bool> left_;
   std::vector<bool> died_;
+  std::vector<bool> expected_;
   std::map<std::tuple<News, int, uint64_t>, Time> heard_;
   Time inquiry_ends_{};
+  std::optional<std::pair<Time, Error>> pending_failure_;
   std::optional<Error> failure_;
 };
 

@@ -6,8 +6,15 @@
 #include <map>
 
 #include "collective/lane.h"
+#include "collective/note.h"
 
 namespace taketurns::collective {
+
+bool agree(Input own, Input other) {
+  if (other.size() != sizeof(Signature)) return false;
+  return std::memcmp(own.data(), other.data(), offsetof(Signature, element)) == 0 &&
+         read_head<Signature>(own).element.goes_with(read_head<Signature>(other).element);
+}
 
 std::string describe(const Signature& call) {
   static constexpr std::array<std::string_view, 10> kNames{"joining", "barrier",        "broadcast",  "all_reduce",
@@ -46,12 +53,17 @@ Step part_of(Step step, int lane, int lanes) {
 void sign(Plan& plan, uint64_t sequence, int rank, int size) {
   plan.call.sequence = sequence;
   if (size == 1) return;
-  std::map<std::pair<Step::Kind, int>, uint64_t> totals{{{Step::Kind::send, (rank + 1) % size}, 0},
-                                                        {{Step::Kind::expect, (rank + size - 1) % size}, 0}};
+  std::map<std::pair<Step::Kind, int>, uint64_t> totals;
+  const auto count = [&](int peer, uint64_t sent, uint64_t received) {
+    totals[{Step::Kind::send, peer}] += sent;
+    totals[{Step::Kind::expect, peer}] += received;
+  };
+  count((rank + 1) % size, 0, 0);
+  count((rank + size - 1) % size, 0, 0);
   for (const std::vector<Step>* steps : {&plan.quick, &plan.bulk}) {
     for (const Step& step : *steps) {
-      if (step.kind == Step::Kind::send) totals[{Step::Kind::send, step.peer}] += step.size;
-      if (step.kind == Step::Kind::receive) totals[{Step::Kind::expect, step.peer}] += step.size;
+      if (step.kind == Step::Kind::send) count(step.peer, step.size, 0);
+      if (step.kind == Step::Kind::receive) count(step.peer, 0, step.size);
     }
   }
   std::vector<Step> steps;

@@ -54,9 +54,17 @@ void StepRunner::release(int peer) {
   advance();
 }
 
+void StepRunner::release_stalled() {
+  if (std::ranges::any_of(queues_, [](const Queue& queue) { return queue.next < queue.steps.size(); })) return;
+  for (const Queue& queue : queues_) {
+    if (channels_.status(queue.peer).state == StreamState::stalled) channels_.close(queue.peer);
+  }
+  advance();
+}
+
 void StepRunner::fail_for_lack_of(int peer, const Error& error) {
   dead_.emplace(peer, error);
-  advance();
+  release(peer);
 }
 
 void StepRunner::stop() {
@@ -68,14 +76,14 @@ void StepRunner::advance() {
   if (!running_) return;
   const bool was_verified = unverified_ == 0;
   try {
+    for (const Queue& queue : queues_) {
+      const auto dead = dead_.find(queue.peer);
+      if (dead != dead_.end() && queue.next < queue.steps.size()) throw Error(dead->second);
+    }
     if (may_receive_ && std::exchange(unposted_, false)) post_destinations();
     for (bool moved = true; moved && !mismatch_;) {
       moved = false;
       for (Queue& queue : queues_) moved |= advance(queue);
-    }
-    for (const Queue& queue : queues_) {
-      const auto dead = dead_.find(queue.peer);
-      if (!mismatch_ && dead != dead_.end() && waits_for_peer(queue)) throw Error(dead->second);
     }
   } catch (const Error& error) {
     running_ = false;
@@ -130,7 +138,7 @@ size_t StepRunner::take_message(const Step& step, size_t done) {
   if (!message) return 0;
   const Input got = message->payload.bytes;
   if (step.kind == Step::Kind::expect) {
-    if (got.size() != step.size || std::memcmp(got.data(), step.from, step.size) != 0) {
+    if (!agree({step.from, step.size}, got)) {
       mismatch_ = {step, message->payload};
       return 0;
     }
@@ -140,7 +148,7 @@ size_t StepRunner::take_message(const Step& step, size_t done) {
   } else if (step.from) {
     const std::byte* own = step.from + done;
     fold_(step.to + done, step.own_first ? own : got.data(), step.own_first ? got.data() : own, got.size(),
-          step.divisor);
+          step.operands);
   } else if (got.data() != step.to + done) {
     std::memcpy(step.to + done, got.data(), got.size());
   }
@@ -162,15 +170,6 @@ size_t StepRunner::copy_piece(const Step& step, size_t done) {
     });
   }
   return piece;
-}
-
-/// For a queue that cannot move.
-bool StepRunner::waits_for_peer(const Queue& queue) const {
-  const bool has_steps = queue.next < queue.steps.size();
-  if (queue.kind == Step::Kind::send) return has_steps || !channels_.all_delivered(queue.peer);
-  if (!has_steps || !may_receive_) return false;
-  const Step& step = steps_[queue.steps[queue.next]];
-  return ready(step) == step.size;
 }
 
 bool StepRunner::finished() const {

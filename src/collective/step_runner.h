@@ -29,7 +29,10 @@ class StepRunner {
   void allow_receiving();
   /// The peer has left after doing its part, so its last acknowledgement is not waited for.
   void release(int peer);
-  /// The peer is dead. Reports the error if, now or later, a step needs more from it than it has given.
+  /// If no step remains, the acknowledgements of silent peers are not waited for. No start() may follow.
+  void release_stalled();
+  /// The peer is dead. Reports the error if a step with it remains, now or later. If only its last acknowledgement is
+  /// missing, it may have succeeded and exited, so that is not waited for.
   void fail_for_lack_of(int peer, const Error& error);
   /// For good. No buffer is touched after this.
   void stop();
@@ -49,7 +52,6 @@ class StepRunner {
   size_t take_message(const Step& step, size_t done);
   size_t copy_piece(const Step& step, size_t done);
   size_t ready(const Step& step) const { return step.after == Step::kNone ? step.size : done_[step.after]; }
-  bool waits_for_peer(const Queue& queue) const;
   bool finished() const;
 
   Transport& transport_;

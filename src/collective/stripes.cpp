@@ -36,6 +36,10 @@ void Stripes::release(int peer) {
   runners_.run(runners_.size(), [peer](StepRunner& runner, int) { runner.release(peer); });
 }
 
+void Stripes::release_stalled() {
+  runners_.run(used_, [](StepRunner& runner, int) { runner.release_stalled(); });
+}
+
 void Stripes::fail_for_lack_of(int peer, const Error& error) {
   runners_.run(runners_.size(), [peer, error](StepRunner& runner, int) { runner.fail_for_lack_of(peer, error); });
 }

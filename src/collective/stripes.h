@@ -23,6 +23,7 @@ class Stripes {
   void start(const Plan& plan, bool may_receive);
   void allow_receiving();
   void release(int peer);
+  void release_stalled();
   void fail_for_lack_of(int peer, const Error& error);
   void stop(std::function<void()> on_stopped) { runners_.stop(std::move(on_stopped)); }
 

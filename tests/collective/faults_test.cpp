@@ -84,15 +84,15 @@ class SimulatedJob {
   }
 
   void receive_from_anybody(int rank) {
-    hosts[rank].run([this, rank] { ranks_[rank]->receive({}, Group::kAnySource, 0, ticket(rank)); });
+    hosts[rank].run([this, rank] { ranks_[rank]->receive({}, Group::kAnySource, 0, {}, ticket(rank)); });
   }
 
   /// From rank 0 to rank 1.
   void send(size_t count) {
     data[0] = pattern(0, count);
     data[1].resize(count);
-    hosts[0].run([this] { ranks_[0]->send(bytes(data[0]), 1, 0, ticket(0)); });
-    hosts[1].run([this] { ranks_[1]->receive(bytes(data[1]), 0, 0, ticket(1)); });
+    hosts[0].run([this] { ranks_[0]->send(bytes(data[0]), 1, 0, {}, ticket(0)); });
+    hosts[1].run([this] { ranks_[1]->receive(bytes(data[1]), 0, 0, {}, ticket(1)); });
   }
 
   void pass(Duration time) { queue_.run_until(queue_.now() + time); }
@@ -122,6 +122,7 @@ class SimulatedJob {
   std::function<bool(int rank)> refuses = [](int) { return false; };
   Time last_refusal = kNever;
   bool closes_when_done = false;
+  bool exits_when_done = false;
   std::vector<Numbers> data;
   std::vector<Outcome> outcomes;
 
@@ -130,6 +131,7 @@ class SimulatedJob {
     outcomes[rank] = {};
     return {kTimeout, [this, rank](const std::optional<Error>& error, int) {
               outcomes[rank] = {now(), error};
+              if (exits_when_done) queue_.after(0s, [this, rank] { hosts[rank].kill(); });
               if (closes_when_done) queue_.after(0s, [this, rank] { close(rank); });
             }};
   }
@@ -162,10 +164,27 @@ class Faults : public testing::TestWithParam<std::tuple<int, size_t>> {
 };
 
 TEST_P(Faults, EveryRankNamesADeadOne) {
+  job.hosts[culprit].kill();  // Before it calls: one that has sent its part cannot be told from one that succeeded.
+  job.all_reduce_except(culprit, count);
+  job.pass(kTimeout);
+  job.expect_others_name(culprit);
+}
+
+TEST_P(Faults, ARankThatDiesInACallIsNamedByAllThatLackTheResult) {
   job.all_reduce_except(-1, count);
   job.hosts[culprit].kill();
   job.pass(kTimeout);
-  job.expect_others_name(culprit);
+  std::vector<Numbers> inputs;
+  for (int rank = 0; rank < job.size(); ++rank) inputs.push_back(pattern(rank, count));
+  for (int rank = 0; rank < job.size(); ++rank) {
+    if (rank == culprit) continue;
+    const auto& [time, error] = job.outcomes[rank];
+    ASSERT_TRUE(time) << rank;
+    if (error)
+      EXPECT_THAT(error->what(), HasSubstr("rank " + std::to_string(culprit) + " ")) << rank;
+    else
+      EXPECT_TRUE(job.data[rank] == sum_of(inputs)) << rank;
+  }
 }
 
 TEST_P(Faults, AClosedPortIsNamedWithinASecond) {
@@ -299,6 +318,18 @@ TEST_P(Faults, LossHarmsNothingEvenIfRanksLeaveAtOnce) {
   }
 }
 
+TEST_P(Faults, LossHarmsNothingEvenIfRanksExitWithoutAGoodbye) {
+  for (uint64_t seed = 0; seed < (job.size() < 8 ? 20 : 2); ++seed) {
+    SimulatedJob lossy(job.size(), seed);
+    lossy.loss = 0.1;
+    lossy.exits_when_done = true;
+    lossy.refuses = [&](int rank) { return seed % 2 == 0 && !lossy.hosts[rank].is_alive(); };
+    lossy.all_reduce_except(-1, count);
+    lossy.pass(kTimeout);
+    lossy.expect_sums(count);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(RanksAndCounts, Faults,
                          testing::Combine(testing::Values(2, 3, 8, 21), testing::Values(10, 50'000)));
 
@@ -308,6 +339,20 @@ TEST(LargeMessages, SurviveLossEvenIfRanksLeaveAtOnce) {
     job.loss = 0.1;
     job.closes_when_done = true;
     const size_t count = seed % 2 == 0 ? 50'000 : 100'000;  // Sent unasked, and not.
+    job.send(count);
+    job.pass(kTimeout);
+    for (const Outcome& outcome : job.outcomes) EXPECT_TRUE(outcome.time && !outcome.error) << seed;
+    EXPECT_TRUE(job.data[1] == pattern(0, count)) << seed;
+  }
+}
+
+TEST(Messages, SurviveLossEvenIfRanksExitWithoutAGoodbye) {
+  for (uint64_t seed = 0; seed < 120; ++seed) {
+    SimulatedJob job(2, seed);
+    job.loss = 0.1;
+    job.exits_when_done = true;
+    job.refuses = [&](int rank) { return seed % 2 == 0 && !job.hosts[rank].is_alive(); };
+    const size_t count = std::array{10, 50'000, 100'000}[seed % 3];
     job.send(count);
     job.pass(kTimeout);
     for (const Outcome& outcome : job.outcomes) EXPECT_TRUE(outcome.time && !outcome.error) << seed;

@@ -2,6 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#ifdef __x86_64__
+#include <xmmintrin.h>
+#endif
+
+#include <cfenv>
 #include <cmath>
 #include <cstring>
 #include <limits>
@@ -14,7 +19,7 @@ namespace {
 
 /// Over a run that is long enough for the vector code, has a tail, and is not aligned.
 template <class T>
-T folded(DataType type, Reduction reduction, T left, T right, int divisor = 1) {
+T folded(DataType type, Reduction reduction, T left, T right, Operands operands = {}) {
   constexpr size_t kCount = 67;
   std::vector<std::byte> lefts(1 + kCount * sizeof(T));
   std::vector<std::byte> rights(lefts.size());
@@ -22,7 +27,7 @@ T folded(DataType type, Reduction reduction, T left, T right, int divisor = 1) {
     std::memcpy(&lefts[1 + index * sizeof(T)], &left, sizeof(T));
     std::memcpy(&rights[1 + index * sizeof(T)], &right, sizeof(T));
   }
-  find_fold(type, reduction)(&lefts[1], &lefts[1], &rights[1], kCount * sizeof(T), divisor);
+  find_fold(type, reduction)(&lefts[1], &lefts[1], &rights[1], kCount * sizeof(T), operands);
   EXPECT_EQ(std::memcmp(&lefts[1], &lefts[1 + sizeof(T)], (kCount - 1) * sizeof(T)), 0);
   std::memcpy(&left, &lefts[1], sizeof(T));
   return left;
@@ -53,9 +58,45 @@ TEST(Fold, MinAndMaxKeepNans) {
 }
 
 TEST(Fold, Averages) {
-  EXPECT_EQ(folded(DataType::float64, Reduction::average, 4.0, 5.0, 3), 3.0);
-  EXPECT_EQ(folded(DataType::bfloat16, Reduction::average, Bfloat16::nearest(4), Bfloat16::nearest(6), 4).widened(),
-            2.5F);
+  EXPECT_EQ(folded(DataType::float64, Reduction::average, 2.0, 5.0, {2, 1}), 3.0);
+  EXPECT_EQ(
+      folded(DataType::bfloat16, Reduction::average, Bfloat16::nearest(4), Bfloat16::nearest(6), {3, 1}).widened(),
+      4.5F);
+}
+
+TEST(Fold, A16BitAverageOfManyEqualValuesIsThatValue) {
+  for (const float value : {1.0F, 0x1p-24F, 65504.0F}) {
+    Float16 half = Float16::nearest(value);
+    Bfloat16 brain = Bfloat16::nearest(value);
+    for (int ranks = 1; ranks < 3000; ++ranks) {
+      half = folded(DataType::float16, Reduction::average, half, Float16::nearest(value), {ranks, 1, false});
+      brain = folded(DataType::bfloat16, Reduction::average, brain, Bfloat16::nearest(value), {ranks, 1, false});
+    }
+    EXPECT_EQ(half.widened(), value);
+    EXPECT_EQ(brain.bits, Bfloat16::nearest(value).bits);
+  }
+}
+
+TEST(Fold, ArithmeticGivesOneNan) {
+  for (const Reduction reduction : {Reduction::sum, Reduction::product, Reduction::average}) {
+    EXPECT_EQ(folded<uint32_t>(DataType::float32, reduction, 0xffc0'0001, 0x7fc0'0002), 0x7fc0'0000);
+    EXPECT_EQ(folded<uint16_t>(DataType::float16, reduction, 0xfe01, 0x3c00), 0x7e00);
+  }
+  EXPECT_EQ(folded<uint32_t>(DataType::float32, Reduction::sum, 0x7f80'0000, 0xff80'0000), 0x7fc0'0000);
+}
+
+TEST(Fold, IgnoresAndKeepsTheThreadsModes) {
+  std::fesetround(FE_UPWARD);
+  feenableexcept(FE_OVERFLOW);
+#ifdef __x86_64__
+  _mm_setcsr(_mm_getcsr() | 0x8040);  // Subnormal results and operands become zero.
+#endif
+  EXPECT_EQ(folded<uint32_t>(DataType::float32, Reduction::sum, 1, 2), 3);
+  EXPECT_EQ(folded<uint32_t>(DataType::float32, Reduction::max, 1, 2), 2);
+  EXPECT_EQ(folded(DataType::float32, Reduction::sum, 1.0F, 1e-20F), 1.0F);
+  EXPECT_EQ(folded(DataType::float32, Reduction::product, 1e30F, 1e30F), INFINITY);
+  EXPECT_EQ(std::fegetround(), FE_UPWARD);
+  std::fesetenv(FE_DFL_ENV);
 }
 
 TEST(Fold, RefusesWhatHasNoMeaning) {

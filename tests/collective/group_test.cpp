@@ -205,6 +205,36 @@ TEST(Mismatch, OfRoots) {
                   ErrorCode::incompatible, "with root");
 }
 
+TEST(Mismatch, OfTypesThatAreOnlyMoved) {
+  using Call = std::function<Operation(Group&, Output, Output, ElementType)>;
+  const auto halves = [](auto buffer) { return split_evenly(buffer, 2); };
+  const auto half = [](Output buffer) { return buffer.first(buffer.size() / 2); };
+  const std::vector<Call> calls{
+      [&](Group& group, Output, Output to, auto type) { return group.broadcast(to, 1, type); },
+      [&](Group& group, Output from, Output to, auto type) { return group.all_gather(half(from), halves(to), type); },
+      [&](Group& group, Output from, Output to, auto type) { return group.gather(half(from), halves(to), 0, type); },
+      [&](Group& group, Input from, Output to, auto type) { return group.scatter(halves(from), half(to), 0, type); },
+      [&](Group& group, Input from, Output to, auto type) { return group.all_to_all(halves(from), halves(to), type); },
+      [&](Group& group, Input from, Output to, auto type) {
+        return group.rank() == 0 ? group.send(from, 1, 0, type) : group.receive(to, 0, 0, type);
+      }};
+  for (const size_t count : {2, 200'000}) {
+    for (const Call& call : calls) {
+      LocalJob job(2);
+      std::vector<Numbers> inputs = job.patterns(count);
+      std::vector<Numbers> outputs = inputs;
+      const auto against_int32 = [&](ElementType other) {
+        return [&, other](Group& group, int rank) {
+          return call(group, bytes(inputs[rank]), bytes(outputs[rank]), rank == 0 ? DataType::int32 : other);
+        };
+      };
+      job.run(against_int32(ElementType("int32")));
+      job.run(against_int32({}));
+      expect_all_fail(job.start(against_int32(DataType::float32)), ErrorCode::incompatible, "float32");
+    }
+  }
+}
+
 TEST(Mismatch, OfBlocks) {
   LocalJob job(2);
   std::vector<Numbers> inputs = job.patterns(4);
@@ -256,6 +286,19 @@ TEST(Abort, EndsEveryOperationOnEveryRank) {
   operations.push_back(job.groups[0]->barrier());
   expect_all_fail(operations, ErrorCode::aborted, "rank 0 aborted the group: out of coffee");
   EXPECT_TRUE(job.groups[3]->error());
+}
+
+TEST(Exceptions, OnANetworkThreadFailEveryGroupWithTheCause) {
+  LocalJob job = joined_job(2, 2);
+  Group other(job.endpoints[0], {0, job.members, "other"});
+  const Operation bystander = other.barrier();
+  const Operation remote = job.groups[1]->receive({}, 0, 7);
+  job.groups[0]->barrier().on_done([] { throw std::bad_alloc(); });
+  job.groups[1]->barrier().wait_for(kForever);
+  expect_all_fail({bystander, other.barrier(), remote}, ErrorCode::system, "bad_alloc");
+  expect_all_fail({job.groups[0]->barrier()}, ErrorCode::system, "bad_alloc");
+  EXPECT_TRUE(other.error());
+  EXPECT_THAT([&] { Group(job.endpoints[0], {0, job.members, "late"}); }, throws_error(ErrorCode::system, "bad_alloc"));
 }
 
 TEST(Closing, CancelsHereAndFailsTheOthers) {

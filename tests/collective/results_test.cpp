@@ -1,6 +1,7 @@
 // Every collective gives the right answer, at sizes on both sides of each change of algorithm.
 #include "base/random.h"
 #include "collective/local_job.h"
+#include "collective/small_floats.h"
 
 namespace taketurns {
 namespace {
@@ -59,6 +60,46 @@ TEST_P(Results, AverageHasTheSameBitsOnEveryRank) {
     EXPECT_TRUE(data == std::vector(size, data[0])) << count;
     for (size_t index = 0; index < count; ++index) ASSERT_NEAR(data[0][index], mean[index], 1e-6) << count;
   }
+}
+
+/// The ranks hold from half of `largest` up to all of it, so any sum overflows and any wrong weight shows.
+template <class T>
+void expect_averages_in_range(LocalJob& job, DataType type, double largest, double tolerance) {
+  const auto part = [&](int rank) { return 1 - rank / (2.0 * job.size); };
+  const auto check = [&](const T& got) {
+    const double mean = (part(0) + part(job.size - 1)) / 2;
+    if constexpr (std::is_class_v<T>)
+      EXPECT_NEAR(got.widened() / largest, mean, tolerance) << to_string(type);
+    else
+      EXPECT_NEAR(got / largest, mean, tolerance) << to_string(type);
+  };
+  for (const size_t count : {1, 20'000}) {
+    std::vector<std::vector<T>> data(job.size);
+    const auto fresh = [&](int rank) {
+      if constexpr (std::is_class_v<T>)
+        data[rank].assign(count * job.size, T::nearest(largest * part(rank)));
+      else
+        data[rank].assign(count * job.size, largest * part(rank));
+      return bytes(data[rank]);
+    };
+    job.run([&](Group& group, int rank) { return group.all_reduce(fresh(rank), type, Reduction::average); });
+    for (int rank = 0; rank < job.size; ++rank) check(data[rank][rank * count]);
+    job.run([&](Group& group, int rank) { return group.reduce(fresh(rank), type, Reduction::average, job.size / 2); });
+    check(data[job.size / 2].back());
+    job.run([&](Group& group, int rank) {
+      const Output all = fresh(rank);
+      return group.reduce_scatter(split_evenly(Input(all), job.size), split_evenly(all, job.size)[rank], type,
+                                  Reduction::average);
+    });
+    for (int rank = 0; rank < job.size; ++rank) check(data[rank][rank * count]);
+  }
+}
+
+TEST_P(Results, AveragesNeverOverflow) {
+  expect_averages_in_range<collective::Float16>(job, DataType::float16, 65504, 1e-3);
+  expect_averages_in_range<collective::Bfloat16>(job, DataType::bfloat16, 0x1.fep127, 8e-3);
+  expect_averages_in_range<float>(job, DataType::float32, std::numeric_limits<float>::max(), 1e-6);
+  expect_averages_in_range<double>(job, DataType::float64, std::numeric_limits<double>::max(), 1e-14);
 }
 
 TEST_P(Results, ReduceChangesOnlyTheRoot) {

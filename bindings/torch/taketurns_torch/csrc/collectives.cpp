@@ -21,6 +21,8 @@ void check_same_type(const at::Tensor& model, at::TensorList others) {
   }
 }
 
+ElementType type_of(const at::Tensor& tensor) { return ElementType(c10::toString(tensor.scalar_type())); }
+
 /// With no row counts, into equal blocks.
 template <class Bytes>
 std::vector<Bytes> split_rows(Bytes bytes, const at::Tensor& tensor, const std::vector<int64_t>& rows, int ranks) {
@@ -61,7 +63,7 @@ Backend::Result Backend::broadcast(Tensors& tensors, const c10d::BroadcastOption
   const auto root = static_cast<int>(options.rootRank);
   const Output data = rank_ == root ? buffers.shown(only(tensors)) : buffers.written(only(tensors));
   return start({OpType::BROADCAST, "taketurns:broadcast"}, buffers, options.timeout,
-               {[&](Group& group) { return group.broadcast(data, root); }});
+               {[&](Group& group) { return group.broadcast(data, root, type_of(tensors[0])); }});
 }
 
 Backend::Result Backend::allreduce(Tensors& tensors, const c10d::AllreduceOptions& options) {
@@ -96,7 +98,7 @@ Backend::Result Backend::allgather(TensorLists& outputs, Tensors& inputs, const 
   const std::vector<Output> blocks = buffers.written(outputs[0]);
   const Input input = buffers.read(inputs[0]);
   return start({OpType::ALLGATHER, "taketurns:all_gather"}, buffers, options.timeout,
-               {[&](Group& group) { return group.all_gather(input, blocks); }});
+               {[&](Group& group) { return group.all_gather(input, blocks, type_of(inputs[0])); }});
 }
 
 Backend::Result Backend::allgather_coalesced(TensorLists& outputs, Tensors& inputs,
@@ -109,8 +111,9 @@ Backend::Result Backend::allgather_coalesced(TensorLists& outputs, Tensors& inpu
     for (const Tensors& of_rank : outputs) column.push_back(of_rank[index]);
     check_same_type(inputs[index], column);
     const std::vector<Output> blocks = buffers.written(column);
-    calls.emplace_back(
-        [blocks, input = buffers.read(inputs[index])](Group& group) { return group.all_gather(input, blocks); });
+    calls.emplace_back([blocks, input = buffers.read(inputs[index]), type = type_of(inputs[index])](Group& group) {
+      return group.all_gather(input, blocks, type);
+    });
   }
   return start({OpType::ALLGATHER_COALESCED, "taketurns:all_gather"}, buffers, options.timeout, calls);
 }
@@ -130,7 +133,8 @@ Backend::Result Backend::allgather_into_tensor_coalesced(Tensors& outputs, Tenso
     check_one_block_each(outputs[index], inputs[index], size_);
     const std::vector<Output> blocks = split_evenly(buffers.written(outputs[index]), size_);
     const Input input = buffers.read(inputs[index], blocks[rank_].data());
-    calls.emplace_back([=](Group& group) { return group.all_gather(input, blocks); });
+    calls.emplace_back(
+        [=, type = type_of(inputs[index])](Group& group) { return group.all_gather(input, blocks, type); });
   }
   return start({OpType::_ALLGATHER_BASE, "taketurns:all_gather"}, buffers, options.timeout, calls);
 }
@@ -143,7 +147,7 @@ Backend::Result Backend::gather(TensorLists& outputs, Tensors& inputs, const c10
   const std::vector<Output> blocks = buffers.written(targets);
   const Input input = buffers.read(inputs[0]);
   return start({OpType::GATHER, "taketurns:gather"}, buffers, options.timeout,
-               {[&](Group& group) { return group.gather(input, blocks, root); }});
+               {[&](Group& group) { return group.gather(input, blocks, root, type_of(inputs[0])); }});
 }
 
 Backend::Result Backend::scatter(Tensors& outputs, TensorLists& inputs, const c10d::ScatterOptions& options) {
@@ -154,7 +158,7 @@ Backend::Result Backend::scatter(Tensors& outputs, TensorLists& inputs, const c1
   const Output output = buffers.written(outputs[0]);
   const std::vector<Input> blocks = buffers.read(sources);
   return start({OpType::SCATTER, "taketurns:scatter"}, buffers, options.timeout,
-               {[&](Group& group) { return group.scatter(blocks, output, root); }});
+               {[&](Group& group) { return group.scatter(blocks, output, root, type_of(outputs[0])); }});
 }
 
 Backend::Result Backend::reduce_scatter(Tensors& outputs, TensorLists& inputs,
@@ -201,23 +205,26 @@ Backend::Result Backend::alltoall_base(at::Tensor& output, at::Tensor& input, st
   const std::vector<Output> incoming = split_rows(buffers.written(output), output, output_rows, size_);
   const std::vector<Input> outgoing = split_rows(buffers.read(input), input, input_rows, size_);
   return start({OpType::ALLTOALL_BASE, "taketurns:all_to_all"}, buffers, options.timeout,
-               {[&](Group& group) { return group.all_to_all(outgoing, incoming); }});
+               {[&](Group& group) { return group.all_to_all(outgoing, incoming, type_of(input)); }});
 }
 
 Backend::Result Backend::alltoall(Tensors& outputs, Tensors& inputs, const c10d::AllToAllOptions& options) {
   check_pairs(outputs, inputs);
+  TORCH_CHECK(!inputs.empty(), "taketurns:all_to_all needs at least one tensor");
+  check_same_type(inputs[0], inputs);
+  check_same_type(inputs[0], outputs);
   Buffers buffers;
   const std::vector<Output> incoming = buffers.written(outputs);
   const std::vector<Input> outgoing = buffers.read(inputs);
   return start({OpType::ALLTOALL, "taketurns:all_to_all"}, buffers, options.timeout,
-               {[&](Group& group) { return group.all_to_all(outgoing, incoming); }});
+               {[&](Group& group) { return group.all_to_all(outgoing, incoming, type_of(inputs[0])); }});
 }
 
 Backend::Result Backend::send(Tensors& tensors, int destination, int tag) {
   Buffers buffers;
   const Input data = buffers.shown(only(tensors));
   return start({OpType::SEND, "taketurns:send"}, buffers, c10d::kUnsetTimeout,
-               {[&](Group& group) { return group.send(data, destination, tag); }});
+               {[&](Group& group) { return group.send(data, destination, tag, type_of(tensors[0])); }});
 }
 
 Backend::Result Backend::recv(Tensors& tensors, int source, int tag) {
@@ -225,7 +232,7 @@ Backend::Result Backend::recv(Tensors& tensors, int source, int tag) {
   const Output data = buffers.written(only(tensors));
   const OpType type = source == Group::kAnySource ? OpType::RECVANYSOURCE : OpType::RECV;
   return start({type, "taketurns:recv"}, buffers, c10d::kUnsetTimeout,
-               {[&](Group& group) { return group.receive(data, source, tag); }});
+               {[&](Group& group) { return group.receive(data, source, tag, type_of(tensors[0])); }});
 }
 
 }  // namespace taketurns::pytorch
