@@ -114,8 +114,9 @@ class Endpoint {
 
   Address address() const;
 
-  /// Sender::send() blocks while the message would take the bytes that the stream owns past `queue_limit`; a larger
-  /// message goes alone. The stream may own a message until it is acknowledged, so commit at least that often.
+  /// Sender::send() blocks while the message would take the bytes that the stream owns, and that the receiving
+  /// application has yet to receive, past `queue_limit`; a larger message goes alone. A durable stream also keeps what
+  /// was received until it is committed.
   Sender open_sender(const Address& peer, std::string name, SenderOptions options = {},
                      Bytes queue_limit = kDefaultQueueLimit);
   Receiver open_receiver(std::string name, ReceiverOptions options = {});

@@ -99,7 +99,8 @@ class Stream {
   virtual ~Stream() = default;
   virtual StreamState state() const = 0;
   virtual StreamStatus status() const = 0;
-  /// What both ends have saved as delivered.
+  /// What both ends have saved as delivered. A sender that resumes or seeks to an earlier place shows that place, until
+  /// the messages that it queues again have proved to be the ones delivered.
   virtual Cursor acknowledged() const = 0;
   /// Fails the stream at both ends with Error(aborted). The peer sees the first 200 bytes of `reason`.
   virtual void abort(std::string_view reason) = 0;
@@ -113,8 +114,11 @@ class SendStream : public Stream {
   virtual void send(Payload message) = 0;
   /// Queues the stream's end.
   virtual void finish() = 0;
-  /// The number of the next message that send() will queue, and the offset of its first byte. Has no digest.
+  /// The number of the next message that send() will queue, and the offset of its first byte. Its digest is zero
+  /// until all that is queued has been sent, and `resume_from` needs that digest. So save it only after a flush.
   virtual Cursor queued() const = 0;
+  /// How many messages the receiving application is known to have been handed, whether or not it has committed them.
+  virtual uint64_t handed_over() const { return acknowledged().messages; }
 
   /// On a seekable stream: where the receiver stands, if that is outside what was queued. The queue has then been
   /// dropped, and send() and finish() throw Error(invalid_argument) until seek() is called.

@@ -14,8 +14,7 @@ constexpr uint64_t kSmallCommitBytes = 4096;
 
 Inbox::Inbox(Context& context, std::string name, const ReceiverOptions& options, uint64_t& ephemeral_epoch)
     : StreamEnd(context, std::move(name), options, "receiver"),
-      reassembly_(options.resume_from.value_or(file_.saved().cursor), options,
-                  durable_ ? &context.platform.crypto : nullptr),
+      reassembly_(start_, options, durable_ ? &context.platform.crypto : nullptr),
       committing_(reassembly_.handed_over()),
       committed_(committing_),
       prompt_commits_(options.prompt_commits),
@@ -26,7 +25,6 @@ Inbox::Inbox(Context& context, std::string name, const ReceiverOptions& options,
     fail(ErrorCode::history_lost, fmt::format("the receiving application resumes at byte {}, but had committed {}",
                                               committed_.bytes, file_.saved().cursor.bytes));
   } else if (committed_.ended && file_.saved().finished) {
-    acknowledged_ = committed_;
     mark_finished();
   }
 }
@@ -59,8 +57,10 @@ std::optional<Message> Inbox::receive() {
     const Credit credit = reassembly_.credit();
     const auto window = static_cast<uint64_t>(reassembly_.window().count());
     if ((window > 0 && credit.starting_below - announced_.starting_below > window / 4) ||
-        credit.messages_below - announced_.messages_below > Reassembly::kMaxMessagesAhead / 4) {
+        credit.messages_below - announced_.messages_below > Credit::kMaxMessagesAhead / 4) {
       owe_status({});
+    } else if (!reassembly_.has_message()) {
+      owe_status(kLazyReply);  // The sender may be waiting for room in its queue.
     }
     return message;
   } catch (const Error& error) {
@@ -96,6 +96,9 @@ void Inbox::on_saved() {
   confirmed_ ? owe_status({}) : on_offer_repeated();
 }
 
+// The sender may have finished and gone, and its last word been lost. No later incarnation could dispute the end.
+bool Inbox::needs_no_peer() const { return !durable_ && committed_.ended; }
+
 void Inbox::on_offer(InboundSession& session, const Offer& offer) {
   if (!admit(session, offer)) return;
   detach();
@@ -129,6 +132,7 @@ bool Inbox::admit(InboundSession& session, const Offer& offer) {
     if (own.epoch != 0 && offer.credentials.incarnation != own.peer_incarnation) {
       // The newcomer waits until the application opens the stream afresh.
       if (offer.credentials.highest_epoch >= own.peer_epoch) {
+        if (needs_no_peer()) mark_finished();
         fail(ErrorCode::peer_restarted, "the sender has restarted, and the stream is ephemeral");
       }
       return turn_away(not_now);

@@ -17,7 +17,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
 
   StreamState state() const override { return state_; }
   StreamStatus status() const override { return describe(); }
-  Cursor acknowledged() const override { return acknowledged_; }
+  Cursor acknowledged() const override { return state_ == StreamState::finished ? committed_ : acknowledged_; }
   void abort(std::string_view reason) override { fail(ErrorCode::aborted, reason); }
   void post(std::span<std::byte> buffer) override;
   void withdraw() override { reassembly_.withdraw(); }
@@ -41,6 +41,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   std::optional<Address> peer() const override;
   void on_failed() override;
   void on_saved() override;
+  bool needs_no_peer() const override;
 
   bool admit(InboundSession& session, const Offer& offer);
   /// The latest epoch that senders may be told of.

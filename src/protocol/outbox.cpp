@@ -20,21 +20,22 @@ Outbox::Outbox(Context& context, OutboundFlow& flow, std::string name, const Sen
     : StreamEnd(context, std::move(name), options, "sender"),
       flow_(flow),
       urgent_(options.urgent),
-      queue_(options.resume_from.value_or(file_.saved().cursor), durable_ ? &context.platform.crypto : nullptr),
+      queue_(start_, durable_ ? &context.platform.crypto : nullptr),
       burst_(context.bursts, flow.burst_part()),
+      acknowledged_(std::min(start_, saved(), is_before)),
       ask_(context.clock, [this] { ask(); }),
       nudge_(context.clock, [this] { ask(); }) {
   if (context.outboxes.contains(name_)) refuse("a sender of this name is already open");
   binding_ = flow.add(*this);
   context.outboxes.emplace(name_, this);
-  queue_.set_witness(acknowledged());
+  queue_.set_witness(saved());
   prepare_to_finish_alone();
   ask_soon();
 }
 
 Outbox::~Outbox() {
-  if (!durable_ && !acknowledged().ended) fail(ErrorCode::aborted, "it was closed before its end");
-  if (state_ == StreamState::failed || (acknowledged().ended && answer_)) ask();
+  if (!durable_ && !saved().ended) fail(ErrorCode::aborted, "it was closed before its end");
+  if (state_ == StreamState::failed || (saved().ended && answer_)) ask();
   queue_.reset(queue_.base());
   on_queue_changed();
   flow_.remove(*this);
@@ -64,6 +65,9 @@ void Outbox::seek(const Cursor& place) {
   if (place != *seek_request_) return diverge(*seek_request_);
   seek_request_.reset();
   queue_.reset(place);
+  own_commit_.reset();
+  acknowledged_ = std::min(acknowledged_, place, is_before);
+  handed_over_ = 0;
   if (answer_) align();  // The receiver may have moved again meanwhile.
   on_queue_changed();
 }
@@ -84,7 +88,7 @@ void Outbox::rebind() {
 
 // Once the end is saved no receiver need ever answer, so all that is queued is checked against that end as it comes.
 void Outbox::prepare_to_finish_alone() {
-  if (acknowledged().ended) queue_.send_from(UINT64_MAX);
+  if (saved().ended) queue_.send_from(UINT64_MAX);
   on_queue_changed();
 }
 
@@ -131,6 +135,7 @@ void Outbox::align() {
                                                      place.bytes, queue_.base().bytes));
   }
   queue_.send_from(place.messages);
+  if (std::exchange(handed_over_, place.messages) != place.messages) notify();
   reconcile();
   flow_.on_data_ready();
 }
@@ -144,13 +149,14 @@ void Outbox::reconcile() {
     proven_ = true;
   }
   if (!proven_ && queue_.end().ended) return diverge(handed_over);
-  if (proven_ && committed.messages <= handed_over.messages) {
-    confirmed_ = committed;  // A part of what was proven, however the queue's messages cut it.
-  } else if (committed.messages >= queue_.base().messages && committed.messages <= queue_.digested()) {
+  // A commit is a part of what was proven, however the queue's messages cut it. An ephemeral stream has one history.
+  bool checked = proven_ && (committed.messages <= handed_over.messages || !durable_);
+  if (!checked && committed.messages >= queue_.base().messages && committed.messages <= queue_.digested()) {
     if (queue_.before(committed.messages) != committed) return diverge(committed);
-    confirmed_ = committed;
+    checked = true;
   }
   if (queue_.contradicts_witness()) return;
+  if (checked) own_commit_ = confirmed_ = committed;
   receiver_is_behind_ = !committed.ended;
   const uint64_t first_held = queue_.base().messages;
   queue_.release_before(committed.messages);
@@ -159,19 +165,34 @@ void Outbox::reconcile() {
   on_saved();
 }
 
+void Outbox::follow_acknowledgement() {
+  Cursor place = own_commit_ ? std::min(*own_commit_, saved(), is_before) : acknowledged_;
+  if (needs_no_peer() && !queue_.contradicts_witness()) place = saved();
+  if (std::exchange(acknowledged_, place) != place) notify();
+}
+
+// An ephemeral stream never goes back before what the receiving application was handed, so it need not keep that.
+void Outbox::follow_hand_over(uint64_t messages) {
+  if (!proven_ || messages <= handed_over_) return;
+  handed_over_ = messages;
+  if (!durable_) queue_.release_before(messages);
+  notify();
+}
+
 void Outbox::on_saved() {
+  follow_acknowledgement();
   const Cursor before = told_;
-  if (!is_before(acknowledged(), confirmed_)) {
+  if (!is_before(saved(), confirmed_)) {
     told_ = confirmed_;
-  } else if (is_before(mark_, acknowledged())) {
-    told_ = acknowledged();  // Commits come faster than they are saved.
+  } else if (is_before(mark_, saved())) {
+    told_ = saved();  // Commits come faster than they are saved.
   }
   const bool starting = answer_ && credit_.messages_below == 0;
   if (starting || (told_ != before && (durable_ || told_.ended))) ask_soon();
 }
 
 bool Outbox::needs_no_peer() const {
-  return acknowledged().ended && queue_.end().ended && queue_.digested() == queue_.end().messages && !seek_request_ &&
+  return saved().ended && queue_.end().ended && queue_.digested() == queue_.end().messages && !seek_request_ &&
          !receiver_is_behind_;
 }
 
@@ -194,6 +215,7 @@ void Outbox::on_frame(const Status& status) {
     nudge_.cancel();
     if (!seek_request_) reconcile();
   }
+  follow_hand_over(status.credit.messages_below - Credit::kMaxMessagesAhead);
   if (status.finished && told_.ended) mark_finished();
   on_queue_changed();
 }
@@ -203,6 +225,7 @@ void Outbox::on_frame(const Detached& detached) {
     silenced_ = silenced_ || answer_.has_value();
     return rebind();
   }
+  if (!durable_ && acknowledged_.ended) mark_finished();  // The receiver has closed, having all of it.
   const bool news = answer_ || detached.sender_epoch > fence_.credentials().highest_epoch;
   // Another sender of an ephemeral stream is the receiver's affair.
   if (fence_.hear_of(detached.sender_epoch) && durable_) return fail_as_succeeded();
@@ -213,13 +236,15 @@ void Outbox::on_frame(const Detached& detached) {
 void Outbox::on_frame(const Reset& reset) {
   silenced_ = true;
   // A receiver that has committed the end has nothing more to lose, unless it lacks what it once had.
-  answer_&& needs_no_peer() ? mark_finished() : fail(reset);
+  const bool has_end = needs_no_peer() && (answer_ || (own_commit_ && own_commit_->ended));
+  has_end ? mark_finished() : fail(reset);
 }
 
 bool Outbox::waits_for_credit() { return proven_ && queue_.has_unsent() && !peek(1); }
 
 void Outbox::on_queue_changed() {
-  if (queue_.contradicts_witness()) diverge(acknowledged());
+  if (queue_.contradicts_witness()) diverge(saved());
+  if (saved().ended && !is_over()) follow_acknowledgement();
   report_to_burst();
   ask_when_waiting();
 }

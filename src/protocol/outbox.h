@@ -17,11 +17,12 @@ class Outbox final : public SendStream, public StreamEnd {
 
   StreamState state() const override { return state_; }
   StreamStatus status() const override { return describe(); }
-  Cursor acknowledged() const override { return file_.saved().cursor; }
+  Cursor acknowledged() const override { return acknowledged_; }
   void abort(std::string_view reason) override { fail(ErrorCode::aborted, reason); }
   void send(Payload message) override { enqueue(std::move(message), false); }
   void finish() override { enqueue({}, true); }
   Cursor queued() const override { return queue_.end(); }
+  uint64_t handed_over() const override { return std::max(handed_over_, queue_.base().messages); }
   std::optional<Cursor> seek_request() const override { return seek_request_; }
   void seek(const Cursor& place) override;
 
@@ -49,11 +50,15 @@ class Outbox final : public SendStream, public StreamEnd {
   bool needs_no_peer() const override;
   std::string_view silence_in_words() const override;
 
+  /// What some incarnation of this end saw acknowledged. The queue may not have got there yet, and may differ.
+  const Cursor& saved() const { return file_.saved().cursor; }
   void enqueue(Payload message, bool is_end);
   void rebind();
   void prepare_to_finish_alone();
   void align();
   void reconcile();
+  void follow_acknowledgement();
+  void follow_hand_over(uint64_t messages);
   void diverge(const Cursor& place);
   void report_to_burst();
   void ask();
@@ -65,6 +70,9 @@ class Outbox final : public SendStream, public StreamEnd {
   SendQueue queue_;
   BurstAccount burst_;
   std::optional<Cursor> seek_request_;
+  std::optional<Cursor> own_commit_;  // The last `confirmed_` that was checked, under any binding.
+  Cursor acknowledged_;               // Covers a queued message only if that very message was committed.
+  uint64_t handed_over_ = 0;
 
   Binding binding_;
   std::optional<Answer> answer_;  // Under this binding. Its `committed` follows each Status.

@@ -9,9 +9,6 @@ namespace taketurns {
 /// Puts a stream's fragments together into messages, in posted buffers or its own.
 class Reassembly {
  public:
-  /// Well inside what a packet's short message number can tell apart.
-  static constexpr uint64_t kMaxMessagesAhead = 1 << (kMessageNumberBits - 2);
-
   /// With no `crypto`, no digest is kept.
   Reassembly(const Cursor& start, const ReceiverOptions& options, Crypto* crypto)
       : handed_over_(start), window_(options.window), max_message_(options.max_message), crypto_(crypto) {

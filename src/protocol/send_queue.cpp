@@ -4,12 +4,6 @@
 
 namespace taketurns {
 
-Cursor SendQueue::end() const {
-  Cursor place = messages_.empty() ? base_ : messages_.back().end;
-  place.digest = 0;
-  return place;
-}
-
 bool SendQueue::has_outstanding() const {
   return unreceived_ > (has_unsent() ? Bytes(bytes_from({next_.message, next_.offset})) : Bytes());
 }

@@ -12,9 +12,9 @@ class SendQueue {
   /// With no `crypto`, no digest is kept.
   SendQueue(const Cursor& start, Crypto* crypto) : crypto_(crypto) { reset(start); }
 
-  /// The place before the first message held, and the place after the last, without its digest.
+  /// The place before the first message held, and the place after the last, whose digest may yet be zero.
   const Cursor& base() const { return base_; }
-  Cursor end() const;
+  Cursor end() const { return messages_.empty() ? base_ : messages_.back().end; }
   /// The number of messages whose end has its digest.
   uint64_t digested() const { return digested_.message; }
   /// The place before `message`, which lies from base() to end().

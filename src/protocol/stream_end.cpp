@@ -22,6 +22,16 @@ Disk* disk_for(const Context& context, const std::string& name, const StreamOpti
   return options.durable ? context.platform.disk : nullptr;
 }
 
+// A cursor from queued() may lack its digest. Taken as it is, it would look like one of other bytes.
+Cursor place_to_resume(const std::string& name, const std::optional<Cursor>& given, const Cursor& saved) {
+  if (!given || *given == Cursor{saved.messages, saved.bytes, 0, saved.ended}) return saved;
+  if (given->digest != 0 || given->bytes == 0) return *given;
+  throw Error(ErrorCode::invalid_argument,
+              fmt::format("cannot open stream \"{}\": the cursor to resume from has no digest. Save one from "
+                          "acknowledged(), from a received message, or from queued() after a flush",
+                          name));
+}
+
 Credentials new_incarnation(Crypto& crypto, const SavedState& saved) {
   Credentials own{.highest_epoch = saved.highest_epoch, .peer_epoch = saved.peer_epoch};
   crypto.randomize(std::as_writable_bytes(std::span(&own.incarnation, 1)));
@@ -42,6 +52,7 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
               if (state_ != StreamState::failed) on_saved();
               notify();
             }),
+      start_(place_to_resume(name_, options.resume_from, file_.saved().cursor)),
       fence_(new_incarnation(context.platform.crypto, file_.saved())),
       timeout_(std::clamp(options.timeout, kShortestTimeout, kForever)),
       peer_role_(role == "sender" ? "receiver" : "sender"),

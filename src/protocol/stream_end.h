@@ -56,6 +56,7 @@ class StreamEnd {
   const bool durable_;
   const bool seekable_;
   CursorFile file_;
+  const Cursor start_;  // Where this incarnation resumed.
   Fence fence_;
   StreamState state_ = StreamState::opening;
 

@@ -45,13 +45,15 @@ Sender Endpoint::open_sender(const Address& peer, std::string name, SenderOption
   if (queue_limit < Bytes(0)) throw Error(ErrorCode::invalid_argument, "a sender's queue limit cannot be negative");
   const Access access(reactor(), Access::change);
   auto state = adopt(reactor_, access.transport().open_sender(peer, std::move(name), std::move(options)));
-  state->backlog = Backlog(queue_limit);
+  state->calls.emplace<SendCalls>(state->open<SendStream>(), queue_limit);
   return Sender(std::move(state));
 }
 
 Receiver Endpoint::open_receiver(std::string name, ReceiverOptions options) {
   const Access access(reactor(), Access::change);
-  return Receiver(adopt(reactor_, access.transport().open_receiver(std::move(name), std::move(options))));
+  auto state = adopt(reactor_, access.transport().open_receiver(std::move(name), std::move(options)));
+  state->calls.emplace<ReceiveCalls>(state->open<ReceiveStream>());
+  return Receiver(std::move(state));
 }
 
 void Endpoint::declare_burst(Bytes size) { Access(reactor(), Access::change).transport().declare_burst(size); }

@@ -23,7 +23,7 @@ TEST_P(FaultSearch, BreaksNoPromiseAndReachesTheRareCases) {
     }
   }
   for (const char* situation : {"sender failed: fenced", "sender resumed", "receiver resumed", "resumed after the end",
-                                "receiver repaired", "sender sought ahead", "stalled", "packet replayed"}) {
+                                "receiver repaired", "sender sought ahead", "stalled", "flushed", "packet replayed"}) {
     EXPECT_GT(counts[situation], 0) << situation;
   }
 }

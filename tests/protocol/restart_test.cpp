@@ -94,6 +94,53 @@ TEST_F(Restart, WipedSeekableReceiverIsRepaired) {
   EXPECT_EQ(sink->messages, messages);
 }
 
+TEST_F(Restart, RepairedMessagesAreAcknowledgedOnlyOnceCommittedAgain) {
+  deliver_all(kSeekable);
+  wipe(b);
+  ReceiveStream& receiver = b.open_receiver({kSeekable});
+  bed.run_for(1s);
+  sender->seek({});
+  send_all(*sender);
+  bed.run_for(100ms);
+  EXPECT_EQ(sender->acknowledged(), Cursor{});
+  const Cursor first = receiver.receive().value().end;
+  receiver.commit(first);
+  bed.run_for(100ms);
+  EXPECT_EQ(sender->acknowledged(), first);
+}
+
+// Whichever packet is lost, and though each end opens the name again as soon as it has finished.
+TEST(EphemeralStreams, FinishAtBothEndsOnceDelivered) {
+  for (int trial = 0; trial < 60; ++trial) {
+    const int lost = trial / 2;
+    const bool sender_is_hasty = trial % 2 == 0;
+    TwoMachines two;
+    int count = 0;
+    two.bed.filter = [&](const sim::Datagram&) { return count++ != lost; };
+    std::unique_ptr<SendStream> sender = two.a.transport->open_sender(two.b.host.address(), "s", {});
+    std::unique_ptr<ReceiveStream> receiver = two.b.transport->open_receiver("s", {});
+    sender->finish();
+    std::optional<StreamState> sent;
+    std::optional<StreamState> received;
+    two.bed.run_until([&] {
+      if (const std::optional<Message> message = receiver->receive()) receiver->commit(message->end);
+      if (!received && receiver->state() >= StreamState::finished) {
+        received = receiver->state();
+        receiver.reset();
+        receiver = two.b.transport->open_receiver("s", {});
+      }
+      if (!sent && sender->acknowledged().ended && (sender_is_hasty || sender->state() >= StreamState::finished)) {
+        sent = sender->status().error ? StreamState::failed : StreamState::finished;
+        sender.reset();
+        sender = two.a.transport->open_sender(two.b.host.address(), "s", {});
+      }
+      return sent && received;
+    });
+    EXPECT_EQ(sent, StreamState::finished) << lost;
+    EXPECT_EQ(received, StreamState::finished) << lost;
+  }
+}
+
 TEST_F(Restart, FinishedEndsNeedNoPeer) {
   deliver_all(kDurable);
   sender->finish();

@@ -132,6 +132,58 @@ TEST_F(StreamHandles, HoldASenderBackAtItsQueueLimit) {
   expect_message(larger_than_the_limit);
 }
 
+TEST_F(StreamHandles, CarryABurstBeyondTheQueueLimitWithOneCommit) {
+  for (const bool durable : {false, true}) {
+    sender_.reset();
+    receiver_.reset();
+    const std::string name = durable ? "durable" : "ephemeral";
+    sender_ = left_.open_sender(right_.address(), name, {{.durable = durable}}, Bytes(250'000));
+    receiver_ = right_.open_receiver(name, {{.durable = durable}});
+    const ByteVector bucket = random_bytes(100'000);
+    const std::jthread sending([&] {
+      for (int i = 0; i < 60; ++i) sender_->send(bucket, kPatient);
+      EXPECT_TRUE(sender_->flush(kPatient));
+    });
+    for (int i = 0; i < 59; ++i) expect_message(bucket);
+    receiver_->commit(expect_message(bucket), kPatient);
+  }
+}
+
+TEST_F(StreamHandles, FlushNoOtherBytesThanThoseDelivered) {
+  open({.durable = true});
+  std::vector<Cursor> steps;
+  for (uint64_t step = 0; step < 3; ++step) {
+    sender_->send(random_bytes(100, step), kPatient);
+    steps.push_back(expect_message(random_bytes(100, step)));
+    receiver_->commit(steps.back(), kPatient);
+  }
+  sender_.reset();
+  sender_ = left_.open_sender(right_.address(), "stream", {{.durable = true, .resume_from = steps[0]}});
+  sender_->send(random_bytes(100, 99), kPatient);
+  EXPECT_THROW(sender_->flush(200ms), Error);
+  EXPECT_EQ(sender_->acknowledged(), steps[0]);
+}
+
+TEST_F(StreamHandles, ResumeFromWhatWasQueuedAtAFlush) {
+  open({.durable = true});
+  sender_->send(random_bytes(100), kPatient);
+  receiver_->commit(expect_message(random_bytes(100)), kPatient);
+  sender_->flush(kPatient);
+  const Cursor flushed = sender_->queued();
+  EXPECT_EQ(flushed, sender_->acknowledged());
+
+  const auto resume = [&](const Cursor& place) {
+    sender_.reset();
+    sender_ = left_.open_sender(right_.address(), "stream", {{.durable = true, .resume_from = place}});
+  };
+  const Cursor without_digest{flushed.messages, flushed.bytes};
+  resume(without_digest);
+  sender_->send(random_bytes(200), kPatient);
+  receiver_->commit(expect_message(random_bytes(200)), kPatient);
+  EXPECT_THAT([&] { resume(without_digest); }, throws_error(ErrorCode::invalid_argument, "no digest"));
+  EXPECT_NE(receiver_->status().state, StreamState::failed);
+}
+
 TEST_F(StreamHandles, ThrowThePeersReasonForGivingUp) {
   open();
   sender_->send(random_bytes(1), kPatient);

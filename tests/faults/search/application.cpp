@@ -1,5 +1,7 @@
 #include "faults/search/application.h"
 
+#include "runtime/stream_calls.h"
+
 namespace taketurns::faults {
 namespace {
 
@@ -21,15 +23,23 @@ class SendingApplication final : public Application {
     SenderOptions options{common};
     options.urgent = setup_.random.chance(0.2);
     if (options.resume_from && setup_.random.chance(0.3)) options.resume_from = Cursor{};
+    const Cursor saved = saved_acknowledgement(options);
+    // The transport can judge only the bytes that it is given.
+    if (!source_->passes_through(options.resume_from.value_or(saved), facts().cut_anew)) options.resume_from = Cursor{};
     stream_ = setup_.transport.open_sender(setup_.peer, facts().name, options);
-    if (!source_->passes_through(options.resume_from.value_or(stream_->acknowledged()), facts().cut_anew)) {
-      // The transport can judge only the bytes that it is given.
-      options.resume_from = Cursor{};
-      stream_.reset();
-      stream_ = setup_.transport.open_sender(setup_.peer, facts().name, options);
-    }
+    calls_.emplace(*stream_, Bytes(std::array{0, 5000, 256 << 20, 256 << 20}[setup_.random.below(4)]));
+    next_.reset();
+    flush_.reset();
+    flush_chance_ = std::array{0.0, 0.0, 0.2, 1.0}[setup_.random.below(4)];
     if (setup_.random.chance(0.3)) setup_.transport.declare_burst(Bytes(1 + source_->bytes().size()));
-    return stream_->acknowledged();
+    return saved;
+  }
+
+  /// A sender that names no place to resume from shows what its disk holds.
+  Cursor saved_acknowledgement(SenderOptions options) {
+    if (!facts().durable) return {};
+    options.resume_from.reset();
+    return setup_.transport.open_sender(setup_.peer, facts().name, options)->acknowledged();
   }
 
   Stream& open_end() override { return *stream_; }
@@ -37,40 +47,80 @@ class SendingApplication final : public Application {
 
   void work() override {
     if (facts().durable && setup_.random.chance(0.5)) setup_.saved_cursor = stream_->acknowledged();
-    while (stream_->state() != StreamState::failed && (stream_->seek_request() || !stream_->queued().ended) &&
-           is_ready()) {
-      stream_->seek_request() ? seek(*stream_->seek_request()) : send_next();
+    while (stream_->state() != StreamState::failed && !is_flushing() &&
+           (stream_->seek_request() || !stream_->queued().ended) && is_ready()) {
+      if (stream_->seek_request()) {
+        seek(*stream_->seek_request());
+      } else if (!send_next()) {
+        return;
+      }
     }
+  }
+
+  /// Whether a flush still waits. What it reports is checked.
+  bool is_flushing() {
+    if (!flush_) return false;
+    const std::optional<bool> result = calls_->acknowledgement_of(flush_->place);
+    if (!result && setup_.transport.now() < flush_->deadline) return true;
+    if (result == true) setup_.stream.delivery.on_flushed(*incarnation_, flush_->place);
+    setup_.findings.require(result != false || stream_->seek_request(), incarnation_->label,
+                            "a flush returns false only for a seek");
+    flush_.reset();
+    return false;
+  }
+
+  void start_flush() {
+    // Once the faults are over, the application's own delays must not pass for a hang.
+    const Duration limit = setup_.random.up_to(setup_.is_stormy ? 100ms : 5ms);
+    flush_ = {calls_->last_queued(), setup_.transport.now() + limit};
+    wake_after(limit);
   }
 
   void seek(const Cursor& place) {
     setup_.findings.trace("{} seeks to {}", incarnation_->label, describe(place));
     setup_.findings.require(*held_ == 0, incarnation_->label, "a seek lets go of the queue");
     setup_.findings.reach(place.bytes < stream_->acknowledged().bytes ? "receiver repaired" : "sender sought ahead");
+    next_.reset();
     if (source_->own_form_of(place) == place && !source_->passes_through(place, facts().cut_anew)) {
-      return stream_->seek({.messages = UINT64_MAX});  // The same bytes, but in other messages.
+      return calls_->seek({.messages = UINT64_MAX});  // The same bytes, but in other messages.
     }
-    stream_->seek(source_->own_form_of(place));
+    calls_->seek(source_->own_form_of(place));
   }
 
-  void send_next() {
+  /// False if it must wait for room.
+  bool send_next() {
     const Cursor place = stream_->queued();
     const ByteSpan rest = source_->bytes().subspan(place.bytes);
-    setup_.findings.trace("{} sends after {}", incarnation_->label, describe(place));
-    if (facts().cut_anew ? rest.empty() : place.messages == source_->message_count()) return stream_->finish();
-    const ByteSpan bytes = facts().cut_anew
-                               ? rest.first(std::min(rest.size(), Source::draw_message_size(setup_.random)))
+    if (facts().cut_anew ? rest.empty() : place.messages == source_->message_count()) {
+      setup_.findings.trace("{} finishes after {}", incarnation_->label, describe(place));
+      return calls_->finish();
+    }
+    if (!next_) {
+      next_ = facts().cut_anew ? rest.first(std::min(rest.size(), Source::draw_message_size(setup_.random)))
                                : source_->message(place.messages);
+    }
+    const ByteSpan bytes = *next_;
     ++*held_;
     const std::shared_ptr<std::vector<std::byte>> copy(new std::vector(bytes.begin(), bytes.end()),
                                                        [held = held_](std::vector<std::byte>* released) {
                                                          --*held;
                                                          delete released;
                                                        });
-    stream_->send({*copy, copy});
+    if (!calls_->is_ready_for({*copy, copy})) return false;
+    setup_.findings.trace("{} sends after {}", incarnation_->label, describe(place));
+    calls_->send({*copy, copy});
+    next_.reset();
+    if (setup_.random.chance(flush_chance_)) start_flush();
+    return true;
   }
 
   void on_over() override {
+    try {
+      const Cursor& place = calls_->last_queued();
+      if (calls_->acknowledgement_of(place) == true) setup_.stream.delivery.on_flushed(*incarnation_, place);
+    } catch (const Error& error) {
+      setup_.stream.failure.on_call_failed(*incarnation_, stream_->status().error, error, calls_->last_queued());
+    }
     if (stream_->state() == StreamState::finished) {
       return setup_.stream.failure.on_finished(*incarnation_, stream_->queued());
     }
@@ -80,6 +130,14 @@ class SendingApplication final : public Application {
   const Source* source_ = nullptr;
   std::shared_ptr<int> held_ = std::make_shared<int>();
   std::unique_ptr<SendStream> stream_;
+  std::optional<SendCalls> calls_;
+  std::optional<ByteSpan> next_;  // Waits for room.
+  struct Flush {
+    Cursor place;
+    Time deadline;
+  };
+  std::optional<Flush> flush_;
+  double flush_chance_ = 0;
 };
 
 class ReceivingApplication final : public Application {
@@ -94,6 +152,8 @@ class ReceivingApplication final : public Application {
     options.window = Bytes(std::array{0, 1, 5000, 16 << 20}[setup_.random.below(4)]);
     posts_ahead_ = options.window == Bytes(0) || setup_.random.chance(0.3) ? 1 + setup_.random.below(4) : 0;
     stream_ = setup_.transport.open_receiver(facts().name, options);
+    calls_.emplace(*stream_);
+    commits_only_the_end_ = setup_.random.chance(0.15);
     asked_ = stream_->committed();
     setup_.findings.require(asked_ == options.resume_from.value_or(asked_), incarnation_->label,
                             "a stream resumes where the application says");
@@ -105,18 +165,23 @@ class ReceivingApplication final : public Application {
 
   void work() override {
     setup_.stream.delivery.on_committed(*incarnation_, stream_->committed());
+    check_commit();
     while (stream_->state() != StreamState::failed && is_ready()) {
       if (setup_.random.chance(0.05)) {
-        stream_->withdraw();
+        calls_->withdraw();
         posted_.clear();
       }
-      for (; posted_.size() < posts_ahead_; stream_->post({posted_.back().get(), Source::kLongestMessage})) {
+      for (; posted_.size() < posts_ahead_; calls_->post({posted_.back().get(), Source::kLongestMessage})) {
         posted_.push_back(std::make_unique_for_overwrite<std::byte[]>(Source::kLongestMessage));
       }
-      const std::optional<Message> message = stream_->receive();
+      std::optional<Message> message = calls_->take();
+      if (message && incarnation_->handed_over.ended) {
+        setup_.findings.require(message->end == incarnation_->handed_over, incarnation_->label,
+                                "past the end comes only the end again");
+        message.reset();
+      }
       if (message) take(*message);
-      if (stream_->state() == StreamState::failed) return;
-      if (!message || setup_.random.chance(0.4)) commit();
+      if (commits_only_the_end_ ? incarnation_->handed_over.ended : !message || setup_.random.chance(0.4)) commit();
       if (!message) return;
     }
   }
@@ -137,18 +202,31 @@ class ReceivingApplication final : public Application {
     setup_.findings.trace("{} commits {}", incarnation_->label, describe(asked_));
     if (facts().durable) setup_.saved_cursor = asked_;
     setup_.stream.delivery.on_commit_asked(asked_);
-    stream_->commit(asked_);
+    calls_->commit(asked_);
+  }
+
+  /// Checks what a blocking commit would report now.
+  void check_commit() {
+    if (asked_ == incarnation_->start) return;
+    try {
+      if (calls_->holds(asked_)) setup_.stream.delivery.on_commit_held(*incarnation_, asked_);
+    } catch (const Error& error) {
+      setup_.stream.failure.on_call_failed(*incarnation_, stream_->status().error, error, asked_);
+    }
   }
 
   void on_over() override {
     posted_.clear();
+    check_commit();
     if (stream_->state() == StreamState::finished) setup_.stream.failure.on_finished(*incarnation_, {});
   }
 
   size_t posts_ahead_ = 0;
   std::deque<std::unique_ptr<std::byte[]>> posted_;
   Cursor asked_;
+  bool commits_only_the_end_ = false;
   std::unique_ptr<ReceiveStream> stream_;
+  std::optional<ReceiveCalls> calls_;
 };
 
 }  // namespace
@@ -170,6 +248,7 @@ void Application::open() {
                                     .on_change = [this] { step(); }});
   setup_.findings.trace("{} opens at {}", incarnation_->label, describe(start));
   setup_.stream.delivery.on_opened(*incarnation_, start);
+  if (role_ == kSender) incarnation_->acknowledged = open_end().acknowledged();
   setup_.on_milestone();
   step();
 }
@@ -212,7 +291,7 @@ void Application::observe() {
   Incarnation& seen = *incarnation_;
   const StreamStatus status = open_end().status();
   if (const Cursor acknowledged = open_end().acknowledged();
-      acknowledged != seen.acknowledged && acknowledged != Cursor{}) {
+      acknowledged != seen.acknowledged && (acknowledged != Cursor{} || role_ == kSender)) {
     setup_.findings.trace("{} has {} acknowledged", seen.label, describe(acknowledged));
     setup_.stream.delivery.on_acknowledged(seen, acknowledged);
     setup_.on_milestone();

@@ -18,6 +18,12 @@ bool DeliveryChecker::lies_in(const Source& source, const Cursor& place) const {
   return source.passes_through(with_digest, stream_.cut_anew);
 }
 
+// A sender that had saved the end finishes alone if it is given the same bytes, however its messages part them.
+bool DeliveryChecker::is_own(const Incarnation& sender, const Cursor& place) const {
+  const bool finishes_alone = place.ended && place == sender.start;
+  return finishes_alone ? sender.source->own_form_of(place) == place : lies_in(*sender.source, place);
+}
+
 bool DeliveryChecker::is_witnessed() const {
   return stream_.durable && !stream_.repairable() && !stream_.ends[kSender].lost_state();
 }
@@ -89,13 +95,16 @@ void DeliveryChecker::on_acknowledged(Incarnation& end, const Cursor& place) {
   };
   if (place == end.acknowledged || (end.role == kReceiver && place.messages <= end.start.messages)) return;
   const Cursor before = std::exchange(end.acknowledged, place);
-  require(reaches(place, before), "acknowledgements never go back");
+  const bool is_repaired = end.role == kSender && stream_.repairable() && stream_.ends[kReceiver].lost_position;
+  require(reaches(place, before) || is_repaired, "acknowledgements go back only for a receiver that lost them");
+  // A seek goes back to what the receiver was handed, all of which an earlier commit covered.
+  if (!reaches(place, before) && !commits_asked_.contains(key(place))) return on_flushed(end, place);
   require(commits_asked_.contains(key(place)), "only what was committed is acknowledged");
   if (stream_.durable && end.fenced_at_byte && !stream_.ends[other(end.role)].lost_state()) {
     require(place.bytes <= *end.fenced_at_byte, "an incarnation that was succeeded acknowledges nothing new");
   }
   if (end.role == kSender) {
-    require(lies_in(*end.source, place), "what is acknowledged to a sender is its own bytes");
+    require(is_own(end, place), "what is acknowledged to a sender is its own bytes");
   } else if (is_witnessed()) {
     for (uint64_t message = before.messages; message < place.messages; ++message) {
       require(delivered_.insert(message).second, "no two incarnations deliver one message");
@@ -103,6 +112,23 @@ void DeliveryChecker::on_acknowledged(Incarnation& end, const Cursor& place) {
   }
   Cursor& furthest = stream_.ends[end.role].acknowledged;
   if (reaches(place, furthest)) furthest = place;
+}
+
+void DeliveryChecker::on_flushed(const Incarnation& sender, const Cursor& place) {
+  findings_.reach("flushed");
+  const bool committed = std::ranges::any_of(commits_asked_, [&](const Place& asked) {
+    const Cursor commit = std::make_from_tuple<Cursor>(asked);
+    return commit.bytes >= place.bytes && (commit.ended || !place.ended) &&
+           (stream_.cut_anew || commit.ended || commit.messages >= place.messages) && is_own(sender, commit);
+  });
+  findings_.require(committed, sender.label, "a flush returns only once the sender's own bytes were committed");
+}
+
+void DeliveryChecker::on_commit_held(const Incarnation& receiver, const Cursor& place) {
+  findings_.require(reaches(receiver.acknowledged, place) || !stream_.durable, receiver.label,
+                    "a commit returns only once it is acknowledged");
+  findings_.require(!place.ended || receiver.state == StreamState::finished, receiver.label,
+                    "the commit of the end returns only once the stream is finished");
 }
 
 }  // namespace taketurns::faults

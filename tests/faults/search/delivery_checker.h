@@ -10,19 +10,23 @@ class DeliveryChecker {
  public:
   DeliveryChecker(StreamCase& stream, Findings& findings) : stream_(stream), findings_(findings) {}
 
-  /// `start` is a sender's acknowledged(), or a receiver's committed().
+  /// `start` is what a sender's disk holds, or a receiver's committed().
   void on_opened(Incarnation& end, const Cursor& start);
   void on_first_flow(const Incarnation& end);
   void on_received(Incarnation& receiver, const Message& message);
   void on_commit_asked(const Cursor& place);
   void on_committed(const Incarnation& receiver, const Cursor& place);
   void on_acknowledged(Incarnation& end, const Cursor& place);
+  /// A sender's flush() or finish(), or a receiver's commit(), would return now.
+  void on_flushed(const Incarnation& sender, const Cursor& place);
+  void on_commit_held(const Incarnation& receiver, const Cursor& place);
 
  private:
   using Place = std::tuple<uint64_t, uint64_t, uint64_t, bool>;
   static Place key(const Cursor& place) { return {place.messages, place.bytes, place.digest, place.ended}; }
 
   bool lies_in(const Source& source, const Cursor& place) const;
+  bool is_own(const Incarnation& sender, const Cursor& place) const;
   /// Whether someone is sure to remember what was delivered, and none of it may be delivered again.
   bool is_witnessed() const;
 

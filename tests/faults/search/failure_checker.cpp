@@ -27,6 +27,18 @@ void FailureChecker::on_failed(const Incarnation& end, const Error& error) {
                     fmt::format("a failure has a cause that really happened, unlike {} ({})", cause, error.what()));
 }
 
+void FailureChecker::on_call_failed(const Incarnation& end, const std::optional<Error>& shown, const Error& thrown,
+                                    const Cursor& place) {
+  findings_.require(shown && shown->code() == thrown.code(), end.label, "a call throws only its stream's error");
+  const ErrorCode cause = thrown.code();
+  const bool peer_left = cause == ErrorCode::peer_restarted || cause == ErrorCode::peer_silent ||
+                         (cause == ErrorCode::aborted && !stream_.ends[end.role].aborted && end.first_flowed != kNever);
+  // A sender whose receiver has lost the end must not say that it was delivered.
+  const bool delivered = place.ended && end.acknowledged.ended && !stream_.ends[kReceiver].lost_position;
+  findings_.require(!(peer_left && delivered && end.role == kSender), end.label,
+                    "finish() does not fail for a stream that was delivered");
+}
+
 bool FailureChecker::really_happened(const Incarnation& end, ErrorCode cause) const {
   const EndCase& own = stream_.ends[end.role];
   const EndCase& peer = stream_.ends[other(end.role)];

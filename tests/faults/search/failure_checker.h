@@ -13,6 +13,9 @@ class FailureChecker {
   /// `queued` is a sender's.
   void on_finished(const Incarnation& end, const Cursor& queued);
   void on_failed(const Incarnation& end, const Error& error);
+  /// A call that waited for the acknowledgement of `place` threw `thrown`.
+  void on_call_failed(const Incarnation& end, const std::optional<Error>& shown, const Error& thrown,
+                      const Cursor& place);
   /// Nothing from the peer's node has reached `end` for this long, while it ran.
   void on_silence(const Incarnation& end, Duration silence);
   /// Long after the faults have ended.

@@ -1,0 +1,117 @@
+#include "runtime/stream_calls.h"
+
+namespace taketurns {
+namespace {
+
+// Bookkeeping counts too, so that empty and unowned messages cannot pile up without end.
+Bytes cost_of(const Payload& message) { return Bytes((message.owner ? message.bytes.size() : 0) + 192); }
+
+// The copy shares no memory with the stream, since another thread may catch it.
+Error failure_of(const Stream& stream) {
+  const Error error = *stream.status().error;
+  return {error.code(), error.what()};
+}
+
+void require_working(const Stream& stream) {
+  if (stream.state() == StreamState::failed) throw failure_of(stream);
+}
+
+bool is_acknowledged(const Stream& stream, const Cursor& place) {
+  if (place.ended) return stream.state() == StreamState::finished;
+  const Cursor acknowledged = stream.acknowledged();
+  return acknowledged.messages >= place.messages && acknowledged.bytes >= place.bytes;
+}
+
+/// Whether `place` is acknowledged. Throws the stream's error if it never will be, or if the error casts doubt on what
+/// was. A peer may well close a stream once it has committed all that it expects.
+bool has_reached(const Stream& stream, const Cursor& place) {
+  const bool reached = is_acknowledged(stream, place);
+  if (stream.state() != StreamState::failed) return reached;
+  const ErrorCode code = failure_of(stream).code();
+  const bool peer_left =
+      code == ErrorCode::aborted || code == ErrorCode::peer_silent || code == ErrorCode::peer_restarted;
+  if (reached && peer_left && place.messages > 0) return true;
+  throw failure_of(stream);
+}
+
+}  // namespace
+
+bool SendCalls::is_ready_for(const Payload& message) {
+  require_working(stream_);
+  const uint64_t handed_over = std::min(stream_.handed_over(), last_queued_.messages);
+  while (costs_.size() > last_queued_.messages - handed_over) total_cost_ -= costs_.pop_front();
+  return stream_.seek_request() || costs_.empty() || total_cost_ + cost_of(message) <= queue_limit_;
+}
+
+bool SendCalls::send(Payload message) {
+  if (stream_.seek_request()) return false;
+  const Cursor start = stream_.queued();
+  const Cursor end{start.messages + 1, start.bytes + message.bytes.size()};
+  const Bytes cost = cost_of(message);
+  stream_.send(std::move(message));
+  last_queued_ = end;
+  costs_.push_back(cost);
+  total_cost_ += cost;
+  return true;
+}
+
+bool SendCalls::finish() {
+  require_working(stream_);
+  if (stream_.seek_request()) return false;
+  if (!stream_.queued().ended) stream_.finish();
+  last_queued_.ended = true;
+  return true;
+}
+
+void SendCalls::seek(const Cursor& place) {
+  stream_.seek(place);
+  last_queued_ = place;
+  costs_.clear();
+  total_cost_ = {};
+}
+
+std::optional<bool> SendCalls::acknowledgement_of(const Cursor& place) const {
+  if (stream_.seek_request()) return false;
+  return has_reached(stream_, place) ? std::optional(true) : std::nullopt;
+}
+
+std::optional<Message> ReceiveCalls::take() {
+  require_working(stream_);
+  std::optional<Message> message = stream_.receive();
+  if (message) {
+    if (buffers_posted_ > 0) --buffers_posted_;
+    if (message->end.ended) end_received_ = message->end;
+    return message;
+  }
+  require_working(stream_);
+  if (end_received_) return Message{.end = *end_received_};
+  if (stream_.committed().ended) return Message{.end = stream_.committed()};
+  return std::nullopt;
+}
+
+void ReceiveCalls::post(std::span<std::byte> buffer) {
+  stream_.post(buffer);
+  ++buffers_posted_;
+}
+
+bool ReceiveCalls::post_next(std::span<std::byte> buffer) {
+  require_working(stream_);
+  if (end_received_ || stream_.committed().ended) return false;
+  if (buffers_posted_ > 0) {
+    throw Error(ErrorCode::invalid_argument, "the next message has a posted buffer already, so call receive()");
+  }
+  post(buffer);
+  return true;
+}
+
+void ReceiveCalls::withdraw() {
+  if (std::exchange(buffers_posted_, 0) > 0 && stream_.state() != StreamState::failed) stream_.withdraw();
+}
+
+void ReceiveCalls::commit(const Cursor& end) {
+  if (!is_acknowledged(stream_, end)) stream_.commit(end);
+}
+
+bool ReceiveCalls::holds(const Cursor& end) const { return has_reached(stream_, end); }
+
+}  // namespace taketurns

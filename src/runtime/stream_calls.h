@@ -1,0 +1,57 @@
+// What each blocking call does, waits for and reports, without the waiting. Sender and Receiver add the threads, and
+// the fault search drives the same code in simulated time.
+#pragma once
+
+#include "protocol/ring.h"
+#include "taketurns/stream.h"
+
+namespace taketurns {
+
+/// Each of these throws the error of a stream that has failed, unless what it asks for came about first.
+class SendCalls {
+ public:
+  SendCalls(SendStream& stream, Bytes queue_limit)
+      : stream_(stream), queue_limit_(queue_limit), last_queued_(stream.queued()) {}
+
+  /// Whether send() need wait no longer.
+  bool is_ready_for(const Payload& message);
+  /// These two queue nothing, and return false, if a seek is requested.
+  bool send(Payload message);
+  bool finish();
+  void seek(const Cursor& place);
+
+  /// What a flush waits for. The stream itself forgets it when a seek is requested.
+  const Cursor& last_queued() const { return last_queued_; }
+  /// True once `place` is acknowledged, false if a seek is requested, and nothing until then.
+  std::optional<bool> acknowledgement_of(const Cursor& place) const;
+
+ private:
+  SendStream& stream_;
+  Bytes queue_limit_;
+  Cursor last_queued_;
+  Ring<Bytes> costs_;  // Of the last messages queued, which the receiving application has not been handed.
+  Bytes total_cost_;
+};
+
+class ReceiveCalls {
+ public:
+  explicit ReceiveCalls(ReceiveStream& stream) : stream_(stream) {}
+
+  /// The next message if it is here. Past the stream's end, that is the end again.
+  std::optional<Message> take();
+  void post(std::span<std::byte> buffer);
+  /// Posts the buffer for the very next message. False if the stream has ended, so that take() needs none.
+  bool post_next(std::span<std::byte> buffer);
+  void withdraw();
+
+  void commit(const Cursor& end);
+  /// Whether the commit of `end` is acknowledged.
+  bool holds(const Cursor& end) const;
+
+ private:
+  ReceiveStream& stream_;
+  size_t buffers_posted_ = 0;
+  std::optional<Cursor> end_received_;
+};
+
+}  // namespace taketurns
