@@ -91,6 +91,11 @@ StreamStatus Channels::status(int peer) {
   return link.sender ? link.sender->status() : StreamStatus{};
 }
 
+std::optional<Address> Channels::heard_from(int peer) const {
+  const auto link = links_.find(peer);
+  return link != links_.end() && link->second.receiver ? link->second.receiver->status().peer : std::nullopt;
+}
+
 void Channels::close(int peer) { links_[peer] = {.closed = true}; }
 
 void Channels::close_all() {

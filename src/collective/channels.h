@@ -42,6 +42,9 @@ class Channels {
   /// Of the stream to the peer, unless the one from it has failed.
   StreamStatus status(int peer);
 
+  /// Where the stream from the peer comes from, once it has been offered.
+  std::optional<Address> heard_from(int peer) const;
+
   /// Closes the streams with a peer for good, and so lets go of all buffers.
   void close(int peer);
   void close_all();

@@ -16,13 +16,12 @@ constexpr Duration kLinger = std::chrono::seconds(1);
 
 }  // namespace
 
-Communicator::Communicator(const std::vector<Lane>& lanes, const GroupOptions& options,
-                           std::function<void(const Error&)> on_failure)
+Communicator::Communicator(const std::vector<Lane>& lanes, const GroupOptions& options, Callbacks callbacks)
     : home_(lanes[0]),
       transport_(*home_.transport),
       options_(options),
       size_(static_cast<int>(options.members.size())),
-      on_failure_(std::move(on_failure)),
+      callbacks_(std::move(callbacks)),
       membership_(home_, options,
                   {.on_failure = [this](const Error& error) { stop(error); },
                    .on_departure = [this](int rank, uint64_t collectives) { on_departure(rank, collectives); },
@@ -50,6 +49,7 @@ Communicator::Communicator(const std::vector<Lane>& lanes, const GroupOptions& o
 
 void Communicator::join(const std::vector<Lane>& lanes) {
   Card& own = cards_[options_.rank];
+  own.least_stripe = Striping::least_stripe_at(home_.rate);
   for (const Lane& lane : lanes) own.ports[own.lanes++] = lane.port;
   const std::vector<Output> blocks = split_evenly(std::as_writable_bytes(std::span(cards_)), size_);
   Plan plan = Planner(options_.rank, size_).all_gather(blocks[options_.rank], blocks, /*always_quick=*/true);
@@ -60,15 +60,18 @@ void Communicator::join(const std::vector<Lane>& lanes) {
 }
 
 void Communicator::connect_lanes() {
-  membership_.expect_all();
-  size_t lanes = kMostLanes;
-  for (const Card& card : cards_) lanes = std::clamp<size_t>(card.lanes, 1, lanes);
-  std::vector<std::vector<Address>> members(lanes, options_.members);
-  for (size_t lane = 1; lane < lanes; ++lane) {
+  Striping striping{kMostLanes};
+  for (const Card& card : cards_) {
+    striping.lanes = std::clamp<int>(card.lanes, 1, striping.lanes);
+    striping.least_stripe = std::clamp<size_t>(card.least_stripe, 1, striping.least_stripe);
+  }
+  std::vector<std::vector<Address>> members(striping.lanes, options_.members);
+  for (int lane = 1; lane < striping.lanes; ++lane) {
     for (int rank = 0; rank < size_; ++rank) members[lane][rank].port = cards_[rank].ports[lane];
   }
-  bulk_.connect(options_.name, options_.rank, members);
-  mailbox_.connect(members);
+  membership_.connect(members);
+  bulk_.connect(options_.name, options_.rank, members, striping);
+  mailbox_.connect(members, striping);
 }
 
 void Communicator::submit(Plan plan, Ticket ticket) {
@@ -109,7 +112,7 @@ void Communicator::start_next() {
     deadline_ = transport_.now() + job.ticket.timeout;
     check_deadline();
     check_departure();
-    if (!stopped_) quick_.start(job.plan.quick, job.plan.fold, 0, 1, true);
+    if (!stopped_) quick_.start(job.plan.quick, job.plan.fold, 0, {}, true);
     if (!has_bulk) continue;
     bulk_started_ = true;
     bulk_.start(job.plan, verified_);
@@ -169,6 +172,7 @@ void Communicator::on_departure(int rank, uint64_t collectives) {
 }
 
 void Communicator::on_death(int rank, const Error& error) {
+  callbacks_.on_death(rank, error);
   if (stopped_) return;
   quick_.fail_for_lack_of(rank, error);
   bulk_.fail_for_lack_of(rank, error);
@@ -217,7 +221,7 @@ void Communicator::check_deadline() {
 void Communicator::stop(const Error& error) {
   if (stopped_) return;
   stopped_ = error;
-  on_failure_(error);
+  callbacks_.on_failure(error);
   quick_.stop();
   const auto on_stopped = [this, left = std::make_shared<int>(2)] {
     if (--*left > 0) return;

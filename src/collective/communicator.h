@@ -14,8 +14,12 @@ namespace taketurns::collective {
 /// destroyed before close() has reported. Tickets and callbacks must not call back into it.
 class Communicator {
  public:
-  Communicator(const std::vector<Lane>& lanes, const GroupOptions& options,
-               std::function<void(const Error&)> on_failure);
+  struct Callbacks {
+    std::function<void(const Error&)> on_failure;
+    std::function<void(int rank, const Error&)> on_death;
+  };
+
+  Communicator(const std::vector<Lane>& lanes, const GroupOptions& options, Callbacks callbacks);
 
   void submit(Plan plan, Ticket ticket);
   void send(Input data, int destination, int tag, ElementType type, Ticket ticket);
@@ -29,6 +33,7 @@ class Communicator {
  private:
   /// What the ranks tell each other on joining.
   struct Card {
+    uint32_t least_stripe = 0;
     uint16_t lanes = 0;
     std::array<uint16_t, kMostLanes> ports{};
   };
@@ -62,7 +67,7 @@ class Communicator {
   Transport& transport_;
   GroupOptions options_;
   int size_;
-  std::function<void(const Error&)> on_failure_;
+  Callbacks callbacks_;
   Membership membership_;
   Mailbox mailbox_;
   StepRunner quick_;

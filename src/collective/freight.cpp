@@ -111,8 +111,7 @@ void Freight::connect(const std::vector<std::vector<Address>>& members) {
 }
 
 template <class Buffer>
-void Freight::carry(int peer, Buffer data, int lanes, std::function<void()> on_done) {
-  const int used = lanes_for(data.size(), lanes);
+void Freight::carry(int peer, Buffer data, int used, std::function<void()> on_done) {
   const auto on_stripe_done = [left = std::make_shared<int>(used), on_done = std::move(on_done)] {
     if (--*left == 0) on_done();
   };

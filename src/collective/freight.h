@@ -28,7 +28,7 @@ class Freight {
 
   void add_lane(const std::vector<Address>& members);
   template <class Buffer>
-  void carry(int peer, Buffer data, int lanes, std::function<void()> on_done);
+  void carry(int peer, Buffer data, int used, std::function<void()> on_done);
 
   std::string name_;
   int rank_;

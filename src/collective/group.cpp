@@ -65,8 +65,10 @@ class Group::Implementation {
     timeout_ = options.timeout = checked_timeout(options.timeout);
     options.silence = checked_timeout(options.silence);
     lanes.call(0, [&] {
-      communicator_ = lanes.groups().emplace(lanes.groups().end(), lanes.all(), options,
-                                             [this](const Error& error) { record_failure(error); });
+      communicator_ =
+          lanes.groups().emplace(lanes.groups().end(), lanes.all(), options,
+                                 Communicator::Callbacks{std::bind_front(&Implementation::record_failure, this),
+                                                         std::bind_front(&Implementation::record_death, this)});
     });
   }
 
@@ -87,7 +89,7 @@ class Group::Implementation {
       const auto finish = [&lanes = lanes_, completion](const std::optional<Error>& error, int source) {
         lanes.all()[0].post([&lanes, completion, error, source] { lanes.finish(completion, error, source); });
       };
-      action(*communicator_, Ticket{timeout, finish});
+      action(*communicator_, Ticket{timeout, finish, [completion] { return completion->waited(); }});
     });
   }
 
@@ -117,6 +119,13 @@ class Group::Implementation {
     return error_ ? error_ : lanes_.failure();
   }
 
+  std::optional<Error> death_of(int peer) const {
+    planner.check_rank(peer, "rank");
+    const std::lock_guard lock(mutex_);
+    const auto death = deaths_.find(peer);
+    return death != deaths_.end() ? std::optional(death->second) : std::nullopt;
+  }
+
   const GroupEndpoint endpoint;
   const int rank;
   const int size;
@@ -128,12 +137,18 @@ class Group::Implementation {
     error_ = error;
   }
 
+  void record_death(int peer, const Error& error) {
+    const std::lock_guard lock(mutex_);
+    deaths_.emplace(peer, error);
+  }
+
   GroupEndpoint::Lanes& lanes_;
   const collective::Lane& home_;
   std::atomic<Duration> timeout_;
   std::list<Communicator>::iterator communicator_;  // For the first lane's thread.
   mutable std::mutex mutex_;
   std::optional<Error> error_;
+  std::map<int, Error> deaths_;
 };
 
 Group::Group(const GroupEndpoint& endpoint, GroupOptions options)
@@ -198,5 +213,6 @@ Operation Group::receive(Output data, int source, int tag, ElementType type) {
 void Group::set_timeout(Duration timeout) { implementation_->set_timeout(checked_timeout(timeout)); }
 void Group::abort(std::string_view reason) { implementation_->abort(reason); }
 std::optional<Error> Group::error() const { return implementation_->error(); }
+std::optional<Error> Group::death_of(int rank) const { return implementation_->death_of(rank); }
 
 }  // namespace taketurns

@@ -39,24 +39,24 @@ class GroupEndpoint::Lanes {
 
  private:
   struct Thread {
-    explicit Thread(const EndpointOptions& options);
+    explicit Thread(const EndpointOptions& options) : loop(options) {}
     ~Thread() { loop.stop(); }
 
-    bool was_refused(const Address& peer, Time since) const;
-
-    std::map<Address, Time> refusals;  // The latest from each peer.
     EventLoop loop;
     Transport& transport = loop.transport();  // Asking sets its clock, so it is done before the thread starts.
     std::jthread thread;
   };
 
+  void note_refusal(const Address& peer, Time time);
+  bool was_refused(const Address& peer, Time since) const;
   void serve(size_t lane);
   void record_cause(const char* cause) noexcept;
   void wind_down();
 
   const HomeProcess home_;
   const Error out_of_memory_{ErrorCode::system, "the network thread ran out of memory"};  // Made while it can be.
-  mutable std::mutex mutex_;                                                              // Guards the next three.
+  mutable std::mutex mutex_;                                                              // Guards the next four.
+  std::map<Address, Time> refusals_;  // The latest for each address. Hosts send few, so the lanes pool them.
   std::set<Completion> unfinished_;
   std::optional<Error> cause_;
   bool stopped_ = false;

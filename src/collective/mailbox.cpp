@@ -12,8 +12,12 @@
 namespace taketurns::collective {
 namespace {
 
+/// Copying less than this costs less than a round trip.
+constexpr size_t kParcelLimit = 240'000;
 /// Bounds the memory that receivers spend on messages which they have not asked for.
 constexpr size_t kMostParcelBytes = 4 << 20;
+/// How often an operation that is near its timeout, and that nobody waits for, is looked at.
+constexpr Duration kWaiterCheck = std::chrono::milliseconds(50);
 
 }  // namespace
 
@@ -48,24 +52,28 @@ Mailbox::Mailbox(const std::vector<Lane>& lanes, const GroupOptions& options, Me
       alarm_(transport_, [this] { guarded([&] { check_deadlines(); }); }) {}
 
 Mailbox::Pending Mailbox::pending(int peer, int tag, ElementType type, Ticket ticket) {
-  const Time deadline = transport_.now() + ticket.timeout;
-  alarm_.ring_by(deadline - Membership::inquiry_lead(ticket.timeout));
-  return {peer, tag, type, std::move(ticket), deadline};
+  alarm_.ring_by(transport_.now() + ticket.timeout - Membership::inquiry_lead(ticket.timeout));
+  return {peer, tag, type, std::move(ticket)};
+}
+
+void Mailbox::connect(const std::vector<std::vector<Address>>& members, Striping striping) {
+  freight_.connect(members);
+  striping_ = striping;
 }
 
 void Mailbox::send(Input data, int destination, int tag, ElementType type, Ticket ticket) {
   const uint64_t number = offers_made_++;
   const bool is_small = data.size() <= kMostQuickBytes;
+  const int lanes = striping_.lanes_for(data.size());
   const bool as_parcel =
-      !is_small && lanes_for(data.size(), kMostLanes) == 1 && parcel_bytes_ + data.size() <= kMostParcelBytes;
+      !is_small && lanes == 1 && data.size() < kParcelLimit && parcel_bytes_ + data.size() <= kMostParcelBytes;
   if (as_parcel) parcel_bytes_ += data.size();
   sends_.emplace(number, Send{pending(destination, tag, type, std::move(ticket)), data, as_parcel});
   guarded([&] {
     check_present(destination, "send to");
     notes_.open(destination);
-    notes_.send(destination,
-                write_note(Head{Word::offer, tag, number, data.size(), as_parcel ? 0 : freight_.lanes(), type},
-                           is_small ? data : Input()));
+    notes_.send(destination, write_note(Head{Word::offer, tag, number, data.size(), as_parcel ? 0 : lanes, type},
+                                        is_small ? data : Input()));
     if (as_parcel) parcels_.send(destination, Payload::copy_of(data));
   });
 }
@@ -218,16 +226,19 @@ void Mailbox::check_present(int peer, std::string_view verb) const {
 }
 
 void Mailbox::check_deadlines() {
-  for (const auto& [number, send] : sends_) check_deadline(send, "send to");
-  for (const Receive& receive : receives_) check_deadline(receive, "receive from");
+  for (auto& [number, send] : sends_) check_deadline(send, "send to");
+  for (Receive& receive : receives_) check_deadline(receive, "receive from");
 }
 
-void Mailbox::check_deadline(const Pending& operation, std::string_view verb) {
-  const Time inquiry = operation.deadline - Membership::inquiry_lead(operation.ticket.timeout);
-  if (transport_.now() < inquiry) return alarm_.ring_by(inquiry);
-  if (transport_.now() < operation.deadline) {
+void Mailbox::check_deadline(Pending& operation, std::string_view verb) {
+  const Duration before = std::exchange(operation.waited, operation.ticket.waited());
+  const Duration left = operation.ticket.timeout - operation.waited;
+  const Duration until_inquiry = left - Membership::inquiry_lead(operation.ticket.timeout);
+  if (operation.waited == before) return alarm_.ring_by(transport_.now() + std::max(until_inquiry, kWaiterCheck));
+  if (until_inquiry > Duration(0)) return alarm_.ring_by(transport_.now() + until_inquiry);
+  if (left > Duration(0)) {
     membership_.inquire(0);
-    return alarm_.ring_by(operation.deadline);
+    return alarm_.ring_by(transport_.now() + left);
   }
   const std::string findings = membership_.findings(0);
   throw Error(

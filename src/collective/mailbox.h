@@ -19,7 +19,7 @@ class Mailbox {
   Mailbox(const std::vector<Lane>& lanes, const GroupOptions& options, Membership& membership,
           std::function<void()> on_change);
 
-  void connect(const std::vector<std::vector<Address>>& members) { freight_.connect(members); }
+  void connect(const std::vector<std::vector<Address>>& members, Striping striping);
   void send(Input data, int destination, int tag, ElementType type, Ticket ticket);
   void receive(Output data, int source, int tag, ElementType type, Ticket ticket);
   /// The rank has left or died.
@@ -39,7 +39,7 @@ class Mailbox {
     int32_t tag = 0;
     uint64_t number = 0;
     uint64_t size = 0;
-    int64_t lanes = 1;  // Those that the sender can use, or those that the receiver chose from them.
+    int64_t lanes = 1;  // Those that the sender would use, or those that the receiver chose from them.
     ElementType type;
 
     bool announces_parcel() const { return lanes == 0; }
@@ -50,7 +50,7 @@ class Mailbox {
     int tag;
     ElementType type;
     Ticket ticket;
-    Time deadline;
+    Duration waited{};  // At the last check.
   };
 
   struct Send : Pending {
@@ -91,7 +91,7 @@ class Mailbox {
   void finish_receipts(int peer);
   void complete_if_done(uint64_t send_number);
   void check_deadlines();
-  void check_deadline(const Pending& operation, std::string_view verb);
+  void check_deadline(Pending& operation, std::string_view verb);
   void check_present(int peer, std::string_view verb) const;
 
   Transport& transport_;
@@ -102,6 +102,7 @@ class Mailbox {
   Channels notes_;
   Channels parcels_;
   Freight freight_;
+  Striping striping_;
   Alarm alarm_;
   uint64_t offers_made_ = 0;
   std::map<uint64_t, Send> sends_;

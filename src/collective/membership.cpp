@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "collective/note.h"
+#include "collective/unreachable.h"
 
 namespace taketurns::collective {
 namespace {
@@ -16,6 +17,8 @@ constexpr Duration kSilenceBeforeStall = 800ms;
 constexpr Duration kLongestInquiry = 2s;
 /// The same news within this time is an echo.
 constexpr Duration kEcho = 1s;
+/// Longer than a refusal takes to arrive and be read.
+constexpr Duration kRefusalDelay = 100ms;
 constexpr Duration kRefusalCheck = 50ms;
 /// A silent rank may have succeeded and exited. The others get this long to end the operation that it had finished.
 constexpr Duration kLastChance = 50ms;
@@ -36,7 +39,7 @@ Membership::Membership(const Lane& lane, const GroupOptions& options, Callbacks 
       alarm_(transport_, [this] { check_silence(); }),
       left_(options.members.size()),
       died_(options.members.size()),
-      expected_(options.members.size()) {
+      addresses_{options.members} {
   set_timeout(options.timeout);
   const auto size = static_cast<int>(options.members.size());
   for (int distance = 1; distance < size; distance *= 2) {
@@ -44,6 +47,7 @@ Membership::Membership(const Lane& lane, const GroupOptions& options, Callbacks 
     silent_since_[(options.rank + size - distance) % size];
   }
   for (const auto& [neighbour, since] : silent_since_) channels_.open(neighbour);
+  for (int rank = 0; options.all_listening && rank < size; ++rank) expect(rank);
 }
 
 std::string Membership::name(int rank) const {
@@ -51,8 +55,13 @@ std::string Membership::name(int rank) const {
 }
 
 Error Membership::death_of(int rank) const {
-  return {ErrorCode::peer_silent, fmt::format("{} at {} is dead or cut off: it is silent, and its port is closed",
-                                              name(rank), to_string(options_.members[rank]))};
+  const Address& address = options_.members[rank];
+  const bool may_be_elsewhere = is_loopback(address) && !joined_;
+  return {
+      ErrorCode::peer_silent,
+      fmt::format(
+          "{} at {} is dead or cut off: it is silent, and its port is closed{}", name(rank), to_string(address),
+          may_be_elsewhere ? "; or it is on another machine or container, which a loopback address cannot reach" : "")};
 }
 
 bool Membership::is_alone() const {
@@ -65,12 +74,12 @@ bool Membership::is_alone() const {
 Duration Membership::inquiry_lead(Duration timeout) { return std::min(timeout / 4, kLongestInquiry); }
 
 void Membership::expect(int rank) {
-  if (expected_[rank]) return;
-  expected_[rank] = true;
-  if (silent_since_.contains(rank)) watch(rank);
+  if (silent_since_.contains(rank) && listening_since_.try_emplace(rank, transport_.now()).second) watch(rank);
 }
 
-void Membership::expect_all() {
+void Membership::connect(const std::vector<std::vector<Address>>& members) {
+  addresses_ = members;
+  joined_ = true;
   for (const auto& [neighbour, since] : silent_since_) expect(neighbour);
 }
 
@@ -107,7 +116,13 @@ std::string Membership::findings(uint64_t sequence) {
       names[kMostNamed - 1] = fmt::format("{} more", names.size() - kMostNamed + 1);
       names.resize(kMostNamed);
     }
-    if (news == News::silent) return fmt::format("{} {} not answering", fmt::join(names, ", "), one ? "is" : "are");
+    if (news == News::silent) {
+      std::string unreached;
+      for (auto entry = silent_since_.begin(); entry != silent_since_.end() && unreached.empty(); ++entry)
+        unreached = describe_unreached(entry->first);
+      return fmt::format("{} {} not answering{}{}", fmt::join(names, ", "), one ? "is" : "are",
+                         unreached.empty() ? "" : "; ", unreached);
+    }
     return fmt::format("{} {} not called it", fmt::join(names, ", "), one ? "has" : "have");
   }
   return {};
@@ -136,8 +151,10 @@ void Membership::on_change(int peer) {
 void Membership::watch(int neighbour) {
   const StreamState state = channels_.status(neighbour).state;
   const bool stalled = state == StreamState::stalled;
+  if (state != StreamState::opening || channels_.heard_from(neighbour))
+    listening_since_.try_emplace(neighbour, transport_.now());
   std::optional<Time>& since = silent_since_[neighbour];
-  if (left_[neighbour] || !(stalled || (state == StreamState::opening && expected_[neighbour]))) {
+  if (left_[neighbour] || !(stalled || (state == StreamState::opening && listening_since_.contains(neighbour)))) {
     since.reset();
   } else if (!since) {
     since = transport_.now() - (stalled ? kSilenceBeforeStall : 0s);
@@ -208,11 +225,25 @@ void Membership::report_silence() {
   }
 }
 
-// A refusal can be forged, or date from before the neighbour opened its port. So it counts only once the neighbour has
-// been heard and has then long been silent.
+bool Membership::was_refused(int neighbour, Time since) const {
+  return std::ranges::any_of(addresses_, [&](const auto& lane) { return was_refused_(lane[neighbour], since); });
+}
+
+std::string Membership::describe_unreached(int neighbour) {
+  if (left_[neighbour] || channels_.status(neighbour).state != StreamState::opening) return {};
+  const Address& own = options_.members[options_.rank];
+  const Address& peer = options_.members[neighbour];
+  return fmt::format(
+      "{} at {} has never answered {} at {}: {}", name(neighbour), to_string(peer), name(options_.rank), to_string(own),
+      likely_cause(own, peer, channels_.heard_from(neighbour), was_refused(neighbour, transport_.now() - 5s)));
+}
+
+// A refusal can be forged, or date from before the neighbour opened its port. So it counts only if it came after that,
+// and in a silence that has lasted.
 void Membership::check_refusal(int neighbour, Time silent_since) {
-  if (died_[neighbour] || failure_) return;
-  if (was_refused_(options_.members[neighbour], silent_since + kSilenceBeforeStall)) {
+  if (died_[neighbour] || failure_ || !options_.trust_closed_ports) return;
+  if (transport_.now() >= silent_since + kSilenceBeforeStall &&
+      was_refused(neighbour, std::max(silent_since, listening_since_.at(neighbour) + kRefusalDelay))) {
     return hear({News::death, 0, neighbour}, {});
   }
   alarm_.ring_by(transport_.now() + kRefusalCheck);
@@ -226,6 +257,8 @@ void Membership::check_silence() {
     if (transport_.now() < *since + silence_) {
       alarm_.ring_by(*since + silence_);
       check_refusal(neighbour, *since);
+    } else if (const std::string unreached = describe_unreached(neighbour); !unreached.empty()) {
+      hear({News::timed_out}, unreached);
     } else if (is_cut_off()) {
       hear({News::timed_out}, fmt::format("{} is cut off: for {} it has heard neither {} nor any other",
                                           name(options_.rank), to_string(silence_), name(neighbour)));

@@ -39,7 +39,8 @@ class Membership {
 
   /// The rank is known to listen, so its silence counts even if it has never answered.
   void expect(int rank);
-  void expect_all();
+  /// All have joined. Gives the ranks' addresses on each of the lanes that the group uses.
+  void connect(const std::vector<std::vector<Address>>& members);
   void set_timeout(Duration timeout);
   /// Fails the group on every rank, unless it has failed already.
   void fail(const Error& error);
@@ -73,6 +74,9 @@ class Membership {
   bool is_fresh(const Head& head);
   void report_silence();
   void check_refusal(int neighbour, Time silent_since);
+  bool was_refused(int neighbour, Time since) const;
+  /// Empty if the neighbour has answered.
+  std::string describe_unreached(int neighbour);
   void check_silence();
   bool is_cut_off() const;
 
@@ -86,8 +90,10 @@ class Membership {
   std::map<int, std::optional<Time>> silent_since_;  // By neighbour.
   std::vector<bool> left_;
   std::vector<bool> died_;
-  std::vector<bool> expected_;
+  std::map<int, Time> listening_since_;          // By neighbour, as far as is known.
+  std::vector<std::vector<Address>> addresses_;  // By lane and rank.
   std::map<std::tuple<News, int, uint64_t>, Time> heard_;
+  bool joined_ = false;
   Time inquiry_ends_{};
   std::optional<std::pair<Time, Error>> pending_failure_;
   std::optional<Error> failure_;

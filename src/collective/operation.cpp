@@ -21,6 +21,16 @@ void Operation::State::finish(const std::optional<Error>& error, int source) {
   for (const auto& action : actions) action();
 }
 
+Duration Operation::State::waited() {
+  const std::lock_guard lock(mutex_);
+  return waiters_ == 0 ? waited_ : waited_ + (std::chrono::steady_clock::now() - waiting_since_);
+}
+
+void Operation::extend_timeout(Duration more) const {
+  const std::lock_guard lock(state_->mutex_);
+  state_->waited_ = std::max(state_->waited_ - std::clamp(more, Duration(0), kForever), -kForever);
+}
+
 bool Operation::done() const { return state_->done_; }
 
 bool Operation::wait_for(Duration limit) const {
@@ -30,7 +40,10 @@ bool Operation::wait_for(Duration limit) const {
   }
   if (done()) return true;
   std::unique_lock lock(state_->mutex_);
-  return state_->finished_.wait_until(lock, start + std::min(limit, kForever), [this] { return done(); });
+  if (state_->waiters_++ == 0) state_->waiting_since_ = start;
+  state_->finished_.wait_until(lock, start + std::min(limit, kForever), [this] { return done(); });
+  if (--state_->waiters_ == 0) state_->waited_ += std::chrono::steady_clock::now() - state_->waiting_since_;
+  return done();
 }
 
 void Operation::wait(Duration limit) const {

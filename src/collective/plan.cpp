@@ -5,7 +5,6 @@
 #include <array>
 #include <map>
 
-#include "collective/lane.h"
 #include "collective/note.h"
 
 namespace taketurns::collective {
@@ -38,12 +37,13 @@ std::string describe(const Signature& call) {
   }
 }
 
-int lanes_for(const Step& step, int lanes) { return lanes_for(step.size * step.siblings, lanes); }
+int lanes_for(const Step& step, Striping striping) { return striping.lanes_for(step.size * step.siblings); }
 
-Step part_of(Step step, int lane, int lanes) {
-  const int spread = lanes_for(step, lanes);
-  const int first = step.sibling * lanes_for(step.size, lanes) % spread;
-  const Stripe stripe = stripe_of(step.size, lane < spread ? (lane + spread - first) % spread : lane, lanes);
+Step part_of(Step step, int lane, Striping striping) {
+  const int spread = lanes_for(step, striping);
+  const int used = striping.lanes_for(step.size);
+  const int first = step.sibling * used % spread;
+  const Stripe stripe = stripe_of(step.size, lane < spread ? (lane + spread - first) % spread : lane, used);
   if (step.from) step.from += stripe.start;
   if (step.to) step.to += stripe.start;
   step.size = stripe.size;

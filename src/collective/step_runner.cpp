@@ -20,7 +20,7 @@ StepRunner::StepRunner(Transport& transport, Channels::Options options, Callback
                                options.on_change = [this](int) { advance(); }, std::move(options))),
       callbacks_(std::move(callbacks)) {}
 
-void StepRunner::start(std::span<const Step> steps, Fold fold, int lane, int lanes, bool may_receive) {
+void StepRunner::start(std::span<const Step> steps, Fold fold, int lane, Striping striping, bool may_receive) {
   running_ = true;
   may_receive_ = may_receive;
   fold_ = fold;
@@ -33,7 +33,7 @@ void StepRunner::start(std::span<const Step> steps, Fold fold, int lane, int lan
   done_.assign(steps.size(), 0);
   std::map<std::pair<Step::Kind, int>, size_t> queue_of;
   for (const Step& whole : steps) {
-    const Step& step = steps_.emplace_back(part_of(whole, lane, lanes));
+    const Step& step = steps_.emplace_back(part_of(whole, lane, striping));
     if (step.size == 0) continue;
     unverified_ += step.kind == Step::Kind::expect ? 1 : 0;
     const Step::Kind kind = step.kind == Step::Kind::expect ? Step::Kind::receive : step.kind;

@@ -25,7 +25,7 @@ class StepRunner {
   StepRunner(Transport& transport, Channels::Options options, Callbacks callbacks);
 
   /// Takes this lane's stripe of each step. It sends at once, but receives only if, or once, that is allowed.
-  void start(std::span<const Step> steps, Fold fold, int lane, int lanes, bool may_receive);
+  void start(std::span<const Step> steps, Fold fold, int lane, Striping striping, bool may_receive);
   void allow_receiving();
   /// The peer has left after doing its part, so its last acknowledgement is not waited for.
   void release(int peer);

@@ -2,7 +2,9 @@
 
 namespace taketurns::collective {
 
-void Stripes::connect(const std::string& name, int rank, const std::vector<std::vector<Address>>& members) {
+void Stripes::connect(const std::string& name, int rank, const std::vector<std::vector<Address>>& members,
+                      Striping striping) {
+  striping_ = striping;
   for (int lane = 0; lane < static_cast<int>(members.size()); ++lane) {
     StepRunner::Callbacks callbacks{
         .on_error =
@@ -19,12 +21,11 @@ void Stripes::connect(const std::string& name, int rank, const std::vector<std::
 
 void Stripes::start(const Plan& plan, bool may_receive) {
   if (runners_.stopped()) return;
-  const int lanes = runners_.size();
   used_ = 1;
-  for (const Step& step : plan.bulk) used_ = std::max(used_, lanes_for(step, lanes));
+  for (const Step& step : plan.bulk) used_ = std::max(used_, lanes_for(step, striping_));
   running_ = used_;
-  runners_.run(used_, [&plan, lanes, may_receive](StepRunner& runner, int lane) {
-    runner.start(plan.bulk, plan.fold, lane, lanes, may_receive);
+  runners_.run(used_, [&plan, striping = striping_, may_receive](StepRunner& runner, int lane) {
+    runner.start(plan.bulk, plan.fold, lane, striping, may_receive);
   });
 }
 

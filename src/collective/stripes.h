@@ -18,7 +18,7 @@ class Stripes {
       : callbacks_(std::move(callbacks)), runners_(std::move(lanes)) {}
 
   /// Gives the ranks' addresses on each of the lanes that the group uses.
-  void connect(const std::string& name, int rank, const std::vector<std::vector<Address>>& members);
+  void connect(const std::string& name, int rank, const std::vector<std::vector<Address>>& members, Striping striping);
   /// The plan must last until on_done, or until stop() reports.
   void start(const Plan& plan, bool may_receive);
   void allow_receiving();
@@ -30,6 +30,7 @@ class Stripes {
  private:
   Callbacks callbacks_;
   Crew<StepRunner> runners_;
+  Striping striping_;
   int used_ = 0;
   int running_ = 0;
 };

@@ -6,6 +6,7 @@
 #include "collective/communicator.h"
 #include "collective/local_job.h"
 #include "collective/planner.h"
+#include "collective/unreachable.h"
 #include "sim/host.h"
 
 namespace taketurns::collective {
@@ -24,8 +25,9 @@ struct Outcome {
 
 class SimulatedJob {
  public:
-  explicit SimulatedJob(int size, uint64_t seed = 1)
+  explicit SimulatedJob(int size, uint64_t seed = 1, const GroupOptions& options = {.timeout = kTimeout})
       : random_(seed),
+        options_(options),
         crypto_(sim::make_seeded_crypto(random_.branch("crypto"))),
         fabric_(queue_, {.route = [](sim::HostId, sim::HostId to) { return std::vector<sim::PortId>{to}; },
                          .filter =
@@ -58,7 +60,8 @@ class SimulatedJob {
                              return since <= last_refusal &&
                                     refuses(static_cast<int>(std::find(all.begin(), all.end(), peer) - all.begin()));
                            }};
-           auto communicator = std::make_shared<Communicator>(std::vector{lane}, options_, [](const Error&) {});
+           auto communicator = std::make_shared<Communicator>(
+               std::vector{lane}, options_, Communicator::Callbacks{[](const Error&) {}, [](int, const Error&) {}});
            ranks_[rank] = communicator.get();
            return communicator;
          }});
@@ -129,11 +132,13 @@ class SimulatedJob {
  private:
   Ticket ticket(int rank) {
     outcomes[rank] = {};
-    return {kTimeout, [this, rank](const std::optional<Error>& error, int) {
+    return {kTimeout,
+            [this, rank](const std::optional<Error>& error, int) {
               outcomes[rank] = {now(), error};
               if (exits_when_done) queue_.after(0s, [this, rank] { hosts[rank].kill(); });
               if (closes_when_done) queue_.after(0s, [this, rank] { close(rank); });
-            }};
+            },
+            [this, posted = now()] { return now() - posted; }};
   }
 
   void close(int rank) {
@@ -144,7 +149,7 @@ class SimulatedJob {
 
   Random random_;
   Key key_ = Key::from_text(std::string(64, '7'));
-  GroupOptions options_{.timeout = kTimeout};
+  GroupOptions options_;
   sim::EventQueue queue_;
   std::unique_ptr<Crypto> crypto_;
   sim::Fabric fabric_;
@@ -370,6 +375,46 @@ TEST(Blame, AReceiveNamesADeadRankThatIsNoNeighbour) {
   job.hosts[3].kill();
   job.pass(kTimeout / 2 + 1ms);
   EXPECT_THAT(job.outcomes[0].error.value().what(), HasSubstr("rank 3 is not answering"));
+}
+
+TEST(Blame, AJoinThatIsBlockedEndsAfterTheSilenceIfAllListen) {
+  SimulatedJob job(8, 1, {.timeout = kTimeout, .silence = 2s, .all_listening = true});
+  job.is_cut = [](int from, int to) { return from == 5 || to == 5; };
+  job.all_reduce_except(-1, 1);
+  job.pass(2100ms);
+  job.expect_others_name(5, "at 10.0.0.6:7000 has never answered");
+  for (const Outcome& outcome : job.outcomes) EXPECT_THAT(outcome.error.value().what(), HasSubstr("may block UDP"));
+}
+
+TEST(Blame, ARankMayComeLaterThanTheSilence) {
+  SimulatedJob job(3, 1, {.timeout = kTimeout, .silence = 2s});
+  job.hosts[1].kill();
+  job.refuses = [&](int rank) { return !job.hosts[rank].is_alive(); };
+  job.all_reduce_except(1, 10);
+  job.pass(5s);
+  job.start(1);
+  job.all_reduce(1, 10);
+  job.pass(1s);
+  job.expect_sums(10);
+}
+
+TEST(Blame, ARankThatDiesBeforeItJoinsIsNamedIfAllHadListened) {
+  SimulatedJob job(4, 1, {.timeout = kTimeout, .all_listening = true});
+  job.hosts[1].kill();
+  job.refuses = [](int rank) { return rank == 1; };
+  job.all_reduce_except(1, 10);
+  job.pass(1s);
+  job.expect_others_name(1, "at 10.0.0.2:7000 is dead");
+}
+
+TEST(Blame, TheLikelyCauseFitsTheAddresses) {
+  const Address own = Address::resolve("10.0.0.1:1");
+  const Address peer = Address::resolve("10.0.0.2:1");
+  EXPECT_THAT(likely_cause(own, Address::resolve("[fd00::2]:1"), {}, false), HasSubstr("IPv6"));
+  EXPECT_THAT(likely_cause(own, Address::resolve("127.0.0.1:1"), {}, true), HasSubstr("loopback"));
+  EXPECT_THAT(likely_cause(own, peer, Address::resolve("192.0.2.1:9"), false),
+              HasSubstr("192.0.2.1:9, so it is behind NAT"));
+  EXPECT_THAT(likely_cause(own, peer, {}, true), HasSubstr("closed"));
 }
 
 TEST(Blame, JoiningNamesARankThatNeverCame) {

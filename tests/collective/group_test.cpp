@@ -147,6 +147,34 @@ TEST(StripedMessages, LetGoOfTheirBuffersBeforeTheyFail) {
   }
 }
 
+TEST(Messages, TimeOutOnlyWhileTheyAreWaitedFor) {
+  LocalJob job = joined_job(2, 1);
+  job.groups[0]->set_timeout(1s);
+  const Operation early = job.groups[0]->receive({}, 1, 1);
+  const Operation never = job.groups[0]->receive({}, 1, 2);
+  early.extend_timeout(60s);
+  EXPECT_FALSE(early.wait_for(1500ms));
+  job.groups[1]->send({}, 0, 1).wait();
+  early.wait();
+  while (!never.wait_for(10ms)) {
+  }
+  expect_all_fail({never}, ErrorCode::deadline, "rank 0 waited 1s to receive from rank 1 with tag 2");
+}
+
+TEST(Lanes, ThatShareASlowNicAllCarryAMiddlingOperation) {
+  LocalJob job(2, 4, Rate::bits_per_second(1e9));
+  std::vector<Numbers> data = job.patterns(25'001);
+  job.run([&](Group& group, int rank) { return group.broadcast(bytes(data[rank]), 1); });
+  EXPECT_TRUE(data[0] == pattern(1, 25'001));
+  data[0] = pattern(2, 25'001);
+  job.run([&](Group& group, int rank) {
+    return rank == 1 ? group.send(bytes(data[0]), 0) : group.receive(bytes(data[1]));
+  });
+  EXPECT_TRUE(data[1] == data[0]);
+  const auto flows = job.endpoints[1].statistics().flows;
+  EXPECT_EQ(std::ranges::count_if(flows, [](const auto& flow) { return flow.sent >= Bytes(49'000); }), 4);
+}
+
 TEST(Messages, SizesMustAgree) {
   LocalJob job(2);
   Numbers five(5);

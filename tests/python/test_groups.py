@@ -38,6 +38,17 @@ def test_a_type_that_numpy_lacks_can_be_named(groups):
     assert all((array == three).all() for array in arrays)
 
 
+@pytest.mark.parametrize("other", [np.float64, np.complex64])
+def test_a_broadcast_between_unlike_types_is_refused_but_bytes_go_with_any(groups, other):
+    buffers = [np.ones(2, np.int64), bytearray(16), np.zeros(2, np.int64)]
+    on_all(groups, lambda group: group.broadcast(buffers[group.rank], 0))
+    assert buffers[1] == buffers[0].tobytes() == buffers[2].tobytes()
+    buffers[1] = np.zeros(2, other)
+    with pytest.raises(taketurns.IncompatibleError, match="has int64"):
+        on_all(groups, lambda group: group.broadcast(buffers[group.rank], 0))
+    assert not buffers[1].any()
+
+
 def test_every_collective(groups):
     def play(group):
         rank = group.rank

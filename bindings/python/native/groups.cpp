@@ -118,7 +118,9 @@ Pending barrier(const ClosableGroup& self, bool wait) {
 
 Pending broadcast(const ClosableGroup& self, py::handle data, int root, bool wait) {
   return self.run(wait, [&](Loan& loan) {
-    return [&, bytes = loan.output(data)](Group& group) { return group.broadcast(bytes, root); };
+    return [&, bytes = loan.output(data), type = loan.stated_type()](Group& group) {
+      return group.broadcast(bytes, root, type);
+    };
   });
 }
 
@@ -155,23 +157,26 @@ Pending reduce_scatter(const ClosableGroup& self, py::handle inputs, py::handle 
 
 Pending all_gather(const ClosableGroup& self, py::handle input, py::handle outputs, bool wait) {
   return self.run(wait, [&](Loan& loan) {
-    return [from = loan.input(input), to = blocks(loan, &Loan::output, outputs, self.size())](Group& group) {
-      return group.all_gather(from, to);
-    };
+    return [from = loan.input(input), to = blocks(loan, &Loan::output, outputs, self.size()),
+            type = loan.stated_type()](Group& group) { return group.all_gather(from, to, type); };
   });
 }
 
 Pending gather(const ClosableGroup& self, py::handle input, py::handle outputs, int root, bool wait) {
   return self.run(wait, [&](Loan& loan) {
     const auto to = self.rank() == root ? blocks(loan, &Loan::output, outputs, self.size()) : std::vector<Output>();
-    return [&, to, from = loan.input(input)](Group& group) { return group.gather(from, to, root); };
+    return [&, to, from = loan.input(input), type = loan.stated_type()](Group& group) {
+      return group.gather(from, to, root, type);
+    };
   });
 }
 
 Pending scatter(const ClosableGroup& self, py::handle inputs, py::handle output, int root, bool wait) {
   return self.run(wait, [&](Loan& loan) {
     const auto from = self.rank() == root ? blocks(loan, &Loan::input, inputs, self.size()) : std::vector<Input>();
-    return [&, from, to = loan.output(output)](Group& group) { return group.scatter(from, to, root); };
+    return [&, from, to = loan.output(output), type = loan.stated_type()](Group& group) {
+      return group.scatter(from, to, root, type);
+    };
   });
 }
 
@@ -179,20 +184,22 @@ Pending all_to_all(const ClosableGroup& self, py::handle inputs, py::handle outp
   return self.run(wait, [&](Loan& loan) {
     const auto from = blocks(loan, &Loan::input, inputs, self.size());
     const auto to = blocks(loan, &Loan::output, outputs, self.size());
-    return [from, to](Group& group) { return group.all_to_all(from, to); };
+    return [from, to, type = loan.stated_type()](Group& group) { return group.all_to_all(from, to, type); };
   });
 }
 
 Pending send(const ClosableGroup& self, py::handle data, int destination, int tag, bool wait) {
   return self.run(wait, [&](Loan& loan) {
-    return [&, bytes = loan.input(data)](Group& group) { return group.send(bytes, destination, tag); };
+    return [&, bytes = loan.input(data), type = loan.stated_type()](Group& group) {
+      return group.send(bytes, destination, tag, type);
+    };
   });
 }
 
 Pending receive(const ClosableGroup& self, py::handle data, std::optional<int> source, int tag, bool wait) {
   return self.run(wait, [&](Loan& loan) {
-    return [&, bytes = loan.output(data)](Group& group) {
-      return group.receive(bytes, source.value_or(Group::kAnySource), tag);
+    return [&, bytes = loan.output(data), type = loan.stated_type()](Group& group) {
+      return group.receive(bytes, source.value_or(Group::kAnySource), tag, type);
     };
   });
 }

@@ -36,7 +36,7 @@ bool holds_objects(std::string_view format) {
   return false;
 }
 
-DataType type_of(const Py_buffer& view) {
+std::optional<DataType> known_type_of(const Py_buffer& view) {
   constexpr std::pair<std::string_view, DataType> kCodes[] = {
       {"?", DataType::boolean}, {"b", DataType::int8},    {"B", DataType::uint8},   {"h", DataType::int16},
       {"H", DataType::uint16},  {"il", DataType::int32},  {"IL", DataType::uint32}, {"lq", DataType::int64},
@@ -47,7 +47,20 @@ DataType type_of(const Py_buffer& view) {
     const bool named = format.size() == 1 && codes.find(format) != std::string_view::npos;
     if (named && size_of(type) == static_cast<size_t>(view.itemsize)) return type;
   }
+  return std::nullopt;
+}
+
+DataType type_of(const Py_buffer& view) {
+  if (const std::optional<DataType> type = known_type_of(view)) return *type;
   throw Error(ErrorCode::invalid_argument, fmt::format("cannot reduce elements of format '{}'", format_of(view)));
+}
+
+ElementType stated_type_of(const Py_buffer& view) {
+  if (const std::optional<DataType> type = known_type_of(view)) return *type == DataType::uint8 ? ElementType() : *type;
+  std::string_view format = format_of(view);
+  if (format.find_first_of("@=<") == 0) format.remove_prefix(1);
+  const bool is_number = format.starts_with('Z') || format.starts_with('>');  // Complex, or big-endian.
+  return is_number && format.size() <= 3 ? ElementType(fmt::format("format '{}'", format)) : ElementType();
 }
 
 }  // namespace
@@ -81,6 +94,16 @@ DataType Loan::element_type() const {
     if (type_of(*view) != type) throw Error(ErrorCode::invalid_argument, "the buffers' element types differ");
   }
   return type;
+}
+
+ElementType Loan::stated_type() const {
+  ElementType stated;
+  for (const View& view : views_) {
+    const ElementType type = stated_type_of(*view);
+    if (!type.goes_with(stated)) throw Error(ErrorCode::invalid_argument, "the buffers' element types differ");
+    if (!type.name().empty()) stated = type;
+  }
+  return stated;
 }
 
 // Releasing a buffer can run any Python code, so these two first take the views out of its reach.

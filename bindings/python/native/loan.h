@@ -26,6 +26,8 @@ class Loan {
 
   /// The one type of the elements of all its buffers.
   DataType element_type() const;
+  /// For a call that only moves bytes. Bytes and structures state no type, and so go with any.
+  ElementType stated_type() const;
   /// Ends the loan at once.
   void give_back();
 

@@ -1,0 +1,55 @@
+// Fails allocations on the network threads. A program of its own, since it replaces operator new.
+#include <gmock/gmock.h>
+
+#include <atomic>
+#include <cstdlib>
+
+#include "collective/local_job.h"
+
+namespace {
+std::atomic<int64_t> allocations_left = -1;  // Before the one that fails.
+thread_local bool is_test_thread = false;
+}  // namespace
+
+[[gnu::noinline]] void* operator new(size_t size) {
+  if (!is_test_thread && allocations_left-- == 0) throw std::bad_alloc();
+  if (void* memory = std::malloc(size)) return memory;
+  throw std::bad_alloc();
+}
+[[gnu::noinline]] void* operator new(size_t size, const std::nothrow_t&) noexcept { return std::malloc(size); }
+[[gnu::noinline]] void operator delete(void* memory) noexcept { std::free(memory); }
+[[gnu::noinline]] void operator delete(void* memory, size_t) noexcept { std::free(memory); }
+
+namespace taketurns {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(FailedAllocation, GivesTheRightAnswerOrItsCause) {
+  is_test_thread = true;
+  int failures = 0;
+  for (int64_t skipped = 0; skipped < 200; skipped += 5) {
+    std::vector<Numbers> data{pattern(0, 200'000), pattern(1, 200'000)};
+    const Numbers sum = sum_of(data);
+    LocalJob job(2, 2);
+    job.run([](Group& group, int) { return group.barrier(); });
+    for (const auto& group : job.groups) group->set_timeout(2s);  // The failed rank may be unable to tell the other.
+    allocations_left = skipped;
+    const auto sums =
+        job.start([&](Group& group, int rank) { return group.all_reduce(bytes(data[rank]), DataType::int32); });
+    for (int rank = 0; rank < job.size; ++rank) {
+      ASSERT_TRUE(sums[rank].wait_for(60s)) << skipped;
+      if (const std::optional<Error> error = sums[rank].error()) {
+        failures += error->code() == ErrorCode::system ? 1 : 0;
+        EXPECT_THAT(error->what(), testing::ContainsRegex("bad_alloc|memory|rank [01]")) << skipped;
+      } else {
+        EXPECT_TRUE(data[rank] == sum) << skipped;
+      }
+    }
+    allocations_left = -1;
+  }
+  EXPECT_GT(failures, 0);
+}
+
+}  // namespace
+}  // namespace taketurns
