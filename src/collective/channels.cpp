@@ -96,6 +96,14 @@ std::optional<Address> Channels::heard_from(int peer) const {
   return link != links_.end() && link->second.receiver ? link->second.receiver->status().peer : std::nullopt;
 }
 
+bool Channels::refuse_newcomer(int peer, std::string_view reason) {
+  std::unique_ptr<ReceiveStream>& stream = links_[peer].receiver;
+  if (!stream || if_working(stream) || stream->status().error.value().code() != ErrorCode::peer_restarted) return false;
+  stream.reset();  // The newcomer is kept waiting until the stream is opened afresh.
+  receiver(peer)->abort(reason);
+  return true;
+}
+
 void Channels::close(int peer) { links_[peer] = {.closed = true}; }
 
 void Channels::close_all() {

@@ -45,6 +45,8 @@ class Channels {
   /// Where the stream from the peer comes from, once it has been offered.
   std::optional<Address> heard_from(int peer) const;
 
+  /// If another process has taken the peer's place, answers it from now on with this reason, and returns true.
+  bool refuse_newcomer(int peer, std::string_view reason);
   /// Closes the streams with a peer for good, and so lets go of all buffers.
   void close(int peer);
   void close_all();

@@ -22,6 +22,8 @@ constexpr Duration kRefusalDelay = 100ms;
 constexpr Duration kRefusalCheck = 50ms;
 /// A silent rank may have succeeded and exited. The others get this long to end the operation that it had finished.
 constexpr Duration kLastChance = 50ms;
+/// Several of a newcomer's retries.
+constexpr Duration kTimeToRefuse = 500ms;
 constexpr size_t kMostNamed = 8;
 
 }  // namespace
@@ -36,7 +38,11 @@ Membership::Membership(const Lane& lane, const GroupOptions& options, Callbacks 
                              .members = options.members,
                              .urgent = true,
                              .on_change = [this](int peer) { on_change(peer); }}),
-      alarm_(transport_, [this] { check_silence(); }),
+      alarm_(transport_,
+             [this] {
+               check_silence();
+               callbacks_.on_change();
+             }),
       left_(options.members.size()),
       died_(options.members.size()),
       addresses_{options.members} {
@@ -140,12 +146,21 @@ void Membership::on_change(int peer) {
     fail(error);
   }
   watch(peer);
-  const StreamStatus status = channels_.status(peer);
-  if (status.error && !left_[peer]) {
-    fail(Error(status.error->code(),
-               fmt::format("{} lost {}: {}", name(options_.rank), name(peer), status.error->what())));
-  }
+  check_stream(peer);
   callbacks_.on_change();
+}
+
+void Membership::check_stream(int peer) {
+  const std::optional<Error> error = channels_.status(peer).error;
+  if (!error || left_[peer]) return;
+  if (error->code() != ErrorCode::peer_restarted)
+    return fail(Error(error->code(), fmt::format("{} lost {}: {}", name(options_.rank), name(peer), error->what())));
+  const std::string cause = fmt::format("{} has restarted, or two processes claim that rank", name(peer));
+  if (channels_.refuse_newcomer(peer, cause)) {
+    refusing_until_ = transport_.now() + kTimeToRefuse;
+    alarm_.ring_by(refusing_until_);
+  }
+  fail(Error(ErrorCode::peer_restarted, cause));
 }
 
 void Membership::watch(int neighbour) {

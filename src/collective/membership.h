@@ -47,7 +47,7 @@ class Membership {
   /// Tells every rank that this one has done its part of so many collectives, and will do no more.
   void leave(uint64_t collectives);
   /// Whether the neighbours that can hear have heard all.
-  bool settled() const { return channels_.settled(); }
+  bool settled() const { return channels_.settled() && transport_.now() >= refusing_until_; }
 
   /// A rank that is kept waiting sees only the rank before it, which is seldom the cause. So shortly before a deadline
   /// it asks all ranks who is silent, and who has yet to make the collective call with this number.
@@ -68,6 +68,7 @@ class Membership {
   };
 
   void on_change(int peer);
+  void check_stream(int peer);
   void watch(int neighbour);
   void hear(const Head& head, std::string_view text);
   void spread(const Head& head, std::string_view text = {});
@@ -94,6 +95,7 @@ class Membership {
   std::vector<std::vector<Address>> addresses_;  // By lane and rank.
   std::map<std::tuple<News, int, uint64_t>, Time> heard_;
   bool joined_ = false;
+  Time refusing_until_{};  // A process that claims a rank has been told by then.
   Time inquiry_ends_{};
   std::optional<std::pair<Time, Error>> pending_failure_;
   std::optional<Error> failure_;

@@ -329,6 +329,17 @@ TEST(Exceptions, OnANetworkThreadFailEveryGroupWithTheCause) {
   EXPECT_THAT([&] { Group(job.endpoints[0], {0, job.members, "late"}); }, throws_error(ErrorCode::system, "bad_alloc"));
 }
 
+TEST(Joining, ASecondProcessThatClaimsARankIsTold) {
+  LocalJob job = joined_job(2, 1);
+  const GroupEndpoint endpoint({{.listen = Address::ipv4(0x7f000001, 0), .key = job.key}, 1});
+  Group second(endpoint, {1, {job.members[0], endpoint.address()}});
+  const Operation refused = second.barrier();
+  expect_all_fail({job.groups[0]->barrier()}, ErrorCode::peer_restarted, "two processes claim");
+  job.groups.clear();
+  EXPECT_THAT([&] { refused.wait(30s); },
+              throws_error(ErrorCode::aborted, "rank 1 has restarted, or two processes claim"));
+}
+
 TEST(Closing, CancelsHereAndFailsTheOthers) {
   LocalJob job(3);
   job.run([](Group& group, int) { return group.barrier(); });

@@ -45,7 +45,7 @@ struct LocalJob {
   /// The first rank has one lane more than the others, so they must agree on the least.
   explicit LocalJob(int size, int lanes = 1, Rate nic_rate = {}) : size(size) {
     GroupEndpointOptions options{
-        {.listen = Address::ipv4(0x7f000001, 0), .key = Key::generate(), .settings = {.nic_rate = nic_rate}}};
+        {.listen = Address::ipv4(0x7f000001, 0), .key = key, .settings = {.nic_rate = nic_rate}}};
     for (int rank = 0; rank < size; ++rank) {
       options.lanes = rank == 0 ? lanes + 1 : lanes;
       members.push_back(endpoints.emplace_back(options).address());
@@ -76,6 +76,7 @@ struct LocalJob {
   }
 
   int size;
+  Key key = Key::generate();
   std::vector<Address> members;
   std::vector<GroupEndpoint> endpoints;
   std::vector<std::unique_ptr<Group>> groups;

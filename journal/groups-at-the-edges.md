@@ -1,0 +1,71 @@
+# Groups at the edges: arithmetic, exits, exceptions and firewalls
+
+Checks from outside found each of these faults. None had shown in the project's own tests, which used small numbers, said
+goodbye before exiting, and had no firewall.
+
+## An average that overflowed
+
+An average was a sum that the last fold divided. The float16 average of 10,000 on 8 ranks was right for 4 elements, where the
+last fold adds two sums of 40,000 in float32, and infinite round the ring, where 70,000 has to travel.
+
+| what a partial result holds | verdict |
+| --- | --- |
+| The sum of inputs that were divided first | Small gradients underflow: 2^-24 on 8 ranks gives 0. |
+| A float32 sum | The most exact, but it doubles the bytes of half the ring. |
+| The sum over the next power of two | **Kept for float32 and float64.** It rounds as the plain sum did, so results keep their bits outside the subnormal range. In 16 bits a sum stops growing: bfloat16 has 256 + 1 = 256. |
+| The mean so far | **Kept for 16 bits.** The average of equal values is that value on any number of ranks. |
+
+Both are one formula with three weights, so each fold only has to know how many ranks each operand stands for.
+
+## The same bits
+
+In a small all-reduce each rank does the arithmetic itself, so one that flushed subnormals got another answer. Resetting the
+modes once for each network thread would not survive a callback that changes them, so each fold sets and restores them. A NaN's
+payload depends on the order that the compiler gave the operands, and its sign on the processor, so arithmetic gives one NaN.
+
+## A rank that exits after succeeding
+
+Its last acknowledgement can be lost. The peer then held its own whole result, saw the death, and failed: 9 groups in 2,100
+on loopback.
+
+| option | verdict |
+| --- | --- |
+| Say goodbye from an exit handler | It misses `_exit`, and see exiting.md. |
+| A second round of acknowledgements | Exact, but every collective pays a round trip. **Kept for messages,** whose sender has no other sign that the receiver ever called. |
+| Do not wait for a dead peer's acknowledgement | Alone, it lets a broadcast to a rank that died an hour ago succeed. |
+| **The same, with signatures both ways on each link** | **Kept for collectives.** The peer's signature proves that it made this call. It adds packets but no hop. |
+
+So a rank that dies in a call, after sending all its part, lets the others succeed with the right result. Their next call fails.
+
+**Wrong guess:** without ICMP, it would do to treat the first rank that times out as dead. In the simulator, 8 ranks under 10% loss
+still failed, because the rank that timed out first was seldom the one whose acknowledgement was missing. Now, when silence is about
+to fail the group, every rank first stops waiting for all its silent peers' acknowledgements.
+
+## An exception on a lane
+
+It used to abort the process. Catching it and going on would trust a transport that stopped halfway through an update, and a lost
+report between lanes would hang the group for good. So all lanes stop, the first tries for 100 ms to tell the other ranks, the
+groups are destroyed so that no buffer is in use, and only then does every operation fail. Operations are listed outside the lanes
+for this purpose. A test that fails each of the first allocations in turn then found that a timer was marked as set before the
+heap had room for it.
+
+## A firewall's reject and a closed port
+
+Both send "port unreachable".
+
+| option | verdict |
+| --- | --- |
+| An idle TCP connection to each neighbour | Exact, but it needs TCP through the firewall, and ICMP would have to stay beside it. |
+| **Check who sent the error** | Kept. It rules out routers and the sender's own host. |
+| **Check that the rank sends nothing either** | Kept. A rank behind its own host's rule still dials out. |
+
+A rule on both hosts at once remains, and has a setting.
+
+Hosts send six errors at once and then one a second, to whichever socket sends next. With 8 lanes a death took up to 10 s to name,
+because only the first lane's errors counted, and only after 0.8 s of silence. The lanes now pool them, and the first six count too.
+
+## Lanes on a slow NIC
+
+Each lane is paced at its part of the NIC, and a stripe had at least 120 KB. So 200 KB broadcasts at a stated 1 Gbit/s ran at 0.92,
+0.25 and 0.12 Gbit/s on 1, 4 and 8 lanes. Giving each lane the whole rate would let lanes buy a share. The least stripe was really a
+time, that of waking a thread, so it now shrinks with the lane's rate, and the ranks agree on it when they join.
