@@ -5,10 +5,12 @@ JOBS ?= $(shell nproc)
 TEST_JOBS ?= $(shell expr $(JOBS) / 5 + 2)
 # The interpreter that `make package` builds the wheel for.
 PYTHON ?= python3
-export BUILD JOBS
+export BUILD JOBS PYTHON
 
 # These take minutes each under a sanitizer, and run the same code as the small scenarios. `make test` plays them.
 LARGE_SCENARIOS = ShippedScenario.*/(relaunch|rack_scale|mixed_cluster|mesh_200|larchmont)
+
+OLDEST_TORCH = $(shell sed -n 's/^OLDEST = "\(.*\)"/\1/p' bindings/torch/taketurns_torch/compiler.py)
 
 CONFIGURE = cmake -S . -G Ninja --log-level=WARNING
 CTEST = ctest --output-on-failure --no-tests=error --progress -j $(TEST_JOBS)
@@ -27,7 +29,7 @@ demo: build
 package: build
 	@tools/install-packages package
 	umask 022 && cpack --config $(BUILD)/CPackConfig.cmake
-	$(PYTHON) -B packaging/wheel_backend.py $(BUILD)
+	packaging/build-wheel $(BUILD)
 
 # The program, the libraries, the tests, the benchmarks and the examples.
 everything:
@@ -48,15 +50,16 @@ test-asan test-tsan: test-%:
 
 test-packages: package
 	@tools/install-packages test
-	PYTHON=$(PYTHON) /usr/bin/python3 -B -m pytest -q -p no:cacheprovider tests/packages
+	/usr/bin/python3 -B -m pytest -q -p no:cacheprovider tests/packages
 
 test-fuzz:
 	@tools/install-packages build test fuzz
 	tests/fuzz/run
 
 test-torch:
-	@tools/install-packages build test
+	@tools/install-packages build test package
 	tests/torch/run
+	TORCH_VERSION=$(OLDEST_TORCH) tests/torch/run
 
 lint:
 	@tools/install-packages build test lint

@@ -11,6 +11,9 @@ target_compile_definitions(taketurns_python PRIVATE TAKETURNS_VERSION="${PROJECT
 target_link_libraries(taketurns_python PRIVATE taketurns::taketurns fmt::fmt)
 set_target_properties(taketurns_python PROPERTIES OUTPUT_NAME _native LIBRARY_OUTPUT_DIRECTORY taketurns
                                                   INSTALL_RPATH $ORIGIN/lib)
+# A RUNPATH, unlike an RPATH, would hide the interpreter's own search path. Under conda this module would then load the
+# system's libstdc++, which is too old for the PyTorch that is imported next.
+target_link_options(taketurns_python PRIVATE LINKER:--disable-new-dtags)
 
 # With these links, this folder of the build can stand on PYTHONPATH.
 file(GLOB modules CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} taketurns/*.py)
@@ -25,3 +28,5 @@ install(DIRECTORY taketurns ../torch/taketurns_torch DESTINATION . ${in_wheel} O
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include DESTINATION taketurns ${in_wheel})
 install(TARGETS taketurns_python LIBRARY DESTINATION taketurns ${in_wheel})
 install(TARGETS taketurns_shared LIBRARY DESTINATION taketurns/lib ${in_wheel} NAMELINK_SKIP)
+install(CODE "set(python [[${Python_EXECUTABLE}]])\nset(scratch [[${CMAKE_CURRENT_BINARY_DIR}]])" ${in_wheel})
+install(SCRIPT ${PROJECT_SOURCE_DIR}/packaging/finish-wheel.cmake ${in_wheel})

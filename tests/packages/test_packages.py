@@ -103,10 +103,16 @@ def git_url():
     return f"git+{Path('source').resolve().as_uri()}"
 
 
-@pytest.mark.parametrize("origin", [lambda: newest("*.whl"), git_url], ids=["file", "git"])
-def test_pip_installs_a_working_typed_module(origin):
+def test_pip_builds_from_the_source_against_the_newest_pybind11():
+    packages = ["python", "pip", "pytest", "pybind11>=3.1", "scikit-build-core"]
+    run("micromamba", "create", "-q", "-y", "-p", Path("conda").resolve(), "-c", "conda-forge", *packages)
+    run("conda/bin/pip", "install", "--no-index", "--no-cache-dir", "--no-build-isolation", git_url())
+    run("conda/bin/python", "-B", "-m", "pytest", "-p", "no:cacheprovider", ROOT / "tests/python/test_wrong_types.py")
+
+
+def test_pip_installs_a_working_typed_module():
     run(PYTHON, "-m", "venv", "venv")
-    run("venv/bin/pip", "install", "--no-index", "--no-cache-dir", "--disable-pip-version-check", origin())
+    run("venv/bin/pip", "install", "--no-index", "--no-cache-dir", "--disable-pip-version-check", newest("*.whl"))
     for example in ROOT.glob("examples/python/*.py"):
         run("venv/bin/python", shutil.copy(example, "."))
     loaded = run("venv/bin/python", "-c", "import taketurns; print(open('/proc/self/maps').read())")

@@ -47,14 +47,15 @@ def _create(request: Any, options: Options | None) -> Any:
 
 
 def _endpoint(group: Any) -> Any:
-    import torch
     import torch.distributed as dist
+
+    from .extension import load
 
     group = dist.group.WORLD if group is None else group
     if not isinstance(group, dist.ProcessGroup):
         raise ValueError("taketurns: there is no such process group on this rank")
-    backend = group._get_backend(torch.device("cpu"))
-    backend = getattr(backend, "wrapped_pg", backend)  # TORCH_DISTRIBUTED_DEBUG=DETAIL wraps it.
-    if backend.name() != NAME:
-        raise ValueError(f"taketurns: this process group uses {backend.name()}")
-    return backend.endpoint
+    if NAME not in (backends := dist.get_backend_config(group)):
+        raise ValueError(f"taketurns: this process group uses {backends}")
+    if (endpoint := load().endpoint_of(group.group_name)) is None:
+        raise ValueError("taketurns: the process group has been destroyed")
+    return endpoint

@@ -1,41 +1,36 @@
-"""Compiles the C++ half of the backend for the installed PyTorch, whose binary interface changes with every release."""
+"""Finds the C++ half of the backend for the installed PyTorch, whose binary interface changes with every release.
+
+A wheel that was built beside this PyTorch holds it. Otherwise it is compiled once, and kept in a cache.
+"""
 
 from __future__ import annotations
 
 import atexit
-import concurrent.futures
+import contextlib
 import fcntl
 import functools
 import hashlib
 import importlib.util
 import os
-import shlex
-import subprocess
-import sys
 import sysconfig
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 from types import ModuleType
 
 import torch
 
+from . import compiler
+
 MODULE = "taketurns_torch_native"
-SOURCES = Path(__file__).parent / "csrc"
+PREBUILT = Path(__file__).parent / "prebuilt"
 
 
 @functools.cache
 def load() -> ModuleType:
-    """The extension, which is compiled if the cache lacks it."""
-    library = _library_folder()
-    cache = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "taketurns", "torch")
-    path = cache / f"{_fingerprint(library)}.so"
-    if not path.exists():
-        cache.mkdir(parents=True, exist_ok=True)
-        with open(cache / "lock", "w") as lock:
-            fcntl.flock(lock, fcntl.LOCK_EX)  # All the ranks of a machine come here at once.
-            if not path.exists():
-                _compile(library, path)
-    spec = importlib.util.spec_from_file_location(MODULE, path)
+    import taketurns  # noqa: F401  (It loads libtaketurns, as `import torch` has loaded the extension's other needs.)
+
+    spec = importlib.util.spec_from_file_location(MODULE, find_or_compile())
     assert spec and spec.loader
     module = importlib.util.module_from_spec(spec)
     spec.loader.exec_module(module)
@@ -43,43 +38,64 @@ def load() -> ModuleType:
     return module
 
 
-def _library_folder() -> Path:
-    spec = importlib.util.find_spec("taketurns")
-    if not spec or not spec.origin:
-        raise RuntimeError("taketurns: the backend needs the Python package taketurns, which is not installed")
-    return Path(spec.origin).parent
+def find_or_compile() -> Path:
+    compiler.check_version()
+    fingerprint = _fingerprint()
+    if found := _find(PREBUILT, fingerprint):
+        return found
+    failures = []
+    for cache in _caches():
+        try:
+            return _find(cache, fingerprint) or _compile_into(cache, fingerprint)
+        except OSError as error:
+            failures.append(f"{cache}: {error.strerror}")
+    raise RuntimeError(f"taketurns: cannot keep the compiled backend ({'; '.join(failures)}); set XDG_CACHE_HOME")
 
 
-def _fingerprint(library: Path) -> str:
-    digest = hashlib.sha256(f"{torch.__version__} {torch.__file__} {sys.version} {library}".encode())
-    for file in sorted([Path(__file__), *SOURCES.iterdir(), *(library / "include").rglob("*.h")]):
+def _caches() -> Iterator[Path]:
+    """The user's cache folder and, for when that cannot be written, a private one among the temporary files."""
+    usual = Path(os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache"))
+    if usual.is_absolute():
+        yield usual / "taketurns" / "torch"
+    with contextlib.suppress(OSError):
+        spare = Path(tempfile.gettempdir(), f"taketurns-{os.getuid()}")
+        spare.mkdir(mode=0o700, exist_ok=True)
+        status = spare.lstat()
+        if status.st_uid == os.getuid() and not status.st_mode & 0o022:  # Or another user could plant code there.
+            yield spare
+
+
+def _fingerprint() -> str:
+    """Of all that the compiled file depends on. It holds no path, since a wheel is installed elsewhere."""
+    # Builds of one version, such as PyPI's and conda-forge's, differ in their binary interfaces and in this size.
+    build = (Path(torch.__file__).parent / "lib" / "libtorch_python.so").stat().st_size
+    digest = hashlib.sha256(f"{torch.__version__} {build} {sysconfig.get_config_var('SOABI')}".encode())
+    for file in compiler.inputs():
         digest.update(file.read_bytes())
     return digest.hexdigest()[:24]
 
 
-def _compile(library: Path, target: Path) -> None:
-    from torch.utils.cpp_extension import include_paths, library_paths
-
-    print(f"taketurns: compiling the backend for PyTorch {torch.__version__}, once", file=sys.stderr, flush=True)
-    includes = [library / "include", *include_paths(), sysconfig.get_path("include")]
-    flags = ["-std=c++20", "-O1", "-fPIC", "-fvisibility=hidden", *(f"-isystem{folder}" for folder in includes)]
-    folders = [library / "lib", *library_paths()]
-    linking = [flag for folder in folders for flag in (f"-L{folder}", "-Xlinker", f"-rpath={folder}")]
-    libraries = ["-ltaketurns", "-lc10", "-ltorch_cpu", "-ltorch_python"]
-    with tempfile.TemporaryDirectory(dir=target.parent) as scratch:
-        objects = {source: Path(scratch, f"{source.stem}.o") for source in SOURCES.glob("*.cpp")}
-        with concurrent.futures.ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-            list(pool.map(lambda source: _run_compiler(*flags, "-c", source, "-o", objects[source]), objects))
-        linked = Path(scratch, target.name)
-        _run_compiler("-shared", *objects.values(), *linking, *libraries, "-o", linked)
-        linked.rename(target)
+def _name(fingerprint: str, file: Path) -> str:
+    """A name holds a checksum, since loading a damaged library can crash the process."""
+    return f"{fingerprint}-{hashlib.sha256(file.read_bytes()).hexdigest()[:16]}.so"
 
 
-def _run_compiler(*arguments: str | Path) -> None:
-    compiler = shlex.split(os.environ.get("CXX") or "c++")
-    try:
-        subprocess.run([*compiler, *arguments], check=True, capture_output=True, text=True)
-    except FileNotFoundError:
-        raise RuntimeError(f"taketurns: the backend needs a C++20 compiler, and {compiler[0]} is missing") from None
-    except subprocess.CalledProcessError as error:
-        raise RuntimeError(f"taketurns: the backend did not compile:\n{error.stderr[-4000:]}") from None
+def _find(folder: Path, fingerprint: str) -> Path | None:
+    for file in folder.glob(f"{fingerprint}-*.so"):
+        with contextlib.suppress(OSError):
+            if file.name == _name(fingerprint, file):
+                return file
+    return None
+
+
+def _compile_into(cache: Path, fingerprint: str) -> Path:
+    cache.mkdir(parents=True, exist_ok=True)
+    with open(cache / "lock", "w") as lock:
+        # All the ranks of a machine come here at once. Where the file system has no locks, each compiles for itself.
+        with contextlib.suppress(OSError):
+            fcntl.flock(lock, fcntl.LOCK_EX)
+        if found := _find(cache, fingerprint):
+            return found
+        with tempfile.TemporaryDirectory(dir=cache) as scratch:
+            built = compiler.build(Path(scratch), log=cache / "compiler.log")
+            return built.rename(cache / _name(fingerprint, built))

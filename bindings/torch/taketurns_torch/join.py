@@ -9,6 +9,9 @@ import socket
 import warnings
 from typing import Any
 
+import torch
+from torch._C._distributed_c10d import _resolve_process_group
+
 from . import extension, network
 from .options import Options
 from .rendezvous import Rendezvous
@@ -63,7 +66,10 @@ def join(request: Any, options: Options | None) -> Any:
 
     endpoint = native.share_endpoint(key, network.with_port(host, 0), settings, int(lanes or 0), neighbours)
     members = rendezvous.exchange(network.with_port(host, endpoint.port))
-    backend = native.join(endpoint, rendezvous.name, rank, members, job_ranks, timeout, group_settings)
+    carrier = native.join(
+        request.group_id, endpoint, rendezvous.name, rank, members, job_ranks, timeout, group_settings
+    )
+    backend = _resolve_process_group(carrier.name)._get_backend(torch.device("cpu"))
     backend.barrier().wait()
     return backend
 

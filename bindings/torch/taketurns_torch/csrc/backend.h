@@ -15,13 +15,16 @@ class Backend final : public c10d::Backend {
   using Result = c10::intrusive_ptr<c10d::Work>;
   using TensorLists = std::vector<Tensors>;
 
-  Backend(std::shared_ptr<GroupEndpoint> endpoint, const GroupOptions& options);
+  /// `id` is PyTorch's name for the process group.
+  Backend(std::string id, std::shared_ptr<GroupEndpoint> endpoint, const GroupOptions& options);
   ~Backend() override;
 
   // NOLINTNEXTLINE(readability-const-return-type)
   const std::string getBackendName() const override { return "taketurns"; }
-  c10::intrusive_ptr<Options> getBackendOptions() override { return options_; }
-  void setTimeout(std::chrono::milliseconds timeout) override;
+  // NOLINTBEGIN(modernize-use-override): early versions of PyTorch lack these two.
+  c10::intrusive_ptr<Options> getBackendOptions() { return options_; }
+  void setTimeout(std::chrono::milliseconds timeout);
+  // NOLINTEND(modernize-use-override)
   void setSequenceNumberForGroup() override {}
   uint64_t getSequenceNumberForGroup() override;
   void abort() override;
@@ -54,7 +57,8 @@ class Backend final : public c10d::Backend {
   Result recv(Tensors& tensors, int source, int tag) override;
   Result recvAnysource(Tensors& tensors, int tag) override { return recv(tensors, Group::kAnySource, tag); }
 
-  std::shared_ptr<GroupEndpoint> endpoint() const;
+  /// Null unless this process has an open backend with that id.
+  static std::shared_ptr<GroupEndpoint> endpoint_of(const std::string& id);
   /// Waits this long for the collectives under way, and then leaves the group.
   void close(Duration patience);
   /// Closes every backend that is still open.
@@ -65,6 +69,7 @@ class Backend final : public c10d::Backend {
 
   Result start(Work::Label label, Buffers& buffers, std::chrono::milliseconds timeout, const std::vector<Call>& calls);
 
+  std::string id_;
   mutable std::mutex mutex_;
   std::shared_ptr<GroupEndpoint> endpoint_;
   std::unique_ptr<Group> group_;

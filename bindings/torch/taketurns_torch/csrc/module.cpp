@@ -1,7 +1,7 @@
 // What the Python half of the backend calls.
 #include <pybind11/stl.h>
 #include <taketurns/prometheus.h>
-#include <torch/csrc/utils/pybind.h>
+#include <torch/csrc/distributed/c10d/GroupRegistry.hpp>
 
 #include "backend.h"
 #include "completer.h"
@@ -44,13 +44,34 @@ std::shared_ptr<GroupEndpoint> share_endpoint(const std::string& key, const std:
   return endpoint;
 }
 
-c10::intrusive_ptr<Backend> join(std::shared_ptr<GroupEndpoint> endpoint, const std::string& name, int rank,
-                                 const std::vector<std::string>& members, std::vector<int> job_ranks, double timeout,
-                                 const Texts& texts) {
+/// Takes a backend to Python inside a process group, which PyTorch's own bindings find by name. Deriving from their
+/// class instead would need the very pybind11 that PyTorch was built with, which a conda environment may not have.
+class Carrier {
+ public:
+  Carrier(std::string name, const c10::intrusive_ptr<Backend>& backend)
+      : name_(std::move(name)),
+        group_(c10::make_intrusive<c10d::ProcessGroup>(backend->getRank(), backend->getSize())) {
+    group_->setBackend(c10::DeviceType::CPU, c10d::ProcessGroup::CUSTOM, backend);
+    c10d::register_process_group(name_, group_);
+  }
+  Carrier(const Carrier&) = delete;
+  Carrier& operator=(const Carrier&) = delete;
+  ~Carrier() { c10d::unregister_process_group(name_); }
+
+  const std::string& name() const { return name_; }
+
+ private:
+  std::string name_;
+  c10::intrusive_ptr<c10d::ProcessGroup> group_;
+};
+
+std::unique_ptr<Carrier> join(const std::string& id, std::shared_ptr<GroupEndpoint> endpoint, const std::string& name,
+                              int rank, const std::vector<std::string>& members, std::vector<int> job_ranks,
+                              double timeout, const Texts& texts) {
   GroupOptions options{.rank = rank, .name = name, .timeout = from_seconds(timeout), .job_ranks = std::move(job_ranks)};
   for (const std::string& member : members) options.members.push_back(Address::resolve(member));
   read_setting(texts, "silence", options.silence, parse_duration);
-  return c10::make_intrusive<Backend>(std::move(endpoint), options);
+  return std::make_unique<Carrier>("taketurns " + name, c10::make_intrusive<Backend>(id, std::move(endpoint), options));
 }
 
 py::dict describe(const Statistics& statistics) {
@@ -84,7 +105,7 @@ void close_at_exit() {
 
 PYBIND11_MODULE(taketurns_torch_native, module) {
   const py::call_guard<py::gil_scoped_release> without_gil;
-  py::class_<GroupEndpoint, std::shared_ptr<GroupEndpoint>>(module, "Endpoint")
+  py::class_<GroupEndpoint, std::shared_ptr<GroupEndpoint>>(module, "Endpoint", py::module_local())
       .def_property_readonly("port", [](const GroupEndpoint& endpoint) { return endpoint.address().port; })
       .def_property_readonly("lanes", &GroupEndpoint::lanes)
       .def("declare_burst", [](const GroupEndpoint& endpoint, int64_t size) { endpoint.declare_burst(Bytes(size)); })
@@ -92,8 +113,8 @@ PYBIND11_MODULE(taketurns_torch_native, module) {
       .def("prometheus", [](const GroupEndpoint& endpoint, const Texts& labels) {
         return to_prometheus(endpoint.statistics(), labels);
       });
-  py::class_<Backend, c10::intrusive_ptr<Backend>, c10d::Backend>(module, "Backend")
-      .def_property_readonly("endpoint", &Backend::endpoint);
+  py::class_<Carrier>(module, "Carrier", py::module_local()).def_property_readonly("name", &Carrier::name);
+  module.def("endpoint_of", Backend::endpoint_of, without_gil);
   module.def("generate_key", [] { return Key::generate().to_text(); });
   module.def("read_key", [](const std::string& path) { return Key::from_file(path).to_text(); });
   module.def("share_endpoint", share_endpoint);
