@@ -1,6 +1,8 @@
 // What every C function needs in order to cross into C++ and back.
 #pragma once
 
+#include <algorithm>
+#include <cstring>
 #include <span>
 #include <stop_token>
 #include <string_view>
@@ -48,6 +50,18 @@ template <typename T>
 T* required(T* pointer, const char* name) {
   if (pointer == nullptr) throw Error(ErrorCode::invalid_argument, std::string(name) + " is NULL");
   return pointer;
+}
+
+/// Copies the caller's options, which may be of an earlier or a later release.
+template <typename Options>
+Options read_options(const Options* given, size_t size) {
+  const std::span bytes(reinterpret_cast<const std::byte*>(required(given, "options")), size);
+  const size_t known = std::min(size, sizeof(Options));
+  if (std::ranges::any_of(bytes.subspan(known), [](std::byte byte) { return byte != std::byte{0}; }))
+    throw Error(ErrorCode::invalid_argument, "an option is set that this release of the library does not have");
+  Options options{};
+  std::memcpy(&options, given, known);
+  return options;
 }
 
 /// Stores the object that `make` returns in `*handle`, or NULL if it fails.

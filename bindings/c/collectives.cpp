@@ -56,16 +56,18 @@ taketurns_result run(taketurns_group* handle, taketurns_operation** operation, c
 
 }  // namespace
 
-taketurns_result taketurns_group_open(taketurns_group_endpoint* endpoint, const taketurns_group_options* options,
-                                      taketurns_group** group) {
+taketurns_result taketurns_group_open_sized(size_t options_size, taketurns_group_endpoint* endpoint,
+                                            const taketurns_group_options* options, taketurns_group** group) {
   return create(group, [&] {
-    GroupOptions chosen{.rank = required(options, "options")->rank};
-    for (int rank = 0; rank < options->size; ++rank) {
-      chosen.members.push_back(Address::resolve(required(required(options->members, "members")[rank], "a member")));
+    const auto given = read_options(options, options_size);
+    GroupOptions chosen{
+        .rank = given.rank, .all_listening = given.all_listening, .trust_closed_ports = !given.ignore_closed_ports};
+    for (int rank = 0; rank < given.size; ++rank) {
+      chosen.members.push_back(Address::resolve(required(required(given.members, "members")[rank], "a member")));
     }
-    if (options->name) chosen.name = options->name;
-    if (options->timeout != 0) chosen.timeout = seconds_argument(options->timeout, "timeout");
-    if (options->silence != 0) chosen.silence = seconds_argument(options->silence, "silence");
+    if (given.name) chosen.name = given.name;
+    if (given.timeout != 0) chosen.timeout = seconds_argument(given.timeout, "timeout");
+    if (given.silence != 0) chosen.silence = seconds_argument(given.silence, "silence");
     return new taketurns_group{Group(required(endpoint, "endpoint")->endpoint, std::move(chosen))};
   });
 }

@@ -45,8 +45,10 @@ taketurns_result taketurns_key_from_file(const char* path, taketurns_key* key) {
   return store(key, [&] { return std::bit_cast<taketurns_key>(Key::from_file(required(path, "path"))); });
 }
 
-taketurns_result taketurns_endpoint_open(const taketurns_endpoint_options* options, taketurns_endpoint** endpoint) {
-  return create(endpoint, [&] { return new taketurns_endpoint{Endpoint(from_c(*required(options, "options")))}; });
+taketurns_result taketurns_endpoint_open_sized(size_t options_size, const taketurns_endpoint_options* options,
+                                               taketurns_endpoint** endpoint) {
+  return create(endpoint,
+                [&] { return new taketurns_endpoint{Endpoint(from_c(read_options(options, options_size)))}; });
 }
 
 taketurns_result taketurns_endpoint_address(const taketurns_endpoint* endpoint, char address[TAKETURNS_ADDRESS_SIZE]) {
@@ -69,10 +71,10 @@ taketurns_result taketurns_extend_digest(taketurns_endpoint* endpoint, const voi
 
 void taketurns_endpoint_free(taketurns_endpoint* endpoint) { delete endpoint; }
 
-taketurns_result taketurns_group_endpoint_open(const taketurns_endpoint_options* options, int lanes,
-                                               taketurns_group_endpoint** endpoint) {
+taketurns_result taketurns_group_endpoint_open_sized(size_t options_size, const taketurns_endpoint_options* options,
+                                                     int lanes, taketurns_group_endpoint** endpoint) {
   return create(endpoint, [&] {
-    return new taketurns_group_endpoint{GroupEndpoint({from_c(*required(options, "options")), lanes})};
+    return new taketurns_group_endpoint{GroupEndpoint({from_c(read_options(options, options_size)), lanes})};
   });
 }
 

@@ -52,10 +52,11 @@ taketurns_result receive_with(taketurns_message* message, const Receive& receive
 
 }  // namespace
 
-taketurns_result taketurns_sender_open(taketurns_endpoint* endpoint, const char* peer, const char* name,
-                                       const taketurns_stream_options* options, taketurns_sender** sender) {
+taketurns_result taketurns_sender_open_sized(size_t options_size, taketurns_endpoint* endpoint, const char* peer,
+                                             const char* name, const taketurns_stream_options* options,
+                                             taketurns_sender** sender) {
   return create(sender, [&] {
-    const auto& given = options ? *options : kDefaultOptions;
+    const auto given = options ? read_options(options, options_size) : kDefaultOptions;
     auto chosen = common_options<SenderOptions>(given);
     chosen.urgent = given.urgent;
     const Bytes limit = given.queue_limit != 0 ? bytes_argument(given.queue_limit) : Endpoint::kDefaultQueueLimit;
@@ -125,10 +126,10 @@ void taketurns_message_release(taketurns_message* message) {
   *message = {.end = message->end};
 }
 
-taketurns_result taketurns_receiver_open(taketurns_endpoint* endpoint, const char* name,
-                                         const taketurns_stream_options* options, taketurns_receiver** receiver) {
+taketurns_result taketurns_receiver_open_sized(size_t options_size, taketurns_endpoint* endpoint, const char* name,
+                                               const taketurns_stream_options* options, taketurns_receiver** receiver) {
   return create(receiver, [&] {
-    const auto& given = options ? *options : kDefaultOptions;
+    const auto given = options ? read_options(options, options_size) : kDefaultOptions;
     auto chosen = common_options<ReceiverOptions>(given);
     if (given.window != 0) chosen.window = bytes_argument(given.window);
     if (given.posted_only) chosen.window = Bytes(0);

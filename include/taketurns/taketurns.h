@@ -268,6 +268,8 @@ typedef struct taketurns_group_options {
   const char* name;
   double timeout;
   double silence;
+  bool all_listening;
+  bool ignore_closed_ports;  ///< Turns GroupOptions::trust_closed_ports off.
 } taketurns_group_options;
 
 typedef struct taketurns_group taketurns_group;
@@ -319,6 +321,29 @@ taketurns_result taketurns_group_send(taketurns_group* group, const void* data, 
                                       taketurns_operation** operation);
 taketurns_result taketurns_group_receive(taketurns_group* group, void* data, size_t size, int source, int tag,
                                          taketurns_operation** operation);
+
+// Options grow from release to release, so the library must know the size of the caller's structure. It takes the
+// fields that the caller lacks as zero, and refuses those that it does not know unless they are zero. The macros below
+// pass the size. A foreign-function interface calls these, or the plain names with the structures of release 0.1.
+
+taketurns_result taketurns_endpoint_open_sized(size_t options_size, const taketurns_endpoint_options* options,
+                                               taketurns_endpoint** endpoint);
+taketurns_result taketurns_sender_open_sized(size_t options_size, taketurns_endpoint* endpoint, const char* peer,
+                                             const char* name, const taketurns_stream_options* options,
+                                             taketurns_sender** sender);
+taketurns_result taketurns_receiver_open_sized(size_t options_size, taketurns_endpoint* endpoint, const char* name,
+                                               const taketurns_stream_options* options, taketurns_receiver** receiver);
+taketurns_result taketurns_group_endpoint_open_sized(size_t options_size, const taketurns_endpoint_options* options,
+                                                     int lanes, taketurns_group_endpoint** endpoint);
+taketurns_result taketurns_group_open_sized(size_t options_size, taketurns_group_endpoint* endpoint,
+                                            const taketurns_group_options* options, taketurns_group** group);
+
+#define taketurns_endpoint_open(...) taketurns_endpoint_open_sized(sizeof(taketurns_endpoint_options), __VA_ARGS__)
+#define taketurns_sender_open(...) taketurns_sender_open_sized(sizeof(taketurns_stream_options), __VA_ARGS__)
+#define taketurns_receiver_open(...) taketurns_receiver_open_sized(sizeof(taketurns_stream_options), __VA_ARGS__)
+#define taketurns_group_endpoint_open(...) \
+  taketurns_group_endpoint_open_sized(sizeof(taketurns_endpoint_options), __VA_ARGS__)
+#define taketurns_group_open(...) taketurns_group_open_sized(sizeof(taketurns_group_options), __VA_ARGS__)
 
 // NOLINTEND(modernize-use-using)
 #ifdef __cplusplus
