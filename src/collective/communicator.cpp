@@ -16,17 +16,17 @@ constexpr Duration kLinger = std::chrono::seconds(1);
 
 }  // namespace
 
-Communicator::Communicator(const std::vector<Lane>& lanes, const GroupOptions& options,
-                           std::function<void(const Error&)> on_failure)
+Communicator::Communicator(const std::vector<Lane>& lanes, const GroupOptions& options, Callbacks callbacks)
     : home_(lanes[0]),
       transport_(*home_.transport),
       options_(options),
       size_(static_cast<int>(options.members.size())),
-      on_failure_(std::move(on_failure)),
+      callbacks_(std::move(callbacks)),
       membership_(home_, options,
                   {.on_failure = [this](const Error& error) { stop(error); },
                    .on_departure = [this](int rank, uint64_t collectives) { on_departure(rank, collectives); },
                    .on_death = [this](int rank, const Error& error) { on_death(rank, error); },
+                   .on_last_chance = [this] { on_last_chance(); },
                    .collectives_called = [this] { return called_; },
                    .on_change = [this] { continue_closing(); }}),
       mailbox_(lanes, options, membership_, [this] { continue_closing(); }),
@@ -49,6 +49,7 @@ Communicator::Communicator(const std::vector<Lane>& lanes, const GroupOptions& o
 
 void Communicator::join(const std::vector<Lane>& lanes) {
   Card& own = cards_[options_.rank];
+  own.least_stripe = Striping::least_stripe_at(home_.rate);
   for (const Lane& lane : lanes) own.ports[own.lanes++] = lane.port;
   const std::vector<Output> blocks = split_evenly(std::as_writable_bytes(std::span(cards_)), size_);
   Plan plan = Planner(options_.rank, size_).all_gather(blocks[options_.rank], blocks, /*always_quick=*/true);
@@ -59,14 +60,18 @@ void Communicator::join(const std::vector<Lane>& lanes) {
 }
 
 void Communicator::connect_lanes() {
-  size_t lanes = kMostLanes;
-  for (const Card& card : cards_) lanes = std::clamp<size_t>(card.lanes, 1, lanes);
-  std::vector<std::vector<Address>> members(lanes, options_.members);
-  for (size_t lane = 1; lane < lanes; ++lane) {
+  Striping striping{kMostLanes};
+  for (const Card& card : cards_) {
+    striping.lanes = std::clamp<int>(card.lanes, 1, striping.lanes);
+    striping.least_stripe = std::clamp<size_t>(card.least_stripe, 1, striping.least_stripe);
+  }
+  std::vector<std::vector<Address>> members(striping.lanes, options_.members);
+  for (int lane = 1; lane < striping.lanes; ++lane) {
     for (int rank = 0; rank < size_; ++rank) members[lane][rank].port = cards_[rank].ports[lane];
   }
-  bulk_.connect(options_.name, options_.rank, members);
-  mailbox_.connect(members);
+  membership_.connect(members);
+  bulk_.connect(options_.name, options_.rank, members, striping);
+  mailbox_.connect(members, striping);
 }
 
 void Communicator::submit(Plan plan, Ticket ticket) {
@@ -76,14 +81,14 @@ void Communicator::submit(Plan plan, Ticket ticket) {
   start_next();
 }
 
-void Communicator::send(Input data, int destination, int tag, Ticket ticket) {
+void Communicator::send(Input data, int destination, int tag, ElementType type, Ticket ticket) {
   if (stopped_) return ticket.finish(stopped_, -1);
-  mailbox_.send(data, destination, tag, std::move(ticket));
+  mailbox_.send(data, destination, tag, type, std::move(ticket));
 }
 
-void Communicator::receive(Output data, int source, int tag, Ticket ticket) {
+void Communicator::receive(Output data, int source, int tag, ElementType type, Ticket ticket) {
   if (stopped_) return ticket.finish(stopped_, -1);
-  mailbox_.receive(data, source, tag, std::move(ticket));
+  mailbox_.receive(data, source, tag, type, std::move(ticket));
   check_abandoned_receives();
 }
 
@@ -92,9 +97,13 @@ void Communicator::abort(std::string_view reason) {
       Error(ErrorCode::aborted, fmt::format("{} aborted the group: {}", membership_.name(options_.rank), reason)));
 }
 
+void Communicator::fail_locally(const Error& error) {
+  membership_.fail(Error(error.code(), fmt::format("on {}, {}", membership_.name(options_.rank), error.what())));
+}
+
 void Communicator::start_next() {
   if (std::exchange(starting_, true)) return;  // A job that ends at once comes back here.
-  while (!stopped_ && parts_left_ == 0 && !jobs_.empty()) {
+  while (!stopped_ && !membership_.is_about_to_fail() && parts_left_ == 0 && !jobs_.empty()) {
     const Job& job = jobs_.front();
     const bool has_bulk = !job.plan.bulk.empty();
     parts_left_ = has_bulk ? 2 : 1;
@@ -103,7 +112,7 @@ void Communicator::start_next() {
     deadline_ = transport_.now() + job.ticket.timeout;
     check_deadline();
     check_departure();
-    if (!stopped_) quick_.start(job.plan.quick, job.plan.fold, 0, 1, true);
+    if (!stopped_) quick_.start(job.plan.quick, job.plan.fold, 0, {}, true);
     if (!has_bulk) continue;
     bulk_started_ = true;
     bulk_.start(job.plan, verified_);
@@ -127,6 +136,9 @@ void Communicator::on_mismatch(const Step& step, Input got) {
     cause = fmt::format("{} called {}, but {} called {}", self, describe(own), peer, describe(other));
   } else if (own.sequence != other.sequence) {
     cause = fmt::format("{} and {} differed in an earlier call", self, peer);
+  } else if (!own.element.goes_with(other.element)) {
+    cause = fmt::format("in {}, {} has {}, but {} has {}", describe(own), self, own.element.name(), peer,
+                        other.element.name());
   } else if (own.kind == CallKind::join) {
     cause = fmt::format("{} and {} disagree on the size of the group", self, peer);
   } else if (own.layout != other.layout) {
@@ -160,11 +172,19 @@ void Communicator::on_departure(int rank, uint64_t collectives) {
 }
 
 void Communicator::on_death(int rank, const Error& error) {
+  callbacks_.on_death(rank, error);
   if (stopped_) return;
   quick_.fail_for_lack_of(rank, error);
   bulk_.fail_for_lack_of(rank, error);
   mailbox_.on_departure(rank);
   check_abandoned_receives();
+}
+
+void Communicator::on_last_chance() {
+  if (stopped_) return;
+  quick_.release_stalled();
+  bulk_.release_stalled();
+  mailbox_.release_taken();
 }
 
 void Communicator::check_departure() {
@@ -201,7 +221,7 @@ void Communicator::check_deadline() {
 void Communicator::stop(const Error& error) {
   if (stopped_) return;
   stopped_ = error;
-  on_failure_(error);
+  callbacks_.on_failure(error);
   quick_.stop();
   const auto on_stopped = [this, left = std::make_shared<int>(2)] {
     if (--*left > 0) return;

@@ -14,19 +14,26 @@ namespace taketurns::collective {
 /// destroyed before close() has reported. Tickets and callbacks must not call back into it.
 class Communicator {
  public:
-  Communicator(const std::vector<Lane>& lanes, const GroupOptions& options,
-               std::function<void(const Error&)> on_failure);
+  struct Callbacks {
+    std::function<void(const Error&)> on_failure;
+    std::function<void(int rank, const Error&)> on_death;
+  };
+
+  Communicator(const std::vector<Lane>& lanes, const GroupOptions& options, Callbacks callbacks);
 
   void submit(Plan plan, Ticket ticket);
-  void send(Input data, int destination, int tag, Ticket ticket);
-  void receive(Output data, int source, int tag, Ticket ticket);
+  void send(Input data, int destination, int tag, ElementType type, Ticket ticket);
+  void receive(Output data, int source, int tag, ElementType type, Ticket ticket);
   void set_timeout(Duration timeout) { membership_.set_timeout(timeout); }
   void abort(std::string_view reason);
+  /// Fails the group on every rank, for a cause that lies in this process.
+  void fail_locally(const Error& error);
   void close(std::function<void()> on_closed);
 
  private:
   /// What the ranks tell each other on joining.
   struct Card {
+    uint32_t least_stripe = 0;
     uint16_t lanes = 0;
     std::array<uint16_t, kMostLanes> ports{};
   };
@@ -49,6 +56,7 @@ class Communicator {
   void on_part_done();
   void on_departure(int rank, uint64_t collectives);
   void on_death(int rank, const Error& error);
+  void on_last_chance();
   void check_departure();
   void check_abandoned_receives();
   void check_deadline();
@@ -59,7 +67,7 @@ class Communicator {
   Transport& transport_;
   GroupOptions options_;
   int size_;
-  std::function<void(const Error&)> on_failure_;
+  Callbacks callbacks_;
   Membership membership_;
   Mailbox mailbox_;
   StepRunner quick_;

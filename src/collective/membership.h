@@ -19,6 +19,8 @@ class Membership {
     std::function<void(int rank, uint64_t collectives)> on_departure;
     /// The rank's process has ended without a goodbye. It may have done its part, so only those that need it fail.
     std::function<void(int rank, const Error&)> on_death;
+    /// Silence is about to fail the group. An operation that lacks only acknowledgements may still succeed.
+    std::function<void()> on_last_chance;
     std::function<uint64_t()> collectives_called;
     std::function<void()> on_change;
   };
@@ -28,19 +30,24 @@ class Membership {
   /// Such as "rank 3".
   std::string name(int rank) const;
   const std::optional<Error>& failure() const { return failure_; }
+  bool is_about_to_fail() const { return pending_failure_.has_value(); }
   bool has_died(int rank) const { return died_[rank]; }
   Error death_of(int rank) const;
   bool has_left(int rank) const { return left_[rank]; }
   /// Whether every other rank has left or died.
   bool is_alone() const;
 
+  /// The rank is known to listen, so its silence counts even if it has never answered.
+  void expect(int rank);
+  /// All have joined. Gives the ranks' addresses on each of the lanes that the group uses.
+  void connect(const std::vector<std::vector<Address>>& members);
   void set_timeout(Duration timeout);
   /// Fails the group on every rank, unless it has failed already.
   void fail(const Error& error);
   /// Tells every rank that this one has done its part of so many collectives, and will do no more.
   void leave(uint64_t collectives);
   /// Whether the neighbours that can hear have heard all.
-  bool settled() const { return channels_.settled(); }
+  bool settled() const { return channels_.settled() && transport_.now() >= refusing_until_; }
 
   /// A rank that is kept waiting sees only the rank before it, which is seldom the cause. So shortly before a deadline
   /// it asks all ranks who is silent, and who has yet to make the collective call with this number.
@@ -51,7 +58,7 @@ class Membership {
   static Duration inquiry_lead(Duration timeout);
 
  private:
-  enum class News : uint16_t { failure, departure, inquiry, silent, late, death };
+  enum class News : uint16_t { failure, departure, inquiry, silent, late, death, timed_out };
 
   struct Head {
     News news;
@@ -61,11 +68,16 @@ class Membership {
   };
 
   void on_change(int peer);
+  void check_stream(int peer);
+  void watch(int neighbour);
   void hear(const Head& head, std::string_view text);
   void spread(const Head& head, std::string_view text = {});
   bool is_fresh(const Head& head);
   void report_silence();
   void check_refusal(int neighbour, Time silent_since);
+  bool was_refused(int neighbour, Time since) const;
+  /// Empty if the neighbour has answered.
+  std::string describe_unreached(int neighbour);
   void check_silence();
   bool is_cut_off() const;
 
@@ -79,8 +91,13 @@ class Membership {
   std::map<int, std::optional<Time>> silent_since_;  // By neighbour.
   std::vector<bool> left_;
   std::vector<bool> died_;
+  std::map<int, Time> listening_since_;          // By neighbour, as far as is known.
+  std::vector<std::vector<Address>> addresses_;  // By lane and rank.
   std::map<std::tuple<News, int, uint64_t>, Time> heard_;
+  bool joined_ = false;
+  Time refusing_until_{};  // A process that claims a rank has been told by then.
   Time inquiry_ends_{};
+  std::optional<std::pair<Time, Error>> pending_failure_;
   std::optional<Error> failure_;
 };
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "protocol/loss_recovery.h"
 
 namespace taketurns {
@@ -10,15 +12,19 @@ class SendQueue {
   /// With no `crypto`, no digest is kept.
   SendQueue(const Cursor& start, Crypto* crypto) : crypto_(crypto) { reset(start); }
 
-  /// The place before the first message held, and the place after the last, without its digest.
+  /// The place before the first message held, and the place after the last, whose digest may yet be zero.
   const Cursor& base() const { return base_; }
-  Cursor end() const;
+  Cursor end() const { return messages_.empty() ? base_ : messages_.back().end; }
   /// The number of messages whose end has its digest.
   uint64_t digested() const { return digested_.message; }
   /// The place before `message`, which lies from base() to end().
   const Cursor& before(uint64_t message) const { return message == base_.messages ? base_ : at(message - 1).end; }
   /// Payload that the receiving host does not yet have.
   Bytes unreceived() const { return unreceived_; }
+  /// Payload that has reached the receiving host since the last call.
+  Bytes take_received() { return std::exchange(received_, {}); }
+  /// Whether any payload is in flight, or lost and yet to be sent again.
+  bool has_outstanding() const;
   /// Whether the bytes so far contradict the witness.
   bool contradicts_witness() const { return contradicted_; }
 
@@ -75,6 +81,7 @@ class SendQueue {
   Place digested_;
   uint64_t digest_ = 0;
   Bytes unreceived_;
+  Bytes received_;
   Cursor witness_;
   bool contradicted_ = false;
 };

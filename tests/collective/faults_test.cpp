@@ -6,6 +6,7 @@
 #include "collective/communicator.h"
 #include "collective/local_job.h"
 #include "collective/planner.h"
+#include "collective/unreachable.h"
 #include "sim/host.h"
 
 namespace taketurns::collective {
@@ -24,8 +25,9 @@ struct Outcome {
 
 class SimulatedJob {
  public:
-  explicit SimulatedJob(int size, uint64_t seed = 1)
+  explicit SimulatedJob(int size, uint64_t seed = 1, const GroupOptions& options = {.timeout = kTimeout})
       : random_(seed),
+        options_(options),
         crypto_(sim::make_seeded_crypto(random_.branch("crypto"))),
         fabric_(queue_, {.route = [](sim::HostId, sim::HostId to) { return std::vector<sim::PortId>{to}; },
                          .filter =
@@ -58,7 +60,8 @@ class SimulatedJob {
                              return since <= last_refusal &&
                                     refuses(static_cast<int>(std::find(all.begin(), all.end(), peer) - all.begin()));
                            }};
-           auto communicator = std::make_shared<Communicator>(std::vector{lane}, options_, [](const Error&) {});
+           auto communicator = std::make_shared<Communicator>(
+               std::vector{lane}, options_, Communicator::Callbacks{[](const Error&) {}, [](int, const Error&) {}});
            ranks_[rank] = communicator.get();
            return communicator;
          }});
@@ -84,15 +87,15 @@ class SimulatedJob {
   }
 
   void receive_from_anybody(int rank) {
-    hosts[rank].run([this, rank] { ranks_[rank]->receive({}, Group::kAnySource, 0, ticket(rank)); });
+    hosts[rank].run([this, rank] { ranks_[rank]->receive({}, Group::kAnySource, 0, {}, ticket(rank)); });
   }
 
   /// From rank 0 to rank 1.
   void send(size_t count) {
     data[0] = pattern(0, count);
     data[1].resize(count);
-    hosts[0].run([this] { ranks_[0]->send(bytes(data[0]), 1, 0, ticket(0)); });
-    hosts[1].run([this] { ranks_[1]->receive(bytes(data[1]), 0, 0, ticket(1)); });
+    hosts[0].run([this] { ranks_[0]->send(bytes(data[0]), 1, 0, {}, ticket(0)); });
+    hosts[1].run([this] { ranks_[1]->receive(bytes(data[1]), 0, 0, {}, ticket(1)); });
   }
 
   void pass(Duration time) { queue_.run_until(queue_.now() + time); }
@@ -122,16 +125,20 @@ class SimulatedJob {
   std::function<bool(int rank)> refuses = [](int) { return false; };
   Time last_refusal = kNever;
   bool closes_when_done = false;
+  bool exits_when_done = false;
   std::vector<Numbers> data;
   std::vector<Outcome> outcomes;
 
  private:
   Ticket ticket(int rank) {
     outcomes[rank] = {};
-    return {kTimeout, [this, rank](const std::optional<Error>& error, int) {
+    return {kTimeout,
+            [this, rank](const std::optional<Error>& error, int) {
               outcomes[rank] = {now(), error};
+              if (exits_when_done) queue_.after(0s, [this, rank] { hosts[rank].kill(); });
               if (closes_when_done) queue_.after(0s, [this, rank] { close(rank); });
-            }};
+            },
+            [this, posted = now()] { return now() - posted; }};
   }
 
   void close(int rank) {
@@ -142,7 +149,7 @@ class SimulatedJob {
 
   Random random_;
   Key key_ = Key::from_text(std::string(64, '7'));
-  GroupOptions options_{.timeout = kTimeout};
+  GroupOptions options_;
   sim::EventQueue queue_;
   std::unique_ptr<Crypto> crypto_;
   sim::Fabric fabric_;
@@ -162,10 +169,27 @@ class Faults : public testing::TestWithParam<std::tuple<int, size_t>> {
 };
 
 TEST_P(Faults, EveryRankNamesADeadOne) {
-  job.all_reduce_except(culprit, count);  // Its first message may be all that some ranks need.
-  job.hosts[culprit].kill();
+  job.hosts[culprit].kill();  // Before it calls: one that has sent its part cannot be told from one that succeeded.
+  job.all_reduce_except(culprit, count);
   job.pass(kTimeout);
   job.expect_others_name(culprit);
+}
+
+TEST_P(Faults, ARankThatDiesInACallIsNamedByAllThatLackTheResult) {
+  job.all_reduce_except(-1, count);
+  job.hosts[culprit].kill();
+  job.pass(kTimeout);
+  std::vector<Numbers> inputs;
+  for (int rank = 0; rank < job.size(); ++rank) inputs.push_back(pattern(rank, count));
+  for (int rank = 0; rank < job.size(); ++rank) {
+    if (rank == culprit) continue;
+    const auto& [time, error] = job.outcomes[rank];
+    ASSERT_TRUE(time) << rank;
+    if (error)
+      EXPECT_THAT(error->what(), HasSubstr("rank " + std::to_string(culprit) + " ")) << rank;
+    else
+      EXPECT_TRUE(job.data[rank] == sum_of(inputs)) << rank;
+  }
 }
 
 TEST_P(Faults, AClosedPortIsNamedWithinASecond) {
@@ -299,6 +323,18 @@ TEST_P(Faults, LossHarmsNothingEvenIfRanksLeaveAtOnce) {
   }
 }
 
+TEST_P(Faults, LossHarmsNothingEvenIfRanksExitWithoutAGoodbye) {
+  for (uint64_t seed = 0; seed < (job.size() < 8 ? 20 : 2); ++seed) {
+    SimulatedJob lossy(job.size(), seed);
+    lossy.loss = 0.1;
+    lossy.exits_when_done = true;
+    lossy.refuses = [&](int rank) { return seed % 2 == 0 && !lossy.hosts[rank].is_alive(); };
+    lossy.all_reduce_except(-1, count);
+    lossy.pass(kTimeout);
+    lossy.expect_sums(count);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(RanksAndCounts, Faults,
                          testing::Combine(testing::Values(2, 3, 8, 21), testing::Values(10, 50'000)));
 
@@ -308,6 +344,20 @@ TEST(LargeMessages, SurviveLossEvenIfRanksLeaveAtOnce) {
     job.loss = 0.1;
     job.closes_when_done = true;
     const size_t count = seed % 2 == 0 ? 50'000 : 100'000;  // Sent unasked, and not.
+    job.send(count);
+    job.pass(kTimeout);
+    for (const Outcome& outcome : job.outcomes) EXPECT_TRUE(outcome.time && !outcome.error) << seed;
+    EXPECT_TRUE(job.data[1] == pattern(0, count)) << seed;
+  }
+}
+
+TEST(Messages, SurviveLossEvenIfRanksExitWithoutAGoodbye) {
+  for (uint64_t seed = 0; seed < 120; ++seed) {
+    SimulatedJob job(2, seed);
+    job.loss = 0.1;
+    job.exits_when_done = true;
+    job.refuses = [&](int rank) { return seed % 2 == 0 && !job.hosts[rank].is_alive(); };
+    const size_t count = std::array{10, 50'000, 100'000}[seed % 3];
     job.send(count);
     job.pass(kTimeout);
     for (const Outcome& outcome : job.outcomes) EXPECT_TRUE(outcome.time && !outcome.error) << seed;
@@ -325,6 +375,46 @@ TEST(Blame, AReceiveNamesADeadRankThatIsNoNeighbour) {
   job.hosts[3].kill();
   job.pass(kTimeout / 2 + 1ms);
   EXPECT_THAT(job.outcomes[0].error.value().what(), HasSubstr("rank 3 is not answering"));
+}
+
+TEST(Blame, AJoinThatIsBlockedEndsAfterTheSilenceIfAllListen) {
+  SimulatedJob job(8, 1, {.timeout = kTimeout, .silence = 2s, .all_listening = true});
+  job.is_cut = [](int from, int to) { return from == 5 || to == 5; };
+  job.all_reduce_except(-1, 1);
+  job.pass(2100ms);
+  job.expect_others_name(5, "at 10.0.0.6:7000 has never answered");
+  for (const Outcome& outcome : job.outcomes) EXPECT_THAT(outcome.error.value().what(), HasSubstr("may block UDP"));
+}
+
+TEST(Blame, ARankMayComeLaterThanTheSilence) {
+  SimulatedJob job(3, 1, {.timeout = kTimeout, .silence = 2s});
+  job.hosts[1].kill();
+  job.refuses = [&](int rank) { return !job.hosts[rank].is_alive(); };
+  job.all_reduce_except(1, 10);
+  job.pass(5s);
+  job.start(1);
+  job.all_reduce(1, 10);
+  job.pass(1s);
+  job.expect_sums(10);
+}
+
+TEST(Blame, ARankThatDiesBeforeItJoinsIsNamedIfAllHadListened) {
+  SimulatedJob job(4, 1, {.timeout = kTimeout, .all_listening = true});
+  job.hosts[1].kill();
+  job.refuses = [](int rank) { return rank == 1; };
+  job.all_reduce_except(1, 10);
+  job.pass(1s);
+  job.expect_others_name(1, "at 10.0.0.2:7000 is dead");
+}
+
+TEST(Blame, TheLikelyCauseFitsTheAddresses) {
+  const Address own = Address::resolve("10.0.0.1:1");
+  const Address peer = Address::resolve("10.0.0.2:1");
+  EXPECT_THAT(likely_cause(own, Address::resolve("[fd00::2]:1"), {}, false), HasSubstr("IPv6"));
+  EXPECT_THAT(likely_cause(own, Address::resolve("127.0.0.1:1"), {}, true), HasSubstr("loopback"));
+  EXPECT_THAT(likely_cause(own, peer, Address::resolve("192.0.2.1:9"), false),
+              HasSubstr("192.0.2.1:9, so it is behind NAT"));
+  EXPECT_THAT(likely_cause(own, peer, {}, true), HasSubstr("closed"));
 }
 
 TEST(Blame, JoiningNamesARankThatNeverCame) {
