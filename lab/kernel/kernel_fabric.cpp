@@ -1,14 +1,13 @@
 #include "kernel/kernel_fabric.h"
 
 #include <fmt/core.h>
-#include <linux/filter.h>
-#include <linux/pkt_cls.h>
 #include <net/if.h>
 
 #include <numeric>
 #include <set>
 #include <thread>
 
+#include "kernel/delay_line.h"
 #include "kernel/queue_watch.h"
 #include "kernel/tcp_loop.h"
 #include "workload/worker.h"
@@ -21,49 +20,22 @@ using namespace std::chrono_literals;
 constexpr uint32_t kFirstAddress = 0x0a000001;
 constexpr uint16_t kPort = 7000;
 constexpr size_t kMostNodes = 4096;
-/// Every interface has this hardware address, and knows the far end of its cable as this gateway.
-constexpr std::string_view kHardwareAddress = "02:00:00:00:00:01";
-constexpr std::string_view kGateway = "169.254.0.1";
-/// tbf counts it, and the scenario's links do not.
-constexpr int64_t kEthernetHeader = 14;
-/// A veth hop takes about this long by itself, and tbf can add no more.
-constexpr Duration kLongestDelay = 50us;
-/// How late tbf's timer may come without costing the link any of its rate.
-constexpr Duration kBurstTime = 100us;
-/// The kernel queues and drops a segmented send as one, and has no CPU to spare for single packets. So TCP is held to
-/// the batches that the transport sends: a twentieth of the buffer, up to 64 KB.
-constexpr int kBatchesPerBuffer = 20;
-constexpr Bytes kLargestBatch{65'536};
-
-Bytes batch_at(Rate rate, const Scenario& scenario) {
-  return std::clamp(rate * (scenario.buffer / kBatchesPerBuffer), scenario.mtu, kLargestBatch);
-}
 
 std::string dotted(uint32_t address) {
   return fmt::format("{}.{}.{}.{}", address >> 24, address >> 16 & 0xff, address >> 8 & 0xff, address & 0xff);
 }
 
-void refuse_what_tbf_cannot_play(const Scenario& scenario) {
+void refuse_what_cannot_be_played(const Scenario& scenario) {
   const auto refuse = [](const std::string& what) {
     throw Error(ErrorCode::invalid_argument, "the kernel fabric cannot play " + what + "; use the software fabric");
   };
   if (scenario.switches.size() + scenario.workers.size() > kMostNodes) {
     refuse(fmt::format("more than {} workers and switches", kMostNodes));
   }
-  if (scenario.delay > kLongestDelay) refuse("a delay of more than " + to_string(kLongestDelay));
   for (const Event& event : scenario.events) {
     const Impairment& fault = event.impairment;
     if (fault.corrupt + fault.duplicate + fault.reorder > 0) refuse("random corruption, duplicates or reordering");
-    if (fault.delay > kLongestDelay) refuse("a delay of more than " + to_string(kLongestDelay));
   }
-}
-
-/// A classic BPF program for tc that drops packets with this probability. Kernels often lack netem.
-std::string dropping_program(double loss) {
-  constexpr uint32_t kRandomNumber = SKF_AD_OFF + SKF_AD_RANDOM;
-  return fmt::format("4,{} 0 0 {},{} 1 0 {},{} 0 0 {},{} 0 0 {}", BPF_LD | BPF_W | BPF_ABS, kRandomNumber,
-                     BPF_JMP | BPF_JGE | BPF_K, static_cast<uint32_t>(loss * UINT32_MAX), BPF_RET | BPF_K, TC_ACT_SHOT,
-                     BPF_RET | BPF_K, TC_ACT_OK);
 }
 
 class TcpWorkerLoop : public WorkerLoop {
@@ -81,8 +53,10 @@ class TcpWorkerLoop : public WorkerLoop {
 KernelFabric::KernelFabric(const Scenario& scenario, double slow)
     : scenario_(scenario),
       slow_(slow),
-      samples_(scenario.duration / link_sample_interval(scenario) * scenario.trunk_count() + 1) {
-  refuse_what_tbf_cannot_play(scenario);
+      shaper_(scenario, slow),
+      samples_(scenario.duration / link_sample_interval(scenario) * scenario.trunk_count() + 1),
+      strains_(scenario.switches.size()) {
+  refuse_what_cannot_be_played(scenario);
   for (WorkerId worker = 0; worker < scenario.workers.size(); ++worker) {
     for (const WorkerId peer : peers_of(scenario, worker)) {
       addresses_.emplace(std::pair(worker, peer), kFirstAddress + addresses_.size());
@@ -97,12 +71,13 @@ KernelFabric::KernelFabric(const Scenario& scenario, double slow)
   for (LinkId link = 0; link < scenario.links.size(); ++link) {
     const Node from = scenario.links[link].from;
     const bool is_tcp_nic = from.is_worker && is_tcp(scenario.jobs[scenario.workers[from.id].job].policy);
-    const Bytes batch = is_tcp_nic ? batch_at(scenario.links[link].rate, scenario) : kLargestBatch * 2;
+    const Bytes batch = is_tcp_nic ? shaper_.batch_at(scenario.links[link].rate) : kLargestBatch * 2;
     commands[index_of(from)] += fmt::format(
         "link set link{0} addrgenmode none\n"
         "link set link{0} address {1} mtu {2} gso_max_segs {4} up\n"
         "neighbour add {3} lladdr {1} dev link{0} nud permanent\n",
         link, kHardwareAddress, scenario.mtu.count(), kGateway, batch.count() / scenario.mtu.count());
+    if (shaper_.is_ever_delayed(link)) delayed_[from.is_worker ? scenario.links[link].to.id : from.id].push_back(link);
   }
   add_routes(commands);
   for (size_t node = 0; node < spaces_.size(); ++node) spaces_[node].run_batch("ip", commands[node]);
@@ -190,38 +165,17 @@ void KernelFabric::add_multipath_routes(WorkerId from, WorkerId to, std::vector<
   }
 }
 
-std::string KernelFabric::queue_of(LinkId link, Duration time) const {
-  const Node owner = scenario_.links[link].from;
-  const bool is_switch_down = !owner.is_worker && (scenario_.is_dead(owner, time) || scenario_.is_paused(owner, time));
-  if (scenario_.impairment(link, time).cut || is_switch_down) return "pfifo limit 0";
-  const Rate rate = charged_rate(link, time);
-  const Bytes packet = scenario_.mtu + Bytes(kEthernetHeader);
-  return fmt::format("tbf rate {:.0f}bit burst {} limit {}", (rate / slow_).bits_per_second(),
-                     (batch_at(rate, scenario_) + packet * 2 + rate / slow_ * kBurstTime).count(),
-                     std::min<int64_t>((packet + rate * scenario_.buffer).count(), INT32_MAX));
-}
-
-Rate KernelFabric::charged_rate(LinkId link, Duration time) const {
-  const Rate rate = scenario_.impairment(link, time).rate.value_or(scenario_.links[link].rate);
-  return rate * ((scenario_.mtu + Bytes(kEthernetHeader)) / scenario_.mtu);
-}
-
-void KernelFabric::shape(const std::vector<LinkId>& links, Duration time) const {
-  std::map<size_t, std::string> commands;
+void KernelFabric::shape(const std::vector<LinkId>& links, Duration time) {
+  std::map<size_t, std::string> for_tc;
+  std::map<size_t, std::string> for_ip;
   for (const LinkId link : links) {
-    commands[index_of(scenario_.links[link].from)] +=
-        fmt::format("qdisc replace dev link{} root {}\n", link, queue_of(link, time));
-    const auto is_lossy = [link](const Event& event) {
-      return event.impairment.loss > 0 && std::ranges::count(event.links, link) > 0;
-    };
-    if (std::ranges::none_of(scenario_.events, is_lossy)) continue;
-    // At the far end, so that a lost packet has used the link.
-    commands[index_of(scenario_.links[link].to)] += fmt::format(
-        "qdisc replace dev link{0} ingress\n"
-        "filter replace dev link{0} ingress protocol all pref 1 handle 1 bpf da bytecode \"{1}\"\n",
-        link ^ 1, dropping_program(scenario_.impairment(link, time).loss));
+    const Link& ends = scenario_.links[link];
+    for_tc[index_of(ends.from)] += shaper_.queue_commands(link, time);
+    for_tc[index_of(ends.to)] += shaper_.loss_commands(link, time);
+    if (shaper_.is_ever_delayed(link)) for_ip[index_of(ends.from)] += shaper_.delay_commands(link, time);
   }
-  for (const auto& [node, text] : commands) spaces_[node].run_batch("tc", text);
+  for (const auto& [node, text] : for_tc) spaces_[node].run_batch("tc", text);
+  for (const auto& [node, text] : for_ip) spaces_[node].run_batch("ip", text);
 }
 
 void KernelFabric::apply(const Change& change) {
@@ -238,14 +192,42 @@ void KernelFabric::apply(const Change& change) {
 std::vector<SwitchId> KernelFabric::switch_processes() const {
   std::vector<SwitchId> switches(scenario_.switches.size());
   std::iota(switches.begin(), switches.end(), 0);
+  for (const auto& [id, links] : delayed_) switches.push_back(id);
   return switches;
 }
 
 void KernelFabric::run_switch(size_t process, Time origin) {
-  spaces_[process].enter();
+  const SwitchId id = switch_processes()[process];
+  process < scenario_.switches.size() ? sample_queues(id, origin) : delay_packets(id, origin);
+}
+
+void KernelFabric::delay_packets(SwitchId id, Time origin) {
+  std::vector<DelayLine> lines;
+  for (const LinkId link : delayed_.at(id)) {
+    const auto end_of = [&](LinkId out) {
+      return CableEnd{spaces_[index_of(scenario_.links[out].from)], interface_of(out)};
+    };
+    lines.emplace_back(end_of(link), end_of(link ^ 1),
+                       [this, link, origin](Time now) { return shaper_.delay(link, now - origin); });
+  }
+  DelayLine::run(lines, TransportClock(slow_), strains_[id]);
+}
+
+FabricStrain KernelFabric::strain() const {
+  FabricStrain all;
+  for (const auto& [id, links] : delayed_) {
+    all.lateness += strains_[id].lateness;
+    all.delivered += strains_[id].delivered;
+    all.overflowed += strains_[id].overflowed;
+  }
+  return all;
+}
+
+void KernelFabric::sample_queues(SwitchId id, Time origin) {
+  spaces_[id].enter();
   std::map<int, LinkId> trunks;  // By interface index.
   for (LinkId link = 0; link < scenario_.trunk_count(); ++link) {
-    if (scenario_.links[link].from.id == process) trunks[if_nametoindex(fmt::format("link{}", link).c_str())] = link;
+    if (scenario_.links[link].from.id == id) trunks[if_nametoindex(interface_of(link).c_str())] = link;
   }
   const QueueWatch watch;
   const TransportClock clock(slow_);
@@ -259,7 +241,7 @@ void KernelFabric::run_switch(size_t process, Time origin) {
     const Duration time = clock.now() - origin;
     for (const auto& [interface, link] : trunks) {
       // An event that replaces the queue resets its counters.
-      const Rate rate = charged_rate(link, time);
+      const Rate rate = shaper_.charged_rate(link, time);
       const double use = (now[interface].sent - before[interface].sent) / (time - last) / rate;
       const uint64_t drops = now[interface].drops - std::min(before[interface].drops, now[interface].drops);
       samples_[number * scenario_.trunk_count() + link] = {time, link, std::clamp(use, 0.0, 1.0),

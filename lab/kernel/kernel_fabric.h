@@ -5,6 +5,7 @@
 #include <map>
 #include <vector>
 
+#include "kernel/link_shaper.h"
 #include "kernel/network_namespace.h"
 #include "runtime/shared_array.h"
 #include "scenario/link_samples.h"
@@ -14,15 +15,16 @@ namespace taketurns::kernel {
 
 class KernelFabric : public Fabric {
  public:
-  /// Takes this process off the machine's network for good. Throws Error(invalid_argument) for a scenario that tbf
-  /// cannot play, or Error(system).
+  /// Takes this process off the machine's network for good. Throws Error(invalid_argument) for a scenario that the
+  /// kernel cannot play, or Error(system).
   KernelFabric(const Scenario& scenario, double slow);
 
   std::unique_ptr<WorkerLoop> open(WorkerId worker, EndpointOptions options) override;
   Address address_of(WorkerId from, WorkerId to) const override;
-  /// The kernel does the switching. These processes only sample their switches' queues.
+  /// The kernel does the switching. Each switch has a process that samples its queues, and may have one for delays.
   std::vector<SwitchId> switch_processes() const override;
   void run_switch(size_t process, Time origin) override;
+  FabricStrain strain() const override;
   void write_links(const std::filesystem::path& folder) const override;
   void apply(const Change& change) override;
 
@@ -35,18 +37,20 @@ class KernelFabric : public Fabric {
   /// On each switch of any shortest path, but the last.
   void add_multipath_routes(WorkerId from, WorkerId to, std::vector<std::string>& commands) const;
   /// Gives these links the queues that they should have at `time`.
-  void shape(const std::vector<LinkId>& links, Duration time) const;
-  /// In scenario time, and with the Ethernet header that tbf counts.
-  Rate charged_rate(LinkId link, Duration time) const;
-  std::string queue_of(LinkId link, Duration time) const;
+  void shape(const std::vector<LinkId>& links, Duration time);
+  [[noreturn]] void sample_queues(SwitchId id, Time origin);
+  [[noreturn]] void delay_packets(SwitchId id, Time origin);
 
   const Scenario& scenario_;
   double slow_;
-  std::vector<NetworkNamespace> spaces_;  // The switches', then the workers'.
+  LinkShaper shaper_;
+  std::map<SwitchId, std::vector<LinkId>> delayed_;  // The links whose DelayLines each switch serves.
+  std::vector<NetworkNamespace> spaces_;             // The switches', then the workers'.
   // A worker has an address for each of its peers to send to, so that plain routes by destination can give each pair
   // its own path. By sender and receiver.
   std::map<std::pair<WorkerId, WorkerId>, uint32_t> addresses_;
-  SharedArray<LinkSample> samples_;  // By interval, then by link. Those never taken have no time.
+  SharedArray<LinkSample> samples_;    // By interval, then by link. Those never taken have no time.
+  SharedArray<FabricStrain> strains_;  // Of the delays, by switch.
 };
 
 }  // namespace taketurns::kernel

@@ -8,7 +8,6 @@ namespace {
 /// The longest that a packet waits for the rest of its batch, which may have been dropped, as a part of the buffer.
 constexpr int kGatheringsPerBuffer = 10;
 constexpr size_t kDeliveriesAtOnce = 16;
-constexpr uint8_t kMaxDscp = 63;
 
 }  // namespace
 

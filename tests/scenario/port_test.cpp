@@ -31,6 +31,31 @@ TEST(Port, HoldsItsRateEvenWhenPacketsTakeUnderANanosecond) {
   }
 }
 
+TEST(Port, APolicerPassesItsBucketAtOnceAndThenOnlyItsRate) {
+  Port port = Port::policer(parse_rate("1Gbit"), 120us, 10us, Random(1));
+  for (int count = 0; count <= 10; ++count) EXPECT_EQ(port.offer(kStart, kFullDatagram).arrival, kStart + 10us);
+  int passed = 0;
+  for (Duration time{}; time < 12ms; time += 3us) passed += port.offer(kStart + time, kFullDatagram).copies;
+  EXPECT_NEAR(passed, 1000, 1);
+  EXPECT_EQ(port.take_longest_wait(), 0s);
+}
+
+TEST(Port, AHigherClassPassesAllButThePacketOnTheWireAndSharesRateAndBuffer) {
+  constexpr int kHigh = 48;
+  Port port(parse_rate("1Gbit"), 120us, 0us, Random(1), 2);
+  for (int count = 0; count < 5; ++count) port.offer(kStart, kFullDatagram);
+  EXPECT_EQ(port.offer(kStart + 5us, kFullDatagram, kHigh).arrival, kStart + 24us);
+  EXPECT_EQ(port.offer(kStart + 5us, kFullDatagram, kHigh).arrival, kStart + 36us);
+  EXPECT_EQ(port.offer(kStart + 5us, kFullDatagram).arrival, kStart + 96us);
+  for (int count = 0; count < 5; ++count) port.offer(kStart + 5us, kFullDatagram);
+  EXPECT_EQ(port.offer(kStart + 5us, kFullDatagram, kHigh).copies, 0);
+
+  Port fifo = make_port("1Gbit");
+  fifo.offer(kStart, kFullDatagram);
+  fifo.offer(kStart, kFullDatagram);
+  EXPECT_EQ(fifo.offer(kStart, kFullDatagram, kHigh).arrival, kStart + 46us);
+}
+
 TEST(Port, DropsOnlyThePacketsThatDoNotFit) {
   Port port = make_port("1Gbit", 120us);
   for (int count = 0; count < 20; ++count) EXPECT_EQ(port.offer(kStart, kFullDatagram).copies, count <= 10 ? 1 : 0);

@@ -26,12 +26,14 @@ struct Arrival {
   Duration due;
   Duration at;
   int switches;
+  PortPair ports;
 };
 
 /// Switch "a" and switch "b", one part each, in virtual time. Jobs send from even workers on "a" to odd ones on "b".
 class Network : ForwarderOutlet {
  public:
-  explicit Network(const std::string& events = "") : scenario_(two_switches("10s", pair_jobs(2) + events)) {
+  explicit Network(const std::string& events = "") : Network(two_switches("10s", pair_jobs(2) + events)) {}
+  explicit Network(Scenario scenario) : scenario_(std::move(scenario)) {
     for (const Link& link : scenario_.links) {
       owners_.push_back(link.from.is_worker ? scenario_.workers[link.from.id].attached_to : link.from.id);
     }
@@ -43,9 +45,12 @@ class Network : ForwarderOutlet {
 
   /// Each datagram is filled with the next number.
   void send(WorkerId source, WorkerId target, size_t count, size_t size = kFull) {
+    send({source, target}, count, size);
+  }
+  void send(const Headers& headers, size_t count, size_t size = kFull) {
     std::vector<std::byte> batch;
     for (size_t index = 0; index < count; ++index) batch.insert(batch.end(), size, static_cast<std::byte>(sent_++));
-    part(source % 2).from_worker({source, target}, batch, size, now_);
+    part(headers.source % 2).from_worker(headers, batch, size, now_);
   }
 
   /// The switches wake only every `step`.
@@ -75,7 +80,8 @@ class Network : ForwarderOutlet {
   Time now() override { return now_; }
   void deliver(std::span<const Delivery> batches) override {
     for (const auto& [source, target, ports, pieces, stride, due, switches] : batches) {
-      Arrival& delivery = deliveries.emplace_back(Arrival{source, target, {}, due - kOrigin, now_ - kOrigin, switches});
+      Arrival& delivery =
+          deliveries.emplace_back(Arrival{source, target, {}, due - kOrigin, now_ - kOrigin, switches, ports});
       for (const iovec& piece : pieces) {
         EXPECT_TRUE(piece.iov_len == stride || (&piece == &pieces.back() && piece.iov_len < stride));
         const auto* bytes = static_cast<const std::byte*>(piece.iov_base);
@@ -168,6 +174,28 @@ TEST(Forwarder, UnevenTransitBetweenProcessesKeepsAPathsOrder) {
   std::vector<int> expected(250);
   std::iota(expected.begin(), expected.end(), 0);
   EXPECT_EQ(network.numbers(), expected);
+}
+
+TEST(Forwarder, PortsArriveWithTheirPacketsAndOnOneRouteKeepTheirOrder) {
+  Network network;
+  Random random(1);
+  network.transit = [&] { return random.up_to(500us); };
+  for (PortSlot port = 0; port < 50; ++port) network.send({0, 1, {port, 3}}, 5);
+  network.run_for(20ms);
+  ASSERT_EQ(network.deliveries.size(), 50);
+  for (PortSlot port = 0; port < 50; ++port) EXPECT_EQ(network.deliveries[port].ports, PortPair(port, 3));
+}
+
+TEST(Forwarder, AMarkedPacketPassesAQueueOnlyWhereThereAreClasses) {
+  for (const int classes : {1, 2}) {
+    Scenario scenario = two_switches("10s", pair_jobs(1));
+    scenario.classes = classes;
+    Network network(scenario);
+    for (int batch = 0; batch < 5; ++batch) network.send(0, 1, 20);
+    network.send({.source = 0, .target = 1, .dscp = 48}, 1, 100);
+    network.run_for(5ms);
+    EXPECT_EQ(classes == 1 ? network.numbers().back() : network.numbers().front(), 100);
+  }
 }
 
 TEST(Forwarder, AStoppedSwitchCannotSpendTheTimeThatPassed) {

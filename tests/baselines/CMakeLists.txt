@@ -1,0 +1,1 @@
+taketurns_test(baselines taketurns_baselines)

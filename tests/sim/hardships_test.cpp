@@ -1,0 +1,107 @@
+// The scenario keys that make a run harder, as the simulator plays them.
+#include <gmock/gmock.h>
+
+#include "sim/player.h"
+#include "support/scenarios.h"
+
+namespace taketurns::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+Duration time_of(const Burst& burst) { return burst.end - burst.start; }
+
+Scenario with_text(const Scenario& scenario, std::string_view from, std::string_view to) {
+  std::string text = scenario.text;
+  return parse_scenario(text.replace(text.find(from), from.size(), to), "test.toml", scenario.overrides);
+}
+
+TEST(SimulatedTcp, FillsTheBufferAndTheLinkAndSharesIt) {
+  const std::string restless = R"(
+[[job]]
+name = "job"
+count = 2
+workers = ["a", "b"]
+pattern = "pairs"
+compute = "0ms"
+burst = "50MB"
+)";
+  for (const LabPolicy policy : {LabPolicy::tcp_cubic, LabPolicy::tcp_reno}) {
+    const Playback played = play(two_switches("6s", restless, {.policy = policy}));
+    EXPECT_GT(played.ports[0].overflowed, 0U);
+    EXPECT_LT(played.ports[0].overflowed, played.ports[0].packets / 50);
+    for (const JobId job : {0, 1}) EXPECT_NEAR(bursts_of(played.run.bursts, job).size(), 6, 2);
+  }
+  EXPECT_THROW(play(two_switches("1s", pair_jobs(1), {.policy = LabPolicy::tcp_bbr})), Error);
+}
+
+TEST(Hardships, APolicerDropsAndNeverQueues) {
+  const Scenario plain = two_switches("1s", pair_jobs(1) + R"(nic = "8Gbit")", {.policy = LabPolicy::tcp_reno});
+  const Playback played = play(with_text(plain, R"(rate = "800Mbit")", R"(rate = "800Mbit", policer = "2ms")"));
+  EXPECT_GT(played.ports[0].overflowed, 0U);
+  for (const LinkSample& sample : played.link_samples) EXPECT_EQ(sample.queue, 0s);
+  ASSERT_GT(played.run.bursts.size(), 4U);
+  for (const Burst& burst : played.run.bursts) EXPECT_GT(time_of(burst), 8ms);
+}
+
+TEST(Hardships, AJobsOwnNicSetsItsPaceWhetherItIsToldOrNot) {
+  for (const bool untuned : {false, true}) {
+    const Scenario scenario = two_switches("1s", pair_jobs(1) + R"(nic = "200Mbit")", {.untuned = untuned});
+    EXPECT_EQ(scenario.settings(0).nic_rate, untuned ? Rate() : parse_rate("200Mbit"));
+    EXPECT_EQ(scenario.jobs[0].steps[0].solo, 40ms);
+    EXPECT_GT(time_of(play(scenario).run.bursts.back()), 40ms);
+  }
+}
+
+TEST(Hardships, ADegradeLengthensALinkForItsTime) {
+  const std::string longer = event("degrade", "link = [\"a\", \"b\"]\ndelay = \"20ms\"", "1s", "1s");
+  const Record bursts = play(two_switches("4s", pair_jobs(1) + longer)).run.bursts;
+  for (const Burst& burst : bursts) EXPECT_TRUE(burst.start < 1s || burst.end > 2s || time_of(burst) > 30ms);
+  EXPECT_LT(time_of(bursts.back()), 12ms);
+}
+
+TEST(Hardships, AnAbsentHostDelaysBursts) {
+  const Scenario calm = two_switches("2s", pair_jobs(1));
+  const Scenario busy = with_text(calm, "[fabric]", "[fabric]\nlongest_absence = \"50ms\"");
+  EXPECT_LT(play(busy).run.bursts.size() + 2, play(calm).run.bursts.size());
+}
+
+TEST(Hardships, AClockStepShortensNoCompute) {
+  const std::string steps =
+      R"(clock_step = [{ worker = 0, at = "0.55s", by = "1s" }, { worker = 1, at = "1s", by = "5ms", clock = "wall" }])";
+  PlayOptions options;
+  Host* sender = nullptr;
+  const Scenario scenario = two_switches("2s", pair_jobs(1) + steps);
+  options.make_worker = [&](Transport& transport, LogSink& log, WorkerSetup setup, Host& host) {
+    if (setup.id == 0) sender = &host;
+    return std::make_shared<SyntheticWorker>(scenario, transport, log, std::move(setup));
+  };
+  std::vector<Duration> leads;
+  options.on_progress = [&](Duration) { leads.push_back(sender->clock() - sender->true_time()); };
+  const Record bursts = play(scenario, options).run.bursts;
+  EXPECT_EQ(leads.back() - leads.front(), 1s);
+  EXPECT_GT(bursts.back().end, 1500ms);
+  for (const Burst& burst : bursts) EXPECT_GE(burst.start - burst.compute_start, 90ms);
+}
+
+TEST(Hardships, AJobMayDeclareOtherSizesThanItSends) {
+  const std::string job = R"(
+[[job]]
+name = "job"
+workers = ["a", "b"]
+pattern = "pairs"
+compute = ["10ms", "10ms", "10ms"]
+burst = ["1MB", "2MB", "4MB"]
+declare = ["10KB", "None", "8MB"]
+)";
+  const Scenario scenario = two_switches("1s", job);
+  const auto declares = [](double part) { return testing::Field(&Step::declared, part); };
+  EXPECT_THAT(scenario.jobs[0].steps, testing::ElementsAre(declares(0.01), declares(0), declares(2)));
+  const Record bursts = play(scenario).run.bursts;
+  EXPECT_GT(bursts.size(), 20U);
+  EXPECT_THAT(bursts, testing::Each(testing::Field(&Burst::ok, true)));
+  EXPECT_THROW(with_text(scenario, R"("None", )", ""), Error);
+}
+
+}  // namespace
+}  // namespace taketurns::sim
