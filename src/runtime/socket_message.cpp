@@ -7,6 +7,8 @@
 #include <cerrno>
 #include <cstring>
 
+#include "protocol/platform.h"
+
 namespace taketurns {
 namespace {
 
