@@ -120,9 +120,9 @@ TEST_F(NoEntry, WrongKeyGetsNoReply) {
     replies += packet.to == stranger.host.id();
     return true;
   };
-  SendStream& intruder = stranger.open_sender(b, {.durable = true, .timeout = 60s});
+  SendStream& intruder = stranger.open_sender(b, {.durable = true, .timeout = 600s});
   send_all(intruder);
-  bed.run_for(61s);
+  bed.run_for(601s);
   EXPECT_EQ(failure_of(intruder), ErrorCode::peer_silent);
   EXPECT_EQ(replies, 0);
   expect_no_harm(0);

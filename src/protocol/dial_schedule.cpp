@@ -1,0 +1,43 @@
+#include "protocol/dial_schedule.h"
+
+namespace taketurns {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The wait is a part of the silence so far. Hellos to a host that is switched off lie in their socket's buffer for
+// seconds while the kernel looks for it, and many would leave no room for other peers' data.
+constexpr int kWaitsPerSilence = 4;
+constexpr Duration kShortestWait = 10ms;
+constexpr Duration kLongestWait = 500ms;
+constexpr Duration kFirstFreshPort = 500ms;
+constexpr Duration kLongestFreshPortWait = 4s;
+constexpr uint32_t kAttemptsPerVersionProbe = 12;
+
+}  // namespace
+
+DialSchedule::Attempt DialSchedule::next(Time now) {
+  const uint32_t earlier = attempts_++;
+  if (earlier == 0) {
+    began_ = now;
+    next_fresh_port_ = now + kFirstFreshPort;
+  }
+  const Duration silence = now - began_;
+  const Duration wait = std::clamp(silence / kWaitsPerSilence, kShortestWait, kLongestWait);
+  const auto others = static_cast<uint32_t>(ports_.size() - 1);
+  // A firewall may pass only the listening port, and that port's path may be dead. The waits vary, or a Hello could
+  // meet the same full queue each time.
+  Attempt attempt{.uses_listening_port = earlier % 2 == 0 || others == 0,
+                  .probes_version = attempts_ % kAttemptsPerVersionProbe == 0,
+                  .wait = wait * 3 / 4 + random_.up_to(wait / 2)};
+  if (earlier == 0 || others == 0) return attempt;
+  if (now >= next_fresh_port_) {
+    next_fresh_port_ = now + std::min(silence, kLongestFreshPortWait);
+    attempt.other_port = ports_.fresh_port();
+  } else {
+    attempt.other_port = static_cast<PortIndex>(1 + (earlier - 1) % others);
+  }
+  return attempt;
+}
+
+}  // namespace taketurns

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "base/random.h"
+#include "protocol/port_table.h"
+
+namespace taketurns {
+
+/// When, and from which ports, a flow sends Hellos to a listener that does not answer.
+class DialSchedule {
+ public:
+  struct Attempt {
+    bool uses_listening_port = false;
+    std::optional<PortIndex> other_port;
+    bool probes_version = false;
+    Duration wait{};  ///< Until the next.
+  };
+
+  DialSchedule(PortTable& ports, uint64_t seed) : ports_(ports), random_(seed) {}
+
+  /// The listener has answered, so the next silence starts afresh.
+  void reset() { attempts_ = 0; }
+  bool is_under_way() const { return attempts_ > 0; }
+  /// Whether a Hello now would be more than the schedule would soon send anyway.
+  bool has_backed_off() const { return attempts_ > 3; }
+  Attempt next(Time now);
+
+ private:
+  PortTable& ports_;
+  Random random_;
+  uint32_t attempts_ = 0;
+  Time began_;
+  Time next_fresh_port_;
+};
+
+}  // namespace taketurns

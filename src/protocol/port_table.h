@@ -1,0 +1,62 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/platform.h"
+#include "protocol/timer.h"
+
+namespace taketurns {
+
+/// An endpoint's source ports, which all its flows share. It limits how many each flow uses, closes those that are
+/// idle, and replaces those that lead nowhere.
+class PortTable {
+ public:
+  /// Firewalls and NATs keep an entry for each port and peer. The flows divide this many pairs among them,
+  static constexpr int kPairBudget = 1024;
+  /// but each may have this many.
+  static constexpr int kFewestPerFlow = 4;
+
+  PortTable(Network& network, Clock& clock, const Settings& settings);
+
+  /// Every PortIndex in use is below this.
+  int size() const { return static_cast<int>(ports_.size()); }
+  /// How many working ports one flow may use.
+  int share() const { return std::min(size(), std::max(kPairBudget / std::max(flows_, 1), kFewestPerFlow)); }
+  /// Changes when the index comes to name another port.
+  uint32_t generation(PortIndex port) const { return ports_[port].generation; }
+  uint64_t replaced() const { return replaced_; }
+
+  void on_flow_opened() { ++flows_; }
+  void on_flow_closed() { --flows_; }
+  void on_sent(PortIndex port);
+  void on_reply(PortIndex port);
+
+  /// For a port that one flow has long found silent. It stays if any other has lately had a reply there.
+  void replace_if_useless(PortIndex port);
+  /// Makes the last port a fresh one, unless it has just been made so. A NAT that leads all the others to a peer's old
+  /// place has no entry for this one.
+  PortIndex fresh_port();
+
+ private:
+  struct Port {
+    uint32_t generation = 0;
+    bool is_open = false;
+    bool was_used = false;  // Since the last sweep.
+    Time last_reply = Time::min();
+  };
+
+  void close(PortIndex port);
+  void replace(PortIndex port, Time& allowed_from);
+  void sweep();
+
+  Network& network_;
+  Clock& clock_;
+  std::vector<Port> ports_;
+  int flows_ = 0;
+  uint64_t replaced_ = 0;
+  Time next_replacement_ = Time::min();
+  Time next_fresh_port_ = Time::min();
+  Timer sweep_;
+};
+
+}  // namespace taketurns
