@@ -84,8 +84,6 @@ class SeededCrypto : public Crypto {
   explicit SeededCrypto(Random random) : random_(random) {}
 
   std::unique_ptr<Cipher> make_cipher(const Secret& key) override { return real_->make_cipher(key); }
-  std::unique_ptr<Cipher> make_bulk_cipher(const Secret& key) override { return real_->make_bulk_cipher(key); }
-  size_t least_bulk_payload() const override { return 768; }  // The same on every machine, so that seeds repeat.
   Secret authenticate(const Secret& key, ByteSpan message) override { return real_->authenticate(key, message); }
   void randomize(std::span<std::byte> bytes) override { fill(bytes, random_); }
   uint64_t extend_digest(uint64_t digest, ByteSpan bytes) override { return real_->extend_digest(digest, bytes); }

@@ -23,9 +23,8 @@ inline constexpr uint8_t kVersionRefusal = 6;
 inline constexpr uint8_t kData = 0x40;  // With any of these flags:
 inline constexpr uint8_t kTimed = 1;    //   report when this packet arrived,
 inline constexpr uint8_t kAckNow = 2;   //   acknowledge it without delay,
-inline constexpr uint8_t kEnd = 4;      //   its message is the stream's end,
-inline constexpr uint8_t kBulk = 8;     //   it is sealed with the bulk cipher.
-constexpr bool is_data(uint8_t first_byte) { return (first_byte & ~(kTimed | kAckNow | kEnd | kBulk)) == kData; }
+inline constexpr uint8_t kEnd = 4;      //   its message is the stream's end.
+constexpr bool is_data(uint8_t first_byte) { return (first_byte & ~(kTimed | kAckNow | kEnd)) == kData; }
 }  // namespace kind
 
 using SessionId = uint16_t;

@@ -18,10 +18,10 @@ std::optional<ByteSpan> PacketKeys::open_frames(PacketNumber number, ByteSpan pa
   return std::span(room).first(packet.size() - kControlOverhead);
 }
 
-PacketKeys::Phase PacketKeys::derive(uint64_t phase, bool bulk) const {
-  const std::array<uint64_t, 2> label = {bulk ? direction_ | uint64_t{kind::kBulk} : direction_, phase};
+PacketKeys::Phase PacketKeys::derive(uint64_t phase) const {
+  const std::array<uint64_t, 2> label = {direction_, phase};
   const Secret key = crypto_.authenticate(session_secret_, bytes_of(label));
-  return {phase, bulk ? crypto_.make_bulk_cipher(key) : crypto_.make_cipher(key)};
+  return {phase, crypto_.make_cipher(key)};
 }
 
 }  // namespace taketurns

@@ -5,19 +5,17 @@
 namespace taketurns {
 
 /// Seals or opens one direction of a session. The packet number is the nonce, and every 2^24 packets have their own
-/// key for each cipher, which keeps that within its usage limit.
+/// key, which keeps that within its usage limit.
 class PacketKeys {
  public:
   /// `direction` is kind::kRequest or kind::kReply.
   PacketKeys(Crypto& crypto, const Secret& session_secret, uint8_t direction)
       : crypto_(crypto), session_secret_(session_secret), direction_(direction) {}
 
-  /// The cipher for a packet with this number and first byte.
-  Cipher& cipher(PacketNumber number, uint8_t first_byte = 0) {
+  Cipher& cipher(PacketNumber number) {
     const uint64_t phase = number >> kPacketNumberBits;
-    const bool bulk = (first_byte & kind::kBulk) != 0;
-    Phase& kept = (bulk ? bulk_phases_ : phases_)[phase % 2];
-    if (kept.number != phase) kept = derive(phase, bulk);
+    Phase& kept = phases_[phase % 2];
+    if (kept.number != phase) kept = derive(phase);
     return *kept.cipher;
   }
 
@@ -32,11 +30,10 @@ class PacketKeys {
     std::unique_ptr<Cipher> cipher;
   };
 
-  Phase derive(uint64_t phase, bool bulk) const;
+  Phase derive(uint64_t phase) const;
 
   Crypto& crypto_;
   std::array<Phase, 2> phases_;
-  std::array<Phase, 2> bulk_phases_;
   Secret session_secret_;
   uint8_t direction_;
 };

@@ -135,21 +135,19 @@ TEST_F(NoEntry, PayloadIsNotInTheClear) {
   }
 }
 
-TEST(PacketKeys, ChangeWithTheDirectionTheCipherAndEveryPhase) {
-  const std::unique_ptr<Crypto> crypto = sim::make_hollow_crypto(Random(1));  // Its two ciphers are the same.
+TEST(PacketKeys, ChangeWithTheDirectionAndEveryPhase) {
+  const std::unique_ptr<Crypto> crypto = sim::make_hollow_crypto(Random(1));
   constexpr PacketNumber kPhase = PacketNumber{1} << kPacketNumberBits;
   std::set<std::array<std::byte, kTagSize>> tags;
   for (const uint8_t direction : {kind::kRequest, kind::kReply}) {
     PacketKeys keys(*crypto, {}, direction);
     for (const PacketNumber number : {PacketNumber{0}, kPhase - 1, kPhase, 2 * kPhase, PacketNumber{1}}) {
-      for (const uint8_t first_byte : {kind::kData, kind::kBulk}) {
-        std::array<std::byte, kTagSize> tag;
-        keys.cipher(number, first_byte).seal(0, {}, {}, tag.data());
-        tags.insert(tag);
-      }
+      std::array<std::byte, kTagSize> tag;
+      keys.cipher(number).seal(0, {}, {}, tag.data());
+      tags.insert(tag);
     }
   }
-  EXPECT_EQ(tags.size(), 12);
+  EXPECT_EQ(tags.size(), 6);
 }
 
 TEST(PacketKeys, OpenPacketsReorderedAcrossAChange) {
