@@ -21,7 +21,7 @@ from typing import Any
 
 ROOT = Path(__file__).resolve().parents[2]
 CONTENDERS = ["taketurns", *(f"tcp-{name}:{count}" for name in ("cubic", "reno", "bbr") for count in (1, 8))]
-SECONDS_ALONE = 4
+SECONDS_ALONE = 5
 
 
 @dataclass
