@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace taketurns {
 
@@ -12,12 +13,20 @@ namespace taketurns {
 struct Address {
   std::array<uint8_t, 16> host{};
   uint16_t port = 0;
+  uint32_t zone = 0;  ///< Of a link-local IPv6 address: the index of this host's interface on that link.
 
   /// `host` is in host byte order: 0x7f000001 is 127.0.0.1.
   static Address ipv4(uint32_t host, uint16_t port);
-  /// Reads "HOST:PORT" or "[IPV6]:PORT", and looks a name up. Throws Error(invalid_argument).
+  /// Reads "HOST:PORT", "[IPV6]:PORT" or "[IPV6%ZONE]:PORT", and blocks to look a name up. Returns at least one
+  /// address, with those of IPv4 first. Throws Error(invalid_argument).
+  static std::vector<Address> resolve_all(std::string_view text);
+  /// The first of those.
   static Address resolve(std::string_view text);
+  /// An address of this host's interface: IPv4 if it has one, and link-local only if it has no other. Throws
+  /// Error(invalid_argument), which lists the interfaces.
+  static Address of_interface(std::string_view name, uint16_t port = 0);
 
+  Address with_port(uint16_t other) const { return {host, other, zone}; }
   bool is_ipv4() const;
   auto operator<=>(const Address&) const = default;
 };

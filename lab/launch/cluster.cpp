@@ -10,6 +10,7 @@
 
 #include "base/text.h"
 #include "runtime/descriptor.h"
+#include "taketurns/settings.h"
 
 namespace taketurns {
 namespace {
@@ -22,14 +23,12 @@ std::optional<uint16_t> parse_port(std::string_view text) {
   return error == std::errc() && end == text.end() && port != 0 ? std::optional(port) : std::nullopt;
 }
 
-std::pair<uint16_t, uint16_t> parse_port_range(std::string_view text) {
-  const size_t dash = text.find('-');
-  const auto first = parse_port(trimmed(text.substr(0, dash)));
-  const auto last = dash == std::string_view::npos ? std::nullopt : parse_port(trimmed(text.substr(dash + 1)));
-  if (!first || !last || *last <= *first) {
-    throw invalid(fmt::format("--ports: \"{}\" is not a range of two or more ports, such as 7600-7999", text));
+PortRange parse_ports(std::string_view text) {
+  try {
+    if (const PortRange range = parse_port_range(text); range.first < range.last) return range;
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): refused below, with the option's name.
   }
-  return {*first, *last};
+  throw invalid(fmt::format("--ports: \"{}\" is not a range of two or more ports, such as 7600-7999", text));
 }
 
 /// "HOST:PORT", from that, a bare host or a bare IPv6 address.
@@ -85,7 +84,7 @@ void look_up(Cluster& cluster, uint16_t first_port, Duration patience) {
 }  // namespace
 
 Cluster Cluster::load(const ClusterOptions& options) {
-  const auto [first_port, last_port] = parse_port_range(options.ports);
+  const auto [first_port, last_port, endpoints] = parse_ports(options.ports);
   Cluster cluster{.hosts = read_hosts(options.hosts_file, first_port),
                   .index = options.index,
                   .ports = size_t{1} + last_port - first_port};

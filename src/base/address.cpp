@@ -2,13 +2,26 @@
 
 #include <arpa/inet.h>
 #include <fmt/format.h>
+#include <net/if.h>
 
 #include <algorithm>
+#include <charconv>
+
+#include "base/host_and_port.h"
+#include "base/text.h"
+#include "taketurns/settings.h"
 
 namespace taketurns {
 namespace {
 
 constexpr std::array<uint8_t, 12> kIpv4Prefix = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff};
+
+template <typename Number>
+std::optional<Number> parse_number(std::string_view text) {
+  Number number = 0;
+  const auto [stop, problem] = std::from_chars(text.begin(), text.end(), number);
+  return problem == std::errc() && stop == text.end() ? std::optional(number) : std::nullopt;
+}
 
 }  // namespace
 
@@ -26,7 +39,56 @@ std::string to_string(const Address& address) {
   if (address.is_ipv4()) {
     return fmt::format("{}:{}", inet_ntop(AF_INET, &address.host[kIpv4Prefix.size()], text, sizeof text), address.port);
   }
-  return fmt::format("[{}]:{}", inet_ntop(AF_INET6, address.host.data(), text, sizeof text), address.port);
+  std::string host = inet_ntop(AF_INET6, address.host.data(), text, sizeof text);
+  if (address.zone != 0) {
+    host += '%' + (if_indextoname(address.zone, text) != nullptr ? text : std::to_string(address.zone));
+  }
+  return fmt::format("[{}]:{}", host, address.port);
+}
+
+Error unusable_address(std::string_view text, std::string_view cause) {
+  return {ErrorCode::invalid_argument, fmt::format("\"{}\" is not a usable address: {}", trimmed(text), cause)};
+}
+
+HostAndPort::HostAndPort(std::string_view text) {
+  text = trimmed(text);
+  const auto require = [text](bool condition, std::string_view cause) {
+    if (!condition) throw unusable_address(text, cause);
+  };
+  const size_t colon = text.rfind(':');
+  require(colon != std::string_view::npos && !text.ends_with(']'), "write HOST:PORT or [IPV6]:PORT");
+  const auto number = parse_number<uint16_t>(text.substr(colon + 1));
+  require(number.has_value(), "a port is a number up to 65535");
+  port = number.value_or(0);
+  host = text.substr(0, colon);
+  require(std::ranges::none_of(host, [](unsigned char letter) { return letter <= ' '; }), "a host has no blanks");
+
+  if (host.starts_with('[') && host.ends_with(']')) {
+    host = host.substr(1, host.size() - 2);
+    const size_t percent = host.find('%');
+    Address ipv6{.port = port};
+    require(inet_pton(AF_INET6, host.substr(0, percent).c_str(), ipv6.host.data()) == 1, "it is not IPv6");
+    if (percent != std::string::npos) {
+      const std::string zone = host.substr(percent + 1);
+      ipv6.zone = parse_number<uint32_t>(zone).value_or(if_nametoindex(zone.c_str()));
+      require(ipv6.zone != 0, "its zone names no interface of this host");
+    }
+    address = ipv6;
+    return;
+  }
+  require(host.find(':') == std::string::npos, "put an IPv6 address in brackets");
+  if (in_addr ipv4{}; host.empty() || inet_pton(AF_INET, host.c_str(), &ipv4) == 1) {
+    address = Address::ipv4(ntohl(ipv4.s_addr), port);
+  }
+}
+
+PortRange parse_port_range(std::string_view text) {
+  const size_t dash = text.find('-');
+  const auto port_in = [](std::string_view part) { return parse_number<uint16_t>(trimmed(part)).value_or(0); };
+  const PortRange range{port_in(text.substr(0, dash)),
+                        port_in(dash == std::string_view::npos ? text : text.substr(dash + 1))};
+  if (range.first != 0 && range.first <= range.last) return range;
+  throw Error(ErrorCode::invalid_argument, fmt::format("\"{}\" is not a range of ports, such as 7600-7999", text));
 }
 
 }  // namespace taketurns

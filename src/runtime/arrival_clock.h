@@ -4,7 +4,8 @@
 
 namespace taketurns {
 
-/// Turns the kernel's stamps on one socket's datagrams, which are by the wall clock, into monotonic times.
+/// Turns the kernel's stamps on datagrams, which are by the wall clock, into monotonic times. An arrival that seems too
+/// early would lower a path's least delay for a long time, so where it is in doubt it gives the time of reading.
 class ArrivalClock {
  public:
   /// `wall` was read between `before` and `after`. The wall clock's lead changes only when it is set, so the lead is
@@ -12,26 +13,27 @@ class ArrivalClock {
   void compare_clocks(Time before, Duration wall, Time after) {
     const Duration least_lead = wall - after.time_since_epoch();
     const Duration most_lead = wall - before.time_since_epoch();
-    if (lead_ < least_lead || lead_ > most_lead) lead_ = least_lead;
+    if (lead_ < least_lead || lead_ > most_lead) {
+      if (abs(least_lead - lead_) > kReadingError) stepped_by_ = after;
+      lead_ = least_lead;
+    }
     now_ = after;
   }
 
-  void on_socket_empty(Time time) { last_empty_ = time; }
-
   /// The time of the last comparison.
   Time now() const { return now_; }
-  /// A stamp from before the wall clock was set is not believed.
+  /// A stamp from before a forward step converts to a time before that step was noticed, however small the step.
   Time arrival_of(Duration stamp) const {
     const Time arrived(stamp - lead_);
-    return arrived <= now_ && arrived >= last_empty_ - kLongestInStack ? arrived : now_;
+    return arrived <= now_ && arrived >= stepped_by_ ? arrived : now_;
   }
 
  private:
-  static constexpr Duration kLongestInStack = std::chrono::milliseconds(100);  // From the stamp to the socket's queue.
+  static constexpr Duration kReadingError = std::chrono::microseconds(2);
 
   Duration lead_{};
   Time now_{};
-  Time last_empty_{};
+  Time stepped_by_{};
 };
 
 }  // namespace taketurns

@@ -1,50 +1,83 @@
 #include "runtime/route.h"
 
-#include <ifaddrs.h>
 #include <linux/ethtool.h>
 #include <linux/sockios.h>
 #include <net/if.h>
 #include <sys/ioctl.h>
 
-#include <cstring>
-#include <memory>
+#include <algorithm>
 
 #include "runtime/descriptor.h"
+#include "runtime/netlink.h"
 #include "runtime/socket_address.h"
 
 namespace taketurns {
 namespace {
 
-// Asked by ioctl, since /sys shows the network namespace that mounted it, which may not be ours.
-template <typename Query>
-bool ask_driver(const char* interface, Query& query) {
-  const Descriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  ifreq request{};
-  std::strncpy(request.ifr_name, interface, IFNAMSIZ - 1);
-  request.ifr_data = reinterpret_cast<char*>(&query);
-  return ioctl(socket.get(), SIOCETHTOOL, &request) == 0;
+uint8_t family_of(const Address& address) { return address.is_ipv4() ? AF_INET : AF_INET6; }
+
+ByteSpan octets_of(const Address& address) {
+  return std::as_bytes(std::span(address.host)).last(address.is_ipv4() ? sizeof(in_addr) : sizeof(in6_addr));
 }
 
-Rate rate_of(const char* interface) {
-  ethtool_drvinfo driver{.cmd = ETHTOOL_GDRVINFO};
+std::optional<NetlinkMessage> ask_link(InterfaceIndex index) {
+  NetlinkMessage question(ifinfomsg{.ifi_index = static_cast<int>(index)});
+  question.add(IFLA_EXT_MASK, RTEXT_FILTER_SKIP_STATS);
+  return question.ask(RTM_GETLINK);
+}
+
+/// With RTM_F_FIB_MATCH the answer is the table's entry, and otherwise the hop that a packet would take.
+std::optional<NetlinkMessage> ask_route(const Address& peer, const Address& from, InterfaceIndex by, unsigned flags) {
+  NetlinkMessage question(rtmsg{.rtm_family = family_of(peer), .rtm_flags = flags});
+  question.add(RTA_DST, octets_of(peer));
+  if (!is_wildcard(from) && from.is_ipv4() == peer.is_ipv4()) question.add(RTA_SRC, octets_of(from));
+  if (by != 0 || peer.zone != 0) question.add(RTA_OIF, by != 0 ? by : peer.zone);
+  return question.ask(RTM_GETROUTE);
+}
+
+// Asked by ioctl, since /sys shows the network namespace that mounted it, which may not be ours.
+Rate stated_rate_of(InterfaceIndex index) {
+  const Descriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   ethtool_cmd link{.cmd = ETHTOOL_GSET};
-  if (!ask_driver(interface, driver) || !ask_driver(interface, link)) return kUnknownNicRate;
-  // These state a fixed rate, whatever lies behind them.
-  for (const std::string_view made_up : {"veth", "tun", "bridge"}) {
-    if (made_up == driver.driver) return kUnknownNicRate;
+  ifreq request{};
+  request.ifr_data = reinterpret_cast<char*>(&link);
+  if (if_indextoname(index, request.ifr_name) == nullptr || ioctl(socket.get(), SIOCETHTOOL, &request) != 0) {
+    return kUnknownNicRate;
   }
   const uint32_t megabits = ethtool_cmd_speed(&link);
   const bool known = megabits != 0 && megabits != static_cast<uint32_t>(SPEED_UNKNOWN);
   return known ? Rate::bits_per_second(megabits * 1e6) : kUnknownNicRate;
 }
 
+// Only hardware is believed. Software devices state a fixed rate (veth, tun), a sum that one peer may not get (bond),
+// or the rate of the device beneath, which may be any of these.
+Rate rate_of(InterfaceIndex index) {
+  constexpr int kMaxDepth = 8;
+  for (int depth = 0; depth < kMaxDepth; ++depth) {
+    const std::optional<NetlinkMessage> link = ask_link(index);
+    if (!link) break;
+    const ByteSpan info = link->find(IFLA_LINKINFO).value_or(ByteSpan());
+    const ByteSpan text = find_attribute(info, IFLA_INFO_KIND).value_or(ByteSpan());
+    const std::string kind(reinterpret_cast<const char*>(text.data()), std::max<size_t>(text.size(), 1) - 1);
+    if (kind.empty() || kind == "ipoib" || kind == "dsa") return stated_rate_of(index);
+
+    // A veth's link is its other end. A lower device in another namespace, as in a container, cannot be asked.
+    if (kind == "veth" || link->find(IFLA_LINK_NETNSID)) break;
+    const ByteSpan data = find_attribute(info, IFLA_INFO_DATA).value_or(ByteSpan());
+    index =
+        value_in<uint32_t>(kind == "vxlan" ? find_attribute(data, IFLA_VXLAN_LINK) : link->find(IFLA_LINK)).value_or(0);
+  }
+  return kUnknownNicRate;
+}
+
 }  // namespace
 
-std::optional<HostRoute> find_route(const Address& peer, const Address& from) {
+std::optional<HostRoute> find_route(const Address& peer, const Address& from, InterfaceIndex by) {
   const SocketAddress target(peer);
   const Descriptor probe(socket(target.family(), SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (by != 0) setsockopt(probe.get(), SOL_SOCKET, SO_BINDTOIFINDEX, &by, sizeof by);
   if (!is_wildcard(from)) {
-    const SocketAddress source(Address{.host = from.host});
+    const SocketAddress source(from.with_port(0));
     if (bind(probe.get(), source.get(), source.length) != 0) return std::nullopt;
   }
   int mtu = 0;
@@ -54,19 +87,46 @@ std::optional<HostRoute> find_route(const Address& peer, const Address& from) {
       getsockopt(probe.get(), level, option, &mtu, &length) != 0) {
     return std::nullopt;
   }
-  return HostRoute{.source = {.host = local_address(probe.get()).host}, .mtu = Bytes(std::min(mtu, 65'535))};
+  return HostRoute{.source = local_address(probe.get()).with_port(0), .mtu = Bytes(std::min(mtu, 65'535))};
 }
 
-Rate nic_rate_at(const Address& local) {
-  ifaddrs* first = nullptr;
-  if (getifaddrs(&first) != 0) return kUnknownNicRate;
-  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first, freeifaddrs);
-  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
-    const sockaddr* address = entry->ifa_addr;
-    const bool is_ip = address != nullptr && (address->sa_family == AF_INET || address->sa_family == AF_INET6);
-    if (is_ip && to_address(address).host == local.host) return rate_of(entry->ifa_name);
+InterfaceIndex interface_at(const Address& local) {
+  if (local.zone != 0) return local.zone;
+  for (const auto& [name, address] : interface_addresses()) {
+    if (address.host == local.host) return if_nametoindex(name.c_str());
   }
-  return kUnknownNicRate;
+  return 0;
+}
+
+Rate nic_rate_at(const Address& local) { return rate_of(interface_at(local)); }
+
+bool must_name_interface(const Address& peer, const Address& from, InterfaceIndex own) {
+  const std::optional<NetlinkMessage> usual = ask_route(peer, from, 0, RTM_F_FIB_MATCH);
+  if (!usual || usual->header<rtmsg>().rtm_type != RTN_UNICAST || value_in<uint32_t>(usual->find(RTA_OIF)) == own) {
+    return false;
+  }
+  const std::optional<NetlinkMessage> by_own = ask_route(peer, from, own, RTM_F_FIB_MATCH);
+  return by_own && value_in<uint32_t>(by_own->find(RTA_OIF)).value_or(own) == own &&
+         by_own->header<rtmsg>().rtm_dst_len >= usual->header<rtmsg>().rtm_dst_len;
+}
+
+NextHop next_hop_toward(const Address& peer, const Address& from, InterfaceIndex by) {
+  const std::optional<NetlinkMessage> route = ask_route(peer, from, by, 0);
+  if (!route) return NextHop::known;
+  const InterfaceIndex index = value_in<uint32_t>(route->find(RTA_OIF)).value_or(0);
+  const std::optional<NetlinkMessage> link = ask_link(index);
+  if (!link || (link->header<ifinfomsg>().ifi_flags & (IFF_NOARP | IFF_LOOPBACK | IFF_POINTOPOINT)) != 0 ||
+      route->find(RTA_VIA)) {
+    return NextHop::known;
+  }
+  const std::optional<ByteSpan> gateway = route->find(RTA_GATEWAY);
+  NetlinkMessage question(ndmsg{.ndm_family = family_of(peer), .ndm_ifindex = static_cast<int>(index)});
+  question.add(NDA_DST, gateway.value_or(octets_of(peer)));
+  const std::optional<NetlinkMessage> entry = question.ask(RTM_GETNEIGH);
+  const uint16_t state = entry ? entry->header<ndmsg>().ndm_state : NUD_NONE;
+  if (state == NUD_INCOMPLETE) return NextHop::searching;
+  // Of several gateways, the packets may all have gone to another.
+  return (state == NUD_NONE && !gateway) || state == NUD_FAILED ? NextHop::unknown : NextHop::known;
 }
 
 }  // namespace taketurns

@@ -11,14 +11,34 @@ namespace taketurns {
 /// Stands in for the rate of loopback, and of interfaces that state none.
 inline constexpr Rate kUnknownNicRate = Rate::bits_per_second(400e9);
 
+/// The kernel's number for a network interface. Zero names none.
+using InterfaceIndex = uint32_t;
+
 struct HostRoute {
   Address source;  ///< This host's address on the way, with no port.
   Bytes mtu;       ///< The largest IP packet, with what the kernel has learned of the path.
 };
 
-/// For a socket bound to `from`, which may be a wildcard. Sends nothing. Returns nothing if there is no route.
-std::optional<HostRoute> find_route(const Address& peer, const Address& from = Address::ipv4(0, 0));
-/// The rate of the interface that has the address `local`.
+/// For a socket bound to `from`, which may be a wildcard, and sending by the interface `by`, if that names one. Sends
+/// nothing. Returns nothing if there is no route.
+std::optional<HostRoute> find_route(const Address& peer, const Address& from = Address::ipv4(0, 0),
+                                    InterfaceIndex by = 0);
+/// The interface that has the address `local`.
+InterfaceIndex interface_at(const Address& local);
+/// The rate of that interface, or of the NIC beneath it.
 Rate nic_rate_at(const Address& local);
+
+/// Whether packets from the address `from` of the interface `own` must name that interface to leave by it. Linux
+/// routes by destination, so with two NICs on one subnet it would send both addresses' packets by the first. False if
+/// the peer is on this host, or another interface has a more specific route to it.
+bool must_name_interface(const Address& peer, const Address& from, InterfaceIndex own);
+
+/// Whether the link-layer address of the next hop is known, by ARP or neighbour discovery.
+enum class NextHop : uint8_t {
+  known,      ///< Or not needed.
+  unknown,    ///< A packet would start a search, and wait for it.
+  searching,  ///< A packet is waiting already.
+};
+NextHop next_hop_toward(const Address& peer, const Address& from, InterfaceIndex by);
 
 }  // namespace taketurns

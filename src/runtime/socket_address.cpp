@@ -1,12 +1,15 @@
 #include "runtime/socket_address.h"
 
 #include <fmt/format.h>
+#include <ifaddrs.h>
 #include <netdb.h>
 
-#include <charconv>
+#include <algorithm>
 #include <cstring>
 #include <memory>
+#include <set>
 
+#include "base/host_and_port.h"
 #include "base/text.h"
 #include "runtime/descriptor.h"
 
@@ -22,6 +25,7 @@ SocketAddress::SocketAddress(const Address& address, int family) {
   }
   storage.sin6_family = AF_INET6;
   storage.sin6_port = htons(address.port);
+  storage.sin6_scope_id = address.zone;
   std::memcpy(&storage.sin6_addr, address.host.data(), address.host.size());
 }
 
@@ -31,7 +35,7 @@ Address to_address(const sockaddr* address) {
   if (ipv4.sin_family == AF_INET) return Address::ipv4(ntohl(ipv4.sin_addr.s_addr), ntohs(ipv4.sin_port));
   sockaddr_in6 ipv6;
   std::memcpy(&ipv6, address, sizeof ipv6);
-  Address result{.port = ntohs(ipv6.sin6_port)};
+  Address result{.port = ntohs(ipv6.sin6_port), .zone = ipv6.sin6_scope_id};
   std::memcpy(result.host.data(), &ipv6.sin6_addr, result.host.size());
   return result;
 }
@@ -42,36 +46,53 @@ Address local_address(int socket) {
   return to_address(address.get());
 }
 
-Address Address::resolve(std::string_view text) {
-  text = trimmed(text);
-  const auto refusal = [text](std::string_view cause) {
-    return Error(ErrorCode::invalid_argument, fmt::format("\"{}\" is not a usable address: {}", text, cause));
-  };
-  const size_t colon = text.rfind(':');
-  if (colon == std::string_view::npos || text.ends_with(']')) throw refusal("write HOST:PORT or [IPV6]:PORT");
-
-  uint16_t port = 0;
-  const auto [stop, problem] = std::from_chars(text.data() + colon + 1, text.data() + text.size(), port);
-  if (problem != std::errc() || stop != text.data() + text.size()) throw refusal("a port is a number up to 65535");
-
-  std::string host(text.substr(0, colon));
-  if (host.empty()) return ipv4(0, port);
-  const bool bracketed = host.starts_with('[') && host.ends_with(']');
-  if (bracketed) host = host.substr(1, host.size() - 2);
-  if (!bracketed && host.find(':') != std::string::npos) throw refusal("put an IPv6 address in brackets");
-  if (host.find('%') != std::string::npos) throw refusal("link-local addresses with a zone are not supported");
-
-  const addrinfo hints{.ai_flags = bracketed ? AI_NUMERICHOST : 0, .ai_socktype = SOCK_DGRAM};
-  addrinfo* first = nullptr;
-  if (const int failure = getaddrinfo(host.c_str(), nullptr, &hints, &first)) throw refusal(gai_strerror(failure));
-  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(first, freeaddrinfo);
-
-  // UDP cannot try one address after another, and a listener on 0.0.0.0 hears only IPv4.
-  const addrinfo* choice = first;
-  while (choice != nullptr && choice->ai_family != AF_INET) choice = choice->ai_next;
-  Address address = to_address((choice != nullptr ? choice : first)->ai_addr);
-  address.port = port;
-  return address;
+std::vector<std::pair<std::string, Address>> interface_addresses() {
+  std::vector<std::pair<std::string, Address>> all;
+  ifaddrs* first = nullptr;
+  if (getifaddrs(&first) != 0) return all;
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first, freeifaddrs);
+  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
+    const sockaddr* address = entry->ifa_addr;
+    if (address != nullptr && (address->sa_family == AF_INET || address->sa_family == AF_INET6)) {
+      all.emplace_back(entry->ifa_name, to_address(address));
+    }
+  }
+  return all;
 }
+
+Address Address::of_interface(std::string_view name, uint16_t port) {
+  std::vector<Address> found;
+  std::set<std::string> names;
+  for (const auto& [interface, address] : interface_addresses()) {
+    if (interface == trimmed(name)) found.push_back(address);
+    names.insert(interface);
+  }
+  if (found.empty()) {
+    throw Error(ErrorCode::invalid_argument,
+                fmt::format("no interface \"{}\" has an address; these do: {}", name, fmt::join(names, ", ")));
+  }
+  const auto rank = [](const Address& address) { return std::pair(!address.is_ipv4(), address.zone != 0); };
+  return std::ranges::min(found, {}, rank).with_port(port);
+}
+
+std::vector<Address> Address::resolve_all(std::string_view text) {
+  const HostAndPort parts(text);
+  if (parts.address) return {*parts.address};
+  const addrinfo hints{.ai_socktype = SOCK_DGRAM};
+  addrinfo* first = nullptr;
+  if (const int failure = getaddrinfo(parts.host.c_str(), nullptr, &hints, &first)) {
+    throw unusable_address(text, gai_strerror(failure));
+  }
+  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(first, freeaddrinfo);
+  std::vector<Address> all;
+  for (const addrinfo* entry = first; entry != nullptr; entry = entry->ai_next) {
+    const Address address = to_address(entry->ai_addr).with_port(parts.port);
+    if (std::ranges::find(all, address) == all.end()) all.push_back(address);
+  }
+  std::ranges::stable_partition(all, &Address::is_ipv4);  // A listener on 0.0.0.0 hears only those.
+  return all;
+}
+
+Address Address::resolve(std::string_view text) { return resolve_all(text).front(); }
 
 }  // namespace taketurns

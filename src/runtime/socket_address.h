@@ -3,6 +3,8 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 
+#include <utility>
+
 #include "taketurns/address.h"
 
 namespace taketurns {
@@ -31,5 +33,7 @@ inline bool is_wildcard(const Address& address) {
 Address to_address(const sockaddr* address);
 /// What `socket` is bound to. Throws Error(system).
 Address local_address(int socket);
+/// All of this host's addresses, each with its interface's name.
+std::vector<std::pair<std::string, Address>> interface_addresses();
 
 }  // namespace taketurns

@@ -12,8 +12,6 @@
 namespace taketurns {
 namespace {
 
-constexpr std::array kUsualHopLimits{kHopLimit, 128, 255};
-
 template <typename Value>
 void append_control(msghdr& message, int level, int type, const Value& value) {
   auto* header = reinterpret_cast<cmsghdr*>(static_cast<char*>(message.msg_control) + message.msg_controllen);
@@ -33,13 +31,13 @@ std::optional<Value> find_control(msghdr& message, int level, int type) {
   return std::nullopt;
 }
 
-void append_source(msghdr& message, int family, const ReplySources::Host& source) {
+void append_source(msghdr& message, int family, const ReplySources::Host& source, uint32_t interface) {
   if (family == AF_INET) {
-    in_pktinfo info{};
+    in_pktinfo info{.ipi_ifindex = static_cast<int>(interface)};
     std::memcpy(&info.ipi_spec_dst, &source[source.size() - sizeof(in_addr)], sizeof(in_addr));
     append_control(message, SOL_IP, IP_PKTINFO, info);
   } else {  // The kernel takes a mapped IPv4 address here too.
-    in6_pktinfo info{};
+    in6_pktinfo info{.ipi6_ifindex = interface};
     std::memcpy(&info.ipi6_addr, source.data(), source.size());
     append_control(message, SOL_IPV6, IPV6_PKTINFO, info);
   }
@@ -57,7 +55,11 @@ msghdr MessageParts::for_sending(int family, Origin origin, const Address& to, s
                  .msg_iovlen = pieces.size(),
                  .msg_control = control_};
   if (segment != 0) append_control(message, SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(segment));
-  if (origin.source != nullptr) append_source(message, family, *origin.source);
+  if (origin.source != nullptr) append_source(message, family, *origin.source, origin.interface);
+  if (const int traffic_class = origin.dscp << 2; traffic_class != 0) {
+    to.is_ipv4() ? append_control(message, SOL_IP, IP_TOS, traffic_class)
+                 : append_control(message, SOL_IPV6, IPV6_TCLASS, traffic_class);
+  }
   if (origin.routers > 0) {
     const int limit = std::max(kHopLimit - origin.routers, 1);
     to.is_ipv4() ? append_control(message, SOL_IP, IP_TTL, limit)
@@ -94,7 +96,7 @@ std::optional<size_t> stride_of(msghdr& message) {
 int routers_of(msghdr& message) {
   std::optional<int> left = find_control<int>(message, SOL_IP, IP_TTL);
   if (!left) left = find_control<int>(message, SOL_IPV6, IPV6_HOPLIMIT);
-  return left ? *std::ranges::lower_bound(kUsualHopLimits, *left) - *left : 0;
+  return left ? std::max(kHopLimit - *left, 0) : 0;
 }
 
 std::optional<Duration> stamp_of(msghdr& message) {

@@ -15,10 +15,12 @@
 
 namespace taketurns {
 
-/// Where a datagram is to seem to come from.
+/// Where a datagram is to seem to come from, and how it leaves.
 struct Origin {
   const ReplySources::Host* source = nullptr;  ///< Without one, the kernel chooses.
   int routers = 0;                             ///< That it has crossed already, for a program that forwards.
+  uint32_t interface = 0;                      ///< To leave by, with a source. Without one, the route decides.
+  int dscp = 0;
 };
 
 /// What a msghdr points to.
@@ -30,8 +32,8 @@ class MessageParts {
 
  private:
   SocketAddress peer_;
-  // For a segment size, a hop limit, a timestamp, a local address in each family, and an error.
-  alignas(cmsghdr) char control_[2 * CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec)) +
+  // For a segment size, a hop limit, a DSCP, a timestamp, a local address in each family, and an error.
+  alignas(cmsghdr) char control_[3 * CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec)) +
                                  2 * CMSG_SPACE(sizeof(in6_pktinfo)) +
                                  CMSG_SPACE(sizeof(sock_extended_err) + sizeof(sockaddr_in6))];
   iovec room_;
@@ -44,7 +46,7 @@ Address peer_of(const msghdr& message);
 std::optional<ReplySources::Host> destination_of(msghdr& message);
 /// Of the datagrams that were merged, if several were.
 std::optional<size_t> stride_of(msghdr& message);
-/// How many routers it crossed, if its sender began with a usual hop limit.
+/// How many routers it crossed, if its sender began with kHopLimit.
 int routers_of(msghdr& message);
 /// By the wall clock.
 std::optional<Duration> stamp_of(msghdr& message);

@@ -22,7 +22,7 @@ TEST(Address, NamesWhatIsWrong) {
                                                        {"127.0.0.1:-1", "a port"},
                                                        {"127.0.0.1:80x", "a port"},
                                                        {"::1:80", "in brackets"},
-                                                       {"[fe80::1%lo]:80", "zone"},
+                                                       {"[fe80::1%nowhere]:80", "zone"},
                                                        {"[nonsense]:80", "[nonsense]:80"}};
   for (const auto& bad : cases) {
     EXPECT_THAT([&] { Address::resolve(bad.first); }, throws_error(ErrorCode::invalid_argument, bad.second))

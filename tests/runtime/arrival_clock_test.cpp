@@ -17,13 +17,15 @@ TEST(ArrivalClock, KeepsItsLeadThroughASlowReading) {
 }
 
 TEST(ArrivalClock, DistrustsStampsFromBeforeTheWallClockWasSet) {
-  for (const Duration step : {1s, -1s}) {
+  for (const Duration step : std::initializer_list<Duration>{1s, 20ms, 50us, -1s}) {
     ArrivalClock clock;
     clock.compare_clocks(Time(5s), kLead + 5s, Time(5s));
-    clock.on_socket_empty(Time(5s));
     clock.compare_clocks(Time(5010ms), kLead + step + 5010ms, Time(5010ms));
     EXPECT_EQ(clock.arrival_of(kLead + 5001ms), Time(5010ms));
-    EXPECT_EQ(clock.arrival_of(kLead + step + 5009ms), Time(5009ms));
+    // Another socket is read later, and still holds a datagram from before.
+    clock.compare_clocks(Time(5020ms), kLead + step + 5020ms, Time(5020ms));
+    EXPECT_EQ(clock.arrival_of(kLead + 5009ms), Time(5020ms));
+    EXPECT_EQ(clock.arrival_of(kLead + step + 5019ms), Time(5019ms));
   }
 }
 

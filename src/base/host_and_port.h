@@ -1,0 +1,23 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "taketurns/address.h"
+#include "taketurns/error.h"
+
+namespace taketurns {
+
+/// The text "HOST:PORT" or "[IPV6]:PORT", taken apart without any lookup.
+struct HostAndPort {
+  /// Throws Error(invalid_argument).
+  explicit HostAndPort(std::string_view text);
+
+  std::string host;
+  uint16_t port = 0;
+  std::optional<Address> address;  ///< If the host is written as a number.
+};
+
+Error unusable_address(std::string_view text, std::string_view cause);
+
+}  // namespace taketurns

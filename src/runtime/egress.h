@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+
+#include "runtime/route.h"
+#include "runtime/udp_socket.h"
+
+namespace taketurns {
+
+/// Decides how an endpoint's packets leave this host: by which interface, and whether at all. It remembers the
+/// kernel's answers for a while.
+class Egress {
+ public:
+  /// For sockets that are bound to `local`, which may be a wildcard.
+  explicit Egress(const Address& local) : local_(local), own_(is_wildcard(local) ? 0 : interface_at(local)) {}
+
+  /// The interface that a send must name, or zero.
+  InterfaceIndex interface_toward(const Address& peer, Time now);
+  /// A packet for an absent host waits seconds for ARP, and holds the socket's send buffer meanwhile, so a few such
+  /// hosts could stop all others. This refuses such packets once the buffer begins to fill.
+  bool admits(UdpSocket& socket, const Address& peer, Time now);
+
+ private:
+  struct Peer {
+    InterfaceIndex interface = 0;
+    Time ask_interface_again{};
+    Time ask_next_hop_again{};
+  };
+
+  Peer& entry_for(const Address& peer);
+
+  Address local_;
+  InterfaceIndex own_;
+  std::map<Address, Peer> peers_;  // By host.
+};
+
+}  // namespace taketurns
