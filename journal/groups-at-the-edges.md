@@ -64,6 +64,13 @@ A rule on both hosts at once remains, and has a setting.
 Hosts send six errors at once and then one a second, to whichever socket sends next. With 8 lanes a death took up to 10 s to name,
 because only the first lane's errors counted, and only after 0.8 s of silence. The lanes now pool them, and the first six count too.
 
+## Ranks that can only dial out
+
+Sessions are one-way, so a rank that only receives on a link never sent anything that a firewall or NAT could track. Opening every
+link both ways would double the streams of every job for the sake of a few. Instead a receiver that has not opened after 200 ms offers
+its sender a spare stream, and drops it afterwards. The sender moves to the address that this came from only if the listed one has never
+answered, since a multi-homed rank that is merely late also sends from another address.
+
 ## Lanes on a slow NIC
 
 Each lane is paced at its part of the NIC, and a stripe had at least 120 KB. So 200 KB broadcasts at a stated 1 Gbit/s ran at 0.92,

@@ -7,6 +7,17 @@
 namespace taketurns::collective {
 namespace {
 
+/// Far longer than a stream takes to open if both its ends are there.
+constexpr Duration kKnockAfter = std::chrono::milliseconds(200);
+
+bool is_opening(const Stream* stream) { return stream != nullptr && stream->state() == StreamState::opening; }
+
+bool has_never_answered(const Transport& transport, const Address& peer) {
+  return std::ranges::any_of(transport.statistics().flows, [&](const FlowStatistics& flow) {
+    return flow.peer == peer && flow.activity == FlowActivity::stalled && flow.round_trip == Duration(0);
+  });
+}
+
 template <class Kind>
 Kind* if_working(const std::unique_ptr<Kind>& stream) {
   return stream && stream->state() != StreamState::failed ? stream.get() : nullptr;
@@ -14,17 +25,24 @@ Kind* if_working(const std::unique_ptr<Kind>& stream) {
 
 }  // namespace
 
+Channels::Channels(Transport& transport, Options options)
+    : transport_(transport), options_(std::move(options)), alarm_(transport, [this] { check_openings(); }) {}
+
+std::string Channels::stream_name(int from, int to) const { return fmt::format("{}/{}>{}", options_.name, from, to); }
+
 StreamOptions Channels::stream_options(int peer) {
   return {.timeout = kForever, .on_change = [this, peer] { options_.on_change(peer); }};
 }
 
+void Channels::open_sender(int peer, const Address& address) {
+  links_[peer].sender =
+      transport_.open_sender(address, stream_name(options_.rank, peer), {stream_options(peer), options_.urgent});
+  alarm_.ring_by(transport_.now() + kKnockAfter);
+}
+
 SendStream* Channels::sender(int peer) {
   Link& link = links_[peer];
-  if (!link.sender && !link.closed && !closed_) {
-    link.sender =
-        transport_.open_sender(options_.members[peer], fmt::format("{}/{}>{}", options_.name, options_.rank, peer),
-                               {stream_options(peer), options_.urgent});
-  }
+  if (!link.sender && !link.closed && !closed_) open_sender(peer, options_.members[peer]);
   return if_working(link.sender);
 }
 
@@ -33,7 +51,8 @@ ReceiveStream* Channels::receiver(int peer) {
   if (!link.receiver && !link.closed && !closed_) {
     ReceiverOptions options{stream_options(peer), options_.window};
     options.prompt_commits = true;
-    link.receiver = transport_.open_receiver(fmt::format("{}/{}>{}", options_.name, peer, options_.rank), options);
+    link.receiver = transport_.open_receiver(stream_name(peer, options_.rank), options);
+    alarm_.ring_by(transport_.now() + kKnockAfter);
   }
   return if_working(link.receiver);
 }
@@ -43,9 +62,55 @@ void Channels::open(int peer) {
   sender(peer);
 }
 
+void Channels::listen(int peer) {
+  if (!links_[peer].receiver) links_[peer].may_knock = false;
+  receiver(peer);
+}
+
+void Channels::check_openings() {
+  for (auto& [peer, link] : links_) {
+    if (knock(peer, link)) alarm_.ring_by(transport_.now() + kKnockAfter);
+    if (answer_knock(peer, link)) alarm_.ring_by(transport_.now() + kKnockAfter);
+  }
+}
+
+bool Channels::knock(int peer, Link& link) {
+  if (!is_opening(link.receiver.get())) {
+    link.own_knock.reset();
+    return false;
+  }
+  if (link.may_knock && !link.own_knock) {
+    link.own_knock = transport_.open_sender(options_.members[peer], stream_name(peer, options_.rank) + "?",
+                                            {{.timeout = kForever}, true});
+  }
+  return link.may_knock;
+}
+
+bool Channels::answer_knock(int peer, Link& link) {
+  if (!is_opening(link.sender.get())) {
+    link.peer_knock.reset();
+    link.unanswered = {};
+    return false;
+  }
+  if (!link.peer_knock)
+    link.peer_knock = transport_.open_receiver(stream_name(options_.rank, peer) + "?", {{.timeout = kForever}});
+  const Address& listed = options_.members[peer];
+  const std::optional<Address> source = link.peer_knock->status().peer;
+  // If the listed address had ever answered, the peer might know this stream, and take a new one for a restart.
+  if (!link.redirected_to && source && source->host != listed.host && has_never_answered(transport_, listed)) {
+    link.redirected_to = source;
+    link.sender.reset();
+    open_sender(peer, *source);
+    for (const Payload& message : link.unanswered) link.sender->send(message);
+  }
+  return true;
+}
+
 void Channels::send(int peer, Payload message) {
   ++links_[peer].sent;
-  if (SendStream* stream = sender(peer)) stream->send(std::move(message));
+  SendStream* stream = sender(peer);
+  if (is_opening(stream)) links_[peer].unanswered.push_back(message);
+  if (stream) stream->send(std::move(message));
 }
 
 void Channels::post(int peer, std::span<std::byte> buffer) {

@@ -7,12 +7,16 @@
 #include <string>
 #include <vector>
 
+#include "collective/alarm.h"
 #include "taketurns/transport.h"
 
 namespace taketurns::collective {
 
 /// Streams are opened at first use and never time out. One that has failed just carries nothing more: it is
 /// Membership that finds the cause and tells every rank.
+///
+/// A rank behind NAT or a stateful firewall can dial out but cannot be dialled. So a receiver that is slow to open
+/// knocks: it offers a spare stream to its sender. That opens the way back, and shows the sender where to dial.
 class Channels {
  public:
   struct Options {
@@ -24,9 +28,11 @@ class Channels {
     std::function<void(int peer)> on_change;
   };
 
-  Channels(Transport& transport, Options options) : transport_(transport), options_(std::move(options)) {}
+  Channels(Transport& transport, Options options);
 
   void open(int peer);
+  /// Opens the receiver for a peer that may never send, and so is not worth knocking at for ever.
+  void listen(int peer);
   void send(int peer, Payload message);
   void post(int peer, std::span<std::byte> buffer);
   std::optional<Message> receive(int peer);
@@ -58,15 +64,29 @@ class Channels {
     std::optional<Cursor> uncommitted;
     uint64_t sent = 0;  // Counts those too that a failed stream did not take.
     bool closed = false;
+
+    // Until the two streams have opened.
+    std::unique_ptr<SendStream> own_knock;
+    std::unique_ptr<ReceiveStream> peer_knock;
+    bool may_knock = true;
+    std::optional<Address> redirected_to;
+    std::vector<Payload> unanswered;  // What the sender holds, should it have to be opened again.
   };
 
   SendStream* sender(int peer);
   ReceiveStream* receiver(int peer);
   StreamOptions stream_options(int peer);
+  std::string stream_name(int from, int to) const;
+  void open_sender(int peer, const Address& address);
+  void check_openings();
+  /// These return whether to check again.
+  bool knock(int peer, Link& link);
+  bool answer_knock(int peer, Link& link);
 
   Transport& transport_;
   Options options_;
   std::map<int, Link> links_;
+  Alarm alarm_;
   bool closed_ = false;
 };
 

@@ -92,7 +92,9 @@ void Mailbox::receive(Output data, int source, int tag, ElementType type, Ticket
       read_notes(source);
     } else {
       for (int peer = 0; peer < size_; ++peer) {
-        if (peer != rank_) read_notes(peer);
+        if (peer == rank_) continue;
+        notes_.listen(peer);
+        read_notes(peer);
       }
     }
   });

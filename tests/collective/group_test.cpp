@@ -329,6 +329,26 @@ TEST(Exceptions, OnANetworkThreadFailEveryGroupWithTheCause) {
   EXPECT_THAT([&] { Group(job.endpoints[0], {0, job.members, "late"}); }, throws_error(ErrorCode::system, "bad_alloc"));
 }
 
+TEST(Joining, ARankThatCanOnlyDialOutIsReachedWhereItsPacketsComeFrom) {
+  LocalJob job(6, 2);
+  job.groups.clear();
+  job.members[3].host = Address::resolve("127.0.0.3:1").host;
+  for (int rank = 0; rank < job.size; ++rank) {
+    job.groups.push_back(std::make_unique<Group>(
+        job.endpoints[rank],
+        GroupOptions{.rank = rank, .members = job.members, .name = "hidden", .timeout = 60s, .all_listening = true}));
+  }
+  std::vector<Numbers> data = job.patterns(1'000'000);
+  const Numbers sum = sum_of(data);
+  job.run([&](Group& group, int rank) { return group.all_reduce(bytes(data[rank]), DataType::int32); });
+  EXPECT_TRUE(data == std::vector(job.size, sum));
+  data[0] = pattern(9, 1'000'000);
+  const Operation send = job.groups[0]->send(bytes(data[0]), 3);  // The two are not neighbours.
+  job.groups[3]->receive(bytes(data[3]), 0).wait();
+  send.wait();
+  EXPECT_TRUE(data[3] == data[0]);
+}
+
 TEST(Joining, ASecondProcessThatClaimsARankIsTold) {
   LocalJob job = joined_job(2, 1);
   const GroupEndpoint endpoint({{.listen = Address::ipv4(0x7f000001, 0), .key = job.key}, 1});
