@@ -126,7 +126,7 @@ class Endpoint {
 
   /// Runs `action` at once, with the transport to itself. Streams that it opens may be used and destroyed only in such
   /// actions and in callbacks, and must be destroyed before close(). An exception from `action` passes through. One
-  /// from a callback stops the endpoint, and is thrown by every later blocking call.
+  /// from a callback stops the endpoint: it fails every stream, and is thrown by every later blocking call.
   void with_transport(const std::function<void(Transport&)>& action);
   /// Blocks until `done` returns true. It is called with the transport to itself, whenever that may have changed.
   void wait_until(const std::function<bool()>& done, const Wait& wait);

@@ -34,6 +34,8 @@ class EventLoop {
   void on_refusal(std::function<void(const Address&)> action);
 
   /// Serves the transport and calls its callbacks until stop(). An exception from a callback passes through.
+  /// If the library itself meets one, as when memory runs out, every stream fails with Error(system), which this then
+  /// throws. In both cases it may be called again.
   void run();
   /// These three may be called from any thread.
   void stop();

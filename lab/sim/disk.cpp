@@ -7,7 +7,7 @@ namespace taketurns::sim {
 SimulatedDisk::SimulatedDisk(EventQueue& queue, DiskOptions options, Random random, Dispatch dispatch)
     : queue_(queue), options_(options), random_(random), dispatch_(std::move(dispatch)) {}
 
-std::vector<std::byte> SimulatedDisk::read(const std::string& file) {
+std::vector<std::byte> SimulatedDisk::read(const std::string& file, Duration /*timeout*/) {
   for (PendingWrite& write : pending_) {
     if (write.file == file) write_to_cache(write);
   }

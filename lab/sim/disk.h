@@ -25,7 +25,7 @@ class SimulatedDisk : public Disk, private Timer {
   SimulatedDisk(EventQueue& queue, DiskOptions options, Random random, Dispatch dispatch);
   ~SimulatedDisk() override { queue_.cancel(*this); }
 
-  std::vector<std::byte> read(const std::string& file) override;
+  std::vector<std::byte> read(const std::string& file, Duration timeout) override;
   void write(const std::string& file, size_t offset, std::vector<std::byte> bytes, Report report) override;
 
   /// The process died. Its first few unreported writes reach the page cache, unsynced, and none reports.

@@ -41,11 +41,11 @@ std::optional<Copy> read_copy(const std::string& file, ByteSpan contents, size_t
 
 }  // namespace
 
-CursorFile::CursorFile(Disk* disk, std::string file, Disk::Report on_saved)
+CursorFile::CursorFile(Disk* disk, std::string file, Disk::Report on_saved, Duration read_timeout)
     : disk_(disk), file_(std::move(file)), on_saved_(std::move(on_saved)), alive_(std::make_shared<CursorFile*>(this)) {
   if (disk_ == nullptr) return;
   // A file with no sound copy counts as an empty disk: the peer is the witness of what it held.
-  const std::vector<std::byte> contents = disk_->read(file_);
+  const std::vector<std::byte> contents = disk_->read(file_, read_timeout);
   for (const size_t offset : {size_t{0}, kCopyStride}) {
     if (const auto copy = read_copy(file_, contents, offset); copy && copy->writes > writes_) {
       writes_ = copy->writes;

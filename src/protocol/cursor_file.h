@@ -26,7 +26,7 @@ class CursorFile {
   static constexpr size_t kCopyStride = 4096;
 
   /// Reads the file. Throws Error(storage). `on_saved` is called when a write ends, with its error if it failed.
-  CursorFile(Disk* disk, std::string file, Disk::Report on_saved);
+  CursorFile(Disk* disk, std::string file, Disk::Report on_saved, Duration read_timeout = kForever);
 
   /// A file name that is safe for any stream name.
   static std::string name_for(std::string_view stream, std::string_view suffix);

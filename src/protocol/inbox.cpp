@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/despite_exceptions.h"
 #include "protocol/inbound_session.h"
 
 namespace taketurns {
@@ -20,22 +21,27 @@ Inbox::Inbox(Context& context, std::string name, const ReceiverOptions& options,
       prompt_commits_(options.prompt_commits),
       ephemeral_epoch_(ephemeral_epoch) {
   if (options.window < Bytes(0) || options.max_message < Bytes(0)) refuse("a size is negative");
-  if (!context.inboxes.emplace(name_, this).second) refuse("a receiver of this name is already open");
+  if (context.inboxes.contains(name_)) refuse("a receiver of this name is already open");
   if (is_before(committed_, file_.saved().cursor) && !seekable_) {
     fail(ErrorCode::history_lost, fmt::format("the receiving application resumes at byte {}, but had committed {}",
                                               committed_.bytes, file_.saved().cursor.bytes));
   } else if (committed_.ended && file_.saved().finished) {
     mark_finished();
   }
+  context.inboxes.emplace(name_, this);
 }
 
 Inbox::~Inbox() {
   if (session_ != nullptr) {
     InboundSession& session = *session_;
-    session.flush();
-    if (!durable_ && !committed_.ended) fail(ErrorCode::aborted, "it was closed before its end");
-    detach();
-    session.flush();
+    despite_exceptions([&] {
+      session.flush();
+      if (!durable_ && !committed_.ended) fail(ErrorCode::aborted, "it was closed before its end");
+    });
+    despite_exceptions([&] {
+      detach();
+      session.flush();
+    });
   }
   context_.inboxes.erase(name_);
 }
@@ -214,8 +220,9 @@ void Inbox::on_failed() {
 
 void Inbox::detach() {
   if (session_ == nullptr) return;
-  session_->detach(binding_, settled_epoch());
+  InboundSession& session = *session_;
   on_detached();
+  session.detach(binding_, settled_epoch());
 }
 
 void Inbox::on_detached() {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/despite_exceptions.h"
 #include "protocol/outbound_flow.h"
 
 namespace taketurns {
@@ -27,19 +28,30 @@ Outbox::Outbox(Context& context, OutboundFlow& flow, std::string name, const Sen
       nudge_(context.clock, [this] { ask(); }) {
   if (context.outboxes.contains(name_)) refuse("a sender of this name is already open");
   binding_ = flow.add(*this);
-  context.outboxes.emplace(name_, this);
-  queue_.set_witness(saved());
-  prepare_to_finish_alone();
-  ask_soon();
+  try {
+    context.outboxes.emplace(name_, this);
+    queue_.set_witness(saved());
+    prepare_to_finish_alone();
+    ask_soon();
+  } catch (...) {
+    leave();
+    throw;
+  }
 }
 
 Outbox::~Outbox() {
-  if (!durable_ && !saved().ended) fail(ErrorCode::aborted, "it was closed before its end");
-  if (state_ == StreamState::failed || (saved().ended && answer_)) ask();
+  despite_exceptions([this] {
+    if (!durable_ && !saved().ended) fail(ErrorCode::aborted, "it was closed before its end");
+    if (state_ == StreamState::failed || (saved().ended && answer_)) ask();
+  });
   queue_.reset(queue_.base());
-  on_queue_changed();
-  flow_.remove(*this);
+  despite_exceptions([this] { report_to_burst(); });
+  leave();
+}
+
+void Outbox::leave() noexcept {
   context_.outboxes.erase(name_);
+  despite_exceptions([this] { flow_.remove(*this); });
 }
 
 void Outbox::enqueue(Payload message, bool is_end) {

@@ -52,6 +52,7 @@ class Outbox final : public SendStream, public StreamEnd {
 
   /// What some incarnation of this end saw acknowledged. The queue may not have got there yet, and may differ.
   const Cursor& saved() const { return file_.saved().cursor; }
+  void leave() noexcept;
   void enqueue(Payload message, bool is_end);
   void rebind();
   void prepare_to_finish_alone();

@@ -2,11 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "base/despite_exceptions.h"
+
 namespace taketurns {
 namespace {
-
-// Heartbeats would not come often enough to meet a shorter one.
-constexpr Duration kShortestTimeout = std::chrono::milliseconds(500);
 
 // Checks the options, and returns the disk that they call for.
 Disk* disk_for(const Context& context, const std::string& name, const StreamOptions& options) {
@@ -46,29 +45,32 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
       name_(std::move(name)),
       durable_(options.durable),
       seekable_(options.seekable),
-      file_(disk_for(context, name_, options), CursorFile::name_for(name_, role),
-            [this](const std::optional<Error>& error) {
-              if (error) return fail(ErrorCode::storage, error->what());
-              if (state_ != StreamState::failed) on_saved();
-              notify();
-            }),
+      file_(
+          disk_for(context, name_, options), CursorFile::name_for(name_, role),
+          [this](const std::optional<Error>& error) {
+            if (error) return fail(ErrorCode::storage, error->what());
+            if (state_ != StreamState::failed) on_saved();
+            notify();
+          },
+          timeout_of(options)),
       start_(place_to_resume(name_, options.resume_from, file_.saved().cursor)),
       fence_(new_incarnation(context.platform.crypto, file_.saved())),
-      timeout_(std::clamp(options.timeout, kShortestTimeout, kForever)),
+      timeout_(timeout_of(options)),
       peer_role_(role == "sender" ? "receiver" : "sender"),
       last_heard_(context.clock.awake()),
       watchdog_(context.clock, [this] { watch_silence(); }),
       has_callback_(options.on_change != nullptr),
-      callback_(context.clock, [action = std::make_shared<std::function<void()>>(options.on_change)] {
+      callback_(context.clock, [&context, action = std::make_shared<std::function<void()>>(options.on_change)] {
         // The copy keeps the callback alive while it destroys this stream.
-        (*std::shared_ptr(action))();
+        context.call_application(*std::shared_ptr(action));
       }) {
   watchdog_.set_now();
 }
 
 std::optional<Reset> StreamEnd::reset_for(const Binding& binding) const {
   if (!error_ || !reason_for_peer_) return std::nullopt;
-  const ErrorCode code = error_->code() == ErrorCode::peer_silent ? ErrorCode::aborted : error_->code();
+  const bool gave_up = error_->code() == ErrorCode::peer_silent || error_->code() == ErrorCode::system;
+  const ErrorCode code = gave_up ? ErrorCode::aborted : error_->code();
   return Reset{binding, static_cast<uint8_t>(code), *reason_for_peer_};
 }
 
@@ -98,7 +100,8 @@ void StreamEnd::mark_finished() {
 void StreamEnd::fail(ErrorCode code, std::string_view cause) {
   if (is_over()) return;
   // To the peer of a durable stream these are like a crash: it waits for the next incarnation.
-  const bool local = code == ErrorCode::peer_silent || code == ErrorCode::fenced || code == ErrorCode::storage;
+  const bool local = code == ErrorCode::peer_silent || code == ErrorCode::fenced || code == ErrorCode::storage ||
+                     code == ErrorCode::system;
   if (durable_ ? !local : code != ErrorCode::peer_restarted) reason_for_peer_ = cause.substr(0, Reset::kMaxReason);
   enter_failure(code, cause);
 }
@@ -106,6 +109,16 @@ void StreamEnd::fail(ErrorCode code, std::string_view cause) {
 void StreamEnd::fail(const Reset& reset) {
   if (is_over()) return;
   enter_failure(static_cast<ErrorCode>(reset.code), fmt::format("the {} says: {}", peer_role_, reset.reason));
+}
+
+void StreamEnd::fail_with_endpoint(const Error& cause) noexcept {
+  try {
+    fail(cause.code(), cause.what());
+  } catch (...) {  // Copying an error needs no memory.
+    if (!error_) error_ = cause;
+    despite_exceptions([this] { enter(StreamState::failed); });
+    despite_exceptions([this] { on_failed(); });
+  }
 }
 
 void StreamEnd::fail_as_succeeded() { fail(ErrorCode::fenced, "a later incarnation of this end has taken over"); }

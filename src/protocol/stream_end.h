@@ -11,6 +11,11 @@ inline bool is_before(const Cursor& a, const Cursor& b) {
   return std::tie(a.bytes, a.ended, a.messages) < std::tie(b.bytes, b.ended, b.messages);
 }
 
+/// Heartbeats would not come often enough to meet a timeout below half a second.
+inline Duration timeout_of(const StreamOptions& options) {
+  return std::clamp<Duration>(options.timeout, std::chrono::milliseconds(500), kForever);
+}
+
 /// What the two ends of a stream have in common: saved state, fencing, and the state that the application sees.
 class StreamEnd {
  public:
@@ -19,6 +24,9 @@ class StreamEnd {
   StreamEnd(const StreamEnd&) = delete;
   StreamEnd& operator=(const StreamEnd&) = delete;
   virtual ~StreamEnd() = default;
+
+  /// The endpoint cannot go on. This works even with no memory to be had.
+  void fail_with_endpoint(const Error& cause) noexcept;
 
  protected:
   /// `role` is "sender" or "receiver".

@@ -3,12 +3,16 @@
 #include <pthread.h>
 
 #include <csignal>
+#include <system_error>
 #include <thread>
 #include <utility>
+
+#include "taketurns/error.h"
 
 namespace taketurns {
 
 /// Starts a thread that takes no signals, so that those meant for the application reach the application's threads.
+/// Throws Error(system).
 template <typename Body>
 std::jthread start_background_thread(const char* name, Body body) {
   struct SignalsBlocked {
@@ -21,9 +25,13 @@ std::jthread start_background_thread(const char* name, Body body) {
     ~SignalsBlocked() { pthread_sigmask(SIG_SETMASK, &before, nullptr); }
     sigset_t before;
   } inherited_by_the_thread;
-  std::jthread thread(std::move(body));
-  pthread_setname_np(thread.native_handle(), name);
-  return thread;
+  try {
+    std::jthread thread(std::move(body));
+    pthread_setname_np(thread.native_handle(), name);
+    return thread;
+  } catch (const std::system_error& error) {
+    throw Error(ErrorCode::system, std::string("cannot start the thread ") + name + ": " + error.what());
+  }
 }
 
 }  // namespace taketurns

@@ -43,15 +43,17 @@ Address Endpoint::address() const { return reactor().address(); }
 
 Sender Endpoint::open_sender(const Address& peer, std::string name, SenderOptions options, Bytes queue_limit) {
   if (queue_limit < Bytes(0)) throw Error(ErrorCode::invalid_argument, "a sender's queue limit cannot be negative");
+  reactor().read_state_ahead(name, "sender", options);
   const Access access(reactor(), Access::change);
-  auto state = adopt(reactor_, access.transport().open_sender(peer, std::move(name), std::move(options)));
+  auto state = adopt(reactor_, access.working_transport().open_sender(peer, std::move(name), std::move(options)));
   state->calls.emplace<SendCalls>(state->open<SendStream>(), queue_limit);
   return Sender(std::move(state));
 }
 
 Receiver Endpoint::open_receiver(std::string name, ReceiverOptions options) {
+  reactor().read_state_ahead(name, "receiver", options);
   const Access access(reactor(), Access::change);
-  auto state = adopt(reactor_, access.transport().open_receiver(std::move(name), std::move(options)));
+  auto state = adopt(reactor_, access.working_transport().open_receiver(std::move(name), std::move(options)));
   state->calls.emplace<ReceiveCalls>(state->open<ReceiveStream>());
   return Receiver(std::move(state));
 }

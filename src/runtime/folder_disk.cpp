@@ -1,8 +1,6 @@
 #include "runtime/folder_disk.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/file.h>
 
 #include <algorithm>
 
@@ -11,133 +9,181 @@
 namespace taketurns {
 namespace {
 
-constexpr const char* kLockFile = ".lock";
-constexpr Bytes kLargestStateFile{1 << 20};
+// A file system commits the syncs that wait together in one go, so each further thread is nearly free throughput.
+constexpr size_t kMaxThreads = 16;
+// How long closing waits for one write.
+constexpr Duration kClosingTimeout = std::chrono::seconds(3);
 
-Descriptor open_folder(const std::filesystem::path& path) {
-  return Descriptor(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+Time real_now() { return std::chrono::steady_clock::now(); }
+
+std::optional<Error> storage_error(const std::exception_ptr& failure) {
+  try {
+    if (failure) std::rethrow_exception(failure);
+    return std::nullopt;
+  } catch (const std::exception& error) {
+    return Error(ErrorCode::storage, error.what());
+  }
 }
 
 }  // namespace
 
-FolderDisk::FolderDisk(std::filesystem::path folder, Post post) : path_(std::move(folder)), post_(std::move(post)) {
-  std::error_code problem;
-  std::filesystem::create_directories(path_, problem);
-  std::filesystem::path above = problem ? path_ : std::filesystem::canonical(path_, problem);
-  if (problem) {
-    throw Error(ErrorCode::storage,
-                fmt::format("cannot create the state folder {}: {}", path_.string(), problem.message()));
-  }
-  folder_ = open_folder(above);
-  require(static_cast<bool>(folder_), "open", "");
-  lock_folder();
+struct FolderDisk::Job {
+  std::string file;
+  size_t offset = 0;
+  std::vector<std::byte> bytes;
+  Report report;  // A read has none.
+  Time started;
+  bool done = false;
+  std::exception_ptr failure;
+};
 
-  // This process or a killed one may have made any of the folders above, except those that it cannot write in.
-  while (above.has_relative_path()) {
-    above = above.parent_path();
-    if (access(above.c_str(), R_OK | W_OK) != 0) break;
-    require(fsync(open_folder(above).get()) == 0 || errno == EINVAL, "sync the folders above", "");
-  }
-}
+/// A job moves from list to list, which needs no memory, so no failure can keep its outcome from being told.
+class FolderDisk::Queue {
+ public:
+  Queue(std::filesystem::path path, std::function<void()> on_finished)
+      : folder(std::in_place, std::move(path)), wake(std::move(on_finished)) {}
 
-FolderDisk::~FolderDisk() {
-  writer_ = {};
-  flock(lock_.get(), LOCK_UN);  // Closing is not enough if a forked child shares the descriptor.
-}
-
-void FolderDisk::lock_folder() {
-  lock_ = Descriptor(openat(folder_.get(), kLockFile, O_RDWR | O_CREAT | O_CLOEXEC, 0666));
-  require(static_cast<bool>(lock_), "create", kLockFile);
-  // A process that was killed a moment ago holds the lock until the kernel has taken it down.
-  for (int tries_left = 50; flock(lock_.get(), LOCK_EX | LOCK_NB) != 0; --tries_left) {
-    require(errno == EWOULDBLOCK, "lock", kLockFile);
-    if (tries_left == 0) {
-      throw Error(ErrorCode::storage,
-                  fmt::format("the state folder {} is in use by another process or endpoint", path_.string()));
-    }
-    std::this_thread::sleep_for(std::chrono::milliseconds(10));
-  }
-}
-
-std::vector<std::byte> FolderDisk::read(const std::string& file) {
-  {
-    std::unique_lock lock(mutex_);
-    changed_.wait(lock, [&] { return std::ranges::find(queue_, file, &Write::file) == queue_.end(); });
-  }
-  const Descriptor source(openat(folder_.get(), file.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!source && errno == ENOENT) return {};
-  require(static_cast<bool>(source), "open", file);
-  require(fsync(source.get()) == 0 && fsync(folder_.get()) == 0, "sync", file);
-  // After a failed sync, Linux keeps pages that never reached the disk and calls them clean.
-  posix_fadvise(source.get(), 0, 0, POSIX_FADV_DONTNEED);
-
-  std::vector<std::byte> contents;
-  std::byte block[4096];
-  while (const ssize_t length = TEMP_FAILURE_RETRY(::read(source.get(), block, sizeof block))) {
-    require(length > 0, "read", file);
-    contents.insert(contents.end(), block, block + length);
-    if (Bytes(contents.size()) > kLargestStateFile) {
-      throw Error(ErrorCode::storage, fmt::format("{} is far too long to be a state file", (path_ / file).string()));
+  void serve() {
+    std::unique_lock lock(mutex);
+    while (!closed) {
+      const auto next = std::ranges::find_if(waiting, [this](const auto& job) { return !is_busy(job->file); });
+      if (next == waiting.end()) {
+        work_came.wait(lock);
+        continue;
+      }
+      running.splice(running.end(), waiting, next);
+      Job& job = **next;
+      job.started = real_now();
+      lock.unlock();
+      run(job);
+      lock.lock();
+      finish(running, next);
     }
   }
-  return contents;
+
+  using Jobs = std::list<std::shared_ptr<Job>>;
+
+  void finish(Jobs& from, Jobs::iterator job) {
+    (*job)->done = true;
+    job_ended.notify_all();
+    if (!(*job)->report) return void(from.erase(job));
+    finished.splice(finished.end(), from, job);
+    has_finished = true;
+    if (!closed) wake();
+  }
+
+  std::optional<StateFolder> folder;
+  const std::function<void()> wake;
+  std::mutex mutex;
+  std::condition_variable work_came;
+  std::condition_variable job_ended;
+  Jobs waiting;
+  Jobs running;  // At most one for each file, the oldest first.
+  Jobs finished;
+  std::atomic<bool> has_finished = false;
+  bool closed = false;
+
+ private:
+  bool is_busy(const std::string& file) const {
+    return std::ranges::any_of(running, [&](const auto& job) { return job->file == file; });
+  }
+
+  void run(Job& job) noexcept {
+    try {
+      job.report ? folder->write(job.file, job.offset, job.bytes) : void(job.bytes = folder->read(job.file));
+    } catch (...) {
+      job.failure = std::current_exception();
+    }
+  }
+};
+
+FolderDisk::FolderDisk(std::filesystem::path folder, std::function<void()> wake)
+    : queue_(std::make_shared<Queue>(std::move(folder), std::move(wake))) {}
+
+void FolderDisk::close() {
+  Queue& queue = *queue_;
+  std::unique_lock lock(queue.mutex);
+  if (queue.closed) return;
+  while (!queue.waiting.empty() || !queue.running.empty()) {
+    const Time deadline = (queue.running.empty() ? real_now() : queue.running.back()->started) + kClosingTimeout;
+    if (real_now() >= deadline) break;
+    queue.job_ended.wait_until(lock, deadline);
+  }
+  queue.closed = true;
+  const bool hangs = !queue.running.empty();
+  queue.work_came.notify_all();
+  queue.job_ended.notify_all();
+  lock.unlock();
+  for (std::jthread& thread : threads_) hangs ? thread.detach() : thread.join();
+  if (!hangs) queue.folder.reset();
+}
+
+void FolderDisk::submit(const std::shared_ptr<Job>& job) {
+  Queue& queue = *queue_;
+  queue.waiting.push_back(job);
+  queue.work_came.notify_one();
+  if (threads_.size() >= std::min(queue.waiting.size() + queue.running.size(), kMaxThreads)) return;
+  try {
+    threads_.reserve(kMaxThreads);
+    threads_.push_back(start_background_thread("taketurns-disk", [shared = queue_] { shared->serve(); }));
+  } catch (const std::exception&) {
+    if (!threads_.empty()) return;
+    job->failure = std::current_exception();
+    queue.finish(queue.waiting, std::prev(queue.waiting.end()));
+  }
+}
+
+std::shared_ptr<FolderDisk::Job> FolderDisk::finish_read(std::unique_lock<std::mutex>& lock, const std::string& file,
+                                                         Duration timeout) {
+  if (queue_->closed) throw Error(ErrorCode::cancelled, "the endpoint was closed");
+  std::shared_ptr<Job>& known = reads_[file];
+  if (!known) {
+    auto fresh = std::make_shared<Job>(Job{.file = file});
+    submit(fresh);
+    known = std::move(fresh);
+  }
+  const std::shared_ptr<Job> job = known;
+  queue_->job_ended.wait_for(lock, std::min(timeout, kForever), [&] { return job->done || queue_->closed; });
+  if (job->done && !job->failure) return job;
+  reads_.erase(file);
+  if (job->done) throw Error(*storage_error(job->failure));
+  if (queue_->closed) throw Error(ErrorCode::cancelled, "the endpoint was closed");
+  throw Error(ErrorCode::storage, fmt::format("the disk has not answered a read of {} in {}",
+                                              (queue_->folder->path() / file).string(), to_string(timeout)));
+}
+
+std::vector<std::byte> FolderDisk::read(const std::string& file, Duration timeout) {
+  std::unique_lock lock(queue_->mutex);
+  const std::shared_ptr<Job> job = finish_read(lock, file, timeout);
+  reads_.erase(file);
+  return job->bytes;
+}
+
+void FolderDisk::read_ahead(const std::string& file, Duration timeout) {
+  std::unique_lock lock(queue_->mutex);
+  finish_read(lock, file, timeout);
 }
 
 void FolderDisk::write(const std::string& file, size_t offset, std::vector<std::byte> bytes, Report report) {
-  if (!writer_.joinable()) {
-    writer_ = start_background_thread("taketurns-disk", [this](const std::stop_token& stop) { write_queued(stop); });
-  }
-  {
-    const std::lock_guard lock(mutex_);
-    queue_.push_back({file, offset, std::move(bytes), std::move(report)});
-  }
-  changed_.notify_all();
+  const auto job = std::make_shared<Job>(Job{file, offset, std::move(bytes), std::move(report)});
+  const std::lock_guard lock(queue_->mutex);
+  reads_.erase(file);
+  submit(job);
 }
 
-void FolderDisk::write_queued(const std::stop_token& stop) {
-  std::unique_lock lock(mutex_);
-  while (changed_.wait(lock, stop, [this] { return !queue_.empty(); })) {
-    Write& write = queue_.front();
+// One at a time, so that an exception loses none of the rest.
+void FolderDisk::report_finished() {
+  Queue& queue = *queue_;
+  if (!queue.has_finished) return;
+  std::unique_lock lock(queue.mutex);
+  for (size_t left = queue.finished.size(); left > 0; --left) {
+    const std::shared_ptr<Job> job = std::move(queue.finished.front());
+    queue.finished.pop_front();
+    queue.has_finished = !queue.finished.empty();
     lock.unlock();
-    std::string failure;
-    try {
-      write_and_sync(write);
-    } catch (const Error& error) {
-      failure = error.what();
-    }
-    post_([report = std::exchange(write.report, nullptr), failure = std::move(failure)] {
-      report(failure.empty() ? std::nullopt : std::optional(Error(ErrorCode::storage, failure)));
-    });
+    job->report(storage_error(job->failure));
     lock.lock();
-    queue_.pop_front();
-    changed_.notify_all();
   }
-}
-
-// Opens the file each time, so that an endpoint with thousands of streams needs no more descriptors than one with few.
-void FolderDisk::write_and_sync(const Write& write) {
-  const char* name = write.file.c_str();
-  Descriptor target(openat(folder_.get(), name, O_WRONLY | O_CLOEXEC));
-  if (!target && errno == ENOENT) {
-    named_durably_.erase(write.file);
-    target = Descriptor(openat(folder_.get(), name, O_WRONLY | O_CREAT | O_CLOEXEC, 0666));
-  }
-  require(static_cast<bool>(target), "open", write.file);
-  for (size_t done = 0; done < write.bytes.size();) {
-    const ssize_t length = pwrite(target.get(), &write.bytes[done], write.bytes.size() - done, write.offset + done);
-    require(length > 0, "write", write.file);
-    done += length;
-  }
-  require(fdatasync(target.get()) == 0, "sync", write.file);
-  if (named_durably_.contains(write.file)) return;
-  require(fsync(folder_.get()) == 0, "sync", "");
-  named_durably_.insert(write.file);
-}
-
-void FolderDisk::require(bool succeeded, const char* action, const std::string& file) const {
-  if (succeeded) return;
-  const int number = errno;
-  throw errno_error(fmt::format("cannot {} {}", action, (path_ / file).string()), ErrorCode::storage, number);
 }
 
 }  // namespace taketurns

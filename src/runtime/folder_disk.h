@@ -1,54 +1,48 @@
-// The core's Disk on a real folder.
+// The core's Disk on a real folder. Threads of its own do the work, so a disk that is slow or hangs holds up no stream
+// but those that wait for it.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
-#include <deque>
-#include <filesystem>
+#include <list>
+#include <map>
 #include <mutex>
-#include <set>
 #include <thread>
 
 #include "protocol/platform.h"
-#include "runtime/descriptor.h"
+#include "runtime/state_folder.h"
 
 namespace taketurns {
 
 class FolderDisk final : public Disk {
  public:
-  /// Takes a report from the writing thread to the core's.
-  using Post = std::function<void(std::function<void()>)>;
+  /// Creates the folder if need be, and locks it. Throws Error(storage). `wake` is called from any thread when
+  /// report_finished() has something to do.
+  FolderDisk(std::filesystem::path folder, std::function<void()> wake);
+  ~FolderDisk() override { close(); }
 
-  /// Creates the folder if need be, and locks it. Throws Error(storage).
-  FolderDisk(std::filesystem::path folder, Post post);
-  /// Finishes the writes that are queued.
-  ~FolderDisk() override;
-
-  std::vector<std::byte> read(const std::string& file) override;
+  std::vector<std::byte> read(const std::string& file, Duration timeout) override;
   void write(const std::string& file, size_t offset, std::vector<std::byte> bytes, Report report) override;
+  /// Calls the reports of the writes that have ended.
+  void report_finished();
+
+  /// Does the waiting of the next read() of `file` now. It may be called from any thread, even after close().
+  void read_ahead(const std::string& file, Duration timeout);
+  /// Finishes the writes that are queued, and frees the folder. A disk that hangs is left behind, as at a crash, and
+  /// its folder stays locked until it answers.
+  void close();
 
  private:
-  struct Write {
-    std::string file;
-    size_t offset = 0;
-    std::vector<std::byte> bytes;
-    Report report;
-  };
+  struct Job;
+  class Queue;
 
-  void lock_folder();
-  void write_queued(const std::stop_token& stop);
-  void write_and_sync(const Write& write);
-  void require(bool succeeded, const char* action, const std::string& file) const;
+  /// These two need the queue's lock.
+  void submit(const std::shared_ptr<Job>& job);
+  std::shared_ptr<Job> finish_read(std::unique_lock<std::mutex>& lock, const std::string& file, Duration timeout);
 
-  std::filesystem::path path_;
-  Post post_;
-  Descriptor folder_;
-  Descriptor lock_;
-  std::set<std::string> named_durably_;  // Files whose entries the writing thread has synced.
-
-  std::mutex mutex_;
-  std::condition_variable_any changed_;
-  std::deque<Write> queue_;  // The first is being written.
-  std::jthread writer_;      // Started by the first write.
+  const std::shared_ptr<Queue> queue_;  // The threads share it, and may outlive this object.
+  std::vector<std::jthread> threads_;
+  std::map<std::string, std::shared_ptr<Job>> reads_;  // Not yet collected, and not outdated by a write.
 };
 
 }  // namespace taketurns

@@ -98,6 +98,8 @@ TEST_F(EndpointPair, GivesACallbacksExceptionToWhoeverWaits) {
       [](Transport& transport) { transport.call_at(transport.now() + 10ms, [] { throw std::out_of_range("mine"); }); });
   EXPECT_THROW(receiver.receive(kPatient), std::out_of_range);
   EXPECT_THROW(receiver.receive(kPatient), std::out_of_range);
+  EXPECT_THAT(receiver.status().error.value().what(), testing::HasSubstr("mine"));
+  EXPECT_THROW(left_.open_receiver("later"), std::out_of_range);
 }
 
 TEST_F(EndpointPair, ClosingEndsCallsAndFreesThePortAndFolder) {

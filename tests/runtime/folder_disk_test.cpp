@@ -1,7 +1,9 @@
 #include "runtime/folder_disk.h"
 
+#include <sys/stat.h>
+
 #include <fstream>
-#include <future>
+#include <thread>
 
 #include "support/temporary_folder.h"
 #include "support/throws_error.h"
@@ -10,49 +12,74 @@
 namespace taketurns {
 namespace {
 
-void run_at_once(const std::function<void()>& report) { report(); }
+void wake_nobody() {}
 void expect_success(const std::optional<Error>& failure) { EXPECT_FALSE(failure) << failure->what(); }
 
 /// The error's text, or nothing.
 std::string outcome_of_write(FolderDisk& disk, const std::string& file) {
-  const auto outcome = std::make_shared<std::promise<std::string>>();
-  disk.write(file, 0, random_bytes(10), [outcome](const std::optional<Error>& failure) {
+  std::optional<std::string> outcome;
+  disk.write(file, 0, random_bytes(10), [&](const std::optional<Error>& failure) {
     EXPECT_TRUE(!failure || failure->code() == ErrorCode::storage);
-    outcome->set_value(failure ? failure->what() : "");
+    outcome = failure ? failure->what() : "";
   });
-  return outcome->get_future().get();
+  for (; !outcome; std::this_thread::yield()) disk.report_finished();
+  return *outcome;
 }
 
 TEST(FolderDisk, ReadsSeeEarlierWritesInOrder) {
   const TemporaryFolder folder;
-  FolderDisk disk(folder / "new/nested/", run_at_once);
-  EXPECT_TRUE(disk.read("cursor").empty());
+  FolderDisk disk(folder / "new/nested/", wake_nobody);
+  EXPECT_TRUE(disk.read("cursor", kForever).empty());
   disk.write("cursor", 0, to_vector("aaaa"), expect_success);
   disk.write("other", 0, to_vector("x"), expect_success);
   disk.write("cursor", 2, to_vector("bbbb"), expect_success);
   disk.write("cursor", 3, to_vector("c"), expect_success);
-  EXPECT_EQ(disk.read("cursor"), to_vector("aabcbb"));
+  EXPECT_EQ(disk.read("cursor", kForever), to_vector("aabcbb"));
 }
 
 TEST(FolderDisk, FinishesItsWritesBeforeItGoes) {
   const TemporaryFolder folder;
   {
-    FolderDisk disk(folder.path(), run_at_once);
+    FolderDisk disk(folder.path(), wake_nobody);
     for (size_t i = 0; i < 20; ++i) disk.write("cursor", i, to_vector("x"), expect_success);
   }
-  EXPECT_EQ(FolderDisk(folder.path(), run_at_once).read("cursor"), to_vector(std::string(20, 'x')));
+  EXPECT_EQ(FolderDisk(folder.path(), wake_nobody).read("cursor", kForever), to_vector(std::string(20, 'x')));
+}
+
+// Opening a FIFO blocks until its other end is opened, as any call does on a disk that hangs.
+TEST(FolderDisk, GivesUpOnAFileThatHangsAndServesTheOthers) {
+  const TemporaryFolder folder;
+  ASSERT_EQ(mkfifo((folder / "hung").c_str(), 0600), 0);
+  {
+    FolderDisk disk(folder.path(), wake_nobody);
+    EXPECT_THAT([&] { disk.read("hung", std::chrono::milliseconds(50)); },
+                throws_error(ErrorCode::storage, "has not answered"));
+    EXPECT_EQ(outcome_of_write(disk, "other"), "");
+  }
+  // A write that is still under way could spoil a successor's state.
+  EXPECT_THAT([&] { FolderDisk(folder.path(), wake_nobody); }, throws_error(ErrorCode::storage, "is in use"));
+  std::ofstream(folder / "hung").close();
+  EXPECT_NO_THROW(FolderDisk(folder.path(), wake_nobody));
+}
+
+TEST(FolderDisk, ReadsAheadButMissesNoLaterWrite) {
+  const TemporaryFolder folder;
+  FolderDisk disk(folder.path(), wake_nobody);
+  disk.read_ahead("cursor", kForever);
+  disk.write("cursor", 0, to_vector("x"), expect_success);
+  EXPECT_EQ(disk.read("cursor", kForever), to_vector("x"));
 }
 
 TEST(FolderDisk, CannotBeShared) {
   const TemporaryFolder folder;
-  const FolderDisk first(folder.path(), run_at_once);
-  EXPECT_THAT([&] { FolderDisk(folder / ".", run_at_once); }, throws_error(ErrorCode::storage, "is in use"));
+  const FolderDisk first(folder.path(), wake_nobody);
+  EXPECT_THAT([&] { FolderDisk(folder / ".", wake_nobody); }, throws_error(ErrorCode::storage, "is in use"));
 }
 
 TEST(FolderDisk, ReportsAFullDiskAndGoesOn) {
   const TemporaryFolder folder;
   std::filesystem::create_symlink("/dev/full", folder / "cursor");
-  FolderDisk disk(folder.path(), run_at_once);
+  FolderDisk disk(folder.path(), wake_nobody);
   EXPECT_THAT(outcome_of_write(disk, "cursor"), testing::HasSubstr("cursor: No space left"));
   EXPECT_EQ(outcome_of_write(disk, "other"), "");
 }
@@ -60,21 +87,21 @@ TEST(FolderDisk, ReportsAFullDiskAndGoesOn) {
 // Or a paused process could wake and write into the folder of the one that replaced it.
 TEST(FolderDisk, StaysOutOfANewFolderOfTheSameName) {
   const TemporaryFolder folder;
-  FolderDisk old_disk(folder / "state", run_at_once);
+  FolderDisk old_disk(folder / "state", wake_nobody);
   std::filesystem::remove_all(folder / "state");
-  FolderDisk new_disk(folder / "state", run_at_once);
+  FolderDisk new_disk(folder / "state", wake_nobody);
   EXPECT_THAT(outcome_of_write(old_disk, "cursor"), testing::HasSubstr("cannot open"));
-  EXPECT_TRUE(new_disk.read("cursor").empty());
+  EXPECT_TRUE(new_disk.read("cursor", kForever).empty());
 }
 
 TEST(FolderDisk, NamesWhatItCannotUse) {
   const TemporaryFolder folder;
   std::ofstream(folder / "file") << std::string(2 << 20, 'x');
   std::filesystem::create_directory(folder / "folder");
-  EXPECT_THAT([&] { FolderDisk(folder / "file", run_at_once); }, throws_error(ErrorCode::storage, folder / "file"));
-  FolderDisk disk(folder.path(), run_at_once);
-  EXPECT_THAT([&] { disk.read("file"); }, throws_error(ErrorCode::storage, "too long"));
-  EXPECT_THAT([&] { disk.read("folder"); }, throws_error(ErrorCode::storage, "Is a directory"));
+  EXPECT_THAT([&] { FolderDisk(folder / "file", wake_nobody); }, throws_error(ErrorCode::storage, folder / "file"));
+  FolderDisk disk(folder.path(), wake_nobody);
+  EXPECT_THAT([&] { disk.read("file", kForever); }, throws_error(ErrorCode::storage, "too long"));
+  EXPECT_THAT([&] { disk.read("folder", kForever); }, throws_error(ErrorCode::storage, "Is a directory"));
 }
 
 }  // namespace

@@ -33,7 +33,7 @@ TEST(SimulatedDisk, APowerCutKeepsLosesOrTearsAnUnreportedWrite) {
     rig.disk.lose_power();
     rig.queue.run_until(Time(1s));
     EXPECT_TRUE(rig.reports.empty());
-    outcomes.insert(rig.disk.read("file"));
+    outcomes.insert(rig.disk.read("file", kForever));
   }
   EXPECT_TRUE(outcomes.contains(kOld));
   EXPECT_TRUE(outcomes.contains(kNew));
@@ -47,14 +47,14 @@ TEST(SimulatedDisk, WhatWasReportedOrReadOutlastsAPowerCut) {
     reported.queue.run_until(Time(1s));
     reported.disk.lose_power();
     EXPECT_EQ(reported.reports, std::vector{true});
-    EXPECT_EQ(reported.disk.read("file"), kNew);
+    EXPECT_EQ(reported.disk.read("file", kForever), kNew);
 
     Rig read(seed);
     read.write();
     read.disk.crash();
-    const std::vector<std::byte> seen = read.disk.read("file");
+    const std::vector<std::byte> seen = read.disk.read("file", kForever);
     read.disk.lose_power();
-    EXPECT_EQ(read.disk.read("file"), seen);
+    EXPECT_EQ(read.disk.read("file", kForever), seen);
   }
 }
 

@@ -1,0 +1,1 @@
+taketurns_test(stream_memory taketurns_runtime)
