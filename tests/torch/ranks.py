@@ -5,7 +5,10 @@ import socket
 import subprocess
 import sys
 import tempfile
+from datetime import timedelta
 from pathlib import Path
+
+import torch.distributed as dist
 
 PATIENCE = 300
 
@@ -14,6 +17,13 @@ def free_port():
     with socket.socket() as probe:
         probe.bind(("127.0.0.1", 0))
         return probe.getsockname()[1]
+
+
+def world_with_timeout(seconds):
+    if not hasattr(dist.group.WORLD, "set_timeout"):  # As in PyTorch 2.7.
+        return dist.new_group(timeout=timedelta(seconds=seconds))
+    dist.group.WORLD.set_timeout(timedelta(seconds=seconds))
+    return dist.group.WORLD
 
 
 def environment(**more):

@@ -20,14 +20,14 @@ def start(timeout):
     """Starting may take long on a busy machine, so the short timeout comes after."""
     dist.init_process_group("taketurns")
     dist.barrier()
-    dist.group.WORLD.set_timeout(timedelta(seconds=timeout))
+    return ranks.world_with_timeout(timeout)
 
 
 def lose_a_rank(fault):
-    start(6)
+    world = start(6)
     with pytest.raises(dist.DistBackendError, match=f"rank {CULPRIT} "):
         for step in range(1000):
-            work = dist.all_reduce(torch.ones(1_000_000), async_op=True)
+            work = dist.all_reduce(torch.ones(1_000_000), group=world, async_op=True)
             if step == 3 and dist.get_rank() == CULPRIT:
                 if fault == "sleeps":
                     time.sleep(ranks.PATIENCE)
@@ -36,7 +36,7 @@ def lose_a_rank(fault):
                 os.kill(os.getpid(), signal.SIGKILL if fault == "dies" else signal.SIGSTOP)
             work.wait()
     with pytest.raises(dist.DistBackendError, match=f"rank {CULPRIT} "):
-        dist.barrier()
+        dist.barrier(world)
     dist.destroy_process_group()
 
 
@@ -100,6 +100,112 @@ def miss_a_rank():
 
 def test_joining_names_the_missing_rank():
     ranks.run(miss_a_rank, 3)
+
+
+def die_before_a_new_group():
+    dist.init_process_group("taketurns")
+    dist.barrier()
+    if dist.get_rank() == 2:
+        os.kill(os.getpid(), signal.SIGKILL)
+    with pytest.raises(dist.DistBackendError, match="rank 2 .* is dead"):
+        dist.new_group()
+    dist.barrier(dist.new_group([0, 1]))  # The survivors can go on.
+
+
+def test_a_death_ends_the_wait_for_a_new_group():
+    ranks.run(die_before_a_new_group, 3, ends_badly=[2])
+
+
+def press_ctrl_c(call):
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    dist.init_process_group("taketurns")
+    model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(2, 2))
+    loss = model(torch.ones(2)).sum()
+    if dist.get_rank() == 1:
+        with pytest.raises(dist.DistBackendError, match="rank 0 .*interrupted"):
+            dist.recv(torch.ones(1), 0, tag=1)
+        return
+    calls = {
+        "all_reduce": lambda: dist.all_reduce(torch.ones(1)),
+        "recv": lambda: dist.recv(torch.ones(1), 1),
+        "backward": loss.backward,
+        "destroy": lambda: (dist.barrier(async_op=True), dist.destroy_process_group()),
+    }
+    threading.Timer(2, os.kill, [os.getpid(), signal.SIGINT]).start()
+    with pytest.raises(KeyboardInterrupt):
+        calls[call]()
+
+
+@pytest.mark.parametrize("call", ["all_reduce", "recv", "backward", "destroy"])
+def test_ctrl_c_interrupts(call):
+    ranks.run(press_ctrl_c, 2, call)
+
+
+def handle_a_signal():
+    dist.init_process_group("taketurns")
+    if dist.get_rank() == 0:
+        signal.signal(signal.SIGINT, lambda *_: dist.isend(torch.ones(1), 1))
+        threading.Timer(0.5, os.kill, [os.getpid(), signal.SIGINT]).start()
+    else:
+        dist.recv(torch.ones(1), 0)
+    dist.all_reduce(value := torch.ones(1))
+    assert value == 2
+
+
+def test_a_collective_outlives_a_handler_that_does_not_raise():
+    ranks.run(handle_a_signal, 2)
+
+
+def raise_through_destroy():
+    dist.init_process_group("taketurns")
+    with pytest.raises(dist.DistBackendError if dist.get_rank() else ZeroDivisionError):
+        try:
+            if dist.get_rank() == 1:
+                dist.recv(torch.ones(1), 0)
+            dist.all_reduce(torch.ones(1), async_op=True)
+            dist.send(torch.tensor(1 / 0), 1)
+        finally:
+            dist.destroy_process_group()
+
+
+def test_destroying_a_group_does_not_hold_an_exception_back():
+    ranks.run(raise_through_destroy, 2)
+
+
+def wait_for_a_late_message():
+    world = start(2)
+    if dist.get_rank() == 0:
+        work = dist.irecv(value := torch.zeros(1), 1, world)
+        time.sleep(2.5)
+        work.wait(timedelta(seconds=ranks.PATIENCE))
+        assert value == 1
+    else:
+        time.sleep(5.5)
+        dist.isend(torch.ones(1), 0, world).wait(timedelta(seconds=ranks.PATIENCE))
+
+
+def test_a_posted_receive_has_only_the_limit_of_its_wait():
+    ranks.run(wait_for_a_late_message, 2)
+
+
+def claim_a_rank_twice(path):
+    store, process = dist.FileStore(path), int(os.environ["RANK"])
+    if process == 0:
+        store.wait(["waiting 1", "waiting 2"])
+    else:
+        # Rank 0 begins only once both have looked for it.
+        pause = time.sleep
+        time.sleep = lambda seconds: (store.set(f"waiting {process}", ""), pause(seconds))
+    try:
+        dist.init_process_group("taketurns", store=store, rank=min(process, 1), world_size=2)
+        dist.barrier()
+    except dist.DistStoreError as error:
+        print(error)
+
+
+def test_a_second_process_that_claims_a_rank_is_told(tmp_path):
+    outputs = ranks.run(claim_a_rank_twice, 3, str(tmp_path / "store"))
+    assert sum("two processes claim rank 1" in output for output in outputs) == 1
 
 
 def die_at_first():

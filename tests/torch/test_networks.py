@@ -3,7 +3,6 @@
 import os
 import subprocess
 import sys
-from datetime import timedelta
 from pathlib import Path
 
 import pytest
@@ -33,11 +32,11 @@ def lose_a_cable():
     assert statistics["lanes"] == 1
     assert all(flow["peer"].startswith("192.168.0.") for flow in statistics["flows"])
     dist.barrier()
-    dist.group.WORLD.set_timeout(timedelta(seconds=6))
+    world = ranks.world_with_timeout(6)
     if dist.get_rank() == CULPRIT:
         shell("ip link set eth0 down")
     with pytest.raises(dist.DistBackendError, match=f"rank {CULPRIT} "):
-        dist.all_reduce(ones)
+        dist.all_reduce(ones, group=world)
 
 
 def run_on_hosts():

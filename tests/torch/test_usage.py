@@ -1,6 +1,7 @@
 """Groups, settings and tensors as people really use them."""
 
 import os
+import re
 import socket
 import sys
 from datetime import timedelta
@@ -74,7 +75,8 @@ def use_odd_tensors():
         dist.send(torch.tensor([7.0]), 0, tag=3)
 
     for tensor, options, cause in [
-        (torch.eye(2).to_sparse(), {}, "only dense tensors"),
+        (torch.eye(2).to_sparse(), {"op": dist.ReduceOp.MAX}, "sparse tensors only by SUM"),
+        (torch.eye(2).to_sparse_csr(), {}, "only dense tensors|SparseCsr"),
         (torch.ones(2).to(torch.float8_e5m2), {}, "cannot reduce tensors of type Float8_e5m2"),
         (torch.ones(1).expand(3), {}, "expanded tensor"),
         (torch.ones(2), {"op": dist.ReduceOp.BAND}, "cannot reduce float32 by bit_and"),
@@ -135,6 +137,49 @@ def test_results_that_go_through_a_copy_keep_the_order_of_calls():
     ranks.run(rely_on_the_order_of_calls, 2)
 
 
+def sum_sparse_tensors():
+    dist.init_process_group("taketurns")
+    rank = dist.get_rank()
+
+    def dense_of(rank):  # Rank 0 has no entries, and the others' partly coincide.
+        return torch.arange(24.0).reshape(4, 3, 2) * (torch.arange(4) < rank).reshape(4, 1, 1)
+
+    for sparse_dimensions in (1, 2, 3):
+        tensor = dense_of(rank).to_sparse(sparse_dimensions)
+        dist.all_reduce(tensor, async_op=True)
+        (result,) = dist.all_reduce(tensor, async_op=True).get_future().wait()
+        assert torch.equal(tensor.to_dense(), 3 * sum(map(dense_of, range(3))))
+        assert torch.equal(result.to_dense(), tensor.to_dense())
+    with pytest.raises(RuntimeError, match="has the shape"):
+        dist.all_reduce(torch.eye(2 + rank).to_sparse())
+
+    model = torch.nn.parallel.DistributedDataParallel(torch.nn.Embedding(4, 2, sparse=True))
+    model(torch.tensor([rank, 3, 3])).sum().backward()
+    assert torch.allclose(model.module.weight.grad.to_dense()[:, 0], torch.tensor([1, 1, 1, 6]) / 3)
+
+
+def test_sparse_all_reduce():
+    ranks.run(sum_sparse_tensors, 3)
+
+
+def watch_the_store(path):
+    from taketurns_torch import join
+
+    dist.init_process_group("taketurns", f"file://{path}", world_size=3, rank=int(os.environ["RANK"]))
+    assert sum_of_ranks(dist.new_group()) == 3
+    with open(path, "rb") as store:
+        written = store.read()
+    assert b'"share"' in written
+    assert join._job.key.encode() not in written and bytes.fromhex(join._job.key) not in written
+    dist.barrier()
+    print(f"key {join._job.key}")
+
+
+def test_the_ranks_agree_on_a_key_that_the_store_never_holds(tmp_path):
+    outputs = ranks.run(watch_the_store, 3, str(tmp_path / "store"))
+    assert len({re.search("key (.{64})", output)[1] for output in outputs}) == 1
+
+
 def use_settings(folder):
     rank = int(os.environ["RANK"])
 
@@ -150,10 +195,13 @@ def use_settings(folder):
         ("c", {"key_file": f"{folder}/key0" if rank else None}, "only one has a key file"),
         ("d", {"nic_rate": "fast"}, "the setting nic_rate"),
         ("e", {"lanes": -1}, "whole number"),
+        ("f", {"trust_closed_ports": "perhaps"}, "the setting trust_closed_ports"),
     ]:
         with pytest.raises(ValueError, match=cause):
             start(name, **options)
-    start("good", key_file=f"{folder}/key0", interface="lo", nic_rate="1Gbit", policy="Fair", queue_budget="5ms")
+    start(
+        "good", key_file=f"{folder}/key0", interface="nonesuch0,lo", nic_rate="1Gbit", policy="Fair", queue_budget="5ms"
+    )
     dist.all_reduce(torch.ones(100_000))
     statistics = taketurns_torch.statistics()
     assert statistics["lanes"] == 1
@@ -173,6 +221,7 @@ def test_settings(tmp_path):
 
 def join_from_machines_with_no_address():
     socket.gethostname = lambda: f"node{os.environ['RANK']}"
+    socket.getaddrinfo = lambda *_, **__: []
     with pytest.warns(match="on both node0 and node1.*TAKETURNS_INTERFACE"):
         dist.init_process_group("taketurns")
     assert sum_of_ranks() == 1

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import dataclasses
-import hashlib
 import os
 import socket
 import warnings
@@ -11,10 +10,14 @@ from typing import Any
 
 import torch
 from torch._C._distributed_c10d import _resolve_process_group
+from torch.distributed import DistBackendError
 
-from . import extension, network
+from . import extension, interrupts, network
+from .keys import KeyAgreement
 from .options import Options
 from .rendezvous import Rendezvous
+
+_GROUP_SETTINGS = ("silence", "trust_closed_ports")
 
 
 @dataclasses.dataclass
@@ -23,6 +26,12 @@ class _Job:
 
     options: Options = Options()
     key: str | None = None
+    warnings: set[str] = dataclasses.field(default_factory=set)
+
+    def warn_once(self, text: str) -> None:
+        if text not in self.warnings:
+            self.warnings.add(text)
+            warnings.warn(f"taketurns: {text}", stacklevel=1)
 
 
 _job = _Job()
@@ -34,58 +43,48 @@ def join(request: Any, options: Options | None) -> Any:
     if not request.global_ranks_in_group:
         _job = _Job(options or Options())
     settings = (options or _job.options).texts()
-    key_file, interface, lanes = (settings.pop(name, None) for name in ("key_file", "interface", "lanes"))
-    group_settings = {"silence": settings.pop("silence")} if "silence" in settings else {}
-    if lanes and not lanes.isdecimal():
-        raise ValueError(f"taketurns: the setting lanes must be a whole number, not {lanes!r}")
+    key_file, interface = settings.pop("key_file", None), settings.pop("interface", None)
+    group_settings = {name: settings.pop(name) for name in _GROUP_SETTINGS if name in settings}
 
     native = extension.load()
+    interrupts.watch()
     rank, timeout = request.group_rank, request.timeout.total_seconds()
     job_ranks = list(request.global_ranks_in_group or range(request.group_size))
-    key = native.read_key(key_file) if key_file else _job.key or native.generate_key()
-    host = network.address_of_interface(interface) if interface else network.address_toward_store(request.store)
+    keys = KeyAgreement(key_file, _job.key)
+    hosts = network.addresses_of(interface) if interface else network.addresses_toward_store(request.store)
+    machine = socket.gethostname()
 
-    rendezvous = Rendezvous(request.store, rank, job_ranks, timeout)
-    cards = rendezvous.exchange(
-        {
-            "host": host,
-            "machine": socket.gethostname(),
-            "key": key if rank == 0 and not key_file else None,
-            "key_file": hashlib.sha256(f"taketurns key file {key}".encode()).hexdigest() if key_file else None,
-        }
+    def check_alive() -> None:
+        if request.global_ranks_in_group and (death := native.death_among(job_ranks)):
+            raise DistBackendError(f"taketurns: {death}")
+
+    rendezvous = Rendezvous(request.store, rank, job_ranks, timeout, check_alive)
+    cards, wrapped_keys = rendezvous.exchange(
+        {"hosts": hosts, "machine": machine, "key": keys.offer()},
+        answer=lambda cards: keys.answer([card["key"] for card in cards]),
     )
-    _check_key_files([card["key_file"] for card in cards], job_ranks)
+    key = keys.conclude([card["key"] for card in cards], wrapped_keys[rank], job_ranks)
     if not key_file:
-        key = cards[0]["key"]
         _job.key = _job.key or key
-    if not interface:
-        host = network.settle_address(host, [card["host"] for card in cards])
-        _warn_if_out_of_reach(host, sorted({card["machine"] for card in cards}))
-    neighbours = sum(card["machine"] == cards[rank]["machine"] for card in cards)
+    others = sorted({card["machine"] for card in cards} - {machine})
+    offers = {job_rank: card["hosts"] for job_rank, card in zip(job_ranks, cards, strict=True)}
+    host = network.settle_address(hosts, offers, others, named=bool(interface))
+    if host == network.LOOPBACK and others and not interface:
+        # No error, since containers with different names can share a network.
+        first, second = sorted([machine, others[0]])
+        _job.warn_once(
+            f"the ranks listen on loopback, but are on both {first} and {second}. "
+            "If joining fails, set TAKETURNS_INTERFACE."
+        )
+    neighbours = sum(card["machine"] == machine for card in cards)
     neighbours = max(neighbours, int(os.environ.get("LOCAL_WORLD_SIZE") or 1))
 
-    endpoint = native.share_endpoint(key, network.with_port(host, 0), settings, int(lanes or 0), neighbours)
-    members = rendezvous.exchange(network.with_port(host, endpoint.port))
+    endpoint = native.share_endpoint(key, network.with_port(host, 0), settings, neighbours)
+    addresses, _ = rendezvous.exchange([host, endpoint.port])
+    members = [network.with_port(network.as_seen_from(host, peer), port) for peer, port in addresses]
     carrier = native.join(
         request.group_id, endpoint, rendezvous.name, rank, members, job_ranks, timeout, group_settings
     )
     backend = _resolve_process_group(carrier.name)._get_backend(torch.device("cpu"))
     backend.barrier().wait()
     return backend
-
-
-def _warn_if_out_of_reach(host: str, machines: list[str]) -> None:
-    # No error, since containers with different names can share a network.
-    if host == network.LOOPBACK and len(machines) > 1:
-        warnings.warn(
-            f"taketurns: the ranks listen on loopback, but are on both {machines[0]} and {machines[1]}. "
-            "If joining hangs, set TAKETURNS_INTERFACE.",
-            stacklevel=1,
-        )
-
-
-def _check_key_files(digests: list[str | None], job_ranks: list[int]) -> None:
-    for rank, digest in zip(job_ranks, digests, strict=True):
-        if digest != digests[0]:
-            cause = "their key files differ" if digest and digests[0] else "only one has a key file"
-            raise ValueError(f"taketurns: rank {job_ranks[0]} and rank {rank} cannot talk, since {cause}")

@@ -10,12 +10,13 @@ import os
 class Options:
     """Give these as `pg_options`. Each that is None is read from TAKETURNS_<NAME>, or else found or left at default."""
 
-    interface: str | None = None  # A name such as "eth0", or one of this machine's addresses.
+    interface: str | None = None  # A name such as "eth0", several with commas, or one of this machine's addresses.
     nic_rate: str | None = None  # "25Gbit"
     mtu: str | None = None  # "9000B"
     policy: str | None = None  # "taketurns", "fair" or "mltcp"
     queue_budget: str | None = None  # "10ms"
     silence: str | None = None  # "60s"
+    trust_closed_ports: bool | None = None
     lanes: int | None = None
     key_file: str | os.PathLike[str] | None = None
 

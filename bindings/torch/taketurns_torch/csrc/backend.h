@@ -28,7 +28,7 @@ class Backend final : public c10d::Backend {
   void setSequenceNumberForGroup() override {}
   uint64_t getSequenceNumberForGroup() override;
   void abort() override;
-  void shutdown() override { close(kForever); }
+  void shutdown() override;
 
   Result barrier(const c10d::BarrierOptions& options) override;
   Result broadcast(Tensors& tensors, const c10d::BroadcastOptions& options) override;
@@ -59,6 +59,10 @@ class Backend final : public c10d::Backend {
 
   /// Null unless this process has an open backend with that id.
   static std::shared_ptr<GroupEndpoint> endpoint_of(const std::string& id);
+  /// Why one of these ranks of the job is dead, if any of this process's open groups knows of it.
+  static std::optional<std::string> death_among(const std::vector<int>& job_ranks);
+  /// For each group that has a collective under way: a call that aborts the group unless that one has ended since.
+  static std::vector<std::function<void()>> aborts_for_unfinished();
   /// Waits this long for the collectives under way, and then leaves the group.
   void close(Duration patience);
   /// Closes every backend that is still open.
@@ -68,11 +72,18 @@ class Backend final : public c10d::Backend {
   using Call = std::function<Operation(Group&)>;
 
   Result start(Work::Label label, Buffers& buffers, std::chrono::milliseconds timeout, const std::vector<Call>& calls);
+  /// Waits for the collectives under way and their results. A signal handler's exception ends the wait.
+  void await_collectives(Duration limit);
+  void await_results(const Operation& operation, Duration limit);
+
+  Result sum_sparse(const at::Tensor& tensor, const c10d::AllreduceOptions& options);
+  std::vector<int64_t> count_entries(const at::Tensor& tensor, const c10d::AllreduceOptions& options);
 
   std::string id_;
+  std::vector<int> job_ranks_;
   mutable std::mutex mutex_;
   std::shared_ptr<GroupEndpoint> endpoint_;
-  std::unique_ptr<Group> group_;
+  std::shared_ptr<Group> group_;
   c10::intrusive_ptr<Options> options_;
   std::shared_ptr<Backlog> backlog_ = std::make_shared<Backlog>();
   std::optional<Operation> last_collective_;

@@ -34,4 +34,11 @@ std::vector<c10::intrusive_ptr<Work>> Backlog::prerequisites_of(const Buffers& b
   return earlier;
 }
 
+std::optional<Operation> Backlog::oldest_unfinished() const {
+  for (const auto& work : works()) {
+    if (work->is_collective() && !work->operation().done()) return work->operation();
+  }
+  return std::nullopt;
+}
+
 }  // namespace taketurns::pytorch

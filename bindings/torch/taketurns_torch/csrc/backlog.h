@@ -17,6 +17,8 @@ class Backlog {
   void settle_finished();
   /// The earlier collectives whose results must be in place before a collective on `buffers` can begin.
   std::vector<c10::intrusive_ptr<Work>> prerequisites_of(const Buffers& buffers) const;
+  /// The oldest collective that is not done.
+  std::optional<Operation> oldest_unfinished() const;
 
  private:
   std::vector<c10::intrusive_ptr<Work>> works() const;

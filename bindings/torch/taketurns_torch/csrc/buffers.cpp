@@ -9,7 +9,7 @@ namespace {
 void check_supported(const at::Tensor& tensor) {
   TORCH_CHECK(tensor.is_cpu(), "taketurns supports only CPU tensors, and this one is on ", tensor.device());
   TORCH_CHECK(!tensor.is_nested(), "taketurns does not support nested tensors");
-  TORCH_CHECK(tensor.layout() == at::kStrided, "taketurns supports only dense tensors, and this one is ",
+  TORCH_CHECK(tensor.layout() == at::kStrided, "taketurns takes only dense tensors in this call, and this one is ",
               tensor.layout(), "; use to_dense()");
   TORCH_CHECK(!tensor.is_quantized(), "taketurns does not support quantized tensors");
 }
@@ -115,6 +115,11 @@ std::vector<Input> Buffers::read(const Tensors& tensors) {
   return blocks;
 }
 
+void Buffers::derive_result(const at::Tensor& tensor, std::function<at::Tensor()> compute) {
+  results_ = {tensor};
+  compute_result_ = std::move(compute);
+}
+
 bool Buffers::must_follow(const Buffers& earlier) const {
   for (const Use& before : earlier.uses_) {
     if (before.access == Access::read || (!before.stand_in.defined() && !has_stand_ins_)) continue;
@@ -136,6 +141,7 @@ void Buffers::write_back() const {
   for (const Use& use : uses_) {
     if (use.stand_in.defined() && use.access != Access::read) copy(use.stand_in, use.tensor);
   }
+  if (compute_result_) copy(compute_result_(), results_[0]);
 }
 
 DataType reduced_type(const at::Tensor& tensor, Reduction reduction) {

@@ -5,6 +5,7 @@
 #include <taketurns/group.h>
 #include <torch/csrc/distributed/c10d/Types.hpp>
 
+#include <functional>
 #include <map>
 #include <vector>
 
@@ -28,6 +29,9 @@ class Buffers {
   /// Call these after the others. An input that overlaps an output is copied, unless its byte `offset` is `in_place`.
   Input read(const at::Tensor& tensor, const std::byte* in_place = nullptr, size_t offset = 0);
   std::vector<Input> read(const Tensors& tensors);
+
+  /// Makes `tensor` the only result, which write_back() fills with what `compute` makes of the outputs.
+  void derive_result(const at::Tensor& tensor, std::function<at::Tensor()> compute);
 
   /// Whether these use memory that `earlier` writes, in a way that the group's own order does not cover: through a
   /// stand-in that is filled too soon, or before a stand-in has been written back.
@@ -55,11 +59,13 @@ class Buffers {
   };
 
   Tensors results_;
+  std::function<at::Tensor()> compute_result_;
   std::vector<Use> uses_;
   bool has_stand_ins_ = false;
   std::map<const std::byte*, const std::byte*> targets_;  // From start to end.
 };
 
+inline ElementType type_of(const at::Tensor& tensor) { return ElementType(c10::toString(tensor.scalar_type())); }
 /// A complex number is two of its parts, which allows only a sum or an average.
 DataType reduced_type(const at::Tensor& tensor, Reduction reduction);
 Reduction reduction_of(const c10d::ReduceOp& operation);

@@ -21,8 +21,6 @@ void check_same_type(const at::Tensor& model, at::TensorList others) {
   }
 }
 
-ElementType type_of(const at::Tensor& tensor) { return ElementType(c10::toString(tensor.scalar_type())); }
-
 /// With no row counts, into equal blocks.
 template <class Bytes>
 std::vector<Bytes> split_rows(Bytes bytes, const at::Tensor& tensor, const std::vector<int64_t>& rows, int ranks) {
@@ -67,7 +65,7 @@ Backend::Result Backend::broadcast(Tensors& tensors, const c10d::BroadcastOption
 }
 
 Backend::Result Backend::allreduce(Tensors& tensors, const c10d::AllreduceOptions& options) {
-  only(tensors);
+  if (only(tensors).is_sparse()) return sum_sparse(tensors[0], options);
   return allreduce_coalesced(tensors, {options});
 }
 

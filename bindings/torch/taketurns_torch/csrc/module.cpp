@@ -1,10 +1,15 @@
 // What the Python half of the backend calls.
+#include <pybind11/functional.h>
 #include <pybind11/stl.h>
+#include <taketurns/key_exchange.h>
 #include <taketurns/prometheus.h>
 #include <torch/csrc/distributed/c10d/GroupRegistry.hpp>
 
+#include <charconv>
+
 #include "backend.h"
 #include "completer.h"
+#include "host.h"
 
 namespace taketurns::pytorch {
 namespace {
@@ -26,15 +31,31 @@ void read_setting(const Texts& texts, const std::string& name, Value& value, Par
   }
 }
 
+int parse_count(const std::string& text) {
+  int count = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), count);
+  if (error != std::errc() || *end != '\0' || count < 0) {
+    throw Error(ErrorCode::invalid_argument, "'" + text + "' is not a whole number");
+  }
+  return count;
+}
+
+bool parse_switch(std::string text) {
+  for (char& letter : text) letter = static_cast<char>(std::tolower(static_cast<unsigned char>(letter)));
+  if (text == "1" || text == "true") return true;
+  if (text == "0" || text == "false") return false;
+  throw Error(ErrorCode::invalid_argument, "'" + text + "' is none of 1, true, 0 and false");
+}
+
 /// Groups with the same key, address and settings get the same endpoint, and so share the NIC and their bursts.
 std::shared_ptr<GroupEndpoint> share_endpoint(const std::string& key, const std::string& listen, const Texts& texts,
-                                              int lanes, int local_processes) {
-  static std::map<std::tuple<pid_t, std::string, std::string, Texts, int>, std::weak_ptr<GroupEndpoint>> shared;
+                                              int local_processes) {
+  static std::map<std::tuple<pid_t, std::string, std::string, Texts>, std::weak_ptr<GroupEndpoint>> shared;
   std::erase_if(shared, [](const auto& entry) { return entry.second.expired(); });
-  std::weak_ptr<GroupEndpoint>& slot = shared[{getpid(), key, listen, texts, lanes}];
+  std::weak_ptr<GroupEndpoint>& slot = shared[{getpid(), key, listen, texts}];
   if (auto endpoint = slot.lock()) return endpoint;
-  GroupEndpointOptions options{
-      {.listen = Address::resolve(listen), .key = Key::from_text(key)}, lanes, local_processes};
+  GroupEndpointOptions options{{.listen = Address::resolve(listen), .key = Key::from_text(key)}, 0, local_processes};
+  read_setting(texts, "lanes", options.lanes, parse_count);
   read_setting(texts, "policy", options.settings.policy, parse_policy);
   read_setting(texts, "nic_rate", options.settings.nic_rate, parse_rate);
   read_setting(texts, "mtu", options.settings.mtu, parse_bytes);
@@ -71,6 +92,8 @@ std::unique_ptr<Carrier> join(const std::string& id, std::shared_ptr<GroupEndpoi
   GroupOptions options{.rank = rank, .name = name, .timeout = from_seconds(timeout), .job_ranks = std::move(job_ranks)};
   for (const std::string& member : members) options.members.push_back(Address::resolve(member));
   read_setting(texts, "silence", options.silence, parse_duration);
+  read_setting(texts, "trust_closed_ports", options.trust_closed_ports, parse_switch);
+  options.all_listening = true;  // They have just told each other their ports.
   return std::make_unique<Carrier>("taketurns " + name, c10::make_intrusive<Backend>(id, std::move(endpoint), options));
 }
 
@@ -114,6 +137,20 @@ PYBIND11_MODULE(taketurns_torch_native, module) {
         return to_prometheus(endpoint.statistics(), labels);
       });
   py::class_<Carrier>(module, "Carrier", py::module_local()).def_property_readonly("name", &Carrier::name);
+  py::class_<KeyExchange>(module, "KeyExchange", py::module_local())
+      .def(py::init())
+      .def_property_readonly("share",
+                             [](const KeyExchange& self) {
+                               return py::bytes(reinterpret_cast<const char*>(self.share().data()),
+                                                self.share().size());
+                             })
+      .def("agree", [](const KeyExchange& self, const std::string& share) {
+        return self.agree(std::as_bytes(std::span(share))).to_text();
+      });
+  module.def("addresses_by_interface", addresses_by_interface);
+  module.def("own_address_toward_port", own_address_toward_port);
+  module.def("death_among", Backend::death_among, without_gil);
+  module.def("aborts_for_unfinished", Backend::aborts_for_unfinished, without_gil);
   module.def("endpoint_of", Backend::endpoint_of, without_gil);
   module.def("generate_key", [] { return Key::generate().to_text(); });
   module.def("read_key", [](const std::string& path) { return Key::from_file(path).to_text(); });

@@ -25,17 +25,23 @@ class Work final : public c10d::Work {
     const char* title;  // For the profiler.
   };
 
+  /// Where a work comes from.
+  struct Origin {
+    int rank;
+    uint64_t sequence;
+    std::weak_ptr<Group> group;
+    std::shared_ptr<Backlog> backlog;
+  };
+
   /// The work completes by itself, whether or not anybody keeps it.
-  static c10::intrusive_ptr<Work> follow(Operation operation, Buffers buffers, Label label, int rank, uint64_t sequence,
-                                         const std::shared_ptr<Backlog>& backlog);
-  Work(Operation operation, Buffers buffers, Label label, int rank, uint64_t sequence,
-       std::shared_ptr<Backlog> backlog);
+  static c10::intrusive_ptr<Work> follow(Operation operation, Buffers buffers, Label label, const Origin& origin);
+  Work(Operation operation, Buffers buffers, Label label, Origin origin);
 
   bool wait(std::chrono::milliseconds timeout = kNoTimeout) override;
   int sourceRank() const override { return operation_.source(); }
   Tensors result() override { return buffers_.results(); }
   c10::intrusive_ptr<c10::ivalue::Future> getFuture() override { return future_; }
-  uint64_t getSequencenumber() const override { return sequence_; }
+  uint64_t getSequencenumber() const override { return origin_.sequence; }
 
   const Operation& operation() const { return operation_; }
   const Buffers& buffers() const { return buffers_; }
@@ -57,8 +63,7 @@ class Work final : public c10d::Work {
 
   Operation operation_;
   Buffers buffers_;
-  uint64_t sequence_;
-  std::shared_ptr<Backlog> backlog_;
+  Origin origin_;
   std::once_flag settled_;
   c10::intrusive_ptr<c10::ivalue::Future> future_;
   std::shared_ptr<Keeper> keeper_ = std::make_shared<Keeper>();

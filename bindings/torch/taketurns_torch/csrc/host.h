@@ -1,0 +1,17 @@
+// What Python's socket module cannot tell of this host. Addresses are numeric, with the zone of a link-local one.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace taketurns::pytorch {
+
+/// Of each interface that is up.
+std::map<std::string, std::vector<std::string>> addresses_by_interface();
+/// Our own end of a TCP connection that this process has open to that port, on whatever host.
+std::optional<std::string> own_address_toward_port(uint16_t port);
+
+}  // namespace taketurns::pytorch
