@@ -88,7 +88,7 @@ Bytes ReceiveShare::turn_window() const {
 void ReceiveShare::give_turns() {
   if (line_.empty()) return;
   const int most = std::clamp(static_cast<int>(network_.receive_capacity() / turn_window() * 0.75), 1, kMostTurnsOut);
-  for (; turns_out_ < most && !line_.empty(); ++turns_out_) {
+  for (; turns_out_ < most + spare_turns_ && !line_.empty(); ++turns_out_) {
     Claim& claim = *line_.front();
     spare_places_.splice(spare_places_.end(), line_, line_.begin());
     claim.place_in_line_.reset();
@@ -101,7 +101,10 @@ void ReceiveShare::give_turns() {
 // A turn may be lost on its way, or go to a sender that is slow or has finished. So whenever this end has time to
 // spare or the line has long stood still, it writes off the turns that are out.
 void ReceiveShare::review() {
-  if (clock_.now() - last_behind_ >= kReviewInterval || clock_.now() - last_turn_given_ >= kTurnLife) {
+  const bool has_time = clock_.now() - last_behind_ >= kReviewInterval;
+  // Where the network is the limit, senders use their turns slowly, and a few at a time would leave the link idle.
+  spare_turns_ = has_time ? std::min(2 * spare_turns_ + 1, claims_) : spare_turns_ / 4;
+  if (has_time || clock_.now() - last_turn_given_ >= kTurnLife) {
     turns_out_ = 0;
     ++write_offs_;
   }

@@ -61,6 +61,7 @@ class ReceiveShare {
   std::list<Claim*> line_;
   std::list<Claim*> spare_places_;  // So that joining the line does not allocate.
   int turns_out_ = 0;
+  int spare_turns_ = 0;  // Beyond those that the socket could hold, while this end keeps up with them.
   uint64_t write_offs_ = 0;
   Time last_turn_given_;
   Time last_behind_;

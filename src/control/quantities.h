@@ -1,0 +1,19 @@
+// Real-valued arithmetic on times, sizes and rates, for the control law.
+#pragma once
+
+#include <chrono>
+
+#include "taketurns/units.h"
+
+namespace taketurns {
+
+/// A time that can be scaled and divided without rounding.
+using Seconds = std::chrono::duration<double>;
+
+constexpr Duration to_duration(Seconds time) { return from_seconds(time.count()); }
+constexpr Bytes operator*(Rate rate, Seconds time) { return Bytes(1) * (rate.bytes_per_second() * time.count()); }
+constexpr Rate operator/(Bytes size, Seconds time) {
+  return Rate::bytes_per_second(static_cast<double>(size.count()) / time.count());
+}
+
+}  // namespace taketurns
