@@ -21,14 +21,14 @@ std::optional<Figures> fair_figures(const Scenario& scenario, const std::vector<
     refuse("is a run of another scenario, or at another scale");
   }
   if (fair.scenario.overrides.policy != LabPolicy::fair) refuse("was not run with --policy fair");
-  return compute_figures(fair.scenario, fair.bursts);
+  return compute_figures(fair);
 }
 
 enum ExitCode { kAllKept = 0, kDeliveryBroken = 1, kTimingBroken = 2, kCannotAudit = 3 };
 
 ExitCode run_audit(const AuditOptions& options) try {
   const Run run = load_whole_run(options.folders);
-  const Figures figures = compute_figures(run.scenario, run.bursts);
+  const Figures figures = compute_figures(run);
   const std::optional<Figures> fair = fair_figures(run.scenario, options.against);
   const Audit verdicts = audit(run, figures, fair ? &*fair : nullptr);
   fmt::print("{}", summarize(run, figures, verdicts));

@@ -24,8 +24,9 @@ void run_report(const ReportOptions& options) {
     // No one host could make the record, since a job's workers may be on several.
     const std::filesystem::path& first = judged.folders.front();
     write_record(first, judged.run.scenario, judged.run.bursts);
-    fmt::print("wrote {}\n", (first / "bursts.csv").string());
-    write(first / "figures.json", to_json(judged.figures));
+    write_flows(first, judged.run);
+    write_figures(first, judged.run, judged.figures);
+    fmt::print("wrote the whole run's record and figures into {}\n", first.string());
   }
   write(options.folders.front() / "report.html", page_html(report));
   if (!options.picture.empty()) write(options.picture, picture_svg(report));

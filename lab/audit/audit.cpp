@@ -6,7 +6,6 @@
 
 #include "audit/checks.h"
 #include "scenario/description.h"
-#include "workload/files.h"
 
 namespace taketurns {
 namespace {
@@ -87,8 +86,8 @@ std::string summarize(const Run& run, const Figures& figures, const Audit& audit
 
 bool conclude_run(const std::filesystem::path& folder, const Run& run) {
   write_record(folder, run.scenario, run.bursts);
-  const Figures figures = compute_figures(run.scenario, run.bursts);
-  write_file(folder / "figures.json", to_json(figures));
+  const Figures figures = compute_figures(run);
+  write_figures(folder, run, figures);
   const Audit verdicts = audit(run, figures);
   fmt::print("{}", summarize(run, figures, verdicts));
   return verdicts.delivery_kept();

@@ -1,13 +1,18 @@
 // The two forms of a burst's fair-share time.
 #pragma once
 
-#include <span>
+#include <vector>
 
-#include "audit/figures.h"
+#include "audit/evidence.h"
 
 namespace taketurns {
 
-/// Sets `equal_share` and `replay` of each row's figures.
-void work_out_fair_shares(const Scenario& scenario, const Record& record, std::span<BurstFigures> figures);
+/// For each row of the record, its time if every link were split equally among all the flows that ever cross it, at the
+/// lowest rates in force while it lasted.
+std::vector<Duration> equal_share_times(const Evidence& evidence);
+
+/// For each row, when it ends if the run's own flows are replayed through ideal fair sharing. No flow is given longer
+/// than its burst's `equal_share` time. Under ECMP it is the later of the ends under the two balancings.
+std::vector<Duration> fair_share_ends(const Evidence& evidence, std::span<const Duration> equal_share);
 
 }  // namespace taketurns

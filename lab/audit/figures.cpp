@@ -1,23 +1,44 @@
 #include "audit/figures.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
-#include <cmath>
 
 #include "audit/fair_share.h"
-#include "audit/outages.h"
 #include "audit/record_faults.h"
-#include "workload/json_file.h"
 
 namespace taketurns {
 namespace {
 
 constexpr size_t kFaultsListed = 10;
 
-Duration time_taken(const Scenario& scenario, const Burst& burst) {
+/// A hand-over after this was held back, and the delay counts against the burst. All workers share one draw of the
+/// jitter, so the first hand-over shows when the compute was over.
+Duration due_time(const Scenario& scenario, const Burst& burst, Duration first_start) {
   const Job& job = scenario.jobs[burst.job];
-  const Duration compute = job.steps[burst.step].compute + 6 * (job.jitter + job.skew);
-  const Duration latest_start = burst.compute_start + compute + drift_over(scenario, compute) + 2 * scenario.buffer;
-  return burst.end - std::min(burst.start, latest_start) - scenario.buffer;
+  const Duration compute = job.steps[burst.step].compute + 6 * job.jitter;
+  const Duration drift = drift_over(scenario, compute);
+  return std::min(burst.compute_start + compute + drift, first_start + 2 * drift) + 6 * job.skew + 2 * scenario.buffer;
+}
+
+std::vector<BurstFigures> measure_bursts(const Evidence& evidence) {
+  const Scenario& scenario = evidence.scenario;
+  const std::vector<Duration> equal_share = equal_share_times(evidence);
+  const std::vector<Duration> fair_ends = fair_share_ends(evidence, equal_share);
+  std::vector<BurstFigures> figures;
+  for (size_t row = 0; row < evidence.record.size(); ++row) {
+    const Burst& burst = evidence.record[row];
+    const Duration first_start = evidence.bursts[row].first_start;
+    const Duration start = std::min(burst.start, due_time(scenario, burst, first_start));
+    const Duration head_start = std::max(start - first_start, Duration());
+    figures.push_back({.excused = evidence.bursts[row].is_excused,
+                       .slowdown = slowdown_of(scenario.jobs[burst.job], {&burst, 1}),
+                       .took = burst.end - start - scenario.buffer,
+                       .head_start = head_start,
+                       .equal_share = equal_share[row],
+                       .replay = head_start + fair_ends[row] - burst.start});
+  }
+  return figures;
 }
 
 /// The worst is negative if every burst took under one buffer time, so the first must replace the zero.
@@ -36,8 +57,8 @@ void count(const Job& job, const Burst& burst, const BurstFigures& figures, Boun
   keep_worst(bounds.worst_over_equal_share, figures.over_equal_share(), bounds.judged);
   keep_worst(bounds.worst_over_replay, figures.over_replay(), bounds.judged);
   ++bounds.judged;
-  bounds.over_equal_share_bound += figures.over_equal_share() > kShareBound;
-  bounds.over_replay_bound += figures.over_replay() > kShareBound;
+  bounds.over_equal_share_bound += figures.breaks_bound();
+  bounds.over_replay_bound += figures.is_late();
 }
 
 WholeRun measure_whole_run(const Scenario& scenario, const Record& record, std::span<const BurstFigures> figures) {
@@ -54,9 +75,6 @@ WholeRun measure_whole_run(const Scenario& scenario, const Record& record, std::
   }
   return whole_run;
 }
-
-double rounded(double figure) { return std::round(figure * 1e4) / 1e4; }
-Json rounded(std::optional<double> figure) { return figure ? Json(rounded(*figure)) : Json(); }
 
 }  // namespace
 
@@ -87,62 +105,21 @@ std::string describe_left_out(const Scenario& scenario, const Figures& figures) 
       workers, scenario.workers.size(), names);
 }
 
-Figures compute_figures(const Scenario& scenario, const Record& record) {
-  Figures figures{.rhythm = compute_rhythm(scenario, record)};
-  for (JobId id = 0; id < scenario.jobs.size(); ++id) {
-    figures.job_names.push_back(scenario.jobs[id].name);
-    const Outages outages(scenario, scenario.jobs[id]);
-    for (const Burst& burst : bursts_of(record, id)) {
-      figures.bursts.push_back({.excused = outages.excuse(burst),
-                                .slowdown = slowdown_of(scenario.jobs[id], {&burst, 1}),
-                                .took = time_taken(scenario, burst)});
-    }
-  }
+Figures compute_figures(const Run& run) {
+  return compute_figures(run.scenario, run.bursts, make_flow_record(run.scenario, run.logs, run.bursts));
+}
+
+Figures compute_figures(const Scenario& scenario, const Record& record, const FlowRecord& flows) {
+  const Evidence evidence(scenario, record, flows);
+  Figures figures{.bursts = measure_bursts(evidence), .rhythm = compute_rhythm(scenario, record)};
+  for (const Job& job : scenario.jobs) figures.job_names.push_back(job.name);
   figures.whole_run = measure_whole_run(scenario, record, figures.bursts);
-  work_out_fair_shares(scenario, record, figures.bursts);
   for (size_t row = 0; row < record.size(); ++row) {
     count(scenario.jobs[record[row].job], record[row], figures.bursts[row], figures.bounds);
   }
-  figures.record_faults = find_record_faults(scenario, record, figures.bursts);
+  figures.record_faults = find_record_faults(evidence);
   figures.record_faults.resize(std::min(figures.record_faults.size(), kFaultsListed));
   return figures;
-}
-
-std::string to_json(const Figures& figures) {
-  Json json = {{"record_faults", figures.record_faults}};
-  if (const std::optional<Rhythm>& rhythm = figures.rhythm) {
-    json["slowdown"] = rounded(rhythm->slowdown);
-    json["slowdown_from_iteration_5"] = rounded(rhythm->slowdown_from_iteration_5);
-    json["p99_slowdown"] = rounded(rhythm->p99_slowdown);
-    json["settled_after"] = rhythm->settled_after ? Json(*rhythm->settled_after) : Json();
-    json["order_swaps"] = rounded(rhythm->order_swaps);
-  }
-  json["part_of_workers_in_slowdown"] = rounded(figures.rhythm ? figures.rhythm->part_of_workers : 0);
-  json["whole_run_slowdown"] = rounded(figures.whole_run.all.slowdown());
-  json["whole_run_worst_job_slowdown"] = rounded(figures.whole_run.worst_job_slowdown());
-  const Bounds& bounds = figures.bounds;
-  json["bursts_judged"] = bounds.judged;
-  json["bursts_excused"] = bounds.excused;
-  json["bursts_failed_without_cause"] = bounds.failed_without_cause;
-  json["worst_over_equal_share"] = rounded(bounds.worst_over_equal_share);
-  json["worst_over_replay"] = rounded(bounds.worst_over_replay);
-  json["over_equal_share_bound"] = bounds.over_equal_share_bound;
-  json["over_replay_bound"] = bounds.over_replay_bound;
-  json["own_policy_worst_over_equal_share"] = rounded(bounds.own_policy_worst_over_equal_share);
-  json["worst_job_slowdown"] = figures.rhythm ? Json(rounded(figures.rhythm->worst_job_slowdown)) : Json();
-  json["job_slowdowns"] = Json::object();
-  json["whole_run_job_slowdowns"] = Json::object();
-  json["jobs_left_out_of_slowdown"] = Json::array();
-  for (JobId id = 0; id < figures.job_names.size(); ++id) {
-    const std::string& name = figures.job_names[id];
-    json["whole_run_job_slowdowns"][name] = rounded(figures.whole_run.jobs[id].slowdown());
-    if (figures.rhythm && figures.is_in_steady_state(id)) {
-      json["job_slowdowns"][name] = rounded(figures.rhythm->job_slowdowns[id]);
-    } else {
-      json["jobs_left_out_of_slowdown"].push_back(name);
-    }
-  }
-  return json.dump(1, ' ', false, Json::error_handler_t::replace) + "\n";
 }
 
 }  // namespace taketurns

@@ -15,12 +15,16 @@ inline constexpr double kShareBound = 1.5;
 struct BurstFigures {
   bool excused = false;  ///< Its own workers or path were down.
   double slowdown = 0;   ///< Of its iteration.
-  Duration took{};       ///< As the bounds count it: with any lateness of its hand-over, less one buffer time.
+  /// From its last hand-over, or from when that was due if it was held back, less one buffer time.
+  Duration took{};
+  Duration head_start{};  ///< Of its first hand-over before that. The replay counts it, and the equal share does not.
   Duration equal_share{};
   Duration replay{};
 
-  double over_equal_share() const { return to_seconds(took) / to_seconds(equal_share); }
-  double over_replay() const { return to_seconds(took) / to_seconds(replay); }
+  double over_equal_share() const { return to_seconds(took) / to_seconds(std::max(equal_share, Duration(1))); }
+  double over_replay() const { return to_seconds(head_start + took) / to_seconds(std::max(replay, Duration(1))); }
+  bool breaks_bound() const { return over_equal_share() > kShareBound; }
+  bool is_late() const { return over_replay() > kShareBound; }
 };
 
 /// Iterations in which a job is still learning its path.
@@ -82,7 +86,9 @@ struct Figures {
   bool is_in_steady_state(JobId job) const { return rhythm && rhythm->job_slowdowns[job]; }
 };
 
-Figures compute_figures(const Scenario& scenario, const Record& record);
+Figures compute_figures(const Run& run);
+/// Without `flows` the replay is coarser: all the flows of a burst start and end together.
+Figures compute_figures(const Scenario& scenario, const Record& record, const FlowRecord& flows = {});
 /// That part alone, which is quick.
 std::optional<Rhythm> compute_rhythm(const Scenario& scenario, const Record& record);
 
@@ -94,5 +100,7 @@ std::string describe_left_out(const Scenario& scenario, const Figures& figures);
 
 /// The text of figures.json.
 std::string to_json(const Figures& figures);
+/// Writes figures.json, and bounds.csv with a row for each burst. Throws Error(storage).
+void write_figures(const std::filesystem::path& folder, const Run& run, const Figures& figures);
 
 }  // namespace taketurns

@@ -81,8 +81,7 @@ class SilenceCheck {
     for (const Event& event : run_.scenario.events) {
       const Duration due = stall_due(history, event.at);
       if (!is_total(event) || due >= std::min(end_of(event), last_entry_)) continue;
-      if (run_.scenario.routing == Routing::ecmp && event.workers.empty()) continue;  // Another path may be left.
-      if (!takes_down(run_.scenario, event, *history.job, *history.flow) || was_down(worker, event.at, due)) continue;
+      if (!cuts_off(ways_, event, *history.job, *history.flow) || was_down(worker, event.at, due)) continue;
       ++stalls_due_;
       if (!showed_flowing(end, due)) continue;
       add_breach(verdict_, history.describe(due, fmt::format("{} still showed a flowing stream, {} into a {}",
@@ -114,6 +113,7 @@ class SilenceCheck {
   }
 
   const Run& run_;
+  Ways ways_{run_.scenario};
   Verdict verdict_{.promise = "Failures show", .outcome = Verdict::Outcome::kept};
   std::vector<const Event*> pauses_;  // In the order that they end.
   Duration last_entry_{};

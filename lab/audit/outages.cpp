@@ -1,6 +1,7 @@
 #include "audit/outages.h"
 
 #include <algorithm>
+#include <set>
 
 namespace taketurns {
 namespace {
@@ -15,30 +16,35 @@ bool hits_worker(const Event& event, WorkerId worker) {
   return std::binary_search(event.workers.begin(), event.workers.end(), worker);
 }
 
-bool takes_down(const Scenario& scenario, const Event& event, const Job& job, const Flow& flow) {
-  if (event.action == Action::degrade && spoiled_share(event) < kHeavyLoss) return false;
-  if (hits_worker(event, job.first_worker + flow.source) || hits_worker(event, job.first_worker + flow.target)) {
-    return true;
-  }
-  return std::any_of(flow.route.begin(), flow.route.end(), [&](LinkId link) {
-    const Node next = scenario.links[link].to;
-    return (!event.links.empty() && event.links.front() / 2 == link / 2) ||
-           (!next.is_worker && std::binary_search(event.switches.begin(), event.switches.end(), next.id));
-  });
+bool is_outage(const Event& event) { return event.action != Action::degrade || spoiled_share(event) >= kHeavyLoss; }
+
+bool cuts_off(Ways& ways, const Event& event, const Job& job, const Flow& flow) {
+  return is_outage(event) && (hits_worker(event, job.first_worker + flow.source) ||
+                              hits_worker(event, job.first_worker + flow.target) || !ways.can_avoid(flow, event));
 }
 
-Outages::Outages(const Scenario& scenario, const Job& job) {
+std::vector<Outage> outages_of(const Scenario& scenario, Ways& ways, const Job& job) {
+  if (scenario.events.empty()) return {};
+  std::set<LinkId> routes;
+  std::set<LinkId> paths;
+  for (const Flow& flow : job.flows) {
+    routes.insert(flow.route.begin(), flow.route.end());
+    for (const Crossing& crossing : ways.possible(flow)) paths.insert(crossing.link);
+  }
+  std::vector<Outage> outages;
   for (const Event& event : scenario.events) {
-    const auto is_down = [&](const Flow& flow) { return takes_down(scenario, event, job, flow); };
-    if (std::any_of(job.flows.begin(), job.flows.end(), is_down)) events_.push_back(&event);
+    if (!is_outage(event)) continue;
+    const auto is_hit = [&](LinkId link) { return is_aimed_at(scenario, event, link); };
+    if (std::ranges::any_of(job.flows, [&](const Flow& flow) { return cuts_off(ways, event, job, flow); })) {
+      outages.push_back({&event, end_of(event), true});
+    } else if (std::ranges::any_of(routes, is_hit)) {
+      outages.push_back({&event, end_of(event)});
+    } else if (std::ranges::any_of(paths, is_hit)) {
+      outages.push_back({&event, std::min(end_of(event), event.at + kDetourTime)});
+    }
   }
-  std::stable_sort(events_.begin(), events_.end(), [](const Event* a, const Event* b) { return a->at < b->at; });
-}
-
-bool Outages::excuse(const Burst& burst) const {
-  return std::any_of(events_.begin(), events_.end(), [&](const Event* event) {
-    return event->at <= burst.end && burst.compute_start < end_of(*event) + kRounding;
-  });
+  std::ranges::stable_sort(outages, {}, [](const Outage& outage) { return outage.event->at; });
+  return outages;
 }
 
 }  // namespace taketurns

@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "scenario/ways.h"
 #include "workload/record.h"
 
 namespace taketurns {
@@ -11,6 +12,8 @@ namespace taketurns {
 inline constexpr Duration kRounding = std::chrono::milliseconds(1);
 /// What a job is given to get going again after a repair.
 inline constexpr Duration kRecoveryTime = std::chrono::seconds(5);
+/// What a job is given under ECMP to notice that a path other than its fixed route has failed, or is back.
+inline constexpr Duration kDetourTime = std::chrono::seconds(1);
 
 /// How much longer or shorter than `time` a worker may wait, because the scenario makes its clock drift.
 inline Duration drift_over(const Scenario& scenario, Duration time) {
@@ -24,20 +27,23 @@ inline double spoiled_share(const Event& event) { return event.impairment.loss +
 /// Nothing gets through in either direction.
 bool is_total(const Event& event);
 
+/// Anything but a lightly degraded link.
+bool is_outage(const Event& event);
+
 bool hits_worker(const Event& event, WorkerId worker);
-/// It hits either end, or a switch or cable of the route, and is more than a lightly degraded link.
-bool takes_down(const Scenario& scenario, const Event& event, const Job& job, const Flow& flow);
+/// It is an outage of either end, or of every path that the flow may take.
+bool cuts_off(Ways& ways, const Event& event, const Job& job, const Flow& flow);
 
-/// The events that take down one job's own workers or path, in order of time.
-class Outages {
- public:
-  Outages(const Scenario& scenario, const Job& job);
+/// A stretch in which an event excuses one job.
+struct Outage {
+  const Event* event = nullptr;
+  Duration until{};
+  bool cuts_off = false;  ///< One of the job's flows has no way round it.
 
-  const std::vector<const Event*>& events() const { return events_; }
-  bool excuse(const Burst& burst) const;
-
- private:
-  std::vector<const Event*> events_;
+  bool overlaps(const Burst& burst) const { return event->at <= burst.end && burst.compute_start < until + kRounding; }
 };
+
+/// In order of time: the outages of the job's own workers and fixed routes, and the onset of those on its other paths.
+std::vector<Outage> outages_of(const Scenario& scenario, Ways& ways, const Job& job);
 
 }  // namespace taketurns

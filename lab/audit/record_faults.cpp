@@ -8,7 +8,7 @@
 #include <queue>
 #include <set>
 
-#include "audit/outages.h"
+#include "audit/figures.h"
 
 namespace taketurns {
 namespace {
@@ -27,13 +27,22 @@ Duration longest_iteration(const Scenario& scenario, const Job& job) {
   return longest + drift_over(scenario, longest);
 }
 
-void check_timeline(const Scenario& scenario, const Job& job, std::span<const Burst> bursts, Faults& faults) {
-  const Outages outages(scenario, job);
+/// No worker can have finished computing before this.
+Duration earliest_start(const Scenario& scenario, const Burst& burst) {
+  const Job& job = scenario.jobs[burst.job];
+  const Duration compute = std::max(job.steps[burst.step].compute - 6 * job.jitter, Duration());
+  return burst.compute_start + compute - drift_over(scenario, compute);
+}
+
+void check_timeline(const Evidence& evidence, JobId id, Faults& faults) {
+  const Scenario& scenario = evidence.scenario;
+  const Job& job = scenario.jobs[id];
+  const std::vector<Outage>& outages = evidence.outages[id];
   const Duration longest = longest_iteration(scenario, job);
   // Outages that follow each other closely, each with its time to recover, may account for one long stretch.
   const auto is_accounted_for = [&](Duration from, Duration to) {
-    for (const Event* event : outages.events()) {
-      if (event->at <= from + longest) from = std::max(from, end_of(*event) + kRecoveryTime);
+    for (const Outage& outage : outages) {
+      if (outage.event->at <= from + longest) from = std::max(from, outage.until + kRecoveryTime);
     }
     return to <= from;
   };
@@ -43,17 +52,16 @@ void check_timeline(const Scenario& scenario, const Job& job, std::span<const Bu
   };
 
   const Burst* previous = nullptr;
-  for (const Burst& burst : bursts) {
+  for (const Burst& burst : bursts_of(evidence.record, id)) {
     check_hole(previous ? previous->end + kRounding : job.start + longest, burst.compute_start);
     if (previous && burst.compute_start < previous->end - kRounding) faults.push_back(job.name + ": rows overlap");
-    if (outages.excuse(burst) && !is_accounted_for(burst.compute_start, burst.end - longest)) {
+    if (evidence.of(burst).is_excused && !is_accounted_for(burst.compute_start, burst.end - longest)) {
       faults.push_back(fmt::format("{}: slow to recover, at {:.3f} s", job.name, to_seconds(burst.end)));
     }
-    const auto lies_within = [&](const Event* event) {
-      const bool has_way_round = scenario.routing == Routing::ecmp && event->workers.empty();
-      return is_total(*event) && !has_way_round && event->at + kOutageOnset < burst.start && burst.end < end_of(*event);
+    const auto lies_within = [&](const Outage& outage) {
+      return outage.cuts_off && is_total(*outage.event) && outage.event->at + kOutageOnset < burst.start && burst.end < outage.until;
     };
-    if (burst.ok && std::any_of(outages.events().begin(), outages.events().end(), lies_within)) {
+    if (burst.ok && std::ranges::any_of(outages, lies_within)) {
       faults.push_back(fmt::format("{}: a burst during its outage, at {:.3f} s", job.name, to_seconds(burst.start)));
     }
     previous = &burst;
@@ -61,19 +69,41 @@ void check_timeline(const Scenario& scenario, const Job& job, std::span<const Bu
   check_hole((previous ? previous->end : job.start) + longest, job.stop - drift_over(scenario, job.stop));
 }
 
-void check_compute(const Scenario& scenario, const Job& job, std::span<const Burst> bursts,
-                   std::span<const BurstFigures> figures, Faults& faults) {
+void check_compute(const Evidence& evidence, JobId id, Faults& faults) {
+  const Job& job = evidence.scenario.jobs[id];
   double excess = 0;
   double count = 0;
-  for (size_t row = 0; row < bursts.size(); ++row) {
-    if (figures[row].excused) continue;
-    const Duration compute = job.steps[bursts[row].step].compute;
-    excess += to_seconds(bursts[row].start - bursts[row].compute_start - compute + drift_over(scenario, compute));
+  for (const Burst& burst : bursts_of(evidence.record, id)) {
+    if (evidence.of(burst).is_cut_off) continue;
+    const Duration compute = job.steps[burst.step].compute;
+    excess += to_seconds(evidence.of(burst).first_start - burst.compute_start - compute + drift_over(evidence.scenario, compute));
     ++count;
   }
   // Five standard errors of the mean jitter.
   if (count > 0 && excess / count < -5 * to_seconds(job.jitter) / std::sqrt(count) - to_seconds(kRounding)) {
     faults.push_back(job.name + ": computes for less time than the scenario says");
+  }
+}
+
+/// Whether the burst has one hand-over for each flow, none too early, and their latest start and end are its own.
+bool matches_its_flows(const Evidence& evidence, const Burst& burst) {
+  const Scenario& scenario = evidence.scenario;
+  const std::vector<HandOver>& hand_overs = evidence.of(burst).hand_overs;
+  if (hand_overs.size() != scenario.jobs[burst.job].flows.size()) return false;
+  const Duration earliest = std::min(burst.start, earliest_start(scenario, burst)) - scenario.buffer;
+  for (size_t flow = 0; flow < hand_overs.size(); ++flow) {
+    const HandOver& one = hand_overs[flow];
+    if (one.flow != flow || one.start < earliest || one.end < one.start) return false;
+  }
+  return std::chrono::abs(std::ranges::max(hand_overs, {}, &HandOver::start).start - burst.start) <= kRounding &&
+         std::chrono::abs(std::ranges::max(hand_overs, {}, &HandOver::end).end - burst.end) <= kRounding;
+}
+
+void check_flows(const Evidence& evidence, JobId id, Faults& faults) {
+  for (const Burst& burst : bursts_of(evidence.record, id)) {
+    if (!burst.ok || evidence.of(burst).is_cut_off || matches_its_flows(evidence, burst)) continue;
+    faults.push_back(fmt::format("{}: its flows disagree with the burst at {:.3f} s", evidence.scenario.jobs[id].name,
+                                 to_seconds(burst.start)));
   }
 }
 
@@ -106,43 +136,82 @@ bool is_feasible(std::vector<Demand> demands) {
   return true;
 }
 
-void check_links(const Scenario& scenario, const Record& record, std::span<const BurstFigures> figures,
-                 Faults& faults) {
-  using Load = std::map<JobId, double>;  // Seconds on the link for each byte of the job's burst.
-  std::vector<Load> loads(scenario.links.size());
+/// A link, or a group of them, that all of a flow must cross.
+struct Bottleneck {
+  Rate rate;
+  std::map<JobId, double> seconds_per_byte;  ///< Of each job's burst.
+};
+
+/// The links, and then for each switch its trunks out and its trunks in, each taken together. Under ECMP the record
+/// does not say which of those a flow crossed.
+std::vector<Bottleneck> find_bottlenecks(const Scenario& scenario) {
+  const auto out_of = [&](SwitchId id) { return scenario.links.size() + size_t{2} * id; };
+  const auto into = [&](SwitchId id) { return out_of(id) + 1; };
+  std::vector<Bottleneck> all(out_of(scenario.switches.size()));
+  for (LinkId id = 0; id < scenario.links.size(); ++id) {
+    const Link& link = scenario.links[id];
+    all[id].rate = link.rate;
+    if (id >= scenario.trunk_count()) continue;
+    for (const size_t group : {out_of(link.from.id), into(link.to.id)}) all[group].rate = all[group].rate + link.rate;
+  }
+  Ways ways(scenario);
   for (JobId job = 0; job < scenario.jobs.size(); ++job) {
     for (const Flow& flow : scenario.jobs[job].flows) {
-      for (const LinkId link : flow.route) loads[link][job] += flow.part / scenario.links[link].rate.bytes_per_second();
+      const auto cross = [&](size_t id) { all[id].seconds_per_byte[job] += flow.part / all[id].rate.bytes_per_second(); };
+      for (const auto [link, part] : ways.possible(flow)) {
+        if (part == 1) cross(link);
+      }
+      const SwitchId first = scenario.links[flow.route.front()].to.id;
+      const SwitchId last = scenario.links[flow.route.back()].from.id;
+      if (first == last) continue;
+      cross(out_of(first));
+      cross(into(last));
     }
   }
-  std::set<Load> checked;
-  // Under ECMP the record does not say which links between switches a flow crossed.
-  for (LinkId link = scenario.routing == Routing::ecmp ? scenario.trunk_count() : 0; link < loads.size(); ++link) {
-    if (!checked.insert(loads[link]).second) continue;
+  return all;
+}
+
+std::string bottleneck_name(const Scenario& scenario, size_t id) {
+  if (id < scenario.links.size()) return scenario.link_name(id);
+  const size_t group = id - scenario.links.size();
+  return fmt::format("the way {} {}", group % 2 == 0 ? "out of" : "into", scenario.switches[group / 2]);
+}
+
+/// A burst starts with its last worker. The others have been sending, and for long if an outage held that one up.
+Duration release_time(const Evidence& evidence, const Burst& burst) {
+  const Scenario& scenario = evidence.scenario;
+  if (evidence.of(burst).is_excused) return earliest_start(scenario, burst);
+  const Job& job = scenario.jobs[burst.job];
+  return burst.start - 6 * job.skew - 2 * (scenario.buffer + drift_over(scenario, job.steps[burst.step].compute));
+}
+
+void check_links(const Evidence& evidence, Faults& faults) {
+  const Scenario& scenario = evidence.scenario;
+  const std::vector<Bottleneck> bottlenecks = find_bottlenecks(scenario);
+  std::set<std::map<JobId, double>> checked;
+  for (size_t id = 0; id < bottlenecks.size(); ++id) {
+    if (!checked.insert(bottlenecks[id].seconds_per_byte).second) continue;
     std::vector<Demand> demands;
-    for (const auto& [id, seconds_per_byte] : loads[link]) {
-      const Job& job = scenario.jobs[id];
-      for (const Burst& burst : bursts_of(record, id)) {
-        if (!burst.ok || figures[&burst - record.data()].excused) continue;
-        // A burst starts with its last worker, and the others have been sending.
-        const Duration spread = 6 * job.skew + 2 * drift_over(scenario, job.steps[burst.step].compute);
-        demands.push_back({burst.start - spread - 2 * scenario.buffer, burst.end,
-                           from_seconds(static_cast<double>(job.steps[burst.step].burst.count()) * seconds_per_byte)});
+    for (const auto& [job, seconds_per_byte] : bottlenecks[id].seconds_per_byte) {
+      for (const Burst& burst : bursts_of(evidence.record, job)) {
+        if (!burst.ok || evidence.of(burst).is_cut_off) continue;
+        const auto bytes = static_cast<double>(scenario.jobs[job].steps[burst.step].burst.count());
+        demands.push_back({release_time(evidence, burst), burst.end, from_seconds(bytes * seconds_per_byte)});
       }
     }
-    if (!is_feasible(std::move(demands))) faults.push_back(scenario.link_name(link) + " carries more than it can");
+    if (!is_feasible(std::move(demands))) faults.push_back(bottleneck_name(scenario, id) + " carries more than it can");
   }
 }
 
 }  // namespace
 
-Faults find_record_faults(const Scenario& scenario, const Record& record, std::span<const BurstFigures> figures) {
+Faults find_record_faults(const Evidence& evidence) {
   Faults faults;
-  check_links(scenario, record, figures, faults);
-  for (JobId id = 0; id < scenario.jobs.size(); ++id) {
-    const std::span<const Burst> bursts = bursts_of(record, id);
-    check_timeline(scenario, scenario.jobs[id], bursts, faults);
-    check_compute(scenario, scenario.jobs[id], bursts, figures.subspan(bursts.data() - record.data()), faults);
+  check_links(evidence, faults);
+  for (JobId id = 0; id < evidence.scenario.jobs.size(); ++id) {
+    check_timeline(evidence, id, faults);
+    check_compute(evidence, id, faults);
+    check_flows(evidence, id, faults);
   }
   return faults;
 }

@@ -1,14 +1,13 @@
 // Finds what cannot be true in a record: time that nothing accounts for, shortened compute, links over their rate.
 #pragma once
 
-#include <span>
+#include <string>
+#include <vector>
 
-#include "audit/figures.h"
+#include "audit/evidence.h"
 
 namespace taketurns {
 
-/// `figures` need only say which bursts are excused.
-std::vector<std::string> find_record_faults(const Scenario& scenario, const Record& record,
-                                            std::span<const BurstFigures> figures);
+std::vector<std::string> find_record_faults(const Evidence& evidence);
 
 }  // namespace taketurns

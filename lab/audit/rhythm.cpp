@@ -4,6 +4,7 @@
 #include <set>
 
 #include "audit/figures.h"
+#include "scenario/ways.h"
 
 namespace taketurns {
 namespace {
@@ -64,12 +65,13 @@ bool are_alike(const Job& a, const Job& b) {
 }
 
 /// For each job, the later ones that cross one of its links.
-std::vector<std::set<size_t>> later_neighbours(const std::vector<CalmJob>& jobs) {
+std::vector<std::set<size_t>> later_neighbours(const Scenario& scenario, const std::vector<CalmJob>& jobs) {
+  Ways ways(scenario);
   std::map<LinkId, std::vector<size_t>> users;
   for (size_t index = 0; index < jobs.size(); ++index) {
     for (const Flow& flow : jobs[index].job->flows) {
-      for (const LinkId link : flow.route) {
-        if (auto& list = users[link]; list.empty() || list.back() != index) list.push_back(index);
+      for (const Crossing& crossing : ways.possible(flow)) {
+        if (auto& list = users[crossing.link]; list.empty() || list.back() != index) list.push_back(index);
       }
     }
   }
@@ -83,10 +85,10 @@ std::vector<std::set<size_t>> later_neighbours(const std::vector<CalmJob>& jobs)
 }
 
 /// Two jobs keep their order while each iteration of the one holds exactly one burst of the other.
-double order_swaps(const std::vector<CalmJob>& jobs) {
+double order_swaps(const Scenario& scenario, const std::vector<CalmJob>& jobs) {
   size_t iterations = 0;
   size_t swaps = 0;
-  const std::vector<std::set<size_t>> neighbours = later_neighbours(jobs);
+  const std::vector<std::set<size_t>> neighbours = later_neighbours(scenario, jobs);
   for (size_t one = 0; one < jobs.size(); ++one) {
     for (const size_t other : neighbours[one]) {
       if (!are_alike(*jobs[one].job, *jobs[other].job)) continue;
@@ -141,7 +143,7 @@ std::optional<Rhythm> compute_rhythm(const Scenario& scenario, const Record& rec
   rhythm.slowdown_from_iteration_5 =
       mean_slowdown(jobs, [](const CalmJob& calm) { return calm.from(kWarmUpIterations); });
   rhythm.settled_after = settled_after(jobs, rhythm.slowdown);
-  rhythm.order_swaps = order_swaps(jobs);
+  rhythm.order_swaps = order_swaps(scenario, jobs);
   rhythm.job_slowdowns.resize(scenario.jobs.size());
   std::vector<double> each;
   double workers = 0;

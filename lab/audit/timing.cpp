@@ -5,6 +5,7 @@
 
 #include "audit/checks.h"
 #include "scenario/load.h"
+#include "scenario/ways.h"
 
 namespace taketurns {
 namespace {
@@ -21,12 +22,14 @@ bool is_slower(double slowdown, double other) { return slowdown > other * (1 + k
 /// More than 1 where links are offered more than they can carry, so that no schedule could help.
 double least_slowdown(const Scenario& scenario) {
   const std::vector<Rate> offered = offered_load(scenario).links;
+  Ways ways(scenario);
   double sum = 0;
   for (JobId id = 0; id < scenario.jobs.size(); ++id) {
     double overload = 1;
     for (const Flow& flow : scenario.jobs[id].flows) {
-      for (const LinkId link : flow.route)
+      for (const auto [link, part] : ways.possible(flow)) {
         overload = std::max(overload, offered[link] * kWithHeaders / scenario.links[link].rate);
+      }
     }
     sum += overload * scenario.jobs[id].worker_count;
   }
@@ -39,7 +42,7 @@ Verdict check_share_bound(const Run& run, const Figures& figures) {
   const Bounds& bounds = figures.bounds;
   Verdict verdict{.promise = "Within 1.5x of fair share",
                   .outcome = bounds.judged > 0 ? Verdict::Outcome::kept : Verdict::Outcome::untested};
-  verdict.evidence = fmt::format("{} bursts, {} excused; worst {:.2f}x equal share ({} over), {:.2f}x replay ({} over)",
+  verdict.evidence = fmt::format("{} bursts, {} excused; worst {:.2f}x equal share ({} over), {:.2f}x replay ({} late)",
                                  bounds.judged, bounds.excused, bounds.worst_over_equal_share,
                                  bounds.over_equal_share_bound, bounds.worst_over_replay, bounds.over_replay_bound);
   for (const std::string& fault : figures.record_faults) add_breach(verdict, "record fault: " + fault);
@@ -48,15 +51,15 @@ Verdict check_share_bound(const Run& run, const Figures& figures) {
     const BurstFigures& judged = figures.bursts[row];
     const Job& job = run.scenario.jobs[burst.job];
     if (judged.excused) continue;
-    const auto breach = [&](const std::string& what) {
-      add_breach(verdict,
-                 fmt::format("{} at {:.3f} s: burst {} {}", job.name, to_seconds(burst.start), burst.iteration, what));
+    const auto describe = [&](const std::string& what) {
+      return fmt::format("{} at {:.3f} s: burst {} {}", job.name, to_seconds(burst.start), burst.iteration, what);
     };
     if (!burst.ok) {
-      breach("failed without cause");
-    } else if (!job.has_own_policy && judged.over_replay() > kShareBound) {
-      breach(fmt::format("took {:.2f}x its replay time and {:.2f}x its equal-share time", judged.over_replay(),
-                         judged.over_equal_share()));
+      add_breach(verdict, describe("failed without cause"));
+    } else if (!job.has_own_policy && judged.breaks_bound()) {
+      add_breach(verdict, describe(fmt::format("took {:.2f}x its equal-share time", judged.over_equal_share())));
+    } else if (!job.has_own_policy && judged.is_late()) {
+      add_note(verdict, describe(fmt::format("was late, at {:.2f}x its replay time", judged.over_replay())));
     }
   }
   return verdict;

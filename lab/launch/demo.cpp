@@ -7,7 +7,6 @@
 #include "launch/demand.h"
 #include "launch/launcher.h"
 #include "launch/timeline.h"
-#include "workload/files.h"
 
 namespace taketurns {
 namespace {
@@ -55,9 +54,10 @@ Result play(const Scenario& scenario, const std::filesystem::path& folder, const
   const RunOutcome outcome = launch(scenario, {.out = folder});
   if (outcome.interruption) throw Interrupted(*outcome.interruption);
   const Run run = load_run(folder);
-  const Figures figures = compute_figures(scenario, run.bursts);
+  const Figures figures = compute_figures(run);
   write_record(folder, scenario, run.bursts);
-  write_file(folder / "figures.json", to_json(figures));
+  write_flows(folder, run);
+  write_figures(folder, run, figures);
 
   const Duration drawn = std::min(kTimeDrawn, scenario.duration);
   fmt::print("{}{}", draw_timeline(scenario, run.bursts, {}, drawn, style),

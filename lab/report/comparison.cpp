@@ -55,7 +55,7 @@ Column figures_of(const JudgedRun& judged, const Report& report) {
       {"bursts excused", fmt::to_string(bounds.excused)},
       {"bursts failed without cause", fmt::to_string(bounds.failed_without_cause)},
       {"bursts over the equal-share bound", fmt::to_string(bounds.over_equal_share_bound)},
-      {"bursts over the replay bound", fmt::to_string(bounds.over_replay_bound)},
+      {"bursts late, by the replay", fmt::to_string(bounds.over_replay_bound)},
       {"worst burst over equal share", of_judged(bounds.worst_over_equal_share)},
       {"worst burst over replay", of_judged(bounds.worst_over_replay)},
   };

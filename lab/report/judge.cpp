@@ -42,7 +42,7 @@ Report group_parts(std::span<const std::filesystem::path> folders) {
 
 void measure(JudgedRun& judged) {
   judged.run = load_whole_run(judged.folders);
-  judged.figures = compute_figures(judged.run.scenario, judged.run.bursts);
+  judged.figures = compute_figures(judged.run);
   for (const std::filesystem::path& folder : judged.folders) {
     const std::filesystem::path file = folder / kLinkSamplesFile;
     if (!std::filesystem::exists(file)) continue;
@@ -106,7 +106,6 @@ Report judge_runs(std::span<const std::filesystem::path> folders) {
     judged.fair = find_fair_twin(judged.run, report);
     judged.audit = audit(judged.run, judged.figures, judged.fair ? &report[*judged.fair].figures : nullptr);
     if (!judged.fair) judged.audit.promises.back().evidence = why_not_compared(judged);
-    judged.run.logs = {};
   }
   label(report);
   return report;

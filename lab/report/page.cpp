@@ -6,6 +6,7 @@
 #include <set>
 
 #include "report/report.h"
+#include "scenario/ways.h"
 #include "workload/json_file.h"
 
 namespace taketurns {
@@ -16,7 +17,7 @@ constexpr std::string_view kPage =
     ;
 
 /// The numbers are those in timeline.js.
-enum class BurstState : uint8_t { kept, over_bound, failed, excused };
+enum class BurstState : uint8_t { kept, over_bound, failed, excused, late };
 
 // Fewer digits make the page smaller, and quicker to open.
 double rounded(double value, double steps_in_one) { return std::round(value * steps_in_one) / steps_in_one; }
@@ -27,8 +28,9 @@ Json or_null(std::optional<double> figure) { return figure ? Json(*figure) : Jso
 BurstState state_of(const Job& job, const Burst& burst, const BurstFigures& figures) {
   if (figures.excused) return BurstState::excused;
   if (!burst.ok) return BurstState::failed;
-  const bool over = std::max(figures.over_equal_share(), figures.over_replay()) > kShareBound;
-  return over && !job.has_own_policy ? BurstState::over_bound : BurstState::kept;
+  if (job.has_own_policy) return BurstState::kept;
+  if (figures.breaks_bound()) return BurstState::over_bound;
+  return figures.is_late() ? BurstState::late : BurstState::kept;
 }
 
 /// Each has a column for each property of its bursts.
@@ -70,10 +72,11 @@ Json jobs_json(const JudgedRun& judged) {
 using JobsByLink = std::vector<std::set<JobId>>;
 
 JobsByLink jobs_by_link(const Scenario& scenario) {
+  Ways ways(scenario);
   JobsByLink crossing(scenario.links.size());
   for (JobId id = 0; id < scenario.jobs.size(); ++id) {
     for (const Flow& flow : scenario.jobs[id].flows) {
-      for (const LinkId link : flow.route) crossing[link].insert(id);
+      for (const auto [link, part] : ways.possible(flow)) crossing[link].insert(id);
     }
   }
   return crossing;

@@ -46,7 +46,8 @@ std::string describe_jobs(const Scenario& scenario) {
 
 std::string describe_busiest_links(const Scenario& scenario, const Load& load) {
   constexpr size_t kShown = 5;
-  const std::vector<uint32_t> crossings = count_crossings(scenario);
+  Ways ways(scenario);
+  const std::vector<double> crossings = count_crossings(scenario, ways, balancings(scenario).back());
   const auto demand = [&](LinkId link) { return load.links[link] / scenario.links[link].rate; };
   std::vector<LinkId> links(scenario.links.size());
   std::iota(links.begin(), links.end(), 0);
@@ -56,7 +57,7 @@ std::string describe_busiest_links(const Scenario& scenario, const Load& load) {
 
   std::vector<Row> rows{{"busiest links", "rate", "flows", "demand"}};
   for (const LinkId link : links) {
-    rows.push_back({scenario.link_name(link), to_string(scenario.links[link].rate), std::to_string(crossings[link]),
+    rows.push_back({scenario.link_name(link), to_string(scenario.links[link].rate), fmt::format("{:g}", crossings[link]),
                     fmt::format("{:.0f}%", 100 * demand(link))});
   }
   const bool is_overloaded = demand(links.front()) > 1;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "scenario/ways.h"
+
 namespace taketurns {
 namespace {
 
@@ -14,6 +16,7 @@ constexpr double kChatterPerSecond = 32;
 
 Load offered_load(const Scenario& scenario) {
   Load load{.links = std::vector<Rate>(scenario.links.size())};
+  Ways ways(scenario);
   for (const Job& job : scenario.jobs) {
     Bytes cycle;
     for (const Step& step : job.steps) cycle += step.burst;
@@ -25,7 +28,7 @@ Load offered_load(const Scenario& scenario) {
       const Bytes size = flow.share_of(mean_burst);
       load.packets += iterations * std::ceil(size / scenario.mtu);
       load.chatter += iterations * kChatterPerBurst + seconds * kChatterPerSecond;
-      for (const LinkId link : flow.route) load.links[link] = load.links[link] + size / iteration;
+      for (const auto [link, part] : ways.possible(flow)) load.links[link] = load.links[link] + size / iteration * part;
     }
   }
   return load;

@@ -8,7 +8,8 @@
 namespace taketurns {
 
 struct Load {
-  std::vector<Rate> links;  ///< By LinkId: payload, averaged over whole iterations, with every job running.
+  /// By LinkId: payload, averaged over whole iterations, with every job running. Under ECMP it is spread evenly.
+  std::vector<Rate> links;
   double packets = 0;       ///< Of data, over the whole run.
   double chatter = 0;       ///< Roughly, the other packets: barriers, commits and heartbeats, with their replies.
 };

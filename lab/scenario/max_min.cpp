@@ -8,45 +8,49 @@ MaxMin::MaxMin(std::span<const Link> links) {
   for (const Link& link : links) links_.push_back({.rate = link.rate.bytes_per_second()});
 }
 
-const std::vector<Rate>& MaxMin::share(std::span<const Route* const> routes) {
+const std::vector<Rate>& MaxMin::share(std::span<const Way* const> ways) {
   constexpr uint32_t kNone = UINT32_MAX;
-  crossings_.clear();
+  constexpr double kSameShare = 1 + 1e-12;  // Rounding is no reason to requeue a link.
+  users_.clear();
   candidates_.clear();
-  for (uint32_t route = 0; route < routes.size(); ++route) {
-    for (const LinkId id : *routes[route]) {
+  for (uint32_t way = 0; way < ways.size(); ++way) {
+    for (const auto [id, part] : *ways[way]) {
       Sharing& link = links_[id];
       if (link.unsettled++ == 0) {
         link.spare = link.rate;
-        link.last_crossing = kNone;
+        link.load = 0;
+        link.last_user = kNone;
         candidates_.emplace_back(0, id);
       }
-      crossings_.push_back({route, link.last_crossing});
-      link.last_crossing = crossings_.size() - 1;
+      link.load += part;
+      users_.push_back({way, link.last_user});
+      link.last_user = users_.size() - 1;
     }
   }
   for (auto& [share, id] : candidates_) share = links_[id].share();
   const auto is_looser = [](const auto& a, const auto& b) { return a.first > b.first; };
   std::make_heap(candidates_.begin(), candidates_.end(), is_looser);
 
-  // The link with the least share settles its routes. Other links' shares only rise, so they are requeued lazily.
-  rates_.assign(routes.size(), Rate());
-  for (size_t unsettled = routes.size(); unsettled > 0;) {
+  // The link with the least share settles its ways. Other links' shares only rise, so they are requeued lazily.
+  rates_.assign(ways.size(), Rate());
+  for (size_t unsettled = ways.size(); unsettled > 0;) {
     std::pop_heap(candidates_.begin(), candidates_.end(), is_looser);
     const auto [share, id] = candidates_.back();
     const Sharing& bottleneck = links_[id];
-    if (bottleneck.unsettled > 0 && bottleneck.share() > share) {
+    if (bottleneck.unsettled > 0 && bottleneck.share() > share * kSameShare) {
       candidates_.back().first = bottleneck.share();
       std::push_heap(candidates_.begin(), candidates_.end(), is_looser);
       continue;
     }
     candidates_.pop_back();
-    for (uint32_t at = bottleneck.last_crossing; bottleneck.unsettled > 0; at = crossings_[at].previous) {
-      const uint32_t route = crossings_[at].route;
-      if (rates_[route] != Rate()) continue;
-      rates_[route] = Rate::bytes_per_second(share);
+    for (uint32_t at = bottleneck.last_user; bottleneck.unsettled > 0; at = users_[at].previous) {
+      const uint32_t way = users_[at].way;
+      if (rates_[way] != Rate()) continue;
+      rates_[way] = Rate::bytes_per_second(share);
       --unsettled;
-      for (const LinkId crossed : *routes[route]) {
-        links_[crossed].spare -= share;
+      for (const auto [crossed, part] : *ways[way]) {
+        links_[crossed].spare -= share * part;
+        links_[crossed].load -= part;
         --links_[crossed].unsettled;
       }
     }

@@ -4,36 +4,37 @@
 #include <span>
 #include <vector>
 
-#include "scenario/scenario.h"
+#include "scenario/ways.h"
 
 namespace taketurns {
 
-/// Keeps its working memory, so that each sharing costs only as much as its routes are long.
+/// Keeps its working memory, so that each sharing costs only as much as its ways are long.
 class MaxMin {
  public:
   explicit MaxMin(std::span<const Link> links);
 
   void set_rate(LinkId link, Rate rate) { links_[link].rate = rate.bytes_per_second(); }
-  /// Each route's rate while all of them send at once. Valid until the next call.
-  const std::vector<Rate>& share(std::span<const Route* const> routes);
+  /// The rate of a flow on each of `ways`, while all of them send at once. Valid until the next call.
+  const std::vector<Rate>& share(std::span<const Way* const> ways);
 
  private:
   struct Sharing {
     double rate = 0;
     double spare = 0;
+    double load = 0;         // The parts of the unsettled flows.
     uint32_t unsettled = 0;  // Zero between calls.
-    uint32_t last_crossing = 0;
+    uint32_t last_user = 0;
 
-    double share() const { return spare / unsettled; }
+    double share() const { return spare / load; }
   };
-  /// The crossings of one link form a list.
-  struct Crossing {
-    uint32_t route;
+  /// The users of one link form a list.
+  struct User {
+    uint32_t way;
     uint32_t previous;
   };
 
   std::vector<Sharing> links_;
-  std::vector<Crossing> crossings_;
+  std::vector<User> users_;
   std::vector<std::pair<double, LinkId>> candidates_;
   std::vector<Rate> rates_;
 };

@@ -30,12 +30,14 @@ std::map<Ends, std::vector<const LogEntry*>> entries_by_flow(const Job& job, con
 
 }  // namespace
 
-void write_flows(const std::filesystem::path& folder, const Run& run) {
-  std::string text = "job,source,target,start,end\n";
-  for (JobId id = 0; id < run.scenario.jobs.size(); ++id) {
-    const Job& job = run.scenario.jobs[id];
-    const std::span<const Burst> bursts = bursts_of(run.bursts, id);
-    for (const auto& [ends, entries] : entries_by_flow(job, run.logs)) {
+FlowRecord make_flow_record(const Scenario& scenario, const Logs& logs, const Record& record) {
+  FlowRecord rows;
+  for (JobId id = 0; id < scenario.jobs.size(); ++id) {
+    const Job& job = scenario.jobs[id];
+    const std::span<const Burst> bursts = bursts_of(record, id);
+    auto by_flow = entries_by_flow(job, logs);
+    for (uint32_t flow = 0; flow < job.flows.size(); ++flow) {
+      const std::vector<const LogEntry*>& entries = by_flow[{job.flows[flow].source, job.flows[flow].target}];
       for (auto entry = entries.begin(); entry != entries.end(); ++entry) {
         const LogEntry& sent = **entry;
         const auto burst = std::ranges::upper_bound(bursts, sent.time, {}, &Burst::end);
@@ -46,10 +48,19 @@ void write_flows(const std::filesystem::path& folder, const Run& run) {
                  (later->generation == sent.generation && later->iteration == sent.iteration);
         });
         const Duration end = next == entries.end() ? burst->end : std::min((*next)->time, burst->end);
-        fmt::format_to(std::back_inserter(text), "{},{},{},{:.9f},{:.9f}\n", csv_field(job.name), ends.first,
-                       ends.second, to_seconds(sent.time), to_seconds(end));
+        rows.push_back({id, flow, sent.time, end});
       }
     }
+  }
+  return rows;
+}
+
+void write_flows(const std::filesystem::path& folder, const Run& run) {
+  std::string text = "job,source,target,start,end\n";
+  for (const HandOver& row : make_flow_record(run.scenario, run.logs, run.bursts)) {
+    const Job& job = run.scenario.jobs[row.job];
+    fmt::format_to(std::back_inserter(text), "{},{},{},{:.9f},{:.9f}\n", csv_field(job.name), job.flows[row.flow].source,
+                   job.flows[row.flow].target, to_seconds(row.start), to_seconds(row.end));
   }
   write_file(folder / "flows.csv", text);
 }

@@ -29,6 +29,19 @@ using Record = std::vector<Burst>;
 Record make_record(const Scenario& scenario, const Logs& logs);
 std::span<const Burst> bursts_of(const Record& record, JobId job);
 
+/// A row of flows.csv: one time that a worker handed a flow's part of a burst to the transport.
+struct HandOver {
+  JobId job = 0;
+  uint32_t flow = 0;  ///< Its place among the job's.
+  Duration start{};
+  Duration end{};
+};
+
+/// By job, then by flow, then in order of time.
+using FlowRecord = std::vector<HandOver>;
+
+FlowRecord make_flow_record(const Scenario& scenario, const Logs& logs, const Record& record);
+
 struct Run {
   Scenario scenario;
   std::string mode;  ///< How it was played: "sim", "software" or "kernel".

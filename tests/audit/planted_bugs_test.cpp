@@ -18,7 +18,7 @@ using testing::HasSubstr;
 constexpr WorkerId kSender = 0;
 constexpr WorkerId kReceiver = 1;
 
-Audit audit_of(const Run& run) { return audit(run, compute_figures(run.scenario, run.bursts)); }
+Audit audit_of(const Run& run) { return audit(run, compute_figures(run)); }
 Audit audit_of(const Scenario& scenario, const sim::PlayOptions& options = {}) {
   return audit_of(sim::play(scenario, options).run);
 }

@@ -9,7 +9,7 @@ namespace taketurns {
 struct JudgedRun {
   explicit JudgedRun(const Scenario& scenario, const sim::PlayOptions& options = {}, const Figures* fair = nullptr)
       : run(sim::play(scenario, options).run),
-        figures(compute_figures(run.scenario, run.bursts)),
+        figures(compute_figures(run)),
         verdicts(audit(run, figures, fair)) {}
 
   /// For the message of a failed assertion.

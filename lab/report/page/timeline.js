@@ -1,10 +1,10 @@
 // One run's bursts: a row for each job.
 
 // The values of a job's `state` column, as page.cpp writes them.
-const [KEPT, OVER_BOUND, FAILED, EXCUSED] = [0, 1, 2, 3];
+const [KEPT, OVER_BOUND, FAILED, EXCUSED, LATE] = [0, 1, 2, 3, 4];
 
 function describeBurst(job, k) {
-  const remark = ["", ": over its bound", ": failed", ": excused by a fault"][job.state[k]];
+  const remark = ["", ": over its bound", ": failed", ": excused by a fault", ": late"][job.state[k]];
   const lines = [
     `${job.name}, iteration ${job.iteration[k]}${remark}`,
     `began at ${plain(job.start[k])} s`,
@@ -118,7 +118,7 @@ class Timeline extends Chart {
     this.rows.forEach((index, row) => {
       const job = this.run.jobs[index];
       for (let k = lowerBound(job.end, this.x0); k < job.end.length && job.start[k] <= this.x1; k++) {
-        if (job.state[k] !== KEPT) {
+        if (job.state[k] !== KEPT && job.state[k] !== LATE) {
           marked.push({ row, job, k });
           continue;
         }

@@ -1,0 +1,73 @@
+// The figures as programs read them: figures.json and bounds.csv.
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "audit/figures.h"
+#include "base/csv.h"
+#include "workload/json_file.h"
+
+namespace taketurns {
+namespace {
+
+double rounded(double figure) { return std::round(figure * 1e4) / 1e4; }
+Json rounded(std::optional<double> figure) { return figure ? Json(rounded(*figure)) : Json(); }
+
+std::string bounds_csv(const Run& run, const Figures& figures) {
+  std::string text = "job,iteration,status,slowdown,over_equal_share,over_replay\n";
+  for (size_t row = 0; row < run.bursts.size(); ++row) {
+    const Burst& burst = run.bursts[row];
+    const BurstFigures& judged = figures.bursts[row];
+    const Job& job = run.scenario.jobs[burst.job];
+    const char* unexcused = job.has_own_policy ? "own_policy" : "judged";
+    fmt::format_to(std::back_inserter(text), "{},{},{},{:.4f},{:.4f},{:.4f}\n", csv_field(job.name), burst.iteration,
+                   judged.excused ? "excused" : unexcused, judged.slowdown, judged.over_equal_share(), judged.over_replay());
+  }
+  return text;
+}
+
+}  // namespace
+
+void write_figures(const std::filesystem::path& folder, const Run& run, const Figures& figures) {
+  write_file(folder / "figures.json", to_json(figures));
+  write_file(folder / "bounds.csv", bounds_csv(run, figures));
+}
+
+std::string to_json(const Figures& figures) {
+  Json json = {{"record_faults", figures.record_faults}};
+  if (const std::optional<Rhythm>& rhythm = figures.rhythm) {
+    json["slowdown"] = rounded(rhythm->slowdown);
+    json["slowdown_from_iteration_5"] = rounded(rhythm->slowdown_from_iteration_5);
+    json["p99_slowdown"] = rounded(rhythm->p99_slowdown);
+    json["settled_after"] = rhythm->settled_after ? Json(*rhythm->settled_after) : Json();
+    json["order_swaps"] = rounded(rhythm->order_swaps);
+  }
+  json["part_of_workers_in_slowdown"] = rounded(figures.rhythm ? figures.rhythm->part_of_workers : 0);
+  json["whole_run_slowdown"] = rounded(figures.whole_run.all.slowdown());
+  json["whole_run_worst_job_slowdown"] = rounded(figures.whole_run.worst_job_slowdown());
+  const Bounds& bounds = figures.bounds;
+  json["bursts_judged"] = bounds.judged;
+  json["bursts_excused"] = bounds.excused;
+  json["bursts_failed_without_cause"] = bounds.failed_without_cause;
+  json["worst_over_equal_share"] = rounded(bounds.worst_over_equal_share);
+  json["worst_over_replay"] = rounded(bounds.worst_over_replay);
+  json["over_equal_share_bound"] = bounds.over_equal_share_bound;
+  json["over_replay_bound"] = bounds.over_replay_bound;
+  json["own_policy_worst_over_equal_share"] = rounded(bounds.own_policy_worst_over_equal_share);
+  json["worst_job_slowdown"] = figures.rhythm ? Json(rounded(figures.rhythm->worst_job_slowdown)) : Json();
+  json["job_slowdowns"] = Json::object();
+  json["whole_run_job_slowdowns"] = Json::object();
+  json["jobs_left_out_of_slowdown"] = Json::array();
+  for (JobId id = 0; id < figures.job_names.size(); ++id) {
+    const std::string& name = figures.job_names[id];
+    json["whole_run_job_slowdowns"][name] = rounded(figures.whole_run.jobs[id].slowdown());
+    if (figures.rhythm && figures.is_in_steady_state(id)) {
+      json["job_slowdowns"][name] = rounded(figures.rhythm->job_slowdowns[id]);
+    } else {
+      json["jobs_left_out_of_slowdown"].push_back(name);
+    }
+  }
+  return json.dump(1, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+}  // namespace taketurns
