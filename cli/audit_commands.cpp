@@ -1,7 +1,9 @@
 #include <fmt/core.h>
 
+#include "audit/altered_record.h"
 #include "audit/audit.h"
 #include "cli/commands.h"
+#include "scenario/adoption.h"
 
 namespace taketurns {
 namespace {
@@ -9,6 +11,7 @@ namespace {
 struct AuditOptions {
   std::vector<std::filesystem::path> folders;
   std::vector<std::filesystem::path> against;
+  bool json = false;
 };
 
 std::optional<Figures> fair_figures(const Scenario& scenario, const std::vector<std::filesystem::path>& folders) {
@@ -17,10 +20,8 @@ std::optional<Figures> fair_figures(const Scenario& scenario, const std::vector<
   const auto refuse = [&](std::string_view cause) {
     throw Error(ErrorCode::invalid_argument, fmt::format("--against: {} {}", folders.front().string(), cause));
   };
-  if (!same_workload(fair.scenario, scenario)) {
-    refuse("is a run of another scenario, or at another scale");
-  }
-  if (fair.scenario.overrides.policy != LabPolicy::fair) refuse("was not run with --policy fair");
+  if (!same_workload(fair.scenario, scenario)) refuse("is a run of another scenario, or at another scale");
+  if (!is_fair_twin(fair.scenario, scenario)) refuse("was not run with --policy fair");
   return compute_figures(fair);
 }
 
@@ -31,7 +32,9 @@ ExitCode run_audit(const AuditOptions& options) try {
   const Figures figures = compute_figures(run);
   const std::optional<Figures> fair = fair_figures(run.scenario, options.against);
   const Audit verdicts = audit(run, figures, fair ? &*fair : nullptr);
-  fmt::print("{}", summarize(run, figures, verdicts));
+  fmt::print("{}", options.json ? to_json(figures) : summarize(run, figures, verdicts));
+  const std::string warning = describe_altered_record(options.folders.front(), run);
+  if (!warning.empty()) fmt::print(stderr, "{}\n", warning);
   if (!verdicts.delivery_kept()) return kDeliveryBroken;
   return verdicts.all_kept() ? kAllKept : kTimingBroken;
 } catch (const std::exception& error) {
@@ -47,6 +50,7 @@ void add_audit_commands(CLI::App& program) {
   command->footer("Exit codes: 0 no promise broken, 1 delivery broken, 2 only timing broken, 3 unreadable run.");
   command->add_option("DIR", options->folders, "The run's folder, or one from each of its hosts")->required();
   command->add_option("--against", options->against, "A run of the same scenario with --policy fair")->type_name("DIR");
+  command->add_flag("--json", options->json, "Print the figures, as in figures.json, in place of the summary");
   command->callback([options] {
     if (const ExitCode code = run_audit(*options); code != kAllKept) throw CLI::RuntimeError(code);
   });

@@ -1,16 +1,11 @@
 #include <fmt/core.h>
 
 #include "cli/commands.h"
+#include "cli/report_commands.h"
 #include "report/report.h"
 #include "workload/files.h"
 
 namespace taketurns {
-namespace {
-
-struct ReportOptions {
-  std::vector<std::filesystem::path> folders;
-  std::filesystem::path picture;
-};
 
 void run_report(const ReportOptions& options) {
   const Report report = judge_runs(options.folders);
@@ -23,16 +18,13 @@ void run_report(const ReportOptions& options) {
     if (judged.folders.size() == 1) continue;
     // No one host could make the record, since a job's workers may be on several.
     const std::filesystem::path& first = judged.folders.front();
-    write_record(first, judged.run.scenario, judged.run.bursts);
-    write_flows(first, judged.run);
+    write_record(first, judged.run);
     write_figures(first, judged.run, judged.figures);
     fmt::print("wrote the whole run's record and figures into {}\n", first.string());
   }
   write(options.folders.front() / "report.html", page_html(report));
   if (!options.picture.empty()) write(options.picture, picture_svg(report));
 }
-
-}  // namespace
 
 void add_report_commands(CLI::App& program) {
   const auto options = std::make_shared<ReportOptions>();
@@ -41,6 +33,7 @@ void add_report_commands(CLI::App& program) {
       ->required();
   command->add_option("--svg", options->picture, "Also draw the first iterations of each run")->type_name("FILE");
   command->callback([options] { run_report(*options); });
+  add_compare_command(program);
 }
 
 }  // namespace taketurns

@@ -18,14 +18,12 @@ int run(const Scenario& scenario, const RunOptions& options) {
   const RunOutcome outcome = launch(scenario, options);
   bool is_kept = true;
   if (outcome.interruption) {
-    if (outcome.is_whole) write_record(options.out, scenario, load_run(options.out).bursts);
+    if (outcome.is_whole) write_record(options.out, load_run(options.out));
     fmt::print(stderr, "Interrupted. What was played so far is in {}.\n", options.out.string());
     return outcome.interruption->exit_code();
   }
   if (outcome.is_whole) {
-    const Run played = load_run(options.out);
-    write_flows(options.out, played);
-    is_kept = conclude_run(options.out, played);
+    is_kept = conclude_run(options.out, load_run(options.out));
   } else {
     fmt::print("This host's part is in {}. Give all the hosts' folders to `taketurns report`.\n", options.out.string());
   }

@@ -85,7 +85,7 @@ std::string summarize(const Run& run, const Figures& figures, const Audit& audit
 }
 
 bool conclude_run(const std::filesystem::path& folder, const Run& run) {
-  write_record(folder, run.scenario, run.bursts);
+  write_record(folder, run);
   const Figures figures = compute_figures(run);
   write_figures(folder, run, figures);
   const Audit verdicts = audit(run, figures);

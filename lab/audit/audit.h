@@ -40,7 +40,7 @@ Audit audit(const Run& run, const Figures& figures, const Figures* fair = nullpt
 /// A few lines for a terminal.
 std::string summarize(const Run& run, const Figures& figures, const Audit& audit);
 
-/// The last step of `run` and `sim`: writes bursts.csv and figures.json, and prints the summary. Returns whether the
+/// The last step of `run` and `sim`: writes the record and its figures, and prints the summary. Returns whether the
 /// delivery promises were kept.
 bool conclude_run(const std::filesystem::path& folder, const Run& run);
 

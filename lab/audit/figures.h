@@ -92,6 +92,10 @@ Figures compute_figures(const Scenario& scenario, const Record& record, const Fl
 /// That part alone, which is quick.
 std::optional<Rhythm> compute_rhythm(const Scenario& scenario, const Record& record);
 
+/// The time lost to contention: the run's slowdown from iteration 5, less that of its jobs alone. None unless `others`
+/// hold, for each of those jobs, a run of just one like it, under the same policy and played in the same way.
+std::optional<double> time_lost(const Run& run, std::span<const Run* const> others);
+
 /// The time that these iterations of `job` took, over their time alone.
 double slowdown_of(const Job& job, std::span<const Burst> bursts);
 

@@ -64,6 +64,14 @@ bool are_alike(const Job& a, const Job& b) {
                     [](const Step& x, const Step& y) { return x.compute == y.compute && x.burst == y.burst; });
 }
 
+bool is_run_alone(const Run& alone, const Job& job, const Run& run) {
+  const Job& lone = alone.scenario.jobs.front();
+  const auto same_solo = [](const Step& a, const Step& b) { return std::chrono::abs(a.solo - b.solo) <= a.solo / 1000; };
+  return alone.scenario.jobs.size() == 1 && alone.mode == run.mode && lone.policy == job.policy &&
+         lone.pattern == job.pattern && lone.worker_count == job.worker_count && are_alike(lone, job) &&
+         std::ranges::equal(lone.steps, job.steps, same_solo);
+}
+
 /// For each job, the later ones that cross one of its links.
 std::vector<std::set<size_t>> later_neighbours(const Scenario& scenario, const std::vector<CalmJob>& jobs) {
   Ways ways(scenario);
@@ -159,6 +167,24 @@ std::optional<Rhythm> compute_rhythm(const Scenario& scenario, const Record& rec
   std::nth_element(each.begin(), p99, each.end());
   rhythm.p99_slowdown = *p99;
   return rhythm;
+}
+
+std::optional<double> time_lost(const Run& run, std::span<const Run* const> others) {
+  const std::optional<Rhythm> together = compute_rhythm(run.scenario, run.bursts);
+  if (!together || run.scenario.jobs.size() == 1) return {};
+  double sum = 0;
+  double workers = 0;
+  for (JobId id = 0; id < run.scenario.jobs.size(); ++id) {
+    if (!together->job_slowdowns[id]) continue;
+    const Job& job = run.scenario.jobs[id];
+    const auto lone = std::ranges::find_if(others, [&](const Run* other) { return is_run_alone(*other, job, run); });
+    if (lone == others.end()) return {};
+    const std::optional<Rhythm> alone = compute_rhythm((*lone)->scenario, (*lone)->bursts);
+    if (!alone) return {};
+    sum += alone->slowdown_from_iteration_5 * job.worker_count;
+    workers += job.worker_count;
+  }
+  return together->slowdown_from_iteration_5 - sum / workers;
 }
 
 }  // namespace taketurns

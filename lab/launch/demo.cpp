@@ -55,8 +55,7 @@ Result play(const Scenario& scenario, const std::filesystem::path& folder, const
   if (outcome.interruption) throw Interrupted(*outcome.interruption);
   const Run run = load_run(folder);
   const Figures figures = compute_figures(run);
-  write_record(folder, scenario, run.bursts);
-  write_flows(folder, run);
+  write_record(folder, run);
   write_figures(folder, run, figures);
 
   const Duration drawn = std::min(kTimeDrawn, scenario.duration);

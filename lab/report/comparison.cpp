@@ -49,6 +49,7 @@ Column figures_of(const JudgedRun& judged, const Report& report) {
       {"slowdown, 99th percentile", steady(&Rhythm::p99_slowdown)},
       {"slowdown of the slowest job", steady(&Rhythm::worst_job_slowdown)},
       {"slowdown from iteration 5", steady(&Rhythm::slowdown_from_iteration_5)},
+      {"time lost to contention", slowdown_text(judged.time_lost)},
       {"settled after iteration", rhythm && rhythm->settled_after ? fmt::to_string(*rhythm->settled_after) : kNone},
       {"order swaps", rhythm ? fmt::format("{:.1f}%", 100 * rhythm->order_swaps) : kNone},
       {"bursts judged", fmt::to_string(bounds.judged)},
@@ -84,7 +85,36 @@ std::string aligned(const Table& table) {
   return text;
 }
 
+/// Of each run that has a fair twin: the sum, and the jobs that gain and lose most.
+std::string savings_text(const Report& report) {
+  constexpr size_t kShownAtEachEnd = 6;
+  std::string text;
+  for (const JudgedRun& judged : report) {
+    if (!judged.savings) continue;
+    text += printable(judged.label) + ": " + describe(*judged.savings, judged.run.scenario) + "\n\n";
+    if (judged.savings->jobs.empty()) continue;
+    Table table = savings_table(judged.run.scenario, judged.savings->jobs);
+    if (judged.savings->jobs.size() > 2 * kShownAtEachEnd + 1) {
+      const auto gap = table.erase(table.begin() + 1 + kShownAtEachEnd, table.end() - kShownAtEachEnd);
+      table.insert(gap, {fmt::format("({} more)", judged.savings->jobs.size() - 2 * kShownAtEachEnd)});
+    }
+    text += aligned(table) + '\n';
+  }
+  return text;
+}
+
 }  // namespace
+
+Table savings_table(const Scenario& scenario, std::span<const JobSaving> jobs) {
+  Table table{{"job", "workers", "policy", "slowdown under fair", "slowdown", "its time"}};
+  for (const JobSaving& saving : jobs) {
+    const Job& job = scenario.jobs[saving.job];
+    table.push_back({job.name, fmt::to_string(job.worker_count), std::string(to_string(job.policy)),
+                     slowdown_text(saving.under_fair), slowdown_text(saving.slowdown),
+                     change_text(saving.slowdown, saving.under_fair)});
+  }
+  return table;
+}
 
 Table figures_table(const Report& report) {
   Table table;
@@ -116,7 +146,7 @@ std::string comparison_text(const Report& report) {
     if (!judged.audit.baseline_remark.empty()) remark(judged.audit.baseline_remark);
     std::ranges::for_each(judged.warnings, remark);
   }
-  return aligned(table) + (remarks.empty() ? "" : "\n" + remarks);
+  return savings_text(report) + aligned(table) + (remarks.empty() ? "" : "\n" + remarks);
 }
 
 }  // namespace taketurns

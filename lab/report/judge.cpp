@@ -4,8 +4,11 @@
 #include <algorithm>
 #include <future>
 #include <map>
+#include <set>
 
+#include "audit/altered_record.h"
 #include "report/report.h"
+#include "scenario/adoption.h"
 #include "scenario/description.h"
 #include "workload/json_file.h"
 
@@ -57,7 +60,7 @@ void measure(JudgedRun& judged) {
     judged.warnings.push_back(fmt::format("{} more of its hosts give warnings", count - judged.warnings.size()));
   }
   for (const std::string& warning :
-       {describe_left_out(judged.run.scenario, judged.figures), describe_coarse_scale(judged.run.scenario)}) {
+       {describe_altered_record(judged.folders.front(), judged.run), describe_left_out(judged.run.scenario, judged.figures), describe_coarse_scale(judged.run.scenario)}) {
     if (!warning.empty()) judged.warnings.push_back(warning);
   }
   for (const std::string& fault : judged.figures.record_faults) judged.warnings.push_back("record fault: " + fault);
@@ -66,12 +69,11 @@ void measure(JudgedRun& judged) {
 /// Of several fair runs, the one most like this one counts.
 std::optional<size_t> find_fair_twin(const Run& run, const Report& report) {
   const Scenario& own = run.scenario;
-  if (own.overrides.policy == LabPolicy::fair) return {};
   std::optional<size_t> found;
   int best = -1;
   for (const JudgedRun& candidate : report) {
     const Scenario& other = candidate.run.scenario;
-    if (other.overrides.policy != LabPolicy::fair || !same_workload(own, other)) continue;
+    if (!is_fair_twin(other, own) || std::ranges::equal(other.jobs, own.jobs, {}, &Job::policy, &Job::policy)) continue;
     const int likeness = 4 * static_cast<int>(candidate.run.mode == run.mode) +
                          2 * static_cast<int>(other.overrides.random_starts == own.overrides.random_starts) +
                          static_cast<int>(other.seed == own.seed);
@@ -80,19 +82,31 @@ std::optional<size_t> find_fair_twin(const Run& run, const Report& report) {
   return found;
 }
 
+size_t count_adopters(const Scenario& scenario) {
+  return std::ranges::count(scenario.jobs, LabPolicy::taketurns, &Job::policy);
+}
+
+bool is_partly_adopted(const Scenario& scenario) {
+  return count_adopters(scenario) > 0 && count_adopters(scenario) < scenario.jobs.size();
+}
+
 const char* why_not_compared(const JudgedRun& judged) {
-  if (judged.run.scenario.overrides.policy == LabPolicy::fair) return "this run is the baseline";
+  if (judged.run.scenario.overrides.policy == LabPolicy::fair && !is_partly_adopted(judged.run.scenario)) return "this run is the baseline";
   return "the report has no run of this scenario under --policy fair";
 }
 
 /// By policy, and by folder too if that is not enough.
 void label(Report& report) {
-  std::map<LabPolicy, int> uses;
-  for (const JudgedRun& judged : report) ++uses[judged.run.scenario.overrides.policy];
+  std::set<std::string> labels;
   for (JudgedRun& judged : report) {
-    judged.label = to_string(judged.run.scenario.overrides.policy);
-    if (uses.size() < report.size()) judged.label += fmt::format(" ({})", judged.folders.front().string());
+    const Scenario& scenario = judged.run.scenario;
+    judged.label = is_partly_adopted(scenario)
+                       ? fmt::format("taketurns for {} of {} jobs", count_adopters(scenario), scenario.jobs.size())
+                       : std::string(to_string(scenario.overrides.policy));
+    labels.insert(judged.label);
   }
+  if (labels.size() == report.size()) return;
+  for (JudgedRun& judged : report) judged.label += fmt::format(" ({})", judged.folders.front().string());
 }
 
 }  // namespace
@@ -102,10 +116,17 @@ Report judge_runs(std::span<const std::filesystem::path> folders) {
   std::vector<std::future<void>> measurements;
   for (JudgedRun& judged : report) measurements.push_back(std::async(std::launch::async, measure, std::ref(judged)));
   for (auto& measurement : measurements) measurement.get();
+  std::vector<const Run*> runs;
+  for (const JudgedRun& judged : report) runs.push_back(&judged.run);
   for (JudgedRun& judged : report) {
     judged.fair = find_fair_twin(judged.run, report);
     judged.audit = audit(judged.run, judged.figures, judged.fair ? &report[*judged.fair].figures : nullptr);
-    if (!judged.fair) judged.audit.promises.back().evidence = why_not_compared(judged);
+    if (judged.fair) {
+      judged.savings = work_out_savings(judged.figures.whole_run, report[*judged.fair].figures.whole_run);
+    } else {
+      judged.audit.promises.back().evidence = why_not_compared(judged);
+    }
+    judged.time_lost = time_lost(judged.run, runs);
   }
   label(report);
   return report;

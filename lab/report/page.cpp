@@ -39,7 +39,7 @@ Json jobs_json(const JudgedRun& judged) {
   const std::optional<Rhythm>& rhythm = judged.figures.rhythm;
   Json jobs = Json::array();
   for (const Job& job : scenario.jobs) {
-    Json json = {{"name", job.name},
+    Json json = {{"name", job.name}, {"workers", job.worker_count},
                  {"slowdown", nullptr},
                  {"whole_run_slowdown", or_null(judged.figures.whole_run.jobs[jobs.size()].slowdown())}};
     if (rhythm && rhythm->job_slowdowns[jobs.size()]) json["slowdown"] = *rhythm->job_slowdowns[jobs.size()];
@@ -144,6 +144,16 @@ Json links_json(const JudgedRun& judged, const JobsByLink& crossing) {
   return links;
 }
 
+Json savings_json(const Savings& savings, const Scenario& scenario) {
+  Json json = {{"summary", describe(savings, scenario)},
+               {"table", savings_table(scenario, savings.jobs)},
+               {"jobs", Json::array()}};
+  for (const JobSaving& job : savings.jobs) {
+    json["jobs"].push_back({{"change", job.change()}, {"gains", job.gains()}, {"loses", job.loses()}});
+  }
+  return json;
+}
+
 Json run_json(const JudgedRun& judged, Duration end) {
   const Scenario& scenario = judged.run.scenario;
   const JobsByLink crossing = jobs_by_link(scenario);
@@ -157,6 +167,7 @@ Json run_json(const JudgedRun& judged, Duration end) {
                {"jobs", jobs_json(judged)},
                {"links", links_json(judged, crossing)},
                {"faults", Json::array()}};
+  if (judged.savings) json["savings"] = savings_json(*judged.savings, scenario);
   for (const Event& event : events) json["faults"].push_back(fault_json(scenario, event, crossing, end));
   for (const Verdict& verdict : judged.audit.promises) {
     std::vector<std::string> details = {verdict.evidence};

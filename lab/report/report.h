@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "audit/audit.h"
+#include "report/savings.h"
 #include "scenario/link_samples.h"
 
 namespace taketurns {
@@ -18,6 +19,8 @@ struct JudgedRun {
   Figures figures;
   std::optional<size_t>
       fair;  ///< The place in the report of the fair run of the same scenario, unless this is a fair run.
+  std::optional<Savings> savings;   ///< Over that run.
+  std::optional<double> time_lost;  ///< If the report has runs of its jobs alone.
   Audit audit;
   std::vector<LinkSample> link_samples;
   std::vector<std::string> warnings;  ///< Why its figures may mislead.
@@ -31,6 +34,9 @@ Report judge_runs(std::span<const std::filesystem::path> folders);
 /// Rows of a heading and then a cell for each run.
 using Table = std::vector<std::vector<std::string>>;
 Table figures_table(const Report& report);
+
+/// A row of headings, and then one for each job.
+Table savings_table(const Scenario& scenario, std::span<const JobSaving> jobs);
 
 /// How long a few iterations of a typical job take: a stretch in which single bursts can be seen.
 Duration close_up(const Scenario& scenario, int iterations);

@@ -5,7 +5,6 @@
 #include <map>
 
 #include "base/csv.h"
-#include "workload/files.h"
 #include "workload/record.h"
 
 namespace taketurns {
@@ -55,14 +54,14 @@ FlowRecord make_flow_record(const Scenario& scenario, const Logs& logs, const Re
   return rows;
 }
 
-void write_flows(const std::filesystem::path& folder, const Run& run) {
+std::string flows_csv(const Run& run) {
   std::string text = "job,source,target,start,end\n";
   for (const HandOver& row : make_flow_record(run.scenario, run.logs, run.bursts)) {
     const Job& job = run.scenario.jobs[row.job];
     fmt::format_to(std::back_inserter(text), "{},{},{},{:.9f},{:.9f}\n", csv_field(job.name), job.flows[row.flow].source,
                    job.flows[row.flow].target, to_seconds(row.start), to_seconds(row.end));
   }
-  write_file(folder / "flows.csv", text);
+  return text;
 }
 
 }  // namespace taketurns

@@ -49,14 +49,15 @@ struct Run {
   Record bursts;
 };
 
+std::string bursts_csv(const Run& run);
+std::string flows_csv(const Run& run);
+
 // All of these throw Error(storage), or Error(invalid_argument) for a folder that does not hold a run.
 
 /// Before a run: makes the folder, removes an earlier run's record and logs, and writes scenario.toml and run.json.
 void begin_run_folder(const std::filesystem::path& folder, const Scenario& scenario, const std::string& mode);
-/// After it: writes bursts.csv.
-void write_record(const std::filesystem::path& folder, const Scenario& scenario, const Record& bursts);
-/// And flows.csv, which has a row for each time that a worker handed over a flow's part of a burst.
-void write_flows(const std::filesystem::path& folder, const Run& run);
+/// After it: writes bursts.csv and flows.csv.
+void write_record(const std::filesystem::path& folder, const Run& run);
 
 /// Reads the scenario and the logs, and makes the record from them. Several folders are the parts that the hosts of one
 /// run wrote. The times in a folder whose host.json gives a `clock_drift` are multiplied by one plus that.
@@ -64,8 +65,5 @@ Run load_run(std::span<const std::filesystem::path> folders);
 inline Run load_run(const std::filesystem::path& folder) { return load_run({&folder, 1}); }
 /// Also refuses a run with some worker's log missing, for which a judge would blame the transport.
 Run load_whole_run(std::span<const std::filesystem::path> folders);
-
-/// Whether runs of the two can be compared.
-bool same_workload(const Scenario& a, const Scenario& b);
 
 }  // namespace taketurns

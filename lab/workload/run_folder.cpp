@@ -117,16 +117,22 @@ void begin_run_folder(const std::filesystem::path& folder, const Scenario& scena
   write_file(folder / "run.json", description.dump(1, ' ', false, Json::error_handler_t::replace) + "\n");
 }
 
-void write_record(const std::filesystem::path& folder, const Scenario& scenario, const Record& bursts) {
+std::string bursts_csv(const Run& run) {
+  const Scenario& scenario = run.scenario;
   std::string text = "job,iteration,step,compute_start,burst_start,burst_end,outcome,generation,alone\n";
-  for (const Burst& burst : bursts) {
+  for (const Burst& burst : run.bursts) {
     const Step& step = scenario.jobs[burst.job].steps[burst.step];
     fmt::format_to(std::back_inserter(text), "{},{},{},{:.9f},{:.9f},{:.9f},{},{},{:.9f}\n",
                    csv_field(scenario.jobs[burst.job].name), burst.iteration, burst.step,
                    to_seconds(burst.compute_start), to_seconds(burst.start), to_seconds(burst.end),
                    burst.ok ? "ok" : "failed", burst.generation, to_seconds(step.compute + step.solo));
   }
-  write_file(folder / "bursts.csv", text);
+  return text;
+}
+
+void write_record(const std::filesystem::path& folder, const Run& run) {
+  write_file(folder / "bursts.csv", bursts_csv(run));
+  write_file(folder / "flows.csv", flows_csv(run));
 }
 
 Run load_run(std::span<const std::filesystem::path> folders) {
@@ -168,7 +174,5 @@ Run load_whole_run(std::span<const std::filesystem::path> folders) {
   }
   return run;
 }
-
-bool same_workload(const Scenario& a, const Scenario& b) { return a.text == b.text && a.scale == b.scale; }
 
 }  // namespace taketurns

@@ -163,3 +163,24 @@ def test_the_scenarios_own_clock_drift_breaks_no_promise(tmp_path, seed):
     scenario = write_scenario(tmp_path, {"job": 'count = 2\ncompute = "20s"'}, "clock_drift_ppm = 10000", "200s")
     taketurns("sim", scenario, "--out", tmp_path / "out", "--seed", str(seed))
     assert taketurns("audit", tmp_path / "out").returncode == 0
+
+
+def test_programs_get_the_figures_and_each_bursts_ratios(ours):
+    figures = json.loads(taketurns("audit", ours, "--json").stdout)
+    assert figures == json.loads((ours / "figures.json").read_text())
+    with open(ours / "bounds.csv", newline="") as file:
+        rows = [row for row in csv.DictReader(file) if row["status"] == "judged"]
+    assert len(rows) == figures["bursts_judged"]
+    for bound in ("over_equal_share", "over_replay"):
+        assert max(float(row[bound]) for row in rows) == pytest.approx(figures[f"worst_{bound}"], abs=1e-4)
+
+    (ours / "flows.csv").unlink()  # As in a folder of release 0.1.
+    assert json.loads(taketurns("audit", ours, "--json").stdout) == figures
+
+
+@pytest.mark.parametrize("name", ["bursts.csv", "flows.csv"])
+def test_a_record_that_is_not_what_the_logs_say_gets_a_warning(ours, name):
+    (ours / name).write_text("\ufeff" + (ours / name).read_text(), newline="\r\n")
+    assert taketurns("audit", ours).stderr == ""
+    rewrite(ours / name, lambda lines: lines.pop(20))
+    assert re.search(f"line 21, .*{name} is not what", taketurns("audit", ours).stderr)

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "audit/audit.h"
+#include "scenario/ways.h"
 #include "support/scenarios.h"
 
 namespace taketurns {
@@ -88,6 +90,119 @@ TEST(Figures, ADegradedLinkStretchesTheBoundsAndExcusesOnlyHeavyLoss) {
   EXPECT_NEAR(to_seconds(middle_burst(R"(rate = "400Mbit")").replay), 0.020, 2e-4);
   EXPECT_FALSE(middle_burst("loss = 0.04").excused);
   EXPECT_TRUE(middle_burst("loss = 0.04\ncorrupt = 0.02").excused);
+}
+
+/// Two racks and two spines, where each link carries 1 MB in 10 ms. Two of the job's flows leave their rack, and both
+/// have spine0 on their fixed routes.
+Scenario two_spines(std::string_view events = "") {
+  return parse_scenario(fmt::format(R"(duration = "10s"
+[fabric]
+nic = "800Mbit"
+routing = "ecmp"
+leaf_spine = {{ racks = 2, spines = 2, uplink = "800Mbit" }}
+[[job]]
+name = "job"
+workers = ["rack0", "rack0", "rack0", "rack1", "rack1", "rack0"]
+pattern = "pairs"
+compute = "90ms"
+burst = "1MB"
+{})", events), "test.toml");
+}
+
+Figures figures_at_full_speed(const Scenario& scenario) {
+  Record record;
+  add_iterations(record, scenario, 0, 0s, 10ms);
+  return compute_figures(scenario, record);
+}
+
+TEST(Ecmp, SoloTimeIsTheShorterAndEachFairShareTimeTheLonger) {
+  const Scenario scenario = two_spines();
+  EXPECT_EQ(scenario.jobs[0].steps[0].solo, 10ms);
+  const Figures figures = figures_at_full_speed(scenario);
+  EXPECT_EQ(figures.bursts[0].equal_share, 20ms);
+  EXPECT_NEAR(to_seconds(figures.bursts[0].replay), 0.020, 2e-4);
+  EXPECT_THAT(figures.record_faults, IsEmpty()) << "its fixed route alone could not carry this";
+}
+
+TEST(Ecmp, AnOutageExcusesAJobThroughoutOnItsFixedRouteAndElsewhereForASecond) {
+  const auto excused = [](std::string_view spine) {
+    const Figures figures = figures_at_full_speed(two_spines(event("kill", fmt::format("switches = ['{}']", spine), "2050ms", "4s")));
+    EXPECT_THAT(figures.record_faults, IsEmpty()) << "it may go round";
+    return figures.bounds.excused;
+  };
+  EXPECT_EQ(excused("spine0"), 41);
+  EXPECT_EQ(excused("spine1"), 11);
+}
+
+TEST(Ecmp, NoBurstGetsThroughADeadRack) {
+  EXPECT_THAT(figures_at_full_speed(two_spines(event("kill", "switches = ['rack1']", "2s", "4s"))).record_faults,
+              testing::Contains(HasSubstr("during its outage")));
+}
+
+TEST(Ecmp, ASlowSpineOffTheFixedRouteStretchesTheBound) {
+  const Scenario scenario = two_spines(event("degrade", "link = ['rack0', 'spine1']\nrate = '200Mbit'", "2s", "1s"));
+  const Figures figures = figures_at_full_speed(scenario);
+  EXPECT_EQ(figures.bursts[25].equal_share, 40ms);
+  EXPECT_NEAR(to_seconds(figures.bursts[25].replay), 0.040, 2e-4);
+  EXPECT_EQ(figures.bursts[35].equal_share, 20ms);
+}
+
+TEST(Ecmp, AFlowIsSpreadEvenlyOverPathsNotOverNextHops) {
+  std::string links;
+  for (const char* cable : {"ab", "ac", "bd", "be", "ce", "dz", "ez"}) {
+    links += fmt::format("{{ between = ['{}', '{}'], rate = '1Gbit' }},", cable[0], cable[1]);
+  }
+  const Scenario scenario = parse_scenario(
+      fmt::format("duration = '1s'\n[fabric]\nnic = '1Gbit'\nrouting = 'ecmp'\nlinks = [{}]\n[[job]]\nname = 'j'\n"
+                  "workers = ['a', 'z']\npattern = 'pairs'\ncompute = '1ms'\nburst = '1MB'\n{}",
+                  links, event("cut", "link = ['z', 'd']", "0s")), "test.toml");
+  const auto part_on_a_b = [&](const EventList& avoided) {
+    const Way way = Ways(scenario).of(scenario.jobs[0].flows[0], Balancing::spread, avoided);
+    EXPECT_EQ(scenario.link_name(way[1].link), "a>b");
+    return way[1].part;
+  };
+  EXPECT_DOUBLE_EQ(part_on_a_b({}), 2.0 / 3);
+  EXPECT_DOUBLE_EQ(part_on_a_b({scenario.events.data()}), 0.5);
+}
+
+/// One burst of two flows that share a link, of which the first is handed over 15 ms before the second.
+class RaggedBurst : public testing::Test {
+ protected:
+  const Scenario scenario_ = two_switches("100ms", R"(
+[[job]]
+name = "job"
+workers = ["a", "a", "b", "b"]
+pattern = "pairs"
+compute = "75ms"
+burst = "1MB"
+)");
+  const Record record_{{.start = 90ms, .end = 101ms}};
+  FlowRecord flows_{{0, 0, 75ms, 86ms}, {0, 1, 90ms, 101ms}};
+};
+
+TEST_F(RaggedBurst, IsReplayedFlowByFlowFromItsFirstHandOver) {
+  const Figures figures = compute_figures(scenario_, record_, flows_);
+  EXPECT_THAT(figures.record_faults, IsEmpty());
+  EXPECT_NEAR(to_seconds(figures.bursts[0].replay), 0.025, 2e-4);
+  EXPECT_NEAR(figures.bursts[0].over_replay(), (26.0 - 10) / 25, 0.01);
+  EXPECT_NEAR(to_seconds(compute_figures(scenario_, record_).bursts[0].replay), 0.020, 2e-4) << "both start together";
+}
+
+TEST_F(RaggedBurst, NeedsARowForEachFlow) {
+  flows_[0].flow = 1;
+  EXPECT_THAT(compute_figures(scenario_, record_, flows_).record_faults, ElementsAre(HasSubstr("flows disagree")));
+}
+
+TEST(Verdicts, ALateBurstBreaksNoPromiseButOneOverItsEqualShareDoes) {
+  const auto verdict = [](Duration sending) {
+    taketurns::Run run{.scenario = two_switches("10s", pair_jobs(2)), .logs = Logs(4)};
+    add_iterations(run.bursts, run.scenario, 0, 0s, sending);
+    add_iterations(run.bursts, run.scenario, 1, 60ms, sending);
+    return audit(run, compute_figures(run)).promises[2];
+  };
+  EXPECT_EQ(verdict(39ms).outcome, Verdict::Outcome::kept);
+  EXPECT_THAT(verdict(39ms).notes, testing::Contains(HasSubstr("was late")));
+  EXPECT_EQ(verdict(41ms).outcome, Verdict::Outcome::broken);
 }
 
 std::vector<std::string> faults_of(const Scenario& scenario, const Record& record) {

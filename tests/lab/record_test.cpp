@@ -118,7 +118,7 @@ TEST_F(RecordTest, HostsFoldersMergeWithTheirClocksCorrected) {
 TEST_F(RecordTest, AJobsNameStaysOneField) {
   log_burst(90ms, 0);
   begin_run_folder(folder_.path(), scenario_, "sim");
-  write_record(folder_.path(), scenario_, record());
+  write_record(folder_.path(), {.scenario = scenario_, .logs = logs_, .bursts = record()});
   EXPECT_THAT(read_file(folder_.path() / "bursts.csv"), HasSubstr(R"("a ""b"", c",0,0,0.000000000,0.090000000,)"));
 }
 

@@ -185,7 +185,7 @@ def test_each_choice_redraws_its_chart(page, runs):
 
 def test_excused_bursts_do_not_stretch_the_scale_of_the_bound(page, runs):
     printed = show(page, *runs)
-    worst = max(map(float, re.search(r"^worst burst over replay  (.*)", printed, re.M)[1].split()))
+    worst = max(map(float, re.search(r"^worst burst over equal share  (.*)", printed, re.M)[1].split()))
     ceiling = page.execute_script("return Chart.all.find((chart) => chart instanceof BoundPlot).ceiling")
     assert ceiling == pytest.approx(1.1 * max(1.5, worst), abs=0.01)
 
@@ -242,3 +242,51 @@ def test_a_folder_without_a_run_is_named(runs, tmp_path):
     result = taketurns("report", runs[0], tmp_path, check=False)
     assert result.returncode == 1
     assert str(tmp_path) in result.stderr
+
+
+def worker_seconds(folder):
+    """Taken and alone, by job."""
+    sums = {}
+    for row in rows_of(folder):
+        if int(row["iteration"]) >= 5:
+            taken, alone = sums.get(row["job"], (0, 0))
+            taken += 2 * (float(row["burst_end"]) - float(row["compute_start"]))
+            sums[row["job"]] = taken, alone + 2 * float(row["alone"])
+    return sums
+
+
+def test_compare_opens_with_what_each_degree_of_adoption_saves(page, tmp_path):
+    (tmp_path / "play.toml").write_text(scenario(["job"], count=3, duration="4s"))
+    printed = taketurns("compare", tmp_path / "play.toml", "--out", tmp_path, "--adopters", "job[01]").stdout
+    answers = re.findall(r"^(.*): (Saves|Loses) ([\d.]+) worker-hours", printed, re.M)
+    assert [label for label, *_ in answers] == ["taketurns", "taketurns for 2 of 3 jobs"]
+    assert printed.startswith("taketurns: ")
+    fair = worker_seconds(tmp_path / "nobody")
+    for name, (_, verb, hours) in zip(["everybody", "some"], answers, strict=True):
+        own = worker_seconds(tmp_path / name)
+        saved = sum(alone * fair[job][0] / fair[job][1] - taken for job, (taken, alone) in own.items())
+        assert float(hours) * (1 if verb == "Saves" else -1) == pytest.approx(saved / 3600, rel=0.01, abs=1e-6)
+
+    page.get((tmp_path / "everybody" / "report.html").as_uri())
+    assert all(answer in printed for answer in texts(page, "#savings .answer"))
+    assert sorted(texts(page, "#savings tbody td:nth-child(3)")) == ["fair"] + ["taketurns"] * 5
+    assert taketurns("audit", tmp_path / "some", "--against", tmp_path / "nobody", check=False).returncode in (0, 2)
+    assert "--policy fair" in taketurns("audit", tmp_path / "everybody", "--against", tmp_path / "some", check=False).stderr
+
+
+def test_compare_names_an_adopter_that_is_no_job(tmp_path):
+    (tmp_path / "play.toml").write_text(scenario(["a", "b"]))
+    assert '"c"' in taketurns("compare", tmp_path / "play.toml", "--out", tmp_path, "--adopters", "c", check=False).stderr
+
+
+def test_a_run_of_other_work_is_no_twin(runs, tmp_path):
+    (other,) = simulate(tmp_path, scenario(["a", "b", "c"], burst="500KB", more=FAULTS), "fair")
+    assert "worker-hours" not in taketurns("report", runs[0], other).stdout
+
+
+def test_time_lost_is_the_slowdown_beyond_that_of_a_job_alone(runs, tmp_path):
+    (alone,) = simulate(tmp_path, scenario(["x"]), "fair")
+    cells = re.search(r"^time lost to contention  (.*)", taketurns("report", *runs, alone).stdout, re.M)[1].split()
+    shared, lone = (json.loads((run / "figures.json").read_text())["slowdown_from_iteration_5"] for run in (runs[1], alone))
+    assert cells[0] == "-"  # No job ran alone under that policy.
+    assert float(cells[1]) == pytest.approx(shared - lone, abs=0.0007)

@@ -57,6 +57,25 @@ function showSummary({ title, subtitle, warnings, promises, figures, runs }) {
   fillTable("jobs", runs, jobNames.map((name) => [name, ...slowdowns.map((each) => each.get(name) ?? "\u2013")]));
 }
 
+function showSavings({ runs }) {
+  const compared = runs.filter((run) => run.savings);
+  byId("savings").hidden = compared.length === 0;
+  const widest = greatest(compared.flatMap((run) => run.savings.jobs.map((job) => Math.abs(job.change))), 0.05);
+  for (const run of compared) {
+    const { summary, jobs, table: [headings, ...rows] } = run.savings;
+    const body = element("tbody", {});
+    jobs.forEach(({ change, gains, loses }, k) => {
+      const width = (50 * Math.abs(change)) / widest;
+      const bar = element("div", { className: "bar", style: `width: ${width}%; margin-left: ${change < 0 ? 50 - width : 50}%` });
+      const cells = [...rows[k], bar].map((cell) => element("td", {}, cell));
+      body.append(element("tr", { className: gains ? "gains" : loses ? "loses" : "" }, ...cells));
+    });
+    const head = element("thead", {}, element("tr", {}, ...[...headings, ""].map((heading) => element("th", {}, heading))));
+    byId("savings").append(runName("h3", run), element("p", { className: "answer" }, summary));
+    if (jobs.length) byId("savings").append(element("div", { className: "scroll" }, element("table", {}, head, body)));
+  }
+}
+
 function showTimelines({ runs, duration }, timeWindow, closeUp) {
   const timelines = runs.map((run) => {
     byId("timelines").append(runName("h3", run));
@@ -133,6 +152,7 @@ function showLinks({ runs }, timeWindow) {
 
 const report = readReport();
 const timeWindow = new TimeWindow(report.end);
+showSavings(report);
 showSummary(report);
 showTimelines(report, timeWindow, report.close_up);
 showIterations(report);

@@ -1,8 +1,8 @@
-// Iteration times, bursts against their bound, and links.
+// Iterations' slowdowns, bursts against their bound, and links.
 
 class IterationPlot extends Chart {
   constructor(parent, runs) {
-    super(parent, "Iteration time against iteration, beside the time alone");
+    super(parent, "The slowdown of each iteration");
     this.runs = runs;
     this.showJob("");
   }
@@ -15,18 +15,18 @@ class IterationPlot extends Chart {
         job.iteration.forEach((iteration, k) => {
           if (job.state[k] === FAILED || job.state[k] === EXCUSED) return;
           const took = job.end[k] - job.compute_start[k];
-          const point = (byIteration[iteration] ??= { iteration, count: 0, mean: 0, solo: 0, least: took, most: took });
-          point.count++;
-          point.mean += (took - point.mean) / point.count;
-          point.solo += (job.compute[job.step[k]] + job.solo[job.step[k]] - point.solo) / point.count;
-          point.least = Math.min(point.least, took);
-          point.most = Math.max(point.most, took);
+          const slowdown = took / Math.max(1e-7, job.compute[job.step[k]] + job.solo[job.step[k]]);
+          const point = (byIteration[iteration] ??= { iteration, workers: 0, mean: 0, least: slowdown, most: slowdown });
+          point.workers += job.workers;
+          point.mean += ((slowdown - point.mean) * job.workers) / point.workers;
+          point.least = Math.min(point.least, slowdown);
+          point.most = Math.max(point.most, slowdown);
         });
       }
       // Only the quickest jobs reach the last iterations, and their mean would pass for a gain.
       const points = Object.values(byIteration);
-      const most = greatest(points.map((point) => point.count), 0);
-      while (points.at(-1)?.count < most / 2) points.pop();
+      const most = greatest(points.map((point) => point.workers), 0);
+      while (points.at(-1)?.workers < most / 2) points.pop();
       return { run, byIteration, points };
     });
   }
@@ -34,14 +34,19 @@ class IterationPlot extends Chart {
   draw() {
     const all = this.series.flatMap((series) => series.points);
     const last = greatest(all.map((point) => point.iteration), 1);
-    this.begin(230, [0, last], [0, 1.06 * greatest(all.map((point) => point.most), 1e-6)]);
+    // One wild iteration must not flatten the means, so the band may run off the top.
+    const highest = (field) => greatest(all.map((point) => point[field]), 1.05);
+    const top = Math.min(highest("most"), 2 * highest("mean") - 1);
+    const bottom = -greatest(all.map((point) => -point.mean), -1);
+    const margin = 0.06 * (top - bottom);
+    this.begin(230, [0, last], [bottom - margin, top + margin]);
     this.xAxis(plain, 1);
-    this.yAxis(timeText);
+    this.yAxis((tick) => `${plain(tick)}\u00d7`);
     const curve = (points, field) => points.map((point) => [point.iteration, point[field]]);
     for (const { run, points } of this.series) {
       this.area([...curve(points, "most"), ...curve(points, "least").reverse()], runColour(run));
-      this.line(curve(points, "solo"), "faint", [5, 4]);
     }
+    this.line([[0, 1], [last, 1]], "faint", [5, 4]);
     for (const { run, points } of this.series) this.line(curve(points, "mean"), runColour(run));
   }
 
@@ -49,7 +54,7 @@ class IterationPlot extends Chart {
     const iteration = Math.round(this.valueAt(x));
     const lines = this.series.flatMap(({ run, byIteration }) => {
       const point = byIteration[iteration];
-      return point ? [`${run.label}: ${timeText(point.mean)}; alone, ${timeText(point.solo)}`] : [];
+      return point ? [`${run.label}: ${point.mean.toFixed(3)} \u00d7 the time alone`] : [];
     });
     return [`iteration ${iteration}`, ...lines];
   }
@@ -61,7 +66,7 @@ class BoundPlot extends Chart {
   constructor(parent, run, report, onPick) {
     super(parent, `Each burst of ${run.label} over its fair-share time`);
     Object.assign(this, { run, report });
-    this.showRatio("over_replay");
+    this.showRatio("over_equal_share");
     this.canvas.addEventListener("click", (event) => {
       const found = this.nearest(event.offsetX, event.offsetY);
       if (found) onPick(found.job.start[found.k]);

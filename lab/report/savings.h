@@ -1,0 +1,37 @@
+// What a run saves over its fair twin, and which jobs gain and lose.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "audit/figures.h"
+
+namespace taketurns {
+
+/// A job's whole-run slowdown in the two runs.
+struct JobSaving {
+  JobId job = 0;
+  double under_fair = 0;
+  double slowdown = 0;
+
+  /// In its time for the same work. It is negative for a gain.
+  double change() const { return slowdown / under_fair - 1; }
+  bool gains() const { return change() < -kSame; }
+  bool loses() const { return change() > kSame; }
+
+  static constexpr double kSame = 0.005;
+};
+
+/// The runs last equally long, but do unlike amounts of work. So this prices one run's work at the other's slowdowns.
+struct Savings {
+  double saved_seconds = 0;     ///< Of all workers together. It is negative for a loss.
+  double fair_seconds = 0;      ///< That they would have needed under fair sharing.
+  std::vector<JobSaving> jobs;  ///< From the greatest gain to the greatest loss. Those too short to compare are missing.
+};
+
+Savings work_out_savings(const WholeRun& run, const WholeRun& fair);
+
+/// Two or three sentences.
+std::string describe(const Savings& savings, const Scenario& scenario);
+
+}  // namespace taketurns
