@@ -4,12 +4,12 @@
 
 #include <future>
 
+#include "audit/figures.h"
 #include "cli/commands.h"
 #include "cli/report_commands.h"
 #include "cli/scenario_options.h"
 #include "launch/demand.h"
 #include "scenario/adoption.h"
-#include "audit/figures.h"
 #include "sim/player.h"
 
 namespace taketurns {
@@ -51,7 +51,8 @@ std::set<JobId> named_jobs(const Scenario& scenario, const std::vector<std::stri
       is_matched = true;
     }
     if (is_matched) continue;
-    throw CLI::ValidationError("--adopters", fmt::format("\"{}\" matches no job that is without a policy of its own", pattern));
+    throw CLI::ValidationError("--adopters",
+                               fmt::format("\"{}\" matches no job that is without a policy of its own", pattern));
   }
   return chosen;
 }
@@ -72,13 +73,15 @@ void run_compare(const CompareOptions& options) {
   const Scenario everybody = options.load();
   ScenarioOptions fair = options;
   fair.overrides.policy = LabPolicy::fair;
-  const std::set<JobId> adopters = options.adopters.empty() ? widest_jobs(everybody) : named_jobs(everybody, options.adopters);
+  const std::set<JobId> adopters =
+      options.adopters.empty() ? widest_jobs(everybody) : named_jobs(everybody, options.adopters);
 
   std::vector<std::pair<std::string_view, Scenario>> cases{{"everybody", everybody}};
   if (!adopters.empty()) cases.emplace_back("some", with_adopters(everybody, adopters));
   cases.emplace_back("nobody", fair.load());
   ReportOptions report;
-  for (const auto& [name, scenario] : cases) begin_run_folder(report.folders.emplace_back(options.out / name), scenario, "sim");
+  for (const auto& [name, scenario] : cases)
+    begin_run_folder(report.folders.emplace_back(options.out / name), scenario, "sim");
   std::vector<std::future<void>> plays;
   plays.reserve(cases.size());
   for (const auto& [name, scenario] : cases) {
@@ -92,10 +95,14 @@ void run_compare(const CompareOptions& options) {
 
 void add_compare_command(CLI::App& program) {
   const auto options = std::make_shared<CompareOptions>();
-  CLI::App& command = *program.add_subcommand("compare", "Simulate nobody, some jobs and everybody adopting it, and report");
+  CLI::App& command =
+      *program.add_subcommand("compare", "Simulate nobody, some jobs and everybody adopting it, and report");
   options->add_to(command);
   command.add_option("--out", options->out, "The folder for the three runs' folders")->required()->type_name("DIR");
-  command.add_option("--adopters", options->adopters, "The jobs that adopt it first, by name or by a pattern such as 'gpt*'. By default the widest, up to half the workers")
+  command
+      .add_option("--adopters", options->adopters,
+                  "The jobs that adopt it first, by name or by a pattern such as 'gpt*'. By default the widest, up to "
+                  "half the workers")
       ->type_name("JOB");
   command.callback([options] { run_compare(*options); });
 }

@@ -1,7 +1,8 @@
+#include "cli/report_commands.h"
+
 #include <fmt/core.h>
 
 #include "cli/commands.h"
-#include "cli/report_commands.h"
 #include "report/report.h"
 #include "workload/files.h"
 

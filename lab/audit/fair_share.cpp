@@ -37,7 +37,8 @@ Rate reduced_rate(const Scenario& scenario, LinkId link, const EventList& degrad
 EventList detours(const Scenario& scenario, const Burst& burst) {
   if (scenario.routing != Routing::ecmp) return {};
   return events_that(scenario, [&](const Event& event) {
-    return event.workers.empty() && is_outage(event) && event.at < burst.end && burst.start < end_of(event) + kDetourTime;
+    return event.workers.empty() && is_outage(event) && event.at < burst.end &&
+           burst.start < end_of(event) + kDetourTime;
   });
 }
 
@@ -48,7 +49,8 @@ std::vector<Replay::RateChange> rate_changes(const Scenario& scenario) {
     const EventList in_force =
         events_that(scenario, [&](const Event& event) { return reduces_rate(event) && event.is_active(change.at); });
     const LinkId link = scenario.events[change.event].links.front();
-    for (const LinkId way : {link, link ^ 1}) changes.push_back({change.at, way, reduced_rate(scenario, way, in_force)});
+    for (const LinkId way : {link, link ^ 1})
+      changes.push_back({change.at, way, reduced_rate(scenario, way, in_force)});
   }
   return changes;
 }

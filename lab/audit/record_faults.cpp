@@ -59,7 +59,8 @@ void check_timeline(const Evidence& evidence, JobId id, Faults& faults) {
       faults.push_back(fmt::format("{}: slow to recover, at {:.3f} s", job.name, to_seconds(burst.end)));
     }
     const auto lies_within = [&](const Outage& outage) {
-      return outage.cuts_off && is_total(*outage.event) && outage.event->at + kOutageOnset < burst.start && burst.end < outage.until;
+      return outage.cuts_off && is_total(*outage.event) && outage.event->at + kOutageOnset < burst.start &&
+             burst.end < outage.until;
     };
     if (burst.ok && std::ranges::any_of(outages, lies_within)) {
       faults.push_back(fmt::format("{}: a burst during its outage, at {:.3f} s", job.name, to_seconds(burst.start)));
@@ -76,7 +77,8 @@ void check_compute(const Evidence& evidence, JobId id, Faults& faults) {
   for (const Burst& burst : bursts_of(evidence.record, id)) {
     if (evidence.of(burst).is_cut_off) continue;
     const Duration compute = job.steps[burst.step].compute;
-    excess += to_seconds(evidence.of(burst).first_start - burst.compute_start - compute + drift_over(evidence.scenario, compute));
+    excess += to_seconds(evidence.of(burst).first_start - burst.compute_start - compute +
+                         drift_over(evidence.scenario, compute));
     ++count;
   }
   // Five standard errors of the mean jitter.
@@ -157,7 +159,9 @@ std::vector<Bottleneck> find_bottlenecks(const Scenario& scenario) {
   Ways ways(scenario);
   for (JobId job = 0; job < scenario.jobs.size(); ++job) {
     for (const Flow& flow : scenario.jobs[job].flows) {
-      const auto cross = [&](size_t id) { all[id].seconds_per_byte[job] += flow.part / all[id].rate.bytes_per_second(); };
+      const auto cross = [&](size_t id) {
+        all[id].seconds_per_byte[job] += flow.part / all[id].rate.bytes_per_second();
+      };
       for (const auto [link, part] : ways.possible(flow)) {
         if (part == 1) cross(link);
       }

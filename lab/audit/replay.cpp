@@ -86,8 +86,8 @@ class Player {
       transfer.bytes -= transfer.rate * step;
     }
     is_stale_ |= 0 < std::erase_if(active_, [this](const Active& transfer) {
-      return (transfer.bytes <= 0 || now_ > transfer.deadline) && transfer.recorded_end <= now_;
-    });
+                   return (transfer.bytes <= 0 || now_ > transfer.deadline) && transfer.recorded_end <= now_;
+                 });
   }
 
   const Replay& replay_;

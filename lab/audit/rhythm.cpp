@@ -66,7 +66,9 @@ bool are_alike(const Job& a, const Job& b) {
 
 bool is_run_alone(const Run& alone, const Job& job, const Run& run) {
   const Job& lone = alone.scenario.jobs.front();
-  const auto same_solo = [](const Step& a, const Step& b) { return std::chrono::abs(a.solo - b.solo) <= a.solo / 1000; };
+  const auto same_solo = [](const Step& a, const Step& b) {
+    return std::chrono::abs(a.solo - b.solo) <= a.solo / 1000;
+  };
   return alone.scenario.jobs.size() == 1 && alone.mode == run.mode && lone.policy == job.policy &&
          lone.pattern == job.pattern && lone.worker_count == job.worker_count && are_alike(lone, job) &&
          std::ranges::equal(lone.steps, job.steps, same_solo);

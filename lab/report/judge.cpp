@@ -60,7 +60,8 @@ void measure(JudgedRun& judged) {
     judged.warnings.push_back(fmt::format("{} more of its hosts give warnings", count - judged.warnings.size()));
   }
   for (const std::string& warning :
-       {describe_altered_record(judged.folders.front(), judged.run), describe_left_out(judged.run.scenario, judged.figures), describe_coarse_scale(judged.run.scenario)}) {
+       {describe_altered_record(judged.folders.front(), judged.run),
+        describe_left_out(judged.run.scenario, judged.figures), describe_coarse_scale(judged.run.scenario)}) {
     if (!warning.empty()) judged.warnings.push_back(warning);
   }
   for (const std::string& fault : judged.figures.record_faults) judged.warnings.push_back("record fault: " + fault);
@@ -91,7 +92,8 @@ bool is_partly_adopted(const Scenario& scenario) {
 }
 
 const char* why_not_compared(const JudgedRun& judged) {
-  if (judged.run.scenario.overrides.policy == LabPolicy::fair && !is_partly_adopted(judged.run.scenario)) return "this run is the baseline";
+  if (judged.run.scenario.overrides.policy == LabPolicy::fair && !is_partly_adopted(judged.run.scenario))
+    return "this run is the baseline";
   return "the report has no run of this scenario under --policy fair";
 }
 

@@ -39,7 +39,8 @@ Json jobs_json(const JudgedRun& judged) {
   const std::optional<Rhythm>& rhythm = judged.figures.rhythm;
   Json jobs = Json::array();
   for (const Job& job : scenario.jobs) {
-    Json json = {{"name", job.name}, {"workers", job.worker_count},
+    Json json = {{"name", job.name},
+                 {"workers", job.worker_count},
                  {"slowdown", nullptr},
                  {"whole_run_slowdown", or_null(judged.figures.whole_run.jobs[jobs.size()].slowdown())}};
     if (rhythm && rhythm->job_slowdowns[jobs.size()]) json["slowdown"] = *rhythm->job_slowdowns[jobs.size()];

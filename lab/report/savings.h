@@ -24,9 +24,10 @@ struct JobSaving {
 
 /// The runs last equally long, but do unlike amounts of work. So this prices one run's work at the other's slowdowns.
 struct Savings {
-  double saved_seconds = 0;     ///< Of all workers together. It is negative for a loss.
-  double fair_seconds = 0;      ///< That they would have needed under fair sharing.
-  std::vector<JobSaving> jobs;  ///< From the greatest gain to the greatest loss. Those too short to compare are missing.
+  double saved_seconds = 0;  ///< Of all workers together. It is negative for a loss.
+  double fair_seconds = 0;   ///< That they would have needed under fair sharing.
+  std::vector<JobSaving>
+      jobs;  ///< From the greatest gain to the greatest loss. Those too short to compare are missing.
 };
 
 Savings work_out_savings(const WholeRun& run, const WholeRun& fair);

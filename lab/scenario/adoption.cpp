@@ -69,7 +69,8 @@ Scenario with_adopters(const Scenario& scenario, const std::set<JobId>& adopters
 
 bool is_fair_twin(const Scenario& baseline, const Scenario& scenario) {
   const auto is_fair = [](const Job& theirs, const Job& ours) {
-    return theirs.policy == LabPolicy::fair || (theirs.has_own_policy && ours.has_own_policy && theirs.policy == ours.policy);
+    return theirs.policy == LabPolicy::fair ||
+           (theirs.has_own_policy && ours.has_own_policy && theirs.policy == ours.policy);
   };
   return std::ranges::equal(baseline.jobs, scenario.jobs, is_fair) && same_workload(baseline, scenario);
 }

@@ -57,8 +57,8 @@ std::string describe_busiest_links(const Scenario& scenario, const Load& load) {
 
   std::vector<Row> rows{{"busiest links", "rate", "flows", "demand"}};
   for (const LinkId link : links) {
-    rows.push_back({scenario.link_name(link), to_string(scenario.links[link].rate), fmt::format("{:g}", crossings[link]),
-                    fmt::format("{:.0f}%", 100 * demand(link))});
+    rows.push_back({scenario.link_name(link), to_string(scenario.links[link].rate),
+                    fmt::format("{:g}", crossings[link]), fmt::format("{:.0f}%", 100 * demand(link))});
   }
   const bool is_overloaded = demand(links.front()) > 1;
   return tabulate(rows) + (is_overloaded ? "Demand is over 100%, so some jobs must wait under any policy.\n" : "");

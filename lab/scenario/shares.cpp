@@ -33,16 +33,18 @@ void refuse_vast_spreads(const Scenario& scenario, Ways& ways) {
     for (const Flow& flow : job.flows) {
       hops += ways.possible(flow).size();
       if (hops <= scenario_limits::kHops) continue;
-      throw Error(ErrorCode::invalid_argument,
-                  fmt::format("{}: with routing = \"ecmp\", the links that each flow may cross can add up to {} at most",
-                              scenario.name, scenario_limits::kHops));
+      throw Error(
+          ErrorCode::invalid_argument,
+          fmt::format("{}: with routing = \"ecmp\", the links that each flow may cross can add up to {} at most",
+                      scenario.name, scenario_limits::kHops));
     }
   }
 }
 
 }  // namespace
 
-std::vector<double> count_crossings(const Scenario& scenario, Ways& ways, Balancing balancing, const EventList& avoided) {
+std::vector<double> count_crossings(const Scenario& scenario, Ways& ways, Balancing balancing,
+                                    const EventList& avoided) {
   std::vector<double> crossings(scenario.links.size());
   for (const Job& job : scenario.jobs) {
     for (const Flow& flow : job.flows) {
@@ -52,7 +54,8 @@ std::vector<double> count_crossings(const Scenario& scenario, Ways& ways, Balanc
   return crossings;
 }
 
-EqualShares::EqualShares(const Scenario& scenario, Ways& ways, EventList avoided) : ways_(ways), avoided_(std::move(avoided)) {
+EqualShares::EqualShares(const Scenario& scenario, Ways& ways, EventList avoided)
+    : ways_(ways), avoided_(std::move(avoided)) {
   for (const Balancing balancing : balancings(scenario)) {
     crossings_.emplace_back(balancing, count_crossings(scenario, ways, balancing, avoided_));
   }
@@ -77,7 +80,8 @@ void work_out_reference_times(Scenario& scenario) {
   MaxMin max_min(scenario.links);
   for (Job& job : scenario.jobs) {
     Rate solo;
-    for (const Balancing balancing : balancings(scenario)) solo = std::max(solo, solo_pace(job, balancing, ways, max_min));
+    for (const Balancing balancing : balancings(scenario))
+      solo = std::max(solo, solo_pace(job, balancing, ways, max_min));
     const Rate equal_share = equal_shares.pace(job, [&](LinkId link) { return scenario.links[link].rate; });
     for (Step& step : job.steps) {
       step.solo = step.burst / solo;

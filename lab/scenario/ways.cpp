@@ -65,7 +65,8 @@ const Way& Ways::trunks_of(const Flow& flow) {
 
 Way Ways::spread_over(const Flow& flow, const Way& trunks, const EventList& avoided) {
   const auto is_hit = [&](const Crossing& crossing) {
-    return std::ranges::any_of(avoided, [&](const Event* event) { return is_aimed_at(scenario_, *event, crossing.link); });
+    return std::ranges::any_of(avoided,
+                               [&](const Event* event) { return is_aimed_at(scenario_, *event, crossing.link); });
   };
   if (is_hit({flow.route.front()})) return {};
   paths_from_first_.resize(scenario_.switches.size());

@@ -58,8 +58,8 @@ std::string flows_csv(const Run& run) {
   std::string text = "job,source,target,start,end\n";
   for (const HandOver& row : make_flow_record(run.scenario, run.logs, run.bursts)) {
     const Job& job = run.scenario.jobs[row.job];
-    fmt::format_to(std::back_inserter(text), "{},{},{},{:.9f},{:.9f}\n", csv_field(job.name), job.flows[row.flow].source,
-                   job.flows[row.flow].target, to_seconds(row.start), to_seconds(row.end));
+    fmt::format_to(std::back_inserter(text), "{},{},{},{:.9f},{:.9f}\n", csv_field(job.name),
+                   job.flows[row.flow].source, job.flows[row.flow].target, to_seconds(row.start), to_seconds(row.end));
   }
   return text;
 }

@@ -106,7 +106,9 @@ workers = ["rack0", "rack0", "rack0", "rack1", "rack1", "rack0"]
 pattern = "pairs"
 compute = "90ms"
 burst = "1MB"
-{})", events), "test.toml");
+{})",
+                                    events),
+                        "test.toml");
 }
 
 Figures figures_at_full_speed(const Scenario& scenario) {
@@ -126,7 +128,8 @@ TEST(Ecmp, SoloTimeIsTheShorterAndEachFairShareTimeTheLonger) {
 
 TEST(Ecmp, AnOutageExcusesAJobThroughoutOnItsFixedRouteAndElsewhereForASecond) {
   const auto excused = [](std::string_view spine) {
-    const Figures figures = figures_at_full_speed(two_spines(event("kill", fmt::format("switches = ['{}']", spine), "2050ms", "4s")));
+    const Figures figures =
+        figures_at_full_speed(two_spines(event("kill", fmt::format("switches = ['{}']", spine), "2050ms", "4s")));
     EXPECT_THAT(figures.record_faults, IsEmpty()) << "it may go round";
     return figures.bounds.excused;
   };
@@ -155,7 +158,8 @@ TEST(Ecmp, AFlowIsSpreadEvenlyOverPathsNotOverNextHops) {
   const Scenario scenario = parse_scenario(
       fmt::format("duration = '1s'\n[fabric]\nnic = '1Gbit'\nrouting = 'ecmp'\nlinks = [{}]\n[[job]]\nname = 'j'\n"
                   "workers = ['a', 'z']\npattern = 'pairs'\ncompute = '1ms'\nburst = '1MB'\n{}",
-                  links, event("cut", "link = ['z', 'd']", "0s")), "test.toml");
+                  links, event("cut", "link = ['z', 'd']", "0s")),
+      "test.toml");
   const auto part_on_a_b = [&](const EventList& avoided) {
     const Way way = Ways(scenario).of(scenario.jobs[0].flows[0], Balancing::spread, avoided);
     EXPECT_EQ(scenario.link_name(way[1].link), "a>b");

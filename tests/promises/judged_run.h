@@ -8,9 +8,7 @@ namespace taketurns {
 /// Plays a scenario in the simulator, and judges it.
 struct JudgedRun {
   explicit JudgedRun(const Scenario& scenario, const sim::PlayOptions& options = {}, const Figures* fair = nullptr)
-      : run(sim::play(scenario, options).run),
-        figures(compute_figures(run)),
-        verdicts(audit(run, figures, fair)) {}
+      : run(sim::play(scenario, options).run), figures(compute_figures(run)), verdicts(audit(run, figures, fair)) {}
 
   /// For the message of a failed assertion.
   std::string summary() const { return summarize(run, figures, verdicts); }

@@ -228,8 +228,9 @@ TEST_P(RandomOutages, KeepDeliveryAndNeverHangAJob) {
                 testing::Each(testing::AnyOf(HasSubstr("slow to recover"), HasSubstr("carries more"))));
     for (const Burst& burst : judged.run.bursts) {
       Duration whole_since = burst.compute_start;
-      const Outages outages(scenario, scenario.jobs[burst.job]);
-      for (const Event* event : outages.events()) {
+      Ways ways(scenario);
+      for (const Outage& outage : outages_of(scenario, ways, scenario.jobs[burst.job])) {
+        const Event* event = outage.event;
         if (event->at <= burst.end) whole_since = std::max(whole_since, end_of(*event));
       }
       ASSERT_LT(burst.end - whole_since, 2s) << "at " << to_string(burst.end);
