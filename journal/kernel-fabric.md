@@ -44,4 +44,4 @@ probably averages away the accidents that separate single flows; I did not isola
 
 A scenario's route depends on both ends, and IP routes on the destination. So each worker has one address for each peer.
 Every interface has the same hardware address and one permanent neighbour, which avoids ARP and the kernel's global limit
-on neighbours. The kernel that I had lacks netem, so delay and random loss are refused rather than shipped untested.
+on neighbours. The kernel that I had lacks netem, so loss is a BPF filter, and [delay](lab-fabrics.md) a process.

@@ -52,6 +52,8 @@ def play(options: argparse.Namespace, scenario: str, fabric: str, *more: str) ->
         figures = json.loads(verdict)
         if figures["record_faults"]:
             raise SystemExit(f"the record cannot be true: {figures['record_faults'][:3]}")
+        if "slowdown" not in figures:
+            raise SystemExit("the run has too few iterations after its last event: raise --duration")
         host = {} if fabric == "sim" else json.loads((out / "host.json").read_text())
         return Run(figures, list(csv.DictReader((out / "bursts.csv").read_text().splitlines())), host)
 

@@ -11,6 +11,10 @@ namespace taketurns {
 namespace {
 
 const Address kAnyLoopbackPort = Address::ipv4(0x7f000001, 0);
+/// Each worker has an address of its own, so all can use the same numbers. These lie below the system's ephemeral
+/// ports, which thousands of workers would otherwise leave to no other program, and from which other runs take their
+/// own.
+constexpr PortRange kSourcePorts{24'576, 26'623};
 
 /// `first` has the port of the host's roll call.
 Address trunk_address(Address first, const Part& part, const Cluster& cluster) {
@@ -65,6 +69,7 @@ SoftwareFabric::SoftwareFabric(const Scenario& scenario, const Placement& placem
 std::unique_ptr<WorkerLoop> SoftwareFabric::open(WorkerId worker, EndpointOptions options) {
   if (cores_) cores_->bind_worker(worker);
   options.listen = worker_address(worker, reservation_.address().port);
+  options.settings.ports = kSourcePorts;
   return std::make_unique<UdpWorkerLoop>(options);
 }
 
