@@ -11,8 +11,11 @@ namespace taketurns {
 using Seconds = std::chrono::duration<double>;
 
 constexpr Duration to_duration(Seconds time) { return from_seconds(time.count()); }
-constexpr Bytes operator*(Rate rate, Seconds time) { return Bytes(1) * (rate.bytes_per_second() * time.count()); }
-constexpr Rate operator/(Bytes size, Seconds time) {
+// These two are templates so that whole-numbered times keep to the operators of units.h.
+constexpr Bytes operator*(Rate rate, std::same_as<Seconds> auto time) {
+  return Bytes(1) * (rate.bytes_per_second() * time.count());
+}
+constexpr Rate operator/(Bytes size, std::same_as<Seconds> auto time) {
   return Rate::bytes_per_second(static_cast<double>(size.count()) / time.count());
 }
 
