@@ -2,6 +2,7 @@
 
 #include <sched.h>
 
+#include "runtime/short_slice.h"
 #include "runtime/transport_clock.h"
 #include "workload/worker.h"
 
@@ -20,6 +21,7 @@ Key job_key(uint64_t run, JobId job) {
 
 void run_worker(const Scenario& scenario, Fabric& fabric, const WorkerLaunch& launch, WorkerStatus& status) {
   if (const sched_param none{}; launch.gives_way) ::sched_setscheduler(0, SCHED_IDLE, &none);
+  request_short_slice();
   const JobId job = scenario.workers[launch.id].job;
   const std::unique_ptr<WorkerLoop> loop = fabric.open(launch.id, {.key = job_key(launch.run, job),
                                                                    .settings = scenario.settings(launch.id),

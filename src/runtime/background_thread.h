@@ -7,12 +7,13 @@
 #include <thread>
 #include <utility>
 
+#include "runtime/short_slice.h"
 #include "taketurns/error.h"
 
 namespace taketurns {
 
 /// Starts a thread that takes no signals, so that those meant for the application reach the application's threads.
-/// Throws Error(system).
+/// It runs soon after it wakes, even on a busy core. Throws Error(system).
 template <typename Body>
 std::jthread start_background_thread(const char* name, Body body) {
   struct SignalsBlocked {
@@ -26,7 +27,10 @@ std::jthread start_background_thread(const char* name, Body body) {
     sigset_t before;
   } inherited_by_the_thread;
   try {
-    std::jthread thread(std::move(body));
+    std::jthread thread([body = std::move(body)] {
+      request_short_slice();
+      body();
+    });
     pthread_setname_np(thread.native_handle(), name);
     return thread;
   } catch (const std::system_error& error) {

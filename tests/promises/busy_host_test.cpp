@@ -1,0 +1,60 @@
+// Workers that are off their cores for up to 6 ms at a time.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "judged_run.h"
+
+namespace taketurns {
+namespace {
+
+constexpr uint64_t kSeeds = 20;
+
+std::string job(std::string_view name, int count, std::string_view compute, std::string_view burst) {
+  return fmt::format(R"(
+    [[job]]
+    name = "{}"
+    count = {}
+    workers = ["a", "b"]
+    pattern = "pairs"
+    compute = "{}"
+    burst = "{}"
+    jitter = "2ms"
+  )",
+                     name, count, compute, burst);
+}
+
+JudgedRun play_busy(const std::string& jobs, int seconds, uint64_t seed) {
+  const std::string text = fmt::format(R"(
+    duration = "{}s"
+    [fabric]
+    nic = "200Mbit"
+    links = [{{ between = ["a", "b"], rate = "200Mbit" }}]
+    longest_absence = "6ms"
+  )",
+                                       seconds);
+  return JudgedRun(parse_scenario(text + jobs, "busy.toml", {.seed = seed}));
+}
+
+double mean_slowdown(const std::string& jobs, int seconds) {
+  double sum = 0;
+  for (uint64_t seed = 1; seed <= kSeeds; ++seed) sum += play_busy(jobs, seconds, seed).slowdown();
+  return sum / kSeeds;
+}
+
+// It runs at 1.01 on a quiet host, and at 1.15 on this one without sending ahead.
+TEST(BusyHost, ALoneJobKeepsItsRate) { EXPECT_LT(mean_slowdown(job("lone", 1, "200ms", "1.5MB"), 6), 1.03); }
+
+// Equal shares give 1.25 on quiet hosts.
+TEST(BusyHost, FourJobsTakeTurns) { EXPECT_LT(mean_slowdown(job("gpt", 4, "200ms", "1.5MB"), 12), 1.06); }
+
+// The long burst's sender has milliseconds of data queued whenever a short burst begins.
+TEST(BusyHost, ShortBurstsKeepTheirBoundBesideOneThatIsSentAhead) {
+  for (uint64_t seed = 1; seed <= kSeeds; ++seed) {
+    const JudgedRun run = play_busy(job("long", 1, "50ms", "10MB") + job("short", 1, "150ms", "750KB"), 4, seed);
+    EXPECT_GT(run.figures.bounds.judged, 15U);
+    EXPECT_EQ(run.figures.bounds.over_equal_share_bound, 0U) << "seed " << seed << "\n" << run.summary();
+  }
+}
+
+}  // namespace
+}  // namespace taketurns
