@@ -41,6 +41,11 @@ EndpointOptions from_c(const taketurns_endpoint_options& options) {
   result.settings.nic_rate = Rate::bits_per_second(not_negative(options.nic_bits_per_second, "nic_bits_per_second"));
   result.settings.mtu = Bytes(options.mtu);
   if (options.queue_budget != 0) result.settings.queue_budget = seconds_argument(options.queue_budget, "queue_budget");
+  result.settings.paths = options.paths;
+  if (options.ack_dscp != 0) result.settings.ack_dscp = options.ack_dscp == -1 ? 0 : options.ack_dscp;
+  if (options.ports) result.settings.ports = parse_port_range(options.ports);
+  if (options.local_processes != 0) result.settings.ports.endpoints = options.local_processes;
+  result.settings.gso = options.no_gso == 0;
   return result;
 }
 

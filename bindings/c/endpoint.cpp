@@ -74,7 +74,8 @@ void taketurns_endpoint_free(taketurns_endpoint* endpoint) { delete endpoint; }
 taketurns_result taketurns_group_endpoint_open_sized(size_t options_size, const taketurns_endpoint_options* options,
                                                      int lanes, taketurns_group_endpoint** endpoint) {
   return create(endpoint, [&] {
-    return new taketurns_group_endpoint{GroupEndpoint({from_c(read_options(options, options_size)), lanes})};
+    const auto given = read_options(options, options_size);
+    return new taketurns_group_endpoint{GroupEndpoint({from_c(given), lanes, given.local_processes})};
   });
 }
 

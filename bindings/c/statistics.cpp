@@ -13,7 +13,11 @@ namespace {
 class Snapshot : public taketurns_statistics {
  public:
   explicit Snapshot(Statistics statistics) : source_(std::move(statistics)) {
-    for (const FlowStatistics& flow : source_.flows) flows_.push_back(to_c(flow));
+    for (const FlowStatistics& flow : source_.flows) {
+      flows_.push_back(to_c(flow));
+      flow_paths_.push_back({flow.routers, flow.paths, flow.slow_paths, flow.silent_paths});
+    }
+    for (const std::string& warning : source_.warnings) warnings_.push_back(warning.c_str());
     for (const StreamStatus& stream : source_.senders) senders_.push_back(to_c(stream));
     for (const StreamStatus& stream : source_.receivers) receivers_.push_back(to_c(stream));
     static_cast<taketurns_statistics&>(*this) = {
@@ -30,6 +34,9 @@ class Snapshot : public taketurns_statistics {
         .total_time_lost = to_seconds(source_.bursts.total_time_lost),
         .timer_lateness = to_seconds(source_.timer_lateness),
         .packets_rejected = source_.packets_rejected,
+        .flow_paths = flow_paths_.data(),
+        .warnings = warnings_.data(),
+        .warning_count = warnings_.size(),
     };
   }
 
@@ -60,6 +67,8 @@ class Snapshot : public taketurns_statistics {
   Statistics source_;
   std::deque<std::string> texts_;
   std::vector<taketurns_flow_statistics> flows_;
+  std::vector<taketurns_path_statistics> flow_paths_;
+  std::vector<const char*> warnings_;
   std::vector<taketurns_stream_status> senders_;
   std::vector<taketurns_stream_status> receivers_;
 };

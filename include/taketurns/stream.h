@@ -141,6 +141,8 @@ class ReceiveStream : public Stream {
   virtual void commit(const Cursor& end) = 0;
   /// The last commit that is safe on this end's disk. On opening, the place where the stream resumes.
   virtual Cursor committed() const = 0;
+  /// Whether the sender's packets still arrive, but say that it does not hear this end.
+  virtual bool sender_is_deaf() const { return false; }
 };
 
 }  // namespace taketurns

@@ -72,6 +72,11 @@ typedef struct taketurns_endpoint_options {
   double nic_bits_per_second;
   uint32_t mtu;
   double queue_budget;
+  int paths;            ///< How many source ports a flow may use. 1 turns multipath off.
+  int ack_dscp;         ///< Of replies. -1 leaves them unmarked.
+  const char* ports;    ///< "FIRST-LAST": the UDP ports that the endpoint may choose.
+  int local_processes;  ///< How many of the job's processes share this machine's cores and that range.
+  int no_gso;           ///< Not zero to hand the kernel one datagram at a time.
 } taketurns_endpoint_options;
 
 /// Room for any address and its final zero.
@@ -188,6 +193,13 @@ typedef struct taketurns_flow_statistics {
   uint64_t bytes_retransmitted;
 } taketurns_flow_statistics;
 
+typedef struct taketurns_path_statistics {
+  int routers;
+  int paths;
+  int slow_paths;
+  int silent_paths;
+} taketurns_path_statistics;
+
 typedef struct taketurns_stream_status {
   const char* name;
   const char* state;  ///< "opening", "flowing", "stalled", "finished" or "failed".
@@ -210,6 +222,9 @@ typedef struct taketurns_statistics {
   double total_time_lost;
   double timer_lateness;
   uint64_t packets_rejected;
+  const taketurns_path_statistics* flow_paths;  ///< One for each of `flows`.
+  const char* const* warnings;
+  size_t warning_count;
 } taketurns_statistics;
 
 taketurns_result taketurns_endpoint_statistics(const taketurns_endpoint* endpoint, taketurns_statistics** statistics);

@@ -161,6 +161,11 @@ std::optional<Address> Channels::heard_from(int peer) const {
   return link != links_.end() && link->second.receiver ? link->second.receiver->status().peer : std::nullopt;
 }
 
+bool Channels::is_deaf(int peer) {
+  const ReceiveStream* stream = receiver(peer);
+  return stream != nullptr && stream->sender_is_deaf();
+}
+
 bool Channels::refuse_newcomer(int peer, std::string_view reason) {
   std::unique_ptr<ReceiveStream>& stream = links_[peer].receiver;
   if (!stream || if_working(stream) || stream->status().error.value().code() != ErrorCode::peer_restarted) return false;

@@ -51,6 +51,9 @@ class Channels {
   /// Where the stream from the peer comes from, once it has been offered.
   std::optional<Address> heard_from(int peer) const;
 
+  /// Whether the peer still sends, but hears nothing from here.
+  bool is_deaf(int peer);
+
   /// If another process has taken the peer's place, answers it from now on with this reason, and returns true.
   bool refuse_newcomer(int peer, std::string_view reason);
   /// Closes the streams with a peer for good, and so lets go of all buffers.

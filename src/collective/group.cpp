@@ -64,6 +64,11 @@ class Group::Implementation {
             "job_ranks must have one number for each member");
     timeout_ = options.timeout = checked_timeout(options.timeout);
     options.silence = checked_timeout(options.silence);
+    // A link-local address means something only with this host's own interface on that link.
+    for (Address& member : options.members) {
+      const bool is_link_local = member.host[0] == 0xfe && (member.host[1] & 0xc0) == 0x80;
+      if (is_link_local && lanes.address().zone != 0) member.zone = lanes.address().zone;
+    }
     lanes.call(0, [&] {
       communicator_ =
           lanes.groups().emplace(lanes.groups().end(), lanes.all(), options,

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "collective/note.h"
 #include "collective/unreachable.h"
@@ -170,7 +171,7 @@ void Membership::watch(int neighbour) {
     listening_since_.try_emplace(neighbour, transport_.now());
   std::optional<Time>& since = silent_since_[neighbour];
   if (left_[neighbour] || !(stalled || (state == StreamState::opening && listening_since_.contains(neighbour)))) {
-    since.reset();
+    if (std::exchange(since, std::nullopt)) self_probe_.reset();
   } else if (!since) {
     since = transport_.now() - (stalled ? kSilenceBeforeStall : 0s);
     alarm_.ring_by(transport_.now());
@@ -253,12 +254,25 @@ std::string Membership::describe_unreached(int neighbour) {
       likely_cause(own, peer, channels_.heard_from(neighbour), was_refused(neighbour, transport_.now() - 5s)));
 }
 
-// A refusal can be forged, or date from before the neighbour opened its port. So it counts only if it came after that,
-// and in a silence that has lasted.
+// A firewall on this host that rejects the job's packets would reject those to this rank's own port too.
+bool Membership::may_be_own_firewall(Time since) {
+  const Address& own = options_.members[options_.rank];
+  if (!self_probe_) {
+    self_probe_ = transport_.open_sender(own, fmt::format("{}/probe/{}", options_.name, options_.rank),
+                                         {{.timeout = kForever}, true});
+    self_probe_began_ = transport_.now();
+  }
+  return transport_.now() < self_probe_began_ + kRefusalCheck || was_refused_(own, since);
+}
+
+// A refusal can be forged, come from a firewall, or date from before the neighbour opened its port. So it counts only
+// if it came after that, in a silence that has lasted, and if the neighbour sends nothing either.
 void Membership::check_refusal(int neighbour, Time silent_since) {
   if (died_[neighbour] || failure_ || !options_.trust_closed_ports) return;
-  if (transport_.now() >= silent_since + kSilenceBeforeStall &&
-      was_refused(neighbour, std::max(silent_since, listening_since_.at(neighbour) + kRefusalDelay))) {
+  const Time since = std::max(silent_since, listening_since_.at(neighbour) + kRefusalDelay);
+  if (transport_.now() >= silent_since + kSilenceBeforeStall && was_refused(neighbour, since) &&
+      !channels_.is_deaf(neighbour) && !may_be_own_firewall(since)) {
+    self_probe_.reset();
     return hear({News::death, 0, neighbour}, {});
   }
   alarm_.ring_by(transport_.now() + kRefusalCheck);

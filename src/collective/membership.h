@@ -74,6 +74,7 @@ class Membership {
   void spread(const Head& head, std::string_view text = {});
   bool is_fresh(const Head& head);
   void report_silence();
+  bool may_be_own_firewall(Time since);
   void check_refusal(int neighbour, Time silent_since);
   bool was_refused(int neighbour, Time since) const;
   /// Empty if the neighbour has answered.
@@ -95,7 +96,9 @@ class Membership {
   std::vector<std::vector<Address>> addresses_;  // By lane and rank.
   std::map<std::tuple<News, int, uint64_t>, Time> heard_;
   bool joined_ = false;
-  Time refusing_until_{};  // A process that claims a rank has been told by then.
+  Time refusing_until_{};                   // A process that claims a rank has been told by then.
+  std::unique_ptr<SendStream> self_probe_;  // While a refusal is being judged.
+  Time self_probe_began_{};
   Time inquiry_ends_{};
   std::optional<std::pair<Time, Error>> pending_failure_;
   std::optional<Error> failure_;

@@ -174,6 +174,7 @@ void Inbox::on_progress(const Progress& progress) {
   confirmed_ = true;
   fence_.hold(progress.receiver_epoch);
   progress.hears_receiver ? hear_peer() : hear_deaf_peer();
+  deaf_until_ = progress.hears_receiver ? Time() : context_.clock.now() + kStallAfter;
   if (progress.acknowledged.messages > acknowledged_.messages &&
       progress.acknowledged.messages <= committed_.messages) {
     acknowledged_ = progress.acknowledged;

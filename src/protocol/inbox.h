@@ -19,6 +19,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   StreamStatus status() const override { return describe(); }
   Cursor acknowledged() const override { return state_ == StreamState::finished ? committed_ : acknowledged_; }
   void abort(std::string_view reason) override { fail(ErrorCode::aborted, reason); }
+  bool sender_is_deaf() const override { return context_.clock.now() < deaf_until_; }
   void post(std::span<std::byte> buffer) override;
   void withdraw() override { reassembly_.withdraw(); }
   std::optional<Message> receive() override;
@@ -56,6 +57,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   Cursor acknowledged_;
   const bool prompt_commits_;
   uint64_t& ephemeral_epoch_;
+  Time deaf_until_{};
 
   InboundSession* session_ = nullptr;
   Binding binding_;

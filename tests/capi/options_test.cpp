@@ -33,4 +33,33 @@ TEST_F(COptions, OfALaterReleaseWorkUnlessANewFieldIsSet) {
   ASSERT_OK(taketurns_endpoint_open_sized(sizeof options_, &options_.known, &endpoint_));
 }
 
+TEST_F(COptions, LimitPortsAndPathsOfAGroup) {
+  options_.known.ports = "21000-21999";
+  options_.known.paths = 2;
+  Owned<taketurns_group_endpoint, taketurns_group_endpoint_free> endpoints[2];
+  Owned<taketurns_group, taketurns_group_free> groups[2];
+  Owned<taketurns_operation, taketurns_operation_free> sums[2];
+  char addresses[2][TAKETURNS_ADDRESS_SIZE];
+  const char* const members[] = {addresses[0], addresses[1]};
+  std::vector data(2, std::vector<float>(1'000'000));
+  for (const int rank : {0, 1}) {
+    ASSERT_OK(taketurns_group_endpoint_open(&options_.known, 2, &endpoints[rank]));
+    ASSERT_OK(taketurns_group_endpoint_address(endpoints[rank], addresses[rank]));
+  }
+  for (const int rank : {0, 1}) {
+    const taketurns_group_options place{.rank = rank, .size = 2, .members = members};
+    ASSERT_OK(taketurns_group_open(endpoints[rank], &place, &groups[rank]));
+    ASSERT_OK(taketurns_all_reduce(groups[rank], data[rank].data(), 4'000'000, TAKETURNS_FLOAT32, TAKETURNS_SUM,
+                                   &sums[rank]));
+  }
+  for (const auto& sum : sums) EXPECT_EQ(taketurns_operation_wait(sum, 120), TAKETURNS_OK);
+  OwnedStatistics statistics;
+  ASSERT_OK(taketurns_group_endpoint_statistics(endpoints[0], &statistics));
+  ASSERT_EQ(statistics->flow_count, 2);
+  for (const int lane : {0, 1}) {
+    EXPECT_THAT(statistics->flows[lane].peer, testing::MatchesRegex("127.0.0.1:21[0-9]{3}"));
+    EXPECT_THAT(statistics->flow_paths[lane].paths, testing::AnyOf(1, 2));
+  }
+}
+
 }  // namespace

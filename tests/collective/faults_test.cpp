@@ -215,6 +215,22 @@ TEST_P(Faults, ARefusalFromARankThatAnswersIsIgnored) {
   job.expect_sums(count);
 }
 
+TEST(ClosedPorts, AreNotBelievedOfFirewallsOnTheHosts) {
+  for (const bool on_both : {false, true}) {
+    SimulatedJob job(2);
+    job.pass(1s);
+    job.all_reduce_except(-1, 1'000'000);
+    job.pass(5ms);
+    job.refuses = [&](int rank) { return on_both || rank == 1; };
+    job.is_cut = [&](int, int to) { return job.refuses(to); };
+    job.pass(5s);
+    job.last_refusal = job.hosts[0].clock();
+    job.is_cut = [](int, int) { return false; };
+    job.pass(2s);
+    job.expect_sums(1'000'000);
+  }
+}
+
 TEST(ClosedPorts, FailOnlyTheCallsThatNeedTheRank) {
   SimulatedJob job(3);
   job.barrier();

@@ -396,6 +396,20 @@ TEST(Closing, WaitsForNoRankThatHeardTheGoodbyeFromAnother) {
   }
 }
 
+TEST(Subgroups, AThousandMayBeOpenAtOnce) {
+  LocalJob job(2);
+  std::deque<Group> groups;
+  std::vector data(2000, Numbers(10'000, 1));
+  std::vector<Operation> sums;
+  for (int index = 0; index < 2000; ++index) {
+    const int rank = index % 2;
+    Group& group = groups.emplace_back(job.endpoints[rank], GroupOptions{rank, job.members, std::to_string(index / 2)});
+    sums.push_back(group.all_reduce(bytes(data[index]), DataType::int32));
+  }
+  for (const Operation& sum : sums) sum.wait();
+  EXPECT_TRUE(data == std::vector(2000, Numbers(10'000, 2)));
+}
+
 TEST(Subgroups, ShareAnEndpointAndNotTheirFate) {
   LocalJob job(3);
   const std::vector members{job.members[2], job.members[1]};

@@ -1,24 +1,8 @@
 // Fails allocations on the network threads. A program of its own, since it replaces operator new.
 #include <gmock/gmock.h>
 
-#include <atomic>
-#include <cstdlib>
-
 #include "collective/local_job.h"
-
-namespace {
-std::atomic<int64_t> allocations_left = -1;  // Before the one that fails.
-thread_local bool is_test_thread = false;
-}  // namespace
-
-[[gnu::noinline]] void* operator new(size_t size) {
-  if (!is_test_thread && allocations_left-- == 0) throw std::bad_alloc();
-  if (void* memory = std::malloc(size)) return memory;
-  throw std::bad_alloc();
-}
-[[gnu::noinline]] void* operator new(size_t size, const std::nothrow_t&) noexcept { return std::malloc(size); }
-[[gnu::noinline]] void operator delete(void* memory) noexcept { std::free(memory); }
-[[gnu::noinline]] void operator delete(void* memory, size_t) noexcept { std::free(memory); }
+#include "support/failing_allocations.h"
 
 namespace taketurns {
 namespace {
