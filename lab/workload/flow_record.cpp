@@ -27,6 +27,12 @@ std::map<Ends, std::vector<const LogEntry*>> entries_by_flow(const Job& job, con
   return flows;
 }
 
+/// By the clocks of two hosts, a job that never pauses may seem to hand over just before its last burst has ended.
+Duration earliest_next_hand_over(const Burst& burst) {
+  constexpr Duration kClockError = std::chrono::milliseconds(1);
+  return burst.end - std::min(kClockError, (burst.end - burst.start) / 2);
+}
+
 }  // namespace
 
 FlowRecord make_flow_record(const Scenario& scenario, const Logs& logs, const Record& record) {
@@ -39,7 +45,7 @@ FlowRecord make_flow_record(const Scenario& scenario, const Logs& logs, const Re
       const std::vector<const LogEntry*>& entries = by_flow[{job.flows[flow].source, job.flows[flow].target}];
       for (auto entry = entries.begin(); entry != entries.end(); ++entry) {
         const LogEntry& sent = **entry;
-        const auto burst = std::ranges::upper_bound(bursts, sent.time, {}, &Burst::end);
+        const auto burst = std::ranges::upper_bound(bursts, sent.time, {}, earliest_next_hand_over);
         if (sent.kind != LogKind::sent || burst == bursts.end()) continue;
         // It ends when it is held or handed over again, or else with the iteration in which it began.
         const auto next = std::find_if(entry + 1, entries.end(), [&](const LogEntry* later) {
@@ -47,7 +53,8 @@ FlowRecord make_flow_record(const Scenario& scenario, const Logs& logs, const Re
                  (later->generation == sent.generation && later->iteration == sent.iteration);
         });
         const Duration end = next == entries.end() ? burst->end : std::min((*next)->time, burst->end);
-        rows.push_back({id, flow, sent.time, end});
+        const Duration start = std::max(sent.time, burst->compute_start);
+        rows.push_back({id, flow, start, std::max(start, end)});
       }
     }
   }

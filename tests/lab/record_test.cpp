@@ -51,6 +51,14 @@ TEST_F(RecordTest, ARowRunsFromTheLastSenderToTheLastReceiver) {
                                     FieldsAre(0, 1, 1, 100ms, 150ms, 160ms, true, 0)));
 }
 
+TEST_F(RecordTest, AHandOverThatAnotherHostsClockPutsTooEarlyStillBelongsToItsOwnBurst) {
+  log_burst(90ms, 0);
+  log_burst(100'900us, 1);
+  EXPECT_THAT(make_flow_record(scenario_, logs_, record()),
+              ElementsAre(FieldsAre(0, 0, 89ms, 99ms), FieldsAre(0, 0, 100ms, 109'900us), FieldsAre(0, 1, 90ms, 100ms),
+                          FieldsAre(0, 1, 100'900us, 110'900us)));
+}
+
 TEST_F(RecordTest, OneWorkersRepeatOfAnOldBurstMakesNoRow) {
   log_burst(90ms, 0);
   log(300ms, 1, LogKind::started);

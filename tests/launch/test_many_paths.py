@@ -100,6 +100,7 @@ def test_ports_are_carried_between_hosts(tmp_path, scenario):
     common = ["run", scenario, "--hosts", tmp_path / "hosts"]
     play(*([*common, "--host-index", i, "--listen", f"{net}.{i + 1}", "--out", folders[i]] for i in range(3)))
     play(["report", *folders])
+    check_record(folders[0])
     check_spread(*folders)
 
 
