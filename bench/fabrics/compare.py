@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Plays ECMP scenarios on real processes, one run at a time, and prints Markdown tables. It needs an idle machine.
+"""Plays scenarios on real processes, one run at a time, and prints Markdown tables. It needs an idle machine.
 
 agreement:  the simulator beside the software and kernel fabrics.
 tcp:        time lost to contention on the kernel fabric, by the transport and by the kernel's TCPs.
@@ -92,9 +92,9 @@ def compare_fabrics(options: argparse.Namespace) -> Iterator[str]:
     yield heading("scenario", "fabric", "slowdown", "over sim", "in outages", "over equal share, replay", "machine")
     for path in options.scenarios:
         scenario = lasting(path.read_text(), options.duration)
-        simulated = play(options, scenario, "sim")
+        simulated = play(options, scenario, "sim", "--policy", options.policy)
         for fabric in ["sim", *options.fabrics]:
-            run = simulated if fabric == "sim" else play(options, scenario, fabric)
+            run = simulated if fabric == "sim" else play(options, scenario, fabric, "--policy", options.policy)
             slowdown = run.figures["slowdown"]
             excess = "" if fabric == "sim" else f"{slowdown - simulated.figures['slowdown']:+.3f}"
             late = f"{run.figures['over_equal_share_bound']}, {run.figures['over_replay_bound']}"
@@ -126,6 +126,7 @@ def main() -> None:
     agreement = tables.add_parser("agreement", parents=[common])
     agreement.add_argument("--scenarios", type=Path, nargs="+", default=shipped)
     agreement.add_argument("--fabrics", nargs="+", default=["software", "kernel"])
+    agreement.add_argument("--policy", default="taketurns")
     agreement.set_defaults(table=compare_fabrics)
     tcp = tables.add_parser("tcp", parents=[common])
     tcp.add_argument("--scenario", type=Path, default=shipped[0])

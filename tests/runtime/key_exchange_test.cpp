@@ -6,7 +6,6 @@
 
 #include <vector>
 
-#include "runtime/ciphers.h"
 #include "runtime/system_crypto.h"
 #include "taketurns/error.h"
 
