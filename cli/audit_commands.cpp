@@ -3,6 +3,7 @@
 #include "audit/altered_record.h"
 #include "audit/audit.h"
 #include "cli/commands.h"
+#include "cli/scenario_options.h"
 #include "scenario/adoption.h"
 
 namespace taketurns {
@@ -33,8 +34,8 @@ ExitCode run_audit(const AuditOptions& options) try {
   const std::optional<Figures> fair = fair_figures(run.scenario, options.against);
   const Audit verdicts = audit(run, figures, fair ? &*fair : nullptr);
   fmt::print("{}", options.json ? to_json(figures) : summarize(run, figures, verdicts));
-  const std::string warning = describe_altered_record(options.folders.front(), run);
-  if (!warning.empty()) fmt::print(stderr, "{}\n", warning);
+  warn(describe_altered_record(options.folders.front(), run));
+  warn(describe_coarse_scale(run.scenario));
   if (!verdicts.delivery_kept()) return kDeliveryBroken;
   return verdicts.all_kept() ? kAllKept : kTimingBroken;
 } catch (const std::exception& error) {

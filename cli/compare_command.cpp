@@ -71,14 +71,14 @@ void run_compare(const CompareOptions& options) {
     throw CLI::ValidationError("--policy", "it names what the jobs adopt in place of fair");
   }
   const Scenario everybody = options.load();
-  ScenarioOptions fair = options;
-  fair.overrides.policy = LabPolicy::fair;
+  Overrides fair = options.overrides;
+  fair.policy = LabPolicy::fair;
   const std::set<JobId> adopters =
       options.adopters.empty() ? widest_jobs(everybody) : named_jobs(everybody, options.adopters);
 
   std::vector<std::pair<std::string_view, Scenario>> cases{{"everybody", everybody}};
   if (!adopters.empty()) cases.emplace_back("some", with_adopters(everybody, adopters));
-  cases.emplace_back("nobody", fair.load());
+  cases.emplace_back("nobody", load_scenario(options.file, fair));
   ReportOptions report;
   for (const auto& [name, scenario] : cases)
     begin_run_folder(report.folders.emplace_back(options.out / name), scenario, "sim");

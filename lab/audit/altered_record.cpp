@@ -33,7 +33,7 @@ std::string describe_difference(const std::filesystem::path& file, std::string_v
     is_same = has_row == theirs.next() && (!has_row || same_row(ours, theirs));
     if (is_same && !has_row) return {};
   }
-  return fmt::format("Warning: from line {}, {} is not what the workers' logs say. These figures come from the logs.",
+  return fmt::format("From line {}, {} is not what the workers' logs say. These figures come from the logs.",
                      theirs.line(), file.string());
 }
 

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "audit/checks.h"
-#include "scenario/description.h"
 
 namespace taketurns {
 namespace {
@@ -80,7 +79,6 @@ std::string summarize(const Run& run, const Figures& figures, const Audit& audit
     for (const std::string& note : verdict.notes) text += fmt::format("     note: {}\n", note);
   }
   if (!audit.baseline_remark.empty()) text += audit.baseline_remark + '\n';
-  if (const std::string warning = describe_coarse_scale(scenario); !warning.empty()) text += warning + '\n';
   return text;
 }
 

@@ -45,6 +45,10 @@ Verdict check_share_bound(const Run& run, const Figures& figures) {
   verdict.evidence = fmt::format("{} bursts, {} excused; worst {:.2f}x equal share ({} over), {:.2f}x replay ({} late)",
                                  bounds.judged, bounds.excused, bounds.worst_over_equal_share,
                                  bounds.over_equal_share_bound, bounds.worst_over_replay, bounds.over_replay_bound);
+  if (bounds.with_own_policy > 0) {
+    verdict.evidence += fmt::format("; {} more of jobs with their own policy are not judged, worst {:.2f}x equal share",
+                                    bounds.with_own_policy, bounds.own_policy_worst_over_equal_share);
+  }
   for (const std::string& fault : figures.record_faults) add_breach(verdict, "record fault: " + fault);
   for (size_t row = 0; row < run.bursts.size(); ++row) {
     const Burst& burst = run.bursts[row];

@@ -54,6 +54,7 @@ Column figures_of(const JudgedRun& judged, const Report& report) {
       {"order swaps", rhythm ? fmt::format("{:.1f}%", 100 * rhythm->order_swaps) : kNone},
       {"bursts judged", fmt::to_string(bounds.judged)},
       {"bursts excused", fmt::to_string(bounds.excused)},
+      {"bursts of jobs with their own policy", fmt::to_string(bounds.with_own_policy)},
       {"bursts failed without cause", fmt::to_string(bounds.failed_without_cause)},
       {"bursts over the equal-share bound", fmt::to_string(bounds.over_equal_share_bound)},
       {"bursts late, by the replay", fmt::to_string(bounds.over_replay_bound)},
@@ -69,11 +70,17 @@ std::string printable(std::string text) {
   return text;
 }
 
+/// In a terminal's columns. fmt tells it only by how much it pads.
+size_t display_width(const std::string& text) {
+  return 2 * text.size() - fmt::formatted_size("{:{}}", text, text.size());
+}
+
 std::string aligned(const Table& table) {
   std::vector<size_t> widths(table.front().size());
   for (const auto& row : table) {
-    for (size_t column = 0; column < row.size(); ++column)
-      widths[column] = std::max(widths[column], row[column].size());
+    for (size_t column = 0; column < row.size(); ++column) {
+      widths[column] = std::max(widths[column], display_width(row[column]));
+    }
   }
   std::string text;
   for (const auto& row : table) {

@@ -114,19 +114,18 @@ std::string describe_coarse_scale(const Scenario& scenario) {
   consider(static_cast<double>(largest.count()), [] { return std::string("the largest burst"); });
   if (holder.empty()) return {};
   return fmt::format(
-      "Warning: scale {} is so coarse that {} holds only {:.1f} packets, and which policy wins may differ from full "
+      "A scale of {} is so coarse that {} holds only {:.1f} packets, and which policy wins may differ from full "
       "size. Use --scale {:.0f} or less.",
       scenario.scale, holder, fewest, std::max(1.0, std::floor(scenario.scale * fewest / kMinPackets)));
 }
 
 std::string describe(const Scenario& scenario) {
-  const std::string warning = describe_coarse_scale(scenario);
   const Load load = offered_load(scenario);
   return fmt::format("{}: {} at scale {}; jobs {}, workers {}, switches {}, events {}; {:.1f} million data packets\n",
                      scenario.name, to_string(scenario.duration), scenario.scale, scenario.jobs.size(),
                      scenario.workers.size(), scenario.switches.size(), scenario.events.size(), load.packets / 1e6) +
          '\n' + describe_jobs(scenario) + '\n' + describe_busiest_links(scenario, load) +
-         describe_what_never_happens(scenario) + (warning.empty() ? "" : warning + '\n');
+         describe_what_never_happens(scenario);
 }
 
 }  // namespace taketurns

@@ -4,12 +4,14 @@
 #include <set>
 
 #include "base/csv.h"
+#include "scenario/names.h"
 #include "workload/json_file.h"
 #include "workload/record.h"
 
 namespace taketurns {
 namespace {
 
+constexpr std::array<std::string_view, 3> kModes = {"sim", "software", "kernel"};
 constexpr std::array kResults = {"bounds.csv", "bursts.csv", "flows.csv",  "figures.json",
                                  "host.json",  "links.csv",  "report.html"};
 
@@ -24,7 +26,8 @@ Run read_description(const std::filesystem::path& folder) {
                               .random_starts = json.at("random_starts").get<bool>(),
                               .paths = json.value("paths", 0),
                               .untuned = json.value("untuned", false)};
-    Run run{.scenario = load_scenario(folder / "scenario.toml", overrides), .mode = json.at("mode").get<std::string>()};
+    const std::string_view mode = kModes.at(choose_name(json.at("mode").get<std::string>(), kModes));
+    Run run{.scenario = load_scenario(folder / "scenario.toml", overrides), .mode = std::string(mode)};
     run.scenario.name = json.at("scenario").get<std::string>();
     return run;
   });

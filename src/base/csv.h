@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/text.h"
@@ -28,7 +29,8 @@ inline std::string csv_field(std::string_view text) {
 }
 
 /// Goes through the rows of a CSV file whose columns are known. It accepts a byte order mark, CRLF, empty rows, and
-/// blanks or quotes around a field. It splits at every comma, so only the last column may hold free text.
+/// blanks or quotes around a field. A header may give the columns in another order, among others, or between semicolons
+/// or tabs. No field may span lines.
 class CsvReader {
  public:
   /// `text` and `header` must outlive the reader. `file` is for messages.
@@ -37,19 +39,22 @@ class CsvReader {
     if (constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF"; rest_.starts_with(kByteOrderMark)) {
       rest_.remove_prefix(kByteOrderMark.size());
     }
-    split(header_, columns_);
+    split(header_, ',', columns_);
   }
 
   /// Moves to the next row that is neither empty nor the header. Returns false at the end.
   bool next() {
     while (!rest_.empty()) {
       const size_t newline = rest_.find('\n');
+      const std::string_view row = rest_.substr(0, newline);
       has_newline_ = newline != std::string_view::npos;
-      split(rest_.substr(0, newline), fields_);
       rest_.remove_prefix(has_newline_ ? newline + 1 : rest_.size());
       ++line_;
-      const bool is_empty = std::ranges::all_of(fields_, &std::string_view::empty);
-      if (!is_empty && !std::ranges::equal(fields_, columns_, equal_ignoring_case)) return true;
+      split(row, separator_, fields_);
+      if (std::ranges::all_of(fields_, &std::string_view::empty)) continue;
+      if (std::exchange(is_first_row_, false) && read_header(row)) continue;
+      if (!places_.empty()) put_in_order();
+      return true;
     }
     return false;
   }
@@ -77,15 +82,39 @@ class CsvReader {
   }
 
  private:
-  static void split(std::string_view row, std::vector<std::string_view>& fields) {
+  static void split(std::string_view row, char separator, std::vector<std::string_view>& fields) {
     fields.clear();
-    for (size_t from = 0; from <= row.size();) {
-      const size_t comma = std::min(row.find(',', from), row.size());
-      const std::string_view field = trimmed(row.substr(from, comma - from));
+    for (size_t from = 0, to = 0; from <= row.size(); from = ++to) {
+      for (bool is_in_quotes = false; to < row.size() && (is_in_quotes || row[to] != separator); ++to) {
+        is_in_quotes ^= row[to] == '"';
+      }
+      const std::string_view field = trimmed(row.substr(from, to - from));
       const bool is_quoted = field.size() >= 2 && field.front() == '"' && field.back() == '"';
       fields.push_back(is_quoted ? field.substr(1, field.size() - 2) : field);
-      from = comma + 1;
     }
+  }
+
+  /// Whether the row names all the columns.
+  bool read_header(std::string_view row) {
+    std::vector<std::string_view> names;
+    for (const char separator : {',', ';', '\t'}) {
+      split(row, separator, names);
+      std::vector<size_t> places;
+      for (const std::string_view column : columns_) {
+        const auto name = std::ranges::find_if(names, [&](auto other) { return equal_ignoring_case(other, column); });
+        if (name != names.end()) places.push_back(name - names.begin());
+      }
+      if (places.size() < columns_.size()) continue;
+      separator_ = separator;
+      if (names.size() > columns_.size() || !std::ranges::is_sorted(places)) places_ = places;
+      return true;
+    }
+    return false;
+  }
+
+  void put_in_order() {
+    const std::vector<std::string_view> written = std::exchange(fields_, {});
+    for (const size_t place : places_) fields_.push_back(place < written.size() ? written[place] : "");
   }
 
   std::string_view rest_;
@@ -93,7 +122,10 @@ class CsvReader {
   std::filesystem::path file_;
   std::vector<std::string_view> columns_;
   std::vector<std::string_view> fields_;
+  std::vector<size_t> places_;  // Of the columns in the file. Empty if it has just those, in order.
+  char separator_ = ',';
   size_t line_ = 0;
+  bool is_first_row_ = true;
   bool has_newline_ = true;
 };
 

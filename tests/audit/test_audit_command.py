@@ -2,6 +2,7 @@ import csv
 import json
 import os
 import re
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -19,9 +20,14 @@ def simulate(folder, *options):
     return folder
 
 
+@pytest.fixture(scope="module")
+def played(tmp_path_factory):
+    return simulate(tmp_path_factory.mktemp("played"))
+
+
 @pytest.fixture
-def ours(tmp_path):
-    return simulate(tmp_path / "ours")
+def ours(played, tmp_path):
+    return shutil.copytree(played, tmp_path / "ours")
 
 
 def test_a_sound_run_keeps_all_four_promises(ours, tmp_path):
@@ -153,9 +159,10 @@ def test_a_gain_on_part_of_the_cluster_keeps_no_promise(tmp_path):
 def test_a_coarse_scale_gets_a_warning_that_names_a_sound_one(tmp_path):
     scenario = write_scenario(tmp_path, {"job": 'compute = "200ms"'}, 'buffer = "250us"', "2s")
     for command in (["check", scenario], ["sim", scenario, "--out", tmp_path / "out"], ["report", tmp_path / "out"]):
-        assert "holds only 2.1 packets" in taketurns(*command).stdout
-    sound = re.search(r"--scale (\d+) or less", taketurns("check", scenario).stdout)[1]
-    assert "coarse" not in taketurns("check", scenario, "--scale", sound).stdout
+        result = taketurns(*command)
+        assert "holds only 2.1 packets" in result.stdout + result.stderr
+    sound = re.search(r"--scale (\d+) or less", taketurns("check", scenario).stderr)[1]
+    assert "coarse" not in taketurns("check", scenario, "--scale", sound).stderr
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -184,3 +191,14 @@ def test_a_record_that_is_not_what_the_logs_say_gets_a_warning(ours, name):
     assert taketurns("audit", ours).stderr == ""
     rewrite(ours / name, lambda lines: lines.pop(20))
     assert re.search(f"line 21, .*{name} is not what", taketurns("audit", ours).stderr)
+
+
+@pytest.mark.parametrize("separator", [",", ";", "\t"])
+def test_files_saved_by_a_spreadsheet_give_the_same_report(ours, separator):
+    before = taketurns("report", ours).stdout, (ours / "report.html").read_text()
+    for name in ("logs/worker-1.csv", "links.csv", "bursts.csv", "flows.csv"):
+        with open(ours / name, newline="") as file:
+            rows = [[f"my{separator} note", *reversed(row)] for row in csv.reader(file)]
+        with open(ours / name, "w", newline="", encoding="utf-8-sig") as file:
+            csv.writer(file, delimiter=separator).writerows(rows)
+    assert (taketurns("report", ours).stdout, (ours / "report.html").read_text()) == before

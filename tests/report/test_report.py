@@ -206,6 +206,18 @@ def test_names_stay_text(page, tmp_path):
     assert {*HOSTILE, f"taketurns ({folder})"} <= {text.text for text in picture.iterfind(".//{*}text")}
 
 
+def test_the_headline_is_the_whole_run_where_the_steady_state_leaves_jobs_out(page, tmp_path):
+    text = scenario(["job"], count=12, burst="100KB", duration="2s") + scenario(["late"]).partition("}]\n")[2]
+    folders = simulate(tmp_path, text + 'start = "1200ms"\nstop = "1300ms"\n', "taketurns", "fair")
+    show(page, *folders)
+    whole = [json.loads((run / "figures.json").read_text())["whole_run_slowdown"] for run in folders]
+    assert list(map(float, texts(page, ".headline strong"))) == pytest.approx(whole, abs=0.0006)
+    assert "Too short to compare: 1" in find(page, "#savings .answer").text
+    assert len(texts(page, "#savings .bar")) == 8
+    find(page, "#savings button").click()
+    assert len(texts(page, "#savings .bar")) == 12
+
+
 def test_two_hundred_jobs_each_get_a_row(page, tmp_path):
     (run,) = simulate(tmp_path, scenario(["job"], count=200, burst="10KB", duration="2s"), "taketurns")
     show(page, run)

@@ -36,8 +36,15 @@ function showSummary({ title, subtitle, warnings, promises, figures, runs }) {
   for (const run of runs) {
     const count = (outcome) => run.verdicts.filter((verdict) => verdict.outcome === outcome).length;
     const outcome = count("broken") ? "broken" : "kept";
-    const slowdown = [element("strong", {}, slowdownText(run.slowdown)), element("span", { className: "note" }, "slowdown; 1 is perfect")];
-    const coverage = `Steady state of ${Math.floor(100 * run.part_of_workers)}% of the workers. Whole run, all workers: ${slowdownText(run.whole_run_slowdown)}.`;
+    // A steady state that leaves out workers must not pass for the cluster's figure.
+    const isPartial = run.part_of_workers < 1;
+    const slowdown = [
+      element("strong", {}, slowdownText(isPartial ? run.whole_run_slowdown : run.slowdown)),
+      element("span", { className: "note" }, `${isPartial ? "whole-run" : "steady"} slowdown; 1 is perfect`),
+    ];
+    const coverage = isPartial
+      ? `Steady state, of only ${Math.floor(100 * run.part_of_workers)}% of the workers: ${slowdownText(run.slowdown)}`
+      : `Whole run: ${slowdownText(run.whole_run_slowdown)}`;
     const tally = ["broken", "kept", "untested"].filter(count).map((each) => `${count(each)} ${each}`);
     const kept = verdictWord(outcome, `Promises: ${tally.join(", ")}`);
     const headline = element("div", { className: "headline" }, runName("h3", run), element("p", {}, ...slowdown), element("p", { className: "coverage" }, coverage), kept);
@@ -57,6 +64,8 @@ function showSummary({ title, subtitle, warnings, promises, figures, runs }) {
   fillTable("jobs", runs, jobNames.map((name) => [name, ...slowdowns.map((each) => each.get(name) ?? "\u2013")]));
 }
 
+const SHOWN_AT_EACH_END = 4;
+
 function showSavings({ runs }) {
   const compared = runs.filter((run) => run.savings);
   byId("savings").hidden = compared.length === 0;
@@ -70,6 +79,14 @@ function showSavings({ runs }) {
       const cells = [...rows[k], bar].map((cell) => element("td", {}, cell));
       body.append(element("tr", { className: gains ? "gains" : loses ? "loses" : "" }, ...cells));
     });
+    const folded = [...body.rows].slice(SHOWN_AT_EACH_END, -SHOWN_AT_EACH_END);
+    if (folded.length > 1) {
+      const button = element("button", {}, `Show ${folded.length} more`);
+      const gap = element("tr", {}, element("td", { colSpan: headings.length + 1 }, button));
+      folded[0].before(gap);
+      for (const row of folded) row.remove();
+      button.onclick = () => gap.replaceWith(...folded);
+    }
     const head = element("thead", {}, element("tr", {}, ...[...headings, ""].map((heading) => element("th", {}, heading))));
     byId("savings").append(runName("h3", run), element("p", { className: "answer" }, summary));
     if (jobs.length) byId("savings").append(element("div", { className: "scroll" }, element("table", {}, head, body)));
