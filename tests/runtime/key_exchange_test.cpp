@@ -6,6 +6,7 @@
 
 #include <vector>
 
+#include "runtime/ocb_cipher.h"
 #include "runtime/system_crypto.h"
 #include "taketurns/error.h"
 
