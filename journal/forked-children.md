@@ -9,6 +9,6 @@ parent's lock on the state folder. It could also have sealed packets with number
 | A check in each binding, as the PyTorch backend had | Three copies, and C++ programs would still be exposed. |
 | `getpid()` in every call | A system call on the path of each small send. |
 | **A count of forks, kept by `pthread_atfork`** | Chosen. A call compares two numbers. The child leaks its copy. |
-| Also closing the socket and the lock in the child | Not built. It needs a list of all descriptors, with a lock held across every fork. Until then a long-lived child keeps the port, and the state folder's lock if the parent is killed. |
+| **Also closing the sockets in the child** | Added once a data loader's worker was found to hide its parent's death for the whole timeout. It takes a list of endpoints, with a lock held across every fork. A long-lived child still keeps the state folder's lock if the parent is killed. |
 
 `EventLoop` has no such check. It runs on the caller's thread, so a program may take one into a child on purpose.

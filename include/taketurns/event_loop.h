@@ -29,9 +29,12 @@ class EventLoop {
 
   Transport& transport();
   Address address() const;
-  /// Has run() call `action` with each address whose host says that nothing listens there. Hosts say so at most about
-  /// once a second, firewalls may drop it, and nothing authenticates it.
+  /// Has run() call `action` with each address whose own host says that nothing listens there. Hosts say so at most
+  /// about once a second, firewalls may drop it, and nothing authenticates it.
   void on_refusal(std::function<void(const Address&)> action);
+  /// Makes each forked child close its copies of the sockets, so that the ports close when this process ends. A child
+  /// must then neither use nor destroy the loop.
+  void close_in_forked_children();
 
   /// Serves the transport and calls its callbacks until stop(). An exception from a callback passes through.
   /// If the library itself meets one, as when memory runs out, every stream fails with Error(system), which this then

@@ -1,8 +1,9 @@
-// A forked child gets a copy of each endpoint, but none of its threads, and shares its socket, keys and lock with the
+// A forked child gets a copy of each endpoint, but none of its threads, and shares its keys and lock with the
 // parent. So it must neither use the copy nor run its destructor.
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <utility>
 
@@ -19,6 +20,18 @@ class HomeProcess {
 
  private:
   uint64_t forks_;
+};
+
+/// While it lives, each forked child runs `action` once, before fork() returns. Other threads may have been anywhere.
+class ForkAction {
+ public:
+  explicit ForkAction(std::function<void()> action);
+  ForkAction(const ForkAction&) = delete;
+  ForkAction& operator=(const ForkAction&) = delete;
+  ~ForkAction();
+
+ private:
+  std::function<void()> action_;
 };
 
 /// As std::make_shared, but a forked child lets go of the object without destroying it.

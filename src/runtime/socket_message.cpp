@@ -31,6 +31,18 @@ std::optional<Value> find_control(msghdr& message, int level, int type) {
   return std::nullopt;
 }
 
+// A firewall's `reject` sends the same error as a closed port, but from its own address.
+template <typename Sender>
+bool is_refusal_by_peer(msghdr& message, int level, int type) {
+  struct Report {
+    sock_extended_err error;
+    Sender offender;  // Where SO_EE_OFFENDER points.
+  };
+  const auto report = find_control<Report>(message, level, type);
+  return report && report->error.ee_errno == ECONNREFUSED &&
+         to_address(reinterpret_cast<const sockaddr*>(&report->offender)).host == peer_of(message).host;
+}
+
 void append_source(msghdr& message, int family, const ReplySources::Host& source, uint32_t interface) {
   if (family == AF_INET) {
     in_pktinfo info{.ipi_ifindex = static_cast<int>(interface)};
@@ -106,9 +118,8 @@ std::optional<Duration> stamp_of(msghdr& message) {
 }
 
 bool is_refusal(msghdr& message, int family) {
-  const auto error = family == AF_INET ? find_control<sock_extended_err>(message, SOL_IP, IP_RECVERR)
-                                       : find_control<sock_extended_err>(message, SOL_IPV6, IPV6_RECVERR);
-  return error && error->ee_errno == ECONNREFUSED;
+  return family == AF_INET ? is_refusal_by_peer<sockaddr_in>(message, SOL_IP, IP_RECVERR)
+                           : is_refusal_by_peer<sockaddr_in6>(message, SOL_IPV6, IPV6_RECVERR);
 }
 
 }  // namespace taketurns
