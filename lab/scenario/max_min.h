@@ -1,6 +1,7 @@
 // Max-min fair rates, by progressive filling.
 #pragma once
 
+#include <limits>
 #include <span>
 #include <vector>
 
@@ -25,7 +26,8 @@ class MaxMin {
     uint32_t unsettled = 0;  // Zero between calls.
     uint32_t last_user = 0;
 
-    double share() const { return spare / load; }
+    /// A load of next to nothing is mostly rounding, and limits no flow.
+    double share() const { return load > 1e-9 ? spare / load : std::numeric_limits<double>::infinity(); }
   };
   /// The users of one link form a list.
   struct User {

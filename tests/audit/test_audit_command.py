@@ -96,7 +96,9 @@ def test_an_unreadable_line_is_named(ours, command, line):
     assert "worker-1.csv:10:" in result.stderr
 
 
-@pytest.mark.parametrize(("tail", "code"), [("5,0,held,0,0", 0), ("5,0\0\0", 0), ("5,0,held\n", 3), ("5,0,corrupt,0", 3)])
+@pytest.mark.parametrize(
+    ("tail", "code"), [("5,0,held,0,0", 0), ("5,0\0\0", 0), ("5,0,held\n", 3), ("5,0,corrupt,0", 3)]
+)
 def test_only_a_torn_last_line_is_passed_over(ours, tail, code):
     rewrite(ours / "logs" / "worker-1.csv", lambda lines: lines.append(tail))
     assert taketurns("audit", ours).returncode == code

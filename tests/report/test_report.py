@@ -283,12 +283,14 @@ def test_compare_opens_with_what_each_degree_of_adoption_saves(page, tmp_path):
     assert all(answer in printed for answer in texts(page, "#savings .answer"))
     assert sorted(texts(page, "#savings tbody td:nth-child(3)")) == ["fair"] + ["taketurns"] * 5
     assert taketurns("audit", tmp_path / "some", "--against", tmp_path / "nobody", check=False).returncode in (0, 2)
-    assert "--policy fair" in taketurns("audit", tmp_path / "everybody", "--against", tmp_path / "some", check=False).stderr
+    refused = taketurns("audit", tmp_path / "everybody", "--against", tmp_path / "some", check=False)
+    assert "--policy fair" in refused.stderr
 
 
 def test_compare_names_an_adopter_that_is_no_job(tmp_path):
     (tmp_path / "play.toml").write_text(scenario(["a", "b"]))
-    assert '"c"' in taketurns("compare", tmp_path / "play.toml", "--out", tmp_path, "--adopters", "c", check=False).stderr
+    refused = taketurns("compare", tmp_path / "play.toml", "--out", tmp_path, "--adopters", "c", check=False)
+    assert '"c"' in refused.stderr
 
 
 def test_a_run_of_other_work_is_no_twin(runs, tmp_path):
@@ -299,6 +301,8 @@ def test_a_run_of_other_work_is_no_twin(runs, tmp_path):
 def test_time_lost_is_the_slowdown_beyond_that_of_a_job_alone(runs, tmp_path):
     (alone,) = simulate(tmp_path, scenario(["x"]), "fair")
     cells = re.search(r"^time lost to contention  (.*)", taketurns("report", *runs, alone).stdout, re.M)[1].split()
-    shared, lone = (json.loads((run / "figures.json").read_text())["slowdown_from_iteration_5"] for run in (runs[1], alone))
+    shared, lone = (
+        json.loads((run / "figures.json").read_text())["slowdown_from_iteration_5"] for run in (runs[1], alone)
+    )
     assert cells[0] == "-"  # No job ran alone under that policy.
     assert float(cells[1]) == pytest.approx(shared - lone, abs=0.0007)
