@@ -44,6 +44,36 @@ TEST(Hardships, APolicerDropsAndNeverQueues) {
   for (const Burst& burst : played.run.bursts) EXPECT_GT(time_of(burst), 8ms);
 }
 
+TEST(Hardships, WithClassesAcksPassAQueueThatTcpFills) {
+  const Scenario fifo = two_switches("2s", R"(
+[[job]]
+name = "small"
+workers = ["a", "b"]
+pattern = "pairs"
+compute = "50ms"
+burst = "1KB"
+[[job]]
+name = "opposite"
+count = 2
+workers = ["b", "a"]
+pattern = "pairs"
+compute = "0ms"
+burst = "100MB"
+policy = "tcp-cubic"
+)");
+  const auto mean_time_to_ack = [](const Scenario& scenario) {
+    const Playback played = play(scenario);
+    Duration sent{};
+    Duration total{};
+    for (const LogEntry& entry : played.run.logs[0]) {
+      if (entry.kind == LogKind::sent) sent = entry.time;
+      if (entry.kind == LogKind::acknowledged) total += entry.time - sent;
+    }
+    return total / std::ssize(bursts_of(played.run.bursts, 0));
+  };
+  EXPECT_LT(mean_time_to_ack(with_text(fifo, "[fabric]", "[fabric]\nclasses = 2")) + 4ms, mean_time_to_ack(fifo));
+}
+
 TEST(Hardships, AJobsOwnNicSetsItsPaceWhetherItIsToldOrNot) {
   for (const bool untuned : {false, true}) {
     const Scenario scenario = two_switches("1s", pair_jobs(1) + R"(nic = "200Mbit")", {.untuned = untuned});
@@ -88,6 +118,7 @@ TEST(Hardships, AJobMayDeclareOtherSizesThanItSends) {
   const std::string job = R"(
 [[job]]
 name = "job"
+count = 2
 workers = ["a", "b"]
 pattern = "pairs"
 compute = ["10ms", "10ms", "10ms"]
@@ -100,6 +131,7 @@ declare = ["10KB", "None", "8MB"]
   const Record bursts = play(scenario).run.bursts;
   EXPECT_GT(bursts.size(), 20U);
   EXPECT_THAT(bursts, testing::Each(testing::Field(&Burst::ok, true)));
+  EXPECT_NE(bursts.back().end, play(with_text(scenario, "declare", "#")).run.bursts.back().end);
   EXPECT_THROW(with_text(scenario, R"("None", )", ""), Error);
 }
 

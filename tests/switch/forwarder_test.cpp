@@ -183,7 +183,7 @@ TEST(Forwarder, PortsArriveWithTheirPacketsAndOnOneRouteKeepTheirOrder) {
   for (PortSlot port = 0; port < 50; ++port) network.send({0, 1, {port, 3}}, 5);
   network.run_for(20ms);
   ASSERT_EQ(network.deliveries.size(), 50);
-  for (PortSlot port = 0; port < 50; ++port) EXPECT_EQ(network.deliveries[port].ports, PortPair(port, 3));
+  for (PortSlot port = 0; port < 50; ++port) EXPECT_EQ(network.deliveries[port].ports, (PortPair{port, 3}));
 }
 
 TEST(Forwarder, AMarkedPacketPassesAQueueOnlyWhereThereAreClasses) {
