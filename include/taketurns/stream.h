@@ -45,25 +45,43 @@ struct Message {
 enum class StreamState : uint8_t {
   opening,   ///< The peer has yet to answer for the first time.
   flowing,   ///< The peer answers. A stream that is idle or yielding is flowing.
-  stalled,   ///< The peer has been silent for most of a second.
+  stalled,   ///< For most of a second the peer has been silent, or else see `stall_cause`.
   finished,  ///< The end was committed and acknowledged.
   failed,    ///< For good; see `error`.
 };
 
 std::string_view to_string(StreamState state);
 
+/// What one end of a stream is waiting for, other than the network.
+struct Waiting {
+  enum class For : uint8_t {
+    nothing,
+    disk,         ///< Its own.
+    application,  ///< At a receiver, to receive or commit. At a sender, to queue again what the receiver already has.
+    credit,       ///< At a sender, for room at the receiver.
+  };
+
+  For what = For::nothing;
+  Duration time{};  ///< Since it last made progress.
+};
+
+std::string_view to_string(Waiting::For what);
+
 struct StreamStatus {
   std::string name;
   StreamState state = StreamState::opening;
   std::optional<Address> peer;  ///< A receiver learns it from the sender.
   std::optional<Error> error;
+  std::string stall_cause;  ///< In words, if it is stalled, or if a disk holds up its opening.
+  Waiting waiting;
+  Waiting peer_waiting;  ///< As the peer last said.
 };
 
 struct StreamOptions {
   /// A durable stream keeps a cursor in the state folder and outlives restarts. An ephemeral one fails at a restart.
   /// Both ends must agree.
   bool durable = false;
-  /// The stream fails once the peer has been silent for this long.
+  /// The stream fails once the peer has been silent, or either end's disk has not answered, for this long.
   Duration timeout = std::chrono::seconds(30);
   /// Where a durable stream's application stands, if it saves that itself. By default, the state folder's cursor.
   std::optional<Cursor> resume_from;
@@ -104,6 +122,9 @@ class Stream {
   virtual Cursor acknowledged() const = 0;
   /// Fails the stream at both ends with Error(aborted). The peer sees the first 200 bytes of `reason`.
   virtual void abort(std::string_view reason) = 0;
+  /// For an application that reads or saves the stream's data itself: says for how long its disk has not answered,
+  /// which is zero once it has. Both ends then stall and fail as they would for the state folder.
+  virtual void report_disk_wait(Duration /*time*/) {}
 };
 
 class SendStream : public Stream {
@@ -119,6 +140,10 @@ class SendStream : public Stream {
   virtual Cursor queued() const = 0;
   /// How many messages the receiving application is known to have been handed, whether or not it has committed them.
   virtual uint64_t handed_over() const { return acknowledged().messages; }
+
+  /// Says whether the application is waiting for an acknowledgement, and queues nothing meanwhile. If none can come
+  /// until more is queued, the stream then fails at its timeout. Otherwise it would only show as stalled.
+  virtual void set_flushing(bool /*flushing*/) {}
 
   /// On a seekable stream: where the receiver stands, if that is outside what was queued. The queue has then been
   /// dropped, and send() and finish() throw Error(invalid_argument) until seek() is called.

@@ -37,6 +37,9 @@ class SimulatedDisk : public Disk, private Timer {
   /// While it is full, a write fails, and may have changed any first part of its bytes.
   void set_full(bool full) { full_ = full; }
 
+  /// No write that begins from now on reports before `time`.
+  void hang_until(Time time) { hung_until_ = time; }
+
   /// What a copy of the folder would hold.
   const Files& files() const { return cached_; }
   /// These two take effect at once, and durably. Replacing everything is for a disk whose process is dead: an earlier
@@ -63,6 +66,7 @@ class SimulatedDisk : public Disk, private Timer {
   Random random_;
   Dispatch dispatch_;
   bool full_ = false;
+  Time hung_until_;
   Files cached_;
   Files durable_;
   std::deque<PendingWrite> pending_;

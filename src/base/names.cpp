@@ -16,6 +16,11 @@ std::string_view to_string(ErrorCode code) {
   return kNames.at(static_cast<size_t>(code) - 1);
 }
 
+std::string_view to_string(Waiting::For what) {
+  constexpr std::string_view kNames[] = {"nothing", "disk", "application", "credit"};
+  return kNames[static_cast<size_t>(what)];
+}
+
 std::string_view to_string(StreamState state) {
   static constexpr std::array kNames = {"opening", "flowing", "stalled", "finished", "failed"};
   return kNames.at(static_cast<size_t>(state));

@@ -39,6 +39,11 @@ class Codec {
       self(field.messages, field.bytes, digest, field.ended);
       if constexpr (!std::is_const_v<Field>) field.digest = std::bit_cast<uint64_t>(digest);
       require(is_possible(field));
+    } else if constexpr (std::same_as<std::remove_const_t<Field>, std::optional<Cursor>>) {
+      bool present = field.has_value();
+      self(present);
+      if constexpr (!std::is_const_v<Field>) field = present ? std::optional(Cursor{}) : std::nullopt;
+      if (field) self(*field);
     } else if constexpr (requires { Field::fields(field, self); }) {
       Field::fields(field, self);
     } else {

@@ -33,6 +33,7 @@ class CursorFile {
 
   const SavedState& saved() const { return saved_; }
   const SavedState& wanted() const { return wanted_; }
+  bool is_writing() const { return writing_; }
   /// States given while a write is under way are merged into one more write.
   void save(const SavedState& state);
 

@@ -59,6 +59,7 @@ std::optional<Message> Inbox::receive() {
   try {
     Message message = reassembly_.take();
     uncommitted_.push_back(message.end);
+    note_progress();
     if (message.end.ended) reassembly_.withdraw();  // The spare buffers are the caller's again.
     const Credit credit = reassembly_.credit();
     const auto window = static_cast<uint64_t>(reassembly_.window().count());
@@ -83,6 +84,8 @@ void Inbox::commit(const Cursor& end) {
     refuse("only the end of a received message can be committed");
   }
   for (uint64_t i = 0; i < count; ++i) uncommitted_.pop_front();
+  note_progress();
+  if (durable_) history_.add(committing_);
   committing_ = end;
   save(committing_);
   if (durable_) return;
@@ -99,11 +102,15 @@ void Inbox::on_saved() {
     committed_ = saved.cursor;
   }
   if (saved.finished && committed_.ended) mark_finished();
-  confirmed_ ? owe_status({}) : on_offer_repeated();
+  confirmed_ ? owe_status({}) : answer();
 }
 
 // The sender may have finished and gone, and its last word been lost. No later incarnation could dispute the end.
 bool Inbox::needs_no_peer() const { return !durable_ && committed_.ended; }
+
+Waiting::For Inbox::obstacle() const {
+  return reassembly_.has_message() || !uncommitted_.empty() ? Waiting::For::application : Waiting::For::nothing;
+}
 
 void Inbox::on_offer(InboundSession& session, const Offer& offer) {
   if (!admit(session, offer)) return;
@@ -130,7 +137,12 @@ bool Inbox::admit(InboundSession& session, const Offer& offer) {
   };
   const Detached not_now{offer.binding, settled_epoch()};
 
-  if (offer.durable != durable_) return reset(ErrorCode::incompatible, "one end is durable and the other is not");
+  if (offer.durable != durable_) {
+    constexpr std::string_view kCause = "one end is durable and the other is not";
+    refusal_.emplace(ErrorCode::incompatible,
+                     fmt::format("the sender at {} was refused: {}", to_string(session.peer()), kCause));
+    return reset(ErrorCode::incompatible, kCause);
+  }
   if (!durable_) {
     if (offer.credentials.epoch != 0 && offer.credentials.peer_incarnation != own.incarnation) {
       return reset(ErrorCode::peer_restarted, "it has restarted, and the stream is ephemeral");
@@ -157,11 +169,19 @@ bool Inbox::admit(InboundSession& session, const Offer& offer) {
   return verdict == Fence::Verdict::admitted || turn_away(not_now);
 }
 
+// A sender that has its Answer and still repeats the Offer cannot hear this end, which is as good as silence.
 void Inbox::on_offer_repeated() {
+  if (settled_epoch() != fence_.credentials().peer_epoch) hear_opening_peer({});
+  answer();
+}
+
+void Inbox::answer() {
   if (session_ == nullptr) return;
   if (const std::optional<Reset> failure = reset_for(binding_)) return session_->send(*failure);
-  if (settled_epoch() == fence_.credentials().peer_epoch) session_->send(answer_);
+  settled_epoch() == fence_.credentials().peer_epoch ? session_->send(answer_) : send_sign_of_life();
 }
+
+void Inbox::send_sign_of_life() { session_->send(Status{.binding = binding_, .waiting = WaitReport::of(waiting())}); }
 
 // An epoch that is not saved may be issued again, and an old Offer that quoted it would then unseat its holder. But a
 // finished stream has nothing left to fence, and could not show a failure to save.
@@ -170,11 +190,16 @@ uint64_t Inbox::settled_epoch() const {
 }
 
 void Inbox::on_progress(const Progress& progress) {
-  if (const std::optional<Reset> failure = reset_for(binding_)) return session_->send(*failure);
+  if (const std::optional<Reset> failure = reset_for(binding_)) return send_failure(*failure);
+  if (progress.receiver_epoch == 0) {
+    hear_opening_peer(progress.waiting.read());
+    return send_sign_of_life();
+  }
   confirmed_ = true;
+  replayed_ = progress.replayed;
   fence_.hold(progress.receiver_epoch);
-  progress.hears_receiver ? hear_peer() : hear_deaf_peer();
   deaf_until_ = progress.hears_receiver ? Time() : context_.clock.now() + kStallAfter;
+  progress.hears_receiver ? hear_peer(progress.waiting.read()) : hear_deaf_peer(progress.waiting.read());
   if (progress.acknowledged.messages > acknowledged_.messages &&
       progress.acknowledged.messages <= committed_.messages) {
     acknowledged_ = progress.acknowledged;
@@ -188,6 +213,7 @@ void Inbox::on_progress(const Progress& progress) {
 void Inbox::on_fragment(uint64_t message, const DataHeader& header, ByteSpan bytes) {
   if (state_ == StreamState::failed) return;
   try {
+    if (obstacle() == Waiting::For::nothing) note_progress();
     reassembly_.add(message, header, bytes);
     if (reassembly_.has_message()) notify();
   } catch (const Error& error) {
@@ -198,7 +224,13 @@ void Inbox::on_fragment(uint64_t message, const DataHeader& header, ByteSpan byt
 std::optional<Status> Inbox::take_status() {
   if (!std::exchange(status_owed_, false)) return std::nullopt;
   announced_ = reassembly_.credit();
-  return Status{binding_, committed_, announced_, state_ == StreamState::finished};
+  const bool is_replayed = replayed_ > 0 && replayed_ < committed_.messages;
+  return Status{binding_,
+                committed_,
+                announced_,
+                state_ == StreamState::finished,
+                WaitReport::of(waiting()),
+                is_replayed ? history_.find(replayed_) : std::nullopt};
 }
 
 void Inbox::owe_status(Duration within) {
@@ -214,16 +246,21 @@ void Inbox::on_failed() {
   reassembly_.withdraw();
   if (session_ == nullptr) return;
   const std::optional<Reset> failure = reset_for(binding_);
-  if (!failure) return detach();
+  failure ? send_failure(*failure) : detach();
+}
+
+// What was committed stays delivered, and the Status that said so may have been lost.
+void Inbox::send_failure(const Reset& failure) {
+  status_owed_ = confirmed_;
   if (const std::optional<Status> status = take_status()) session_->send(*status);
-  session_->send(*failure);
+  session_->send(failure);
 }
 
 void Inbox::detach() {
   if (session_ == nullptr) return;
   InboundSession& session = *session_;
   on_detached();
-  session.detach(binding_, settled_epoch());
+  session.detach({binding_, settled_epoch(), durable_ ? std::nullopt : std::optional(committed_)});
 }
 
 void Inbox::on_detached() {

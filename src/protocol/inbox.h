@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/commit_history.h"
 #include "protocol/reassembly.h"
 #include "protocol/stream_end.h"
 
@@ -20,6 +21,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   Cursor acknowledged() const override { return state_ == StreamState::finished ? committed_ : acknowledged_; }
   void abort(std::string_view reason) override { fail(ErrorCode::aborted, reason); }
   bool sender_is_deaf() const override { return context_.clock.now() < deaf_until_; }
+  void report_disk_wait(Duration time) override { note_disk_wait(time); }
   void post(std::span<std::byte> buffer) override;
   void withdraw() override { reassembly_.withdraw(); }
   std::optional<Message> receive() override;
@@ -43,15 +45,20 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   void on_failed() override;
   void on_saved() override;
   bool needs_no_peer() const override;
+  Waiting::For obstacle() const override;
 
   bool admit(InboundSession& session, const Offer& offer);
   /// The latest epoch that senders may be told of.
   uint64_t settled_epoch() const;
+  void answer();
+  void send_sign_of_life();
+  void send_failure(const Reset& failure);
   void detach();
   void owe_status(Duration within);
 
   Reassembly reassembly_;
   Ring<Cursor> uncommitted_;  // The ends of the messages handed over since the last commit.
+  CommitHistory history_;
   Cursor committing_;
   Cursor committed_;
   Cursor acknowledged_;
@@ -66,6 +73,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   bool confirmed_ = false;  // The sender has accepted the answer.
   bool status_owed_ = false;
   Credit announced_;
+  uint64_t replayed_ = 0;  // As the sender last said.
 };
 
 }  // namespace taketurns

@@ -14,6 +14,7 @@ constexpr Duration kHeartbeat = 200ms;
 constexpr Duration kLongestRetry = 50ms;
 // How long it keeps trying to tell the receiver of a saved end or a failure.
 constexpr Duration kLinger = 1s;
+constexpr Duration kSlowSave = 100ms;
 
 }  // namespace
 
@@ -65,8 +66,13 @@ void Outbox::enqueue(Payload message, bool is_end) {
   }
   // An application that has data again may know that the peer is back.
   if (queue_.unreceived() == Bytes()) flow_.hurry();
+  if (!queue_.has_unsent()) note_progress();
   queue_.push(std::move(message), is_end);
-  if (answer_ && !proven_) reconcile();
+  if (is_replaying()) reconcile();
+  if (is_replaying() && !is_over()) {
+    watch_wait();
+    ask_soon();
+  }
   on_queue_changed();
   flow_.on_data_ready(*this);
 }
@@ -115,7 +121,9 @@ void Outbox::on_frame(const Answer& answer) {
       break;
   }
   answer_ = answer;
-  hear_peer();
+  hear_peer({});
+  note_progress();
+  watch_wait();
   mark_ = file_.wanted().cursor;
   receiver_is_behind_ = !answer.committed.ended;
   give_up_telling_.reset();
@@ -177,8 +185,30 @@ void Outbox::reconcile() {
   on_saved();
 }
 
+// The receiver has committed more than is queued, and still remembers the commit that ended at the queue's end.
+void Outbox::check_replay(const Cursor& commit) {
+  const Cursor end = queue_.end();
+  if (commit.messages != end.messages || commit.bytes != end.bytes || queue_.contradicts_witness()) return;
+  if (commit != end) return diverge(commit);
+  own_commit_ = confirmed_ = commit;
+  if (is_before(file_.wanted().cursor, commit)) save(commit);
+  on_saved();
+}
+
+void Outbox::follow_commit(const Cursor& committed) {
+  if (committed.messages <= answer_->committed.messages) return;
+  answer_->committed = committed;
+  nudge_.cancel();
+  if (!seek_request_) reconcile();
+}
+
 void Outbox::follow_acknowledgement() {
-  Cursor place = own_commit_ ? std::min(*own_commit_, saved(), is_before) : acknowledged_;
+  Cursor place = acknowledged_;
+  if (own_commit_ && !is_before(saved(), *own_commit_)) {
+    place = *own_commit_;
+  } else if (own_commit_ && is_before(mark_, saved())) {
+    place = saved();  // Commits come faster than they are saved.
+  }
   if (needs_no_peer() && !queue_.contradicts_witness()) place = saved();
   if (std::exchange(acknowledged_, place) != place) notify();
 }
@@ -208,26 +238,35 @@ bool Outbox::needs_no_peer() const {
          !receiver_is_behind_;
 }
 
+Waiting::For Outbox::obstacle() const {
+  if (is_replaying() && queue_.end().messages > acknowledged_.messages) return Waiting::For::application;
+  return proven_ && queue_.lacks_credit(credit_) ? Waiting::For::credit : Waiting::For::nothing;
+}
+
 void Outbox::diverge(const Cursor& place) {
   fail(ErrorCode::diverged,
        fmt::format("the sender's first {} bytes are not the ones that the stream has carried", place.bytes));
 }
 
 void Outbox::on_frame(const Status& status) {
-  if (!answer_ || is_over()) return;
-  if (!queue_.is_blocked()) hear_peer();  // A path that carries only heartbeats is as good as cut.
+  if (is_over()) return;
+  const Waiting receiver = status.waiting.read();
+  if (status.credit.messages_below == 0) return hear_opening_peer(receiver);
+  if (!answer_) return;
+  if (!queue_.is_blocked()) hear_peer(receiver);  // A path that carries only heartbeats is as good as cut.
   if (std::exchange(unanswered_, false)) ask_.set(flow_.next_heartbeat(kHeartbeat));
   const Credit before = credit_;
   credit_ = {std::max(before.posted_below, status.credit.posted_below),
              std::max(before.messages_below, status.credit.messages_below),
              std::max(before.starting_below, status.credit.starting_below)};
   if (credit_.posted_below != before.posted_below || credit_.messages_below != before.messages_below) patience_ = {};
-  if (status.committed.messages > answer_->committed.messages) {
-    answer_->committed = status.committed;
-    nudge_.cancel();
-    if (!seek_request_) reconcile();
+  if (proven_ && credit_ != before) note_progress();
+  follow_commit(status.committed);
+  if (status.replayed && is_replaying()) check_replay(*status.replayed);
+  // What is handed over must be kept until a slow disk has saved its commit, so it makes no room in the queue.
+  if (receiver.what != Waiting::For::disk || receiver.time < kSlowSave) {
+    follow_hand_over(status.credit.messages_below - Credit::kMaxMessagesAhead);
   }
-  follow_hand_over(status.credit.messages_below - Credit::kMaxMessagesAhead);
   if (status.finished && told_.ended) mark_finished();
   on_queue_changed();
 }
@@ -237,6 +276,7 @@ void Outbox::on_frame(const Detached& detached) {
     silenced_ = silenced_ || answer_.has_value();
     return rebind();
   }
+  if (!durable_ && answer_ && detached.committed) follow_commit(*detached.committed);
   if (!durable_ && acknowledged_.ended) mark_finished();  // The receiver has closed, having all of it.
   const bool news = answer_ || detached.sender_epoch > fence_.credentials().highest_epoch;
   // Another sender of an ephemeral stream is the receiver's affair.
@@ -300,8 +340,10 @@ void Outbox::ask() {
   if (!answer_) frames.add(Offer{binding_, name_, durable_, fence_.credentials()});
   if (failure) {
     frames.add(*failure);
-  } else if (answer_ && file_.saved().peer_epoch == fence_.credentials().peer_epoch) {
-    frames.add(Progress{binding_, fence_.credentials().peer_epoch, told_, silence() < 2 * kHeartbeat});
+  } else if (answer_) {
+    const uint64_t epoch = fence_.credentials().peer_epoch;
+    frames.add(Progress{binding_, file_.saved().peer_epoch == epoch ? epoch : 0, told_, silence() < 2 * kHeartbeat,
+                        WaitReport::of(waiting()), is_replaying() ? queue_.end().messages : 0});
   }
   flow_.request(frames);
   unanswered_ = true;

@@ -19,10 +19,12 @@ class Outbox final : public SendStream, public StreamEnd {
   StreamStatus status() const override { return describe(); }
   Cursor acknowledged() const override { return acknowledged_; }
   void abort(std::string_view reason) override { fail(ErrorCode::aborted, reason); }
+  void report_disk_wait(Duration time) override { note_disk_wait(time); }
   void send(Payload message) override { enqueue(std::move(message), false); }
   void finish() override { enqueue({}, true); }
   Cursor queued() const override { return queue_.end(); }
   uint64_t handed_over() const override { return std::max(handed_over_, queue_.base().messages); }
+  void set_flushing(bool flushing) override { is_flushing_ = flushing; }
   std::optional<Cursor> seek_request() const override { return seek_request_; }
   void seek(const Cursor& place) override;
 
@@ -48,6 +50,7 @@ class Outbox final : public SendStream, public StreamEnd {
   void on_failed() override;
   void on_saved() override;
   bool needs_no_peer() const override;
+  Waiting::For obstacle() const override;
   std::string_view silence_in_words() const override;
 
   /// What some incarnation of this end saw acknowledged. The queue may not have got there yet, and may differ.
@@ -58,6 +61,9 @@ class Outbox final : public SendStream, public StreamEnd {
   void prepare_to_finish_alone();
   void align();
   void reconcile();
+  bool is_replaying() const { return answer_ && !proven_ && !seek_request_; }
+  void check_replay(const Cursor& commit);
+  void follow_commit(const Cursor& committed);
   void follow_acknowledgement();
   void follow_hand_over(uint64_t messages);
   void diverge(const Cursor& place);

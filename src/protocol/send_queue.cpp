@@ -65,7 +65,7 @@ std::optional<Fragment> SendQueue::peek(uint32_t max_length, const Credit& credi
     const Fragment& lost = lost_.front();
     return Fragment{lost.message, lost.offset, std::min(lost.length, max_length)};
   }
-  if (!has_unsent() || !credit.covers(next_.message, before(next_.message).bytes)) return std::nullopt;
+  if (!has_unsent() || lacks_credit(credit)) return std::nullopt;
   const auto left = static_cast<uint32_t>(bytes_of(next_.message).size()) - next_.offset;
   return Fragment{next_.message, next_.offset, std::min(left, max_length)};
 }

@@ -42,6 +42,9 @@ class SendQueue {
   void take(const Fragment& fragment);
   bool has_lost() const { return !lost_.empty(); }
   bool has_unsent() const { return next_.message < base_.messages + messages_.size(); }
+  bool lacks_credit(const Credit& credit) const {
+    return has_unsent() && !credit.covers(next_.message, before(next_.message).bytes);
+  }
   ByteSpan bytes_of(uint64_t message) const { return at(message).payload.bytes; }
   bool is_end(uint64_t message) const { return at(message).end.ended; }
   bool ends_message(const Fragment& part) const { return part.offset + part.length == bytes_of(part.message).size(); }

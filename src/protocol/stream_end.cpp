@@ -7,8 +7,11 @@
 namespace taketurns {
 namespace {
 
+// How often an end that is waiting looks at how long it has been.
+constexpr Duration kWaitCheckInterval = std::chrono::milliseconds(100);
+
 // Checks the options, and returns the disk that they call for.
-Disk* disk_for(const Context& context, const std::string& name, const StreamOptions& options) {
+Disk* disk_for(Context& context, const std::string& name, const StreamOptions& options) {
   const auto require = [&](bool condition, std::string_view cause) {
     if (!condition) throw Error(ErrorCode::invalid_argument, fmt::format("cannot open stream \"{}\": {}", name, cause));
   };
@@ -18,7 +21,7 @@ Disk* disk_for(const Context& context, const std::string& name, const StreamOpti
   require(options.durable || !(options.resume_from || options.seekable), "only a durable stream can resume or seek");
   require(is_possible(options.resume_from.value_or(Cursor{})), "no stream can have reached the cursor to resume from");
   require(!options.durable || context.platform.disk != nullptr, "a durable stream needs a state folder");
-  return options.durable ? context.platform.disk : nullptr;
+  return options.durable ? &context.disk : nullptr;
 }
 
 // A cursor from queued() may lack its digest. Taken as it is, it would look like one of other bytes.
@@ -49,6 +52,7 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
           disk_for(context, name_, options), CursorFile::name_for(name_, role),
           [this](const std::optional<Error>& error) {
             if (error) return fail(ErrorCode::storage, error->what());
+            write_began_ = context_.clock.awake();  // Of the next, if one was waiting.
             if (state_ != StreamState::failed) on_saved();
             notify();
           },
@@ -58,7 +62,7 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
       timeout_(timeout_of(options)),
       peer_role_(role == "sender" ? "receiver" : "sender"),
       last_heard_(context.clock.awake()),
-      watchdog_(context.clock, [this] { watch_silence(); }),
+      watchdog_(context.clock, [this] { watch(); }),
       has_callback_(options.on_change != nullptr),
       callback_(context.clock, [&context, action = std::make_shared<std::function<void()>>(options.on_change)] {
         // The copy keeps the callback alive while it destroys this stream.
@@ -78,16 +82,48 @@ void StreamEnd::notify() {
   if (has_callback_) callback_.set_now();
 }
 
-void StreamEnd::hear_peer() {
+StreamStatus StreamEnd::describe() const {
+  if (is_over()) return {name_, state_, peer(), error_};
+  return {name_, state_, peer(), error_, stall_cause(), waiting(), peer_waiting_};
+}
+
+Waiting StreamEnd::waiting() const {
+  if (is_over()) return {};
+  if (file_.is_writing() || reported_disk_wait_ > Duration{}) return {Waiting::For::disk, own_disk_wait()};
+  const Waiting::For what = obstacle();
+  return {what, what == Waiting::For::nothing ? Duration{} : context_.clock.awake() - last_progress_};
+}
+
+void StreamEnd::note_disk_wait(Duration time) {
+  reported_disk_wait_ = time;
+  if (time > Duration{}) watchdog_.set_now();
+}
+
+void StreamEnd::watch_wait() { watchdog_.set_by(context_.clock.now() + kWaitCheckInterval); }
+
+void StreamEnd::note_peer_waiting(const Waiting& waiting) {
+  peer_waiting_ = waiting;
+  peer_waiting_heard_ = context_.clock.awake();
+  if (is_obstructed()) watchdog_.set_now();
+}
+
+void StreamEnd::hear_opening_peer(const Waiting& waiting) {
   last_heard_ = context_.clock.awake();
+  refusal_.reset();
+  note_peer_waiting(waiting);
+}
+
+void StreamEnd::hear_peer(const Waiting& waiting) {
+  hear_opening_peer(waiting);
   peer_deaf_since_.reset();
-  if (state_ != StreamState::opening && state_ != StreamState::stalled) return;
+  if (state_ != StreamState::opening && (state_ != StreamState::stalled || is_obstructed())) return;
   enter(StreamState::flowing);
-  watch_silence();
+  watchdog_.set_now();
 }
 
 // This end's own silence began late, so it stalls when the peer does.
-void StreamEnd::hear_deaf_peer() {
+void StreamEnd::hear_deaf_peer(const Waiting& waiting) {
+  note_peer_waiting(waiting);
   if (!peer_deaf_since_) peer_deaf_since_ = context_.clock.awake();
   const bool lasting = context_.clock.awake() - *peer_deaf_since_ >= kStallAfter / 2;
   if (lasting && state_ == StreamState::flowing) enter(StreamState::stalled);
@@ -132,7 +168,11 @@ void StreamEnd::refuse(std::string_view cause) const {
 }
 
 void StreamEnd::save(const Cursor& cursor, bool finished) {
+  const bool was_writing = file_.is_writing();
   file_.save({cursor, fence_.credentials().highest_epoch, fence_.credentials().peer_epoch, finished});
+  if (was_writing || !file_.is_writing()) return;
+  write_began_ = context_.clock.awake();
+  watch_wait();
 }
 
 void StreamEnd::enter(StreamState state) {
@@ -147,21 +187,70 @@ void StreamEnd::enter_failure(ErrorCode code, std::string_view cause) {
   on_failed();
 }
 
-void StreamEnd::watch_silence() {
+Duration StreamEnd::own_disk_wait() const {
+  return std::max(reported_disk_wait_, file_.is_writing() ? context_.disk.stuck_for(write_began_) : Duration{});
+}
+
+// A peer that gives up on its disk says no more, so a wait that had become a stall is taken to go on.
+Duration StreamEnd::peer_disk_wait() const {
+  if (peer_waiting_.what != Waiting::For::disk || peer_waiting_.time < kStallAfter) return {};
+  return peer_waiting_.time + (context_.clock.awake() - peer_waiting_heard_);
+}
+
+// A receiver that waits for its application is only slow. A sender that does can acknowledge nothing that it has
+// queued.
+Duration StreamEnd::replay_wait() const {
+  const Waiting sender = peer_role_ == "sender" ? peer_waiting_ : waiting();
+  return sender.what == Waiting::For::application ? sender.time : Duration{};
+}
+
+bool StreamEnd::is_obstructed() const {
+  return std::max({own_disk_wait(), peer_disk_wait(), replay_wait()}) >= kStallAfter;
+}
+
+std::string StreamEnd::stall_cause() const {
+  if (own_disk_wait() >= kStallAfter) return "this end's disk does not answer";
+  if (peer_disk_wait() >= kStallAfter) return fmt::format("the {}'s disk does not answer", peer_role_);
+  if (state_ != StreamState::stalled) return {};
+  if (silence() < kStallAfter && replay_wait() >= kStallAfter)
+    return "the sender has yet to catch up with the receiver";
+  return fmt::format("the {} is silent", peer_role_);
+}
+
+void StreamEnd::watch() {
+  fail_at_timeout();
   if (is_over()) return;
   const Duration silent = silence();
-  if (silent >= timeout_) {
-    if (needs_no_peer()) return mark_finished();
-    const std::string time = to_string(timeout_);
-    return fail(ErrorCode::peer_silent,
-                state_ == StreamState::opening
-                    ? fmt::format("no {} with this key and stream answered in {}", peer_role_, time)
-                    : fmt::format("the {} {} for {}", peer_role_, silence_in_words(), time));
-  }
-  if (state_ == StreamState::flowing && silent >= kStallAfter) enter(StreamState::stalled);
+  const bool obstructed = is_obstructed();
+  if (std::exchange(was_obstructed_, obstructed) != obstructed) notify();
+  if (state_ == StreamState::flowing && (silent >= kStallAfter || obstructed)) enter(StreamState::stalled);
   const Duration next = state_ == StreamState::flowing ? std::min(kStallAfter, timeout_) : timeout_;
   // Waking often lets the clock measure a pause of this process closely.
   watchdog_.set(context_.clock.now() + std::min(next - silent, kStallAfter));
+  if (obstructed || file_.is_writing() || replay_wait() > Duration{}) watch_wait();
+}
+
+void StreamEnd::fail_at_timeout() {
+  const Duration replay = is_flushing_ ? replay_wait() : Duration{};
+  if (is_over() || std::max({silence(), own_disk_wait(), peer_disk_wait(), replay}) < timeout_) return;
+  if (needs_no_peer()) return mark_finished();
+  const std::string time = to_string(timeout_);
+  if (own_disk_wait() >= timeout_) {
+    fail(ErrorCode::storage, fmt::format("this end's disk has not answered for {}", time));
+  } else if (peer_disk_wait() >= timeout_) {
+    fail(ErrorCode::storage, fmt::format("the {}'s disk has not answered for {}", peer_role_, time));
+  } else if (silence() < timeout_) {
+    fail(ErrorCode::aborted,
+         fmt::format("the sender has waited {} for an acknowledgement, but cannot get one until it "
+                     "has queued again all that the receiver has. Queue that first, or make it seekable",
+                     time));
+  } else if (refusal_) {
+    enter_failure(refusal_->code(), refusal_->what());  // A later sender may be right, so none is told.
+  } else {
+    fail(ErrorCode::peer_silent, state_ == StreamState::opening
+                                     ? fmt::format("no {} with this key and stream answered in {}", peer_role_, time)
+                                     : fmt::format("the {} {} for {}", peer_role_, silence_in_words(), time));
+  }
 }
 
 }  // namespace taketurns

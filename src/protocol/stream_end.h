@@ -39,17 +39,27 @@ class StreamEnd {
   /// Whether the stream is done even if the peer never speaks again.
   virtual bool needs_no_peer() const { return false; }
   virtual std::string_view silence_in_words() const { return "has been silent"; }
+  /// What holds this end up, apart from its disk.
+  virtual Waiting::For obstacle() const = 0;
 
-  StreamStatus describe() const { return {name_, state_, peer(), error_}; }
+  StreamStatus describe() const;
+  Waiting waiting() const;
   bool is_over() const { return state_ == StreamState::finished || state_ == StreamState::failed; }
   Duration silence() const { return context_.clock.awake() - last_heard_; }
   /// The Reset that the peer should get, if it should get one.
   std::optional<Reset> reset_for(const Binding& binding) const;
 
   void notify();
-  void hear_peer();
+  /// A wait for the application or for credit begins anew.
+  void note_progress() { last_progress_ = context_.clock.awake(); }
+  void note_disk_wait(Duration time);
+  /// A wait has begun that may become a stall.
+  void watch_wait();
+  void hear_peer(const Waiting& waiting);
+  /// The peer is alive, but one end has yet to save the other's epoch. That ends the silence, and no more.
+  void hear_opening_peer(const Waiting& waiting);
   /// The peer says that it has not heard this end for half of kStallAfter. That does not end the silence.
-  void hear_deaf_peer();
+  void hear_deaf_peer(const Waiting& waiting);
   void mark_finished();
   void fail(ErrorCode code, std::string_view cause);
   void fail(const Reset& reset);
@@ -67,11 +77,20 @@ class StreamEnd {
   const Cursor start_;  // Where this incarnation resumed.
   Fence fence_;
   StreamState state_ = StreamState::opening;
+  bool is_flushing_ = false;
+  std::optional<Error> refusal_;  // Why a peer was turned away during the present silence.
 
  private:
   void enter(StreamState state);
   void enter_failure(ErrorCode code, std::string_view cause);
-  void watch_silence();
+  void note_peer_waiting(const Waiting& waiting);
+  Duration own_disk_wait() const;
+  Duration peer_disk_wait() const;
+  Duration replay_wait() const;
+  bool is_obstructed() const;
+  std::string stall_cause() const;
+  void watch();
+  void fail_at_timeout();
 
   const Duration timeout_;
   const std::string_view peer_role_;
@@ -79,6 +98,12 @@ class StreamEnd {
   std::optional<std::string> reason_for_peer_;
   Time last_heard_;
   std::optional<Time> peer_deaf_since_;
+  Time last_progress_;
+  Time write_began_;
+  Duration reported_disk_wait_{};
+  Waiting peer_waiting_;
+  Time peer_waiting_heard_;
+  bool was_obstructed_ = false;
   Timer watchdog_;
   bool has_callback_;
   Timer callback_;

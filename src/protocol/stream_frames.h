@@ -55,17 +55,35 @@ struct Answer {
   }
 };
 
+/// A Waiting as it travels.
+struct WaitReport {
+  uint8_t what = 0;
+  uint32_t milliseconds = 0;
+
+  static WaitReport of(const Waiting& waiting) {
+    const int64_t time = std::chrono::duration_cast<std::chrono::milliseconds>(waiting.time).count();
+    return {static_cast<uint8_t>(waiting.what), static_cast<uint32_t>(std::clamp<int64_t>(time, 0, UINT32_MAX))};
+  }
+  Waiting read() const {
+    if (what > static_cast<uint8_t>(Waiting::For::credit)) return {};  // A later release may have more.
+    return {static_cast<Waiting::For>(what), std::chrono::milliseconds(milliseconds)};
+  }
+  static void fields(auto& self, auto& codec) { codec(self.what, self.milliseconds); }
+};
+
 /// Sender: its heartbeat. The reply is a Status, a Detached or a Reset.
 struct Progress {
   static constexpr int kType = 18;
 
   Binding binding;
-  uint64_t receiver_epoch = 0;
+  uint64_t receiver_epoch = 0;  // Zero until the sender has saved it. Only `waiting` counts until then.
   Cursor acknowledged;
   bool hears_receiver = false;
+  WaitReport waiting;
+  uint64_t replayed = 0;  // The messages queued so far, if the receiver already has more. Else zero.
 
   static void fields(auto& self, auto& codec) {
-    codec(self.binding, self.receiver_epoch, self.acknowledged, self.hears_receiver);
+    codec(self.binding, self.receiver_epoch, self.acknowledged, self.hears_receiver, self.waiting, self.replayed);
   }
 };
 
@@ -79,12 +97,14 @@ struct Credit {
   uint64_t messages_below = 0;  // and those numbered below this
   uint64_t starting_below = 0;  // that also start below this offset.
 
+  bool operator==(const Credit&) const = default;
   bool covers(uint64_t message, uint64_t offset) const {
     return message < messages_below && (message < posted_below || offset < starting_below);
   }
   static void fields(auto& self, auto& codec) { codec(self.posted_below, self.messages_below, self.starting_below); }
 };
 
+/// Receiver: where it stands. Until each end has saved the other's epoch it gives no credit, and only `waiting` counts.
 struct Status {
   static constexpr int kType = 19;
 
@@ -92,8 +112,12 @@ struct Status {
   Cursor committed;
   Credit credit;
   bool finished = false;
+  WaitReport waiting;
+  std::optional<Cursor> replayed;  // The commit that ended where Progress::replayed does, if it is remembered.
 
-  static void fields(auto& self, auto& codec) { codec(self.binding, self.committed, self.credit, self.finished); }
+  static void fields(auto& self, auto& codec) {
+    codec(self.binding, self.committed, self.credit, self.finished, self.waiting, self.replayed);
+  }
 };
 
 /// Receiver: "no stream is attached under this binding".
@@ -101,9 +125,10 @@ struct Detached {
   static constexpr int kType = 20;
 
   Binding binding;
-  uint64_t sender_epoch = 0;  // The latest issued, if the stream is open here.
+  uint64_t sender_epoch = 0;        // The latest issued, if the stream is open here.
+  std::optional<Cursor> committed;  // By an ephemeral stream that was attached, whose last Status may have been lost.
 
-  static void fields(auto& self, auto& codec) { codec(self.binding, self.sender_epoch); }
+  static void fields(auto& self, auto& codec) { codec(self.binding, self.sender_epoch, self.committed); }
 };
 
 /// Either end: "the stream has failed".

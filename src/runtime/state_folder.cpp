@@ -23,22 +23,28 @@ Descriptor open_folder(const std::filesystem::path& path) {
 StateFolder::StateFolder(std::filesystem::path path) : path_(std::move(path)) {
   std::error_code problem;
   std::filesystem::create_directories(path_, problem);
-  std::filesystem::path above = problem ? path_ : std::filesystem::canonical(path_, problem);
+  if (!problem) real_path_ = std::filesystem::canonical(path_, problem);
   if (problem) {
     throw Error(ErrorCode::storage,
                 fmt::format("cannot create the state folder {}: {}", path_.string(), problem.message()));
   }
-  folder_ = open_folder(above);
+  folder_ = open_folder(real_path_);
   require(static_cast<bool>(folder_), "open", "");
   lock();
-  require(sync_folder(folder_), "sync", "");  // A killed process may have left names in the page cache alone.
+}
 
+// A killed process may have left names in the page cache alone.
+void StateFolder::sync_folders_once() {
+  const std::lock_guard guard(first_sync_);
+  if (folders_are_synced_) return;
+  require(sync_folder(folder_), "sync", "");
   // This process or a killed one may have made any of the folders above, except those that it cannot write in.
-  while (above.has_relative_path()) {
+  for (std::filesystem::path above = real_path_; above.has_relative_path();) {
     above = above.parent_path();
     if (access(above.c_str(), R_OK | W_OK) != 0) break;
     require(sync_folder(open_folder(above)), "sync the folders above", "");
   }
+  folders_are_synced_ = true;
 }
 
 StateFolder::~StateFolder() {
@@ -101,6 +107,7 @@ void StateFolder::write(const std::string& file, size_t offset, std::span<const 
 }
 
 void StateFolder::sync_name(const std::string& file) {
+  sync_folders_once();
   if (const std::lock_guard guard(mutex_); !unsynced_names_.contains(file)) return;
   require(sync_folder(folder_), "sync", "");
   const std::lock_guard guard(mutex_);

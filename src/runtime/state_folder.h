@@ -25,14 +25,18 @@ class StateFolder {
 
  private:
   void lock();
+  void sync_folders_once();
   void sync_name(const std::string& file);
   void require(bool succeeded, const char* action, const std::string& file) const;
 
   const std::filesystem::path path_;
+  std::filesystem::path real_path_;
   Descriptor folder_;
   Descriptor lock_;
+  std::mutex first_sync_;
+  bool folders_are_synced_ = false;
   std::mutex mutex_;
-  std::set<std::string> unsynced_names_;  // Of files made since the folder was opened, and so last synced.
+  std::set<std::string> unsynced_names_;  // Of files made since the folder was last synced.
 };
 
 }  // namespace taketurns

@@ -22,6 +22,9 @@ class SendCalls {
 
   /// What a flush waits for. The stream itself forgets it when a seek is requested.
   const Cursor& last_queued() const { return last_queued_; }
+  /// Call these around each wait for an acknowledgement.
+  void begin_flush() { stream_.set_flushing(++flushes_ > 0); }
+  void end_flush() { stream_.set_flushing(--flushes_ > 0); }
   /// True once `place` is acknowledged, false if a seek is requested, and nothing until then.
   std::optional<bool> acknowledgement_of(const Cursor& place) const;
 
@@ -31,6 +34,7 @@ class SendCalls {
   Cursor last_queued_;
   Ring<Bytes> costs_;  // Of the last messages queued, which the receiving application has not been handed.
   Bytes total_cost_;
+  int flushes_ = 0;
 };
 
 class ReceiveCalls {

@@ -9,6 +9,11 @@ using Access = SharedReactor::Access;
 using State = StreamHandle::State;
 
 bool wait_for_acknowledgement(Access& access, State& state, const Cursor& place, const Wait& wait) {
+  state.sending().begin_flush();
+  const auto end_flush = [](State* flushed) {
+    if (flushed->is_open()) flushed->sending().end_flush();
+  };
+  const std::unique_ptr<State, decltype(end_flush)> flushing(&state);
   std::optional<bool> result;
   const auto settled = [&] { return (result = state.sending().acknowledgement_of(place)).has_value(); };
   state.wait_until(access, settled, wait, access.deadline_of(wait), "waiting for an acknowledgement");
@@ -19,8 +24,13 @@ bool wait_for_acknowledgement(Access& access, State& state, const Cursor& place,
 
 std::string State::describe(std::string_view call) const {
   const StreamStatus status = open().status();
-  return fmt::format("{} on stream \"{}\" ({}, {})", call, name, to_string(status.state),
-                     status.peer ? "peer " + to_string(*status.peer) : "no peer yet");
+  std::string cause = status.stall_cause;
+  if (cause.empty() && status.peer_waiting.what != Waiting::For::nothing) {
+    cause = fmt::format("the peer has waited {} for {}", to_string(status.peer_waiting.time),
+                        to_string(status.peer_waiting.what));
+  }
+  return fmt::format("{} on stream \"{}\" ({}, {}{}{})", call, name, to_string(status.state),
+                     status.peer ? "peer " + to_string(*status.peer) : "no peer yet", cause.empty() ? "" : "; ", cause);
 }
 
 StreamHandle& StreamHandle::operator=(StreamHandle&& other) noexcept {

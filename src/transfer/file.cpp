@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "runtime/system_crypto.h"
+#include "transfer/disk_watchdog.h"
 
 namespace taketurns::transfer {
 
@@ -40,6 +41,7 @@ File File::open_to_write(const std::filesystem::path& path) {
   if (::flock(file.descriptor_.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
     throw Error(ErrorCode::storage, fmt::format("another process is writing {}", file.name_));
   }
+  const DiskCall call("sync", path.native());
   if (::fsync(file.descriptor_.get()) != 0) file.fail("sync");
   const Descriptor folder(::open(std::filesystem::canonical(path).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
   // A drop box may be written but not opened, so its whole file system is synced.
@@ -48,6 +50,7 @@ File File::open_to_write(const std::filesystem::path& path) {
 }
 
 struct stat File::status() const {
+  const DiskCall call("examine", name_);
   struct stat status {};
   if (::fstat(descriptor_.get(), &status) != 0) fail("examine");
   return status;
@@ -62,12 +65,14 @@ File::Stamp File::stamp() const {
 }
 
 bool File::is_still_at_its_path() const {
+  const DiskCall call("examine", name_);
   const struct stat open = status();
   struct stat named {};
   return ::stat(name_.c_str(), &named) == 0 && named.st_dev == open.st_dev && named.st_ino == open.st_ino;
 }
 
 void File::read(uint64_t offset, std::span<std::byte> bytes) const {
+  const DiskCall call("read", name_);
   while (!bytes.empty()) {
     const ssize_t count = TEMP_FAILURE_RETRY(::pread(descriptor_.get(), bytes.data(), bytes.size(), offset));
     if (count < 0) fail("read");
@@ -78,6 +83,7 @@ void File::read(uint64_t offset, std::span<std::byte> bytes) const {
 }
 
 bool File::has_byte_at(uint64_t offset) const {
+  const DiskCall call("read", name_);
   std::byte byte;
   const ssize_t count = TEMP_FAILURE_RETRY(::pread(descriptor_.get(), &byte, 1, offset));
   if (count < 0) fail("read");
@@ -95,6 +101,7 @@ uint64_t File::digest_range(uint64_t digest, uint64_t begin, uint64_t end) const
 }
 
 void File::write(uint64_t offset, ByteSpan bytes) {
+  const DiskCall call("write", name_);
   for (size_t done = 0; done < bytes.size();) {
     const ssize_t count =
         TEMP_FAILURE_RETRY(::pwrite(descriptor_.get(), &bytes[done], bytes.size() - done, offset + done));
@@ -105,10 +112,12 @@ void File::write(uint64_t offset, ByteSpan bytes) {
 }
 
 void File::truncate(uint64_t size) {
+  const DiskCall call("shorten", name_);
   if (::ftruncate(descriptor_.get(), size) != 0) fail("shorten");
 }
 
 void File::sync() {
+  const DiskCall call("sync", name_);
   if (::fdatasync(descriptor_.get()) != 0) fail("sync");
 }
 

@@ -20,6 +20,10 @@ size_t terminal_width() {
 
 std::string peer_name(const StreamStatus& stream) { return stream.peer ? to_string(*stream.peer) : "the sender"; }
 
+std::string describe_stall(const StreamStatus& stream) {
+  return fmt::format("stalled: {}: {}", peer_name(stream), stream.stall_cause);
+}
+
 }  // namespace
 
 ProgressBar::ProgressBar() : on_terminal_(::isatty(STDERR_FILENO) != 0) {}
@@ -37,14 +41,16 @@ void ProgressBar::show(const Progress& progress) {
     measuring_since_ = now;
     bytes_at_start_ = progress.acknowledged;
   }
+  const std::string& cause = progress.stream.stall_cause;
+  const bool is_new_stall = std::exchange(last_stall_cause_, cause) != cause && !cause.empty();
   std::string text;
   if (on_terminal_) {
-    if (visible_ && state == before && now < drawn_at_ + kRedrawInterval) return;
+    if (visible_ && state == before && !is_new_stall && now < drawn_at_ + kRedrawInterval) return;
     text = fmt::format("\r{}\x1b[K", line(progress, now).substr(0, terminal_width() - 1));
     visible_ = true;
     drawn_at_ = now;
-  } else if (state == StreamState::stalled && before != state) {
-    text = fmt::format("stalled: {} is silent\n", peer_name(progress.stream));
+  } else if (is_new_stall) {
+    text = describe_stall(progress.stream) + "\n";
   } else if (state == StreamState::flowing && before == StreamState::stalled) {
     text = fmt::format("flowing: {} answers again\n", peer_name(progress.stream));
   }
@@ -63,8 +69,8 @@ std::string ProgressBar::line(const Progress& progress, Time now) const {
     text = fmt::format("[{:<{}}] {:3}%  {} of {}", std::string(static_cast<size_t>(fraction * kBarWidth), '#'),
                        kBarWidth, static_cast<int>(fraction * 100), text, to_string(Bytes(*progress.size)));
   }
+  if (!progress.stream.stall_cause.empty()) return text + "  " + describe_stall(progress.stream);
   if (progress.stream.state == StreamState::opening) return text + "  waiting for " + peer_name(progress.stream);
-  if (progress.stream.state == StreamState::stalled) return text + "  stalled: " + peer_name(progress.stream);
   if (progress.acknowledged == bytes_at_start_) return text;
   const Rate rate = Bytes(progress.acknowledged - bytes_at_start_) / (now - measuring_since_);
   text += fmt::format("  {}/s", to_string(rate * std::chrono::seconds(1)));

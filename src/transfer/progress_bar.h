@@ -22,6 +22,7 @@ class ProgressBar {
   bool on_terminal_;
   bool visible_ = false;
   StreamState last_state_ = StreamState::opening;
+  std::string last_stall_cause_;
   Time drawn_at_;
   Time measuring_since_;
   uint64_t bytes_at_start_ = 0;

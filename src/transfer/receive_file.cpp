@@ -32,8 +32,8 @@ class FileReceiver {
     }
   }
 
-  Outcome run() {
-    end_.run();
+  Outcome run(const DiskWatchdog& watchdog) {
+    end_.run(watchdog, [this] { return stream_.get(); });
     return stream_->status().peer ? Outcome::peer_heard : Outcome::no_peer_heard;
   }
 
@@ -120,6 +120,9 @@ class FileReceiver {
 
 }  // namespace
 
-Outcome receive_file(const TransferOptions& options) { return FileReceiver(options).run(); }
+Outcome receive_file(const TransferOptions& options) {
+  const DiskWatchdog watchdog(options.timeout, options.on_hung_disk);
+  return FileReceiver(options).run(watchdog);
+}
 
 }  // namespace taketurns::transfer

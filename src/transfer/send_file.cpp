@@ -27,8 +27,8 @@ class FileSender {
     reader_.run([this, saved] { source_.confirm(saved); }, [this, start] { continue_from(start); });
   }
 
-  Outcome run() {
-    end_.run();
+  Outcome run(const DiskWatchdog& watchdog) {
+    end_.run(watchdog, [this] { return stream_.get(); });
     if (outcome_ == Outcome::peer_heard) receivers_.add(options_.to);
     return outcome_;
   }
@@ -160,7 +160,8 @@ class FileSender {
 
 Outcome send_file(const SendOptions& options) {
   if (options.burst <= Bytes(0)) throw Error(ErrorCode::invalid_argument, "a burst must hold at least one byte");
-  return FileSender(options).run();
+  const DiskWatchdog watchdog(options.timeout, options.on_hung_disk);
+  return FileSender(options).run(watchdog);
 }
 
 }  // namespace taketurns::transfer

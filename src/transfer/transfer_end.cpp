@@ -1,5 +1,7 @@
 #include "transfer/transfer_end.h"
 
+#include <utility>
+
 namespace taketurns::transfer {
 namespace {
 
@@ -23,9 +25,9 @@ void TransferEnd::set_stream_options(StreamOptions& stream, std::function<void()
 }
 
 void TransferEnd::report(const Stream& stream, uint64_t acknowledged, std::optional<uint64_t> size) {
-  if (reported_ == std::pair(acknowledged, stream.state())) return;
-  reported_ = {acknowledged, stream.state()};
-  options_.on_progress({acknowledged, size, stream.status()});
+  StreamStatus status = stream.status();
+  const std::tuple news(acknowledged, status.state, status.stall_cause);
+  if (std::exchange(reported_, news) != news) options_.on_progress({acknowledged, size, std::move(status)});
 }
 
 void TransferEnd::conclude(std::optional<Error> error) {
@@ -41,7 +43,13 @@ void TransferEnd::abort(Stream& stream, const Error& error) {
   conclude(error);
 }
 
-void TransferEnd::run() {
+void TransferEnd::pass_on_disk_wait(const DiskWatchdog& watchdog, const std::function<Stream*()>& stream) {
+  if (Stream* open = stream()) open->report_disk_wait(watchdog.longest_wait());
+  transport().call_at(transport().now() + DiskWatchdog::kInterval, [&] { pass_on_disk_wait(watchdog, stream); });
+}
+
+void TransferEnd::run(const DiskWatchdog& watchdog, const std::function<Stream*()>& stream) {
+  pass_on_disk_wait(watchdog, stream);
   loop_.run();
   if (error_) throw Error(*error_);
 }

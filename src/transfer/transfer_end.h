@@ -4,8 +4,10 @@
 #include <array>
 #include <memory>
 #include <optional>
+#include <tuple>
 #include <vector>
 
+#include "transfer/disk_watchdog.h"
 #include "transfer/transfer.h"
 
 namespace taketurns::transfer {
@@ -43,13 +45,15 @@ class TransferEnd {
   /// Concludes with a failure at this end, and tells the peer.
   void abort(Stream& stream, const Error& error);
   bool concluded() const { return concluded_; }
-  /// Throws the error that it was concluded with.
-  void run();
+  /// Throws the error that it was concluded with. `stream` gives the stream that is open, which hears from `watchdog`.
+  void run(const DiskWatchdog& watchdog, const std::function<Stream*()>& stream);
 
  private:
+  void pass_on_disk_wait(const DiskWatchdog& watchdog, const std::function<Stream*()>& stream);
+
   EventLoop loop_;
   const TransferOptions& options_;
-  std::optional<std::pair<uint64_t, StreamState>> reported_;
+  std::optional<std::tuple<uint64_t, StreamState, std::string>> reported_;
   bool concluded_ = false;
   std::optional<Error> error_;
 };

@@ -22,8 +22,9 @@ TEST_P(FaultSearch, BreaksNoPromiseAndReachesTheRareCases) {
       EXPECT_GT(counts[role + " failed: " + cause], 0) << role << ' ' << cause;
     }
   }
-  for (const char* situation : {"sender failed: fenced", "sender resumed", "receiver resumed", "resumed after the end",
-                                "receiver repaired", "sender sought ahead", "stalled", "flushed", "packet replayed"}) {
+  for (const char* situation :
+       {"sender failed: fenced", "sender resumed", "receiver resumed", "resumed after the end", "receiver repaired",
+        "sender sought ahead", "stalled", "flushed", "flushed behind the receiver", "packet replayed"}) {
     EXPECT_GT(counts[situation], 0) << situation;
   }
 }

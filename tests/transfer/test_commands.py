@@ -207,6 +207,16 @@ class Network(TransferTest):
         self.succeeds(receiver)
         self.transfer.check_complete()
 
+    def test_hung_disk_stalls_and_fails_both_ends_and_loses_nothing(self):
+        flag = self.transfer.folder / "hang"
+        receiver = self.transfer.recv("--timeout", "2s", HANG_FLAG=flag)
+        sender = self.transfer.send("--timeout", "2s", *SLOWLY)
+        self.wait_for_ack(1)
+        flag.touch()
+        self.fails(sender, "(?s)stalled: .*receiver's disk.*storage: .*receiver's disk")
+        self.fails(receiver, "(?s)stalled: .*disk.*storage: .*disk")
+        self.completes()
+
 
 class Resuming(TransferTest):
     def test_with_another_burst_size(self):

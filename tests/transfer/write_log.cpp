@@ -1,5 +1,6 @@
 // Preloaded into recv, it appends each write and sync of the file $WATCHED_FILE to $WRITE_LOG. With $DISK_ROOM set,
-// that file cannot grow past so many bytes. The folder $UNSYNCABLE_FOLDER refuses to be synced.
+// that file cannot grow past so many bytes. The folder $UNSYNCABLE_FOLDER refuses to be synced. While the file
+// $HANG_FLAG exists, no fdatasync returns.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -57,6 +58,7 @@ extern "C" int fsync(int descriptor) {
 }
 
 extern "C" int fdatasync(int descriptor) {
+  for (const char* flag = std::getenv("HANG_FLAG"); flag != nullptr && access(flag, F_OK) == 0;) usleep(10'000);
   const off_t size = watched_size(descriptor);
   const int result = original<decltype(fdatasync)>("fdatasync")(descriptor);
   if (size >= 0 && result == 0) log("synced", size);

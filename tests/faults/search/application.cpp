@@ -30,6 +30,7 @@ class SendingApplication final : public Application {
     calls_.emplace(*stream_, Bytes(std::array{0, 5000, 256 << 20, 256 << 20}[setup_.random.below(4)]));
     next_.reset();
     flush_.reset();
+    is_stubborn_ = setup_.is_stormy && setup_.random.chance(0.3);
     flush_chance_ = std::array{0.0, 0.0, 0.2, 1.0}[setup_.random.below(4)];
     if (setup_.random.chance(0.3)) setup_.transport.declare_burst(Bytes(1 + source_->bytes().size()));
     return saved;
@@ -62,6 +63,12 @@ class SendingApplication final : public Application {
     if (!flush_) return false;
     const std::optional<bool> result = calls_->acknowledgement_of(flush_->place);
     if (!result && setup_.transport.now() < flush_->deadline) return true;
+    if (!result && is_stubborn_ && stream_->status().waiting.what == Waiting::For::application) {
+      setup_.findings.reach("flushed behind the receiver");
+      facts().ends[kSender].aborted = true;  // Unless the receiver remembers this place, the stream must give up.
+      return true;
+    }
+    calls_->end_flush();
     if (result == true) setup_.stream.delivery.on_flushed(*incarnation_, flush_->place);
     setup_.findings.require(result != false || stream_->seek_request(), incarnation_->label,
                             "a flush returns false only for a seek");
@@ -73,6 +80,7 @@ class SendingApplication final : public Application {
     // Once the faults are over, the application's own delays must not pass for a hang.
     const Duration limit = setup_.random.up_to(setup_.is_stormy ? 100ms : 5ms);
     flush_ = {calls_->last_queued(), setup_.transport.now() + limit};
+    calls_->begin_flush();
     wake_after(limit);
   }
 
@@ -138,6 +146,7 @@ class SendingApplication final : public Application {
   };
   std::optional<Flush> flush_;
   double flush_chance_ = 0;
+  bool is_stubborn_ = false;  // A flush behind the receiver has no deadline.
 };
 
 class ReceivingApplication final : public Application {

@@ -57,7 +57,7 @@ bool FailureChecker::really_happened(const Incarnation& end, ErrorCode cause) co
     case ErrorCode::diverged:
       return stream_.may_have_diverged();
     case ErrorCode::storage:
-      return own.disk_was_full;
+      return own.disk_was_full || (stream_.durable && (own.disk_hung || peer.disk_hung) && may_hear_nothing(end));
     default:
       return false;
   }

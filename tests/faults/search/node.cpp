@@ -124,6 +124,11 @@ void Node::fill_disk() {
   for_each_end([](CheckedStream&, Role, EndCase& end) { end.disk_was_full = true; });
 }
 
+void Node::hang_disk_until(Time time) {
+  host().disk().hang_until(time);
+  for_each_end([](CheckedStream&, Role, EndCase& end) { end.disk_hung = true; });
+}
+
 sim::Host& Node::move_to_other_machine() {
   Machine& predecessor = present();
   const Image image = random_.chance(0.8) ? image_of(predecessor) : Image{};

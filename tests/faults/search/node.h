@@ -42,6 +42,7 @@ class Node {
 
   void take_backup() { backup_ = image_of(present()); }
   void fill_disk();
+  void hang_disk_until(Time time);
   /// Starts a successor on the other machine, from a copy of the disk or an empty one, and returns the predecessor.
   sim::Host& move_to_other_machine();
   void lead_address_to_predecessor() { lead_to(machines_[1 - present_]); }

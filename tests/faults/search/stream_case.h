@@ -45,6 +45,7 @@ struct EndCase {
   bool lost_position = false;  ///< So was whatever holds its cursor.
   bool had_rival = false;      ///< Two incarnations were alive at once.
   bool disk_was_full = false;
+  bool disk_hung = false;
   bool aborted = false;
   Cursor acknowledged;  ///< The furthest that any incarnation was shown.
   std::deque<Incarnation> incarnations;

@@ -65,7 +65,7 @@ class Trial {
     double share_of_trials;
     void (*strike)(Trial&, Node&);
   };
-  static const std::array<Fault, 15> kFaults;
+  static const std::array<Fault, 16> kFaults;
 
   void add_stream(std::string name, size_t node_count) {
     StreamCase plan{.name = std::move(name), .durable = random_.chance(0.8)};
@@ -173,7 +173,7 @@ class Trial {
   int strikes_left_ = 40;
 };
 
-const std::array<Trial::Fault, 15> Trial::kFaults = {{
+const std::array<Trial::Fault, 16> Trial::kFaults = {{
     {"kill", 0.6, [](Trial& trial, Node& node) { node.kill(), trial.restart_later(node); }},
     {"power cut", 0.6, [](Trial& trial, Node& node) { node.host().lose_power(), trial.restart_later(node); }},
     {"wipe", 0.15, [](Trial& trial, Node& node) { node.wipe(), trial.restart_later(node); }},
@@ -189,6 +189,10 @@ const std::array<Trial::Fault, 15> Trial::kFaults = {{
      [](Trial& trial, Node& node) {
        node.fill_disk();
        trial.during_storm(trial.a_while(), [&disk = node.host().disk()] { disk.set_full(false); });
+     }},
+    {"hung disk", 0.25,
+     [](Trial& trial, Node& node) {
+       node.hang_disk_until(std::min(trial.world_.queue.now() + 2 * trial.a_while(), Time() + trial.storm_));
      }},
     {"pause", 0.4, [](Trial& trial, Node& node) { trial.pause(node.host()); }},
     {"successor", 0.25, [](Trial& trial, Node& node) { trial.start_successor(node); }},

@@ -1,0 +1,50 @@
+#include "transfer/disk_watchdog.h"
+
+#include <fmt/format.h>
+
+#include <condition_variable>
+#include <mutex>
+
+namespace taketurns::transfer {
+namespace {
+
+constexpr Duration kTimeToTell = std::chrono::seconds(1);
+
+std::mutex calls_mutex;
+
+}  // namespace
+
+std::list<DiskCall::Record>& DiskCall::under_way() {
+  static std::list<Record> records;
+  return records;
+}
+
+DiskCall::DiskCall(std::string_view action, std::string_view file) {
+  const std::lock_guard lock(calls_mutex);
+  record_ = under_way().insert(under_way().end(), {action, file});
+}
+
+DiskCall::~DiskCall() {
+  const std::lock_guard lock(calls_mutex);
+  under_way().erase(record_);
+}
+
+DiskWatchdog::DiskWatchdog(Duration timeout, std::function<void(const Error&)> give_up)
+    : thread_([this, timeout, give_up = std::move(give_up)](const std::stop_token& stop) {
+        std::condition_variable_any stopped;
+        std::unique_lock lock(calls_mutex);
+        while (!stopped.wait_for(lock, stop, kInterval, [&] { return stop.stop_requested(); })) {
+          if (const std::optional<Error> error = tick(timeout)) return give_up(*error);
+        }
+      }) {}
+
+std::optional<Error> DiskWatchdog::tick(Duration timeout) {
+  std::list<DiskCall::Record>& calls = DiskCall::under_way();
+  longest_wait_ = calls.empty() ? Duration{} : calls.front().waited;
+  for (DiskCall::Record& call : calls) call.waited += kInterval;
+  if (longest_wait() - kTimeToTell < timeout) return std::nullopt;
+  return Error(ErrorCode::storage, fmt::format("cannot {} {}: the disk has not answered for {}", calls.front().action,
+                                               calls.front().file, to_string(longest_wait())));
+}
+
+}  // namespace taketurns::transfer

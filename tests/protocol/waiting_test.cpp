@@ -1,0 +1,159 @@
+// Waits for a disk or an application: each gets through, or shows a stall and then fails with its cause.
+#include "protocol/two_machines.h"
+
+namespace taketurns {
+namespace {
+
+using testing::HasSubstr;
+
+const StreamOptions kHasty{.durable = true, .timeout = 2s};
+
+class Waits : public testing::Test, protected TwoMachines {
+ protected:
+  static std::string error_of(const Stream& stream) {
+    const std::optional<Error> error = stream.status().error;
+    return error ? error->what() : "";
+  }
+
+  /// One commit for each message.
+  void deliver_steps() {
+    sink = &b.open_sink(kHasty);
+    sender = &a.open_sender(b, kHasty);
+    for (const std::vector<std::byte>& message : messages) ASSERT_TRUE(flushes(message));
+  }
+  bool flushes(const std::vector<std::byte>& message) {
+    sender->send({message});
+    sender->set_flushing(true);
+    const auto is_flushed = [this] { return sender->acknowledged().messages >= sender->queued().messages; };
+    bed.run_until([&] { return is_flushed() || sender->state() == StreamState::failed; }, 500ms);
+    return is_flushed();
+  }
+  void restart_on_empty_disk() {
+    a.host.kill();
+    a.host.disk().replace({});
+    a.restart();
+    sender = &a.open_sender(b, kHasty);
+  }
+
+  Sink* sink = nullptr;
+  SendStream* sender = nullptr;
+};
+
+class HungDisk : public Waits, public testing::WithParamInterface<bool> {
+ protected:
+  Machine& hung() { return GetParam() ? a : b; }
+};
+
+TEST_P(HungDisk, StallsAndThenFailsBothEndsWithItsCause) {
+  deliver_steps();
+  hung().host.disk().hang_until(bed.now() + 1h);
+  sender->send({messages[0]});
+  bed.run_for(1200ms);
+  for (const Stream* end : std::initializer_list<Stream*>{sender, sink->stream.get()}) {
+    EXPECT_EQ(end->state(), StreamState::stalled);
+    EXPECT_THAT(end->status().stall_cause, HasSubstr("disk"));
+  }
+  bed.run_for(1100ms);
+  EXPECT_EQ(failure_of(*sender), ErrorCode::storage);
+  EXPECT_EQ(failure_of(*sink->stream), ErrorCode::storage);
+  EXPECT_THAT(error_of(GetParam() ? static_cast<Stream&>(*sink->stream) : *sender), HasSubstr("er's disk"));
+}
+
+TEST_P(HungDisk, FailsAnOpeningWithItsCause) {
+  hung().host.disk().hang_until(bed.now() + 1h);
+  sink = &b.open_sink(kHasty);
+  sender = &a.open_sender(b, kHasty);
+  bed.run_for(2300ms);
+  EXPECT_EQ(failure_of(*sender), ErrorCode::storage);
+  EXPECT_EQ(failure_of(*sink->stream), ErrorCode::storage);
+}
+
+TEST_P(HungDisk, ThatComesBackCostsOnlyTime) {
+  deliver_steps();
+  hung().host.disk().hang_until(bed.now() + 1500ms);
+  sender->send({messages[0]});
+  bed.run_for(1900ms);
+  EXPECT_EQ(sender->state(), StreamState::flowing);
+  EXPECT_EQ(sink->stream->state(), StreamState::flowing);
+  sender->finish();
+  EXPECT_TRUE(finishes(*sender, *sink));
+}
+
+INSTANTIATE_TEST_SUITE_P(AtTheSender, HungDisk, testing::Bool());
+
+TEST_F(Waits, ForTheApplicationsOwnDiskCountLikewise) {
+  deliver_steps();
+  sink->stream->report_disk_wait(1s);
+  bed.run_for(300ms);
+  EXPECT_EQ(sender->state(), StreamState::stalled);
+  sink->stream->report_disk_wait({});
+  bed.run_for(300ms);
+  EXPECT_EQ(sender->state(), StreamState::flowing);
+}
+
+TEST_F(Waits, ForASlowReaderAreNamedButAreNoStall) {
+  const ReceiveStream& receiver = b.open_receiver({.window = Bytes(1)});
+  sender = &a.open_sender(b);
+  send_all(*sender);
+  bed.run_for(40s);
+  EXPECT_EQ(sender->state(), StreamState::flowing);
+  EXPECT_EQ(sender->status().peer_waiting.what, Waiting::For::application);
+  EXPECT_EQ(receiver.status().peer_waiting.what, Waiting::For::credit);
+  EXPECT_NEAR(to_seconds(receiver.status().peer_waiting.time), 40, 0.3);
+}
+
+TEST_F(Waits, OfASenderOnAnEmptyDiskThatFlushesEachStepEnd) {
+  deliver_steps();
+  restart_on_empty_disk();
+  for (const std::vector<std::byte>& message : messages) EXPECT_TRUE(flushes(message));
+  EXPECT_TRUE(flushes(messages[0]));
+  EXPECT_EQ(sink->messages.size(), messages.size() + 1);
+}
+
+TEST_F(Waits, OfASenderThatRepeatsAStepWithOtherBytesEndAtOnce) {
+  deliver_steps();
+  restart_on_empty_disk();
+  EXPECT_FALSE(flushes({~messages[0][0]}));
+  EXPECT_EQ(failure_of(*sender), ErrorCode::diverged);
+}
+
+TEST_F(Waits, BehindAReceiverThatHasForgottenTheStepStallAndFailOnlyAFlush) {
+  deliver_steps();
+  b.restart();
+  sink = &b.open_sink(kHasty);
+  restart_on_empty_disk();
+  sender->send({messages[0]});
+  bed.run_for(10s);
+  EXPECT_EQ(sender->state(), StreamState::stalled);
+  EXPECT_THAT(sink->stream->status().stall_cause, HasSubstr("catch up"));
+  sender->set_flushing(true);
+  bed.run_for(200ms);
+  EXPECT_THAT(error_of(*sender), HasSubstr("queued again"));
+  EXPECT_THAT(error_of(*sink->stream), HasSubstr("queued again"));
+}
+
+TEST_F(Waits, OfAReceiverThatRefusedItsSenderNameTheCause) {
+  sink = &b.open_sink(kHasty);
+  sender = &a.open_sender(b);
+  bed.run_for(3s);
+  EXPECT_EQ(failure_of(*sender), ErrorCode::incompatible);
+  EXPECT_EQ(failure_of(*sink->stream), ErrorCode::incompatible);
+  EXPECT_THAT(error_of(*sink->stream), HasSubstr("durable"));
+}
+
+TEST_F(Waits, ForACommitEndThoughTheReceiverClosedAndItsLastWordsWereLost) {
+  std::unique_ptr<ReceiveStream> receiver = b.transport->open_receiver("s", {});
+  sender = &a.open_sender(b);
+  sender->finish();
+  bed.run_for(50ms);
+  cut_both_ways();
+  receiver->commit(receiver->receive().value().end);
+  receiver.reset();
+  bed.run_for(50ms);
+  bed.filter = nullptr;
+  bed.run_for(500ms);
+  EXPECT_EQ(sender->state(), StreamState::finished);
+}
+
+}  // namespace
+}  // namespace taketurns
