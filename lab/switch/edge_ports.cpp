@@ -28,6 +28,7 @@ std::optional<uint16_t> PortSlots::port_of(WorkerId worker, PortSlot slot) const
 UdpSocket open_edge_socket() {
   UdpSocket::Options options;
   options.device = "lo";
+  options.reads_dscp = true;
   options.remember_reply_sources = false;
   return {Address::ipv4(0, 0), options};
 }

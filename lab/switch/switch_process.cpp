@@ -112,8 +112,9 @@ Time SwitchProcess::serve() {
 void SwitchProcess::take_batch(PortSlot target, const ReceivedBatch& batch, Time arrived) {
   const WorkerId source = worker_at(batch.from.host);
   if (source >= scenario_.workers.size()) return;
-  forwarder_.from_worker({source, worker_at(batch.to), {slots_.slot_of(source, batch.from.port), target}},
-                         batch.datagrams, batch.stride, arrived);
+  const PortPair ports{slots_.slot_of(source, batch.from.port), target};
+  forwarder_.from_worker({source, worker_at(batch.to), ports, static_cast<uint8_t>(batch.dscp)}, batch.datagrams,
+                         batch.stride, arrived);
 }
 
 void SwitchProcess::take_bundle(const Address& from, ByteSpan bundle, Time arrived) {

@@ -48,6 +48,8 @@ std::optional<ReplySources::Host> destination_of(msghdr& message);
 std::optional<size_t> stride_of(msghdr& message);
 /// How many routers it crossed, if its sender began with kHopLimit.
 int routers_of(msghdr& message);
+/// Zero unless the socket asked for it.
+int dscp_of(msghdr& message);
 /// By the wall clock.
 std::optional<Duration> stamp_of(msghdr& message);
 /// Whether one from the error queue says that nothing listens at its peer.
