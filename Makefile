@@ -15,7 +15,8 @@ OLDEST_TORCH = $(shell sed -n 's/^OLDEST = "\(.*\)"/\1/p' bindings/torch/taketur
 CONFIGURE = cmake -S . -G Ninja --log-level=WARNING
 CTEST = ctest --output-on-failure --no-tests=error --progress -j $(TEST_JOBS)
 
-.PHONY: build demo everything package test test-asan test-tsan test-fuzz test-packages test-torch lint clean
+.PHONY: build demo everything package test test-asan test-tsan test-fuzz test-packages lint clean
+.PHONY: test-torch test-torch-newest test-torch-oldest
 .NOTPARALLEL:
 
 build:
@@ -56,10 +57,11 @@ test-fuzz:
 	@tools/install-packages build test fuzz
 	tests/fuzz/run
 
-test-torch:
+test-torch: test-torch-newest test-torch-oldest
+test-torch-oldest: export TORCH_VERSION = $(OLDEST_TORCH)
+test-torch-newest test-torch-oldest:
 	@tools/install-packages build test package
 	tests/torch/run
-	TORCH_VERSION=$(OLDEST_TORCH) tests/torch/run
 
 lint:
 	@tools/install-packages build test lint

@@ -160,8 +160,8 @@ still lacks something from that rank fails.
 
 ## The PyTorch side
 
-- **Compiled at first use.** PyTorch's C++ interface changes with each release, and pip builds wheels where PyTorch is
-  not installed. A prebuilt module would fit one version only.
+- **Compiled with the wheel, or else at first use.** PyTorch's C++ interface changes with each release, and pip builds wheels
+  where PyTorch is not installed. A prebuilt module fits one build only. [pytorch-backend.md](pytorch-backend.md) has more.
 - **Futures complete on threads of their own.** Their callbacks take the GIL, and PowerSGD's waits for another collective.
   One thread would deadlock there, and a pool would let ranks issue collectives in different orders. So a collective that
   is started from a completing thread is completed by the next one.

@@ -46,11 +46,31 @@ what has arrived and goes on in place, and the peak is 1,068 MiB.
 
 ## Building the wheel
 
-scikit-build-core is the usual way to drive CMake from pip, but pip must download it, and clusters often cannot reach an index.
-The backend in `packaging/` is about 120 lines and needs nothing. The wheel holds the shared library and its headers rather
-than one static module, so that the PyTorch backend, which has to be compiled against the user's own PyTorch, links to the same
-code.
+The first builder was 130 lines of our own, so that pip had nothing to download. It had to know wheel tags, records and metadata,
+which is plumbing, so scikit-build-core replaced it. Debian 12 does not package that, so `make package` fetches a copy once if the
+interpreter has none. The price is that `pip install` from the source needs an index, or `--no-build-isolation`.
+
+The wheel holds the shared library and its headers rather than one static module, so that the PyTorch backend links to the same code.
+Built beside PyTorch, it holds the compiled backend too. One Python function compiles it for both the wheel and the cache; a CMake
+target would have been a second copy of the flags, and PyTorch's CMake package looks for CUDA.
+
+The README's install failed in an active conda environment, which CI never activated. There were two causes.
+
+- CMake searches the prefixes on `PATH`, and found conda's fmt. Adding the missing include would have made it compile, but the
+  Debian package would then have needed conda's libraries. The search now leaves `PATH` out.
+- `import taketurns; import torch` loaded the system's libstdc++ first, which is too old for conda's PyTorch. Conda's interpreter
+  names its own library folder in an RPATH, which applies to every module unless that module has a RUNPATH, as ours did. It now has
+  an RPATH. Linking libstdc++ statically would also work, but exceptions and strings cross from the library to the backend.
+
+A file in the compile cache has its checksum in its name, since loading a truncated library can raise SIGBUS instead of an error.
 
 Building in an empty Debian root found what no test here had: the library's target was named `taketurns`, like the program's
 file, so Ninja built the program in its place. Every developer's folder already held the library. CI now makes the packages
 first, from a clean folder.
+
+## Wrong argument types
+
+With pybind11 3.1.0, `open_receiver("x", timeout=None)` was a segmentation fault, and with 3.0.4 it was not. The only methods that
+crashed were those with `keep_alive<0, 1>`, which names the result, and a call whose arguments do not convert has none. They now tie
+the stream to its endpoint themselves. A test that gives every argument of every method a dozen wrong values also found that
+`prometheus` raised `RuntimeError` for labels that were not strings.

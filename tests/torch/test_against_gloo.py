@@ -65,7 +65,11 @@ def scatter(make, group, root):
 
 
 def reduce_scatter(make, group, root):
-    dist.reduce_scatter(data := make(), make.each(), group=group)
+    data, blocks = make(), make.each()
+    if dist.get_backend(group) == "gloo":  # That of PyTorch 2.7 takes no list.
+        dist.reduce_scatter_tensor(data, torch.cat(blocks), group=group)
+    else:
+        dist.reduce_scatter(data, blocks, group=group)
     return data
 
 
@@ -87,7 +91,11 @@ def all_to_all_uneven(make, group, root):
 
 
 def all_to_all(make, group, root):
-    dist.all_to_all(parts := make.each(), make.each(), group)
+    parts, blocks = make.each(), make.each()
+    if dist.get_backend(group) == "gloo":  # That of PyTorch 2.7 takes no lists.
+        dist.all_to_all_single(whole := torch.stack(parts), torch.stack(blocks), group=group)
+        return list(whole)
+    dist.all_to_all(parts, blocks, group)
     return parts
 
 

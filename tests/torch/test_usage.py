@@ -195,6 +195,7 @@ def use_settings(folder):
         ("c", {"key_file": f"{folder}/key0" if rank else None}, "only one has a key file"),
         ("d", {"nic_rate": "fast"}, "the setting nic_rate"),
         ("e", {"lanes": -1}, "whole number"),
+        ("g", {"ports": "9-1"}, "the setting ports"),
         ("f", {"trust_closed_ports": "perhaps"}, "the setting trust_closed_ports"),
     ]:
         with pytest.raises(ValueError, match=cause):

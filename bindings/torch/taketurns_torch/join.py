@@ -51,7 +51,7 @@ def join(request: Any, options: Options | None) -> Any:
     rank, timeout = request.group_rank, request.timeout.total_seconds()
     job_ranks = list(request.global_ranks_in_group or range(request.group_size))
     keys = KeyAgreement(key_file, _job.key)
-    hosts = network.addresses_of(interface) if interface else network.addresses_toward_store(request.store)
+    offer = network.offer_interface(interface) if interface else network.offer_toward_store(request.store)
     machine = socket.gethostname()
 
     def check_alive() -> None:
@@ -60,16 +60,16 @@ def join(request: Any, options: Options | None) -> Any:
 
     rendezvous = Rendezvous(request.store, rank, job_ranks, timeout, check_alive)
     cards, wrapped_keys = rendezvous.exchange(
-        {"hosts": hosts, "machine": machine, "key": keys.offer()},
+        {"addresses": offer, "machine": machine, "key": keys.offer()},
         answer=lambda cards: keys.answer([card["key"] for card in cards]),
     )
     key = keys.conclude([card["key"] for card in cards], wrapped_keys[rank], job_ranks)
     if not key_file:
         _job.key = _job.key or key
     others = sorted({card["machine"] for card in cards} - {machine})
-    offers = {job_rank: card["hosts"] for job_rank, card in zip(job_ranks, cards, strict=True)}
-    host = network.settle_address(hosts, offers, others, named=bool(interface))
-    if host == network.LOOPBACK and others and not interface:
+    offers = {job_rank: network.Offer(*card["addresses"]) for job_rank, card in zip(job_ranks, cards, strict=True)}
+    host = network.settle_address(offer, offers, others)
+    if host == network.LOOPBACK == offer.hosts[0] and others and not interface:
         # No error, since containers with different names can share a network.
         first, second = sorted([machine, others[0]])
         _job.warn_once(
@@ -87,4 +87,8 @@ def join(request: Any, options: Options | None) -> Any:
     )
     backend = _resolve_process_group(carrier.name)._get_backend(torch.device("cpu"))
     backend.barrier().wait()
+    is_first_on_machine = all(card["machine"] != machine for card in cards[:rank])
+    if is_first_on_machine and host != network.LOOPBACK and not request.global_ranks_in_group:
+        for text in endpoint.statistics()["warnings"]:
+            _job.warn_once(text)
     return backend

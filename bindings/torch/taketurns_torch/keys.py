@@ -9,7 +9,7 @@ from . import extension
 
 
 class KeyAgreement:
-    """Each rank makes an offer. Rank 0 answers with its key, wrapped for each rank under a secret of those two alone."""
+    """Each rank makes an offer. Rank 0 answers with its key, wrapped for each rank under a secret of that pair."""
 
     def __init__(self, key_file: str | None, earlier_key: str | None) -> None:
         native = extension.load()

@@ -2,10 +2,12 @@
 
 from __future__ import annotations
 
+import contextlib
 import enum
 import ipaddress
+import itertools
 import socket
-from typing import Any
+from typing import Any, NamedTuple
 
 from . import extension
 
@@ -25,31 +27,38 @@ def kind_of(host: str) -> Kind:
     return Kind.IPV4 if address.version == 4 else Kind.LINK_LOCAL if address.is_link_local else Kind.IPV6
 
 
-def addresses_of(interfaces: str) -> list[str]:
+class Offer(NamedTuple):
+    """What a rank tells the others before any of them listens."""
+
+    hosts: list[str]  # The address that it would choose, and then the others of that interface.
+    named: bool = False  # Whether the user chose the interface.
+    store: str | None = None  # The address at which it reached the store.
+
+    def is_tentative(self) -> bool:
+        """A host reaches itself by any of its addresses, so that says nothing of how others can reach it."""
+        return _is_loopback(self.hosts[0]) or self.hosts[0] == self.store
+
+
+def offer_interface(interfaces: str) -> Offer:
     """Takes an address, or names with commas between them, of which the first that this machine has is used."""
-    try:
-        return [str(ipaddress.ip_address(interfaces))]
-    except ValueError:
-        pass
+    with contextlib.suppress(ValueError):
+        return Offer([str(ipaddress.ip_address(interfaces))], named=True)
     known = extension.load().addresses_by_interface()
     for name in interfaces.split(","):
         if name.strip() in known:
-            return sorted(known[name.strip()], key=kind_of)
+            return Offer(sorted(known[name.strip()], key=kind_of), named=True)
     raise ValueError(f"taketurns: no interface {interfaces!r} is up and has an address; there are {', '.join(known)}")
 
 
-def addresses_toward_store(store: Any) -> list[str]:
-    """The ranks can all reach the store, so its network is the best guess. A file has none, so the host name serves.
-
-    The first address is the guess, and the others are its interface's.
-    """
+def offer_toward_store(store: Any) -> Offer:
+    """The ranks can all reach the store, so its network is the best guess. A file has none, so the host name serves."""
     while hasattr(store, "underlying_store"):
         store = store.underlying_store
     # The store's name may have several addresses, or by now none. Its open connection shows the one that works.
-    connected = hasattr(store, "port") and extension.load().own_address_toward_port(store.port)
-    guess = connected or address_toward(getattr(store, "host", None) or socket.gethostname())
-    siblings = next((hosts for hosts in extension.load().addresses_by_interface().values() if guess in hosts), [])
-    return [guess, *sorted((host for host in siblings if host != guess), key=kind_of)]
+    connection = hasattr(store, "port") and extension.load().connection_to_port(store.port)
+    near, far = connection or (address_toward(getattr(store, "host", None) or socket.gethostname()), None)
+    siblings = [host for hosts in extension.load().addresses_by_interface().values() if near in hosts for host in hosts]
+    return Offer([near, *sorted((host for host in siblings if host != near), key=kind_of)], store=far)
 
 
 def address_toward(host: str) -> str:
@@ -68,28 +77,39 @@ def address_toward(host: str) -> str:
     return LOOPBACK
 
 
-def settle_address(own: list[str], offers: dict[int, list[str]], other_machines: list[str], named: bool) -> str:
-    """Chooses among this rank's addresses, once it knows every rank's. With `named`, the user chose the interface."""
-    remote = {rank: hosts for rank, hosts in offers.items() if not _is_loopback(hosts[0])}
-    if not remote:
-        # Debian gives a host's own name to loopback, but the other hosts' names still lead somewhere.
-        return own[0] if named else address_toward(other_machines[0]) if other_machines else LOOPBACK
-    if not named and len({hosts[0] for hosts in offers.values()}) == 1:
-        return LOOPBACK  # All are on one machine, so its NIC is no limit.
-    kind = _common_kind(remote)
-    if not _is_loopback(own[0]):
-        return _first_of(kind, own)
-    # On the store's machine, the store's name often means loopback.
-    return own[0] if named else address_toward(_first_of(kind, next(iter(remote.values()))))
+def settle_address(own: Offer, offers: dict[int, Offer], other_machines: list[str]) -> str:
+    """Chooses this rank's address, once it knows every rank's offer."""
+    guess = own.hosts[0]
+    firm = {rank: offer.hosts for rank, offer in offers.items() if not offer.is_tentative()}
+    if not own.named:
+        if all(_is_loopback(offer.hosts[0]) for offer in offers.values()) and other_machines:
+            # Debian gives a host's own name to loopback, but the other hosts' names still lead somewhere.
+            return address_toward(other_machines[0])
+        if not firm or len({offer.hosts[0] for offer in offers.values()}) == 1:
+            return LOOPBACK  # All are on one machine, so its NIC is no limit.
+    if own.named and own.is_tentative():
+        return guess
+    kind = _common_kind(firm)
+    if not own.is_tentative():
+        return _first_of(kind, own.hosts)
+    # This is the store's machine. The others have shown which of its addresses they can reach, unless there is NAT.
+    reached = {_without_zone(offers[rank].store or "") for rank in firm}
+    ours = itertools.chain.from_iterable(extension.load().addresses_by_interface().values())
+    proven: list[str] = [host for host in ours if _without_zone(host) in reached and kind_of(host) == kind]
+    return proven[0] if proven else address_toward(_first_of(kind, next(iter(firm.values()))))
 
 
 def as_seen_from(own: str, peer: str) -> str:
     """A link-local address's zone names an interface of the host that uses the address, so it must be ours."""
-    return "".join([peer.partition("%")[0], *own.partition("%")[1:]]) if "%" in peer else peer
+    return "".join([_without_zone(peer), *own.partition("%")[1:]]) if "%" in peer else peer
 
 
 def with_port(host: str, port: int) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def _without_zone(host: str) -> str:
+    return host.partition("%")[0]
 
 
 def _is_loopback(host: str) -> bool:

@@ -17,6 +17,10 @@ class Options:
     queue_budget: str | None = None  # "10ms"
     silence: str | None = None  # "60s"
     trust_closed_ports: bool | None = None
+    ports: str | None = None  # "20000-20999"
+    paths: int | None = None
+    ack_dscp: int | None = None
+    gso: bool | None = None
     lanes: int | None = None
     key_file: str | os.PathLike[str] | None = None
 

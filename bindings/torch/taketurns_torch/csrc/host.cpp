@@ -39,7 +39,7 @@ std::map<std::string, std::vector<std::string>> addresses_by_interface() {
   return found;
 }
 
-std::optional<std::string> own_address_toward_port(uint16_t port) {
+std::optional<std::pair<std::string, std::string>> connection_to_port(uint16_t port) {
   std::error_code no_proc;
   for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", no_proc)) {
     const int descriptor = std::stoi(entry.path().filename());
@@ -47,7 +47,8 @@ std::optional<std::string> own_address_toward_port(uint16_t port) {
     auto* const address = reinterpret_cast<sockaddr*>(&storage);
     socklen_t size = sizeof storage;
     if (getpeername(descriptor, address, &size) != 0 || !is_ip(address) || ntohs(storage.sin6_port) != port) continue;
-    if (getsockname(descriptor, address, &size) == 0) return host_of(address);
+    const std::string far = host_of(address);
+    if (getsockname(descriptor, address, &size) == 0) return std::pair(host_of(address), far);
   }
   return std::nullopt;
 }

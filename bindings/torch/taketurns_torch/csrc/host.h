@@ -11,7 +11,7 @@ namespace taketurns::pytorch {
 
 /// Of each interface that is up.
 std::map<std::string, std::vector<std::string>> addresses_by_interface();
-/// Our own end of a TCP connection that this process has open to that port, on whatever host.
-std::optional<std::string> own_address_toward_port(uint16_t port);
+/// The near and far ends of a TCP connection that this process has open to that port, on whatever host.
+std::optional<std::pair<std::string, std::string>> connection_to_port(uint16_t port);
 
 }  // namespace taketurns::pytorch

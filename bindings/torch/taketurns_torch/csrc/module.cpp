@@ -60,6 +60,10 @@ std::shared_ptr<GroupEndpoint> share_endpoint(const std::string& key, const std:
   read_setting(texts, "nic_rate", options.settings.nic_rate, parse_rate);
   read_setting(texts, "mtu", options.settings.mtu, parse_bytes);
   read_setting(texts, "queue_budget", options.settings.queue_budget, parse_duration);
+  read_setting(texts, "ports", options.settings.ports, parse_port_range);
+  read_setting(texts, "paths", options.settings.paths, parse_count);
+  read_setting(texts, "ack_dscp", options.settings.ack_dscp, parse_count);
+  read_setting(texts, "gso", options.settings.gso, parse_switch);
   auto endpoint = std::make_shared<GroupEndpoint>(options);
   slot = endpoint;
   return endpoint;
@@ -104,7 +108,8 @@ py::dict describe(const Statistics& statistics) {
                           "bits_per_second"_a = flow.rate.bits_per_second(), "weight"_a = flow.weight,
                           "queueing_delay"_a = to_seconds(flow.queueing_delay),
                           "round_trip"_a = to_seconds(flow.round_trip), "bytes_sent"_a = flow.sent.count(),
-                          "bytes_retransmitted"_a = flow.retransmitted.count()));
+                          "bytes_retransmitted"_a = flow.retransmitted.count(), "paths"_a = flow.paths,
+                          "slow_paths"_a = flow.slow_paths, "silent_paths"_a = flow.silent_paths));
   }
   py::dict streams;
   for (const auto* statuses : {&statistics.senders, &statistics.receivers}) {
@@ -115,7 +120,8 @@ py::dict describe(const Statistics& statistics) {
       "flows"_a = flows, "streams"_a = streams, "bursts_completed"_a = bursts.completed,
       "expected_burst_bytes"_a = bursts.expected_size.count(), "last_burst_time"_a = to_seconds(bursts.last_time),
       "last_time_lost"_a = to_seconds(bursts.last_time_lost), "total_time_lost"_a = to_seconds(bursts.total_time_lost),
-      "timer_lateness"_a = to_seconds(statistics.timer_lateness), "packets_rejected"_a = statistics.packets_rejected);
+      "timer_lateness"_a = to_seconds(statistics.timer_lateness), "packets_rejected"_a = statistics.packets_rejected,
+      "warnings"_a = statistics.warnings);
 }
 
 void close_at_exit() {
@@ -148,7 +154,7 @@ PYBIND11_MODULE(taketurns_torch_native, module) {
         return self.agree(std::as_bytes(std::span(share))).to_text();
       });
   module.def("addresses_by_interface", addresses_by_interface);
-  module.def("own_address_toward_port", own_address_toward_port);
+  module.def("connection_to_port", connection_to_port);
   module.def("death_among", Backend::death_among, without_gil);
   module.def("aborts_for_unfinished", Backend::aborts_for_unfinished, without_gil);
   module.def("endpoint_of", Backend::endpoint_of, without_gil);
