@@ -60,7 +60,7 @@ taketurns_result taketurns_sender_open_sized(size_t options_size, taketurns_endp
     auto chosen = common_options<SenderOptions>(given);
     chosen.urgent = given.urgent;
     const Bytes limit = given.queue_limit != 0 ? bytes_argument(given.queue_limit) : Endpoint::kDefaultQueueLimit;
-    const Address address = Address::resolve(required(peer, "peer"));
+    const Peer address = required(peer, "peer");
     Endpoint& owner = required(endpoint, "endpoint")->endpoint;
     return new taketurns_sender{owner.open_sender(address, required(name, "name"), std::move(chosen), limit)};
   });

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <variant>
 #include <vector>
 
 namespace taketurns {
@@ -32,5 +33,9 @@ struct Address {
 };
 
 std::string to_string(const Address& address);
+
+/// Whom a sender dials: an address, or text as Address::resolve() reads it. A name is looked up in the background, and
+/// again whenever the peer is silent, and each of its addresses is tried. So it need not resolve yet.
+using Peer = std::variant<Address, std::string>;
 
 }  // namespace taketurns

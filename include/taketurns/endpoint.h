@@ -117,7 +117,7 @@ class Endpoint {
   /// Sender::send() blocks while the message would take the bytes that the stream owns, and that the receiving
   /// application has yet to receive, past `queue_limit`; a larger message goes alone. A durable stream also keeps what
   /// was received until it is committed.
-  Sender open_sender(const Address& peer, std::string name, SenderOptions options = {},
+  Sender open_sender(const Peer& peer, std::string name, SenderOptions options = {},
                      Bytes queue_limit = kDefaultQueueLimit);
   Receiver open_receiver(std::string name, ReceiverOptions options = {});
 

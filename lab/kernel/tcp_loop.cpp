@@ -56,9 +56,9 @@ void TcpLoop::watch(const Descriptor& socket, Token token) const {
   checked(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, socket.get(), &event), "cannot watch a socket");
 }
 
-std::unique_ptr<SendStream> TcpLoop::open_sender(const Address& peer, std::string name, SenderOptions options) {
+std::unique_ptr<SendStream> TcpLoop::open_sender(const Peer& peer, std::string name, SenderOptions options) {
   refuse_durable(options);
-  return std::make_unique<TcpSender>(*this, std::move(name), std::move(options.on_change), peer,
+  return std::make_unique<TcpSender>(*this, std::move(name), std::move(options.on_change), std::get<Address>(peer),
                                      options.urgent ? 1 : options_.connections);
 }
 

@@ -35,7 +35,7 @@ class TcpLoop : public Transport {
 
   Time now() const override { return clock_.now(); }
   void call_at(Time time, std::function<void()> action) override { timers_.emplace(time, std::move(action)); }
-  std::unique_ptr<SendStream> open_sender(const Address& peer, std::string name, SenderOptions options) override;
+  std::unique_ptr<SendStream> open_sender(const Peer& peer, std::string name, SenderOptions options) override;
   std::unique_ptr<ReceiveStream> open_receiver(std::string name, ReceiverOptions options) override;
   void declare_burst(Bytes /*size*/) override {}
   uint64_t extend_digest(uint64_t digest, std::span<const std::byte> /*bytes*/) const override { return digest; }

@@ -357,6 +357,8 @@ std::string_view Outbox::silence_in_words() const {
 
 std::optional<Address> Outbox::peer() const { return flow_.peer(); }
 
+std::string Outbox::peer_in_words() const { return flow_.peer_in_words(); }
+
 void Outbox::on_failed() {
   proven_ = false;
   seek_request_.reset();

@@ -47,6 +47,7 @@ class Outbox final : public SendStream, public StreamEnd {
 
  private:
   std::optional<Address> peer() const override;
+  std::string peer_in_words() const override;
   void on_failed() override;
   void on_saved() override;
   bool needs_no_peer() const override;

@@ -1,50 +1,99 @@
 #pragma once
 
-#include <algorithm>
-
-#include "taketurns/units.h"
+#include "protocol/context.h"
+#include "protocol/loss_recovery.h"
 
 namespace taketurns {
 
-/// The largest IP packet to send on one path. It steps down when the path swallows large packets without a word, and
-/// tries the full size again later.
+/// How large a session's packets may be, and whether the kernel may be handed them in batches (GSO).
+///
+/// It starts from the route's MTU, and follows the kernel when that falls. A path can also swallow large packets, or a
+/// driver batches, without a word. Losses then only raise a suspicion, which probes settle, as in RFC 8899. A probe is
+/// padding, so its loss is no sign of congestion. A small witness follows it on the same path, and tells a black hole
+/// from an outage. All paths share the size of the narrowest. See journal/packet-size.md.
 class PacketSize {
  public:
-  explicit PacketSize(Bytes route_mtu) : route_mtu_(route_mtu), current_(route_mtu) {}
+  class Prober {
+   public:
+    virtual ~Prober() = default;
+    /// Sends one batch of so many IP packets of `size`, and then the witness. Returns the witness's number.
+    virtual PacketNumber send_size_probe(PortIndex port, Bytes size, int count) = 0;
+    virtual Duration reply_time() const = 0;
+    /// One that is being answered.
+    virtual PortIndex live_port() = 0;
+  };
 
+  PacketSize(Context& context, const Address& peer, Prober& prober);
+
+  /// The largest IP packet.
   Bytes current() const { return current_; }
-
-  void on_received(Bytes size, Time now) {
-    if (size > next_step_down()) rounds_lost_ = 0;
-    if (now >= restore_at_) *this = PacketSize(route_mtu_);
+  bool uses_gso() const { return uses_gso_; }
+  /// Whether it was of a kind that has since been given up, so that its loss is no sign of congestion.
+  bool explains_loss_of(const SentPacket& packet) const {
+    return Bytes(packet.datagram_size) > current_ || (packet.segmented && !uses_gso_);
   }
 
-  /// For a loss on a path that still carries small packets.
-  void on_lost(Bytes size, Time sent, Time now) {
-    if (size <= next_step_down() || sent < last_round_) return;
-    last_round_ = now;
-    if (++rounds_lost_ < kRoundsOfProof) return;
-    rounds_lost_ = 0;
-    current_ = next_step_down();
-    restore_at_ = now + std::chrono::seconds(30);
-  }
+  /// Call it after each batch of data.
+  void on_sent();
+  void on_ack(const Ack& ack);
+  void on_received(const SentPacket& packets);
+  /// For a loss on a path that is not silent, unless it is explained.
+  void on_lost(const SentPacket& packet);
 
  private:
-  static constexpr int kRoundsOfProof = 8;
-  static constexpr Bytes kEthernet{1500};
-  static constexpr Bytes kIpv6Minimum{1280};
-  static constexpr Bytes kIpv4Minimum{576};
+  /// Round trips in a row that lost packets of some kind, with none of that kind received.
+  struct LossRun {
+    /// Returns how many there now are.
+    int add(uint32_t size, Time sent, Time now);
+    void end_if_matched(uint32_t size) { *this = size >= largest ? LossRun{} : *this; }
 
-  Bytes next_step_down() const {
-    if (current_ > kEthernet) return kEthernet;
-    return current_ > kIpv6Minimum ? kIpv6Minimum : std::min(current_, kIpv4Minimum);
-  }
+    uint32_t largest = 0;  // Of those lost in the latest round.
+    int rounds = 0;
+    Time round_began = Time::min();
+  };
 
-  Bytes route_mtu_;
+  enum class Question : uint8_t {
+    none,
+    size_passes,    ///< Does the present size still get through?
+    larger_passes,  ///< Does a larger one?
+    batches_pass,
+  };
+
+  struct Trial {
+    Question question = Question::none;
+    Bytes size;
+    PacketNumber witness = 0;
+    bool witness_arrived = false;
+    int lost = 0;        // Probes whose witness arrived,
+    int unanswered = 0;  // and those whose witness did not.
+  };
+
+  Bytes ask_ceiling();
+  void ask(Question question, Bytes size);
+  void send_probe();
+  void on_probe_overdue();
+  void conclude(bool passed);
+  void search_upward();
+  void rest();
+
+  Context& context_;
+  const Address peer_;
+  Prober& prober_;
+  bool follows_route_;
+  Bytes ceiling_;  // Of the settings and the route.
   Bytes current_;
-  int rounds_lost_ = 0;
-  Time last_round_ = Time::min();
-  Time restore_at_ = kNever;
+  Bytes too_large_;  // The least size that the search under way has found to be lost.
+  bool uses_gso_;
+
+  LossRun large_losses_;
+  std::vector<LossRun> large_losses_by_port_;  // One narrow path among many never makes a run of the others.
+  LossRun batch_losses_;
+  bool batch_probe_is_next_ = false;
+  PortIndex suspect_ = kListeningPort;
+  Trial trial_;
+  Timer probe_overdue_;
+  Duration retry_interval_;
+  Time next_retry_;
 };
 
 }  // namespace taketurns

@@ -180,8 +180,8 @@ void StreamEnd::enter(StreamState state) {
 }
 
 void StreamEnd::enter_failure(ErrorCode code, std::string_view cause) {
-  const std::optional<Address> address = peer();
-  const std::string whom = address ? fmt::format(", {} {}", peer_role_, to_string(*address)) : "";
+  const std::string name = peer_in_words();
+  const std::string whom = name.empty() ? "" : fmt::format(", {} {}", peer_role_, name);
   error_.emplace(code, fmt::format("stream \"{}\"{}: {}", name_, whom, cause));
   enter(StreamState::failed);
   on_failed();

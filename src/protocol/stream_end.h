@@ -33,6 +33,8 @@ class StreamEnd {
   StreamEnd(Context& context, std::string name, const StreamOptions& options, std::string_view role);
 
   virtual std::optional<Address> peer() const = 0;
+  /// Empty if it is unknown.
+  virtual std::string peer_in_words() const { return peer() ? to_string(*peer()) : ""; }
   /// Called once. The end must let go of the application's buffers.
   virtual void on_failed() = 0;
   virtual void on_saved() = 0;

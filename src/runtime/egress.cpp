@@ -13,14 +13,14 @@ constexpr double kReservedFrom = 0.5;
 
 }  // namespace
 
-Egress::Peer& Egress::entry_for(const Address& peer) {
+Egress::Entry& Egress::entry_for(const Address& peer) {
   if (peers_.size() >= kMaxPeers) peers_.clear();
   return peers_[peer.with_port(0)];
 }
 
 InterfaceIndex Egress::interface_toward(const Address& peer, Time now) {
   if (own_ == 0) return 0;
-  Peer& known = entry_for(peer);
+  Entry& known = entry_for(peer);
   if (now >= known.ask_interface_again) {
     known.interface = must_name_interface(peer, local_, own_) ? own_ : 0;
     known.ask_interface_again = now + kInterfaceMemory;

@@ -21,17 +21,17 @@ class Egress {
   bool admits(UdpSocket& socket, const Address& peer, Time now);
 
  private:
-  struct Peer {
+  struct Entry {
     InterfaceIndex interface = 0;
     Time ask_interface_again{};
     Time ask_next_hop_again{};
   };
 
-  Peer& entry_for(const Address& peer);
+  Entry& entry_for(const Address& peer);
 
   Address local_;
   InterfaceIndex own_;
-  std::map<Address, Peer> peers_;  // By host.
+  std::map<Address, Entry> peers_;  // By host.
 };
 
 }  // namespace taketurns

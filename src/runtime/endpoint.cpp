@@ -41,7 +41,7 @@ SharedReactor& Endpoint::reactor() const {
 
 Address Endpoint::address() const { return reactor().address(); }
 
-Sender Endpoint::open_sender(const Address& peer, std::string name, SenderOptions options, Bytes queue_limit) {
+Sender Endpoint::open_sender(const Peer& peer, std::string name, SenderOptions options, Bytes queue_limit) {
   if (queue_limit < Bytes(0)) throw Error(ErrorCode::invalid_argument, "a sender's queue limit cannot be negative");
   reactor().read_state_ahead(name, "sender", options);
   const Access access(reactor(), Access::change);

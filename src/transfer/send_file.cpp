@@ -39,7 +39,7 @@ class FileSender {
     end_.set_stream_options(options, [this] { advance(); });
     options.resume_from = resume_from;
     stream_.reset();
-    stream_ = end_.transport().open_sender(Address::resolve(options_.to), kStreamName, std::move(options));
+    stream_ = end_.transport().open_sender(options_.to, kStreamName, std::move(options));
   }
 
   /// Nothing is sent until the source has proved to hold what was delivered, so two versions are never spliced.

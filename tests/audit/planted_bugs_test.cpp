@@ -101,7 +101,7 @@ class CarelessTransport : public Transport {
 
   Time now() const override { return real_.now(); }
   void call_at(Time time, std::function<void()> action) override { real_.call_at(time, std::move(action)); }
-  std::unique_ptr<SendStream> open_sender(const Address& peer, std::string name, SenderOptions options) override {
+  std::unique_ptr<SendStream> open_sender(const Peer& peer, std::string name, SenderOptions options) override {
     return real_.open_sender(peer, std::move(name), std::move(options));
   }
   void declare_burst(Bytes size) override { real_.declare_burst(size); }

@@ -9,6 +9,7 @@ class SharedDatagrams : public testing::Test, protected TwoMachines {
   /// Sends messages of these sizes at once, and expects them all to arrive.
   void deliver(const std::vector<size_t>& sizes) {
     bed.filter = [&](const sim::Datagram& datagram) {
+      if (datagram.bytes.size() > largest_passed) return false;
       if (!kind::is_data(static_cast<uint8_t>(datagram.bytes[0]))) return true;
       datagrams.emplace_back(datagram.bytes.begin(), datagram.bytes.end());
       return passes(datagram.bytes);
@@ -29,6 +30,7 @@ class SharedDatagrams : public testing::Test, protected TwoMachines {
     return sizes;
   }
 
+  size_t largest_passed = SIZE_MAX;
   std::function<bool(ByteSpan)> passes = [](ByteSpan) { return true; };
   std::vector<std::vector<std::byte>> sent;
   std::vector<std::vector<std::byte>> datagrams;
@@ -60,7 +62,7 @@ TEST_F(SharedDatagrams, AreMadeUpForWhenLost) {
 }
 
 TEST_F(SharedDatagrams, ShrinkWhereOnlySmallOnesGetThrough) {
-  passes = [](ByteSpan datagram) { return datagram.size() <= 1280 - 28; };
+  largest_passed = 1280 - 28;
   deliver(sizes_up_to(100, 5000));
 }
 

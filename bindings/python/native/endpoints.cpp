@@ -49,9 +49,8 @@ Holder<Sender> open_sender(Endpoint& endpoint, const std::string& peer, const st
                            bool seekable, double timeout, const std::optional<Cursor>& resume_from, bool urgent,
                            uint64_t queue_limit) {
   const SenderOptions options{stream_options(durable, seekable, timeout, resume_from), urgent};
-  return Holder<Sender>(without_gil([&] {
-    return new Sender(endpoint.open_sender(Address::resolve(peer), name, options, bytes_argument(queue_limit)));
-  }));
+  return Holder<Sender>(
+      without_gil([&] { return new Sender(endpoint.open_sender(peer, name, options, bytes_argument(queue_limit))); }));
 }
 
 Holder<SharedReceiver> open_receiver(Endpoint& endpoint, const std::string& name, bool durable, bool seekable,
