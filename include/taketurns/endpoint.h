@@ -119,7 +119,7 @@ class Endpoint {
   /// was received until it is committed.
   Sender open_sender(const Peer& peer, std::string name, SenderOptions options = {},
                      Bytes queue_limit = kDefaultQueueLimit);
-  Receiver open_receiver(std::string name, ReceiverOptions options = {});
+  Receiver open_receiver(std::string name, const ReceiverOptions& options = {});
 
   void declare_burst(Bytes size);
   Statistics statistics() const;

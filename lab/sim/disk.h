@@ -37,6 +37,8 @@ class SimulatedDisk : public Disk, private Timer {
   /// While it is full, a write fails, and may have changed any first part of its bytes.
   void set_full(bool full) { full_ = full; }
 
+  /// From now on writes take turns, and each takes at least `time`.
+  void slow_down(Duration time) { time_each_ = time; }
   /// No write that begins from now on reports before `time`.
   void hang_until(Time time) { hung_until_ = time; }
 
@@ -67,6 +69,7 @@ class SimulatedDisk : public Disk, private Timer {
   Dispatch dispatch_;
   bool full_ = false;
   Time hung_until_;
+  Duration time_each_{};
   Files cached_;
   Files durable_;
   std::deque<PendingWrite> pending_;

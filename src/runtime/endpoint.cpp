@@ -50,11 +50,11 @@ Sender Endpoint::open_sender(const Peer& peer, std::string name, SenderOptions o
   return Sender(std::move(state));
 }
 
-Receiver Endpoint::open_receiver(std::string name, ReceiverOptions options) {
+Receiver Endpoint::open_receiver(std::string name, const ReceiverOptions& options) {
   reactor().read_state_ahead(name, "receiver", options);
   const Access access(reactor(), Access::change);
-  auto state = adopt(reactor_, access.working_transport().open_receiver(std::move(name), std::move(options)));
-  state->calls.emplace<ReceiveCalls>(state->open<ReceiveStream>());
+  auto state = adopt(reactor_, access.working_transport().open_receiver(std::move(name), options));
+  state->calls.emplace<ReceiveCalls>(state->open<ReceiveStream>(), options);
   return Receiver(std::move(state));
 }
 

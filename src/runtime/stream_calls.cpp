@@ -70,6 +70,11 @@ void SendCalls::seek(const Cursor& place) {
   total_cost_ = {};
 }
 
+Cursor SendCalls::queued() const {
+  const Cursor held = stream_.queued();
+  return stream_.state() == StreamState::failed && held.messages < last_queued_.messages ? last_queued_ : held;
+}
+
 std::optional<bool> SendCalls::acknowledgement_of(const Cursor& place) const {
   if (stream_.seek_request()) return false;
   return has_reached(stream_, place) ? std::optional(true) : std::nullopt;
@@ -86,12 +91,19 @@ std::optional<Message> ReceiveCalls::take() {
   require_working(stream_);
   if (end_received_) return Message{.end = *end_received_};
   if (stream_.committed().ended) return Message{.end = stream_.committed()};
+  if (const Waiting sender = lacks_any_room_ ? stream_.status().peer_waiting : Waiting{};
+      sender.what == Waiting::For::credit && sender.time >= timeout_) {
+    throw Error(
+        ErrorCode::invalid_argument,
+        "the stream's window is zero, so no message can come until a buffer is posted or given to receive into");
+  }
   return std::nullopt;
 }
 
 void ReceiveCalls::post(std::span<std::byte> buffer) {
   stream_.post(buffer);
   ++buffers_posted_;
+  lacks_any_room_ = false;
 }
 
 bool ReceiveCalls::post_next(std::span<std::byte> buffer) {

@@ -22,6 +22,8 @@ class SendCalls {
 
   /// What a flush waits for. The stream itself forgets it when a seek is requested.
   const Cursor& last_queued() const { return last_queued_; }
+  /// As the stream's own, but a stream that failed before it could seek still shows what was dropped.
+  Cursor queued() const;
   /// Call these around each wait for an acknowledgement.
   void begin_flush() { stream_.set_flushing(++flushes_ > 0); }
   void end_flush() { stream_.set_flushing(--flushes_ > 0); }
@@ -39,9 +41,11 @@ class SendCalls {
 
 class ReceiveCalls {
  public:
-  explicit ReceiveCalls(ReceiveStream& stream) : stream_(stream) {}
+  ReceiveCalls(ReceiveStream& stream, const ReceiverOptions& options)
+      : stream_(stream), timeout_(options.timeout), lacks_any_room_(options.window == Bytes(0)) {}
 
-  /// The next message if it is here. Past the stream's end, that is the end again.
+  /// The next message if it is here. Past the stream's end, that is the end again. Throws
+  /// Error(invalid_argument) once the sender has waited out the timeout for a receiver that never gives it room.
   std::optional<Message> take();
   void post(std::span<std::byte> buffer);
   /// Posts the buffer for the very next message. False if the stream has ended, so that take() needs none.
@@ -54,6 +58,8 @@ class ReceiveCalls {
 
  private:
   ReceiveStream& stream_;
+  Duration timeout_;
+  bool lacks_any_room_;  // It has no window, and has never been given a buffer.
   size_t buffers_posted_ = 0;
   std::optional<Cursor> end_received_;
 };

@@ -102,7 +102,7 @@ bool Sender::finish(const Wait& wait) {
 
 Cursor Sender::queued() const {
   const Access access(*state().reactor, Access::read);
-  return state().open<SendStream>().queued();
+  return state().sending().queued();
 }
 
 std::optional<Cursor> Sender::seek_request() const {

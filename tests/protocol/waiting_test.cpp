@@ -81,6 +81,21 @@ TEST_P(HungDisk, ThatComesBackCostsOnlyTime) {
 
 INSTANTIATE_TEST_SUITE_P(AtTheSender, HungDisk, testing::Bool());
 
+TEST_F(Waits, InTheQueueOfADiskThatWorksOutlastTheTimeout) {
+  const StreamOptions options{.durable = true, .timeout = 600ms};
+  std::vector<const Stream*> ends;
+  for (int i = 0; i < 1000; ++i) {
+    ends.push_back(&b.open_receiver({options}, std::to_string(i)));
+    ends.push_back(&a.open_sender(b, options, std::to_string(i)));
+  }
+  b.host.disk().slow_down(3ms);
+  a.host.disk().slow_down(6ms);
+  const auto is_flowing = [](const Stream* end) { return end->state() == StreamState::flowing; };
+  const Duration time = bed.run_until([&] { return std::ranges::all_of(ends, is_flowing); });
+  EXPECT_GT(time, 4 * options.timeout);
+  EXPECT_NE(time, kForever);
+}
+
 TEST_F(Waits, ForTheApplicationsOwnDiskCountLikewise) {
   deliver_steps();
   sink->stream->report_disk_wait(1s);

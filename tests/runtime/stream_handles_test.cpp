@@ -160,7 +160,7 @@ TEST_F(StreamHandles, FlushNoOtherBytesThanThoseDelivered) {
   sender_.reset();
   sender_ = left_.open_sender(right_.address(), "stream", {{.durable = true, .resume_from = steps[0]}});
   sender_->send(random_bytes(100, 99), kPatient);
-  EXPECT_THROW(sender_->flush(200ms), Error);
+  EXPECT_THAT([&] { sender_->flush(kPatient); }, throws_error(ErrorCode::diverged));
   EXPECT_EQ(sender_->acknowledged(), steps[0]);
 }
 
@@ -182,6 +182,16 @@ TEST_F(StreamHandles, ResumeFromWhatWasQueuedAtAFlush) {
   receiver_->commit(expect_message(random_bytes(200)), kPatient);
   EXPECT_THAT([&] { resume(without_digest); }, throws_error(ErrorCode::invalid_argument, "no digest"));
   EXPECT_NE(receiver_->status().state, StreamState::failed);
+}
+
+TEST_F(StreamHandles, EndAReceiveThatNoBufferWasEverPostedFor) {
+  sender_ = left_.open_sender(right_.address(), "stream");
+  receiver_ = right_.open_receiver("stream", {{.timeout = 1s}, Bytes(0)});
+  sender_->send(random_bytes(100), kPatient);
+  EXPECT_THAT([&] { receiver_->receive(kPatient); }, throws_error(ErrorCode::invalid_argument, "window is zero"));
+  ByteVector buffer(100);
+  receiver_->receive_into(buffer, kPatient);
+  EXPECT_TRUE(buffer == random_bytes(100));
 }
 
 TEST_F(StreamHandles, ThrowThePeersReasonForGivingUp) {

@@ -161,7 +161,7 @@ class ReceivingApplication final : public Application {
     options.window = Bytes(std::array{0, 1, 5000, 16 << 20}[setup_.random.below(4)]);
     posts_ahead_ = options.window == Bytes(0) || setup_.random.chance(0.3) ? 1 + setup_.random.below(4) : 0;
     stream_ = setup_.transport.open_receiver(facts().name, options);
-    calls_.emplace(*stream_);
+    calls_.emplace(*stream_, options);
     commits_only_the_end_ = setup_.random.chance(0.15);
     asked_ = stream_->committed();
     setup_.findings.require(asked_ == options.resume_from.value_or(asked_), incarnation_->label,
