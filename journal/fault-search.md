@@ -55,3 +55,32 @@ Each of these was planted in the core ([the script](alternatives/planted_faults.
 | No check for lost history | 33 |
 | No digest check on resuming | 13 |
 | No compare-and-swap for epochs | 1 |
+
+## Checking what the calls report
+
+The search once judged only changes of `acknowledged()`. It missed a `flush()` that passed for undelivered bytes: `acknowledged()` was
+a true, saved cursor that never changed, and the wrong answer lay in comparing a new queue with it, which the blocking layer did.
+
+Running the blocking calls on threads would have cost the search its determinism and most of its speed. So their logic moved, without the
+waiting, into `SendCalls` and `ReceiveCalls`, which both the handles and the search's applications use. Those applications now flush,
+run into a queue limit, and sometimes commit only the end. Disks hang as well as fill. The threads and the lock remain with the runtime's tests.
+
+| Planted fault | Seeds that failed, of 2,000 |
+| --- | --- |
+| The queue limit counts messages until their commit | 234 |
+| The saved cursor is shown as acknowledged (the old fault) | 37 |
+| A flush behind the receiver never gives up | 10 |
+| A delivered stream fails when its receiver reopens (the old fault) | 6 |
+| A repeated step is acknowledged without comparing digests | 1 (14 of 20,000) |
+
+It found four more faults at once.
+
+| Fault | Rate | Fix |
+| --- | --- | --- |
+| A new attachment made room in the queue without a callback | 1 in 60,000 | Notify there too |
+| A finished receiver whose last write had failed reported a hung disk for ever | 1 in 60,000 | An end that is over waits for nothing |
+| After a repair, the saved cursor was shown though the new queue cut its messages elsewhere | 1 in 20,000 | Show only cursors that this queue passed through |
+| Toward a restarted peer, each Hello left just behind a resent window, and a 6 KB buffer dropped every one | 1 in 30,000 | No bulk data during a silence |
+
+Two checks had to change with the meaning of `acknowledged()`. The saved cursor is now read by a separate opening, and an acknowledgement
+may go back, but only on a repairable stream whose receiver lost its place.
