@@ -216,3 +216,17 @@ def test_a_deadline_names_the_whole_timeout():
     endpoint = taketurns.Endpoint(taketurns.Key.generate(), "127.0.0.1:0")
     with endpoint, pytest.raises(taketurns.DeadlineError, match="within 230ms"):
         endpoint.open_receiver("data").receive(timeout=0.23)
+
+
+def test_ports_and_paths():
+    key = taketurns.Key.generate()
+    with pytest.raises(taketurns.InvalidArgumentError, match="9-1"):
+        taketurns.Endpoint(key, "127.0.0.1:0", ports="9-1")
+    ours = taketurns.Endpoint(key, "127.0.0.1:0", ports="20000-20999", paths=1)
+    with ours, taketurns.Endpoint(key, "127.0.0.1:0") as theirs:
+        sender, receiver = ours.open_sender(theirs.address, "data"), theirs.open_receiver("data")
+        sender.send(bytes(1_000_000))
+        receiver.receive()
+        assert 20000 <= int(ours.address.rpartition(":")[2]) <= 20999
+        (flow,) = ours.statistics().flows
+        assert (flow.paths, flow.slow_paths) == (1, 0)

@@ -8,7 +8,17 @@ import taketurns
 
 WRONG = [None, object(), "text", "\udc80", b"bytes", -1, 1e9, float("nan"), 2**70, ("127.0.0.1", 7000), [None], {1: 2}]
 CLASSES = [kind for kind in vars(taketurns._native).values() if inspect.isclass(kind)]
-SETTINGS = {"policy": "fair", "nic_bits_per_second": 0, "mtu": 0, "queue_budget": 0.01}
+SETTINGS = {
+    "policy": "fair",
+    "nic_bits_per_second": 0,
+    "mtu": 0,
+    "queue_budget": 0.01,
+    "paths": 1,
+    "ports": None,
+    "local_processes": 1,
+    "ack_dscp": 0,
+    "gso": True,
+}
 
 
 def valid_calls(folder):
@@ -77,6 +87,8 @@ def valid_calls(folder):
                     "name": "other",
                     "timeout": 1,
                     "silence": 1,
+                    "all_listening": False,
+                    "trust_closed_ports": True,
                 },
                 "barrier": {"wait": False},
                 "broadcast": {**data, "root": 0},

@@ -10,14 +10,19 @@ using namespace py::literals;
 namespace taketurns::python {
 namespace {
 
-EndpointOptions endpoint_options(const Key& key, const std::string& listen, const std::string& policy,
-                                 double nic_bits_per_second, uint32_t mtu, double queue_budget) {
-  return {.listen = Address::resolve(listen),
-          .key = key,
-          .settings = {.policy = parse_policy(policy),
-                       .nic_rate = Rate::bits_per_second(not_negative(nic_bits_per_second, "nic_bits_per_second")),
-                       .mtu = Bytes(mtu),
-                       .queue_budget = seconds_argument(queue_budget, "queue_budget")}};
+Settings settings_of(const std::string& policy, double nic_bits_per_second, uint32_t mtu, double queue_budget,
+                     int paths, const std::optional<std::string>& ports, int local_processes, int ack_dscp, bool gso) {
+  Settings settings{.policy = parse_policy(policy),
+                    .nic_rate = Rate::bits_per_second(not_negative(nic_bits_per_second, "nic_bits_per_second")),
+                    .mtu = Bytes(mtu),
+                    .queue_budget = seconds_argument(queue_budget, "queue_budget"),
+                    .paths = paths,
+                    .ack_dscp = ack_dscp,
+                    .ports = ports ? parse_port_range(*ports) : PortRange(),
+                    .gso = gso};
+  if (local_processes < 1) throw Error(ErrorCode::invalid_argument, "local_processes must be at least 1");
+  settings.ports.endpoints = local_processes;
+  return settings;
 }
 
 StreamOptions stream_options(bool durable, bool seekable, double timeout, const std::optional<Cursor>& resume_from) {
@@ -27,22 +32,24 @@ StreamOptions stream_options(bool durable, bool seekable, double timeout, const 
           .seekable = seekable};
 }
 
-Holder<Endpoint> open_endpoint(const Key& key, const std::string& listen,
-                               const std::optional<std::filesystem::path>& state_folder, const std::string& policy,
-                               double nic_bits_per_second, uint32_t mtu, double queue_budget) {
-  return Holder<Endpoint>(without_gil([&] {
-    EndpointOptions options = endpoint_options(key, listen, policy, nic_bits_per_second, mtu, queue_budget);
-    options.state_folder = state_folder.value_or("");
-    return new Endpoint(options);
-  }));
+Endpoint* open_endpoint(EndpointOptions options, const std::optional<std::filesystem::path>& state_folder) {
+  options.state_folder = state_folder.value_or("");
+  return new Endpoint(options);
 }
 
-Holder<GroupEndpoint> open_group_endpoint(const Key& key, const std::string& listen, int lanes,
-                                          const std::string& policy, double nic_bits_per_second, uint32_t mtu,
-                                          double queue_budget) {
-  return Holder<GroupEndpoint>(without_gil([&] {
-    return new GroupEndpoint({endpoint_options(key, listen, policy, nic_bits_per_second, mtu, queue_budget), lanes});
-  }));
+GroupEndpoint* open_group_endpoint(EndpointOptions options, int lanes) {
+  const int local_processes = options.settings.ports.endpoints;
+  return new GroupEndpoint({std::move(options), lanes, local_processes});
+}
+
+/// Takes a key, an address, the one argument of `open`'s own, and then those of `read_settings`.
+template <typename Self, typename Own, typename... Values>
+auto constructor(Self* (*open)(EndpointOptions, Own), Settings (*read_settings)(Values...)) {
+  return py::init([=](const Key& key, const std::string& listen, Own own, Values... values) {
+    return Holder<Self>(without_gil([&] {
+      return open({.listen = Address::resolve(listen), .key = key, .settings = read_settings(values...)}, own);
+    }));
+  });
 }
 
 Holder<Sender> open_sender(Endpoint& endpoint, const std::string& peer, const std::string& name, bool durable,
@@ -85,8 +92,10 @@ py::class_<Self, Holder<Self>> endpoint_class(py::module_& module, const char* n
                                               const Arguments&... arguments) {
   const Settings usual;
   py::class_<Self, Holder<Self>> type(module, name, help);
-  type.def(py::init(open), "key"_a, arguments..., "policy"_a = to_string(usual.policy), "nic_bits_per_second"_a = 0,
-           "mtu"_a = 0, "queue_budget"_a = to_seconds(usual.queue_budget))
+  type.def(constructor(open, &settings_of), "key"_a, arguments..., "policy"_a = to_string(usual.policy),
+           "nic_bits_per_second"_a = 0, "mtu"_a = 0, "queue_budget"_a = to_seconds(usual.queue_budget),
+           "paths"_a = usual.paths, "ports"_a = py::none(), "local_processes"_a = 1, "ack_dscp"_a = usual.ack_dscp,
+           "gso"_a = usual.gso)
       .def_property_readonly("address",
                              [](Self& self) { return without_gil([&] { return to_string(self.address()); }); })
       .def(

@@ -205,12 +205,15 @@ Pending receive(const ClosableGroup& self, py::handle data, std::optional<int> s
 }
 
 Holder<ClosableGroup> open_group(const GroupEndpoint& endpoint, int rank, const std::vector<std::string>& members,
-                                 const std::string& name, double timeout, double silence) {
+                                 const std::string& name, double timeout, double silence, bool all_listening,
+                                 bool trust_closed_ports) {
   return Holder<ClosableGroup>(without_gil([&] {
     GroupOptions options{.rank = rank,
                          .name = name,
                          .timeout = seconds_argument(timeout, "timeout"),
                          .silence = seconds_argument(silence, "silence")};
+    options.all_listening = all_listening;
+    options.trust_closed_ports = trust_closed_ports;
     for (const std::string& member : members) options.members.push_back(Address::resolve(member));
     return new ClosableGroup(endpoint, std::move(options));
   }));
@@ -246,7 +249,8 @@ void bind_groups(py::module_& module) {
   py::class_<ClosableGroup, Holder<ClosableGroup>> type(
       module, "Group", "Collective operations, which all ranks must call in the same order. They work in place.");
   type.def(py::init(&open_group), "endpoint"_a, "rank"_a, "members"_a, by_name, "name"_a = usual.name,
-           "timeout"_a = to_seconds(usual.timeout), "silence"_a = to_seconds(usual.silence))
+           "timeout"_a = to_seconds(usual.timeout), "silence"_a = to_seconds(usual.silence),
+           "all_listening"_a = usual.all_listening, "trust_closed_ports"_a = usual.trust_closed_ports)
       .def_property_readonly("rank", [](const ClosableGroup& self) { return self.rank(); })
       .def_property_readonly("size", [](const ClosableGroup& self) { return self.size(); })
       .def_property_readonly(

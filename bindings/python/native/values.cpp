@@ -17,7 +17,8 @@ py::object flow_to_python(const FlowStatistics& flow) {
                                       "bits_per_second"_a = flow.rate.bits_per_second(), "weight"_a = flow.weight,
                                       "queueing_delay"_a = to_seconds(flow.queueing_delay),
                                       "round_trip"_a = to_seconds(flow.round_trip), "bytes_sent"_a = flow.sent.count(),
-                                      "bytes_retransmitted"_a = flow.retransmitted.count());
+                                      "bytes_retransmitted"_a = flow.retransmitted.count(), "paths"_a = flow.paths,
+                                      "slow_paths"_a = flow.slow_paths, "silent_paths"_a = flow.silent_paths);
 }
 
 py::object bursts_to_python(const BurstStatistics& bursts) {
@@ -53,10 +54,10 @@ py::object to_python(const Statistics& statistics) {
   for (const FlowStatistics& flow : statistics.flows) flows.append(flow_to_python(flow));
   for (const StreamStatus& stream : statistics.senders) senders.append(to_python(stream));
   for (const StreamStatus& stream : statistics.receivers) receivers.append(to_python(stream));
-  return value_type("Statistics")("flows"_a = flows, "senders"_a = senders, "receivers"_a = receivers,
-                                  "bursts"_a = bursts_to_python(statistics.bursts),
-                                  "timer_lateness"_a = to_seconds(statistics.timer_lateness),
-                                  "packets_rejected"_a = statistics.packets_rejected);
+  return value_type("Statistics")(
+      "flows"_a = flows, "senders"_a = senders, "receivers"_a = receivers,
+      "bursts"_a = bursts_to_python(statistics.bursts), "timer_lateness"_a = to_seconds(statistics.timer_lateness),
+      "packets_rejected"_a = statistics.packets_rejected, "warnings"_a = statistics.warnings);
 }
 
 void set_exception(const py::object& exception) {

@@ -96,6 +96,11 @@ class Endpoint(_AnyEndpoint, _Closing):
         nic_bits_per_second: float = ...,
         mtu: int = ...,
         queue_budget: float = ...,
+        paths: int = ...,
+        ports: str | None = ...,
+        local_processes: int = ...,
+        ack_dscp: int = ...,
+        gso: bool = ...,
     ) -> None: ...
     def open_sender(
         self,
@@ -133,6 +138,11 @@ class GroupEndpoint(_AnyEndpoint):
         nic_bits_per_second: float = ...,
         mtu: int = ...,
         queue_budget: float = ...,
+        paths: int = ...,
+        ports: str | None = ...,
+        local_processes: int = ...,
+        ack_dscp: int = ...,
+        gso: bool = ...,
     ) -> None: ...
 
 class Operation:
@@ -152,6 +162,8 @@ class Group(_Closing):
         name: str = ...,
         timeout: float = ...,
         silence: float = ...,
+        all_listening: bool = ...,
+        trust_closed_ports: bool = ...,
     ) -> None: ...
     @property
     def rank(self) -> int: ...

@@ -35,6 +35,12 @@ class FlowStatistics:
     round_trip: float
     bytes_sent: int
     bytes_retransmitted: int
+    paths: int
+    """Source ports that may carry data now."""
+    slow_paths: int
+    """Source ports that are set aside because their paths are longer or slower than the others."""
+    silent_paths: int
+    """Source ports that are set aside until they are answered."""
 
 
 @dataclass(frozen=True)
@@ -55,3 +61,5 @@ class Statistics:
     timer_lateness: float
     """Above a few hundred microseconds, the endpoint is short of CPU."""
     packets_rejected: int
+    warnings: list[str]
+    """Settings of this host that may hold the endpoint back, each with its remedy."""
