@@ -22,6 +22,7 @@ struct PlayOptions {
   /// Optional, for tests that plant faults: what runs in place of a SyntheticWorker, and the Crypto of all hosts.
   std::function<std::shared_ptr<void>(Transport&, LogSink&, WorkerSetup, Host&)> make_worker;
   Crypto* crypto = nullptr;
+  Params params{};  ///< Of all workers.
 };
 
 struct Playback {

@@ -12,8 +12,8 @@ namespace taketurns {
 namespace {
 
 constexpr std::array<std::string_view, 3> kModes = {"sim", "software", "kernel"};
-constexpr std::array kResults = {"bounds.csv", "bursts.csv", "flows.csv",  "figures.json",
-                                 "host.json",  "links.csv",  "report.html"};
+constexpr std::array kResults = {"law.txt",      "bounds.csv", "bursts.csv", "flows.csv",
+                                 "figures.json", "host.json",  "links.csv",  "report.html"};
 
 Run read_description(const std::filesystem::path& folder) {
   if (!std::filesystem::exists(folder / "run.json")) {
