@@ -11,7 +11,6 @@ constexpr double kSteps = 255;
 }  // namespace
 
 void JobProgress::hear(const void* source, const Rumour& rumour, Time now) {
-  has_heard_ = true;
   for (size_t hops = 0; hops < rumour.size(); ++hops) {
     const double fraction = std::to_integer<int>(rumour[hops]) / kSteps;
     News& news = news_[hops];

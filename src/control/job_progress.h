@@ -20,8 +20,6 @@ class JobProgress {
   /// `source` tells one peer from another.
   void hear(const void* source, const Rumour& rumour, Time now);
   void forget() { news_ = {}; }
-  /// Its receivers have been sending bursts of their own, as in a ring.
-  bool has_heard() const { return has_heard_; }
 
   /// For these, `own` is the fraction of this endpoint's burst that is delivered.
   Rumour tell(double own, Time now) const;
@@ -37,7 +35,6 @@ class JobProgress {
   static double least(double own, const News& news, Time now);
 
   Duration lifetime_;
-  bool has_heard_ = false;
   std::array<News, std::tuple_size_v<Rumour>> news_;
 };
 

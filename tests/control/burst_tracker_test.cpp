@@ -9,13 +9,13 @@ using namespace std::chrono_literals;
 
 constexpr Rate kGigabit = Rate::bits_per_second(1e9);
 
-/// Queues `size` and delivers it in steps of 64 KB, at the lower of `path` and the tracker's own ceiling.
+/// Queues `size` and delivers it in steps of 64 KB at the rate `path`.
 void carry(BurstTracker& tracker, Time& now, Bytes size, Rate path) {
   BurstPart part;
   tracker.on_queued(part, size, now);
   while (size > Bytes()) {
     const Bytes step = std::min(size, Bytes(64'000));
-    now += step / std::min(path, tracker.rate().ceiling());
+    now += step / path;
     tracker.on_acknowledged(part, step, now);
     size -= step;
   }
@@ -42,11 +42,11 @@ TEST(BurstTracker, CountsDiscardedBytesNeitherAsProgressNorTowardTheRate) {
   BurstPart part;
   Time now;
   carry(tracker, now, Bytes(200'000'000), kGigabit);
-  const Rate before = tracker.rate().ceiling();
+  const Rate before = tracker.best_rate();
   tracker.declare(Bytes(1'000'000'000), now += 1s);
   tracker.on_queued(part, Bytes(1'000'000'000), now);
   tracker.on_discarded(part, Bytes(1'000'000'000), now += 20ms);
-  EXPECT_EQ(tracker.rate().ceiling(), before);
+  EXPECT_EQ(tracker.best_rate(), before);
   EXPECT_EQ(tracker.progress()->delivered, Bytes());
   EXPECT_EQ(part.backlog, Bytes());
 
@@ -107,23 +107,22 @@ TEST(BurstTracker, ReportsTheTimeLost) {
   EXPECT_NEAR(to_seconds(tracker.statistics().last_time_lost), 0.1, 0.012);
 }
 
-TEST(ReferenceRate, FindsAnUnknownPathFromAboveAndBelow) {
+TEST(BestRate, IsThePathsRate) {
   for (const Rate path : {kGigabit / 5, kGigabit * 40}) {
     BurstTracker tracker(Settings{});
     Time now;
     carry(tracker, now, Bytes(200'000'000), path);
-    EXPECT_GT(tracker.rate().ceiling(), path);
-    EXPECT_LT(tracker.rate().ceiling(), path * 2);
+    EXPECT_NEAR(tracker.best_rate() / path, 1, 0.01);
   }
 }
 
-TEST(ReferenceRate, IsNotLoweredBySmallMessagesOrOneBadBurst) {
+TEST(BestRate, IsNotLoweredBySmallMessagesOrOneBadBurst) {
   BurstTracker tracker(Settings{});
   Time now;
   carry(tracker, now, Bytes(200'000'000), kGigabit);
   for (int i = 0; i < 100'000; ++i) carry(tracker, now, Bytes(100), kGigabit / 1000);
   carry(tracker, now, Bytes(7'500'000), kGigabit / 10);
-  EXPECT_GE(tracker.rate().ceiling(), kGigabit);
+  EXPECT_GE(tracker.best_rate(), kGigabit * 0.97);
 }
 
 }  // namespace

@@ -34,13 +34,6 @@ TEST_F(Ring8, SlowWorkerIsKnownFourHopsUpstream) {
   for (const size_t rank : {0, 6, 7}) EXPECT_EQ(slowest(rank), 0.8) << rank;
 }
 
-TEST_F(Ring8, AWorkerRemembersThatOthersSendToo) {
-  EXPECT_FALSE(workers_[0].has_heard());
-  exchange(1);
-  workers_[0].forget();
-  EXPECT_TRUE(workers_[0].has_heard());
-}
-
 TEST_F(Ring8, OldNewsDoesNotCircle) {
   own_[5] = 0.2;
   exchange(8);

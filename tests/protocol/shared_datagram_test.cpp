@@ -38,7 +38,9 @@ class SharedDatagrams : public testing::Test, protected TwoMachines {
 
 TEST_F(SharedDatagrams, AreFullWhateverTheMessagesSizes) {
   deliver(sizes_up_to(4000, 1000));
-  EXPECT_LE(std::ranges::count_if(datagrams, [](const auto& datagram) { return datagram.size() != 1472; }), 2);
+  // The last datagram of a batch is not padded, so it may lack the room for one more header.
+  const auto has_room = [](const auto& datagram) { return datagram.size() + kDataOverhead < 1472; };
+  EXPECT_LE(std::ranges::count_if(datagrams, has_room), 2);
   EXPECT_EQ(b.transport->statistics().packets_rejected, 0);
 }
 
