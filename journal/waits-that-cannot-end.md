@@ -11,7 +11,7 @@ receiver for the next bucket.
 
 | Option | Verdict |
 | --- | --- |
-| A default of 2 GiB | Moves the deadlock to a larger burst, and lets every slow reader cost its sender eight times the memory |
+| Only a default of 2 GiB | Moves the deadlock to a larger burst, and lets every slow reader cost its sender eight times the memory |
 | Raise the limit to the declared burst | Bursts need not be declared, and a large declaration would silently lift the bound |
 | Fail with a clear error | The pattern is legitimate |
 | Count only what the receiving application has not been handed | Chosen |
@@ -20,7 +20,9 @@ The credit in a Status already tells how much was handed over, so the wire did n
 place, so it frees those messages. A durable one must keep them, and its memory is now bounded by how often the receiver commits. While the
 receiver's disk has been busy for over 100 ms, handing over makes no room, or a hung disk would let 30 s of data pile up.
 
-Two workers that each send more than the limit before either receives still block each other, as they would on TCP.
+That left the plainest training loop stuck: each worker sends its whole burst, and only then receives its neighbour's. No accounting helps there, since
+the bytes must lie somewhere. So a limit that the user did not choose grows to 2 GiB once a receiver has taken nothing for a second. That costs the job
+one second once, and a reader that is slow but steady still holds its sender to 256 MiB. Beyond 2 GiB such workers block each other, as they would on TCP.
 
 ## A sender that is behind its receiver
 

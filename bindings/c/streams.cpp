@@ -59,7 +59,7 @@ taketurns_result taketurns_sender_open_sized(size_t options_size, taketurns_endp
     const auto given = options ? read_options(options, options_size) : kDefaultOptions;
     auto chosen = common_options<SenderOptions>(given);
     chosen.urgent = given.urgent;
-    const Bytes limit = given.queue_limit != 0 ? bytes_argument(given.queue_limit) : Endpoint::kDefaultQueueLimit;
+    const auto limit = given.queue_limit != 0 ? std::optional(bytes_argument(given.queue_limit)) : std::nullopt;
     const Peer address = required(peer, "peer");
     Endpoint& owner = required(endpoint, "endpoint")->endpoint;
     return new taketurns_sender{owner.open_sender(address, required(name, "name"), std::move(chosen), limit)};

@@ -105,6 +105,7 @@ class Receiver : public StreamHandle {
 class Endpoint {
  public:
   static constexpr Bytes kDefaultQueueLimit{256 << 20};
+  static constexpr Bytes kGrownQueueLimit{int64_t{2} << 30};
 
   /// Throws Error(system), Error(storage) or Error(invalid_argument).
   explicit Endpoint(const EndpointOptions& options);
@@ -116,9 +117,10 @@ class Endpoint {
 
   /// Sender::send() blocks while the message would take the bytes that the stream owns, and that the receiving
   /// application has yet to receive, past `queue_limit`; a larger message goes alone. A durable stream also keeps what
-  /// was received until it is committed.
+  /// was received until it is committed. With no limit given it is kDefaultQueueLimit, until a receiver has once taken
+  /// nothing for a second. It may be sending a whole burst of its own first, so the limit is then kGrownQueueLimit.
   Sender open_sender(const Peer& peer, std::string name, SenderOptions options = {},
-                     Bytes queue_limit = kDefaultQueueLimit);
+                     std::optional<Bytes> queue_limit = {});
   Receiver open_receiver(std::string name, const ReceiverOptions& options = {});
 
   void declare_burst(Bytes size);

@@ -1,9 +1,8 @@
 #pragma once
 
 #include <algorithm>
-#include <ranges>
+#include <deque>
 
-#include "protocol/ring.h"
 #include "taketurns/stream.h"
 
 namespace taketurns {
@@ -20,14 +19,12 @@ class CommitHistory {
   }
 
   std::optional<Cursor> find(uint64_t messages) const {
-    const auto indexes = std::views::iota(size_t{0}, commits_.size());
-    const auto found = std::ranges::partition_point(indexes, [&](size_t i) { return commits_[i].messages < messages; });
-    if (found == indexes.end() || commits_[*found].messages != messages) return std::nullopt;
-    return commits_[*found];
+    const auto found = std::ranges::lower_bound(commits_, messages, {}, &Cursor::messages);
+    return found != commits_.end() && found->messages == messages ? std::optional(*found) : std::nullopt;
   }
 
  private:
-  Ring<Cursor> commits_;
+  std::deque<Cursor> commits_;
 };
 
 }  // namespace taketurns

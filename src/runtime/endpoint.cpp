@@ -41,12 +41,15 @@ SharedReactor& Endpoint::reactor() const {
 
 Address Endpoint::address() const { return reactor().address(); }
 
-Sender Endpoint::open_sender(const Peer& peer, std::string name, SenderOptions options, Bytes queue_limit) {
-  if (queue_limit < Bytes(0)) throw Error(ErrorCode::invalid_argument, "a sender's queue limit cannot be negative");
+Sender Endpoint::open_sender(const Peer& peer, std::string name, SenderOptions options,
+                             std::optional<Bytes> queue_limit) {
+  if (queue_limit && *queue_limit < Bytes(0))
+    throw Error(ErrorCode::invalid_argument, "a sender's queue limit cannot be negative");
   reactor().read_state_ahead(name, "sender", options);
   const Access access(reactor(), Access::change);
   auto state = adopt(reactor_, access.working_transport().open_sender(peer, std::move(name), std::move(options)));
-  state->calls.emplace<SendCalls>(state->open<SendStream>(), queue_limit);
+  state->calls.emplace<SendCalls>(state->open<SendStream>(), queue_limit.value_or(kDefaultQueueLimit),
+                                  queue_limit.value_or(kGrownQueueLimit));
   return Sender(std::move(state));
 }
 

@@ -3,6 +3,8 @@
 namespace taketurns {
 namespace {
 
+constexpr Duration kGrowAfter = std::chrono::seconds(1);
+
 // Bookkeeping counts too, so that empty and unowned messages cannot pile up without end.
 Bytes cost_of(const Payload& message) { return Bytes((message.owner ? message.bytes.size() : 0) + 192); }
 
@@ -40,7 +42,12 @@ bool SendCalls::is_ready_for(const Payload& message) {
   require_working(stream_);
   const uint64_t handed_over = std::min(stream_.handed_over(), last_queued_.messages);
   while (costs_.size() > last_queued_.messages - handed_over) total_cost_ -= costs_.pop_front();
-  return stream_.seek_request() || costs_.empty() || total_cost_ + cost_of(message) <= queue_limit_;
+  const Bytes needed = total_cost_ + cost_of(message);
+  if (needed > queue_limit_ && queue_limit_ < grown_limit_) {
+    const Waiting waiting = stream_.status().waiting;
+    if (waiting.what == Waiting::For::credit && waiting.time >= kGrowAfter) queue_limit_ = grown_limit_;
+  }
+  return stream_.seek_request() || costs_.empty() || needed <= queue_limit_;
 }
 
 bool SendCalls::send(Payload message) {

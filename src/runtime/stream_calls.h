@@ -10,8 +10,9 @@ namespace taketurns {
 /// Each of these throws the error of a stream that has failed, unless what it asks for came about first.
 class SendCalls {
  public:
-  SendCalls(SendStream& stream, Bytes queue_limit)
-      : stream_(stream), queue_limit_(queue_limit), last_queued_(stream.queued()) {}
+  /// The limit becomes `grown_limit` once the receiver has stopped taking messages.
+  SendCalls(SendStream& stream, Bytes queue_limit, Bytes grown_limit)
+      : stream_(stream), queue_limit_(queue_limit), grown_limit_(grown_limit), last_queued_(stream.queued()) {}
 
   /// Whether send() need wait no longer.
   bool is_ready_for(const Payload& message);
@@ -33,6 +34,7 @@ class SendCalls {
  private:
   SendStream& stream_;
   Bytes queue_limit_;
+  Bytes grown_limit_;
   Cursor last_queued_;
   Ring<Bytes> costs_;  // Of the last messages queued, which the receiving application has not been handed.
   Bytes total_cost_;

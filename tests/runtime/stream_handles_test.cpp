@@ -8,7 +8,7 @@ namespace {
 
 class StreamHandles : public EndpointPair {
  protected:
-  void open(const StreamOptions& options = {}, Bytes queue_limit = Endpoint::kDefaultQueueLimit) {
+  void open(const StreamOptions& options = {}, std::optional<Bytes> queue_limit = {}) {
     sender_ = left_.open_sender(right_.address(), "stream", {options}, queue_limit);
     receiver_ = right_.open_receiver("stream", {options});
   }
@@ -147,6 +147,17 @@ TEST_F(StreamHandles, CarryABurstBeyondTheQueueLimitWithOneCommit) {
     for (int i = 0; i < 59; ++i) expect_message(bucket);
     receiver_->commit(expect_message(bucket), kPatient);
   }
+}
+
+TEST_F(StreamHandles, QueueAWholeBurstForAReceiverThatIsStillSendingItsOwn) {
+  open();
+  const auto bucket = std::make_shared<ByteVector>(25'000'000);
+  int queued = 0;
+  const auto send_until_full = [&] {
+    for (;; ++queued) sender_->send({*bucket, bucket}, 3s);
+  };
+  EXPECT_THAT(send_until_full, throws_error(ErrorCode::deadline, "for application"));
+  EXPECT_EQ(queued, Endpoint::kGrownQueueLimit.count() / bucket->size());
 }
 
 TEST_F(StreamHandles, FlushNoOtherBytesThanThoseDelivered) {

@@ -54,10 +54,10 @@ auto constructor(Self* (*open)(EndpointOptions, Own), Settings (*read_settings)(
 
 Holder<Sender> open_sender(Endpoint& endpoint, const std::string& peer, const std::string& name, bool durable,
                            bool seekable, double timeout, const std::optional<Cursor>& resume_from, bool urgent,
-                           uint64_t queue_limit) {
+                           std::optional<uint64_t> queue_limit) {
+  const std::optional<Bytes> limit = queue_limit ? std::optional(bytes_argument(*queue_limit)) : std::nullopt;
   const SenderOptions options{stream_options(durable, seekable, timeout, resume_from), urgent};
-  return Holder<Sender>(
-      without_gil([&] { return new Sender(endpoint.open_sender(peer, name, options, bytes_argument(queue_limit))); }));
+  return Holder<Sender>(without_gil([&] { return new Sender(endpoint.open_sender(peer, name, options, limit)); }));
 }
 
 Holder<SharedReceiver> open_receiver(Endpoint& endpoint, const std::string& name, bool durable, bool seekable,
@@ -140,8 +140,7 @@ void bind_endpoints(py::module_& module) {
   auto type = endpoint_class<Endpoint>(module, "Endpoint", "A UDP port with a thread that serves its streams.",
                                        &open_endpoint, "listen"_a = to_string(EndpointOptions().listen), py::kw_only(),
                                        "state_folder"_a = py::none());
-  opener(type, "open_sender", &open_sender, "peer"_a, "name"_a)("urgent"_a = false,
-                                                                "queue_limit"_a = Endpoint::kDefaultQueueLimit.count());
+  opener(type, "open_sender", &open_sender, "peer"_a, "name"_a)("urgent"_a = false, "queue_limit"_a = py::none());
   opener(type, "open_receiver", &open_receiver, "name"_a)("window"_a = ReceiverOptions().window.count(),
                                                           "max_message"_a = ReceiverOptions().max_message.count());
   type.def("extend_digest", &extend_digest, "digest"_a, "data"_a,

@@ -112,7 +112,7 @@ class Endpoint(_AnyEndpoint, _Closing):
         timeout: float = ...,
         resume_from: Cursor | None = ...,
         urgent: bool = ...,
-        queue_limit: int = ...,
+        queue_limit: int | None = None,
     ) -> Sender: ...
     def open_receiver(
         self,

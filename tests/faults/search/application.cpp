@@ -27,7 +27,8 @@ class SendingApplication final : public Application {
     // The transport can judge only the bytes that it is given.
     if (!source_->passes_through(options.resume_from.value_or(saved), facts().cut_anew)) options.resume_from = Cursor{};
     stream_ = setup_.transport.open_sender(setup_.peer, facts().name, options);
-    calls_.emplace(*stream_, Bytes(std::array{0, 5000, 256 << 20, 256 << 20}[setup_.random.below(4)]));
+    const Bytes queue_limit(std::array{0, 5000, 256 << 20, 256 << 20}[setup_.random.below(4)]);
+    calls_.emplace(*stream_, queue_limit, queue_limit);
     next_.reset();
     flush_.reset();
     is_stubborn_ = setup_.is_stormy && setup_.random.chance(0.3);

@@ -117,7 +117,7 @@ void DeliveryChecker::on_acknowledged(Incarnation& end, const Cursor& place) {
 void DeliveryChecker::on_flushed(const Incarnation& sender, const Cursor& place) {
   findings_.reach("flushed");
   const bool committed = std::ranges::any_of(commits_asked_, [&](const Place& asked) {
-    const Cursor commit = std::make_from_tuple<Cursor>(asked);
+    const Cursor commit{get<0>(asked), get<1>(asked), get<2>(asked), get<3>(asked)};
     return commit.bytes >= place.bytes && (commit.ended || !place.ended) &&
            (stream_.cut_anew || commit.ended || commit.messages >= place.messages) && is_own(sender, commit);
   });
