@@ -1,6 +1,7 @@
 #include "launch/health.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <sched.h>
 #include <unistd.h>
 

@@ -1,6 +1,7 @@
 #include "launch/host_roll_call.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <cstring>

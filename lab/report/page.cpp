@@ -1,5 +1,6 @@
 // The data behind report.html. The scripts in page/ draw it.
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <cmath>

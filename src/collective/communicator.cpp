@@ -162,6 +162,7 @@ void Communicator::on_part_done() {
 }
 
 void Communicator::on_departure(int rank, uint64_t collectives) {
+  callbacks_.on_departure(rank);
   if (stopped_) return mailbox_.on_departure(rank);
   if (!first_departure_ || collectives < first_departure_->collectives) first_departure_ = {rank, collectives};
   check_departure();

@@ -17,6 +17,7 @@ class Communicator {
   struct Callbacks {
     std::function<void(const Error&)> on_failure;
     std::function<void(int rank, const Error&)> on_death;
+    std::function<void(int rank)> on_departure = [](int) {};
   };
 
   Communicator(const std::vector<Lane>& lanes, const GroupOptions& options, Callbacks callbacks);

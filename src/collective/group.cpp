@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <atomic>
+#include <set>
 #include <tuple>
 
 #include "collective/communicator.h"
@@ -73,7 +74,8 @@ class Group::Implementation {
       communicator_ =
           lanes.groups().emplace(lanes.groups().end(), lanes.all(), options,
                                  Communicator::Callbacks{std::bind_front(&Implementation::record_failure, this),
-                                                         std::bind_front(&Implementation::record_death, this)});
+                                                         std::bind_front(&Implementation::record_death, this),
+                                                         std::bind_front(&Implementation::record_departure, this)});
     });
   }
 
@@ -131,6 +133,12 @@ class Group::Implementation {
     return death != deaths_.end() ? std::optional(death->second) : std::nullopt;
   }
 
+  bool has_left(int peer) const {
+    planner.check_rank(peer, "rank");
+    const std::lock_guard lock(mutex_);
+    return departed_.contains(peer);
+  }
+
   const GroupEndpoint endpoint;
   const int rank;
   const int size;
@@ -147,6 +155,11 @@ class Group::Implementation {
     deaths_.emplace(peer, error);
   }
 
+  void record_departure(int peer) {
+    const std::lock_guard lock(mutex_);
+    departed_.insert(peer);
+  }
+
   GroupEndpoint::Lanes& lanes_;
   const collective::Lane& home_;
   std::atomic<Duration> timeout_;
@@ -154,6 +167,7 @@ class Group::Implementation {
   mutable std::mutex mutex_;
   std::optional<Error> error_;
   std::map<int, Error> deaths_;
+  std::set<int> departed_;
 };
 
 Group::Group(const GroupEndpoint& endpoint, GroupOptions options)
@@ -219,5 +233,6 @@ void Group::set_timeout(Duration timeout) { implementation_->set_timeout(checked
 void Group::abort(std::string_view reason) { implementation_->abort(reason); }
 std::optional<Error> Group::error() const { return implementation_->error(); }
 std::optional<Error> Group::death_of(int rank) const { return implementation_->death_of(rank); }
+bool Group::has_left(int rank) const { return implementation_->has_left(rank); }
 
 }  // namespace taketurns

@@ -1,6 +1,7 @@
 #include "protocol/cursor_file.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <isa-l/crc64.h>
 
 #include "protocol/packet.h"

@@ -1,6 +1,7 @@
 #include "runtime/socket_address.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <ifaddrs.h>
 #include <netdb.h>
 

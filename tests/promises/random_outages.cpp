@@ -1,6 +1,7 @@
 #include "random_outages.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "base/random.h"
 #include "support/scenarios.h"

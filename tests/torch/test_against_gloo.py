@@ -30,7 +30,9 @@ class Maker:
 
 
 def broadcast(make, group, root):
-    dist.broadcast(data := make(), root, group)
+    data = make()
+    as_pairs = data.is_complex() and dist.get_backend(group) == "gloo"  # That of PyTorch 2.7 takes no complex numbers.
+    dist.broadcast(torch.view_as_real(data) if as_pairs else data, root, group)
     return data
 
 

@@ -102,18 +102,19 @@ def test_joining_names_the_missing_rank():
     ranks.run(miss_a_rank, 3)
 
 
-def die_before_a_new_group():
+def die_before_a_new_group(killed):
     dist.init_process_group("taketurns")
     dist.barrier()
     if dist.get_rank() == 2:
-        os.kill(os.getpid(), signal.SIGKILL)
-    with pytest.raises(dist.DistBackendError, match="rank 2 .* is dead"):
+        os.kill(os.getpid(), signal.SIGKILL) if killed else sys.exit(1)
+    with pytest.raises(dist.DistBackendError, match="rank 2 .* is dead" if killed else "rank 2 has left"):
         dist.new_group()
     dist.barrier(dist.new_group([0, 1]))  # The survivors can go on.
 
 
-def test_a_death_ends_the_wait_for_a_new_group():
-    ranks.run(die_before_a_new_group, 3, ends_badly=[2])
+@pytest.mark.parametrize("killed", [True, False])
+def test_a_death_ends_the_wait_for_a_new_group(killed):
+    ranks.run(die_before_a_new_group, 3, killed, ends_badly=[2])
 
 
 def press_ctrl_c(call):

@@ -43,6 +43,17 @@ def test_subgroups_share_one_endpoint(default_backend):
     ranks.run(use_subgroups, 4, default_backend, NEXT_PORT=str(ranks.free_port()))
 
 
+def keep_many_groups():
+    dist.init_process_group("taketurns")
+    groups = [dist.new_group() for _ in range(1000)]
+    assert all(sum_of_ranks(group) == 1 for group in groups)
+    dist.destroy_process_group()
+
+
+def test_a_thousand_groups():
+    ranks.run(keep_many_groups, 2)
+
+
 def use_odd_tensors():
     dist.init_process_group("taketurns")
     rank = dist.get_rank()

@@ -55,8 +55,9 @@ def join(request: Any, options: Options | None) -> Any:
     machine = socket.gethostname()
 
     def check_alive() -> None:
-        if request.global_ranks_in_group and (death := native.death_among(job_ranks)):
-            raise DistBackendError(f"taketurns: {death}")
+        world = torch.distributed.group.WORLD
+        if world and (loss := native.loss_among(world.group_name, job_ranks)):
+            raise DistBackendError(f"taketurns: {loss}")
 
     rendezvous = Rendezvous(request.store, rank, job_ranks, timeout, check_alive)
     cards, wrapped_keys = rendezvous.exchange(

@@ -59,8 +59,8 @@ class Backend final : public c10d::Backend {
 
   /// Null unless this process has an open backend with that id.
   static std::shared_ptr<GroupEndpoint> endpoint_of(const std::string& id);
-  /// Why one of these ranks of the job is dead, if any of this process's open groups knows of it.
-  static std::optional<std::string> death_among(const std::vector<int>& job_ranks);
+  /// Says so if one of these ranks of the open backend with that id has died or left.
+  static std::optional<std::string> loss_among(const std::string& id, const std::vector<int>& ranks);
   /// For each group that has a collective under way: a call that aborts the group unless that one has ended since.
   static std::vector<std::function<void()>> aborts_for_unfinished();
   /// Waits this long for the collectives under way, and then leaves the group.
@@ -80,7 +80,6 @@ class Backend final : public c10d::Backend {
   std::vector<int64_t> count_entries(const at::Tensor& tensor, const c10d::AllreduceOptions& options);
 
   std::string id_;
-  std::vector<int> job_ranks_;
   mutable std::mutex mutex_;
   std::shared_ptr<GroupEndpoint> endpoint_;
   std::shared_ptr<Group> group_;

@@ -155,7 +155,7 @@ PYBIND11_MODULE(taketurns_torch_native, module) {
       });
   module.def("addresses_by_interface", addresses_by_interface);
   module.def("connection_to_port", connection_to_port);
-  module.def("death_among", Backend::death_among, without_gil);
+  module.def("loss_among", Backend::loss_among, without_gil);
   module.def("aborts_for_unfinished", Backend::aborts_for_unfinished, without_gil);
   module.def("endpoint_of", Backend::endpoint_of, without_gil);
   module.def("generate_key", [] { return Key::generate().to_text(); });
