@@ -49,3 +49,55 @@ the smallest buffer that a flow crosses or in the largest burst.
 A worker times its compute on its own clock, so 500 ppm of drift shortens 10 s by 5 ms, which the audit took for a false record.
 Allowing for that was not enough. At 10,000 ppm a test found that a worker also stops by its own clock, up to 2 s early in a run
 of 200 s, and the audit missed an iteration there.
+
+## Spreading a flow over its paths
+
+Under ECMP the bounds need each flow's part on every link, when it is spread evenly over its shortest paths. Listing the paths is the
+obvious way, but a chain of diamonds has exponentially many. The part on a link is the paths that reach it, times those that lead on from
+it, over all paths, which takes two passes over the links. An outage just removes links before the passes. This is not the same as an even
+split at each switch: with two paths behind one next hop and one behind the other, the parts are 2/3 and 1/3.
+
+## Replaying flow by flow
+
+The replay used to start all of a burst's flows together. Now each starts when it really did, so there are as many events as flows, and
+under ECMP each flow crosses dozens of links and is replayed twice. The two replays run side by side. Links that carry the same parts of
+the same flows cannot both be the limit, so all but the slowest are dropped first. That alone gave these CPU times, with the same figures:
+
+| scenario | all links | redundant links dropped |
+| --- | --- | --- |
+| rack-ecmp | 0.14 to 0.17 s | 0.11 to 0.13 s |
+| mesh-200 | 0.48 to 0.58 s | 0.43 to 0.45 s |
+| crowded-pod | 4.5 to 4.9 s | 2.8 s |
+
+Judging then costs about 2% of simulating or less on the shipped scenarios, so a replay that shares anew only the links that an event
+touches was not built.
+
+## Agreement with a separate judge
+
+The figures were compared with those of a separate program, written to the same definitions, which reads only the scenario, `bursts.csv`
+and `flows.csv`. The runs were the shipped scenarios, 30 generated ones, and 60 small fabrics with one to four random events each.
+Verdicts, excuses and the number of record faults agreed everywhere. Two kinds of difference remained:
+
+- The replay takes events within 0.1 ms together, so rounding can move an end by a step. The worst ratio differed by up to 0.0013 in four
+  runs, and mesh-200 had 92 late bursts against 93, of 24,243.
+- In two runs the slowdown differed, by up to 0.0023. The other program reads `396.68ms` as slightly more than 0.39668 s, and so drops the
+  first iteration of the job that starts last. Whole nanoseconds have no such error.
+
+## The logs or the record
+
+The audit could read `bursts.csv` and `flows.csv`, or make them afresh from the logs. It does the latter, because the logs are what the
+workers saw, the hosts of one run have no record until their logs are merged, and older folders have no `flows.csv`. A record that
+differs from the logs gets a warning. Calling it a record fault was rejected: saving the file from a spreadsheet would break a promise.
+
+## What adoption saves
+
+A run and its fair twin last equally long, so their workers' hours are the same, and their difference says nothing. The difference of the
+two whole-run slowdowns is closer, but the quicker run does another mix of work. So each job's work in the one run is priced at that job's
+slowdown in the other.
+
+For partial adoption, `compare` writes a scenario file in which the other jobs have `policy = "fair"`. A list of adopters in `run.json`
+would have been less code, but then the folder's scenario would not say what was played. Two scenarios count as the same workload if their
+TOML is equal once `count` is spelt out and policies are removed, which also covers keys that are added later.
+
+The first page listed all jobs in a scrolling box, best first. On three-tier-churn that showed ten gains under a headline that reported a
+loss. It now shows both ends of the list.
