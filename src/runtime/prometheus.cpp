@@ -79,6 +79,11 @@ void add_flows(Page& page, const std::vector<FlowStatistics>& flows) {
            [](Flow flow) { return to_number(flow.sent); });
   add_each("flow_retransmitted_bytes_total", "Payload sent again.",
            [](Flow flow) { return to_number(flow.retransmitted); });
+  add_each("flow_paths", "Source ports that may carry data now.", [](Flow flow) -> double { return flow.paths; });
+  add_each("flow_slow_paths", "Source ports whose paths are longer or slower than the others.",
+           [](Flow flow) -> double { return flow.slow_paths; });
+  add_each("flow_silent_paths", "Source ports whose packets go unanswered.",
+           [](Flow flow) -> double { return flow.silent_paths; });
 
   page.begin("flow_activity", "1 for what holds the flow back now, else 0.");
   using enum FlowActivity;

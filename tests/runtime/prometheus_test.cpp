@@ -11,7 +11,7 @@ using testing::HasSubstr;
 TEST(Prometheus, GivesBaseUnitsAndOneHeaderForEachName) {
   Statistics statistics{.timer_lateness = std::chrono::milliseconds(250), .packets_rejected = 3};
   statistics.flows = {{.peer = loopback(1), .activity = FlowActivity::yielding, .rate = Rate::bits_per_second(800)},
-                      {.peer = loopback(2), .sent = Bytes(123'456'789'012)}};
+                      {.peer = loopback(2), .sent = Bytes(123'456'789'012), .silent_paths = 8}};
   const std::string text = to_prometheus(statistics);
   EXPECT_THAT(text, HasSubstr("# TYPE taketurns_flow_sent_bytes_total counter\n"
                               "taketurns_flow_sent_bytes_total{peer=\"127.0.0.1:1\"} 0\n"
@@ -19,6 +19,7 @@ TEST(Prometheus, GivesBaseUnitsAndOneHeaderForEachName) {
   EXPECT_THAT(text, HasSubstr("\ntaketurns_flow_rate_bytes_per_second{peer=\"127.0.0.1:1\"} 100\n"));
   EXPECT_THAT(text, HasSubstr("\ntaketurns_flow_activity{peer=\"127.0.0.1:1\",activity=\"yielding\"} 1\n"));
   EXPECT_THAT(text, HasSubstr("\ntaketurns_flow_activity{peer=\"127.0.0.1:2\",activity=\"yielding\"} 0\n"));
+  EXPECT_THAT(text, HasSubstr("\ntaketurns_flow_silent_paths{peer=\"127.0.0.1:2\"} 8\n"));
   EXPECT_THAT(text, HasSubstr("gauge\ntaketurns_timer_lateness_seconds 0.25\n"));
   EXPECT_THAT(text, testing::EndsWith("\ntaketurns_packets_rejected_total 3\n"));
 }
