@@ -35,12 +35,14 @@ Address HostileWire::add_node() {
   return sim::address_of(fabric_.add_host(*this), kNodePort);
 }
 
-void HostileWire::lead(size_t node, sim::HostId machine, uint16_t port, bool masquerade) {
+void HostileWire::lead(size_t node, sim::HostId machine, uint16_t port, bool masquerade, bool has_many_ports) {
   leads_to_[node] = machine;
-  machines_[machine] = {node, port, masquerade};
+  machines_[machine] = {node, port, masquerade, has_many_ports && !masquerade};
 }
 
-void HostileWire::mend_all() {
+void HostileWire::mend_all(bool keeps_a_scar) {
+  is_mended_ = true;
+  std::fill(paths_.begin() + (keeps_a_scar ? 1 : 0), paths_.end(), PathFault());
   weather_ = {};
   cuts_.clear();
 }
@@ -57,15 +59,27 @@ void HostileWire::take(const sim::Datagram& datagram) {
         packet;
   }
   if (random_.chance(weather_.replay) && !recording_.empty()) replay();
-  if (random_.chance(weather_.loss)) return;
+  const PathFault path = fault_on_path_of(datagram);
+  if (path.is_dead || datagram.bytes.size() + kIpUdpHeaderSize > path.mtu || random_.chance(weather_.loss)) return;
   if (random_.chance(weather_.duplicate)) deliver(packet);
   if (random_.chance(weather_.corrupt)) {
     const size_t reach = random_.chance(0.5) ? std::min(sizeof(DataHeader), packet.bytes.size()) : packet.bytes.size();
     packet.bytes[random_.below(reach)] ^= std::byte{1} << random_.below(8);
   }
   if (random_.chance(weather_.cut_short)) packet.bytes.resize(random_.below(packet.bytes.size()));
-  if (!random_.chance(weather_.delay)) return deliver(std::move(packet));
-  queue_.after(random_.up_to(weather_.longest_delay), [this, packet] { deliver(packet); });
+  const Duration delay = path.detour + (random_.chance(weather_.delay) ? random_.up_to(weather_.longest_delay) : 0ns);
+  if (delay == 0ns) return deliver(std::move(packet));
+  queue_.after(delay, [this, packet] { deliver(packet); });
+}
+
+PathFault HostileWire::fault_on_path_of(const sim::Datagram& datagram) const {
+  const auto first_byte = static_cast<uint8_t>(datagram.bytes[0]);
+  const bool is_from_dialler = first_byte == kind::kHello || first_byte == kind::kRequest || kind::is_data(first_byte);
+  const auto dialler = machines_.find(is_from_dialler ? datagram.from : datagram.to);
+  const bool has_way_round = dialler != machines_.end() && dialler->second.has_many_ports;
+  if (is_mended_ && !has_way_round) return {};
+  const uint64_t hosts = uint64_t{datagram.from} << 48U | uint64_t{datagram.to} << 32U;
+  return paths_[hash_.branch("", hosts | uint64_t{datagram.from_port} << 16U | datagram.to_port).below(kPaths)];
 }
 
 void HostileWire::replay() {

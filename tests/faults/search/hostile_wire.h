@@ -19,21 +19,32 @@ struct Weather {
   Duration longest_delay{};
 };
 
+/// What is wrong with one of the paths that a hash of the addresses and ports chooses among.
+struct PathFault {
+  bool is_dead = false;
+  Duration detour{};
+  size_t mtu = SIZE_MAX;
+};
+
 /// Carries packets between nodes. A node has one address that its peers dial, which leads to one of its machines.
 class HostileWire : private sim::Receiver {
  public:
+  static constexpr size_t kPaths = 4;
+
   HostileWire(sim::EventQueue& queue, Random random, Findings& findings);
 
   sim::Fabric& fabric() { return fabric_; }
   /// Returns the address to dial. Nodes are numbered from 0, and all are added before any machine.
   Address add_node();
   /// Leads the node's address to the machine's process. If `masquerade`, that also sends from the node's address.
-  void lead(size_t node, sim::HostId machine, uint16_t port, bool masquerade);
+  void lead(size_t node, sim::HostId machine, uint16_t port, bool masquerade, bool has_many_ports);
 
   void set_weather(const Weather& weather) { weather_ = weather; }
   /// Cuts, or mends, one direction. Cuts add up.
   void cut(size_t from_node, size_t to_node, int change) { cuts_[{from_node, to_node}] += change; }
-  void mend_all();
+  PathFault& path(size_t index) { return paths_[index]; }
+  /// All but one path's fault, if `keeps_a_scar`. That then spares the machines that have no way round it.
+  void mend_all(bool keeps_a_scar);
   Time last_arrival(size_t from_node, sim::HostId machine) { return arrivals_[{from_node, machine}]; }
 
  private:
@@ -46,11 +57,13 @@ class HostileWire : private sim::Receiver {
     size_t node = 0;
     uint16_t port = 0;
     bool masquerades = false;
+    bool has_many_ports = false;
   };
 
   void receive(const sim::Datagram& /*datagram*/) override {}
   void take(const sim::Datagram& datagram);
   void replay();
+  PathFault fault_on_path_of(const sim::Datagram& datagram) const;
   void deliver(Packet packet);
 
   sim::EventQueue& queue_;
@@ -62,6 +75,9 @@ class HostileWire : private sim::Receiver {
   Duration delay_;
   bool delivering_ = false;
   Weather weather_;
+  const Random hash_ = random_.branch("hash");
+  std::array<PathFault, kPaths> paths_;
+  bool is_mended_ = false;
   std::vector<sim::HostId> leads_to_;
   std::map<sim::HostId, Machine> machines_;
   std::map<std::pair<size_t, size_t>, int> cuts_;

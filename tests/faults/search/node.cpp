@@ -25,7 +25,8 @@ Node::Node(World& world, size_t index, Random random)
       crypto_(sim::make_seeded_crypto(random.branch("crypto"))),
       settings_{.policy = static_cast<Policy>(random_.below(3)),
                 .nic_rate = Rate::bits_per_second(1e9),
-                .mtu = Bytes(std::array{1500, 1500, 1280, 9000}[random_.below(4)])} {
+                .mtu = Bytes(std::array{1500, 1500, 1280, 9000}[random_.below(4)]),
+                .paths = std::array{1, 32, 32, 64}[random_.below(4)]} {
   for (uint64_t machine = 0; machine < 2; ++machine) {
     machines_.emplace_back(world, *crypto_, random.branch("machine", machine));
   }
@@ -73,7 +74,9 @@ std::shared_ptr<Node::Applications> Node::start_applications(Machine& machine, T
   return applications;
 }
 
-void Node::lead_to(Machine& machine) { world_.wire.lead(index_, machine.host.id(), machine.port, machine.masquerades); }
+void Node::lead_to(Machine& machine) {
+  world_.wire.lead(index_, machine.host.id(), machine.port, machine.masquerades, settings_.paths > 1);
+}
 
 void Node::heal() {
   for (Machine& machine : machines_) {

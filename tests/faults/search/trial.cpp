@@ -39,7 +39,7 @@ class Trial {
 
     world_.findings.trace("the faults end");
     world_.is_stormy = false;
-    world_.wire.mend_all();
+    world_.wire.mend_all(random_.chance(0.5));
     for (Node& node : nodes_) node.heal();
     run_for(recovery);
     for (CheckedStream& stream : world_.streams) stream.failure.require_over();
@@ -65,7 +65,7 @@ class Trial {
     double share_of_trials;
     void (*strike)(Trial&, Node&);
   };
-  static const std::array<Fault, 16> kFaults;
+  static const std::array<Fault, 20> kFaults;
 
   void add_stream(std::string name, size_t node_count) {
     StreamCase plan{.name = std::move(name), .durable = random_.chance(0.8)};
@@ -135,6 +135,13 @@ class Trial {
     during_storm(a_while(), [change] { change(-1); });
   }
 
+  PathFault& any_path() { return world_.wire.path(random_.below(HostileWire::kPaths)); }
+
+  void flap(PathFault& path, Duration interval, int times) {
+    path.is_dead = times % 2 == 1;
+    if (times > 0) during_storm(interval, [this, &path, interval, times] { flap(path, interval, times - 1); });
+  }
+
   void change_weather() {
     const auto some = [&] { return random_.chance(0.5) ? 0 : 0.4 * random_.uniform(); };
     world_.wire.set_weather({some(), some(), some(), some(), some() / 2, some(), a_while()});
@@ -173,7 +180,7 @@ class Trial {
   int strikes_left_ = 40;
 };
 
-const std::array<Trial::Fault, 16> Trial::kFaults = {{
+const std::array<Trial::Fault, 20> Trial::kFaults = {{
     {"kill", 0.6, [](Trial& trial, Node& node) { node.kill(), trial.restart_later(node); }},
     {"power cut", 0.6, [](Trial& trial, Node& node) { node.host().lose_power(), trial.restart_later(node); }},
     {"wipe", 0.15, [](Trial& trial, Node& node) { node.wipe(), trial.restart_later(node); }},
@@ -200,6 +207,10 @@ const std::array<Trial::Fault, 16> Trial::kFaults = {{
     {"stream aborted", 0.1, [](Trial&, Node& node) { node.abort_a_stream(); }},
     {"clock jump", 0.25, [](Trial&, Node& node) { node.jump_clock(); }},
     {"cut", 0.5, [](Trial& trial, Node&) { trial.cut_link(); }},
+    {"path dies", 0.3, [](Trial& trial, Node&) { trial.any_path().is_dead = true; }},
+    {"path flaps", 0.3, [](Trial& trial, Node&) { trial.flap(trial.any_path(), trial.a_while() / 4, 21); }},
+    {"path lengthens", 0.3, [](Trial& trial, Node&) { trial.any_path().detour = trial.random_.up_to(30ms); }},
+    {"path narrows", 0.3, [](Trial& trial, Node&) { trial.any_path().mtu = 576 + trial.random_.below(1500); }},
     {"bad weather", 0.6, [](Trial& trial, Node&) { trial.change_weather(); }},
     {"clear weather", 0.2, [](Trial& trial, Node&) { trial.world_.wire.set_weather({}); }},
 }};
