@@ -8,7 +8,8 @@ using namespace std::chrono_literals;
 // The wait is a part of the silence so far. Hellos to a host that is switched off lie in their socket's buffer for
 // seconds while the kernel looks for it, and many would leave no room for other peers' data.
 constexpr int kWaitsPerSilence = 4;
-constexpr Duration kShortestWait = 10ms;
+constexpr Duration kFirstWait = 10ms;  // It doubles up to the usual one.
+constexpr Duration kUsualWait = 50ms;
 constexpr Duration kLongestWait = 500ms;
 constexpr Duration kFirstFreshPort = 500ms;
 constexpr Duration kLongestFreshPortWait = 4s;
@@ -23,7 +24,7 @@ DialSchedule::Attempt DialSchedule::next(Time now) {
     next_fresh_port_ = now + kFirstFreshPort;
   }
   const Duration silence = now - began_;
-  const Duration wait = std::clamp(silence / kWaitsPerSilence, kShortestWait, kLongestWait);
+  const Duration wait = std::min(silence + kFirstWait, std::clamp(silence / kWaitsPerSilence, kUsualWait, kLongestWait));
   const auto others = static_cast<uint32_t>(ports_.size() - 1);
   // A firewall may pass only the listening port, and that port's path may be dead. The waits vary, or a Hello could
   // meet the same full queue each time.
