@@ -19,17 +19,25 @@ uint16_t OutboxTable::add(Outbox& outbox) {
   const uint16_t slot = free_.back();
   free_.pop_back();
   slots_[slot].outbox = &outbox;
+  if (!outbox.urgent()) ++bulk_streams_;
   return slot;
 }
 
 void OutboxTable::remove(const Outbox& outbox) {
   slots_[outbox.binding().slot].outbox = nullptr;
   free_.push_back(outbox.binding().slot);
+  if (!outbox.urgent()) --bulk_streams_;
 }
 
 void OutboxTable::mark_ready(const Outbox& outbox) {
   const uint16_t slot = outbox.binding().slot;
   if (!std::exchange(slots_[slot].is_in_line[outbox.urgent()], true)) lines_[outbox.urgent()].push_back(slot);
+}
+
+bool OutboxTable::lists_all_ready() const {
+  return std::ranges::all_of(slots_, [](const Slot& slot) {
+    return slot.outbox == nullptr || slot.is_in_line[slot.outbox->urgent()] || !slot.outbox->peek(1);
+  });
 }
 
 Outbox* OutboxTable::next_ready(bool urgent) {

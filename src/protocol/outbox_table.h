@@ -16,6 +16,7 @@ class OutboxTable {
  public:
   bool empty() const { return free_.size() == slots_.size(); }
   bool full() const { return free_.empty() && slots_.size() == kMaxStreamsPerPeer; }
+  bool has_bulk_stream() const { return bulk_streams_ > 0; }
   /// The stream that is still under this binding, or null.
   Outbox* find(const Binding& binding) const;
   void for_each(const auto& action) const {
@@ -32,6 +33,8 @@ class OutboxTable {
   void mark_ready(const Outbox& outbox);
   /// The first in line that has something to send, or null.
   Outbox* next_ready(bool urgent);
+  /// Whether each stream that has something to send is in line.
+  bool lists_all_ready() const;
   /// That stream has had its turn.
   void rotate(bool urgent) { lines_[urgent].push_back(lines_[urgent].pop_front()); }
 
@@ -43,6 +46,7 @@ class OutboxTable {
 
   std::vector<Slot> slots_;
   std::vector<uint16_t> free_;
+  int bulk_streams_ = 0;
   std::array<Ring<uint16_t>, 2> lines_;  // Of bulk streams, and of urgent ones.
 };
 
