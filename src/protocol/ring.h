@@ -20,6 +20,20 @@ class Ring {
   T& back() { return (*this)[size_ - 1]; }
   const T& back() const { return (*this)[size_ - 1]; }
 
+  /// The index of the first element that fails `is_before`. All those that pass it must come first.
+  size_t partition_point(const auto& is_before) const {
+    size_t low = 0;
+    for (size_t high = size_; low < high;) {
+      const size_t middle = (low + high) / 2;
+      if (is_before((*this)[middle])) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
   void push_back(T value) {
     if (size_ == capacity_) grow();
     (*this)[size_++] = std::move(value);
