@@ -87,7 +87,7 @@ TEST_F(Recovery, PacketsOfOneBatchAreReportedTogetherAroundALoss) {
   wait(1ms);
   arrive({0, 1, 3, 4});
   EXPECT_THAT(received_, ElementsAre(std::tuple(3000, 1500, 1624), std::tuple(0, 2000, 2124)));
-  EXPECT_EQ(recovery_.recount(false), Bytes(1062));
+  EXPECT_EQ(recovery_.in_flight(), Bytes(1062));
   wait(1ms);
   EXPECT_THAT(lost_, ElementsAre(7));
   EXPECT_EQ(recovery_.in_flight(), Bytes(0));

@@ -71,6 +71,7 @@ std::shared_ptr<Node::Applications> Node::start_applications(Machine& machine, T
                                               role));
   });
   machine.applications = applications;
+  machine.core = &dynamic_cast<const Core&>(transport);
   return applications;
 }
 
@@ -170,6 +171,18 @@ void Node::jump_clock() {
   const Duration step = random_.up_to(random_.chance(0.5) ? Duration(500ms) : 1h);
   host().jump_clock(host().is_alive() || random_.chance(0.5) ? step : -step);
   present().last_seen_paused = world_.queue.now();
+}
+
+void Node::check_invariants() {
+  for (const Machine& machine : machines_) {
+    if (machine.applications.expired()) continue;
+    const std::optional<std::string_view> broken = machine.core->broken_invariant();
+    if (broken) world_.findings.require(false, fmt::format("node {}", index_), *broken);
+    for (const FlowStatistics& flow : machine.core->statistics().flows) {
+      if (flow.paths > 1 && flow.silent_paths > 0) world_.findings.reach("silent path set aside");
+      if (flow.paths > 1 && flow.slow_paths > 0) world_.findings.reach("slow path set aside");
+    }
+  }
 }
 
 void Node::report_silences() {

@@ -53,6 +53,7 @@ class Node {
   void jump_clock();
   /// Tells the failure checkers how long each of its ends has heard nothing.
   void report_silences();
+  void check_invariants();
 
  private:
   using Applications = std::vector<std::unique_ptr<Application>>;
@@ -67,6 +68,7 @@ class Node {
     sim::Host host;
     Cursors cursors;
     std::weak_ptr<Applications> applications;
+    const Core* core = nullptr;  // Of the same process.
     uint16_t port = 7000;
     bool masquerades = false;
     bool is_superseded = false;

@@ -160,7 +160,10 @@ class Trial {
     const Time end = world_.queue.now() + time;
     while (world_.findings.violation().empty() && world_.queue.now() < end && (world_.is_stormy || !all_over())) {
       world_.queue.run_until(std::min(end, world_.queue.now() + kCheckInterval));
-      for (Node& node : nodes_) node.report_silences();
+      for (Node& node : nodes_) {
+        node.report_silences();
+        node.check_invariants();
+      }
     }
   }
 
