@@ -90,7 +90,8 @@ std::vector<Address> Address::resolve_all(std::string_view text) {
     const Address address = to_address(entry->ai_addr).with_port(parts.port);
     if (std::ranges::find(all, address) == all.end()) all.push_back(address);
   }
-  std::ranges::stable_partition(all, &Address::is_ipv4);  // A listener on 0.0.0.0 hears only those.
+  // A listener on 0.0.0.0 hears only IPv4.
+  std::stable_partition(all.begin(), all.end(), [](const Address& address) { return address.is_ipv4(); });
   return all;
 }
 

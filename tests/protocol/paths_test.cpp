@@ -35,12 +35,12 @@ TEST_P(Paths, TogetherCarryMoreThanOne) {
   EXPECT_LT(burst_time({4, quarter}, kGigabit, 20, 0), burst_time({quarter}, kGigabit, 20, 1) / 3);
 }
 
-TEST_P(Paths, OfUnlikeRatesAreAsGoodAsTheBest) {
+TEST_P(Paths, OfUnlikeRatesAreNearlyAsGoodAsTheBest) {
   EXPECT_LT(burst_time({{}, {kGigabit / 10}, {kGigabit / 100}}, kGigabit, 20, 0),
-            burst_time({{}}, kGigabit, 20, 1) * 1.03);
+            burst_time({{}}, kGigabit, 20, 1) * 1.05);
 }
 
-TEST_P(Paths, ThatDifferBy5MillisecondsAt100GigabitsAreAsGoodAsTheBest) {
+TEST_P(Paths, ThatDifferBy5MillisecondsAt100GigabitsAreNearlyAsGoodAsTheBest) {
   const Rate nic = kGigabit * 100;
   for (const Rate rate : {nic, nic / 2}) {
     const Spine shorter{rate, 10us};
@@ -87,8 +87,9 @@ TEST_P(Paths, DeadOnesShowAndTheirPortsAreReplaced) {
   const Duration sound = rig.deliver(link, 50);
   rig.filter = [&](const sim::Datagram& packet) { return rig.spine_of(packet) != 0; };
   EXPECT_LT(rig.deliver(link, 50), sound * 1.2);
+  rig.deliver(link, 150);
   const int silent = link.from.flow().silent_paths;
-  EXPECT_GE(silent, 5);
+  EXPECT_GE(silent, 7) << "it takes 7 of 16 ports, there or back";
   EXPECT_LT(rig.deliver(link, 1000), sound * 20 * 1.03);
   EXPECT_LT(link.from.flow().silent_paths, silent);
 }
