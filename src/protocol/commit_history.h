@@ -1,8 +1,8 @@
 #pragma once
 
-#include <optional>
+#include <algorithm>
+#include <deque>
 
-#include "protocol/ring.h"
 #include "taketurns/stream.h"
 
 namespace taketurns {
@@ -19,13 +19,12 @@ class CommitHistory {
   }
 
   std::optional<Cursor> find(uint64_t messages) const {
-    const size_t found = commits_.partition_point([&](const Cursor& commit) { return commit.messages < messages; });
-    if (found == commits_.size() || commits_[found].messages != messages) return std::nullopt;
-    return commits_[found];
+    const auto found = std::ranges::lower_bound(commits_, messages, {}, &Cursor::messages);
+    return found != commits_.end() && found->messages == messages ? std::optional(*found) : std::nullopt;
   }
 
  private:
-  Ring<Cursor> commits_;
+  std::deque<Cursor> commits_;
 };
 
 }  // namespace taketurns
