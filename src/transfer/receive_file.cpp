@@ -74,6 +74,7 @@ class FileReceiver {
   }
 
   void store(const Message& message) {
+    end_.warn_if_it_lasts();
     PiecePool::Piece* piece = nullptr;
     if (!message.end.ended) {
       piece = posted_.front();

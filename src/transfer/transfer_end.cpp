@@ -30,6 +30,13 @@ void TransferEnd::report(const Stream& stream, uint64_t acknowledged, std::optio
   if (std::exchange(reported_, news) != news) options_.on_progress({acknowledged, size, std::move(status)});
 }
 
+void TransferEnd::warn_if_it_lasts() {
+  if (std::exchange(will_warn_, true)) return;
+  transport().call_at(transport().now() + std::chrono::seconds(1), [this] {
+    for (const std::string& warning : transport().statistics().warnings) options_.on_warning(warning);
+  });
+}
+
 void TransferEnd::conclude(std::optional<Error> error) {
   if (concluded_) return;
   concluded_ = true;

@@ -40,6 +40,8 @@ class TransferEnd {
 
   /// Passes the progress on if it is news.
   void report(const Stream& stream, uint64_t acknowledged, std::optional<uint64_t> size);
+  /// Passes on the host's warnings a second after the first call.
+  void warn_if_it_lasts();
   /// Ends run(), after a moment in which the last packets can leave. Only the first call counts.
   void conclude(std::optional<Error> error = {});
   /// Concludes with a failure at this end, and tells the peer.
@@ -54,6 +56,7 @@ class TransferEnd {
   EventLoop loop_;
   const TransferOptions& options_;
   std::optional<std::tuple<uint64_t, StreamState, std::string>> reported_;
+  bool will_warn_ = false;
   bool concluded_ = false;
   std::optional<Error> error_;
 };

@@ -38,7 +38,7 @@ class Machine {
 
   void restart(const Key& key = {{std::byte{1}}}) {
     host.start({.key = key,
-                .settings = {.policy = policy, .nic_rate = stated_rate, .mtu = Bytes(1500)},
+                .settings = {.policy = policy, .nic_rate = stated_rate, .mtu = mtu},
                 .make_application = [this](Transport& started) {
                   transport = &started;
                   auto holdings = std::make_shared<Holdings>();
@@ -68,8 +68,9 @@ class Machine {
     return sink;
   }
 
-  Policy policy = Policy::taketurns;  ///< These two are of the next process.
+  Policy policy = Policy::taketurns;  ///< These are of the next process.
   Rate stated_rate = kRate;
+  Bytes mtu{1500};
   sim::Host host;
   Transport* transport = nullptr;
 

@@ -1,4 +1,5 @@
 #include "runtime/route.h"
+#include "support/own_network.h"
 #include "support/throws_error.h"
 #include "test_bytes.h"
 
@@ -28,6 +29,61 @@ TEST(Address, NamesWhatIsWrong) {
     EXPECT_THAT([&] { Address::resolve(bad.first); }, throws_error(ErrorCode::invalid_argument, bad.second))
         << bad.first;
   }
+}
+
+TEST(Address, KeepsItsZone) {
+  for (const char* text : {"[fe80::1%lo]:7", "[FE80::1%1]:7"})
+    EXPECT_EQ(to_string(Address::resolve(text)), "[fe80::1%lo]:7");
+}
+
+TEST(Address, OfAnInterfaceIsItsBestOne) {
+  const std::string setup = R"(
+      ip link add four type veth peer name six; ip link add local type veth peer name bare
+      for end in four six local; do ip link set $end addrgenmode none; ip address add fe80::1/64 dev $end nodad; done
+      ip address add fd00::4/64 dev four nodad; ip address add 10.0.0.4/24 dev four
+      ip address add fd00::6/64 dev six nodad)";
+  const auto test = [] {
+    EXPECT_EQ(to_string(Address::of_interface("four", 7)), "10.0.0.4:7");
+    EXPECT_EQ(to_string(Address::of_interface("six")), "[fd00::6]:0");
+    EXPECT_EQ(to_string(Address::of_interface("local")), "[fe80::1%local]:0");
+    EXPECT_THAT([] { Address::of_interface("bare"); },
+                throws_error(ErrorCode::invalid_argument, "four, lo, local, six"));
+  };
+  if (!in_own_network(setup, test)) GTEST_SKIP() << "needs a network namespace";
+}
+
+// Each of these states the 10 Gbit/s that a veth makes up.
+TEST(HostRoute, BelievesNoRateOfAStackedSoftwareDevice) {
+  const std::string setup = R"(
+      ip link add base up type veth peer name other; ip link set other up; ip address add 10.0.0.1/24 dev base
+      ip link add mac up link base type macvlan; ip address add 10.0.1.1/24 dev mac
+      ip link add tunnel up type vxlan id 1 dev mac dstport 4789; ip address add 10.0.2.1/24 dev tunnel)";
+  const auto test = [] {
+    for (const char* name : {"base", "mac", "tunnel"}) {
+      EXPECT_EQ(nic_rate_at(Address::of_interface(name)), kUnknownNicRate) << name;
+    }
+  };
+  if (!in_own_network(setup, test)) GTEST_SKIP() << "needs a network namespace";
+}
+
+TEST(HostRoute, NamesTheInterfaceOnlyWhereItsRouteIsAsGood) {
+  const std::string setup = R"(
+      ip link add first up type veth peer name second; ip link set second up
+      ip address add 10.0.0.1/24 dev first; ip address add 10.0.0.2/24 dev second
+      ip address add fd00::1/64 dev first nodad; ip address add fd00::2/64 dev second nodad
+      ip route add default via 10.0.0.254 dev second; ip route add 10.9.0.0/16 dev first)";
+  const auto test = [] {
+    const auto names_second = [](const char* peer, const char* from) {
+      const Address own = Address::resolve(from);
+      return must_name_interface(Address::resolve(peer), own, interface_at(own));
+    };
+    EXPECT_TRUE(names_second("10.0.0.9:1", "10.0.0.2:0"));
+    EXPECT_TRUE(names_second("[fd00::9]:1", "[fd00::2]:0") || names_second("[fd00::9]:1", "[fd00::1]:0"));
+    for (const char* peer : {"10.0.0.1:1", "127.0.0.1:1", "10.9.0.1:1"}) {
+      EXPECT_FALSE(names_second(peer, "10.0.0.2:0")) << peer;
+    }
+  };
+  if (!in_own_network(setup, test)) GTEST_SKIP() << "needs a network namespace";
 }
 
 TEST(HostRoute, KnowsLoopback) {

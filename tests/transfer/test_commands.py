@@ -197,6 +197,11 @@ class Network(TransferTest):
         self.succeeds(receiver)
         self.transfer.check_complete()
 
+    def test_small_socket_buffer_gets_a_hint(self):
+        receiver = self.transfer.recv(SMALL_BUFFERS="1")
+        self.succeeds(self.transfer.send(*SLOWLY))
+        self.assertRegex(self.succeeds(receiver), "warning: .* 213KB .*net.core.rmem_max=")
+
     def test_stall_is_shown(self):
         receiver, sender = self.transfer.recv(), self.transfer.send(*SLOWLY)
         self.wait_for_ack(1)

@@ -1,8 +1,9 @@
 // Preloaded into recv, it appends each write and sync of the file $WATCHED_FILE to $WRITE_LOG. With $DISK_ROOM set,
-// that file cannot grow past so many bytes. The folder $UNSYNCABLE_FOLDER refuses to be synced. While the file
-// $HANG_FLAG exists, no fdatasync returns.
+// that file cannot grow past so many bytes. The folder $UNSYNCABLE_FOLDER refuses to be synced. With $SMALL_BUFFERS
+// set, sockets get the 208 KB that many hosts allow. While the file $HANG_FLAG exists, no fdatasync returns.
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -49,6 +50,14 @@ extern "C" ssize_t pwrite(int descriptor, const void* bytes, size_t count, off_t
 extern "C" int ftruncate(int descriptor, off_t size) noexcept {
   if (watched_size(descriptor) >= 0) log("writing", size);
   return original<decltype(ftruncate)>("ftruncate")(descriptor, size);
+}
+
+extern "C" int setsockopt(int socket, int level, int option, const void* value, socklen_t size) noexcept {
+  static constexpr int kUsualLimit = 212'992;
+  const bool is_buffer =
+      option == SO_RCVBUF || option == SO_SNDBUF || option == SO_RCVBUFFORCE || option == SO_SNDBUFFORCE;
+  if (level == SOL_SOCKET && is_buffer && std::getenv("SMALL_BUFFERS") != nullptr) value = &kUsualLimit;
+  return original<decltype(setsockopt)>("setsockopt")(socket, level, option, value, size);
 }
 
 extern "C" int fsync(int descriptor) {

@@ -1,0 +1,157 @@
+#include "runtime/source_ports.h"
+
+#include <poll.h>
+#include <sys/resource.h>
+
+#include <set>
+
+#include "runtime/egress.h"
+#include "runtime/socket_network.h"
+#include "support/own_network.h"
+#include "support/throws_error.h"
+#include "test_bytes.h"
+
+namespace taketurns {
+namespace {
+
+/// Each test has all port numbers to itself.
+void alone(const std::function<void()>& test, const std::string& setup = "") {
+  if (!in_own_network(setup, test)) GTEST_SKIP() << "needs a network namespace";
+}
+
+std::set<uint16_t> open_all(SourcePorts& ports) {
+  std::set<uint16_t> numbers;
+  for (PortIndex port = 0; port < kMaxPaths; ++port) {
+    if (const UdpSocket* socket = ports.find(port)) numbers.insert(socket->address().port);
+  }
+  return numbers;
+}
+
+TEST(PortRange, ReadsEachFormAndRefusesTheRest) {
+  EXPECT_EQ(parse_port_range(" 7600 - 7999\r\n"), (PortRange{7600, 7999}));
+  EXPECT_EQ(parse_port_range("65535"), (PortRange{65535, 65535}));
+  for (const char* text : {"", "-", "0-9", "9-8", "1-65536", "1-2-3", "a-b", "5-"}) {
+    EXPECT_THAT([&] { parse_port_range(text); }, throws_error(ErrorCode::invalid_argument, "7600-7999")) << text;
+  }
+  for (const PortRange& range : {PortRange{9, 8}, {0, 8}, {8, 9, 0}}) {
+    EXPECT_THAT([&] { SourcePorts(loopback(), range); }, throws_error(ErrorCode::invalid_argument, "port range"));
+  }
+}
+
+TEST(SourcePorts, EndpointsShareARangeEqually) {
+  alone([] {
+    std::deque<SourcePorts> all;
+    for (int count = 0; count < 8; ++count) {
+      const std::set<uint16_t> numbers = open_all(all.emplace_back(loopback(), PortRange{65'504, 65'535, 8}));
+      EXPECT_EQ(numbers.size(), 4);
+      EXPECT_GE(*numbers.begin(), 65'504);
+    }
+    EXPECT_THAT([] { SourcePorts(loopback(), {65'504, 65'535}); }, throws_error(ErrorCode::system, "65504 to 65535"));
+  });
+}
+
+TEST(SourcePorts, LeaveAQuarterOfARangeToListeners) {
+  alone([] {
+    std::deque<SourcePorts> all;
+    EXPECT_EQ(open_all(all.emplace_back(loopback(), PortRange{7000, 7015})).size(), 13);
+    for (int count = 0; count < 3; ++count)
+      EXPECT_EQ(open_all(all.emplace_back(loopback(), PortRange{7000, 7015})).size(), 1);
+    EXPECT_THAT(open_all(all.emplace_back(loopback(), PortRange{8000, 8000})), testing::ElementsAre(8000));
+  });
+}
+
+TEST(SourcePorts, NeverTakeTheSystemsLastPorts) {
+  alone(
+      [] {
+        std::deque<SourcePorts> all;
+        for (int count = 0; count < 20; ++count) open_all(all.emplace_back(loopback(), PortRange{}));
+      },
+      "echo 40000 40089 > /proc/sys/net/ipv4/ip_local_port_range");
+}
+
+TEST(SourcePorts, LeaveHalfOfTheDescriptors) {
+  SourcePorts ports(loopback(), {});
+  rlimit before{};
+  getrlimit(RLIMIT_NOFILE, &before);
+  const rlimit few{static_cast<rlim_t>(2 * (ports.listening().descriptor() + 5)), before.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &few);
+  const size_t count = open_all(ports).size();
+  setrlimit(RLIMIT_NOFILE, &before);
+  EXPECT_THAT(count, testing::AllOf(testing::Gt(1), testing::Le(8)));
+}
+
+TEST(SourcePorts, AClosedPortComesBackWithAnotherNumber) {
+  alone([] {
+    SourcePorts ports(loopback(), {7000, 7099});
+    for (int count = 0; count < 500; ++count) {
+      const uint16_t before = ports.find(1)->address().port;
+      ports.close(1);
+      ASSERT_NE(ports.find(1)->address().port, before);
+    }
+  });
+}
+
+TEST(SocketNetwork, NeverFragmentsFromAnyPort) {
+  alone(
+      [] {
+        SocketNetwork network(Address::ipv4(0, 0), {}, TransportClock(1));
+        std::ranges::fill(network.batch_buffer(), std::byte{});
+        for (const auto& [peer, room] : {std::pair("127.0.0.1:9", 1472), {"[::1]:9", 1452}}) {
+          for (const PortIndex port : {0, 1}) {
+            for (const auto& [length, stride] :
+                 {std::pair(room, room), {room + 1, room + 1}, {9000, room}, {9000, room + 1}}) {
+              network.transmit(port, Address::resolve(peer), length, stride);
+              EXPECT_EQ(network.exceeded_mtu(), stride > room) << peer << " " << length;
+            }
+          }
+        }
+      },
+      "ip link set lo mtu 1500");
+}
+
+TEST(SocketNetwork, MarksRepliesAlone) {
+  SocketNetwork network(Address::ipv4(0, 0), {}, TransportClock(1));
+  const UdpSocket peer(loopback());
+  const int on = 1;
+  setsockopt(peer.descriptor(), SOL_IP, IP_RECVTOS, &on, sizeof on);
+  const auto dscp_seen = [&] {
+    pollfd readable{.fd = peer.descriptor(), .events = POLLIN};
+    poll(&readable, 1, 20'000);
+    MessageParts parts;
+    msghdr message = parts.for_receiving({});
+    recvmsg(peer.descriptor(), &message, 0);
+    for (cmsghdr* header = CMSG_FIRSTHDR(&message); header != nullptr; header = CMSG_NXTHDR(&message, header)) {
+      if (header->cmsg_level == SOL_IP && header->cmsg_type == IP_TOS) return *CMSG_DATA(header) >> 2;
+    }
+    return -1;
+  };
+  network.batch_buffer()[0] = {};
+  network.transmit_reply(peer.address(), 1, 46);
+  EXPECT_EQ(dscp_seen(), 46);
+  network.transmit(kListeningPort, peer.address(), 1, 1);
+  EXPECT_EQ(dscp_seen(), 0);
+}
+
+TEST(Egress, KeepsRoomForLivePeersHoweverManyHostsAreAbsent) {
+  alone(
+      [] {
+        UdpSocket::Options options;
+        options.buffer = Bytes(212'992);
+        UdpSocket socket(Address::ipv4(0, 0), options);
+        Egress egress(socket.address());
+        const ByteVector packet = random_bytes(256);
+        const auto send = [&](const Address& to) {
+          return egress.admits(socket, to, std::chrono::steady_clock::now()) && socket.send(to, packet, packet.size());
+        };
+        int admitted = 0;
+        for (uint32_t count = 0; count < 3000; ++count) admitted += send(Address::ipv4(0x0a000100 + count % 300, 9));
+        EXPECT_GT(admitted, 100);
+        EXPECT_TRUE(send(Address::resolve("10.0.0.2:9")));
+        EXPECT_TRUE(send(loopback(9)));
+      },
+      R"(ip link add near up type veth peer name far; ip link set far up; ip address add 10.0.0.1/16 dev near
+         ip neighbour add 10.0.0.2 lladdr 02:00:00:00:00:02 dev near)");
+}
+
+}  // namespace
+}  // namespace taketurns
