@@ -50,9 +50,8 @@ void add_cluster_options(CLI::App& command, ClusterOptions& options) {
   CLI::Option* index = group.add_option("--host-index", options.index, "Which of them this is, from 0")->type_name("I");
   hosts->needs(index);
   index->needs(hosts);
-  group.add_option("--ports", options.ports, "The UDP ports that each host may take")
+  group.add_option("--ports", options.ports, "The UDP ports that each host may take (default 7600-7999)")
       ->type_name("FIRST-LAST")
-      ->capture_default_str()
       ->needs(hosts);
   group.add_option("--listen", options.listen, "The local address to bind; by default, all")
       ->type_name("ADDRESS")

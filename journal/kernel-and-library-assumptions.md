@@ -32,8 +32,8 @@ functional collectives, DTensor, device meshes, FSDP2, `ZeroRedundancyOptimizer`
 (also `async_save`), local synchronization of subgroups, the coalescing manager, differentiable collectives, forked
 data loaders and a GPipe schedule. Only sparse gradients differed: they are refused, as documented.
 
-## Fragmentation stays allowed
+## Fragmentation was allowed at first
 
-QUIC forbids fragmentation and probes for the path's MTU. Here the kernel's default stands: it sets "don't fragment" on
-packets that fit what it knows of the path, and fragments the rest. When the MTU shrank above, the transfer took 4.3 s
-instead of 0.5, but did not stop. The tag catches any wrong reassembly.
+The kernel's default sets "don't fragment" on packets that fit what it knows of the path, and fragments the rest. When the
+MTU shrank above, the transfer took 4.3 s instead of 0.5, but did not stop. That seemed good enough, until it turned out
+never to recover. It is now forbidden; see [packet-size.md](packet-size.md).

@@ -10,7 +10,6 @@
 
 #include "base/text.h"
 #include "runtime/descriptor.h"
-#include "taketurns/settings.h"
 
 namespace taketurns {
 namespace {
@@ -84,7 +83,7 @@ void look_up(Cluster& cluster, uint16_t first_port, Duration patience) {
 }  // namespace
 
 Cluster Cluster::load(const ClusterOptions& options) {
-  const auto [first_port, last_port, endpoints] = parse_ports(options.ports);
+  const auto [first_port, last_port, endpoints] = parse_ports(options.ports.empty() ? "7600-7999" : options.ports);
   Cluster cluster{.hosts = read_hosts(options.hosts_file, first_port),
                   .index = options.index,
                   .ports = size_t{1} + last_port - first_port};
@@ -104,6 +103,10 @@ Cluster Cluster::load(const ClusterOptions& options) {
   const std::string any = own.is_ipv4() ? "0.0.0.0" : "::";
   cluster.listen = Address::resolve(with_port(options.listen.empty() ? any : options.listen, own.port));
   cluster.listen.port = own.port;
+  if (!options.ports.empty()) {
+    cluster.worker_ports = {own.port,
+                            static_cast<uint16_t>(std::min<size_t>(own.port + cluster.ports - 1, UINT16_MAX))};
+  }
   return cluster;
 }
 

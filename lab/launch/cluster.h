@@ -2,11 +2,13 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "launch/placement.h"
 #include "taketurns/address.h"
+#include "taketurns/settings.h"
 
 namespace taketurns {
 
@@ -15,7 +17,8 @@ struct ClusterOptions {
   std::filesystem::path hosts_file;
   HostIndex index = 0;
   /// A host takes the first for the roll call and the next for its switch processes. Its line may move the first.
-  std::string ports = "7600-7999";
+  /// Empty means 7600-7999.
+  std::string ports;
   std::string listen;  ///< The local address to bind. By default, all.
   Duration patience = std::chrono::seconds(60);
 };
@@ -30,6 +33,8 @@ struct Cluster {
   HostIndex index = 0;
   Address listen;  ///< With this host's first port.
   size_t ports = 0;
+  /// If the options gave a range: this host's, for the workers' source ports. Those are on loopback addresses.
+  std::optional<PortRange> worker_ports;
 
   /// Reads the hosts file and looks the names up, for as long as `patience` allows, since a host may have no name
   /// until it is up. Throws Error(invalid_argument).

@@ -41,6 +41,7 @@ SoftwareFabric::SoftwareFabric(const Scenario& scenario, const Placement& placem
       placement_(placement),
       run_(run),
       slow_(slow),
+      source_ports_(cluster != nullptr ? cluster->worker_ports.value_or(kSourcePorts) : kSourcePorts),
       reservation_(kAnyLoopbackPort),
       parts_(placement.parts_on(cluster != nullptr ? cluster->index : 0)),
       local_trunks_(scenario, placement.owners, parts_),
@@ -69,7 +70,7 @@ SoftwareFabric::SoftwareFabric(const Scenario& scenario, const Placement& placem
 std::unique_ptr<WorkerLoop> SoftwareFabric::open(WorkerId worker, EndpointOptions options) {
   if (cores_) cores_->bind_worker(worker);
   options.listen = worker_address(worker, reservation_.address().port);
-  options.settings.ports = kSourcePorts;
+  options.settings.ports = source_ports_;
   return std::make_unique<UdpWorkerLoop>(options);
 }
 

@@ -32,6 +32,7 @@ class SoftwareFabric : public Fabric {
   const Placement& placement_;
   uint64_t run_;
   double slow_;
+  PortRange source_ports_;
   /// Holds a port on 127.0.0.1, so that no other run takes it, and this run's workers have it on their own addresses.
   UdpSocket reservation_;
   std::vector<PartId> parts_;  // This host's, as are the sockets and tallies.

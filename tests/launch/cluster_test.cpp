@@ -34,6 +34,11 @@ TEST(Cluster, ReadsAFileAsPeopleSaveIt) {
   EXPECT_EQ(to_string(load("127.0.0.2", {.listen = "127.0.0.2"}).listen), "127.0.0.2:7600");
 }
 
+TEST(Cluster, GivesWorkersOnlyARangeThatWasAskedFor) {
+  EXPECT_EQ(load("127.0.0.1").worker_ports, std::nullopt);
+  EXPECT_EQ(load("127.0.0.1:9000", {.ports = "8000-8099"}).worker_ports, (PortRange{9000, 9099}));
+}
+
 TEST(Cluster, NamesWhatIsWrong) {
   const auto refuses = [](const char* cause) { return throws_error(ErrorCode::invalid_argument, cause); };
   EXPECT_THAT([] { load("# none\n"); }, refuses("lists no host"));
