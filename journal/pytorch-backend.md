@@ -33,7 +33,9 @@ is aborted, since the caller is about to have its tensors back. That left the co
 
 So a thread listens on Python's wakeup descriptor. It aborts a group only if the handler is the default one, the main thread stays at
 one instruction inside PyTorch for a second, and one collective stays unfinished for that second. A bare
-`work.get_future().wait()` in the program's own frame is not covered, since it looks just like that sleep.
+`work.get_future().wait()` in the program's own frame is not covered, since it looks just like that sleep. The thread cannot make the main
+thread run its handler, only let it out. PyTorch 2.13 runs Python code on the way out of `backward()`, so the `KeyboardInterrupt`
+replaces the group's error there. In 2.7 it comes at the program's next call.
 
 ## The key
 

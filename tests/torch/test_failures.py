@@ -12,6 +12,7 @@ import pytest
 import ranks
 import torch
 import torch.distributed as dist
+from taketurns_torch.compiler import NEWEST
 
 CULPRIT = 5
 
@@ -132,9 +133,15 @@ def press_ctrl_c(call):
         "backward": loss.backward,
         "destroy": lambda: (dist.barrier(async_op=True), dist.destroy_process_group()),
     }
+    # Older versions run no Python code on the way out of backward(), so there the interrupt follows the group's error.
+    is_late = call == "backward" and torch.__version__ < NEWEST
     threading.Timer(2, os.kill, [os.getpid(), signal.SIGINT]).start()
     with pytest.raises(KeyboardInterrupt):
-        calls[call]()
+        try:
+            calls[call]()
+        finally:
+            if is_late:
+                time.sleep(0)
 
 
 @pytest.mark.parametrize("call", ["all_reduce", "recv", "backward", "destroy"])
