@@ -19,10 +19,10 @@ void BurstAccount::update(const Reading& reading, Time now) {
   last_blocked_ = reading.blocked && reading.backlog > Bytes() ? std::optional(now) : std::nullopt;
 
   if (state_ == State::held_back) {
-    if (tracker_.begun() != held_in_burst_ && now - backlogged_since_ >= kBackgroundAfter) {
-      state_ = State::background;
-    } else if (reading.backlog == Bytes() && reading.acknowledged == Bytes()) {
-      state_ = State::background;  // All was dropped, and the tracker has let go of it already.
+    const bool is_stale = tracker_.begun() != held_in_burst_ && now - backlogged_since_ >= kBackgroundAfter;
+    const bool was_dropped = reading.backlog == Bytes() && reading.acknowledged == Bytes();
+    if (is_stale || was_dropped) {
+      state_ = State::background;  // The tracker has let go of these bytes already.
     } else if (!reading.blocked || reading.backlog != backlog_) {
       state_ = State::active;
       tracker_.on_resumed(part_, backlog_, now);

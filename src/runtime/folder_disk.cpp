@@ -142,7 +142,7 @@ std::shared_ptr<FolderDisk::Job> FolderDisk::finish_read(std::unique_lock<std::m
     submit(fresh);
     known = std::move(fresh);
   }
-  const std::shared_ptr<Job> job = known;
+  std::shared_ptr<Job> job = known;
   queue_->job_ended.wait_for(lock, std::min(timeout, kForever), [&] { return job->done || queue_->closed; });
   if (job->done && !job->failure) return job;
   reads_.erase(file);
