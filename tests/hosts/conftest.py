@@ -21,7 +21,9 @@ class Host:
 
     def __init__(self, world):
         self.world = world
-        script = "for f in hosts nsswitch.conf host.conf; do mount --bind $f /etc/$f; done; ip link set lo up; echo; read _"
+        script = (
+            "for f in hosts nsswitch.conf host.conf; do mount --bind $f /etc/$f; done; ip link set lo up; echo; read _"
+        )
         holder = world.spawn(["unshare", "--net", "--mount", "sh", "-ec", script], stdin=subprocess.PIPE)
         assert holder.stdout.readline() == "\n"
         self.pid = holder.pid
@@ -36,7 +38,8 @@ class Host:
     def filter(self, hook, rules, kind="filter"):
         """Replaces the rules of an nftables hook."""
         chain = f"ip test {kind}_{hook}"
-        self.run(f"nft 'add table ip test; add chain {chain} {{ type {kind} hook {hook} priority 0; }}; flush chain {chain}'")
+        self.run(f"nft 'add table ip test; add chain {chain} {{ type {kind} hook {hook} priority 0; }}'")
+        self.run(f"nft flush chain {chain}")
         for rule in rules:
             self.run(f"nft 'add rule {chain} {rule}'")
 
@@ -69,7 +72,9 @@ class World:
 
     def spawn(self, command, **options):
         pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
-        self.processes.append(subprocess.Popen(command, cwd=self.folder, env=ENVIRONMENT, text=True, **pipes, **options))
+        self.processes.append(
+            subprocess.Popen(command, cwd=self.folder, env=ENVIRONMENT, text=True, **pipes, **options)
+        )
         return self.processes[-1]
 
     def host(self):

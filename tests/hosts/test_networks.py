@@ -115,7 +115,7 @@ def test_ports_stay_in_their_range(world):
     router, a, b = world.routed(2)
     router.filter("forward", ONLY_HOST_1_OPENS_FLOWS)
     world.delivers(a.send(TO_HOST_2, "--ports", "5000-5007"), b.recv())
-    assert 1 < len(source_ports_seen(router)) and source_ports_seen(router) <= set(range(5000, 5008))
+    assert len(source_ports_seen(router)) > 1 and source_ports_seen(router) <= set(range(5000, 5008))
 
 
 def test_nat_that_rewrites_every_port(world):
@@ -145,7 +145,7 @@ def test_firewall_that_passes_one_port(world, rule):
 def test_firewall_that_forgets_flows_between_bursts(world):
     router, a, b = world.routed(2)
     router.filter("forward", ONLY_HOST_1_OPENS_FLOWS)
-    router.run("cd /proc/sys/net/netfilter; echo 1 > nf_conntrack_udp_timeout; echo 1 > nf_conntrack_udp_timeout_stream")
+    router.run("cd /proc/sys/net/netfilter; echo 1 | tee nf_conntrack_udp_timeout nf_conntrack_udp_timeout_stream")
     world.delivers(a.send(TO_HOST_2, "--burst", "10MB", "--every", "2500ms"), b.recv())
 
 

@@ -35,7 +35,7 @@ class DestinationTest : public testing::Test, private Network {
       promise_.set_exception(std::make_exception_ptr(Error(ErrorCode::invalid_argument, "no such name")));
     } else {
       promise_.set_value(answer_);
-      std::ranges::rotate(answer_, answer_.begin() + 1);
+      std::rotate(answer_.begin(), answer_.begin() + 1, answer_.end());
     }
     return promise_.get_future();
   }

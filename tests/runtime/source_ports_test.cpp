@@ -113,13 +113,13 @@ TEST(SocketNetwork, MarksRepliesAlone) {
   SocketNetwork network(Address::ipv4(0, 0), {}, TransportClock(1));
   const UdpSocket peer(loopback());
   const int on = 1;
-  setsockopt(peer.descriptor(), SOL_IP, IP_RECVTOS, &on, sizeof on);
+  ASSERT_EQ(setsockopt(peer.descriptor(), SOL_IP, IP_RECVTOS, &on, sizeof on), 0);
   const auto dscp_seen = [&] {
     pollfd readable{.fd = peer.descriptor(), .events = POLLIN};
     poll(&readable, 1, 20'000);
     MessageParts parts;
     msghdr message = parts.for_receiving({});
-    recvmsg(peer.descriptor(), &message, 0);
+    EXPECT_EQ(recvmsg(peer.descriptor(), &message, 0), 0);
     for (cmsghdr* header = CMSG_FIRSTHDR(&message); header != nullptr; header = CMSG_NXTHDR(&message, header)) {
       if (header->cmsg_level == SOL_IP && header->cmsg_type == IP_TOS) return *CMSG_DATA(header) >> 2;
     }

@@ -434,7 +434,8 @@ class Closing(TransferTest):
         self.succeeds(self.transfer.recv())
         self.assertNotIn("heard", self.succeeds(sender))
         self.transfer.check_complete()
-        for self.transfer.listen in (self.transfer.listen, first):
+        for address in (self.transfer.listen, first):
+            self.transfer.listen = address
             self.assertRegex(self.succeeds(self.transfer.send()), "no receiver was heard")
 
     def test_finished_state_is_no_proof_once_the_receiver_has_lost_the_file(self):
