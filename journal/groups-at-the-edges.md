@@ -59,20 +59,38 @@ Both send "port unreachable".
 | **Check who sent the error** | Kept. It rules out routers and the sender's own host. |
 | **Check that the rank sends nothing either** | Kept. A rank behind its own host's rule still dials out. |
 
-A rule on both hosts at once remains, and has a setting.
+A rank also dials its own port, and believes nothing if that is refused too. Rules on both hosts that spare loopback still look like a
+death, and have a setting.
 
 Hosts send six errors at once and then one a second, to whichever socket sends next. With 8 lanes a death took up to 10 s to name,
 because only the first lane's errors counted, and only after 0.8 s of silence. The lanes now pool them, and the first six count too.
+Between namespaces, 8 lanes then named a death in 0.73 and 0.76 s.
 
 ## Ranks that can only dial out
 
 Sessions are one-way, so a rank that only receives on a link never sent anything that a firewall or NAT could track. Opening every
 link both ways would double the streams of every job for the sake of a few. Instead a receiver that has not opened after 200 ms offers
 its sender a spare stream, and drops it afterwards. The sender moves to the address that this came from only if the listed one has never
-answered, since a multi-homed rank that is merely late also sends from another address.
+answered, since a multi-homed rank that is merely late also sends from another address. Behind NAT, that is the address of the handshake
+that opened the session. The listening port dials first; if only another port's handshake gets through, the join fails.
+
+## A thousand groups
+
+Wider stream slots removed the limit, and left the heartbeats: five a second on each of 3 streams a group for 2 ranks, and 7 for 4.
+Only the streams of news need them. The others now send an eighth as many while idle, and an endpoint with 1,000 streams repeats an
+unanswered request after 200 ms instead of 50. The two changes were measured together, once, on a busy machine:
+
+| 1,000 groups | before | after |
+| --- | --- | --- |
+| 2 ranks, idle, part of a core for each | 8% | 6% |
+| 4 ranks, likewise | 19% | 13% |
+| making them with 4 ranks on one core | not done in 45 s | 18 s |
+
+The guess was a gain of over two. Going further takes one heartbeat for each session instead of each stream, which was not built.
 
 ## Lanes on a slow NIC
 
 Each lane is paced at its part of the NIC, and a stripe had at least 120 KB. So 200 KB broadcasts at a stated 1 Gbit/s ran at 0.92,
 0.25 and 0.12 Gbit/s on 1, 4 and 8 lanes. Giving each lane the whole rate would let lanes buy a share. The least stripe was really a
-time, that of waking a thread, so it now shrinks with the lane's rate, and the ranks agree on it when they join.
+time, that of waking a thread, so it now shrinks with the lane's rate, and the ranks agree on it when they join. The rates are
+now 0.85, 0.98 and 0.96. Operations of up to 32 KiB still use one lane.

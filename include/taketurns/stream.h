@@ -92,6 +92,9 @@ struct StreamOptions {
   /// Called on the transport's thread after anything that the stream's accessors show has changed, and never from
   /// within a call of yours. It may use or destroy any stream.
   std::function<void()> on_change;
+  /// For one of thousands of streams, if another watches the peer. It then sends an eighth of the heartbeats, but
+  /// silence takes over 2 s to show, and `timeout` is at least 3 s. Both ends must agree.
+  bool slow_heartbeat = false;
 };
 
 struct SenderOptions : StreamOptions {

@@ -31,7 +31,9 @@ Channels::Channels(Transport& transport, Options options)
 std::string Channels::stream_name(int from, int to) const { return fmt::format("{}/{}>{}", options_.name, from, to); }
 
 StreamOptions Channels::stream_options(int peer) {
-  return {.timeout = kForever, .on_change = [this, peer] { options_.on_change(peer); }};
+  return {.timeout = kForever,
+          .on_change = [this, peer] { options_.on_change(peer); },
+          .slow_heartbeat = !options_.watches_peers};
 }
 
 void Channels::open_sender(int peer, const Address& address) {

@@ -26,6 +26,7 @@ class Channels {
     bool urgent = false;
     Bytes window = ReceiverOptions().window;
     std::function<void(int peer)> on_change;
+    bool watches_peers = false;  // Otherwise silence is slow to show, and idle streams are cheap.
   };
 
   Channels(Transport& transport, Options options);

@@ -39,7 +39,8 @@ Membership::Membership(const Lane& lane, const GroupOptions& options, Callbacks 
                              .rank = options.rank,
                              .members = options.members,
                              .urgent = true,
-                             .on_change = [this](int peer) { on_change(peer); }}),
+                             .on_change = [this](int peer) { on_change(peer); },
+                             .watches_peers = true}),
       alarm_(transport_,
              [this] {
                check_silence();

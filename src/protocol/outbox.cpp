@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kHeartbeat = 200ms;
 constexpr Duration kLongestRetry = 50ms;
+constexpr size_t kManyStreams = 1000;
 // How long it keeps trying to tell the receiver of a saved end or a failure.
 constexpr Duration kLinger = 1s;
 constexpr Duration kSlowSave = 100ms;
@@ -67,6 +68,7 @@ void Outbox::enqueue(Payload message, bool is_end) {
   // An application that has data again may know that the peer is back.
   if (queue_.unreceived() == Bytes()) flow_.hurry();
   if (!queue_.has_unsent()) note_progress();
+  if (heartbeat_slack_ > Duration{}) ask_.set_by(context_.clock.now() + kHeartbeat);
   queue_.push(std::move(message), is_end);
   if (is_replaying()) reconcile();
   if (is_replaying() && !is_over()) {
@@ -254,7 +256,10 @@ void Outbox::on_frame(const Status& status) {
   if (status.credit.messages_below == 0) return hear_opening_peer(receiver);
   if (!answer_) return;
   if (!queue_.is_blocked()) hear_peer(receiver);  // A path that carries only heartbeats is as good as cut.
-  if (std::exchange(unanswered_, false)) ask_.set(flow_.next_heartbeat(kHeartbeat));
+  if (std::exchange(unanswered_, false)) {
+    const bool idle = status.committed.messages == queue_.end().messages;
+    ask_.set(flow_.next_heartbeat(idle ? kHeartbeat + heartbeat_slack_ : kHeartbeat));
+  }
   const Credit before = credit_;
   credit_ = {std::max(before.posted_below, status.credit.posted_below),
              std::max(before.messages_below, status.credit.messages_below),
@@ -342,13 +347,15 @@ void Outbox::ask() {
     frames.add(*failure);
   } else if (answer_) {
     const uint64_t epoch = fence_.credentials().peer_epoch;
-    frames.add(Progress{binding_, file_.saved().peer_epoch == epoch ? epoch : 0, told_, silence() < 2 * kHeartbeat,
-                        WaitReport::of(waiting()), is_replaying() ? queue_.end().messages : 0});
+    frames.add(Progress{binding_, file_.saved().peer_epoch == epoch ? epoch : 0, told_,
+                        silence() < 2 * kHeartbeat + heartbeat_slack_, WaitReport::of(waiting()),
+                        is_replaying() ? queue_.end().messages : 0});
   }
   flow_.request(frames);
   unanswered_ = true;
   patience_ = std::min(std::max(2 * patience_, flow_.reply_time()), kHeartbeat);
-  ask_.set(now + std::min(patience_, kLongestRetry));
+  // The retries of thousands of streams would themselves keep a busy peer from answering.
+  ask_.set(now + std::min(patience_, context_.outboxes.size() < kManyStreams ? kLongestRetry : kHeartbeat));
 }
 
 std::string_view Outbox::silence_in_words() const {

@@ -48,6 +48,7 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
       name_(std::move(name)),
       durable_(options.durable),
       seekable_(options.seekable),
+      heartbeat_slack_(std::chrono::milliseconds(options.slow_heartbeat ? 1400 : 0)),
       file_(
           disk_for(context, name_, options), CursorFile::name_for(name_, role),
           [this](const std::optional<Error>& error) {
@@ -223,10 +224,11 @@ void StreamEnd::watch() {
   const Duration silent = silence();
   const bool obstructed = is_obstructed();
   if (std::exchange(was_obstructed_, obstructed) != obstructed) notify();
-  if (state_ == StreamState::flowing && (silent >= kStallAfter || obstructed)) enter(StreamState::stalled);
-  const Duration next = state_ == StreamState::flowing ? std::min(kStallAfter, timeout_) : timeout_;
+  const Duration stall_after = kStallAfter + heartbeat_slack_;
+  if (state_ == StreamState::flowing && (silent >= stall_after || obstructed)) enter(StreamState::stalled);
+  const Duration next = state_ == StreamState::flowing ? std::min(stall_after, timeout_) : timeout_;
   // Waking often lets the clock measure a pause of this process closely.
-  watchdog_.set(context_.clock.now() + std::min(next - silent, kStallAfter));
+  watchdog_.set(context_.clock.now() + std::min(next - silent, stall_after));
   if (obstructed || file_.is_writing() || replay_wait() > Duration{}) watch_wait();
 }
 

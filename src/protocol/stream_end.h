@@ -13,7 +13,8 @@ inline bool is_before(const Cursor& a, const Cursor& b) {
 
 /// Heartbeats would not come often enough to meet a timeout below half a second.
 inline Duration timeout_of(const StreamOptions& options) {
-  return std::clamp<Duration>(options.timeout, std::chrono::milliseconds(500), kForever);
+  return std::clamp<Duration>(options.timeout, std::chrono::milliseconds(options.slow_heartbeat ? 3000 : 500),
+                              kForever);
 }
 
 /// What the two ends of a stream have in common: saved state, fencing, and the state that the application sees.
@@ -75,6 +76,7 @@ class StreamEnd {
   const std::string name_;
   const bool durable_;
   const bool seekable_;
+  const Duration heartbeat_slack_;  // How much further apart than usual an idle stream's heartbeats are.
   CursorFile file_;
   const Cursor start_;  // Where this incarnation resumed.
   Fence fence_;

@@ -63,6 +63,7 @@ class SimulatedJob {
            auto communicator = std::make_shared<Communicator>(
                std::vector{lane}, options_, Communicator::Callbacks{[](const Error&) {}, [](int, const Error&) {}});
            ranks_[rank] = communicator.get();
+           this->transport = &transport;
            return communicator;
          }});
   }
@@ -120,6 +121,7 @@ class SimulatedJob {
     EXPECT_TRUE(data == std::vector(size(), sum_of(inputs)));
   }
 
+  Transport* transport = nullptr;  // Of the rank that started last.
   double loss = 0;
   std::function<bool(int from, int to)> is_cut = [](int, int) { return false; };
   std::function<bool(int rank)> refuses = [](int) { return false; };
@@ -179,8 +181,8 @@ TEST_P(Faults, ARankThatDiesInACallIsNamedByAllThatLackTheResult) {
   job.all_reduce_except(-1, count);
   job.hosts[culprit].kill();
   job.pass(kTimeout);
-  std::vector<Numbers> inputs;
-  for (int rank = 0; rank < job.size(); ++rank) inputs.push_back(pattern(rank, count));
+  std::vector<Numbers> inputs(job.size());
+  for (int rank = 0; rank < job.size(); ++rank) inputs[rank] = pattern(rank, count);
   for (int rank = 0; rank < job.size(); ++rank) {
     if (rank == culprit) continue;
     const auto& [time, error] = job.outcomes[rank];
@@ -382,6 +384,21 @@ TEST(Messages, SurviveLossEvenIfRanksExitWithoutAGoodbye) {
 }
 
 TEST(LargeMessages, NameTheEndThatDiesMidway) { expect_the_end_that_dies_midway_is_named(false, kTimeout, ""); }
+
+TEST(IdleGroups, NeverShowAStall) {
+  SimulatedJob job(2);
+  job.loss = 0.05;
+  job.all_reduce_except(-1, 50'000);
+  job.pass(1s);
+  for (int look = 0; look < 200; ++look) {
+    job.pass(100ms);
+    const Statistics statistics = job.transport->statistics();
+    ASSERT_EQ(statistics.senders.size(), 3);
+    for (const auto* streams : {&statistics.senders, &statistics.receivers}) {
+      for (const StreamStatus& stream : *streams) ASSERT_EQ(stream.state, StreamState::flowing) << stream.name;
+    }
+  }
+}
 
 TEST(Blame, AReceiveNamesADeadRankThatIsNoNeighbour) {
   SimulatedJob job(8);

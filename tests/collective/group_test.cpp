@@ -397,17 +397,22 @@ TEST(Closing, WaitsForNoRankThatHeardTheGoodbyeFromAnother) {
 }
 
 TEST(Subgroups, AThousandMayBeOpenAtOnce) {
+#ifdef __SANITIZE_THREAD__
+  constexpr int kRanks = 2 * 150;  // It is too slow to answer the heartbeats of more.
+#else
+  constexpr int kRanks = 2 * 1000;
+#endif
   LocalJob job(2);
   std::deque<Group> groups;
-  std::vector data(2000, Numbers(10'000, 1));
+  std::vector data(kRanks, Numbers(10'000, 1));
   std::vector<Operation> sums;
-  for (int index = 0; index < 2000; ++index) {
+  for (int index = 0; index < kRanks; ++index) {
     const int rank = index % 2;
     Group& group = groups.emplace_back(job.endpoints[rank], GroupOptions{rank, job.members, std::to_string(index / 2)});
     sums.push_back(group.all_reduce(bytes(data[index]), DataType::int32));
   }
   for (const Operation& sum : sums) sum.wait();
-  EXPECT_TRUE(data == std::vector(2000, Numbers(10'000, 2)));
+  EXPECT_TRUE(data == std::vector(kRanks, Numbers(10'000, 2)));
 }
 
 TEST(Subgroups, ShareAnEndpointAndNotTheirFate) {

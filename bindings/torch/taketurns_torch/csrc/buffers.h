@@ -65,7 +65,9 @@ class Buffers {
   std::map<const std::byte*, const std::byte*> targets_;  // From start to end.
 };
 
-inline ElementType type_of(const at::Tensor& tensor) { return ElementType(c10::toString(tensor.scalar_type())); }
+inline ElementType type_of(const at::Tensor& tensor) {
+  return ElementType(c10::getDtypeNames(tensor.scalar_type()).first);
+}
 /// A complex number is two of its parts, which allows only a sum or an average.
 DataType reduced_type(const at::Tensor& tensor, Reduction reduction);
 Reduction reduction_of(const c10d::ReduceOp& operation);
