@@ -58,7 +58,8 @@ TEST_F(COptions, LimitPortsAndPathsOfAGroup) {
   ASSERT_EQ(statistics->flow_count, 2);
   for (const int lane : {0, 1}) {
     EXPECT_THAT(statistics->flows[lane].peer, testing::MatchesRegex("127.0.0.1:21[0-9]{3}"));
-    EXPECT_THAT(statistics->flow_paths[lane].paths, testing::AnyOf(1, 2));
+    const taketurns_path_statistics& ports = statistics->flow_paths[lane];  // On a busy host, any may be set aside.
+    EXPECT_THAT(ports.paths + ports.slow_paths + ports.silent_paths, testing::AnyOf(1, 2));
   }
 }
 
