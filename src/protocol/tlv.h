@@ -25,7 +25,7 @@ class TlvWriter {
   }
   template <class... Bodies>
   bool add(const std::variant<Bodies...>& any) {
-    return std::visit([this](const auto& body) { return add(body); }, any);
+    return std::visit([this](const auto& body) { return this->add(body); }, any);
   }
   bool add_all(const TlvWriter& others) {
     if (size_ + others.size_ > buffer_.size()) return false;
