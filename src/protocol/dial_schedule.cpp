@@ -24,7 +24,8 @@ DialSchedule::Attempt DialSchedule::next(Time now) {
     next_fresh_port_ = now + kFirstFreshPort;
   }
   const Duration silence = now - began_;
-  const Duration wait = std::min(silence + kFirstWait, std::clamp(silence / kWaitsPerSilence, kUsualWait, kLongestWait));
+  const Duration wait =
+      std::min(silence + kFirstWait, std::clamp(silence / kWaitsPerSilence, kUsualWait, kLongestWait));
   const auto others = static_cast<uint32_t>(ports_.size() - 1);
   // A firewall may pass only the listening port, and that port's path may be dead. The waits vary, or a Hello could
   // meet the same full queue each time.

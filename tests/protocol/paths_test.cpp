@@ -114,6 +114,7 @@ TEST(Ports, ForManyPeersStayWithinTheBudget) {
   };
   SpineRig::Process& hub = rig.add_process();
   std::vector<SpineRig::Link> links;
+  links.reserve(kPeers);
   for (int peer = 0; peer < kPeers; ++peer) links.push_back(rig.connect(hub, rig.add_process()));
   for (const SpineRig::Link& link : links) SpineRig::queue(link, 1);
   rig.run_for(2s);
@@ -143,7 +144,10 @@ TEST(Ports, CloseWhenIdle) {
   SpineRig rig({Spine()});
   const SpineRig::Link link = rig.connect_new_pair();
   std::set<uint16_t> seen;
-  rig.filter = [&](const sim::Datagram& packet) { return seen.insert(packet.from_port).second || true; };
+  rig.filter = [&](const sim::Datagram& packet) {
+    seen.insert(packet.from_port);
+    return true;
+  };
   rig.deliver(link, 5);
   ASSERT_EQ(seen.size(), 32);
   rig.run_for(130s);
@@ -172,7 +176,7 @@ TEST(Replies, ThatGrantATurnAreRepeated) {
     SpineRig rig({Spine{kGigabit * 100}}, kGigabit * 100);
     SpineRig::Process& hub = rig.add_process(0, Bytes(1 << 20));
     std::vector<SpineRig::Link> links;
-    for (int sender = 0; sender < 40; ++sender) links.push_back(rig.connect(rig.add_process(1), hub));
+    while (links.size() < 40) links.push_back(rig.connect(rig.add_process(1), hub));
     rig.run_for(10ms);
     std::set<sim::HostId> granted;
     rig.filter = [&](const sim::Datagram& packet) {
