@@ -22,8 +22,14 @@ that differ by 5 ms at 100 Gbit/s leave a thousand gaps. An Ack now names only t
 remembers up to 2,048.
 
 A timing was an arrival time and a hold time, about 8 bytes with its number. The Ack now gives its own time once, and each timing
-is a hold, about 4 bytes. Headers and Acks take 5.3% of one stream's bytes at 1 Gbit/s and an MTU of 1,500. A window of under 16
-packets asks for more Acks, and can exceed 6%.
+is a hold, about 4 bytes. Headers and Acks take 5.3% of one stream's bytes at 1 Gbit/s and an MTU of 1,500. That holds only while
+windows are large. One of a few packets asks for an Ack of each, and its flow probes between packets. These are the bytes of both
+directions that are not payload, for flows that share one simulated link:
+
+| link | 100 Mbit/s | 1 Gbit/s | 10 Gbit/s | 100 Gbit/s |
+| --- | --- | --- | --- | --- |
+| one flow | 5.8% | 5.3% | 4.4% | 4.2% |
+| eight flows | 17% | 12% | 5.9% | 4.3% |
 
 ## A lost grant
 
