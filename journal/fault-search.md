@@ -73,7 +73,7 @@ run into a queue limit, and sometimes commit only the end. Disks hang as well as
 | A delivered stream fails when its receiver reopens (the old fault) | 6 |
 | A repeated step is acknowledged without comparing digests | 1 (14 of 20,000) |
 
-It found four more faults at once.
+It then found these faults.
 
 | Fault | Rate | Fix |
 | --- | --- | --- |
@@ -81,6 +81,8 @@ It found four more faults at once.
 | A finished receiver whose last write had failed reported a hung disk for ever | 1 in 60,000 | An end that is over waits for nothing |
 | After a repair, the saved cursor was shown though the new queue cut its messages elsewhere | 1 in 20,000 | Show only cursors that this queue passed through |
 | Toward a restarted peer, each Hello left just behind a resent window, and a 6 KB buffer dropped every one | 1 in 30,000 | No bulk data during a silence |
+| A flow that paused to let a queue drain could stay silent for good | 1 in 2,000 | Mended in the control law |
+| A finished receiver named an epoch before saving it, was killed, and issued it again. A delayed Offer then fenced a healthy sender | 1 in 250,000 | It waits for the save, unless its disk has failed or hangs |
 
 Two checks had to change with the meaning of `acknowledged()`. The saved cursor is now read by a separate opening, and an acknowledgement
 may go back, but only on a repairable stream whose receiver lost its place.

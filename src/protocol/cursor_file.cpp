@@ -67,8 +67,8 @@ void CursorFile::save(const SavedState& state) {
 }
 
 void CursorFile::start_write() {
-  if (writing_ || wanted_ == saved_) return;
-  writing_ = true;
+  if (phase_ != Phase::idle || wanted_ == saved_) return;
+  phase_ = Phase::writing;
   std::vector<std::byte> bytes(kCopySize);
   const std::span body = std::span(bytes).subspan(sizeof(uint64_t));
   Encoder output(body);
@@ -78,8 +78,8 @@ void CursorFile::start_write() {
   disk_->write(file_, writes_ % 2 * kCopyStride, std::move(bytes),
                [this, alive = std::weak_ptr(alive_), state = wanted_](const std::optional<Error>& error) {
                  if (alive.expired()) return;
-                 if (!error) {  // After a failure nothing more is written, since the other copy is the only sound one.
-                   writing_ = false;
+                 phase_ = error ? Phase::failed : Phase::idle;
+                 if (!error) {
                    ++writes_;
                    saved_ = state;
                    start_write();

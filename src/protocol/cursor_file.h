@@ -33,11 +33,15 @@ class CursorFile {
 
   const SavedState& saved() const { return saved_; }
   const SavedState& wanted() const { return wanted_; }
-  bool is_writing() const { return writing_; }
+  bool is_writing() const { return phase_ == Phase::writing; }
+  bool has_failed() const { return phase_ == Phase::failed; }
   /// States given while a write is under way are merged into one more write.
   void save(const SavedState& state);
 
  private:
+  /// After a failure nothing more is written, since the other copy is the only sound one.
+  enum class Phase : uint8_t { idle, writing, failed };
+
   void start_write();
 
   Disk* disk_;
@@ -46,7 +50,7 @@ class CursorFile {
   SavedState saved_;
   SavedState wanted_;
   uint64_t writes_ = 0;
-  bool writing_ = false;
+  Phase phase_ = Phase::idle;
   std::shared_ptr<CursorFile*> alive_;  // A write may report after this object is gone.
 };
 

@@ -184,9 +184,10 @@ void Inbox::answer() {
 void Inbox::send_sign_of_life() { session_->send(Status{.binding = binding_, .waiting = WaitReport::of(waiting())}); }
 
 // An epoch that is not saved may be issued again, and an old Offer that quoted it would then unseat its holder. But a
-// finished stream has nothing left to fence, and could not show a failure to save.
+// finished stream could not show a failure to save, so it answers even if its disk does not.
 uint64_t Inbox::settled_epoch() const {
-  return state_ == StreamState::finished ? fence_.credentials().peer_epoch : file_.saved().peer_epoch;
+  const bool cannot_save = state_ == StreamState::finished && (file_.has_failed() || own_disk_wait() >= kStallAfter);
+  return cannot_save ? fence_.credentials().peer_epoch : file_.saved().peer_epoch;
 }
 
 void Inbox::on_progress(const Progress& progress) {

@@ -47,6 +47,7 @@ class StreamEnd {
 
   StreamStatus describe() const;
   Waiting waiting() const;
+  Duration own_disk_wait() const;
   bool is_over() const { return state_ == StreamState::finished || state_ == StreamState::failed; }
   Duration silence() const { return context_.clock.awake() - last_heard_; }
   /// The Reset that the peer should get, if it should get one.
@@ -88,7 +89,6 @@ class StreamEnd {
   void enter(StreamState state);
   void enter_failure(ErrorCode code, std::string_view cause);
   void note_peer_waiting(const Waiting& waiting);
-  Duration own_disk_wait() const;
   Duration peer_disk_wait() const;
   Duration replay_wait() const;
   bool is_obstructed() const;

@@ -152,6 +152,20 @@ TEST_F(Restart, FinishedEndsNeedNoPeer) {
   EXPECT_TRUE(finishes(a.open_sender(b, hasty), b.open_sink(hasty)));
 }
 
+TEST_F(Restart, FinishedReceiverSavesAnEpochBeforeItNamesItUnlessItsDiskHangs) {
+  deliver_all(kDurable);
+  sender->finish();
+  ASSERT_TRUE(finishes(*sender, *sink));
+  wipe(a);
+  b.host.disk().hang_until(bed.now() + 1h);
+  sender = &a.open_sender(b, kDurable);
+  send_all(*sender);
+  sender->finish();
+  bed.run_for(500ms);
+  EXPECT_EQ(sender->state(), StreamState::opening);
+  EXPECT_TRUE(finishes(*sender, *sink));
+}
+
 TEST_F(Restart, FullDiskFailsOnlyItsOwnEnd) {
   deliver_all(kDurable);
   b.host.disk().set_full(true);

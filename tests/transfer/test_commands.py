@@ -134,6 +134,12 @@ class PlainUse(TransferTest):
         self.succeeds(receiver)
         self.transfer.check_complete()
 
+    def test_state_folder_that_cannot_be_synced(self):
+        receiver = self.transfer.recv(UNSYNCABLE_FOLDER=self.transfer.recv_state)
+        self.succeeds(self.transfer.send())
+        self.succeeds(receiver)
+        self.transfer.check_complete()
+
     def test_state_folder_may_hold_the_users_files(self):
         self.transfer.recv_state.mkdir()
         own = self.transfer.recv_state / "output"
