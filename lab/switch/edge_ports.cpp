@@ -48,11 +48,11 @@ UdpSocket& EdgeSockets::at(PortSlot slot) {
   return *sockets_[slot];
 }
 
-std::span<const PortSlot> EdgeSockets::readable() {
+std::span<const PortSlot> EdgeSockets::readable_others() {
   std::array<epoll_event, kPortSlots - 1> events;
   const int count = has_others_ ? std::max(epoll_wait(epoll_.get(), events.data(), events.size(), 0), 0) : 0;
-  for (int index = 0; index < count; ++index) readable_[1 + index] = static_cast<PortSlot>(events[index].data.u32);
-  return std::span(readable_).first(1 + count);
+  for (int index = 0; index < count; ++index) readable_[index] = static_cast<PortSlot>(events[index].data.u32);
+  return std::span(readable_).first(count);
 }
 
 uint64_t EdgeSockets::overflows() const {

@@ -48,8 +48,8 @@ class EdgeSockets {
   UdpSocket& at(PortSlot slot);
   /// Readable while any socket but the listening one is.
   int others() const { return epoll_.get(); }
-  /// The slots that may have something to read. Valid until the next call.
-  std::span<const PortSlot> readable();
+  /// Which of those have something to read. Valid until the next call.
+  std::span<const PortSlot> readable_others();
   uint64_t overflows() const;
 
  private:
@@ -57,7 +57,7 @@ class EdgeSockets {
   Descriptor epoll_;
   std::array<std::unique_ptr<UdpSocket>, kPortSlots> sockets_;
   bool has_others_ = false;
-  std::array<PortSlot, kPortSlots> readable_{kListeningSlot};
+  std::array<PortSlot, kPortSlots> readable_{};
 };
 
 }  // namespace taketurns

@@ -100,21 +100,42 @@ Time SwitchProcess::serve() {
       }
     });
   }
-  if (has_workers_) {
-    for (const PortSlot slot : edges_.readable()) {
-      batches_read_ +=
-          read(edges_.at(slot), [&](const ReceivedBatch& batch, Time arrived) { take_batch(slot, batch, arrived); });
-    }
-  }
+  if (has_workers_) batches_read_ += read_workers();
   return forwarder_.poll(now());
 }
 
-void SwitchProcess::take_batch(PortSlot target, const ReceivedBatch& batch, Time arrived) {
+// A worker's link must get its packets in the order sent, whichever sockets they reached. Only replies reach the other
+// slots, and those are small, so they are set aside and then merged with what reached the listening one.
+size_t SwitchProcess::read_workers() {
+  size_t count = 0;
+  for (const PortSlot slot : edges_.readable_others()) {
+    count += read(edges_.at(slot), [&](const ReceivedBatch& batch, Time arrived) {
+      replies_.push_back({headers_of(batch, slot), reply_bytes_.size(), batch.datagrams.size(), batch.stride, arrived});
+      reply_bytes_.insert(reply_bytes_.end(), batch.datagrams.begin(), batch.datagrams.end());
+    });
+  }
+  std::ranges::sort(replies_, {}, [](const Reply& reply) { return std::pair(reply.arrived, reply.offset); });
+  auto next = replies_.begin();
+  const auto take_replies_until = [&](Time time) {
+    for (; next != replies_.end() && next->arrived <= time; ++next) {
+      const ByteSpan datagrams = ByteSpan(reply_bytes_).subspan(next->offset, next->size);
+      forwarder_.from_worker(next->headers, datagrams, next->stride, next->arrived);
+    }
+  };
+  count += read(sockets_.edge, [&](const ReceivedBatch& batch, Time arrived) {
+    take_replies_until(arrived);
+    forwarder_.from_worker(headers_of(batch, kListeningSlot), batch.datagrams, batch.stride, arrived);
+  });
+  take_replies_until(kNever);
+  replies_.clear();
+  reply_bytes_.clear();
+  return count;
+}
+
+Headers SwitchProcess::headers_of(const ReceivedBatch& batch, PortSlot target) {
   const WorkerId source = worker_at(batch.from.host);
-  if (source >= scenario_.workers.size()) return;
-  const PortPair ports{slots_.slot_of(source, batch.from.port), target};
-  forwarder_.from_worker({source, worker_at(batch.to), ports, static_cast<uint8_t>(batch.dscp)}, batch.datagrams,
-                         batch.stride, arrived);
+  const PortSlot slot = source < scenario_.workers.size() ? slots_.slot_of(source, batch.from.port) : kListeningSlot;
+  return {source, worker_at(batch.to), {slot, target}, static_cast<uint8_t>(batch.dscp)};
 }
 
 void SwitchProcess::take_bundle(const Address& from, ByteSpan bundle, Time arrived) {

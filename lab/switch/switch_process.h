@@ -57,6 +57,15 @@ class SwitchProcess : ForwarderOutlet {
   Time serve();
 
  private:
+  /// A batch that waits for its place in the order of arrival.
+  struct Reply {
+    Headers headers;
+    size_t offset;  // In reply_bytes_.
+    size_t size;
+    size_t stride;
+    Time arrived;
+  };
+
   Time now() override;
   void deliver(std::span<const Delivery> deliveries) override;
   void relay(PartId part, ByteSpan bundle) override;
@@ -64,7 +73,8 @@ class SwitchProcess : ForwarderOutlet {
   void record(size_t interval, const LinkSample& sample) override;
 
   size_t read(UdpSocket& socket, const auto& take);
-  void take_batch(PortSlot target, const ReceivedBatch& batch, Time arrived);
+  size_t read_workers();
+  Headers headers_of(const ReceivedBatch& batch, PortSlot target);
   void take_bundle(const Address& from, ByteSpan bundle, Time arrived);
   void wait(Time until, bool wake_for_input);
   uint64_t overflows() const;
@@ -83,6 +93,8 @@ class SwitchProcess : ForwarderOutlet {
   /// The least that a sender's bundles have lately taken, with the offset between the clocks, and as of when.
   std::map<Address, std::pair<Duration, Time>> quickest_;
   std::vector<OutgoingBatch> outgoing_;
+  std::vector<Reply> replies_;
+  std::vector<std::byte> reply_bytes_;
   bool has_workers_ = false;
 
   size_t batches_read_ = 0;  // In the last round.

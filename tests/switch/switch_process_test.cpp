@@ -77,6 +77,54 @@ TEST_P(TwoSwitches, HoldALinksRateWithinOnePercentOnRealSockets) {
   EXPECT_GE(tally.delivered, kPackets);
 }
 
+TEST(SwitchProcess, RepliesFindTheirPortsAndKeepTheirPlaceAmongData) {
+  const Scenario scenario = two_switches("10s", R"(
+[[job]]
+name = "job"
+workers = ["a", "a"]
+pattern = "ring"
+compute = "90ms"
+burst = "1MB"
+)");
+  const UdpSocket reservation(kLoopback);
+  const uint16_t port = reservation.address().port;
+  std::array first{UdpSocket(worker_address(0, port)), UdpSocket(worker_address(0, 0))};
+  UdpSocket second(worker_address(1, port));
+  SwitchSockets sockets(kLoopback);
+  const std::vector<PartId> owners(scenario.links.size(), 0);
+  const LocalTrunks trunks(scenario, owners, std::span(owners).first(1));
+  SwitchTally tally;
+  SwitchProcess process(scenario, {.owners = owners, .neighbours = trunks.end_of(0), .worker_port = port}, sockets,
+                        tally);
+  std::vector<std::byte> room(UdpSocket::kReceiveRoom);
+  const auto await = [&](UdpSocket& socket) {
+    for (const Time end = std::chrono::steady_clock::now() + 60s; std::chrono::steady_clock::now() < end;) {
+      process.serve();
+      if (const auto batch = socket.receive(room)) return *batch;
+    }
+    throw std::runtime_error("nothing arrived");
+  };
+  const std::vector<std::byte> bytes(100);
+  const uint16_t edge = sockets.edge.address().port;
+
+  first[1].send(worker_address(1, edge), bytes, bytes.size());
+  const Address other_port = await(second).from;
+  EXPECT_EQ(other_port.host, worker_address(0, 0).host);
+  EXPECT_NE(other_port.port, edge);
+
+  for (int round = 0; round < 2; ++round) {
+    second.send(other_port, bytes, bytes.size());
+    second.send(worker_address(0, edge), bytes, bytes.size());
+  }
+  std::vector<Time> arrivals;
+  for (const size_t socket : {1, 0, 1, 0}) {
+    const ReceivedBatch batch = await(first[socket]);
+    EXPECT_EQ(batch.from, worker_address(1, edge));
+    arrivals.push_back(batch.arrived);
+  }
+  EXPECT_TRUE(std::ranges::is_sorted(arrivals));
+}
+
 TEST(Lateness, QuantilesAreWithinAQuarterAboveTheTruth) {
   for (Duration late = 4us; late < 10s; late += late / 7) {
     Lateness histogram;
