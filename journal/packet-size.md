@@ -35,6 +35,8 @@ With 5% loss and an outage each second, all 30 bursts still carried full-size pa
 
 - A run of losses first remembered the largest size that it had ever lost, and ignored smaller losses. After a step down
   every loss was smaller, so a second step never came. It now remembers only the latest round's.
+- Data at first kept its size until all four probes were lost, and lost a window in each round trip meanwhile. A file of 20 MB
+  through a path that shrank put 26 to 31 MB on the wire, in 14 runs. Keeping clear from the first lost probe gives 25 to 27.
 - An older test dropped large packets only if they were data. Probes passed, so the size rightly stayed. No network can tell
   the two apart by size, and the test now drops both.
 - Batches that vanish only above some number of segments pass the probe of two. Congestion control is then all that limits them.

@@ -61,6 +61,10 @@ Bytes PacketSize::ask_ceiling() {
   return follows_route_ ? std::clamp(context_.platform.network.mtu_toward(peer_), kLeastRouteMtu, stated) : stated;
 }
 
+Bytes PacketSize::safe_size() const {
+  return current_ > kIpv6Minimum ? kIpv6Minimum : std::min(current_, kIpv4Minimum);
+}
+
 void PacketSize::on_sent() {
   if (context_.platform.network.exceeded_mtu()) {
     follows_route_ = true;
@@ -136,7 +140,7 @@ void PacketSize::conclude(bool passed) {
   if (trial_.question == Question::size_passes) {
     if (passed) return rest();
     batch_probe_is_next_ = false;
-    current_ = current_ > kIpv6Minimum ? kIpv6Minimum : std::min(current_, kIpv4Minimum);
+    current_ = safe_size();
   }
   (passed ? current_ : too_large_) = trial_.size;
   current_ == ceiling_ ? rest() : search_upward();

@@ -25,8 +25,9 @@ class PacketSize {
 
   PacketSize(Context& context, const Address& peer, Prober& prober);
 
-  /// The largest IP packet.
-  Bytes current() const { return current_; }
+  /// The largest IP packet to send now. Once a probe of the usual size has been lost, data keeps clear of that size
+  /// while the proof goes on, or each round trip of it would lose another window.
+  Bytes current() const { return trial_.question == Question::size_passes && trial_.lost > 0 ? safe_size() : current_; }
   bool uses_gso() const { return uses_gso_; }
   /// Whether it was of a kind that has since been given up, so that its loss is no sign of congestion.
   bool explains_loss_of(const SentPacket& packet) const {
@@ -69,6 +70,7 @@ class PacketSize {
   };
 
   Bytes ask_ceiling();
+  Bytes safe_size() const;
   void ask(Question question, Bytes size);
   void send_probe();
   void on_probe_overdue();
