@@ -46,7 +46,7 @@ The table has the worst burst of that case, and four like jobs, both with absenc
 
 | the wait, up to one absence | runs over the bound | four jobs |
 | --- | --- | --- |
-| always 1 ms | 6 of 20 | 1.048 |
+| always 1 ms | 7 of 20 | 1.048 |
 | as long as the contention lasted | 0 of 20 | 1.075 |
 | what was delivered during it | 3 of 80 | 1.045 |
 | that, less the time lost during it | 7 of 80 | 1.040 |
