@@ -1,6 +1,7 @@
 #include "launch/core_keeper.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 namespace taketurns {
@@ -54,7 +55,7 @@ void CoreKeeper::even_out(std::span<const double> busy) {
     const size_t to = cores[cores.size() - 1 - rank];
     const double gap = busy[from] - busy[to];
     if (gap < kLeastGap) return;
-    for (auto moves = static_cast<size_t>(kGapMoved * gap / per_worker); moves > 0; --moves) move_one(from, to);
+    for (auto moves = std::lround(kGapMoved * gap / per_worker); moves > 0; --moves) move_one(from, to);
   }
 }
 

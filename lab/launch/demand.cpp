@@ -25,7 +25,7 @@ constexpr double kTrunkPortPerPacket = 2e-6;
 constexpr double kTrunkPortPerBundle = 10e-6;   // One in and one out.
 constexpr double kSharedMemoryTrunkCost = 0.5;  // Of those two.
 /// A sender's batch holds about this much of its NIC's time.
-constexpr Duration kBatchTime = std::chrono::microseconds(400);
+constexpr Duration kBatchTime = std::chrono::microseconds(100);
 constexpr Bytes kProcessMemory{2 << 20};
 
 }  // namespace
