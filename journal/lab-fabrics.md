@@ -21,6 +21,9 @@ that has been silent for longest, so it still draws a new path.
 Packets of one pair on one route keep their order whatever their ports. Otherwise bundles that overtake each other between two
 machines would make a single route look like several.
 
+I first read the sockets one after another. A ring's acks then joined their worker's link behind data that had been sent after them.
+The switch now merges what it reads by the kernel's stamps.
+
 The workers first took ephemeral ports. Each has its own address, so they would not run out themselves. But 93,000 random draws from
 28,232 numbers leave about 1,000 for every program that binds all addresses, and one run's source port could be the port that
 the next run's workers must listen on. They now share a range below the ephemeral one.
