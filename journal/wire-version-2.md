@@ -43,3 +43,11 @@ nothing left says so once.
 The sender kept a record for each packet. It now keeps one for each run of up to 64 packets of one message, with a bit for each.
 Lost packets and awaited timings have lists of their own, so that no Ack walks past them. In one profile of a stream on loopback at
 an MTU of 1,500, on a busy machine, the program's own code fell from 3,088 samples to 1,688.
+
+The whole change, with 32 ports, the new law and one cipher, left the cost of a stream on loopback as it was. These are CPU seconds
+for a GB at both ends together, as medians of four alternating runs of `datapath_bench throughput --only stream` on an idle EPYC.
+
+| MTU | 1,500 | 9,000 | 65,535 |
+| --- | --- | --- | --- |
+| 20deb52 | 0.865 | 0.68 | 0.63 |
+| e1939da | 0.845 | 0.68 | 0.635 |
