@@ -11,6 +11,7 @@
 
 #include "taketurns/address.h"
 #include "taketurns/error.h"
+#include "taketurns/key.h"
 #include "taketurns/units.h"
 
 namespace taketurns {
@@ -100,6 +101,9 @@ struct StreamOptions {
 struct SenderOptions : StreamOptions {
   /// For small messages such as barriers: they pass all bulk data at the sender, and count toward no burst.
   bool urgent = false;
+  /// The key of the peer's endpoint, in place of this one's. The handshake then adds a P-256 exchange, so whoever has
+  /// only read that key cannot decrypt the stream. They could still connect to the peer, or pose as it.
+  std::optional<Key> peer_key;
 };
 
 struct ReceiverOptions : StreamOptions {

@@ -34,6 +34,11 @@ class SystemCrypto final : public Crypto {
   uint64_t extend_digest(uint64_t digest, ByteSpan bytes) override {
     return crc64_ecma_refl(digest, octets(bytes.data()), bytes.size());
   }
+
+  std::optional<EphemeralKey> make_ephemeral_key() override {
+    const KeyExchange exchange;
+    return EphemeralKey{exchange.share(), [exchange](ByteSpan peer_share) { return exchange.agree(peer_share).bytes; }};
+  }
 };
 
 }  // namespace

@@ -1,0 +1,63 @@
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "protocol/handshake.h"
+#include "runtime/socket_network.h"
+#include "runtime/system_crypto.h"
+#include "taketurns/event_loop.h"
+#include "test_bytes.h"
+
+namespace taketurns {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// How a stream from an endpoint with another key ends, if it is opened with `dialled_with`.
+StreamStatus open_stream(const Key& listeners, const std::optional<Key>& dialled_with, Duration timeout) {
+  EventLoop listener({.listen = loopback(), .key = listeners});
+  EventLoop dialler({.listen = loopback(), .key = Key::generate()});
+  const auto receiver = listener.transport().open_receiver("stream", {});
+  const auto sender = dialler.transport().open_sender(
+      listener.address(), "stream", {{.timeout = timeout, .on_change = [&] { dialler.stop(); }}, false, dialled_with});
+  const std::jthread serving([&] { listener.run(); });
+  while (sender->state() == StreamState::opening) dialler.run();
+  listener.stop();
+  return sender->status();
+}
+
+TEST(PeerKey, AdmitsASenderWhoseEndpointHasAnotherKey) {
+  const Key key = Key::generate();
+  EXPECT_EQ(open_stream(key, key, 30s).state, StreamState::flowing);
+}
+
+TEST(PeerKey, AdmitsNoSenderWithoutIt) {
+  EXPECT_EQ(open_stream(Key::generate(), Key::generate(), 200ms).state, StreamState::failed);
+  EXPECT_EQ(open_stream(Key::generate(), std::nullopt, 200ms).state, StreamState::failed);
+}
+
+TEST(PeerKey, TheKeyAndBothGreetingsDoNotGiveTheSecret) {
+  const auto crypto = make_system_crypto();
+  TransportClock clock(1);
+  SocketNetwork network(loopback(), {}, clock);
+  Handshake handshake(*crypto, network, Key::generate());
+  const EphemeralKey diallers = crypto->make_ephemeral_key().value();
+  Greeting hello{.header = {.kind = kind::kHello}, .share = diallers.share};
+  Greeting welcome{.header = {.kind = kind::kWelcome}};
+  const auto hello_bytes = Handshake::encode(hello);
+  const std::optional<Secret> secret = handshake.complete_welcome(hello, hello_bytes, welcome);
+  const auto welcome_bytes = Handshake::encode(welcome);
+
+  ASSERT_TRUE(secret);
+  EXPECT_LE(welcome_bytes.size(), hello_bytes.size());
+  EXPECT_EQ(handshake.session_secret(hello_bytes, welcome_bytes, diallers, welcome.share), secret);
+  EXPECT_NE(handshake.session_secret(hello_bytes, welcome_bytes), secret);
+  EXPECT_NE(handshake.session_secret(hello_bytes, welcome_bytes, crypto->make_ephemeral_key().value(), welcome.share),
+            secret);
+  EXPECT_FALSE(handshake.session_secret(hello_bytes, welcome_bytes, diallers, std::nullopt));
+  hello.share = KeyExchange::Share{};
+  EXPECT_FALSE(handshake.complete_welcome(hello, hello_bytes, welcome));
+}
+
+}  // namespace
+}  // namespace taketurns
