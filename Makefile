@@ -22,7 +22,7 @@ CTEST = ctest --output-on-failure --no-tests=error --progress -j $(TEST_JOBS)
 build:
 	@tools/install-packages build
 	@test -f $(BUILD)/build.ninja || $(CONFIGURE) -B $(BUILD) -DTAKETURNS_TESTS=OFF
-	cmake --build $(BUILD) -j $(JOBS) --target taketurns_program taketurns_shared
+	cmake --build $(BUILD) -j $(JOBS) --target taketurns_program taketurns_shared nccl_net_taketurns
 
 demo: build
 	$(BUILD)/taketurns demo

@@ -1,0 +1,163 @@
+"""Runs real NCCL over the plugin and over its own sockets, with two ranks on one GPU that pose as two hosts.
+
+usage: LD_LIBRARY_PATH=build python bench/nccl/on_gpu.py OUT_FOLDER
+
+It checks collectives and DDP's parameters, times both transports, kills a rank, and writes a trace to OUT_FOLDER.
+"""
+
+import hashlib
+import json
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import torch
+import torch.distributed as dist
+
+TRANSPORTS = {
+    "sockets": {"NCCL_NET_PLUGIN": "none", "NCCL_NET": "Socket"},
+    "taketurns": {"NCCL_NET_PLUGIN": "taketurns", "NCCL_NET": "Taketurns"},
+    "trace": {"NCCL_NET_PLUGIN": "trace", "NCCL_NET": "Taketurns"},
+}
+
+
+def numbers(count: int, rank: int) -> Any:
+    generator = torch.Generator("cuda").manual_seed(2 * count + rank)
+    return torch.randint(1 << 20, (count,), generator=generator, device="cuda", dtype=torch.int32)
+
+
+def check_collectives(rank: int, counts: list[int]) -> None:
+    for count in counts:
+        both = [numbers(count, 0), numbers(count, 1)]
+        total = both[rank].clone()
+        dist.all_reduce(total)
+        assert torch.equal(total, both[0] + both[1]), f"all-reduce of {count}"
+        gathered = torch.empty(2 * count, device="cuda", dtype=torch.int32)
+        dist.all_gather_into_tensor(gathered, both[rank])
+        assert torch.equal(gathered, torch.cat(both)), f"all-gather of {count}"
+        swapped = torch.empty_like(gathered)
+        dist.all_to_all_single(swapped, torch.cat([both[rank]] * 2))
+        assert torch.equal(swapped, gathered), f"all-to-all of {count}"
+
+
+def train(rank: int, steps: int, width: int) -> dict[str, Any]:
+    torch.manual_seed(0)
+    layers = [layer for _ in range(6) for layer in (torch.nn.Linear(width, width), torch.nn.Tanh())]
+    model = torch.nn.parallel.DistributedDataParallel(torch.nn.Sequential(*layers).cuda())
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.05)
+    torch.manual_seed(1 + rank)
+    times = []
+    for _ in range(steps):
+        began = time.perf_counter()
+        optimizer.zero_grad()
+        batch = torch.randn(64, width, device="cuda")
+        (model(batch) - batch).square().mean().backward()
+        optimizer.step()
+        torch.cuda.synchronize()
+        times.append(time.perf_counter() - began)
+        time.sleep(0.1)  # In place of a longer forward pass.
+    parameters = torch.cat([each.detach().flatten() for each in model.parameters()]).cpu().numpy().tobytes()
+    return {"parameters": hashlib.sha256(parameters).hexdigest(), "step_ms": 1e3 * sorted(times)[steps // 2]}
+
+
+def median_ms(size: int, repeats: int) -> float:
+    tensor = torch.zeros(size // 4, device="cuda")
+    times = []
+    for _ in range(repeats):
+        began = time.perf_counter()
+        dist.all_reduce(tensor)
+        torch.cuda.synchronize()
+        times.append(time.perf_counter() - began)
+    return 1e3 * sorted(times)[repeats // 2]
+
+
+def check(rank: int) -> dict[str, Any]:
+    check_collectives(rank, [1, 1000, 65_537, 1_000_003, 30_000_001])
+    sizes = {4096: 101, 1 << 20: 41, 100_000_000: 7, 1_000_000_000: 3}
+    return {"all_reduce_ms": {size: median_ms(size, repeats) for size, repeats in sizes.items()}}
+
+
+def trace(rank: int) -> dict[str, Any]:
+    check_collectives(rank, [1, 1000, 65_537, 1_000_003])
+    return train(rank, 3, 1024)
+
+
+def lose_a_rank(rank: int) -> dict[str, Any]:
+    tensor = torch.zeros(1 << 22, device="cuda")
+    for step in range(10_000):
+        if rank == 1 and step == 5:
+            print("killed at", time.strftime("%T"), time.time() % 1, flush=True)
+            os.kill(os.getpid(), signal.SIGKILL)
+        dist.all_reduce(tensor)
+        torch.cuda.synchronize()
+    return {}
+
+
+JOBS: dict[str, Callable[[int], dict[str, Any]]] = {
+    "check": check,
+    "ddp": lambda rank: train(rank, 20, 2048),
+    "trace": trace,
+    "kill": lose_a_rank,
+}
+
+
+def run_rank(job: str, rank: int, store: str) -> None:
+    dist.init_process_group("nccl", f"file://{store}", rank=rank, world_size=2, device_id=torch.device("cuda:0"))
+    result = JOBS[job](rank)
+    dist.destroy_process_group()
+    print("RESULT", json.dumps(result), flush=True)
+
+
+def launch(job: str, transport: str, out: Path) -> list[str]:
+    """Returns each rank's output."""
+    with tempfile.TemporaryDirectory() as folder:
+        logs = [Path(folder, f"{rank}.log") for rank in range(2)]
+        ranks = []
+        for rank, log in enumerate(logs):
+            own = {"NCCL_HOSTID": f"host{rank}", "TRACE_FILE": str(out / f"trace{rank}.txt")}
+            shared = {"NCCL_SOCKET_IFNAME": "lo", "NCCL_DEBUG": "INFO", "NCCL_DEBUG_TIMESTAMP_FORMAT": "[%T.%3f] "}
+            command = ["timeout", "-s", "KILL", "60", sys.executable, __file__, job, str(rank), f"{folder}/store"]
+            with log.open("w") as file:
+                environment = os.environ | shared | own | TRANSPORTS[transport]
+                ranks.append(subprocess.Popen(command, env=environment, stdout=file, stderr=file))
+        codes = [each.wait() for each in ranks]
+        outputs = [log.read_text() for log in logs]
+    with (out / "log.txt").open("a") as file:
+        print(f"==== {job} over {transport}", *outputs, sep="\n", file=file)
+    print(f"== {job} over {transport}: exit codes {codes}")
+    for line in "".join(outputs).splitlines():
+        if any(word in line for word in ("RESULT", "WARN NET", "bursts", "killed at")):
+            print("  ", line[:260], flush=True)
+    return outputs
+
+
+def results(job: str, transport: str, out: Path) -> list[dict[str, Any]]:
+    outputs = launch(job, transport, out)
+    assert all("RESULT" in output for output in outputs), f"{job} over {transport} failed: see log.txt"
+    return [json.loads(output.split("RESULT")[1].splitlines()[0]) for output in outputs]
+
+
+def main(out: Path) -> None:
+    out.mkdir(parents=True, exist_ok=True)
+    print("PyTorch", torch.__version__, "NCCL", torch.cuda.nccl.version(), flush=True)
+    digests = set()
+    for transport in ("taketurns", "sockets"):
+        results("check", transport, out)
+        digests |= {result["parameters"] for result in results("ddp", transport, out)}
+    assert len(digests) == 1, "DDP's parameters differ"
+    results("trace", "trace", out)
+    assert "its port is closed" in launch("kill", "taketurns", out)[0], "the dead rank was not named"
+    print("All checks passed.")
+
+
+if __name__ == "__main__":
+    if len(sys.argv) == 2:
+        main(Path(sys.argv[1]))
+    else:
+        run_rank(sys.argv[1], int(sys.argv[2]), sys.argv[3])

@@ -1,0 +1,35 @@
+// What the environment asks of the plugin.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "taketurns/address.h"
+#include "taketurns/key.h"
+#include "taketurns/settings.h"
+
+namespace taketurns::nccl {
+
+/// A network interface, as NCCL sees it.
+struct Device {
+  std::string name;
+  std::string pci_path;  ///< Empty for a virtual interface.
+  Address address;
+  Rate rate;
+};
+
+struct Config {
+  /// Throws Error(invalid_argument), which names the variable.
+  static Config from_environment();
+
+  std::vector<Device> devices;
+  Settings settings;
+  std::optional<Key> shared_key;
+  /// How long a peer may be unreachable.
+  Duration silence = std::chrono::seconds(60);
+  /// Whether a silent peer whose host says that its port is closed counts as dead at once.
+  bool trust_closed_ports = true;
+};
+
+}  // namespace taketurns::nccl

@@ -1,0 +1,71 @@
+// What a listener tells its sender through NCCL, and what the sender answers in its first message.
+#pragma once
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <type_traits>
+
+#include "nccl/nccl_net.h"
+#include "taketurns/address.h"
+#include "taketurns/error.h"
+#include "taketurns/key.h"
+
+namespace taketurns::nccl {
+
+/// Which process is at one end of a connection. NCCL does not tell a plugin its ranks.
+struct Identity {
+  static Identity of_this_process(const Address& listening) {
+    Identity own{.host = listening.host, .port = listening.port, .process = static_cast<uint32_t>(getpid())};
+    gethostname(own.host_name.data(), own.host_name.size());  // A longer name is cut short.
+    return own;
+  }
+
+  /// As seen from the interface with the address `own`, whose link a link-local address is then on.
+  Address address(const Address& own) const {
+    return {host, port, host[0] == 0xfe && (host[1] & 0xc0) == 0x80 ? own.zone : 0};
+  }
+
+  std::string in_words() const {
+    const std::string_view name(host_name.data(), strnlen(host_name.data(), host_name.size()));
+    return fmt::format("process {} on {} at {}", process, name, to_string(Address{host, port}));
+  }
+
+  std::array<uint8_t, 16> host{};
+  uint16_t port = 0;
+  std::array<char, 46> host_name{};
+  uint32_t process = 0;
+};
+
+struct Handle {
+  static constexpr std::array<char, 11> kFormat{'t', 'a', 'k', 'e', 't', 'u', 'r', 'n', 's', ' ', '1'};
+
+  /// Throws Error(incompatible) for another transport's.
+  static Handle read(const void* bytes) {
+    Handle handle;
+    std::memcpy(&handle, bytes, sizeof handle);
+    if (handle.format == kFormat) return handle;
+    throw Error(ErrorCode::incompatible,
+                "a peer uses another network transport, or another release of this one. Install the same plugin on "
+                "every host, and set NCCL_NET_PLUGIN=taketurns and NCCL_NET=Taketurns for every rank");
+  }
+
+  void write(void* bytes) const {
+    std::memset(bytes, 0, kHandleSize);
+    std::memcpy(bytes, this, sizeof *this);
+  }
+
+  /// An endpoint has one sender of each name over all its peers, so the name is random.
+  std::string stream_name() const { return fmt::format("nccl/{:02x}", fmt::join(stream, "")); }
+
+  std::array<char, 11> format = kFormat;
+  uint8_t uses_key_file = 0;
+  Identity listener;
+  std::array<uint8_t, 16> stream{};
+  Key key;  ///< Of the listener's endpoint. Zeros if it uses a key file.
+};
+
+static_assert(sizeof(Handle) <= kHandleSize && std::has_unique_object_representations_v<Handle>);
+
+}  // namespace taketurns::nccl

@@ -1,0 +1,137 @@
+#include "nccl/plugin.h"
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "base/despite_exceptions.h"
+#include "nccl/log.h"
+
+namespace taketurns::nccl {
+namespace {
+
+constexpr size_t kMaxSlice = 1 << 30;
+
+}  // namespace
+
+Comm::~Comm() {
+  if (connection_) despite_exceptions([this] { connection_->close(); });
+}
+
+Connection& Comm::connection() const {
+  home_.require_current();
+  if (!connection_) throw Error(ErrorCode::invalid_argument, "a listener accepts only one connection");
+  return *connection_;
+}
+
+std::unique_ptr<Comm> Comm::accept() {
+  return connection().is_established() ? std::make_unique<Comm>(engine_, std::move(connection_)) : nullptr;
+}
+
+Plugin& Plugin::instance() {
+  static std::atomic<Plugin*> current = (std::atexit(drain_at_exit), new Plugin);
+  if (Plugin* plugin = current; !plugin->home_.is_current()) {
+    auto* fresh = new Plugin;
+    if (!current.compare_exchange_strong(plugin, fresh)) delete fresh;
+  }
+  return *current;
+}
+
+// Many programs end without destroying their communicators.
+void Plugin::drain_at_exit() {
+  despite_exceptions([] {
+    Plugin& plugin = instance();
+    std::unique_lock lock(plugin.mutex_);
+    const std::vector<std::weak_ptr<Engine>> engines = plugin.engines_;
+    lock.unlock();
+    for (const auto& each : engines) {
+      if (const std::shared_ptr<Engine> engine = each.lock()) engine->drain();
+    }
+  });
+}
+
+void* Plugin::init() {
+  const std::lock_guard lock(mutex_);
+  if (std::ranges::all_of(engines_, [](const auto& engine) { return engine.expired(); })) {
+    config_ = Config::from_environment();
+    engines_.assign(config_.devices.size(), {});
+  }
+  std::string text = fmt::format("policy {}, using", to_string(config_.settings.policy));
+  for (size_t i = 0; i < config_.devices.size(); ++i) text += fmt::format(" [{}]{}", i, config_.devices[i].name);
+  log(LogLevel::info, text.c_str());
+  return reinterpret_cast<void*>(++contexts_);  // NOLINT(performance-no-int-to-ptr): it is only ever compared.
+}
+
+void Plugin::finalize(void* context) {
+  std::vector<std::unique_ptr<Comm>> dropped;  // Closing may wait, so it follows the unlocking.
+  const std::lock_guard lock(mutex_);
+  for (auto& [name, comm] : dialling_) {
+    if (name.first == context) dropped.push_back(std::move(comm));
+  }
+  std::erase_if(dialling_, [](const auto& entry) { return !entry.second; });
+}
+
+int Plugin::device_count() {
+  const std::lock_guard lock(mutex_);
+  return static_cast<int>(config_.devices.size());
+}
+
+const Device& Plugin::device_at(int index) const {
+  if (index >= 0 && index < std::ssize(config_.devices)) return config_.devices[index];
+  throw Error(ErrorCode::invalid_argument, fmt::format("there is no device {}", index));
+}
+
+PropertiesV11 Plugin::properties(int device) {
+  const std::lock_guard lock(mutex_);
+  const Device& chosen = device_at(device);
+  const auto lend = [this](const std::string& text) { return lent_texts_.insert(text).first->c_str(); };
+  return {.name = lend(chosen.name),
+          .pci_path = chosen.pci_path.empty() ? nullptr : lend(chosen.pci_path),
+          .guid = static_cast<uint64_t>(device),
+          .memory_kinds = kHostMemory,
+          .megabits_per_second = static_cast<int>(std::clamp(chosen.rate.bits_per_second() / 1e6, 1.0, 1e9)),
+          .max_connections = static_cast<int>(kMaxStreamsPerPeer),
+          .max_grouped_receives = 1,
+          .physical_device_count = 1,
+          .physical_devices = {device},
+          .max_point_to_point_bytes = kMaxSlice,
+          .max_collective_bytes = kMaxSlice,
+          .max_requests_in_one = 1};
+}
+
+std::shared_ptr<Engine> Plugin::engine_for(int device) {
+  const std::lock_guard lock(mutex_);
+  const Device& chosen = device_at(device);
+  std::shared_ptr<Engine> engine = engines_[device].lock();
+  if (!engine) engines_[device] = engine = std::make_shared<Engine>(config_, chosen);
+  return engine;
+}
+
+std::unique_ptr<Comm> Plugin::listen(int device, void* handle) {
+  const std::shared_ptr<Engine> engine = engine_for(device);
+  const bool uses_key_file = engine->config().shared_key.has_value();
+  Handle own{.uses_key_file = uses_key_file,
+             .listener = Identity::of_this_process(engine->address()),
+             .key = uses_key_file ? Key() : engine->key()};
+  std::memcpy(own.stream.data(), Key::generate().bytes.data(), own.stream.size());
+  own.write(handle);
+  return std::make_unique<Comm>(engine, Connection::listen(*engine, own));
+}
+
+std::unique_ptr<Comm> Plugin::connect(void* context, int device, const void* handle) {
+  const Handle peer = Handle::read(handle);
+  const std::pair name(context, peer.stream_name());
+  std::unique_lock lock(mutex_);
+  auto earlier = dialling_.extract(name);
+  lock.unlock();
+  std::unique_ptr<Comm> comm = earlier ? std::move(earlier.mapped()) : nullptr;
+  if (!comm) {
+    const std::shared_ptr<Engine> engine = engine_for(device);
+    comm = std::make_unique<Comm>(engine, Connection::dial(*engine, peer));
+  }
+  if (comm->connection().is_established()) return comm;
+  const std::lock_guard relock(mutex_);
+  dialling_.emplace(name, std::move(comm));
+  return nullptr;
+}
+
+}  // namespace taketurns::nccl

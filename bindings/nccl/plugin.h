@@ -1,0 +1,62 @@
+#pragma once
+
+#include <mutex>
+
+#include "nccl/connection.h"
+#include "runtime/home_process.h"
+
+namespace taketurns::nccl {
+
+/// What NCCL holds as a listener, sender or receiver. The last one of a device stops its engine.
+class Comm {
+ public:
+  Comm(std::shared_ptr<Engine> engine, std::shared_ptr<Connection> connection)
+      : engine_(std::move(engine)), connection_(std::move(connection)) {}
+  Comm(const Comm&) = delete;
+  ~Comm();
+
+  Connection& connection() const;
+  /// For a listener: its receiver, or null if no sender has come yet.
+  std::unique_ptr<Comm> accept();
+  /// A forked child has none of the engine's threads, so it must neither use nor destroy its copy.
+  bool is_inherited() const { return !home_.is_current(); }
+
+ private:
+  HomeProcess home_;
+  std::shared_ptr<Engine> engine_;
+  std::shared_ptr<Connection> connection_;
+};
+
+/// A process's devices and their engines. Any thread may call it.
+class Plugin {
+ public:
+  /// Never destroyed, since a runtime may close its communicators from an exit handler. A forked child gets a new one.
+  static Plugin& instance();
+
+  /// Reads the environment, unless connections are open. Returns a token for the communicator.
+  void* init();
+  /// Drops the communicator's connections that are still being dialled.
+  void finalize(void* context);
+
+  int device_count();
+  PropertiesV11 properties(int device);
+
+  std::unique_ptr<Comm> listen(int device, void* handle);
+  /// Null until the listener has answered.
+  std::unique_ptr<Comm> connect(void* context, int device, const void* handle);
+
+ private:
+  static void drain_at_exit();
+  const Device& device_at(int index) const;
+  std::shared_ptr<Engine> engine_for(int device);
+
+  HomeProcess home_;
+  std::mutex mutex_;
+  Config config_;
+  std::vector<std::weak_ptr<Engine>> engines_;                               // By device.
+  std::map<std::pair<void*, std::string>, std::unique_ptr<Comm>> dialling_;  // By context and stream.
+  std::set<std::string> lent_texts_;                                         // NCCL keeps the pointers.
+  uintptr_t contexts_ = 0;
+};
+
+}  // namespace taketurns::nccl

@@ -1,0 +1,180 @@
+// The two tables that NCCL looks up. No exception leaves them.
+#include <climits>
+
+#include "nccl/log.h"
+#include "nccl/plugin.h"
+
+namespace taketurns::nccl {
+namespace {
+
+Result guarded(const auto& action) noexcept {
+  try {
+    action();
+    return Result::success;
+  } catch (const Error& error) {
+    log(LogLevel::warn, error.what());
+    const ErrorCode code = error.code();
+    const bool is_misuse =
+        code == ErrorCode::invalid_argument || code == ErrorCode::incompatible || code == ErrorCode::message_too_large;
+    return is_misuse ? Result::invalid_usage : Result::system_error;
+  } catch (const std::exception& error) {
+    log(LogLevel::warn, error.what());
+    return Result::system_error;
+  }
+}
+
+void require(bool condition, const char* cause) {
+  if (!condition) throw Error(ErrorCode::invalid_argument, cause);
+}
+
+Comm& comm_at(void* pointer) { return *static_cast<Comm*>(pointer); }
+
+Result init(void** context, uint64_t /*communicator*/, void* /*config*/, Logger write, Unused /*profiler*/) {
+  logger = write;
+  *context = nullptr;
+  return guarded([&] { *context = Plugin::instance().init(); });
+}
+
+Result finalize(void* context) {
+  return guarded([&] { Plugin::instance().finalize(context); });
+}
+
+Result devices(int* count) {
+  return guarded([&] { *count = Plugin::instance().device_count(); });
+}
+
+Result get_properties(int device, PropertiesV11* properties) {
+  return guarded([&] { *properties = Plugin::instance().properties(device); });
+}
+
+Result listen(void* /*context*/, int device, void* handle, void** listener) {
+  *listener = nullptr;
+  return guarded([&] { *listener = Plugin::instance().listen(device, handle).release(); });
+}
+
+Result connect(void* context, int device, void* handle, void** sender, void** /*offload*/) {
+  *sender = nullptr;
+  return guarded([&] { *sender = Plugin::instance().connect(context, device, handle).release(); });
+}
+
+Result accept(void* listener, void** receiver, void** /*offload*/) {
+  *receiver = nullptr;
+  return guarded([&] { *receiver = comm_at(listener).accept().release(); });
+}
+
+Result register_memory(void* /*connection*/, void* data, size_t /*size*/, int kind, void** region) {
+  *region = data;
+  return guarded([&] { require(kind == kHostMemory, "only host memory can be registered"); });
+}
+
+Result deregister_memory(void* connection, void* region) {
+  if (connection == nullptr || comm_at(connection).is_inherited()) return Result::success;
+  return guarded([&] { comm_at(connection).connection().release(region); });
+}
+
+/// A negative size of version 8 becomes too large here.
+Request* start(void* connection, void* data, size_t size, void* region) {
+  require(size <= INT_MAX, "a request must be smaller than 2 GiB");
+  return comm_at(connection).connection().start({static_cast<std::byte*>(data), size}, region);
+}
+
+Result isend(void* sender, void* data, size_t size, int /*tag*/, void* region, void* /*profile*/, void** request) {
+  *request = nullptr;
+  return guarded([&] { *request = start(sender, data, size, region); });
+}
+
+template <class Size>
+Result irecv(void* receiver, int count, void** data, Size* sizes, int* /*tags*/, void** regions, void** request) {
+  *request = nullptr;
+  return guarded([&] {
+    require(count == 1, "receives cannot be grouped");
+    *request = start(receiver, *data, *sizes, regions != nullptr ? *regions : nullptr);
+  });
+}
+
+/// Host memory needs no flush.
+Result iflush(void* /*receiver*/, int /*count*/, void** /*data*/, int* /*sizes*/, void** /*regions*/, void** request) {
+  *request = nullptr;
+  return Result::success;
+}
+
+Result test(void* pointer, int* done, int* sizes) {
+  *done = 0;
+  return guarded([&] {
+    Request& request = *static_cast<Request*>(pointer);
+    const std::optional<size_t> size = request.connection->test(request);
+    *done = size.has_value();
+    if (size && sizes != nullptr) *sizes = static_cast<int>(*size);
+  });
+}
+
+Result close(void* comm) {
+  if (comm != nullptr && !comm_at(comm).is_inherited()) delete &comm_at(comm);
+  return Result::success;
+}
+
+Result init_v8(Logger write) {
+  void* context = nullptr;
+  return init(&context, 0, nullptr, write, nullptr);
+}
+
+Result get_properties_v8(int device, PropertiesV8* properties) {
+  return guarded([&] {
+    const PropertiesV11 all = Plugin::instance().properties(device);
+    *properties = {.name = all.name,
+                   .pci_path = all.pci_path,
+                   .guid = all.guid,
+                   .memory_kinds = all.memory_kinds,
+                   .megabits_per_second = all.megabits_per_second,
+                   .max_connections = all.max_connections,
+                   .max_grouped_receives = all.max_grouped_receives};
+  });
+}
+
+constexpr const char* kName = "Taketurns";
+
+}  // namespace
+
+extern "C" constinit const NetV11 ncclNetPlugin_v11{
+    .name = kName,
+    .init = init,
+    .devices = devices,
+    .get_properties = get_properties,
+    .listen = listen,
+    .connect = connect,
+    .accept = accept,
+    .register_memory = register_memory,
+    .deregister_memory = deregister_memory,
+    .isend = isend,
+    .irecv = [](void* receiver, int count, void** data, size_t* sizes, int* tags, void** regions, void** /*profiles*/,
+                void** request) { return irecv(receiver, count, data, sizes, tags, regions, request); },
+    .iflush = iflush,
+    .test = test,
+    .close_sender = close,
+    .close_receiver = close,
+    .close_listener = close,
+    .finalize = finalize,
+};
+
+extern "C" constinit const NetV8 ncclNetPlugin_v8{
+    .name = kName,
+    .init = init_v8,
+    .devices = devices,
+    .get_properties = get_properties_v8,
+    .listen = [](int device, void* handle, void** listener) { return listen(nullptr, device, handle, listener); },
+    .connect = [](int device, void* handle, void** sender,
+                  void** offload) { return connect(nullptr, device, handle, sender, offload); },
+    .accept = accept,
+    .register_memory = register_memory,
+    .deregister_memory = deregister_memory,
+    .isend = [](void* sender, void* data, int size, int tag, void* region,
+                void** request) { return isend(sender, data, size, tag, region, nullptr, request); },
+    .irecv = irecv<int>,
+    .iflush = iflush,
+    .test = test,
+    .close_sender = close,
+    .close_receiver = close,
+    .close_listener = close,
+};
+
+}  // namespace taketurns::nccl

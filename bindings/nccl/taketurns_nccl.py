@@ -1,0 +1,12 @@
+"""Importing this lets NCCL find the wheel's plugin, whose folder is not on the library path.
+
+NCCL asks the loader for the plugin by name, and the loader first looks among the libraries that are already loaded.
+Python imports this module as it starts, if NCCL_NET_PLUGIN names the plugin.
+"""
+
+import ctypes
+import os
+
+PATH = os.path.join(os.path.dirname(os.path.abspath(__file__)), "taketurns", "lib", "libnccl-net-taketurns.so")
+
+ctypes.CDLL(PATH)

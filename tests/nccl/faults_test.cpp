@@ -1,0 +1,186 @@
+// Late, slow, dead and departing peers.
+#include "fixture.h"
+#include "nccl/handle.h"
+
+namespace taketurns::nccl {
+namespace {
+
+using Faults = PluginTest;
+using Clock = std::chrono::steady_clock;
+
+void drop_packets(const std::string& which) {
+  shell(
+      "nft 'add table ip faults; add chain ip faults in { type filter hook input priority 0; }; add rule ip faults "
+      "in " +
+      which + " drop'");
+}
+
+void* accept_from(const Net& net, const Bootstrap& other) {
+  HandleBytes handle;
+  void* listener = net.listen(handle);
+  other.send(handle);
+  return net.accept(listener);
+}
+
+/// One channel, whose other end the other rank has.
+void add_end(const Net& net, const Bootstrap& other, Channel::End end, Channels& channels) {
+  channels.emplace_back(net, end, end == Channel::End::sender ? net.connect(other.receive()) : accept_from(net, other),
+                        1, Channel::Options{});
+}
+
+TEST_F(Faults, RanksMayConnectAndThenIdleForLongerThanTheSilence) {
+  set("TAKETURNS_SILENCE", "1s");
+  OtherRank late([](const Bootstrap& first) {
+    std::this_thread::sleep_for(1300ms);
+    const Net net(NCCL_PLUGIN);
+    Channels channels;
+    add_end(net, first, Channel::End::sender, channels);
+    carry(channels, mixed_slices());
+  });
+  {
+    const Net net(NCCL_PLUGIN);
+    Channels channels;
+    add_end(net, late.bootstrap(), Channel::End::receiver, channels);
+    std::this_thread::sleep_for(1300ms);
+    carry(channels, mixed_slices());
+  }
+  EXPECT_EQ(late.join(), 0);
+}
+
+/// This process has one end of a connection, and both carry slices until something goes wrong.
+class OneEnd : public PluginTest, public testing::WithParamInterface<Channel::End> {
+ protected:
+  void start(int rounds) {
+    other_.emplace([&](const Bootstrap& first) {
+      const Net net(NCCL_PLUGIN);
+      Channels channels;
+      add_end(net, first, GetParam() == Channel::End::sender ? Channel::End::receiver : Channel::End::sender, channels);
+      carry(channels, mixed_slices(rounds + 1));
+    });
+    add_end(net_.emplace(NCCL_PLUGIN), other_->bootstrap(), GetParam(), channels_);
+    carry(channels_, mixed_slices());
+    channels_[0].queue(mixed_slices(rounds));
+  }
+
+  std::optional<OtherRank> other_;
+  std::optional<Net> net_;
+  Channels channels_;
+};
+INSTANTIATE_TEST_SUITE_P(Faults, OneEnd, testing::Values(Channel::End::sender, Channel::End::receiver),
+                         [](const auto& end) { return end.param == Channel::End::sender ? "Sender" : "Receiver"; });
+
+TEST_P(OneEnd, NamesAKilledPeerWithinTwoSeconds) {
+  start(100);
+  const Clock::time_point killed = Clock::now();
+  kill(other_->process(), SIGKILL);
+  const NetError error = error_of([&] { carry(channels_); });
+  EXPECT_LT(Clock::now() - killed, 2s);
+  EXPECT_EQ(error.result, Result::system_error);
+  EXPECT_THAT(error.what(), AllOf(HasSubstr(fmt::format("process {} on ", other_->process())),
+                                  HasSubstr("at 127.0.0.1:"), HasSubstr("its port is closed")));
+}
+
+TEST_P(OneEnd, NamesAFrozenPeerAfterTheSilence) {
+  set("TAKETURNS_SILENCE", "1s");
+  start(100);
+  kill(other_->process(), SIGSTOP);
+  EXPECT_THAT(error_of([&] { carry(channels_); }).what(),
+              AllOf(HasSubstr(fmt::format("process {} on ", other_->process())), HasSubstr("silent for 1s")));
+}
+
+TEST_P(OneEnd, OutlastsAPause) {
+  start(3);
+  kill(other_->process(), SIGSTOP);
+  for (const auto until = Clock::now() + 1500ms; Clock::now() < until; std::this_thread::sleep_for(1ms))
+    progress(channels_);
+  kill(other_->process(), SIGCONT);
+  carry(channels_);
+  channels_.clear();
+  EXPECT_EQ(other_->join(), 0);
+}
+
+// The address sanitizer sees any use of the buffers, which the channel frees before it closes.
+TEST_P(OneEnd, ClosingWithRequestsUnderWayFailsThePeer) {
+  start(100);
+  for (int i = 0; i < 4; ++i) progress(channels_);
+  channels_.clear();
+  const int status = other_->join();
+  EXPECT_TRUE(WIFEXITED(status) && WEXITSTATUS(status) == 1) << status;
+}
+
+TEST_F(Faults, ClosingAtOnceUnderLossDropsNothing) {
+  const auto rank = [](const Bootstrap& other) {
+    const Net net(NCCL_PLUGIN);
+    for (int round = 0; round < 3; ++round) {
+      Channels channels;
+      for (int i = 0; i < 4; ++i) connect_both_ways(net, other, channels);
+      carry(channels, std::vector<Channel::Slice>{{100'000}, {0}, {100}});
+    }
+  };
+  const bool permitted = run_in_own_network([&] {
+    drop_packets("numgen random mod 100 < 15");
+    OtherRank other(rank);
+    rank(other.bootstrap());
+    EXPECT_EQ(other.join(), 0);
+  });
+  if (!permitted) GTEST_SKIP() << "no network namespaces";
+}
+
+enum class Ending : uint8_t { close, exit, close_in_exit_handler };
+constexpr std::array kEndings{"Close", "Exit", "CloseInExitHandler"};
+class Leaving : public PluginTest, public testing::WithParamInterface<Ending> {};
+INSTANTIATE_TEST_SUITE_P(Faults, Leaving, testing::Values(Ending::close, Ending::exit, Ending::close_in_exit_handler),
+                         [](const auto& ending) { return kEndings[ending.index]; });
+
+TEST_P(Leaving, AReceiverRepeatsItsLastAcknowledgementIfThatWasLost) {
+  const bool permitted = run_in_own_network([&] {
+    OtherRank other([](const Bootstrap& first) {
+      static const Net* net = nullptr;
+      static void* receiver = nullptr;
+      // Being first, it runs after the plugin's own.
+      if (GetParam() == Ending::close_in_exit_handler) std::atexit([] { net->close_receiver(receiver); });
+      net = new Net(NCCL_PLUGIN);
+      receiver = accept_from(*net, first);
+      std::array<std::byte, 100> buffer;
+      net->wait(net->irecv(receiver, buffer));
+      first.send();
+      if (GetParam() != Ending::close) std::exit(0);
+      net->close_receiver(receiver);
+    });
+    const Net net(NCCL_PLUGIN);
+    const HandleBytes handle = other.bootstrap().receive();
+    void* sender = net.connect(handle);
+    drop_packets(fmt::format("udp sport {}", Handle::read(&handle).listener.port));
+    std::array<std::byte, 100> bytes{};
+    void* request = net.isend(sender, bytes);
+    other.bootstrap().receive();
+    std::this_thread::sleep_for(200ms);
+    EXPECT_EQ(net.test(request), -1);
+    shell("nft flush ruleset");
+    EXPECT_EQ(net.wait(request), bytes.size());
+    net.close_sender(sender);
+    EXPECT_EQ(other.join(), 0);
+  });
+  if (!permitted) GTEST_SKIP() << "no network namespaces";
+}
+
+TEST_F(Faults, AChildThatIsForkedDuringTrafficClosesAndExitsHarmlessly) {
+  const Net net(NCCL_PLUGIN);
+  Channels channels;
+  add_link(net, channels);
+  for (int round = 0; round < 3; ++round) {
+    for (Channel& channel : channels) channel.queue(mixed_slices());
+    for (int i = 0; i < 4; ++i) progress(channels);
+    OtherRank child([&](const Bootstrap&) {
+      channels.clear();
+#ifndef __SANITIZE_ADDRESS__  // Its leak check would report the parent's objects, which a child must leave alone.
+      std::exit(0);
+#endif
+    });
+    carry(channels);
+    EXPECT_EQ(child.join(), 0);
+  }
+}
+
+}  // namespace
+}  // namespace taketurns::nccl

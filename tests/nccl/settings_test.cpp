@@ -1,0 +1,157 @@
+// Interfaces, keys and the environment.
+#include <fstream>
+
+#include "fixture.h"
+#include "nccl/handle.h"
+#include "support/own_network.h"
+#include "support/temporary_folder.h"
+
+namespace taketurns::nccl {
+namespace {
+
+using Settings = PluginTest;
+using testing::ElementsAre;
+
+std::vector<std::string> device_names() {
+  std::vector<std::string> names;
+  for (const Net::Device& device : Net(NCCL_PLUGIN).devices()) names.push_back(device.name);
+  std::ranges::sort(names);
+  return names;
+}
+
+/// Carrier comes a moment after a link is set up.
+std::string wait_for_link(const std::string& name) {
+  return "until ip link show " + name + " | grep -q 'state UP'; do sleep 0.01; done;";
+}
+
+long bytes_sent_by(const std::string& interface) {
+  std::ifstream table("/proc/thread-self/net/dev");
+  std::string word;
+  while (table >> word && word != interface + ":") {
+  }
+  long number = 0;
+  for (int column = 0; column < 9; ++column) table >> number;
+  return number;
+}
+
+TEST_F(Settings, ChoosesInterfacesAsNcclDoes) {
+  std::string setup = "ip link add eth1 type veth peer name eth10; ip link add docker0 type veth peer name ens3;";
+  int host = 0;
+  for (const std::string name : {"eth1", "eth10", "docker0", "ens3"})
+    setup += fmt::format("ip addr add 192.0.2.{1}/24 dev {0}; ip link set {0} up;", name, ++host);
+  for (const char* name : {"eth1", "eth10", "docker0", "ens3"}) setup += wait_for_link(name);
+  const bool permitted = in_own_network(setup, [&] {
+    const auto chosen_by = [&](const char* list) {
+      set("NCCL_SOCKET_IFNAME", list);
+      return device_names();
+    };
+    EXPECT_THAT(chosen_by(""), ElementsAre("ens3", "eth1", "eth10"));
+    EXPECT_THAT(chosen_by("eth1"), ElementsAre("eth1", "eth10"));
+    EXPECT_THAT(chosen_by("=eth1,ens3"), ElementsAre("ens3", "eth1"));
+    EXPECT_THAT(chosen_by("^e,lo"), ElementsAre("docker0"));
+    EXPECT_THAT(chosen_by("^=eth1,lo,docker"), ElementsAre("docker0", "ens3", "eth10"));
+    EXPECT_THAT(error_of([&] { chosen_by("ib0"); }).what(),
+                AllOf(HasSubstr("NCCL_SOCKET_IFNAME=ib0"), HasSubstr("ens3")));
+  });
+  if (!permitted) GTEST_SKIP() << "no network namespaces";
+}
+
+TEST_F(Settings, EachOfTwoNicsOnOneSubnetCarriesItsOwnDevicesBytes) {
+  set("NCCL_SOCKET_IFNAME", "nic");
+  const auto rank = [](int host, const Bootstrap& other) {
+    std::string setup;
+    for (int nic = 0; nic < 2; ++nic)
+      setup += fmt::format("ip addr add 192.0.2.{1}{0}/24 dev nic{0}; ip link set nic{0} up;", nic, host);
+    setup +=
+        "echo 0 | tee /proc/sys/net/ipv4/conf/*/rp_filter >/dev/null; echo 1 >/proc/sys/net/ipv4/conf/all/arp_ignore;";
+    shell(setup + wait_for_link("nic0") + wait_for_link("nic1"));
+    const Net net(NCCL_PLUGIN);
+    const std::vector<Net::Device> devices = net.devices();
+    if (devices.at(0).guid == devices.at(1).guid) throw std::logic_error("the devices have one GUID");
+    for (int device = 0; device < 2; ++device) {
+      Channels channels;
+      connect_both_ways(net, other, channels, {}, device);
+      const long before = bytes_sent_by(devices[device].name);
+      carry(channels, mixed_slices());
+      if (bytes_sent_by(devices[device].name) - before < 2 << 20)
+        throw std::logic_error("a device sent by another NIC");
+    }
+  };
+  const bool permitted = run_in_own_network([&] {
+    OtherRank other([&](const Bootstrap& first) {
+      checked(unshare(CLONE_NEWNET), "unshare");
+      first.send();
+      first.receive();
+      rank(2, first);
+    });
+    other.bootstrap().receive();
+    for (int nic = 0; nic < 2; ++nic)
+      shell(fmt::format("ip link add nic{0} type veth peer name nic{0} netns {1}", nic, other.process()));
+    other.bootstrap().send();
+    rank(1, other.bootstrap());
+    EXPECT_EQ(other.join(), 0);
+  });
+  if (!permitted) GTEST_SKIP() << "no network namespaces";
+}
+
+TEST_F(Settings, ABadValueIsRefusedByItsVariablesName) {
+  for (const char* variable :
+       {"TAKETURNS_POLICY", "TAKETURNS_NIC_RATE", "TAKETURNS_PATHS", "TAKETURNS_GSO", "TAKETURNS_KEY_FILE"}) {
+    set(variable, "/no/such%s");
+    const NetError error = error_of([] { Net net(NCCL_PLUGIN); });
+    EXPECT_EQ(error.result, Result::invalid_usage);
+    EXPECT_THAT(error.what(), AllOf(HasSubstr(variable), HasSubstr("/no/such%s")));
+    set(variable, "");
+  }
+}
+
+TEST_F(Settings, AnotherTransportsHandleIsRefusedAtOnce) {
+  const Net net(NCCL_PLUGIN);
+  HandleBytes foreign{std::byte{AF_INET}};
+  const NetError error = error_of([&] { net.try_connect(foreign); });
+  EXPECT_EQ(error.result, Result::invalid_usage);
+  EXPECT_THAT(error.what(), HasSubstr("another network transport"));
+}
+
+class KeyFile : public PluginTest {
+ protected:
+  void use(const std::optional<Key>& key) {
+    const std::filesystem::path file = folder_.path() / std::to_string(getpid());
+    if (key) std::ofstream(file) << key->to_text() << "\r\n";
+    set("TAKETURNS_KEY_FILE", key ? file.string() : "");
+  }
+
+  /// What connecting to a rank with the key file `theirs` ends in.
+  NetError connect(const std::optional<Key>& ours, const std::optional<Key>& theirs) {
+    const OtherRank other([&](const Bootstrap& first) {
+      use(theirs);
+      const Net net(NCCL_PLUGIN);
+      HandleBytes handle;
+      net.listen(handle);
+      first.send(handle);
+      first.receive();
+    });
+    use(ours);
+    const Net net(NCCL_PLUGIN);
+    const HandleBytes handle = other.bootstrap().receive();
+    EXPECT_EQ(Handle::read(&handle).key.bytes == Key().bytes, theirs.has_value());
+    return error_of([&] { net.close_sender(net.connect(handle)); });
+  }
+
+  const Key key_ = Key::generate();
+
+ private:
+  TemporaryFolder folder_;
+};
+
+TEST_F(KeyFile, AdmitsItsHoldersAndStaysOutOfTheHandle) { EXPECT_EQ(connect(key_, key_).result, Result::success); }
+
+TEST_F(KeyFile, AdmitsNobodyElse) {
+  EXPECT_THAT(connect(std::nullopt, key_).what(), HasSubstr("TAKETURNS_KEY_FILE"));
+  EXPECT_THAT(connect(key_, std::nullopt).what(), HasSubstr("TAKETURNS_KEY_FILE"));
+  set("TAKETURNS_SILENCE", "300ms");
+  EXPECT_THAT(connect(Key::generate(), key_).what(), HasSubstr("key files may differ"));
+}
+
+}  // namespace
+}  // namespace taketurns::nccl
