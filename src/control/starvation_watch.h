@@ -18,8 +18,10 @@ class StarvationWatch {
   bool is_starved(const GuardSample& sample) const;
   /// A queue above this is longer than Taketurns flows usually hold.
   Seconds high_queue(const GuardSample& sample) const;
+  /// The mean over a time that smooths the others' bunches.
+  Seconds slow_queue() const { return slow_queue_; }
   /// Competing traffic has been found, and is still expected.
-  bool is_wary() const { return is_wary_; }
+  bool is_wary() const { return patience_ < params_.patience; }
   /// Beside competing traffic, a flow that was told no rate cannot have measured the path's.
   bool knows_rate() const { return knows_rate_; }
 
@@ -29,8 +31,9 @@ class StarvationWatch {
   void on_sample(const GuardSample& sample, Seconds mean_queue, bool is_claiming);
   /// The wait is explained, so it starts again.
   void forgive() { starved_for_ = {}; }
-  void on_drained_by_probe() { knows_rate_ = true; }
-  void on_competitor() { is_wary_ = true; }
+  /// `is_proof` says that the flow itself had filled the queue, with no loss.
+  void on_drained(bool is_proof);
+  void on_competitor() { patience_ = params_.wary_patience * std::max(patience_, params_.patience); }
 
  private:
   Seconds patience(const GuardSample& sample) const;
@@ -39,15 +42,15 @@ class StarvationWatch {
   const Seconds queue_budget_;
   const int trunks_;
   bool knows_rate_;
-  bool is_wary_ = false;
-  double longest_wait_ = 0;  // In solo times, of recent bursts that got through without claiming.
+  double patience_;  // In solo times.
 
   Seconds slow_queue_{};
   Seconds highest_queue_{};  // Since the last dip.
   Seconds starved_for_{};
 
   // Of the present burst.
-  double wait_ = 0;
+  bool has_drained_ = false;
+  double wait_ = 0;  // In solo times.
   Seconds served_{};
   Seconds claimed_{};
 };

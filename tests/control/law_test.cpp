@@ -1,0 +1,119 @@
+#include "control/law.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+namespace taketurns {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Rate kNic = Rate::bits_per_second(1e9);
+constexpr Duration kEmptyTrip = 100us;
+const Params kParams;
+
+/// A flow at the start of a burst, which has just timed its first batch.
+struct Flow {
+  Flow(Policy policy, std::optional<BurstProgress> burst, Duration queue, int routers = 2)
+      : law({.params = kParams,
+             .policy = policy,
+             .nic_rate = kNic,
+             .nic_rate_is_stated = true,
+             .queue_budget = 10ms,
+             .routers = routers}) {
+    sample.burst = burst;
+    if (burst) sample.backlog = burst->size - burst->delivered;
+    law.on_resume(sample, kForever);
+    meet(queue);
+  }
+
+  /// One round trip passes.
+  void meet(Duration queue) {
+    sample.path.sent = sample.now;
+    sample.path.queueing = queue;
+    sample.path.round_trip = sample.path.smoothed_round_trip = queue + kEmptyTrip;
+    sample.now += sample.path.round_trip;
+    law.on_sample(sample);
+  }
+  Allowance allowance() const { return law.allowance(sample.now); }
+
+  Law law;
+  FlowSample sample{.now = Time(1h),
+                    .packet = Bytes(1500),
+                    .backlog = Bytes(1'000'000),
+                    .path = {.has_samples = true, .batch = Bytes(1500), .least_round_trip = kEmptyTrip}};
+};
+
+BurstProgress at(double done) {
+  constexpr Bytes kSize{7'500'000};
+  return {.size = kSize, .delivered = kSize * done, .age = kSize * done / kNic, .slowest = done};
+}
+
+TEST(Law, GivesALoneFlowItsWholeRate) {
+  const Allowance allowance = Flow(Policy::taketurns, at(0), 0us).allowance();
+  EXPECT_EQ(allowance.rate, kNic);
+  EXPECT_GE(allowance.window, kNic * kEmptyTrip);
+  EXPECT_TRUE(allowance.is_uncontended);
+}
+
+TEST(Law, GivesFlowsBehindOneQueueRatesInTheRatioOfTheirWeights) {
+  const Flow leader(Policy::taketurns, at(0.75), 1ms);
+  const Flow newcomer(Policy::taketurns, at(0.1), 1ms);
+  EXPECT_GT(leader.law.weight(), 5 * newcomer.law.weight());
+  EXPECT_NEAR(leader.allowance().rate / newcomer.allowance().rate / (leader.law.weight() / newcomer.law.weight()), 1,
+              0.01);
+  EXPECT_FALSE(leader.allowance().is_uncontended);
+}
+
+TEST(Law, UnderFairAndWithoutASizeIgnoresProgress) {
+  const Rate early = Flow(Policy::fair, at(0.1), 1ms).allowance().rate;
+  EXPECT_EQ(Flow(Policy::fair, at(0.9), 1ms).allowance().rate, early);
+  EXPECT_EQ(Flow(Policy::taketurns, std::nullopt, 1ms).allowance().rate, early);
+}
+
+TEST(Law, CountsWhatIsQueuedWhateverSizeWasDeclared) {
+  const Flow honest(Policy::taketurns, at(0.1), 1ms);
+  Flow understating(Policy::taketurns, at(0.1), 1ms);
+  understating.sample.burst->size = Bytes(1000);
+  understating.meet(1ms);
+  EXPECT_NEAR(understating.law.weight() / honest.law.weight(), 1, 0.01);
+}
+
+TEST(Law, BidsMoreOnALongerPath) {
+  EXPECT_GT(Flow(Policy::taketurns, at(0.5), 1ms, 4).law.weight(),
+            2 * Flow(Policy::taketurns, at(0.5), 1ms).law.weight());
+}
+
+TEST(Law, SettlesOnTheRateThatItsBidBuys) {
+  Flow flow(Policy::fair, std::nullopt, 50us);
+  for (int trip = 0; trip < 30; ++trip) flow.meet(200us);
+  EXPECT_NEAR(flow.allowance().rate / Flow(Policy::fair, std::nullopt, 200us).allowance().rate, 1, 0.05);
+}
+
+TEST(Law, CutsItsBidOnceForARoundTripOfOverflowAndUndoesAFalseCut) {
+  Flow flow(Policy::fair, std::nullopt, 1ms);
+  const Time sent = flow.sample.path.sent;
+  for (int loss = 0; loss < 2; ++loss) flow.law.on_lost(flow.sample.packet, sent, flow.sample.now);
+  EXPECT_DOUBLE_EQ(flow.law.weight(), std::exp(-kParams.loss_cut));
+  for (int loss = 0; loss < 2; ++loss) flow.law.on_spurious_loss(sent);
+  EXPECT_DOUBLE_EQ(flow.law.weight(), 1);
+}
+
+TEST(Law, KeepsItsRateThroughALossThatNoQueueExplains) {
+  Flow flow(Policy::fair, std::nullopt, 0us);
+  flow.law.on_lost(flow.sample.packet, flow.sample.path.sent, flow.sample.now);
+  EXPECT_EQ(flow.allowance().rate, kNic);
+}
+
+TEST(Law, EndsAPauseThoughOnlyAnEmptyMessageWaits) {
+  Flow flow(Policy::fair, std::nullopt, 9ms);
+  flow.meet(9ms);
+  ASSERT_EQ(flow.allowance().window, Bytes());
+  flow.sample.backlog = {};
+  for (int trip = 0; trip < 5; ++trip) flow.meet(0us);
+  EXPECT_GT(flow.allowance().window, Bytes());
+}
+
+}  // namespace
+}  // namespace taketurns

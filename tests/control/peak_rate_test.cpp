@@ -1,0 +1,63 @@
+#include "control/peak_rate.h"
+
+#include <gtest/gtest.h>
+
+namespace taketurns {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Rate kGigabit = Rate::bits_per_second(1e9);
+constexpr Bytes kPacket{1500};
+constexpr Duration kTrip = 1ms;
+
+class Peak : public testing::Test {
+ protected:
+  /// A burst of so many round trips, at the lower of the flow's ceiling and `path`.
+  void carry(PeakRate& peak, Rate path, int trips, bool path_is_idle = true) {
+    now_ += 1s;
+    peak.on_resume(kPacket, kTrip);
+    peak.on_burst(path_is_idle);
+    for (int trip = 0; trip < trips; ++trip, now_ += kTrip) {
+      if (peak.ceiling() > path) peak.on_queue();
+      peak.on_sample(now_ - kTrip, now_, kTrip, kPacket);
+      peak.on_received(std::min(path, peak.ceiling()) * kTrip);
+    }
+  }
+
+  const Params params_;
+  Time now_;
+};
+
+TEST_F(Peak, FindsARateThatNobodyStatedWithinOneBurst) {
+  PeakRate peak(params_, kGigabit * 400, false);
+  carry(peak, kGigabit * 25, 20);
+  EXPECT_NEAR(peak.best() / kGigabit, 25, 0.1);
+}
+
+TEST_F(Peak, FindsAPathThatIsSlowerThanTheStatedNic) {
+  PeakRate peak(params_, kGigabit * 4, true);
+  for (int burst = 0; burst < 20; ++burst) carry(peak, kGigabit, 20);
+  EXPECT_NEAR(peak.best() / kGigabit, 1, 0.01);
+  EXPECT_NEAR(peak.recent() / kGigabit, 1, 0.01);
+}
+
+TEST_F(Peak, DoesNotTakeACrowdForASlowerPath) {
+  PeakRate peak(params_, kGigabit, true);
+  for (int burst = 0; burst < 30; ++burst) carry(peak, kGigabit / 10, 20, false);
+  EXPECT_EQ(peak.best(), kGigabit);
+  EXPECT_NEAR(peak.recent() / kGigabit, 0.1, 0.01);
+}
+
+TEST_F(Peak, GrowsUntilShortMessagesFitOneRoundTrip) {
+  constexpr Bytes kMessage{500'000};
+  PeakRate peak(params_, kGigabit * 400, false);
+  for (int message = 0; message < 10; ++message) {
+    peak.on_resume(kPacket, kTrip);
+    peak.on_received(kMessage);
+  }
+  EXPECT_EQ(peak.recent(), kMessage / kTrip);
+}
+
+}  // namespace
+}  // namespace taketurns

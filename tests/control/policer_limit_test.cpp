@@ -1,0 +1,67 @@
+#include "control/policer_limit.h"
+
+#include <gtest/gtest.h>
+
+#include <functional>
+
+#include "base/random.h"
+
+namespace taketurns {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Rate kNic = Rate::bits_per_second(4e9);
+constexpr Bytes kPacket{1500};
+
+class Policed : public testing::Test {
+ protected:
+  struct Outcome {
+    Rate delivered;
+    double loss;
+  };
+
+  /// Sends at the limit for that long. `chance_of_loss` is given the rate.
+  Outcome send(Duration time, const std::function<double(Rate)>& chance_of_loss) {
+    int sent = 0;
+    int lost = 0;
+    for (const Time end = now_ + time; now_ < end; ++sent) {
+      const Rate rate = limit_.limit().value_or(kNic);
+      now_ += kPacket / rate;
+      if (random_.chance(chance_of_loss(rate))) {
+        ++lost;
+        limit_.on_lost(kPacket);
+      } else {
+        limit_.on_received(kPacket, now_, kPacket, kNic);
+      }
+    }
+    return {kPacket * (sent - lost) / time, static_cast<double>(lost) / sent};
+  }
+
+  static double policer(Rate rate) { return std::max(0.0, 1 - kNic / 20 / rate); }
+
+  const Params params_;
+  PolicerLimit limit_{params_};
+  Random random_{1};
+  Time now_;
+};
+
+TEST_F(Policed, SettlesJustUnderAPolicersRate) {
+  const Outcome outcome = send(5s, policer);
+  EXPECT_GT(outcome.delivered, kNic / 20 * 0.85);
+  EXPECT_LT(outcome.loss, 0.1);
+}
+
+TEST_F(Policed, LosesLittleRateToABadCable) {
+  EXPECT_GT(send(1s, [](Rate) { return 0.02; }).delivered, kNic * 0.95);
+}
+
+TEST_F(Policed, HasItsRateBackSoonAfterLongAndHeavyLoss) {
+  send(20s, [](Rate) { return 0.5; });
+  ASSERT_LT(limit_.limit(), kNic / 10);
+  send(5s, [](Rate) { return 0; });
+  EXPECT_FALSE(limit_.limit());
+}
+
+}  // namespace
+}  // namespace taketurns
