@@ -1,0 +1,123 @@
+// The baseline: kernel TCP behind NCCL's table, with one socket for each connection and no encryption. It moves data
+// inside test(), and a send is done once the kernel has it. It is only for the benchmark, and aborts on any failure.
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <cstring>
+#include <deque>
+
+#include "nccl/nccl_net.h"
+#include "runtime/descriptor.h"
+#include "taketurns/address.h"
+
+namespace taketurns::nccl {
+namespace {
+
+struct Socket;
+
+struct Request {
+  Socket* socket;
+  char* data;
+  uint32_t size;  // On the wire it goes before the data.
+  size_t moved = 0;
+};
+
+struct Socket {
+  Descriptor descriptor;
+  bool sends = false;
+  std::deque<Request> requests;
+};
+
+Socket& socket_at(void* comm) { return *static_cast<Socket*>(comm); }
+
+Descriptor open_socket(int flags) { return Descriptor(checked(socket(AF_INET, SOCK_STREAM | flags, 0), "socket")); }
+
+Result listen_on(void* /*context*/, int /*device*/, void* handle, void** listener) noexcept {
+  sockaddr_in address{.sin_family = AF_INET};
+  std::memcpy(&address.sin_addr, &Address::of_interface(std::getenv("NCCL_SOCKET_IFNAME")).host[12], 4);
+  Descriptor listening = open_socket(SOCK_NONBLOCK);
+  socklen_t size = sizeof address;
+  checked(bind(listening.get(), reinterpret_cast<sockaddr*>(&address), size), "bind");
+  checked(listen(listening.get(), 1), "listen");
+  std::memset(handle, 0, kHandleSize);
+  checked(getsockname(listening.get(), static_cast<sockaddr*>(handle), &size), "getsockname");
+  *listener = new Socket{std::move(listening)};
+  return Result::success;
+}
+
+Result connect_to(void* /*context*/, int /*device*/, void* handle, void** sender, void** /*offload*/) noexcept {
+  Descriptor connected = open_socket(0);
+  const int on = 1;
+  checked(setsockopt(connected.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on), "setsockopt");
+  checked(connect(connected.get(), static_cast<sockaddr*>(handle), sizeof(sockaddr_in)), "connect");
+  *sender = new Socket{std::move(connected), true};
+  return Result::success;
+}
+
+Result accept_from(void* listener, void** receiver, void** /*offload*/) {
+  Descriptor accepted(accept(socket_at(listener).descriptor.get(), nullptr, nullptr));
+  *receiver = accepted ? new Socket{std::move(accepted)} : nullptr;
+  return Result::success;
+}
+
+Result start(void* comm, void* data, size_t size, void** request) {
+  Socket& socket = socket_at(comm);
+  *request = &socket.requests.emplace_back(Request{&socket, static_cast<char*>(data), static_cast<uint32_t>(size)});
+  return Result::success;
+}
+
+/// The benchmark tests a connection's requests in order.
+Result test(void* pointer, int* done, int* size) noexcept {
+  Request& request = *static_cast<Request*>(pointer);
+  Socket& socket = *request.socket;
+  constexpr size_t kHeader = sizeof request.size;
+  *done = 0;
+  while (request.moved < kHeader + request.size) {
+    const size_t of_header = std::min(request.moved, kHeader), of_data = request.moved - of_header;
+    std::array<iovec, 2> parts{
+        {{reinterpret_cast<char*>(&request.size) + of_header, kHeader - of_header},
+         {request.data + of_data, socket.sends || of_header == kHeader ? request.size - of_data : 0}}};
+    msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+    const int number = socket.descriptor.get();
+    const ssize_t count =
+        socket.sends ? sendmsg(number, &message, MSG_DONTWAIT) : recvmsg(number, &message, MSG_DONTWAIT);
+    if (count < 0 && errno == EAGAIN) return Result::success;
+    if (count <= 0) std::abort();
+    request.moved += count;
+  }
+  *done = 1;
+  *size = static_cast<int>(request.size);
+  socket.requests.pop_front();
+  return Result::success;
+}
+
+Result close_socket(void* comm) {
+  delete &socket_at(comm);
+  return Result::success;
+}
+
+constexpr auto kNothingToDo = [](auto...) { return Result::success; };
+
+}  // namespace
+
+extern "C" const NetV11 ncclNetPlugin_v11{
+    .name = "TCP",
+    .init = kNothingToDo,
+    .listen = listen_on,
+    .connect = connect_to,
+    .accept = accept_from,
+    .register_memory = kNothingToDo,
+    .deregister_memory = kNothingToDo,
+    .isend = [](void* comm, void* data, size_t size, int, void*, void*,
+                void** request) { return start(comm, data, size, request); },
+    .irecv = [](void* comm, int, void** data, size_t* sizes, int*, void**, void**,
+                void** request) { return start(comm, *data, *sizes, request); },
+    .test = test,
+    .close_sender = close_socket,
+    .close_receiver = close_socket,
+    .close_listener = close_socket,
+    .finalize = kNothingToDo,
+};
+
+}  // namespace taketurns::nccl
