@@ -18,6 +18,14 @@ find_package(taketurns 0.1 REQUIRED)
 add_executable(app {source})
 target_link_libraries(app PRIVATE taketurns::taketurns)
 """
+# Loads the plugin by name as NCCL does, starts it, and prints its name and file.
+LOAD_AS_NCCL = """
+import ctypes, os
+file = f"libnccl-net-{os.environ['NCCL_NET_PLUGIN']}.so"
+table = (ctypes.c_void_p * 2).in_dll(ctypes.CDLL(file), "ncclNetPlugin_v8")
+assert ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p)(table[1])(None) == 0
+print(ctypes.string_at(table[0]).decode(), open("/proc/self/maps").read())
+"""
 EXAMPLES = {"C": ROOT / "examples/c/send_bursts.c", "CXX": ROOT / "examples/cpp/bursts.cpp"}
 
 
@@ -90,6 +98,28 @@ def test_the_deb_depends_on_every_library_that_it_needs():
     for binary in ("usr/bin/taketurns", next(Path("usr").rglob("libtaketurns.so"))):
         assert set(re.findall(r"NEEDED +(\S+)", run("objdump", "-p", binary))) <= provided
     run("apt-get", "install", "--simulate", newest("*.deb"))
+
+
+def test_nccl_finds_the_plugin_in_the_deb():
+    run("dpkg-deb", "--extract", newest("*.deb"), ".")
+    (plugin,) = Path("usr").rglob("libnccl-net-taketurns.so")
+    assert f"/{plugin.parent} (system search path)" in run("ld.so", "--help")
+    loaded = run(PYTHON, "-c", LOAD_AS_NCCL, NCCL_NET_PLUGIN="taketurns", LD_LIBRARY_PATH=str(plugin.parent))
+    assert loaded.startswith("Taketurns ") and str(plugin.resolve()) in loaded
+
+
+def test_nccl_finds_the_plugin_in_the_wheel():
+    run(PYTHON, "-m", "venv", "venv")
+    run("venv/bin/pip", "install", "--no-index", "--no-cache-dir", "--disable-pip-version-check", newest("*.whl"))
+    assert "taketurns/lib" not in run("venv/bin/python", "-c", "print(open('/proc/self/maps').read())")
+    set_by_script = "import os, taketurns_nccl; os.environ['NCCL_NET_PLUGIN'] = 'taketurns'"
+    for loaded in (
+        run("venv/bin/python", "-c", LOAD_AS_NCCL, NCCL_NET_PLUGIN="taketurns"),
+        run("venv/bin/python", "-c", set_by_script + LOAD_AS_NCCL),
+    ):
+        assert loaded.startswith("Taketurns ")
+        for library in ("libnccl-net-taketurns", "libfmt", "libisal"):
+            assert f"/site-packages/taketurns/lib/{library}.so" in loaded
 
 
 def git_url():
