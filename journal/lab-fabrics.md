@@ -22,7 +22,7 @@ Packets of one pair on one route keep their order whatever their ports. Otherwis
 machines would make a single route look like several.
 
 I first read the sockets one after another. A ring's acks then joined their worker's link behind data that had been sent after them.
-The switch now merges what it reads by the kernel's stamps.
+The switch now merges what it reads by the kernel's stamps. On 18 s of rack-ecmp, three seeds went from 1.131, 1.135 and 1.129 to 1.130, 1.124 and 1.123.
 
 The workers first took ephemeral ports. Each has its own address, so they would not run out themselves. But 93,000 random draws from
 28,232 numbers leave about 1,000 for every program that binds all addresses, and one run's source port could be the port that
