@@ -70,7 +70,7 @@ class Launcher {
                   {.run = run_,
                    .slow = options_.slow,
                    .durable = options_.durable,
-                   .gives_way = is_crowded(),
+                   .gives_way = options_.fabric == "software" && is_crowded(),
                    .run_folder = options_.out},
                   *fabric, disks, children_);
       play(stage, outcome);
