@@ -34,6 +34,7 @@ def test_a_sound_run_keeps_all_four_promises(ours, tmp_path):
     result = taketurns("audit", ours, "--against", simulate(tmp_path / "fair", "--policy", "fair"))
     assert result.returncode == 0
     assert result.stdout.count(" kept ") == 4
+    assert "(0 late)" in result.stdout
 
 
 def test_a_broken_delivery_promise_exits_1(ours):
@@ -53,7 +54,10 @@ def test_a_broken_timing_promise_exits_2(tmp_path):
 
 def test_an_overloaded_link_leaves_nothing_to_gain(tmp_path):
     fair = tmp_path / "fair"
-    assert taketurns("sim", SCENARIO.with_name("overload.toml"), "--out", fair, "--policy", "fair").returncode == 0
+    # With so short a compute the link is all but always busy, however the jobs' bursts fall.
+    overload = tmp_path / "overload.toml"
+    overload.write_text(SCENARIO.with_name("overload.toml").read_text().replace('"200ms"', '"20ms"'))
+    assert taketurns("sim", overload, "--out", fair, "--policy", "fair").returncode == 0
     assert "nothing to gain" in taketurns("audit", fair, "--against", fair).stdout
 
 

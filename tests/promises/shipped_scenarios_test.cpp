@@ -27,6 +27,7 @@ TEST_P(ShippedScenario, KeepsAllFourPromises) {
   const JudgedRun ours(shipped_scenario(GetParam().name), {}, &fair.figures);
   SCOPED_TRACE(ours.summary());
   for (const size_t promise : {0, 1, 2}) EXPECT_EQ(ours.verdicts.promises.at(promise).outcome, Verdict::Outcome::kept);
+  EXPECT_EQ(ours.figures.bounds.over_replay_bound, 0U);
   // It goes untested only where fair sharing has fallen into turns by chance.
   EXPECT_NE(ours.verdicts.promises[3].outcome, Verdict::Outcome::broken);
   EXPECT_LT(ours.slowdown(), fair.slowdown() * (GetParam().is_saturated ? 1.01 : 1));
@@ -44,6 +45,7 @@ TEST(Overload, LateStartersWaitTheirTurn) {
   const JudgedRun played(shipped_scenario("overload", {.random_starts = true}));
   EXPECT_LE(played.slowdown(), 1.99) << played.summary();
   EXPECT_EQ(played.verdicts.promises[2].outcome, Verdict::Outcome::kept) << played.summary();
+  EXPECT_EQ(played.figures.bounds.over_replay_bound, 0U) << played.summary();
 }
 
 TEST(LongPath, AJobOnThreeBusyLinksFallsInFromAnyStartWithinTheBound) {
@@ -51,6 +53,7 @@ TEST(LongPath, AJobOnThreeBusyLinksFallsInFromAnyStartWithinTheBound) {
     const JudgedRun played(shipped_scenario("three-bottlenecks", {.seed = seed, .random_starts = true}));
     EXPECT_LE(played.slowdown(), 1.04) << played.summary();
     EXPECT_EQ(played.verdicts.promises[2].outcome, Verdict::Outcome::kept) << played.summary();
+    EXPECT_EQ(played.figures.bounds.over_replay_bound, 0U) << played.summary();
   }
 }
 
