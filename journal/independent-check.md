@@ -2,7 +2,7 @@
 
 `tests/independent/check.py --program build/taketurns` makes real processes fail under load, records what their clients
 sent and got, and judges only that. It shares no code with the other tests. It takes about 12 minutes on 8 cores
-(`--seconds`, `--seed`, `--only`). It is not in `make test`, since it measures wall-clock limits. Run it in the foreground:
+(`--seconds`, `--seed`, `--only`). Most of it is not in `make test`, since it measures wall-clock limits. Run it in the foreground:
 when a shell exited under it, its frozen children died of SIGHUP, as a frozen `sleep` does too.
 
 Its relay cuts either direction, changes ports, and loses, repeats, delays, shortens and corrupts whole batches. It also

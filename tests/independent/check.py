@@ -20,12 +20,16 @@ from pathlib import Path
 import changes
 import churn
 import collectives
+import disks
 import exits
 import files
 import forks
+import network
+import planted
 import pytorch
 import refusals
 import runs
+import steps
 import streams
 import syncs
 from rig import Rig, Tools
@@ -44,6 +48,15 @@ CHECKS: dict[str, Callable[[Rig], None]] = {
     "closed-ports": collectives.check_closed_ports,
     "late-joiner": collectives.check_late_joiner,
     "partitions": collectives.check_partitions,
+    "repeated-steps": steps.check_repeated,
+    "queue-limit": steps.check_queue_limit,
+    "hung-disks": disks.check_streams,
+    "hung-files": disks.check_files,
+    "dying-paths": streams.check_dying_paths,
+    "routed-files": functools.partial(files.check, routed=True),
+    "routed-groups": collectives.check_routed,
+    "group-exits": collectives.check_exits,
+    "planted-faults": planted.check,
     "changes": changes.check,
     "syncs": syncs.check,
     "exits": exits.check,
@@ -59,6 +72,7 @@ CHECKS: dict[str, Callable[[Rig], None]] = {
     "overlapping-faults.toml": functools.partial(runs.check, HERE / "overlapping-faults.toml"),
 }
 QUIET = {"timing", "long-outages", "outages.toml", "overlapping-faults.toml", "real-churn", "slow-receiver", "pytorch"}
+AS_ROOT = ["hung-disks", "hung-files", "dying-paths", "routed-files", "routed-groups", "group-exits"]
 THROUGH_C = ["saved-cursor", "own-cursor", "seekable", "ephemeral", "refusals", "timing", "collectives", "partitions"]
 NAMES = [*CHECKS, *(f"c-{name}" for name in THROUGH_C)]
 
@@ -98,6 +112,8 @@ def main() -> int:
     programs = [program.resolve() for program in (arguments.program, arguments.older) if program]
     tools = Tools(programs, arguments.judge, arguments.torch_python)
     lacking = {"pytorch": not tools.torch_python and "--torch-python", "syncs": not shutil.which("strace") and "strace"}
+    if not network.is_possible():
+        lacking |= dict.fromkeys(AS_ROOT, "root, nft and tc")
     left_out = [name for name in arguments.only if lacking.get(name)]
     chosen = [name for name in arguments.only if name not in left_out]
     folder = Path(tempfile.mkdtemp(prefix="taketurns-independent-"))

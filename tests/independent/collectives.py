@@ -6,8 +6,9 @@ import itertools
 import time
 from pathlib import Path
 
+from network import PORT, Network
 from relay import Relay
-from rig import Rig, events, free_address, freeze, kill, thaw, wait_for
+from rig import Child, Rig, events, free_address, freeze, kill, thaw, wait_for
 
 TIMEOUT, SILENCE = 8, 3
 
@@ -166,3 +167,54 @@ def check_partitions(rig: Rig) -> None:
         with contextlib.ExitStack() as stack:
             size = rig.random.choice([2, 3, 4, 5])
             partition(rig, [stack.enter_context(Relay(free_address(), rig.seed, harm=0.002)) for _ in range(size)])
+
+
+def start_routed(rig: Rig, network: Network, log: Path, **plan: object) -> list[Child]:
+    members = [f"{network.ip(host)}:{PORT}" for host in range(len(network.hosts))]
+    plan |= {"members": members, "listens": members, "lanes": rig.random.choice([1, 2]), "mtu": 0, "sends": True}
+    start = functools.partial(rig.start_client, "rank_client.py", log, None, timeout=40, silence=30, **plan)
+    return [start(network.entry(rank), rank=rank) for rank in range(len(members))]
+
+
+def check_routed(rig: Rig) -> None:
+    """Dead paths, loss and a router's brief `reject` cost only time. A killed rank is named, and no other."""
+    draw = rig.random
+    while rig.running():
+        with Network(rig, draw.choice([2, 3, 4])) as network:
+            log = rig.folder / f"{rig.counts['groups']}.log"
+            ranks = start_routed(rig, network, log)
+            for how in draw.sample(["reject", "drop", "paths", "paths"], 4):
+                if not moves(rig, log, len(ranks)):
+                    return
+                if how != "paths":
+                    network.filter(f"{draw.choice(['iifname', 'oifname'])} port{draw.randrange(len(ranks))} {how}")
+                    time.sleep(draw.uniform(0.3, 2.5))
+                network.filter(*network.dying(draw.choice([2, 4])), *network.losing(draw.choice([0, 0.005])))
+                rig.counts[how] += 1
+            if not moves(rig, log, len(ranks)):
+                return
+            victim = draw.randrange(len(ranks))
+            kill(ranks.pop(victim))
+            struck = time.monotonic()
+            wait_for(lambda r=ranks: all(rank.poll() == 0 for rank in r), 45)  # type: ignore[misc]
+            failures = events(log, "failed")
+            rig.expect(len(failures) == len(ranks), f"{len(failures)} of {len(ranks)} ranks saw the kill")
+            for failure in failures:
+                rig.expect(f"rank {victim} at {network.ip(victim)}" in failure["text"], f"kill of {victim}: {failure}")
+                rig.measure("failure after a kill among dead paths, with a silence of 30 s", failure["at"] - struck, 31)
+            judge(rig, log)
+
+
+def check_exits(rig: Rig) -> None:
+    """Each rank ends the moment that its last operation has succeeded, on a lossy network. None may fail."""
+    draw = rig.random
+    while rig.running():
+        with Network(rig, draw.choice([2, 3, 4])) as network:
+            network.filter(*network.losing(draw.choice([0, 0.02, 0.1])))
+            log = rig.folder / f"{rig.counts['groups']}.log"
+            steps = draw.randrange(1, 4)
+            ranks = start_routed(rig, network, log, steps=steps, first_step=draw.randrange(1 << 20))
+            rig.expect(wait_for(lambda r=ranks: all(rank.poll() == 0 for rank in r), 60), "ranks hang or crash")  # type: ignore[misc]
+            rig.expect(not events(log, "failed"), f"an exit failed another rank: {events(log, 'failed')[:1]}")
+            rig.expect(len(events(log, "result")) == steps * len(ranks), "results are missing")
+            judge(rig, log)

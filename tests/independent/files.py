@@ -7,6 +7,7 @@ import shutil
 import time
 from pathlib import Path
 
+from network import Network
 from relay import Relay
 from rig import Child, Rig, free_address, freeze, kill, replace_folder, thaw, wait_for, whole_lines
 
@@ -16,7 +17,7 @@ UPSETS = ["freeze", "cut", "nat", "harm", "twin", "heir"]
 
 
 class Transfer:
-    def __init__(self, rig: Rig, source: Path, relay: Relay, direct: bool) -> None:
+    def __init__(self, rig: Rig, source: Path, relay: Relay | Network, direct: bool) -> None:
         self.rig, self.source, self.relay, self.direct = rig, source, relay, direct
         self.folder = rig.folder / "transfer"
         replace_folder(self.folder, None)
@@ -40,7 +41,7 @@ class Transfer:
         else:
             command += ["--listen", listen or self.relay.targets[0], "--out", self.out]
         log = self.folder / f"{len(self.logs)}-{end}.log"
-        child = self.rig.start([*command, "--timeout", "6s"], log)
+        child = self.rig.start([*self.relay.entry(int(end == "recv")), *command, "--timeout", "6s"], log)
         self.logs[child] = log
         return child
 
@@ -106,7 +107,7 @@ class Transfer:
             with self.out.open("ab") as out, self.source.open("rb") as source:
                 out.write(bytes(byte ^ 0xFF for byte in os.pread(source.fileno(), 70_001, self.rubbish_at[-1])))
         elif how == "move" and end == "recv" and not self.direct:
-            self.relay.targets = [free_address()]
+            self.relay.move()
             self.relay.apply()
         self.ends[end] = self.start(end)
 
@@ -125,7 +126,12 @@ class Transfer:
     def succeed(self, end: str) -> None:
         """Wakes a frozen end after its successor, on a copy of its disk, has moved data."""
         before = self.compare()
-        if self.direct or before > SIZE // 2 or not wait_for(lambda: self.compare() > before, 1):
+        if (
+            self.direct
+            or isinstance(self.relay, Network)
+            or before > SIZE // 2
+            or not wait_for(lambda: self.compare() > before, 1)
+        ):
             return
         old = self.ends[end]
         freeze(old)
@@ -190,13 +196,13 @@ class Transfer:
         rig.counts["transfers"] += 1
 
 
-def check(rig: Rig) -> None:
+def check(rig: Rig, routed: bool = False) -> None:
     source = rig.folder / "source"
     with source.open("wb") as file:
         for start in range(0, SIZE, 1 << 24):
             file.write(rig.random.randbytes(min(1 << 24, SIZE - start)))
     while rig.running():
-        with Relay(free_address(), rig.seed, harm=0.002) as relay:
+        with Network(rig) if routed else Relay(free_address(), rig.seed, harm=0.002) as relay:
             transfer = Transfer(rig, source, relay, direct=rig.counts["transfers"] % 3 == 2)
             transfer.play()
             if not rig.faults and rig.counts["transfers"] == 1:

@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import os
 import random
 import sys
 from typing import Any
@@ -21,7 +22,7 @@ def total(parts: list[bytes]) -> bytes:
 
 
 def play(group: taketurns.Group, step: int) -> tuple[str, int, bool]:
-    draw = random.Random(f"{plan['seed']}/{step}")
+    draw = random.Random(f"{plan['seed']}/{step + plan.get('first_step', 0)}")
     block = draw.choice([1, draw.randrange(1, 9000), draw.randrange(1, 2 << 20)])
     inputs = [pool[offset : offset + block * ranks] for offset in draw.sample(range(1 << 20), ranks)]
     my_blocks = [part[rank * block : (rank + 1) * block] for part in inputs]
@@ -62,6 +63,8 @@ def main() -> None:
             for step in itertools.count():
                 kind, size, right = play(group, step)
                 note("result", rank=rank, step=step, kind=kind, size=size, right=right)
+                if step + 1 == plan.get("steps"):
+                    os._exit(0)  # With no goodbye.
         except taketurns.Error as error:
             note("failed", rank=rank, error=type(error).__name__, text=str(error))
 

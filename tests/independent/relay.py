@@ -55,6 +55,16 @@ class Relay:
         when, self.seen = self._orders.recv()
         return float(when)
 
+    def entry(self, host: int) -> list[object]:
+        """Unlike a Network's, its ends run on this host."""
+        return []
+
+    def sender_address(self) -> str:
+        return free_address()
+
+    def move(self) -> None:
+        self.targets = [free_address()]
+
     def __enter__(self) -> "Relay":
         return self
 

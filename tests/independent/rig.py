@@ -71,10 +71,14 @@ class Rig:
             self.children.append(subprocess.Popen(guarded, stdout=out, stderr=err, env=os.environ | environment))
         return self.children[-1]
 
-    def start_client(self, script: str, log: Path, version: Path | None = None, /, **plan: object) -> Child:
+    def start_client(
+        self, script: str, log: Path, version: Path | None = None, entry: Sequence[object] = (), /, **plan: object
+    ) -> Child:
         build = (version or self.program).parent
         library = {"TAKETURNS_LIBRARY": str(build / "libtaketurns.so")} if self.through_c else {}
-        return self.start([sys.executable, *self.script(script, plan)], log, PYTHONPATH=f"{build}/python", **library)
+        return self.start(
+            [*entry, sys.executable, *self.script(script, plan)], log, PYTHONPATH=f"{build}/python", **library
+        )
 
     def start_torch_client(self, log: Path, /, **plan: object) -> Child:
         """Its interpreter has the wheel installed."""

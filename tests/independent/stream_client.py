@@ -60,8 +60,18 @@ def send_volley(sender: taketurns.Sender, stream: int) -> None:
         sender.flush()
 
 
+def end_step(sender: taketurns.Sender, stream: int, count: int) -> None:
+    if plan["step"] and count % plan["step"] == 0 and count > plan.get("flush_after", {}).get(str(stream), 0):
+        sender.flush()
+        note("flushed", stream=stream, acked=count, cursor=sender.queued)
+
+
 def send(stream: int) -> None:
-    sender = opened[stream] = endpoint.open_sender(plan["peer"], f"s{stream}", queue_limit=64 << 20, **options)
+    checkpoint = plan.get("checkpoints", {}).get(str(stream))
+    resume = taketurns.Cursor(*checkpoint) if checkpoint else None
+    sender = opened[stream] = endpoint.open_sender(
+        plan["peer"], f"s{stream}", queue_limit=plan["queue_limit"], resume_from=resume, **options
+    )
     reused = bytearray(plan["largest"] if plan["kind"] == "ephemeral" else 0)
     while True:
         try:
@@ -73,14 +83,19 @@ def send(stream: int) -> None:
                 send_volley(sender, stream)
                 continue
             data = payload(stream, number)
+            if plan.get("altered") == [stream, number]:
+                data = memoryview(bytes(data[:-1]) + bytes([data[-1] ^ 1]))
             note("queued", stream=stream, number=number, acked=sender.acknowledged.messages)
-            if reused and number % 8 == 7:  # The transport must have let go of it by the time that flush returns.
+            if (
+                reused and number % 8 == 7 and not plan["step"]
+            ):  # The transport must have let go of it by the time that flush returns.
                 reused[: len(data)] = data
                 sender.send(memoryview(reused)[: len(data)], copy=False)
                 sender.flush()
                 reused[: len(data)] = bytes(len(data))
             else:
                 sender.send(data, copy=number % 5 == 0)
+            end_step(sender, stream, number + 1)
             time.sleep(plan["pause"])
         except taketurns.SeekRequestedError:
             seek(sender, stream)
@@ -125,7 +140,8 @@ def receive(stream: int) -> None:
                 if not ZEROS.startswith(buffer):
                     note("overrun", stream=stream, end=end)
                     buffer[:] = bytes(len(buffer))
-        receiver.start_commit(end)
+        if end.messages % (plan["step"] or 1) == 0:
+            receiver.start_commit(end)
     receiver.commit(end)
     note("finished", stream=stream, acked=receiver.acknowledged.messages)
 

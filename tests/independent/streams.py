@@ -7,6 +7,7 @@ import zlib
 from pathlib import Path
 
 import content
+from network import Network
 from relay import Relay
 from rig import Child, Event, Rig, events, free_address, freeze, kill, replace_folder, thaw, wait_for, whole_lines
 
@@ -19,15 +20,16 @@ def pool(seed: str) -> memoryview:
 
 
 class Pair:
-    def __init__(self, rig: Rig, relay: Relay, kind: str, streams: int, largest: int, **plan: object) -> None:
+    def __init__(self, rig: Rig, relay: Relay | Network, kind: str, streams: int, largest: int, **plan: object) -> None:
         self.rig, self.relay, self.kind, self.streams, self.largest = rig, relay, kind, streams, largest
         self.folder = rig.folder / "pair"
         replace_folder(self.folder, None)
         (self.folder / "ledgers").mkdir(parents=True)
         self.direct = plan.pop("direct", False)
+        self.states = {end: Path(str(plan.pop(f"{end}_state", self.folder / end))) for end in ENDS}
         self.script = str(plan.pop("script", "stream_client.py"))
         self.plan = {"timeout": 30, "pause": 0, "totals": None, "mtu": rig.random.choice([1500, 9000, 0])} | plan
-        self.plan = {"volleys": False, "nap": 0} | self.plan
+        self.plan = {"volleys": False, "nap": 0, "queue_limit": 64 << 20, "step": 0} | self.plan
         self.plan |= {"kind": kind, "streams": streams, "largest": largest, "ledgers": str(self.folder / "ledgers")}
         self.only_for: dict[str, dict[str, object]] = {end: {} for end in ENDS}
         self.lost: list[list[Event]] = [[] for _ in range(streams)]
@@ -39,8 +41,9 @@ class Pair:
             self.script,
             self.folder / f"{end}.log",
             self.rig.any_version(),
-            state=None if self.kind == "ephemeral" else str(self.folder / end),
-            listen=self.relay.targets[0] if end == "recv" else free_address(),
+            self.relay.entry(ENDS.index(end)),
+            state=None if self.kind == "ephemeral" else str(self.states[end]),
+            listen=self.relay.targets[0] if end == "recv" else self.relay.sender_address(),
             peer=peer if end == "send" else None,
             **self.plan | self.only_for[end],
         )
@@ -62,10 +65,13 @@ class Pair:
         return len(self.log(end, "finished", True) + self.log(end, "failed", True)) == self.streams
 
     def judge(self, complete: bool) -> None:
-        rig, totals = self.rig, self.plan["totals"]
         for child in self.ends.values():
-            rig.expect(child.poll() is None, f"a client died by itself, with {child.returncode}")
+            self.rig.expect(child.poll() is None, f"a client died by itself, with {child.returncode}")
             kill(child)
+        self.judge_record(complete)
+
+    def judge_record(self, complete: bool) -> None:
+        rig, totals = self.rig, self.plan["totals"]
         for end in ENDS:
             rig.expect(not whole_lines(self.folder / f"{end}.err"), f"see {self.folder / end}.err")
         overruns = self.log("recv", "overrun")
@@ -73,7 +79,7 @@ class Pair:
         for loan in self.log("send", "mishandled loan"):
             rig.expect(False, f"a loan was {loan['how']}")
         acks: list[list[Event]] = [[] for _ in range(self.streams)]
-        for ack in self.log("send", "queued") + self.log("send", "finished"):
+        for ack in self.log("send", "queued") + self.log("send", "flushed") + self.log("send", "finished"):
             acks[ack["stream"]].append(ack)
         for stream in range(self.streams):
             got = events(self.ledger(stream), "got")
@@ -115,7 +121,7 @@ class Pair:
             thaw(self.ends[end])
         elif how != "nat":
             kill(self.ends[end])
-            state, old = self.folder / end, self.folder / f"old-{end}"
+            state, old = self.states[end], self.folder / f"old-{end}"
             if how == "kill":
                 replace_folder(old, state)
             elif how in forgetful:
@@ -123,7 +129,7 @@ class Pair:
                 if self.kind == "seekable" and end == "recv":
                     self.forget(draw.randrange(self.streams))
             elif end == "recv" and not self.direct:
-                self.relay.targets = [free_address()]
+                self.relay.move()
             self.ends[end] = self.start(end)
         self.relay.cut = "none"
         self.relay.apply()
@@ -147,14 +153,21 @@ class Pair:
         self.rig.expect(wait_for(lambda: all(map(self.settled, ENDS)), 40), f"{self.kind} streams hang")
 
 
-def storm(rig: Rig, kind: str, shapes: list[tuple[int, int]], volleys: bool = False) -> None:
+def storm(
+    rig: Rig,
+    kind: str,
+    shapes: list[tuple[int, int]],
+    volleys: bool = False,
+    routed: bool = False,
+    pair_type: type[Pair] = Pair,
+) -> None:
     for streams, largest in itertools.cycle(shapes):
         if not rig.running():
             return
-        with Relay(free_address(), rig.seed, harm=0.002) as relay:
+        with Network(rig) if routed else Relay(free_address(), rig.seed, harm=0.002) as relay:
             pause = streams / 2000
-            direct = rig.random.random() < 0.3
-            pair = Pair(rig, relay, kind, streams, largest, pause=pause, volleys=volleys, direct=direct)
+            direct = rig.random.random() < 0.3 and not routed
+            pair = pair_type(rig, relay, kind, streams, largest, pause=pause, volleys=volleys, direct=direct)
             until = time.monotonic() + 10
             while rig.running() and time.monotonic() < until:
                 if rig.random.random() < 0.8:
@@ -184,6 +197,11 @@ def check_own_cursor(rig: Rig) -> None:
 
 def check_seekable(rig: Rig) -> None:
     storm(rig, "seekable", [(6, 2 << 20), (40, 100_000)])
+
+
+def check_dying_paths(rig: Rig) -> None:
+    """The same storm across a router, with the receiver dialled by a name that moves."""
+    storm(rig, "cursor", [(8, 4 << 20), (60, 100_000)], routed=True)
 
 
 def check_ephemeral(rig: Rig) -> None:

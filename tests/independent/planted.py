@@ -1,0 +1,46 @@
+"""Shows that the judges can fail: each fault is planted in a true record, and must be found."""
+
+import json
+from collections.abc import Callable
+from pathlib import Path
+
+import collectives
+from relay import Relay
+from rig import Event, Rig, events, free_address, wait_for
+from streams import Pair
+
+Forgery = Callable[[list[Event]], list[Event]]
+IN_A_LEDGER: dict[str, tuple[Forgery, str]] = {
+    "a lost message": (lambda got: got[:5] + got[6:], "7 came after 5"),
+    "a repeated message": (lambda got: got[:6] + got[5:], "6 came after 6"),
+    "swapped messages": (lambda got: [*got[:5], got[6], got[5], *got[7:]], "6 came after 7"),
+    "a changed byte": (lambda got: [got[0] | {"crc": got[0]["crc"] ^ 1}, *got[1:]], "CORRUPT"),
+    "a missing end": (lambda got: got[:-1], "did not reach its end"),
+    "an early end": (lambda got: [*got[:5], got[5] | {"end": [6, 0, 0, True]}], "a false or missing end"),
+    "an early acknowledgement": (lambda got: [each | {"at": each["at"] + 600} for each in got], "acknowledged before"),
+}
+
+
+def write(log: Path, record: list[Event]) -> None:
+    log.write_text("".join(f"{json.dumps(event)}\n" for event in record))
+
+
+def expect_found(rig: Rig, name: str, words: str, judge: Callable[[], None]) -> None:
+    earlier, counts, rig.faults = rig.faults, rig.counts.copy(), []
+    judge()
+    found, rig.faults, rig.counts = rig.faults, earlier, counts
+    rig.counts["planted faults found"] += rig.expect(any(words in fault for fault in found), f"{name} went unseen")
+
+
+def check(rig: Rig) -> None:
+    with Relay(free_address(), rig.seed) as relay:
+        pair = Pair(rig, relay, "cursor", 1, 10_000, pause=0.005)
+        rig.expect(wait_for(lambda: len(events(pair.ledger(0), "got")) > 20, 60), "no data")
+        pair.finish()
+        pair.judge(complete=True)
+    true_record = events(pair.ledger(0), "got")
+    for name, (forge, words) in IN_A_LEDGER.items():
+        write(pair.ledger(0), forge(true_record))
+        expect_found(rig, name, words, lambda: pair.judge_record(complete=True))
+    write(log := rig.folder / "group.log", [{"what": "result", "size": 1, "right": False}])
+    expect_found(rig, "a wrong sum", "WRONG", lambda: collectives.judge(rig, log))
