@@ -37,7 +37,7 @@ TEST_P(Paths, TogetherCarryMoreThanOne) {
 
 TEST_P(Paths, OfUnlikeRatesAreNearlyAsGoodAsTheBest) {
   EXPECT_LT(burst_time({{}, {kGigabit / 10}, {kGigabit / 100}}, kGigabit, 20, 0),
-            burst_time({{}}, kGigabit, 20, 1) * 1.05);
+            burst_time({{}}, kGigabit, 20, 1) * 1.03);
 }
 
 TEST_P(Paths, ThatDifferBy5MillisecondsAt100GigabitsAreNearlyAsGoodAsTheBest) {

@@ -23,10 +23,20 @@ class SendingApplication final : public Application {
     SenderOptions options{common};
     options.urgent = setup_.random.chance(0.2);
     if (options.resume_from && setup_.random.chance(0.3)) options.resume_from = Cursor{};
-    const Cursor saved = saved_acknowledgement(options);
-    // The transport can judge only the bytes that it is given.
-    if (!source_->passes_through(options.resume_from.value_or(saved), facts().cut_anew)) options.resume_from = Cursor{};
+    // A sender that names no place to resume from shows what its disk holds.
+    std::optional<Cursor> place = std::exchange(options.resume_from, std::nullopt);
     stream_ = setup_.transport.open_sender(setup_.peer, facts().name, options);
+    const Cursor saved = stream_->acknowledged();
+    // The transport can judge only the bytes that it is given.
+    if (!source_->passes_through(place.value_or(saved), facts().cut_anew)) place = Cursor{};
+    if (place) {
+      options.resume_from = place;
+      stream_.reset();
+      stream_ = setup_.transport.open_sender(setup_.peer, facts().name, options);
+      const Cursor shown = stream_->acknowledged();
+      setup_.findings.require(shown == *place || shown == saved, facts().name,
+                              "a sender opens at the place that it names, or at its disk's");
+    }
     const Bytes queue_limit(std::array{0, 5000, 256 << 20, 256 << 20}[setup_.random.below(4)]);
     calls_.emplace(*stream_, queue_limit, queue_limit);
     next_.reset();
@@ -35,13 +45,6 @@ class SendingApplication final : public Application {
     flush_chance_ = std::array{0.0, 0.0, 0.2, 1.0}[setup_.random.below(4)];
     if (setup_.random.chance(0.3)) setup_.transport.declare_burst(Bytes(1 + source_->bytes().size()));
     return saved;
-  }
-
-  /// A sender that names no place to resume from shows what its disk holds.
-  Cursor saved_acknowledgement(SenderOptions options) {
-    if (!facts().durable) return {};
-    options.resume_from.reset();
-    return setup_.transport.open_sender(setup_.peer, facts().name, options)->acknowledged();
   }
 
   Stream& open_end() override { return *stream_; }
@@ -66,7 +69,7 @@ class SendingApplication final : public Application {
     if (!result && setup_.transport.now() < flush_->deadline) return true;
     if (!result && is_stubborn_ && stream_->status().waiting.what == Waiting::For::application) {
       setup_.findings.reach("flushed behind the receiver");
-      facts().ends[kSender].aborted = true;  // Unless the receiver remembers this place, the stream must give up.
+      facts().ends[kSender].flushed_behind = true;  // Unless the receiver remembers this place, it must give up.
       return true;
     }
     calls_->end_flush();

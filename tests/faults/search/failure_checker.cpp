@@ -10,6 +10,11 @@ const Incarnation& present(const EndCase& end) {
                        [](const Incarnation& incarnation) { return !incarnation.superseded; });
 }
 
+bool gave_up_a_flush(const StreamCase& stream, const Error& error) {
+  return stream.ends[kSender].flushed_behind && error.code() == ErrorCode::aborted &&
+         std::string_view(error.what()).find("for an acknowledgement") != std::string_view::npos;
+}
+
 }  // namespace
 
 void FailureChecker::on_finished(const Incarnation& end, const Cursor& queued) {
@@ -23,7 +28,7 @@ void FailureChecker::on_finished(const Incarnation& end, const Cursor& queued) {
 void FailureChecker::on_failed(const Incarnation& end, const Error& error) {
   const std::string_view cause = to_string(error.code());
   findings_.reach(fmt::format("{} failed: {}", end.role == kSender ? "sender" : "receiver", cause));
-  findings_.require(really_happened(end, error.code()), end.label,
+  findings_.require(gave_up_a_flush(stream_, error) || really_happened(end, error.code()), end.label,
                     fmt::format("a failure has a cause that really happened, unlike {} ({})", cause, error.what()));
 }
 

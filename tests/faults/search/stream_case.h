@@ -47,7 +47,8 @@ struct EndCase {
   bool disk_was_full = false;
   bool disk_hung = false;
   bool aborted = false;
-  Cursor acknowledged;  ///< The furthest that any incarnation was shown.
+  bool flushed_behind = false;  ///< It waited, with no deadline, at a place that the receiver had passed.
+  Cursor acknowledged;          ///< The furthest that any incarnation was shown.
   std::deque<Incarnation> incarnations;
 
   bool lost_state() const { return states_lost > 0; }
