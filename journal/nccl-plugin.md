@@ -49,6 +49,14 @@ Only a host's "port unreachable" tells a death from a pause within 2 s, and only
 dead one only receives from it. So a sender's first message gives its listening address, host name and process, and a receiver that
 stalls dials that address. Both ends name a killed peer about 0.9 s later.
 
+## Thousands of connections
+
+4,000 connections in one process passed, but under the thread sanitizer they made no progress in ten minutes. Each stream has five
+heartbeats a second, and the slowed thread fell behind until streams stalled. The first guess was the plugin's own response, a timer
+and a probe for each silent connection. One timer for all and one probe for each peer were kept, but did not end the collapse. Slow
+heartbeats for connections past the 512th did: the test then took 17 to 26 s under the sanitizer, and 1.1 s without, down from
+about 3. The price is that those connections take over 2 s to notice a death.
+
 ## Finding it in a wheel
 
 A wheel's folder is not on the library path, and NCCL falls back to its sockets without a word. The loader first matches a name

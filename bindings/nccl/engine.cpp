@@ -64,6 +64,25 @@ bool Engine::was_refused(const Address& peer, Time since) const {
   return refusal != refusals_.end() && refusal->second >= since;
 }
 
+std::shared_ptr<SendStream> Engine::probe(const Address& peer) {
+  std::shared_ptr<SendStream> stream = probes_[peer].lock();
+  if (!stream)
+    probes_[peer] = stream = transport_.open_sender(peer, "probe/" + to_string(peer), {{.timeout = kForever}, true});
+  return stream;
+}
+
+void Engine::watch(std::shared_ptr<Connection> connection) {
+  if (watched_.empty()) check_later();
+  watched_.push_back(std::move(connection));
+}
+
+void Engine::check_later() {
+  transport_.call_at(transport_.now() + kSilenceCheck, [this] {
+    std::erase_if(watched_, [](const auto& connection) { return !connection->check_silence(); });
+    watched_.empty() ? probes_.clear() : check_later();
+  });
+}
+
 void Engine::serve() {
   for (;;) {
     try {

@@ -39,7 +39,7 @@ struct Identity {
 };
 
 struct Handle {
-  static constexpr std::array<char, 11> kFormat{'t', 'a', 'k', 'e', 't', 'u', 'r', 'n', 's', ' ', '1'};
+  static constexpr std::array<char, 10> kFormat{'t', 'a', 'k', 'e', 't', 'u', 'r', 'n', 's', '1'};
 
   /// Throws Error(incompatible) for another transport's.
   static Handle read(const void* bytes) {
@@ -59,8 +59,9 @@ struct Handle {
   /// An endpoint has one sender of each name over all its peers, so the name is random.
   std::string stream_name() const { return fmt::format("nccl/{:02x}", fmt::join(stream, "")); }
 
-  std::array<char, 11> format = kFormat;
+  std::array<char, 10> format = kFormat;
   uint8_t uses_key_file = 0;
+  uint8_t slow_heartbeat = 0;  ///< For both ends' StreamOptions.
   Identity listener;
   std::array<uint8_t, 16> stream{};
   Key key;  ///< Of the listener's endpoint. Zeros if it uses a key file.

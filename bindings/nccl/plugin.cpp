@@ -113,8 +113,9 @@ std::unique_ptr<Comm> Plugin::listen(int device, void* handle) {
              .listener = Identity::of_this_process(engine->address()),
              .key = uses_key_file ? Key() : engine->key()};
   std::memcpy(own.stream.data(), Key::generate().bytes.data(), own.stream.size());
+  auto listener = std::make_unique<Comm>(engine, Connection::listen(*engine, own));
   own.write(handle);
-  return std::make_unique<Comm>(engine, Connection::listen(*engine, own));
+  return listener;
 }
 
 std::unique_ptr<Comm> Plugin::connect(void* context, int device, const void* handle) {
