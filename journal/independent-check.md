@@ -184,3 +184,49 @@ Not repeated: `real-churn` (so failure 8 stands), `pytorch`, `--older`, the one-
 The roll call's tests now close both gaps. Removing `drained_ = false` fails the new test of a second call. The marks are the
 product's, though bounded loosely: planted values of 0.2 and 0.95 for `kNearFullQueue`, and 0 and 0.35 for `kEmptyQueue`, were
 caught, while 0.31 and 0.89, and 0.29, passed. These tests do not cover what the guard adds to the marks for each further trunk.
+
+## Release 0.2
+
+The promises were listed afresh, and nine checks were added. Four of them run across a router in network namespaces. It has a
+1 Gbit/s bottleneck and a rival TCP flow, and drops pairs of ports by a hash, as a dead spine would. 36 checks ran for 20 s each
+on `2a77416` (seed 104067870), beside other work. 35 passed, and no byte was lost, repeated or wrong.
+
+| Promise | Check | Result |
+| --- | --- | --- |
+| A repeated step is acknowledged, with the same, an old or an empty state. One that differs fails both ends at that step. Behind a restarted receiver, the flush fails | `repeated-steps` | Kept |
+| A sender stays within its queue limit, and a burst of ten times that is committed once, through a storm | `queue-limit` | Kept |
+| Nothing is acknowledged while a disk hangs. Both ends stall, fail with `storage`, and resume | `hung-disks`, `hung-files`, on a frozen ext4 image | Kept |
+| Delivery survives a storm with up to 6/8 of the paths dead, a changing MTU and a name that moves | `dying-paths`, `routed-files` | Kept, but see 11 |
+| Dead paths and a router's brief `reject` spare a group, and a killed rank is named | `routed-groups` | Kept |
+| A rank may exit as soon as its operation succeeds, with up to 10% loss | `group-exits` | Kept |
+| The judges find a lost, repeated, swapped or changed message, a false or missing end, an early acknowledgement and a wrong sum | `planted-faults` | 8 of 8 |
+| Promises 3 and 4, simulated | `simulated-churn` | Kept in 4 scenarios |
+| Promise 3, real | `outages.toml` | **Miss 10** |
+
+10. **Real runs of `outages.toml` miss the replay bound more than 0.1 does. Open at `2a77416`.** Two runs that trusted their machine had
+    14 and 9 bursts over it, at 2.77x and 3.17x. `20deb52`, beside the second, had none (1.19x). The equal-share bound held, at
+    1.48x in the second against 1.01x. The simulator shows nothing in four seeds.
+11. **Small bursts sometimes starve beside TCP. Open at `2a77416`.** With `--burst 333333B --every 3ms` and no fault, most starts get 390 to
+    840 Mbit/s, but 2 of 14 stayed at 24 and 55 for their 3 s, as did 5 of 10 at 27 to 213 in another series. Bursts of 16 MB
+    always got over 570. `20deb52` got 38 to 123 beside CUBIC. One run of `routed-files` (seed 719861657) missed its 40 s at such a rate.
+
+Not checked here: PyTorch, power cuts, IPv6, several machines, `--older`, and promise 4 on real processes.
+
+### Changes to tests, reviewed
+
+| Test | Verdict |
+| --- | --- |
+| `Faults.EveryRankNamesADeadOne` | Justified, since a rank may now exit once it has sent its part. A new test keeps the old timing and demands the name or the right sum |
+| `Fold.Averages` | As strict: exact values, for a new signature |
+| `COptions.LimitPortsAndPathsOfAGroup` | Justified. The upper limit now covers ports that are set aside too |
+| `NoEntry.WrongKeyGetsNoReply` | As strict. Hellos back off, so its 1,000 rejected packets take longer |
+| `SharedDatagrams` | The narrow path now drops probes too, which is stricter. "Full" allows one header's room, which is slightly weaker and follows from unpadded batches |
+| `Pacing` | Weaker, as the behaviour changed: a first message of 150 KB is now paced, and only 20 KB on a used flow is shown to be spared. The first rate is now bounded on both sides |
+| `Path.JitterIsNotMistakenForAQueue`, removed | Its mechanism is gone, but nothing tested random jitter. `HostNoise.RandomJitterIsNotMistakenForAQueue` now does; 0.1 would fail it, at 1.20 and 1.30 |
+| `has_heard`, removed | Went with its method |
+| Arrival clock and hop limit | The first is stricter. The second follows the new rule that every datagram starts at 64, and a new test holds that |
+| `Paths.OfUnlikeRatesAreNearlyAsGoodAsTheBest` | 5% was not needed, so it is 3% again |
+| The fault search's separate opening | Left a durable sender's first opening unused. Restored, and the place that a second opening shows is now checked |
+| Its `aborted` | One flush behind the receiver excused every later `aborted` of that stream. It now excuses only the flush's own error |
+| Its `storage`, recut messages and acknowledgements that go back | Justified. Each needs its cause: a hung disk, a saved end with the same digest, or a repairable stream whose receiver lost its place |
+| PyTorch's failure, Gloo and Ctrl-C tests (read, not run) | Justified. Only the reference's calls and the way to set a timeout differ. Before the newest version, Ctrl-C in `backward()` may follow the group's error, as the manual says |
