@@ -108,6 +108,15 @@ Each cell is one or two runs of 12 s. Neither change sufficed alone. So a host n
 are, and keeps its batches, its loop and its queue no finer than that. Without the floor on the loop's round trip, two spinners
 gave 1.20 against 1.12.
 
+Two gaps between the simulator and real processes were traced and not closed here.
+
+- **Two PyTorch all-reduces on a link of 3 Gbit/s.** A leader that was a quarter done paid 0.6 to 1.1 of what equal shares cost, and
+  0.26 to 0.42 in the simulator. The queue swung between 0 and 1 ms about a target near 0.1 ms. Each host's learned peak rate also
+  seemed 1.3 to 1.6 times too high, by a factor of its own, which can outweigh a leader's advantage. Of about a dozen settings of gain,
+  queue and bid, the best gave 0.43.
+- **Kernel CUBIC in a buffer of 1 ms.** Its queue swings from empty to full every few milliseconds. The guard took each swing for a call
+  to pause, and had a window of zero in about 30% of its samples. Bursts took up to 4.8 times their equal share.
+
 ## Untried
 
 Physical NICs, whose `fq_codel` may drop from a queue of 8 ms; kernels before 6.12, which ignore the slice; and transmit timestamps,
