@@ -76,10 +76,13 @@ int main(int argc, char** argv) {
   app.add_option("--iterations", job.iterations)->check(CLI::PositiveNumber);
   app.add_option("--compute-ms", job.compute_ms, "It varies by 3%");
   app.add_option("--namespaces", job.namespaces, "The two ranks' network namespaces")->expected(2);
+  bool log = false;
+  app.add_flag("--log", log, "Print the first rank's log");
   CLI11_PARSE(app, argc, argv);
 
   OtherRank other([&](const Bootstrap& first) { run_rank(job, 1, first); });
   std::vector<double> times = run_rank(job, 0, other.bootstrap());
+  if (log) fmt::print(stderr, "{}", Net::log());
   std::ranges::sort(times);
   fmt::print("{:.4f} {:.4f}\n", std::reduce(times.begin(), times.end()) / times.size(), times[times.size() / 2]);
   return other.join() == 0 ? 0 : 1;

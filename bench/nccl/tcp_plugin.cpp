@@ -6,6 +6,7 @@
 
 #include <cstring>
 #include <deque>
+#include <memory>
 
 #include "nccl/nccl_net.h"
 #include "runtime/descriptor.h"
@@ -42,7 +43,7 @@ Result listen_on(void* /*context*/, int /*device*/, void* handle, void** listene
   checked(listen(listening.get(), 1), "listen");
   std::memset(handle, 0, kHandleSize);
   checked(getsockname(listening.get(), static_cast<sockaddr*>(handle), &size), "getsockname");
-  *listener = new Socket{std::move(listening)};
+  *listener = std::make_unique<Socket>(Socket{std::move(listening)}).release();
   return Result::success;
 }
 
@@ -51,7 +52,7 @@ Result connect_to(void* /*context*/, int /*device*/, void* handle, void** sender
   const int on = 1;
   checked(setsockopt(connected.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on), "setsockopt");
   checked(connect(connected.get(), static_cast<sockaddr*>(handle), sizeof(sockaddr_in)), "connect");
-  *sender = new Socket{std::move(connected), true};
+  *sender = std::make_unique<Socket>(Socket{std::move(connected), true}).release();
   return Result::success;
 }
 
