@@ -62,3 +62,10 @@ about 3. The price is that those connections take over 2 s to notice a death.
 A wheel's folder is not on the library path, and NCCL falls back to its sockets without a word. The loader first matches a name
 against loaded libraries, so the wheel loads the plugin from a `.pth` file when `NCCL_NET_PLUGIN` names it. PyTorch's entry point
 would have served PyTorch alone.
+
+## What the first measurements showed
+
+With no rate stated, four jobs behind interfaces ten times faster than their link did no better than under `fair` (412 ms an
+iteration against 414). The first suspects were the plugin's: the learner, and many paths. But the log showed the exact burst size,
+one path changed nothing, and stating the rate gave 328 ms. That leaves the control law's handling of a path that is slower than
+its interface, which was not looked into here.
