@@ -11,21 +11,24 @@ constexpr int kWaitsPerSilence = 4;
 constexpr Duration kFirstWait = 10ms;  // It doubles up to the usual one.
 constexpr Duration kUsualWait = 50ms;
 constexpr Duration kLongestWait = 500ms;
+// Data must move within 250 ms of a mended cut, even if the listener has forgotten the session and only every second
+// Hello can reach it.
+constexpr Duration kLongestWaitWithSession = 80ms;
 constexpr Duration kFirstFreshPort = 500ms;
 constexpr Duration kLongestFreshPortWait = 4s;
 constexpr uint32_t kAttemptsPerVersionProbe = 12;
 
 }  // namespace
 
-DialSchedule::Attempt DialSchedule::next(Time now) {
+DialSchedule::Attempt DialSchedule::next(Time now, bool has_session) {
   const uint32_t earlier = attempts_++;
   if (earlier == 0) {
     began_ = now;
     next_fresh_port_ = now + kFirstFreshPort;
   }
   const Duration silence = now - began_;
-  const Duration wait =
-      std::min(silence + kFirstWait, std::clamp(silence / kWaitsPerSilence, kUsualWait, kLongestWait));
+  const Duration longest = has_session ? kLongestWaitWithSession : kLongestWait;
+  const Duration wait = std::min(silence + kFirstWait, std::clamp(silence / kWaitsPerSilence, kUsualWait, longest));
   const auto others = static_cast<uint32_t>(ports_.size() - 1);
   // A firewall may pass only the listening port, and that port's path may be dead. The waits vary, or a Hello could
   // meet the same full queue each time.

@@ -22,7 +22,8 @@ class DialSchedule {
   bool is_under_way() const { return attempts_ > 0; }
   /// Whether a Hello now would be more than the schedule would soon send anyway.
   bool has_backed_off() const { return attempts_ > 3; }
-  Attempt next(Time now);
+  /// `has_session` says that the listener answered once, so the silence may be a cut that is about to be mended.
+  Attempt next(Time now, bool has_session);
 
  private:
   PortTable& ports_;
