@@ -205,10 +205,11 @@ on `2a77416` (seed 104067870), beside other work. 35 passed, and no byte was los
 
 10. **Real runs of `outages.toml` miss the replay bound more than 0.1 does. Open at `2a77416`.** Two runs that trusted their machine had
     14 and 9 bursts over it, at 2.77x and 3.17x. `20deb52`, beside the second, had none (1.19x). The equal-share bound held, at
-    1.48x in the second against 1.01x. The simulator shows nothing in four seeds.
+    1.48x in the second against 1.01x. The simulator shows nothing in four seeds. Two later runs, with other work on over half of the
+    cores, had 5 and 15. In the last (`206a834`, seed 2207030612), one burst also broke the equal-share bound, at 1.80x.
 11. **Small bursts sometimes starve beside TCP. Open at `2a77416`.** With `--burst 333333B --every 3ms` and no fault, most starts get 390 to
     840 Mbit/s, but 2 of 14 stayed at 24 and 55 for their 3 s, as did 5 of 10 at 27 to 213 in another series. Bursts of 16 MB
-    always got over 570. `20deb52` got 38 to 123 beside CUBIC. Two runs of `routed-files` in three (seeds 719861657 and 2207030612)
+    always got over 570. `20deb52` got 38 to 123 beside CUBIC. Two runs of `routed-files` in four (seeds 719861657 and 2207030612)
     missed their 40 s at such a rate.
 12. **Data took 0.40 s to move after a long cut. Fixed.** A second run, on `a9c2724` (seed 2207030612), found it. After 10 s the listener forgets
     the session, and Hellos had backed off to 500 ms. They now stay within 80 ms toward a peer that once answered, and the same seed
