@@ -15,7 +15,7 @@ StarvationWatch::StarvationWatch(const Params& params, Seconds queue_budget, int
       patience_(params.patience) {}
 
 Seconds StarvationWatch::high_queue(const GuardSample& sample) const {
-  const Seconds limit = (knows_rate_ ? params_.max_high_queue : params_.blind_high_queue) * queue_budget_;
+  const Seconds limit = params_.max_high_queue * queue_budget_;
   return trunks_ * std::min(params_.high_queue * sample.level + sample.noise, limit);
 }
 

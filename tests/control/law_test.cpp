@@ -93,6 +93,7 @@ TEST(Law, SettlesOnTheRateThatItsBidBuys) {
 
 TEST(Law, CutsItsBidOnceForARoundTripOfOverflowAndUndoesAFalseCut) {
   Flow flow(Policy::fair, std::nullopt, 1ms);
+  flow.meet(1ms);
   const Time sent = flow.sample.path.sent;
   for (int loss = 0; loss < 2; ++loss) flow.law.on_lost(flow.sample.packet, sent, flow.sample.now);
   EXPECT_DOUBLE_EQ(flow.law.weight(), std::exp(-kParams.loss_cut));

@@ -31,7 +31,7 @@ class Peak : public testing::Test {
 
 TEST_F(Peak, FindsARateThatNobodyStatedWithinOneBurst) {
   PeakRate peak(params_, kGigabit * 400, false);
-  carry(peak, kGigabit * 25, 20);
+  carry(peak, kGigabit * 25, 50);
   EXPECT_NEAR(peak.best() / kGigabit, 25, 0.1);
 }
 

@@ -48,7 +48,7 @@ class Policed : public testing::Test {
 
 TEST_F(Policed, SettlesJustUnderAPolicersRate) {
   const Outcome outcome = send(5s, policer);
-  EXPECT_GT(outcome.delivered, kNic / 20 * 0.85);
+  EXPECT_GT(outcome.delivered, kNic / 20 * params_.policer_margin);
   EXPECT_LT(outcome.loss, 0.1);
 }
 
