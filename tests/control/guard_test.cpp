@@ -59,7 +59,7 @@ class Guarded : public testing::Test {
     return [this, pause = Seconds{}](Seconds queue) mutable {
       pause =
           queue > params_.near_full * kBuffer || guard_.state() == draining ? Seconds(kStep) : Seconds(pause - kStep);
-      return pause > Seconds{} ? Seconds{} : Seconds(3ms);
+      return pause > Seconds{} ? Seconds{} : Seconds(1ms);
     };
   }
 

@@ -29,6 +29,22 @@ class Peak : public testing::Test {
   Time now_;
 };
 
+TEST_F(Peak, IsNotFooledByAShapersBucketOnAShortPath) {
+  constexpr Duration kShortTrip = 20us;
+  constexpr Bytes kJumbo{9000};
+  PeakRate peak(params_, kGigabit * 400, false);
+  for (int burst = 0; burst < 3; ++burst, now_ += 1s) {
+    peak.on_resume(kJumbo, kShortTrip, 150us);
+    peak.on_burst(true);
+    for (int trip = 0; trip < 3000; ++trip, now_ += kShortTrip) {
+      peak.on_sample(now_ - kShortTrip, now_, kShortTrip, kJumbo * 4);
+      peak.on_received(trip < 3 ? Bytes(43'000) : kGigabit * kShortTrip);
+    }
+    EXPECT_NEAR(peak.best() / kGigabit, 1, 0.15);
+    EXPECT_LT(peak.recent() / kGigabit, 1.6);
+  }
+}
+
 TEST_F(Peak, FindsARateThatNobodyStatedWithinOneBurst) {
   PeakRate peak(params_, kGigabit * 400, false);
   carry(peak, kGigabit * 25, 50);
