@@ -67,5 +67,5 @@ would have served PyTorch alone.
 
 With no rate stated, four jobs behind interfaces ten times faster than their link did no better than under `fair` (412 ms an
 iteration against 414). The first suspects were the plugin's: the learner, and many paths. But the log showed the exact burst size,
-one path changed nothing, and stating the rate gave 328 ms. That leaves the control law's handling of a path that is slower than
-its interface, which was not looked into here.
+one path changed nothing, and stating the rate gave 328 ms. The fault was in the control law, whose measure of the path's rate was
+ten times too high behind a token bucket. With that mended, the jobs took 321 ms with no rate stated.
