@@ -135,7 +135,7 @@ taketurns_result taketurns_receiver_open_sized(size_t options_size, taketurns_en
     if (given.posted_only) chosen.window = Bytes(0);
     if (given.max_message != 0) chosen.max_message = bytes_argument(given.max_message);
     Endpoint& owner = required(endpoint, "endpoint")->endpoint;
-    return new taketurns_receiver{owner.open_receiver(required(name, "name"), std::move(chosen))};
+    return new taketurns_receiver{owner.open_receiver(required(name, "name"), chosen)};
   });
 }
 
