@@ -7,9 +7,6 @@ TEST_JOBS ?= $(shell expr $(JOBS) / 5 + 2)
 PYTHON ?= python3
 export BUILD JOBS PYTHON
 
-# These take minutes each under a sanitizer, and run the same code as the small scenarios. `make test` plays them.
-LARGE_SCENARIOS = ShippedScenario.*/(relaunch|rack_scale|mixed_cluster|mesh_200|larchmont)
-
 OLDEST_TORCH = $(shell sed -n 's/^OLDEST = "\(.*\)"/\1/p' bindings/torch/taketurns_torch/compiler.py)
 
 CONFIGURE = cmake -S . -G Ninja --log-level=WARNING
@@ -47,7 +44,7 @@ test-asan test-tsan: test-%:
 	@tools/install-packages build test
 	$(CONFIGURE) -B $(BUILD)-$* -DTAKETURNS_SANITIZE=$(SANITIZERS)
 	cmake --build $(BUILD)-$* -j $(JOBS) --target sanitized_tests
-	$(CTEST) --test-dir $(BUILD)-$* -L gtest- -E '$(LARGE_SCENARIOS)'
+	$(CTEST) --test-dir $(BUILD)-$* -L gtest-
 
 test-packages: package
 	@tools/install-packages test
