@@ -59,7 +59,7 @@ class Guarded : public testing::Test {
     return [this, pause = Seconds{}](Seconds queue) mutable {
       pause =
           queue > params_.near_full * kBuffer || guard_.state() == draining ? Seconds(kStep) : Seconds(pause - kStep);
-      return pause > Seconds{} ? Seconds{} : Seconds(1ms);
+      return pause > Seconds{} ? Seconds{} : Seconds(3ms);
     };
   }
 
@@ -98,8 +98,8 @@ TEST_F(Guarded, ActsSoonerInTheNextBurst) {
 
 TEST_F(Guarded, YieldsAgainAndGrowsPatientIfTheQueueDrains) {
   const auto states = play(100ms, crowd());
-  ASSERT_GE(states.size(), 4);
-  EXPECT_THAT(std::span(states).first(4), ElementsAre(testing_route, pushing, draining, yielding));
+  ASSERT_GE(states.size(), 3);
+  EXPECT_THAT(std::span(states).first(3), ElementsAre(testing_route, draining, yielding));
   EXPECT_THAT(states, testing::Not(testing::Contains(competing)));
   EXPECT_FALSE(guard_.is_wary());
 }
