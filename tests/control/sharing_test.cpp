@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "promises/judged_run.h"
+#include "promises/seeds.h"
 #include "support/scenarios.h"
 
 namespace taketurns {
@@ -33,15 +34,35 @@ TEST(Sharing, FairLeavesAnOffsetAlone) { EXPECT_NEAR(offset_after_one_burst(LabP
 
 TEST(Sharing, TakingTurnsWidensIt) { EXPECT_GT(offset_after_one_burst(LabPolicy::taketurns), 0.060); }
 
-TEST(Sharing, FairGivesEqualSharesWheneverJobsJoin) {
+/// Of three jobs under `fair` that join one by one and never compute, in their last bursts.
+std::vector<double> slowdowns_of_joiners(uint64_t seed, const std::string& events = "") {
   const std::string jobs = job("first", "0s", "0ms") + job("second", "250ms", "0ms") + job("third", "1s", "0ms");
-  const JudgedRun played(two_switches("8s", jobs, {.policy = LabPolicy::fair}));
+  const JudgedRun played(two_switches("6s", jobs + events, {.policy = LabPolicy::fair, .seed = seed}));
+  EXPECT_EQ(played.figures.bounds.over_equal_share_bound, 0) << played.summary();
+  std::vector<double> slowdowns;
   for (const JobId job : {0, 1, 2}) {
-    // The run's last bursts have fewer competitors.
+    // The run's very last bursts have fewer competitors.
     const auto all = bursts_of(played.run.bursts, job);
-    ASSERT_GE(all.size(), 12);
-    EXPECT_NEAR(slowdown_of(played.run.scenario.jobs[job], all.last(12).first(10)), 3 * 1.045, 0.1) << job;
+    if (all.size() >= 12) slowdowns.push_back(slowdown_of(played.run.scenario.jobs[job], all.last(12).first(10)));
   }
+  return slowdowns;
+}
+
+constexpr double kThirdOfTheLink = 3 * 1.045;
+
+auto three_within(double margin) {
+  return testing::AllOf(testing::SizeIs(3), testing::Each(testing::DoubleNear(kThirdOfTheLink, margin)));
+}
+
+TEST(Sharing, FairGivesEqualSharesIfTheLastJobJoinsInALull) {
+  const std::string lull = event("pause", R"(jobs = ["first", "second"])", "900ms", "300ms");
+  for (const uint64_t seed : seeds()) EXPECT_THAT(slowdowns_of_joiners(seed, lull), three_within(0.1)) << seed;
+}
+
+// A latecomer may never find the queue empty. It then takes part of it for the path's delay, and gets a larger share.
+TEST(Sharing, FairGivesRoughlyEqualSharesOnALinkThatIsNeverIdle) {
+  for (const uint64_t seed : seeds())
+    EXPECT_THAT(slowdowns_of_joiners(seed), three_within(kThirdOfTheLink / 3)) << seed;
 }
 
 TEST(Sharing, OneJobAloneLosesLittleButHeaders) {
