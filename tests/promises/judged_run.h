@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "audit/audit.h"
 #include "sim/player.h"
 
@@ -15,6 +17,17 @@ struct JudgedRun {
   /// Infinite if there is no steady state.
   double slowdown() const {
     return figures.rhythm ? figures.rhythm->slowdown : std::numeric_limits<double>::infinity();
+  }
+  /// The time of all a job's bursts over their equal-share time, for the judged job that fares worst.
+  double worst_job_over_equal_share() const {
+    std::vector<BurstFigures> totals(run.scenario.jobs.size());
+    for (size_t row = 0; row < run.bursts.size(); ++row) {
+      const JobId job = run.bursts[row].job;
+      if (run.scenario.jobs[job].has_own_policy || figures.bursts[row].excused) continue;
+      totals[job].took += figures.bursts[row].took;
+      totals[job].equal_share += figures.bursts[row].equal_share;
+    }
+    return std::ranges::max(totals, {}, &BurstFigures::over_equal_share).over_equal_share();
   }
 
   Run run;
