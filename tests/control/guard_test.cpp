@@ -54,13 +54,9 @@ class Guarded : public testing::Test {
   }
 
   static Seconds fixed_window(Seconds /*queue*/) { return 2ms; }
-  /// Taketurns flows, which hold a high queue, and pause from when it is nearly full until it has drained.
+  /// Taketurns flows, which hold a high queue, and hear that it is nearly full when the flow does.
   Neighbour crowd() const {
-    return [this, pause = Seconds{}](Seconds queue) mutable {
-      pause =
-          queue > params_.near_full * kBuffer || guard_.state() == draining ? Seconds(kStep) : Seconds(pause - kStep);
-      return pause > Seconds{} ? Seconds{} : Seconds(3ms);
-    };
+    return [this](Seconds) { return guard_.is_silent() ? Seconds{} : Seconds(3ms); };
   }
 
   const Params params_;
