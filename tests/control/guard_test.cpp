@@ -59,7 +59,7 @@ class Guarded : public testing::Test {
     return [this](Seconds) { return guard_.is_silent() ? Seconds{} : Seconds(3ms); };
   }
 
-  const Params params_;
+  const Params params_{};
   Guard guard_{params_, kBuffer, 1, true};
   Time now_;
   Duration first_step_{};  // Into the latest burst, when the guard first left a state.

@@ -25,7 +25,7 @@ class Peak : public testing::Test {
     }
   }
 
-  const Params params_;
+  const Params params_{};
   Time now_;
 };
 

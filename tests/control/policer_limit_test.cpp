@@ -40,7 +40,7 @@ class Policed : public testing::Test {
 
   static double policer(Rate rate) { return std::max(0.0, 1 - kNic / 20 / rate); }
 
-  const Params params_;
+  const Params params_{};
   PolicerLimit limit_{params_};
   Random random_{1};
   Time now_;
