@@ -1,0 +1,82 @@
+# The small law
+
+## The problem
+
+Release 0.1's law had 164 constants, fitted one term at a time. Outside checks broke promise 3 with it under default settings: a
+neighbour's checkpoint or an understated burst cost an honest job 4 times its equal-share time, and short bursts that never pause
+3 times. A policer got five times the data. Nobody could say which term to change. It is kept in `alternatives/fitted-law/`.
+
+A study had a law of 26 constants, `rate = bid / queue^steepness`, that was as fast in the simulator. It had no guard, it was late on
+long paths, and it had not run on busy hosts. The target was at most 60 constants, with the guard, paths and sending ahead.
+
+## The bound: a budget for urgency
+
+Any weight that favours short bursts can be abused by a job whose bursts are all short. The options:
+
+| option | outcome |
+| --- | --- |
+| Only cap the weight | Needed anyway, for the queue's sake. But a cap low enough for the bound also flattens the turns. |
+| Terms that lift a starved burst, as 0.1 had | They act after the harm is done, and the ablation removed them at no cost. |
+| **Charge urgency times time against the job's period** | Chosen. It does not depend on what was declared, and a job that computes for long can afford a sharp turn. |
+
+The budget alone left long bursts late, since they start with a low weight. A floor that rises with the time lost mended that.
+
+## Ablations
+
+Each part was switched off in turn on the same few hundred random cases. The figure is the rise of the tuner's cost, in thousandths.
+That cost is the logarithm of the slowdown plus a penalty for bursts near a bound, summed over groups of cases.
+
+| removed | cost | |
+| --- | --- | --- |
+| the budget | +62, on restless neighbours | kept |
+| the ceiling on weight | +39 | kept |
+| the correction for a host's rate | +73 | kept; 0.45 and 0.9 did about equally well |
+| the guard | +79 beside TCP, and -23 on hard generated cases | kept |
+| growth of the claim | +14 beside TCP | kept |
+| a cap on age, a first burst's duty, the floor's shape, slack in the window, terms for stalls, memory of claims | within the noise | deleted |
+
+## Tuning
+
+`lab/tune` searches by SPSA, on generated seeds below 600 and on shortened shipped scenarios. About a third of the machines played real
+processes on the kernel fabric. The reported generated scenarios are seeds 1000 to 1399. The last constants were set by hand, from
+comparisons on the 20-seed tests and on real processes, so the tests' first 20 seeds are not unseen. Seeds from 101 and 201 were.
+
+## What the simulator hid
+
+- **Rates measured over one round trip.** Behind `tbf`, with a round trip of 20 µs and 9,000-byte packets, a flow that was told no rate
+  took 1 Gbit/s for 9 to 19. Every burst looked short, every weight sat at the ceiling, and four jobs took 410 ms an iteration against
+  330 alone. Only spans of 16 grains now count towards the best rate, and the same jobs take 330.
+- **Queues of 40 µs cannot be held by hosts whose timers are 50 µs late.** The level has a floor that follows the timers' lateness, and so
+  do the batch and the least round trip. With the round trip at 4 grains and the batch at 2, four real rings went from 1.083 to 1.043.
+- **Long paths.** The tuner chose `H^1.04`. On real processes the job across three links was then late 6 times in 7 s. `H^steepness` is what
+  the arithmetic says, and gave 0.6 to 1.6 late bursts.
+
+## Wrong guesses
+
+- The floor on the level first followed a host's longest absence too. One pause of 100 ms then bought that host 85% of the link for
+  the next 5 s. Anything that raises one host's level is a share, so the floor must be much the same on all hosts. It still is not
+  quite: hosts whose timers differ get different shares below the cap of 150 µs.
+- A collapse beside spinning processes, by 30 times, looked like the law's. It was the lab, which had put its workers in the idle class.
+- A steep rise along the burst suits real rings (1.037 at a power of 1.8, against 1.06 at 1.3), and cost mice-and-elephants 0.012. Twenty
+  other settings did not move that scenario. A stronger size term did.
+
+## What 0.1 did better
+
+Its queues were ten times longer, which made it indifferent to small errors in the delay. On quiet real hosts, four rings ran at 1.02
+against about 1.04 now, and three-bottlenecks found its order in 8 runs of 12, against 3 of 12 shortly before the last change. Under
+`fair`, a latecomer to a link that never idles got its share, and now gets up to a third more. A floor on the level that is a part of
+the queue budget would be common to all hosts and might win this back. It was not tried, since it gives up equal shares for unlike NICs.
+
+## The policer
+
+Loss above 7% with no queue, in two spans of 128 packets, sets a limit at 80% of what came through. One late sample first counted as a
+queue, so on a busy machine the limit was never set, and 617 MB went out for 150. Two samples in a row are now needed, and it is 160 to 185.
+
+Leaving kernel CUBIC half its share is unsolved. It needs long spells without loss, and once it is in exponential back-off it shows nothing.
+
+| rule | CUBIC's Mbit/s of 200, in single runs | a lone job's worst burst |
+| --- | --- | --- |
+| limit at 80%, quick growth | 20 to 28 | 1.25 |
+| 66%, slow growth | 42 to 97 | 1.73 |
+| 80%, and any loss cuts it down to half | 9 to 146, and the flow itself can be left with 50 | 1.25 |
+| **77% to 80%, and any loss cuts it down to 64%** | 1 to 159; at least 50 in 6 runs of 10 | 1.25 to 1.38 |
