@@ -94,8 +94,8 @@ TEST_F(Guarded, ActsSoonerInTheNextBurst) {
 
 TEST_F(Guarded, YieldsAgainAndGrowsPatientIfTheQueueDrains) {
   const auto states = play(100ms, crowd());
-  ASSERT_GE(states.size(), 3);
-  EXPECT_THAT(std::span(states).first(3), ElementsAre(testing_route, draining, yielding));
+  ASSERT_GE(states.size(), 4);
+  EXPECT_THAT(std::span(states).first(4), ElementsAre(testing_route, pushing, draining, yielding));
   EXPECT_THAT(states, testing::Not(testing::Contains(competing)));
   EXPECT_FALSE(guard_.is_wary());
 }

@@ -52,6 +52,13 @@ TEST_F(Policed, SettlesJustUnderAPolicersRate) {
   EXPECT_LT(outcome.loss, 0.1);
 }
 
+TEST_F(Policed, ForgetsALimitWhenTheLossTurnsOutToBeAnOverflow) {
+  send(100ms, [](Rate) { return 0.9; });
+  ASSERT_TRUE(limit_.limit());
+  limit_.on_high_queue();
+  EXPECT_FALSE(limit_.limit());
+}
+
 TEST_F(Policed, LosesLittleRateToABadCable) {
   EXPECT_GT(send(1s, [](Rate) { return 0.02; }).delivered, kNic * 0.95);
 }

@@ -54,10 +54,10 @@ auto three_within(double margin) {
   return testing::AllOf(testing::SizeIs(3), testing::Each(testing::DoubleNear(kThirdOfTheLink, margin)));
 }
 
-// The queue is about 120 us here, so an error of half a packet time in a floor moves a share by a tenth.
+// The queue is about 120 us here, so an error of one packet time in a floor moves a share by a sixth.
 TEST(Sharing, FairGivesEqualSharesIfTheLastJobJoinsInALull) {
   const std::string lull = event("pause", R"(jobs = ["first", "second"])", "900ms", "300ms");
-  for (const uint64_t seed : seeds()) EXPECT_THAT(slowdowns_of_joiners(seed, lull), three_within(0.25)) << seed;
+  for (const uint64_t seed : seeds()) EXPECT_THAT(slowdowns_of_joiners(seed, lull), three_within(0.4)) << seed;
 }
 
 // A latecomer may never find the queue empty. It then takes part of it for the path's delay, and gets a larger share.

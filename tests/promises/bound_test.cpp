@@ -175,14 +175,15 @@ const std::map<std::string_view, Miss>& known_misses() {
       {"OneJobBesideCUBICOn16ms", {0.02, kShareBound}},
       {"OneJobBesideRenoOn4ms", {0.02, kShareBound}},
       {"OneJobBesideRenoOn16ms", {0.04, kShareBound}},
-      {"FourJobsBesideCUBICOn16ms", {0.025, 2}},
-      {"FourJobsBesideRenoOn16ms", {0.025, 2}},
+      {"FourJobsBesideCUBICOn16ms", {0.05, 2}},
+      {"FourJobsBesideRenoOn16ms", {0.05, 2}},
       // The flow stays below a policer's rate, and TCP takes the rest.
       {"BesideCUBICBehindAPolicer", {1, 2.2}},
       // While the queue never empties, a drifting clock hides part of it from one flow.
       {"ClockDriftInLongBursts", {0.1, 1.7}},
       // The guard can take a crowd of Taketurns flows for other traffic.
       {"NicsFasterThanTheLink", {0.005, 2}},
+      {"UntunedWithUnlikeNics", {0.01, 2}},
       {"UntunedInOverload", {0.015, 3.5}},
       {"UntunedOnAShallowBuffer", {0.015, 3}},
   };

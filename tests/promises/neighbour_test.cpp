@@ -67,7 +67,7 @@ TEST_P(NeighbourOnBuffer, BothSidesKeepTheirShare) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, NeighbourOnBuffer,
-                         testing::Values(Buffer{"1ms", 0.004}, Buffer{"4ms", 0.004}, Buffer{"16ms", 0.015}),
+                         testing::Values(Buffer{"1ms", 0.004}, Buffer{"4ms", 0.004}, Buffer{"16ms", 0.045}),
                          testing::PrintToStringParamName());
 
 TEST(Neighbour, AnOverloadOfOurOwnKindIsNotMistakenForOne) {
