@@ -173,12 +173,16 @@ const std::map<std::string_view, Miss>& known_misses() {
       // A burst can take too long to find out that the queue is TCP's.
       {"OneJobBesideCUBICOn4ms", {0.02, kShareBound}},
       {"OneJobBesideCUBICOn16ms", {0.02, kShareBound}},
+      {"OneJobBesideRenoOn1ms", {0.02, kShareBound}},
       {"OneJobBesideRenoOn4ms", {0.02, kShareBound}},
       {"OneJobBesideRenoOn16ms", {0.04, kShareBound}},
+      {"FourJobsBesideCUBICOn4ms", {0.01, kShareBound}},
       {"FourJobsBesideCUBICOn16ms", {0.05, 2}},
       {"FourJobsBesideRenoOn16ms", {0.05, 2}},
       // The flow stays below a policer's rate, and TCP takes the rest.
       {"BesideCUBICBehindAPolicer", {1, 2.2}},
+      // A first burst, whose senders all begin at the full rate, can just miss it.
+      {"IncastFrom100On150us", {0.15, 1.7}},
       // While the queue never empties, a drifting clock hides part of it from one flow.
       {"ClockDriftInLongBursts", {0.1, 1.7}},
       // The guard can take a crowd of Taketurns flows for other traffic.
