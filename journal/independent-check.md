@@ -235,3 +235,66 @@ Not checked here: PyTorch, power cuts, IPv6, several machines, `--older`, and pr
 | Its `aborted` | One flush behind the receiver excused every later `aborted` of that stream. It now excuses only the flush's own error |
 | Its `storage`, recut messages and acknowledgements that go back | Justified. Each needs its cause: a hung disk, a saved end with the same digest, or a repairable stream whose receiver lost its place |
 | PyTorch's failure, Gloo and Ctrl-C tests (read, not run) | Justified. Only the reference's calls and the way to set a timeout differ. Before the newest version, Ctrl-C in `backward()` may follow the group's error, as the manual says |
+
+## After the small law
+
+The same 36 checks ran once on each of three commits, beside other work. No byte was lost, repeated or wrong.
+
+| Commit | Seed | Passed | `files` | Real `outages.toml` | Other work's part of the cores |
+| --- | --- | --- | --- | --- | --- |
+| `0aaf247` | 81873310 | 35 | Kept | **1 of 1,210 bursts over the replay bound**, at 1.502x; none over the equal-share bound | 44% |
+| `f507cdd` | 1996528747 | 34 | **Fault 13** | **5 of 1,204**, at up to 1.67x; none over the equal-share bound | 47% |
+| `0ca11cd` | 21907572 | 35 | **Fault 13** | Distrusted its machine, so times were not judged: 169 of 907, and 62 over the equal-share bound | 94% |
+
+So miss 10 is still open. `simulated-churn` had no burst over either bound, in 9,484.
+
+13. **A lone sender of small bursts can crawl on an empty path. Open at `0ca11cd`, and new since 0.1.** With `--burst 333333B --every 3ms`
+    and no loss, `send` stayed `flowing` but moved 30 MB in 40 s, and under 2 MB in the last run. The table has the rate in the second
+    second of fresh transfers on loopback, with other work on the machine. The schedule asks for 889 Mbit/s.
+
+    | Commit | Path | Starts under 200 Mbit/s | Slowest |
+    | --- | --- | --- | --- |
+    | `20deb52` | The relay, on four shared cores | 0 of 40 | 840 |
+    | `f507cdd` | The same, at the same time | 29 of 80 | 3 |
+    | `0ca11cd` | The relay, on any core | 10 of 15 | 3 |
+    | `0ca11cd` | Direct, on any core | 2 of 15 | 88 |
+
+    In traces of such starts the guard is `yielding`, and there is no policer's limit. Delays of 200 to 500 us, which can only be the
+    host's, count as a queue, since the false delay stays near 85 us. The weight falls to between 0.02 and 0.05 and stays there, so
+    the flow yields to nobody. Fault 11 may be the same.
+
+Each of the 54 scripts that show a fault of 0.1 ran once on `0aaf247`, where 51 passed, and once on `f507cdd`, where 53 did.
+The one for an older PyTorch had only 2.13, so its pass shows nothing.
+
+| Script | `0aaf247` | `f507cdd` |
+| --- | --- | --- |
+| CUBIC must get 50 of 200 Mbit/s behind a policer | **46** | **45** |
+| An incast from 1,000 workers, simulated | **2 of 5 bursts over the bound, at up to 2.30x** | None; 1.22x |
+| Hosts with unlike default TTLs must get rates within 1.25 times | **326 and 250 Mbit/s** | 306 and 269, though nothing about TTLs had changed |
+
+Not checked here: PyTorch beyond those scripts, power cuts, several machines, `--older`, and promise 4 on real processes.
+
+### Changes to tests, reviewed
+
+| Test | Verdict |
+| --- | --- |
+| `BothSidesKeepTheirShare` | **Weaker.** Twenty seeds are justified, since 0.1 also missed the bound at 16 ms on seeds that it did not test. But the allowances cover a regression. At 1, 4 and 16 ms, 0.1 has 0, 0 and 11 bursts over it in about 1,400 each, and `f507cdd` has 4, 1 and 35 in about 1,240. The limit at 16 ms rose from 1.5% to 4.5% after `0aaf247` failed it, and 0.1's 0.8% would pass either. The old test fails on its own seed |
+| `FairGivesEqualSharesWheneverJobsJoin`, split in two | **Weaker, and it covers a regression.** On the link that is never idle, 0.1 stays within 0.08 on all 20 seeds, so the old margin of 0.1 did not rest on its seed. `f507cdd` is up to 0.30 off, and over 0.1 on 4 seeds, so the new margin of 1.045 is three times what it needs. The margin for a lull went from 0.1 to 0.25, and to 0.4 after `0aaf247` failed on 3 seeds |
+| The known misses of the bound, in `f507cdd` and `0ca11cd` | Weaker. Two limits doubled and four cases joined the list. They record what the law does, and do not show that it keeps promise 3 |
+| `test_an_overloaded_link_leaves_nothing_to_gain` | Justified, with the same assertion. It tests the audit's verdict, and holds on 10 seeds of 10 |
+| The replay bound in the shipped scenarios | Justified and as strict. It asserts what the verdict on promise 3 used to include |
+| `ItsOwnQueueIsAllowedForAndLittleMore` | **Weaker.** It now passes in the very value that it expects, so a function that returns its argument would pass. The shaper's test still bounds the result from above, but no test shows that a measured queue raises a smaller stated wait |
+| NCCL, `StaysOnItsOneCoreAndMovesBesideASpinningCaller` | Slightly weaker. It checks one thread of that name in place of all threads, but fails if there is none. The plugin starts only one |
+| NCCL, `ThousandsOfConnectionsShareTheirSockets` | Justified. Only ThreadSanitizer's build drops to 1,000 connections, and the limit of 48 descriptors is unchanged |
+
+Both sharing tests and the neighbour's pass on seeds 101 to 120 too, at `f507cdd`.
+
+### The key exchange of `peer_key`, reviewed
+
+Reading `7068253` found no fault of correctness. Both shares are in the transcript, a Welcome without a valid share is refused before
+any state changes, and the listener's fresh share and nonce give each session its own secret. In a one-off program, 600 exchanges
+agreed, and a durable stream delivered 1,000 messages once and in order across nine reopenings of its listener.
+
+The simulator has no exchange, so the fault search never reaches it. A peer that dials anew prompts a Hello only on flows without
+a `peer_key`, so the others wait for their timer. Nothing reads the feature bit. One key pair and two agreements take 4 ms of CPU,
+which the network thread spends, so a thousand new peers would hold it for seconds.
