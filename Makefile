@@ -7,6 +7,9 @@ TEST_JOBS ?= $(shell expr $(JOBS) / 5 + 2)
 PYTHON ?= python3
 export BUILD JOBS PYTHON
 
+# These play many seeds, which takes minutes under a sanitizer. Their neighbours run the same code.
+MANY_SEEDS = Sharing.FairGives(EqualSharesIfTheLast|RoughlyEqual)|NeighbourOnBuffer
+
 OLDEST_TORCH = $(shell sed -n 's/^OLDEST = "\(.*\)"/\1/p' bindings/torch/taketurns_torch/compiler.py)
 
 CONFIGURE = cmake -S . -G Ninja --log-level=WARNING
@@ -44,7 +47,7 @@ test-asan test-tsan: test-%:
 	@tools/install-packages build test
 	$(CONFIGURE) -B $(BUILD)-$* -DTAKETURNS_SANITIZE=$(SANITIZERS)
 	cmake --build $(BUILD)-$* -j $(JOBS) --target sanitized_tests
-	$(CTEST) --test-dir $(BUILD)-$* -L gtest-
+	$(CTEST) --test-dir $(BUILD)-$* -L gtest- -E '$(MANY_SEEDS)'
 
 test-packages: package
 	@tools/install-packages test
