@@ -30,9 +30,13 @@ Eight noisy jobs in overload lost 15% to 20% of their packets in every run. The 
 4. A flow whose probes were lost missed the drain, and saw the short queue of those that had begun again. A queue that has fallen far
    now counts as held only the second time.
 
-With these, and a higher threshold for a high queue, 24 seeds of 24 lost under 1%. Neighbouring settings still latch on 2 to 6 of them.
+With these, the mean loss is 0.5%, but about 6 seeds in 100 still lose over 2%. The test of this case has six fixed seeds, so it passes
+about two times in three after any change to the law. It passes now, and the fault remains.
 
 ## What is left
+
+The tests in `bound_test.cpp`, `neighbour_test.cpp` and `sharing_test.cpp` cap these misses. Several caps were set to what the law reaches,
+and are weaker than what release 0.1 passed. [The independent check](independent-check.md) lists them.
 
 - **Kernel CUBIC on a 1 ms buffer** at 1 Gbit/s. The buffer holds two of its batches, so its queue swings from empty to full every 5 ms.
   Each swing is a pause, and each pause drains. A lone job gets a fifth to a quarter of the link.

@@ -51,6 +51,13 @@ comparisons on the 20-seed tests and on real processes, so the tests' first 20 s
 - **Long paths.** The tuner chose `H^1.04`. On real processes the job across three links was then late 6 times in 7 s. `H^steepness` is what
   the arithmetic says, and gave 0.6 to 1.6 late bursts.
 
+- **The grain must fit the buffer.** With grains of 165 µs on a 4 ms buffer, 24 of 122 bursts were late beside the kernel's CUBIC, and with
+  70 µs none of 134. With 16 µs on a 1 ms buffer, four jobs ran at 1.14. With 625 µs on a busy host, windows overshot and flows paused.
+- **An overflow can look like a policer.** A fast NIC's first window was lost whole, before any sample showed the queue. The flow then
+  crawled at 14 Mbit/s for 1.7 s. A high queue now ends a limit.
+- **A sender that falls behind its declared bursts.** Counting its backlog made it one huge burst that was always at its start, with a weight
+  of 0.03. Beside a busy relay, `send` crawled at 3 to 15 Mbit/s in a third of its starts. It now has the flat weight.
+
 ## Wrong guesses
 
 - The floor on the level first followed a host's longest absence too. One pause of 100 ms then bought that host 85% of the link for
@@ -62,8 +69,9 @@ comparisons on the 20-seed tests and on real processes, so the tests' first 20 s
 
 ## What 0.1 did better
 
-Its queues were ten times longer, which made it indifferent to small errors in the delay. On quiet real hosts, four rings ran at 1.02
-against about 1.04 now, and three-bottlenecks found its order in 8 runs of 12, against 3 of 12 shortly before the last change. Under
+Its queues were ten times longer, which made it indifferent to small errors in the delay. On quiet real hosts, three-bottlenecks found its
+order in 8 runs of 12, against 2 of 6 now. On mesh-200 it had at most 6 late bursts in 73,000, against 396 now; its terms for starvation
+on long paths are the likely reason. Under
 `fair`, a latecomer to a link that never idles got its share, and now gets up to a third more. A floor on the level that is a part of
 the queue budget would be common to all hosts and might win this back. It was not tried, since it gives up equal shares for unlike NICs.
 

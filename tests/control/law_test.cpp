@@ -73,16 +73,25 @@ TEST(Law, UnderFairAndWithoutASizeIgnoresProgress) {
 }
 
 TEST(Law, CountsWhatIsQueuedWhateverSizeWasDeclared) {
-  const Flow honest(Policy::taketurns, at(0.1), 1ms);
-  Flow understating(Policy::taketurns, at(0.1), 1ms);
-  understating.sample.burst->size = Bytes(1000);
-  understating.meet(1ms);
-  EXPECT_NEAR(understating.law.weight() / honest.law.weight(), 1, 0.01);
+  Flow honest(Policy::taketurns, at(0), 200us);
+  BurstProgress understated = at(0);
+  understated.size = understated.size * 0.6;
+  Flow mistaken(Policy::taketurns, understated, 200us);
+  mistaken.sample.backlog = honest.sample.backlog;
+  for (Flow* flow : {&honest, &mistaken}) flow->meet(200us);
+  EXPECT_NEAR(mistaken.law.weight() / honest.law.weight(), 1, 0.01);
 }
 
 TEST(Law, BidsMoreOnALongerPath) {
   EXPECT_GT(Flow(Policy::taketurns, at(0.5), 1ms, 4).law.weight(),
             2 * Flow(Policy::taketurns, at(0.5), 1ms).law.weight());
+}
+
+TEST(Law, GivesAnEqualShareToASenderThatIsFarBehindItsBursts) {
+  Flow flow(Policy::taketurns, at(0), 200us);
+  flow.sample.backlog = flow.sample.burst->size * 30;
+  flow.meet(200us);
+  EXPECT_DOUBLE_EQ(flow.law.weight(), 1);
 }
 
 TEST(Law, SettlesOnTheRateThatItsBidBuys) {
