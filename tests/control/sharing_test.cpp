@@ -62,8 +62,7 @@ TEST(Sharing, FairGivesEqualSharesIfTheLastJobJoinsInALull) {
 
 // A latecomer may never find the queue empty. It then takes part of it for the path's delay, and gets a larger share.
 TEST(Sharing, FairGivesRoughlyEqualSharesOnALinkThatIsNeverIdle) {
-  for (const uint64_t seed : seeds())
-    EXPECT_THAT(slowdowns_of_joiners(seed), three_within(0.6)) << seed;
+  for (const uint64_t seed : seeds()) EXPECT_THAT(slowdowns_of_joiners(seed), three_within(0.6)) << seed;
 }
 
 TEST(Sharing, OneJobAloneLosesLittleButHeaders) {
