@@ -298,3 +298,9 @@ agreed, and a durable stream delivered 1,000 messages once and in order across n
 The simulator has no exchange, so the fault search never reaches it. A peer that dials anew prompts a Hello only on flows without
 a `peer_key`, so the others wait for their timer. Nothing reads the feature bit. One key pair and two agreements take 4 ms of CPU,
 which the network thread spends, so a thousand new peers would hold it for seconds.
+
+### After the last fixes, at `5a1398e`
+
+The crawl that `files` found was cured, as [the small law](small-law.md) describes: 40 of 40 starts through the relay reached 728 Mbit/s or more.
+The author of that fix then ran the same checks once, unchanged, with seed 2889029341, and all passed. The real run of `outages.toml` had no
+burst over either bound in 1,229. The margin of the test on a link that is never idle is now 0.6.
