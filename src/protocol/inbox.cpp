@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/despite_exceptions.h"
-#include "protocol/inbound_session.h"
+#include "protocol/inbox_table.h"
 
 namespace taketurns {
 namespace {
@@ -33,7 +33,7 @@ Inbox::Inbox(Context& context, std::string name, const ReceiverOptions& options,
 
 Inbox::~Inbox() {
   if (session_ != nullptr) {
-    InboundSession& session = *session_;
+    InboxTable& session = *session_;
     despite_exceptions([&] {
       session.flush();
       if (!durable_ && !committed_.ended) fail(ErrorCode::aborted, "it was closed before its end");
@@ -112,7 +112,7 @@ Waiting::For Inbox::obstacle() const {
   return reassembly_.has_message() || !uncommitted_.empty() ? Waiting::For::application : Waiting::For::nothing;
 }
 
-void Inbox::on_offer(InboundSession& session, const Offer& offer) {
+void Inbox::on_offer(InboxTable& session, const Offer& offer) {
   if (!admit(session, offer)) return;
   detach();
   session_ = &session;
@@ -126,7 +126,7 @@ void Inbox::on_offer(InboundSession& session, const Offer& offer) {
 }
 
 // Replies to an Offer that it does not admit.
-bool Inbox::admit(InboundSession& session, const Offer& offer) {
+bool Inbox::admit(InboxTable& session, const Offer& offer) {
   const Credentials& own = fence_.credentials();
   const auto turn_away = [&](const Frame& reply) {
     session.send(reply);
@@ -259,7 +259,7 @@ void Inbox::send_failure(const Reset& failure) {
 
 void Inbox::detach() {
   if (session_ == nullptr) return;
-  InboundSession& session = *session_;
+  InboxTable& session = *session_;
   on_detached();
   session.detach({binding_, settled_epoch(), durable_ ? std::nullopt : std::optional(committed_)});
 }

@@ -6,7 +6,7 @@
 
 namespace taketurns {
 
-class InboundSession;
+class InboxTable;
 
 /// The receiving end of a stream. It outlives the sessions that it is attached to.
 class Inbox final : public ReceiveStream, public StreamEnd {
@@ -29,7 +29,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   Cursor committed() const override { return committed_; }
 
   /// An Offer under a binding that `session` has not seen before.
-  void on_offer(InboundSession& session, const Offer& offer);
+  void on_offer(InboxTable& session, const Offer& offer);
   void on_offer_repeated();
   void on_progress(const Progress& progress);
   void on_reset(const Reset& reset) { fail(reset); }
@@ -47,7 +47,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   bool needs_no_peer() const override;
   Waiting::For obstacle() const override;
 
-  bool admit(InboundSession& session, const Offer& offer);
+  bool admit(InboxTable& session, const Offer& offer);
   /// The latest epoch that senders may be told of.
   uint64_t settled_epoch() const;
   void answer();
@@ -66,7 +66,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   uint64_t& ephemeral_epoch_;
   Time deaf_until_{};
 
-  InboundSession* session_ = nullptr;
+  InboxTable* session_ = nullptr;
   Binding binding_;
   std::optional<Address> last_peer_;
   Answer answer_;           // As things stood on attaching. The sender goes on from there, whenever it gets this.

@@ -1,0 +1,90 @@
+#include "protocol/inbox_table.h"
+
+#include "protocol/inbox.h"
+
+namespace taketurns {
+
+InboxTable::~InboxTable() {
+  for (const Slot& slot : slots_) {
+    if (slot.inbox != nullptr) slot.inbox->on_detached();
+  }
+}
+
+void InboxTable::on_stream_frame(const Frame& frame) {
+  if (const auto* offer = std::get_if<Offer>(&frame)) {
+    on_offer(*offer);
+  } else if (const auto* progress = std::get_if<Progress>(&frame)) {
+    Inbox* inbox = attached(progress->binding);
+    inbox != nullptr ? inbox->on_progress(*progress) : send_detached(progress->binding);
+  } else if (const auto* reset = std::get_if<Reset>(&frame)) {
+    if (Inbox* inbox = attached(reset->binding)) inbox->on_reset(*reset);
+    send(Detached{reset->binding});
+  }
+}
+
+void InboxTable::on_offer(const Offer& offer) {
+  if (Inbox* inbox = attached(offer.binding)) return inbox->on_offer_repeated();
+  if (offer.binding.slot >= slots_.size()) slots_.resize(offer.binding.slot + size_t{1});
+  Slot& slot = slots_[offer.binding.slot];
+  // A binding is attached at most once, since data sent under it may have been dropped since.
+  if (offer.binding.number <= slot.binding) return send(Detached{offer.binding});
+  if (slot.inbox != nullptr) slot.inbox->on_detached();
+  slot.binding = offer.binding.number;
+  slot.committed.reset();
+  slot.inbox = nullptr;
+  const auto inbox = context_.inboxes.find(offer.name);
+  inbox != context_.inboxes.end() ? inbox->second->on_offer(*this, offer) : send(Detached{offer.binding});
+}
+
+Inbox* InboxTable::attached(const Binding& binding) {
+  const bool current = binding.slot < slots_.size() && slots_[binding.slot].binding == binding.number;
+  return current ? slots_[binding.slot].inbox : nullptr;
+}
+
+void InboxTable::detach(const Detached& detached) {
+  Slot& slot = slots_[detached.binding.slot];
+  slot.inbox = nullptr;
+  slot.committed = detached.committed;
+  send(detached);
+}
+
+void InboxTable::send_detached(const Binding& binding) {
+  const bool current = binding.slot < slots_.size() && slots_[binding.slot].binding == binding.number;
+  send(Detached{.binding = binding, .committed = current ? slots_[binding.slot].committed : std::nullopt});
+}
+
+void InboxTable::send(const Frame& frame) {
+  append(frame);
+  reply_.set_now();
+}
+
+void InboxTable::owe_status(const Binding& binding, Duration within) {
+  if (!std::exchange(slots_[binding.slot].owes_status, true)) slots_owing_.push_back(binding.slot);
+  reply_within(within);
+}
+
+void InboxTable::flush() {
+  reply_.cancel();
+  append_session_frames();
+  for (const uint16_t owing : slots_owing_) {
+    Slot& slot = slots_[owing];
+    slot.owes_status = false;
+    if (slot.inbox == nullptr) continue;
+    if (const std::optional<Status> status = slot.inbox->take_status()) append(*status);
+  }
+  slots_owing_.clear();
+  transmit_gathered();
+}
+
+void InboxTable::append(const Frame& frame) {
+  if (frames_.add(frame)) return;
+  transmit_gathered();
+  frames_.add(frame);
+}
+
+void InboxTable::transmit_gathered() {
+  if (!frames_.bytes().empty()) transmit_reply(frames_.bytes());
+  frames_.clear();
+}
+
+}  // namespace taketurns

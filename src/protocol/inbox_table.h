@@ -1,0 +1,65 @@
+#pragma once
+
+#include "protocol/context.h"
+#include "protocol/frames.h"
+
+namespace taketurns {
+
+/// The part of a responder's session that is the same over UDP and shared memory. It attaches inboxes to slots, hands
+/// them their frames, and gathers their replies.
+class InboxTable {
+ public:
+  InboxTable(const InboxTable&) = delete;
+  virtual ~InboxTable();
+
+  const Address& peer() const { return peer_; }
+
+  void attach(const Binding& binding, Inbox& inbox) { slots_[binding.slot].inbox = &inbox; }
+  void detach(const Detached& detached);
+  void send(const Frame& frame);
+  /// The inbox under this binding has a Status to give.
+  void owe_status(const Binding& binding, Duration within);
+  /// Sends all that is owed now.
+  void flush();
+  /// The same, if a lazy reply has waited half its time.
+  void flush_if_ripe() {
+    if (reply_.due() <= context_.clock.now() + kLazyReply / 2) flush();
+  }
+
+ protected:
+  struct Slot {
+    uint32_t binding = 0;
+    bool owes_status = false;
+    Inbox* inbox = nullptr;
+    std::optional<Cursor> committed;  // See Detached.
+  };
+
+  InboxTable(Context& context, const Address& peer)
+      : context_(context), peer_(peer), reply_(context.clock, [this] { flush(); }) {}
+
+  /// Ignores a frame that is not about a stream.
+  void on_stream_frame(const Frame& frame);
+  void reply_within(Duration delay) { reply_.set_by(context_.clock.now() + delay); }
+  /// Adds a frame to the next reply.
+  void append(const Frame& frame);
+
+  Context& context_;
+  Address peer_;  // For people to read. It keeps its port while the initiator changes ports.
+  std::vector<Slot> slots_;
+  Timer reply_;
+
+ private:
+  /// Lets the session append() what it owes, ahead of the streams' statuses.
+  virtual void append_session_frames() {}
+  virtual void transmit_reply(ByteSpan frames) = 0;
+
+  void on_offer(const Offer& offer);
+  Inbox* attached(const Binding& binding);
+  void send_detached(const Binding& binding);
+  void transmit_gathered();
+
+  std::vector<uint16_t> slots_owing_;
+  FrameWriter frames_;
+};
+
+}  // namespace taketurns
