@@ -1,8 +1,9 @@
 """Runs real NCCL over the plugin and over its own sockets, with two ranks on one GPU that pose as two hosts.
 
-usage: LD_LIBRARY_PATH=build python bench/nccl/on_gpu.py OUT_FOLDER
+usage: LD_LIBRARY_PATH=build python bench/nccl/on_gpu.py OUT_FOLDER [STEP...]
 
 It checks collectives and DDP's parameters, times both transports, kills a rank, and writes a trace to OUT_FOLDER.
+A failed step does not stop the others. Name steps after OUT_FOLDER to run only those.
 """
 
 import hashlib
@@ -13,6 +14,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import traceback
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -32,17 +34,17 @@ def numbers(count: int, rank: int) -> Any:
     return torch.randint(1 << 20, (count,), generator=generator, device="cuda", dtype=torch.int32)
 
 
-def check_collectives(rank: int, counts: list[int]) -> None:
+def check_collectives(rank: int, counts: list[int], group: Any = None) -> None:
     for count in counts:
         both = [numbers(count, 0), numbers(count, 1)]
         total = both[rank].clone()
-        dist.all_reduce(total)
+        dist.all_reduce(total, group=group)
         assert torch.equal(total, both[0] + both[1]), f"all-reduce of {count}"
         gathered = torch.empty(2 * count, device="cuda", dtype=torch.int32)
-        dist.all_gather_into_tensor(gathered, both[rank])
+        dist.all_gather_into_tensor(gathered, both[rank], group=group)
         assert torch.equal(gathered, torch.cat(both)), f"all-gather of {count}"
         swapped = torch.empty_like(gathered)
-        dist.all_to_all_single(swapped, torch.cat([both[rank]] * 2))
+        dist.all_to_all_single(swapped, torch.cat([both[rank]] * 2), group=group)
         assert torch.equal(swapped, gathered), f"all-to-all of {count}"
 
 
@@ -79,8 +81,18 @@ def median_ms(size: int, repeats: int) -> float:
 
 def check(rank: int) -> dict[str, Any]:
     check_collectives(rank, [1, 1000, 65_537, 1_000_003, 30_000_001])
-    sizes = {4096: 101, 1 << 20: 41, 100_000_000: 7, 1_000_000_000: 3}
-    return {"all_reduce_ms": {size: median_ms(size, repeats) for size, repeats in sizes.items()}}
+    # NCCL reads the variable anew for each communicator.
+    for protocol in ("LL", "LL128", "Simple"):
+        os.environ["NCCL_PROTO"] = protocol
+        group = dist.new_group()
+        check_collectives(rank, [1, 1000, 65_537, *range(1_000_003, 1_000_008)], group)
+        dist.destroy_process_group(group)
+    return {}
+
+
+def speed(_rank: int) -> dict[str, Any]:
+    sizes = {4096: 101, 1 << 20: 41, 100_000_000: 9, 1_000_000_000: 3}
+    return {"all_reduce_ms": {size: round(median_ms(size, repeats), 2) for size, repeats in sizes.items()}}
 
 
 def trace(rank: int) -> dict[str, Any]:
@@ -92,7 +104,7 @@ def lose_a_rank(rank: int) -> dict[str, Any]:
     tensor = torch.zeros(1 << 22, device="cuda")
     for step in range(10_000):
         if rank == 1 and step == 5:
-            print("killed at", time.strftime("%T"), time.time() % 1, flush=True)
+            print(f"killed at {time.strftime('%T')} and {time.time() % 1:.3f}", flush=True)
             os.kill(os.getpid(), signal.SIGKILL)
         dist.all_reduce(tensor)
         torch.cuda.synchronize()
@@ -101,14 +113,16 @@ def lose_a_rank(rank: int) -> dict[str, Any]:
 
 JOBS: dict[str, Callable[[int], dict[str, Any]]] = {
     "check": check,
+    "speed": speed,
     "ddp": lambda rank: train(rank, 20, 2048),
     "trace": trace,
     "kill": lose_a_rank,
 }
 
 
-def run_rank(job: str, rank: int, store: str) -> None:
-    dist.init_process_group("nccl", f"file://{store}", rank=rank, world_size=2, device_id=torch.device("cuda:0"))
+def run_rank(job: str, rank: int, folder: str) -> None:
+    store = f"file://{folder}/store"
+    dist.init_process_group("nccl", store, rank=rank, world_size=2, device_id=torch.device("cuda:0"))
     result = JOBS[job](rank)
     dist.destroy_process_group()
     print("RESULT", json.dumps(result), flush=True)
@@ -122,7 +136,7 @@ def launch(job: str, transport: str, out: Path) -> list[str]:
         for rank, log in enumerate(logs):
             own = {"NCCL_HOSTID": f"host{rank}", "TRACE_FILE": str(out / f"trace{rank}.txt")}
             shared = {"NCCL_SOCKET_IFNAME": "lo", "NCCL_DEBUG": "INFO", "NCCL_DEBUG_TIMESTAMP_FORMAT": "[%T.%3f] "}
-            command = ["timeout", "-s", "KILL", "60", sys.executable, __file__, job, str(rank), f"{folder}/store"]
+            command = ["timeout", "-s", "KILL", "60", sys.executable, __file__, "--rank", job, str(rank), folder]
             with log.open("w") as file:
                 environment = os.environ | shared | own | TRANSPORTS[transport]
                 ranks.append(subprocess.Popen(command, env=environment, stdout=file, stderr=file))
@@ -132,7 +146,7 @@ def launch(job: str, transport: str, out: Path) -> list[str]:
         print(f"==== {job} over {transport}", *outputs, sep="\n", file=file)
     print(f"== {job} over {transport}: exit codes {codes}")
     for line in "".join(outputs).splitlines():
-        if any(word in line for word in ("RESULT", "WARN NET", "bursts", "killed at")):
+        if any(word in line for word in ("RESULT", "WARN NET", "bursts", "killed at", "AssertionError")):
             print("  ", line[:260], flush=True)
     return outputs
 
@@ -143,21 +157,43 @@ def results(job: str, transport: str, out: Path) -> list[dict[str, Any]]:
     return [json.loads(output.split("RESULT")[1].splitlines()[0]) for output in outputs]
 
 
-def main(out: Path) -> None:
-    out.mkdir(parents=True, exist_ok=True)
-    print("PyTorch", torch.__version__, "NCCL", torch.cuda.nccl.version(), flush=True)
-    digests = set()
-    for transport in ("taketurns", "sockets"):
-        results("check", transport, out)
-        digests |= {result["parameters"] for result in results("ddp", transport, out)}
-    assert len(digests) == 1, "DDP's parameters differ"
-    results("trace", "trace", out)
+def compare_ddp(out: Path) -> None:
+    ranks = results("ddp", "taketurns", out) + results("ddp", "sockets", out)
+    assert len({rank["parameters"] for rank in ranks}) == 1, "DDP's parameters differ"
+
+
+def name_a_dead_rank(out: Path) -> None:
     assert "its port is closed" in launch("kill", "taketurns", out)[0], "the dead rank was not named"
-    print("All checks passed.")
+
+
+STEPS: dict[str, Callable[[Path], object]] = {
+    "check": lambda out: results("check", "taketurns", out),
+    "ddp": compare_ddp,
+    "speed": lambda out: [results("speed", transport, out) for transport in ("taketurns", "sockets")],
+    "trace": lambda out: results("trace", "trace", out),
+    "kill": name_a_dead_rank,
+}
+
+
+def main(out: Path, steps: list[str]) -> None:
+    out.mkdir(parents=True, exist_ok=True)
+    print(torch.cuda.get_device_name(), "PyTorch", torch.__version__, "NCCL", torch.cuda.nccl.version(), flush=True)
+    failed = []
+    for step in steps:
+        try:
+            STEPS[step](out)
+        except AssertionError:
+            traceback.print_exc()
+            failed.append(step)
+    if failed:
+        sys.exit(f"These steps failed: {', '.join(failed)}")
+    print("All steps passed.")
 
 
 if __name__ == "__main__":
-    if len(sys.argv) == 2:
-        main(Path(sys.argv[1]))
+    if len(sys.argv) == 5 and sys.argv[1] == "--rank":
+        run_rank(sys.argv[2], int(sys.argv[3]), sys.argv[4])
+    elif len(sys.argv) >= 2 and set(sys.argv[2:]) <= STEPS.keys():
+        main(Path(sys.argv[1]), sys.argv[2:] or list(STEPS))
     else:
-        run_rank(sys.argv[1], int(sys.argv[2]), sys.argv[3])
+        sys.exit(f"{__doc__}The steps are {', '.join(STEPS)}.")
