@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <set>
 #include <thread>
 
 #include "protocol/handshake.h"
@@ -41,7 +42,7 @@ TEST(PeerKey, TheKeyAndBothGreetingsDoNotGiveTheSecret) {
   TransportClock clock(1);
   SocketNetwork network(loopback(), {}, clock);
   Handshake handshake(*crypto, network, Key::generate());
-  const EphemeralKey diallers = crypto->make_ephemeral_key().value();
+  const EphemeralKey diallers = make_system_crypto()->make_ephemeral_key().value();
   Greeting hello{.header = {.kind = kind::kHello}, .share = diallers.share};
   Greeting welcome{.header = {.kind = kind::kWelcome}};
   const auto hello_bytes = Handshake::encode(hello);
@@ -52,11 +53,34 @@ TEST(PeerKey, TheKeyAndBothGreetingsDoNotGiveTheSecret) {
   EXPECT_LE(welcome_bytes.size(), hello_bytes.size());
   EXPECT_EQ(handshake.session_secret(hello_bytes, welcome_bytes, diallers, welcome.share), secret);
   EXPECT_NE(handshake.session_secret(hello_bytes, welcome_bytes), secret);
-  EXPECT_NE(handshake.session_secret(hello_bytes, welcome_bytes, crypto->make_ephemeral_key().value(), welcome.share),
-            secret);
+  const EphemeralKey bystanders = make_system_crypto()->make_ephemeral_key().value();
+  EXPECT_NE(handshake.session_secret(hello_bytes, welcome_bytes, bystanders, welcome.share), secret);
   EXPECT_FALSE(handshake.session_secret(hello_bytes, welcome_bytes, diallers, std::nullopt));
   hello.share = KeyExchange::Share{};
   EXPECT_FALSE(handshake.complete_welcome(hello, hello_bytes, welcome));
+}
+
+TEST(PeerKey, AnEndpointKeepsItsShareButEachPeerAndSessionHasItsOwnSecret) {
+  const auto crypto = make_system_crypto();
+  TransportClock clock(1);
+  SocketNetwork network(loopback(), {}, clock);
+  Handshake handshake(*crypto, network, Key::generate());
+  std::set<Secret> secrets;
+  std::set<KeyExchange::Share> own_shares;
+  for (int peer = 0; peer < 3; ++peer) {
+    const EphemeralKey initiators = make_system_crypto()->make_ephemeral_key().value();
+    const Greeting hello{.header = {.kind = kind::kHello}, .share = initiators.share};
+    const auto hello_bytes = Handshake::encode(hello);
+    for (int session = 0; session < 2; ++session) {
+      Greeting welcome{.header = {.kind = kind::kWelcome, .token = handshake.fresh_nonce()}};
+      const Secret secret = handshake.complete_welcome(hello, hello_bytes, welcome).value();
+      EXPECT_EQ(handshake.session_secret(hello_bytes, Handshake::encode(welcome), initiators, welcome.share), secret);
+      secrets.insert(secret);
+      own_shares.insert(welcome.share.value());
+    }
+  }
+  EXPECT_EQ(secrets.size(), 6);
+  EXPECT_EQ(own_shares.size(), 1);
 }
 
 }  // namespace
