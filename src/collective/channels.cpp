@@ -178,6 +178,12 @@ bool Channels::refuse_newcomer(int peer, std::string_view reason) {
 
 void Channels::close(int peer) { links_[peer] = {.closed = true}; }
 
+void Channels::close_stalled() {
+  for (const auto& [peer, link] : links_) {
+    if (link.sender && link.sender->state() == StreamState::stalled) close(peer);
+  }
+}
+
 void Channels::close_all() {
   links_.clear();
   closed_ = true;

@@ -59,6 +59,8 @@ class Channels {
   bool refuse_newcomer(int peer, std::string_view reason);
   /// Closes the streams with a peer for good, and so lets go of all buffers.
   void close(int peer);
+  /// Does the same for every peer whose acknowledgements have stopped coming.
+  void close_stalled();
   void close_all();
 
  private:

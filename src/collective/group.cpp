@@ -6,21 +6,19 @@
 #include <set>
 #include <tuple>
 
-#include "collective/communicator.h"
-#include "collective/lanes.h"
-#include "collective/operation_state.h"
+#include "collective/endpoint_state.h"
 #include "collective/planner.h"
 
 namespace taketurns {
 
 using collective::Communicator;
+using collective::Completion;
 using collective::Plan;
-using collective::Ticket;
-using Completion = GroupEndpoint::Lanes::Completion;
+using OperationState = GroupEndpoint::State::OperationState;
 
 namespace {
 
-constexpr size_t kLongestName = 64;
+constexpr size_t kMaxNameLength = 64;
 
 void require(bool condition, const std::string& cause) {
   if (!condition) throw Error(ErrorCode::invalid_argument, cause);
@@ -29,6 +27,23 @@ void require(bool condition, const std::string& cause) {
 Duration checked_timeout(Duration timeout) {
   require(timeout > Duration(0), "a group's timeouts must be more than zero");
   return std::min(timeout, kForever);
+}
+
+GroupOptions checked(GroupOptions options, const Address& own) {
+  require(!options.members.empty(), "a group needs at least one member");
+  collective::check_rank(options.rank, static_cast<int>(options.members.size()), "rank");
+  require(options.name.size() <= kMaxNameLength,
+          fmt::format("a group's name may have {} bytes at most", kMaxNameLength));
+  require(options.job_ranks.empty() || options.job_ranks.size() == options.members.size(),
+          "job_ranks must have one number for each member");
+  options.timeout = checked_timeout(options.timeout);
+  options.silence = checked_timeout(options.silence);
+  // A link-local address means something only with this host's own interface on that link.
+  for (Address& member : options.members) {
+    const bool is_link_local = member.host[0] == 0xfe && (member.host[1] & 0xc0) == 0x80;
+    if (is_link_local && own.zone != 0) member.zone = own.zone;
+  }
+  return options;
 }
 
 template <class Block>
@@ -48,42 +63,29 @@ std::vector<Block> split(Block buffer, int count) {
 std::vector<Input> split_evenly(Input buffer, int blocks) { return split(buffer, blocks); }
 std::vector<Output> split_evenly(Output buffer, int blocks) { return split(buffer, blocks); }
 
-/// Hands calls from any thread to the Communicator on the first lane's.
+/// Hands calls from any thread to the Communicator.
 class Group::Implementation {
  public:
-  Implementation(GroupEndpoint endpoint, GroupEndpoint::Lanes& lanes, GroupOptions options)
-      : endpoint(std::move(endpoint)),
+  Implementation(const GroupEndpoint& endpoint, const GroupOptions& options)
+      : endpoint(endpoint),
         rank(options.rank),
         size(static_cast<int>(options.members.size())),
-        planner(rank, size),
-        lanes_(lanes),
-        home_(lanes.all()[0]) {
-    require(size > 0, "a group needs at least one member");
-    planner.check_rank(rank, "rank");
-    require(options.name.size() <= kLongestName, fmt::format("a group's name may have {} bytes at most", kLongestName));
-    require(options.job_ranks.empty() || options.job_ranks.size() == options.members.size(),
-            "job_ranks must have one number for each member");
-    timeout_ = options.timeout = checked_timeout(options.timeout);
-    options.silence = checked_timeout(options.silence);
-    // A link-local address means something only with this host's own interface on that link.
-    for (Address& member : options.members) {
-      const bool is_link_local = member.host[0] == 0xfe && (member.host[1] & 0xc0) == 0x80;
-      if (is_link_local && lanes.address().zone != 0) member.zone = lanes.address().zone;
-    }
-    lanes.call(0, [&] {
-      communicator_ =
-          lanes.groups().emplace(lanes.groups().end(), lanes.all(), options,
-                                 Communicator::Callbacks{std::bind_front(&Implementation::record_failure, this),
-                                                         std::bind_front(&Implementation::record_death, this),
-                                                         std::bind_front(&Implementation::record_departure, this)});
+        planner(rank, options.members),
+        state_(*endpoint.state_),
+        timeout_(options.timeout) {
+    state_.call([&](collective::Environment& environment, GroupEndpoint::State::Groups& groups) {
+      communicator_ = groups.emplace(groups.end(), environment, options,
+                                     Communicator::Callbacks{std::bind_front(&Implementation::record_failure, this),
+                                                             std::bind_front(&Implementation::record_death, this),
+                                                             std::bind_front(&Implementation::record_departure, this)});
     });
   }
 
   ~Implementation() {
-    const Operation closing = lanes_.start(0, [this](const Completion& closed) {
-      communicator_->close([this, closed] {
-        lanes_.groups().erase(communicator_);
-        lanes_.finish(closed);
+    const Operation closing = state_.start([this](const OperationState& operation) {
+      communicator_->close([this, operation] {
+        state_.groups().erase(communicator_);
+        state_.finish(operation);
       });
     });
     closing.wait_for(kForever);
@@ -91,50 +93,49 @@ class Group::Implementation {
 
   template <class Action>
   Operation start(Action action) {
-    return lanes_.start(0, [this, action, timeout = timeout_.load()](const Completion& completion) {
-      // The waiter hears only after the loop has sent what the peers still need, for it may then end the process.
-      const auto finish = [&lanes = lanes_, completion](const std::optional<Error>& error, int source) {
-        lanes.all()[0].post([&lanes, completion, error, source] { lanes.finish(completion, error, source); });
+    return state_.start([this, action = std::move(action), timeout = timeout_.load()](const OperationState& operation) {
+      const auto finish = [&state = state_, operation](const std::optional<Error>& error, int source) {
+        state.finish(operation, error, source);
       };
-      action(*communicator_, Ticket{timeout, finish, [completion] { return completion->waited(); }});
+      action(*communicator_, Completion{timeout, finish, [operation] { return operation->waited(); }});
     });
   }
 
   Operation submit(Plan plan, ElementType type = {}) {
     plan.call.element = type;
-    return start([shared = std::make_shared<Plan>(std::move(plan))](Communicator& communicator, const Ticket& ticket) {
-      communicator.submit(std::move(*shared), ticket);
+    return start([shared = std::make_shared<Plan>(std::move(plan))](Communicator& communicator, Completion completion) {
+      communicator.submit(std::move(*shared), std::move(completion));
     });
   }
 
   void check_peer(int peer, std::string_view role) const {
-    planner.check_rank(peer, role);
+    collective::check_rank(peer, size, role);
     require(peer != rank, "a rank cannot send to itself or receive from itself");
   }
 
   void set_timeout(Duration timeout) {
     timeout_ = timeout;
-    home_.post([this, timeout] { communicator_->set_timeout(timeout); });
+    state_.post([this, timeout] { communicator_->set_timeout(timeout); });
   }
 
   void abort(std::string_view reason) {
-    home_.post([this, reason = std::string(reason)] { communicator_->abort(reason); });
+    state_.post([this, reason = std::string(reason)] { communicator_->abort(reason); });
   }
 
   std::optional<Error> error() const {
     const std::lock_guard lock(mutex_);
-    return error_ ? error_ : lanes_.failure();
+    return error_ ? error_ : state_.failure();
   }
 
   std::optional<Error> death_of(int peer) const {
-    planner.check_rank(peer, "rank");
+    collective::check_rank(peer, size, "rank");
     const std::lock_guard lock(mutex_);
     const auto death = deaths_.find(peer);
     return death != deaths_.end() ? std::optional(death->second) : std::nullopt;
   }
 
   bool has_left(int peer) const {
-    planner.check_rank(peer, "rank");
+    collective::check_rank(peer, size, "rank");
     const std::lock_guard lock(mutex_);
     return departed_.contains(peer);
   }
@@ -160,10 +161,9 @@ class Group::Implementation {
     departed_.insert(peer);
   }
 
-  GroupEndpoint::Lanes& lanes_;
-  const collective::Lane& home_;
+  GroupEndpoint::State& state_;
   std::atomic<Duration> timeout_;
-  std::list<Communicator>::iterator communicator_;  // For the first lane's thread.
+  std::list<Communicator>::iterator communicator_;  // For callbacks of the transport.
   mutable std::mutex mutex_;
   std::optional<Error> error_;
   std::map<int, Error> deaths_;
@@ -171,11 +171,11 @@ class Group::Implementation {
 };
 
 Group::Group(const GroupEndpoint& endpoint, GroupOptions options)
-    : implementation_(std::make_unique<Implementation>(endpoint, *endpoint.lanes_, std::move(options))) {}
+    : implementation_(std::make_unique<Implementation>(endpoint, checked(std::move(options), endpoint.address()))) {}
 
 Group::~Group() {
-  // A forked child has no lane to wait for, and the group is still its parent's.
-  if (endpoint().lanes_->are_inherited()) std::ignore = implementation_.release();
+  // A forked child has no network thread to wait for, and the group is still its parent's.
+  if (endpoint().state_->is_inherited()) std::ignore = implementation_.release();
 }
 
 int Group::rank() const { return implementation_->rank; }
@@ -218,15 +218,16 @@ Operation Group::all_to_all(const std::vector<Input>& inputs, const std::vector<
 
 Operation Group::send(Input data, int destination, int tag, ElementType type) {
   implementation_->check_peer(destination, "destination");
-  return implementation_->start([=](Communicator& communicator, const Ticket& ticket) {
-    communicator.send(data, destination, tag, type, ticket);
+  return implementation_->start([=](Communicator& communicator, Completion completion) {
+    communicator.send(data, destination, tag, type, std::move(completion));
   });
 }
 
 Operation Group::receive(Output data, int source, int tag, ElementType type) {
   if (source != kAnySource) implementation_->check_peer(source, "source");
-  return implementation_->start(
-      [=](Communicator& communicator, const Ticket& ticket) { communicator.receive(data, source, tag, type, ticket); });
+  return implementation_->start([=](Communicator& communicator, Completion completion) {
+    communicator.receive(data, source, tag, type, std::move(completion));
+  });
 }
 
 void Group::set_timeout(Duration timeout) { implementation_->set_timeout(checked_timeout(timeout)); }

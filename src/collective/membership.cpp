@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "collective/note.h"
+#include "collective/control_message.h"
 #include "collective/unreachable.h"
 
 namespace taketurns::collective {
@@ -26,13 +26,13 @@ constexpr Duration kRefusalCheck = 50ms;
 constexpr Duration kLastChance = 50ms;
 /// Several of a newcomer's retries.
 constexpr Duration kTimeToRefuse = 500ms;
-constexpr size_t kMostNamed = 8;
+constexpr size_t kMaxNamed = 8;
 
 }  // namespace
 
-Membership::Membership(const Lane& lane, const GroupOptions& options, Callbacks callbacks)
-    : transport_(*lane.transport),
-      was_refused_(lane.was_refused),
+Membership::Membership(const Environment& environment, const GroupOptions& options, Callbacks callbacks)
+    : transport_(environment.transport),
+      was_refused_(environment.was_refused),
       options_(options),
       callbacks_(std::move(callbacks)),
       channels_(transport_, {.name = options.name + "/news",
@@ -47,8 +47,7 @@ Membership::Membership(const Lane& lane, const GroupOptions& options, Callbacks 
                callbacks_.on_change();
              }),
       left_(options.members.size()),
-      died_(options.members.size()),
-      addresses_{options.members} {
+      died_(options.members.size()) {
   set_timeout(options.timeout);
   const auto size = static_cast<int>(options.members.size());
   for (int distance = 1; distance < size; distance *= 2) {
@@ -86,8 +85,7 @@ void Membership::expect(int rank) {
   if (silent_since_.contains(rank) && listening_since_.try_emplace(rank, transport_.now()).second) watch(rank);
 }
 
-void Membership::connect(const std::vector<std::vector<Address>>& members) {
-  addresses_ = members;
+void Membership::on_joined() {
   joined_ = true;
   for (const auto& [neighbour, since] : silent_since_) expect(neighbour);
 }
@@ -121,9 +119,9 @@ std::string Membership::findings(uint64_t sequence) {
     }
     if (names.empty()) continue;
     const bool one = names.size() == 1;
-    if (names.size() > kMostNamed) {
-      names[kMostNamed - 1] = fmt::format("{} more", names.size() - kMostNamed + 1);
-      names.resize(kMostNamed);
+    if (names.size() > kMaxNamed) {
+      names[kMaxNamed - 1] = fmt::format("{} more", names.size() - kMaxNamed + 1);
+      names.resize(kMaxNamed);
     }
     if (news == News::silent) {
       std::string unreached;
@@ -140,9 +138,9 @@ std::string Membership::findings(uint64_t sequence) {
 void Membership::on_change(int peer) {
   try {
     while (const std::optional<Message> message = channels_.receive(peer)) {
-      Input note = message->payload.bytes;
-      const auto head = read_head<Head>(note);
-      hear(head, {reinterpret_cast<const char*>(note.data()), note.size()});
+      Input body = message->payload.bytes;
+      const auto header = take_header<Header>(body);
+      hear(header, {reinterpret_cast<const char*>(body.data()), body.size()});
     }
     channels_.commit(peer);
   } catch (const Error& error) {
@@ -181,49 +179,49 @@ void Membership::watch(int neighbour) {
   }
 }
 
-void Membership::hear(const Head& head, std::string_view text) {
-  if (head.rank < 0 || static_cast<size_t>(head.rank) >= left_.size()) {
+void Membership::hear(const Header& header, std::string_view text) {
+  if (header.rank < 0 || static_cast<size_t>(header.rank) >= left_.size()) {
     throw Error(ErrorCode::incompatible, "the ranks disagree on the size of the group");
   }
-  if (head.news == News::failure) return fail(Error(static_cast<ErrorCode>(head.code), std::string(text)));
-  if (head.news == News::timed_out) {
+  if (header.news == News::failure) return fail(Error(static_cast<ErrorCode>(header.code), std::string(text)));
+  if (header.news == News::timed_out) {
     if (pending_failure_ || failure_) return;
     pending_failure_ = {transport_.now() + kLastChance, Error(ErrorCode::peer_silent, std::string(text))};
     alarm_.ring_by(pending_failure_->first);
-    spread(head, text);
+    spread(header, text);
     return callbacks_.on_last_chance();
   }
-  if (head.news == News::departure) {
-    if (left_[head.rank]) return;
-    left_[head.rank] = true;
-    channels_.close(head.rank);
-    spread(head);
-    return callbacks_.on_departure(head.rank, head.number);
+  if (header.news == News::departure) {
+    if (left_[header.rank]) return;
+    left_[header.rank] = true;
+    channels_.close(header.rank);
+    spread(header);
+    return callbacks_.on_departure(header.rank, header.number);
   }
-  if (head.news == News::death) {
-    if (left_[head.rank] || died_[head.rank]) return;
-    died_[head.rank] = true;
-    spread(head);
-    return callbacks_.on_death(head.rank, death_of(head.rank));
+  if (header.news == News::death) {
+    if (left_[header.rank] || died_[header.rank]) return;
+    died_[header.rank] = true;
+    spread(header);
+    return callbacks_.on_death(header.rank, death_of(header.rank));
   }
-  if (!is_fresh(head)) return;
-  spread(head);
-  if (head.news != News::inquiry) return;
+  if (!is_fresh(header)) return;
+  spread(header);
+  if (header.news != News::inquiry) return;
   inquiry_ends_ = transport_.now() + kLongestInquiry + kEcho;
   report_silence();
-  if (callbacks_.collectives_called() <= head.number) hear({News::late, 0, options_.rank, head.number}, {});
+  if (callbacks_.collectives_called() <= header.number) hear({News::late, 0, options_.rank, header.number}, {});
 }
 
-void Membership::spread(const Head& head, std::string_view text) {
+void Membership::spread(const Header& header, std::string_view text) {
   if (failure_) return;
-  const Payload note = write_note(head, std::as_bytes(std::span(text)));
-  for (const auto& [neighbour, since] : silent_since_) channels_.send(neighbour, note);
+  const Payload message = encode_message(header, std::as_bytes(std::span(text)));
+  for (const auto& [neighbour, since] : silent_since_) channels_.send(neighbour, message);
 }
 
-bool Membership::is_fresh(const Head& head) {
+bool Membership::is_fresh(const Header& header) {
   const Time now = transport_.now();
   std::erase_if(heard_, [&](const auto& entry) { return now - entry.second > kLongestInquiry + 2 * kEcho; });
-  const auto [entry, is_new] = heard_.try_emplace({head.news, head.rank, head.number}, now);
+  const auto [entry, is_new] = heard_.try_emplace({header.news, header.rank, header.number}, now);
   if (!is_new && now - entry->second < kEcho) return false;
   entry->second = now;
   return true;
@@ -244,7 +242,7 @@ void Membership::report_silence() {
 }
 
 bool Membership::was_refused(int neighbour, Time since) const {
-  return std::ranges::any_of(addresses_, [&](const auto& lane) { return was_refused_(lane[neighbour], since); });
+  return was_refused_(options_.members[neighbour], since);
 }
 
 std::string Membership::describe_unreached(int neighbour) {

@@ -5,7 +5,7 @@
 
 #include "collective/alarm.h"
 #include "collective/channels.h"
-#include "collective/lane.h"
+#include "collective/environment.h"
 #include "taketurns/group.h"
 
 namespace taketurns::collective {
@@ -25,7 +25,7 @@ class Membership {
     std::function<void()> on_change;
   };
 
-  Membership(const Lane& lane, const GroupOptions& options, Callbacks callbacks);
+  Membership(const Environment& environment, const GroupOptions& options, Callbacks callbacks);
 
   /// Such as "rank 3".
   std::string name(int rank) const;
@@ -39,8 +39,8 @@ class Membership {
 
   /// The rank is known to listen, so its silence counts even if it has never answered.
   void expect(int rank);
-  /// All have joined. Gives the ranks' addresses on each of the lanes that the group uses.
-  void connect(const std::vector<std::vector<Address>>& members);
+  /// Every rank has joined, so from now on the silence of any neighbour counts.
+  void on_joined();
   void set_timeout(Duration timeout);
   /// Fails the group on every rank, unless it has failed already.
   void fail(const Error& error);
@@ -60,7 +60,7 @@ class Membership {
  private:
   enum class News : uint16_t { failure, departure, inquiry, silent, late, death, timed_out };
 
-  struct Head {
+  struct Header {
     News news;
     uint16_t code = 0;
     int32_t rank = 0;
@@ -70,9 +70,9 @@ class Membership {
   void on_change(int peer);
   void check_stream(int peer);
   void watch(int neighbour);
-  void hear(const Head& head, std::string_view text);
-  void spread(const Head& head, std::string_view text = {});
-  bool is_fresh(const Head& head);
+  void hear(const Header& header, std::string_view text);
+  void spread(const Header& header, std::string_view text = {});
+  bool is_fresh(const Header& header);
   void report_silence();
   bool may_be_own_firewall(Time since);
   void check_refusal(int neighbour, Time silent_since);
@@ -92,8 +92,7 @@ class Membership {
   std::map<int, std::optional<Time>> silent_since_;  // By neighbour.
   std::vector<bool> left_;
   std::vector<bool> died_;
-  std::map<int, Time> listening_since_;          // By neighbour, as far as is known.
-  std::vector<std::vector<Address>> addresses_;  // By lane and rank.
+  std::map<int, Time> listening_since_;  // By neighbour, as far as is known.
   std::map<std::tuple<News, int, uint64_t>, Time> heard_;
   bool joined_ = false;
   Time refusing_until_{};                   // A process that claims a rank has been told by then.

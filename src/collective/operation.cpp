@@ -2,9 +2,7 @@
 
 #include <algorithm>
 
-#include "collective/lane.h"
-#include "collective/operation_state.h"
-#include "runtime/spare_core.h"
+#include "collective/endpoint_state.h"
 
 namespace taketurns {
 
@@ -17,7 +15,6 @@ void Operation::State::finish(const std::optional<Error>& error, int source) {
     actions.swap(actions_);
     done_ = true;
   }
-  finished_.notify_all();
   for (const auto& action : actions) action();
 }
 
@@ -34,14 +31,14 @@ void Operation::extend_timeout(Duration more) const {
 bool Operation::done() const { return state_->done_; }
 
 bool Operation::wait_for(Duration limit) const {
-  const Time start = std::chrono::steady_clock::now();
-  const Time sleep_at = start + std::min(limit, collective::kPollTime);
-  while (!done() && std::chrono::steady_clock::now() < sleep_at && core_is_spare()) {
-  }
-  if (done()) return true;
+  if (done() || limit <= Duration(0)) return done();
+  const std::shared_ptr<GroupEndpoint::State> endpoint = state_->endpoint_.lock();
+  if (!endpoint) return done();
   std::unique_lock lock(state_->mutex_);
-  if (state_->waiters_++ == 0) state_->waiting_since_ = start;
-  state_->finished_.wait_until(lock, start + std::min(limit, kForever), [this] { return done(); });
+  if (state_->waiters_++ == 0) state_->waiting_since_ = std::chrono::steady_clock::now();
+  lock.unlock();
+  endpoint->wait_for(*state_, std::min(limit, kForever));
+  lock.lock();
   if (--state_->waiters_ == 0) state_->waited_ += std::chrono::steady_clock::now() - state_->waiting_since_;
   return done();
 }

@@ -55,12 +55,10 @@ TEST_F(COptions, LimitPortsAndPathsOfAGroup) {
   for (const auto& sum : sums) EXPECT_EQ(taketurns_operation_wait(sum, 120), TAKETURNS_OK);
   OwnedStatistics statistics;
   ASSERT_OK(taketurns_group_endpoint_statistics(endpoints[0], &statistics));
-  ASSERT_EQ(statistics->flow_count, 2);
-  for (const int lane : {0, 1}) {
-    EXPECT_THAT(statistics->flows[lane].peer, testing::MatchesRegex("127.0.0.1:21[0-9]{3}"));
-    const taketurns_path_statistics& ports = statistics->flow_paths[lane];  // On a busy host, any may be set aside.
-    EXPECT_THAT(ports.paths + ports.slow_paths + ports.silent_paths, testing::AnyOf(1, 2));
-  }
+  ASSERT_EQ(statistics->flow_count, 1);
+  EXPECT_THAT(statistics->flows[0].peer, testing::MatchesRegex("127.0.0.1:21[0-9]{3}"));
+  const taketurns_path_statistics& ports = statistics->flow_paths[0];  // On a busy host, any may be set aside.
+  EXPECT_THAT(ports.paths + ports.slow_paths + ports.silent_paths, testing::AnyOf(1, 2));
 }
 
 }  // namespace

@@ -23,6 +23,15 @@ struct Outcome {
   std::optional<Error> error;
 };
 
+struct Process {
+  Process(Environment shared, const GroupOptions& options)
+      : environment(std::move(shared)),
+        communicator(environment, options, {[](const Error&) {}, [](int, const Error&) {}}) {}
+
+  Environment environment;
+  Communicator communicator;
+};
+
 class SimulatedJob {
  public:
   explicit SimulatedJob(int size, uint64_t seed = 1, const GroupOptions& options = {.timeout = kTimeout})
@@ -48,32 +57,42 @@ class SimulatedJob {
 
   void start(int rank) {
     options_.rank = rank;
-    hosts[rank].start(
-        {.key = key_,
-         .settings = {.nic_rate = kNicRate, .mtu = Bytes(9000)},
-         .make_application = [this, rank](Transport& transport) {
-           const auto post = [&transport](std::function<void()> action) {
-             transport.call_at(transport.now(), std::move(action));
-           };
-           const Lane lane{&transport, 0, post, [this](const Address& peer, Time since) {
-                             const std::vector<Address>& all = options_.members;
-                             return since <= last_refusal &&
-                                    refuses(static_cast<int>(std::find(all.begin(), all.end(), peer) - all.begin()));
-                           }};
-           auto communicator = std::make_shared<Communicator>(
-               std::vector{lane}, options_, Communicator::Callbacks{[](const Error&) {}, [](int, const Error&) {}});
-           ranks_[rank] = communicator.get();
-           this->transport = &transport;
-           return communicator;
-         }});
+    hosts[rank].start({.key = key_,
+                       .settings = {.nic_rate = kNicRate, .mtu = Bytes(9000)},
+                       .make_application = [this, rank](Transport& transport) {
+                         const auto was_refused = [this](const Address& peer, Time since) {
+                           const std::vector<Address>& all = options_.members;
+                           return since <= last_refusal &&
+                                  refuses(static_cast<int>(std::ranges::find(all, peer) - all.begin()));
+                         };
+                         auto process = std::make_shared<Process>(Environment{transport, was_refused}, options_);
+                         ranks_[rank] = &process->communicator;
+                         this->transport = &transport;
+                         return process;
+                       }});
   }
 
   void all_reduce(int rank, size_t count) {
     data[rank] = pattern(rank, count);
     hosts[rank].run([this, rank] {
-      ranks_[rank]->submit(Planner(rank, size()).all_reduce(bytes(data[rank]), DataType::int32, Reduction::sum),
-                           ticket(rank));
+      ranks_[rank]->submit(
+          Planner(rank, options_.members).all_reduce(bytes(data[rank]), DataType::int32, Reduction::sum),
+          completion(rank));
     });
+  }
+
+  /// Starts an all-reduce of other memory on every rank, beside whatever is under way.
+  void all_reduce_also(std::vector<Numbers>& more, std::vector<Outcome>& results) {
+    results.resize(size());
+    for (int rank = 0; rank < size(); ++rank) {
+      hosts[rank].run([&, rank] {
+        ranks_[rank]->submit(
+            Planner(rank, options_.members).all_reduce(bytes(more[rank]), DataType::int32, Reduction::sum),
+            {kTimeout, [&, rank](const std::optional<Error>& error, int) {
+               results[rank] = {now(), error};
+             }});
+      });
+    }
   }
 
   void all_reduce_except(int absent, size_t count) {
@@ -84,19 +103,20 @@ class SimulatedJob {
 
   void barrier() {
     for (int rank = 0; rank < size(); ++rank)
-      hosts[rank].run([this, rank] { ranks_[rank]->submit(Planner(rank, size()).barrier(), ticket(rank)); });
+      hosts[rank].run(
+          [this, rank] { ranks_[rank]->submit(Planner(rank, options_.members).barrier(), completion(rank)); });
   }
 
   void receive_from_anybody(int rank) {
-    hosts[rank].run([this, rank] { ranks_[rank]->receive({}, Group::kAnySource, 0, {}, ticket(rank)); });
+    hosts[rank].run([this, rank] { ranks_[rank]->receive({}, Group::kAnySource, 0, {}, completion(rank)); });
   }
 
   /// From rank 0 to rank 1.
   void send(size_t count) {
     data[0] = pattern(0, count);
     data[1].resize(count);
-    hosts[0].run([this] { ranks_[0]->send(bytes(data[0]), 1, 0, {}, ticket(0)); });
-    hosts[1].run([this] { ranks_[1]->receive(bytes(data[1]), 0, 0, {}, ticket(1)); });
+    hosts[0].run([this] { ranks_[0]->send(bytes(data[0]), 1, 0, {}, completion(0)); });
+    hosts[1].run([this] { ranks_[1]->receive(bytes(data[1]), 0, 0, {}, completion(1)); });
   }
 
   void pass(Duration time) { queue_.run_until(queue_.now() + time); }
@@ -132,7 +152,7 @@ class SimulatedJob {
   std::vector<Outcome> outcomes;
 
  private:
-  Ticket ticket(int rank) {
+  Completion completion(int rank) {
     outcomes[rank] = {};
     return {kTimeout,
             [this, rank](const std::optional<Error>& error, int) {
@@ -384,6 +404,25 @@ TEST(Messages, SurviveLossEvenIfRanksExitWithoutAGoodbye) {
 }
 
 TEST(LargeMessages, NameTheEndThatDiesMidway) { expect_the_end_that_dies_midway_is_named(false, kTimeout, ""); }
+
+TEST(Passing, ASmallerCollectiveDoesNotWaitForALargerOne) {
+  constexpr size_t kLarge = 10'000'000;  // It takes over 400 ms.
+  for (const auto& [count, limit] : {std::pair(1, 20ms), std::pair(20'000, 50ms), std::pair(500'000, 150ms)}) {
+    SimulatedJob job(3);
+    job.pass(1s);
+    job.all_reduce_except(-1, kLarge);
+    job.pass(50ms);
+    std::vector smaller(3, Numbers(count, 1));
+    std::vector<Outcome> outcomes;
+    job.all_reduce_also(smaller, outcomes);
+    job.pass(limit);
+    for (const Outcome& outcome : outcomes) EXPECT_TRUE(outcome.time && !outcome.error) << count;
+    EXPECT_TRUE(smaller == std::vector(3, Numbers(count, 3))) << count;
+    for (const Outcome& outcome : job.outcomes) EXPECT_FALSE(outcome.time);
+    job.pass(1s);
+    job.expect_sums(kLarge);
+  }
+}
 
 TEST(IdleGroups, NeverShowAStall) {
   SimulatedJob job(2);

@@ -66,25 +66,13 @@ TEST(Messages, AnySourceNamesTheSender) {
   job.groups.clear();
 }
 
-/// With a barrier behind it, every rank has joined and so knows the others' lanes.
 LocalJob joined_job(int size, int lanes) {
   LocalJob job(size, lanes);
   job.run([](Group& group, int) { return group.barrier(); });
   return job;
 }
 
-TEST(StripedMessages, UseEveryLaneThatTheGroupHas) {
-  LocalJob job = joined_job(2, 3);
-  Numbers sent = pattern(0, 1'000'001);
-  Numbers got(sent.size());
-  job.run([&](Group& group, int rank) { return rank == 0 ? group.send(bytes(sent), 1) : group.receive(bytes(got)); });
-  EXPECT_TRUE(got == sent);
-  const auto senders = job.endpoints[0].statistics().senders;
-  const auto is_mail = [](const auto& stream) { return stream.name.ends_with("/mail/0>1"); };
-  EXPECT_EQ(std::count_if(senders.begin(), senders.end(), is_mail), 3);
-}
-
-TEST(StripedMessages, KeepOrderTagsAndSourcesWhateverLanesEachTakes) {
+TEST(LargeMessages, KeepOrderTagsAndSourcesWhateverProtocolEachUses) {
   const std::vector<size_t> counts{700'001, 9'000, 60'000, 3, 59'999, 90'001, 0, 500'000};
   for (const bool joined : {true, false}) {
     LocalJob job = joined ? joined_job(3, 4) : LocalJob(3, 4);
@@ -113,7 +101,7 @@ TEST(StripedMessages, KeepOrderTagsAndSourcesWhateverLanesEachTakes) {
   }
 }
 
-TEST(StripedMessages, MayBeTakenInAnotherOrderByARankThatThenLeaves) {
+TEST(LargeMessages, MayBeTakenInAnotherOrderByARankThatThenLeaves) {
   for (int round = 0; round < 10; ++round) {
     LocalJob job = joined_job(2, 3);
     std::vector<Numbers> sent{pattern(0, 300'000), pattern(1, 300'000)};
@@ -128,7 +116,7 @@ TEST(StripedMessages, MayBeTakenInAnotherOrderByARankThatThenLeaves) {
   }
 }
 
-TEST(StripedMessages, LetGoOfTheirBuffersBeforeTheyFail) {
+TEST(LargeMessages, LetGoOfTheirBuffersBeforeTheyFail) {
   for (int round = 0; round < 8; ++round) {
     LocalJob job = joined_job(2, 3);
     std::vector<Numbers> data(2, Numbers(10'000'000, 1));
@@ -161,18 +149,12 @@ TEST(Messages, TimeOutOnlyWhileTheyAreWaitedFor) {
   expect_all_fail({never}, ErrorCode::deadline, "rank 0 waited 1s to receive from rank 1 with tag 2");
 }
 
-TEST(Lanes, ThatShareASlowNicAllCarryAMiddlingOperation) {
+TEST(Lanes, ShareOneFlowToEachPeer) {
   LocalJob job(2, 4, Rate::bits_per_second(1e9));
-  std::vector<Numbers> data = job.patterns(25'001);
+  std::vector<Numbers> data = job.patterns(500'001);
   job.run([&](Group& group, int rank) { return group.broadcast(bytes(data[rank]), 1); });
-  EXPECT_TRUE(data[0] == pattern(1, 25'001));
-  data[0] = pattern(2, 25'001);
-  job.run([&](Group& group, int rank) {
-    return rank == 1 ? group.send(bytes(data[0]), 0) : group.receive(bytes(data[1]));
-  });
-  EXPECT_TRUE(data[1] == data[0]);
-  const auto flows = job.endpoints[1].statistics().flows;
-  EXPECT_EQ(std::ranges::count_if(flows, [](const auto& flow) { return flow.sent >= Bytes(49'000); }), 4);
+  EXPECT_TRUE(data[0] == pattern(1, 500'001));
+  EXPECT_EQ(job.endpoints[1].statistics().flows.size(), 1);
 }
 
 TEST(Messages, SizesMustAgree) {

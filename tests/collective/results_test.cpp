@@ -8,14 +8,14 @@ namespace {
 
 constexpr std::array<size_t, 6> kCounts{0, 1, 1001, 8193, 70'001, 300'007};
 
-class Results : public testing::TestWithParam<std::pair<int, int>> {
+class Results : public testing::TestWithParam<std::tuple<int, int, int>> {
  protected:
   /// Block `to` of rank `from`. The sizes vary, and some are zero.
   static Numbers uneven(int from, int to, size_t count) {
     return pattern(from * 31 + to, count * ((from + 2 * to + 1) % 3) / 2);
   }
 
-  LocalJob job{GetParam().first, GetParam().second};
+  LocalJob job{std::get<0>(GetParam()), std::get<1>(GetParam()), {}, std::get<2>(GetParam())};
   const int size = job.size;
 };
 
@@ -168,7 +168,7 @@ TEST_P(Results, AllToAll) {
   }
 }
 
-TEST_P(Results, QueuedCallsRunInOrder) {
+TEST_P(Results, QueuedCallsOnOneBufferRunInOrder) {
   std::vector<Numbers> data = job.patterns(200'000);
   const Numbers sum = sum_of(data);
   job.run([&](Group& group, int rank) {
@@ -179,9 +179,9 @@ TEST_P(Results, QueuedCallsRunInOrder) {
   EXPECT_TRUE(data == std::vector(size, sum));
 }
 
-INSTANTIATE_TEST_SUITE_P(RanksAndLanes, Results,
-                         testing::Values(std::pair(1, 1), std::pair(2, 3), std::pair(3, 2), std::pair(4, 1),
-                                         std::pair(5, 4), std::pair(7, 1)));
+INSTANTIATE_TEST_SUITE_P(RanksLanesAndHosts, Results,
+                         testing::Values(std::tuple(1, 1, 1), std::tuple(2, 3, 1), std::tuple(3, 2, 1),
+                                         std::tuple(4, 1, 1), std::tuple(5, 4, 2), std::tuple(7, 1, 3)));
 
 }  // namespace
 }  // namespace taketurns

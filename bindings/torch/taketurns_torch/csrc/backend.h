@@ -72,9 +72,10 @@ class Backend final : public c10d::Backend {
   using Call = std::function<Operation(Group&)>;
 
   Result start(Work::Label label, Buffers& buffers, std::chrono::milliseconds timeout, const std::vector<Call>& calls);
-  /// Waits for the collectives under way and their results. A signal handler's exception ends the wait.
-  void await_collectives(Duration limit);
-  void await_results(const Operation& operation, Duration limit);
+  /// Waits for the operations and their results. A signal handler's exception ends the wait.
+  void await_results(const Operations& operations, Duration limit);
+  /// Waits for the earlier collectives that the group cannot order before one on these buffers.
+  void await_prerequisites(const Buffers& buffers);
 
   Result sum_sparse(const at::Tensor& tensor, const c10d::AllreduceOptions& options);
   std::vector<int64_t> count_entries(const at::Tensor& tensor, const c10d::AllreduceOptions& options);
@@ -85,7 +86,6 @@ class Backend final : public c10d::Backend {
   std::shared_ptr<Group> group_;
   c10::intrusive_ptr<Options> options_;
   std::shared_ptr<Backlog> backlog_ = std::make_shared<Backlog>();
-  std::optional<Operation> last_collective_;
   uint64_t collectives_ = 0;
   pid_t process_ = getpid();
 };

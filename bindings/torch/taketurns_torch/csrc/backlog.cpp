@@ -23,7 +23,7 @@ std::vector<c10::intrusive_ptr<Work>> Backlog::works() const {
 
 void Backlog::settle_finished() {
   for (const auto& work : works()) {
-    if (work->operation().done()) work->settle();
+    if (work->operations().done()) work->settle();
   }
 }
 
@@ -34,9 +34,17 @@ std::vector<c10::intrusive_ptr<Work>> Backlog::prerequisites_of(const Buffers& b
   return earlier;
 }
 
-std::optional<Operation> Backlog::oldest_unfinished() const {
+Operations Backlog::unfinished() const {
+  Operations all;
   for (const auto& work : works()) {
-    if (work->is_collective() && !work->operation().done()) return work->operation();
+    if (work->is_collective() && !work->operations().done()) all.add(work->operations());
+  }
+  return all;
+}
+
+std::optional<Operations> Backlog::oldest_unfinished() const {
+  for (const auto& work : works()) {
+    if (work->is_collective() && !work->operations().done()) return work->operations();
   }
   return std::nullopt;
 }

@@ -7,8 +7,8 @@
 
 namespace taketurns::pytorch {
 
-/// A group runs its collectives in order, but the copies to and from stand-ins happen outside that order, on whichever
-/// thread is at hand. This keeps the caller from seeing the difference.
+/// A group orders the collectives that share memory, but does not see the copies to and from stand-ins, which happen on
+/// whichever thread is at hand. This keeps the caller from seeing the difference.
 class Backlog {
  public:
   void add(const c10::intrusive_ptr<Work>& work);
@@ -17,8 +17,10 @@ class Backlog {
   void settle_finished();
   /// The earlier collectives whose results must be in place before a collective on `buffers` can begin.
   std::vector<c10::intrusive_ptr<Work>> prerequisites_of(const Buffers& buffers) const;
-  /// The oldest collective that is not done.
-  std::optional<Operation> oldest_unfinished() const;
+  /// The collectives that are not done.
+  Operations unfinished() const;
+  /// The oldest of those, if there is one.
+  std::optional<Operations> oldest_unfinished() const;
 
  private:
   std::vector<c10::intrusive_ptr<Work>> works() const;

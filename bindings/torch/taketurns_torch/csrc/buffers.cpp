@@ -116,16 +116,23 @@ std::vector<Input> Buffers::read(const Tensors& tensors) {
 }
 
 void Buffers::derive_result(const at::Tensor& tensor, std::function<at::Tensor()> compute) {
+  // The tensor's present entries are replaced outside the group's order, as a stand-in's tensor is.
+  has_stand_ins_ = true;
+  for (const at::Tensor& part : {tensor._indices(), tensor._values()})
+    uses_.push_back({part, part, extent_of(part), Access::replace});
   results_ = {tensor};
   compute_result_ = std::move(compute);
 }
 
 bool Buffers::must_follow(const Buffers& earlier) const {
+  if (compute_result_ && earlier.compute_result_ && results_[0].is_same(earlier.results_[0])) return true;
+  if (!has_stand_ins_ && !earlier.has_stand_ins_) return false;
   for (const Use& before : earlier.uses_) {
-    if (before.access == Access::read || (!before.stand_in.defined() && !has_stand_ins_)) continue;
+    if (before.access == Access::read && before.stand_in.defined()) continue;  // It has been copied already.
     for (const Use& now : uses_) {
-      const bool copied = before.stand_in.defined() || (now.stand_in.defined() && now.access != Access::write);
-      if (copied && overlaps(before.extent, now.extent)) return true;
+      const bool is_copied = before.stand_in.defined() || now.stand_in.defined();
+      const bool is_written = before.access != Access::read || now.access != Access::read;
+      if (is_copied && is_written && overlaps(before.extent, now.extent)) return true;
     }
   }
   return false;
@@ -133,13 +140,15 @@ bool Buffers::must_follow(const Buffers& earlier) const {
 
 void Buffers::copy_in() const {
   for (const Use& use : uses_) {
-    if (use.stand_in.defined() && use.access != Access::write) copy(use.tensor, use.stand_in);
+    if (use.stand_in.defined() && (use.access == Access::read || use.access == Access::update))
+      copy(use.tensor, use.stand_in);
   }
 }
 
 void Buffers::write_back() const {
   for (const Use& use : uses_) {
-    if (use.stand_in.defined() && use.access != Access::read) copy(use.stand_in, use.tensor);
+    if (use.stand_in.defined() && (use.access == Access::write || use.access == Access::update))
+      copy(use.stand_in, use.tensor);
   }
   if (compute_result_) copy(compute_result_(), results_[0]);
 }

@@ -30,11 +30,11 @@ class Buffers {
   Input read(const at::Tensor& tensor, const std::byte* in_place = nullptr, size_t offset = 0);
   std::vector<Input> read(const Tensors& tensors);
 
-  /// Makes `tensor` the only result, which write_back() fills with what `compute` makes of the outputs.
+  /// Makes the sparse `tensor` the only result, which write_back() fills with what `compute` makes of the outputs.
   void derive_result(const at::Tensor& tensor, std::function<at::Tensor()> compute);
 
-  /// Whether these use memory that `earlier` writes, in a way that the group's own order does not cover: through a
-  /// stand-in that is filled too soon, or before a stand-in has been written back.
+  /// Whether these share memory with `earlier` in a way that the group cannot order: one of the two writes it, and one
+  /// reaches it through a stand-in.
   bool must_follow(const Buffers& earlier) const;
   /// Fills the stand-ins from the caller's tensors.
   void copy_in() const;
@@ -44,7 +44,7 @@ class Buffers {
   const Tensors& results() const { return results_; }
 
  private:
-  enum class Access : uint8_t { read, write, update };
+  enum class Access : uint8_t { read, write, update, replace };
 
   Output target(const at::Tensor& tensor, Access access);
   /// Returns the tensor whose memory the group is to use.

@@ -18,19 +18,19 @@ std::optional<python_error> run_signal_handlers() {
 
 }  // namespace
 
-bool wait_interruptibly(const Operation& operation, Duration limit, const std::weak_ptr<Group>& group) {
-  if (gettid() != getpid()) return operation.wait_for(limit);  // Python runs handlers on the main thread only.
+bool wait_interruptibly(const Operations& operations, Duration limit, const std::weak_ptr<Group>& group) {
+  if (gettid() != getpid()) return operations.wait_for(limit);  // Python runs handlers on the main thread only.
   const Time end = std::chrono::steady_clock::now() + limit;
   for (Duration left = limit; left > Duration(0); left = end - std::chrono::steady_clock::now()) {
-    if (operation.wait_for(std::min(left, kSlice))) return true;
+    if (operations.wait_for(std::min(left, kSlice))) return true;
     if (Py_IsInitialized() == 0) continue;
     if (std::optional<python_error> raised = run_signal_handlers()) {
       if (const std::shared_ptr<Group> open = group.lock()) open->abort("it was interrupted");
-      operation.wait_for(kForever);
+      operations.wait_for(kForever);
       throw std::move(*raised);
     }
   }
-  return operation.done();
+  return operations.done();
 }
 
 bool is_handling_exception() {

@@ -9,7 +9,7 @@
 
 namespace taketurns::pytorch {
 
-/// Returns how many entries each rank has, once the earlier collectives are done, and checks that the shapes agree.
+/// Returns how many entries each rank has, and checks that the shapes agree.
 std::vector<int64_t> Backend::count_entries(const at::Tensor& tensor, const c10d::AllreduceOptions& options) {
   const auto shape = static_cast<int64_t>(c10::get_hash(tensor.sizes().vec(), tensor.sparse_dim()));
   at::Tensor own = at::tensor({tensor._nnz(), shape}, at::kLong);
@@ -29,7 +29,9 @@ Backend::Result Backend::sum_sparse(const at::Tensor& tensor, const c10d::Allred
   TORCH_CHECK(tensor.is_cpu(), "taketurns supports only CPU tensors, and this one is on ", tensor.device());
   TORCH_CHECK(options.reduceOp == c10d::ReduceOp::SUM, "taketurns can reduce sparse tensors only by SUM");
   const at::AutoDispatchBelowADInplaceOrView hidden;
-  await_collectives(kForever);  // One of them may be writing this very tensor.
+  Buffers entries;
+  entries.derive_result(tensor, [tensor] { return tensor; });
+  await_prerequisites(entries);  // They must be final before they are counted.
   const at::Tensor own = tensor.coalesce();
 
   Tensors indices;

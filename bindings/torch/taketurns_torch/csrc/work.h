@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "buffers.h"
+#include "operations.h"
 
 namespace taketurns::pytorch {
 
@@ -34,16 +35,16 @@ class Work final : public c10d::Work {
   };
 
   /// The work completes by itself, whether or not anybody keeps it.
-  static c10::intrusive_ptr<Work> follow(Operation operation, Buffers buffers, Label label, const Origin& origin);
-  Work(Operation operation, Buffers buffers, Label label, Origin origin);
+  static c10::intrusive_ptr<Work> follow(Operations operations, Buffers buffers, Label label, const Origin& origin);
+  Work(Operations operations, Buffers buffers, Label label, Origin origin);
 
   bool wait(std::chrono::milliseconds timeout = kNoTimeout) override;
-  int sourceRank() const override { return operation_.source(); }
+  int sourceRank() const override { return operations_.front().source(); }
   Tensors result() override { return buffers_.results(); }
   c10::intrusive_ptr<c10::ivalue::Future> getFuture() override { return future_; }
   uint64_t getSequencenumber() const override { return origin_.sequence; }
 
-  const Operation& operation() const { return operation_; }
+  const Operations& operations() const { return operations_; }
   const Buffers& buffers() const { return buffers_; }
   bool is_collective() const { return !c10d::isP2POp(opType_); }
   /// Once the operation is done: puts its results in the caller's tensors, or waits for the thread that is doing so.
@@ -61,7 +62,7 @@ class Work final : public c10d::Work {
   bool wait_for_operation(Duration limit);
   void complete();
 
-  Operation operation_;
+  Operations operations_;
   Buffers buffers_;
   Origin origin_;
   std::once_flag settled_;

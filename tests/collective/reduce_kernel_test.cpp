@@ -1,4 +1,4 @@
-#include "collective/fold.h"
+#include "collective/reduce_kernel.h"
 
 #include <gtest/gtest.h>
 
@@ -19,7 +19,7 @@ namespace {
 
 /// Over a run that is long enough for the vector code, has a tail, and is not aligned.
 template <class T>
-T folded(DataType type, Reduction reduction, T left, T right, Operands operands = {}) {
+T reduced(DataType type, Reduction reduction, T left, T right, Operands operands = {}) {
   constexpr size_t kCount = 67;
   std::vector<std::byte> lefts(1 + kCount * sizeof(T));
   std::vector<std::byte> rights(lefts.size());
@@ -27,83 +27,85 @@ T folded(DataType type, Reduction reduction, T left, T right, Operands operands 
     std::memcpy(&lefts[1 + index * sizeof(T)], &left, sizeof(T));
     std::memcpy(&rights[1 + index * sizeof(T)], &right, sizeof(T));
   }
-  find_fold(type, reduction)(&lefts[1], &lefts[1], &rights[1], kCount * sizeof(T), operands);
+  find_reduce_kernel(type, reduction)(&lefts[1], &lefts[1], &rights[1], kCount * sizeof(T), operands);
   EXPECT_EQ(std::memcmp(&lefts[1], &lefts[1 + sizeof(T)], (kCount - 1) * sizeof(T)), 0);
   std::memcpy(&left, &lefts[1], sizeof(T));
   return left;
 }
 
-TEST(Fold, IntegersWrapAndKeepTheirSign) {
-  EXPECT_EQ(folded<int8_t>(DataType::int8, Reduction::sum, 127, 1), -128);
-  EXPECT_EQ(folded<uint16_t>(DataType::uint16, Reduction::product, 65535, 65535), 1);
-  EXPECT_EQ(folded<int32_t>(DataType::int32, Reduction::min, 1, -1), -1);
-  EXPECT_EQ(folded<uint64_t>(DataType::uint64, Reduction::max, 1, ~uint64_t{0}), ~uint64_t{0});
-  EXPECT_EQ(folded<int64_t>(DataType::int64, Reduction::bit_and, 6, 3), 2);
-  EXPECT_EQ(folded<int16_t>(DataType::int16, Reduction::bit_or, 6, 3), 7);
-  EXPECT_EQ(folded<uint32_t>(DataType::uint32, Reduction::bit_xor, 6, 3), 5);
+TEST(ReduceKernel, IntegersWrapAndKeepTheirSign) {
+  EXPECT_EQ(reduced<int8_t>(DataType::int8, Reduction::sum, 127, 1), -128);
+  EXPECT_EQ(reduced<uint16_t>(DataType::uint16, Reduction::product, 65535, 65535), 1);
+  EXPECT_EQ(reduced<int32_t>(DataType::int32, Reduction::min, 1, -1), -1);
+  EXPECT_EQ(reduced<uint64_t>(DataType::uint64, Reduction::max, 1, ~uint64_t{0}), ~uint64_t{0});
+  EXPECT_EQ(reduced<int64_t>(DataType::int64, Reduction::bit_and, 6, 3), 2);
+  EXPECT_EQ(reduced<int16_t>(DataType::int16, Reduction::bit_or, 6, 3), 7);
+  EXPECT_EQ(reduced<uint32_t>(DataType::uint32, Reduction::bit_xor, 6, 3), 5);
 }
 
-TEST(Fold, BooleansStayZeroOrOne) {
-  EXPECT_EQ(folded<uint8_t>(DataType::boolean, Reduction::sum, 1, 1), 1);
-  EXPECT_EQ(folded<uint8_t>(DataType::boolean, Reduction::product, 1, 0), 0);
+TEST(ReduceKernel, BooleansStayZeroOrOne) {
+  EXPECT_EQ(reduced<uint8_t>(DataType::boolean, Reduction::sum, 1, 1), 1);
+  EXPECT_EQ(reduced<uint8_t>(DataType::boolean, Reduction::product, 1, 0), 0);
 }
 
-TEST(Fold, MinAndMaxKeepNans) {
+TEST(ReduceKernel, MinAndMaxKeepNans) {
   const float nan = std::numeric_limits<float>::quiet_NaN();
   for (const Reduction reduction : {Reduction::min, Reduction::max}) {
-    EXPECT_TRUE(std::isnan(folded(DataType::float32, reduction, nan, 1.0F)));
-    EXPECT_TRUE(std::isnan(folded(DataType::float32, reduction, 1.0F, nan)));
-    EXPECT_TRUE(std::isnan(folded(DataType::float16, reduction, Float16::nearest(1), Float16::nearest(nan)).widened()));
+    EXPECT_TRUE(std::isnan(reduced(DataType::float32, reduction, nan, 1.0F)));
+    EXPECT_TRUE(std::isnan(reduced(DataType::float32, reduction, 1.0F, nan)));
+    EXPECT_TRUE(
+        std::isnan(reduced(DataType::float16, reduction, Float16::nearest(1), Float16::nearest(nan)).widened()));
   }
 }
 
-TEST(Fold, Averages) {
-  EXPECT_EQ(folded(DataType::float64, Reduction::average, 2.0, 5.0, {2, 1}), 3.0);
+TEST(ReduceKernel, Averages) {
+  EXPECT_EQ(reduced(DataType::float64, Reduction::average, 2.0, 5.0, {2, 1}), 3.0);
   EXPECT_EQ(
-      folded(DataType::bfloat16, Reduction::average, Bfloat16::nearest(4), Bfloat16::nearest(6), {3, 1}).widened(),
+      reduced(DataType::bfloat16, Reduction::average, Bfloat16::nearest(4), Bfloat16::nearest(6), {3, 1}).widened(),
       4.5F);
 }
 
-TEST(Fold, A16BitAverageOfManyEqualValuesIsThatValue) {
+TEST(ReduceKernel, A16BitAverageOfManyEqualValuesIsThatValue) {
   for (const float value : {1.0F, 0x1p-24F, 65504.0F}) {
     Float16 half = Float16::nearest(value);
     Bfloat16 brain = Bfloat16::nearest(value);
     for (int ranks = 1; ranks < 3000; ++ranks) {
-      half = folded(DataType::float16, Reduction::average, half, Float16::nearest(value), {ranks, 1, false});
-      brain = folded(DataType::bfloat16, Reduction::average, brain, Bfloat16::nearest(value), {ranks, 1, false});
+      half = reduced(DataType::float16, Reduction::average, half, Float16::nearest(value), {ranks, 1, false});
+      brain = reduced(DataType::bfloat16, Reduction::average, brain, Bfloat16::nearest(value), {ranks, 1, false});
     }
     EXPECT_EQ(half.widened(), value);
     EXPECT_EQ(brain.bits, Bfloat16::nearest(value).bits);
   }
 }
 
-TEST(Fold, ArithmeticGivesOneNan) {
+TEST(ReduceKernel, ArithmeticGivesOneNan) {
   for (const Reduction reduction : {Reduction::sum, Reduction::product, Reduction::average}) {
-    EXPECT_EQ(folded<uint32_t>(DataType::float32, reduction, 0xffc0'0001, 0x7fc0'0002), 0x7fc0'0000);
-    EXPECT_EQ(folded<uint16_t>(DataType::float16, reduction, 0xfe01, 0x3c00), 0x7e00);
+    EXPECT_EQ(reduced<uint32_t>(DataType::float32, reduction, 0xffc0'0001, 0x7fc0'0002), 0x7fc0'0000);
+    EXPECT_EQ(reduced<uint16_t>(DataType::float16, reduction, 0xfe01, 0x3c00), 0x7e00);
   }
-  EXPECT_EQ(folded<uint32_t>(DataType::float32, Reduction::sum, 0x7f80'0000, 0xff80'0000), 0x7fc0'0000);
+  EXPECT_EQ(reduced<uint32_t>(DataType::float32, Reduction::sum, 0x7f80'0000, 0xff80'0000), 0x7fc0'0000);
 }
 
-TEST(Fold, IgnoresAndKeepsTheThreadsModes) {
+TEST(ReduceKernel, IgnoresAndKeepsTheThreadsModes) {
   std::fesetround(FE_UPWARD);
   feenableexcept(FE_OVERFLOW);
 #ifdef __x86_64__
   _mm_setcsr(_mm_getcsr() | 0x8040);  // Subnormal results and operands become zero.
 #endif
-  EXPECT_EQ(folded<uint32_t>(DataType::float32, Reduction::sum, 1, 2), 3);
-  EXPECT_EQ(folded<uint32_t>(DataType::float32, Reduction::max, 1, 2), 2);
-  EXPECT_EQ(folded(DataType::float32, Reduction::sum, 1.0F, 1e-20F), 1.0F);
-  EXPECT_EQ(folded(DataType::float32, Reduction::product, 1e30F, 1e30F), INFINITY);
+  EXPECT_EQ(reduced<uint32_t>(DataType::float32, Reduction::sum, 1, 2), 3);
+  EXPECT_EQ(reduced<uint32_t>(DataType::float32, Reduction::max, 1, 2), 2);
+  EXPECT_EQ(reduced(DataType::float32, Reduction::sum, 1.0F, 1e-20F), 1.0F);
+  EXPECT_EQ(reduced(DataType::float32, Reduction::product, 1e30F, 1e30F), INFINITY);
   EXPECT_EQ(std::fegetround(), FE_UPWARD);
   std::fesetenv(FE_DFL_ENV);
 }
 
-TEST(Fold, RefusesWhatHasNoMeaning) {
-  EXPECT_THAT([] { find_fold(DataType::float32, Reduction::bit_or); },
+TEST(ReduceKernel, RefusesWhatHasNoMeaning) {
+  EXPECT_THAT([] { find_reduce_kernel(DataType::float32, Reduction::bit_or); },
               throws_error(ErrorCode::invalid_argument, "float32 by bit_or"));
-  EXPECT_THAT([] { find_fold(DataType::int32, Reduction::average); }, throws_error(ErrorCode::invalid_argument));
-  EXPECT_THAT([] { find_fold(DataType{99}, Reduction::sum); }, throws_error(ErrorCode::invalid_argument));
+  EXPECT_THAT([] { find_reduce_kernel(DataType::int32, Reduction::average); },
+              throws_error(ErrorCode::invalid_argument));
+  EXPECT_THAT([] { find_reduce_kernel(DataType{99}, Reduction::sum); }, throws_error(ErrorCode::invalid_argument));
 }
 
 template <class Small>

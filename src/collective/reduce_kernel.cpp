@@ -1,4 +1,4 @@
-#include "collective/fold.h"
+#include "collective/reduce_kernel.h"
 
 #include <fmt/format.h>
 
@@ -15,33 +15,33 @@
 namespace taketurns {
 namespace {
 
-struct TypeFacts {
+struct TypeInfo {
   std::string_view name;
   size_t size;
 };
 
-TypeFacts facts_of(DataType type) {
-  static constexpr std::array<TypeFacts, 13> kFacts{{{"bool", 1},
-                                                     {"int8", 1},
-                                                     {"uint8", 1},
-                                                     {"int16", 2},
-                                                     {"uint16", 2},
-                                                     {"int32", 4},
-                                                     {"uint32", 4},
-                                                     {"int64", 8},
-                                                     {"uint64", 8},
-                                                     {"float16", 2},
-                                                     {"bfloat16", 2},
-                                                     {"float32", 4},
-                                                     {"float64", 8}}};
+TypeInfo info_of(DataType type) {
+  static constexpr std::array<TypeInfo, 13> kTypes{{{"bool", 1},
+                                                    {"int8", 1},
+                                                    {"uint8", 1},
+                                                    {"int16", 2},
+                                                    {"uint16", 2},
+                                                    {"int32", 4},
+                                                    {"uint32", 4},
+                                                    {"int64", 8},
+                                                    {"uint64", 8},
+                                                    {"float16", 2},
+                                                    {"bfloat16", 2},
+                                                    {"float32", 4},
+                                                    {"float64", 8}}};
   const auto index = static_cast<size_t>(type);
-  return index < kFacts.size() ? kFacts[index] : TypeFacts{"an unknown type", 1};
+  return index < kTypes.size() ? kTypes[index] : TypeInfo{"an unknown type", 1};
 }
 
 }  // namespace
 
-std::string_view to_string(DataType type) { return facts_of(type).name; }
-size_t size_of(DataType type) { return facts_of(type).size; }
+std::string_view to_string(DataType type) { return info_of(type).name; }
+size_t size_of(DataType type) { return info_of(type).size; }
 
 ElementType::ElementType(std::string_view name) {
   if (name.size() > name_.size()) {
@@ -126,8 +126,8 @@ template <Reduction kHow, class T>
 }
 
 template <Reduction kHow, class T>
-[[gnu::always_inline]] inline void fold_plainly(std::byte* out, const std::byte* left, const std::byte* right,
-                                                size_t size, Operands operands) {
+[[gnu::always_inline]] inline void reduce_portably(std::byte* out, const std::byte* left, const std::byte* right,
+                                                   size_t size, Operands operands) {
   const DefaultFloatingPointModes modes;
   const Weights<T> weights(operands);
   using Bits = std::conditional_t<std::is_class_v<T>, uint16_t, T>;
@@ -148,72 +148,72 @@ template <Reduction kHow, class T>
 
 #ifdef __x86_64__
 template <Reduction kHow, class T>
-[[gnu::target("avx2")]] void fold_with_avx2(std::byte* out, const std::byte* left, const std::byte* right, size_t size,
-                                            Operands operands) {
-  fold_plainly<kHow, T>(out, left, right, size, operands);
+[[gnu::target("avx2")]] void reduce_with_avx2(std::byte* out, const std::byte* left, const std::byte* right,
+                                              size_t size, Operands operands) {
+  reduce_portably<kHow, T>(out, left, right, size, operands);
 }
 #endif
 
 template <Reduction kHow, class T>
-Fold fastest_fold() {
+ReduceKernel fastest_kernel() {
 #ifdef __x86_64__
-  if (__builtin_cpu_supports("avx2")) return fold_with_avx2<kHow, T>;
+  if (__builtin_cpu_supports("avx2")) return reduce_with_avx2<kHow, T>;
 #endif
-  return fold_plainly<kHow, T>;
+  return reduce_portably<kHow, T>;
 }
 
 template <class T>
-Fold fold_of(Reduction reduction) {
-  if (reduction == Reduction::sum) return fastest_fold<Reduction::sum, T>();
-  if (reduction == Reduction::product) return fastest_fold<Reduction::product, T>();
-  if (reduction == Reduction::min) return fastest_fold<Reduction::min, T>();
-  if (reduction == Reduction::max) return fastest_fold<Reduction::max, T>();
+ReduceKernel kernel_for(Reduction reduction) {
+  if (reduction == Reduction::sum) return fastest_kernel<Reduction::sum, T>();
+  if (reduction == Reduction::product) return fastest_kernel<Reduction::product, T>();
+  if (reduction == Reduction::min) return fastest_kernel<Reduction::min, T>();
+  if (reduction == Reduction::max) return fastest_kernel<Reduction::max, T>();
   if constexpr (std::is_integral_v<T>) {
-    if (reduction == Reduction::bit_and) return fastest_fold<Reduction::bit_and, T>();
-    if (reduction == Reduction::bit_or) return fastest_fold<Reduction::bit_or, T>();
-    if (reduction == Reduction::bit_xor) return fastest_fold<Reduction::bit_xor, T>();
+    if (reduction == Reduction::bit_and) return fastest_kernel<Reduction::bit_and, T>();
+    if (reduction == Reduction::bit_or) return fastest_kernel<Reduction::bit_or, T>();
+    if (reduction == Reduction::bit_xor) return fastest_kernel<Reduction::bit_xor, T>();
   } else if (reduction == Reduction::average) {
-    return fastest_fold<Reduction::average, T>();
+    return fastest_kernel<Reduction::average, T>();
   }
   return nullptr;
 }
 
-Fold fold_of(DataType type, Reduction reduction) {
+ReduceKernel kernel_for(DataType type, Reduction reduction) {
   switch (type) {
     case DataType::boolean:
-      return fold_of<uint8_t>(reduction == Reduction::sum ? Reduction::max : reduction);
+      return kernel_for<uint8_t>(reduction == Reduction::sum ? Reduction::max : reduction);
     case DataType::int8:
-      return fold_of<int8_t>(reduction);
+      return kernel_for<int8_t>(reduction);
     case DataType::uint8:
-      return fold_of<uint8_t>(reduction);
+      return kernel_for<uint8_t>(reduction);
     case DataType::int16:
-      return fold_of<int16_t>(reduction);
+      return kernel_for<int16_t>(reduction);
     case DataType::uint16:
-      return fold_of<uint16_t>(reduction);
+      return kernel_for<uint16_t>(reduction);
     case DataType::int32:
-      return fold_of<int32_t>(reduction);
+      return kernel_for<int32_t>(reduction);
     case DataType::uint32:
-      return fold_of<uint32_t>(reduction);
+      return kernel_for<uint32_t>(reduction);
     case DataType::int64:
-      return fold_of<int64_t>(reduction);
+      return kernel_for<int64_t>(reduction);
     case DataType::uint64:
-      return fold_of<uint64_t>(reduction);
+      return kernel_for<uint64_t>(reduction);
     case DataType::float16:
-      return fold_of<Float16>(reduction);
+      return kernel_for<Float16>(reduction);
     case DataType::bfloat16:
-      return fold_of<Bfloat16>(reduction);
+      return kernel_for<Bfloat16>(reduction);
     case DataType::float32:
-      return fold_of<float>(reduction);
+      return kernel_for<float>(reduction);
     case DataType::float64:
-      return fold_of<double>(reduction);
+      return kernel_for<double>(reduction);
   }
   return nullptr;
 }
 
 }  // namespace
 
-Fold find_fold(DataType type, Reduction reduction) {
-  if (const Fold fold = fold_of(type, reduction)) return fold;
+ReduceKernel find_reduce_kernel(DataType type, Reduction reduction) {
+  if (const ReduceKernel kernel = kernel_for(type, reduction)) return kernel;
   throw Error(ErrorCode::invalid_argument,
               fmt::format("cannot reduce {} by {}", to_string(type), to_string(reduction)));
 }

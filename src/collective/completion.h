@@ -8,12 +8,13 @@
 
 namespace taketurns::collective {
 
-/// What comes with every operation.
-struct Ticket {
+/// An operation's timeout, and the way to report its outcome.
+struct Completion {
   Duration timeout;
-  /// Called once, when no buffer is in use any more. `source` is the sender of what a receive took.
+  /// Called once, when no buffer is in use any more. For a receive, `source` is the rank that sent the message.
   std::function<void(const std::optional<Error>& error, int source)> finish;
-  /// How much of the timeout a send or receive has used up.
+  /// Returns how long callers have waited for the operation. Only that time counts against a send's or receive's
+  /// timeout.
   std::function<Duration()> waited;
 };
 

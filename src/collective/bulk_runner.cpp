@@ -1,0 +1,142 @@
+#include "collective/bulk_runner.h"
+
+#include <algorithm>
+#include <cassert>
+
+namespace taketurns::collective {
+namespace {
+
+/// Staging buffers that are kept posted on a stream. A chunk that finds none is held by the transport, and copied.
+constexpr size_t kStagedAhead = 4;
+/// With more reductions waiting than this, further chunks are left to the stream's flow control.
+constexpr size_t kMaxTasks = 32;
+/// A local copy begins only with fewer tasks waiting than this, so that it fills the gaps in the network's work.
+constexpr size_t kMaxTasksForCopy = 2;
+
+}  // namespace
+
+BulkRunner::BulkRunner(Environment& environment, std::string name, const GroupOptions& options,
+                       std::function<void()> on_change)
+    : environment_(environment),
+      on_change_(std::move(on_change)),
+      channels_(environment.transport,
+                {.name = std::move(name), .rank = options.rank, .members = options.members, .on_change = [this](int) {
+                   on_change_();
+                 }}) {}
+
+void BulkRunner::start(const Steps& steps, ReduceKernel kernel) {
+  assert(is_done());
+  steps_ = steps;
+  kernel_ = kernel;
+  may_receive_ = false;
+  produced_.assign(steps.size(), 0);
+  outbound_.clear();
+  inbound_.clear();
+  copies_ = {};
+  for (int index = 0; index < std::ssize(steps); ++index) {
+    const Step& step = steps[index];
+    assert(step.forwards < index && (step.forwards == Step::kNone || steps[step.forwards].size == step.size));
+    if (step.size == 0) continue;
+    Queue& queue = step.kind == Step::Kind::copy ? copies_ : (step.is_inbound() ? inbound_ : outbound_)[step.peer];
+    for (size_t offset = 0; offset < step.size; offset += kChunkSize)
+      queue.chunks.push_back({index, offset, std::min(kChunkSize, step.size - offset)});
+  }
+}
+
+void BulkRunner::advance() {
+  for (auto& [peer, queue] : inbound_) receive_chunks(peer, queue);
+  for (auto& [peer, queue] : outbound_) send_chunks(peer, queue);
+  copy_chunks();
+}
+
+void BulkRunner::send_chunks(int peer, Queue& queue) {
+  for (; !queue.is_drained(); ++queue.next) {
+    const Chunk& chunk = queue.chunks[queue.next];
+    const Step& step = steps_[chunk.step];
+    if (step.forwards != Step::kNone && produced_[step.forwards] <= chunk.offset) return;
+    channels_.send(peer, {{step.from + chunk.offset, chunk.size}});
+  }
+}
+
+void BulkRunner::post_buffers(int peer, Queue& queue) {
+  for (; queue.posted < queue.chunks.size(); ++queue.posted) {
+    Chunk& chunk = queue.chunks[queue.posted];
+    const Step& step = steps_[chunk.step];
+    if (step.kind == Step::Kind::reduce) {
+      if (queue.staged == kStagedAhead) return;
+      chunk.staging = environment_.chunks.take();
+      ++queue.staged;
+    }
+    channels_.post(peer, {chunk.staging ? chunk.staging.get() : step.to + chunk.offset, chunk.size});
+  }
+}
+
+void BulkRunner::receive_chunks(int peer, Queue& queue) {
+  while (!queue.is_drained()) {
+    post_buffers(peer, queue);
+    if (!may_receive_ || tasks_.size() >= kMaxTasks) return;
+    const std::optional<Message> message = channels_.receive(peer);
+    if (!message) return;
+    Chunk& chunk = queue.chunks[queue.next++];
+    if (message->payload.bytes.size() != chunk.size)
+      throw Error(ErrorCode::incompatible, "a peer sent a chunk that does not fit the operation");
+    if (chunk.staging) {
+      --queue.staged;
+      start_task(std::move(chunk), message->payload.bytes);
+    } else {
+      produced_[chunk.step] += chunk.size;
+    }
+    if (queue.is_drained()) channels_.commit(peer);
+  }
+}
+
+void BulkRunner::copy_chunks() {
+  while (!copies_.is_drained() && tasks_.size() < kMaxTasksForCopy) {
+    const Chunk& chunk = copies_.chunks[copies_.next++];
+    start_task(chunk, {steps_[chunk.step].from + chunk.offset, chunk.size});
+  }
+}
+
+void BulkRunner::start_task(Chunk chunk, Input source) {
+  Task& task = tasks_.emplace_back(Task{std::move(chunk)});
+  environment_.run_task([step = steps_[task.chunk.step], kernel = kernel_, offset = task.chunk.offset, source,
+                         keep_alive = task.chunk.staging] { apply(step, kernel, offset, source); },
+                        [weak = std::weak_ptr(self_), &task] {
+                          const auto self = weak.lock();
+                          if (!self) return;
+                          task.is_finished = true;
+                          (*self)->retire_tasks();
+                        });
+}
+
+void BulkRunner::retire_tasks() {
+  for (; !tasks_.empty() && tasks_.front().is_finished; tasks_.pop_front()) {
+    Chunk& chunk = tasks_.front().chunk;
+    produced_[chunk.step] += chunk.size;
+    if (chunk.staging) environment_.chunks.give_back(std::move(chunk.staging));
+  }
+  on_change_();
+}
+
+bool BulkRunner::is_done() const {
+  const auto is_drained = [](const auto& entry) { return entry.second.is_drained(); };
+  const auto is_delivered = [&](const auto& entry) {
+    return is_drained(entry) && channels_.all_delivered(entry.first);
+  };
+  return tasks_.empty() && copies_.is_drained() && std::ranges::all_of(inbound_, is_drained) &&
+         std::ranges::all_of(outbound_, is_delivered);
+}
+
+bool BulkRunner::awaits(int peer) const {
+  const auto queue = inbound_.find(peer);
+  return queue != inbound_.end() && !queue->second.is_drained();
+}
+
+void BulkRunner::stop() {
+  channels_.close_all();
+  outbound_.clear();
+  inbound_.clear();
+  copies_ = {};
+}
+
+}  // namespace taketurns::collective

@@ -1,0 +1,155 @@
+#include "collective/eager_exchange.h"
+
+#include <fmt/format.h>
+
+#include <cassert>
+#include <utility>
+
+#include "collective/control_message.h"
+
+namespace taketurns::collective {
+namespace {
+
+[[noreturn]] void throw_mismatch(uint64_t sequence, const std::string& cause) {
+  throw Error(ErrorCode::incompatible, fmt::format("the ranks differ in collective {}: {}", sequence, cause));
+}
+
+}  // namespace
+
+bool EagerExchange::Call::awaits(int peer) const {
+  const auto link = links_.find(peer);
+  return link != links_.end() && link->second.missing > 0;
+}
+
+EagerExchange::EagerExchange(Transport& transport, const GroupOptions& options, const Membership& membership,
+                             std::function<void(int peer)> on_change)
+    : ring_(options.rank, options.members),
+      membership_(membership),
+      channels_(transport, {.name = options.name + "/eager",
+                            .rank = options.rank,
+                            .members = options.members,
+                            .urgent = true,
+                            .on_change = std::move(on_change)}) {}
+
+void EagerExchange::open(Call& call, uint64_t sequence, const Plan& plan) {
+  assert(sequence == opened_);
+  opened_ = sequence + 1;
+  call.sequence_ = sequence;
+  call.plan_ = &plan;
+  calls_.emplace(sequence, &call);
+  if (ring_.size() == 1) return;
+
+  const auto link_to = [&](int peer) -> Call::Link& {
+    return call.links_.try_emplace(peer, Call::Link{plan.call}).first->second;
+  };
+  // Ranks that disagree on the ring's order can only find that out from their neighbours by number.
+  for (const int distance : {1, ring_.size() - 1}) {
+    link_to(plan.call.kind == CallKind::join ? (ring_.rank() + distance) % ring_.size() : ring_.ahead(distance));
+  }
+  plan.for_each_step([&](const Step& step) {
+    if (step.kind == Step::Kind::send) link_to(step.peer).signature.sent += step.size;
+    if (step.is_inbound()) link_to(step.peer).signature.expected += step.size;
+  });
+  for (const Step& step : plan.eager) {
+    if (step.is_inbound()) link_to(step.peer).missing += step.size;
+  }
+  call.unverified_ = call.links_.size();
+  for (const auto& [peer, link] : call.links_) {
+    channels_.open(peer);
+    queue(call, peer, bytes_of(link.signature));
+  }
+  while (!early_.empty() && early_.begin()->first == sequence) {
+    auto [peer, message] = std::move(early_.extract(early_.begin()).mapped());
+    deliver(sequence, peer, std::move(message));
+  }
+}
+
+void EagerExchange::read(int peer) {
+  while (std::optional<Message> message = channels_.receive(peer)) {
+    const uint64_t sequence = take_header<Header>(message->payload.bytes).sequence;
+    if (sequence < opened_) {
+      deliver(sequence, peer, std::move(message->payload));
+    } else {
+      early_.emplace(sequence, std::pair(peer, std::move(message->payload)));
+    }
+  }
+  channels_.commit(peer);
+}
+
+void EagerExchange::deliver(uint64_t sequence, int peer, Payload message) {
+  const auto self = [this] { return membership_.name(ring_.rank()); };
+  const auto entry = calls_.find(sequence);
+  if (entry == calls_.end()) {
+    throw_mismatch(sequence, fmt::format("{} called {}, but {} has finished another call", membership_.name(peer),
+                                         describe(take_header<Signature>(message.bytes)), self()));
+  }
+  Call& call = *entry->second;
+  const auto found = call.links_.find(peer);
+  const size_t size = message.bytes.size();
+  if (found == call.links_.end() || !found->second.is_verified) {
+    const Signature& own = found == call.links_.end() ? call.plan_->call : found->second.signature;
+    const auto other = take_header<Signature>(message.bytes);
+    if (found == call.links_.end() || !agree(own, other))
+      throw_mismatch(sequence, describe_mismatch(own, other, self(), membership_.name(peer)));
+    found->second.is_verified = true;
+    --call.unverified_;
+  }
+  Call::Link& link = found->second;
+  if (size > link.missing) throw Error(ErrorCode::incompatible, "a peer sent more data than the operation takes");
+  link.missing -= size;
+  if (!message.bytes.empty()) link.inbound.push_back(std::move(message));
+}
+
+void EagerExchange::run_steps(Call& call) {
+  const Steps& steps = call.plan_->eager;
+  while (call.next_step_ < steps.size() && run_step(call, steps[call.next_step_])) ++call.next_step_;
+}
+
+bool EagerExchange::run_step(Call& call, const Step& step) {
+  if (step.size == 0) return true;
+  if (step.kind == Step::Kind::send) {
+    queue(call, step.peer, {step.from, step.size});
+  } else if (step.kind == Step::Kind::copy) {
+    apply(step, nullptr, 0, {step.from, step.size});
+  } else {
+    std::vector<Payload>& inbound = call.links_.at(step.peer).inbound;
+    if (inbound.empty()) return false;
+    Input& bytes = inbound.front().bytes;
+    if (bytes.size() < step.size) throw Error(ErrorCode::incompatible, "a peer sent a truncated message");
+    apply(step, call.plan_->kernel, 0, bytes.first(step.size));
+    bytes = bytes.subspan(step.size);
+    if (bytes.empty()) inbound.erase(inbound.begin());
+  }
+  return true;
+}
+
+void EagerExchange::queue(Call& call, int peer, Input bytes) {
+  std::vector<std::byte>& outbound = call.links_.at(peer).outbound;
+  const auto append = [&](Input more) { outbound.insert(outbound.end(), more.begin(), more.end()); };
+  if (outbound.empty()) {
+    call.unflushed_.push_back(peer);
+    append(bytes_of(Header{call.sequence_}));
+  }
+  append(bytes);
+}
+
+void EagerExchange::flush(Call& call) {
+  for (const int peer : call.unflushed_) {
+    Call::Link& link = call.links_.at(peer);
+    channels_.send(peer, owning_payload(std::exchange(link.outbound, {})));
+    link.messages_sent = channels_.messages_sent(peer);
+    call.unacknowledged_.push_back(peer);
+  }
+  call.unflushed_.clear();
+}
+
+bool EagerExchange::is_done(Call& call) const {
+  assert(call.unflushed_.empty());
+  if (!call.is_verified() || call.next_step_ < call.plan_->eager.size()) return false;
+  std::vector<int>& peers = call.unacknowledged_;
+  while (!peers.empty() && channels_.delivered(peers.back(), call.links_.at(peers.back()).messages_sent))
+    peers.pop_back();
+  return peers.empty();
+}
+
+}  // namespace taketurns::collective

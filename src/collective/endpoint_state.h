@@ -1,0 +1,63 @@
+// What lies behind a GroupEndpoint.
+#pragma once
+
+#include <list>
+#include <map>
+#include <set>
+
+#include "collective/communicator.h"
+#include "collective/operation_state.h"
+#include "runtime/shared_reactor.h"
+
+namespace taketurns {
+
+/// One transport, and the groups that use it. A thread that waits for an operation serves the transport itself.
+///
+/// An exception within the transport leaves its state unknown. The endpoint then stops for good, and every group and
+/// operation fails with the cause.
+class GroupEndpoint::State : public std::enable_shared_from_this<State> {
+ public:
+  using Groups = std::list<collective::Communicator>;
+  using OperationState = std::shared_ptr<Operation::State>;
+
+  explicit State(const GroupEndpointOptions& options);
+  ~State();
+
+  bool is_inherited() const { return reactor_.is_inherited(); }
+  Address address() const { return reactor_.address(); }
+  /// Why the endpoint has stopped, if it has.
+  std::optional<Error> failure() const { return has_failed_ ? failure_ : std::nullopt; }
+
+  /// Runs an action at once, with sole use of the transport. Throws its Error, or the endpoint's.
+  void call(const std::function<void(collective::Environment&, Groups&)>& action);
+  /// Runs an action as a callback of the transport, in the order of these calls, unless the endpoint has stopped.
+  void post(std::function<void()> action);
+  /// Posts the action that begins an operation. The operation ends with finish(), or when the endpoint stops.
+  Operation start(std::function<void(const OperationState&)> action);
+  /// Ends an operation once the transport has sent what the peers still need, since its waiter may then end the
+  /// process. Call it from a callback of the transport.
+  void finish(const OperationState& operation, const std::optional<Error>& error = {}, int source = -1);
+  /// Serves the transport until the operation is done or the limit has passed.
+  void wait_for(const Operation::State& operation, Duration limit);
+
+  /// For callbacks of the transport.
+  Groups& groups() { return groups_; }
+
+ private:
+  void record_refusal(const Address& peer);
+  bool was_refused(const Address& peer, Time since) const;
+  void fail(const std::function<void()>& serve) noexcept;
+
+  const Error out_of_memory_{ErrorCode::system, "the network thread ran out of memory"};  // Made while it can be.
+  std::atomic<bool> has_failed_ = false;
+  std::optional<Error> failure_;  // It never changes once has_failed_ is set.
+  SharedReactor reactor_;
+
+  // These are used only under an Access to the reactor.
+  collective::Environment environment_;
+  std::map<Address, Time> refusals_;  // The latest for each address.
+  std::set<OperationState> unfinished_;
+  Groups groups_;
+};
+
+}  // namespace taketurns

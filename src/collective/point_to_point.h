@@ -1,0 +1,126 @@
+// Sends and receives between two ranks.
+#pragma once
+
+#include <deque>
+#include <list>
+#include <map>
+
+#include "collective/completion.h"
+#include "collective/membership.h"
+
+namespace taketurns::collective {
+
+/// A sender announces each message with a request to send, which the receiver matches against its posted receives, so
+/// tags can be taken in any order. How the data travels depends on its size; see Protocol.
+class PointToPoint {
+ public:
+  PointToPoint(Transport& transport, const GroupOptions& options, Membership& membership,
+               std::function<void()> on_change);
+
+  void send(Input data, int destination, int tag, ElementType type, Completion completion);
+  void receive(Output data, int source, int tag, ElementType type, Completion completion);
+  /// The rank has left or died.
+  void on_departure(int rank);
+  /// For a group that is about to fail: sends whose receipts have come wait for no further acknowledgement.
+  void release_received_sends();
+  /// Ends every operation with the error.
+  void stop(const Error& error);
+  bool awaits_any_source() const;
+  bool settled() const { return control_.settled(); }
+
+ private:
+  enum class Kind : int32_t { request_to_send, clear_to_send, receipt };
+
+  enum class Protocol : int64_t {
+    inlined,     // The data follows the header of the request.
+    eager,       // A copy of the data is sent at once, on a stream that is not urgent.
+    rendezvous,  // The data is sent when the receiver has posted its buffer, and goes straight into that.
+  };
+
+  struct Header {
+    Kind kind;
+    int32_t tag = 0;
+    uint64_t number = 0;  // Of the send.
+    uint64_t size = 0;
+    Protocol protocol = Protocol::inlined;
+    ElementType type;
+  };
+
+  struct Pending {
+    int peer;
+    int tag;
+    ElementType type;
+    Completion completion;
+    Duration waited{};  // As of the last check of its deadline.
+  };
+
+  struct Send : Pending {
+    Input data;
+    Protocol protocol;
+    bool has_receipt = false;
+    uint64_t messages_sent = 0;  // The rendezvous stream's count after its data, which is in use until acknowledged.
+  };
+
+  struct Receive : Pending {
+    Output data;
+    std::optional<uint64_t> number;  // Of the send that it has matched.
+    size_t missing = 0;              // Bytes of a rendezvous that have yet to arrive.
+  };
+
+  struct Request {
+    int peer;
+    Header header;
+    Payload data;
+  };
+
+  /// A receive that holds its message. It ends once the sender has the receipt, since this process may then exit.
+  struct Receipt {
+    uint64_t messages_sent;
+    Completion completion;
+  };
+
+  using Receives = std::list<Receive>;
+
+  /// Each queue is in the order of its stream.
+  struct Peer {
+    std::deque<Request> arriving;  // The first still lacks its eager data, and no later one may pass it.
+    std::deque<Receives::iterator> rendezvous_receives;
+    std::deque<uint64_t> rendezvous_sends;
+    std::deque<Receipt> receipts;
+  };
+
+  template <class Action>
+  void guarded(Action action);
+  Pending pending(int peer, int tag, ElementType type, Completion completion);
+  Protocol protocol_for(size_t size) const;
+  void read_control(int peer);
+  void read_eager(int peer);
+  void advance_rendezvous(int peer);
+  void on_clear_to_send(uint64_t number, Send& send);
+  void on_request(Request request);
+  void match(Receives::iterator receive, const Request& request);
+  void send_receipt(Receives::iterator receive);
+  void finish_receives(int peer);
+  void finish_send_if_done(uint64_t number);
+  void check_deadlines();
+  void check_deadline(Pending& operation, std::string_view verb);
+  void check_present(int peer, std::string_view verb) const;
+
+  Transport& transport_;
+  int rank_;
+  int size_;
+  Membership& membership_;
+  std::function<void()> on_change_;
+  Channels control_;
+  Channels eager_;
+  Channels rendezvous_;
+  Alarm alarm_;
+  uint64_t sends_made_ = 0;
+  std::map<uint64_t, Send> sends_;
+  Receives receives_;
+  std::map<int, Peer> peers_;
+  std::list<Request> unmatched_;
+  size_t eager_bytes_ = 0;  // Sent and not yet received.
+};
+
+}  // namespace taketurns::collective

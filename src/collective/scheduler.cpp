@@ -1,0 +1,231 @@
+#include "collective/scheduler.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cassert>
+#include <utility>
+
+namespace taketurns::collective {
+namespace {
+
+/// Bounds the work of one pass over the collectives. Later ones wait in a queue.
+constexpr size_t kMaxActive = 1024;
+/// Small steps pass bulk data and count toward no burst, so only a few collectives at a time may send them.
+constexpr size_t kMaxEagerRunning = 16;
+
+}  // namespace
+
+const Footprint& Scheduler::Collective::footprint() {
+  if (!cached_footprint) cached_footprint.emplace(plan);
+  return *cached_footprint;
+}
+
+/// A failure empties the lists of collectives, so it is raised only after the stack has unwound.
+template <class Action>
+void Scheduler::guarded(Action action) {
+  try {
+    failure_ ? fail_all_if_idle() : action();
+  } catch (const Error& error) {
+    membership_.fail(error);
+  }
+  on_change_();
+}
+
+template <class Action>
+void Scheduler::for_each_channels(Action action) {
+  action(eager_.channels());
+  for (const SizeClass& size_class : size_classes_) action(size_class.runner->channels());
+}
+
+Scheduler::Scheduler(Environment& environment, const GroupOptions& options, Membership& membership,
+                     std::function<void()> on_change)
+    : transport_(environment.transport),
+      rank_(options.rank),
+      membership_(membership),
+      on_change_(std::move(on_change)),
+      eager_(transport_, options, membership,
+             [this](int peer) {
+               guarded([&] {
+                 eager_.read(peer);
+                 advance();
+               });
+             }),
+      alarm_(transport_, [this] { guarded([this] { check_oldest(); }); }) {
+  for (size_t index = 0; index < kSizeClasses; ++index) {
+    size_classes_[index].runner = std::make_unique<BulkRunner>(
+        environment, fmt::format("{}/bulk{}", options.name, index), options, [this, index] { on_bulk_change(index); });
+  }
+}
+
+void Scheduler::submit(Plan plan, Completion completion) {
+  assert((submitted_ == 0) == (plan.call.kind == CallKind::join));
+  Collective& collective = queued_.emplace_back(Collective{submitted_++, std::move(plan), std::move(completion)});
+  for (size_t index = 0; index < kSizeClasses; ++index)
+    collective.bulk_left[index] = !collective.plan.bulk[index].empty();
+  guarded([this] { advance(); });
+}
+
+// This runs for every chunk, so it looks at the other collectives only when this one's steps are done.
+void Scheduler::on_bulk_change(size_t size_class) {
+  guarded([&] {
+    const auto& [runner, owner] = size_classes_[size_class];
+    if (owner == nullptr) return;
+    runner->advance();
+    if (runner->is_done()) advance();
+  });
+}
+
+// A collective depends only on earlier ones, so one pass in order does all that is possible.
+void Scheduler::advance() {
+  Earlier earlier;
+  for (auto collective = active_.begin();;) {
+    if (collective == active_.end()) {
+      if (!admit()) break;
+      collective = std::prev(active_.end());
+    }
+    if (advance(*collective, earlier)) {
+      collective = succeed(collective);
+      continue;
+    }
+    earlier.bulk_left |= collective->bulk_left;
+    earlier.eager_running += collective->state == Collective::State::running ? 1 : 0;
+    ++collective;
+  }
+  check_oldest();
+}
+
+bool Scheduler::admit() {
+  const size_t limit = succeeded_ == 0 ? 1 : kMaxActive;
+  if (queued_.empty() || active_.size() >= limit || membership_.is_about_to_fail()) return false;
+  const auto collective = queued_.begin();
+  active_.splice(active_.end(), queued_, collective);
+  find_prerequisite(collective);
+  eager_.open(collective->eager, collective->sequence, collective->plan);
+  return true;
+}
+
+void Scheduler::find_prerequisite(Collectives::iterator collective) {
+  const auto blocker = std::find_if(std::reverse_iterator(collective), active_.rend(), [&](Collective& earlier) {
+    return collective->plan.call.kind == CallKind::barrier ||
+           collective->footprint().conflicts_with(earlier.footprint());
+  });
+  collective->prerequisite = blocker == active_.rend() ? nullptr : &*blocker;
+}
+
+/// Returns whether the collective has succeeded.
+bool Scheduler::advance(Collective& collective, const Earlier& earlier) {
+  using State = Collective::State;
+  if (collective.state == State::blocked && collective.prerequisite == nullptr &&
+      earlier.eager_running < kMaxEagerRunning) {
+    collective.state = State::running;
+  }
+  if (collective.state == State::running) eager_.run_steps(collective.eager);
+  eager_.flush(collective.eager);
+  if (collective.state == State::blocked) return false;
+  // Small collectives end in the order of their calls, so that their callbacks run in the same order on every rank.
+  if (earlier.eager_running == 0 && eager_.is_done(collective.eager)) collective.state = State::eager_done;
+  for (size_t index = 0; index < kSizeClasses; ++index) {
+    if (collective.bulk_left[index] && !earlier.bulk_left[index]) advance_bulk(collective, index);
+  }
+  const bool is_abandoned = earliest_departure_ && earliest_departure_->collectives <= collective.sequence;
+  return collective.state == State::eager_done && collective.bulk_left.none() && !is_abandoned;
+}
+
+void Scheduler::advance_bulk(Collective& collective, size_t size_class) {
+  auto& [runner, owner] = size_classes_[size_class];
+  if (owner == nullptr) {
+    owner = &collective;
+    runner->start(collective.plan.bulk[size_class], collective.plan.kernel);
+  }
+  assert(owner == &collective);
+  if (collective.eager.is_verified()) runner->allow_receiving();
+  runner->advance();
+  if (!runner->is_done()) return;
+  owner = nullptr;
+  collective.bulk_left.reset(size_class);
+}
+
+Scheduler::Collectives::iterator Scheduler::succeed(Collectives::iterator collective) {
+  if (collective == active_.begin()) oldest_since_.reset();
+  const auto next = std::next(collective);
+  Collectives finished;
+  finished.splice(finished.end(), active_, collective);
+  eager_.close(collective->eager);
+  for (auto later = next; later != active_.end(); ++later) {
+    if (later->prerequisite == &*collective) find_prerequisite(later);
+  }
+  succeeded_ = !active_.empty() ? active_.front().sequence : submitted_ - queued_.size();
+  collective->completion.finish(std::nullopt, -1);
+  return next;
+}
+
+bool Scheduler::awaits(const Collective& collective, int peer) const {
+  return collective.eager.awaits(peer) || std::ranges::any_of(size_classes_, [&](const SizeClass& size_class) {
+           return size_class.owner == &collective && size_class.runner->awaits(peer);
+         });
+}
+
+void Scheduler::check_oldest() {
+  if (active_.empty()) return;
+  const Collective& oldest = active_.front();
+  if (earliest_departure_ && earliest_departure_->collectives <= oldest.sequence) {
+    throw Error(ErrorCode::aborted,
+                fmt::format("{} left the group without finishing {}", membership_.name(earliest_departure_->rank),
+                            describe(oldest.plan.call)));
+  }
+  for (const int rank : dead_) {
+    if (awaits(oldest, rank)) throw membership_.death_of(rank);
+  }
+  check_deadline(oldest);
+}
+
+void Scheduler::check_deadline(const Collective& oldest) {
+  const Time now = transport_.now();
+  if (!oldest_since_) oldest_since_ = now;
+  const Duration timeout = oldest.completion.timeout;
+  const Time deadline = *oldest_since_ + timeout;
+  const Time inquiry = deadline - Membership::inquiry_lead(timeout);
+  if (now < inquiry) return alarm_.ring_by(inquiry);
+  if (now < deadline) {
+    membership_.inquire(oldest.sequence);
+    return alarm_.ring_by(deadline);
+  }
+  const std::string findings = membership_.findings(oldest.sequence);
+  throw Error(ErrorCode::deadline,
+              fmt::format("{} timed out on {} after {}{}{}", describe(oldest.plan.call), membership_.name(rank_),
+                          to_string(timeout), findings.empty() ? "" : ": ", findings));
+}
+
+void Scheduler::on_departure(int rank, uint64_t collectives) {
+  if (!earliest_departure_ || collectives < earliest_departure_->collectives) earliest_departure_ = {rank, collectives};
+  for_each_channels([&](Channels& channels) { channels.close(rank); });
+  guarded([this] { advance(); });
+}
+
+void Scheduler::on_death(int rank) {
+  dead_.push_back(rank);
+  for_each_channels([&](Channels& channels) { channels.close(rank); });
+  guarded([this] { advance(); });
+}
+
+void Scheduler::release_stalled_peers() {
+  for_each_channels([](Channels& channels) { channels.close_stalled(); });
+  guarded([this] { advance(); });
+}
+
+void Scheduler::stop(const Error& error) {
+  failure_ = error;
+  eager_.channels().close_all();
+  for (const SizeClass& size_class : size_classes_) size_class.runner->stop();
+  fail_all_if_idle();
+}
+
+void Scheduler::fail_all_if_idle() {
+  if (std::ranges::any_of(size_classes_, [](const SizeClass& size_class) { return size_class.runner->has_tasks(); }))
+    return;
+  active_.splice(active_.end(), queued_);
+  for (const Collective& collective : std::exchange(active_, {})) collective.completion.finish(failure_, -1);
+}
+
+}  // namespace taketurns::collective

@@ -1,0 +1,117 @@
+// Decides when each of a group's collectives may run, and reports its outcome.
+#pragma once
+
+#include <bitset>
+#include <list>
+
+#include "collective/alarm.h"
+#include "collective/bulk_runner.h"
+#include "collective/completion.h"
+#include "collective/eager_exchange.h"
+#include "collective/footprint.h"
+
+namespace taketurns::collective {
+
+/// Collectives run side by side, except that each waits for
+///  - the earlier ones that write memory which it uses, or use memory which it writes,
+///  - the earlier ones with large steps in the same size class, and
+///  - all earlier ones, if it is a barrier.
+/// Ranks need not agree on the first of these. A collective only ever waits for earlier ones, so the earliest one that
+/// is unfinished anywhere can always run on every rank.
+///
+/// Only the oldest collective can time out, or fail for lack of a rank. A rank may have gone after doing its part in
+/// that one, which must then be allowed to succeed.
+class Scheduler {
+ public:
+  /// `on_change` is called after collectives may have finished. Failures go to `membership`.
+  Scheduler(Environment& environment, const GroupOptions& options, Membership& membership,
+            std::function<void()> on_change);
+
+  /// The first must be the join, which runs alone.
+  void submit(Plan plan, Completion completion);
+  uint64_t submitted() const { return submitted_; }
+  /// The number of collectives before the first that has not succeeded.
+  uint64_t succeeded() const { return succeeded_; }
+  bool is_empty() const { return active_.empty() && queued_.empty(); }
+
+  /// The rank has left after doing its part in so many collectives.
+  void on_departure(int rank, uint64_t collectives);
+  /// The rank has died. It may have succeeded and exited, so its last acknowledgements are not waited for.
+  void on_death(int rank);
+  /// For a group that is about to fail: the acknowledgements of silent peers are no longer waited for.
+  void release_stalled_peers();
+  /// Fails every collective with this error, now and in future, as soon as no task uses its buffers.
+  void stop(const Error& error);
+
+ private:
+  struct Collective {
+    enum class State : uint8_t {
+      blocked,     // It waits for an earlier one, and has only exchanged signatures.
+      running,     // Its small steps are under way, and perhaps its large ones.
+      eager_done,  // Only large steps, if any, remain.
+    };
+
+    const Footprint& footprint();
+
+    uint64_t sequence;
+    Plan plan;
+    Completion completion;
+    State state = State::blocked;
+    std::bitset<kSizeClasses> bulk_left;
+    EagerExchange::Call eager;
+    std::optional<Footprint> cached_footprint;
+    const Collective* prerequisite = nullptr;  // The latest earlier one that blocks it.
+  };
+  using Collectives = std::list<Collective>;
+
+  struct SizeClass {
+    std::unique_ptr<BulkRunner> runner;
+    const Collective* owner = nullptr;  // Whose steps the runner has.
+  };
+
+  struct Departure {
+    int rank;
+    uint64_t collectives;
+  };
+
+  /// What a pass over the collectives knows about those that it has left behind unfinished.
+  struct Earlier {
+    std::bitset<kSizeClasses> bulk_left;
+    size_t eager_running = 0;
+  };
+
+  template <class Action>
+  void guarded(Action action);
+  template <class Action>
+  void for_each_channels(Action action);
+  void on_bulk_change(size_t size_class);
+  void advance();
+  bool admit();
+  void find_prerequisite(Collectives::iterator collective);
+  bool advance(Collective& collective, const Earlier& earlier);
+  void advance_bulk(Collective& collective, size_t size_class);
+  Collectives::iterator succeed(Collectives::iterator collective);
+  bool awaits(const Collective& collective, int peer) const;
+  void check_oldest();
+  void check_deadline(const Collective& oldest);
+  void fail_all_if_idle();
+
+  Transport& transport_;
+  int rank_;
+  Membership& membership_;
+  std::function<void()> on_change_;
+  Collectives queued_;
+  Collectives active_;  // Those that have sent their signatures.
+  EagerExchange eager_;
+  std::array<SizeClass, kSizeClasses> size_classes_;
+  Alarm alarm_;
+
+  uint64_t submitted_ = 0;
+  uint64_t succeeded_ = 0;
+  std::optional<Time> oldest_since_;  // When the first active collective became the first.
+  std::optional<Departure> earliest_departure_;
+  std::vector<int> dead_;
+  std::optional<Error> failure_;
+};
+
+}  // namespace taketurns::collective

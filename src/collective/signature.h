@@ -1,0 +1,48 @@
+// How ranks check that they have made the same collective call.
+#pragma once
+
+#include <string>
+
+#include "taketurns/group.h"
+
+namespace taketurns::collective {
+
+enum class CallKind : uint8_t {
+  join,
+  barrier,
+  broadcast,
+  all_reduce,
+  reduce,
+  reduce_scatter,
+  all_gather,
+  gather,
+  scatter,
+  all_to_all
+};
+
+/// Describes a call to a rank that this one is about to exchange data with. It travels as it lies in memory.
+struct Signature {
+  CallKind kind = CallKind::barrier;
+  DataType type = DataType::uint8;
+  Reduction reduction = Reduction::sum;
+  uint8_t version = 4;
+  int32_t root = -1;
+  uint64_t size = 0;      // In bytes, if every rank knows it.
+  uint64_t layout = 0;    // A hash of the blocks' sizes if every rank knows them, or of the ring's order when joining.
+  uint64_t sent = 0;      // The bytes that this rank will send to the other,
+  uint64_t expected = 0;  // and those that it expects from it.
+  ElementType element;    // Stated only by calls that do not reduce.
+};
+static_assert(std::has_unique_object_representations_v<Signature>);
+
+/// Whether the two ends of a link have made the same call.
+bool agree(const Signature& own, const Signature& other);
+
+/// Such as "all_reduce (sum of 1024 float32)".
+std::string describe(const Signature& call);
+
+/// Says how two signatures that do not agree differ. `self` and `peer` name their ranks.
+std::string describe_mismatch(const Signature& own, const Signature& other, const std::string& self,
+                              const std::string& peer);
+
+}  // namespace taketurns::collective
