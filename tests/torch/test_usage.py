@@ -31,7 +31,7 @@ def use_subgroups(default_backend):
                 assert sum_of_ranks(group) == sum(members)
         assert sum_of_ranks() == 6
         if default_backend == "taketurns":
-            assert threads_named("taketurns") == taketurns_torch.statistics()["lanes"]
+            assert threads_named("taketurns-loop") == 1
         dist.barrier()
         dist.destroy_process_group()
         assert threads_named("taketurns") == 0
