@@ -1,105 +1,31 @@
-// Data-parallel jobs in virtual time, which tell the transport nothing: neither their bursts nor the NIC's rate.
+// Training jobs in virtual time, which tell the transport nothing: neither their bursts nor the NIC's rate.
 #pragma once
 
 #include <deque>
 #include <numeric>
 
 #include "sim/host.h"
+#include "training/rank.h"
 
 namespace taketurns::training {
 
-/// Gradients that are all-reduced while the rank goes on to compute the next.
-struct Bucket {
-  Duration compute;  // Before it is ready.
-  Bytes size;
-};
-
-struct Job {
-  std::vector<Bucket> buckets;
-  int ranks = 2;
-};
-
-/// The ring of each job crosses one link, once in each direction.
+/// The first half of each job's ranks is at one end of a link, and the second half at the other.
 struct Cluster {
   std::vector<Job> jobs;
   Rate link = Rate::bits_per_second(3e9);
   Duration buffer = std::chrono::milliseconds(10);
-  double jitter = 0.03;  // The mean of an exponential draw that lengthens each piece of computing.
+  Jitter jitter;
+  Duration timer_lateness = std::chrono::microseconds(20);
   Settings settings{.mtu = Bytes(9000)};
   int iterations = 100;
   uint64_t seed = 1;
 };
 
-/// One worker. It runs a pipelined ring for each bucket in turn, as Group does.
-class Rank {
- public:
-  Rank(Transport& transport, const Cluster& cluster, const Job& job, Address next, Random random)
-      : transport_(transport),
-        cluster_(cluster),
-        job_(job),
-        random_(random),
-        sender_(transport.open_sender(next, "ring", {{.on_change = [this] { advance(); }}})),
-        receiver_(transport.open_receiver("ring", {{.on_change = [this] { advance(); }}})) {
-    transport.call_at(transport.now() + std::chrono::milliseconds(100), [this] { compute(); });
-  }
+/// For each job and iteration, the milliseconds for which its ranks were blocked, on average.
+using Waits = std::vector<std::vector<double>>;
 
-  /// For each iteration, the time from the end of computing to the end of the last all-reduce.
-  const std::vector<Duration>& waits() const { return waits_; }
-  bool finished() const { return std::ssize(waits_) == cluster_.iterations; }
-
- private:
-  static constexpr int64_t kChunk = 256'000;
-
-  void compute() {
-    const Duration usual = job_.buckets[ready_].compute;
-    computed_ = transport_.now() + usual + random_.exponential(from_seconds(to_seconds(usual) * cluster_.jitter));
-    transport_.call_at(computed_, [this] {
-      if (++ready_ < job_.buckets.size()) compute();
-      advance();
-    });
-  }
-
-  void advance() {
-    while (reduced_ < ready_ && advance_ring(job_.buckets[reduced_].size.count() / job_.ranks)) {
-      sent_ = received_ = 0;
-      if (++reduced_ < job_.buckets.size()) continue;
-      waits_.push_back(transport_.now() - computed_);
-      ready_ = reduced_ = 0;
-      if (!finished()) compute();
-    }
-  }
-
-  /// Returns whether the all-reduce is done.
-  bool advance_ring(int64_t block) {
-    static const std::vector<std::byte> chunk(kChunk);
-    const int64_t per_hop = (block + kChunk - 1) / kChunk;
-    const int64_t all = per_hop * 2 * (job_.ranks - 1);
-    while (received_ < all) {
-      const std::optional<Message> message = receiver_->receive();
-      if (!message) break;
-      if (++received_ == all) receiver_->commit(message->end);
-    }
-    for (; sent_ < std::min(all, received_ + per_hop); ++sent_)
-      sender_->send({std::span(chunk).first(block / per_hop)});
-    return received_ == all && sender_->acknowledged().messages == sender_->queued().messages;
-  }
-
-  Transport& transport_;
-  const Cluster& cluster_;
-  const Job& job_;
-  Random random_;
-  std::unique_ptr<SendStream> sender_;
-  std::unique_ptr<ReceiveStream> receiver_;
-  size_t ready_ = 0;
-  size_t reduced_ = 0;
-  int64_t sent_ = 0;
-  int64_t received_ = 0;
-  Time computed_;
-  std::vector<Duration> waits_;
-};
-
-/// The milliseconds that ranks wait in each iteration, on average. Without `shared`, each job has a link of its own.
-inline std::vector<double> waits(const Cluster& cluster, bool shared) {
+/// Every job keeps running until the slowest has done its iterations. Without `shared`, each has a link of its own.
+inline Waits play(const Cluster& cluster, bool shared) {
   using namespace std::chrono_literals;
   const Random random(cluster.seed);
   const std::unique_ptr<Crypto> crypto = sim::make_hollow_crypto(random.branch("crypto"));
@@ -112,42 +38,59 @@ inline std::vector<double> waits(const Cluster& cluster, bool shared) {
   sim::Fabric fabric(queue, {.route = route, .hollow = true, .delay_jitter = 10us, .random = random.branch("fabric")});
   const Rate fast = Rate::bits_per_second(400e9);
   std::deque<sim::Host> hosts;
-  std::vector<const Rank*> ranks;
-  for (const Job& job : cluster.jobs) {
-    const auto link = static_cast<sim::PortId>(shared ? 0 : &job - cluster.jobs.data());
+  std::vector<std::pair<size_t, const Rank*>> ranks;  // Each with its job.
+  for (size_t index = 0; index < cluster.jobs.size(); ++index) {
+    const Job& job = cluster.jobs[index];
     for (const Rate rate : {cluster.link, cluster.link, fast})
       fabric.add_port(Port(rate, cluster.buffer, 50us, random));
     const size_t first = hosts.size();
-    for (int rank = 0; rank < job.ranks; ++rank) {
-      places.emplace_back(link, 2 * rank >= job.ranks);
-      hosts.emplace_back(fabric, *crypto, sim::HostOptions{.timer_lateness = 20us, .interface_rate = fast},
+    const size_t size = job.ranks.size();
+    for (size_t rank = 0; rank < size; ++rank) {
+      places.emplace_back(static_cast<sim::PortId>(shared ? 0 : index), 2 * rank >= size);
+      hosts.emplace_back(fabric, *crypto,
+                         sim::HostOptions{.timer_lateness = cluster.timer_lateness, .interface_rate = fast},
                          random.branch("host", hosts.size()));
     }
-    for (int rank = 0; rank < job.ranks; ++rank) {
-      const Address next = hosts[first + (rank + 1) % job.ranks].address();
+    for (size_t rank = 0; rank < size; ++rank) {
+      const auto address = [&](size_t ahead) { return hosts[first + (rank + ahead) % size].address(); };
+      const Rank::Setup setup{.job = job,
+                              .index = rank,
+                              .neighbours = {address(1), address(size - 1)},
+                              .jitter = cluster.jitter,
+                              .own_random = random.branch("rank", first + rank),
+                              .job_random = random.branch("job", index)};
       const auto make_rank = [&](Transport& transport) {
-        auto made = std::make_shared<Rank>(transport, cluster, job, next, random.branch("rank", ranks.size()));
-        ranks.push_back(made.get());
+        auto made = std::make_shared<Rank>(transport, setup);
+        ranks.emplace_back(index, made.get());
         return made;
       };
       hosts[first + rank].start({.key = {{std::byte{1}}}, .settings = cluster.settings, .make_application = make_rank});
     }
   }
-  while (!std::all_of(ranks.begin(), ranks.end(), std::mem_fn(&Rank::finished))) {
+  const auto is_done = [&](const auto& rank) { return std::ssize(rank.second->iterations()) >= cluster.iterations; };
+  while (!std::ranges::all_of(ranks, is_done)) {
     if (queue.now() > Time(cluster.iterations * 10s)) throw Error(ErrorCode::deadline, "a job is stuck");
     queue.after(10ms, [] {});
     queue.run_until(queue.now() + 10ms);
   }
-  std::vector<double> means(cluster.iterations);
-  for (const Rank* rank : ranks) {
-    for (size_t index = 0; index < means.size(); ++index)
-      means[index] += 1e3 * to_seconds(rank->waits()[index]) / static_cast<double>(ranks.size());
+  Waits waits(cluster.jobs.size(), std::vector<double>(cluster.iterations));
+  for (const auto& [job, rank] : ranks) {
+    const auto size = static_cast<double>(cluster.jobs[job].ranks.size());
+    for (int index = 0; index < cluster.iterations; ++index)
+      waits[job][index] += 1e3 * to_seconds(rank->iterations()[index].blocked) / size;
   }
-  return means;
+  return waits;
 }
 
 inline double mean(std::span<const double> values) {
   return std::accumulate(values.begin(), values.end(), 0.0) / static_cast<double>(values.size());
+}
+
+/// Over all jobs, and so many iterations from the one numbered `first`.
+inline double mean(const Waits& waits, size_t first, size_t count = std::dynamic_extent) {
+  double sum = 0;
+  for (const std::vector<double>& job : waits) sum += mean(std::span(job).subspan(first, count));
+  return sum / static_cast<double>(waits.size());
 }
 
 }  // namespace taketurns::training
