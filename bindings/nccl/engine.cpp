@@ -33,6 +33,7 @@ Engine::Engine(const Config& config, const Device& device)
   });
   log(LogLevel::info, fmt::format("listening at {} on {}", to_string(address_), device.name).c_str());
   for (const std::string& warning : transport_.statistics().warnings) log(LogLevel::info, warning.c_str());
+  check();
   thread_ = start_background_thread("taketurns-nccl", [this] { serve(); });
 }
 
@@ -53,10 +54,21 @@ void Engine::post(std::function<void()> action) {
   loop_.post(std::move(action));
 }
 
+Handle Engine::make_handle() const {
+  const bool uses_key_file = config_.shared_key.has_value();
+  return {.uses_key_file = uses_key_file,
+          .listener = Identity::of_this_process(address_),
+          .endpoint = token_,
+          .stream = random_token(),
+          .key = uses_key_file ? Key() : key_};
+}
+
+void Engine::wait_while(const std::function<bool()>& condition) {
+  while (call(condition)) std::this_thread::sleep_for(1ms);
+}
+
 void Engine::drain() {
-  while (call([this] { return std::ranges::any_of(connections_, &Connection::owes_acknowledgement); })) {
-    std::this_thread::sleep_for(1ms);
-  }
+  wait_while([this] { return std::ranges::any_of(connections_, &Connection::is_lingering); });
 }
 
 bool Engine::was_refused(const Address& peer, Time since) const {
@@ -64,23 +76,14 @@ bool Engine::was_refused(const Address& peer, Time since) const {
   return refusal != refusals_.end() && refusal->second >= since;
 }
 
-std::shared_ptr<SendStream> Engine::probe(const Address& peer) {
-  std::shared_ptr<SendStream> stream = probes_[peer].lock();
-  if (!stream)
-    probes_[peer] = stream = transport_.open_sender(peer, "probe/" + to_string(peer), {{.timeout = kForever}, true});
-  return stream;
-}
-
-void Engine::watch(std::shared_ptr<Connection> connection) {
-  if (watched_.empty()) check_later();
-  watched_.push_back(std::move(connection));
-}
-
-void Engine::check_later() {
-  transport_.call_at(transport_.now() + kSilenceCheck, [this] {
-    std::erase_if(watched_, [](const auto& connection) { return !connection->check_silence(); });
-    watched_.empty() ? probes_.clear() : check_later();
+void Engine::check() {
+  transport_.call_at(transport_.now() + kCheckInterval, [this] { check(); });
+  std::erase_if(watches_, [](const auto& entry) {
+    const std::shared_ptr<PeerWatch>& watch = entry.second;
+    watch->check(watch.use_count() > 1);
+    return watch->verdict().has_value();
   });
+  for (Connection* connection : connections_) connection->check();
 }
 
 void Engine::serve() {

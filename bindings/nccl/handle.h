@@ -14,6 +14,17 @@
 
 namespace taketurns::nccl {
 
+/// A random name. An endpoint has one sender of each name over all its peers, so a counter would not do.
+using Token = std::array<uint8_t, 12>;
+
+inline Token random_token() {
+  Token token;
+  std::memcpy(token.data(), Key::generate().bytes.data(), token.size());
+  return token;
+}
+
+inline std::string stream_name(const Token& token) { return fmt::format("nccl/{:02x}", fmt::join(token, "")); }
+
 /// Which process is at one end of a connection. NCCL does not tell a plugin its ranks.
 struct Identity {
   static Identity of_this_process(const Address& listening) {
@@ -34,12 +45,12 @@ struct Identity {
 
   std::array<uint8_t, 16> host{};
   uint16_t port = 0;
-  std::array<char, 46> host_name{};
+  std::array<char, 38> host_name{};
   uint32_t process = 0;
 };
 
 struct Handle {
-  static constexpr std::array<char, 10> kFormat{'t', 'a', 'k', 'e', 't', 'u', 'r', 'n', 's', '1'};
+  static constexpr std::array<char, 10> kFormat{'t', 'a', 'k', 'e', 't', 'u', 'r', 'n', 's', '2'};
 
   /// Throws Error(incompatible) for another transport's.
   static Handle read(const void* bytes) {
@@ -56,17 +67,21 @@ struct Handle {
     std::memcpy(bytes, this, sizeof *this);
   }
 
-  /// An endpoint has one sender of each name over all its peers, so the name is random.
-  std::string stream_name() const { return fmt::format("nccl/{:02x}", fmt::join(stream, "")); }
-
   std::array<char, 10> format = kFormat;
-  uint8_t uses_key_file = 0;
-  uint8_t slow_heartbeat = 0;  ///< For both ends' StreamOptions.
+  uint16_t uses_key_file = 0;
   Identity listener;
-  std::array<uint8_t, 16> stream{};
+  Token endpoint{};  ///< Tells the listener's endpoint from an earlier one at its address.
+  Token stream{};
   Key key;  ///< Of the listener's endpoint. Zeros if it uses a key file.
 };
 
+/// A connection's first message.
+struct Introduction {
+  Identity sender;
+  Token watch{};  ///< Names the stream of the sender's PeerWatch.
+};
+
+static_assert(std::has_unique_object_representations_v<Introduction>);
 static_assert(sizeof(Handle) <= kHandleSize && std::has_unique_object_representations_v<Handle>);
 
 }  // namespace taketurns::nccl

@@ -108,11 +108,7 @@ std::shared_ptr<Engine> Plugin::engine_for(int device) {
 
 std::unique_ptr<Comm> Plugin::listen(int device, void* handle) {
   const std::shared_ptr<Engine> engine = engine_for(device);
-  const bool uses_key_file = engine->config().shared_key.has_value();
-  Handle own{.uses_key_file = uses_key_file,
-             .listener = Identity::of_this_process(engine->address()),
-             .key = uses_key_file ? Key() : engine->key()};
-  std::memcpy(own.stream.data(), Key::generate().bytes.data(), own.stream.size());
+  const Handle own = engine->make_handle();
   auto listener = std::make_unique<Comm>(engine, Connection::listen(*engine, own));
   own.write(handle);
   return listener;
@@ -120,7 +116,7 @@ std::unique_ptr<Comm> Plugin::listen(int device, void* handle) {
 
 std::unique_ptr<Comm> Plugin::connect(void* context, int device, const void* handle) {
   const Handle peer = Handle::read(handle);
-  const std::pair name(context, peer.stream_name());
+  const std::pair name(context, peer.stream);
   std::unique_lock lock(mutex_);
   auto earlier = dialling_.extract(name);
   lock.unlock();

@@ -62,9 +62,12 @@ Result accept(void* listener, void** receiver, void** /*offload*/) {
   return guarded([&] { *receiver = comm_at(listener).accept().release(); });
 }
 
-Result register_memory(void* /*connection*/, void* data, size_t /*size*/, int kind, void** region) {
+Result register_memory(void* connection, void* data, size_t /*size*/, int kind, void** region) {
   *region = data;
-  return guarded([&] { require(kind == kHostMemory, "only host memory can be registered"); });
+  return guarded([&] {
+    require(kind == kHostMemory, "only host memory can be registered");
+    comm_at(connection).connection().on_registered(data);
+  });
 }
 
 Result deregister_memory(void* connection, void* region) {
@@ -73,22 +76,25 @@ Result deregister_memory(void* connection, void* region) {
 }
 
 /// A negative size of version 8 becomes too large here.
-Request* start(void* connection, void* data, size_t size, void* region) {
+std::span<std::byte> buffer_at(void* data, size_t size) {
   require(size <= INT_MAX, "a request must be smaller than 2 GiB");
-  return comm_at(connection).connection().start({static_cast<std::byte*>(data), size}, region);
+  return {static_cast<std::byte*>(data), size};
 }
 
 Result isend(void* sender, void* data, size_t size, int /*tag*/, void* region, void* /*profile*/, void** request) {
   *request = nullptr;
-  return guarded([&] { *request = start(sender, data, size, region); });
+  return guarded([&] { *request = comm_at(sender).connection().send(buffer_at(data, size), region); });
 }
 
 template <class Size>
 Result irecv(void* receiver, int count, void** data, Size* sizes, int* /*tags*/, void** regions, void** request) {
+  constexpr bool kHasHint = std::is_same_v<Size, size_t>;  // Version 8 has none, and may leave `*request` unset.
+  const bool completion_is_optional = kHasHint && reinterpret_cast<uintptr_t>(*request) == kOptionalCompletion;
   *request = nullptr;
   return guarded([&] {
     require(count == 1, "receives cannot be grouped");
-    *request = start(receiver, *data, *sizes, regions != nullptr ? *regions : nullptr);
+    *request = comm_at(receiver).connection().receive(buffer_at(*data, *sizes), regions != nullptr ? *regions : nullptr,
+                                                      completion_is_optional);
   });
 }
 

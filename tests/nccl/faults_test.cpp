@@ -5,15 +5,9 @@
 namespace taketurns::nccl {
 namespace {
 
+using testing::ContainsRegex;
 using Faults = PluginTest;
 using Clock = std::chrono::steady_clock;
-
-void drop_packets(const std::string& which) {
-  shell(
-      "nft 'add table ip faults; add chain ip faults in { type filter hook input priority 0; }; add rule ip faults "
-      "in " +
-      which + " drop'");
-}
 
 void* accept_from(const Net& net, const Bootstrap& other) {
   HandleBytes handle;
@@ -88,11 +82,12 @@ TEST_P(OneEnd, NamesAFrozenPeerAfterTheSilence) {
               AllOf(HasSubstr(fmt::format("process {} on ", other_->process())), HasSubstr("silent for 1s")));
 }
 
-TEST_P(OneEnd, OutlastsAPause) {
+TEST_P(OneEnd, OutlastsAPauseAndNamesTheSilentPeerMeanwhile) {
   start(3);
   kill(other_->process(), SIGSTOP);
-  for (const auto until = Clock::now() + 1500ms; Clock::now() < until; std::this_thread::sleep_for(1ms))
+  for (const auto until = Clock::now() + 2s; Clock::now() < until; std::this_thread::sleep_for(1ms))
     progress(channels_);
+  EXPECT_THAT(Net::log(), ContainsRegex(fmt::format("process {} on [^ ]+ at [^ ]+ is silent", other_->process())));
   kill(other_->process(), SIGCONT);
   carry(channels_);
   channels_.clear();
@@ -106,6 +101,66 @@ TEST_P(OneEnd, ClosingWithRequestsUnderWayFailsThePeer) {
   channels_.clear();
   const int status = other_->join();
   EXPECT_TRUE(WIFEXITED(status) && WEXITSTATUS(status) == 1) << status;
+}
+
+TEST_F(Faults, TheLastOfManyConnectionsNamesAKilledPeerAsSoon) {
+  const auto connect_many = [](const Net& net, const Bootstrap& other, Channels& channels) {
+    for (int i = 0; i < 600; ++i) connect_both_ways(net, other, channels, {.slot_size = 64});
+  };
+  OtherRank other([&](const Bootstrap& first) {
+    const Net net(NCCL_PLUGIN);
+    Channels channels;
+    connect_many(net, first, channels);
+    first.receive();
+  });
+  const Net net(NCCL_PLUGIN);
+  Channels channels;
+  connect_many(net, other.bootstrap(), channels);
+  const Clock::time_point killed = Clock::now();
+  kill(other.process(), SIGKILL);
+  for (const size_t index : {channels.size() - 2, channels.size() - 1}) {
+    channels[index].queue(std::vector<Channel::Slice>{{64}});
+    const NetError error = error_of([&] {
+      while (channels[index].progress()) std::this_thread::yield();
+    });
+    EXPECT_THAT(error.what(), HasSubstr(fmt::format("process {} on ", other.process())));
+  }
+  EXPECT_LT(Clock::now() - killed, 2s);
+}
+
+// A rank's GPU may be done with a collective before the proxy is, and PyTorch may then abort the communicator.
+TEST_F(Faults, ASenderThatLeavesWithoutTestingItsLastSendStillDeliversIt) {
+  for (const bool exits : {false, true}) {
+    const bool permitted = run_in_own_network([&] {
+      OtherRank other([&](const Bootstrap& first) {
+        static const Net* net = nullptr;
+        static std::array<std::byte, 100> bytes{};
+        net = new Net(NCCL_PLUGIN);
+        static void* sender = net->connect(first.receive());
+        void* region = net->register_memory(sender, bytes);
+        first.send();
+        first.receive();
+        net->isend(sender, bytes, region);
+        first.send();
+        if (exits) std::exit(0);
+        net->deregister_memory(sender, region);
+        net->close_sender(sender);
+      });
+      const Net net(NCCL_PLUGIN);
+      void* receiver = accept_from(net, other.bootstrap());
+      other.bootstrap().receive();
+      drop_packets("meta l4proto udp");
+      other.bootstrap().send();
+      other.bootstrap().receive();
+      std::array<std::byte, 100> buffer;
+      void* request = net.irecv(receiver, buffer);
+      shell("sleep 0.1; nft flush ruleset");
+      EXPECT_EQ(net.wait(request), buffer.size());
+      EXPECT_EQ(other.join(), 0);
+      net.close_receiver(receiver);
+    });
+    if (!permitted) GTEST_SKIP() << "no network namespaces";
+  }
 }
 
 TEST_F(Faults, ClosingAtOnceUnderLossDropsNothing) {

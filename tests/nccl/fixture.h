@@ -40,6 +40,11 @@ inline bool run_in_own_network(const std::function<void()>& action) {
   return true;
 }
 
+inline void drop_packets(const std::string& which) {
+  shell("nft 'add table ip faults; add chain ip faults in { type filter hook input priority 0; }'");
+  shell("nft 'add rule ip faults in " + which + " drop'");
+}
+
 /// The error that `action` must end in.
 inline NetError error_of(const std::function<void()>& action) {
   try {

@@ -104,9 +104,10 @@ class Net {
                          : v11_->isend(sender, bytes.data(), bytes.size(), 0, region, nullptr, &request));
     return request;
   }
-  void* irecv(void* receiver, std::span<std::byte> buffer, void* region = nullptr) const {
+  void* irecv(void* receiver, std::span<std::byte> buffer, void* region = nullptr, bool optional = false) const {
     void* data = buffer.data();
-    void* request = &data;  // NCCL may leave a hint here, which is no request.
+    // Without the hint, NCCL leaves an earlier request here.
+    void* request = optional ? reinterpret_cast<void*>(kOptionalCompletion) : &data;  // NOLINT(performance-*)
     void* profile = nullptr;
     size_t size = buffer.size();
     int tag = 0, narrow_size = static_cast<int>(size);

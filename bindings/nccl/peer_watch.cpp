@@ -1,0 +1,81 @@
+#include "nccl/peer_watch.h"
+
+#include <utility>
+
+#include "nccl/engine.h"
+#include "nccl/log.h"
+
+namespace taketurns::nccl {
+namespace {
+
+using namespace std::chrono_literals;
+
+// How long a stream's peer has been silent when the stream shows as stalled.
+constexpr Duration kSilenceBeforeStall = 800ms;
+constexpr Duration kSilenceBeforeWarning = 1500ms;
+
+}  // namespace
+
+PeerWatch::PeerWatch(Engine& engine, const Handle& handle)
+    : engine_(engine),
+      peer_(handle.listener),
+      token_(random_token()),
+      sender_(engine.transport().open_sender(peer_.address(engine.address()), stream_name(token_),
+                                             {{.timeout = kForever}, true, engine.key_for(handle)})) {}
+
+PeerWatch::PeerWatch(Engine& engine, const Introduction& introduction)
+    : engine_(engine),
+      peer_(introduction.sender),
+      token_(introduction.watch),
+      receiver_(engine.transport().open_receiver(stream_name(token_), {{.timeout = kForever}})) {}
+
+void PeerWatch::check(bool in_use) {
+  const StreamState state = stream().state();
+  if (state == StreamState::failed) return give_up(stream().status().error.value());
+  if (state == StreamState::flowing) {
+    if (std::exchange(has_warned_, false)) log(LogLevel::warn, (peer_.in_words() + " answers again").c_str());
+    silence_ = {};
+    return probe_.reset();
+  }
+  if (silence_ == Duration{}) {
+    if (state == StreamState::stalled) silence_ = kSilenceBeforeStall;
+    silent_since_ = engine_.transport().now() - silence_ - kCheckInterval;
+  }
+  silence_ += kCheckInterval;
+  judge_silence();
+  if (verdict_ || !in_use || silence_ < kSilenceBeforeWarning || std::exchange(has_warned_, true)) return;
+  log(LogLevel::warn, fmt::format("{} is silent. It may be paused or cut off, or its host may be dead. Requests fail "
+                                  "if that lasts for {} (TAKETURNS_SILENCE)",
+                                  peer_.in_words(), to_string(engine_.config().silence))
+                          .c_str());
+}
+
+void PeerWatch::judge_silence() {
+  const Config& config = engine_.config();
+  if (silence_ >= config.silence) return give_up(silent_for(config.silence, stream().state() != StreamState::opening));
+  if (!config.trust_closed_ports || silence_ < kSilenceBeforeStall || (receiver_ && receiver_->sender_is_deaf()))
+    return;
+  const Address address = peer_.address(engine_.address());
+  if (engine_.was_refused(address, silent_since_))
+    return give_up({ErrorCode::peer_silent, "it is dead or cut off: it is silent, and its port is closed"});
+  // A receiver only ever answers, so it must dial to learn that the port is closed.
+  if (receiver_ && !probe_)
+    probe_ = engine_.transport().open_sender(address, stream_name(random_token()), {{.timeout = kForever}, true});
+}
+
+void PeerWatch::give_up(const Error& error) {
+  verdict_ = error;
+  probe_.reset();
+  sender_.reset();
+  receiver_.reset();
+}
+
+Error silent_for(Duration limit, bool has_answered) {
+  return {ErrorCode::peer_silent,
+          has_answered ? fmt::format("it is dead or cut off: it has been silent for {}", to_string(limit))
+                       : fmt::format("it has not answered in {}. A firewall may block UDP, NCCL_SOCKET_IFNAME may name "
+                                     "the wrong interface, or the key files may differ",
+                                     to_string(limit))};
+}
+
+}  // namespace taketurns::nccl
