@@ -31,6 +31,11 @@ std::string_view to_string(FlowActivity activity) {
   return kNames.at(static_cast<size_t>(activity));
 }
 
+std::string_view to_string(FlowTransport transport) {
+  static constexpr std::array kNames = {"udp", "shared_memory"};
+  return kNames.at(static_cast<size_t>(transport));
+}
+
 std::string_view to_string(Policy policy) {
   static constexpr std::array kNames = {"taketurns", "fair", "mltcp"};
   return kNames.at(static_cast<size_t>(policy));

@@ -308,6 +308,10 @@ void Outbox::on_queue_changed() {
 
 void Outbox::report_to_burst() {
   if (urgent_) return;
+  if (flow_.is_local()) {
+    queue_.take_received();
+    return burst_.update({}, context_.clock.now());
+  }
   const bool blocked = !proven_ || state_ == StreamState::stalled || (!queue_.has_outstanding() && waits_for_credit());
   burst_.update({.backlog = queue_.unreceived(), .acknowledged = queue_.take_received(), .blocked = blocked},
                 context_.clock.now());

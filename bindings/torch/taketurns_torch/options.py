@@ -21,6 +21,7 @@ class Options:
     paths: int | None = None
     ack_dscp: int | None = None
     gso: bool | None = None
+    shared_memory: bool | None = None
     lanes: int | None = None
     key_file: str | os.PathLike[str] | None = None
 

@@ -64,6 +64,7 @@ std::shared_ptr<GroupEndpoint> share_endpoint(const std::string& key, const std:
   read_setting(texts, "paths", options.settings.paths, parse_count);
   read_setting(texts, "ack_dscp", options.settings.ack_dscp, parse_count);
   read_setting(texts, "gso", options.settings.gso, parse_switch);
+  read_setting(texts, "shared_memory", options.settings.shared_memory, parse_switch);
   auto endpoint = std::make_shared<GroupEndpoint>(options);
   slot = endpoint;
   return endpoint;

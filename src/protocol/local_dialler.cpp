@@ -1,0 +1,60 @@
+#include "protocol/local_dialler.h"
+
+namespace taketurns {
+namespace {
+
+// One attempt may have met a peer that was just ending.
+constexpr int kMaxFailures = 2;
+// A neighbour that answers Hellos for this long, but not through the memory, has failed to accept the link.
+constexpr Duration kPatience = std::chrono::seconds(1);
+
+}  // namespace
+
+bool LocalDialler::start(const Address& peer) {
+  Neighbours* const neighbours = context_.platform.neighbours;
+  if (neighbours == nullptr || attempt_ || failures_ >= kMaxFailures) return false;
+  std::unique_ptr<LocalLink> link = neighbours->connect(peer, key_);
+  if (!link) return false;
+  attempt_ =
+      std::make_unique<LocalOutbound>(context_, std::move(link), key_, outboxes_, totals_,
+                                      LocalOutbound::Callbacks{callbacks_.on_reply, [this] { on_state_changed(); }});
+  give_up_ = kNever;
+  return true;
+}
+
+bool LocalDialler::on_challenged(const Address& peer) {
+  start(peer);
+  const Time now = context_.clock.awake();
+  give_up_ = std::min(give_up_, now + kPatience);
+  if (attempt_ && now >= give_up_) {
+    attempt_.reset();
+    failures_ = kMaxFailures;
+  }
+  return attempt_ != nullptr;
+}
+
+void LocalDialler::reset() {
+  attempt_.reset();
+  session_.reset();
+  failures_ = 0;
+}
+
+void LocalDialler::on_state_changed() {
+  using State = LocalSession::State;
+  if (attempt_ && attempt_->state() == State::established) {
+    session_ = std::move(attempt_);
+    failures_ = 0;
+    session_->start();
+    return callbacks_.on_session_changed(session_.get());
+  }
+  const bool has_failed = attempt_ && attempt_->state() == State::ended;
+  const bool has_ended = session_ && session_->state() == State::ended;
+  if (has_failed) {
+    attempt_.reset();
+    ++failures_;
+  }
+  if (has_ended) session_.reset();
+  if ((has_failed || has_ended) && !session_) callbacks_.on_session_changed(nullptr);
+}
+
+}  // namespace taketurns

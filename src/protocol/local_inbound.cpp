@@ -1,0 +1,36 @@
+#include "protocol/local_inbound.h"
+
+#include "protocol/inbox.h"
+
+namespace taketurns {
+
+// What a callback has just committed leaves in the same poll.
+bool LocalInbound::transmit(size_t /*budget*/) {
+  if (reply_.due() <= context_.clock.now()) flush();
+  return false;
+}
+
+void LocalInbound::on_frames(ByteSpan frames) {
+  Decoder input(frames);
+  for (Frame frame; read_tlv(input, frame);) on_stream_frame(frame);
+}
+
+bool LocalInbound::on_data(const LinkRecord& record) {
+  const LinkRecord::Header& header = record.header;
+  if (header.slot >= slots_.size()) return false;
+  const Slot& slot = slots_[header.slot];
+  if (slot.inbox == nullptr || slot.binding != header.binding) return true;  // Its stream has gone since.
+  const DataHeader fragment{.packet = {.kind = header.is_end != 0 ? kind::kEnd : uint8_t{0}},
+                            .message_length = header.message_length,
+                            .offset = header.offset};
+  slot.inbox->on_fragment(header.message, fragment, record.payload);
+  return true;
+}
+
+void LocalInbound::abort_streams(std::string_view cause) {
+  for (const Slot& slot : slots_) {
+    if (slot.inbox != nullptr) slot.inbox->abort(cause);
+  }
+}
+
+}  // namespace taketurns

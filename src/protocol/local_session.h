@@ -1,0 +1,67 @@
+#pragma once
+
+#include "protocol/context.h"
+#include "protocol/neighbours.h"
+
+namespace taketurns {
+
+/// One end of a session through shared memory. Its link loses nothing, so it has no packet numbers, acks or congestion
+/// control. It has no cipher either, and no packet from the network can reach it.
+///
+/// Each end first writes a random token, and then a tag over both tokens under the key. Nothing else is written until
+/// an end has read its peer's tag, which shows that the two see the same memory and hold the same key.
+class LocalSession {
+ public:
+  enum class State : uint8_t { awaiting_token, awaiting_proof, established, ended };
+
+  LocalSession(const LocalSession&) = delete;
+  virtual ~LocalSession();
+
+  State state() const { return state_; }
+  /// Names the session in a Hello, as the token of a Welcome does.
+  const Nonce& responder_token() const { return tokens_.responder; }
+
+  /// These move about `budget` bytes at most, and return whether there may be more. They destroy no session.
+  bool receive(size_t budget);
+  virtual bool transmit(size_t budget) = 0;
+
+ protected:
+  enum class Role : uint8_t { initiator, responder };
+
+  LocalSession(Context& context, std::unique_ptr<LocalLink> link, const Key& key, Role role);
+
+  /// What it takes from a budget.
+  static size_t cost_of(const LinkRecord& record);
+  LocalLink& link() const { return *link_; }
+  /// Drops them if the link is full, as the network might.
+  void write_frames(ByteSpan frames) { link_->write({{LinkRecord::Kind::frames}, frames}); }
+
+ private:
+  struct Tokens {
+    Nonce initiator{};
+    Nonce responder{};
+  };
+
+  virtual void on_frames(ByteSpan frames) = 0;
+  /// Returns false if this end takes no data.
+  virtual bool on_data(const LinkRecord& /*record*/) { return false; }
+  virtual void on_state_changed() {}
+  virtual void abort_streams(std::string_view cause) = 0;
+
+  /// Returns false for a record that no working peer would have written.
+  bool take(const LinkRecord& record);
+  bool take_token(const Nonce& token);
+  bool take_proof(const Nonce& proof);
+  Nonce proof_of(Role role) const;
+  void enter(State state);
+  void end_as_corrupt();
+
+  Context& endpoint_;
+  const std::unique_ptr<LocalLink> link_;
+  const Key key_;
+  const Role role_;
+  State state_ = State::awaiting_token;
+  Tokens tokens_;
+};
+
+}  // namespace taketurns

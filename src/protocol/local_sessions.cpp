@@ -1,0 +1,40 @@
+#include "protocol/local_sessions.h"
+
+namespace taketurns {
+namespace {
+
+// The application sees a message, and answers it, while the message is still in the core's own cache.
+constexpr size_t kBytesPerSession = 256 << 10;
+// Packets and timers wait while memory is copied, so many sessions get less each.
+constexpr size_t kBytesInAll = 4 << 20;
+
+}  // namespace
+
+void LocalSessions::receive() {
+  Neighbours* const neighbours = context_.platform.neighbours;
+  if (neighbours == nullptr) return;
+  neighbours->refresh();
+  while (std::unique_ptr<LocalLink> link = neighbours->accept()) {
+    inbound_.push_back(std::make_unique<LocalInbound>(context_, std::move(link)));
+  }
+  serve_each(&LocalSession::receive);
+  std::erase_if(inbound_, [](const auto& session) { return session->state() == LocalSession::State::ended; });
+}
+
+void LocalSessions::transmit() {
+  serve_each(&LocalSession::transmit);
+  if (std::exchange(has_more_, false)) more_.set_now();
+}
+
+void LocalSessions::serve_each(bool (LocalSession::*step)(size_t)) {
+  const std::vector<LocalSession*>& sessions = context_.local_sessions;
+  if (sessions.empty()) return;
+  const size_t budget = std::min(kBytesPerSession, kBytesInAll / sessions.size());
+  for (LocalSession* session : sessions) has_more_ |= (session->*step)(budget);
+}
+
+bool LocalSessions::includes(const Nonce& token) const {
+  return std::ranges::any_of(inbound_, [&](const auto& session) { return session->responder_token() == token; });
+}
+
+}  // namespace taketurns

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <memory>
+
+#include "runtime/descriptor.h"
+#include "runtime/shared_ring.h"
+
+namespace taketurns {
+
+/// The memory that the two ends of a link share. It has no name in any file system, so it is freed when its last user
+/// ends, however that happens.
+struct LinkMemory {
+  /// Names this layout and the records in it. Endpoints that differ in it do not find each other, and use UDP.
+  static constexpr uint32_t kVersion = 1;
+
+  struct Unmap {
+    void operator()(LinkMemory* memory) const;
+  };
+  using Mapping = std::unique_ptr<LinkMemory, Unmap>;
+
+  /// A memfd for one link, with all its pages reserved and its size sealed, so that using it cannot raise SIGBUS.
+  /// Both throw Error(system).
+  static Descriptor create();
+  static Mapping map(const Descriptor& file, bool is_inherited_by_children);
+
+  RingControl forward_control;
+  RingControl reply_control;
+  alignas(4096) std::byte forward[1 << 20];  ///< From the initiator.
+  std::byte replies[128 << 10];
+};
+
+}  // namespace taketurns

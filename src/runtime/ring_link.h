@@ -1,0 +1,41 @@
+#pragma once
+
+#include "runtime/link_memory.h"
+#include "runtime/unix_socket.h"
+
+namespace taketurns {
+
+/// A link of two rings in shared memory. Its socket carries a byte to wake a peer that sleeps, and closes when the peer
+/// dies. While both ends are awake, it makes no system call.
+class RingLink final : public LocalLink {
+ public:
+  enum class Side : uint8_t { initiator, responder };
+
+  /// It is in `links` for as long as it lives.
+  RingLink(std::unique_ptr<UnixSocket> socket, LinkMemory::Mapping memory, Side side, const Address& peer,
+           std::vector<RingLink*>& links);
+  RingLink(const RingLink&) = delete;
+  ~RingLink() override { std::erase(links_, this); }
+
+  const Address& peer() const override { return peer_; }
+  State state() const override;
+  bool write(const LinkRecord& record) override;
+  std::optional<LinkRecord> peek() override;
+  void consume() override;
+
+  /// Asks the peer to wake this end for news. Returns false if there is news already.
+  bool announce_sleep();
+  void announce_waking();
+
+ private:
+  const std::unique_ptr<UnixSocket> socket_;
+  const LinkMemory::Mapping memory_;
+  const Address peer_;
+  std::vector<RingLink*>& links_;
+  RingWriter writer_;
+  RingReader reader_;
+  std::optional<size_t> refused_;  // The length of the data that last found no room.
+  bool is_drained_ = false;        // The peer has gone, and nothing was left to read after that.
+};
+
+}  // namespace taketurns
