@@ -1,113 +1,261 @@
-"""Times collectives on Taketurns and on Gloo by turns, in the same processes on this machine, and checks the answers.
+"""Times collectives on Taketurns and on Gloo by turns on this machine, and checks every answer.
 
-Run it with a Python that has PyTorch and the taketurns wheel, such as the one that tests/torch/run sets up.
+Run it with a Python that has PyTorch and the taketurns wheel, such as the one that tests/torch/run sets up. Each round
+starts fresh processes for each backend. A cell gives the median round and, in brackets, the worst.
 """
 
+from __future__ import annotations
+
 import argparse
+import dataclasses
+import functools
+import multiprocessing
+import os
 import statistics
+import subprocess
+import sys
 import tempfile
 import time
+import warnings
 from collections.abc import Callable
+from multiprocessing.queues import SimpleQueue
 from typing import Any
 
 import torch
 import torch.distributed as dist
+from torch import Tensor
 
-SIZES = {"4KB": 4_000, "64KB": 64_000, "1MB": 1_000_000, "16MB": 16_000_000, "100MB": 100_000_000}
-
-
-def pass_round(output: torch.Tensor, whole: torch.Tensor, group: Any) -> None:
-    sending = dist.isend(whole, (group.rank() + 1) % group.size(), group)
-    dist.recv(output, (group.rank() - 1) % group.size(), group)
-    sending.wait()
+BACKENDS = ("taketurns", "gloo")
+WARM_UP = 2
 
 
-def blocks(tensor: torch.Tensor, group: Any) -> list[torch.Tensor]:
-    return list(tensor.chunk(group.size()))
+@dataclasses.dataclass(frozen=True)
+class Call:
+    """`run(x, y)` takes an input and an output of the size being timed, and returns the tensor that holds the result.
+
+    `expected(base)` gives that result if the input of rank r was `base + r`.
+    """
+
+    run: Callable[[Tensor, Tensor], Tensor]
+    expected: Callable[[Tensor], Tensor]
 
 
-def at_root(tensor: torch.Tensor, group: Any) -> list[torch.Tensor] | None:
-    return blocks(tensor, group) if group.rank() == 0 else None
+def calls_for(rank: int, ranks: int) -> dict[str, Call]:
+    def block(tensor: Tensor, index: int) -> Tensor:
+        return tensor.view(ranks, -1)[index]
+
+    def at_root(tensor: Tensor) -> list[Tensor] | None:
+        return list(tensor.view(ranks, -1)) if rank == 0 else None
+
+    def summed(base: Tensor) -> Tensor:
+        return base * ranks + sum(range(ranks))
+
+    def from_each(part: Tensor) -> Tensor:
+        return torch.cat([part + source for source in range(ranks)])
+
+    def after(_: Any, result: Tensor) -> Tensor:
+        return result
+
+    def uneven_sizes(count: int) -> list[int]:
+        """As when a mixture of experts has a favourite: rank k gets a part that falls as 1 / (k + 1) squared."""
+        return [count // ranks // (target + 1) ** 2 for target in range(ranks)]
+
+    def uneven(x: Tensor, y: Tensor) -> Tensor:
+        sizes = uneven_sizes(len(x))
+        dist.all_to_all_single(result := y[: sizes[rank] * ranks], x[: sum(sizes)], [sizes[rank]] * ranks, sizes)
+        return result
+
+    def uneven_result(base: Tensor) -> Tensor:
+        sizes = uneven_sizes(len(base))
+        return from_each(base[: sum(sizes)].split(sizes)[rank])
+
+    def pass_round(x: Tensor, y: Tensor) -> Tensor:
+        sending = dist.isend(x, (rank + 1) % ranks)
+        dist.recv(y, (rank - 1) % ranks)
+        return after(sending and sending.wait(), y)
+
+    return {
+        "all_reduce": Call(lambda x, y: after(dist.all_reduce(x), x), summed),
+        "all_gather": Call(
+            lambda x, y: after(dist.all_gather_into_tensor(y, block(x, 0)), y), lambda base: from_each(block(base, 0))
+        ),
+        "all_to_all": Call(
+            lambda x, y: after(dist.all_to_all_single(y, x), y), lambda base: from_each(block(base, rank))
+        ),
+        "uneven_all_to_all": Call(uneven, uneven_result),
+        "reduce_scatter": Call(
+            lambda x, y: after(dist.reduce_scatter_tensor(own := block(y, 0), x), own),
+            lambda base: summed(block(base, rank)),
+        ),
+        "broadcast": Call(lambda x, y: after(dist.broadcast(x, 0), x), lambda base: base),
+        "reduce": Call(
+            lambda x, y: after(dist.reduce(x, 0), x[: 0 if rank else None]),
+            lambda base: summed(base)[: 0 if rank else None],
+        ),
+        "gather": Call(
+            lambda x, y: after(dist.gather(block(x, 0), at_root(y)), y[: 0 if rank else None]),
+            lambda base: from_each(block(base, 0))[: 0 if rank else None],
+        ),
+        "scatter": Call(
+            lambda x, y: after(dist.scatter(own := block(y, 0), at_root(x)), own), lambda base: block(base, rank)
+        ),
+        "send": Call(pass_round, lambda base: base + (rank - 1) % ranks),
+    }
 
 
-def exchange_unevenly(output: torch.Tensor, whole: torch.Tensor, group: Any) -> None:
-    """As when a mixture of experts has a favourite: rank k gets a part that falls as 1 / (k + 1) squared."""
-    weights = [1 / (rank + 1) ** 2 for rank in range(group.size())]
-    sizes = [int(weight * len(whole) / group.size()) for weight in weights]
-    own = sizes[group.rank()]
-    dist.all_to_all_single(output[: own * len(sizes)], whole[: sum(sizes)], [own] * len(sizes), sizes, group)
+class Stopwatch:
+    def __init__(self) -> None:
+        self.wall = self.cpu = 0.0
+        self.calls = 0
+
+    def time(self, actions: list[Callable[[], Any]], counts: bool) -> list[Any]:
+        wall, cpu = time.perf_counter(), time.process_time()
+        results = [action() for action in actions]
+        if counts:
+            self.wall += time.perf_counter() - wall
+            self.cpu += time.process_time() - cpu
+            self.calls += len(actions)
+        return results
+
+    def figures(self, size: int) -> tuple[float, float]:
+        """The slowest rank's mean ms for a call, and a rank's mean CPU seconds for a GB."""
+        dist.all_reduce(wall := torch.tensor(self.wall), dist.ReduceOp.MAX)
+        dist.all_reduce(cpu := torch.tensor(self.cpu))
+        return 1e3 * wall.item() / self.calls, cpu.item() / dist.get_world_size() / (self.calls * size / 1e9)
 
 
-# Each takes an output that starts as a copy of the input, the input, and a group. Both have the size being timed.
-CALLS: dict[str, Callable[[torch.Tensor, torch.Tensor, Any], Any]] = {
-    "all_reduce": lambda out, whole, group: dist.all_reduce(out, group=group),
-    "broadcast": lambda out, whole, group: dist.broadcast(out, 0, group),
-    "reduce": lambda out, whole, group: dist.reduce(out, 0, group=group),
-    "all_gather": lambda out, whole, group: dist.all_gather(blocks(out, group), blocks(whole, group)[0], group),
-    "reduce_scatter": lambda out, whole, group: dist.reduce_scatter(
-        blocks(out, group)[0], blocks(whole, group), group=group
-    ),
-    "gather": lambda out, whole, group: dist.gather(blocks(whole, group)[0], at_root(out, group), 0, group),
-    "scatter": lambda out, whole, group: dist.scatter(blocks(out, group)[0], at_root(whole, group), 0, group),
-    "all_to_all": lambda out, whole, group: dist.all_to_all_single(out, whole, group=group),
-    "uneven_all_to_all": exchange_unevenly,
-    "send": pass_round,
-    "barrier": lambda out, whole, group: dist.barrier(group),
-}
+def time_call(call: Call, size: int) -> tuple[float, float]:
+    """Small calls are timed in a row, each on buffers of its own. The data differs from call to call."""
+    rank, ranks = dist.get_rank(), dist.get_world_size()
+    in_a_row, turns = max(1, min(50, 20_000_000 // size)), max(4, min(12, 400_000_000 // size))
+    base = torch.randint(1000, (size // 4 // ranks * ranks,), generator=torch.Generator().manual_seed(size)).float()
+    buffers = [(torch.empty_like(base), torch.zeros_like(base)) for _ in range(in_a_row)]
+    watch = Stopwatch()
+    for turn in range(-WARM_UP, turns):
+        for place, (x, _) in enumerate(buffers):
+            torch.add(base, turn * in_a_row + place + rank, out=x)
+        dist.barrier()
+        results = watch.time([functools.partial(call.run, x, y) for x, y in buffers], turn >= 0)
+        dist.barrier()
+        for place, result in enumerate(results):
+            assert torch.equal(result, call.expected(base + turn * in_a_row + place)), "a wrong answer"
+    return watch.figures(size)
 
 
-def median_time(name: str, output: torch.Tensor, whole: torch.Tensor, group: Any) -> float:
-    """Of the slowest rank. Calls follow each other at once, so a rank's lead does not count twice."""
-    repeats = max(5, min(200, 100_000_000 // whole.nbytes))
-    times = []
-    for _ in range(repeats):
-        output.copy_(whole)
-        if whole.nbytes > 1_000_000:
-            dist.barrier(group)
-        start = time.perf_counter()
-        CALLS[name](output, whole, group)
-        times.append(time.perf_counter() - start)
-    dist.all_reduce(slowest := torch.tensor(statistics.median(times)), dist.ReduceOp.MAX)
-    return float(slowest)
+def time_small_behind(size: int) -> tuple[float, float]:
+    """An all-reduce of 4 bytes, made just after one of `size` has been started."""
+    large, watch = torch.empty(size // 4), Stopwatch()
+    for turn in range(-WARM_UP, 8):
+        large.fill_(1)
+        dist.barrier()
+        work = dist.all_reduce(large, async_op=True)
+        watch.time([functools.partial(dist.all_reduce, small := torch.ones(1))], turn >= 0)
+        work.wait()
+        assert small == large.min() == large.max() == dist.get_world_size(), "a wrong answer"
+    return watch.figures(size)
 
 
-def run_rank(rank: int, ranks: int, store: str, options: argparse.Namespace) -> None:
+def time_ddp_step(size: int) -> tuple[float, float]:
+    """A step of DistributedDataParallel on eight linear layers with about `size` bytes of gradients."""
+    width = int((size / 4 / 8) ** 0.5)
+    model = torch.nn.parallel.DistributedDataParallel(
+        torch.nn.Sequential(*(torch.nn.Linear(width, width) for _ in range(8)))
+    )
+    optimizer, watch = torch.optim.SGD(model.parameters(), lr=0.01), Stopwatch()
+    batch = torch.randn(32, width, generator=torch.Generator().manual_seed(dist.get_rank()))
+
+    def step() -> None:
+        optimizer.zero_grad()
+        model(batch).square().mean().backward()
+        optimizer.step()
+
+    for turn in range(-2 * WARM_UP, 12):
+        watch.time([step], turn >= 0)
+    weights = torch.cat([parameter.detach().flatten() for parameter in model.parameters()])
+    dist.broadcast(first := weights.clone(), 0)
+    assert torch.equal(weights, first), "the ranks' weights differ"
+    return watch.figures(size)
+
+
+WORKLOADS = {"small_behind": time_small_behind, "ddp_step": time_ddp_step}
+
+
+def shell(script: str) -> None:
+    subprocess.run(["sh", "-ec", script], check=True)
+
+
+def enter_own_namespace(rank: int, mtu: int) -> None:
+    """Joins a fresh network namespace to the parent's bridge."""
+    os.unshare(os.CLONE_NEWNET)
+    port, parent = f"port{os.getpid()}", os.getppid()
+    shell(f"""ip link add eth0 mtu {mtu} type veth peer name {port} mtu {mtu} netns {parent}
+              nsenter -t {parent} -n ip link set {port} master switch up
+              ip address add 10.0.0.{rank + 1}/24 dev eth0; ip link set eth0 up; ip link set lo up""")
+    os.environ["GLOO_SOCKET_IFNAME"] = os.environ["TAKETURNS_INTERFACE"] = "eth0"
+
+
+def run_rank(backend: str, rank: int, store: str, options: argparse.Namespace, results: SimpleQueue[Any]) -> None:
+    warnings.simplefilter("ignore")
+    if options.cores:
+        os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[rank * options.cores : (rank + 1) * options.cores])
+    if options.namespaces:
+        enter_own_namespace(rank, options.mtu)
     torch.set_num_threads(1)
-    dist.init_process_group("taketurns", f"file://{store}", rank=rank, world_size=ranks)
-    groups = [dist.group.WORLD, dist.new_group(backend="gloo")]
-    dtype = getattr(torch, options.type)
-    for name in options.calls:
-        for size in options.sizes[:1] if name == "barrier" else options.sizes:
-            whole = torch.randint(0, 8, (SIZES[size] // dtype.itemsize // ranks * ranks,)).to(dtype)
-            outputs = [torch.empty_like(whole) for _ in groups]
-            rounds = [
-                [median_time(name, outputs[side], whole, groups[side]) for side in (0, 1)]
-                for _ in range(options.rounds)
-            ]
-            assert torch.equal(*outputs) or (name == "reduce" and rank > 0), f"{name} differs from Gloo's"
-            if rank == 0:
-                ours, gloo = (sorted(1e3 * times[side] for times in rounds) for side in (0, 1))
-                ratio = statistics.median(gloo) / statistics.median(ours)
-                print(f"| {name} | {ranks} | {size} | {spread(ours)} | {spread(gloo)} | {ratio:.2f} |", flush=True)
+    dist.init_process_group(backend, f"file://{store}", rank=rank, world_size=options.ranks)
+    calls = calls_for(rank, options.ranks)
+    figures = {
+        (name, size): WORKLOADS[name](size) if name in WORKLOADS else time_call(calls[name], size)
+        for name in options.calls
+        for size in options.sizes
+    }
+    if rank == 0:
+        results.put(figures)
     dist.destroy_process_group()
 
 
-def spread(times: list[float]) -> str:
-    return f"{statistics.median(times):.3g} ({times[0]:.3g}-{times[-1]:.3g})"
+def run_round(backend: str, options: argparse.Namespace) -> Any:
+    context = multiprocessing.get_context("fork")
+    results = context.SimpleQueue()
+    with tempfile.TemporaryDirectory() as folder:
+        ranks = [
+            context.Process(target=run_rank, args=(backend, rank, f"{folder}/store", options, results), daemon=True)
+            for rank in range(options.ranks)
+        ]
+        for process in ranks:
+            process.start()
+        for process in ranks:
+            process.join()
+    if any(process.exitcode for process in ranks):
+        sys.exit(f"a rank failed on {backend}")
+    return results.get()
 
 
 def main() -> None:
+    names = [*calls_for(0, 1), *WORKLOADS]
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--ranks", type=int, nargs="+", default=[2, 4])
-    parser.add_argument("--calls", nargs="+", choices=CALLS, default=list(CALLS))
-    parser.add_argument("--sizes", nargs="+", choices=SIZES, default=["4KB", "1MB", "100MB"])
-    parser.add_argument("--type", choices=["float32", "float16", "bfloat16", "int64"], default="float32")
+    parser.add_argument("--ranks", type=int, default=4)
+    parser.add_argument("--cores", type=int, help="pin each rank to so many cores of its own")
+    parser.add_argument("--namespaces", action="store_true", help="give each rank a network namespace; needs root")
+    parser.add_argument("--mtu", type=int, default=9000, help="between the namespaces")
+    parser.add_argument("--calls", nargs="+", choices=names, default=names[:3])
+    parser.add_argument(
+        "--sizes", nargs="+", type=lambda text: int(float(text)), default=[4_000, 1_000_000, 25_000_000, 100_000_000]
+    )
     parser.add_argument("--rounds", type=int, default=3)
     options = parser.parse_args()
-    print("| call | ranks | size | Taketurns, ms | Gloo, ms | times as fast |\n" + "| --- " * 6 + "|", flush=True)
-    for ranks in options.ranks:
-        with tempfile.TemporaryDirectory() as folder:
-            torch.multiprocessing.spawn(run_rank, (ranks, f"{folder}/store", options), ranks)
+    if options.namespaces:
+        os.unshare(os.CLONE_NEWNET)
+        shell("ip link add switch up type bridge")
+    rounds = [[run_round(backend, options) for backend in BACKENDS] for _ in range(options.rounds)]
+    print("| call | MB | Taketurns, ms | Gloo, ms | times as fast | CPU s/GB | Gloo's |\n" + "| --- " * 7 + "|")
+    for name, size in rounds[0][0]:
+        times, cpu = ([[each[side][name, size][k] for each in rounds] for side in (0, 1)] for k in (0, 1))
+        cells = [
+            *(f"{statistics.median(side):.3g} ({max(side):.3g})" for side in times),
+            f"{statistics.median(times[1]) / statistics.median(times[0]):.2f}",
+            *(f"{statistics.median(side):.3g}" for side in cpu),
+        ]
+        print(f"| {name} | {size / 1e6:g} | {' | '.join(cells)} |")
 
 
 if __name__ == "__main__":
