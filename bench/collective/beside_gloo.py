@@ -12,7 +12,6 @@ import functools
 import multiprocessing
 import os
 import statistics
-import subprocess
 import sys
 import tempfile
 import time
@@ -21,6 +20,7 @@ from collections.abc import Callable
 from multiprocessing.queues import SimpleQueue
 from typing import Any
 
+import namespaces
 import torch
 import torch.distributed as dist
 from torch import Tensor
@@ -180,26 +180,13 @@ def time_ddp_step(size: int) -> tuple[float, float]:
 WORKLOADS = {"small_behind": time_small_behind, "ddp_step": time_ddp_step}
 
 
-def shell(script: str) -> None:
-    subprocess.run(["sh", "-ec", script], check=True)
-
-
-def enter_own_namespace(rank: int, mtu: int) -> None:
-    """Joins a fresh network namespace to the parent's bridge."""
-    os.unshare(os.CLONE_NEWNET)
-    port, parent = f"port{os.getpid()}", os.getppid()
-    shell(f"""ip link add eth0 mtu {mtu} type veth peer name {port} mtu {mtu} netns {parent}
-              nsenter -t {parent} -n ip link set {port} master switch up
-              ip address add 10.0.0.{rank + 1}/24 dev eth0; ip link set eth0 up; ip link set lo up""")
-    os.environ["GLOO_SOCKET_IFNAME"] = os.environ["TAKETURNS_INTERFACE"] = "eth0"
-
-
 def run_rank(backend: str, rank: int, store: str, options: argparse.Namespace, results: SimpleQueue[Any]) -> None:
     warnings.simplefilter("ignore")
     if options.cores:
         os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[rank * options.cores : (rank + 1) * options.cores])
     if options.namespaces:
-        enter_own_namespace(rank, options.mtu)
+        namespaces.become_host(rank, options.mtu)
+        os.environ["GLOO_SOCKET_IFNAME"] = os.environ["TAKETURNS_INTERFACE"] = "eth0"
     torch.set_num_threads(1)
     dist.init_process_group(backend, f"file://{store}", rank=rank, world_size=options.ranks)
     calls = calls_for(rank, options.ranks)
@@ -244,8 +231,7 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=3)
     options = parser.parse_args()
     if options.namespaces:
-        os.unshare(os.CLONE_NEWNET)
-        shell("ip link add switch up type bridge")
+        namespaces.become_switch()
     rounds = [[run_round(backend, options) for backend in BACKENDS] for _ in range(options.rounds)]
     print("| call | MB | Taketurns, ms | Gloo, ms | times as fast | CPU s/GB | Gloo's |\n" + "| --- " * 7 + "|")
     for name, size in rounds[0][0]:
