@@ -1,8 +1,8 @@
 """Checks the equal-share bound for ranks that share a NIC and are told nothing about it.
 
-Two hosts have eight ranks each, and the kernel shapes each host's NIC (tbf). A burst's equal-share time is its time if the
-NIC were split equally among all the flows that ever cross it, and its bound is 1.5 times that plus one buffer time. Run
-it as root, with a Python that has NumPy and the taketurns wheel. It exits 1 if any burst breaks its bound.
+Two hosts have eight ranks each, and the kernel shapes each host's NIC (tbf). A burst's equal-share time is its time if
+the NIC were split equally among all the flows that ever cross it, and its bound is 1.5 times that plus one buffer time.
+Run it as root, with a Python that has NumPy and the taketurns wheel. It exits 1 if any burst breaks its bound.
 """
 
 from __future__ import annotations

@@ -34,7 +34,7 @@ def use_subgroups(default_backend):
             assert threads_named("taketurns-loop") == 1
         dist.barrier()
         dist.destroy_process_group()
-        assert threads_named("taketurns") == 0
+        assert threads_named("taketurns-loop") == 0
         os.environ["MASTER_PORT"] = os.environ["NEXT_PORT"]
 
 
@@ -119,7 +119,7 @@ def rely_on_the_order_of_calls():
         return tensor[(-1,) * tensor.dim()].item()
 
     for _ in range(10):
-        for fence in (dist.barrier, lambda: dist.barrier(async_op=True).get_future().wait(), sum_of_ranks):
+        for fence in (dist.barrier, lambda: dist.barrier(async_op=True).get_future().wait()):
             work = dist.all_reduce(image := strided(), async_op=True)
             fence()
             assert last(image) == 2 and work.is_completed()
@@ -139,6 +139,18 @@ def rely_on_the_order_of_calls():
         dist.all_gather_into_tensor(both := torch.zeros(2000, 1000), square)
         assert both.min() == both.max() == 16
 
+        # A small call that goes through a copy does not overwrite what a large one has yet to read.
+        dist.all_gather_into_tensor(both, square := torch.ones(1000, 1000), async_op=True)
+        dist.all_reduce(square[-2:, -2:])
+        dist.barrier()
+        assert both.min() == both.max() == 1 and last(square) == 2
+
+        # A coalesced call is done only when its largest part is.
+        with dist._coalescing_manager():
+            dist.all_gather_into_tensor(both, torch.full((1000, 1000), 3.0))
+            dist.all_gather_into_tensor(torch.zeros(2), torch.ones(1))
+        assert last(both) == both[0, 0] == 3
+
     dist.all_reduce(image := strided(), async_op=True)
     dist.destroy_process_group()
     assert last(image) == 2
@@ -146,6 +158,21 @@ def rely_on_the_order_of_calls():
 
 def test_results_that_go_through_a_copy_keep_the_order_of_calls():
     ranks.run(rely_on_the_order_of_calls, 2)
+
+
+def pass_a_large_call():
+    dist.init_process_group("taketurns")
+    work = dist.all_reduce(large := torch.ones(20_000_000), async_op=True)  # It takes over 3 s.
+    assert sum_of_ranks() == 1
+    dist.all_reduce(middling := torch.ones(100, 1000).t())
+    dist.all_reduce(sparse := torch.eye(2).to_sparse())
+    assert not work.is_completed()
+    dist.barrier()
+    assert large.min() == middling.min() == sparse.to_dense()[1, 1] == 2
+
+
+def test_small_calls_pass_a_large_one():
+    ranks.run(pass_a_large_call, 2, TAKETURNS_NIC_RATE="200Mbit", TAKETURNS_SHARED_MEMORY="0")
 
 
 def sum_sparse_tensors():
