@@ -133,6 +133,19 @@ class Endpoint {
   /// Blocks until `done` returns true. It is called with the transport to itself, whenever that may have changed.
   void wait_until(const std::function<bool()>& done, const Wait& wait);
 
+  /// Serves the transport for one pass on this thread, unless another caller is serving it, and never sleeps. The
+  /// endpoint's own thread stands back until half a millisecond passes without a call. Returns whether more work is
+  /// ready at once. Throws the exception that stopped the endpoint, if one has.
+  bool poll();
+  /// For the caller's own epoll or event loop. It is readable whenever poll() has work, timers included, and whenever
+  /// another thread has served the transport since the last poll(). So call poll(), look at the streams, and then wait
+  /// on it. The endpoint owns it.
+  int descriptor();
+  /// As EventLoop::on_refusal().
+  void on_refusal(std::function<void(const Address&)> action);
+  /// As Transport::lanes().
+  int lanes() const;
+
   /// Closes every Sender and Receiver, and frees the port and the state folder, as the destructor does. Calls under
   /// way and later ones throw Error(cancelled).
   void close();

@@ -1,4 +1,4 @@
-// A Transport on a UDP socket, driven by the thread that calls run().
+// A Transport on a UDP socket, driven by the thread that calls run() or poll().
 #pragma once
 
 #include <filesystem>
@@ -10,6 +10,8 @@
 
 namespace taketurns {
 
+inline constexpr int kMaxLanes = 64;
+
 struct EndpointOptions {
   Address listen = Address::ipv4(0, 0);  ///< Port 0 takes any free one.
   Key key;
@@ -19,6 +21,12 @@ struct EndpointOptions {
   /// For experiments: the transport's clock, and so every time and rate in it, runs this many times slower. It then
   /// reads the system's monotonic clock divided by this.
   double slow_motion = 1;
+  /// How many threads may seal, open and reduce at once, the serving one included. The others run only while work
+  /// queues up, and buy no larger share of the network. Zero means this process's part of the cores, up to 8. There are
+  /// never more than the cores that the process may run on.
+  int lanes = 0;
+  /// How many of the job's processes share this machine's cores. It limits the automatic number of lanes.
+  int local_processes = 1;
 };
 
 class EventLoop {
@@ -40,6 +48,11 @@ class EventLoop {
   /// If the library itself meets one, as when memory runs out, every stream fails with Error(system), which this then
   /// throws. In both cases it may be called again.
   void run();
+  /// Makes one pass of run(), with the same exceptions, and never sleeps. Returns whether more work is ready at once.
+  bool poll();
+  /// For the caller's own epoll or event loop: it is readable whenever poll() has work, timers included. The loop owns
+  /// it. After using the transport or a stream outside a callback, call poll() before waiting on it.
+  int descriptor();
   /// These three may be called from any thread.
   void stop();
   void post(std::function<void()> action);

@@ -69,6 +69,18 @@ void Endpoint::with_transport(const std::function<void(Transport&)>& action) {
   action(Access(reactor(), Access::change).transport());
 }
 
+bool Endpoint::poll() { return reactor().poll(); }
+
+int Endpoint::descriptor() { return reactor().descriptor(); }
+
+void Endpoint::on_refusal(std::function<void(const Address&)> action) {
+  const Access access(reactor(), Access::read);
+  access.transport();  // Throws once closed.
+  reactor_->on_refusal(std::move(action));
+}
+
+int Endpoint::lanes() const { return Access(reactor(), Access::read).transport().lanes(); }
+
 void Endpoint::wait_until(const std::function<bool()>& done, const Wait& wait) {
   Access access(reactor(), Access::change);
   if (!access.wait_until(done, access.deadline_of(wait), wait.stop)) throw cut_short(wait, "the wait");

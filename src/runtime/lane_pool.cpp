@@ -1,0 +1,264 @@
+#include "runtime/lane_pool.h"
+
+#include <algorithm>
+#include <cassert>
+
+#include "base/despite_exceptions.h"
+#include "runtime/background_thread.h"
+#include "runtime/lane_count.h"
+
+namespace taketurns {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A thread polls for about as long as a sleep and a wake-up would cost it.
+constexpr Duration kSpin = 50us;
+// One running task and two behind it keep a lane busy while the serving thread runs a task of its own.
+constexpr int kMaxLoad = 3;
+// What one pass of the core may submit.
+constexpr size_t kTasksPerPass = 4;
+// A paced sender that wakes late has a short backlog, which would be gone before a second lane had woken.
+constexpr Duration kBacklogWorthALane = 100us;
+
+/// Stands in a mailbox for a task that was taken back.
+struct Recalled final : Task {
+  void run(LaneIndex /*lane*/) override {}
+  void on_finished() override {}
+};
+Task* recalled() {
+  static auto* const marker = new Recalled;  // Never destroyed, since lanes may outlive the exit handlers.
+  return marker;
+}
+
+Time real_now() { return std::chrono::steady_clock::now(); }
+
+void pause_briefly() {
+#if defined(__x86_64__)
+  __builtin_ia32_pause();
+#elif defined(__aarch64__)
+  asm volatile("yield");
+#endif
+}
+
+}  // namespace
+
+LanePool::LanePool(int count, std::function<void()> wake_server)
+    : count_(count), max_started_(count - 1), wake_server_(std::move(wake_server)) {
+  recalled();
+  lanes_.reserve(max_started_);
+}
+
+LanePool::~LanePool() {
+  assert(submitted_.empty());
+  stopping_ = true;
+  for (std::unique_ptr<Lane>& lane : lanes_) {
+    // A forked child has no thread to join.
+    home_.is_current() ? wake(*lane) : void(lane.release());  // NOLINT(bugprone-unused-return-value)
+  }
+  lanes_.clear();
+}
+
+void LanePool::execute(Task& task, LaneIndex lane) noexcept {
+  try {
+    task.run(lane);
+  } catch (...) {
+    task.failure_ = std::current_exception();
+  }
+  task.has_run_ = true;  // The serving thread may destroy the task from here on.
+}
+
+void LanePool::work(Lane& lane, LaneIndex index) {
+  lane.state = Lane::awake;
+  for (size_t slot = 0; Task* task = await_task(lane, lane.mailbox[slot % Lane::kSlots]); ++slot) {
+    if (task == recalled()) continue;
+    execute(*task, index);
+    if (server_sleeps_ && server_sleeps_.exchange(false)) wake_server_();
+  }
+}
+
+// The lane announces its sleep and then looks again, and give() fills the slot and then looks at the state. So one of
+// them always sees the other. Returns null once the pool is stopping.
+Task* LanePool::await_task(Lane& lane, std::atomic<Task*>& slot) {
+  for (Time idle_since = kNever; slot == nullptr;) {
+    if (stopping_) return nullptr;
+    const Time now = real_now();
+    idle_since = std::min(idle_since, now);
+    if (now - idle_since < kSpin) {
+      pause_briefly();
+      continue;
+    }
+    lane.state = Lane::asleep;
+    if (slot == nullptr && !stopping_) lane.state.wait(Lane::asleep);
+    lane.state = Lane::awake;
+    idle_since = kNever;
+  }
+  return slot.exchange(nullptr);
+}
+
+void LanePool::submit(Task& task, LaneIndex near) {
+  task.has_run_.store(false, std::memory_order_relaxed);
+  submitted_.push_back({&task});
+  if (near == kServingLane) return execute(task, kServingLane);
+  if (near != kAnyLane && lanes_[near - 1]->state == Lane::awake && give(task, *lanes_[near - 1])) return;
+  try {
+    backlog_.push_back(&task);
+  } catch (const std::bad_alloc&) {
+    return execute(task, kServingLane);
+  }
+  deal();
+  if (backlog_.size() > kTasksPerPass + awake_count()) run_oldest();
+}
+
+// While other lanes are awake it runs one task at most, since they need the core to go on making more.
+void LanePool::dispatch() {
+  deal();
+  if (backlog_.size() < 2) backlogged_since_ = kNever;
+  while (!backlog_.empty()) {
+    run_oldest();
+    if (awake_count() > 0) return;
+  }
+}
+
+void LanePool::run_oldest() {
+  if (backlog_.size() >= 2) {
+    const Time now = real_now();
+    backlogged_since_ = std::min(backlogged_since_, now);
+    if (now - backlogged_since_ >= kBacklogWorthALane) wake_another();
+  }
+  execute(*backlog_.pop_front(), kServingLane);
+  deal();
+}
+
+void LanePool::deal() {
+  if (backlog_.empty() || lanes_.empty()) return;
+  for (Submitted& submitted : submitted_) {
+    if (submitted.lane != nullptr && submitted.task->has_run_) unload(submitted);
+  }
+  while (!backlog_.empty()) {
+    Lane* const lane = least_loaded();
+    if (lane == nullptr || !give(*backlog_.front(), *lane)) return;
+    backlog_.pop_front();
+  }
+}
+
+// Among equals it takes the first, so that lanes which are not needed run dry and sleep.
+LanePool::Lane* LanePool::least_loaded() {
+  Lane* best = nullptr;
+  for (const std::unique_ptr<Lane>& lane : lanes_) {
+    if (lane->load < (best != nullptr ? best->load : kMaxLoad) && lane->state == Lane::awake) best = lane.get();
+  }
+  return best;
+}
+
+bool LanePool::give(Task& task, Lane& lane) {
+  Task* vacant = nullptr;
+  if (!lane.mailbox[lane.next_slot].compare_exchange_strong(vacant, &task)) return false;
+  lane.next_slot = (lane.next_slot + 1) % Lane::kSlots;
+  ++lane.load;
+  find(task)->lane = &lane;
+  wake(lane);
+  return true;
+}
+
+void LanePool::wake(Lane& lane) {
+  Lane::State asleep = Lane::asleep;
+  if (lane.state == asleep && lane.state.compare_exchange_strong(asleep, Lane::waking)) lane.state.notify_one();
+}
+
+void LanePool::wake_another() {
+  for (const std::unique_ptr<Lane>& lane : lanes_) {
+    if (lane->state != Lane::awake) return wake(*lane);
+  }
+  // A new thread inherits this one's cores, and a caller that serves the endpoint may be pinned to a few.
+  if (std::ssize(lanes_) >= max_started_ || std::ssize(lanes_) >= cores_of_this_thread() - 1) {
+    backlogged_since_ = kNever;
+    return;
+  }
+  const bool started = despite_exceptions([this] {
+    auto lane = std::make_unique<Lane>();
+    const auto index = static_cast<LaneIndex>(lanes_.size() + 1);
+    lane->thread = start_background_thread("taketurns-lane", [this, &lane = *lane, index] { work(lane, index); });
+    lanes_.push_back(std::move(lane));
+  });
+  if (!started) max_started_ = static_cast<int>(lanes_.size());  // The lanes that exist can do all the work.
+}
+
+int LanePool::awake_count() const {
+  return static_cast<int>(std::ranges::count_if(lanes_, [](const auto& lane) { return lane->state == Lane::awake; }));
+}
+
+std::vector<LanePool::Submitted>::iterator LanePool::find(const Task& task) {
+  const auto found = std::ranges::find(submitted_, &task, &Submitted::task);
+  assert(found != submitted_.end());
+  return found;
+}
+
+void LanePool::unload(Submitted& submitted) {
+  if (submitted.lane != nullptr) --std::exchange(submitted.lane, nullptr)->load;
+}
+
+bool LanePool::recall(Task& task) {
+  Submitted& submitted = *find(task);
+  if (Lane* const lane = submitted.lane) {
+    unload(submitted);
+    return std::ranges::any_of(lane->mailbox, [&](std::atomic<Task*>& slot) {
+      Task* expected = &task;
+      return slot == expected && slot.compare_exchange_strong(expected, recalled());
+    });
+  }
+  const size_t before = backlog_.size();
+  for (size_t left = before; left > 0; --left) {
+    if (Task* other = backlog_.pop_front(); other != &task) backlog_.push_back(other);
+  }
+  return backlog_.size() < before;
+}
+
+void LanePool::wait(Task& task) {
+  if (task.has_run_) return;
+  if (recall(task)) return execute(task, kServingLane);
+  for (const Time began = real_now(); !task.has_run_;) {
+    // A task that takes longer has probably lost its core, and may need this one.
+    real_now() - began < kSpin ? pause_briefly() : std::this_thread::sleep_for(kSpin);
+  }
+}
+
+void LanePool::withdraw(Task& task) {
+  if (!task.has_run_ && !recall(task)) wait(task);
+  const auto found = find(task);
+  unload(*found);
+  submitted_.erase(found);
+  task.failure_ = nullptr;
+}
+
+void LanePool::report_finished() {
+  if (submitted_.empty()) return;
+  if (server_sleeps_.load(std::memory_order_relaxed)) server_sleeps_ = false;
+  bool has_reported = false;
+  // A report may submit and withdraw tasks. One that this skips is reported by the next call.
+  for (size_t index = 0; index < submitted_.size();) {
+    Task& task = *submitted_[index].task;
+    if (!task.has_run_) {
+      ++index;
+      continue;
+    }
+    unload(submitted_[index]);
+    submitted_.erase(submitted_.begin() + static_cast<ptrdiff_t>(index));
+    has_reported = true;
+    const std::exception_ptr failure = std::exchange(task.failure_, nullptr);
+    task.on_finished();
+    if (failure) std::rethrow_exception(failure);
+  }
+  if (has_reported) last_report_ = real_now();
+}
+
+bool LanePool::busy() const { return has_tasks() && (!backlog_.empty() || real_now() - last_report_ < kSpin); }
+
+bool LanePool::may_sleep() {
+  if (submitted_.empty()) return true;
+  server_sleeps_ = true;
+  return backlog_.empty() &&
+         std::ranges::none_of(submitted_, [](const Submitted& each) -> bool { return each.task->has_run_; });
+}
+
+}  // namespace taketurns

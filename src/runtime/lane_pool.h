@@ -1,0 +1,89 @@
+// An endpoint's worker threads. The serving thread deals tasks out to a small mailbox for each, so that lanes share no
+// lock and no queue. It runs whatever they have no room for, and wakes another lane only when that work piles up.
+#pragma once
+
+#include <array>
+#include <functional>
+#include <memory>
+#include <thread>
+#include <vector>
+
+#include "protocol/lanes.h"
+#include "protocol/ring.h"
+#include "runtime/home_process.h"
+#include "taketurns/units.h"
+
+namespace taketurns {
+
+/// Only the serving thread calls it. A lane's thread starts when it is first needed.
+class LanePool final : public Lanes {
+ public:
+  /// A lane calls `wake_server` when it finishes a task after may_sleep() has returned true.
+  LanePool(int count, std::function<void()> wake_server);
+  ~LanePool() override;
+
+  int count() const override { return count_; }
+  void submit(Task& task, LaneIndex near) override;
+  void wait(Task& task) override;
+  void withdraw(Task& task) override;
+
+  /// Deals out the waiting tasks, and runs some of those that are left over. Call it after each Core::poll().
+  void dispatch();
+  /// Reports the tasks that have run. An exception from one is thrown here, after its report.
+  void report_finished();
+  bool has_tasks() const { return !submitted_.empty(); }
+  /// Whether the serving thread has tasks to run, or can expect a report sooner than it could wake from sleep.
+  bool busy() const;
+  /// Asks to be woken for the next report. Returns false if there is work already.
+  bool may_sleep();
+
+ private:
+  static constexpr size_t kCacheLine = 64;
+
+  struct Lane {
+    enum State : int { asleep, waking, awake };
+    static constexpr size_t kSlots = 8;
+
+    /// A ring of tasks, in which null marks a free slot. Whoever exchanges a task out of its slot runs it.
+    alignas(kCacheLine) std::array<std::atomic<Task*>, kSlots> mailbox{};
+    alignas(kCacheLine) std::atomic<State> state = waking;
+    // The rest belongs to the serving thread.
+    alignas(kCacheLine) size_t next_slot = 0;
+    int load = 0;  // Tasks that were dealt to it and are not known to have run.
+    std::jthread thread;
+  };
+  struct Submitted {
+    Task* task;
+    Lane* lane = nullptr;  // The one whose load counts it.
+  };
+
+  static void execute(Task& task, LaneIndex lane) noexcept;
+  void work(Lane& lane, LaneIndex index);
+  Task* await_task(Lane& lane, std::atomic<Task*>& slot);
+
+  void deal();
+  Lane* least_loaded();
+  bool give(Task& task, Lane& lane);
+  void run_oldest();
+  void wake_another();
+  static void wake(Lane& lane);
+  int awake_count() const;
+  /// Takes a task back, unless it has started.
+  bool recall(Task& task);
+  std::vector<Submitted>::iterator find(const Task& task);
+  static void unload(Submitted& submitted);
+
+  const HomeProcess home_;
+  const int count_;
+  int max_started_;
+  const std::function<void()> wake_server_;
+  std::vector<std::unique_ptr<Lane>> lanes_;  // From lane 1 on.
+  std::vector<Submitted> submitted_;          // Until they are reported, in the order of submission.
+  Ring<Task*> backlog_;                       // Those of them that no lane has yet.
+  Time backlogged_since_ = kNever;
+  Time last_report_;
+  alignas(kCacheLine) std::atomic<bool> server_sleeps_ = false;
+  std::atomic<bool> stopping_ = false;
+};
+
+}  // namespace taketurns
