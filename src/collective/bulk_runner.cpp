@@ -19,6 +19,7 @@ BulkRunner::BulkRunner(Environment& environment, std::string name, const GroupOp
                        std::function<void()> on_change)
     : environment_(environment),
       on_change_(std::move(on_change)),
+      is_on_one_host_(Ring(options.rank, options.members).is_on_one_host()),
       channels_(environment.transport,
                 {.name = std::move(name), .rank = options.rank, .members = options.members, .on_change = [this](int) {
                    on_change_();
@@ -44,6 +45,7 @@ void BulkRunner::start(const Steps& steps, ReduceKernel kernel) {
 }
 
 void BulkRunner::advance() {
+  environment_.local_events += is_on_one_host_ ? 1 : 0;
   for (auto& [peer, queue] : inbound_) receive_chunks(peer, queue);
   for (auto& [peer, queue] : outbound_) send_chunks(peer, queue);
   copy_chunks();
@@ -99,14 +101,13 @@ void BulkRunner::copy_chunks() {
 
 void BulkRunner::start_task(Chunk chunk, Input source) {
   Task& task = tasks_.emplace_back(Task{std::move(chunk)});
-  environment_.run_task([step = steps_[task.chunk.step], kernel = kernel_, offset = task.chunk.offset, source,
-                         keep_alive = task.chunk.staging] { apply(step, kernel, offset, source); },
-                        [weak = std::weak_ptr(self_), &task] {
-                          const auto self = weak.lock();
-                          if (!self) return;
-                          task.is_finished = true;
-                          (*self)->retire_tasks();
-                        });
+  const auto work = [&step = steps_[task.chunk.step], kernel = kernel_, offset = task.chunk.offset, source] {
+    apply(step, kernel, offset, source);
+  };
+  task.handle = environment_.transport.start_task(work, [this, &task] {
+    task.is_finished = true;
+    retire_tasks();
+  });
 }
 
 void BulkRunner::retire_tasks() {
@@ -134,6 +135,7 @@ bool BulkRunner::awaits(int peer) const {
 
 void BulkRunner::stop() {
   channels_.close_all();
+  tasks_.clear();
   outbound_.clear();
   inbound_.clear();
   copies_ = {};

@@ -8,6 +8,7 @@
 #include "collective/channels.h"
 #include "collective/environment.h"
 #include "collective/plan.h"
+#include "collective/ring.h"
 
 namespace taketurns::collective {
 
@@ -22,7 +23,7 @@ class BulkRunner {
   /// `on_change` is called after any event that may let the steps go on. It should call advance().
   BulkRunner(Environment& environment, std::string name, const GroupOptions& options, std::function<void()> on_change);
 
-  /// The steps must last until they are done, or until the runner has stopped and has no tasks.
+  /// The steps must last until they are done, or until stop().
   void start(const Steps& steps, ReduceKernel kernel);
   /// Until this is called, the runner sends but takes no data, since that could belong to another call.
   void allow_receiving() { may_receive_ = true; }
@@ -33,9 +34,8 @@ class BulkRunner {
   /// Whether data from this peer has yet to arrive.
   bool awaits(int peer) const;
 
-  /// Stops for good. Only the tasks that have begun touch any buffer after this.
+  /// Stops for good. No buffer is touched after this.
   void stop();
-  bool has_tasks() const { return !tasks_.empty(); }
 
   Channels& channels() { return channels_; }
 
@@ -60,6 +60,7 @@ class BulkRunner {
 
   struct Task {
     Chunk chunk;
+    TaskHandle handle;
     bool is_finished = false;
   };
 
@@ -72,7 +73,7 @@ class BulkRunner {
 
   Environment& environment_;
   std::function<void()> on_change_;
-  std::shared_ptr<BulkRunner*> self_ = std::make_shared<BulkRunner*>(this);  // Tasks cannot be withdrawn.
+  bool is_on_one_host_;
 
   std::span<const Step> steps_;
   ReduceKernel kernel_ = nullptr;

@@ -115,7 +115,7 @@ void Communicator::continue_closing() {
     membership_.leave(scheduler_.succeeded());
     stop(Error(ErrorCode::cancelled, "the group was closed"));
   }
-  if (phase_ != Phase::leaving || !scheduler_.is_empty()) return;
+  if (phase_ != Phase::leaving) return;
   if (!membership_.settled() && waits_until(closing_since_ + 2 * kLinger)) return;
   phase_ = Phase::closed;
   environment_.post(std::move(on_closed_));

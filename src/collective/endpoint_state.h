@@ -25,6 +25,7 @@ class GroupEndpoint::State : public std::enable_shared_from_this<State> {
 
   bool is_inherited() const { return reactor_.is_inherited(); }
   Address address() const { return reactor_.address(); }
+  int lanes() const { return environment_.transport.lanes(); }
   /// Why the endpoint has stopped, if it has.
   std::optional<Error> failure() const { return has_failed_ ? failure_ : std::nullopt; }
 
@@ -57,6 +58,10 @@ class GroupEndpoint::State : public std::enable_shared_from_this<State> {
   collective::Environment environment_;
   std::map<Address, Time> refusals_;  // The latest for each address.
   std::set<OperationState> unfinished_;
+  Time last_start_;
+  /// Whether the last operation was waited for as soon as it had begun. The next one then probably will be too, and
+  /// waking the background thread for it would only add two hand-overs.
+  bool caller_waits_promptly_ = false;
   Groups groups_;
 };
 

@@ -12,18 +12,12 @@ struct Environment {
   /// Runs an action in the transport's next pass, after the acknowledgements that are due now have been sent.
   void post(std::function<void()> action) const { transport.call_at(transport.now(), std::move(action)); }
 
-  /// Runs `work` on any lane, and then `on_done` as a callback of the transport.
-  void run_task(std::function<void()> work, std::function<void()> on_done) const {
-    post([work = std::move(work), on_done = std::move(on_done)] {
-      work();
-      on_done();
-    });
-  }
-
   Transport& transport;
   /// Returns whether the host at an address has reported, since the given time, that nothing listens there.
   std::function<bool(const Address&, Time since)> was_refused;
   ChunkPool chunks;
+  /// Counts the events of large transfers within this host. The next one is never far off, so it is worth polling for.
+  uint64_t local_events = 0;
 };
 
 }  // namespace taketurns::collective

@@ -25,7 +25,7 @@ const Footprint& Scheduler::Collective::footprint() {
 template <class Action>
 void Scheduler::guarded(Action action) {
   try {
-    failure_ ? fail_all_if_idle() : action();
+    if (!failure_) action();
   } catch (const Error& error) {
     membership_.fail(error);
   }
@@ -59,6 +59,7 @@ Scheduler::Scheduler(Environment& environment, const GroupOptions& options, Memb
 }
 
 void Scheduler::submit(Plan plan, Completion completion) {
+  if (failure_) return completion.finish(failure_, -1);
   assert((submitted_ == 0) == (plan.call.kind == CallKind::join));
   Collective& collective = queued_.emplace_back(Collective{submitted_++, std::move(plan), std::move(completion)});
   for (size_t index = 0; index < kSizeClasses; ++index)
@@ -218,12 +219,6 @@ void Scheduler::stop(const Error& error) {
   failure_ = error;
   eager_.channels().close_all();
   for (const SizeClass& size_class : size_classes_) size_class.runner->stop();
-  fail_all_if_idle();
-}
-
-void Scheduler::fail_all_if_idle() {
-  if (std::ranges::any_of(size_classes_, [](const SizeClass& size_class) { return size_class.runner->has_tasks(); }))
-    return;
   active_.splice(active_.end(), queued_);
   for (const Collective& collective : std::exchange(active_, {})) collective.completion.finish(failure_, -1);
 }

@@ -40,7 +40,7 @@ class Scheduler {
   void on_death(int rank);
   /// For a group that is about to fail: the acknowledgements of silent peers are no longer waited for.
   void release_stalled_peers();
-  /// Fails every collective with this error, now and in future, as soon as no task uses its buffers.
+  /// Fails every collective with this error, now and in future.
   void stop(const Error& error);
 
  private:
@@ -94,7 +94,6 @@ class Scheduler {
   bool awaits(const Collective& collective, int peer) const;
   void check_oldest();
   void check_deadline(const Collective& oldest);
-  void fail_all_if_idle();
 
   Transport& transport_;
   int rank_;
