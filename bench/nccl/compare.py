@@ -14,6 +14,7 @@ from pathlib import Path
 from statistics import mean
 
 SIZES = {"4 KB": (4096, 30_000), "100 MB": (100_000_000, 24), "1 GB": (1_000_000_000, 4)}
+CONTENDERS = {"one lane": ("taketurns", 1), "four lanes": ("taketurns", 4), "tcp": ("tcp", 0)}
 # Four of these load 1 Gbit/s to 84%.
 JOB = "--compute-ms 250 --bytes 8400000 --iterations 60"
 SHAPES = {
@@ -23,10 +24,10 @@ SHAPES = {
 }
 
 
-def run(build: Path, plugin: str, options: str, interface: str, jobs: int = 1) -> list[list[float]]:
+def run(build: Path, plugin: str, options: str, interface: str, jobs: int = 1, lanes: int = 0) -> list[list[float]]:
     """Each job's mean and median iteration, in milliseconds."""
     command = [str(build / "bench/nccl/nccl_bench"), str(build / f"libnccl-net-{plugin}.so"), *options.split()]
-    environment = os.environ | {"NCCL_SOCKET_IFNAME": interface}
+    environment = os.environ | {"NCCL_SOCKET_IFNAME": interface, "TAKETURNS_LANES": str(lanes)}
     started = [subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, text=True) for _ in range(jobs)]
     outputs = [each.communicate()[0] for each in started]
     if any(each.returncode for each in started):
@@ -37,9 +38,9 @@ def run(build: Path, plugin: str, options: str, interface: str, jobs: int = 1) -
 def speed(build: Path) -> None:
     for name, (size, iterations) in SIZES.items():
         options = f"--channels 1 --bytes {size} --iterations {iterations}"
-        for plugin in ("taketurns", "tcp"):
-            median = run(build, plugin, options, "lo")[0][1]
-            print(f"{name}, {plugin}: {median:.4g} ms, {size * 8e-6 / median:.1f} Gbit/s each way", flush=True)
+        for label, (plugin, lanes) in CONTENDERS.items():
+            median = run(build, plugin, options, "lo", lanes=lanes)[0][1]
+            print(f"{name}, {label}: {median:.4g} ms, {size * 8e-6 / median:.1f} Gbit/s each way", flush=True)
 
 
 @contextmanager

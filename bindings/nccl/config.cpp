@@ -111,10 +111,10 @@ Config Config::from_environment() {
   read("TAKETURNS_GSO", settings.gso, parse_switch);
   read("TAKETURNS_SHARED_MEMORY", settings.shared_memory, parse_switch);
   read("TAKETURNS_PORTS", settings.ports, parse_port_range);
-  if (settings.ports.first != 0) {
-    settings.ports.endpoints = kUsualRanksPerHost;
-    read("LOCAL_WORLD_SIZE", settings.ports.endpoints, parse_integer);
-  }
+  read("TAKETURNS_LANES", config.lanes, parse_integer);
+  config.local_processes = kUsualRanksPerHost;
+  read("LOCAL_WORLD_SIZE", config.local_processes, parse_integer);
+  if (settings.ports.first != 0) settings.ports.endpoints = config.local_processes;
   read("TAKETURNS_KEY_FILE", config.shared_key, Key::from_file);
   read("TAKETURNS_SILENCE", config.silence, parse_duration);
   read("TAKETURNS_TRUST_CLOSED_PORTS", config.trust_closed_ports, parse_switch);

@@ -26,6 +26,9 @@ struct Config {
   std::vector<Device> devices;
   Settings settings;
   std::optional<Key> shared_key;
+  /// As in EndpointOptions.
+  int lanes = 0;
+  int local_processes = 1;
   /// How long a peer may be unreachable.
   Duration silence = std::chrono::seconds(60);
   /// Whether a silent peer whose host says that its port is closed counts as dead at once.

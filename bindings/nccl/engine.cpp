@@ -3,19 +3,15 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/despite_exceptions.h"
 #include "nccl/connection.h"
 #include "nccl/log.h"
-#include "runtime/background_thread.h"
 
 namespace taketurns::nccl {
 namespace {
 
-using namespace std::chrono_literals;
-
-// NCCL's next slice usually follows within this time, and waking a thread takes longer than sending a small one.
-constexpr Duration kPollTime = 500us;
 constexpr size_t kMaxRefusals = 4096;
 
 }  // namespace
@@ -23,35 +19,38 @@ constexpr size_t kMaxRefusals = 4096;
 Engine::Engine(const Config& config, const Device& device)
     : config_(config),
       key_(config.shared_key ? *config.shared_key : Key::generate()),
-      loop_({.listen = device.address, .key = key_, .settings = config.settings}),
-      transport_(loop_.transport()),
-      address_(loop_.address()) {
-  loop_.close_in_forked_children();
-  loop_.on_refusal([this](const Address& peer) {
-    if (refusals_.size() >= kMaxRefusals) refusals_.clear();
-    refusals_[peer] = transport_.now();
+      endpoint_({.listen = device.address,
+                 .key = key_,
+                 .settings = config.settings,
+                 .lanes = config.lanes,
+                 .local_processes = config.local_processes}),
+      address_(endpoint_.address()) {
+  log(LogLevel::info,
+      fmt::format("listening at {} on {}, with {} lanes", to_string(address_), device.name, endpoint_.lanes()).c_str());
+  for (const std::string& warning : endpoint_.statistics().warnings) log(LogLevel::info, warning.c_str());
+  with_transport([this](Transport& transport) {
+    transport_ = &transport;
+    check();
   });
-  log(LogLevel::info, fmt::format("listening at {} on {}", to_string(address_), device.name).c_str());
-  for (const std::string& warning : transport_.statistics().warnings) log(LogLevel::info, warning.c_str());
-  check();
-  thread_ = start_background_thread("taketurns-nccl", [this] { serve(); });
+  endpoint_.on_refusal([this](const Address& peer) {
+    if (refusals_.size() >= kMaxRefusals) refusals_.clear();
+    refusals_[peer] = transport_->now();
+  });
 }
 
 Engine::~Engine() {
+  drain();
   despite_exceptions([this] {
-    drain();
-    const BurstStatistics bursts = call([this] { return transport_.statistics().bursts; });
+    const BurstStatistics bursts = endpoint_.statistics().bursts;
     log(LogLevel::info, fmt::format("closing {} after {} bursts. It expected {} in each, and lost {} to other traffic",
                                     to_string(address_), bursts.completed, to_string(bursts.expected_size),
                                     to_string(bursts.total_time_lost))
                             .c_str());
   });
-  loop_.stop();
-}
-
-void Engine::post(std::function<void()> action) {
-  loop_.stay_awake(kPollTime);
-  loop_.post(std::move(action));
+  with_transport([this](Transport&) {
+    for (const auto& connection : std::exchange(connections_, {})) connection->drop_streams();
+    watches_.clear();
+  });
 }
 
 Handle Engine::make_handle() const {
@@ -64,7 +63,7 @@ Handle Engine::make_handle() const {
 }
 
 void Engine::wait_while(const std::function<bool()>& condition) {
-  while (call(condition)) std::this_thread::sleep_for(1ms);
+  despite_exceptions([&] { endpoint_.wait_until(std::not_fn(condition), kForever); });
 }
 
 void Engine::drain() {
@@ -77,23 +76,13 @@ bool Engine::was_refused(const Address& peer, Time since) const {
 }
 
 void Engine::check() {
-  transport_.call_at(transport_.now() + kCheckInterval, [this] { check(); });
+  transport_->call_at(transport_->now() + kCheckInterval, [this] { check(); });
   std::erase_if(watches_, [](const auto& entry) {
     const std::shared_ptr<PeerWatch>& watch = entry.second;
     watch->check(watch.use_count() > 1);
     return watch->verdict().has_value();
   });
-  for (Connection* connection : connections_) connection->check();
-}
-
-void Engine::serve() {
-  for (;;) {
-    try {
-      return loop_.run();
-    } catch (const std::exception& error) {  // The streams have failed, and their requests will say so.
-      log(LogLevel::warn, error.what());
-    }
-  }
+  std::erase_if(connections_, [](const auto& connection) { return !connection->check(); });
 }
 
 }  // namespace taketurns::nccl

@@ -1,20 +1,18 @@
 #pragma once
 
-#include <future>
 #include <map>
 #include <set>
-#include <thread>
 
 #include "nccl/config.h"
 #include "nccl/peer_watch.h"
-#include "taketurns/event_loop.h"
+#include "taketurns/endpoint.h"
 
 namespace taketurns::nccl {
 
 class Connection;
 
-/// A process's endpoint on one device, and the thread that serves it while NCCL's proxy sleeps. All channels and
-/// communicators share it, so their traffic is one burst.
+/// A process's endpoint on one device. All channels and communicators share it, so their traffic is one burst.
+/// NCCL's proxy serves it through poll(), and the endpoint's own thread does while the proxy is idle.
 class Engine {
  public:
   Engine(const Config& config, const Device& device);
@@ -29,33 +27,27 @@ class Engine {
   /// The key with which to dial the handle's listener.
   const Key& key_for(const Handle& handle) const { return config_.shared_key ? key_ : handle.key; }
 
-  /// Runs `action` on the engine's thread, which then polls for a moment before it sleeps.
-  void post(std::function<void()> action);
-  /// Runs `action` there and waits for its result or exception. Any other thread may call it.
-  auto call(auto action) {
-    const auto task = std::make_shared<std::packaged_task<decltype(action())()>>(std::move(action));
-    auto result = task->get_future();
-    loop_.post([task] { (*task)(); });
-    return result.get();
-  }
-  /// Waits until `condition`, which is called there, no longer holds.
+  /// Runs `action` on this thread, with the transport to itself.
+  void with_transport(const std::function<void(Transport&)>& action) { endpoint_.with_transport(action); }
+  /// Serves the transport for one pass, unless another thread is doing so.
+  void poll() { endpoint_.poll(); }
+  /// Serves the transport until `condition` no longer holds, or the endpoint has failed.
   void wait_while(const std::function<bool()>& condition);
   /// Waits until no connection is lingering.
   void drain();
 
-  /// The rest is for the engine's thread.
-  Transport& transport() { return transport_; }
+  /// The rest is for with_transport() and the transport's callbacks.
+  Transport& transport() { return *transport_; }
   /// Whether the host at `peer` has said, since then, that nothing listens there.
   bool was_refused(const Address& peer, Time since) const;
   /// The one watch for all connections to a peer, and the one for all from it.
   std::shared_ptr<PeerWatch> watch_for(const Handle& handle) { return find_watch(handle.endpoint, handle); }
   std::shared_ptr<PeerWatch> watch_for(const Introduction& sender) { return find_watch(sender.watch, sender); }
-  /// From add() until remove(), the connection's check() is called every kCheckInterval.
-  void add(Connection& connection) { connections_.insert(&connection); }
-  void remove(Connection& connection) { connections_.erase(&connection); }
+  /// Keeps the connection, and calls its check() every kCheckInterval, until it is over.
+  void add(std::shared_ptr<Connection> connection) { connections_.insert(std::move(connection)); }
+  void remove(const std::shared_ptr<Connection>& connection) { connections_.erase(connection); }
 
  private:
-  void serve();
   void check();
   std::shared_ptr<PeerWatch> find_watch(const Token& name, const auto& peer) {
     auto known = watches_.find(name);
@@ -66,14 +58,13 @@ class Engine {
   const Config config_;
   const Key key_;
   const Token token_ = random_token();
-  std::set<Connection*> connections_;
+  Transport* transport_ = nullptr;
   std::map<Address, Time> refusals_;
-  EventLoop loop_;
+  std::set<std::shared_ptr<Connection>> connections_;
   // A watch outlasts its connections, so that its two ends need not agree on when the last one closed.
   std::map<Token, std::shared_ptr<PeerWatch>> watches_;
-  Transport& transport_;
+  Endpoint endpoint_;  // After the members that its thread uses, so that it stops before they go.
   const Address address_;
-  std::jthread thread_;
 };
 
 }  // namespace taketurns::nccl

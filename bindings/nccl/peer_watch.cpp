@@ -52,7 +52,7 @@ void PeerWatch::check(bool in_use) {
 
 void PeerWatch::judge_silence() {
   const Config& config = engine_.config();
-  if (silence_ >= config.silence) return give_up(silent_for(config.silence, stream().state() != StreamState::opening));
+  if (silence_ >= config.silence) return give_up(silent_for(config.silence, has_answered_));
   if (!config.trust_closed_ports || silence_ < kSilenceBeforeStall || (receiver_ && receiver_->sender_is_deaf()))
     return;
   const Address address = peer_.address(engine_.address());

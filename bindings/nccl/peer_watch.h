@@ -27,6 +27,8 @@ class PeerWatch {
   const Token& token() const { return token_; }
   /// Why the peer was given up, once it has been.
   const std::optional<Error>& verdict() const { return verdict_; }
+  /// A connection was established, perhaps before this stream has opened.
+  void on_answered() { has_answered_ = true; }
   /// Call it every kCheckInterval until there is a verdict. It warns of silence only if connections are `in_use`.
   void check(bool in_use);
 
@@ -43,6 +45,7 @@ class PeerWatch {
   std::unique_ptr<SendStream> probe_;
   Duration silence_{};
   Time silent_since_{};
+  bool has_answered_ = false;
   bool has_warned_ = false;
   std::optional<Error> verdict_;
 };
