@@ -27,7 +27,8 @@ SHAPES = {
 def run(build: Path, plugin: str, options: str, interface: str, jobs: int = 1, lanes: int = 0) -> list[list[float]]:
     """Each job's mean and median iteration, in milliseconds."""
     command = [str(build / "bench/nccl/nccl_bench"), str(build / f"libnccl-net-{plugin}.so"), *options.split()]
-    environment = os.environ | {"NCCL_SOCKET_IFNAME": interface, "TAKETURNS_LANES": str(lanes)}
+    settings = {"NCCL_SOCKET_IFNAME": interface, "TAKETURNS_LANES": str(lanes), "TAKETURNS_SHARED_MEMORY": "0"}
+    environment = os.environ | settings
     started = [subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, text=True) for _ in range(jobs)]
     outputs = [each.communicate()[0] for each in started]
     if any(each.returncode for each in started):

@@ -22,6 +22,12 @@ from typing import Any
 import torch
 import torch.distributed as dist
 
+SETTINGS = {
+    "NCCL_SOCKET_IFNAME": "lo",
+    "NCCL_DEBUG": "INFO",
+    "NCCL_DEBUG_TIMESTAMP_FORMAT": "[%T.%3f] ",
+    "TAKETURNS_SHARED_MEMORY": "0",  # Two real hosts would have none.
+}
 TRANSPORTS = {
     "sockets": {"NCCL_NET_PLUGIN": "none", "NCCL_NET": "Socket"},
     "taketurns": {"NCCL_NET_PLUGIN": "taketurns", "NCCL_NET": "Taketurns"},
@@ -135,10 +141,9 @@ def launch(job: str, transport: str, out: Path) -> list[str]:
         ranks = []
         for rank, log in enumerate(logs):
             own = {"NCCL_HOSTID": f"host{rank}", "TRACE_FILE": str(out / f"trace{rank}.txt")}
-            shared = {"NCCL_SOCKET_IFNAME": "lo", "NCCL_DEBUG": "INFO", "NCCL_DEBUG_TIMESTAMP_FORMAT": "[%T.%3f] "}
             command = ["timeout", "-s", "KILL", "60", sys.executable, __file__, "--rank", job, str(rank), folder]
             with log.open("w") as file:
-                environment = os.environ | shared | own | TRANSPORTS[transport]
+                environment = os.environ | SETTINGS | own | TRANSPORTS[transport]
                 ranks.append(subprocess.Popen(command, env=environment, stdout=file, stderr=file))
         codes = [each.wait() for each in ranks]
         outputs = [log.read_text() for log in logs]

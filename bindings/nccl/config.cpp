@@ -109,7 +109,7 @@ Config Config::from_environment() {
   read("TAKETURNS_PATHS", settings.paths, parse_integer);
   read("TAKETURNS_ACK_DSCP", settings.ack_dscp, parse_integer);
   read("TAKETURNS_GSO", settings.gso, parse_switch);
-  read("TAKETURNS_SHARED_MEMORY", settings.shared_memory, parse_switch);
+  read("TAKETURNS_SHARED_MEMORY", settings.shared_memory.emplace(true), parse_switch);
   read("TAKETURNS_PORTS", settings.ports, parse_port_range);
   read("TAKETURNS_LANES", config.lanes, parse_integer);
   config.local_processes = kUsualRanksPerHost;

@@ -74,6 +74,20 @@ TEST_P(OneEnd, NamesAKilledPeerWithinTwoSeconds) {
                                   HasSubstr("at 127.0.0.1:"), HasSubstr("its port is closed")));
 }
 
+TEST_P(OneEnd, CarriesSlicesAndNamesAKilledPeerOverSharedMemoryToo) {
+  set("TAKETURNS_SHARED_MEMORY", "");
+  const bool permitted = run_in_own_network([&] {
+    drop_packets("udp length > 1000");
+    start(100);
+    const Clock::time_point killed = Clock::now();
+    kill(other_->process(), SIGKILL);
+    EXPECT_THAT(error_of([&] { carry(channels_); }).what(),
+                HasSubstr(fmt::format("process {} on ", other_->process())));
+    EXPECT_LT(Clock::now() - killed, 2s);
+  });
+  if (!permitted) GTEST_SKIP() << "no network namespaces";
+}
+
 TEST_P(OneEnd, NamesAFrozenPeerAfterTheSilence) {
   set("TAKETURNS_SILENCE", "1s");
   start(100);

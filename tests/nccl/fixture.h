@@ -13,10 +13,13 @@ using namespace std::chrono_literals;
 using testing::AllOf;
 using testing::HasSubstr;
 
-/// Keeps the plugin on loopback, and undoes a test's settings.
+/// Keeps the plugin on UDP over loopback, and undoes a test's settings.
 class PluginTest : public testing::Test {
  protected:
-  PluginTest() { set("NCCL_SOCKET_IFNAME", "=lo"); }
+  PluginTest() {
+    set("NCCL_SOCKET_IFNAME", "=lo");
+    set("TAKETURNS_SHARED_MEMORY", "0");
+  }
   ~PluginTest() override {
     for (const std::string& variable : variables_) unsetenv(variable.c_str());
   }
