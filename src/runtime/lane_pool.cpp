@@ -84,7 +84,7 @@ Task* LanePool::await_task(Lane& lane, std::atomic<Task*>& slot) {
     if (stopping_) return nullptr;
     const Time now = real_now();
     idle_since = std::min(idle_since, now);
-    if (now - idle_since < kSpin) {
+    if (now - idle_since < kSpin || more_will_come_) {
       pause_briefly();
       continue;
     }
@@ -126,7 +126,10 @@ void LanePool::run_oldest() {
     backlogged_since_ = std::min(backlogged_since_, now);
     if (now - backlogged_since_ >= kBacklogWorthALane) wake_another();
   }
-  execute(*backlog_.pop_front(), kServingLane);
+  Task& task = *backlog_.pop_front();
+  more_will_come_.store(!backlog_.empty(), std::memory_order_relaxed);
+  execute(task, kServingLane);
+  more_will_come_.store(false, std::memory_order_relaxed);
   deal();
 }
 

@@ -84,6 +84,8 @@ class LanePool final : public Lanes {
   Time last_report_;
   alignas(kCacheLine) std::atomic<bool> server_sleeps_ = false;
   std::atomic<bool> stopping_ = false;
+  /// The serving thread is running a task, and will deal out more after it. Idle lanes stay awake for those.
+  alignas(kCacheLine) std::atomic<bool> more_will_come_ = false;
 };
 
 }  // namespace taketurns
