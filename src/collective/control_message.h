@@ -22,7 +22,8 @@ inline Payload owning_payload(std::vector<std::byte> bytes) {
 template <class Header>
 Payload encode_message(const Header& header, Input body = {}) {
   std::vector<std::byte> bytes(sizeof header + body.size());
-  std::ranges::copy(body, std::ranges::copy(bytes_of(header), bytes.begin()).out);
+  std::memcpy(bytes.data(), bytes_of(header).data(), sizeof header);
+  std::copy(body.begin(), body.end(), bytes.begin() + sizeof header);
   return owning_payload(std::move(bytes));
 }
 

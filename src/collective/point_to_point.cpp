@@ -192,7 +192,7 @@ void PointToPoint::match(Receives::iterator receive, const Request& request) {
   receive->peer = request.peer;
   receive->number = request.header.number;
   if (request.data.bytes.size() == request.header.size) {
-    std::ranges::copy(request.data.bytes, receive->data.begin());
+    std::copy(request.data.bytes.begin(), request.data.bytes.end(), receive->data.begin());
     return send_receipt(receive);
   }
   receive->missing = receive->data.size();
