@@ -100,8 +100,9 @@ inline void connect_both_ways(const Net& net, const Bootstrap& other, Channels& 
   const auto seed = [](const HandleBytes& handle) {
     return std::hash<std::string_view>()({reinterpret_cast<const char*>(&handle), sizeof handle});
   };
-  channels.emplace_back(net, Channel::End::sender, sender, seed(theirs), options);
+  // NCCL posts a collective's receives at once, and its sends only when the GPU has filled them.
   channels.emplace_back(net, Channel::End::receiver, receiver, seed(own), options);
+  channels.emplace_back(net, Channel::End::sender, sender, seed(theirs), options);
 }
 
 }  // namespace taketurns::nccl
