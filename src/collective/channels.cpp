@@ -7,8 +7,8 @@
 namespace taketurns::collective {
 namespace {
 
-/// Far longer than a stream takes to open if both its ends are there.
-constexpr Duration kKnockAfter = std::chrono::milliseconds(200);
+/// This is far longer than a stream takes to open if both its ends are there.
+constexpr Duration kHolePunchDelay = std::chrono::milliseconds(200);
 
 bool is_opening(const Stream* stream) { return stream != nullptr && stream->state() == StreamState::opening; }
 
@@ -26,7 +26,7 @@ Kind* if_working(const std::unique_ptr<Kind>& stream) {
 }  // namespace
 
 Channels::Channels(Transport& transport, Options options)
-    : transport_(transport), options_(std::move(options)), alarm_(transport, [this] { check_openings(); }) {}
+    : transport_(transport), options_(std::move(options)), timer_(transport, [this] { check_openings(); }) {}
 
 std::string Channels::stream_name(int from, int to) const { return fmt::format("{}/{}>{}", options_.name, from, to); }
 
@@ -39,7 +39,7 @@ StreamOptions Channels::stream_options(int peer) {
 void Channels::open_sender(int peer, const Address& address) {
   links_[peer].sender =
       transport_.open_sender(address, stream_name(options_.rank, peer), {stream_options(peer), options_.urgent});
-  alarm_.ring_by(transport_.now() + kKnockAfter);
+  timer_.fire_by(transport_.now() + kHolePunchDelay);
 }
 
 SendStream* Channels::sender(int peer) {
@@ -54,7 +54,7 @@ ReceiveStream* Channels::receiver(int peer) {
     ReceiverOptions options{stream_options(peer), options_.window};
     options.prompt_commits = true;
     link.receiver = transport_.open_receiver(stream_name(peer, options_.rank), options);
-    alarm_.ring_by(transport_.now() + kKnockAfter);
+    timer_.fire_by(transport_.now() + kHolePunchDelay);
   }
   return if_working(link.receiver);
 }
@@ -65,39 +65,39 @@ void Channels::open(int peer) {
 }
 
 void Channels::listen(int peer) {
-  if (!links_[peer].receiver) links_[peer].may_knock = false;
+  if (!links_[peer].receiver) links_[peer].may_punch_hole = false;
   receiver(peer);
 }
 
 void Channels::check_openings() {
   for (auto& [peer, link] : links_) {
-    if (knock(peer, link)) alarm_.ring_by(transport_.now() + kKnockAfter);
-    if (answer_knock(peer, link)) alarm_.ring_by(transport_.now() + kKnockAfter);
+    if (punch_hole(peer, link)) timer_.fire_by(transport_.now() + kHolePunchDelay);
+    if (follow_hole_punch(peer, link)) timer_.fire_by(transport_.now() + kHolePunchDelay);
   }
 }
 
-bool Channels::knock(int peer, Link& link) {
+bool Channels::punch_hole(int peer, Link& link) {
   if (!is_opening(link.receiver.get())) {
-    link.own_knock.reset();
+    link.own_hole_punch.reset();
     return false;
   }
-  if (link.may_knock && !link.own_knock) {
-    link.own_knock = transport_.open_sender(options_.members[peer], stream_name(peer, options_.rank) + "?",
-                                            {{.timeout = kForever}, true});
+  if (link.may_punch_hole && !link.own_hole_punch) {
+    link.own_hole_punch = transport_.open_sender(options_.members[peer], stream_name(peer, options_.rank) + "?",
+                                                 {{.timeout = kForever}, true});
   }
-  return link.may_knock;
+  return link.may_punch_hole;
 }
 
-bool Channels::answer_knock(int peer, Link& link) {
+bool Channels::follow_hole_punch(int peer, Link& link) {
   if (!is_opening(link.sender.get())) {
-    link.peer_knock.reset();
+    link.peer_hole_punch.reset();
     link.unanswered = {};
     return false;
   }
-  if (!link.peer_knock)
-    link.peer_knock = transport_.open_receiver(stream_name(options_.rank, peer) + "?", {{.timeout = kForever}});
+  if (!link.peer_hole_punch)
+    link.peer_hole_punch = transport_.open_receiver(stream_name(options_.rank, peer) + "?", {{.timeout = kForever}});
   const Address& listed = options_.members[peer];
-  const std::optional<Address> source = link.peer_knock->status().peer;
+  const std::optional<Address> source = link.peer_hole_punch->status().peer;
   // If the listed address had ever answered, the peer might know this stream, and take a new one for a restart.
   if (!link.redirected_to && source && source->host != listed.host && has_never_answered(transport_, listed)) {
     link.redirected_to = source;

@@ -7,16 +7,16 @@
 #include <string>
 #include <vector>
 
-#include "collective/alarm.h"
+#include "collective/deadline_timer.h"
 #include "taketurns/transport.h"
 
 namespace taketurns::collective {
 
-/// Streams are opened at first use and never time out. One that has failed just carries nothing more: it is
-/// Membership that finds the cause and tells every rank.
+/// Streams are opened at first use and never time out. One that has failed carries nothing more, and Membership finds
+/// the cause and tells every rank.
 ///
 /// A rank behind NAT or a stateful firewall can dial out but cannot be dialled. So a receiver that is slow to open
-/// knocks: it offers a spare stream to its sender. That opens the way back, and shows the sender where to dial.
+/// punches a hole: it offers a spare stream to its sender. That opens the way back, and shows the sender where to dial.
 class Channels {
  public:
   struct Options {
@@ -26,13 +26,13 @@ class Channels {
     bool urgent = false;
     Bytes window = ReceiverOptions().window;
     std::function<void(int peer)> on_change;
-    bool watches_peers = false;  // Otherwise silence is slow to show, and idle streams are cheap.
+    bool watches_peers = false;  // Without this, heartbeats are rare, so silence is slow to show.
   };
 
   Channels(Transport& transport, Options options);
 
   void open(int peer);
-  /// Opens the receiver for a peer that may never send, and so is not worth knocking at for ever.
+  /// Opens the receiver for a peer that may never send, so no hole is punched for it.
   void listen(int peer);
   void send(int peer, Payload message);
   void post(int peer, std::span<std::byte> buffer);
@@ -46,7 +46,7 @@ class Channels {
   bool all_delivered(int peer) const { return delivered(peer, messages_sent(peer)); }
   /// Whether all that was sent has been delivered, or never will be.
   bool settled() const;
-  /// Of the stream to the peer, unless the one from it has failed.
+  /// The status of the stream to the peer, or of the one from it if that has failed.
   StreamStatus status(int peer);
 
   /// Where the stream from the peer comes from, once it has been offered.
@@ -68,13 +68,13 @@ class Channels {
     std::unique_ptr<SendStream> sender;
     std::unique_ptr<ReceiveStream> receiver;
     std::optional<Cursor> uncommitted;
-    uint64_t sent = 0;  // Counts those too that a failed stream did not take.
+    uint64_t sent = 0;  // It includes the messages that a failed stream did not take.
     bool closed = false;
 
-    // Until the two streams have opened.
-    std::unique_ptr<SendStream> own_knock;
-    std::unique_ptr<ReceiveStream> peer_knock;
-    bool may_knock = true;
+    // The rest is used only until the two streams have opened.
+    std::unique_ptr<SendStream> own_hole_punch;
+    std::unique_ptr<ReceiveStream> peer_hole_punch;
+    bool may_punch_hole = true;
     std::optional<Address> redirected_to;
     std::vector<Payload> unanswered;  // What the sender holds, should it have to be opened again.
   };
@@ -85,14 +85,14 @@ class Channels {
   std::string stream_name(int from, int to) const;
   void open_sender(int peer, const Address& address);
   void check_openings();
-  /// These return whether to check again.
-  bool knock(int peer, Link& link);
-  bool answer_knock(int peer, Link& link);
+  /// These two return whether to check again later.
+  bool punch_hole(int peer, Link& link);
+  bool follow_hole_punch(int peer, Link& link);
 
   Transport& transport_;
   Options options_;
   std::map<int, Link> links_;
-  Alarm alarm_;
+  DeadlineTimer timer_;
   bool closed_ = false;
 };
 

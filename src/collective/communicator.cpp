@@ -22,7 +22,7 @@ Communicator::Communicator(Environment& environment, const GroupOptions& options
                   {.on_failure = [this](const Error& error) { stop(error); },
                    .on_departure = [this](int rank, uint64_t collectives) { on_departure(rank, collectives); },
                    .on_death = [this](int rank, const Error& error) { on_death(rank, error); },
-                   .on_last_chance = [this] { on_last_chance(); },
+                   .on_grace_period = [this] { on_grace_period(); },
                    .collectives_called = [this] { return scheduler_.submitted(); },
                    .on_change = [this] { continue_closing(); }}),
       point_to_point_(environment.transport, options, membership_, [this] { continue_closing(); }),
@@ -31,7 +31,7 @@ Communicator::Communicator(Environment& environment, const GroupOptions& options
                    check_abandoned_receives();
                    continue_closing();
                  }),
-      alarm_(environment.transport, [this] { continue_closing(); }) {
+      timer_(environment.transport, [this] { continue_closing(); }) {
   submit(Planner(rank_, options.members).join(), {options.timeout, [this](const std::optional<Error>& error, int) {
                                                     if (!error) membership_.on_joined();
                                                   }});
@@ -71,7 +71,7 @@ void Communicator::on_death(int rank, const Error& error) {
   check_abandoned_receives();
 }
 
-void Communicator::on_last_chance() {
+void Communicator::on_grace_period() {
   if (stopped_) return;
   scheduler_.release_stalled_peers();
   point_to_point_.release_received_sends();
@@ -103,12 +103,12 @@ void Communicator::close(std::function<void()> on_closed) {
 void Communicator::continue_closing() {
   const auto waits_until = [this](Time limit) {
     if (environment_.transport.now() >= limit) return false;
-    alarm_.ring_by(limit);
+    timer_.fire_by(limit);
     return true;
   };
   if (phase_ == Phase::draining) {
-    // The others need this rank to join even if it has nothing to do. And news of a departure travels by many routes,
-    // so it could overtake the receipt for a message.
+    // The others need this rank to join even if it has nothing to do. And the notice of a departure travels by many
+    // routes, so it could overtake the receipt for a message.
     const bool is_needed = scheduler_.succeeded() == 0 || !point_to_point_.settled();
     if (!stopped_ && is_needed && waits_until(closing_since_ + kLinger)) return;
     phase_ = Phase::leaving;

@@ -38,7 +38,7 @@ class Communicator {
 
   void on_departure(int rank, uint64_t collectives);
   void on_death(int rank, const Error& error);
-  void on_last_chance();
+  void on_grace_period();
   void check_abandoned_receives();
   void stop(const Error& error);
   void continue_closing();
@@ -49,7 +49,7 @@ class Communicator {
   Membership membership_;
   PointToPoint point_to_point_;
   Scheduler scheduler_;
-  Alarm alarm_;
+  DeadlineTimer timer_;
 
   std::optional<Error> stopped_;
   Phase phase_ = Phase::open;

@@ -14,17 +14,17 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// About how long a peer has been silent when its stream shows that.
+/// A peer has been silent for about this long when its stream stalls.
 constexpr Duration kSilenceBeforeStall = 800ms;
-constexpr Duration kLongestInquiry = 2s;
-/// The same news within this time is an echo.
-constexpr Duration kEcho = 1s;
-/// Longer than a refusal takes to arrive and be read.
+constexpr Duration kMaxInquiryTime = 2s;
+/// A notice that comes again within this time is a duplicate, and is not flooded again.
+constexpr Duration kDuplicateWindow = 1s;
+/// A refusal is read within this time of being sent.
 constexpr Duration kRefusalDelay = 100ms;
 constexpr Duration kRefusalCheck = 50ms;
 /// A silent rank may have succeeded and exited. The others get this long to end the operation that it had finished.
-constexpr Duration kLastChance = 50ms;
-/// Several of a newcomer's retries.
+constexpr Duration kGracePeriod = 50ms;
+/// A second process that claims a rank retries several times within this, and so receives its refusal.
 constexpr Duration kTimeToRefuse = 500ms;
 constexpr size_t kMaxNamed = 8;
 
@@ -35,19 +35,18 @@ Membership::Membership(const Environment& environment, const GroupOptions& optio
       was_refused_(environment.was_refused),
       options_(options),
       callbacks_(std::move(callbacks)),
-      channels_(transport_, {.name = options.name + "/news",
+      channels_(transport_, {.name = options.name + "/notices",
                              .rank = options.rank,
                              .members = options.members,
                              .urgent = true,
                              .on_change = [this](int peer) { on_change(peer); },
                              .watches_peers = true}),
-      alarm_(transport_,
+      timer_(transport_,
              [this] {
                check_silence();
                callbacks_.on_change();
              }),
-      left_(options.members.size()),
-      died_(options.members.size()) {
+      states_(options.members.size()) {
   set_timeout(options.timeout);
   const auto size = static_cast<int>(options.members.size());
   for (int distance = 1; distance < size; distance *= 2) {
@@ -73,13 +72,13 @@ Error Membership::death_of(int rank) const {
 }
 
 bool Membership::is_alone() const {
-  for (int rank = 0; rank < std::ssize(left_); ++rank) {
-    if (rank != options_.rank && !left_[rank] && !died_[rank]) return false;
+  for (int rank = 0; rank < std::ssize(states_); ++rank) {
+    if (rank != options_.rank && states_[rank] == RankState::present) return false;
   }
   return true;
 }
 
-Duration Membership::inquiry_lead(Duration timeout) { return std::min(timeout / 4, kLongestInquiry); }
+Duration Membership::inquiry_lead(Duration timeout) { return std::min(timeout / 4, kMaxInquiryTime); }
 
 void Membership::expect(int rank) {
   if (silent_since_.contains(rank) && listening_since_.try_emplace(rank, transport_.now()).second) watch(rank);
@@ -95,27 +94,27 @@ void Membership::set_timeout(Duration timeout) {
 }
 
 void Membership::fail(const Error& error) {
-  if (failure_ || left_[options_.rank]) return;
-  spread({News::failure, static_cast<uint16_t>(error.code())}, error.what());
+  if (failure_ || has_left(options_.rank)) return;
+  flood({Notice::failure, static_cast<uint16_t>(error.code())}, error.what());
   failure_ = error;
   callbacks_.on_failure(error);
 }
 
 void Membership::leave(uint64_t collectives) {
-  left_[options_.rank] = true;
-  spread({News::departure, 0, options_.rank, collectives});
+  states_[options_.rank] = RankState::left;
+  flood({Notice::departure, 0, options_.rank, collectives});
 }
 
-void Membership::inquire(uint64_t sequence) { hear({News::inquiry, 0, 0, sequence}, {}); }
+void Membership::inquire(uint64_t sequence) { on_notice({Notice::inquiry, 0, 0, sequence}, {}); }
 
 std::string Membership::findings(uint64_t sequence) {
   report_silence();
-  for (const News news : {News::silent, News::late}) {
+  for (const Notice notice : {Notice::silent, Notice::late}) {
     std::vector<std::string> names;
-    for (const auto& [about, time] : heard_) {
+    for (const auto& [about, time] : recent_notices_) {
       const auto [kind, rank, number] = about;
-      const bool applies = kind == news && (news == News::silent || number == sequence);
-      if (applies && transport_.now() - time <= kLongestInquiry + 2 * kEcho) names.push_back(name(rank));
+      const bool applies = kind == notice && (notice == Notice::silent || number == sequence);
+      if (applies && transport_.now() - time <= kMaxInquiryTime + 2 * kDuplicateWindow) names.push_back(name(rank));
     }
     if (names.empty()) continue;
     const bool one = names.size() == 1;
@@ -123,7 +122,7 @@ std::string Membership::findings(uint64_t sequence) {
       names[kMaxNamed - 1] = fmt::format("{} more", names.size() - kMaxNamed + 1);
       names.resize(kMaxNamed);
     }
-    if (news == News::silent) {
+    if (notice == Notice::silent) {
       std::string unreached;
       for (auto entry = silent_since_.begin(); entry != silent_since_.end() && unreached.empty(); ++entry)
         unreached = describe_unreached(entry->first);
@@ -140,7 +139,7 @@ void Membership::on_change(int peer) {
     while (const std::optional<Message> message = channels_.receive(peer)) {
       Input body = message->payload.bytes;
       const auto header = take_header<Header>(body);
-      hear(header, {reinterpret_cast<const char*>(body.data()), body.size()});
+      on_notice(header, {reinterpret_cast<const char*>(body.data()), body.size()});
     }
     channels_.commit(peer);
   } catch (const Error& error) {
@@ -153,13 +152,13 @@ void Membership::on_change(int peer) {
 
 void Membership::check_stream(int peer) {
   const std::optional<Error> error = channels_.status(peer).error;
-  if (!error || left_[peer]) return;
+  if (!error || has_left(peer)) return;
   if (error->code() != ErrorCode::peer_restarted)
     return fail(Error(error->code(), fmt::format("{} lost {}: {}", name(options_.rank), name(peer), error->what())));
   const std::string cause = fmt::format("{} has restarted, or two processes claim that rank", name(peer));
   if (channels_.refuse_newcomer(peer, cause)) {
     refusing_until_ = transport_.now() + kTimeToRefuse;
-    alarm_.ring_by(refusing_until_);
+    timer_.fire_by(refusing_until_);
   }
   fail(Error(ErrorCode::peer_restarted, cause));
 }
@@ -170,49 +169,49 @@ void Membership::watch(int neighbour) {
   if (state != StreamState::opening || channels_.heard_from(neighbour))
     listening_since_.try_emplace(neighbour, transport_.now());
   std::optional<Time>& since = silent_since_[neighbour];
-  if (left_[neighbour] || !(stalled || (state == StreamState::opening && listening_since_.contains(neighbour)))) {
+  if (has_left(neighbour) || !(stalled || (state == StreamState::opening && listening_since_.contains(neighbour)))) {
     if (std::exchange(since, std::nullopt)) self_probe_.reset();
   } else if (!since) {
     since = transport_.now() - (stalled ? kSilenceBeforeStall : 0s);
-    alarm_.ring_by(transport_.now());
+    timer_.fire_by(transport_.now());
     if (transport_.now() < inquiry_ends_) report_silence();
   }
 }
 
-void Membership::hear(const Header& header, std::string_view text) {
-  if (header.rank < 0 || static_cast<size_t>(header.rank) >= left_.size()) {
+void Membership::on_notice(const Header& header, std::string_view text) {
+  if (header.rank < 0 || static_cast<size_t>(header.rank) >= states_.size()) {
     throw Error(ErrorCode::incompatible, "the ranks disagree on the size of the group");
   }
-  if (header.news == News::failure) return fail(Error(static_cast<ErrorCode>(header.code), std::string(text)));
-  if (header.news == News::timed_out) {
+  if (header.notice == Notice::failure) return fail(Error(static_cast<ErrorCode>(header.code), std::string(text)));
+  if (header.notice == Notice::timed_out) {
     if (pending_failure_ || failure_) return;
-    pending_failure_ = {transport_.now() + kLastChance, Error(ErrorCode::peer_silent, std::string(text))};
-    alarm_.ring_by(pending_failure_->first);
-    spread(header, text);
-    return callbacks_.on_last_chance();
+    pending_failure_ = {transport_.now() + kGracePeriod, Error(ErrorCode::peer_silent, std::string(text))};
+    timer_.fire_by(pending_failure_->first);
+    flood(header, text);
+    return callbacks_.on_grace_period();
   }
-  if (header.news == News::departure) {
-    if (left_[header.rank]) return;
-    left_[header.rank] = true;
+  if (header.notice == Notice::departure) {
+    if (has_left(header.rank)) return;
+    states_[header.rank] = RankState::left;
     channels_.close(header.rank);
-    spread(header);
+    flood(header);
     return callbacks_.on_departure(header.rank, header.number);
   }
-  if (header.news == News::death) {
-    if (left_[header.rank] || died_[header.rank]) return;
-    died_[header.rank] = true;
-    spread(header);
+  if (header.notice == Notice::death) {
+    if (states_[header.rank] != RankState::present) return;
+    states_[header.rank] = RankState::dead;
+    flood(header);
     return callbacks_.on_death(header.rank, death_of(header.rank));
   }
   if (!is_fresh(header)) return;
-  spread(header);
-  if (header.news != News::inquiry) return;
-  inquiry_ends_ = transport_.now() + kLongestInquiry + kEcho;
+  flood(header);
+  if (header.notice != Notice::inquiry) return;
+  inquiry_ends_ = transport_.now() + kMaxInquiryTime + kDuplicateWindow;
   report_silence();
-  if (callbacks_.collectives_called() <= header.number) hear({News::late, 0, options_.rank, header.number}, {});
+  if (callbacks_.collectives_called() <= header.number) on_notice({Notice::late, 0, options_.rank, header.number}, {});
 }
 
-void Membership::spread(const Header& header, std::string_view text) {
+void Membership::flood(const Header& header, std::string_view text) {
   if (failure_) return;
   const Payload message = encode_message(header, std::as_bytes(std::span(text)));
   for (const auto& [neighbour, since] : silent_since_) channels_.send(neighbour, message);
@@ -220,9 +219,10 @@ void Membership::spread(const Header& header, std::string_view text) {
 
 bool Membership::is_fresh(const Header& header) {
   const Time now = transport_.now();
-  std::erase_if(heard_, [&](const auto& entry) { return now - entry.second > kLongestInquiry + 2 * kEcho; });
-  const auto [entry, is_new] = heard_.try_emplace({header.news, header.rank, header.number}, now);
-  if (!is_new && now - entry->second < kEcho) return false;
+  std::erase_if(recent_notices_,
+                [&](const auto& entry) { return now - entry.second > kMaxInquiryTime + 2 * kDuplicateWindow; });
+  const auto [entry, is_new] = recent_notices_.try_emplace({header.notice, header.rank, header.number}, now);
+  if (!is_new && now - entry->second < kDuplicateWindow) return false;
   entry->second = now;
   return true;
 }
@@ -234,10 +234,11 @@ bool Membership::is_cut_off() const {
 }
 
 void Membership::report_silence() {
-  if (is_cut_off()) return hear({News::silent, 0, options_.rank}, {});
+  if (is_cut_off()) return on_notice({Notice::silent, 0, options_.rank}, {});
   for (const auto& [neighbour, since] : silent_since_) {
-    if (left_[neighbour]) continue;
-    if (since || channels_.status(neighbour).state == StreamState::opening) hear({News::silent, 0, neighbour}, {});
+    if (has_left(neighbour)) continue;
+    if (since || channels_.status(neighbour).state == StreamState::opening)
+      on_notice({Notice::silent, 0, neighbour}, {});
   }
 }
 
@@ -246,7 +247,7 @@ bool Membership::was_refused(int neighbour, Time since) const {
 }
 
 std::string Membership::describe_unreached(int neighbour) {
-  if (left_[neighbour] || channels_.status(neighbour).state != StreamState::opening) return {};
+  if (has_left(neighbour) || channels_.status(neighbour).state != StreamState::opening) return {};
   const Address& own = options_.members[options_.rank];
   const Address& peer = options_.members[neighbour];
   return fmt::format(
@@ -268,33 +269,33 @@ bool Membership::may_be_own_firewall(Time since) {
 // A refusal can be forged, come from a firewall, or date from before the neighbour opened its port. So it counts only
 // if it came after that, in a silence that has lasted, and if the neighbour sends nothing either.
 void Membership::check_refusal(int neighbour, Time silent_since) {
-  if (died_[neighbour] || failure_ || !options_.trust_closed_ports) return;
+  if (has_died(neighbour) || failure_ || !options_.trust_closed_ports) return;
   const Time since = std::max(silent_since, listening_since_.at(neighbour) + kRefusalDelay);
   if (transport_.now() >= silent_since + kSilenceBeforeStall && was_refused(neighbour, since) &&
       !channels_.is_deaf(neighbour) && !may_be_own_firewall(since)) {
     self_probe_.reset();
-    return hear({News::death, 0, neighbour}, {});
+    return on_notice({Notice::death, 0, neighbour}, {});
   }
-  alarm_.ring_by(transport_.now() + kRefusalCheck);
+  timer_.fire_by(transport_.now() + kRefusalCheck);
 }
 
 void Membership::check_silence() {
   if (pending_failure_ && transport_.now() >= pending_failure_->first) return fail(pending_failure_->second);
-  if (pending_failure_) return alarm_.ring_by(pending_failure_->first);
+  if (pending_failure_) return timer_.fire_by(pending_failure_->first);
   for (const auto& [neighbour, since] : silent_since_) {
-    if (!since || left_[neighbour]) continue;
+    if (!since || has_left(neighbour)) continue;
     if (transport_.now() < *since + silence_) {
-      alarm_.ring_by(*since + silence_);
+      timer_.fire_by(*since + silence_);
       check_refusal(neighbour, *since);
     } else if (const std::string unreached = describe_unreached(neighbour); !unreached.empty()) {
-      hear({News::timed_out}, unreached);
+      on_notice({Notice::timed_out}, unreached);
     } else if (is_cut_off()) {
-      hear({News::timed_out}, fmt::format("{} is cut off: for {} it has heard neither {} nor any other",
-                                          name(options_.rank), to_string(silence_), name(neighbour)));
+      on_notice({Notice::timed_out}, fmt::format("{} is cut off: for {} it has heard neither {} nor any other",
+                                                 name(options_.rank), to_string(silence_), name(neighbour)));
     } else {
-      hear({News::timed_out},
-           fmt::format("{} at {} is dead or cut off: {} has not heard it for {}", name(neighbour),
-                       to_string(options_.members[neighbour]), name(options_.rank), to_string(silence_)));
+      on_notice({Notice::timed_out},
+                fmt::format("{} at {} is dead or cut off: {} has not heard it for {}", name(neighbour),
+                            to_string(options_.members[neighbour]), name(options_.rank), to_string(silence_)));
     }
   }
 }

@@ -3,24 +3,25 @@
 
 #include <map>
 
-#include "collective/alarm.h"
 #include "collective/channels.h"
+#include "collective/deadline_timer.h"
 #include "collective/environment.h"
 #include "taketurns/group.h"
 
 namespace taketurns::collective {
 
-/// Each rank watches its neighbours: those a power of two away on the ring. It passes news on to all of them, so news
-/// reaches every rank in a few hops even when several are dead, and every rank names the same cause.
+/// The failure detector. Each rank watches its neighbours, which are the ranks whose numbers are a power of two away
+/// from its own. It floods notices to all of them, so a notice reaches every rank in a few hops even when several are
+/// dead, and every rank names the same cause.
 class Membership {
  public:
   struct Callbacks {
-    std::function<void(const Error&)> on_failure;  // Once.
+    std::function<void(const Error&)> on_failure;  // It is called once at most.
     std::function<void(int rank, uint64_t collectives)> on_departure;
-    /// The rank's process has ended without a goodbye. It may have done its part, so only those that need it fail.
+    /// The rank's process has ended without leaving. It may have done its part, so only operations that need it fail.
     std::function<void(int rank, const Error&)> on_death;
     /// Silence is about to fail the group. An operation that lacks only acknowledgements may still succeed.
-    std::function<void()> on_last_chance;
+    std::function<void()> on_grace_period;
     std::function<uint64_t()> collectives_called;
     std::function<void()> on_change;
   };
@@ -31,9 +32,9 @@ class Membership {
   std::string name(int rank) const;
   const std::optional<Error>& failure() const { return failure_; }
   bool is_about_to_fail() const { return pending_failure_.has_value(); }
-  bool has_died(int rank) const { return died_[rank]; }
+  bool has_died(int rank) const { return states_[rank] == RankState::dead; }
   Error death_of(int rank) const;
-  bool has_left(int rank) const { return left_[rank]; }
+  bool has_left(int rank) const { return states_[rank] == RankState::left; }
   /// Whether every other rank has left or died.
   bool is_alone() const;
 
@@ -46,22 +47,32 @@ class Membership {
   void fail(const Error& error);
   /// Tells every rank that this one has done its part of so many collectives, and will do no more.
   void leave(uint64_t collectives);
-  /// Whether the neighbours that can hear have heard all.
+  /// Whether every neighbour that still answers has received every notice.
   bool settled() const { return channels_.settled() && transport_.now() >= refusing_until_; }
 
-  /// A rank that is kept waiting sees only the rank before it, which is seldom the cause. So shortly before a deadline
+  /// A waiting rank knows only which peer it waits for, and that is seldom the cause. So shortly before a deadline
   /// it asks all ranks who is silent, and who has yet to make the collective call with this number.
   void inquire(uint64_t sequence);
-  /// What that brought, such as "rank 3 is silent". Empty if nothing.
+  /// The answers to the inquiry, such as "rank 3 is not answering". It is empty if there were none.
   std::string findings(uint64_t sequence);
   /// How long before a deadline to inquire.
   static Duration inquiry_lead(Duration timeout);
 
  private:
-  enum class News : uint16_t { failure, departure, inquiry, silent, late, death, timed_out };
+  enum class RankState : uint8_t { present, left, dead };
+
+  enum class Notice : uint16_t {
+    failure,    // The group has failed with `code`, for the cause that follows as text.
+    departure,  // `rank` has left after `number` collectives.
+    inquiry,    // Some rank is close to the deadline of collective `number`, and asks for the next two notices.
+    silent,     // `rank` does not answer.
+    late,       // `rank` has not called collective `number`.
+    death,      // `rank` is silent and its port is closed.
+    timed_out,  // A silence has lasted too long, and the group will fail after a grace period.
+  };
 
   struct Header {
-    News news;
+    Notice notice;
     uint16_t code = 0;
     int32_t rank = 0;
     uint64_t number = 0;
@@ -70,14 +81,14 @@ class Membership {
   void on_change(int peer);
   void check_stream(int peer);
   void watch(int neighbour);
-  void hear(const Header& header, std::string_view text);
-  void spread(const Header& header, std::string_view text = {});
+  void on_notice(const Header& header, std::string_view text);
+  void flood(const Header& header, std::string_view text = {});
   bool is_fresh(const Header& header);
   void report_silence();
   bool may_be_own_firewall(Time since);
   void check_refusal(int neighbour, Time silent_since);
   bool was_refused(int neighbour, Time since) const;
-  /// Empty if the neighbour has answered.
+  /// Explains why a neighbour has never answered. It is empty if the neighbour has.
   std::string describe_unreached(int neighbour);
   void check_silence();
   bool is_cut_off() const;
@@ -87,16 +98,15 @@ class Membership {
   GroupOptions options_;
   Callbacks callbacks_;
   Channels channels_;
-  Alarm alarm_;
+  DeadlineTimer timer_;
   Duration silence_{};
   std::map<int, std::optional<Time>> silent_since_;  // By neighbour.
-  std::vector<bool> left_;
-  std::vector<bool> died_;
+  std::vector<RankState> states_;
   std::map<int, Time> listening_since_;  // By neighbour, as far as is known.
-  std::map<std::tuple<News, int, uint64_t>, Time> heard_;
+  std::map<std::tuple<Notice, int, uint64_t>, Time> recent_notices_;
   bool joined_ = false;
-  Time refusing_until_{};                   // A process that claims a rank has been told by then.
-  std::unique_ptr<SendStream> self_probe_;  // While a refusal is being judged.
+  Time refusing_until_{};                   // By then, a second process that claims a rank has been told.
+  std::unique_ptr<SendStream> self_probe_;  // It tests for a firewall on this host after a refusal.
   Time self_probe_began_{};
   Time inquiry_ends_{};
   std::optional<std::pair<Time, Error>> pending_failure_;

@@ -61,10 +61,10 @@ PointToPoint::PointToPoint(Transport& transport, const GroupOptions& options, Me
                               .members = options.members,
                               .window = Bytes(0),
                               .on_change = [this](int peer) { guarded([&] { advance_rendezvous(peer); }); }}),
-      alarm_(transport, [this] { guarded([&] { check_deadlines(); }); }) {}
+      timer_(transport, [this] { guarded([&] { check_deadlines(); }); }) {}
 
 PointToPoint::Pending PointToPoint::pending(int peer, int tag, ElementType type, Completion completion) {
-  alarm_.ring_by(transport_.now() + completion.timeout - Membership::inquiry_lead(completion.timeout));
+  timer_.fire_by(transport_.now() + completion.timeout - Membership::inquiry_lead(completion.timeout));
   return {peer, tag, type, std::move(completion)};
 }
 
@@ -267,11 +267,11 @@ void PointToPoint::check_deadline(Pending& operation, std::string_view verb) {
   const Duration before = std::exchange(operation.waited, operation.completion.waited());
   const Duration left = operation.completion.timeout - operation.waited;
   const Duration until_inquiry = left - Membership::inquiry_lead(operation.completion.timeout);
-  if (operation.waited == before) return alarm_.ring_by(transport_.now() + std::max(until_inquiry, kWaiterCheck));
-  if (until_inquiry > Duration(0)) return alarm_.ring_by(transport_.now() + until_inquiry);
+  if (operation.waited == before) return timer_.fire_by(transport_.now() + std::max(until_inquiry, kWaiterCheck));
+  if (until_inquiry > Duration(0)) return timer_.fire_by(transport_.now() + until_inquiry);
   if (left > Duration(0)) {
     membership_.inquire(0);
-    return alarm_.ring_by(transport_.now() + left);
+    return timer_.fire_by(transport_.now() + left);
   }
   const std::string findings = membership_.findings(0);
   throw Error(ErrorCode::deadline,

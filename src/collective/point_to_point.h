@@ -114,7 +114,7 @@ class PointToPoint {
   Channels control_;
   Channels eager_;
   Channels rendezvous_;
-  Alarm alarm_;
+  DeadlineTimer timer_;
   uint64_t sends_made_ = 0;
   std::map<uint64_t, Send> sends_;
   Receives receives_;

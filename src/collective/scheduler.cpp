@@ -51,7 +51,7 @@ Scheduler::Scheduler(Environment& environment, const GroupOptions& options, Memb
                  advance();
                });
              }),
-      alarm_(transport_, [this] { guarded([this] { check_oldest(); }); }) {
+      timer_(transport_, [this] { guarded([this] { check_oldest(); }); }) {
   for (size_t index = 0; index < kSizeClasses; ++index) {
     size_classes_[index].runner = std::make_unique<BulkRunner>(
         environment, fmt::format("{}/bulk{}", options.name, index), options, [this, index] { on_bulk_change(index); });
@@ -187,10 +187,10 @@ void Scheduler::check_deadline(const Collective& oldest) {
   const Duration timeout = oldest.completion.timeout;
   const Time deadline = *oldest_since_ + timeout;
   const Time inquiry = deadline - Membership::inquiry_lead(timeout);
-  if (now < inquiry) return alarm_.ring_by(inquiry);
+  if (now < inquiry) return timer_.fire_by(inquiry);
   if (now < deadline) {
     membership_.inquire(oldest.sequence);
-    return alarm_.ring_by(deadline);
+    return timer_.fire_by(deadline);
   }
   const std::string findings = membership_.findings(oldest.sequence);
   throw Error(ErrorCode::deadline,

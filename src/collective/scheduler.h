@@ -4,9 +4,9 @@
 #include <bitset>
 #include <list>
 
-#include "collective/alarm.h"
 #include "collective/bulk_runner.h"
 #include "collective/completion.h"
+#include "collective/deadline_timer.h"
 #include "collective/eager_exchange.h"
 #include "collective/footprint.h"
 
@@ -103,7 +103,7 @@ class Scheduler {
   Collectives active_;  // Those that have sent their signatures.
   EagerExchange eager_;
   std::array<SizeClass, kSizeClasses> size_classes_;
-  Alarm alarm_;
+  DeadlineTimer timer_;
 
   uint64_t submitted_ = 0;
   uint64_t succeeded_ = 0;

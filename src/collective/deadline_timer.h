@@ -7,27 +7,27 @@
 
 namespace taketurns::collective {
 
-/// One timer for many deadlines. It rings at the earliest that was asked for, and its owner then asks again for those
+/// One timer for many deadlines. It fires at the earliest that was asked for, and its owner then asks again for those
 /// that remain. Transport::call_at() cannot be withdrawn, so one call for each operation would pile up.
-class Alarm {
+class DeadlineTimer {
  public:
-  Alarm(Transport& transport, std::function<void()> ring)
-      : transport_(transport), state_(std::make_shared<State>(State{std::move(ring)})) {}
+  DeadlineTimer(Transport& transport, std::function<void()> action)
+      : transport_(transport), state_(std::make_shared<State>(State{std::move(action)})) {}
 
-  void ring_by(Time time) {
+  void fire_by(Time time) {
     if (time >= state_->due) return;
     state_->due = time;
     transport_.call_at(time, [weak = std::weak_ptr(state_), time] {
       const auto state = weak.lock();
       if (!state || state->due != time) return;
       state->due = kNever;
-      state->ring();
+      state->action();
     });
   }
 
  private:
   struct State {
-    std::function<void()> ring;
+    std::function<void()> action;
     Time due = kNever;
   };
 
