@@ -52,7 +52,7 @@ bool LocalSession::take(const LinkRecord& record) {
   if (header.kind == LinkRecord::Kind::data) return on_data(record);
   FrameBuffer frames;  // They are decoded from a copy, which cannot change meanwhile.
   if (header.kind != LinkRecord::Kind::frames || payload.size() > frames.size()) return false;
-  std::ranges::copy(payload, frames.begin());
+  std::copy_n(payload.data(), payload.size(), frames.data());
   on_frames(std::span(frames).first(payload.size()));
   return true;
 }
