@@ -79,6 +79,25 @@ TEST_F(Path, StandingQueueOutlastsClockDriftEitherWay) {
   }
 }
 
+TEST_F(Path, DriftIsLearnedOnAnIdlePathAndAllowedForInAQueue) {
+  for (const double drift : {900e-6, -900e-6}) {
+    delay_ = {kNic, kPacket};
+    drift_ = drift;
+    for (int i = 0; i < 250; ++i) survey();
+    for (int i = 0; i < 2000; ++i) send(kPacket, 1ms, 1ms);
+    EXPECT_NEAR(queueing_us(), 1000, 50) << drift;
+  }
+}
+
+TEST_F(Path, AClockStepIsNotMistakenForDrift) {
+  for (int i = 0; i < 250; ++i) {
+    if (i % 100 == 50) offset_ -= 5ms;
+    survey();
+  }
+  for (int i = 0; i < 2000; ++i) send(kPacket, 1ms, 1ms);
+  EXPECT_NEAR(queueing_us(), 1000, 5);
+}
+
 TEST_F(Path, AQueueThatSwingsIsNotMistakenForJitter) {
   survey();
   for (int i = 0; i < 2000; ++i) {
