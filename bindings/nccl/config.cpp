@@ -11,7 +11,6 @@
 
 #include "base/text.h"
 #include "runtime/descriptor.h"
-#include "runtime/route.h"
 #include "taketurns/error.h"
 
 namespace taketurns::nccl {
@@ -93,8 +92,8 @@ Device describe(const std::string& name, Rate stated) {
   std::error_code is_virtual;
   const Address address = Address::of_interface(name);
   const Rate rate = stated > Rate() ? stated : nic_rate_at(address);
-  return {name, std::filesystem::canonical("/sys/class/net/" + name + "/device", is_virtual), address,
-          stated == Rate() && rate == kUnknownNicRate ? kAssumedRate : rate};
+  return {name, std::filesystem::canonical("/sys/class/net/" + name + "/device", is_virtual), interface_at(address),
+          address, stated == Rate() && rate == kUnknownNicRate ? kAssumedRate : rate};
 }
 
 }  // namespace

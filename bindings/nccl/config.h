@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "runtime/route.h"
 #include "taketurns/address.h"
 #include "taketurns/key.h"
 #include "taketurns/settings.h"
@@ -15,6 +16,7 @@ namespace taketurns::nccl {
 struct Device {
   std::string name;
   std::string pci_path;  ///< Empty for a virtual interface.
+  InterfaceIndex interface = 0;
   Address address;
   Rate rate;
 };

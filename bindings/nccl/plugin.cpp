@@ -5,6 +5,7 @@
 
 #include "base/despite_exceptions.h"
 #include "nccl/log.h"
+#include "runtime/route.h"
 
 namespace taketurns::nccl {
 namespace {
@@ -98,6 +99,17 @@ PropertiesV11 Plugin::properties(int device) {
           .max_requests_in_one = 1};
 }
 
+// NCCL may pair devices on different subnets. Packets with one device's address would then leave by another's
+// interface, where reverse-path filters drop them. So that other device dials, as it does under NCCL's own sockets.
+int Plugin::device_toward(const Identity& peer, int preferred) {
+  const std::lock_guard lock(mutex_);
+  const Address& own = device_at(preferred).address;
+  if (config_.devices.size() == 1) return preferred;
+  const InterfaceIndex egress = egress_interface(peer.address(own), own);
+  const auto found = std::ranges::find(config_.devices, egress, &Device::interface);
+  return found == config_.devices.end() ? preferred : static_cast<int>(found - config_.devices.begin());
+}
+
 std::shared_ptr<Engine> Plugin::engine_for(int device) {
   const std::lock_guard lock(mutex_);
   const Device& chosen = device_at(device);
@@ -122,7 +134,7 @@ std::unique_ptr<Comm> Plugin::connect(void* context, int device, const void* han
   lock.unlock();
   std::unique_ptr<Comm> comm = earlier ? std::move(earlier.mapped()) : nullptr;
   if (!comm) {
-    const std::shared_ptr<Engine> engine = engine_for(device);
+    const std::shared_ptr<Engine> engine = engine_for(device_toward(peer.listener, device));
     comm = std::make_unique<Comm>(engine, Connection::dial(*engine, peer));
   }
   if (comm->connection().is_established()) return comm;

@@ -48,6 +48,7 @@ class Plugin {
  private:
   static void drain_at_exit();
   const Device& device_at(int index) const;
+  int device_toward(const Identity& peer, int preferred);
   std::shared_ptr<Engine> engine_for(int device);
 
   HomeProcess home_;

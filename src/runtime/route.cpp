@@ -110,6 +110,12 @@ bool must_name_interface(const Address& peer, const Address& from, InterfaceInde
          by_own->header<rtmsg>().rtm_dst_len >= usual->header<rtmsg>().rtm_dst_len;
 }
 
+InterfaceIndex egress_interface(const Address& peer, const Address& from) {
+  if (const InterfaceIndex own = interface_at(from); must_name_interface(peer, from, own)) return own;
+  const std::optional<NetlinkMessage> route = ask_route(peer, from, 0, 0);
+  return route ? value_in<uint32_t>(route->find(RTA_OIF)).value_or(0) : 0;
+}
+
 NextHop next_hop_toward(const Address& peer, const Address& from, InterfaceIndex by) {
   const std::optional<NetlinkMessage> route = ask_route(peer, from, by, 0);
   if (!route) return NextHop::known;

@@ -33,6 +33,9 @@ Rate nic_rate_at(const Address& local);
 /// the peer is on this host, or another interface has a more specific route to it.
 bool must_name_interface(const Address& peer, const Address& from, InterfaceIndex own);
 
+/// The interface by which an endpoint at `from` sends to `peer`. Zero if there is no route.
+InterfaceIndex egress_interface(const Address& peer, const Address& from);
+
 /// Whether the link-layer address of the next hop is known, by ARP or neighbour discovery.
 enum class NextHop : uint8_t {
   known,      ///< Or not needed.

@@ -43,6 +43,13 @@ inline bool run_in_own_network(const std::function<void()>& action) {
   return true;
 }
 
+inline std::string output_of(const char* command) {
+  const std::unique_ptr<FILE, int (*)(FILE*)> output(popen(command, "r"), pclose);
+  std::string text(1000, '\0');
+  text.resize(std::fread(text.data(), 1, text.size(), output.get()));
+  return text;
+}
+
 inline void drop_packets(const std::string& which) {
   shell("nft 'add table ip faults; add chain ip faults in { type filter hook input priority 0; }'");
   shell("nft 'add rule ip faults in " + which + " drop'");

@@ -56,28 +56,9 @@ TEST_F(Settings, ChoosesInterfacesAsNcclDoes) {
   if (!permitted) GTEST_SKIP() << "no network namespaces";
 }
 
-TEST_F(Settings, EachOfTwoNicsOnOneSubnetCarriesItsOwnDevicesBytes) {
-  set("NCCL_SOCKET_IFNAME", "nic");
-  const auto rank = [](int host, const Bootstrap& other) {
-    std::string setup;
-    for (int nic = 0; nic < 2; ++nic)
-      setup += fmt::format("ip addr add 192.0.2.{1}{0}/24 dev nic{0}; ip link set nic{0} up;", nic, host);
-    setup +=
-        "echo 0 | tee /proc/sys/net/ipv4/conf/*/rp_filter >/dev/null; echo 1 >/proc/sys/net/ipv4/conf/all/arp_ignore;";
-    shell(setup + wait_for_link("nic0") + wait_for_link("nic1"));
-    const Net net(NCCL_PLUGIN);
-    const std::vector<Net::Device> devices = net.devices();
-    if (devices.at(0).guid == devices.at(1).guid) throw std::logic_error("the devices have one GUID");
-    for (int device = 0; device < 2; ++device) {
-      Channels channels;
-      connect_both_ways(net, other, channels, {}, device);
-      const long before = bytes_sent_by(devices[device].name);
-      carry(channels, mixed_slices());
-      if (bytes_sent_by(devices[device].name) - before < 2 << 20)
-        throw std::logic_error("a device sent by another NIC");
-    }
-  };
-  const bool permitted = run_in_own_network([&] {
+/// Runs `rank` on hosts 1 and 2, which are joined by the links nic0 and nic1.
+bool run_on_two_hosts(const std::function<void(int host, const Bootstrap&)>& rank) {
+  return run_in_own_network([&] {
     OtherRank other([&](const Bootstrap& first) {
       checked(unshare(CLONE_NEWNET), "unshare");
       first.send();
@@ -90,6 +71,67 @@ TEST_F(Settings, EachOfTwoNicsOnOneSubnetCarriesItsOwnDevicesBytes) {
     other.bootstrap().send();
     rank(1, other.bootstrap());
     EXPECT_EQ(other.join(), 0);
+  });
+}
+
+void set_up_nics(const std::array<std::string, 2>& addresses, int reverse_path_filter) {
+  std::string setup;
+  for (int nic = 0; nic < 2; ++nic)
+    setup += fmt::format("ip addr add {1}/24 dev nic{0}; ip link set nic{0} up;", nic, addresses[nic]);
+  setup += fmt::format("echo {} | tee /proc/sys/net/ipv4/conf/*/rp_filter >/dev/null;", reverse_path_filter);
+  shell(setup + "echo 1 >/proc/sys/net/ipv4/conf/all/arp_ignore;" + wait_for_link("nic0") + wait_for_link("nic1"));
+}
+
+TEST_F(Settings, EachOfTwoNicsOnOneSubnetCarriesItsOwnDevicesBytes) {
+  set("NCCL_SOCKET_IFNAME", "nic");
+  const bool permitted = run_on_two_hosts([](int host, const Bootstrap& other) {
+    set_up_nics({fmt::format("192.0.2.{}0", host), fmt::format("192.0.2.{}1", host)}, 0);
+    const Net net(NCCL_PLUGIN);
+    const std::vector<Net::Device> devices = net.devices();
+    if (devices.at(0).guid == devices.at(1).guid) throw std::logic_error("the devices have one GUID");
+    for (int device = 0; device < 2; ++device) {
+      Channels channels;
+      connect_both_ways(net, other, channels, {}, device);
+      const long before = bytes_sent_by(devices[device].name);
+      carry(channels, mixed_slices());
+      if (bytes_sent_by(devices[device].name) - before < 2 << 20)
+        throw std::logic_error("a device sent by another NIC");
+    }
+  });
+  if (!permitted) GTEST_SKIP() << "no network namespaces";
+}
+
+// Each rank uses the NIC beside its own GPU, so an all-to-all joins different rails.
+TEST_F(Settings, RanksOnDifferentSubnetsConnectDespiteStrictReversePathFilters) {
+  set("NCCL_SOCKET_IFNAME", "nic");
+  set("TAKETURNS_SILENCE", "3s");
+  const bool permitted = run_on_two_hosts([](int host, const Bootstrap& other) {
+    set_up_nics({fmt::format("192.0.2.{}", host), fmt::format("198.51.100.{}", host)}, 1);
+    const Net net(NCCL_PLUGIN);
+    Channels channels;
+    const int device = net.devices().at(0).name == (host == 1 ? "nic0" : "nic1") ? 0 : 1;
+    connect_both_ways(net, other, channels, {}, device);
+    carry(channels, mixed_slices());
+  });
+  if (!permitted) GTEST_SKIP() << "no network namespaces";
+}
+
+TEST_F(Settings, DataLeavesFromManyPortsUnlessOnePathIsAskedFor) {
+  const auto source_ports_of_data = [] {
+    shell(
+        "nft 'flush ruleset; add table ip paths; add set ip paths ports { type inet_service; flags dynamic; };"
+        "add chain ip paths in { type filter hook input priority 0; };"
+        "add rule ip paths in udp length > 1000 add @ports { udp sport counter }'");
+    const Net net(NCCL_PLUGIN);
+    Channels channels;
+    add_link(net, channels, {.checked_bytes = 64});
+    carry(channels, mixed_slices(30));
+    return std::stoi(output_of("PATH=$PATH:/usr/sbin nft list set ip paths ports | grep -o packets | wc -l"));
+  };
+  const bool permitted = run_in_own_network([&] {
+    EXPECT_GT(source_ports_of_data(), 4);
+    set("TAKETURNS_PATHS", "1");
+    EXPECT_EQ(source_ports_of_data(), 1);
   });
   if (!permitted) GTEST_SKIP() << "no network namespaces";
 }
