@@ -19,7 +19,7 @@ BulkRunner::BulkRunner(Environment& environment, std::string name, const GroupOp
                        std::function<void()> on_change)
     : environment_(environment),
       on_change_(std::move(on_change)),
-      is_on_one_host_(Ring(options.rank, options.members).is_on_one_host()),
+      is_on_one_host_(Ring(options.rank, options.members).hosts() == 1),
       channels_(environment.transport,
                 {.name = std::move(name), .rank = options.rank, .members = options.members, .on_change = [this](int) {
                    on_change_();

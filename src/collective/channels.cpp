@@ -53,6 +53,8 @@ ReceiveStream* Channels::receiver(int peer) {
   if (!link.receiver && !link.closed && !closed_) {
     ReceiverOptions options{stream_options(peer), options_.window};
     options.prompt_commits = true;
+    if (options_.shared_memory_window && transport_.shares_memory_with(options_.members[peer]))
+      options.window = *options_.shared_memory_window;
     link.receiver = transport_.open_receiver(stream_name(peer, options_.rank), options);
     timer_.fire_by(transport_.now() + kHolePunchDelay);
   }

@@ -25,6 +25,7 @@ class Channels {
     std::vector<Address> members;
     bool urgent = false;
     Bytes window = ReceiverOptions().window;
+    std::optional<Bytes> shared_memory_window;  // It replaces `window` for a peer that shares memory with this rank.
     std::function<void(int peer)> on_change;
     bool watches_peers = false;  // Without this, heartbeats are rare, so silence is slow to show.
   };

@@ -15,7 +15,7 @@ Ring::Ring(int rank, const std::vector<Address>& members) : order_(members.size(
   for (const int member : order_) lowest_rank.try_emplace(members[member].host, member);
   std::ranges::stable_sort(order_, {}, [&](int member) { return lowest_rank[members[member].host]; });
   position_ = static_cast<int>(std::ranges::find(order_, rank) - order_.begin());
-  hosts_ = lowest_rank.size();
+  hosts_ = static_cast<int>(lowest_rank.size());
 }
 
 int Ring::distance_from(int other) const {

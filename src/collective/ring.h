@@ -20,12 +20,13 @@ class Ring {
   int distance_from(int other) const;
   /// Every rank, in the same order on all of them.
   const std::vector<int>& order() const { return order_; }
-  bool is_on_one_host() const { return hosts_ == 1; }
+  /// The number of addresses that the ranks listen on.
+  int hosts() const { return hosts_; }
 
  private:
   std::vector<int> order_;
   int position_;
-  size_t hosts_;
+  int hosts_;
 };
 
 }  // namespace taketurns::collective

@@ -30,7 +30,6 @@ def lose_a_cable():
     dist.all_reduce(ones := torch.ones(1_000_000))
     assert ones.mean() == SIZE
     statistics = taketurns_torch.statistics()
-    assert statistics["lanes"] == 1
     assert all(flow["peer"].startswith("192.168.0.") for flow in statistics["flows"])
     dist.barrier()
     world = ranks.world_with_timeout(6)

@@ -238,9 +238,8 @@ def use_settings(folder):
     ]:
         with pytest.raises(ValueError, match=cause):
             start(name, **options)
-    start(
-        "good", key_file=f"{folder}/key0", interface="nonesuch0,lo", nic_rate="1Gbit", policy="Fair", queue_budget="5ms"
-    )
+    settings = {"nic_rate": "1Gbit", "policy": "Fair", "queue_budget": "5ms", "lanes": 1}
+    start("good", key_file=f"{folder}/key0", interface="nonesuch0,lo", **settings)
     dist.all_reduce(torch.ones(100_000))
     statistics = taketurns_torch.statistics()
     assert statistics["lanes"] == 1
