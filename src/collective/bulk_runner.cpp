@@ -12,6 +12,9 @@ constexpr size_t kStagedAhead = 4;
 constexpr size_t kMaxTasks = 32;
 /// A local copy begins only with fewer tasks waiting than this, so that it fills the gaps in the network's work.
 constexpr size_t kMaxTasksForCopy = 2;
+/// What a peer sends before its buffers are posted must be copied once more. Through shared memory there is no long
+/// round trip to cover, so a peer that calls first sends only enough to start the pipeline.
+constexpr Bytes kSharedMemoryWindow{kChunkSize};
 
 }  // namespace
 
@@ -20,10 +23,11 @@ BulkRunner::BulkRunner(Environment& environment, std::string name, const GroupOp
     : environment_(environment),
       on_change_(std::move(on_change)),
       is_on_one_host_(Ring(options.rank, options.members).hosts() == 1),
-      channels_(environment.transport,
-                {.name = std::move(name), .rank = options.rank, .members = options.members, .on_change = [this](int) {
-                   on_change_();
-                 }}) {}
+      channels_(environment.transport, {.name = std::move(name),
+                                        .rank = options.rank,
+                                        .members = options.members,
+                                        .shared_memory_window = kSharedMemoryWindow,
+                                        .on_change = [this](int) { on_change_(); }}) {}
 
 void BulkRunner::start(const Steps& steps, ReduceKernel kernel) {
   assert(is_done());

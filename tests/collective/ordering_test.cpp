@@ -50,7 +50,7 @@ TEST(Order, QueuedCallsOnOverlappingMemoryTakeEffectOneAfterAnother) {
   for (uint64_t seed = 0; seed < 6; ++seed) {
     Random random(seed);
     const auto below = [&](size_t limit) { return static_cast<size_t>(random.uniform() * static_cast<double>(limit)); };
-    LocalJob job(2 + static_cast<int>(seed % 3), 2);
+    LocalJob job(2 + static_cast<int>(seed % 3), 2, {}, 1 + static_cast<int>(seed % 2));
     std::vector<Numbers> memories = job.patterns(kMemory);
     std::vector<Numbers> expected = memories;
     std::vector<Operation> operations;

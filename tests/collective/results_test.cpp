@@ -180,7 +180,7 @@ TEST_P(Results, QueuedCallsOnOneBufferRunInOrder) {
 }
 
 INSTANTIATE_TEST_SUITE_P(RanksLanesAndHosts, Results,
-                         testing::Values(std::tuple(1, 1, 1), std::tuple(2, 3, 1), std::tuple(3, 2, 1),
+                         testing::Values(std::tuple(1, 1, 1), std::tuple(2, 3, 1), std::tuple(3, 2, 3),
                                          std::tuple(4, 1, 1), std::tuple(5, 4, 2), std::tuple(7, 1, 3)));
 
 }  // namespace
