@@ -1,7 +1,11 @@
+#include <fmt/format.h>
+
 #include <cstring>
 #include <deque>
+#include <unordered_map>
 
 #include "c/boundary.h"
+#include "taketurns/fields.h"
 #include "taketurns/prometheus.h"
 
 using namespace taketurns;
@@ -9,14 +13,13 @@ using namespace taketurns::capi;
 
 namespace {
 
-/// The C structure, with all that it points to.
+/// The C structure, with all that it points to. Its typed fields are those of release 0.1: programs index the arrays,
+/// so their structures cannot grow.
 class Snapshot : public taketurns_statistics {
  public:
   explicit Snapshot(Statistics statistics) : source_(std::move(statistics)) {
-    for (const FlowStatistics& flow : source_.flows) {
-      flows_.push_back(to_c(flow));
-      flow_paths_.push_back({flow.routers, flow.paths, flow.slow_paths, flow.silent_paths});
-    }
+    for (const Field& field : to_record(source_).fields) add_values(std::string(field.name), field.value);
+    for (const FlowStatistics& flow : source_.flows) flows_.push_back(to_c(flow));
     for (const std::string& warning : source_.warnings) warnings_.push_back(warning.c_str());
     for (const StreamStatus& stream : source_.senders) senders_.push_back(to_c(stream));
     for (const StreamStatus& stream : source_.receivers) receivers_.push_back(to_c(stream));
@@ -34,15 +37,40 @@ class Snapshot : public taketurns_statistics {
         .total_time_lost = to_seconds(source_.bursts.total_time_lost),
         .timer_lateness = to_seconds(source_.timer_lateness),
         .packets_rejected = source_.packets_rejected,
-        .flow_paths = flow_paths_.data(),
         .warnings = warnings_.data(),
         .warning_count = warnings_.size(),
+        .values = values_.data(),
+        .value_count = values_.size(),
     };
   }
 
   const Statistics& source() const { return source_; }
 
+  const taketurns_statistic* find(std::string_view name) const {
+    const auto found = places_.find(name);
+    return found != places_.end() ? &values_[found->second] : nullptr;
+  }
+
  private:
+  void add_values(const std::string& name, const Value& value) {
+    std::visit([&](const auto& content) { add(name, content); }, value.content);
+  }
+  void add(const std::string& name, const Record& record) {
+    for (const Field& field : record.fields) add_values(fmt::format("{}.{}", name, field.name), field.value);
+  }
+  void add(const std::string& name, const List& list) {
+    for (size_t index = 0; index < list.size(); ++index) add_values(fmt::format("{}[{}]", name, index), list[index]);
+  }
+  void add(const std::string& name, const std::string& text) { add_value({keep(name), keep(text)}); }
+  void add(const std::string& name, const Error& error) { add_value({keep(name), keep(error.what())}); }
+  void add(const std::string& name, std::monostate) { add_value({keep(name), ""}); }
+  void add(const std::string& name, auto number) { add_value({keep(name), nullptr, static_cast<double>(number)}); }
+
+  void add_value(const taketurns_statistic& value) {
+    places_.emplace(value.name, values_.size());
+    values_.push_back(value);
+  }
+
   const char* keep(std::string_view text) { return texts_.emplace_back(text).c_str(); }
 
   taketurns_flow_statistics to_c(const FlowStatistics& flow) {
@@ -67,7 +95,8 @@ class Snapshot : public taketurns_statistics {
   Statistics source_;
   std::deque<std::string> texts_;
   std::vector<taketurns_flow_statistics> flows_;
-  std::vector<taketurns_path_statistics> flow_paths_;
+  std::vector<taketurns_statistic> values_;
+  std::unordered_map<std::string_view, size_t> places_;
   std::vector<const char*> warnings_;
   std::vector<taketurns_stream_status> senders_;
   std::vector<taketurns_stream_status> receivers_;
@@ -82,6 +111,10 @@ taketurns_result taketurns_endpoint_statistics(const taketurns_endpoint* endpoin
 taketurns_result taketurns_group_endpoint_statistics(const taketurns_group_endpoint* endpoint,
                                                      taketurns_statistics** statistics) {
   return create(statistics, [&] { return new Snapshot(required(endpoint, "endpoint")->endpoint.statistics()); });
+}
+
+const taketurns_statistic* taketurns_statistics_find(const taketurns_statistics* statistics, const char* name) {
+  return statistics != nullptr && name != nullptr ? static_cast<const Snapshot*>(statistics)->find(name) : nullptr;
 }
 
 taketurns_result taketurns_statistics_prometheus(const taketurns_statistics* statistics, const char* const* labels,

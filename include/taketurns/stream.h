@@ -166,6 +166,8 @@ class ReceiveStream : public Stream {
   virtual void post(std::span<std::byte> buffer) = 0;
   /// Takes all posted buffers back. What has arrived in them moves to the transport's own memory.
   virtual void withdraw() = 0;
+  /// Whether the next message is here whole.
+  virtual bool has_message() const = 0;
   /// The next message, if it is here whole.
   virtual std::optional<Message> receive() = 0;
   /// Declares all up to `end`, the end of a received message, delivered. It is saved, then shown to the sender, and

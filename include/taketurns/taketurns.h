@@ -180,7 +180,14 @@ taketurns_result taketurns_receiver_acknowledged(const taketurns_receiver* recei
 taketurns_result taketurns_receiver_abort(taketurns_receiver* receiver, const char* reason);
 void taketurns_receiver_free(taketurns_receiver* receiver);
 
-// Statistics: see statistics.h.
+// Statistics: see statistics.h. The commonest have typed fields, and all of them can be had by name.
+
+/// The name is the value's path in Python's statistics, such as "flows[0].paths" or "settings.policy".
+typedef struct taketurns_statistic {
+  const char* name;
+  const char* text;  ///< NULL if the value is a number. Empty if there is no value.
+  double number;
+} taketurns_statistic;
 
 typedef struct taketurns_flow_statistics {
   const char* peer;
@@ -192,13 +199,6 @@ typedef struct taketurns_flow_statistics {
   uint64_t bytes_sent;
   uint64_t bytes_retransmitted;
 } taketurns_flow_statistics;
-
-typedef struct taketurns_path_statistics {
-  int routers;
-  int paths;
-  int slow_paths;
-  int silent_paths;
-} taketurns_path_statistics;
 
 typedef struct taketurns_stream_status {
   const char* name;
@@ -222,12 +222,15 @@ typedef struct taketurns_statistics {
   double total_time_lost;
   double timer_lateness;
   uint64_t packets_rejected;
-  const taketurns_path_statistics* flow_paths;  ///< One for each of `flows`.
   const char* const* warnings;
   size_t warning_count;
+  const taketurns_statistic* values;  ///< Every statistic, those above included.
+  size_t value_count;
 } taketurns_statistics;
 
 taketurns_result taketurns_endpoint_statistics(const taketurns_endpoint* endpoint, taketurns_statistics** statistics);
+/// The one of `values` that has this name, or NULL if there is none.
+const taketurns_statistic* taketurns_statistics_find(const taketurns_statistics* statistics, const char* name);
 /// In Prometheus's text format, to be freed with free(). `labels` is NULL, or names and values in turn, then NULL.
 taketurns_result taketurns_statistics_prometheus(const taketurns_statistics* statistics, const char* const* labels,
                                                  char** text);

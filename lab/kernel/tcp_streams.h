@@ -102,6 +102,7 @@ class TcpReceiver : public TcpStream<ReceiveStream> {
 
   void post(std::span<std::byte> buffer) override;
   void withdraw() override;
+  bool has_message() const override { return !arrived_.empty(); }
   std::optional<Message> receive() override;
   void commit(const Cursor& end) override;
   Cursor committed() const override { return acknowledged_; }

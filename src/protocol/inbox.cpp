@@ -59,6 +59,7 @@ std::optional<Message> Inbox::receive() {
   try {
     Message message = reassembly_.take();
     uncommitted_.push_back(message.end);
+    context_.received += Bytes(message.payload.bytes.size());
     note_progress();
     if (message.end.ended) reassembly_.withdraw();  // The spare buffers are the caller's again.
     const Credit credit = reassembly_.credit();

@@ -25,6 +25,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   void post(std::span<std::byte> buffer) override;
   void withdraw() override { reassembly_.withdraw(); }
   std::optional<Message> receive() override;
+  bool has_message() const override { return reassembly_.has_message(); }
   void commit(const Cursor& end) override;
   Cursor committed() const override { return committed_; }
 

@@ -4,6 +4,8 @@
 
 #include <cmath>
 
+#include "taketurns/fields.h"
+
 namespace taketurns {
 namespace {
 
@@ -26,102 +28,112 @@ void check_label_name(const std::string& name) {
       name.starts_with("__")) {
     throw Error(ErrorCode::invalid_argument, fmt::format("\"{}\" is not a valid Prometheus label name", name));
   }
-  for (const std::string_view taken : {"peer", "activity", "stream", "end", "state", "error"}) {
+  for (const std::string_view taken : {"peer", "activity", "stream", "end", "state", "error", "le"}) {
     if (name == taken) throw Error(ErrorCode::invalid_argument, fmt::format("the label \"{}\" is taken", name));
   }
 }
 
+template <typename Type>
+const Type& get(const Value& value) {
+  return std::get<Type>(value.content);
+}
+
+std::string text_of(const Value& value) {
+  if (const auto* error = std::get_if<Error>(&value.content)) return std::string(to_string(error->code()));
+  return std::holds_alternative<std::string>(value.content) ? get<std::string>(value) : "";
+}
+
 class Page {
  public:
-  explicit Page(const std::map<std::string, std::string>& labels) {
+  explicit Page(const std::map<std::string, std::string>& labels) : callers_labels_(labels) {
     for (const auto& [name, value] : labels) {
       check_label_name(name);
       common_labels_ = joined(common_labels_, label(name, value));
     }
   }
 
-  Page& begin(std::string_view name, std::string_view help) {
-    name_ = fmt::format("taketurns_{}", name);
-    text_ +=
-        fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", name_, help, name.ends_with("_total") ? "counter" : "gauge");
-    return *this;
-  }
-
-  void add(double value, const std::string& own_labels = "") {
-    const std::string labels = joined(common_labels_, own_labels);
-    text_ += labels.empty() ? name_ : fmt::format("{}{{{}}}", name_, labels);
-    text_ += std::isnan(value) ? " NaN\n" : fmt::format(" {}\n", value);
-  }
-
-  const std::string& text() const { return text_; }
-
- private:
-  std::string common_labels_;
-  std::string name_;
-  std::string text_;
-};
-
-double to_number(Bytes size) { return static_cast<double>(size.count()); }
-
-void add_flows(Page& page, const std::vector<FlowStatistics>& flows) {
-  using Flow = const FlowStatistics&;
-  const auto add_each = [&](std::string_view name, std::string_view help, double (*value)(Flow)) {
-    page.begin(name, help);
-    for (Flow flow : flows) page.add(value(flow), label("peer", to_string(flow.peer)));
-  };
-  add_each("flow_rate_bytes_per_second", "The rate that the policy allows now.",
-           [](Flow flow) { return flow.rate.bytes_per_second(); });
-  add_each("flow_weight", "Weight relative to other senders' flows.", [](Flow flow) { return flow.weight; });
-  add_each("flow_queueing_delay_seconds", "Queueing on the way to the peer.",
-           [](Flow flow) { return to_seconds(flow.queueing_delay); });
-  add_each("flow_round_trip_seconds", "Round-trip time.", [](Flow flow) { return to_seconds(flow.round_trip); });
-  add_each("flow_sent_bytes_total", "Payload sent, retransmissions included.",
-           [](Flow flow) { return to_number(flow.sent); });
-  add_each("flow_retransmitted_bytes_total", "Payload sent again.",
-           [](Flow flow) { return to_number(flow.retransmitted); });
-  add_each("flow_paths", "Source ports that may carry data now.", [](Flow flow) -> double { return flow.paths; });
-  add_each("flow_slow_paths", "Source ports whose paths are longer or slower than the others.",
-           [](Flow flow) -> double { return flow.slow_paths; });
-  add_each("flow_silent_paths", "Source ports whose packets go unanswered.",
-           [](Flow flow) -> double { return flow.silent_paths; });
-
-  page.begin("flow_activity", "1 for what holds the flow back now, else 0.");
-  using enum FlowActivity;
-  for (Flow flow : flows) {
-    for (const FlowActivity activity : {idle, sending, yielding, receiver_limited, stalled}) {
-      page.add(flow.activity == activity ? 1 : 0,
-               joined(label("peer", to_string(flow.peer)), label("activity", to_string(activity))));
+  /// Adds the samples of the record's fields and of the records within it. It leaves lists to the caller.
+  void add(const Record& record, const std::string& labels = "") {
+    for (const Field& field : record.fields) {
+      std::visit([&](const auto& content) { add_field(field, content, labels); }, field.value.content);
     }
   }
-}
 
-void add_streams(Page& page, const std::vector<StreamStatus>& streams, std::string_view end) {
-  for (const StreamStatus& stream : streams) {
-    page.add(1, fmt::format("{},{},{},{},{}", label("stream", stream.name), label("end", end),
-                            label("peer", stream.peer ? to_string(*stream.peer) : ""),
-                            label("state", to_string(stream.state)),
-                            label("error", stream.error ? to_string(stream.error->code()) : "")));
+  void add_stream(const Record& stream, std::string_view end) {
+    static const Field state{.metric = "stream_state", .help = "1 for each open stream, labelled with its state."};
+    const std::string labels = joined(label("stream", text_of(stream["name"])), label("end", end));
+    std::string all = labels;
+    for (const std::string_view name : {"peer", "state", "error"})
+      all = joined(all, label(name, text_of(stream[name])));
+    add_sample(state, "", all, 1);
+    add(stream, labels);
   }
-}
+
+  std::string text() const { return fmt::to_string(fmt::join(families_, "")); }
+
+ private:
+  template <typename Content>
+  void add_field(const Field& field, const Content& content, const std::string& labels) {
+    if constexpr (std::is_arithmetic_v<Content>) {
+      add_sample(field, "", labels, static_cast<double>(content) * field.metric_scale);
+    }
+  }
+
+  // Text becomes a label that is named as its field is, unless the caller has taken that name.
+  void add_field(const Field& field, const std::string& text, const std::string& labels) {
+    std::string name(field.name);
+    while (callers_labels_.contains(name)) name.insert(0, "taketurns_");
+    if (field.choices.empty() && !text.empty()) add_sample(field, "", joined(labels, label(name, text)), 1);
+    for (const std::string_view choice : field.choices) {
+      add_sample(field, "", joined(labels, label(name, choice)), choice == text ? 1 : 0);
+    }
+  }
+
+  void add_field(const Field& field, const Record& record, const std::string& labels) {
+    if (record.type != "Histogram") return add(record, labels);
+    const auto& bounds = get<List>(record["bounds"]);
+    double count = 0;
+    for (size_t bucket = 0; const Value& in_bucket : get<List>(record["counts"])) {
+      count += static_cast<double>(get<int64_t>(in_bucket));
+      const std::string bound = bucket < bounds.size() ? fmt::format("{:g}", get<double>(bounds[bucket++])) : "+Inf";
+      add_sample(field, "_bucket", joined(labels, label("le", bound)), count);
+    }
+    add_sample(field, "_sum", labels, get<double>(record["sum"]));
+    add_sample(field, "_count", labels, count);
+  }
+
+  // Only a histogram's samples have a suffix.
+  void add_sample(const Field& field, std::string_view suffix, const std::string& own_labels, double value) {
+    if (field.metric.empty()) return;
+    const auto [place, is_new] = places_.try_emplace(field.metric, families_.size());
+    if (is_new) {
+      const std::string_view plain_type = field.metric.ends_with("_total") ? "counter" : "gauge";
+      families_.push_back(fmt::format("# HELP taketurns_{0} {1}\n# TYPE taketurns_{0} {2}\n", field.metric, field.help,
+                                      suffix.empty() ? plain_type : "histogram"));
+    }
+    const std::string labels = joined(common_labels_, own_labels);
+    families_[place->second] +=
+        fmt::format("taketurns_{}{}{} {}\n", field.metric, suffix, labels.empty() ? "" : '{' + labels + '}',
+                    std::isnan(value) ? "NaN" : fmt::format("{}", value));
+  }
+
+  const std::map<std::string, std::string>& callers_labels_;
+  std::string common_labels_;
+  std::vector<std::string> families_;  // The format wants all the samples of one metric together.
+  std::map<std::string_view, size_t> places_;
+};
 
 }  // namespace
 
 std::string to_prometheus(const Statistics& statistics, const std::map<std::string, std::string>& labels) {
   Page page(labels);
-  add_flows(page, statistics.flows);
-  page.begin("stream_state", "1 for each open stream, labelled with its state.");
-  add_streams(page, statistics.senders, "sender");
-  add_streams(page, statistics.receivers, "receiver");
-
-  const BurstStatistics& bursts = statistics.bursts;
-  page.begin("bursts_total", "Bursts completed.").add(static_cast<double>(bursts.completed));
-  page.begin("burst_expected_bytes", "Declared or learned size of a burst.").add(to_number(bursts.expected_size));
-  page.begin("last_burst_seconds", "Time that the last burst took.").add(to_seconds(bursts.last_time));
-  page.begin("last_burst_lost_seconds", "Its time beyond its time alone.").add(to_seconds(bursts.last_time_lost));
-  page.begin("burst_lost_seconds_total", "Time lost by all bursts.").add(to_seconds(bursts.total_time_lost));
-  page.begin("timer_lateness_seconds", "How late timers have lately run.").add(to_seconds(statistics.timer_lateness));
-  page.begin("packets_rejected_total", "Packets malformed, replayed, or sealed with another key.")
-      .add(static_cast<double>(statistics.packets_rejected));
+  const Record all = to_record(statistics);
+  for (const Value& flow : get<List>(all["flows"])) {
+    page.add(get<Record>(flow), label("peer", text_of(get<Record>(flow)["peer"])));
+  }
+  for (const Value& stream : get<List>(all["senders"])) page.add_stream(get<Record>(stream), "sender");
+  for (const Value& stream : get<List>(all["receivers"])) page.add_stream(get<Record>(stream), "receiver");
+  page.add(all);
   return page.text();
 }
 

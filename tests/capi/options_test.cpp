@@ -57,8 +57,11 @@ TEST_F(COptions, LimitPortsAndPathsOfAGroup) {
   ASSERT_OK(taketurns_group_endpoint_statistics(endpoints[0], &statistics));
   ASSERT_EQ(statistics->flow_count, 1);
   EXPECT_THAT(statistics->flows[0].peer, testing::MatchesRegex("127.0.0.1:21[0-9]{3}"));
-  const taketurns_path_statistics& ports = statistics->flow_paths[0];  // On a busy host, any may be set aside.
-  EXPECT_THAT(ports.paths + ports.slow_paths + ports.silent_paths, testing::AnyOf(1, 2));
+  double ports = 0;  // On a busy host, any may be set aside.
+  for (const char* name : {"flows[0].paths", "flows[0].slow_paths", "flows[0].silent_paths"}) {
+    ports += taketurns_statistics_find(statistics, name)->number;
+  }
+  EXPECT_THAT(ports, testing::AnyOf(1, 2));
 }
 
 }  // namespace

@@ -21,7 +21,41 @@ TEST(Prometheus, GivesBaseUnitsAndOneHeaderForEachName) {
   EXPECT_THAT(text, HasSubstr("\ntaketurns_flow_activity{peer=\"127.0.0.1:2\",activity=\"yielding\"} 0\n"));
   EXPECT_THAT(text, HasSubstr("\ntaketurns_flow_silent_paths{peer=\"127.0.0.1:2\"} 8\n"));
   EXPECT_THAT(text, HasSubstr("gauge\ntaketurns_timer_lateness_seconds 0.25\n"));
-  EXPECT_THAT(text, testing::EndsWith("\ntaketurns_packets_rejected_total 3\n"));
+  EXPECT_THAT(text, HasSubstr("\ntaketurns_packets_rejected_total 3\n"));
+}
+
+TEST(Prometheus, GivesTheSettingsTheGuardAndWhatStreamsWaitFor) {
+  Statistics statistics{.settings = {.policy = Policy::fair, .queue_budget = std::chrono::milliseconds(40)},
+                        .received = Bytes(77)};
+  statistics.flows = {{.peer = loopback(1), .guard = "competing"}};
+  statistics.senders = {{.name = "a", .waiting = {Waiting::For::credit, std::chrono::seconds(2)}}};
+  const std::string text = to_prometheus(statistics);
+  EXPECT_THAT(text, HasSubstr("\ntaketurns_setting_policy{policy=\"fair\"} 1\n"));
+  EXPECT_THAT(text, HasSubstr("\ntaketurns_setting_queue_budget_seconds 0.04\n"));
+  EXPECT_THAT(text, HasSubstr("counter\ntaketurns_received_bytes_total 77\n"));
+  EXPECT_THAT(text, HasSubstr(R"(taketurns_flow_guard{peer="127.0.0.1:1",guard="competing"} 1)"));
+  EXPECT_THAT(text, HasSubstr(R"(taketurns_stream_waiting{stream="a",end="sender",what="credit"} 1)"));
+  EXPECT_THAT(text, HasSubstr(R"(taketurns_stream_waiting_seconds{stream="a",end="sender"} 2)"));
+}
+
+TEST(Prometheus, LetsTheCallerHaveALabelThatIsAlsoAFieldsName) {
+  EXPECT_THAT(to_prometheus({}, {{"policy", "mine"}}),
+              HasSubstr(R"(taketurns_setting_policy{policy="mine",taketurns_policy="taketurns"} 1)"));
+}
+
+TEST(Prometheus, GivesACumulativeHistogramOfBurstTimes) {
+  Statistics statistics;
+  for (const int milliseconds : {80, 84, 195, 200'000})
+    statistics.bursts.times.add(std::chrono::milliseconds(milliseconds));
+  const std::string text = to_prometheus(statistics);
+  EXPECT_THAT(text, HasSubstr("# TYPE taketurns_burst_seconds histogram\n"));
+  EXPECT_THAT(text, HasSubstr("taketurns_burst_seconds_bucket{le=\"0.06\"} 0\n"
+                              "taketurns_burst_seconds_bucket{le=\"0.08\"} 1\n"
+                              "taketurns_burst_seconds_bucket{le=\"0.1\"} 2\n"));
+  EXPECT_THAT(text, HasSubstr("taketurns_burst_seconds_bucket{le=\"100\"} 3\n"
+                              "taketurns_burst_seconds_bucket{le=\"+Inf\"} 4\n"
+                              "taketurns_burst_seconds_sum 200.359"));
+  EXPECT_THAT(text, HasSubstr("\ntaketurns_burst_seconds_count 4\n"));
 }
 
 TEST(Prometheus, EscapesLabelValues) {

@@ -102,7 +102,8 @@ py::class_<Self, Holder<Self>> endpoint_class(py::module_& module, const char* n
           "declare_burst",
           [](Self& self, uint64_t size) { without_gil([&] { self.declare_burst(bytes_argument(size)); }); }, "size"_a,
           "Says that a burst of this many bytes begins. Without this, bursts are learned.")
-      .def("statistics", [](Self& self) { return to_python(without_gil([&] { return self.statistics(); })); })
+      .def("statistics",
+           [](Self& self) { return to_python(without_gil([&] { return to_record(self.statistics()); })); })
       .def(
           "prometheus",
           [](Self& self, const py::object& labels) {

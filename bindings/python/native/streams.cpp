@@ -102,8 +102,8 @@ void commit(SharedReceiver& receiver, const Cursor& end, Timeout timeout, const 
 template <typename Handle>
 py::class_<Handle, Holder<Handle>> stream_class(py::module_& module, const char* name, const char* help) {
   py::class_<Handle, Holder<Handle>> type(module, name, help);
-  type.def_property_readonly("status",
-                             [](Handle& self) { return to_python(without_gil([&] { return self.status(); })); })
+  type.def_property_readonly(
+          "status", [](Handle& self) { return to_python(without_gil([&] { return to_record(self.status()); })); })
       .def_property_readonly(
           "acknowledged", [](Handle& self) { return without_gil([&] { return self.acknowledged(); }); },
           "What both ends have saved as delivered.")

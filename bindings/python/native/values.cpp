@@ -1,32 +1,28 @@
 #include "values.h"
 
 namespace py = pybind11;
-using namespace py::literals;
 
 namespace taketurns::python {
 namespace {
 
-py::object value_type(const char* name) { return py::module_::import("taketurns.values").attr(name); }
+py::object value_type(std::string_view name) { return py::module_::import("taketurns.values").attr(py::str(name)); }
 py::object from_errors(const char* name) { return py::module_::import("taketurns.errors").attr(name); }
 
 // A peer's words need not be UTF-8, and may have been cut in the middle of a letter.
 py::str text(std::string_view bytes) { return py::bytes(bytes).attr("decode")("utf-8", "replace"); }
 
-py::object flow_to_python(const FlowStatistics& flow) {
-  return value_type("FlowStatistics")("peer"_a = to_string(flow.peer), "activity"_a = to_string(flow.activity),
-                                      "bits_per_second"_a = flow.rate.bits_per_second(), "weight"_a = flow.weight,
-                                      "queueing_delay"_a = to_seconds(flow.queueing_delay),
-                                      "round_trip"_a = to_seconds(flow.round_trip), "bytes_sent"_a = flow.sent.count(),
-                                      "bytes_retransmitted"_a = flow.retransmitted.count(), "paths"_a = flow.paths,
-                                      "slow_paths"_a = flow.slow_paths, "silent_paths"_a = flow.silent_paths);
-}
-
-py::object bursts_to_python(const BurstStatistics& bursts) {
-  return value_type("BurstStatistics")(
-      "completed"_a = bursts.completed, "expected_bytes"_a = bursts.expected_size.count(),
-      "last_time"_a = to_seconds(bursts.last_time), "last_time_lost"_a = to_seconds(bursts.last_time_lost),
-      "total_time_lost"_a = to_seconds(bursts.total_time_lost));
-}
+struct ToPython {
+  py::object operator()(const Value& value) const { return std::visit(*this, value.content); }
+  py::object operator()(const std::string& bytes) const { return text(bytes); }
+  py::object operator()(const Error& error) const { return to_python(error); }
+  py::object operator()(const Record& record) const { return to_python(record); }
+  py::object operator()(const List& values) const {
+    py::list list;
+    for (const Value& value : values) list.append((*this)(value));
+    return list;
+  }
+  py::object operator()(auto plain) const { return py::cast(plain); }
+};
 
 }  // namespace
 
@@ -41,23 +37,10 @@ py::object to_python(const Error& error) {
   return from_errors("BY_CODE").attr("get")(static_cast<int>(error.code()), from_errors("Error"))(text(error.what()));
 }
 
-py::object to_python(const StreamStatus& status) {
-  return value_type("StreamStatus")("name"_a = text(status.name), "state"_a = to_string(status.state),
-                                    "peer"_a = status.peer ? std::optional(to_string(*status.peer)) : std::nullopt,
-                                    "error"_a = to_python(status.error));
-}
-
-py::object to_python(const Statistics& statistics) {
-  py::list flows;
-  py::list senders;
-  py::list receivers;
-  for (const FlowStatistics& flow : statistics.flows) flows.append(flow_to_python(flow));
-  for (const StreamStatus& stream : statistics.senders) senders.append(to_python(stream));
-  for (const StreamStatus& stream : statistics.receivers) receivers.append(to_python(stream));
-  return value_type("Statistics")(
-      "flows"_a = flows, "senders"_a = senders, "receivers"_a = receivers,
-      "bursts"_a = bursts_to_python(statistics.bursts), "timer_lateness"_a = to_seconds(statistics.timer_lateness),
-      "packets_rejected"_a = statistics.packets_rejected, "warnings"_a = statistics.warnings);
+py::object to_python(const Record& record) {
+  py::dict fields;
+  for (const Field& field : record.fields) fields[py::str(field.name)] = ToPython()(field.value);
+  return value_type(record.type)(**fields);
 }
 
 void set_exception(const py::object& exception) {

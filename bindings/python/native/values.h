@@ -7,14 +7,14 @@
 
 #include <optional>
 
-#include "taketurns/statistics.h"
+#include "taketurns/fields.h"
 
 namespace taketurns::python {
 
 pybind11::object to_python(const Cursor& place);
 pybind11::object to_python(const Error& error);
-pybind11::object to_python(const StreamStatus& status);
-pybind11::object to_python(const Statistics& statistics);
+/// The dataclass of the record's type.
+pybind11::object to_python(const Record& record);
 
 template <typename T>
 pybind11::object to_python(const std::optional<T>& value) {

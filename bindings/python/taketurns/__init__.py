@@ -19,7 +19,7 @@ from .errors import (
     StorageError,
     SystemCallError,
 )
-from .values import BurstStatistics, Cursor, FlowStatistics, Statistics, StreamStatus
+from .values import BurstStatistics, Cursor, FlowStatistics, Histogram, Settings, Statistics, StreamStatus, Waiting
 
 __all__ = [
     "AbortedError",
@@ -35,6 +35,7 @@ __all__ = [
     "FlowStatistics",
     "Group",
     "GroupEndpoint",
+    "Histogram",
     "HistoryLostError",
     "IncompatibleError",
     "InvalidArgumentError",
@@ -47,8 +48,10 @@ __all__ = [
     "Receiver",
     "SeekRequestedError",
     "Sender",
+    "Settings",
     "Statistics",
     "StorageError",
     "StreamStatus",
     "SystemCallError",
+    "Waiting",
 ]

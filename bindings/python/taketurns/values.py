@@ -16,11 +16,23 @@ class Cursor(NamedTuple):
 
 
 @dataclass(frozen=True)
+class Waiting:
+    """What one end of a stream waits for, other than the network."""
+
+    what: Literal["nothing", "disk", "application", "credit"]
+    time: float
+
+
+@dataclass(frozen=True)
 class StreamStatus:
     name: str
     state: Literal["opening", "flowing", "stalled", "finished", "failed"]
     peer: str | None
     error: Error | None
+    stall_cause: str
+    """In words, if it is stalled, or if a disk holds up its opening."""
+    waiting: Waiting
+    peer_waiting: Waiting
 
 
 @dataclass(frozen=True)
@@ -35,12 +47,29 @@ class FlowStatistics:
     round_trip: float
     bytes_sent: int
     bytes_retransmitted: int
+    routers: int
     paths: int
     """Source ports that may carry data now."""
     slow_paths: int
     """Source ports that are set aside because their paths are longer or slower than the others."""
     silent_paths: int
     """Source ports that are set aside until they are answered."""
+    transport: Literal["udp", "shared_memory"]
+    guard: str
+    """The state of the guard against competing traffic: "yielding" while the control law alone sets the rate."""
+    policer_bits_per_second: float
+    """Zero if no policer is known."""
+    nic_bits_per_second: float
+    mtu: int
+    timeouts: int
+
+
+@dataclass(frozen=True)
+class Histogram:
+    bounds: list[float]
+    """The longest time in each bucket but the last, which has no bound."""
+    counts: list[int]
+    sum: float
 
 
 @dataclass(frozen=True)
@@ -50,6 +79,22 @@ class BurstStatistics:
     last_time: float
     last_time_lost: float
     total_time_lost: float
+    times: Histogram
+
+
+@dataclass(frozen=True)
+class Settings:
+    """As the endpoint was given them."""
+
+    policy: Literal["taketurns", "fair", "mltcp"]
+    nic_bits_per_second: float
+    mtu: int
+    queue_budget: float
+    paths: int
+    ack_dscp: int
+    ports: str | None
+    gso: bool
+    shared_memory: bool | None
 
 
 @dataclass(frozen=True)
@@ -58,6 +103,8 @@ class Statistics:
     senders: list[StreamStatus]
     receivers: list[StreamStatus]
     bursts: BurstStatistics
+    settings: Settings
+    bytes_received: int
     timer_lateness: float
     """Above a few hundred microseconds, the endpoint is short of CPU."""
     packets_rejected: int

@@ -1,6 +1,7 @@
 // What the Python half of the backend calls.
 #include <pybind11/functional.h>
 #include <pybind11/stl.h>
+#include <taketurns/fields.h>
 #include <taketurns/key_exchange.h>
 #include <taketurns/prometheus.h>
 #include <torch/csrc/distributed/c10d/GroupRegistry.hpp>
@@ -15,7 +16,6 @@ namespace taketurns::pytorch {
 namespace {
 
 namespace py = pybind11;
-using namespace py::literals;
 
 /// As the user typed them. One that is missing keeps its default.
 using Texts = std::map<std::string, std::string>;
@@ -102,28 +102,23 @@ std::unique_ptr<Carrier> join(const std::string& id, std::shared_ptr<GroupEndpoi
   return std::make_unique<Carrier>("taketurns " + name, c10::make_intrusive<Backend>(id, std::move(endpoint), options));
 }
 
-py::dict describe(const Statistics& statistics) {
-  py::list flows;
-  for (const FlowStatistics& flow : statistics.flows) {
-    flows.append(py::dict("peer"_a = to_string(flow.peer), "activity"_a = to_string(flow.activity),
-                          "bits_per_second"_a = flow.rate.bits_per_second(), "weight"_a = flow.weight,
-                          "queueing_delay"_a = to_seconds(flow.queueing_delay),
-                          "round_trip"_a = to_seconds(flow.round_trip), "bytes_sent"_a = flow.sent.count(),
-                          "bytes_retransmitted"_a = flow.retransmitted.count(), "paths"_a = flow.paths,
-                          "slow_paths"_a = flow.slow_paths, "silent_paths"_a = flow.silent_paths));
+/// Makes plain dictionaries and lists, which can be saved as JSON.
+struct ToPython {
+  py::object operator()(const Value& value) const { return std::visit(*this, value.content); }
+  py::object operator()(const std::string& text) const { return py::bytes(text).attr("decode")("utf-8", "replace"); }
+  py::object operator()(const Error& error) const { return (*this)(std::string(error.what())); }
+  py::object operator()(const Record& record) const {
+    py::dict fields;
+    for (const Field& field : record.fields) fields[py::str(field.name)] = (*this)(field.value);
+    return fields;
   }
-  py::dict streams;
-  for (const auto* statuses : {&statistics.senders, &statistics.receivers}) {
-    for (const StreamStatus& status : *statuses) streams[status.name.c_str()] = to_string(status.state);
+  py::object operator()(const List& values) const {
+    py::list list;
+    for (const Value& value : values) list.append((*this)(value));
+    return list;
   }
-  const BurstStatistics& bursts = statistics.bursts;
-  return py::dict(
-      "flows"_a = flows, "streams"_a = streams, "bursts_completed"_a = bursts.completed,
-      "expected_burst_bytes"_a = bursts.expected_size.count(), "last_burst_time"_a = to_seconds(bursts.last_time),
-      "last_time_lost"_a = to_seconds(bursts.last_time_lost), "total_time_lost"_a = to_seconds(bursts.total_time_lost),
-      "timer_lateness"_a = to_seconds(statistics.timer_lateness), "packets_rejected"_a = statistics.packets_rejected,
-      "warnings"_a = statistics.warnings);
-}
+  py::object operator()(auto plain) const { return py::cast(plain); }
+};
 
 void close_at_exit() {
   constexpr Duration kPatience = std::chrono::seconds(2);
@@ -139,7 +134,7 @@ PYBIND11_MODULE(taketurns_torch_native, module) {
       .def_property_readonly("port", [](const GroupEndpoint& endpoint) { return endpoint.address().port; })
       .def_property_readonly("lanes", &GroupEndpoint::lanes)
       .def("declare_burst", [](const GroupEndpoint& endpoint, int64_t size) { endpoint.declare_burst(Bytes(size)); })
-      .def("statistics", [](const GroupEndpoint& endpoint) { return describe(endpoint.statistics()); })
+      .def("statistics", [](const GroupEndpoint& endpoint) { return ToPython()(to_record(endpoint.statistics())); })
       .def("prometheus", [](const GroupEndpoint& endpoint, const Texts& labels) {
         return to_prometheus(endpoint.statistics(), labels);
       });
