@@ -20,6 +20,12 @@ taketurns_result failure(taketurns_result result, std::string_view cause) noexce
   return result;
 }
 
+taketurns_result outcome(taketurns_result result) noexcept {
+  if (result == TAKETURNS_OK) return result;
+  return failure(result, result == TAKETURNS_WOULD_BLOCK ? "the call would block"
+                                                         : "the receiver stands elsewhere: answer its seek request");
+}
+
 std::span<const std::byte> bytes_at(const void* bytes, size_t size) {
   return {static_cast<const std::byte*>(size == 0 ? bytes : required(bytes, "the buffer")), size};
 }

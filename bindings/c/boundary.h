@@ -20,6 +20,14 @@ struct taketurns_endpoint {
   taketurns::Endpoint endpoint;
 };
 
+struct taketurns_sender {
+  taketurns::Sender stream;
+};
+
+struct taketurns_receiver {
+  taketurns::Receiver stream;
+};
+
 struct taketurns_group_endpoint {
   taketurns::GroupEndpoint endpoint;
 };
@@ -29,14 +37,19 @@ namespace taketurns::capi {
 /// Keeps `cause` for taketurns_last_error(), and returns `result`.
 taketurns_result failure(taketurns_result result, std::string_view cause) noexcept;
 
-/// Runs `action` and turns what it throws into a result. If it returns a bool, false means a seek request.
+/// The same for the results that are not errors, which have fixed causes.
+taketurns_result outcome(taketurns_result result) noexcept;
+
+/// Runs `action` and turns what it throws into a result. It may return a result itself, or false for a seek request.
 template <typename Action>
 taketurns_result guarded(const Action& action) noexcept {
   try {
     if constexpr (std::is_void_v<decltype(action())>) {
       action();
+    } else if constexpr (std::is_same_v<decltype(action()), taketurns_result>) {
+      return outcome(action());
     } else if (!action()) {
-      return failure(TAKETURNS_SEEK_REQUESTED, "the receiver stands elsewhere: answer its seek request");
+      return outcome(TAKETURNS_SEEK_REQUESTED);
     }
     return TAKETURNS_OK;
   } catch (const Error& error) {
@@ -50,6 +63,11 @@ template <typename T>
 T* required(T* pointer, const char* name) {
   if (pointer == nullptr) throw Error(ErrorCode::invalid_argument, std::string(name) + " is NULL");
   return pointer;
+}
+
+template <typename Handle>
+auto& stream_of(Handle* handle) {
+  return required(handle, "the stream")->stream;
 }
 
 /// Copies the caller's options, which may be of an earlier or a later release.
@@ -84,6 +102,7 @@ taketurns_result store(Value* out, const Get& get) noexcept {
 
 std::span<const std::byte> bytes_at(const void* bytes, size_t size);
 std::span<std::byte> bytes_at(void* bytes, size_t size);
+inline Cursor from_c(const taketurns_cursor& place) { return {place.messages, place.bytes, place.digest, place.ended}; }
 Wait from_c(const taketurns_wait& wait);
 EndpointOptions from_c(const taketurns_endpoint_options& options);
 

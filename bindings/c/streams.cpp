@@ -5,26 +5,12 @@
 using namespace taketurns;
 using namespace taketurns::capi;
 
-struct taketurns_sender {
-  Sender stream;
-};
-
-struct taketurns_receiver {
-  Receiver stream;
-};
-
 namespace {
 
 using Owner = std::shared_ptr<const void>;
 
 constexpr taketurns_stream_options kDefaultOptions{};
 
-template <typename Handle>
-auto& stream_of(Handle* handle) {
-  return required(handle, "the stream")->stream;
-}
-
-Cursor from_c(const taketurns_cursor& place) { return {place.messages, place.bytes, place.digest, place.ended}; }
 taketurns_cursor to_c(const Cursor& place) { return {place.messages, place.bytes, place.digest, place.ended}; }
 
 template <typename Options>
@@ -39,15 +25,40 @@ Options common_options(const taketurns_stream_options& given) {
 
 template <typename Receive>
 taketurns_result receive_with(taketurns_message* message, const Receive& receive) {
-  return store(message, [&] {
-    *message = {};
+  return guarded([&] {
+    *required(message, "the place for the result") = {};
     // Allocated first, since a message that has been taken cannot be put back.
     auto owner = std::make_unique<Owner>();
-    Message received = receive();
-    *owner = std::move(received.payload.owner);
-    const auto bytes = received.payload.bytes;
-    return taketurns_message{bytes.data(), bytes.size(), to_c(received.end), *owner ? owner.release() : nullptr};
+    std::optional<Message> received = receive();
+    if (!received) return TAKETURNS_WOULD_BLOCK;
+    *owner = std::move(received->payload.owner);
+    const auto bytes = received->payload.bytes;
+    *message = {bytes.data(), bytes.size(), to_c(received->end), *owner ? owner.release() : nullptr};
+    return TAKETURNS_OK;
   });
+}
+
+taketurns_result to_c(SendResult result) {
+  if (result == SendResult::queued) return TAKETURNS_OK;
+  return result == SendResult::would_block ? TAKETURNS_WOULD_BLOCK : TAKETURNS_SEEK_REQUESTED;
+}
+
+/// Calls the caller's `release` when the last owner lets go. It is also the deleter if making the owner fails.
+struct Release {
+  void operator()(const void* /*unused*/) const {
+    if (function != nullptr) function(context);
+  }
+
+  void (*function)(void* context);
+  void* context;
+};
+
+Payload lent(const void* bytes, size_t size, Release release) {
+  Payload payload;
+  // The owner must point somewhere even if the context is NULL, or it would pass for no owner.
+  if (release.function != nullptr) payload.owner = Owner(&kDefaultOptions, release);
+  payload.bytes = bytes_at(bytes, size);
+  return payload;
 }
 
 }  // namespace
@@ -73,11 +84,39 @@ taketurns_result taketurns_sender_send(taketurns_sender* sender, const void* byt
 taketurns_result taketurns_sender_lend(taketurns_sender* sender, const void* bytes, size_t size,
                                        void (*release)(void* context), void* context, taketurns_wait wait) {
   return guarded([&] {
-    Payload payload;
-    // The owner must point somewhere even if the context is NULL, or it would pass for no owner.
-    if (release) payload.owner = Owner(&kDefaultOptions, [release, context](const void*) { release(context); });
-    payload.bytes = bytes_at(bytes, size);
+    Payload payload = lent(bytes, size, {release, context});
     return stream_of(sender).send(std::move(payload), from_c(wait));
+  });
+}
+
+taketurns_result taketurns_sender_try_send(taketurns_sender* sender, const void* bytes, size_t size) {
+  return guarded([&] { return to_c(stream_of(sender).try_send(bytes_at(bytes, size))); });
+}
+
+taketurns_result taketurns_sender_try_lend(taketurns_sender* sender, const void* bytes, size_t size,
+                                           void (*release)(void* context), void* context) {
+  return guarded([&] {
+    const Payload payload = lent(bytes, size, {release, context});
+    const SendResult result = stream_of(sender).try_send(payload);
+    if (result == SendResult::would_block && payload.owner)
+      std::get_deleter<Release>(payload.owner)->function = nullptr;
+    return to_c(result);
+  });
+}
+
+taketurns_result taketurns_sender_try_wait_acknowledged(taketurns_sender* sender, taketurns_cursor place) {
+  return guarded([&] {
+    if (stream_of(sender).is_acknowledged(from_c(place))) return TAKETURNS_OK;
+    return stream_of(sender).seek_request() ? TAKETURNS_SEEK_REQUESTED : TAKETURNS_WOULD_BLOCK;
+  });
+}
+
+taketurns_result taketurns_sender_start_finish(taketurns_sender* sender, taketurns_cursor* end) {
+  return guarded([&] {
+    required(end, "the place for the result");
+    const std::optional<Cursor> queued = stream_of(sender).start_finish();
+    if (queued) *end = to_c(*queued);
+    return queued.has_value();
   });
 }
 
@@ -142,6 +181,10 @@ taketurns_result taketurns_receiver_open_sized(size_t options_size, taketurns_en
 taketurns_result taketurns_receiver_receive(taketurns_receiver* receiver, taketurns_wait wait,
                                             taketurns_message* message) {
   return receive_with(message, [&] { return stream_of(receiver).receive(from_c(wait)); });
+}
+
+taketurns_result taketurns_receiver_try_receive(taketurns_receiver* receiver, taketurns_message* message) {
+  return receive_with(message, [&] { return stream_of(receiver).try_receive(); });
 }
 
 taketurns_result taketurns_receiver_receive_into(taketurns_receiver* receiver, void* buffer, size_t size,

@@ -36,6 +36,8 @@ class StreamHandle {
 
   StreamStatus status() const;
   Cursor acknowledged() const;
+  /// Whether `place` is acknowledged. It does not block, but throws the stream's error if `place` never will be.
+  bool is_acknowledged(const Cursor& place) const;
   void abort(std::string_view reason);
   /// Destroys the stream, as the destructor does. Calls under way and later ones throw Error(cancelled).
   void close();
@@ -47,11 +49,14 @@ class StreamHandle {
   State& state() const;
 
  private:
+  friend class Selector;
   std::shared_ptr<State> state_;
 };
 
-/// Calls that return a bool return true, unless the stream is seekable and its receiver stands elsewhere. They then
-/// return false at once, having done nothing: answer seek_request() with seek(), and send from there.
+enum class SendResult : uint8_t { queued, would_block, seek_requested };
+
+/// Blocking calls that return a bool return true, unless the stream is seekable and its receiver stands elsewhere. They
+/// then return false at once, having done nothing: answer seek_request() with seek(), and send from there.
 class Sender : public StreamHandle {
  public:
   /// Queues a message without copying it, and blocks only for room in the queue (see Endpoint::open_sender). If that
@@ -67,6 +72,14 @@ class Sender : public StreamHandle {
   /// Queues the stream's end, and blocks until it is acknowledged. It may be called again after a deadline.
   bool finish(const Wait& wait);
 
+  /// These two are send() without blocking. A Selector says when to try again.
+  [[nodiscard]] SendResult try_send(Payload message);
+  [[nodiscard]] SendResult try_send(std::span<const std::byte> message);
+  /// Whether a message of this size could be queued now. It is also true if a seek is requested.
+  bool has_room_for(Bytes size) const;
+  /// Queues the stream's end without blocking, and returns the place after it. Nothing if a seek is requested.
+  std::optional<Cursor> start_finish();
+
   Cursor queued() const;
   std::optional<Cursor> seek_request() const;
   void seek(const Cursor& place);
@@ -80,6 +93,8 @@ class Receiver : public StreamHandle {
  public:
   /// The next message. The stream's end comes as a message too, with `end.ended`, and is committed like any other.
   Message receive(const Wait& wait);
+  /// The same without blocking. A Selector says when to try again.
+  std::optional<Message> try_receive();
   /// The next message, in `buffer`, which the transport no longer touches once this returns or throws. A message that
   /// does not fit fails the stream.
   Message receive_into(std::span<std::byte> buffer, const Wait& wait);

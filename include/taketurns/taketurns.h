@@ -31,7 +31,9 @@ typedef enum taketurns_result {
   TAKETURNS_INCOMPATIBLE = 12,
   TAKETURNS_MESSAGE_TOO_LARGE = 13,
   /// A seekable stream's receiver stands elsewhere, and the call did nothing. See taketurns_sender_seek_request().
-  TAKETURNS_SEEK_REQUESTED = 256
+  TAKETURNS_SEEK_REQUESTED = 256,
+  /// A call with `try` in its name could not go through at once, and did nothing.
+  TAKETURNS_WOULD_BLOCK = 257
 } taketurns_result;
 
 /// The cause of this thread's last result other than TAKETURNS_OK. Valid until its next one.
@@ -140,6 +142,13 @@ taketurns_result taketurns_sender_wait_acknowledged(taketurns_sender* sender, ta
 taketurns_result taketurns_sender_flush(taketurns_sender* sender, taketurns_wait wait);
 /// Queues the stream's end, and blocks until it is acknowledged.
 taketurns_result taketurns_sender_finish(taketurns_sender* sender, taketurns_wait wait);
+/// These three never block, and give TAKETURNS_WOULD_BLOCK instead. After that result `release` is not called.
+taketurns_result taketurns_sender_try_send(taketurns_sender* sender, const void* bytes, size_t size);
+taketurns_result taketurns_sender_try_lend(taketurns_sender* sender, const void* bytes, size_t size,
+                                           void (*release)(void* context), void* context);
+taketurns_result taketurns_sender_try_wait_acknowledged(taketurns_sender* sender, taketurns_cursor place);
+/// Queues the stream's end without blocking, and gives the place after it.
+taketurns_result taketurns_sender_start_finish(taketurns_sender* sender, taketurns_cursor* end);
 taketurns_result taketurns_sender_queued(const taketurns_sender* sender, taketurns_cursor* place);
 taketurns_result taketurns_sender_acknowledged(const taketurns_sender* sender, taketurns_cursor* place);
 /// After TAKETURNS_SEEK_REQUESTED: where the receiver stands. Answer with that place as the source has it now.
@@ -165,6 +174,8 @@ taketurns_result taketurns_receiver_open(taketurns_endpoint* endpoint, const cha
 /// The next message, which must be released. The stream's end comes as a message too, and is committed like any other.
 taketurns_result taketurns_receiver_receive(taketurns_receiver* receiver, taketurns_wait wait,
                                             taketurns_message* message);
+/// The same without blocking: it gives TAKETURNS_WOULD_BLOCK if the next message is not here whole.
+taketurns_result taketurns_receiver_try_receive(taketurns_receiver* receiver, taketurns_message* message);
 /// The next message, in `buffer`. One that does not fit fails the stream.
 taketurns_result taketurns_receiver_receive_into(taketurns_receiver* receiver, void* buffer, size_t size,
                                                  taketurns_wait wait, taketurns_message* message);
@@ -179,6 +190,31 @@ taketurns_result taketurns_receiver_committed(const taketurns_receiver* receiver
 taketurns_result taketurns_receiver_acknowledged(const taketurns_receiver* receiver, taketurns_cursor* place);
 taketurns_result taketurns_receiver_abort(taketurns_receiver* receiver, const char* reason);
 void taketurns_receiver_free(taketurns_receiver* receiver);
+
+// Waiting on several streams: see selector.h.
+
+/// A set of watches, on streams of any endpoints. Each stands for one blocking call, and is ready for as long as that
+/// call would return at once, with or without an error. It replaces any watch that has the same token.
+typedef struct taketurns_selector taketurns_selector;
+
+taketurns_result taketurns_selector_new(taketurns_selector** selector);
+taketurns_result taketurns_selector_watch_receive(taketurns_selector* selector, const taketurns_receiver* receiver,
+                                                  uint64_t token);
+taketurns_result taketurns_selector_watch_send(taketurns_selector* selector, const taketurns_sender* sender,
+                                               size_t size, uint64_t token);
+taketurns_result taketurns_selector_watch_acknowledged(taketurns_selector* selector, const taketurns_sender* sender,
+                                                       taketurns_cursor place, uint64_t token);
+taketurns_result taketurns_selector_watch_commit(taketurns_selector* selector, const taketurns_receiver* receiver,
+                                                 taketurns_cursor end, uint64_t token);
+taketurns_result taketurns_selector_unwatch(taketurns_selector* selector, uint64_t token);
+/// Blocks until a watch is ready, and gives up to `capacity` tokens. If the timeout passes first, it succeeds with
+/// none.
+taketurns_result taketurns_selector_wait(taketurns_selector* selector, uint64_t* tokens, size_t capacity,
+                                         taketurns_wait wait, size_t* count);
+/// For poll() or epoll. It is readable whenever a watch is ready, and stays so until a wait finds none. Do not read or
+/// close it.
+taketurns_result taketurns_selector_descriptor(taketurns_selector* selector, int* descriptor);
+void taketurns_selector_free(taketurns_selector* selector);
 
 // Statistics: see statistics.h. The commonest have typed fields, and all of them can be had by name.
 

@@ -65,11 +65,16 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
       last_heard_(context.clock.awake()),
       watchdog_(context.clock, [this] { watch(); }),
       has_callback_(options.on_change != nullptr),
-      callback_(context.clock, [&context, action = std::make_shared<std::function<void()>>(options.on_change)] {
+      callback_(context.clock, [this, action = std::make_shared<std::function<void()>>(options.on_change)] {
+        if (observer_) observer_();
         // The copy keeps the callback alive while it destroys this stream.
-        context.call_application(*std::shared_ptr(action));
+        if (has_callback_) context_.call_application(*std::shared_ptr(action));
       }) {
   watchdog_.set_now();
+}
+
+StreamEnd::~StreamEnd() {
+  if (observer_) observer_();
 }
 
 std::optional<Reset> StreamEnd::reset_for(const Binding& binding) const {
@@ -80,7 +85,7 @@ std::optional<Reset> StreamEnd::reset_for(const Binding& binding) const {
 }
 
 void StreamEnd::notify() {
-  if (has_callback_) callback_.set_now();
+  if (has_callback_ || observer_) callback_.set_now();
 }
 
 StreamStatus StreamEnd::describe() const {
@@ -156,6 +161,7 @@ void StreamEnd::fail_with_endpoint(const Error& cause) noexcept {
     despite_exceptions([this] { enter(StreamState::failed); });
     despite_exceptions([this] { on_failed(); });
   }
+  if (observer_) observer_();  // No timer may run again.
 }
 
 void StreamEnd::fail_as_succeeded() { fail(ErrorCode::fenced, "a later incarnation of this end has taken over"); }

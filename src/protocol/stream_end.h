@@ -24,8 +24,11 @@ class StreamEnd {
 
   StreamEnd(const StreamEnd&) = delete;
   StreamEnd& operator=(const StreamEnd&) = delete;
-  virtual ~StreamEnd() = default;
+  virtual ~StreamEnd();
 
+  /// The library's own counterpart of `on_change`. It is also called when the endpoint stops and when this end is
+  /// destroyed. It must not throw or change the stream.
+  void set_observer(std::function<void()> observer) { observer_ = std::move(observer); }
   /// The endpoint cannot go on. This works even with no memory to be had.
   void fail_with_endpoint(const Error& cause) noexcept;
 
@@ -109,6 +112,7 @@ class StreamEnd {
   Time peer_waiting_heard_;
   bool was_obstructed_ = false;
   Timer watchdog_;
+  std::function<void()> observer_;
   bool has_callback_;
   Timer callback_;
 };

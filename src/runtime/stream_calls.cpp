@@ -6,7 +6,7 @@ namespace {
 constexpr Duration kGrowAfter = std::chrono::seconds(1);
 
 // Bookkeeping counts too, so that empty and unowned messages cannot pile up without end.
-Bytes cost_of(const Payload& message) { return Bytes((message.owner ? message.bytes.size() : 0) + 192); }
+Bytes cost_of(Bytes owned) { return owned + Bytes(192); }
 
 // The copy shares no memory with the stream, since another thread may catch it.
 Error failure_of(const Stream& stream) {
@@ -38,11 +38,11 @@ bool has_reached(const Stream& stream, const Cursor& place) {
 
 }  // namespace
 
-bool SendCalls::is_ready_for(const Payload& message) {
+bool SendCalls::is_ready_for(Bytes size) {
   require_working(stream_);
   const uint64_t handed_over = std::min(stream_.handed_over(), last_queued_.messages);
   while (costs_.size() > last_queued_.messages - handed_over) total_cost_ -= costs_.pop_front();
-  const Bytes needed = total_cost_ + cost_of(message);
+  const Bytes needed = total_cost_ + cost_of(size);
   if (needed > queue_limit_ && queue_limit_ < grown_limit_) {
     const Waiting waiting = stream_.status().waiting;
     if (waiting.what == Waiting::For::credit && waiting.time >= kGrowAfter) queue_limit_ = grown_limit_;
@@ -54,7 +54,7 @@ bool SendCalls::send(Payload message) {
   if (stream_.seek_request()) return false;
   const Cursor start = stream_.queued();
   const Cursor end{start.messages + 1, start.bytes + message.bytes.size()};
-  const Bytes cost = cost_of(message);
+  const Bytes cost = cost_of(owned_size(message));
   stream_.send(std::move(message));
   last_queued_ = end;
   costs_.push_back(cost);
@@ -95,16 +95,20 @@ std::optional<Message> ReceiveCalls::take() {
     if (message->end.ended) end_received_ = message->end;
     return message;
   }
+  if (!is_ready()) return std::nullopt;
+  return Message{.end = end_received_.value_or(stream_.committed())};
+}
+
+bool ReceiveCalls::is_ready() const {
   require_working(stream_);
-  if (end_received_) return Message{.end = *end_received_};
-  if (stream_.committed().ended) return Message{.end = stream_.committed()};
+  if (stream_.has_message() || end_received_ || stream_.committed().ended) return true;
   if (const Waiting sender = lacks_any_room_ ? stream_.status().peer_waiting : Waiting{};
       sender.what == Waiting::For::credit && sender.time >= timeout_) {
     throw Error(
         ErrorCode::invalid_argument,
         "the stream's window is zero, so no message can come until a buffer is posted or given to receive into");
   }
-  return std::nullopt;
+  return false;
 }
 
 void ReceiveCalls::post(std::span<std::byte> buffer) {

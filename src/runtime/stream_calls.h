@@ -15,7 +15,9 @@ class SendCalls {
       : stream_(stream), queue_limit_(queue_limit), grown_limit_(grown_limit), last_queued_(stream.queued()) {}
 
   /// Whether send() need wait no longer.
-  bool is_ready_for(const Payload& message);
+  bool is_ready_for(const Payload& message) { return is_ready_for(owned_size(message)); }
+  /// For a message that the stream would own.
+  bool is_ready_for(Bytes size);
   /// These two queue nothing, and return false, if a seek is requested.
   bool send(Payload message);
   bool finish();
@@ -32,6 +34,8 @@ class SendCalls {
   std::optional<bool> acknowledgement_of(const Cursor& place) const;
 
  private:
+  static Bytes owned_size(const Payload& message) { return Bytes(message.owner ? message.bytes.size() : 0); }
+
   SendStream& stream_;
   Bytes queue_limit_;
   Bytes grown_limit_;
@@ -49,6 +53,9 @@ class ReceiveCalls {
   /// The next message if it is here. Past the stream's end, that is the end again. Throws
   /// Error(invalid_argument) once the sender has waited out the timeout for a receiver that never gives it room.
   std::optional<Message> take();
+  /// Whether take() would give a message. It throws what take() would.
+  bool is_ready() const;
+  bool lacks_any_room() const { return lacks_any_room_; }
   void post(std::span<std::byte> buffer);
   /// Posts the buffer for the very next message. False if the stream has ended, so that take() needs none.
   bool post_next(std::span<std::byte> buffer);

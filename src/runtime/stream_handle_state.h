@@ -8,7 +8,9 @@
 
 namespace taketurns {
 
-struct StreamHandle::State {
+class StreamWatch;
+
+struct StreamHandle::State : std::enable_shared_from_this<State> {
   bool is_open() const { return stream != nullptr && !reactor->closed(); }
 
   /// Throws Error(cancelled) once the stream or its endpoint is closed.
@@ -41,6 +43,8 @@ struct StreamHandle::State {
   Stream* stream = nullptr;  // Owned by the reactor.
   std::variant<std::monostate, SendCalls, ReceiveCalls> calls;
   bool receiving_into = false;  // A call of receive_into() has the next message.
+  std::vector<StreamWatch*> watches;
+  bool update_is_due = false;  // A timer will update the watches.
 };
 
 }  // namespace taketurns

@@ -8,6 +8,9 @@ namespace {
 using Access = SharedReactor::Access;
 using State = StreamHandle::State;
 
+// Wasting a copy of this much costs less than taking the mutex twice.
+constexpr Bytes kCheapCopy{4096};
+
 bool wait_for_acknowledgement(Access& access, State& state, const Cursor& place, const Wait& wait) {
   state.sending().begin_flush();
   const auto end_flush = [](State* flushed) {
@@ -62,6 +65,12 @@ Cursor StreamHandle::acknowledged() const {
   return state().open().acknowledged();
 }
 
+bool StreamHandle::is_acknowledged(const Cursor& place) const {
+  const Access access(*state().reactor, Access::read);
+  if (std::holds_alternative<ReceiveCalls>(state().calls)) return state().receiving().holds(place);
+  return state().sending().acknowledgement_of(place).value_or(false);
+}
+
 void StreamHandle::abort(std::string_view reason) {
   const Access access(*state().reactor, Access::change);
   state().open().abort(reason);
@@ -82,6 +91,31 @@ bool Sender::send(Payload message, const Wait& wait) {
 bool Sender::send(std::span<const std::byte> message, const Wait& wait) {
   if (Bytes(message.size()) > kMaxMessageSize) return send(Payload{message}, wait);  // Refused without the copy.
   return send(Payload::copy_of(message), wait);
+}
+
+SendResult Sender::try_send(Payload message) {
+  Access access(*state().reactor, Access::read);
+  if (!state().sending().is_ready_for(message)) return SendResult::would_block;
+  access.will_queue(message.bytes.size());
+  return state().sending().send(std::move(message)) ? SendResult::queued : SendResult::seek_requested;
+}
+
+SendResult Sender::try_send(std::span<const std::byte> message) {
+  const Bytes size(message.size());
+  if (size > kMaxMessageSize) return try_send(Payload{message});  // Refused without the copy.
+  if (size > kCheapCopy && !has_room_for(size)) return SendResult::would_block;
+  return try_send(Payload::copy_of(message));
+}
+
+bool Sender::has_room_for(Bytes size) const {
+  const Access access(*state().reactor, Access::read);
+  return state().sending().is_ready_for(std::min(size, kMaxMessageSize));
+}
+
+std::optional<Cursor> Sender::start_finish() {
+  const Access access(*state().reactor, Access::change);
+  SendCalls& calls = state().sending();
+  return calls.finish() ? std::optional(calls.queued()) : std::nullopt;
 }
 
 bool Sender::wait_acknowledged(const Cursor& place, const Wait& wait) {
@@ -126,6 +160,14 @@ Message Receiver::receive(const Wait& wait) {
   own.wait_until(access, taken, wait, access.deadline_of(wait), "receive");
   access.will_queue(0);
   return std::move(*message);
+}
+
+std::optional<Message> Receiver::try_receive() {
+  Access access(*state().reactor, Access::read);
+  if (state().receiving_into) return std::nullopt;
+  std::optional<Message> message = state().receiving().take();
+  if (message) access.will_queue(0);
+  return message;
 }
 
 Message Receiver::receive_into(std::span<std::byte> buffer, const Wait& wait) {

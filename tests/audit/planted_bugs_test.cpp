@@ -117,6 +117,7 @@ class CarelessTransport : public Transport {
       const StreamState state = owner.stream_->state();
       return owner.hides_stalls_ && state == StreamState::stalled ? StreamState::flowing : state;
     }
+    bool has_message() const override { return !waiting.empty(); }
     std::optional<Message> receive() override {
       if (waiting.empty()) return {};
       Message message = std::move(waiting.front());

@@ -1,6 +1,7 @@
 #include <atomic>
 #include <cmath>
 #include <future>
+#include <span>
 
 #include "capi/owned.h"
 #include "support/temporary_folder.h"
@@ -55,6 +56,65 @@ class CStreams : public testing::Test {
   Owned<taketurns_sender, taketurns_sender_free> sender_;
   Owned<taketurns_receiver, taketurns_receiver_free> receiver_;
 };
+
+TEST_F(CStreams, TryCallsAndASelectorCarryMessagesWithoutBlocking) {
+  open({.queue_limit = 1});
+  Owned<taketurns_selector, taketurns_selector_free> selector;
+  ASSERT_OK(taketurns_selector_new(&selector));
+  const auto ready = [&](taketurns_wait wait) {
+    uint64_t token = 0;
+    size_t count = 0;
+    EXPECT_EQ(taketurns_selector_wait(selector, &token, 1, wait, &count), TAKETURNS_OK);
+    return count == 1 ? token : 0;
+  };
+  const auto release = [](void* count) { ++*static_cast<std::atomic<int>*>(count); };
+  EXPECT_THAT(taketurns_receiver_try_receive(receiver_, &message_), FailsWith(TAKETURNS_WOULD_BLOCK, "would block"));
+  ASSERT_OK(taketurns_selector_watch_receive(selector, receiver_, 1));
+  EXPECT_EQ(ready(kBrief), 0);
+
+  ASSERT_OK(taketurns_sender_try_send(sender_, "one", 3));
+  EXPECT_EQ(taketurns_sender_try_lend(sender_, "two", 3, release, &releases_), TAKETURNS_WOULD_BLOCK);
+  EXPECT_EQ(releases_, 0);
+  ASSERT_OK(taketurns_selector_watch_send(selector, sender_, 3, 2));
+  EXPECT_EQ(ready(kPatient), 1);
+  ASSERT_OK(taketurns_receiver_try_receive(receiver_, &message_));
+  EXPECT_EQ(text_of(message_), "one");
+  EXPECT_EQ(ready(kPatient), 2);
+  ASSERT_OK(taketurns_sender_try_lend(sender_, "two", 3, release, &releases_));
+
+  taketurns_cursor end{};
+  ASSERT_OK(taketurns_sender_start_finish(sender_, &end));
+  EXPECT_EQ(taketurns_sender_try_wait_acknowledged(sender_, end), TAKETURNS_WOULD_BLOCK);
+  ASSERT_OK(taketurns_selector_watch_acknowledged(selector, sender_, end, 2));
+  while (!message_.end.ended) {
+    ASSERT_EQ(ready(kPatient), 1);
+    ASSERT_OK(taketurns_receiver_try_receive(receiver_, &message_));
+    taketurns_message_release(&message_);
+  }
+  ASSERT_OK(taketurns_selector_unwatch(selector, 1));
+  ASSERT_OK(taketurns_receiver_commit(receiver_, message_.end, kPatient));
+  EXPECT_EQ(ready(kPatient), 2);
+  ASSERT_OK(taketurns_sender_try_wait_acknowledged(sender_, end));
+  EXPECT_EQ(releases_, 1);
+
+  // With room for one token, all the watches that are ready get a turn.
+  ASSERT_OK(taketurns_selector_watch_commit(selector, receiver_, message_.end, 3));
+  EXPECT_THAT((std::vector{ready(kBrief), ready(kBrief)}), testing::UnorderedElementsAre(2, 3));
+}
+
+TEST_F(CStreams, EveryStatisticCanBeFoundByName) {
+  open();
+  deliver("hello");
+  OwnedStatistics statistics;
+  ASSERT_OK(taketurns_endpoint_statistics(there_, &statistics));
+  EXPECT_EQ(taketurns_statistics_find(statistics, "bytes_received")->number, 5);
+  EXPECT_STREQ(taketurns_statistics_find(statistics, "settings.policy")->text, "taketurns");
+  EXPECT_STREQ(taketurns_statistics_find(statistics, "receivers[0].waiting.what")->text, "nothing");
+  EXPECT_EQ(taketurns_statistics_find(statistics, "receivers[1].name"), nullptr);
+  for (const taketurns_statistic& value : std::span(statistics->values, statistics->value_count)) {
+    EXPECT_EQ(taketurns_statistics_find(statistics, value.name), &value);
+  }
+}
 
 TEST_F(CStreams, CarryMessagesAndAnExplicitEnd) {
   open();

@@ -1,6 +1,5 @@
 import gc
 import json
-import pickle
 import weakref
 from concurrent.futures import ThreadPoolExecutor
 
@@ -9,16 +8,6 @@ import pytest
 import taketurns
 
 PATIENCE = 120
-
-
-@pytest.fixture
-def ends(tmp_path):
-    key = taketurns.Key.generate()
-    with (
-        taketurns.Endpoint(key, "127.0.0.1:0", state_folder=tmp_path / "here") as here,
-        taketurns.Endpoint(pickle.loads(pickle.dumps(key)), "127.0.0.1:0", state_folder=tmp_path / "there") as there,
-    ):
-        yield here, there
 
 
 def open_stream(ends, **options):

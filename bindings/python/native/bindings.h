@@ -10,10 +10,18 @@ namespace taketurns::python {
 
 /// Threads receive from it in turn, so that none takes a message that lies in another's buffer.
 struct SharedReceiver : Receiver {
+  explicit SharedReceiver(Receiver&& receiver) : Receiver(std::move(receiver)) {}
+  SharedReceiver(const SharedReceiver&) = delete;
+  SharedReceiver& operator=(const SharedReceiver&) = delete;
+  /// The transport must let go of the posted buffer before the loan ends.
+  ~SharedReceiver() { close(); }
+
   std::timed_mutex turn;
+  std::shared_ptr<Loan> posted;  ///< The buffer for the next message, if it has one. It is guarded by `turn`.
 };
 
 void bind_streams(pybind11::module_& module);
+void bind_selector(pybind11::module_& module);
 void bind_endpoints(pybind11::module_& module);
 void bind_groups(pybind11::module_& module);
 

@@ -65,7 +65,7 @@ Holder<SharedReceiver> open_receiver(Endpoint& endpoint, const std::string& name
                                      uint64_t max_message) {
   const ReceiverOptions options{stream_options(durable, seekable, timeout, resume_from), bytes_argument(window),
                                 bytes_argument(max_message)};
-  return Holder<SharedReceiver>(without_gil([&] { return new SharedReceiver{endpoint.open_receiver(name, options)}; }));
+  return Holder<SharedReceiver>(without_gil([&] { return new SharedReceiver(endpoint.open_receiver(name, options)); }));
 }
 
 uint64_t extend_digest(Endpoint& endpoint, uint64_t digest, py::handle data) {

@@ -29,6 +29,7 @@ PYBIND11_MODULE(_native, module) {
       .def("trigger", [](Cancel& self) { without_gil([&] { self.source.request_stop(); }); });
 
   bind_streams(module);
+  bind_selector(module);
   bind_endpoints(module);
   bind_groups(module);
 }

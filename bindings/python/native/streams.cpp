@@ -33,20 +33,59 @@ Payload snapshot_of(Input bytes) {
   return {{copy.get(), bytes.size()}, copy};
 }
 
-void send(Sender& sender, py::handle data, bool copy, Timeout timeout, const Cancel* cancel) {
-  const Deadline deadline(timeout, cancel);
-  auto loan = std::make_shared<Loan>();
-  Payload payload{loan->input(data), loan};
-  if (copy && !never_changes(data)) {
-    payload = without_gil([&] { return snapshot_of(payload.bytes); });
+/// Returns what `queue(Payload)` does: whether the message was queued. If not, the loan ends at once.
+template <typename Queue>
+bool lend_or_copy(const std::shared_ptr<Loan>& loan, Input bytes, bool copy, const Queue& queue) {
+  Payload payload{bytes, loan};
+  if (copy) {
+    payload = without_gil([&] { return snapshot_of(bytes); });
     loan->give_back();
   }
   try {
-    raise_unless_done(deadline.retry([&](const Wait& slice) { return sender.send(payload, slice); }));
+    if (queue(payload)) return true;
   } catch (const std::exception&) {
     loan->give_back();
     throw;
   }
+  loan->give_back();
+  return false;
+}
+
+void send(Sender& sender, py::handle data, bool copy, Timeout timeout, const Cancel* cancel) {
+  const Deadline deadline(timeout, cancel);
+  const auto loan = std::make_shared<Loan>();
+  const Input bytes = loan->input(data);
+  raise_unless_done(lend_or_copy(loan, bytes, copy && !never_changes(data), [&](const Payload& payload) {
+    return deadline.retry([&](const Wait& slice) { return sender.send(payload, slice); });
+  }));
+}
+
+bool try_send(Sender& sender, py::handle data, bool copy) {
+  const auto loan = std::make_shared<Loan>();
+  const Input bytes = loan->input(data);
+  copy = copy && !never_changes(data);
+  if (copy && !without_gil([&] { return sender.has_room_for(Bytes(bytes.size())); })) {
+    loan->give_back();
+    return false;
+  }
+  return lend_or_copy(loan, bytes, copy, [&](const Payload& payload) {
+    const SendResult result = without_gil([&] { return sender.try_send(payload); });
+    raise_unless_done(result != SendResult::seek_requested);
+    return result == SendResult::queued;
+  });
+}
+
+Cursor start_finish(Sender& sender) {
+  const std::optional<Cursor> end = without_gil([&] { return sender.start_finish(); });
+  raise_unless_done(end.has_value());
+  return *end;
+}
+
+template <typename Handle>
+bool is_acknowledged(Handle& stream, const Cursor& place) {
+  if (without_gil([&] { return stream.is_acknowledged(place); })) return true;
+  if constexpr (std::is_same_v<Handle, Sender>) raise_unless_done(!without_gil([&] { return stream.seek_request(); }));
+  return false;
 }
 
 void flush(Sender& sender, std::optional<Cursor> place, Timeout timeout, const Cancel* cancel) {
@@ -66,31 +105,56 @@ std::unique_lock<std::timed_mutex> take_turn(SharedReceiver& receiver, const Dea
   return turn;
 }
 
+// These three need the receiver's turn.
+
+void post(SharedReceiver& receiver, py::handle buffer) {
+  if (receiver.posted) throw Error(ErrorCode::invalid_argument, "a task is already receiving into a buffer");
+  auto loan = std::make_shared<Loan>();
+  const Output bytes = loan->output(buffer);
+  try {
+    without_gil([&] { receiver.post(bytes); });
+  } catch (const std::exception&) {
+    loan->give_back();
+    throw;
+  }
+  receiver.posted = std::move(loan);
+}
+
+void withdraw(SharedReceiver& receiver) {
+  if (!receiver.posted) return;
+  without_gil([&] { receiver.withdraw(); });
+  std::exchange(receiver.posted, nullptr)->give_back();
+}
+
+/// A message that lies in the posted buffer keeps that alive.
+Borrower<Message> hand_over(SharedReceiver& receiver, Message message) {
+  if (message.end.ended) withdraw(receiver);
+  std::shared_ptr<Loan> loan = std::exchange(receiver.posted, nullptr);
+  if (!message.payload.owner) message.payload.owner = std::move(loan);
+  return Borrower<Message>(new Message(std::move(message)));
+}
+
 Borrower<Message> receive(SharedReceiver& receiver, Timeout timeout, const Cancel* cancel) {
   const Deadline deadline(timeout, cancel);
   const auto turn = take_turn(receiver, deadline);
-  return Borrower<Message>(new Message(deadline.retry([&](const Wait& slice) { return receiver.receive(slice); })));
+  return hand_over(receiver, deadline.retry([&](const Wait& slice) { return receiver.receive(slice); }));
+}
+
+std::optional<Borrower<Message>> try_receive(SharedReceiver& receiver) {
+  const std::unique_lock turn(receiver.turn, std::try_to_lock);
+  std::optional<Message> message = turn ? without_gil([&] { return receiver.try_receive(); }) : std::nullopt;
+  return message ? std::optional(hand_over(receiver, std::move(*message))) : std::nullopt;
 }
 
 // The buffer stays posted from one slice of the wait to the next. Taking it back would copy all that has arrived.
 Borrower<Message> receive_into(SharedReceiver& receiver, py::handle buffer, Timeout timeout, const Cancel* cancel) {
   const Deadline deadline(timeout, cancel);
   const auto turn = take_turn(receiver, deadline);
-  auto loan = std::make_shared<Loan>();
-  const Output bytes = loan->output(buffer);
-  bool posted = false;
+  post(receiver, buffer);
   try {
-    Message message = deadline.retry([&](const Wait& slice) {
-      if (!std::exchange(posted, true)) receiver.post(bytes);
-      Message next = receiver.receive(slice);
-      if (next.end.ended) receiver.withdraw();
-      return next;
-    });
-    if (!message.payload.owner) message.payload.owner = loan;
-    return Borrower<Message>(new Message(std::move(message)));
+    return hand_over(receiver, deadline.retry([&](const Wait& slice) { return receiver.receive(slice); }));
   } catch (const std::exception&) {
-    without_gil([&] { receiver.withdraw(); });
-    loan->give_back();
+    withdraw(receiver);
     throw;
   }
 }
@@ -107,6 +171,8 @@ py::class_<Handle, Holder<Handle>> stream_class(py::module_& module, const char*
       .def_property_readonly(
           "acknowledged", [](Handle& self) { return without_gil([&] { return self.acknowledged(); }); },
           "What both ends have saved as delivered.")
+      .def("is_acknowledged", &is_acknowledged<Handle>, "place"_a,
+           "Whether `place` is acknowledged. It does not block, but raises if `place` never will be.")
       .def(
           "abort", [](Handle& self, const std::string& reason) { without_gil([&] { self.abort(reason); }); },
           "reason"_a, "Fails the stream at both ends with AbortedError.");
@@ -144,6 +210,9 @@ void bind_sender(py::module_& module) {
                   "place"_a = py::none(), py::kw_only());
   define_blocking(type, "finish", "Queues the stream's end, and blocks until it is acknowledged.", &finish,
                   py::kw_only());
+  type.def("try_send", &try_send, "data"_a, py::kw_only(), "copy"_a = true,
+           "Like send(), but returns False instead of blocking.");
+  type.def("start_finish", &start_finish, "Queues the stream's end without blocking, and returns the place after it.");
   type.def_property_readonly(
           "queued", [](Sender& self) { return without_gil([&] { return self.queued(); }); },
           "The place after the last message that was queued.")
@@ -162,6 +231,16 @@ void bind_receiver(py::module_& module) {
                   &receive_into, "buffer"_a, py::kw_only());
   define_blocking(type, "commit", "Declares all up to `end` delivered, and blocks until both ends have saved that.",
                   &commit, "end"_a, py::kw_only());
+  type.def("try_receive", &try_receive, "Like receive(), but returns None instead of blocking.");
+  // These two are the halves of receive_into(), for aio.py.
+  type.def("_post_next", [](SharedReceiver& self, py::handle buffer) {
+    const auto turn = take_turn(self, Deadline());
+    post(self, buffer);
+  });
+  type.def("_withdraw", [](SharedReceiver& self) {
+    const auto turn = take_turn(self, Deadline());
+    withdraw(self);
+  });
   type.def(
           "start_commit", [](SharedReceiver& self, const Cursor& end) { without_gil([&] { self.start_commit(end); }); },
           "end"_a, "Like commit(), but does not block.")

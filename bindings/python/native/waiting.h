@@ -72,13 +72,23 @@ class Deadline {
   template <typename Attempt>
   auto retry(const Attempt& attempt) const {
     while (true) {
-      const Duration left = std::max(Duration(0), end_ - std::chrono::steady_clock::now());
+      const Duration left = time_left();
       try {
         return without_gil([&] { return attempt(Wait(std::min(left, kSlice), stop_)); });
       } catch (const Error& error) {
         if (error.code() != ErrorCode::deadline) throw;
         if (left <= kSlice) throw with_whole_timeout(error, left);
       }
+      if (PyErr_CheckSignals() != 0) throw pybind11::error_already_set();
+    }
+  }
+
+  /// Calls `attempt(Wait)` until it returns true or the time is up.
+  template <typename Attempt>
+  void until(const Attempt& attempt) const {
+    while (true) {
+      const Duration left = time_left();
+      if (without_gil([&] { return attempt(Wait(std::min(left, kSlice), stop_)); }) || left <= kSlice) return;
       if (PyErr_CheckSignals() != 0) throw pybind11::error_already_set();
     }
   }
@@ -96,6 +106,7 @@ class Deadline {
  private:
   static constexpr Duration kSlice = std::chrono::milliseconds(50);
 
+  Duration time_left() const { return std::max(Duration(0), end_ - std::chrono::steady_clock::now()); }
   /// The library names the time that it was given, which was only the last slice.
   Error with_whole_timeout(const Error& error, Duration slice) const;
 

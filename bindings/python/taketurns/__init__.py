@@ -19,6 +19,7 @@ from .errors import (
     StorageError,
     SystemCallError,
 )
+from .selector import Selector
 from .values import BurstStatistics, Cursor, FlowStatistics, Histogram, Settings, Statistics, StreamStatus, Waiting
 
 __all__ = [
@@ -47,6 +48,7 @@ __all__ = [
     "PeerSilentError",
     "Receiver",
     "SeekRequestedError",
+    "Selector",
     "Sender",
     "Settings",
     "Statistics",
