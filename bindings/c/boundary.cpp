@@ -50,8 +50,10 @@ EndpointOptions from_c(const taketurns_endpoint_options& options) {
   result.settings.paths = options.paths;
   if (options.ack_dscp != 0) result.settings.ack_dscp = options.ack_dscp == -1 ? 0 : options.ack_dscp;
   if (options.ports) result.settings.ports = parse_port_range(options.ports);
-  if (options.local_processes != 0) result.settings.ports.endpoints = options.local_processes;
+  if (options.local_processes != 0) result.local_processes = result.settings.ports.endpoints = options.local_processes;
   result.settings.gso = options.no_gso == 0;
+  if (options.shared_memory != 0) result.settings.shared_memory = options.shared_memory > 0;
+  result.lanes = options.lanes;
   return result;
 }
 

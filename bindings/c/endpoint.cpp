@@ -69,13 +69,24 @@ taketurns_result taketurns_extend_digest(taketurns_endpoint* endpoint, const voi
   });
 }
 
+taketurns_result taketurns_endpoint_poll(taketurns_endpoint* endpoint, bool* more) {
+  return guarded([&] {
+    const bool has_more = required(endpoint, "endpoint")->endpoint.poll();
+    if (more != nullptr) *more = has_more;
+  });
+}
+
+taketurns_result taketurns_endpoint_descriptor(taketurns_endpoint* endpoint, int* descriptor) {
+  return store(descriptor, [&] { return required(endpoint, "endpoint")->endpoint.descriptor(); });
+}
+
 void taketurns_endpoint_free(taketurns_endpoint* endpoint) { delete endpoint; }
 
 taketurns_result taketurns_group_endpoint_open_sized(size_t options_size, const taketurns_endpoint_options* options,
                                                      int lanes, taketurns_group_endpoint** endpoint) {
   return create(endpoint, [&] {
     const auto given = read_options(options, options_size);
-    return new taketurns_group_endpoint{GroupEndpoint({from_c(given), lanes, given.local_processes})};
+    return new taketurns_group_endpoint{GroupEndpoint({from_c(given), lanes != 0 ? lanes : given.lanes, given.local_processes})};
   });
 }
 

@@ -79,6 +79,8 @@ typedef struct taketurns_endpoint_options {
   const char* ports;    ///< "FIRST-LAST": the UDP ports that the endpoint may choose.
   int local_processes;  ///< How many of the job's processes share this machine's cores and that range.
   int no_gso;           ///< Not zero to hand the kernel one datagram at a time.
+  int lanes;            ///< How many threads may seal, open and reduce at once.
+  int shared_memory;    ///< With other endpoints on this host: 1 for on and -1 for off. By default, on only for groups.
 } taketurns_endpoint_options;
 
 /// Room for any address and its final zero.
@@ -89,6 +91,11 @@ typedef struct taketurns_endpoint taketurns_endpoint;
 taketurns_result taketurns_endpoint_open(const taketurns_endpoint_options* options, taketurns_endpoint** endpoint);
 taketurns_result taketurns_endpoint_address(const taketurns_endpoint* endpoint, char address[TAKETURNS_ADDRESS_SIZE]);
 taketurns_result taketurns_endpoint_declare_burst(taketurns_endpoint* endpoint, uint64_t bytes);
+/// Serves the endpoint for one pass on this thread, and never sleeps. Its own thread stands back until half a
+/// millisecond passes without a call. `more`, which may be NULL, says whether more work is ready at once.
+taketurns_result taketurns_endpoint_poll(taketurns_endpoint* endpoint, bool* more);
+/// For poll() or epoll. It is readable whenever taketurns_endpoint_poll() has work. Do not read or close it.
+taketurns_result taketurns_endpoint_descriptor(taketurns_endpoint* endpoint, int* descriptor);
 /// Closes its streams too. They must still be freed, and calls on them give TAKETURNS_CANCELLED.
 void taketurns_endpoint_free(taketurns_endpoint* endpoint);
 
@@ -304,7 +311,7 @@ typedef enum taketurns_reduction {
 /// A process's place on the network, which its groups share and keep alive.
 typedef struct taketurns_group_endpoint taketurns_group_endpoint;
 
-/// `lanes` is the number of network threads. With zero, the library chooses.
+/// `lanes`, unless it is zero, takes the place of the option of that name.
 taketurns_result taketurns_group_endpoint_open(const taketurns_endpoint_options* options, int lanes,
                                                taketurns_group_endpoint** endpoint);
 taketurns_result taketurns_group_endpoint_address(const taketurns_group_endpoint* endpoint,

@@ -36,6 +36,7 @@ TEST_F(COptions, OfALaterReleaseWorkUnlessANewFieldIsSet) {
 TEST_F(COptions, LimitPortsAndPathsOfAGroup) {
   options_.known.ports = "21000-21999";
   options_.known.paths = 2;
+  options_.known.shared_memory = -1;
   Owned<taketurns_group_endpoint, taketurns_group_endpoint_free> endpoints[2];
   Owned<taketurns_group, taketurns_group_free> groups[2];
   Owned<taketurns_operation, taketurns_operation_free> sums[2];

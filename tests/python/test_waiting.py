@@ -60,6 +60,29 @@ def test_a_send_that_would_block_queues_nothing_and_frees_its_buffer(ends, copy)
     assert sender.queued.messages == 1
 
 
+def test_a_loop_can_serve_the_endpoint_itself(ends):
+    sender, receiver = open_stream(ends)
+    there = ends[1]
+    there.fileno()
+    sender.send(bytes(3_000_000))
+    while True:
+        more = there.poll()
+        if (message := receiver.try_receive()) is not None:
+            break
+        assert more or select.select([there], [], [], PATIENCE)[0]
+    assert message.size == 3_000_000
+
+
+def test_lanes_and_shared_memory_reach_the_endpoint():
+    key = taketurns.Key.generate()
+    ends = [taketurns.Endpoint(key, "127.0.0.1:0", lanes=1, shared_memory=True) for _ in range(2)]
+    sender, receiver = open_stream(ends)
+    sender.send(b"abc")
+    receiver.receive(timeout=PATIENCE)
+    assert ends[0].lanes == 1
+    assert ends[0].statistics().flows[0].transport == "shared_memory"
+
+
 def test_a_watch_of_the_wrong_kind_of_stream_is_refused(ends):
     sender, _ = open_stream(ends)
     with pytest.raises(TypeError):

@@ -18,6 +18,8 @@ SETTINGS = {
     "local_processes": 1,
     "ack_dscp": 0,
     "gso": True,
+    "shared_memory": False,
+    "lanes": 1,
 }
 
 
@@ -41,6 +43,16 @@ def valid_calls(folder):
     return {
         taketurns.Key: (key, {"from_text": {"text": key.to_text()}, "from_file": {"path": folder / "key"}}),
         taketurns.Cancel: (taketurns.Cancel(), {}),
+        taketurns._native.Selector: (
+            taketurns._native.Selector(),
+            {
+                "watch_receive": {"receiver": receiver, "token": 1},
+                "watch_send": {"sender": sender, "size": 1, "token": 2},
+                "watch_acknowledged": {"stream": sender, "place": message.end, "token": 3},
+                "unwatch": {"token": 1},
+                "wait": waiting,
+            },
+        ),
         taketurns.Message: (message, {}),
         taketurns.Operation: (group.barrier(), {"wait": waiting}),
         taketurns.Sender: (
@@ -49,6 +61,8 @@ def valid_calls(folder):
                 "send": {"data": b"", "copy": True, **waiting},
                 "flush": {"place": message.end, **waiting},
                 "finish": waiting,
+                "try_send": {"data": b"", "copy": True},
+                "is_acknowledged": {"place": message.end},
                 "seek": {"place": message.end},
                 "abort": {"reason": "test"},
             },
@@ -59,6 +73,7 @@ def valid_calls(folder):
                 "receive": waiting,
                 "receive_into": {"buffer": bytearray(8), **waiting},
                 "commit": {"end": message.end, **waiting},
+                "is_acknowledged": {"place": message.end},
                 "start_commit": {"end": message.end},
                 "abort": {"reason": "test"},
             },
@@ -75,7 +90,7 @@ def valid_calls(folder):
         ),
         taketurns.GroupEndpoint: (
             place,
-            {"__init__": {"key": key, "listen": "127.0.0.1:0", "lanes": 1, **SETTINGS}, **either},
+            {"__init__": {"key": key, "listen": "127.0.0.1:0", **SETTINGS}, **either},
         ),
         taketurns.Group: (
             group,

@@ -10,8 +10,8 @@ using namespace py::literals;
 namespace taketurns::python {
 namespace {
 
-Settings settings_of(const std::string& policy, double nic_bits_per_second, uint32_t mtu, double queue_budget,
-                     int paths, const std::optional<std::string>& ports, int local_processes, int ack_dscp, bool gso) {
+EndpointOptions options_of(const Key& key, const std::string& listen, int lanes, const std::string& policy, double nic_bits_per_second, uint32_t mtu, double queue_budget,
+                     int paths, const std::optional<std::string>& ports, int local_processes, int ack_dscp, bool gso, std::optional<bool> shared_memory) {
   Settings settings{.policy = parse_policy(policy),
                     .nic_rate = Rate::bits_per_second(not_negative(nic_bits_per_second, "nic_bits_per_second")),
                     .mtu = Bytes(mtu),
@@ -19,10 +19,11 @@ Settings settings_of(const std::string& policy, double nic_bits_per_second, uint
                     .paths = paths,
                     .ack_dscp = ack_dscp,
                     .ports = ports ? parse_port_range(*ports) : PortRange(),
-                    .gso = gso};
+                    .gso = gso,
+                    .shared_memory = shared_memory};
   if (local_processes < 1) throw Error(ErrorCode::invalid_argument, "local_processes must be at least 1");
   settings.ports.endpoints = local_processes;
-  return settings;
+  return {.listen = Address::resolve(listen), .key = key, .settings = settings, .lanes = lanes, .local_processes = local_processes};
 }
 
 StreamOptions stream_options(bool durable, bool seekable, double timeout, const std::optional<Cursor>& resume_from) {
@@ -37,18 +38,17 @@ Endpoint* open_endpoint(EndpointOptions options, const std::optional<std::filesy
   return new Endpoint(options);
 }
 
-GroupEndpoint* open_group_endpoint(EndpointOptions options, int lanes) {
-  const int local_processes = options.settings.ports.endpoints;
+GroupEndpoint* open_group_endpoint(EndpointOptions options) {
+  const int lanes = options.lanes;
+  const int local_processes = options.local_processes;
   return new GroupEndpoint({std::move(options), lanes, local_processes});
 }
 
-/// Takes a key, an address, the one argument of `open`'s own, and then those of `read_settings`.
-template <typename Self, typename Own, typename... Values>
-auto constructor(Self* (*open)(EndpointOptions, Own), Settings (*read_settings)(Values...)) {
-  return py::init([=](const Key& key, const std::string& listen, Own own, Values... values) {
-    return Holder<Self>(without_gil([&] {
-      return open({.listen = Address::resolve(listen), .key = key, .settings = read_settings(values...)}, own);
-    }));
+/// Takes the arguments of `read_options`, and then any of `open`'s own.
+template <typename Self, typename... Own, typename... Values>
+auto constructor(Self* (*open)(EndpointOptions, Own...), EndpointOptions (*read_options)(Values...)) {
+  return py::init([=](Values... values, Own... own) {
+    return Holder<Self>(without_gil([&] { return open(read_options(values...), own...); }));
   });
 }
 
@@ -86,16 +86,17 @@ std::map<std::string, std::string> labels_argument(const py::object& labels) {
   }
 }
 
-/// With what both kinds of endpoint have. The settings follow `arguments` in its constructor.
-template <typename Self, typename Open, typename... Arguments>
+/// With what both kinds of endpoint have. Its constructor ends with the `own` arguments.
+template <typename Self, typename Open, typename Listen, typename... Own>
 py::class_<Self, Holder<Self>> endpoint_class(py::module_& module, const char* name, const char* help, Open open,
-                                              const Arguments&... arguments) {
+                                              const Listen& listen, const Own&... own) {
   const Settings usual;
   py::class_<Self, Holder<Self>> type(module, name, help);
-  type.def(constructor(open, &settings_of), "key"_a, arguments..., "policy"_a = to_string(usual.policy),
+  type.def(constructor(open, &options_of), "key"_a, listen, py::kw_only(), "lanes"_a = 0, "policy"_a = to_string(usual.policy),
            "nic_bits_per_second"_a = 0, "mtu"_a = 0, "queue_budget"_a = to_seconds(usual.queue_budget),
            "paths"_a = usual.paths, "ports"_a = py::none(), "local_processes"_a = 1, "ack_dscp"_a = usual.ack_dscp,
-           "gso"_a = usual.gso)
+           "gso"_a = usual.gso, "shared_memory"_a = py::none(), own...)
+.def_property_readonly("lanes", [](Self& self) { return without_gil([&] { return self.lanes(); }); })
       .def_property_readonly("address",
                              [](Self& self) { return without_gil([&] { return to_string(self.address()); }); })
       .def(
@@ -139,19 +140,23 @@ auto opener(py::class_<Endpoint, Holder<Endpoint>>& type, const char* name, Open
 
 void bind_endpoints(py::module_& module) {
   auto type = endpoint_class<Endpoint>(module, "Endpoint", "A UDP port with a thread that serves its streams.",
-                                       &open_endpoint, "listen"_a = to_string(EndpointOptions().listen), py::kw_only(),
+                                       &open_endpoint, "listen"_a = to_string(EndpointOptions().listen),
                                        "state_folder"_a = py::none());
   opener(type, "open_sender", &open_sender, "peer"_a, "name"_a)("urgent"_a = false, "queue_limit"_a = py::none());
   opener(type, "open_receiver", &open_receiver, "name"_a)("window"_a = ReceiverOptions().window.count(),
                                                           "max_message"_a = ReceiverOptions().max_message.count());
   type.def("extend_digest", &extend_digest, "digest"_a, "data"_a,
            "A cursor's digest continued over `data`. It starts at zero.");
+  type.def("poll", [](Endpoint& self) { return without_gil([&] { return self.poll(); }); },
+           "Serves the endpoint for one pass on this thread, and never sleeps. Returns whether more work is ready at once.");
+  type.def("fileno", [](Endpoint& self) { return without_gil([&] { return self.descriptor(); }); },
+           "A descriptor that is readable whenever poll() has work.");
   define_close(
       type, [](Endpoint& self) { without_gil([&] { self.close(); }); },
       "Closes its streams, and frees the port and the state folder.");
 
   endpoint_class<GroupEndpoint>(module, "GroupEndpoint", "A process's place on the network, which its groups share.",
-                                &open_group_endpoint, "listen"_a, py::kw_only(), "lanes"_a = 0);
+                                &open_group_endpoint, "listen"_a);
 }
 
 }  // namespace taketurns::python

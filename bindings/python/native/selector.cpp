@@ -18,9 +18,11 @@ std::vector<Token> wait(Selector& selector, std::optional<double> timeout, const
   return ready;
 }
 
-template <typename Stream>
-void watch_acknowledged(Selector& selector, const Stream& stream, const Cursor& place, Token token) {
-  without_gil([&] { selector.watch_acknowledged(stream, place, token); });
+void watch_acknowledged(Selector& selector, py::handle stream, const Cursor& place, Token token) {
+  const bool is_sender = py::isinstance<Sender>(stream);
+  if (!is_sender && !py::isinstance<SharedReceiver>(stream)) throw py::type_error("stream must be a Sender or a Receiver");
+  const StreamHandle* handle = is_sender ? static_cast<StreamHandle*>(stream.cast<Sender*>()) : stream.cast<SharedReceiver*>();
+  without_gil([&] { selector.watch_acknowledged(*handle, place, token); });
 }
 
 }  // namespace
@@ -33,10 +35,9 @@ void bind_selector(py::module_& module) {
       .def("watch_send",
            [](Selector& self, const Sender& sender, uint64_t size, Token token) {
              without_gil([&] { self.watch_send(sender, bytes_argument(size), token); });
-           })
-      .def("watch_acknowledged", &watch_acknowledged<Sender>)
-      .def("watch_acknowledged", &watch_acknowledged<SharedReceiver>)
-      .def("unwatch", [](Selector& self, Token token) { without_gil([&] { self.unwatch(token); }); })
+           }, "receiver"_a, "token"_a)
+      .def("watch_acknowledged", &watch_acknowledged, "stream"_a, "place"_a, "token"_a)
+      .def("unwatch", [](Selector& self, Token token) { without_gil([&] { self.unwatch(token); }); }, "token"_a)
       .def("wait", &wait, "timeout"_a, "cancel"_a = py::none())
       .def("fileno", &Selector::descriptor);
 }

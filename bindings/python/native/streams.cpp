@@ -236,7 +236,7 @@ void bind_receiver(py::module_& module) {
   type.def("_post_next", [](SharedReceiver& self, py::handle buffer) {
     const auto turn = take_turn(self, Deadline());
     post(self, buffer);
-  });
+  }, "buffer"_a);
   type.def("_withdraw", [](SharedReceiver& self) {
     const auto turn = take_turn(self, Deadline());
     withdraw(self);
