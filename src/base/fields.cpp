@@ -137,7 +137,8 @@ Record to_record(const Settings& settings) {
       field("ack_dscp", settings.ack_dscp, "setting_ack_dscp", "The DSCP of replies."),
       field("ports", settings.ports, "setting_ports", "The UDP ports that the endpoint may choose."),
       field("gso", settings.gso, "setting_gso", "1 if the kernel is handed many datagrams at once."),
- field("shared_memory", settings.shared_memory, "setting_shared_memory", "1 if flows within this host use shared memory."));
+      field("shared_memory", settings.shared_memory, "setting_shared_memory",
+            "1 if flows within this host use shared memory."));
 }
 
 }  // namespace

@@ -121,7 +121,9 @@ def test_the_stub_has_the_modules_members_and_arguments():
         if not isinstance(kind, type):
             continue
         declared = {member.name: member.args for member in members(classes[name])}
-        assert {member for member in declared if not member.startswith("_")} == {member for member in vars(kind) if not member.startswith("_")}
+        assert {member for member in declared if not member.startswith("_")} == {
+            member for member in vars(kind) if not member.startswith("_")
+        }
         for member, arguments in declared.items():
             signature = (getattr(kind, member).__doc__ or "").partition("\n")[0]
             places = [signature.find(f"{each.arg}: ") for each in arguments.args[1:] + arguments.kwonlyargs]

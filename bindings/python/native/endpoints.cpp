@@ -10,8 +10,10 @@ using namespace py::literals;
 namespace taketurns::python {
 namespace {
 
-EndpointOptions options_of(const Key& key, const std::string& listen, int lanes, const std::string& policy, double nic_bits_per_second, uint32_t mtu, double queue_budget,
-                     int paths, const std::optional<std::string>& ports, int local_processes, int ack_dscp, bool gso, std::optional<bool> shared_memory) {
+EndpointOptions options_of(const Key& key, const std::string& listen, int lanes, const std::string& policy,
+                           double nic_bits_per_second, uint32_t mtu, double queue_budget, int paths,
+                           const std::optional<std::string>& ports, int local_processes, int ack_dscp, bool gso,
+                           std::optional<bool> shared_memory) {
   Settings settings{.policy = parse_policy(policy),
                     .nic_rate = Rate::bits_per_second(not_negative(nic_bits_per_second, "nic_bits_per_second")),
                     .mtu = Bytes(mtu),
@@ -23,7 +25,11 @@ EndpointOptions options_of(const Key& key, const std::string& listen, int lanes,
                     .shared_memory = shared_memory};
   if (local_processes < 1) throw Error(ErrorCode::invalid_argument, "local_processes must be at least 1");
   settings.ports.endpoints = local_processes;
-  return {.listen = Address::resolve(listen), .key = key, .settings = settings, .lanes = lanes, .local_processes = local_processes};
+  return {.listen = Address::resolve(listen),
+          .key = key,
+          .settings = settings,
+          .lanes = lanes,
+          .local_processes = local_processes};
 }
 
 StreamOptions stream_options(bool durable, bool seekable, double timeout, const std::optional<Cursor>& resume_from) {
@@ -92,11 +98,12 @@ py::class_<Self, Holder<Self>> endpoint_class(py::module_& module, const char* n
                                               const Listen& listen, const Own&... own) {
   const Settings usual;
   py::class_<Self, Holder<Self>> type(module, name, help);
-  type.def(constructor(open, &options_of), "key"_a, listen, py::kw_only(), "lanes"_a = 0, "policy"_a = to_string(usual.policy),
-           "nic_bits_per_second"_a = 0, "mtu"_a = 0, "queue_budget"_a = to_seconds(usual.queue_budget),
-           "paths"_a = usual.paths, "ports"_a = py::none(), "local_processes"_a = 1, "ack_dscp"_a = usual.ack_dscp,
-           "gso"_a = usual.gso, "shared_memory"_a = py::none(), own...)
-.def_property_readonly("lanes", [](Self& self) { return without_gil([&] { return self.lanes(); }); })
+  type.def(constructor(open, &options_of), "key"_a, listen, py::kw_only(), "lanes"_a = 0,
+           "policy"_a = to_string(usual.policy), "nic_bits_per_second"_a = 0, "mtu"_a = 0,
+           "queue_budget"_a = to_seconds(usual.queue_budget), "paths"_a = usual.paths, "ports"_a = py::none(),
+           "local_processes"_a = 1, "ack_dscp"_a = usual.ack_dscp, "gso"_a = usual.gso, "shared_memory"_a = py::none(),
+           own...)
+      .def_property_readonly("lanes", [](Self& self) { return without_gil([&] { return self.lanes(); }); })
       .def_property_readonly("address",
                              [](Self& self) { return without_gil([&] { return to_string(self.address()); }); })
       .def(
@@ -139,18 +146,20 @@ auto opener(py::class_<Endpoint, Holder<Endpoint>>& type, const char* name, Open
 }  // namespace
 
 void bind_endpoints(py::module_& module) {
-  auto type = endpoint_class<Endpoint>(module, "Endpoint", "A UDP port with a thread that serves its streams.",
-                                       &open_endpoint, "listen"_a = to_string(EndpointOptions().listen),
-                                       "state_folder"_a = py::none());
+  auto type =
+      endpoint_class<Endpoint>(module, "Endpoint", "A UDP port with a thread that serves its streams.", &open_endpoint,
+                               "listen"_a = to_string(EndpointOptions().listen), "state_folder"_a = py::none());
   opener(type, "open_sender", &open_sender, "peer"_a, "name"_a)("urgent"_a = false, "queue_limit"_a = py::none());
   opener(type, "open_receiver", &open_receiver, "name"_a)("window"_a = ReceiverOptions().window.count(),
                                                           "max_message"_a = ReceiverOptions().max_message.count());
   type.def("extend_digest", &extend_digest, "digest"_a, "data"_a,
            "A cursor's digest continued over `data`. It starts at zero.");
-  type.def("poll", [](Endpoint& self) { return without_gil([&] { return self.poll(); }); },
-           "Serves the endpoint for one pass on this thread, and never sleeps. Returns whether more work is ready at once.");
-  type.def("fileno", [](Endpoint& self) { return without_gil([&] { return self.descriptor(); }); },
-           "A descriptor that is readable whenever poll() has work.");
+  type.def(
+      "poll", [](Endpoint& self) { return without_gil([&] { return self.poll(); }); },
+      "Serves the endpoint for one pass on this thread, and never sleeps. Returns whether more work is ready at once.");
+  type.def(
+      "fileno", [](Endpoint& self) { return without_gil([&] { return self.descriptor(); }); },
+      "A descriptor that is readable whenever poll() has work.");
   define_close(
       type, [](Endpoint& self) { without_gil([&] { self.close(); }); },
       "Closes its streams, and frees the port and the state folder.");

@@ -18,10 +18,20 @@ std::vector<Token> wait(Selector& selector, std::optional<double> timeout, const
   return ready;
 }
 
+void watch_receive(Selector& selector, const SharedReceiver& receiver, Token token) {
+  without_gil([&] { selector.watch_receive(receiver, token); });
+}
+
+void watch_send(Selector& selector, const Sender& sender, uint64_t size, Token token) {
+  without_gil([&] { selector.watch_send(sender, bytes_argument(size), token); });
+}
+
 void watch_acknowledged(Selector& selector, py::handle stream, const Cursor& place, Token token) {
   const bool is_sender = py::isinstance<Sender>(stream);
-  if (!is_sender && !py::isinstance<SharedReceiver>(stream)) throw py::type_error("stream must be a Sender or a Receiver");
-  const StreamHandle* handle = is_sender ? static_cast<StreamHandle*>(stream.cast<Sender*>()) : stream.cast<SharedReceiver*>();
+  if (!is_sender && !py::isinstance<SharedReceiver>(stream))
+    throw py::type_error("stream must be a Sender or a Receiver");
+  const StreamHandle* handle =
+      is_sender ? static_cast<StreamHandle*>(stream.cast<Sender*>()) : stream.cast<SharedReceiver*>();
   without_gil([&] { selector.watch_acknowledged(*handle, place, token); });
 }
 
@@ -30,14 +40,11 @@ void watch_acknowledged(Selector& selector, py::handle stream, const Cursor& pla
 void bind_selector(py::module_& module) {
   py::class_<Selector, Holder<Selector>>(module, "Selector")
       .def(py::init())
-      .def("watch_receive", [](Selector& self, const SharedReceiver& receiver,
-                               Token token) { without_gil([&] { self.watch_receive(receiver, token); }); })
-      .def("watch_send",
-           [](Selector& self, const Sender& sender, uint64_t size, Token token) {
-             without_gil([&] { self.watch_send(sender, bytes_argument(size), token); });
-           }, "receiver"_a, "token"_a)
+      .def("watch_receive", &watch_receive, "receiver"_a, "token"_a)
+      .def("watch_send", &watch_send, "sender"_a, "size"_a, "token"_a)
       .def("watch_acknowledged", &watch_acknowledged, "stream"_a, "place"_a, "token"_a)
-      .def("unwatch", [](Selector& self, Token token) { without_gil([&] { self.unwatch(token); }); }, "token"_a)
+      .def(
+          "unwatch", [](Selector& self, Token token) { without_gil([&] { self.unwatch(token); }); }, "token"_a)
       .def("wait", &wait, "timeout"_a, "cancel"_a = py::none())
       .def("fileno", &Selector::descriptor);
 }

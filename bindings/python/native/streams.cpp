@@ -233,10 +233,13 @@ void bind_receiver(py::module_& module) {
                   &commit, "end"_a, py::kw_only());
   type.def("try_receive", &try_receive, "Like receive(), but returns None instead of blocking.");
   // These two are the halves of receive_into(), for aio.py.
-  type.def("_post_next", [](SharedReceiver& self, py::handle buffer) {
-    const auto turn = take_turn(self, Deadline());
-    post(self, buffer);
-  }, "buffer"_a);
+  type.def(
+      "_post_next",
+      [](SharedReceiver& self, py::handle buffer) {
+        const auto turn = take_turn(self, Deadline());
+        post(self, buffer);
+      },
+      "buffer"_a);
   type.def("_withdraw", [](SharedReceiver& self) {
     const auto turn = take_turn(self, Deadline());
     withdraw(self);
