@@ -46,7 +46,7 @@ void bind_selector(py::module_& module) {
       .def(
           "unwatch", [](Selector& self, Token token) { without_gil([&] { self.unwatch(token); }); }, "token"_a)
       .def("wait", &wait, "timeout"_a, "cancel"_a = py::none())
-      .def("fileno", &Selector::descriptor);
+      .def("fileno", [](Selector& self) { return self.descriptor(); });
 }
 
 }  // namespace taketurns::python
