@@ -30,7 +30,7 @@ BulkRunner::BulkRunner(Environment& environment, std::string name, const GroupOp
                                         .on_change = [this](int) { on_change_(); }}) {}
 
 void BulkRunner::start(const Steps& steps, ReduceKernel kernel) {
-  assert(is_done());
+  assert(is_done() && partial_results_.empty());
   steps_ = steps;
   kernel_ = kernel;
   may_receive_ = false;
@@ -60,7 +60,13 @@ void BulkRunner::send_chunks(int peer, Queue& queue) {
     const Chunk& chunk = queue.chunks[queue.next];
     const Step& step = steps_[chunk.step];
     if (step.forwards != Step::kNone && produced_[step.forwards] <= chunk.offset) return;
-    channels_.send(peer, {{step.from + chunk.offset, chunk.size}});
+    if (step.from != nullptr) {
+      channels_.send(peer, {{step.from + chunk.offset, chunk.size}});
+    } else {
+      const ChunkPool::Buffer& partial = partial_results_.front();
+      channels_.send(peer, {{partial.get(), chunk.size}, partial});
+      partial_results_.pop_front();
+    }
   }
 }
 
@@ -92,7 +98,7 @@ void BulkRunner::receive_chunks(int peer, Queue& queue) {
     } else {
       produced_[chunk.step] += chunk.size;
     }
-    if (queue.is_drained()) channels_.commit(peer);
+    channels_.commit(peer);
   }
 }
 
@@ -105,9 +111,10 @@ void BulkRunner::copy_chunks() {
 
 void BulkRunner::start_task(Chunk chunk, Input source) {
   Task& task = tasks_.emplace_back(Task{std::move(chunk)});
-  const auto work = [&step = steps_[task.chunk.step], kernel = kernel_, offset = task.chunk.offset, source] {
-    apply(step, kernel, offset, source);
-  };
+  const Step& step = steps_[task.chunk.step];
+  const size_t offset = task.chunk.offset;
+  std::byte* const out = step.to != nullptr ? step.to + offset : task.chunk.staging.get();
+  const auto work = [&step, kernel = kernel_, offset, source, out] { apply(step, kernel, offset, source, out); };
   task.handle = environment_.transport.start_task(work, [this, &task] {
     task.is_finished = true;
     retire_tasks();
@@ -118,7 +125,7 @@ void BulkRunner::retire_tasks() {
   for (; !tasks_.empty() && tasks_.front().is_finished; tasks_.pop_front()) {
     Chunk& chunk = tasks_.front().chunk;
     produced_[chunk.step] += chunk.size;
-    if (chunk.staging) environment_.chunks.give_back(std::move(chunk.staging));
+    if (steps_[chunk.step].to == nullptr) partial_results_.push_back(std::move(chunk.staging));
   }
   on_change_();
 }
@@ -140,6 +147,7 @@ bool BulkRunner::awaits(int peer) const {
 void BulkRunner::stop() {
   channels_.close_all();
   tasks_.clear();
+  partial_results_.clear();
   outbound_.clear();
   inbound_.clear();
   copies_ = {};

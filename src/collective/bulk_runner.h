@@ -83,7 +83,8 @@ class BulkRunner {
   std::map<int, Queue> inbound_;
   Queue copies_;
   std::deque<Task> tasks_;  // Lanes finish them in any order, and they are retired in this one.
-  Channels channels_;       // Last, so that its streams are destroyed before the buffers that are posted to them.
+  std::deque<ChunkPool::Buffer> partial_results_;
+  Channels channels_;  // Last, so that its streams are destroyed before the buffers that are posted to them.
 };
 
 }  // namespace taketurns::collective

@@ -15,21 +15,22 @@ class ChunkPool {
  public:
   using Buffer = std::shared_ptr<std::byte[]>;
 
+  /// The buffer comes back when its last owner lets go, which must be on the transport's thread while the pool lasts.
   Buffer take() {
-    if (free_.empty()) return std::make_shared_for_overwrite<std::byte[]>(kChunkSize);
-    Buffer buffer = std::move(free_.back());
+    free_.reserve(kMaxFree);  // So that giving back cannot throw.
+    if (free_.empty()) free_.push_back(std::make_unique_for_overwrite<std::byte[]>(kChunkSize));
+    std::byte* const memory = free_.back().release();
     free_.pop_back();
-    return buffer;
-  }
-
-  void give_back(Buffer buffer) {
-    if (free_.size() < kMaxFree) free_.push_back(std::move(buffer));
+    return {memory, [this](std::byte* used) {
+              std::unique_ptr<std::byte[]> owned(used);
+              if (free_.size() < kMaxFree) free_.push_back(std::move(owned));
+            }};
   }
 
  private:
-  static constexpr size_t kMaxFree = 64;
+  static constexpr size_t kMaxFree = 128;
 
-  std::vector<Buffer> free_;
+  std::vector<std::unique_ptr<std::byte[]>> free_;
 };
 
 }  // namespace taketurns::collective

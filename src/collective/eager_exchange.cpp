@@ -110,13 +110,13 @@ bool EagerExchange::run_step(Call& call, const Step& step) {
   if (step.kind == Step::Kind::send) {
     queue(call, step.peer, {step.from, step.size});
   } else if (step.kind == Step::Kind::copy) {
-    apply(step, nullptr, 0, {step.from, step.size});
+    apply(step, nullptr, 0, {step.from, step.size}, step.to);
   } else {
     std::vector<Payload>& inbound = call.links_.at(step.peer).inbound;
     if (inbound.empty()) return false;
     Input& bytes = inbound.front().bytes;
     if (bytes.size() < step.size) throw Error(ErrorCode::incompatible, "a peer sent a truncated message");
-    apply(step, call.plan_->kernel, 0, bytes.first(step.size));
+    apply(step, call.plan_->kernel, 0, bytes.first(step.size), step.to);
     bytes = bytes.subspan(step.size);
     if (bytes.empty()) inbound.erase(inbound.begin());
   }

@@ -29,6 +29,7 @@ class Planner {
   int ahead(int distance) const { return ring_.ahead(distance); }
   void check_blocks(size_t count) const;
   void double_recursively(Plan& plan, Output data) const;
+  size_t segments_for(size_t block_size) const;
   void reduce_round_ring(Steps& steps, Output data, size_t element_size) const;
   void circulate(Steps& steps, const std::vector<Output>& blocks, Input own, int own_ready) const;
 

@@ -168,6 +168,27 @@ TEST_P(Results, AllToAll) {
   }
 }
 
+TEST(SegmentedRings, GiveTheRightSumsWithinAHostAndAcrossHosts) {
+  for (const auto& [hosts, count] : {std::pair(1, 1'000'003), std::pair(3, 12'400'001)}) {
+    LocalJob job(3, 2, {}, hosts);
+    std::vector<Numbers> data = job.patterns(count);
+    const Numbers sum = sum_of(data);
+    const std::array<size_t, 4> edges{0, 7, sum.size() / 2, sum.size()};
+    std::vector<Numbers> parts(3);
+    job.run([&](Group& group, int rank) {
+      std::vector<Input> inputs(3);
+      for (int block = 0; block < 3; ++block)
+        inputs[block] = bytes(data[rank]).first(4 * edges[block + 1]).subspan(4 * edges[block]);
+      parts[rank].resize(edges[rank + 1] - edges[rank]);
+      group.reduce_scatter(inputs, bytes(parts[rank]), DataType::int32);
+      return group.all_reduce(bytes(data[rank]), DataType::int32);
+    });
+    EXPECT_TRUE(data == std::vector(3, sum)) << hosts;
+    for (int rank = 0; rank < 3; ++rank)
+      EXPECT_TRUE(std::equal(parts[rank].begin(), parts[rank].end(), &sum[edges[rank]])) << hosts;
+  }
+}
+
 TEST_P(Results, QueuedCallsOnOneBufferRunInOrder) {
   std::vector<Numbers> data = job.patterns(200'000);
   const Numbers sum = sum_of(data);
