@@ -238,7 +238,7 @@ def use_settings(folder):
     ]:
         with pytest.raises(ValueError, match=cause):
             start(name, **options)
-    settings = {"nic_rate": "1Gbit", "policy": "Fair", "queue_budget": "5ms", "lanes": 1}
+    settings = {"nic_rate": "1Gbit", "policy": "Fair", "queue_budget": "5ms", "lanes": 1, "shared_memory": False}
     start("good", key_file=f"{folder}/key0", interface="nonesuch0,lo", **settings)
     dist.all_reduce(torch.ones(100_000))
     statistics = taketurns_torch.statistics()
