@@ -2,48 +2,48 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
+#include <numeric>
 #include <utility>
+#include <vector>
 
 namespace taketurns {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kShortestPause = 2ms;
+/// The start of the job counts as a pause that is longer than any other.
 constexpr Duration kPauseBeforeAll = 1000h;
-/// A pause this many times longer than another is of another kind.
-constexpr double kClearlyLonger = 1.4;
-/// Byte counts this close are the same: buckets are rounded to elements, and small messages come and go.
-constexpr double kSizeSlack = 0.01;
-constexpr double kMostOverrun = 1.25;
-constexpr size_t kLooseRounds = 5;
-/// Buckets within an iteration look just like iterations between checkpoints, but for this: a rhythm that has paused
-/// for so long in all, before a longer pause comes, is the iteration's.
-constexpr Duration kLongestBackwardPass = 2s;
-/// The history keeps the long pauses of the distant past and all those of the near past.
-constexpr int kMostOutdone = 48;
-constexpr size_t kMostPauses = 384;
+/// A forward pass is a third of a job's computing, or a quarter if the backward pass recomputes it. Pauses that make up
+/// less than this part of a job's silence leave no room for the other jobs' turns.
+constexpr double kMinForwardPass = 0.2;
+/// Buckets within an iteration look just like iterations between checkpoints. Only time tells them apart: a period
+/// whose pauses have added up to this is the iteration's.
+constexpr Duration kMaxBackwardPass = 2s;
+/// A pause is forgotten once this many later ones have been as long. So the history holds all recent pauses, and the
+/// long ones of the distant past.
+constexpr int kRecentPauses = 48;
+constexpr size_t kMaxPauses = 8UL * kRecentPauses;
 
-bool clearly_longer(Duration a, Duration b) { return to_seconds(a) > kClearlyLonger * to_seconds(b); }
-bool same_size(Bytes a, Bytes b) { return std::max(a, b) - std::min(a, b) <= b * kSizeSlack; }
+/// By more than computing varies from one iteration to the next.
+bool clearly_longer(Duration a, Duration b) { return to_seconds(a) > 1.4 * to_seconds(b); }
+/// By more than a backward pass is longer than a forward pass.
+bool far_longer(Duration a, Duration b) { return a > 3 * b; }
+bool same_size(Bytes a, Bytes b) { return is_near(a, b, b); }
 
 }  // namespace
 
 bool BurstLearner::on_queued(Time now, Bytes size) {
   if (size == Bytes(0)) return false;
-  bool begins = false;
-  if (pauses_.empty()) {
-    remember(kPauseBeforeAll);
-    begins = true;
-  } else if (idle_since_ && now - *idle_since_ >= kShortestPause) {
-    begins = on_pause(now - *idle_since_, now);
-    if (begins) pause_before_burst_ = now - *idle_since_;
-  }
+  const bool is_first = pauses_.empty();
+  if (is_first) remember(kPauseBeforeAll);
+  const Duration pause = now - std::exchange(idle_since_, std::nullopt).value_or(now);
+  const bool begins = is_first || (pause >= kMinPause && ends_burst(pause, now));
   if (begins) {
+    last_size_ = queued();
     burst_start_ = position_;
-    overlap_.on_burst(rhythm_ && rhythm_->exact ? rhythm_->size : Bytes(), now);
+    overlap_.on_burst(period_ ? period_->size : Bytes(), now);
   }
-  idle_since_.reset();
   position_ += size;
   return begins;
 }
@@ -53,143 +53,135 @@ void BurstLearner::on_drained(Time now) {
 }
 
 std::optional<Bytes> BurstLearner::expected_size() const {
-  const Bytes queued = position_ - burst_start_;
-  if (!rhythm_ || queued > rhythm_->size * kMostOverrun) return std::nullopt;
-  return std::max(rhythm_->size, queued);
+  if (period_) return period_->size;
+  return last_size_ > Bytes() ? std::optional(last_size_) : std::nullopt;
 }
 
-/// Returns whether the pause ends the burst.
-bool BurstLearner::on_pause(Duration pause, Time now) {
-  if (!expected_size() || !rhythm_->exact) return ends_burst(pause);
-  const Bytes queued = position_ - burst_start_;
-  const bool is_inner = queued < rhythm_->size && !same_size(queued, rhythm_->size);
-  // A backward pass often holds a longer pause than the forward one. But an iteration ends where the job waits.
-  const Overlap::Verdict verdict = overlap_.on_pause(is_inner ? queued : Bytes(), pause, now);
-  if (verdict == Overlap::Verdict::none) return ends_burst(pause);
-  if (verdict == Overlap::Verdict::false_start) return false;
+bool BurstLearner::ends_burst(Duration pause, Time now) {
   remember(pause);
-  rhythm_->pause = pause;
-  return true;
-}
-
-bool BurstLearner::ends_burst(Duration pause) {
-  remember(pause);
-  // Among sizes that wander, two alike are chance.
-  std::optional<Rhythm> found = rhythm_ && !rhythm_->exact ? find_loose_rhythm() : std::nullopt;
-  if (!found) found = find_exact_rhythm();
-  if (!found) found = find_loose_rhythm();
-  if (found && should_adopt(*found)) {
-    rhythm_ = found;
-    misses_ = 0;
+  // A backward pass may hold a longer pause than the forward pass. But a burst ends where the job waits.
+  if (period_ && overlap_.on_pause(queued(), pause, now)) {
+    period_->pause = pause;
+    period_->is_fixed = true;
     return true;
   }
-  return rhythm_ ? follow_rhythm(pause) : 2 * pause >= pause_before_burst_;
+  if (const std::optional<Period> found = find_period(); found && should_adopt(*found)) {
+    period_ = found;
+    return true;
+  }
+  return period_ ? follow_period(pause) : is_long(pause);
 }
 
-bool BurstLearner::follow_rhythm(Duration pause) {
-  const Bytes queued = position_ - burst_start_;
-  if (same_size(queued, rhythm_->size) && 3 * pause >= rhythm_->pause) {
-    rhythm_->pause += (std::min(pause, 2 * rhythm_->pause) - rhythm_->pause) / 3;
-    rhythm_->held += rhythm_->pause;
-    if (rhythm_->held >= kLongestBackwardPass) {
-      proven_size_ = rhythm_->size;
+// Returns whether the pause ends the burst.
+bool BurstLearner::follow_period(Duration pause) {
+  Period& period = *period_;
+  if (same_size(queued(), period.size) && !far_longer(period.pause, pause)) {
+    period.pause = std::min(pause, 2 * period.pause);  // One checkpoint must not make all later pauses look short.
+    period.misses = 0;
+    if (++period.hits * period.pause >= kMaxBackwardPass) {
+      proven_size_ = period.size;
       proven_at_ = position_;
     }
-    misses_ = 0;
     return true;
   }
-  // While the byte counts hold, a long pause in mid-burst is more likely a late peer than the end.
-  const bool trust_size = rhythm_->exact && misses_ == 0 && queued < rhythm_->size;
-  if (trust_size ? pause < 3 * rhythm_->pause : clearly_longer(rhythm_->pause, pause)) return false;
-  if (++misses_ > 3) rhythm_.reset();
+  if (queued() < period.size && period.misses == 0) {
+    // While the byte counts hold, this is a pause between buckets or a wait for a late peer.
+    const Duration last_time = pause_at(position_ - period.size, period.size * kSizeTolerance);
+    if (!far_longer(pause, std::max(last_time, period.hits > 1 ? period.pause : Duration{}))) return false;
+  }
+  if (has_outgrown(queued(), period.size) ? !is_long(pause) : clearly_longer(period.pause, pause)) return false;
+  if (++period.misses > std::min(period.hits, 3)) period_.reset();
   return true;
 }
 
-bool BurstLearner::should_adopt(const Rhythm& found) const {
+bool BurstLearner::should_adopt(const Period& found) const {
   const bool is_epoch = proven_at_ > position_ - found.size && found.size > proven_size_ * 2.5;
   if (is_epoch) return false;
-  if (!expected_size()) return true;
-  if (!rhythm_->exact && !clearly_longer(rhythm_->pause, 2 * found.pause)) return true;
-  if (same_size(found.size, rhythm_->size)) {
-    // Two rival pauses in one iteration must not take the boundary from each other by turns.
-    return misses_ > 0 ? !clearly_longer(rhythm_->pause, found.pause) : clearly_longer(found.pause, rhythm_->pause);
+  if (!period_) return is_long(found.pause);
+  if (has_outgrown(queued(), period_->size)) return true;
+  const bool is_shorter = clearly_longer(period_->pause, found.pause);
+  if (same_size(found.size, period_->size)) {
+    // The first pause that fitted was probably the right one, since a job starts at the beginning of an iteration.
+    return period_->misses > 0 ? !is_shorter : !period_->is_fixed && far_longer(found.pause, period_->pause);
   }
-  if (clearly_longer(found.pause, rhythm_->pause)) return true;
-  return (found.size < rhythm_->size || misses_ > 0) && !clearly_longer(rhythm_->pause, found.pause);
+  if (clearly_longer(found.pause, period_->pause)) return true;
+  return (found.size < period_->size || period_->misses > 0) && !is_shorter;
+}
+
+// Compares the pause with those in which the job has lately spent much of its silence. The longest is left out, since
+// it may have been a checkpoint.
+bool BurstLearner::is_long(Duration pause) const {
+  std::vector<Duration> recent(std::min<size_t>(pauses_.size(), kRecentPauses));
+  std::transform(pauses_.end() - std::ssize(recent), pauses_.end(), recent.begin(), std::mem_fn(&Pause::length));
+  std::ranges::sort(recent);
+  recent.pop_back();
+  const auto far_longer_ones = std::ranges::find_if(recent, [&](Duration other) { return far_longer(other, pause); });
+  return to_seconds(std::reduce(far_longer_ones, recent.end())) <=
+         kMinForwardPass * to_seconds(std::reduce(recent.begin(), recent.end()));
 }
 
 void BurstLearner::remember(Duration pause) {
-  for (Pause& earlier : pauses_) earlier.outdone += earlier.length <= pause ? 1 : 0;
-  std::erase_if(pauses_, [](const Pause& earlier) { return earlier.outdone > kMostOutdone; });
-  if (pauses_.size() == kMostPauses) pauses_.pop_front();
+  for (Pause& earlier : pauses_) earlier.longer_since += earlier.length <= pause ? 1 : 0;
+  std::erase_if(pauses_, [](const Pause& earlier) { return earlier.longer_since > kRecentPauses; });
+  if (pauses_.size() == kMaxPauses) pauses_.pop_front();
   pauses_.push_back({position_, pause});
 }
 
-/// Of the rhythms whose second round ends with the latest pause, the one with the longest pause.
-std::optional<BurstLearner::Rhythm> BurstLearner::find_exact_rhythm() const {
+// Among the periods whose second round ends with the latest pause, returns the one with the longest pause.
+std::optional<BurstLearner::Period> BurstLearner::find_period() const {
   const Duration latest = pauses_.back().length;
-  std::optional<Rhythm> best;
-  std::array<Duration, 4> longest_between{};  // In rising order. A few may be accidents, and longer than the boundary.
+  std::optional<Period> best;
+  // The longest pauses within the round, in rising order. A few may be accidents, and longer than the one that ends it.
+  std::array<Duration, 4> longest_between{};
   for (auto middle = pauses_.rbegin() + 1; middle != pauses_.rend() && longest_between[0] < latest; ++middle) {
     if (middle->length <= longest_between[0]) continue;
     const Bytes size = position_ - middle->position;
-    const Duration first = pause_at(middle->position - size, size * kSizeSlack);
-    const Rhythm candidate{size, std::min({first, middle->length, latest})};
+    const Duration first = pause_at(middle->position - size, size * kSizeTolerance);
+    const Period candidate{size, std::min({first, middle->length, latest})};
     if (candidate.pause > (best ? best->pause : longest_between[0]) && stands_out(candidate)) best = candidate;
     longest_between[0] = middle->length;
-    std::sort(longest_between.begin(), longest_between.end());
+    std::ranges::sort(longest_between);
   }
   return best;
 }
 
-/// Whether the candidate's pause is clearly the longest, in one of its two rounds at least: the other may hold
-/// accidents. A pause or two as long may also lie at the same places in both, unless that makes a quicker rhythm.
-bool BurstLearner::stands_out(const Rhythm& candidate) const {
-  std::array<int, 2> rivals{};
-  std::array<Bytes, 2> first_rival{};
-  bool outdone = false;
-  const Bytes slack = candidate.size * kSizeSlack;
+// The candidate's pause must be a large part of the job's silence, and clearly its longest pause. One of the two rounds
+// is enough, since the other may hold accidents. One or two rivals are allowed if they lie at the same places in both
+// rounds, unless they cut the round into parts of like size, which are then the bursts.
+bool BurstLearner::stands_out(const Period& candidate) const {
+  struct Round {
+    Duration other_pauses{};
+    int rivals = 0;
+    Bytes first_rival;
+  };
+  std::array<Round, 2> rounds;
   for (auto inner = pauses_.rbegin() + 1; inner != pauses_.rend(); ++inner) {
     const Bytes back = position_ - inner->position;
-    if (back >= candidate.size * 2 - slack) break;
-    if (back == candidate.size || clearly_longer(candidate.pause, inner->length)) continue;
-    const size_t round = back < candidate.size ? 0 : 1;
-    ++rivals[round];
-    first_rival[round] = candidate.size * static_cast<double>(round + 1) - back;
-    outdone = outdone || clearly_longer(inner->length, candidate.pause);
+    if (back >= candidate.size * (2 - kSizeTolerance)) break;
+    if (back == candidate.size) continue;
+    const bool is_latest = back < candidate.size;
+    Round& round = rounds[is_latest ? 0 : 1];
+    round.other_pauses += inner->length;
+    if (clearly_longer(candidate.pause, inner->length)) continue;
+    ++round.rivals;
+    round.first_rival = candidate.size * (is_latest ? 1 : 2) - back;
   }
-  if (rivals[0] == 0 || rivals[1] == 0) return true;
-  return !outdone && rivals[0] == rivals[1] && rivals[0] < 3 && same_size(first_rival[0], first_rival[1]) &&
-         !same_size(first_rival[0] * (rivals[0] + 1), candidate.size);
+  const auto& [latest, earlier] = rounds;
+  const Duration silence = candidate.pause + std::min(latest.other_pauses, earlier.other_pauses);
+  if (to_seconds(candidate.pause) < kMinForwardPass * to_seconds(silence)) return false;
+  if (latest.rivals == 0 || earlier.rivals == 0) return true;
+  const Bytes first_part = latest.first_rival;
+  const Bytes other_part = (candidate.size - first_part) * (1.0 / latest.rivals);
+  return latest.rivals == earlier.rivals && latest.rivals < 3 && same_size(first_part, earlier.first_rival) &&
+         has_outgrown(std::max(first_part, other_part), std::min(first_part, other_part));
 }
 
-/// For bursts whose sizes wander: several like pauses in a row, which dwarf all between them.
-std::optional<BurstLearner::Rhythm> BurstLearner::find_loose_rhythm() const {
-  // A rhythm that holds to the byte is not given up for a guess.
-  if (expected_size() && rhythm_->exact && misses_ == 0) return std::nullopt;
-  const Duration latest = pauses_.back().length;
-  std::array<Bytes, kLooseRounds> sizes;
-  size_t rounds = 0;
-  Bytes end = position_;
-  for (auto pause = pauses_.rbegin() + 1; pause != pauses_.rend() && rounds < kLooseRounds; ++pause) {
-    if (4 * pause->length < latest) continue;
-    if (2 * pause->length < latest) break;
-    sizes[rounds++] = std::exchange(end, pause->position) - pause->position;
-    if (pause->length > 2 * latest) break;
-  }
-  std::sort(sizes.begin(), sizes.end());
-  if (rounds < kLooseRounds || sizes.back() > sizes.front() * 2) return std::nullopt;
-  return Rhythm{sizes[kLooseRounds / 2], latest, same_size(sizes.front(), sizes.back())};
-}
-
-/// The longest pause within `slack` of a position, or zero.
-Duration BurstLearner::pause_at(Bytes position, Bytes slack) const {
-  auto pause = std::partition_point(pauses_.begin(), pauses_.end(),
-                                    [&](const Pause& earlier) { return earlier.position < position - slack; });
+// Returns the longest pause within `tolerance` of a position, or zero.
+Duration BurstLearner::pause_at(Bytes position, Bytes tolerance) const {
+  auto pause = std::ranges::lower_bound(pauses_, position - tolerance, std::less(), &Pause::position);
   Duration longest{};
-  for (; pause != pauses_.end() && pause->position <= position + slack; ++pause) {
+  for (; pause != pauses_.end() && pause->position <= position + tolerance; ++pause)
     longest = std::max(longest, pause->length);
-  }
   return longest;
 }
 

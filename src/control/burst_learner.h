@@ -8,9 +8,16 @@
 
 namespace taketurns {
 
-/// A training job sends an iteration as many pieces. The pauses between them vary with contention, but the byte counts
-/// do not. So an iteration is the byte distance at which the longest recurring pause comes back, and two iterations
-/// suffice to see it. Time and memory per call are bounded.
+/// A burst is what a job sends between two long pauses, in which it computes.
+///
+/// A data-parallel job sends a burst as several buckets. Contention changes the pauses between them, but not the byte
+/// counts. So the learner looks for a period: the byte distance at which the longest pause comes back. Two iterations
+/// suffice to see it.
+///
+/// FSDP, tensor-parallel and pipeline jobs send throughout the iteration, and no pause of theirs is a large part of it.
+/// Each of their collectives is a burst. Wherever no period holds, a burst is expected to be as large as the last.
+///
+/// Time and memory per call are bounded.
 class BurstLearner {
  public:
   /// Bytes that are not urgent were queued. Returns whether they begin a new burst.
@@ -20,8 +27,7 @@ class BurstLearner {
   /// Bytes that were queued earlier are being sent again, so the time since on_drained() was no pause of the job's.
   void on_resumed() { idle_since_.reset(); }
 
-  /// The whole size of the present burst, never less than what it has queued. Nothing while that is unknown, or once
-  /// the burst has far outgrown the forecast. It can change at any on_queued().
+  /// The forecast of the present burst's whole size. There is none during the first burst.
   std::optional<Bytes> expected_size() const;
   const Overlap& overlap() const { return overlap_; }
 
@@ -29,37 +35,40 @@ class BurstLearner {
   struct Pause {
     Bytes position;  // How much had ever been queued before it.
     Duration length;
-    int outdone = 0;  // By this many later pauses.
+    int longer_since = 0;  // How many later pauses have been at least as long.
   };
 
-  struct Rhythm {
+  struct Period {
     Bytes size;
-    Duration pause;
-    bool exact = true;
-    Duration held{};  // All the pauses that it has foretold.
+    Duration pause;         // The length of the pause that ends each burst.
+    int hits = 0;           // How many bursts have had this size since it was adopted.
+    int misses = 0;         // How many of the latest bursts in a row have not.
+    bool is_fixed = false;  // The job has been seen to wait where the period ends.
   };
 
-  bool on_pause(Duration pause, Time now);
-  bool ends_burst(Duration pause);
-  bool follow_rhythm(Duration pause);
-  bool should_adopt(const Rhythm& found) const;
+  Bytes queued() const { return position_ - burst_start_; }
+  bool ends_burst(Duration pause, Time now);
+  bool follow_period(Duration pause);
+  bool should_adopt(const Period& found) const;
+  bool is_long(Duration pause) const;
   void remember(Duration pause);
-  std::optional<Rhythm> find_exact_rhythm() const;
-  std::optional<Rhythm> find_loose_rhythm() const;
-  bool stands_out(const Rhythm& candidate) const;
-  Duration pause_at(Bytes position, Bytes slack) const;
+  std::optional<Period> find_period() const;
+  bool stands_out(const Period& candidate) const;
+  Duration pause_at(Bytes position, Bytes tolerance) const;
 
   std::deque<Pause> pauses_;
-  std::optional<Rhythm> rhythm_;
+  std::optional<Period> period_;
   Overlap overlap_;
   std::optional<Time> idle_since_;
   Bytes position_;
   Bytes burst_start_;
-  // Of the last rhythm that held for long, and the position at which it last did.
+  Bytes last_size_;
+  // The size of the last period that held for long, and the position at which it last did.
   Bytes proven_size_;
   Bytes proven_at_;
-  Duration pause_before_burst_{};
-  int misses_ = 0;  // Bursts in a row that had another size than the rhythm's.
 };
+
+/// Whether a burst has become so much larger than declared or learned that its size counts as unknown.
+inline bool has_outgrown(Bytes size, Bytes expected) { return size > expected * 2; }
 
 }  // namespace taketurns

@@ -143,17 +143,28 @@ INSTANTIATE_TEST_SUITE_P(BurstLearner, Shapes,
                          testing::Values(kUneven, kEven, kSingle, buckets(200ms, 90ms, {16, 16}),
                                          buckets(400ms, 3ms, std::vector<int64_t>(120, 25))));
 
-TEST(BurstLearner, KnowsNothingAtFirst) {
-  Job job;
-  job.play(kUneven);
-  EXPECT_FALSE(job.learner.expected_size());
+TEST(BurstLearner, KnowsNothingBeforeTheFirstPause) {
+  BurstLearner learner;
+  for (int index = 0; index < 100; ++index) learner.on_queued(Time(index * 1s), Bytes(kMegabyte));
+  EXPECT_FALSE(learner.expected_size());
 }
 
-TEST(BurstLearner, KnowsNothingOfAFlowThatNeverPauses) {
-  Job job;
-  job.mistakes(kSingle, 5);
-  for (int index = 0; index < 100; ++index) job.learner.on_queued(Time(2h), Bytes(kMegabyte));
-  EXPECT_FALSE(job.learner.expected_size());
+TEST(BurstLearner, TakesEachCollectiveOfAShardedJobForABurst) {
+  // The optimizer's step is clearly the longest pause, and comes back at the same byte distance.
+  constexpr int kLayers = 12;
+  Iteration sharded{{70ms, 3 * kMegabyte}};
+  sharded.insert(sharded.end(), kLayers, {15ms, 3 * kMegabyte});
+  sharded.insert(sharded.end(), kLayers, {30ms, 6 * kMegabyte});
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    Job job(seed);
+    for (int iteration = 0; iteration < 30; ++iteration) {
+      if (iteration == 15) job.pause(20s);
+      job.play(sharded);
+      // A few collectives may be joined where the sizes change.
+      EXPECT_GE(job.begins, 2 * kLayers - 3) << "seed " << seed << ", iteration " << iteration;
+      EXPECT_EQ(job.learner.expected_size(), Bytes(6 * kMegabyte)) << "seed " << seed << ", iteration " << iteration;
+    }
+  }
 }
 
 TEST(BurstLearner, ALatePeerDoesNotSplitABurst) {
@@ -178,14 +189,20 @@ TEST(BurstLearner, TwoLikePausesMakeOneIteration) {
 }
 
 TEST(BurstLearner, EstimatesSizesThatWander) {
-  Job job;
-  Random random(7);
-  for (int index = 0; index < 100; ++index) {
-    job.play(buckets(100ms, 5ms, {20, 25 + static_cast<int64_t>(random.below(10))}));
-    if (index < 6) continue;
-    EXPECT_EQ(job.begins, 1) << index;
-    EXPECT_NEAR(job.learner.expected_size().value_or(Bytes()) / Bytes(50 * kMegabyte), 1, 0.15) << index;
+  int miscounted = 0;
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    Job job(seed);
+    Random random(seed);
+    for (int index = 0; index < 100; ++index) {
+      job.play(buckets(100ms, 5ms, {20, 25 + static_cast<int64_t>(random.below(10))}));
+      if (index < 6) continue;
+      miscounted += job.begins == 1 ? 0 : 1;
+      EXPECT_NEAR(job.learner.expected_size().value_or(Bytes()) / Bytes(50 * kMegabyte), 1, 0.15)
+          << "seed " << seed << ", iteration " << index;
+    }
   }
+  // Once in 2,000 iterations, four sizes in a row are equal and the next is smaller. That looks like a late peer.
+  EXPECT_LE(miscounted, 3);
 }
 
 }  // namespace

@@ -96,6 +96,31 @@ TEST(BurstTracker, FollowsEachFlowOfABurstAndTheSlowestOfThem) {
   EXPECT_EQ(tracker.progress(slow)->fraction(), 0);
 }
 
+TEST(BurstTracker, CountsQueuedBytesTowardTheSizeUntilTheBurstHasOutgrownIt) {
+  for (const bool declares : {false, true}) {
+    BurstTracker tracker({.nic_rate = kGigabit});
+    BurstPart part;
+    Time now;
+    for (int burst = 0; burst < 5; ++burst) carry(tracker, now += 100ms, Bytes(1'000'000), kGigabit);
+    now += 100ms;
+    if (declares) tracker.declare(Bytes(1'000'000), now);
+    tracker.on_queued(part, Bytes(1'500'000), now);
+    EXPECT_EQ(tracker.progress(part)->size, Bytes(1'500'000));
+    tracker.on_queued(part, Bytes(600'000), now);
+    EXPECT_FALSE(tracker.progress(part));
+    tracker.on_acknowledged(part, Bytes(2'100'000), now += 20ms);
+    EXPECT_EQ(tracker.statistics().completed, 6);
+  }
+}
+
+TEST(BurstTracker, KnowsNothingOfAFlowThatHasStoppedPausing) {
+  BurstTracker tracker({.nic_rate = kGigabit});
+  Time now;
+  for (int burst = 0; burst < 5; ++burst) carry(tracker, now += 100ms, Bytes(1'000'000), kGigabit);
+  for (int piece = 0; piece < 30; ++piece) carry(tracker, now, Bytes(100'000), kGigabit);
+  EXPECT_FALSE(tracker.progress());
+}
+
 TEST(BurstTracker, ReportsTheTimeLost) {
   BurstTracker tracker({.nic_rate = kGigabit});
   Time now;
