@@ -39,7 +39,7 @@ bool RingWriter::write(const LinkRecord& record) {
   assert(position_ + size - peer_position_ <= memory_.size());
   const Prefix prefix{record.header, static_cast<uint32_t>(record.payload.size())};
   std::memcpy(ahead().data(), &prefix, sizeof prefix);
-  std::copy_n(record.payload.data(), record.payload.size(), ahead().data() + sizeof prefix);
+  copier_.copy(record.payload, ahead().data() + sizeof prefix);
   control_.written = position_ += size;
   return take(control_.reader_sleeps);
 }

@@ -5,6 +5,7 @@
 #include <atomic>
 
 #include "protocol/neighbours.h"
+#include "runtime/ring_copier.h"
 
 namespace taketurns {
 
@@ -58,6 +59,9 @@ class RingWriter : public RingEnd {
   bool write(const LinkRecord& record);
   /// After announcing sleep, ask has_room() again.
   void set_sleeping(bool sleeping) { control_.writer_sleeps = sleeping; }
+
+ private:
+  RingCopier copier_;
 };
 
 class RingReader : public RingEnd {
