@@ -142,41 +142,6 @@ TEST_F(Faults, TheLastOfManyConnectionsNamesAKilledPeerAsSoon) {
   EXPECT_LT(Clock::now() - killed, 2s);
 }
 
-// A rank's GPU may be done with a collective before the proxy is, and PyTorch may then abort the communicator.
-TEST_F(Faults, ASenderThatLeavesWithoutTestingItsLastSendStillDeliversIt) {
-  for (const bool exits : {false, true}) {
-    const bool permitted = run_in_own_network([&] {
-      OtherRank other([&](const Bootstrap& first) {
-        static const Net* net = nullptr;
-        static std::array<std::byte, 100> bytes{};
-        net = new Net(NCCL_PLUGIN);
-        static void* sender = net->connect(first.receive());
-        void* region = net->register_memory(sender, bytes);
-        first.send();
-        first.receive();
-        net->isend(sender, bytes, region);
-        first.send();
-        if (exits) std::exit(0);
-        net->deregister_memory(sender, region);
-        net->close_sender(sender);
-      });
-      const Net net(NCCL_PLUGIN);
-      void* receiver = accept_from(net, other.bootstrap());
-      other.bootstrap().receive();
-      drop_packets("meta l4proto udp");
-      other.bootstrap().send();
-      other.bootstrap().receive();
-      std::array<std::byte, 100> buffer;
-      void* request = net.irecv(receiver, buffer);
-      shell("sleep 0.1; nft flush ruleset");
-      EXPECT_EQ(net.wait(request), buffer.size());
-      EXPECT_EQ(other.join(), 0);
-      net.close_receiver(receiver);
-    });
-    if (!permitted) GTEST_SKIP() << "no network namespaces";
-  }
-}
-
 TEST_F(Faults, ClosingAtOnceUnderLossDropsNothing) {
   const auto rank = [](const Bootstrap& other) {
     const Net net(NCCL_PLUGIN);
@@ -229,6 +194,41 @@ TEST_P(Leaving, AReceiverRepeatsItsLastAcknowledgementIfThatWasLost) {
     EXPECT_EQ(net.wait(request), bytes.size());
     net.close_sender(sender);
     EXPECT_EQ(other.join(), 0);
+  });
+  if (!permitted) GTEST_SKIP() << "no network namespaces";
+}
+
+// A rank's GPU may be done with a collective before the proxy is, and PyTorch may then abort the communicator.
+TEST_P(Leaving, ASenderDeliversALastSendThatItNeverTested) {
+  const bool permitted = run_in_own_network([&] {
+    OtherRank other([](const Bootstrap& first) {
+      static const Net* net = nullptr;
+      static void* sender = nullptr;
+      static std::array<std::byte, 100> bytes{};
+      if (GetParam() == Ending::close_in_exit_handler) std::atexit([] { net->close_sender(sender); });
+      net = new Net(NCCL_PLUGIN);
+      sender = net->connect(first.receive());
+      void* region = net->register_memory(sender, bytes);
+      first.send();
+      first.receive();
+      net->isend(sender, bytes, region);
+      first.send();
+      if (GetParam() != Ending::close) std::exit(0);
+      net->deregister_memory(sender, region);
+      net->close_sender(sender);
+    });
+    const Net net(NCCL_PLUGIN);
+    void* receiver = accept_from(net, other.bootstrap());
+    other.bootstrap().receive();
+    drop_packets("meta l4proto udp");
+    other.bootstrap().send();
+    other.bootstrap().receive();
+    std::array<std::byte, 100> buffer;
+    void* request = net.irecv(receiver, buffer);
+    shell("sleep 0.1; nft flush ruleset");
+    EXPECT_EQ(net.wait(request), buffer.size());
+    EXPECT_EQ(other.join(), 0);
+    net.close_receiver(receiver);
   });
   if (!permitted) GTEST_SKIP() << "no network namespaces";
 }
