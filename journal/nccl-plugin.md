@@ -24,6 +24,17 @@ NCCL has no channel before the listener's handle, and an endpoint had one key.
 So the handle holds the listener's key, `SenderOptions::peer_key` dials with it, and that handshake adds a P-256 exchange after the
 cookie. Handshakes under a job's key are unchanged, and pay nothing.
 
+The exchange first cost 7.4 ms for a peer with traffic both ways, all on the network thread. The guess was that the multiplication
+was slow, but it takes Libgcrypt 0.54 ms. Drawing a key takes 3.2 ms.
+
+| option | ms a peer | verdict |
+| --- | --- | --- |
+| A key for each session | 7.4 | A thousand peers would hold the endpoint up for 7 s. |
+| **A key for each endpoint, and one agreement for each peer's share** | **0.54** | Chosen. Nonces still make each session's secret its own. The key is never stored, and a rank's sessions last as long as its endpoint anyway. |
+| Nettle's P-256 for each session | 0.3 (0.04 to draw, 0.11 to multiply) | It would add three libraries to the packages. |
+| X25519 in Libgcrypt for each session | 0.7 (0.18 a step) | It is not approved in FIPS mode. |
+| Agreeing on another thread | not built | Greetings would have to be parked and resumed, to save half a millisecond once. |
+
 ## When a send is done
 
 Copying a slice and calling it done would lift NCCL's cap on bytes in flight, and hide a round trip. But a process that then ends
@@ -36,12 +47,29 @@ receiver's last acknowledgement. Three rules cover that:
   since ranks in a ring that each waited at every close would all wait the full time.
 - An exit handler waits in the same way.
 
+That was not enough. A rank's GPU finishes a collective once its own result is whole, whether or not its last sends are done. The
+rank may then abort or exit with a slice that was lost on the way. So deregistering, closing and exiting now wait for sends, until
+2 s have passed without progress. A job that has hung for longer than that aborts at once.
+
 ## Things that reading NCCL's proxy changed
 
 - NCCL deregisters a connection's buffers, frees them, and only then closes it. After an abort, the endpoint's thread could write
   to freed memory in between. So deregistering a region with requests under way fails the connection before it returns.
 - The first plan had `connect` succeed at once, since streams take sends before they open. With UDP blocked, every rank would then
   wait in `accept` for ever, and nobody would test a request. So `connect` waits for the answer, and can fail.
+- **Receiving in place gave wrong data under the LL protocols.** There the GPU does not wait for the request. It polls the buffer, in
+  which every 4 bytes of data are followed by a flag. TCP fills a buffer in order, but our packets land in any order, and one may begin
+  between data and its flag. With 10% loss, a thread that plays the GPU took up to hundreds of stale words in one slice of 64 KB.
+  Packets are also decrypted into place before their tag is checked. So such slices now gather elsewhere, and `test` copies them in
+  ascending words. Version 11 marks them by its optional completion, but version 8 does not, and a setting turns the mark off. NCCL
+  2.21 to 2.30 all register the Simple protocol's buffer last, so every other region is staged too. Staging everything would need no
+  such knowledge, but would copy all bulk data on the proxy's thread.
+- NCCL pairs devices freely, so a device may be told to dial another's subnet. Its own sockets then take the address of the outgoing
+  interface. Ours kept the device's, and a strict reverse-path filter dropped every packet. Now the outgoing interface's device dials.
+- NCCL 2.28 and 2.29 erase a plugin's name when they unload it. They read the setting that prevents this before they load the plugin,
+  so only the wheel and the user can set it.
+- Nothing was needed for the rest. With `maxRecvs` of 1 NCCL never groups receives, and it flushes only GPU memory. It checks
+  `makeVDevice`, `setNetAttr` and `irecvConsumed` for null, retries a null request, and may pass `test` no place for sizes.
 
 ## Naming a dead peer
 
@@ -49,13 +77,21 @@ Only a host's "port unreachable" tells a death from a pause within 2 s, and only
 dead one only receives from it. So a sender's first message gives its listening address, host name and process, and a receiver that
 stalls dials that address. Both ends name a killed peer about 0.9 s later.
 
+A host that dies says nothing. Its kernel could be asked over TCP, which would tell it from a paused process, but not from a link that
+is down for two seconds. NCCL's sockets survive such a cut, so failing on it would lose jobs that run today. The plugin therefore
+names a silent peer in a warning after 1.5 s, and fails only at `TAKETURNS_SILENCE`.
+
 ## Thousands of connections
 
 4,000 connections in one process passed, but under the thread sanitizer they made no progress in ten minutes. Each stream has five
 heartbeats a second, and the slowed thread fell behind until streams stalled. The first guess was the plugin's own response, a timer
-and a probe for each silent connection. One timer for all and one probe for each peer were kept, but did not end the collapse. Slow
-heartbeats for connections past the 512th did: the test then took 17 to 26 s under the sanitizer, and 1.1 s without, down from
-about 3. The price is that those connections take over 2 s to notice a death.
+and a probe for each silent connection. One timer for all and one probe for each peer did not end the collapse. Slow heartbeats for
+connections past the 512th did, but those took over 2 s to notice a death. A listener does not know its peer, so it could not keep
+one quick connection for each.
+
+Now all connections have slow heartbeats, and one empty stream for each peer and direction has quick ones. It lasts as long as the
+endpoint, since closing it with the last connection would race with the next one's opening. The last of 1,200 connections names a
+killed peer as soon as the first.
 
 ## Finding it in a wheel
 

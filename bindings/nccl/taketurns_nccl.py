@@ -10,3 +10,5 @@ import os
 PATH = os.path.join(os.path.dirname(os.path.abspath(__file__)), "taketurns", "lib", "libnccl-net-taketurns.so")
 
 ctypes.CDLL(PATH)
+# Without this, NCCL 2.28 and 2.29 forget the plugin once their last communicator is destroyed.
+os.environ.setdefault("NCCL_NET_PLUGIN_REF_COUNT", "1")
