@@ -53,6 +53,7 @@ EndpointOptions from_c(const taketurns_endpoint_options& options) {
   if (options.local_processes != 0) result.local_processes = result.settings.ports.endpoints = options.local_processes;
   result.settings.gso = options.no_gso == 0;
   if (options.shared_memory != 0) result.settings.shared_memory = options.shared_memory > 0;
+  result.log = log_options(options);
   result.lanes = options.lanes;
   return result;
 }

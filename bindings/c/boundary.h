@@ -104,6 +104,7 @@ std::span<const std::byte> bytes_at(const void* bytes, size_t size);
 std::span<std::byte> bytes_at(void* bytes, size_t size);
 inline Cursor from_c(const taketurns_cursor& place) { return {place.messages, place.bytes, place.digest, place.ended}; }
 Wait from_c(const taketurns_wait& wait);
+LogOptions log_options(const taketurns_endpoint_options& options);
 EndpointOptions from_c(const taketurns_endpoint_options& options);
 
 }  // namespace taketurns::capi

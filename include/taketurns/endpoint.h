@@ -140,6 +140,8 @@ class Endpoint {
 
   void declare_burst(Bytes size);
   Statistics statistics() const;
+  /// As Transport::events().
+  std::vector<LogEvent> events(uint64_t after = 0) const;
 
   /// Runs `action` at once, with the transport to itself. Streams that it opens may be used and destroyed only in such
   /// actions and in callbacks, and must be destroyed before close(). An exception from `action` passes through. One

@@ -27,6 +27,7 @@ struct EndpointOptions {
   int lanes = 0;
   /// How many of the job's processes share this machine's cores. It limits the automatic number of lanes.
   int local_processes = 1;
+  LogOptions log{};
 };
 
 class EventLoop {

@@ -1,4 +1,5 @@
-// Statistics as a tree of named values. The C, Python, PyTorch and Prometheus forms are all derived from this one.
+// Statistics and events as a tree of named values. The C, Python, PyTorch and Prometheus forms are all derived from
+// this one.
 #pragma once
 
 #include <string>
@@ -6,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "taketurns/events.h"
 #include "taketurns/statistics.h"
 
 namespace taketurns {
@@ -39,5 +41,6 @@ struct Field {
 
 Record to_record(const Statistics& statistics);
 Record to_record(const StreamStatus& status);
+Record to_record(const LogEvent& event);
 
 }  // namespace taketurns

@@ -54,6 +54,26 @@ typedef struct taketurns_wait {
   const taketurns_cancel* cancel;  ///< May be NULL.
 } taketurns_wait;
 
+// Events: see events.h.
+
+typedef enum taketurns_log_level {
+  TAKETURNS_LOG_DEBUG = 1,
+  TAKETURNS_LOG_INFO = 2,
+  TAKETURNS_LOG_WARNING = 3
+} taketurns_log_level;
+
+typedef struct taketurns_event {
+  uint64_t number;  ///< An endpoint counts its events from 1.
+  double time;      ///< By CLOCK_MONOTONIC.
+  taketurns_log_level level;
+  const char* kind;  ///< The name of an EventKind, such as "loss".
+  const char* peer;  ///< Empty if it is unknown.
+  const char* message;
+} taketurns_event;
+
+/// The event and its texts are valid only during the call.
+typedef void (*taketurns_event_handler)(const taketurns_event* event, void* context);
+
 // Endpoints
 
 typedef struct taketurns_key {
@@ -81,6 +101,10 @@ typedef struct taketurns_endpoint_options {
   int no_gso;           ///< Not zero to hand the kernel one datagram at a time.
   int lanes;            ///< How many threads may seal, open and reduce at once.
   int shared_memory;    ///< With other endpoints on this host: 1 for on and -1 for off. By default, on only for groups.
+  /// Called as each event happens, on any thread. It must be quick, and must not call this library.
+  taketurns_event_handler log;
+  void* log_context;
+  int64_t log_level;  ///< The least taketurns_log_level that `log` hears of. By default, TAKETURNS_LOG_INFO.
 } taketurns_endpoint_options;
 
 /// Room for any address and its final zero.
@@ -96,6 +120,9 @@ taketurns_result taketurns_endpoint_declare_burst(taketurns_endpoint* endpoint, 
 taketurns_result taketurns_endpoint_poll(taketurns_endpoint* endpoint, bool* more);
 /// For poll() or epoll. It is readable whenever taketurns_endpoint_poll() has work. Do not read or close it.
 taketurns_result taketurns_endpoint_descriptor(taketurns_endpoint* endpoint, int* descriptor);
+/// Calls `handler`, on this thread and in order, with each event that is still kept and has a number above `after`.
+taketurns_result taketurns_endpoint_events(const taketurns_endpoint* endpoint, uint64_t after,
+                                           taketurns_event_handler handler, void* context);
 /// Closes its streams too. They must still be freed, and calls on them give TAKETURNS_CANCELLED.
 void taketurns_endpoint_free(taketurns_endpoint* endpoint);
 
@@ -319,6 +346,8 @@ taketurns_result taketurns_group_endpoint_address(const taketurns_group_endpoint
 taketurns_result taketurns_group_endpoint_declare_burst(taketurns_group_endpoint* endpoint, uint64_t bytes);
 taketurns_result taketurns_group_endpoint_statistics(const taketurns_group_endpoint* endpoint,
                                                      taketurns_statistics** statistics);
+taketurns_result taketurns_group_endpoint_events(const taketurns_group_endpoint* endpoint, uint64_t after,
+                                                 taketurns_event_handler handler, void* context);
 void taketurns_group_endpoint_free(taketurns_group_endpoint* endpoint);
 
 /// See GroupOptions.

@@ -163,6 +163,12 @@ Record to_record(const Statistics& statistics) {
       field("warnings", statistics.warnings));
 }
 
+Record to_record(const LogEvent& event) {
+  return record<LogEvent>("Event", field("number", event.number), field("time", event.time.time_since_epoch()),
+                          field("level", event.level), field("kind", event.kind), field("peer", event.peer),
+                          field("message", event.message));
+}
+
 const Value& Record::operator[](std::string_view name) const {
   const auto found = std::ranges::find(fields, name, &Field::name);
   if (found == fields.end()) throw std::out_of_range(fmt::format("{} has no field \"{}\"", type, name));

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/text.h"
+#include "taketurns/events.h"
 #include "taketurns/settings.h"
 #include "taketurns/statistics.h"
 
@@ -34,6 +35,17 @@ std::string_view to_string(FlowActivity activity) {
 std::string_view to_string(FlowTransport transport) {
   static constexpr std::array kNames = {"udp", "shared_memory"};
   return kNames.at(static_cast<size_t>(transport));
+}
+
+std::string_view to_string(LogLevel level) {
+  static constexpr std::array kNames = {"debug", "info", "warning"};
+  return kNames.at(static_cast<size_t>(level));
+}
+
+std::string_view to_string(EventKind kind) {
+  static constexpr std::array kNames = {
+      "session", "yielding", "receiver_limited", "silence", "guard", "loss", "policer", "paths", "stream"};
+  return kNames.at(static_cast<size_t>(kind));
 }
 
 std::string_view to_string(Policy policy) {

@@ -19,6 +19,8 @@ class FlowSession {
   /// Works out what to do next, and when. Call it after anything that may change that.
   virtual void plan() = 0;
   virtual void describe(FlowStatistics& statistics) const = 0;
+  /// What describe() would give as `guard`, but cheaply.
+  virtual std::string_view guard_state() const { return {}; }
 };
 
 }  // namespace taketurns

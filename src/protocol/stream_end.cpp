@@ -183,7 +183,25 @@ void StreamEnd::save(const Cursor& cursor, bool finished) {
 }
 
 void StreamEnd::enter(StreamState state) {
-  if (std::exchange(state_, state) != state) notify();
+  const StreamState earlier = std::exchange(state_, state);
+  if (earlier == state) return;
+  record_change(earlier);
+  notify();
+}
+
+void StreamEnd::record_change(StreamState earlier) const {
+  const auto record = [&](LogLevel level, const auto& describe) {
+    context_.events.record(level, EventKind::stream, peer(), describe);
+  };
+  if (state_ == StreamState::failed) {
+    // Applications abort streams on purpose, and closing one before its end does so too.
+    record(error_->code() == ErrorCode::aborted ? LogLevel::info : LogLevel::warning,
+           [&] { return fmt::format("failed with {}: {}", to_string(error_->code()), error_->what()); });
+  } else if (state_ == StreamState::stalled) {
+    record(LogLevel::info, [&] { return fmt::format("stream \"{}\" has stalled: {}", name_, stall_cause()); });
+  } else if (earlier == StreamState::stalled) {
+    record(LogLevel::info, [&] { return fmt::format("stream \"{}\" is {} after a stall", name_, to_string(state_)); });
+  }
 }
 
 void StreamEnd::enter_failure(ErrorCode code, std::string_view cause) {

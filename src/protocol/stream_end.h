@@ -90,6 +90,7 @@ class StreamEnd {
 
  private:
   void enter(StreamState state);
+  void record_change(StreamState earlier) const;
   void enter_failure(ErrorCode code, std::string_view cause);
   void note_peer_waiting(const Waiting& waiting);
   Duration peer_disk_wait() const;

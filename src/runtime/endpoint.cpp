@@ -65,6 +65,10 @@ void Endpoint::declare_burst(Bytes size) { Access(reactor(), Access::change).tra
 
 Statistics Endpoint::statistics() const { return Access(reactor(), Access::read).transport().statistics(); }
 
+std::vector<LogEvent> Endpoint::events(uint64_t after) const {
+  return Access(reactor(), Access::read).transport().events(after);
+}
+
 void Endpoint::with_transport(const std::function<void(Transport&)>& action) {
   action(Access(reactor(), Access::change).transport());
 }

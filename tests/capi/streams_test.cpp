@@ -102,6 +102,27 @@ TEST_F(CStreams, TryCallsAndASelectorCarryMessagesWithoutBlocking) {
   EXPECT_THAT((std::vector{ready(kBrief), ready(kBrief)}), testing::UnorderedElementsAre(2, 3));
 }
 
+TEST_F(CStreams, TheLogHookAndTheEventsNameAFailure) {
+  std::vector<std::string> logged;
+  std::vector<std::string> kept;
+  const auto collect = [](const taketurns_event* event, void* lines) {
+    static_cast<std::vector<std::string>*>(lines)->push_back(std::string(event->kind) + ": " + event->message);
+  };
+  const taketurns_endpoint_options options{.key = &key_, .log = collect, .log_context = &logged};
+  here_.reset();
+  ASSERT_OK(taketurns_endpoint_open(&options, &here_));
+  open();
+  deliver("hello");
+  ASSERT_OK(taketurns_sender_abort(sender_, "enough"));
+  ASSERT_OK(taketurns_endpoint_events(here_, 0, collect, &kept));
+  here_.reset();
+  const auto failure = testing::MatchesRegex("stream: failed with aborted.*enough");
+  EXPECT_THAT(logged, testing::Contains(failure));
+  EXPECT_THAT(kept, testing::Contains(failure));
+  EXPECT_THAT(logged, testing::Not(testing::Contains(HasSubstr("first session"))));
+  EXPECT_THAT(kept, testing::Contains(HasSubstr("first session")));
+}
+
 TEST_F(CStreams, EveryStatisticCanBeFoundByName) {
   open();
   deliver("hello");

@@ -1,5 +1,6 @@
 import gc
 import json
+import time
 import weakref
 from concurrent.futures import ThreadPoolExecutor
 
@@ -187,6 +188,25 @@ def test_a_seekable_stream_repairs_a_receiver_that_forgot(ends):
         sender.flush(timeout=PATIENCE)
     sender.seek(sender.seek_request)
     assert deliver(sender, receiver, b"one").end.messages == 1
+
+
+def test_a_failure_reaches_the_logger_and_the_events(ends, caplog):
+    caplog.set_level("INFO", "taketurns")
+    here, there = ends
+    sender, receiver = open_stream(ends, timeout=2)
+    deliver(sender, receiver, b"x")
+    before = here.events()
+    receiver.close()
+    with taketurns.Endpoint(taketurns.Key.generate()) as other, pytest.raises(taketurns.PeerSilentError):
+        other.open_sender(there.address, "100%s", timeout=1).finish()
+    deadline = time.monotonic() + PATIENCE
+    while not (found := [record for record in caplog.records if "100%s" in record.getMessage()]):
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
+    assert (found[0].levelname, found[0].event.kind, found[0].event.peer) == ("WARNING", "stream", there.address)
+    assert 0 <= time.monotonic() - found[0].event.time < PATIENCE
+    assert before[0].kind == "session"
+    assert any("closed before its end" in event.message for event in here.events(after=before[-1].number))
 
 
 def test_statistics_come_as_values_and_as_prometheus_text(ends):

@@ -35,7 +35,7 @@ def valid_calls(folder):
     group = taketurns.Group(place, 0, [place.address])
     waiting = {"timeout": 0, "cancel": taketurns.Cancel()}
     stream = {"name": "other", "durable": False, "seekable": False, "timeout": 1, "resume_from": None}
-    either = {"declare_burst": {"size": 1}, "prometheus": {"labels": {}}}
+    either = {"declare_burst": {"size": 1}, "events": {"after": 0}, "prometheus": {"labels": {}}}
     data = {"data": bytearray(4), "wait": False}
     reducing = {"reduction": "sum", "dtype": "int8"}
     to_many = {"input": bytes(4), "outputs": [bytearray(4)], "wait": False}

@@ -20,6 +20,10 @@ struct SharedReceiver : Receiver {
   std::shared_ptr<Loan> posted;  ///< The buffer for the next message, if it has one. It is guarded by `turn`.
 };
 
+/// Starts the thread that passes events on to Python's logging, if need be. It needs the GIL.
+LogOptions log_to_python();
+
+void bind_log_queue(pybind11::module_& module);
 void bind_streams(pybind11::module_& module);
 void bind_selector(pybind11::module_& module);
 void bind_endpoints(pybind11::module_& module);

@@ -54,7 +54,12 @@ GroupEndpoint* open_group_endpoint(EndpointOptions options) {
 template <typename Self, typename... Own, typename... Values>
 auto constructor(Self* (*open)(EndpointOptions, Own...), EndpointOptions (*read_options)(Values...)) {
   return py::init([=](Values... values, Own... own) {
-    return Holder<Self>(without_gil([&] { return open(read_options(values...), own...); }));
+    const LogOptions log = log_to_python();
+    return Holder<Self>(without_gil([&] {
+      EndpointOptions options = read_options(values...);
+      options.log = log;
+      return open(std::move(options), own...);
+    }));
   });
 }
 
@@ -112,6 +117,10 @@ py::class_<Self, Holder<Self>> endpoint_class(py::module_& module, const char* n
           "Says that a burst of this many bytes begins. Without this, bursts are learned.")
       .def("statistics",
            [](Self& self) { return to_python(without_gil([&] { return to_record(self.statistics()); })); })
+      .def(
+          "events",
+          [](Self& self, uint64_t after) { return to_python(without_gil([&] { return self.events(after); })); },
+          "after"_a = 0, "The events that are still kept and have a number above `after`, in order.")
       .def(
           "prometheus",
           [](Self& self, const py::object& labels) {

@@ -28,6 +28,7 @@ PYBIND11_MODULE(_native, module) {
       .def(py::init())
       .def("trigger", [](Cancel& self) { without_gil([&] { self.source.request_stop(); }); });
 
+  bind_log_queue(module);
   bind_streams(module);
   bind_selector(module);
   bind_endpoints(module);

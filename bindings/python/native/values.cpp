@@ -43,6 +43,12 @@ py::object to_python(const Record& record) {
   return value_type(record.type)(**fields);
 }
 
+py::list to_python(const std::vector<LogEvent>& events) {
+  py::list list;
+  for (const LogEvent& event : events) list.append(to_python(to_record(event)));
+  return list;
+}
+
 void set_exception(const py::object& exception) {
   PyErr_SetObject(py::type::handle_of(exception).ptr(), exception.ptr());
 }

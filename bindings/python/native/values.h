@@ -15,6 +15,7 @@ pybind11::object to_python(const Cursor& place);
 pybind11::object to_python(const Error& error);
 /// The dataclass of the record's type.
 pybind11::object to_python(const Record& record);
+pybind11::list to_python(const std::vector<LogEvent>& events);
 
 template <typename T>
 pybind11::object to_python(const std::optional<T>& value) {

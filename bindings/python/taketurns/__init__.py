@@ -20,7 +20,17 @@ from .errors import (
     SystemCallError,
 )
 from .selector import Selector
-from .values import BurstStatistics, Cursor, FlowStatistics, Histogram, Settings, Statistics, StreamStatus, Waiting
+from .values import (
+    BurstStatistics,
+    Cursor,
+    Event,
+    FlowStatistics,
+    Histogram,
+    Settings,
+    Statistics,
+    StreamStatus,
+    Waiting,
+)
 
 __all__ = [
     "AbortedError",
@@ -32,6 +42,7 @@ __all__ = [
     "DivergedError",
     "Endpoint",
     "Error",
+    "Event",
     "FencedError",
     "FlowStatistics",
     "Group",

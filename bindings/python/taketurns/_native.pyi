@@ -5,7 +5,7 @@ from typing import Any, Literal, Protocol, TypeAlias, TypeVar
 from _typeshed import ReadableBuffer, WriteableBuffer
 
 from .errors import Error
-from .values import Cursor, Statistics, StreamStatus
+from .values import Cursor, Event, Statistics, StreamStatus
 
 # NumPy's own types do not say that an array is a buffer before Python 3.12.
 class _Array(Protocol):
@@ -20,6 +20,10 @@ _Reduction: TypeAlias = Literal["sum", "product", "min", "max", "average", "bit_
 _Self = TypeVar("_Self")
 
 __version__: str
+
+def wait_for_events(timeout: float) -> None: ...
+def take_events() -> list[Event]: ...
+def set_log_level(level: int) -> None: ...
 
 class Key:
     @staticmethod
@@ -100,6 +104,7 @@ class _AnyEndpoint:
     def lanes(self) -> int: ...
     def declare_burst(self, size: int) -> None: ...
     def statistics(self) -> Statistics: ...
+    def events(self, after: int = ...) -> list[Event]: ...
     def prometheus(self, labels: Mapping[str, str] = ...) -> str: ...
 
 class Endpoint(_AnyEndpoint, _Closing):

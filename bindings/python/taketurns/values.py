@@ -110,3 +110,17 @@ class Statistics:
     packets_rejected: int
     warnings: list[str]
     """Settings of this host that may hold the endpoint back, each with its remedy."""
+
+
+@dataclass(frozen=True)
+class Event:
+    """Something that slowed a flow down, silenced it, or ceased to."""
+
+    number: int
+    """An endpoint counts its events from 1."""
+    time: float
+    """By `time.monotonic()`."""
+    level: Literal["debug", "info", "warning"]
+    kind: Literal["session", "yielding", "receiver_limited", "silence", "guard", "loss", "policer", "paths", "stream"]
+    peer: str | None
+    message: str

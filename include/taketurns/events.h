@@ -1,0 +1,51 @@
+// Why a flow slowed down or fell silent: an endpoint's recent events, and a hook that hears of each.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "taketurns/address.h"
+#include "taketurns/units.h"
+
+namespace taketurns {
+
+enum class LogLevel : uint8_t {
+  debug,    ///< Part of normal running, and may come many times in a burst.
+  info,     ///< A lasting change.
+  warning,  ///< Data cannot be delivered.
+};
+
+std::string_view to_string(LogLevel level);
+
+enum class EventKind : uint8_t {
+  session,           ///< A flow has completed a handshake.
+  yielding,          ///< A queue on the path has begun or ceased to hold a flow back.
+  receiver_limited,  ///< The same for its receiver's window or credit.
+  silence,           ///< A flow's peer has fallen silent, or answers again.
+  guard,             ///< The guard against competing traffic has changed its state.
+  loss,              ///< A flow has sent data again, or has timed out waiting for an ack.
+  policer,           ///< A policer has been found, or its limit has been lifted.
+  paths,             ///< Source ports have been set aside or taken back, or the MTU has changed.
+  stream,            ///< A stream has stalled, recovered or failed.
+};
+
+std::string_view to_string(EventKind kind);
+
+struct LogEvent {
+  uint64_t number = 0;  ///< An endpoint counts its events from 1.
+  Time time;            ///< By the system's monotonic clock.
+  LogLevel level = LogLevel::debug;
+  EventKind kind = EventKind::session;
+  std::optional<Address> peer;
+  std::string message;  ///< It names the peer or the stream, so it can be logged by itself.
+};
+
+struct LogOptions {
+  /// Called as each event happens, with the endpoint locked, on whichever thread is using it. It must be quick, and
+  /// must not call the endpoint or its streams. What it throws is ignored. Closing the endpoint may call it too.
+  std::function<void(const LogEvent&)> hook;
+  LogLevel level = LogLevel::info;  ///< The least that the hook hears of.
+};
+
+}  // namespace taketurns

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include "protocol/event_log.h"
+#include "taketurns/statistics.h"
+
+namespace taketurns {
+
+/// Turns the changes in one flow's statistics into events, so that the data path and the controller record nothing.
+class FlowMonitor {
+ public:
+  FlowMonitor(EventLog& log, const Clock& clock) : log_(log), clock_(clock) {}
+
+  /// Whether to call observe() now. The guard's states can be brief, so a change of `guard` cannot wait.
+  bool is_due(std::string_view guard) const { return clock_.now() >= next_look_ || guard != last_.guard; }
+  /// `has_backlog` says whether a flow that is stalled has messages to deliver.
+  void observe(const FlowStatistics& flow, bool has_backlog);
+  void on_new_session(const FlowStatistics& flow);
+
+ private:
+  /// A time during which the flow's activity was the same at each look.
+  struct Episode {
+    FlowActivity activity = FlowActivity::idle;
+    Time began;
+    bool is_reported = false;
+  };
+
+  void follow_activity(const FlowStatistics& flow, bool has_backlog);
+  void report_beginning(const FlowStatistics& flow, bool has_backlog);
+  void report_end(const FlowStatistics& flow);
+  void follow_guard(const FlowStatistics& flow);
+  void follow_losses(const FlowStatistics& flow);
+  void follow_policer(const FlowStatistics& flow);
+  void follow_paths(const FlowStatistics& flow);
+
+  template <typename... Arguments>
+  void record(LogLevel level, EventKind kind, const FlowStatistics& flow, fmt::format_string<Arguments...> format,
+              Arguments&&... arguments);
+
+  EventLog& log_;
+  const Clock& clock_;
+  Time next_look_ = Time::min();
+  FlowStatistics last_;
+  Episode episode_;
+  bool has_had_session_ = false;
+
+  // The totals when losses were last reported.
+  Time losses_reported_ = Time::min();
+  Bytes retransmitted_;
+  uint64_t timeouts_ = 0;
+};
+
+}  // namespace taketurns
