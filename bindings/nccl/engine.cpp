@@ -14,6 +14,11 @@ namespace {
 
 constexpr size_t kMaxRefusals = 4096;
 
+// The plugin reports its streams' failures itself, and to the endpoint even an orderly close is one.
+void log_event(const LogEvent& event) {
+  if (event.kind != EventKind::stream) log(LogLevel::info, event.message.c_str());
+}
+
 }  // namespace
 
 Engine::Engine(const Config& config, const Device& device)
@@ -23,7 +28,8 @@ Engine::Engine(const Config& config, const Device& device)
                  .key = key_,
                  .settings = config.settings,
                  .lanes = config.lanes,
-                 .local_processes = config.local_processes}),
+                 .local_processes = config.local_processes,
+                 .log = {log_event}}),
       address_(endpoint_.address()) {
   log(LogLevel::info,
       fmt::format("listening at {} on {}, with {} lanes", to_string(address_), device.name, endpoint_.lanes()).c_str());
