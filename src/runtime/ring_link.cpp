@@ -17,6 +17,7 @@ RingLink::RingLink(std::unique_ptr<UnixSocket> socket, LinkMemory::Mapping memor
                    std::vector<RingLink*>& links)
     : socket_(std::move(socket)),
       memory_(std::move(memory)),
+      side_(side),
       peer_(peer),
       links_(links),
       writer_(end_of<RingWriter>(*memory_, side == Side::initiator)),

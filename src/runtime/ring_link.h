@@ -23,6 +23,7 @@ class RingLink final : public LocalLink {
   std::optional<LinkRecord> peek() override;
   void consume() override;
 
+  Side side() const { return side_; }
   /// Asks the peer to wake this end for news. Returns false if there is news already.
   bool announce_sleep();
   void announce_waking();
@@ -30,6 +31,7 @@ class RingLink final : public LocalLink {
  private:
   const std::unique_ptr<UnixSocket> socket_;
   const LinkMemory::Mapping memory_;
+  const Side side_;
   const Address peer_;
   std::vector<RingLink*>& links_;
   RingWriter writer_;

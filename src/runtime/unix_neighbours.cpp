@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kAddressMemory = std::chrono::seconds(1);
 // An endpoint that never sleeps looks this often for links that have opened or closed.
 constexpr Duration kSocketInterval = std::chrono::milliseconds(1);
+// Without a limit, a host's memory for links would grow with the square of its ranks.
+constexpr int kMaxLinksMade = 64;
 
 Time real_now() { return std::chrono::steady_clock::now(); }
 
@@ -90,15 +92,18 @@ std::unique_ptr<LocalLink> UnixNeighbours::connect(const Address& peer, const Ke
     if (is_self(peer)) return;
     std::unique_ptr<UnixSocket> socket = reach(peer, key);
     if (!socket) {
-      if (on_refusal_ && known_.contains(peer)) on_refusal_(peer);
+      if (on_refusal_ && !known_.empty() && known_.contains(name_for(peer, key))) on_refusal_(peer);
       return;
+    }
+    if (std::ranges::count(links_, RingLink::Side::initiator, &RingLink::side) >= kMaxLinksMade) {
+      throw Error(ErrorCode::system, fmt::format("an endpoint makes links to at most {} neighbours", kMaxLinksMade));
     }
     const UnixSocket::Introduction introduction{is_wildcard(bound_) ? peer.with_port(bound_.port) : bound_,
                                                 LinkMemory::create()};
     LinkMemory::Mapping memory = LinkMemory::map(introduction.memory, !group_.closes_in_children);
     socket->introduce(introduction);
     socket->watch();
-    known_.insert(peer);
+    known_.insert(name_for(peer, key));
     link = std::make_unique<RingLink>(std::move(socket), std::move(memory), RingLink::Side::initiator, peer, links_);
   });
   return link;

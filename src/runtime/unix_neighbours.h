@@ -53,7 +53,7 @@ class UnixNeighbours final : public Neighbours {
   std::unique_ptr<UnixSocket> listening_;                  // Null if that failed.
   std::vector<std::unique_ptr<UnixSocket>> unintroduced_;  // Accepted, but their memory has yet to come.
   std::deque<std::unique_ptr<LocalLink>> accepted_;
-  std::set<Address> known_;  // Where neighbours have listened.
+  std::set<std::string> known_;  // Names each address and key that a neighbour has been found with.
   std::function<void(const Address&)> on_refusal_;
   std::vector<Address> host_addresses_;
   Time list_addresses_again_{};

@@ -1,6 +1,7 @@
 // Streams between endpoints in one process.
 #include <gtest/gtest.h>
 
+#include <atomic>
 #include <thread>
 
 #include "inspection.h"
@@ -161,6 +162,34 @@ TEST_F(LocalStreams, NeedThePeersKey) {
   }
   Endpoint told(options());
   EXPECT_EQ(send_one(told, to, to.address(), {{}, false, other_job.key}), FlowTransport::shared_memory);
+}
+
+// A live neighbour ignores another key. To take that for a closed port would name a paused rank as dead.
+TEST_F(LocalStreams, ReportNoRefusalByANeighbourThatIsDialledWithAnotherKey) {
+  std::atomic<int> refusals = 0;
+  Endpoint from(options());
+  Endpoint to(options());
+  from.on_refusal([&](const Address&) { ++refusals; });
+  send_one(from, to, to.address());
+  Sender stranger = from.open_sender(to.address(), "s", {{.timeout = 500ms}, false, Key::generate()});
+  EXPECT_THAT([&] { stranger.finish(kPatient); }, throws_error(ErrorCode::peer_silent));
+  EXPECT_EQ(refusals, 0);
+}
+
+TEST_F(LocalStreams, UseUdpBeyondTheLimitOnLinks) {
+  Endpoint from(options());
+  std::vector<Endpoint> neighbours;
+  std::vector<Sender> senders;
+  for (int count = 0; count < 66; ++count) {
+    Endpoint& to = neighbours.emplace_back(options());
+    const std::string name = std::to_string(count);
+    senders.push_back(from.open_sender(to.address(), name));
+    senders.back().send(to_vector(name), kPatient);
+    EXPECT_EQ(to_vector(to.open_receiver(name).receive(kPatient).payload.bytes), to_vector(name));
+  }
+  const Statistics statistics = from.statistics();
+  EXPECT_EQ(std::ranges::count(statistics.flows, FlowTransport::shared_memory, &FlowStatistics::transport), 64);
+  EXPECT_THAT(statistics.warnings, testing::Contains(testing::HasSubstr("at most 64 neighbours")));
 }
 
 TEST_F(LocalStreams, FailAtBothEndsIfEitherRingIsOverwritten) {
