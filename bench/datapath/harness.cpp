@@ -12,14 +12,15 @@
 namespace taketurns::bench {
 namespace {
 
-void pin_to_allowed_processor(size_t index) {
+void pin_to_allowed_processors(size_t first, size_t count) {
   cpu_set_t processors;
   sched_getaffinity(0, sizeof processors, &processors);
-  index %= CPU_COUNT(&processors);
-  int chosen = 0;
-  while (!CPU_ISSET(chosen, &processors) || index-- > 0) ++chosen;
+  std::vector<int> allowed;
+  for (int processor = 0; processor < CPU_SETSIZE; ++processor) {
+    if (CPU_ISSET(processor, &processors)) allowed.push_back(processor);
+  }
   CPU_ZERO(&processors);
-  CPU_SET(chosen, &processors);
+  for (size_t index = first; index < first + count; ++index) CPU_SET(allowed[index % allowed.size()], &processors);
   sched_setaffinity(0, sizeof processors, &processors);
 }
 
@@ -32,14 +33,15 @@ std::span<std::byte> part_of(std::span<std::byte> all, size_t part, size_t count
 
 EndpointOptions endpoint_options(int mtu) {
   static const Key kKey = Key::generate();
-  return {.listen = Address::ipv4(0x7f00'0001, 0), .key = kKey, .settings = {.mtu = Bytes(mtu)}};
+  return {
+      .listen = Address::ipv4(0x7f00'0001, 0), .key = kKey, .settings = {.mtu = Bytes(mtu), .shared_memory = false}};
 }
 
-void run_pinned(const std::vector<Side::Job>& jobs, size_t first) {
+void run_pinned(const std::vector<Side::Job>& jobs, size_t first, size_t processors_each) {
   std::vector<std::future<void>> results;
   for (size_t i = 0; i < jobs.size(); ++i) {
-    results.push_back(std::async(std::launch::async, [&jobs, i, first] {
-      pin_to_allowed_processor(first + i);
+    results.push_back(std::async(std::launch::async, [&jobs, i, first, processors_each] {
+      pin_to_allowed_processors(first + i * processors_each, processors_each);
       jobs[i]();
     }));
   }

@@ -17,7 +17,7 @@ struct Options {
   Bytes ping{64};
   std::vector<int> mtus = {1500, 9000, 65'535};
   int rounds = 5;
-  int threads = 3;
+  int threads = 8;
   int trips = 5000;
   int peers = 1000;
   bool polling_peers = false;
@@ -36,7 +36,7 @@ inline Time now() { return std::chrono::steady_clock::now(); }
 EndpointOptions endpoint_options(int mtu);
 
 /// Runs each job on a thread of its own, and waits for them. They take the allowed processors in order, from `first`.
-void run_pinned(const std::vector<Side::Job>& jobs, size_t first = 0);
+void run_pinned(const std::vector<Side::Job>& jobs, size_t first = 0, size_t processors_each = 1);
 
 /// Random bytes, and room for a copy of them. Sides share them.
 class Burst {

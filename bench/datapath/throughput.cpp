@@ -14,42 +14,44 @@ Carrier over_tcp(std::string name, Burst& burst, int mtu, bool with_tls) {
           std::make_shared<Side>([&] { return [&] { run_pinned({[&] { pair.client.write(burst.source()); }}); }; })};
 }
 
-// An endpoint's background thread inherits its maker's processor, so the endpoint uses just that one.
-std::shared_ptr<Endpoint> endpoint_on(size_t processor, int mtu) {
+// An endpoint's threads inherit their maker's processors, so the endpoint uses just those.
+std::shared_ptr<Endpoint> endpoint_on(size_t first_processor, size_t lanes, int mtu) {
+  EndpointOptions options = endpoint_options(mtu);
+  options.lanes = static_cast<int>(lanes);
   std::shared_ptr<Endpoint> endpoint;
-  run_pinned({[&] { endpoint = std::make_shared<Endpoint>(endpoint_options(mtu)); }}, processor);
+  run_pinned({[&] { endpoint = std::make_shared<Endpoint>(options); }}, first_processor, lanes);
   return endpoint;
 }
 
-/// Each lane is a stream between endpoints of its own, and carries an equal part of the burst.
-Carrier over_taketurns(std::string name, Burst& burst, int mtu, size_t lanes, Bytes message) {
-  const size_t each = std::max<size_t>(1, burst.source().size() / lanes / message.count());
-  const auto addresses = make_shared_memory<Address>(lanes);
+/// Each stream runs between endpoints of its own, which have `lanes` each, and carries an equal part of the burst.
+Carrier over_taketurns(std::string name, Burst& burst, int mtu, size_t streams, size_t lanes, Bytes message) {
+  const size_t each = std::max<size_t>(1, burst.source().size() / streams / message.count());
+  const auto addresses = make_shared_memory<Address>(streams);
   const auto prepare_receiving = [&] {
     std::vector<Side::Job> jobs;
-    for (size_t lane = 0; lane < lanes; ++lane) {
-      const auto endpoint = endpoint_on(lanes + lane, mtu);
+    for (size_t stream = 0; stream < streams; ++stream) {
+      const auto endpoint = endpoint_on((streams + stream) * lanes, lanes, mtu);
       const auto receiver = std::make_shared<Receiver>(endpoint->open_receiver("burst"));
-      addresses[lane] = endpoint->address();
-      jobs.emplace_back([&, lane, endpoint, receiver] {
-        for (size_t i = 0; i < each; ++i) receiver->post(burst.target(lane * each + i, lanes * each));
+      addresses[stream] = endpoint->address();
+      jobs.emplace_back([&, stream, endpoint, receiver] {
+        for (size_t i = 0; i < each; ++i) receiver->post(burst.target(stream * each + i, streams * each));
         for (size_t i = 0; i < each; ++i) receiver->start_commit(receiver->receive(kWait).end);
       });
     }
-    return [jobs, lanes] { run_pinned(jobs, lanes); };
+    return [jobs, streams, lanes] { run_pinned(jobs, streams * lanes, lanes); };
   };
   const auto prepare_sending = [&] {
     std::vector<Side::Job> jobs;
-    for (size_t lane = 0; lane < lanes; ++lane) {
-      const auto endpoint = endpoint_on(lane, mtu);
-      const auto sender = std::make_shared<Sender>(endpoint->open_sender(addresses[lane], "burst"));
-      jobs.emplace_back([&, lane, endpoint, sender] {
-        endpoint->declare_burst(Bytes(burst.source().size() / lanes));
-        for (size_t i = 0; i < each; ++i) sender->send(Payload{burst.source(lane * each + i, lanes * each)}, kWait);
+    for (size_t stream = 0; stream < streams; ++stream) {
+      const auto endpoint = endpoint_on(stream * lanes, lanes, mtu);
+      const auto sender = std::make_shared<Sender>(endpoint->open_sender(addresses[stream], "burst"));
+      jobs.emplace_back([&, stream, endpoint, sender] {
+        endpoint->declare_burst(Bytes(burst.source().size() / streams));
+        for (size_t i = 0; i < each; ++i) sender->send(Payload{burst.source(stream * each + i, streams * each)}, kWait);
         sender->flush(kWait);
       });
     }
-    return [jobs] { run_pinned(jobs); };
+    return [jobs, lanes] { run_pinned(jobs, 0, lanes); };
   };
   return {std::move(name), std::make_shared<Side>(prepare_receiving), std::make_shared<Side>(prepare_sending)};
 }
@@ -60,10 +62,12 @@ void measure_throughput(const Options& options) {
   Burst burst(options.size);
   for (const int mtu : options.mtus) {
     fmt::print("A burst of {} at an MTU of {}\n", to_string(options.size), mtu);
-    const std::string striped = fmt::format("taketurns, {} threads an end", options.threads);
+    const std::string with_lanes = fmt::format("taketurns, {} lanes", options.threads);
+    const std::string separate = fmt::format("taketurns, {} endpoints", options.threads);
     compare_rates({over_tcp("TCP with TLS", burst, mtu, true), over_tcp("plain TCP", burst, mtu, false),
-                   over_taketurns("taketurns, one stream", burst, mtu, 1, options.message),
-                   over_taketurns(striped, burst, mtu, options.threads, options.message)},
+                   over_taketurns("taketurns, one lane", burst, mtu, 1, 1, options.message),
+                   over_taketurns(with_lanes, burst, mtu, 1, options.threads, options.message),
+                   over_taketurns(separate, burst, mtu, options.threads, 1, options.message)},
                   burst, options);
   }
 }
@@ -71,7 +75,7 @@ void measure_throughput(const Options& options) {
 void measure_memory(const Options& options) {
   Burst burst(options.size);
   for (const int mtu : options.mtus) {
-    const Carrier carrier = over_taketurns("", burst, mtu, 1, options.size);
+    const Carrier carrier = over_taketurns("", burst, mtu, 1, 1, options.size);
     carrier.carry();
     burst.check_and_clear();
     const Bytes sending = carrier.sending->peak_memory() - options.size;

@@ -266,6 +266,7 @@ void Inbox::detach() {
 }
 
 void Inbox::on_detached() {
+  reassembly_.cancel_reservations();
   last_peer_ = peer();
   session_ = nullptr;
   confirmed_ = status_owed_ = false;

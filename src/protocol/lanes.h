@@ -3,6 +3,10 @@
 
 #include <atomic>
 #include <exception>
+#include <memory>
+#include <utility>
+
+#include "taketurns/units.h"
 
 namespace taketurns {
 
@@ -10,6 +14,12 @@ namespace taketurns {
 using LaneIndex = int;
 inline constexpr LaneIndex kServingLane = 0;
 inline constexpr LaneIndex kAnyLane = -1;
+
+/// Lets the core keep the bytes of a received batch until a lane has opened them.
+struct BatchLoan {
+  std::shared_ptr<const void> owner;  ///< Null if they are not lent.
+  LaneIndex lane = kAnyLane;          ///< The one that has them in its cache.
+};
 
 class Task {
  public:
@@ -31,6 +41,8 @@ class Lanes {
   virtual ~Lanes() = default;
   /// The serving lane is included.
   virtual int count() const = 0;
+  /// Whether a batch of this size should go into a task. If not, the caller deals with it at once.
+  virtual bool wants(Bytes batch) = 0;
   /// The task must stay in place until it is reported or withdrawn. `near` names a lane whose cache holds its input.
   /// If many tasks are waiting, this runs one, but it reports none.
   virtual void submit(Task& task, LaneIndex near) = 0;

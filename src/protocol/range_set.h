@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cassert>
 #include <cstdint>
 #include <vector>
 
@@ -40,6 +41,22 @@ class RangeSet {
     if (first == last) return void(ranges_.insert(first, {begin, end}));
     *first = {begin, end};
     ranges_.erase(first + 1, last);
+  }
+
+  /// The numbers must all lie in one range.
+  void erase(uint64_t begin, uint64_t end) {
+    const auto range = std::ranges::upper_bound(ranges_, begin, {}, &Range::end);
+    assert(range != ranges_.end() && range->begin <= begin && end <= range->end);
+    if (range->begin < begin && end < range->end) {
+      const auto lower = ranges_.insert(range, {range->begin, begin});
+      (lower + 1)->begin = end;
+    } else if (range->begin < begin) {
+      range->end = begin;
+    } else if (end < range->end) {
+      range->begin = end;
+    } else {
+      ranges_.erase(range);
+    }
   }
 
  private:

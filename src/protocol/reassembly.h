@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/frames.h"
+#include "protocol/pins.h"
 #include "protocol/range_set.h"
 #include "protocol/ring.h"
 
@@ -25,6 +26,16 @@ class Reassembly {
   /// Takes a genuine fragment, and copies it unless it is in its place. Throws Error if its message cannot be held.
   void add(uint64_t message, const DataHeader& header, ByteSpan bytes);
 
+  /// Keeps a place that place_for() gave for a task, which must pin its message.
+  void reserve(uint64_t message, uint32_t offset, size_t length);
+  /// Whether a task has any of this place. Nothing may be added there.
+  bool is_reserved(uint64_t message, uint32_t offset, size_t length) const;
+  /// Ends a reservation whose task has run, and whose pin is still held. Returns the bytes, which may have moved.
+  ByteSpan end_reservation(uint64_t message, uint32_t offset, size_t length);
+  /// Waits for the tasks, and revokes their pins.
+  void cancel_reservations();
+  Pins& pins() { return pins_; }
+
   void post(std::span<std::byte> buffer);
   /// Requires has_message(). Throws Error(message_too_large).
   Message take();
@@ -40,7 +51,8 @@ class Reassembly {
     std::shared_ptr<std::byte[]> storage;  // Unless the room was posted.
     uint64_t prefix = 0;                   // All below this is here,
     RangeSet beyond;                       // and these.
-    Cursor end;                            // Once it and all before it are whole.
+    RangeSet reserved;
+    Cursor end;  // Once it and all before it are whole.
   };
 
   void start(Partial& partial, size_t index, const DataHeader& header);
@@ -56,6 +68,7 @@ class Reassembly {
   Bytes window_;
   Bytes max_message_;
   Crypto* crypto_;
+  Pins pins_;  // Last, so that it waits before the buffers go.
 };
 
 }  // namespace taketurns

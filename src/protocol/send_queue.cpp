@@ -18,6 +18,7 @@ void SendQueue::push(Payload payload, bool is_end) {
 }
 
 void SendQueue::reset(const Cursor& start) {
+  pins_.revoke_all();
   messages_.clear();
   lost_.clear();
   losses_in_a_row_ = 0;
@@ -51,6 +52,7 @@ void SendQueue::send_from(uint64_t message) {
 
 void SendQueue::release_before(uint64_t message) {
   while (base_.messages < std::min({message, digested_.message, next_.message})) {
+    pins_.wait_for(base_.messages, base_.messages + 1);
     const Queued released = messages_.pop_front();
     base_ = released.end;
     losses_in_a_row_ = 0;

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "protocol/loss_recovery.h"
+#include "protocol/pins.h"
 
 namespace taketurns {
 
@@ -51,6 +52,9 @@ class SendQueue {
   /// All that is queued from the start of `part` on.
   size_t bytes_from(const Fragment& part) const { return end().bytes - before(part.message).bytes - part.offset; }
 
+  /// For tasks that seal its messages.
+  Pins& pins() { return pins_; }
+
   void on_received(const Fragment& fragment);
   void on_lost(const Fragment& fragment);
   /// Whether so much has been lost since anything arrived that the path seems to carry no data.
@@ -87,6 +91,7 @@ class SendQueue {
   Bytes received_;
   Cursor witness_;
   bool contradicted_ = false;
+  Pins pins_;  // Last, so that it waits before the messages go.
 };
 
 }  // namespace taketurns

@@ -19,6 +19,9 @@ class PacketKeys {
     return *kept.cipher;
   }
 
+  /// With cipher contexts of its own.
+  PacketKeys copy() const { return {crypto_, session_secret_, direction_}; }
+
   /// Builds a control packet in `out`, and returns its size.
   size_t seal_frames(SessionId session, PacketNumber number, ByteSpan frames, std::span<std::byte> out);
   /// Returns a control packet's frames, which lie in `room`, if it is genuine.
@@ -36,6 +39,23 @@ class PacketKeys {
   std::array<Phase, 2> phases_;
   Secret session_secret_;
   uint8_t direction_;
+};
+
+/// The same keys for each lane, since a cipher context serves one thread at a time.
+class LaneKeys {
+ public:
+  explicit LaneKeys(PacketKeys& serving) : serving_(serving) {}
+
+  /// The serving thread calls this before it submits a task that uses them.
+  LaneKeys& ready_for(const Lanes& lanes) {
+    while (std::ssize(others_) < lanes.count() - 1) others_.push_back(serving_.copy());
+    return *this;
+  }
+  PacketKeys& on(LaneIndex lane) { return lane == kServingLane ? serving_ : others_[lane - 1]; }
+
+ private:
+  PacketKeys& serving_;
+  std::vector<PacketKeys> others_;
 };
 
 }  // namespace taketurns

@@ -20,6 +20,8 @@ constexpr int kMaxLoad = 3;
 constexpr size_t kTasksPerPass = 4;
 // A paced sender that wakes late has a short backlog, which would be gone before a second lane had woken.
 constexpr Duration kBacklogWorthALane = 100us;
+// The same, for the batches that the serving thread deals with by itself.
+constexpr int kBatchesWorthALane = 8;
 
 /// Stands in a mailbox for a task that was taken back.
 struct Recalled final : Task {
@@ -94,6 +96,15 @@ Task* LanePool::await_task(Lane& lane, std::atomic<Task*>& slot) {
     idle_since = kNever;
   }
   return slot.exchange(nullptr);
+}
+
+// A flow that one thread keeps up with stays on that thread, and lets the lanes fall asleep.
+bool LanePool::wants(Bytes batch) {
+  if (batch < kSmallestTask) return false;
+  batches_in_a_row_ = batches_in_a_row_ % (1 << 30) + 1;
+  if (awake_count() > 0) return has_tasks() || batches_in_a_row_ > 1;
+  if (batches_in_a_row_ % kBatchesWorthALane == 0) wake_another();
+  return false;
 }
 
 void LanePool::submit(Task& task, LaneIndex near) {

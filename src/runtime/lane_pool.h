@@ -18,11 +18,15 @@ namespace taketurns {
 /// Only the serving thread calls it. A lane's thread starts when it is first needed.
 class LanePool final : public Lanes {
  public:
+  /// Less work than this does not repay the passing of a task between cores.
+  static constexpr Bytes kSmallestTask{16 << 10};
+
   /// A lane calls `wake_server` when it finishes a task after may_sleep() has returned true.
   LanePool(int count, std::function<void()> wake_server);
   ~LanePool() override;
 
   int count() const override { return count_; }
+  bool wants(Bytes batch) override;
   void submit(Task& task, LaneIndex near) override;
   void wait(Task& task) override;
   void withdraw(Task& task) override;
@@ -31,6 +35,8 @@ class LanePool final : public Lanes {
   void dispatch();
   /// Reports the tasks that have run. An exception from one is thrown here, after its report.
   void report_finished();
+  /// The serving thread has nothing left to do at once.
+  void on_caught_up() { batches_in_a_row_ = 0; }
   bool has_tasks() const { return !submitted_.empty(); }
   /// Whether the serving thread has tasks to run, or can expect a report sooner than it could wake from sleep.
   bool busy() const;
@@ -80,6 +86,7 @@ class LanePool final : public Lanes {
   std::vector<std::unique_ptr<Lane>> lanes_;  // From lane 1 on.
   std::vector<Submitted> submitted_;          // Until they are reported, in the order of submission.
   Ring<Task*> backlog_;                       // Those of them that no lane has yet.
+  int batches_in_a_row_ = 0;                  // Since the serving thread last caught up.
   Time backlogged_since_ = kNever;
   Time last_report_;
   alignas(kCacheLine) std::atomic<bool> server_sleeps_ = false;

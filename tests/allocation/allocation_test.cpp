@@ -23,8 +23,14 @@ std::atomic<size_t> allocations = 0;
 namespace taketurns {
 namespace {
 
-TEST(DataPath, AllocatesNothingForAPacketOrABatch) {
-  const EndpointOptions options{.listen = loopback(), .key = Key::generate(), .settings = {.mtu = Bytes(1500)}};
+using DataPath = testing::TestWithParam<int>;
+
+TEST_P(DataPath, AllocatesNothingForAPacketOrABatch) {
+  const int lanes = GetParam();
+  const EndpointOptions options{.listen = loopback(),
+                                .key = Key::generate(),
+                                .settings = {.mtu = Bytes(1500), .shared_memory = false},
+                                .lanes = lanes};
   const ByteVector message = random_bytes(150'000'000);  // Over 100,000 packets, in over 2,000 batches.
   ByteVector buffer(message.size());
   Endpoint left(options);
@@ -42,8 +48,13 @@ TEST(DataPath, AllocatesNothingForAPacketOrABatch) {
     return allocations - before;
   };
   EXPECT_GT(carry(), 0);  // The handshake, and queues that grow to their size.
-  EXPECT_LT(carry(), 50);
+  size_t latest = carry();
+  // Threads and tasks are made when the load first calls for them, which may be in a later message.
+  for (int more = 0; lanes > 1 && latest >= 50 && more < 4; ++more) latest = carry();
+  EXPECT_LT(latest, 50);
 }
+
+INSTANTIATE_TEST_SUITE_P(Lanes, DataPath, testing::Values(1, 3));
 
 }  // namespace
 }  // namespace taketurns

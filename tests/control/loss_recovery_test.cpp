@@ -112,5 +112,34 @@ TEST_F(Recovery, AckOfWhatWasNeverSentChangesNothing) {
   EXPECT_EQ(recovery_.in_flight(), Bytes(2000));
 }
 
+TEST_F(Recovery, ABatchThatWaitsInALaneIsLostOnlyOnceALaterOneHasArrived) {
+  recovery_.on_packet_built({.fragment = {0}, .binding = {0, 1}, .size = 1000});
+  recovery_.on_sent({.sent = now_}, true);
+  send(1);
+  wait(1ms);
+  arrive({1});
+  wait(5s);
+  recovery_.on_left(0, 0, now_, now_ + 5us);
+  wait(100ms);
+  EXPECT_THAT(lost_, IsEmpty());
+  send(1);
+  wait(1ms);
+  arrive({2});
+  EXPECT_THAT(lost_, ElementsAre(0));
+}
+
+TEST_F(Recovery, TimesABatchFromWhenItsLaneSentItUnlessTheLaneLostItsCore) {
+  for (int count = 0; count < 3; ++count) {
+    recovery_.on_packet_built({.binding = {0, 1}, .size = 1000});
+    recovery_.on_sent({.sent = now_}, true);
+  }
+  recovery_.on_leaving(0, 0, now_ + 30us);  // Its Ack beats its report.
+  recovery_.on_left(1, 1, now_ + 40us, now_ + 45us);
+  recovery_.on_left(2, 2, now_ + 50us, now_ + 4ms);
+  EXPECT_EQ(recovery_.take_timed(0).value_or(SentBatch{}).sent, now_ + 30us);
+  EXPECT_EQ(recovery_.take_timed(1).value_or(SentBatch{}).sent, now_ + 40us);
+  EXPECT_FALSE(recovery_.take_timed(2));
+}
+
 }  // namespace
 }  // namespace taketurns

@@ -1,0 +1,72 @@
+#pragma once
+
+#include "protocol/pins.h"
+#include "protocol/session_keys.h"
+
+namespace taketurns {
+
+/// A packet that has reached a session, and has yet to be acknowledged.
+struct Arrival {
+  enum class Kind : uint8_t {
+    reserved,  ///< Data whose place in its message is reserved, for a lane to open it into.
+    opened,    ///< The same, once it has proved genuine.
+    stored,    ///< Genuine data that its stream has taken.
+    request,
+    scout,
+  };
+
+  PacketNumber number = 0;
+  Kind kind = Kind::stored;
+  DataContext covered{};  ///< Of data.
+  ByteSpan sealed;        ///< These two are for a reserved packet.
+  std::byte* place = nullptr;
+};
+
+/// Packets that arrived together, of which any lane may open the reserved ones. Those all belong to one stream.
+class OpenTask final : public Task, public Pin {
+ public:
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    virtual void on_opened() = 0;
+  };
+
+  explicit OpenTask(Lanes& lanes) : lanes_(lanes) { packets_.reserve(kMaxBatchDatagrams); }
+
+  void begin(Owner& owner, LaneKeys& keys, const Address& from, Time arrived);
+  /// For a packet that is not reserved.
+  void add(const Arrival& packet) { packets_.push_back(packet); }
+  void add_reserved(const Arrival& packet, const BatchLoan& loan, Pins& pins);
+  /// Whether it can take a reserved packet of the stream with these pins.
+  bool goes_on_with(const Pins& pins) const { return reserved_in_ == nullptr || (reserved_in_ == &pins && is_held()); }
+  /// No more packets follow.
+  void submit();
+  /// Ends its use, whether or not it has been reported.
+  void retire();
+
+  bool is_gathering() const { return state_ == State::gathering; }
+  bool is_done() const { return state_ == State::done; }
+  const Address& from() const { return from_; }
+  Time arrived() const { return arrived_; }
+  std::span<const Arrival> packets() const { return packets_; }
+
+ private:
+  enum class State : uint8_t { gathering, submitted, done };
+
+  void run(LaneIndex lane) override;
+  void on_finished() override;
+  void finish_with_buffers() override;
+
+  Lanes& lanes_;
+  Owner* owner_ = nullptr;
+  LaneKeys* keys_ = nullptr;
+  State state_ = State::done;
+  Address from_;
+  Time arrived_;
+  BatchLoan loan_;
+  const Pins* reserved_in_ = nullptr;
+  std::vector<Arrival> packets_;
+  size_t tried_ = 0;  // How many of them have been opened, or found forged.
+};
+
+}  // namespace taketurns

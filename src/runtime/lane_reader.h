@@ -1,0 +1,67 @@
+#pragma once
+
+#include <deque>
+
+#include "protocol/core.h"
+#include "runtime/lane_pool.h"
+#include "runtime/socket_network.h"
+
+namespace taketurns {
+
+/// Has lanes read the listening socket while batches arrive faster than the serving thread can take them. Lanes never
+/// sleep on the socket. Each reads into buffers of its own, so that it opens a batch while that is in its cache.
+class LaneReader {
+ public:
+  /// Takes a batch, in the order of reading.
+  using Ingest = std::function<void(const ReceivedBatch&, const BatchLoan&)>;
+
+  LaneReader(SocketNetwork& network, LanePool& lanes, Ingest ingest);
+  LaneReader(const LaneReader&) = delete;
+  ~LaneReader();
+
+  /// The serving thread must then leave the listening socket alone, or it would put batches out of order.
+  bool is_reading() const { return read_ahead_ > 0 || reading_ > 0; }
+  /// The serving thread has read a batch itself. Lanes take over if they want the work.
+  void on_read_alone(Bytes batch);
+  /// Takes back the buffers that the core has finished with, and submits more reads.
+  void replenish();
+
+ private:
+  /// A lane holds a batch from reading it until it is opened, and may meanwhile run the other tasks in its mailbox.
+  static constexpr size_t kBuffersPerLane = 12;
+
+  struct Buffer {
+    std::atomic<bool> is_taken = false;  // Its lane sets this, and the serving thread clears it.
+    std::shared_ptr<std::byte[]> bytes;
+  };
+  struct Read final : Task {
+    enum class State : uint8_t { idle, submitted, reported };
+
+    explicit Read(LaneReader& owner) : reader(owner) {}
+    void run(LaneIndex on_lane) override;
+    void on_finished() override { reader.on_finished(*this); }
+
+    LaneReader& reader;
+    State state = State::idle;
+    uint64_t turn = 0;  // Its place among all reads.
+    LaneIndex lane = kServingLane;
+    Buffer* buffer = nullptr;  // Null if the lane had none free.
+    UdpSocket::Reading reading;
+  };
+
+  void on_finished(Read& read);
+  void hand_over(Read& read);
+
+  SocketNetwork& network_;
+  LanePool& lanes_;
+  const Ingest ingest_;
+  std::vector<Buffer> buffers_;  // Lane by lane.
+  std::vector<Buffer*> lent_;
+  std::deque<Read> reads_;
+  int read_ahead_ = 0;  // How many reads to keep submitted. It grows while they find batches.
+  int reading_ = 0;
+  uint64_t next_turn_ = 0;  // To be handed over.
+  alignas(64) std::atomic<uint64_t> turns_taken_ = 0;
+};
+
+}  // namespace taketurns
