@@ -2,7 +2,7 @@
 
 It also runs the same jobs with a link each. Time lost is how much longer an iteration spends waiting, not computing,
 when the link is shared: a processor's speed can drift by more than that between two runs. A job is computing until
-its slower rank is done.
+its slower rank is done. The jobs have settled once they lose under 5% of an iteration for the rest of the run.
 
 It needs iproute2, a core for each rank and two more, and either root or user namespaces. It leaves nothing behind.
 """
@@ -115,17 +115,26 @@ def train(contender: str, links: int, iterations: int, options: argparse.Namespa
     return [list(map(Iteration.read, *lines[first : first + 2])) for first in range(0, len(lines), 2)]
 
 
+def settled_after(lost: list[float], limit: float) -> int | None:
+    """The first iteration from which no five in a row lose `limit` on average, up to the end of the run.
+
+    That must cover a third of the run. A short calm at the end proves nothing, since some jobs have finished by then.
+    """
+    unsettled = [start for start in range(len(lost) - 4) if statistics.fmean(lost[start : start + 5]) >= limit]
+    first = unsettled[-1] + 1 if unsettled else 0
+    return first if 3 * (len(lost) - first) >= len(lost) else None
+
+
 def describe(apart: list[list[Iteration]], together: list[list[Iteration]]) -> list[str]:
     alone = Iteration.mean(map(Iteration.mean, apart))
     rounds = [Iteration.mean(iterations) for iterations in zip(*together, strict=True)]
     lost = [iteration.waiting - alone.waiting for iteration in rounds]
-    # Settled once five iterations in a row lose under 5% on average.
-    calm = (start for start in range(len(lost) - 4) if statistics.mean(lost[start : start + 5]) < 0.05 * alone.whole)
+    settled = settled_after(lost, 0.05 * alone.whole)
     return [
         f"{alone.whole:.0f}",
         f"{Iteration.mean(rounds).whole:.0f}",
         f"{statistics.mean(lost):.1f}",
-        str(next(calm, "never")),
+        "never" if settled is None else str(settled),
         " ".join(f"{statistics.mean(lost[start : start + 10]):.0f}" for start in range(0, len(lost), 10)),
     ]
 
