@@ -50,8 +50,13 @@ void Inbox::post(std::span<std::byte> buffer) {
   throw_if_failed();
   if (reassembly_.handed_over().ended) return;
   reassembly_.post(buffer);
-  const bool covered = announced_.starting_below > reassembly_.handed_over().bytes + reassembly_.window().count() / 2;
-  owe_status(covered && buffer.size() < kSmallCommitBytes ? kLazyReply : Duration{});
+  // The news is urgent only if the sender's credit may not reach this buffer's message. That is judged as if the
+  // buffers before it were of its size, and a wrong guess costs one lazy reply's delay.
+  const Cursor& next = reassembly_.handed_over();
+  const uint64_t earlier = reassembly_.credit().posted_below - next.messages - 1;
+  const auto margin = static_cast<uint64_t>(reassembly_.window().count()) / 2;
+  const bool covered = announced_.starting_below > next.bytes + margin && earlier * buffer.size() < margin;
+  owe_status(covered ? kLazyReply : Duration{});
 }
 
 std::optional<Message> Inbox::receive() {

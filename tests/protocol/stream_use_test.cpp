@@ -58,6 +58,21 @@ TEST_F(StreamUse, EndsMustAgreeOnDurability) {
   EXPECT_EQ(failure_of(sender), ErrorCode::incompatible);
 }
 
+TEST_F(StreamUse, APostedBufferIsAnnouncedAtOnceOnlyIfTheWindowMayNotReachIt) {
+  std::vector<std::byte> buffer(1 << 20);
+  ReceiveStream& receiver = b.open_receiver({}, "posted");
+  a.open_sender(b, {}, "posted");
+  bed.run_for(50ms);
+  int packets = 0;
+  bed.filter = [&](const sim::Datagram&) { return ++packets > 0; };
+  for (int i = 0; i < 4; ++i) receiver.post(buffer);
+  bed.run_for(300us);
+  EXPECT_EQ(packets, 0);
+  for (int i = 0; i < 13; ++i) receiver.post(buffer);
+  bed.run_for(300us);
+  EXPECT_EQ(packets, 1);
+}
+
 TEST_F(StreamUse, MistakesAreRefusedAndChangeNothing) {
   const auto is_refused = [](const char* cause) { return throws_error(ErrorCode::invalid_argument, cause); };
   EXPECT_THAT([&] { a.open_sender(b, {}, ""); }, is_refused("a name has"));
