@@ -10,7 +10,10 @@ foreach(module base control protocol runtime collective capi)
 endforeach()
 target_include_directories(taketurns_shared INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_compile_features(taketurns_shared INTERFACE cxx_std_20)
-set(symbols ${CMAKE_CURRENT_SOURCE_DIR}/exported-symbols.map)
+include(${PROJECT_SOURCE_DIR}/cmake/exported-symbols.cmake)
+set(symbols ${CMAKE_CURRENT_BINARY_DIR}/exported-symbols.map)
+taketurns_write_exports(${symbols})
+taketurns_check_includes(taketurns_shared ${PROJECT_SOURCE_DIR}/include/taketurns)
 target_link_options(taketurns_shared PRIVATE LINKER:--version-script=${symbols},-Bsymbolic-functions,--no-undefined)
 # Before version 1, each minor version has its own binary interface.
 set_target_properties(taketurns_shared PROPERTIES

@@ -7,6 +7,7 @@ find_package(pybind11 CONFIG REQUIRED HINTS ${own_pybind11})
 file(GLOB sources CONFIGURE_DEPENDS native/*.cpp)
 pybind11_add_module(taketurns_python NO_EXTRAS ${sources})
 target_include_directories(taketurns_python PRIVATE ${PROJECT_SOURCE_DIR}/src)
+taketurns_check_includes(taketurns_python ${CMAKE_CURRENT_SOURCE_DIR}/native base)
 target_compile_definitions(taketurns_python PRIVATE TAKETURNS_VERSION="${PROJECT_VERSION}")
 target_link_libraries(taketurns_python PRIVATE taketurns::taketurns fmt::fmt)
 set_target_properties(taketurns_python PROPERTIES OUTPUT_NAME _native LIBRARY_OUTPUT_DIRECTORY taketurns

@@ -1,6 +1,6 @@
 #include "audit/altered_record.h"
 
-#include "base/csv.h"
+#include "util/csv.h"
 #include "workload/files.h"
 
 namespace taketurns {

@@ -4,7 +4,7 @@
 #include <cmath>
 
 #include "audit/figures.h"
-#include "base/csv.h"
+#include "util/csv.h"
 #include "workload/json_file.h"
 
 namespace taketurns {

@@ -7,8 +7,8 @@
 
 #include "kernel/link_shaper.h"
 #include "kernel/network_namespace.h"
-#include "runtime/shared_array.h"
 #include "scenario/link_samples.h"
+#include "util/shared_array.h"
 #include "workload/fabric.h"
 
 namespace taketurns::kernel {

@@ -11,8 +11,8 @@
 #include <vector>
 
 #include "runtime/descriptor.h"
-#include "runtime/shared_array.h"
 #include "taketurns/units.h"
+#include "util/shared_array.h"
 
 namespace taketurns {
 

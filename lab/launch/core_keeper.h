@@ -8,7 +8,7 @@
 
 #include "launch/core_plan.h"
 #include "launch/health.h"
-#include "runtime/shared_array.h"
+#include "util/shared_array.h"
 
 namespace taketurns {
 

@@ -6,8 +6,8 @@
 #include "launch/cluster.h"
 #include "launch/core_keeper.h"
 #include "launch/placement.h"
-#include "runtime/shared_array.h"
 #include "switch/switch_process.h"
+#include "util/shared_array.h"
 #include "workload/fabric.h"
 
 namespace taketurns {

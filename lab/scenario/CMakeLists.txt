@@ -1,3 +1,3 @@
 find_package(tomlplusplus REQUIRED)
 find_package(ZLIB REQUIRED)
-taketurns_module(scenario taketurns_base tomlplusplus::tomlplusplus ZLIB::ZLIB)
+taketurns_module(scenario taketurns_util tomlplusplus::tomlplusplus ZLIB::ZLIB)

@@ -6,11 +6,11 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/csv.h"
 #include "base/text.h"
 #include "scenario/limits.h"
 #include "scenario/names.h"
 #include "taketurns/error.h"
+#include "util/csv.h"
 
 namespace taketurns {
 

@@ -7,9 +7,9 @@
 #include <cstring>
 #include <fstream>
 
-#include "base/csv.h"
 #include "scenario/limits.h"
 #include "taketurns/error.h"
+#include "util/csv.h"
 
 namespace taketurns {
 namespace {

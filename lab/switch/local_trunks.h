@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "runtime/descriptor.h"
-#include "runtime/shared_array.h"
 #include "switch/bundle_ring.h"
 #include "switch/forwarder.h"
+#include "util/shared_array.h"
 
 namespace taketurns {
 

@@ -8,8 +8,8 @@
 #include "runtime/udp_socket.h"
 #include "switch/edge_ports.h"
 #include "switch/forwarder.h"
-#include "switch/lateness.h"
 #include "switch/local_trunks.h"
+#include "util/lateness.h"
 
 namespace taketurns {
 

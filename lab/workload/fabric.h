@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "scenario/scenario.h"
-#include "switch/lateness.h"
 #include "taketurns/event_loop.h"
+#include "util/lateness.h"
 
 namespace taketurns {
 

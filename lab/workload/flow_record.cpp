@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <map>
 
-#include "base/csv.h"
+#include "util/csv.h"
 #include "workload/record.h"
 
 namespace taketurns {

@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <array>
 
-#include "base/csv.h"
+#include "util/csv.h"
 #include "workload/files.h"
 
 namespace taketurns {

@@ -3,8 +3,8 @@
 
 #include <set>
 
-#include "base/csv.h"
 #include "scenario/names.h"
+#include "util/csv.h"
 #include "workload/json_file.h"
 #include "workload/record.h"
 

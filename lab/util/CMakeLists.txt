@@ -1,0 +1,1 @@
+taketurns_module(util taketurns_runtime)
