@@ -61,6 +61,8 @@ class Reassembly {
 
   Ring<Partial> partials_;  // Both count from handed_over_.
   Ring<std::span<std::byte>> posted_;
+  size_t posted_in_a_row_ = 0;   // Bytes, since a message was last taken.
+  bool outgrows_cache_ = false;  // So much was posted at once that the application cannot read it from the cache.
   Cursor handed_over_;
   Cursor whole_;           // The end of the messages that are whole, in order.
   uint64_t digested_ = 0;  // Of the message after those,
