@@ -20,6 +20,7 @@ class JobProgress {
   /// `source` tells one peer from another.
   void hear(const void* source, const Rumour& rumour, Time now);
   void forget() { news_ = {}; }
+  Duration lifetime() const { return lifetime_; }
 
   /// For these, `own` is the fraction of this endpoint's burst that is delivered.
   Rumour tell(double own, Time now) const;

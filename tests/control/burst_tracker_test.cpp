@@ -121,6 +121,25 @@ TEST(BurstTracker, KnowsNothingOfAFlowThatHasStoppedPausing) {
   EXPECT_FALSE(tracker.progress());
 }
 
+TEST(BurstTracker, DoesNotYieldForAPeerThatHasNothingLeftToSend) {
+  BurstTracker own({.nic_rate = kGigabit});
+  BurstTracker peer({.nic_rate = kGigabit});
+  BurstPart own_part;
+  BurstPart peer_part;
+  const Time now;
+  for (BurstTracker* tracker : {&own, &peer}) tracker->declare(Bytes(2000), now);
+  own.on_queued(own_part, Bytes(2000), now);
+  own.on_acknowledged(own_part, Bytes(1500), now);
+  peer.on_queued(peer_part, Bytes(1000), now);
+  own.hear(&peer, peer.rumour(now).value(), now);
+  EXPECT_EQ(own.progress()->slowest, 0);
+
+  peer.on_acknowledged(peer_part, Bytes(1000), now + 1ms);
+  own.hear(&peer, peer.rumour(now + 1ms).value(), now + 1ms);
+  EXPECT_EQ(own.progress()->slowest, 0.75);
+  EXPECT_FALSE(peer.rumour(now + 1s));
+}
+
 TEST(BurstTracker, ReportsTheTimeLost) {
   BurstTracker tracker({.nic_rate = kGigabit});
   Time now;
