@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 
 namespace taketurns {
 namespace {
@@ -14,6 +15,39 @@ std::string amount(double value) {
   return fmt::format("{:.{}f}", value, std::clamp(decimals, 0, 6));
 }
 
+/// The change in the time of those jobs together for which `counts` is true. Nothing if there are none.
+std::optional<double> change_of(const Savings& savings, const auto& counts) {
+  double taken = 0;
+  double under_fair = 0;
+  for (const JobSaving& saving : savings.jobs) {
+    if (!counts(saving.job)) continue;
+    taken += saving.alone_seconds * saving.slowdown;
+    under_fair += saving.alone_seconds * saving.under_fair;
+  }
+  return under_fair > 0 ? std::optional(taken / under_fair - 1) : std::nullopt;
+}
+
+/// Says who pays, which the sum hides and a shortened table may too.
+std::string describe_who_pays(const Savings& savings, const Scenario& scenario) {
+  std::string text;
+  const auto workers = [&](const JobSaving& saving) { return scenario.jobs[saving.job].worker_count; };
+  // The jobs run from the greatest gain to the greatest loss, so the last of the widest is the one that fares worst.
+  const auto [narrowest, widest] = std::ranges::minmax(savings.jobs, {}, workers);
+  if (workers(widest) > workers(narrowest)) {
+    text += fmt::format(" The time of the widest job, {}, changes by {:+.1f}%.", scenario.jobs[widest.job].name,
+                        100 * widest.change());
+  }
+  const auto stays_on_fair = [&](JobId id) { return scenario.jobs[id].policy == LabPolicy::fair; };
+  const std::optional<double> holdouts = change_of(savings, stays_on_fair);
+  const std::optional<double> others = change_of(savings, std::not_fn(stays_on_fair));
+  if (holdouts && others) {
+    text +=
+        fmt::format(" The time of the jobs that stay on fair changes by {:+.1f}%, and that of the others by {:+.1f}%.",
+                    100 * *holdouts, 100 * *others);
+  }
+  return text;
+}
+
 }  // namespace
 
 Savings work_out_savings(const WholeRun& run, const WholeRun& fair) {
@@ -22,7 +56,7 @@ Savings work_out_savings(const WholeRun& run, const WholeRun& fair) {
     const std::optional<double> slowdown = run.jobs[id].slowdown();
     const std::optional<double> under_fair = fair.jobs[id].slowdown();
     if (!slowdown || !under_fair) continue;
-    savings.jobs.push_back({id, *under_fair, *slowdown});
+    savings.jobs.push_back({id, *under_fair, *slowdown, run.jobs[id].alone_seconds});
     savings.fair_seconds += run.jobs[id].alone_seconds * *under_fair;
     savings.saved_seconds += run.jobs[id].alone_seconds * (*under_fair - *slowdown);
   }
@@ -44,7 +78,7 @@ std::string describe(const Savings& savings, const Scenario& scenario) {
   if (const size_t left_out = scenario.jobs.size() - savings.jobs.size(); left_out > 0) {
     text += fmt::format(" Too short to compare: {}.", left_out);
   }
-  return text;
+  return text + describe_who_pays(savings, scenario);
 }
 
 }  // namespace taketurns

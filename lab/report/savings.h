@@ -13,6 +13,8 @@ struct JobSaving {
   JobId job = 0;
   double under_fair = 0;
   double slowdown = 0;
+  double alone_seconds =
+      0;  ///< That its workers would have needed for this run's work, with the network to themselves.
 
   /// In its time for the same work. It is negative for a gain.
   double change() const { return slowdown / under_fair - 1; }
@@ -32,7 +34,7 @@ struct Savings {
 
 Savings work_out_savings(const WholeRun& run, const WholeRun& fair);
 
-/// Two or three sentences.
+/// A few sentences.
 std::string describe(const Savings& savings, const Scenario& scenario);
 
 }  // namespace taketurns

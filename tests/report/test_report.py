@@ -279,12 +279,27 @@ def test_compare_opens_with_what_each_degree_of_adoption_saves(page, tmp_path):
         saved = sum(alone * fair[job][0] / fair[job][1] - taken for job, (taken, alone) in own.items())
         assert float(hours) * (1 if verb == "Saves" else -1) == pytest.approx(saved / 3600, rel=0.01, abs=1e-6)
 
+    own = worker_seconds(tmp_path / "some")
+    holdout = max(own)
+    change = 100 * (own[holdout][0] / own[holdout][1] / (fair[holdout][0] / fair[holdout][1]) - 1)
+    (stated,) = re.findall(r"jobs that stay on fair changes by (\S+)%, and", printed)
+    assert float(stated) == pytest.approx(change, abs=0.06)
+
     page.get((tmp_path / "everybody" / "report.html").as_uri())
     assert all(answer in printed for answer in texts(page, "#savings .answer"))
     assert sorted(texts(page, "#savings tbody td:nth-child(3)")) == ["fair"] + ["taketurns"] * 5
     assert taketurns("audit", tmp_path / "some", "--against", tmp_path / "nobody", check=False).returncode in (0, 2)
     refused = taketurns("audit", tmp_path / "everybody", "--against", tmp_path / "some", check=False)
     assert "--policy fair" in refused.stderr
+
+
+def test_compare_says_how_the_widest_job_fares(tmp_path):
+    wide = '[[job]]\nname = "wide"\nworkers = ["left", "right", "left", "right"]\npattern = "pairs"\n'
+    wide += 'compute = "70ms"\nburst = "1MB"\n'
+    (tmp_path / "play.toml").write_text(scenario(["a", "b"], duration="4s", more=wide))
+    printed = taketurns("compare", tmp_path / "play.toml", "--out", tmp_path).stdout
+    change = re.search(r"the widest job, wide, changes by (\S+%)\.", printed)[1]
+    assert re.search(rf"^wide .* {re.escape(change)}$", printed, re.M)
 
 
 def test_compare_names_an_adopter_that_is_no_job(tmp_path):
