@@ -25,21 +25,21 @@ std::optional<uint16_t> PortSlots::port_of(WorkerId worker, PortSlot slot) const
   return table->second.ports[slot];
 }
 
-UdpSocket open_edge_socket() {
-  UdpSocket::Options options;
+ForwardingSocket open_edge_socket() {
+  ForwardingSocket::Options options;
   options.device = "lo";
   options.reads_dscp = true;
   options.remember_reply_sources = false;
   return {Address::ipv4(0, 0), options};
 }
 
-EdgeSockets::EdgeSockets(UdpSocket& listening)
+EdgeSockets::EdgeSockets(ForwardingSocket& listening)
     : listening_(listening), epoll_(checked(epoll_create1(EPOLL_CLOEXEC), "cannot create an epoll")) {}
 
-UdpSocket& EdgeSockets::at(PortSlot slot) {
+ForwardingSocket& EdgeSockets::at(PortSlot slot) {
   if (slot == kListeningSlot) return listening_;
   if (!sockets_[slot]) {
-    sockets_[slot] = std::make_unique<UdpSocket>(open_edge_socket());
+    sockets_[slot] = std::make_unique<ForwardingSocket>(open_edge_socket());
     sockets_[slot]->join(listening_);
     epoll_event event{.events = EPOLLIN, .data = {.u32 = slot}};
     checked(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, sockets_[slot]->descriptor(), &event), "cannot watch a socket");
@@ -57,7 +57,7 @@ std::span<const PortSlot> EdgeSockets::readable_others() {
 
 uint64_t EdgeSockets::overflows() const {
   uint64_t total = listening_.overflows();
-  for (const std::unique_ptr<UdpSocket>& socket : sockets_) total += socket ? socket->overflows() : 0;
+  for (const std::unique_ptr<ForwardingSocket>& socket : sockets_) total += socket ? socket->overflows() : 0;
   return total;
 }
 

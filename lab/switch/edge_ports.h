@@ -8,8 +8,8 @@
 #include <memory>
 #include <unordered_map>
 
-#include "runtime/udp_socket.h"
 #include "scenario/scenario.h"
+#include "switch/forwarding_socket.h"
 #include "switch/packet.h"
 
 namespace taketurns {
@@ -36,16 +36,16 @@ class PortSlots {
 };
 
 /// For workers. It hears this machine only. Throws Error(system).
-UdpSocket open_edge_socket();
+ForwardingSocket open_edge_socket();
 
 /// A switch process's socket for each slot.
 class EdgeSockets {
  public:
   /// The listening slot's socket must outlive this. Throws Error(system).
-  explicit EdgeSockets(UdpSocket& listening);
+  explicit EdgeSockets(ForwardingSocket& listening);
 
   /// Opens it if need be. Throws Error(system).
-  UdpSocket& at(PortSlot slot);
+  ForwardingSocket& at(PortSlot slot);
   /// Readable while any socket but the listening one is.
   int others() const { return epoll_.get(); }
   /// Which of those have something to read. Valid until the next call.
@@ -53,9 +53,9 @@ class EdgeSockets {
   uint64_t overflows() const;
 
  private:
-  UdpSocket& listening_;
+  ForwardingSocket& listening_;
   Descriptor epoll_;
-  std::array<std::unique_ptr<UdpSocket>, kPortSlots> sockets_;
+  std::array<std::unique_ptr<ForwardingSocket>, kPortSlots> sockets_;
   bool has_others_ = false;
   std::array<PortSlot, kPortSlots> readable_{};
 };

@@ -22,10 +22,10 @@ constexpr size_t kSmallestBundleLimit = 16'000;
 constexpr int kTimePerDrift = 10'000;
 constexpr size_t kIpv6UdpHeaderSize = 48;
 
-UdpSocket open_trunk(const Address& address) {
-  UdpSocket::Options options;
+ForwardingSocket open_trunk(const Address& address) {
+  ForwardingSocket::Options options;
   options.remember_reply_sources = false;
-  UdpSocket socket(address, options);
+  ForwardingSocket socket(address, options);
   // Either fails harmlessly on a socket of the other family.
   const int fragment = IP_PMTUDISC_WANT;
   ::setsockopt(socket.descriptor(), IPPROTO_IP, IP_MTU_DISCOVER, &fragment, sizeof fragment);
@@ -50,10 +50,10 @@ SwitchProcess::SwitchProcess(const Scenario& scenario, const SwitchSetup& setup,
       trunk_count_(scenario.trunk_count()),
       quantum_(std::max(scenario.buffer / kRoundsPerBuffer, from_seconds(to_seconds(kShortestRound) / setup.slow))),
       forwarder_(scenario, {setup.part, setup.owners, setup.run, setup.origin, quantum_}, *this),
-      room_(UdpSocket::kMostAtOnce * UdpSocket::kReceiveRoom) {
+      room_(ForwardingSocket::kMaxAtOnce * ForwardingSocket::kReceiveRoom) {
   for (const Worker& worker : scenario.workers) has_workers_ |= setup.owners[worker.uplink] == setup.part;
   setup_.neighbours.receive([](ByteSpan /*stale*/) {});
-  for (UdpSocket* socket : {&sockets.edge, &sockets.trunk}) {
+  for (ForwardingSocket* socket : {&sockets.edge, &sockets.trunk}) {
     while (socket->receive(room_)) {
     }
   }
@@ -76,8 +76,8 @@ void SwitchProcess::run() {
   }
 }
 
-size_t SwitchProcess::read(UdpSocket& socket, const auto& take) {
-  std::array<ReceivedBatch, UdpSocket::kMostAtOnce> slots;
+size_t SwitchProcess::read(ForwardingSocket& socket, const auto& take) {
+  std::array<ReceivedBatch, ForwardingSocket::kMaxAtOnce> slots;
   size_t count = 0;
   for (bool has_more = true; has_more && count < kMostBatchesPerRound;) {
     const std::span<ReceivedBatch> batches = socket.receive_many(room_, slots);

@@ -5,9 +5,9 @@
 #include <vector>
 
 #include "runtime/transport_clock.h"
-#include "runtime/udp_socket.h"
 #include "switch/edge_ports.h"
 #include "switch/forwarder.h"
+#include "switch/forwarding_socket.h"
 #include "switch/local_trunks.h"
 #include "util/lateness.h"
 
@@ -21,8 +21,8 @@ struct SwitchSockets {
   /// Throws Error(system).
   explicit SwitchSockets(const Address& trunk_address);
 
-  UdpSocket edge;   ///< For workers, which dial each other at its port.
-  UdpSocket trunk;  ///< For the switch processes that shared memory does not reach.
+  ForwardingSocket edge;   ///< For workers, which dial each other at its port.
+  ForwardingSocket trunk;  ///< For the switch processes that shared memory does not reach.
 };
 
 /// Plain data, so that the launcher can read it even after a SIGKILL.
@@ -72,7 +72,7 @@ class SwitchProcess : ForwarderOutlet {
   size_t bundle_limit(PartId part) override;
   void record(size_t interval, const LinkSample& sample) override;
 
-  size_t read(UdpSocket& socket, const auto& take);
+  size_t read(ForwardingSocket& socket, const auto& take);
   size_t read_workers();
   Headers headers_of(const ReceivedBatch& batch, PortSlot target);
   void take_bundle(const Address& from, ByteSpan bundle, Time arrived);

@@ -55,4 +55,10 @@ std::optional<Duration> stamp_of(msghdr& message);
 /// Whether one from the error queue says that nothing listens at its peer.
 bool is_refusal(msghdr& message, int family);
 
+inline bool is_one_datagram(std::span<const iovec> pieces, size_t stride) {
+  size_t length = 0;
+  for (const iovec& piece : pieces) length += piece.iov_len;
+  return length <= stride || stride == 0;
+}
+
 }  // namespace taketurns
