@@ -243,6 +243,7 @@ def use_settings(folder):
     dist.all_reduce(torch.ones(100_000))
     statistics = taketurns_torch.statistics()
     assert statistics["lanes"] == 1
+    assert "session" in [event["kind"] for event in taketurns_torch.events()]
     assert 0 < statistics["flows"][0]["bits_per_second"] <= 1e9
     dist.barrier()
     with open(f"{folder}/good", "rb") as store:

@@ -9,7 +9,7 @@ from typing import Any
 
 from .options import Options
 
-__all__ = ["Options", "declare_burst", "prometheus", "register", "statistics"]
+__all__ = ["Options", "declare_burst", "events", "prometheus", "register", "statistics"]
 
 NAME = "taketurns"
 
@@ -47,6 +47,11 @@ def statistics(group: Any = None) -> dict[str, Any]:
 def prometheus(group: Any = None, labels: dict[str, str] | None = None) -> str:
     """The same in Prometheus's text format."""
     return str(_endpoint(group).prometheus(labels or {}))
+
+
+def events(group: Any = None, after: int = 0) -> list[dict[str, Any]]:
+    """The endpoint's recent events whose numbers are above `after`. They show why a flow slowed down or fell silent."""
+    return list(_endpoint(group).events(after))
 
 
 def _create(request: Any, options: Options | None) -> Any:

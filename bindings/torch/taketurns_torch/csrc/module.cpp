@@ -1,4 +1,5 @@
 // What the Python half of the backend calls.
+#include <c10/util/Logging.h>
 #include <pybind11/functional.h>
 #include <pybind11/stl.h>
 #include <taketurns/fields.h>
@@ -47,6 +48,14 @@ bool parse_switch(std::string text) {
   throw Error(ErrorCode::invalid_argument, "'" + text + "' is none of 1, true, 0 and false");
 }
 
+void log_event(const LogEvent& event) {
+  if (event.level == LogLevel::warning) {
+    LOG(WARNING) << "taketurns: " << event.message;
+  } else {
+    LOG(INFO) << "taketurns: " << event.message;
+  }
+}
+
 /// Groups with the same key, address and settings get the same endpoint, and so share the NIC and their bursts.
 std::shared_ptr<GroupEndpoint> share_endpoint(const std::string& key, const std::string& listen, const Texts& texts,
                                               int local_processes) {
@@ -55,6 +64,7 @@ std::shared_ptr<GroupEndpoint> share_endpoint(const std::string& key, const std:
   std::weak_ptr<GroupEndpoint>& slot = shared[{getpid(), key, listen, texts}];
   if (auto endpoint = slot.lock()) return endpoint;
   GroupEndpointOptions options{{.listen = Address::resolve(listen), .key = Key::from_text(key)}, 0, local_processes};
+  options.log.hook = log_event;
   read_setting(texts, "lanes", options.lanes, parse_count);
   read_setting(texts, "policy", options.settings.policy, parse_policy);
   read_setting(texts, "nic_rate", options.settings.nic_rate, parse_rate);
@@ -135,6 +145,12 @@ PYBIND11_MODULE(taketurns_torch_native, module) {
       .def_property_readonly("lanes", &GroupEndpoint::lanes)
       .def("declare_burst", [](const GroupEndpoint& endpoint, int64_t size) { endpoint.declare_burst(Bytes(size)); })
       .def("statistics", [](const GroupEndpoint& endpoint) { return ToPython()(to_record(endpoint.statistics())); })
+      .def("events",
+           [](const GroupEndpoint& endpoint, uint64_t after) {
+             py::list events;
+             for (const LogEvent& event : endpoint.events(after)) events.append(ToPython()(to_record(event)));
+             return events;
+           })
       .def("prometheus", [](const GroupEndpoint& endpoint, const Texts& labels) {
         return to_prometheus(endpoint.statistics(), labels);
       });
