@@ -20,7 +20,7 @@ class Selector:
 
     def __init__(self) -> None:
         self._native = _native.Selector()
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
         self._fresh_tokens = itertools.count()
         self._tokens: dict[Hashable, int] = {}
         self._keys: dict[int, Hashable] = {}
