@@ -30,6 +30,8 @@ so it changes no schedule. The simulator does not start it. What this gives up i
 within one look. Its cost on the data path has not been measured.
 
 - One ring would let the debug events of a few seconds push out the warning that matters, so there are two.
+- Reporting each change in the number of slow paths gave one event at nearly every look on a busy host. A count is now reported
+  only once it has held for half a second.
 - The first test of a cut found no warning. A stalled stream leaves the burst's backlog, so "messages wait" has to be asked of the
   streams.
 - Python's logger needs the interpreter, which network threads must never wait for. Passing events on at the end of each call would

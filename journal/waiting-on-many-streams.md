@@ -5,7 +5,7 @@ filled, and a waiting message went unseen. After `asyncio.wait_for` timed out, t
 swallowed the next message, which the next commit then acknowledged. In C++ an `on_change` with an eventfd worked, but every empty
 poll threw.
 
-These options were weighed by reasoning. Only the chosen one was built, and its speed has not been measured.
+These options were weighed by reasoning. Only the chosen one was built.
 
 | option | why not |
 | --- | --- |
@@ -23,6 +23,9 @@ blocked `receive` does.
 
 The asyncio calls wait for readiness, and then take the message and return with no `await` in between. A cancellation can arrive
 only at an `await`, so it finds nothing taken.
+
+One run on a busy shared machine gave a median round trip of 246 µs between two asyncio tasks over loopback, and 262 µs with 1,000
+other receivers waiting. Those idle receivers and their senders took 2.6% of a core.
 
 ## What was not obvious
 

@@ -7,6 +7,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kLookInterval = 20ms;
 constexpr Duration kLossReportInterval = 100ms;
+// A busy host makes any path look slow or silent for a moment.
+constexpr Duration kPathCheckInterval = 500ms;
 // A flow counts as stalled after 0.4 s without a reply, which a busy host can cause.
 constexpr Duration kStallWorthReporting = 600ms;
 
@@ -109,11 +111,14 @@ void FlowMonitor::follow_paths(const FlowStatistics& flow) {
     record(LogLevel::info, EventKind::paths, flow, "has its MTU go from {} to {} bytes", last_.mtu.count(),
            flow.mtu.count());
   }
-  // Every new path is silent until its first reply, and a busy host makes any path look slow for a moment.
-  if (flow.slow_paths != last_.slow_paths || flow.silent_paths != last_.silent_paths) {
-    record(LogLevel::debug, EventKind::paths, flow, "uses {} paths, and has set aside {} as slow and {} as silent",
-           flow.paths, flow.slow_paths, flow.silent_paths);
-  }
+  if (clock_.now() < next_path_check_) return;
+  next_path_check_ = clock_.now() + kPathCheckInterval;
+  const bool slow_have_changed = slow_paths_.update(flow.slow_paths);
+  const bool silent_have_changed = silent_paths_.update(flow.silent_paths);
+  if (!slow_have_changed && !silent_have_changed) return;
+  record(silent_have_changed ? LogLevel::info : LogLevel::debug, EventKind::paths, flow,
+         "uses {} paths, and has set aside {} as slow and {} as silent", flow.paths, flow.slow_paths,
+         flow.silent_paths);
 }
 
 }  // namespace taketurns

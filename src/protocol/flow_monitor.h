@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <utility>
+
 #include "protocol/event_log.h"
 #include "taketurns/statistics.h"
 
@@ -26,6 +28,15 @@ class FlowMonitor {
     bool is_reported = false;
   };
 
+  /// A count that is believed only once two checks in a row agree on it.
+  struct SteadyCount {
+    /// Returns whether the believed count has changed.
+    bool update(int count) { return std::exchange(seen, count) == count && std::exchange(believed, count) != count; }
+
+    int seen = 0;
+    int believed = 0;
+  };
+
   void follow_activity(const FlowStatistics& flow, bool has_backlog);
   void report_beginning(const FlowStatistics& flow, bool has_backlog);
   void report_end(const FlowStatistics& flow);
@@ -44,6 +55,9 @@ class FlowMonitor {
   FlowStatistics last_;
   Episode episode_;
   bool has_had_session_ = false;
+  Time next_path_check_ = Time::min();
+  SteadyCount slow_paths_;
+  SteadyCount silent_paths_;
 
   // The totals when losses were last reported.
   Time losses_reported_ = Time::min();

@@ -128,8 +128,11 @@ TEST(FlowMonitor, ReportsTheGuardAPolicerAndPaths) {
   EXPECT_FALSE(monitor.is_due("yielding"));
   EXPECT_TRUE(monitor.is_due("competing"));
   flow = {.silent_paths = 8, .guard = "competing", .policer_rate = Rate::bits_per_second(4e8), .mtu = Bytes(1500)};
-  monitor.observe(flow, true);
-  monitor.observe(flow, true);
+  for (int second = 1; second <= 4; ++second) {
+    clock.advance(Time(second * 1s));
+    flow.slow_paths = second;  // A count that keeps changing is not reported by itself.
+    monitor.observe(flow, true);
+  }
   EXPECT_THAT(messages_of(log.after(0), EventKind::guard), ElementsAre(HasSubstr("from yielding to competing")));
   EXPECT_THAT(messages_of(log.after(0), EventKind::policer), ElementsAre(HasSubstr("400Mbit")));
   EXPECT_THAT(messages_of(log.after(0), EventKind::paths),
