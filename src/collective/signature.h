@@ -28,7 +28,7 @@ struct Signature {
   uint8_t version = 4;
   int32_t root = -1;
   uint64_t size = 0;      // In bytes, if every rank knows it.
-  uint64_t layout = 0;    // A hash of the blocks' sizes if every rank knows them, or of the ring's order when joining.
+  uint64_t layout = 0;    // A hash of the blocks' sizes if every rank knows them, or of the ring when joining.
   uint64_t sent = 0;      // The bytes that this rank will send to the other,
   uint64_t expected = 0;  // and those that it expects from it.
   ElementType element;    // Stated only by calls that do not reduce.

@@ -331,6 +331,15 @@ TEST(Joining, ARankThatCanOnlyDialOutIsReachedWhereItsPacketsComeFrom) {
   EXPECT_TRUE(data[3] == data[0]);
 }
 
+TEST(Joining, FailsIfRanksDisagreeOnWhichShareAnAddress) {
+  LocalJob job(2);
+  std::vector<Address> other = job.members;
+  other[1].host = Address::resolve("127.0.0.2:1").host;
+  Group first(job.endpoints[0], {0, job.members, "split"});
+  Group second(job.endpoints[1], {1, other, "split"});
+  expect_all_fail({first.barrier(), second.barrier()}, ErrorCode::incompatible, "which members share an address");
+}
+
 TEST(Joining, ASecondProcessThatClaimsARankIsTold) {
   LocalJob job = joined_job(2, 1);
   const GroupEndpoint endpoint({{.listen = Address::ipv4(0x7f000001, 0), .key = job.key}, 1});
