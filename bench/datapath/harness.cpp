@@ -7,7 +7,7 @@
 #include <cstring>
 #include <future>
 
-#include "runtime/system_crypto.h"
+#include "base/random.h"
 
 namespace taketurns::bench {
 namespace {
@@ -52,7 +52,11 @@ Burst::Burst(Bytes size)
     : size_(size.count()),
       source_(make_shared_memory<std::byte>(size_)),
       target_(make_shared_memory<std::byte>(size_)) {
-  make_system_crypto()->randomize({source_.get(), size_});
+  Random random(1);
+  for (size_t at = 0; at < size_; at += sizeof(uint64_t)) {
+    const uint64_t word = random.next();
+    std::memcpy(&source_[at], &word, std::min(sizeof word, size_ - at));
+  }
 }
 
 std::span<const std::byte> Burst::source(size_t part, size_t count) const {

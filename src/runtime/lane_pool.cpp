@@ -46,7 +46,7 @@ void pause_briefly() {
 }  // namespace
 
 LanePool::LanePool(int count, std::function<void()> wake_server)
-    : count_(count), max_started_(count - 1), wake_server_(std::move(wake_server)) {
+    : count_(count), max_started_(count - 1), wake_server_(std::move(wake_server)), placement_(count) {
   recalled();
   lanes_.reserve(max_started_);
 }
@@ -71,17 +71,19 @@ void LanePool::execute(Task& task, LaneIndex lane) noexcept {
 }
 
 void LanePool::work(Lane& lane, LaneIndex index) {
+  placement_.keep_apart(index, real_now());
   lane.state = Lane::awake;
-  for (size_t slot = 0; Task* task = await_task(lane, lane.mailbox[slot % Lane::kSlots]); ++slot) {
+  for (size_t slot = 0; Task* task = await_task(lane, index, lane.mailbox[slot % Lane::kSlots]); ++slot) {
     if (task == recalled()) continue;
     execute(*task, index);
     if (server_sleeps_ && server_sleeps_.exchange(false)) wake_server_();
+    placement_.keep_apart(index, real_now());
   }
 }
 
 // The lane announces its sleep and then looks again, and give() fills the slot and then looks at the state. So one of
 // them always sees the other. Returns null once the pool is stopping.
-Task* LanePool::await_task(Lane& lane, std::atomic<Task*>& slot) {
+Task* LanePool::await_task(Lane& lane, LaneIndex index, std::atomic<Task*>& slot) {
   for (Time idle_since = kNever; slot == nullptr;) {
     if (stopping_) return nullptr;
     const Time now = real_now();
@@ -90,8 +92,10 @@ Task* LanePool::await_task(Lane& lane, std::atomic<Task*>& slot) {
       pause_briefly();
       continue;
     }
+    placement_.on_sleep(index);
     lane.state = Lane::asleep;
     if (slot == nullptr && !stopping_) lane.state.wait(Lane::asleep);
+    placement_.keep_apart(index, real_now());
     lane.state = Lane::awake;
     idle_since = kNever;
   }
@@ -123,6 +127,7 @@ void LanePool::submit(Task& task, LaneIndex near) {
 
 // While other lanes are awake it runs one task at most, since they need the core to go on making more.
 void LanePool::dispatch() {
+  placement_.note(kServingLane);
   deal();
   if (backlog_.size() < 2) backlogged_since_ = kNever;
   while (!backlog_.empty()) {
@@ -135,7 +140,7 @@ void LanePool::run_oldest() {
   if (backlog_.size() >= 2) {
     const Time now = real_now();
     backlogged_since_ = std::min(backlogged_since_, now);
-    if (now - backlogged_since_ >= kBacklogWorthALane) wake_another();
+    if (now - backlogged_since_ >= kBacklogWorthALane || awake_count() > 0) wake_another();
   }
   Task& task = *backlog_.pop_front();
   more_will_come_.store(!backlog_.empty(), std::memory_order_relaxed);
@@ -181,8 +186,12 @@ void LanePool::wake(Lane& lane) {
 }
 
 void LanePool::wake_another() {
+  placement_.note(kServingLane);
+  // Each lane that is awake lets one more be on its way, so their number doubles with each wake-up time.
+  int may_be_waking = std::max(1, awake_count());
   for (const std::unique_ptr<Lane>& lane : lanes_) {
-    if (lane->state != Lane::awake) return wake(*lane);
+    if (lane->state == Lane::asleep) return wake(*lane);
+    if (lane->state == Lane::waking && --may_be_waking == 0) return;
   }
   // A new thread inherits this one's cores, and a caller that serves the endpoint may be pinned to a few.
   if (std::ssize(lanes_) >= max_started_ || std::ssize(lanes_) >= cores_of_this_thread() - 1) {

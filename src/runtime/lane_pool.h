@@ -11,6 +11,7 @@
 #include "protocol/lanes.h"
 #include "protocol/ring.h"
 #include "runtime/home_process.h"
+#include "runtime/lane_placement.h"
 #include "taketurns/units.h"
 
 namespace taketurns {
@@ -65,7 +66,7 @@ class LanePool final : public Lanes {
 
   static void execute(Task& task, LaneIndex lane) noexcept;
   void work(Lane& lane, LaneIndex index);
-  Task* await_task(Lane& lane, std::atomic<Task*>& slot);
+  Task* await_task(Lane& lane, LaneIndex index, std::atomic<Task*>& slot);
 
   void deal();
   Lane* least_loaded();
@@ -89,6 +90,7 @@ class LanePool final : public Lanes {
   int batches_in_a_row_ = 0;                  // Since the serving thread last caught up.
   Time backlogged_since_ = kNever;
   Time last_report_;
+  LanePlacement placement_;
   alignas(kCacheLine) std::atomic<bool> server_sleeps_ = false;
   std::atomic<bool> stopping_ = false;
   /// The serving thread is running a task, and will deal out more after it. Idle lanes stay awake for those.
