@@ -26,7 +26,8 @@ void run_worker(const Scenario& scenario, Fabric& fabric, const WorkerLaunch& la
   const std::unique_ptr<WorkerLoop> loop = fabric.open(launch.id, {.key = job_key(launch.run, job),
                                                                    .settings = scenario.settings(launch.id),
                                                                    .state_folder = launch.state_folder,
-                                                                   .slow_motion = launch.slow});
+                                                                   .slow_motion = launch.slow,
+                                                                   .lanes = scenario.jobs[job].lanes});
   status.is_ready = true;
   const Time origin = launch.await_origin();
   const auto scenario_time = [clock = TransportClock(launch.slow), origin] { return clock.now() - origin; };

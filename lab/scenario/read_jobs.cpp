@@ -6,6 +6,7 @@
 #include "scenario/names.h"
 #include "scenario/pattern.h"
 #include "scenario/routes.h"
+#include "taketurns/event_loop.h"
 
 namespace taketurns {
 namespace {
@@ -57,7 +58,7 @@ ClockStep read_clock_step(const Field& field, const Job& job) {
 
 JobEntry read_entry(const Field& field, Draft& draft) {
   const Table table(field, {"name", "count", "workers", "pattern", "compute", "burst", "jitter", "skew", "start",
-                            "stop", "nic", "policy", "declare", "clock_step"});
+                            "stop", "nic", "policy", "declare", "clock_step", "lanes"});
   const Scenario& scenario = draft.scenario;
   JobEntry entry{.name = table.get("name"), .workers = table.get("workers")};
   Job& job = entry.job;
@@ -87,6 +88,7 @@ JobEntry read_entry(const Field& field, Draft& draft) {
   job.skew = table.time_or("skew", {});
   job.start = table.time_or("start", {});
   job.stop = std::min(table.time_or("stop", scenario.duration), scenario.duration);
+  if (const auto lanes = table.find("lanes")) job.lanes = static_cast<int>(lanes->integer(1, kMaxLanes));
   const std::optional<Field> policy = table.find("policy");
   job.has_own_policy = policy.has_value();
   job.policy = policy ? policy->choice<LabPolicy>(kLabPolicyNames) : scenario.overrides.policy;
