@@ -1,6 +1,7 @@
 #include "protocol/open_task.h"
 
 #include "base/despite_exceptions.h"
+#include "base/prefetch.h"
 
 namespace taketurns {
 
@@ -29,11 +30,12 @@ void OpenTask::submit() {
 
 void OpenTask::run(LaneIndex lane) {
   PacketKeys& keys = keys_->on(lane);
-  const std::span<Arrival> untried = std::span(packets_).subspan(std::exchange(tried_, packets_.size()));
-  for (Arrival& packet : untried) {
+  prefetch(std::as_bytes(std::span(packets_)));
+  for (; tried_ < packets_.size(); ++tried_) {
+    Arrival& packet = packets_[tried_];
     if (packet.kind == Arrival::Kind::reserved &&
-        keys.cipher(packet.number).open(packet.number, bytes_of(packet.covered), packet.sealed, packet.place)) {
-      packet.kind = Arrival::Kind::opened;
+        !keys.cipher(packet.number).open(packet.number, bytes_of(packet.covered), packet.sealed, packet.place)) {
+      packet.kind = Arrival::Kind::forged;
     }
   }
 }

@@ -9,7 +9,7 @@ namespace taketurns {
 struct Arrival {
   enum class Kind : uint8_t {
     reserved,  ///< Data whose place in its message is reserved, for a lane to open it into.
-    opened,    ///< The same, once it has proved genuine.
+    forged,    ///< The same, once it has failed to open.
     stored,    ///< Genuine data that its stream has taken.
     request,
     scout,
@@ -49,6 +49,10 @@ class OpenTask final : public Task, public Pin {
   const Address& from() const { return from_; }
   Time arrived() const { return arrived_; }
   std::span<const Arrival> packets() const { return packets_; }
+  /// Whether one of those that was reserved has proved genuine.
+  bool has_opened(const Arrival& packet) const {
+    return &packet < packets_.data() + tried_ && packet.kind == Arrival::Kind::reserved;
+  }
 
  private:
   enum class State : uint8_t { gathering, submitted, done };

@@ -1,5 +1,7 @@
 #include "protocol/send_task.h"
 
+#include "base/prefetch.h"
+
 namespace taketurns {
 
 void PlannedPacket::seal(PacketKeys& keys, std::byte* batch) const {
@@ -34,6 +36,7 @@ void SendTask::submit(PortIndex from, const Address& to, size_t length, size_t s
 }
 
 void SendTask::run(LaneIndex lane) {
+  prefetch(std::as_bytes(std::span(packets_)));
   std::byte* const batch = transmitter_->buffer(lane);
   PacketKeys& keys = keys_->on(lane);
   for (const PlannedPacket& packet : packets_) packet.seal(keys, batch);

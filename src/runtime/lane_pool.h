@@ -8,6 +8,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "protocol/lanes.h"
 #include "protocol/ring.h"
 #include "runtime/home_process.h"
@@ -45,8 +46,6 @@ class LanePool final : public Lanes {
   bool may_sleep();
 
  private:
-  static constexpr size_t kCacheLine = 64;
-
   struct Lane {
     enum State : int { asleep, waking, awake };
     static constexpr size_t kSlots = 8;

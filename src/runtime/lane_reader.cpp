@@ -1,5 +1,7 @@
 #include "runtime/lane_reader.h"
 
+#include "base/prefetch.h"
+
 namespace taketurns {
 namespace {
 
@@ -62,6 +64,7 @@ void LaneReader::Read::run(LaneIndex on_lane) {
 // Batches go to the core in the order that they were read, so that a slow lane does not make a gap that looks like
 // loss.
 void LaneReader::on_finished(Read& read) {
+  prefetch(std::as_bytes(std::span(&read, 1)));
   read.state = Read::State::reported;
   const auto is_next = [this](const Read& each) {
     return each.state == Read::State::reported && each.turn == next_turn_;
@@ -86,6 +89,9 @@ void LaneReader::hand_over(Read& read) {
     read_ahead_ = std::min(read_ahead_ + 1, static_cast<int>(reads_.size()));
   } else if (read_ahead_ > 0) {
     --read_ahead_;
+  }
+  for (size_t at = 0; is_large && batch->stride > 0 && at < batch->datagrams.size(); at += batch->stride) {
+    __builtin_prefetch(&batch->datagrams[at]);  // The core reads each datagram's header.
   }
   if (batch) ingest_(*batch, is_large ? BatchLoan{read.buffer->bytes, read.lane} : BatchLoan{});
 }
