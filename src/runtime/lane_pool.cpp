@@ -113,6 +113,7 @@ bool LanePool::wants(Bytes batch) {
 
 void LanePool::submit(Task& task, LaneIndex near) {
   task.has_run_.store(false, std::memory_order_relaxed);
+  if (submitted_.empty()) last_change_ = real_now();
   submitted_.push_back({&task});
   if (near == kServingLane) return execute(task, kServingLane);
   if (near != kAnyLane && lanes_[near - 1]->state == Lane::awake && give(task, *lanes_[near - 1])) return;
@@ -130,9 +131,19 @@ void LanePool::dispatch() {
   placement_.note(kServingLane);
   deal();
   if (backlog_.size() < 2) backlogged_since_ = kNever;
+  if (backlog_.empty() && real_now() - last_change_ >= kSpin) return rescue();
   while (!backlog_.empty()) {
     run_oldest();
     if (awake_count() > 0) return;
+  }
+}
+
+// Rather than sleep, the serving thread takes a task from behind a long one, or from a lane that has lost its core.
+void LanePool::rescue() {
+  for (const Submitted& submitted : submitted_) {
+    if (submitted.lane != nullptr && !submitted.task->has_run_ && recall(*submitted.task)) {
+      return execute(*submitted.task, kServingLane);
+    }
   }
 }
 
@@ -224,11 +235,12 @@ void LanePool::unload(Submitted& submitted) {
 bool LanePool::recall(Task& task) {
   Submitted& submitted = *find(task);
   if (Lane* const lane = submitted.lane) {
-    unload(submitted);
-    return std::ranges::any_of(lane->mailbox, [&](std::atomic<Task*>& slot) {
+    const bool is_back = std::ranges::any_of(lane->mailbox, [&](std::atomic<Task*>& slot) {
       Task* expected = &task;
       return slot == expected && slot.compare_exchange_strong(expected, recalled());
     });
+    if (is_back) unload(submitted);
+    return is_back;
   }
   const size_t before = backlog_.size();
   for (size_t left = before; left > 0; --left) {
@@ -272,10 +284,10 @@ void LanePool::report_finished() {
     task.on_finished();
     if (failure) std::rethrow_exception(failure);
   }
-  if (has_reported) last_report_ = real_now();
+  if (has_reported) last_change_ = real_now();
 }
 
-bool LanePool::busy() const { return has_tasks() && (!backlog_.empty() || real_now() - last_report_ < kSpin); }
+bool LanePool::busy() const { return has_tasks() && (!backlog_.empty() || real_now() - last_change_ < kSpin); }
 
 bool LanePool::may_sleep() {
   if (submitted_.empty()) return true;

@@ -71,6 +71,7 @@ class LanePool final : public Lanes {
   Lane* least_loaded();
   bool give(Task& task, Lane& lane);
   void run_oldest();
+  void rescue();
   void wake_another();
   static void wake(Lane& lane);
   int awake_count() const;
@@ -88,7 +89,7 @@ class LanePool final : public Lanes {
   Ring<Task*> backlog_;                       // Those of them that no lane has yet.
   int batches_in_a_row_ = 0;                  // Since the serving thread last caught up.
   Time backlogged_since_ = kNever;
-  Time last_report_;
+  Time last_change_;  // The last report, or the submission that ended a time with no tasks.
   LanePlacement placement_;
   alignas(kCacheLine) std::atomic<bool> server_sleeps_ = false;
   std::atomic<bool> stopping_ = false;

@@ -21,6 +21,8 @@ class LaneReader {
 
   /// The serving thread must then leave the listening socket alone, or it would put batches out of order.
   bool is_reading() const { return read_ahead_ > 0 || reading_ > 0; }
+  /// A report will then wake the serving thread, so the socket need not.
+  bool has_reads_out() const { return reading_ > 0; }
   /// The serving thread has read a batch itself. Lanes take over if they want the work.
   void on_read_alone(Bytes batch);
   /// Takes back the buffers that the core has finished with, and submits more reads.
