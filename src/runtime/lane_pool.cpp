@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <cassert>
+#include <ranges>
 
 #include "base/despite_exceptions.h"
 #include "runtime/background_thread.h"
 #include "runtime/lane_count.h"
+#include "runtime/spare_core.h"
 
 namespace taketurns {
 namespace {
@@ -14,8 +16,10 @@ using namespace std::chrono_literals;
 
 // A thread polls for about as long as a sleep and a wake-up would cost it.
 constexpr Duration kSpin = 50us;
-// One running task and two behind it keep a lane busy while the serving thread runs a task of its own.
-constexpr int kMaxLoad = 3;
+// So many tasks keep a lane busy while the serving thread makes a pass and runs tasks of its own.
+constexpr int kMaxLoad = 6;
+// Behind so many, a task waits for longer than another lane takes to wake.
+constexpr int kLongQueue = 3;
 // What one pass of the core may submit.
 constexpr size_t kTasksPerPass = 4;
 // A paced sender that wakes late has a short backlog, which would be gone before a second lane had woken.
@@ -88,7 +92,7 @@ Task* LanePool::await_task(Lane& lane, LaneIndex index, std::atomic<Task*>& slot
     if (stopping_) return nullptr;
     const Time now = real_now();
     idle_since = std::min(idle_since, now);
-    if (now - idle_since < kSpin || more_will_come_) {
+    if (now - idle_since < kSpin || more_will_come_ || (is_eager(now) && core_is_spare())) {
       pause_briefly();
       continue;
     }
@@ -106,15 +110,15 @@ Task* LanePool::await_task(Lane& lane, LaneIndex index, std::atomic<Task*>& slot
 bool LanePool::wants(Bytes batch) {
   if (batch < kSmallestTask) return false;
   batches_in_a_row_ = batches_in_a_row_ % (1 << 30) + 1;
-  if (awake_count() > 0) return has_tasks() || batches_in_a_row_ > 1;
-  if (batches_in_a_row_ % kBatchesWorthALane == 0) wake_another();
+  if (awake_count() > 0) return has_tasks() || batches_in_a_row_ > 1 || is_eager(real_now());
+  if (batches_in_a_row_ % kBatchesWorthALane == 0 || is_eager(real_now())) wake_another();
   return false;
 }
 
 void LanePool::submit(Task& task, LaneIndex near) {
   task.has_run_.store(false, std::memory_order_relaxed);
   if (submitted_.empty()) last_change_ = real_now();
-  submitted_.push_back({&task});
+  submitted_.push_back({.task = &task, .prefers_lane = near != kAnyLane});
   if (near == kServingLane) return execute(task, kServingLane);
   if (near != kAnyLane && lanes_[near - 1]->state == Lane::awake && give(task, *lanes_[near - 1])) return;
   try {
@@ -127,31 +131,35 @@ void LanePool::submit(Task& task, LaneIndex near) {
 }
 
 // While other lanes are awake it runs one task at most, since they need the core to go on making more.
-void LanePool::dispatch() {
+void LanePool::dispatch(bool core_is_idle) {
   placement_.note(kServingLane);
   deal();
   if (backlog_.size() < 2) backlogged_since_ = kNever;
-  if (backlog_.empty() && real_now() - last_change_ >= kSpin) return rescue();
+  // Rather than sleep, it takes any task that has not begun. Its lane has a long one, or has lost its core.
+  if (backlog_.empty() && real_now() - last_change_ >= kSpin) return steal(0);
+  if (backlog_.empty() && core_is_idle) return steal(kLongQueue);
   while (!backlog_.empty()) {
     run_oldest();
     if (awake_count() > 0) return;
   }
 }
 
-// Rather than sleep, the serving thread takes a task from behind a long one, or from a lane that has lost its core.
-void LanePool::rescue() {
-  for (const Submitted& submitted : submitted_) {
-    if (submitted.lane != nullptr && !submitted.task->has_run_ && recall(*submitted.task)) {
-      return execute(*submitted.task, kServingLane);
-    }
+// The newest task has the longest to wait.
+void LanePool::steal(int min_load) {
+  for (const Submitted& submitted : std::views::reverse(submitted_)) {
+    const bool is_spare =
+        submitted.lane != nullptr && submitted.lane->load >= min_load && (min_load == 0 || !submitted.prefers_lane);
+    if (is_spare && !submitted.task->has_run_ && recall(*submitted.task)) return execute(*submitted.task, kServingLane);
   }
 }
+
+void LanePool::expect_batches(Duration time) { eager_until_.store(real_now() + time, std::memory_order_relaxed); }
 
 void LanePool::run_oldest() {
   if (backlog_.size() >= 2) {
     const Time now = real_now();
     backlogged_since_ = std::min(backlogged_since_, now);
-    if (now - backlogged_since_ >= kBacklogWorthALane || awake_count() > 0) wake_another();
+    if (now - backlogged_since_ >= kBacklogWorthALane || awake_count() > 0 || is_eager(now)) wake_another();
   }
   Task& task = *backlog_.pop_front();
   more_will_come_.store(!backlog_.empty(), std::memory_order_relaxed);
@@ -169,6 +177,7 @@ void LanePool::deal() {
     Lane* const lane = least_loaded();
     if (lane == nullptr || !give(*backlog_.front(), *lane)) return;
     backlog_.pop_front();
+    if (lane->load > kLongQueue) wake_another();
   }
 }
 

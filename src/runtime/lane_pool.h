@@ -34,7 +34,10 @@ class LanePool final : public Lanes {
   void withdraw(Task& task) override;
 
   /// Deals out the waiting tasks, and runs some of those that are left over. Call it after each Core::poll().
-  void dispatch();
+  void dispatch(bool core_is_idle);
+  /// For so long from now the process's cores have nothing better to do. Lanes then wake at the first batch or
+  /// backlog, and poll where they would sleep. It replaces the last such time.
+  void expect_batches(Duration time);
   /// Reports the tasks that have run. An exception from one is thrown here, after its report.
   void report_finished();
   /// The serving thread has nothing left to do at once.
@@ -48,7 +51,7 @@ class LanePool final : public Lanes {
  private:
   struct Lane {
     enum State : int { asleep, waking, awake };
-    static constexpr size_t kSlots = 8;
+    static constexpr size_t kSlots = 16;
 
     /// A ring of tasks, in which null marks a free slot. Whoever exchanges a task out of its slot runs it.
     alignas(kCacheLine) std::array<std::atomic<Task*>, kSlots> mailbox{};
@@ -61,6 +64,7 @@ class LanePool final : public Lanes {
   struct Submitted {
     Task* task;
     Lane* lane = nullptr;  // The one whose load counts it.
+    bool prefers_lane = false;
   };
 
   static void execute(Task& task, LaneIndex lane) noexcept;
@@ -71,7 +75,8 @@ class LanePool final : public Lanes {
   Lane* least_loaded();
   bool give(Task& task, Lane& lane);
   void run_oldest();
-  void rescue();
+  void steal(int min_load);
+  bool is_eager(Time now) const { return now < eager_until_.load(std::memory_order_relaxed); }
   void wake_another();
   static void wake(Lane& lane);
   int awake_count() const;
@@ -93,6 +98,7 @@ class LanePool final : public Lanes {
   LanePlacement placement_;
   alignas(kCacheLine) std::atomic<bool> server_sleeps_ = false;
   std::atomic<bool> stopping_ = false;
+  std::atomic<Time> eager_until_{};
   /// The serving thread is running a task, and will deal out more after it. Idle lanes stay awake for those.
   alignas(kCacheLine) std::atomic<bool> more_will_come_ = false;
 };

@@ -30,7 +30,7 @@ class LaneReader {
 
  private:
   /// A lane holds a batch from reading it until it is opened, and may meanwhile run the other tasks in its mailbox.
-  static constexpr size_t kBuffersPerLane = 12;
+  static constexpr size_t kBuffersPerLane = 16;
 
   struct Buffer {
     std::atomic<bool> is_taken = false;  // Its lane sets this, and the serving thread clears it.
