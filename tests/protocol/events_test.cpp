@@ -105,6 +105,21 @@ TEST_F(Events, ShowAFlowThatYieldsToAnother) {
               AllOf(Contains(HasSubstr("yields to a queue")), Contains(HasSubstr("yielded"))));
 }
 
+TEST_F(Events, ShowTheGuardAtWorkBesideAFlowThatFillsTheBuffer) {
+  Machine& reno = bed.add_machine();
+  reno.policy = Policy::mltcp;
+  reno.restart();
+  b.open_sink();
+  b.open_sink({}, "other");
+  SendStream& competitor = reno.open_sender(b, {}, "other");
+  for (int count = 0; count < 5; ++count) competitor.send({burst});
+  bed.run_for(100ms);
+  a.transport->declare_burst(Bytes(2'000'000));
+  a.open_sender(b).send({std::span(burst).first(2'000'000)});
+  bed.run_for(700ms);
+  EXPECT_THAT(kept(EventKind::guard), Contains(HasSubstr("go from yielding to")));
+}
+
 TEST_F(Events, StatisticsCountWhatIsReceivedAndEachBurstsTime) {
   b.open_sink();
   a.transport->declare_burst(Bytes(burst.size()));
