@@ -82,12 +82,13 @@ inline Job layer_by_layer(const Model& model) {
 
 /// FSDP gathers each layer's weights for both passes, and scatters its gradients. On a CPU each of these calls blocks.
 inline Job fully_sharded(const Model& model) {
+  const Compute bookkeeping{model.forward / 4};
   Program program;
   for (int layer = 0; layer < model.layers; ++layer)
     program.insert(program.end(), {all_gather(model.size), Wait{}, Compute{model.forward}});
   for (int layer = 0; layer < model.layers; ++layer) {
-    program.insert(program.end(),
-                   {all_gather(model.size), Wait{}, Compute{2 * model.forward}, reduce_scatter(model.size), Wait{}});
+    program.insert(program.end(), {all_gather(model.size), Wait{}, Compute{2 * model.forward},
+                                   reduce_scatter(model.size), Wait{}, bookkeeping});
   }
   program.emplace_back(Compute{model.optimizer});
   return {std::vector(model.ranks, program)};

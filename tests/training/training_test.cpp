@@ -1,26 +1,95 @@
 #include <gtest/gtest.h>
 
-#include "training/simulated_training.h"
+#include "promises/seeds.h"
+#include "training/clusters.h"
 
 namespace taketurns::training {
 namespace {
 
 using namespace std::chrono_literals;
 
-double lost_from_tenth_iteration(Cluster cluster, Policy policy) {
-  cluster.settings.policy = policy;
-  return mean(play(cluster, /*shared=*/true), 10) - mean(play(cluster, /*shared=*/false), 10);
+struct Style {
+  std::string name;
+  std::vector<Job> jobs;
+  Rate link;
+  double max_part_of_fair;  // Of the time that the same jobs lose under `fair`.
+  int iterations = 8;
+  size_t warm_up = 3;
+};
+
+std::ostream& operator<<(std::ostream& out, const Style& style) { return out << style.name; }
+
+std::vector<Style> styles() {
+  const Model small{.forward = 8ms, .size = megabytes(0.75)};
+  const Model large{.layers = 6, .forward = 20ms, .size = megabytes(1.2), .optimizer = 50ms};
+  const Model wide{.layers = 4, .forward = 20ms, .size = megabytes(0.6), .ranks = 4};
+  return {
+      {"TwoBuckets", std::vector(4, job({{80, 0.5}, {100, 2.5}})), gbit(0.5), 0.5, 25, 10},
+      {"RingsOfFour", std::vector(3, job({{70, 0.5}, {90, 2}}, 4)), gbit(0.5), 0.5, 25, 10},
+      {"BlockingCallForEachLayer", std::vector(4, layer_by_layer({.forward = 8ms, .size = megabytes(0.375)})),
+       gbit(0.5), 0.5, 25, 10},
+      {"Fsdp", std::vector(4, fully_sharded(small)), gbit(1), 0.95},
+      {"FsdpOnALightlyUsedLink", std::vector(2, fully_sharded(small)), gbit(1.5), 1},
+      {"FsdpOnAnOverloadedLink", std::vector(4, fully_sharded(small)), gbit(0.7), 1},
+      {"FsdpWithLargeLayers", std::vector(4, fully_sharded(large)), gbit(0.6), 0.95},
+      {"TensorParallel", std::vector(4, tensor_parallel(wide)), gbit(0.75), 1},
+      {"TensorParallelThroughNccl", std::vector(4, through_nccl(tensor_parallel(large))), gbit(1), 0.95},
+  };
 }
 
-TEST(Training, JobsThatGiveNoHintsLoseUnderHalfOfWhatSharingCosts) {
-  const Job two_buckets = data_parallel({{80ms, Bytes(1'000'000)}, {100ms, Bytes(5'000'000)}});
-  const Job ring_of_four = data_parallel({{70ms, Bytes(1'000'000)}, {90ms, Bytes(4'000'000)}}, 4);
-  for (const std::vector<Job>& jobs : {std::vector(4, two_buckets), std::vector(3, ring_of_four)}) {
-    const Cluster cluster{.jobs = jobs, .link = Rate::bits_per_second(1e9), .iterations = 25};
-    EXPECT_LT(lost_from_tenth_iteration(cluster, Policy::taketurns),
-              lost_from_tenth_iteration(cluster, Policy::fair) / 2);
+class Styles : public testing::TestWithParam<Style> {};
+
+TEST_P(Styles, LoseLessThanUnderFairSharing) {
+  const Style& style = GetParam();
+  Cluster cluster{.jobs = style.jobs, .link = style.link, .iterations = style.iterations};
+  cluster.settings.policy = Policy::fair;
+  const double alone = mean(play(cluster, /*shared=*/false), style.warm_up);
+  std::map<Policy, std::vector<double>> lost;
+  for (const uint64_t seed : seeds(10)) {
+    for (const Policy policy : {Policy::taketurns, Policy::fair}) {
+      cluster.seed = seed;
+      cluster.settings.policy = policy;
+      lost[policy].push_back(mean(play(cluster, /*shared=*/true), style.warm_up) - alone);
+    }
+  }
+  EXPECT_LT(mean(lost[Policy::taketurns]), style.max_part_of_fair * mean(lost[Policy::fair]));
+}
+
+INSTANTIATE_TEST_SUITE_P(Training, Styles, testing::ValuesIn(styles()), testing::PrintToStringParamName());
+
+struct Crowd {
+  std::string name;
+  std::vector<Job> jobs;
+};
+
+std::ostream& operator<<(std::ostream& out, const Crowd& crowd) { return out << crowd.name; }
+
+std::vector<Crowd> crowds() {
+  const Model restless{.forward = 500us, .size = megabytes(0.4)};
+  const Model busy{.forward = 3ms, .size = megabytes(0.4)};
+  return {{"OneRestlessFsdpJob", {fully_sharded(restless)}},
+          {"ThreeRestlessFsdpJobs", std::vector(3, fully_sharded(restless))},
+          {"ThreeFsdpJobs", std::vector(3, fully_sharded(busy))},
+          {"ThreeTensorParallelJobs", std::vector(3, tensor_parallel(busy))},
+          {"ThreePipelines", std::vector(3, pipeline(restless, 8))}};
+}
+
+class SmallCollectives : public testing::TestWithParam<Crowd> {};
+
+// Each of their bursts is short, and so more urgent than the neighbour's.
+TEST_P(SmallCollectives, LetANeighbourKeepItsBound) {
+  const Bytes burst = megabytes(4);
+  Cluster cluster{.jobs = GetParam().jobs, .link = gbit(0.5), .iterations = 5};
+  cluster.jobs.push_back(data_parallel({{100ms, burst}}));
+  const Duration equal_share = burst * static_cast<double>(cluster.jobs.size()) / cluster.link;
+  for (const uint64_t seed : seeds()) {
+    cluster.seed = seed;
+    const double longest = std::ranges::max(play(cluster, /*shared=*/true).back()) / 1e3;
+    EXPECT_LT(longest, 1.5 * to_seconds(equal_share) + to_seconds(cluster.buffer)) << "seed " << seed;
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(Training, SmallCollectives, testing::ValuesIn(crowds()), testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace taketurns::training
