@@ -16,6 +16,8 @@ bounding pauses are clearly longer than those inside. The start of the job count
 the third iteration. From then on it trusts the byte count, and takes a pause in mid-burst for a late peer. It remembers a
 pause until 48 later ones have been as long, which keeps the long pauses of the distant past in bounded room.
 
+[Later work](training-styles.md) limited it to jobs with a long pause, and replaced the median of five with the last size.
+
 ## What failed
 
 The tests play five shapes of job with 20 seeds, through checkpoints, evaluations and changes of model.
