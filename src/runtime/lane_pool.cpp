@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cassert>
-#include <ranges>
 
 #include "base/despite_exceptions.h"
 #include "runtime/background_thread.h"
@@ -146,7 +145,8 @@ void LanePool::dispatch(bool core_is_idle) {
 
 // The newest task has the longest to wait.
 void LanePool::steal(int min_load) {
-  for (const Submitted& submitted : std::views::reverse(submitted_)) {
+  for (size_t left = submitted_.size(); left > 0; --left) {
+    const Submitted& submitted = submitted_[left - 1];
     const bool is_spare =
         submitted.lane != nullptr && submitted.lane->load >= min_load && (min_load == 0 || !submitted.prefers_lane);
     if (is_spare && !submitted.task->has_run_ && recall(*submitted.task)) return execute(*submitted.task, kServingLane);
