@@ -51,6 +51,10 @@ That was not enough. A rank's GPU finishes a collective once its own result is w
 rank may then abort or exit with a slice that was lost on the way. So deregistering, closing and exiting now wait for sends, until
 2 s have passed without progress. A job that has hung for longer than that aborts at once.
 
+The receiver may be slower still, as when a broadcast's root exits before another rank has begun. A kernel would keep the bytes for it.
+So the plugin takes each slice from its stream on arrival, and keeps it even if the stream then fails. It commits the slice only once
+NCCL has a receive for it, which keeps the sender from running ahead.
+
 ## Things that reading NCCL's proxy changed
 
 - NCCL deregisters a connection's buffers, frees them, and only then closes it. After an abort, the endpoint's thread could write
@@ -92,6 +96,27 @@ one quick connection for each.
 Now all connections have slow heartbeats, and one empty stream for each peer and direction has quick ones. It lasts as long as the
 endpoint, since closing it with the last connection would race with the next one's opening. The last of 1,200 connections names a
 killed peer as soon as the first.
+
+## Who serves the transport
+
+The plugin first had an event loop on a thread of its own, and each request crossed to it and back. Now the proxy polls an `Endpoint`
+inside `test`, which frees a core. These are medians for 4 KB each way on a busy machine, where TCP took 13 to 16 µs.
+
+| step | µs |
+| --- | --- |
+| A thread of its own (on a quiet machine) | 34 |
+| The proxy polls | 28 to 33 |
+| A posted buffer that the window covers sends no packet, and the stand-in posts receives first, as NCCL does | 26 to 29 |
+
+The last two gain little apart. Without the first, each receive cost a packet. Without the second, the slice came before its
+receive, and its ack and its commit left in two packets. What remains above TCP is that one packet. Copying small sends and calling
+them done would hide it, but a process that ends with `_exit` could then lose them.
+
+Polling first halved the bulk rate, to about 5 Gbit/s. One pass over bulk data outlasted the half millisecond after which the
+endpoint's thread takes over, so the two threads fought for the lock. That thread now waits for as long as a poll is under way.
+
+With one lane, the cipher takes 40% of the time and the kernel 45%. A page pool of 32 MB, of 8 MB or none gave 10.6, 10.3 and
+10.3 Gbit/s on a busy machine, where TCP gave 12.1.
 
 ## Finding it in a wheel
 

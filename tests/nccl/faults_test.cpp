@@ -233,6 +233,20 @@ TEST_P(Leaving, ASenderDeliversALastSendThatItNeverTested) {
   if (!permitted) GTEST_SKIP() << "no network namespaces";
 }
 
+// As when the root of a broadcast ends before a slow rank has begun it.
+TEST_F(Faults, SlicesThatArrivedOutlastTheirSender) {
+  const Net net(NCCL_PLUGIN);
+  const Link link(net);
+  std::array<std::byte, 2> sent{std::byte{1}, std::byte{2}}, received{};
+  for (std::byte& each : sent) net.isend(link.sender, {&each, 1});
+  net.close_sender(link.sender);
+  std::this_thread::sleep_for(50ms);
+  for (std::byte& each : received) EXPECT_EQ(net.wait(net.irecv(link.receiver, {&each, 1})), 1);
+  EXPECT_EQ(received, sent);
+  EXPECT_THAT(error_of([&] { net.wait(net.irecv(link.receiver, received)); }).what(), HasSubstr("closed"));
+  net.close_receiver(link.receiver);
+}
+
 TEST_F(Faults, AChildThatIsForkedDuringTrafficClosesAndExitsHarmlessly) {
   const Net net(NCCL_PLUGIN);
   Channels channels;
