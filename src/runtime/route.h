@@ -3,13 +3,11 @@
 
 #include <optional>
 
+#include "base/nic_rate.h"
 #include "taketurns/address.h"
 #include "taketurns/units.h"
 
 namespace taketurns {
-
-/// Stands in for the rate of loopback, and of interfaces that state none.
-inline constexpr Rate kUnknownNicRate = Rate::bits_per_second(400e9);
 
 /// The kernel's number for a network interface. Zero names none.
 using InterfaceIndex = uint32_t;

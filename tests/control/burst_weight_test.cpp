@@ -60,9 +60,9 @@ TEST(BurstWeight, NeverPassesItsLimit) {
   EXPECT_LT(weight_at({.solo_time = 1us, .done = 1, .age = 1e6}), kParams.max_weight);
 }
 
-// A job that pauses for long can afford its whole urgency. Its age adds to either.
+// A job that pauses for long can afford its whole weight.
 TEST(BurstWeight, IsRestrainedToTheIncomeOfAJobThatNeverPauses) {
-  EXPECT_LT(mean_weight(0ms), 1.5 * kParams.income);
+  EXPECT_LT(mean_weight(0ms), 1.05 * kParams.income);
   EXPECT_GT(mean_weight(1s), 2 * mean_weight(0ms));
 }
 

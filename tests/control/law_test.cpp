@@ -72,26 +72,27 @@ TEST(Law, UnderFairAndWithoutASizeIgnoresProgress) {
   EXPECT_EQ(Flow(Policy::taketurns, std::nullopt, 1ms).allowance().rate, early);
 }
 
-TEST(Law, CountsWhatIsQueuedWhateverSizeWasDeclared) {
-  Flow honest(Policy::taketurns, at(0), 200us);
-  BurstProgress understated = at(0);
-  understated.size = understated.size * 0.6;
-  Flow mistaken(Policy::taketurns, understated, 200us);
-  mistaken.sample.backlog = honest.sample.backlog;
-  for (Flow* flow : {&honest, &mistaken}) flow->meet(200us);
-  EXPECT_NEAR(mistaken.law.weight() / honest.law.weight(), 1, 0.01);
-}
-
 TEST(Law, BidsMoreOnALongerPath) {
   EXPECT_GT(Flow(Policy::taketurns, at(0.5), 1ms, 4).law.weight(),
             2 * Flow(Policy::taketurns, at(0.5), 1ms).law.weight());
 }
 
-TEST(Law, GivesAnEqualShareToASenderThatIsFarBehindItsBursts) {
-  Flow flow(Policy::taketurns, at(0), 200us);
-  flow.sample.backlog = flow.sample.burst->size * 30;
-  flow.meet(200us);
-  EXPECT_DOUBLE_EQ(flow.law.weight(), 1);
+TEST(Law, WidensItsFirstWindowWhenOnlyTheAcksAreQueued) {
+  Flow flow(Policy::taketurns, at(0), 0us);
+  flow.law.on_resume(flow.sample, 1s);
+  flow.sample.path.round_trip = 5ms;
+  flow.law.on_sample(flow.sample);
+  EXPECT_GT(flow.allowance().window, kNic * 4ms);
+}
+
+TEST(Law, BeginsWithASmallerWindowAfterABurstThatMetAQueue) {
+  const auto first_window = [](Duration last_queue) {
+    Flow flow(Policy::taketurns, at(0), 0us);
+    flow.meet(last_queue);
+    flow.law.on_resume(flow.sample, 1s);
+    return flow.allowance().window;
+  };
+  EXPECT_LT(first_window(1ms), first_window(0us) * 0.6);
 }
 
 TEST(Law, SettlesOnTheRateThatItsBidBuys) {

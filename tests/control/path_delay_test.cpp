@@ -98,6 +98,13 @@ TEST_F(Path, AClockStepIsNotMistakenForDrift) {
   EXPECT_NEAR(queueing_us(), 1000, 5);
 }
 
+TEST_F(Path, ASampleThatTookNoTimeDoesNotBecomeTheFloor) {
+  survey();
+  delay_.add({now_, kPacket, offset_ - 20ms, kPeriod, 0us, 700us});
+  send(kPacket);
+  EXPECT_NEAR(queueing_us(), 0, 5);
+}
+
 TEST_F(Path, AQueueThatSwingsIsNotMistakenForJitter) {
   survey();
   for (int i = 0; i < 2000; ++i) {

@@ -1,0 +1,44 @@
+#include "control/level.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+#include "base/nic_rate.h"
+#include "taketurns/settings.h"
+
+namespace taketurns {
+namespace {
+
+using namespace std::chrono_literals;
+
+const Params kParams;
+constexpr Rate kGigabit = Rate::bits_per_second(1e9);
+constexpr Seconds kNoise = 150us;
+
+/// The rate that a flow of weight 1 takes behind a queue of 1 ms.
+Rate bid(Level& level, Rate best, Seconds noise) {
+  return best * std::pow(level.at(best, noise) / 1ms, kParams.steepness);
+}
+
+TEST(Level, GivesAFasterQuietHostNoLargerBid) {
+  Level slow(kParams, kGigabit / 4, true);
+  Level fast(kParams, kGigabit, true);
+  EXPECT_LE(bid(fast, kGigabit, {}), bid(slow, kGigabit / 4, {}));
+}
+
+TEST(Level, IsLongerThanTheNoise) { EXPECT_GT(Level(kParams, kGigabit * 25, true).at(kGigabit * 25, kNoise), kNoise); }
+
+TEST(Level, DoesNotLowerTheBidOfANoisyHostThatHasMeasuredOnlyItsShare) {
+  Level unstated(kParams, kUnknownNicRate, false);
+  EXPECT_GE(bid(unstated, kGigabit / 4, kNoise), bid(unstated, kGigabit * 2, kNoise));
+  Level stated(kParams, kGigabit * 100, true);
+  EXPECT_GE(bid(stated, kGigabit * 5, kNoise), bid(stated, kGigabit * 25, kNoise));
+}
+
+TEST(Level, StaysWithinTheBufferOnAPathFarSlowerThanTheNic) {
+  EXPECT_LT(Level(kParams, kGigabit * 100, true).at(kGigabit / 10, kNoise), Settings().queue_budget / 3);
+}
+
+}  // namespace
+}  // namespace taketurns
