@@ -261,6 +261,7 @@ bool LanePool::recall(Task& task) {
 void LanePool::wait(Task& task) {
   if (task.has_run_) return;
   if (recall(task)) return execute(task, kServingLane);
+  if (!home_.is_current()) task.has_run_ = true;  // A forked child has no thread that would finish it.
   for (const Time began = real_now(); !task.has_run_;) {
     // A task that takes longer has probably lost its core, and may need this one.
     real_now() - began < kSpin ? pause_briefly() : std::this_thread::sleep_for(kSpin);

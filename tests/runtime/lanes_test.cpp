@@ -1,4 +1,5 @@
 #include <gtest/gtest.h>
+#include <sys/wait.h>
 
 #include <fstream>
 #include <unordered_set>
@@ -64,6 +65,33 @@ TEST_P(Tasks, ADroppedOneIsNotRunningAndNeverEnds) {
 TEST_P(Tasks, AnExceptionPassesThroughAsACallbacksDoes) {
   const TaskHandle task = transport_.start_task([] { throw std::out_of_range("mine"); }, [] { ADD_FAILURE(); });
   EXPECT_THROW(loop_.run(), std::out_of_range);
+}
+
+TEST(LanesAfterFork, AChildCanDestroyALoopWhoseLaneWasInATask) {
+  auto loop = std::make_unique<EventLoop>(with_lanes(2));
+  if (loop->transport().lanes() < 2) GTEST_SKIP() << "this process has one core";
+  std::atomic<bool> is_in_lane = false;
+  std::atomic<bool> may_end = false;
+  const auto work = [&, home = gettid()] {
+    std::this_thread::sleep_for(100us);
+    if (gettid() == home) return;
+    is_in_lane = true;
+    may_end.wait(false);
+  };
+  std::vector<TaskHandle> tasks;
+  while (!is_in_lane) tasks.push_back(loop->transport().start_task(work, [] {}));
+  const pid_t child = fork();
+  if (child == 0) {
+    alarm(30);
+    tasks.clear();
+    loop.reset();
+    _exit(0);
+  }
+  int status = -1;
+  waitpid(child, &status, 0);
+  EXPECT_EQ(status, 0);
+  may_end = true;
+  may_end.notify_all();
 }
 
 INSTANTIATE_TEST_SUITE_P(Lanes, Tasks, testing::Values(1, 2, 4));
