@@ -16,7 +16,7 @@ constexpr std::pair<Duration, Duration> kPollInterval{250us, 50ms};
 constexpr std::pair<Duration, Duration> kLookupInterval{250ms, 1s};
 constexpr std::pair<Duration, Duration> kAttemptTime{250ms, 1s};  // It doubles once all addresses have had a turn.
 // An address that has worked is kept through a silence this long, which a busy host can cause.
-constexpr Duration kLoyalty = 1s;
+constexpr Duration kKeepAddressFor = 1s;
 
 }  // namespace
 
@@ -29,7 +29,7 @@ Destination::Destination(Clock& clock, Network& network, const Peer& peer, std::
   }
 }
 
-std::string Destination::in_words() const {
+std::string Destination::describe() const {
   if (name_.empty()) return to_string(*address_);
   if (candidates_.empty()) {
     return fmt::format("{} ({})", name_, lookup_failure_.empty() ? "its lookup has not ended" : lookup_failure_);
@@ -43,7 +43,7 @@ void Destination::on_unanswered() {
   if (name_.empty() || search_.due() != kNever) return;
   lookup_interval_ = kLookupInterval.first;
   attempt_time_ = kAttemptTime.first;
-  next_lookup_ = next_move_ = clock_.now() + (address_ ? kLoyalty : Duration{});
+  next_lookup_ = next_move_ = clock_.now() + (address_ ? kKeepAddressFor : Duration{});
   search_.set(next_lookup_);
 }
 
@@ -60,7 +60,7 @@ void Destination::search() {
   const Time now = clock_.now();
   const std::optional<Address> before = address_;
   take_lookup(now);
-  if (now >= next_move_ && !candidates_.empty()) move_on(now);
+  if (now >= next_move_ && !candidates_.empty()) try_next_address(now);
   poll_interval_ = std::min(2 * poll_interval_, kPollInterval.second);
   search_.set(
       std::min(lookup_.valid() ? now + poll_interval_ : next_lookup_, candidates_.empty() ? kNever : next_move_));
@@ -87,7 +87,7 @@ void Destination::take_lookup(Time now) {
   lookup_interval_ = std::min(2 * lookup_interval_, kLookupInterval.second);
 }
 
-void Destination::move_on(Time now) {
+void Destination::try_next_address(Time now) {
   auto next = std::ranges::find(candidates_, address_);
   if (next != candidates_.end() && ++next == candidates_.end()) {
     attempt_time_ = std::min(2 * attempt_time_, kAttemptTime.second);

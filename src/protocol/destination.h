@@ -15,7 +15,7 @@ class Destination {
   /// Nothing until the name has resolved.
   const std::optional<Address>& address() const { return address_; }
   /// For an error: the name, and its addresses or why it has none.
-  std::string in_words() const;
+  std::string describe() const;
 
   /// The peer is being dialled. The search goes on until on_answered().
   void on_unanswered();
@@ -26,7 +26,7 @@ class Destination {
  private:
   void search();
   void take_lookup(Time now);
-  void move_on(Time now);
+  void try_next_address(Time now);
 
   Clock& clock_;
   Network& network_;

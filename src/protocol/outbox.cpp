@@ -66,7 +66,7 @@ void Outbox::enqueue(Payload message, bool is_end) {
                 fmt::format("a message has {} bytes, and the limit is {}", size.count(), kMaxMessageSize.count()));
   }
   // An application that has data again may know that the peer is back.
-  if (queue_.unreceived() == Bytes()) flow_.hurry();
+  if (queue_.unreceived() == Bytes()) flow_.connect_soon();
   if (!queue_.has_unsent()) note_progress();
   if (heartbeat_slack_ > Duration{}) ask_.set_by(context_.clock.now() + kHeartbeat);
   queue_.push(std::move(message), is_end);
@@ -362,13 +362,13 @@ void Outbox::ask() {
   ask_.set(now + std::min(patience_, context_.outboxes.size() < kManyStreams ? kLongestRetry : kHeartbeat));
 }
 
-std::string_view Outbox::silence_in_words() const {
-  return queue_.is_blocked() ? "has taken in none of the data" : StreamEnd::silence_in_words();
+std::string_view Outbox::describe_silence() const {
+  return queue_.is_blocked() ? "has taken in none of the data" : StreamEnd::describe_silence();
 }
 
 std::optional<Address> Outbox::peer() const { return flow_.peer(); }
 
-std::string Outbox::peer_in_words() const { return flow_.peer_in_words(); }
+std::string Outbox::describe_peer() const { return flow_.describe_peer(); }
 
 void Outbox::on_failed() {
   proven_ = false;

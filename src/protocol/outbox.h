@@ -47,12 +47,12 @@ class Outbox final : public SendStream, public StreamEnd {
 
  private:
   std::optional<Address> peer() const override;
-  std::string peer_in_words() const override;
+  std::string describe_peer() const override;
   void on_failed() override;
   void on_saved() override;
   bool needs_no_peer() const override;
   Waiting::For obstacle() const override;
-  std::string_view silence_in_words() const override;
+  std::string_view describe_silence() const override;
 
   /// What some incarnation of this end saw acknowledged. The queue may not have got there yet, and may differ.
   const Cursor& saved() const { return file_.saved().cursor; }

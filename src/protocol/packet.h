@@ -1,4 +1,4 @@
-// The clear headers of sealed packets. A session is one-way: its dialler sends data, and its listener replies.
+// The clear headers of sealed packets. A session is one-way: its initiator sends data, and its responder replies.
 #pragma once
 
 #include <algorithm>
@@ -17,8 +17,8 @@ inline constexpr uint8_t kPadding = 0;  // After a data packet: the rest of the 
 inline constexpr uint8_t kHello = 1;
 inline constexpr uint8_t kChallenge = 2;
 inline constexpr uint8_t kWelcome = 3;
-inline constexpr uint8_t kRequest = 4;  // Frames from the dialler, acknowledged at once. With none, it is a probe.
-inline constexpr uint8_t kReply = 5;    // Frames from the listener.
+inline constexpr uint8_t kRequest = 4;  // Frames from the initiator, acknowledged at once. With none, it is a probe.
+inline constexpr uint8_t kReply = 5;    // Frames from the responder.
 inline constexpr uint8_t kVersionRefusal = 6;
 inline constexpr uint8_t kData = 0x40;  // With any of these flags:
 inline constexpr uint8_t kTimed = 1;    //   report when this packet arrived,

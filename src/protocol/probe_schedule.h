@@ -5,7 +5,7 @@
 
 namespace taketurns {
 
-/// Follows how long a dialler has gone unanswered, and says when it should probe or send again.
+/// Follows how long an initiator has gone unanswered, and says when it should probe or send again.
 class ProbeSchedule {
  public:
   ProbeSchedule(const Clock& clock, const PathDelay& path, Duration queue_budget)

@@ -205,7 +205,7 @@ void StreamEnd::record_change(StreamState earlier) const {
 }
 
 void StreamEnd::enter_failure(ErrorCode code, std::string_view cause) {
-  const std::string name = peer_in_words();
+  const std::string name = describe_peer();
   const std::string whom = name.empty() ? "" : fmt::format(", {} {}", peer_role_, name);
   error_.emplace(code, fmt::format("stream \"{}\"{}: {}", name_, whom, cause));
   enter(StreamState::failed);
@@ -275,7 +275,7 @@ void StreamEnd::fail_at_timeout() {
   } else {
     fail(ErrorCode::peer_silent, state_ == StreamState::opening
                                      ? fmt::format("no {} with this key and stream answered in {}", peer_role_, time)
-                                     : fmt::format("the {} {} for {}", peer_role_, silence_in_words(), time));
+                                     : fmt::format("the {} {} for {}", peer_role_, describe_silence(), time));
   }
 }
 

@@ -38,13 +38,13 @@ class StreamEnd {
 
   virtual std::optional<Address> peer() const = 0;
   /// Empty if it is unknown.
-  virtual std::string peer_in_words() const { return peer() ? to_string(*peer()) : ""; }
+  virtual std::string describe_peer() const { return peer() ? to_string(*peer()) : ""; }
   /// Called once. The end must let go of the application's buffers.
   virtual void on_failed() = 0;
   virtual void on_saved() = 0;
   /// Whether the stream is done even if the peer never speaks again.
   virtual bool needs_no_peer() const { return false; }
-  virtual std::string_view silence_in_words() const { return "has been silent"; }
+  virtual std::string_view describe_silence() const { return "has been silent"; }
   /// What holds this end up, apart from its disk.
   virtual Waiting::For obstacle() const = 0;
 

@@ -9,7 +9,7 @@
 
 namespace taketurns {
 
-/// Gathers the frames of one control packet, or the options of one greeting. Each has its type as `kType`.
+/// Gathers the frames of one control packet, or the options of one handshake packet. Each has its type as `kType`.
 class TlvWriter {
  public:
   /// False if it does not fit.

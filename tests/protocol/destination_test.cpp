@@ -51,7 +51,7 @@ class DestinationTest : public testing::Test, private Network {
 TEST_F(DestinationTest, AsksUntilTheNameResolves) {
   destination_.on_unanswered();
   EXPECT_THAT(run_for(10s), testing::IsEmpty());
-  EXPECT_THAT(destination_.in_words(), testing::HasSubstr("no such name"));
+  EXPECT_THAT(destination_.describe(), testing::HasSubstr("no such name"));
   EXPECT_LE(lookups_, 13);
   answer_ = {kFirst};
   EXPECT_THAT(run_for(1100ms), testing::ElementsAre(kFirst));

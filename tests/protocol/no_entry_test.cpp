@@ -44,14 +44,14 @@ class NoEntry : public testing::Test, protected TwoMachines {
     EXPECT_LT(heap_growth, 16'000);
     EXPECT_GT(b.transport->statistics().packets_rejected, 1000);
     EXPECT_EQ(sink->messages, messages);
-    bool dialled_again = false;
+    bool sent_another_hello = false;
     bed.filter = [&](const sim::Datagram& packet) {
-      dialled_again |= packet.bytes[0] == std::byte{kind::kHello};
+      sent_another_hello |= packet.bytes[0] == std::byte{kind::kHello};
       return true;
     };
     sender->finish();
     EXPECT_TRUE(finishes(*sender, *sink));
-    EXPECT_FALSE(dialled_again);
+    EXPECT_FALSE(sent_another_hello);
     bed.filter = nullptr;
   }
 

@@ -156,7 +156,7 @@ TEST(Ports, CloseWhenIdle) {
   EXPECT_GE(seen.size(), 32 + 30);
 }
 
-TEST(Dialling, AnAbsentHostBacksOff) {
+TEST(Connecting, AnAbsentHostBacksOff) {
   SpineRig rig({Spine()});
   int hellos = 0;
   rig.filter = [&](const sim::Datagram&) { return ++hellos < 0; };

@@ -230,7 +230,7 @@ TEST_F(Restart, OfTwoSendersThatOpenTogetherOneWins) {
               testing::UnorderedElementsAre(std::nullopt, ErrorCode::fenced));
 }
 
-TEST_F(Restart, LateWelcomeFromADeadListenerCostsLittle) {
+TEST_F(Restart, LateWelcomeFromADeadResponderCostsLittle) {
   std::vector<std::vector<std::byte>> welcomes;
   sim::Datagram envelope;
   bed.filter = [&](const sim::Datagram& packet) {
@@ -250,7 +250,7 @@ TEST_F(Restart, LateWelcomeFromADeadListenerCostsLittle) {
   EXPECT_LT(bed.run_until([&] { return sender->state() == StreamState::flowing; }), 250ms);
 }
 
-TEST_F(Restart, FreshDataDoesNotWaitForTheNextDial) {
+TEST_F(Restart, FreshDataDoesNotWaitForTheNextHello) {
   deliver_all(kDurable);
   for (Duration outage = 1s; outage < 1050ms; outage += 10ms) {
     b.host.kill();

@@ -27,7 +27,7 @@ TEST_P(RouterCountByPath, IsThatOfTheWayThereNotBack) {
 
 INSTANTIATE_TEST_SUITE_P(Switches, RouterCountByPath, testing::Range(0, 5));
 
-TEST_F(RouterCount, OutlastsAWaitAtAPausedListener) {
+TEST_F(RouterCount, OutlastsAWaitAtAPausedResponder) {
   bed.add_switches_before(b, 3);
   a.open_sender(b);
   for (int hellos = 0; hellos < 2; ++hellos) {

@@ -115,7 +115,7 @@ TEST_F(VisibleFailure, AbortWithDataInFlightReachesThePeer) {
 
 TEST(MendedCut, CarriesDataWithin250Milliseconds) {
   for (const Policy policy : {Policy::taketurns, Policy::fair, Policy::mltcp}) {
-    // After 10 s the listener has forgotten the session, so data waits for the next Hello.
+    // After 10 s the responder has forgotten the session, so data waits for the next Hello.
     for (const Duration length : {30ms, 700ms, 3'333ms, 11'000ms, 11'125ms, 11'250ms, 11'375ms, 25'000ms}) {
       for (const std::optional<sim::HostId> cut_toward : {std::optional(0U), std::optional(1U), {}}) {
         TwoMachines pair;

@@ -48,7 +48,7 @@ class Wire : public testing::Test, protected TwoMachines {
  protected:
   static uint8_t kind_of(const sim::Datagram& packet) { return static_cast<uint8_t>(packet.bytes[0]); }
 
-  /// Sends a greeting on as a holder of the key would have written it, with these bytes before its tag.
+  /// Sends a handshake packet on as a holder of the key would have written it, with these bytes before its tag.
   void send_tagged(const sim::Datagram& envelope, std::vector<std::byte> bytes) {
     const std::string_view purpose = "taketurns greeting";
     const Secret key = crypto->authenticate(Key{{std::byte{1}}}.bytes, std::as_bytes(std::span(purpose)));
@@ -56,35 +56,35 @@ class Wire : public testing::Test, protected TwoMachines {
     bytes.insert(bytes.end(), tag.begin(), tag.begin() + sizeof(Nonce));
     bed.inject(envelope, bytes);
   }
-  static std::vector<std::byte> body_of(const sim::Datagram& greeting) {
-    return {greeting.bytes.begin(), greeting.bytes.end() - sizeof(Nonce)};
+  static std::vector<std::byte> body_of(const sim::Datagram& handshake) {
+    return {handshake.bytes.begin(), handshake.bytes.end() - sizeof(Nonce)};
   }
 
   const std::unique_ptr<Crypto> crypto = sim::make_seeded_crypto(Random(2));
 };
 
-TEST_F(Wire, ListenerRefusesAnotherVersionInNoMoreBytesThanItGot) {
-  std::vector<GreetingHeader> replies;
+TEST_F(Wire, ResponderRefusesAnotherVersionInNoMoreBytesThanItGot) {
+  std::vector<HandshakeHeader> replies;
   bed.filter = [&](const sim::Datagram& packet) {
-    EXPECT_LE(packet.bytes.size(), sizeof(GreetingHeader) + sizeof(Nonce));
-    replies.push_back(read_header<GreetingHeader>(packet.bytes));
+    EXPECT_LE(packet.bytes.size(), sizeof(HandshakeHeader) + sizeof(Nonce));
+    replies.push_back(read_header<HandshakeHeader>(packet.bytes));
     return false;
   };
-  const GreetingHeader hello{.kind = kind::kHello, .version = 9, .dialler_nonce = {std::byte{5}}};
+  const HandshakeHeader hello{.kind = kind::kHello, .version = 9, .initiator_nonce = {std::byte{5}}};
   send_tagged({a.host.id(), b.host.id(), 7000, 7000}, {bytes_of(hello).begin(), bytes_of(hello).end()});
   bed.run_for(10ms);
   ASSERT_EQ(replies.size(), 1);
   EXPECT_EQ(replies[0].kind, kind::kVersionRefusal);
   EXPECT_EQ(replies[0].version, kWireVersion);
-  EXPECT_EQ(replies[0].dialler_nonce, hello.dialler_nonce);
+  EXPECT_EQ(replies[0].initiator_nonce, hello.initiator_nonce);
 }
 
 class OtherVersion : public Wire, public testing::WithParamInterface<uint8_t> {};
 
-// A listener of version 1 challenges Hellos of its own version and ignores the rest. A later one refuses them.
+// A responder of version 1 challenges Hellos of its own version and ignores the rest. A later one refuses them.
 TEST_P(OtherVersion, IsNamedInTheSendersError) {
   bed.filter = [&](const sim::Datagram& packet) {
-    auto reply = read_header<GreetingHeader>(packet.bytes);
+    auto reply = read_header<HandshakeHeader>(packet.bytes);
     if (GetParam() == 1 && (reply.version != 1 || packet.bytes.size() != 70)) return false;
     reply.kind = GetParam() == 1 ? kind::kChallenge : kind::kVersionRefusal;
     reply.version = GetParam();
@@ -104,12 +104,12 @@ TEST_F(Wire, WelcomeGrantsOnlyKnownFeaturesAndSkipsUnknownOptions) {
   std::optional<uint64_t> granted;
   bed.filter = [&](const sim::Datagram& packet) {
     if (kind_of(packet) == kind::kWelcome)
-      granted = read_header<uint64_t>(packet.bytes.subspan(sizeof(GreetingHeader)));
+      granted = read_header<uint64_t>(packet.bytes.subspan(sizeof(HandshakeHeader)));
     if (kind_of(packet) != kind::kHello) return true;
     std::vector<std::byte> hello = body_of(packet);
     TlvWriter options;
     options.add(FutureFrame{});
-    std::ranges::copy(options.bytes(), std::fill_n(hello.begin() + sizeof(GreetingHeader), 8, std::byte{0xff}));
+    std::ranges::copy(options.bytes(), std::fill_n(hello.begin() + sizeof(HandshakeHeader), 8, std::byte{0xff}));
     send_tagged(packet, hello);
     return false;
   };

@@ -14,16 +14,16 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// How a stream from an endpoint with another key ends, if it is opened with `dialled_with`.
-StreamStatus open_stream(const Key& listeners, const std::optional<Key>& dialled_with, Duration timeout) {
-  EventLoop listener({.listen = loopback(), .key = listeners});
-  EventLoop dialler({.listen = loopback(), .key = Key::generate()});
-  const auto receiver = listener.transport().open_receiver("stream", {});
-  const auto sender = dialler.transport().open_sender(
-      listener.address(), "stream", {{.timeout = timeout, .on_change = [&] { dialler.stop(); }}, false, dialled_with});
-  const std::jthread serving([&] { listener.run(); });
-  while (sender->state() == StreamState::opening) dialler.run();
-  listener.stop();
+/// How a stream from an endpoint with another key ends, if it is opened with `peer_key`.
+StreamStatus open_stream(const Key& responder_key, const std::optional<Key>& peer_key, Duration timeout) {
+  EventLoop responder({.listen = loopback(), .key = responder_key});
+  EventLoop initiator({.listen = loopback(), .key = Key::generate()});
+  const auto receiver = responder.transport().open_receiver("stream", {});
+  const auto sender = initiator.transport().open_sender(
+      responder.address(), "stream", {{.timeout = timeout, .on_change = [&] { initiator.stop(); }}, false, peer_key});
+  const std::jthread serving([&] { responder.run(); });
+  while (sender->state() == StreamState::opening) initiator.run();
+  responder.stop();
   return sender->status();
 }
 
@@ -37,14 +37,14 @@ TEST(PeerKey, AdmitsNoSenderWithoutIt) {
   EXPECT_EQ(open_stream(Key::generate(), std::nullopt, 200ms).state, StreamState::failed);
 }
 
-TEST(PeerKey, TheKeyAndBothGreetingsDoNotGiveTheSecret) {
+TEST(PeerKey, TheKeyAndBothHandshakePacketsDoNotGiveTheSecret) {
   const auto crypto = make_system_crypto();
   TransportClock clock(1);
   SocketNetwork network(loopback(), {}, clock);
   Handshake handshake(*crypto, network, Key::generate());
   const EphemeralKey diallers = make_system_crypto()->make_ephemeral_key().value();
-  Greeting hello{.header = {.kind = kind::kHello}, .share = diallers.share};
-  Greeting welcome{.header = {.kind = kind::kWelcome}};
+  HandshakePacket hello{.header = {.kind = kind::kHello}, .share = diallers.share};
+  HandshakePacket welcome{.header = {.kind = kind::kWelcome}};
   const auto hello_bytes = Handshake::encode(hello);
   const std::optional<Secret> secret = handshake.complete_welcome(hello, hello_bytes, welcome);
   const auto welcome_bytes = Handshake::encode(welcome);
@@ -69,10 +69,10 @@ TEST(PeerKey, AnEndpointKeepsItsShareButEachPeerAndSessionHasItsOwnSecret) {
   std::set<KeyExchange::Share> own_shares;
   for (int peer = 0; peer < 3; ++peer) {
     const EphemeralKey initiators = make_system_crypto()->make_ephemeral_key().value();
-    const Greeting hello{.header = {.kind = kind::kHello}, .share = initiators.share};
+    const HandshakePacket hello{.header = {.kind = kind::kHello}, .share = initiators.share};
     const auto hello_bytes = Handshake::encode(hello);
     for (int session = 0; session < 2; ++session) {
-      Greeting welcome{.header = {.kind = kind::kWelcome, .token = handshake.fresh_nonce()}};
+      HandshakePacket welcome{.header = {.kind = kind::kWelcome, .token = handshake.fresh_nonce()}};
       const Secret secret = handshake.complete_welcome(hello, hello_bytes, welcome).value();
       EXPECT_EQ(handshake.session_secret(hello_bytes, Handshake::encode(welcome), initiators, welcome.share), secret);
       secrets.insert(secret);

@@ -74,9 +74,10 @@ void HostileWire::take(const sim::Datagram& datagram) {
 
 PathFault HostileWire::fault_on_path_of(const sim::Datagram& datagram) const {
   const auto first_byte = static_cast<uint8_t>(datagram.bytes[0]);
-  const bool is_from_dialler = first_byte == kind::kHello || first_byte == kind::kRequest || kind::is_data(first_byte);
-  const auto dialler = machines_.find(is_from_dialler ? datagram.from : datagram.to);
-  const bool has_way_round = dialler != machines_.end() && dialler->second.has_many_ports;
+  const bool is_from_initiator =
+      first_byte == kind::kHello || first_byte == kind::kRequest || kind::is_data(first_byte);
+  const auto initiator = machines_.find(is_from_initiator ? datagram.from : datagram.to);
+  const bool has_way_round = initiator != machines_.end() && initiator->second.has_many_ports;
   if (is_mended_ && !has_way_round) return {};
   const uint64_t hosts = uint64_t{datagram.from} << 48U | uint64_t{datagram.to} << 32U;
   return paths_[hash_.branch("", hosts | uint64_t{datagram.from_port} << 16U | datagram.to_port).below(kPaths)];

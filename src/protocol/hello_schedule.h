@@ -5,8 +5,8 @@
 
 namespace taketurns {
 
-/// When, and from which ports, a flow sends Hellos to a listener that does not answer.
-class DialSchedule {
+/// When, and from which ports, a flow sends Hellos to a responder that does not answer.
+class HelloSchedule {
  public:
   struct Attempt {
     bool uses_listening_port = false;
@@ -15,14 +15,14 @@ class DialSchedule {
     Duration wait{};  ///< Until the next.
   };
 
-  DialSchedule(PortTable& ports, uint64_t seed) : ports_(ports), random_(seed) {}
+  HelloSchedule(PortTable& ports, uint64_t seed) : ports_(ports), random_(seed) {}
 
-  /// The listener has answered, so the next silence starts afresh.
+  /// The responder has answered, so the next silence starts afresh.
   void reset() { attempts_ = 0; }
   bool is_under_way() const { return attempts_ > 0; }
   /// Whether a Hello now would be more than the schedule would soon send anyway.
   bool has_backed_off() const { return attempts_ > 3; }
-  /// `has_session` says that the listener answered once, so the silence may be a cut that is about to be mended.
+  /// `has_session` says that the responder answered once, so the silence may be a cut that is about to be mended.
   Attempt next(Time now, bool has_session);
 
  private:

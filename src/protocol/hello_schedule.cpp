@@ -1,4 +1,4 @@
-#include "protocol/dial_schedule.h"
+#include "protocol/hello_schedule.h"
 
 namespace taketurns {
 namespace {
@@ -11,7 +11,7 @@ constexpr int kWaitsPerSilence = 4;
 constexpr Duration kFirstWait = 10ms;  // It doubles up to the usual one.
 constexpr Duration kUsualWait = 50ms;
 constexpr Duration kLongestWait = 500ms;
-// Data must move within 250 ms of a mended cut, even if the listener has forgotten the session and only every second
+// Data must move within 250 ms of a mended cut, even if the responder has forgotten the session and only every second
 // Hello can reach it.
 constexpr Duration kLongestWaitWithSession = 80ms;
 constexpr Duration kFirstFreshPort = 500ms;
@@ -20,7 +20,7 @@ constexpr uint32_t kAttemptsPerVersionProbe = 12;
 
 }  // namespace
 
-DialSchedule::Attempt DialSchedule::next(Time now, bool has_session) {
+HelloSchedule::Attempt HelloSchedule::next(Time now, bool has_session) {
   const uint32_t earlier = attempts_++;
   if (earlier == 0) {
     began_ = now;

@@ -6,7 +6,7 @@ namespace taketurns {
 
 /// Gets a flow a session through shared memory if its peer is a neighbour, and owns that session. It gives up where
 /// that does not work, so that the flow goes on to UDP.
-class LocalDialler {
+class LocalConnector {
  public:
   struct Callbacks {
     std::function<void(ByteSpan frames)> on_reply;
@@ -14,7 +14,7 @@ class LocalDialler {
     std::function<void(LocalOutbound*)> on_session_changed;
   };
 
-  LocalDialler(Context& context, const Key& key, OutboxTable& outboxes, FlowStatistics& totals, Callbacks callbacks)
+  LocalConnector(Context& context, const Key& key, OutboxTable& outboxes, FlowStatistics& totals, Callbacks callbacks)
       : context_(context), key_(key), outboxes_(outboxes), totals_(totals), callbacks_(std::move(callbacks)) {}
 
   /// Returns whether this call has begun an attempt.
@@ -37,8 +37,8 @@ class LocalDialler {
   const Callbacks callbacks_;
   std::unique_ptr<LocalOutbound> attempt_;
   std::unique_ptr<LocalOutbound> session_;
-  Time give_up_ = kNever;  // On the attempt, by the time that this process has been awake.
-  int failures_ = 0;       // Since the flow last got a session.
+  Time attempt_deadline_ = kNever;  // On the attempt, by the time that this process has been awake.
+  int failures_ = 0;                // Since the flow last got a session.
 };
 
 }  // namespace taketurns

@@ -1,4 +1,4 @@
-#include "protocol/local_dialler.h"
+#include "protocol/local_connector.h"
 
 namespace taketurns {
 namespace {
@@ -6,11 +6,11 @@ namespace {
 // One attempt may have met a peer that was just ending.
 constexpr int kMaxFailures = 2;
 // A neighbour that answers Hellos for this long, but not through the memory, has failed to accept the link.
-constexpr Duration kPatience = std::chrono::seconds(1);
+constexpr Duration kAcceptTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
-bool LocalDialler::start(const Address& peer) {
+bool LocalConnector::start(const Address& peer) {
   Neighbours* const neighbours = context_.platform.neighbours;
   if (neighbours == nullptr || attempt_ || failures_ >= kMaxFailures) return false;
   std::unique_ptr<LocalLink> link = neighbours->connect(peer, key_);
@@ -18,28 +18,28 @@ bool LocalDialler::start(const Address& peer) {
   attempt_ =
       std::make_unique<LocalOutbound>(context_, std::move(link), key_, outboxes_, totals_,
                                       LocalOutbound::Callbacks{callbacks_.on_reply, [this] { on_state_changed(); }});
-  give_up_ = kNever;
+  attempt_deadline_ = kNever;
   return true;
 }
 
-bool LocalDialler::on_challenged(const Address& peer) {
+bool LocalConnector::on_challenged(const Address& peer) {
   start(peer);
   const Time now = context_.clock.awake();
-  give_up_ = std::min(give_up_, now + kPatience);
-  if (attempt_ && now >= give_up_) {
+  attempt_deadline_ = std::min(attempt_deadline_, now + kAcceptTimeout);
+  if (attempt_ && now >= attempt_deadline_) {
     attempt_.reset();
     failures_ = kMaxFailures;
   }
   return attempt_ != nullptr;
 }
 
-void LocalDialler::reset() {
+void LocalConnector::reset() {
   attempt_.reset();
   session_.reset();
   failures_ = 0;
 }
 
-void LocalDialler::on_state_changed() {
+void LocalConnector::on_state_changed() {
   using State = LocalSession::State;
   if (attempt_ && attempt_->state() == State::established) {
     session_ = std::move(attempt_);
