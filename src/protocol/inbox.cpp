@@ -56,7 +56,7 @@ void Inbox::post(std::span<std::byte> buffer) {
   const uint64_t earlier = reassembly_.credit().posted_below - next.messages - 1;
   const auto margin = static_cast<uint64_t>(reassembly_.window().count()) / 2;
   const bool covered = announced_.starting_below > next.bytes + margin && earlier * buffer.size() < margin;
-  owe_status(covered ? kLazyReply : Duration{});
+  owe_status(covered ? kMaxAckDelay : Duration{});
 }
 
 std::optional<Message> Inbox::receive() {
@@ -73,7 +73,7 @@ std::optional<Message> Inbox::receive() {
         credit.messages_below - announced_.messages_below > Credit::kMaxMessagesAhead / 4) {
       owe_status({});
     } else if (!reassembly_.has_message()) {
-      owe_status(kLazyReply);  // The sender may be waiting for room in its queue.
+      owe_status(kMaxAckDelay);  // The sender may be waiting for room in its queue.
     }
     return message;
   } catch (const Error& error) {
@@ -98,7 +98,7 @@ void Inbox::commit(const Cursor& end) {
   const bool small = end.bytes - committed_.bytes < kSmallCommitBytes && !end.ended && !prompt_commits_;
   committed_ = end;
   if (!end.ended) acknowledged_ = end;  // No later incarnation could dispute it.
-  owe_status(small ? kLazyReply : Duration{});
+  owe_status(small ? kMaxAckDelay : Duration{});
   notify();
 }
 

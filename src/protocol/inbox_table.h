@@ -22,8 +22,8 @@ class InboxTable {
   /// Sends all that is owed now.
   void flush();
   /// The same, if a lazy reply has waited half its time.
-  void flush_if_ripe() {
-    if (reply_.due() <= context_.clock.now() + kLazyReply / 2) flush();
+  void flush_if_nearly_due() {
+    if (reply_.due() <= context_.clock.now() + kMaxAckDelay / 2) flush();
   }
 
  protected:

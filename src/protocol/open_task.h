@@ -12,7 +12,7 @@ struct Arrival {
     forged,    ///< The same, once it has failed to open.
     stored,    ///< Genuine data that its stream has taken.
     request,
-    scout,
+    path_probe,
   };
 
   PacketNumber number = 0;

@@ -32,7 +32,7 @@ Outbox::Outbox(Context& context, OutboundFlow& flow, std::string name, const Sen
   binding_ = flow.add(*this);
   try {
     context.outboxes.emplace(name_, this);
-    queue_.set_witness(saved());
+    queue_.set_known_prefix(saved());
     prepare_to_finish_alone();
     ask_soon();
   } catch (...) {
@@ -134,7 +134,7 @@ void Outbox::on_frame(const Answer& answer) {
                 fmt::format("the receiver holds {} bytes in {} messages, but had acknowledged {} in {}",
                             answer.committed.bytes, answer.committed.messages, mark_.bytes, mark_.messages));
   }
-  queue_.set_witness(mark_);
+  queue_.set_known_prefix(mark_);
   save(mark_);
   if (!seek_request_) align();
   on_queue_changed();
@@ -177,7 +177,7 @@ void Outbox::reconcile() {
     if (queue_.before(committed.messages) != committed) return diverge(committed);
     checked = true;
   }
-  if (queue_.contradicts_witness()) return;
+  if (queue_.contradicts_known_prefix()) return;
   if (checked) own_commit_ = confirmed_ = committed;
   receiver_is_behind_ = !committed.ended;
   const uint64_t first_held = queue_.base().messages;
@@ -190,7 +190,7 @@ void Outbox::reconcile() {
 // The receiver has committed more than is queued, and still remembers the commit that ended at the queue's end.
 void Outbox::check_replay(const Cursor& commit) {
   const Cursor end = queue_.end();
-  if (commit.messages != end.messages || commit.bytes != end.bytes || queue_.contradicts_witness()) return;
+  if (commit.messages != end.messages || commit.bytes != end.bytes || queue_.contradicts_known_prefix()) return;
   if (commit != end) return diverge(commit);
   own_commit_ = confirmed_ = commit;
   if (is_before(file_.wanted().cursor, commit)) save(commit);
@@ -211,7 +211,7 @@ void Outbox::follow_acknowledgement() {
   } else if (own_commit_ && is_before(mark_, saved())) {
     place = saved();  // Commits come faster than they are saved.
   }
-  if (needs_no_peer() && !queue_.contradicts_witness()) place = saved();
+  if (needs_no_peer() && !queue_.contradicts_known_prefix()) place = saved();
   if (std::exchange(acknowledged_, place) != place) notify();
 }
 
@@ -300,7 +300,7 @@ void Outbox::on_frame(const Reset& reset) {
 bool Outbox::waits_for_credit() { return proven_ && queue_.has_unsent() && !peek(1); }
 
 void Outbox::on_queue_changed() {
-  if (queue_.contradicts_witness()) diverge(saved());
+  if (queue_.contradicts_known_prefix()) diverge(saved());
   if (saved().ended && !is_over()) follow_acknowledgement();
   report_to_burst();
   ask_when_waiting();
@@ -322,7 +322,7 @@ void Outbox::ask_when_waiting() {
   const bool waits_for_commit = !durable_ && !queue_.has_unsent() && queue_.unreceived() == Bytes() &&
                                 queue_.end().messages > confirmed_.messages;
   if (!answer_ || !(waits_for_commit || waits_for_credit())) return;
-  patience_ = std::max(patience_, flow_.reply_time() + 2 * kLazyReply);
+  patience_ = std::max(patience_, flow_.reply_time() + 2 * kMaxAckDelay);
   nudge_.set_by(context_.clock.now() + patience_);
 }
 

@@ -38,7 +38,7 @@ class Outbox final : public SendStream, public StreamEnd {
 
   /// What it may send next.
   std::optional<Fragment> peek(uint32_t max_length) {
-    return proven_ && !queue_.contradicts_witness() ? queue_.peek(max_length, credit_) : std::nullopt;
+    return proven_ && !queue_.contradicts_known_prefix() ? queue_.peek(max_length, credit_) : std::nullopt;
   }
   SendQueue& queue() { return queue_; }
   bool waits_for_credit();

@@ -13,7 +13,7 @@ class ProbeSchedule {
 
   void on_sent(Time sent, bool urgent);
   /// What was just sent was a survey. It is not sent again, so its loss must not pass for a silent path.
-  void on_surveyed() { unanswered_since_.reset(); }
+  void on_base_rtt_probe_sent() { unanswered_since_.reset(); }
   void on_reply() {
     unanswered_since_.reset();
     awaits_reply_ = false;
@@ -28,15 +28,15 @@ class ProbeSchedule {
   bool path_is_silent() const;
 
   /// A probe finds the loss of the last packets sent. It goes sooner if there are no more to send.
-  Time tail_probe_due(bool has_more, bool ack_is_lazy) const;
+  Time tail_probe_due(bool has_more, bool ack_is_delayed) const;
   /// A probe every `interval` keeps a sender that is yielding aware of the queue, unless its next batch will do.
   Time queue_probe_due(Duration interval, Time next_batch) const;
   /// A whole job waits for a barrier, and sending it again costs no more than asking after it.
   Time urgent_resend_due() const;
 
   /// Small and large probes by turns, ever more rarely, look for the delay of the empty path. Moves on to the next.
-  Time plan_survey();
-  bool survey_is_large() const { return surveys_planned_ % 2 == 0; }
+  Time schedule_base_rtt_probe();
+  bool base_rtt_probe_is_large() const { return base_rtt_probes_ % 2 == 0; }
 
  private:
   Duration last_reply_time() const;
@@ -49,7 +49,7 @@ class ProbeSchedule {
   Time last_urgent_;
   std::optional<Time> unanswered_since_;
   bool awaits_reply_ = false;
-  size_t surveys_planned_ = 0;
+  size_t base_rtt_probes_ = 0;
 };
 
 }  // namespace taketurns

@@ -26,13 +26,13 @@ void SendQueue::reset(const Cursor& start) {
   next_ = digested_ = {start.messages};
   digest_ = start.digest;
   unreceived_ = {};
-  set_witness(witness_);
+  set_known_prefix(known_prefix_);
 }
 
-void SendQueue::set_witness(const Cursor& witness) {
-  witness_ = witness;
-  if (base_.bytes == witness.bytes ? base_.digest != witness.digest
-                                   : (base_.bytes < witness.bytes ? base_ : witness).ended) {
+void SendQueue::set_known_prefix(const Cursor& prefix) {
+  known_prefix_ = prefix;
+  if (base_.bytes == prefix.bytes ? base_.digest != prefix.digest
+                                  : (base_.bytes < prefix.bytes ? base_ : prefix).ended) {
     contradicted_ = true;
   }
 }
@@ -88,8 +88,8 @@ void SendQueue::take(const Fragment& fragment) {
   if (digested_ < next_) {
     const uint64_t ahead = next_.offset + kDigestStep;
     digest_until(next_.offset == 0 ? next_
-                 : ahead < length  ? Place{next_.message, static_cast<uint32_t>(ahead)}
-                                   : Place{next_.message + 1});
+                 : ahead < length  ? Position{next_.message, static_cast<uint32_t>(ahead)}
+                                   : Position{next_.message + 1});
   }
 }
 
@@ -113,17 +113,17 @@ void SendQueue::on_lost(const Fragment& fragment) {
   }
 }
 
-void SendQueue::digest_until(Place place) {
-  while (digested_ < place) {
+void SendQueue::digest_until(Position position) {
+  while (digested_ < position) {
     Queued& queued = at(digested_.message);
     const ByteSpan bytes = queued.payload.bytes;
-    const size_t stop = digested_.message == place.message ? place.offset : bytes.size();
+    const size_t stop = digested_.message == position.message ? position.offset : bytes.size();
     if (crypto_ != nullptr) {
       absorb(bytes.first(stop).subspan(digested_.offset), before(digested_.message).bytes + digested_.offset);
-      if (queued.end.ended && queued.end.bytes < witness_.bytes) contradicted_ = true;
+      if (queued.end.ended && queued.end.bytes < known_prefix_.bytes) contradicted_ = true;
     }
-    if (digested_.message == place.message) {
-      digested_ = place;
+    if (digested_.message == position.message) {
+      digested_ = position;
     } else {
       queued.end.digest = digest_;
       digested_ = {digested_.message + 1};
@@ -132,11 +132,11 @@ void SendQueue::digest_until(Place place) {
 }
 
 void SendQueue::absorb(ByteSpan bytes, uint64_t offset) {
-  if (witness_.ended && offset + bytes.size() > witness_.bytes) contradicted_ = true;
-  if (offset < witness_.bytes && witness_.bytes <= offset + bytes.size()) {
-    digest_ = crypto_->extend_digest(digest_, bytes.first(witness_.bytes - offset));
-    if (digest_ != witness_.digest) contradicted_ = true;
-    bytes = bytes.subspan(witness_.bytes - offset);
+  if (known_prefix_.ended && offset + bytes.size() > known_prefix_.bytes) contradicted_ = true;
+  if (offset < known_prefix_.bytes && known_prefix_.bytes <= offset + bytes.size()) {
+    digest_ = crypto_->extend_digest(digest_, bytes.first(known_prefix_.bytes - offset));
+    if (digest_ != known_prefix_.digest) contradicted_ = true;
+    bytes = bytes.subspan(known_prefix_.bytes - offset);
   }
   digest_ = crypto_->extend_digest(digest_, bytes);
 }

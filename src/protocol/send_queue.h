@@ -27,12 +27,12 @@ class SendQueue {
   /// Whether any payload is in flight, or lost and yet to be sent again.
   bool has_outstanding() const;
   /// Whether the bytes so far contradict the witness.
-  bool contradicts_witness() const { return contradicted_; }
+  bool contradicts_known_prefix() const { return contradicted_; }
 
   void push(Payload payload, bool is_end);
   void reset(const Cursor& start);
   /// A place that the stream is known to have passed through. It is checked when the digest gets there.
-  void set_witness(const Cursor& witness);
+  void set_known_prefix(const Cursor& prefix);
   /// Sends from `message` on, which may not have been queued yet. Earlier ones are only digested.
   void send_from(uint64_t message);
   void release_before(uint64_t message);
@@ -68,15 +68,15 @@ class SendQueue {
     Cursor end;
     uint32_t unreceived = 0;
   };
-  struct Place {
+  struct Position {
     uint64_t message = 0;
     uint32_t offset = 0;
-    auto operator<=>(const Place&) const = default;
+    auto operator<=>(const Position&) const = default;
   };
 
   Queued& at(uint64_t message) { return messages_[message - base_.messages]; }
   const Queued& at(uint64_t message) const { return messages_[message - base_.messages]; }
-  void digest_until(Place place);
+  void digest_until(Position position);
   void absorb(ByteSpan bytes, uint64_t offset);
 
   Crypto* crypto_;
@@ -84,12 +84,12 @@ class SendQueue {
   Ring<Queued> messages_;
   Ring<Fragment> lost_;
   uint64_t losses_in_a_row_ = 0;
-  Place next_;
-  Place digested_;
+  Position next_;
+  Position digested_;
   uint64_t digest_ = 0;
   Bytes unreceived_;
   Bytes received_;
-  Cursor witness_;
+  Cursor known_prefix_;
   bool contradicted_ = false;
   Pins pins_;  // Last, so that it waits before the messages go.
 };

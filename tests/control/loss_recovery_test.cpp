@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "protocol/arrivals.h"
+#include "protocol/ack_tracker.h"
 
 namespace taketurns {
 namespace {
@@ -22,8 +22,8 @@ class Recovery : public testing::Test, private LossRecovery::Observer {
   }
 
   void arrive(std::initializer_list<PacketNumber> numbers) {
-    for (const PacketNumber number : numbers) arrivals_.add(number);
-    arrivals_.take_acks(now_, [&](const Ack& ack) { recovery_.on_ack(ack, now_); });
+    for (const PacketNumber number : numbers) acks_.add(number);
+    acks_.take_acks(now_, [&](const Ack& ack) { recovery_.on_ack(ack, now_); });
     wait({});
   }
 
@@ -31,7 +31,7 @@ class Recovery : public testing::Test, private LossRecovery::Observer {
 
   Time now_;
   LossRecovery recovery_{*this};
-  Arrivals arrivals_;
+  AckTracker acks_;
   std::vector<uint64_t> lost_;
   std::vector<Time> found_;
   std::vector<std::tuple<uint32_t, uint32_t, uint32_t>> received_;  // Offset, length and size on the wire.
@@ -41,7 +41,7 @@ class Recovery : public testing::Test, private LossRecovery::Observer {
     received_.emplace_back(packets.fragment.offset, packets.fragment.length, packets.size);
   }
   void on_lost(const SentPacket& packet) override { lost_.push_back(packet.fragment.message); }
-  void on_found(Time sent) override { found_.push_back(sent); }
+  void on_spurious_loss(Time sent) override { found_.push_back(sent); }
 };
 
 TEST_F(Recovery, OvertakenPacketIsLostOnceItHasHadTimeToFollow) {
@@ -70,9 +70,9 @@ TEST_F(Recovery, ReorderingIsMistakenForLossOnlyOnce) {
 TEST_F(Recovery, LaterAckMakesUpForALostOne) {
   send(5);
   wait(1ms);
-  arrivals_.add(0);
-  arrivals_.add(2);
-  arrivals_.take_acks(now_, [](const Ack&) {});
+  acks_.add(0);
+  acks_.add(2);
+  acks_.take_acks(now_, [](const Ack&) {});
   arrive({4});
   wait(1ms);
   EXPECT_THAT(lost_, ElementsAre(1, 3));
@@ -95,14 +95,14 @@ TEST_F(Recovery, PacketsOfOneBatchAreReportedTogetherAroundALoss) {
 
 TEST_F(Recovery, LatePacketsAreAcknowledgedBeneathAThousandGaps) {
   send(2000);
-  for (PacketNumber number = 1; number < 2000; number += 2) arrivals_.add(number);
+  for (PacketNumber number = 1; number < 2000; number += 2) acks_.add(number);
   for (int acks = 0; acks < 10; ++acks) {
-    arrivals_.take_acks(now_, [&](const Ack& ack) { recovery_.on_ack(ack, now_); });
+    acks_.take_acks(now_, [&](const Ack& ack) { recovery_.on_ack(ack, now_); });
   }
   EXPECT_EQ(recovery_.in_flight(), Bytes(1000 * 1000));
-  EXPECT_FALSE(arrivals_.seen().has(0));
-  arrivals_.add(0);
-  arrivals_.take_acks(now_, [&](const Ack& ack) { recovery_.on_ack(ack, now_); });
+  EXPECT_FALSE(acks_.seen().has(0));
+  acks_.add(0);
+  acks_.take_acks(now_, [&](const Ack& ack) { recovery_.on_ack(ack, now_); });
   EXPECT_EQ(recovery_.in_flight(), Bytes(999 * 1000));
 }
 

@@ -11,7 +11,7 @@ namespace taketurns {
 /// driver batches, without a word. Losses then only raise a suspicion, which probes settle, as in RFC 8899. A probe is
 /// padding, so its loss is no sign of congestion. A small witness follows it on the same path, and tells a black hole
 /// from an outage. All paths share the size of the narrowest. See journal/packet-size.md.
-class PacketSize {
+class MtuDiscovery {
  public:
   class Prober {
    public:
@@ -23,11 +23,11 @@ class PacketSize {
     virtual PortIndex live_port() = 0;
   };
 
-  PacketSize(Context& context, const Address& peer, Prober& prober);
+  MtuDiscovery(Context& context, const Address& peer, Prober& prober);
 
   /// The largest IP packet to send now. Once a probe of the usual size has been lost, data keeps clear of that size
   /// while the proof goes on, or each round trip of it would lose another window.
-  Bytes current() const { return trial_.question == Question::size_passes && trial_.lost > 0 ? safe_size() : current_; }
+  Bytes current() const { return probing_.goal == Goal::confirm_size && probing_.lost > 0 ? safe_size() : current_; }
   bool uses_gso() const { return uses_gso_; }
   /// Whether it was of a kind that has since been given up, so that its loss is no sign of congestion.
   bool explains_loss_of(const SentPacket& packet) const {
@@ -53,36 +53,36 @@ class PacketSize {
     Time round_began = Time::min();
   };
 
-  enum class Question : uint8_t {
+  enum class Goal : uint8_t {
     none,
-    size_passes,    ///< Does the present size still get through?
-    larger_passes,  ///< Does a larger one?
-    batches_pass,
+    confirm_size,  ///< Does the present size still get through?
+    raise_size,    ///< Does a larger one?
+    confirm_gso,
   };
 
-  struct Trial {
-    Question question = Question::none;
+  struct Probing {
+    Goal goal = Goal::none;
     Bytes size;
-    PacketNumber witness = 0;
-    bool witness_arrived = false;
+    PacketNumber companion = 0;
+    bool companion_arrived = false;
     int lost = 0;        // Probes whose witness arrived,
     int unanswered = 0;  // and those whose witness did not.
   };
 
-  Bytes ask_ceiling();
+  Bytes query_max_size();
   Bytes safe_size() const;
-  void ask(Question question, Bytes size);
+  void start_probing(Goal goal, Bytes size);
   void send_probe();
   void on_probe_overdue();
-  void conclude(bool passed);
+  void on_result(bool passed);
   void search_upward();
-  void rest();
+  void stop_probing();
 
   Context& context_;
   const Address peer_;
   Prober& prober_;
   bool follows_route_;
-  Bytes ceiling_;  // Of the settings and the route.
+  Bytes max_size_;  // Of the settings and the route.
   Bytes current_;
   Bytes too_large_;  // The least size that the search under way has found to be lost.
   bool uses_gso_;
@@ -91,8 +91,8 @@ class PacketSize {
   std::vector<LossRun> large_losses_by_port_;  // One narrow path among many never makes a run of the others.
   LossRun batch_losses_;
   bool batch_probe_is_next_ = false;
-  PortIndex suspect_ = kListeningPort;
-  Trial trial_;
+  PortIndex probed_port_ = kListeningPort;
+  Probing probing_;
   Timer probe_overdue_;
   Duration retry_interval_;
   Time next_retry_;

@@ -6,7 +6,7 @@
 namespace taketurns {
 
 /// What a responder has received, and the Acks that say so.
-class Arrivals {
+class AckTracker {
  public:
   const ReplayWindow& seen() const { return seen_; }
 
@@ -18,8 +18,8 @@ class Arrivals {
 
   /// Gives `send` an Ack with the new timings, and then others if the ranges do not fit one.
   void take_acks(Time now, const std::function<void(const Ack&)>& send);
-  /// Adds a scout, and makes its Ack. That may be lost with its port, so what was owed before is still owed.
-  Ack add_scout(PacketNumber number, Time arrived, Time now);
+  /// Adds a path probe, and makes its Ack. That may be lost with its port, so what was owed before is still owed.
+  Ack add_path_probe(PacketNumber number, Time arrived, Time now);
 
  private:
   struct Timed {
@@ -27,7 +27,7 @@ class Arrivals {
     Time arrived;
   };
   /// A packet of a range that the next few Acks name.
-  struct News {
+  struct PendingRange {
     PacketNumber number;
     int acks_left;
   };
@@ -36,8 +36,8 @@ class Arrivals {
   Ack make_ack(PacketNumber& edge, std::span<const Timed> timings, Time now) const;
 
   ReplayWindow seen_;
-  std::vector<News> news_;         // In order of number.
-  PacketNumber follows_news_ = 0;  // One past the latest arrival.
+  std::vector<PendingRange> pending_;  // In order of number.
+  PacketNumber next_in_sequence_ = 0;  // One past the latest arrival.
   bool ack_owed_ = false;
   std::array<Timed, Ack::kMaxTimings> timings_;
   size_t timing_count_ = 0;

@@ -1,4 +1,4 @@
-#include "protocol/arrivals.h"
+#include "protocol/ack_tracker.h"
 
 #include <algorithm>
 #include <utility>
@@ -13,48 +13,48 @@ uint32_t saturated(uint64_t count) { return static_cast<uint32_t>(std::min<uint6
 
 }  // namespace
 
-void Arrivals::add(PacketNumber number) {
+void AckTracker::add(PacketNumber number) {
   seen_.add(number);
-  if (!ack_owed_ || number != follows_news_) {
-    news_.insert(std::ranges::upper_bound(news_, number, {}, &News::number), {number, kAcksForEachRange});
+  if (!ack_owed_ || number != next_in_sequence_) {
+    pending_.insert(std::ranges::upper_bound(pending_, number, {}, &PendingRange::number), {number, kAcksForEachRange});
   }
-  follows_news_ = number + 1;
+  next_in_sequence_ = number + 1;
   ack_owed_ = true;
 }
 
-void Arrivals::add_timing(PacketNumber number, Time arrived) {
+void AckTracker::add_timing(PacketNumber number, Time arrived) {
   if (has_room_for_timing()) ++timing_count_;
   timings_[timing_count_ - 1] = {number, arrived};
 }
 
-void Arrivals::take_acks(Time now, const std::function<void(const Ack&)>& send) {
+void AckTracker::take_acks(Time now, const std::function<void(const Ack&)>& send) {
   std::span<const Timed> timings = std::span(timings_).first(std::exchange(timing_count_, 0));
-  for (PacketNumber edge = seen_.next(); !news_.empty() && news_.front().number < edge;) {
+  for (PacketNumber edge = seen_.next(); !pending_.empty() && pending_.front().number < edge;) {
     const Ack ack = make_ack(edge, std::exchange(timings, {}), now);
     if (ack.run_count == 0) break;
     send(ack);
   }
-  for (News& news : news_) --news.acks_left;
-  std::erase_if(news_, [](const News& news) { return news.acks_left == 0; });
+  for (PendingRange& pending : pending_) --pending.acks_left;
+  std::erase_if(pending_, [](const PendingRange& pending) { return pending.acks_left == 0; });
   ack_owed_ = false;
 }
 
-Ack Arrivals::add_scout(PacketNumber number, Time arrived, Time now) {
+Ack AckTracker::add_path_probe(PacketNumber number, Time arrived, Time now) {
   seen_.add(number);
-  const auto own = news_.insert(std::ranges::upper_bound(news_, number, {}, &News::number), {number, 1});
+  const auto own = pending_.insert(std::ranges::upper_bound(pending_, number, {}, &PendingRange::number), {number, 1});
   const Timed timed{number, arrived};
   PacketNumber edge = seen_.next();
   const Ack ack = make_ack(edge, {&timed, 1}, now);
-  news_.erase(own);
+  pending_.erase(own);
   return ack;
 }
 
-Ack Arrivals::make_ack(PacketNumber& edge, std::span<const Timed> timings, Time now) const {
+Ack AckTracker::make_ack(PacketNumber& edge, std::span<const Timed> timings, Time now) const {
   Ack ack;
-  for (auto news = news_.rbegin(); news != news_.rend(); ++news) {
-    if (news->number >= edge) continue;
-    const auto range = std::ranges::upper_bound(seen_.ranges(), news->number, {}, &RangeSet::Range::end);
-    if (range->begin > news->number) break;  // It has been forgotten.
+  for (auto pending = pending_.rbegin(); pending != pending_.rend(); ++pending) {
+    if (pending->number >= edge) continue;
+    const auto range = std::ranges::upper_bound(seen_.ranges(), pending->number, {}, &RangeSet::Range::end);
+    if (range->begin > pending->number) break;  // It has been forgotten.
     if (ack.run_count == 0) {
       ack.next = range->end;
     } else if (ack.run_count + size_t{2} > Ack::kMaxRuns || ack.next - range->end > UINT32_MAX / 2) {
