@@ -133,7 +133,7 @@ class Rig {
   std::vector<Address> trunks_;
   SwitchTally tally_;
   std::deque<SwitchProcess> switches_;
-  std::vector<std::byte> room_ = std::vector<std::byte>(UdpSocket::kReceiveRoom);
+  std::vector<std::byte> room_ = std::vector<std::byte>(UdpSocket::kReceiveBufferSize);
 };
 
 void report(Rig& rig, size_t batch, Duration time, size_t cores) {

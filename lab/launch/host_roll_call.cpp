@@ -60,7 +60,7 @@ HostRollCall::HostRollCall(const Cluster& cluster, uint64_t fingerprint, Duratio
       fingerprint_(fingerprint),
       lead_(lead),
       socket_(cluster.listen),
-      room_(UdpSocket::kReceiveRoom),
+      room_(UdpSocket::kReceiveBufferSize),
       parent_heard_(clock_now()) {
   if (cluster.index == 0) samples_.push_back({});
   if (cluster.hosts.size() == 1) run_ = draw_run_number();

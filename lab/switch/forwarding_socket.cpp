@@ -36,9 +36,10 @@ uint64_t ForwardingSocket::overflows() const {
 std::span<ReceivedBatch> ForwardingSocket::receive_many(std::span<std::byte> room, std::span<ReceivedBatch> batches) {
   std::array<Reading, kMaxAtOnce> readings;
   std::array<mmsghdr, kMaxAtOnce> messages;
-  const size_t wanted = std::min({batches.size(), room.size() / kReceiveRoom, kMaxAtOnce});
+  const size_t wanted = std::min({batches.size(), room.size() / kReceiveBufferSize, kMaxAtOnce});
   for (size_t index = 0; index < wanted; ++index) {
-    messages[index] = {readings[index].parts.for_receiving(room.subspan(index * kReceiveRoom, kReceiveRoom))};
+    messages[index] = {
+        readings[index].parts.for_receiving(room.subspan(index * kReceiveBufferSize, kReceiveBufferSize))};
   }
   const int got = recvmmsg(descriptor(), messages.data(), wanted, 0, nullptr);
   size_t count = 0;

@@ -50,7 +50,7 @@ SwitchProcess::SwitchProcess(const Scenario& scenario, const SwitchSetup& setup,
       trunk_count_(scenario.trunk_count()),
       quantum_(std::max(scenario.buffer / kRoundsPerBuffer, from_seconds(to_seconds(kShortestRound) / setup.slow))),
       forwarder_(scenario, {setup.part, setup.owners, setup.run, setup.origin, quantum_}, *this),
-      room_(ForwardingSocket::kMaxAtOnce * ForwardingSocket::kReceiveRoom) {
+      room_(ForwardingSocket::kMaxAtOnce * ForwardingSocket::kReceiveBufferSize) {
   for (const Worker& worker : scenario.workers) has_workers_ |= setup.owners[worker.uplink] == setup.part;
   setup_.neighbours.receive([](ByteSpan /*stale*/) {});
   for (ForwardingSocket* socket : {&sockets.edge, &sockets.trunk}) {

@@ -56,7 +56,7 @@ class Codec {
 
 class Encoder : public Codec<Encoder> {
  public:
-  explicit Encoder(std::span<std::byte> room) : room_(room) {}
+  explicit Encoder(std::span<std::byte> buffer) : buffer_(buffer) {}
   size_t size() const { return size_; }
 
   void primitive(uint64_t number) {
@@ -75,11 +75,11 @@ class Encoder : public Codec<Encoder> {
 
  private:
   void put(std::byte byte) {
-    require(size_ < room_.size());
-    if (ok()) room_[size_++] = byte;
+    require(size_ < buffer_.size());
+    if (ok()) buffer_[size_++] = byte;
   }
 
-  std::span<std::byte> room_;
+  std::span<std::byte> buffer_;
   size_t size_ = 0;
 };
 

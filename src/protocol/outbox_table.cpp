@@ -31,20 +31,20 @@ void OutboxTable::remove(const Outbox& outbox) {
 
 void OutboxTable::mark_ready(const Outbox& outbox) {
   const uint16_t slot = outbox.binding().slot;
-  if (!std::exchange(slots_[slot].is_in_line[outbox.urgent()], true)) lines_[outbox.urgent()].push_back(slot);
+  if (!std::exchange(slots_[slot].is_listed[outbox.urgent()], true)) ready_[outbox.urgent()].push_back(slot);
 }
 
 bool OutboxTable::lists_all_ready() const {
   return std::ranges::all_of(slots_, [](const Slot& slot) {
-    return slot.outbox == nullptr || slot.is_in_line[slot.outbox->urgent()] || !slot.outbox->peek(1);
+    return slot.outbox == nullptr || slot.is_listed[slot.outbox->urgent()] || !slot.outbox->peek(1);
   });
 }
 
 Outbox* OutboxTable::next_ready(bool urgent) {
-  for (Ring<uint16_t>& line = lines_[urgent]; !line.empty(); line.pop_front()) {
-    Slot& slot = slots_[line.front()];
+  for (Ring<uint16_t>& ready = ready_[urgent]; !ready.empty(); ready.pop_front()) {
+    Slot& slot = slots_[ready.front()];
     if (slot.outbox != nullptr && slot.outbox->urgent() == urgent && slot.outbox->peek(1)) return slot.outbox;
-    slot.is_in_line[urgent] = false;
+    slot.is_listed[urgent] = false;
   }
   return nullptr;
 }

@@ -36,18 +36,18 @@ class OutboxTable {
   /// Whether each stream that has something to send is in line.
   bool lists_all_ready() const;
   /// That stream has had its turn.
-  void rotate(bool urgent) { lines_[urgent].push_back(lines_[urgent].pop_front()); }
+  void rotate(bool urgent) { ready_[urgent].push_back(ready_[urgent].pop_front()); }
 
  private:
   struct Slot {
     Outbox* outbox = nullptr;
-    std::array<bool, 2> is_in_line{};
+    std::array<bool, 2> is_listed{};
   };
 
   std::vector<Slot> slots_;
   std::vector<uint16_t> free_;
   int bulk_streams_ = 0;
-  std::array<Ring<uint16_t>, 2> lines_;  // Of bulk streams, and of urgent ones.
+  std::array<Ring<uint16_t>, 2> ready_;  // Of bulk streams, and of urgent ones.
 };
 
 }  // namespace taketurns

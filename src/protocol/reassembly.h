@@ -47,7 +47,7 @@ class Reassembly {
   struct Partial {
     bool started = false;
     bool is_end = false;
-    std::span<std::byte> room;
+    std::span<std::byte> buffer;
     std::shared_ptr<std::byte[]> storage;  // Unless the room was posted.
     uint64_t prefix = 0;                   // All below this is here,
     RangeSet beyond;                       // and these.

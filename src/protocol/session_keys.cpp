@@ -9,13 +9,13 @@ size_t PacketKeys::seal_frames(SessionId session, PacketNumber number, ByteSpan 
   return frames.size() + kControlOverhead;
 }
 
-std::optional<ByteSpan> PacketKeys::open_frames(PacketNumber number, ByteSpan packet, std::vector<std::byte>& room) {
-  if (room.size() < packet.size()) room.resize(packet.size());
+std::optional<ByteSpan> PacketKeys::open_frames(PacketNumber number, ByteSpan packet, std::vector<std::byte>& buffer) {
+  if (buffer.size() < packet.size()) buffer.resize(packet.size());
   if (packet.size() < kControlOverhead || !cipher(number).open(number, packet.first(sizeof(PacketHeader)),
-                                                               packet.subspan(sizeof(PacketHeader)), room.data())) {
+                                                               packet.subspan(sizeof(PacketHeader)), buffer.data())) {
     return std::nullopt;
   }
-  return std::span(room).first(packet.size() - kControlOverhead);
+  return std::span(buffer).first(packet.size() - kControlOverhead);
 }
 
 PacketKeys::Phase PacketKeys::derive(uint64_t phase) const {

@@ -24,8 +24,8 @@ class PacketKeys {
 
   /// Builds a control packet in `out`, and returns its size.
   size_t seal_frames(SessionId session, PacketNumber number, ByteSpan frames, std::span<std::byte> out);
-  /// Returns a control packet's frames, which lie in `room`, if it is genuine.
-  std::optional<ByteSpan> open_frames(PacketNumber number, ByteSpan packet, std::vector<std::byte>& room);
+  /// Returns a control packet's frames, which lie in `buffer`, if it is genuine.
+  std::optional<ByteSpan> open_frames(PacketNumber number, ByteSpan packet, std::vector<std::byte>& buffer);
 
  private:
   struct Phase {

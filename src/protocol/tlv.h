@@ -15,11 +15,11 @@ class TlvWriter {
   /// False if it does not fit.
   template <class Body>
   bool add(const Body& body) {
-    FrameBuffer room;
-    Encoder value(room);
+    FrameBuffer buffer;
+    Encoder value(buffer);
     value(body);
     Encoder output{std::span(buffer_).subspan(size_)};
-    output(uint64_t{Body::kType}, ByteSpan(room.data(), value.size()));
+    output(uint64_t{Body::kType}, ByteSpan(buffer.data(), value.size()));
     if (value.ok() && output.ok()) size_ += output.size();
     return value.ok() && output.ok();
   }

@@ -55,7 +55,7 @@ void LaneReader::Read::run(LaneIndex on_lane) {
       std::ranges::find_if(own, [](const Buffer& each) { return !each.is_taken.load(std::memory_order_acquire); });
   lane = on_lane;
   buffer = free != own.end() ? &*free : nullptr;
-  turn = reader.turns_taken_++;
+  sequence = reader.reads_started_++;
   if (buffer == nullptr) return;
   reader.network_.socket().read({buffer->bytes.get(), kMaxReceivedBytes}, reading);
   if (reading.length > 0) buffer->is_taken.store(true, std::memory_order_relaxed);
@@ -67,7 +67,7 @@ void LaneReader::on_finished(Read& read) {
   prefetch(std::as_bytes(std::span(&read, 1)));
   read.state = Read::State::reported;
   const auto is_next = [this](const Read& each) {
-    return each.state == Read::State::reported && each.turn == next_turn_;
+    return each.state == Read::State::reported && each.sequence == next_sequence_;
   };
   for (auto next = std::ranges::find_if(reads_, is_next); next != reads_.end();
        next = std::ranges::find_if(reads_, is_next)) {
@@ -78,7 +78,7 @@ void LaneReader::on_finished(Read& read) {
 void LaneReader::hand_over(Read& read) {
   read.state = Read::State::idle;
   --reading_;
-  ++next_turn_;
+  ++next_sequence_;
   const bool has_read = read.buffer != nullptr && read.reading.length > 0;
   if (has_read) lent_.push_back(read.buffer);
   const std::optional<ReceivedBatch> batch = read.buffer != nullptr ? network_.finish(read.reading) : std::nullopt;

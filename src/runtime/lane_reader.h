@@ -45,7 +45,7 @@ class LaneReader {
 
     LaneReader& reader;
     State state = State::idle;
-    uint64_t turn = 0;  // Its place among all reads.
+    uint64_t sequence = 0;  // Its place among all reads.
     LaneIndex lane = kServingLane;
     Buffer* buffer = nullptr;  // Null if the lane had none free.
     UdpSocket::Reading reading;
@@ -62,8 +62,8 @@ class LaneReader {
   std::deque<Read> reads_;
   int read_ahead_ = 0;  // How many reads to keep submitted. It grows while they find batches.
   int reading_ = 0;
-  uint64_t next_turn_ = 0;  // To be handed over.
-  alignas(64) std::atomic<uint64_t> turns_taken_ = 0;
+  uint64_t next_sequence_ = 0;  // To be handed over.
+  alignas(64) std::atomic<uint64_t> reads_started_ = 0;
 };
 
 }  // namespace taketurns

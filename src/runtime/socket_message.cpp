@@ -81,10 +81,10 @@ msghdr MessageParts::for_sending(int family, Origin origin, const Address& to, s
 }
 
 msghdr MessageParts::for_receiving(std::span<std::byte> into) {
-  room_ = {into.data(), into.size()};
+  buffer_ = {into.data(), into.size()};
   return {.msg_name = peer_.get(),
           .msg_namelen = peer_.length,
-          .msg_iov = &room_,
+          .msg_iov = &buffer_,
           .msg_iovlen = 1,
           .msg_control = control_,
           .msg_controllen = sizeof control_};

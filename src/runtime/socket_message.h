@@ -36,7 +36,7 @@ class MessageParts {
   alignas(cmsghdr) char control_[3 * CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec)) +
                                  2 * CMSG_SPACE(sizeof(in6_pktinfo)) +
                                  CMSG_SPACE(sizeof(sock_extended_err) + sizeof(sockaddr_in6))];
-  iovec room_;
+  iovec buffer_;
 };
 
 // What the kernel said of a message that was received.

@@ -174,8 +174,8 @@ Message Receiver::receive_into(std::span<std::byte> buffer, const Wait& wait) {
   State& own = state();
   Access access(*own.reactor, Access::queue);
   const Time deadline = access.deadline_of(wait);
-  const auto my_turn = [&] { return !own.receiving_into; };
-  while (!my_turn()) own.wait_until(access, my_turn, wait, deadline, "receive");
+  const auto is_free = [&] { return !own.receiving_into; };
+  while (!is_free()) own.wait_until(access, is_free, wait, deadline, "receive");
   if (!own.receiving().post_next(buffer)) return *own.receiving().take();
   own.receiving_into = true;
   std::optional<Message> message;

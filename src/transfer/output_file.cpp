@@ -8,40 +8,41 @@
 namespace taketurns::transfer {
 
 OutputFile::OutputFile(const std::filesystem::path& path, const std::filesystem::path& state_folder)
-    : file_(File::open_to_write(path)), claim_(open_claim(state_folder)), size_(file_.stamp().size) {
-  const std::optional<uint64_t> found_size = found_size_in(claim_);
-  if (found_size && *found_size <= size()) {
-    found_size_ = *found_size;
-    claim_saved_ = true;
+    : file_(File::open_to_write(path)), ownership_(open_ownership_file(state_folder)), size_(file_.stamp().size) {
+  const std::optional<uint64_t> preexisting_size = preexisting_size_in(ownership_);
+  if (preexisting_size && *preexisting_size <= size()) {
+    preexisting_size_ = *preexisting_size;
+    ownership_saved_ = true;
   } else {
     disown();
   }
 }
 
 // Older state folders have it as "output". A file of that name which is no claim on this one may be the user's.
-File OutputFile::open_claim(const std::filesystem::path& state_folder) const {
+File OutputFile::open_ownership_file(const std::filesystem::path& state_folder) const {
   const std::filesystem::path path = state_folder / "output.claim";
   const std::filesystem::path older = state_folder / "output";
   std::error_code missing;
-  if (!std::filesystem::exists(path, missing) && std::filesystem::file_size(older, missing) == sizeof(ClaimRecord) &&
-      found_size_in(File::open_to_read(older))) {
+  if (!std::filesystem::exists(path, missing) &&
+      std::filesystem::file_size(older, missing) == sizeof(OwnershipRecord) &&
+      preexisting_size_in(File::open_to_read(older))) {
     std::filesystem::rename(older, path);
   }
   return File::open_to_write(path);
 }
 
-std::optional<uint64_t> OutputFile::found_size_in(const File& claim) const {
-  ClaimRecord record{};
-  if (claim.stamp().size != sizeof record) return std::nullopt;
-  claim.read(0, std::as_writable_bytes(std::span(record)));
-  return record == claim_record(record[0]) ? std::optional(record[0]) : std::nullopt;
+std::optional<uint64_t> OutputFile::preexisting_size_in(const File& ownership) const {
+  OwnershipRecord record{};
+  if (ownership.stamp().size != sizeof record) return std::nullopt;
+  ownership.read(0, std::as_writable_bytes(std::span(record)));
+  return record == ownership_record(record[0]) ? std::optional(record[0]) : std::nullopt;
 }
 
 void OutputFile::disown() {
-  found_size_ = size();
-  claim_saved_ = false;
-  claim_.truncate(0);
-  claim_.sync();
+  preexisting_size_ = size();
+  ownership_saved_ = false;
+  ownership_.truncate(0);
+  ownership_.sync();
 }
 
 void OutputFile::resume_at(const Cursor& place) {
@@ -60,8 +61,8 @@ void OutputFile::store(const Message& message) {
   const uint64_t offset = message.end.bytes - bytes.size();
   const size_t held = length_already_held(offset, bytes);
   if (held == bytes.size()) return;
-  if (offset + held < found_size_) refuse(fmt::format("byte {} differs from the sender's", offset + held));
-  if (!claim_saved_) save_claim();
+  if (offset + held < preexisting_size_) refuse(fmt::format("byte {} differs from the sender's", offset + held));
+  if (!ownership_saved_) save_ownership();
   file_.write(offset + held, bytes.subspan(held));
   size_ = std::max(size_, message.end.bytes);
 }
@@ -81,7 +82,7 @@ size_t OutputFile::length_already_held(uint64_t offset, ByteSpan bytes) {
 }
 
 void OutputFile::finish(const Cursor& end) {
-  if (end.bytes < found_size_) refuse(fmt::format("it has {} bytes, and the sender's has {}", size(), end.bytes));
+  if (end.bytes < preexisting_size_) refuse(fmt::format("it has {} bytes, and the sender's has {}", size(), end.bytes));
   require_digest(end);  // The file's times cannot tell another program's writes from ours.
   if (size() > end.bytes) file_.truncate(end.bytes);  // The remains of a write that was never acknowledged.
 }
@@ -92,17 +93,17 @@ void OutputFile::require_digest(const Cursor& place) const {
   }
 }
 
-ClaimRecord OutputFile::claim_record(uint64_t found_size) const {
-  const std::string text =
-      fmt::format("{} {} {}", found_size, file_.inode(), std::filesystem::weakly_canonical(file_.name()).string());
-  return {found_size, extend_digest(0, std::as_bytes(std::span(text)))};
+OwnershipRecord OutputFile::ownership_record(uint64_t preexisting_size) const {
+  const std::string text = fmt::format("{} {} {}", preexisting_size, file_.inode(),
+                                       std::filesystem::weakly_canonical(file_.name()).string());
+  return {preexisting_size, extend_digest(0, std::as_bytes(std::span(text)))};
 }
 
-void OutputFile::save_claim() {
-  const auto record = claim_record(found_size_);
-  claim_.write(0, std::as_bytes(std::span(record)));
-  claim_.sync();
-  claim_saved_ = true;
+void OutputFile::save_ownership() {
+  const auto record = ownership_record(preexisting_size_);
+  ownership_.write(0, std::as_bytes(std::span(record)));
+  ownership_.sync();
+  ownership_saved_ = true;
 }
 
 void OutputFile::refuse(std::string_view difference) const {

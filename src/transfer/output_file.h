@@ -10,7 +10,7 @@
 namespace taketurns::transfer {
 
 /// The bytes found in the file, and a digest of that and of which file it is.
-using ClaimRecord = std::array<uint64_t, 2>;
+using OwnershipRecord = std::array<uint64_t, 2>;
 
 /// The file being received. Bytes that are there already are compared, not written again. Those that it held before
 /// this state folder first met it are never changed: they are the user's, or were acknowledged under a lost state.
@@ -33,18 +33,18 @@ class OutputFile {
   size_t length_already_held(uint64_t offset, ByteSpan bytes);
   void finish(const Cursor& end);
   void require_digest(const Cursor& place) const;
-  File open_claim(const std::filesystem::path& state_folder) const;
+  File open_ownership_file(const std::filesystem::path& state_folder) const;
   /// Nothing unless it is a claim on this file.
-  std::optional<uint64_t> found_size_in(const File& claim) const;
-  ClaimRecord claim_record(uint64_t found_size) const;
-  void save_claim();
+  std::optional<uint64_t> preexisting_size_in(const File& ownership) const;
+  OwnershipRecord ownership_record(uint64_t preexisting_size) const;
+  void save_ownership();
   [[noreturn]] void refuse(std::string_view difference) const;
 
   File file_;
-  File claim_;  // Says which file this state folder writes, and how many of its bytes were found there.
+  File ownership_;  // Says which file this state folder writes, and how many of its bytes were found there.
   uint64_t size_;
-  uint64_t found_size_ = 0;
-  bool claim_saved_ = false;
+  uint64_t preexisting_size_ = 0;
+  bool ownership_saved_ = false;
   std::vector<std::byte> held_;
 };
 

@@ -29,7 +29,7 @@ TEST_F(ForwardingSocketTest, SendsAndReceivesManyBatchesAtOnceAndGoesOnPastOneTh
   outgoing[kRefused].to.port = 0;
   EXPECT_FALSE(sender.send_many(outgoing));
 
-  room_.resize(ForwardingSocket::kMaxAtOnce * ForwardingSocket::kReceiveRoom);
+  room_.resize(ForwardingSocket::kMaxAtOnce * ForwardingSocket::kReceiveBufferSize);
   std::array<ReceivedBatch, ForwardingSocket::kMaxAtOnce> slots;
   for (size_t index = 0; index < kBatches;) {
     pollfd readable{.fd = receiver_.descriptor(), .events = POLLIN};

@@ -57,7 +57,7 @@ TEST_P(TwoSwitches, HoldALinksRateWithinOnePercentOnRealSockets) {
   constexpr size_t kWindow = 500;
   std::array<Duration, 3> least_lag{kForever, kForever, kForever};
   const std::vector<std::byte> batch(kBatch * kFull);
-  std::vector<std::byte> room(UdpSocket::kReceiveRoom);
+  std::vector<std::byte> room(UdpSocket::kReceiveBufferSize);
   const Time began = std::chrono::steady_clock::now();
   for (size_t sent = 0, received = 0; received < kPackets; std::this_thread::sleep_for(200us)) {
     ASSERT_LT(std::chrono::steady_clock::now() - began, 120s);
@@ -96,7 +96,7 @@ burst = "1MB"
   SwitchTally tally;
   SwitchProcess process(scenario, {.owners = owners, .neighbours = trunks.end_of(0), .worker_port = port}, sockets,
                         tally);
-  std::vector<std::byte> room(UdpSocket::kReceiveRoom);
+  std::vector<std::byte> room(UdpSocket::kReceiveBufferSize);
   const auto await = [&](UdpSocket& socket) {
     for (const Time end = std::chrono::steady_clock::now() + 60s; std::chrono::steady_clock::now() < end;) {
       process.serve();
