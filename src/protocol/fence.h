@@ -13,7 +13,7 @@ class Fence {
   enum class Verdict : uint8_t {
     admitted,
     peer_is_stale,  // It has been succeeded, or must show that it is not an echo from before its successor.
-    succeeded,      // This end has been.
+    superseded,     // This end has been.
   };
 
   explicit Fence(const Credentials& own) : own_(own) {}
@@ -29,9 +29,9 @@ class Fence {
     // A newcomer must quote the epoch that it replaces: a compare-and-swap, which an old packet cannot win.
     if (!known && (newcomer ? peer.highest_epoch : peer.epoch) < own_.peer_epoch) return Verdict::peer_is_stale;
     if (peer.peer_incarnation == own_.incarnation) {
-      hold(peer.peer_epoch);
-    } else if (hear_of(peer.peer_epoch)) {
-      return Verdict::succeeded;
+      adopt_epoch(peer.peer_epoch);
+    } else if (observe_epoch(peer.peer_epoch)) {
+      return Verdict::superseded;
     }
     own_.peer_epoch = newcomer ? std::max(peer.highest_epoch, floor) + 1 : std::max(own_.peer_epoch, peer.epoch);
     own_.peer_incarnation = peer.incarnation;
@@ -39,13 +39,13 @@ class Fence {
   }
 
   /// Takes the epoch that the peer has issued to this incarnation.
-  void hold(uint64_t epoch) {
+  void adopt_epoch(uint64_t epoch) {
     own_.epoch = std::max(own_.epoch, epoch);
-    hear_of(epoch);
+    observe_epoch(epoch);
   }
 
   /// Notes an epoch of this end, and says whether it is a successor's.
-  bool hear_of(uint64_t epoch) {
+  bool observe_epoch(uint64_t epoch) {
     own_.highest_epoch = std::max(own_.highest_epoch, epoch);
     return own_.epoch != 0 && epoch > own_.epoch;
   }

@@ -17,7 +17,7 @@ class FlowSession {
   virtual Duration reply_time() const = 0;
   virtual Duration unanswered_for() const = 0;
   /// Works out what to do next, and when. Call it after anything that may change that.
-  virtual void plan() = 0;
+  virtual void reschedule() = 0;
   virtual void describe(FlowStatistics& statistics) const = 0;
   /// What describe() would give as `guard`, but cheaply.
   virtual std::string_view guard_state() const { return {}; }

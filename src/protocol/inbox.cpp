@@ -108,7 +108,7 @@ void Inbox::on_saved() {
     committed_ = saved.cursor;
   }
   if (saved.finished && committed_.ended) mark_finished();
-  confirmed_ ? owe_status({}) : answer();
+  answer_accepted_ ? owe_status({}) : answer();
 }
 
 // The sender may have finished and gone, and its last word been lost. No later incarnation could dispute the end.
@@ -134,12 +134,12 @@ void Inbox::on_offer(InboxTable& session, const Offer& offer) {
 // Replies to an Offer that it does not admit.
 bool Inbox::admit(InboxTable& session, const Offer& offer) {
   const Credentials& own = fence_.credentials();
-  const auto turn_away = [&](const Frame& reply) {
+  const auto reject = [&](const Frame& reply) {
     session.send(reply);
     return false;
   };
   const auto reset = [&](ErrorCode code, std::string_view reason) {
-    return turn_away(Reset{offer.binding, static_cast<uint8_t>(code), reason});
+    return reject(Reset{offer.binding, static_cast<uint8_t>(code), reason});
   };
   const Detached not_now{offer.binding, settled_epoch()};
 
@@ -159,35 +159,35 @@ bool Inbox::admit(InboxTable& session, const Offer& offer) {
         if (needs_no_peer()) mark_finished();
         fail(ErrorCode::peer_restarted, "the sender has restarted, and the stream is ephemeral");
       }
-      return turn_away(not_now);
+      return reject(not_now);
     }
   }
   if (state_ == StreamState::failed) {
     const std::optional<Reset> failure = reset_for(offer.binding);
-    return failure ? turn_away(*failure) : turn_away(not_now);
+    return failure ? reject(*failure) : reject(not_now);
   }
   // Each newcomer gets its answer before the next may replace it, or two would replace each other for ever.
   const bool answer_pending = session_ != nullptr && settled_epoch() != own.peer_epoch;
-  if (answer_pending && offer.credentials.incarnation != own.peer_incarnation) return turn_away(not_now);
+  if (answer_pending && offer.credentials.incarnation != own.peer_incarnation) return reject(not_now);
   const Fence::Verdict verdict = fence_.admit(offer.credentials, durable_ ? 0 : ephemeral_epoch_);
   if (!durable_) ephemeral_epoch_ = std::max(ephemeral_epoch_, own.peer_epoch);
-  if (verdict == Fence::Verdict::succeeded) fail_as_succeeded();
-  return verdict == Fence::Verdict::admitted || turn_away(not_now);
+  if (verdict == Fence::Verdict::superseded) fail_as_superseded();
+  return verdict == Fence::Verdict::admitted || reject(not_now);
 }
 
 // A sender that has its Answer and still repeats the Offer cannot hear this end, which is as good as silence.
 void Inbox::on_offer_repeated() {
-  if (settled_epoch() != fence_.credentials().peer_epoch) hear_opening_peer({});
+  if (settled_epoch() != fence_.credentials().peer_epoch) on_opening_heartbeat({});
   answer();
 }
 
 void Inbox::answer() {
   if (session_ == nullptr) return;
   if (const std::optional<Reset> failure = reset_for(binding_)) return session_->send(*failure);
-  settled_epoch() == fence_.credentials().peer_epoch ? session_->send(answer_) : send_sign_of_life();
+  settled_epoch() == fence_.credentials().peer_epoch ? session_->send(answer_) : send_keepalive();
 }
 
-void Inbox::send_sign_of_life() { session_->send(Status{.binding = binding_, .waiting = WaitReport::of(waiting())}); }
+void Inbox::send_keepalive() { session_->send(Status{.binding = binding_, .waiting = WaitReport::of(waiting())}); }
 
 // An epoch that is not saved may be issued again, and an old Offer that quoted it would then unseat its holder. But a
 // finished stream could not show a failure to save, so it answers even if its disk does not.
@@ -199,14 +199,14 @@ uint64_t Inbox::settled_epoch() const {
 void Inbox::on_progress(const Progress& progress) {
   if (const std::optional<Reset> failure = reset_for(binding_)) return send_failure(*failure);
   if (progress.receiver_epoch == 0) {
-    hear_opening_peer(progress.waiting.read());
-    return send_sign_of_life();
+    on_opening_heartbeat(progress.waiting.read());
+    return send_keepalive();
   }
-  confirmed_ = true;
+  answer_accepted_ = true;
   replayed_ = progress.replayed;
-  fence_.hold(progress.receiver_epoch);
+  fence_.adopt_epoch(progress.receiver_epoch);
   deaf_until_ = progress.hears_receiver ? Time() : context_.clock.now() + kStallAfter;
-  progress.hears_receiver ? hear_peer(progress.waiting.read()) : hear_deaf_peer(progress.waiting.read());
+  progress.hears_receiver ? on_heartbeat(progress.waiting.read()) : on_deaf_heartbeat(progress.waiting.read());
   if (progress.acknowledged.messages > acknowledged_.messages &&
       progress.acknowledged.messages <= committed_.messages) {
     acknowledged_ = progress.acknowledged;
@@ -241,7 +241,7 @@ std::optional<Status> Inbox::take_status() {
 }
 
 void Inbox::owe_status(Duration within) {
-  if (!confirmed_) return;
+  if (!answer_accepted_) return;
   status_owed_ = true;
   session_->owe_status(binding_, within);
 }
@@ -258,7 +258,7 @@ void Inbox::on_failed() {
 
 // What was committed stays delivered, and the Status that said so may have been lost.
 void Inbox::send_failure(const Reset& failure) {
-  status_owed_ = confirmed_;
+  status_owed_ = answer_accepted_;
   if (const std::optional<Status> status = take_status()) session_->send(*status);
   session_->send(failure);
 }
@@ -274,7 +274,7 @@ void Inbox::on_detached() {
   reassembly_.cancel_reservations();
   last_peer_ = peer();
   session_ = nullptr;
-  confirmed_ = status_owed_ = false;
+  answer_accepted_ = status_owed_ = false;
 }
 
 }  // namespace taketurns

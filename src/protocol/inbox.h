@@ -52,7 +52,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   /// The latest epoch that senders may be told of.
   uint64_t settled_epoch() const;
   void answer();
-  void send_sign_of_life();
+  void send_keepalive();
   void send_failure(const Reset& failure);
   void detach();
   void owe_status(Duration within);
@@ -70,8 +70,8 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   InboxTable* session_ = nullptr;
   Binding binding_;
   std::optional<Address> last_peer_;
-  Answer answer_;           // As things stood on attaching. The sender goes on from there, whenever it gets this.
-  bool confirmed_ = false;  // The sender has accepted the answer.
+  Answer answer_;                 // As things stood on attaching. The sender goes on from there, whenever it gets this.
+  bool answer_accepted_ = false;  // The sender has accepted the answer.
   bool status_owed_ = false;
   Credit announced_;
   uint64_t replayed_ = 0;  // As the sender last said.

@@ -27,7 +27,7 @@ class LocalOutbound final : public LocalSession, public FlowSession {
   void request(ByteSpan frames) override;
   Duration reply_time() const override;
   Duration unanswered_for() const override;
-  void plan() override { may_have_data_ = true; }
+  void reschedule() override { may_have_data_ = true; }
   void describe(FlowStatistics& statistics) const override;
 
  private:

@@ -17,7 +17,7 @@ void OpenTask::begin(Owner& owner, LaneKeys& keys, const Address& from, Time arr
 }
 
 void OpenTask::add_reserved(const Arrival& packet, const BatchLoan& loan, Pins& pins) {
-  assert(is_gathering() && goes_on_with(pins));
+  assert(is_gathering() && can_add(pins));
   if (std::exchange(reserved_in_, &pins) == nullptr) loan_ = loan;
   hold(pins, packet.covered.message);
   packets_.push_back(packet);

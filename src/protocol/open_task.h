@@ -38,7 +38,7 @@ class OpenTask final : public Task, public Pin {
   void add(const Arrival& packet) { packets_.push_back(packet); }
   void add_reserved(const Arrival& packet, const BatchLoan& loan, Pins& pins);
   /// Whether it can take a reserved packet of the stream with these pins.
-  bool goes_on_with(const Pins& pins) const { return reserved_in_ == nullptr || (reserved_in_ == &pins && is_held()); }
+  bool can_add(const Pins& pins) const { return reserved_in_ == nullptr || (reserved_in_ == &pins && is_held()); }
   /// No more packets follow.
   void submit();
   /// Ends its use, whether or not it has been reported.

@@ -26,17 +26,17 @@ Outbox::Outbox(Context& context, OutboundFlow& flow, std::string name, const Sen
       queue_(start_, durable_ ? &context.platform.crypto : nullptr),
       burst_(context.bursts, flow.burst_part()),
       acknowledged_(std::min(start_, saved(), is_before)),
-      ask_(context.clock, [this] { ask(); }),
-      nudge_(context.clock, [this] { ask(); }) {
+      request_timer_(context.clock, [this] { send_request(); }),
+      early_request_timer_(context.clock, [this] { send_request(); }) {
   if (context.outboxes.contains(name_)) refuse("a sender of this name is already open");
   binding_ = flow.add(*this);
   try {
     context.outboxes.emplace(name_, this);
     queue_.set_known_prefix(saved());
     prepare_to_finish_alone();
-    ask_soon();
+    request_soon();
   } catch (...) {
-    leave();
+    unregister();
     throw;
   }
 }
@@ -44,14 +44,14 @@ Outbox::Outbox(Context& context, OutboundFlow& flow, std::string name, const Sen
 Outbox::~Outbox() {
   despite_exceptions([this] {
     if (!durable_ && !saved().ended) fail(ErrorCode::aborted, "it was closed before its end");
-    if (state_ == StreamState::failed || (saved().ended && answer_)) ask();
+    if (state_ == StreamState::failed || (saved().ended && answer_)) send_request();
   });
   queue_.reset(queue_.base());
   despite_exceptions([this] { report_to_burst(); });
-  leave();
+  unregister();
 }
 
-void Outbox::leave() noexcept {
+void Outbox::unregister() noexcept {
   context_.outboxes.erase(name_);
   despite_exceptions([this] { flow_.remove(*this); });
 }
@@ -68,12 +68,12 @@ void Outbox::enqueue(Payload message, bool is_end) {
   // An application that has data again may know that the peer is back.
   if (queue_.unreceived() == Bytes()) flow_.connect_soon();
   if (!queue_.has_unsent()) note_progress();
-  if (heartbeat_slack_ > Duration{}) ask_.set_by(context_.clock.now() + kHeartbeat);
+  if (heartbeat_slack_ > Duration{}) request_timer_.set_by(context_.clock.now() + kHeartbeat);
   queue_.push(std::move(message), is_end);
   if (is_replaying()) reconcile();
   if (is_replaying() && !is_over()) {
     watch_wait();
-    ask_soon();
+    request_soon();
   }
   on_queue_changed();
   flow_.on_data_ready(*this);
@@ -85,7 +85,7 @@ void Outbox::seek(const Cursor& place) {
   if (place != *seek_request_) return diverge(*seek_request_);
   seek_request_.reset();
   queue_.reset(place);
-  own_commit_.reset();
+  last_verified_commit_.reset();
   acknowledged_ = std::min(acknowledged_, place, is_before);
   handed_over_ = 0;
   if (answer_) align();  // The receiver may have moved again meanwhile.
@@ -94,14 +94,14 @@ void Outbox::seek(const Cursor& place) {
 
 void Outbox::on_new_session() {
   rebind();
-  ask_soon();
+  request_soon();
 }
 
 void Outbox::rebind() {
   binding_ = flow_.rebind(binding_);
   answer_.reset();
   proven_ = false;
-  confirmed_ = told_ = {};
+  verified_commit_ = reported_commit_ = {};
   credit_ = {};
   prepare_to_finish_alone();
 }
@@ -117,28 +117,29 @@ void Outbox::on_frame(const Answer& answer) {
   switch (fence_.admit(answer.credentials)) {
     case Fence::Verdict::peer_is_stale:
       return rebind();
-    case Fence::Verdict::succeeded:
-      return fail_as_succeeded();
+    case Fence::Verdict::superseded:
+      return fail_as_superseded();
     case Fence::Verdict::admitted:
       break;
   }
   answer_ = answer;
-  hear_peer({});
+  on_heartbeat({});
   note_progress();
   watch_wait();
-  mark_ = file_.wanted().cursor;
-  receiver_is_behind_ = !answer.committed.ended;
+  acknowledged_at_attach_ = file_.wanted().cursor;
+  receiver_lacks_end_ = !answer.committed.ended;
   give_up_telling_.reset();
-  if (is_before(answer.committed, mark_) && !(seekable_ && answer.seekable)) {
-    return fail(ErrorCode::history_lost,
-                fmt::format("the receiver holds {} bytes in {} messages, but had acknowledged {} in {}",
-                            answer.committed.bytes, answer.committed.messages, mark_.bytes, mark_.messages));
+  if (is_before(answer.committed, acknowledged_at_attach_) && !(seekable_ && answer.seekable)) {
+    return fail(
+        ErrorCode::history_lost,
+        fmt::format("the receiver holds {} bytes in {} messages, but had acknowledged {} in {}", answer.committed.bytes,
+                    answer.committed.messages, acknowledged_at_attach_.bytes, acknowledged_at_attach_.messages));
   }
-  queue_.set_known_prefix(mark_);
-  save(mark_);
+  queue_.set_known_prefix(acknowledged_at_attach_);
+  save(acknowledged_at_attach_);
   if (!seek_request_) align();
   on_queue_changed();
-  ask_soon();
+  request_soon();
 }
 
 // Makes the queue go on from where the receiver stands.
@@ -178,11 +179,11 @@ void Outbox::reconcile() {
     checked = true;
   }
   if (queue_.contradicts_known_prefix()) return;
-  if (checked) own_commit_ = confirmed_ = committed;
-  receiver_is_behind_ = !committed.ended;
+  if (checked) last_verified_commit_ = verified_commit_ = committed;
+  receiver_lacks_end_ = !committed.ended;
   const uint64_t first_held = queue_.base().messages;
   queue_.release_before(committed.messages);
-  if (is_before(file_.wanted().cursor, confirmed_)) save(confirmed_);
+  if (is_before(file_.wanted().cursor, verified_commit_)) save(verified_commit_);
   if (queue_.base().messages != first_held) notify();
   on_saved();
 }
@@ -192,7 +193,7 @@ void Outbox::check_replay(const Cursor& commit) {
   const Cursor end = queue_.end();
   if (commit.messages != end.messages || commit.bytes != end.bytes || queue_.contradicts_known_prefix()) return;
   if (commit != end) return diverge(commit);
-  own_commit_ = confirmed_ = commit;
+  last_verified_commit_ = verified_commit_ = commit;
   if (is_before(file_.wanted().cursor, commit)) save(commit);
   on_saved();
 }
@@ -200,15 +201,15 @@ void Outbox::check_replay(const Cursor& commit) {
 void Outbox::follow_commit(const Cursor& committed) {
   if (committed.messages <= answer_->committed.messages) return;
   answer_->committed = committed;
-  nudge_.cancel();
+  early_request_timer_.cancel();
   if (!seek_request_) reconcile();
 }
 
 void Outbox::follow_acknowledgement() {
   Cursor place = acknowledged_;
-  if (own_commit_ && !is_before(saved(), *own_commit_)) {
-    place = *own_commit_;
-  } else if (own_commit_ && is_before(mark_, saved())) {
+  if (last_verified_commit_ && !is_before(saved(), *last_verified_commit_)) {
+    place = *last_verified_commit_;
+  } else if (last_verified_commit_ && is_before(acknowledged_at_attach_, saved())) {
     place = saved();  // Commits come faster than they are saved.
   }
   if (needs_no_peer() && !queue_.contradicts_known_prefix()) place = saved();
@@ -225,19 +226,19 @@ void Outbox::follow_hand_over(uint64_t messages) {
 
 void Outbox::on_saved() {
   follow_acknowledgement();
-  const Cursor before = told_;
-  if (!is_before(saved(), confirmed_)) {
-    told_ = confirmed_;
-  } else if (is_before(mark_, saved())) {
-    told_ = saved();  // Commits come faster than they are saved.
+  const Cursor before = reported_commit_;
+  if (!is_before(saved(), verified_commit_)) {
+    reported_commit_ = verified_commit_;
+  } else if (is_before(acknowledged_at_attach_, saved())) {
+    reported_commit_ = saved();  // Commits come faster than they are saved.
   }
   const bool starting = answer_ && credit_.messages_below == 0;
-  if (starting || (told_ != before && (durable_ || told_.ended))) ask_soon();
+  if (starting || (reported_commit_ != before && (durable_ || reported_commit_.ended))) request_soon();
 }
 
 bool Outbox::needs_no_peer() const {
   return saved().ended && queue_.end().ended && queue_.digested() == queue_.end().messages && !seek_request_ &&
-         !receiver_is_behind_;
+         !receiver_lacks_end_;
 }
 
 Waiting::For Outbox::obstacle() const {
@@ -253,18 +254,19 @@ void Outbox::diverge(const Cursor& place) {
 void Outbox::on_frame(const Status& status) {
   if (is_over()) return;
   const Waiting receiver = status.waiting.read();
-  if (status.credit.messages_below == 0) return hear_opening_peer(receiver);
+  if (status.credit.messages_below == 0) return on_opening_heartbeat(receiver);
   if (!answer_) return;
-  if (!queue_.is_blocked()) hear_peer(receiver);  // A path that carries only heartbeats is as good as cut.
-  if (std::exchange(unanswered_, false)) {
+  if (!queue_.is_blocked()) on_heartbeat(receiver);  // A path that carries only heartbeats is as good as cut.
+  if (std::exchange(awaits_status_, false)) {
     const bool idle = status.committed.messages == queue_.end().messages;
-    ask_.set(flow_.next_heartbeat(idle ? kHeartbeat + heartbeat_slack_ : kHeartbeat));
+    request_timer_.set(flow_.next_heartbeat(idle ? kHeartbeat + heartbeat_slack_ : kHeartbeat));
   }
   const Credit before = credit_;
   credit_ = {std::max(before.posted_below, status.credit.posted_below),
              std::max(before.messages_below, status.credit.messages_below),
              std::max(before.starting_below, status.credit.starting_below)};
-  if (credit_.posted_below != before.posted_below || credit_.messages_below != before.messages_below) patience_ = {};
+  if (credit_.posted_below != before.posted_below || credit_.messages_below != before.messages_below)
+    retry_interval_ = {};
   if (proven_ && credit_ != before) note_progress();
   follow_commit(status.committed);
   if (status.replayed && is_replaying()) check_replay(*status.replayed);
@@ -272,7 +274,7 @@ void Outbox::on_frame(const Status& status) {
   if (receiver.what != Waiting::For::disk || receiver.time < kSlowSave) {
     follow_hand_over(status.credit.messages_below - Credit::kMaxMessagesAhead);
   }
-  if (status.finished && told_.ended) mark_finished();
+  if (status.finished && reported_commit_.ended) mark_finished();
   on_queue_changed();
 }
 
@@ -285,15 +287,15 @@ void Outbox::on_frame(const Detached& detached) {
   if (!durable_ && acknowledged_.ended) mark_finished();  // The receiver has closed, having all of it.
   const bool news = answer_ || detached.sender_epoch > fence_.credentials().highest_epoch;
   // Another sender of an ephemeral stream is the receiver's affair.
-  if (fence_.hear_of(detached.sender_epoch) && durable_) return fail_as_succeeded();
+  if (fence_.observe_epoch(detached.sender_epoch) && durable_) return fail_as_superseded();
   rebind();
-  if (news) ask_soon();
+  if (news) request_soon();
 }
 
 void Outbox::on_frame(const Reset& reset) {
   silenced_ = true;
   // A receiver that has committed the end has nothing more to lose, unless it lacks what it once had.
-  const bool has_end = needs_no_peer() && (answer_ || (own_commit_ && own_commit_->ended));
+  const bool has_end = needs_no_peer() && (answer_ || (last_verified_commit_ && last_verified_commit_->ended));
   has_end ? mark_finished() : fail(reset);
 }
 
@@ -303,7 +305,7 @@ void Outbox::on_queue_changed() {
   if (queue_.contradicts_known_prefix()) diverge(saved());
   if (saved().ended && !is_over()) follow_acknowledgement();
   report_to_burst();
-  ask_when_waiting();
+  request_early_if_blocked();
 }
 
 void Outbox::report_to_burst() {
@@ -318,22 +320,22 @@ void Outbox::report_to_burst() {
 }
 
 // The receiver sends news unasked, but only once. An end that is held up by it must not wait for a heartbeat.
-void Outbox::ask_when_waiting() {
+void Outbox::request_early_if_blocked() {
   const bool waits_for_commit = !durable_ && !queue_.has_unsent() && queue_.unreceived() == Bytes() &&
-                                queue_.end().messages > confirmed_.messages;
+                                queue_.end().messages > verified_commit_.messages;
   if (!answer_ || !(waits_for_commit || waits_for_credit())) return;
-  patience_ = std::max(patience_, flow_.reply_time() + 2 * kMaxAckDelay);
-  nudge_.set_by(context_.clock.now() + patience_);
+  retry_interval_ = std::max(retry_interval_, flow_.reply_time() + 2 * kMaxAckDelay);
+  early_request_timer_.set_by(context_.clock.now() + retry_interval_);
 }
 
-void Outbox::ask_soon() {
-  patience_ = {};
-  unanswered_ = false;
-  ask_.set_now();
+void Outbox::request_soon() {
+  retry_interval_ = {};
+  awaits_status_ = false;
+  request_timer_.set_now();
 }
 
-void Outbox::ask() {
-  nudge_.cancel();
+void Outbox::send_request() {
+  early_request_timer_.cancel();
   report_to_burst();
   const Time now = context_.clock.now();
   const std::optional<Reset> failure = reset_for(binding_);
@@ -351,15 +353,16 @@ void Outbox::ask() {
     frames.add(*failure);
   } else if (answer_) {
     const uint64_t epoch = fence_.credentials().peer_epoch;
-    frames.add(Progress{binding_, file_.saved().peer_epoch == epoch ? epoch : 0, told_,
+    frames.add(Progress{binding_, file_.saved().peer_epoch == epoch ? epoch : 0, reported_commit_,
                         silence() < 2 * kHeartbeat + heartbeat_slack_, WaitReport::of(waiting()),
                         is_replaying() ? queue_.end().messages : 0});
   }
   flow_.request(frames);
-  unanswered_ = true;
-  patience_ = std::min(std::max(2 * patience_, flow_.reply_time()), kHeartbeat);
+  awaits_status_ = true;
+  retry_interval_ = std::min(std::max(2 * retry_interval_, flow_.reply_time()), kHeartbeat);
   // The retries of thousands of streams would themselves keep a busy peer from answering.
-  ask_.set(now + std::min(patience_, context_.outboxes.size() < kManyStreams ? kLongestRetry : kHeartbeat));
+  request_timer_.set(now +
+                     std::min(retry_interval_, context_.outboxes.size() < kManyStreams ? kLongestRetry : kHeartbeat));
 }
 
 std::string_view Outbox::describe_silence() const {
@@ -376,7 +379,7 @@ void Outbox::on_failed() {
   give_up_telling_.reset();
   queue_.reset(queue_.end());  // So that queued() still shows what was never acknowledged.
   on_queue_changed();
-  ask_soon();
+  request_soon();
 }
 
 }  // namespace taketurns

@@ -56,7 +56,7 @@ class Outbox final : public SendStream, public StreamEnd {
 
   /// What some incarnation of this end saw acknowledged. The queue may not have got there yet, and may differ.
   const Cursor& saved() const { return file_.saved().cursor; }
-  void leave() noexcept;
+  void unregister() noexcept;
   void enqueue(Payload message, bool is_end);
   void rebind();
   void prepare_to_finish_alone();
@@ -69,33 +69,33 @@ class Outbox final : public SendStream, public StreamEnd {
   void follow_hand_over(uint64_t messages);
   void diverge(const Cursor& place);
   void report_to_burst();
-  void ask();
-  void ask_soon();
-  void ask_when_waiting();
+  void send_request();
+  void request_soon();
+  void request_early_if_blocked();
 
   OutboundFlow& flow_;
   const bool urgent_;
   SendQueue queue_;
   BurstAccount burst_;
   std::optional<Cursor> seek_request_;
-  std::optional<Cursor> own_commit_;  // The last `confirmed_` that was checked, under any binding.
-  Cursor acknowledged_;               // Covers a queued message only if that very message was committed.
+  std::optional<Cursor> last_verified_commit_;  // The last `verified_commit_` that was checked, under any binding.
+  Cursor acknowledged_;                         // Covers a queued message only if that very message was committed.
   uint64_t handed_over_ = 0;
 
   Binding binding_;
-  std::optional<Answer> answer_;  // Under this binding. Its `committed` follows each Status.
-  bool proven_ = false;           // The queue passes through answer_->handed_over.
-  Cursor mark_;                   // What was acknowledged before that answer.
-  Cursor confirmed_;              // The receiver's last commit that is known to be of this stream's bytes.
-  Cursor told_;                   // The last of those that is saved here, for the receiver to hear.
+  std::optional<Answer> answer_;   // Under this binding. Its `committed` follows each Status.
+  bool proven_ = false;            // The queue passes through answer_->handed_over.
+  Cursor acknowledged_at_attach_;  // What was acknowledged before that answer.
+  Cursor verified_commit_;         // The receiver's last commit that is known to be of this stream's bytes.
+  Cursor reported_commit_;         // The last of those that is saved here, for the receiver to hear.
   Credit credit_;
-  bool receiver_is_behind_ = false;  // It was last heard to lack the end.
+  bool receiver_lacks_end_ = false;  // It was last heard to lack the end.
   bool silenced_ = false;            // The receiver knows of the failure.
 
-  Timer ask_;
-  Timer nudge_;  // Asks sooner, unless news comes first.
-  Duration patience_{};
-  bool unanswered_ = false;
+  Timer request_timer_;
+  Timer early_request_timer_;  // Asks sooner, unless news comes first.
+  Duration retry_interval_{};
+  bool awaits_status_ = false;
   std::optional<Time> give_up_telling_;
 };
 

@@ -25,7 +25,7 @@ Disk* disk_for(Context& context, const std::string& name, const StreamOptions& o
 }
 
 // A cursor from queued() may lack its digest. Taken as it is, it would look like one of other bytes.
-Cursor place_to_resume(const std::string& name, const std::optional<Cursor>& given, const Cursor& saved) {
+Cursor resume_position(const std::string& name, const std::optional<Cursor>& given, const Cursor& saved) {
   if (!given || *given == Cursor{saved.messages, saved.bytes, 0, saved.ended}) return saved;
   if (given->digest != 0 || given->bytes == 0) return *given;
   throw Error(ErrorCode::invalid_argument,
@@ -58,7 +58,7 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
             notify();
           },
           timeout_of(options)),
-      start_(place_to_resume(name_, options.resume_from, file_.saved().cursor)),
+      start_(resume_position(name_, options.resume_from, file_.saved().cursor)),
       fence_(new_incarnation(context.platform.crypto, file_.saved())),
       timeout_(timeout_of(options)),
       peer_role_(role == "sender" ? "receiver" : "sender"),
@@ -113,14 +113,14 @@ void StreamEnd::note_peer_waiting(const Waiting& waiting) {
   if (is_obstructed()) watchdog_.set_now();
 }
 
-void StreamEnd::hear_opening_peer(const Waiting& waiting) {
+void StreamEnd::on_opening_heartbeat(const Waiting& waiting) {
   last_heard_ = context_.clock.awake();
   refusal_.reset();
   note_peer_waiting(waiting);
 }
 
-void StreamEnd::hear_peer(const Waiting& waiting) {
-  hear_opening_peer(waiting);
+void StreamEnd::on_heartbeat(const Waiting& waiting) {
+  on_opening_heartbeat(waiting);
   peer_deaf_since_.reset();
   if (state_ != StreamState::opening && (state_ != StreamState::stalled || is_obstructed())) return;
   enter(StreamState::flowing);
@@ -128,7 +128,7 @@ void StreamEnd::hear_peer(const Waiting& waiting) {
 }
 
 // This end's own silence began late, so it stalls when the peer does.
-void StreamEnd::hear_deaf_peer(const Waiting& waiting) {
+void StreamEnd::on_deaf_heartbeat(const Waiting& waiting) {
   note_peer_waiting(waiting);
   if (!peer_deaf_since_) peer_deaf_since_ = context_.clock.awake();
   const bool lasting = context_.clock.awake() - *peer_deaf_since_ >= kStallAfter / 2;
@@ -164,7 +164,7 @@ void StreamEnd::fail_with_endpoint(const Error& cause) noexcept {
   if (observer_) observer_();  // No timer may run again.
 }
 
-void StreamEnd::fail_as_succeeded() { fail(ErrorCode::fenced, "a later incarnation of this end has taken over"); }
+void StreamEnd::fail_as_superseded() { fail(ErrorCode::fenced, "a later incarnation of this end has taken over"); }
 
 void StreamEnd::throw_if_failed() const {
   if (error_) throw Error(*error_);

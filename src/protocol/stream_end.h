@@ -62,15 +62,15 @@ class StreamEnd {
   void note_disk_wait(Duration time);
   /// A wait has begun that may become a stall.
   void watch_wait();
-  void hear_peer(const Waiting& waiting);
+  void on_heartbeat(const Waiting& waiting);
   /// The peer is alive, but one end has yet to save the other's epoch. That ends the silence, and no more.
-  void hear_opening_peer(const Waiting& waiting);
+  void on_opening_heartbeat(const Waiting& waiting);
   /// The peer says that it has not heard this end for half of kStallAfter. That does not end the silence.
-  void hear_deaf_peer(const Waiting& waiting);
+  void on_deaf_heartbeat(const Waiting& waiting);
   void mark_finished();
   void fail(ErrorCode code, std::string_view cause);
   void fail(const Reset& reset);
-  void fail_as_succeeded();
+  void fail_as_superseded();
   void throw_if_failed() const;
   [[noreturn]] void refuse(std::string_view cause) const;
   /// Saves the fence's epochs too.

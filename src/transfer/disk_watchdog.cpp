@@ -8,7 +8,7 @@
 namespace taketurns::transfer {
 namespace {
 
-constexpr Duration kTimeToTell = std::chrono::seconds(1);
+constexpr Duration kTimeToNotifyPeer = std::chrono::seconds(1);
 
 std::mutex calls_mutex;
 
@@ -42,7 +42,7 @@ std::optional<Error> DiskWatchdog::tick(Duration timeout) {
   std::list<DiskCall::Record>& calls = DiskCall::under_way();
   longest_wait_ = calls.empty() ? Duration{} : calls.front().waited;
   for (DiskCall::Record& call : calls) call.waited += kInterval;
-  if (longest_wait() - kTimeToTell < timeout) return std::nullopt;
+  if (longest_wait() - kTimeToNotifyPeer < timeout) return std::nullopt;
   return Error(ErrorCode::storage, fmt::format("cannot {} {}: the disk has not answered for {}", calls.front().action,
                                                calls.front().file, to_string(longest_wait())));
 }

@@ -9,7 +9,7 @@ namespace {
 
 constexpr size_t kPostedPieces = 48;
 /// How long a receiver that had finished before it was started listens for a sender that has not.
-constexpr Duration kCourtesyWait = std::chrono::seconds(1);
+constexpr Duration kWaitForSender = std::chrono::seconds(1);
 
 class FileReceiver {
  public:
@@ -49,7 +49,7 @@ class FileReceiver {
 
   void begin() {
     begun_ = true;
-    if (had_finished_) end_.transport().call_at(end_.transport().now() + kCourtesyWait, [this] { end_.conclude(); });
+    if (had_finished_) end_.transport().call_at(end_.transport().now() + kWaitForSender, [this] { end_.conclude(); });
     for (size_t i = 0; i < kPostedPieces; ++i) post(pool_.take());
     advance();
   }

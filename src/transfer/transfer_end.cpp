@@ -5,7 +5,7 @@
 namespace taketurns::transfer {
 namespace {
 
-constexpr Duration kFarewell = std::chrono::milliseconds(20);
+constexpr Duration kLinger = std::chrono::milliseconds(20);
 
 }  // namespace
 
@@ -41,7 +41,7 @@ void TransferEnd::conclude(std::optional<Error> error) {
   if (concluded_) return;
   concluded_ = true;
   error_ = std::move(error);
-  transport().call_at(transport().now() + kFarewell, [this] { loop_.stop(); });
+  transport().call_at(transport().now() + kLinger, [this] { loop_.stop(); });
 }
 
 void TransferEnd::abort(Stream& stream, const Error& error) {
