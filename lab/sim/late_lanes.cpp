@@ -9,7 +9,7 @@ class SimulatedTransmitter final : public Transmitter {
  public:
   explicit SimulatedTransmitter(Network& network) : network_(network) {}
 
-  void aim(PortIndex from, const Address& to, size_t /*length*/) override {
+  void prepare(PortIndex from, const Address& to, size_t /*length*/) override {
     from_ = from;
     to_ = to;
   }

@@ -5,15 +5,15 @@ namespace {
 
 // One attempt may have met a peer that was just ending.
 constexpr int kMaxFailures = 2;
-// A neighbour that answers Hellos for this long, but not through the memory, has failed to accept the link.
+// A local peer that answers Hellos for this long, but not through the memory, has failed to accept the link.
 constexpr Duration kAcceptTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
 bool LocalConnector::start(const Address& peer) {
-  Neighbours* const neighbours = context_.platform.neighbours;
-  if (neighbours == nullptr || attempt_ || failures_ >= kMaxFailures) return false;
-  std::unique_ptr<LocalLink> link = neighbours->connect(peer, key_);
+  LocalPeers* const local_peers = context_.platform.local_peers;
+  if (local_peers == nullptr || attempt_ || failures_ >= kMaxFailures) return false;
+  std::unique_ptr<LocalLink> link = local_peers->connect(peer, key_);
   if (!link) return false;
   attempt_ =
       std::make_unique<LocalOutbound>(context_, std::move(link), key_, outboxes_, totals_,

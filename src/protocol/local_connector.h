@@ -4,7 +4,7 @@
 
 namespace taketurns {
 
-/// Gets a flow a session through shared memory if its peer is a neighbour, and owns that session. It gives up where
+/// Gets a flow a session through shared memory if its peer is a local peer, and owns that session. It gives up where
 /// that does not work, so that the flow goes on to UDP.
 class LocalConnector {
  public:

@@ -51,7 +51,7 @@ void LocalOutbound::request(ByteSpan frames) {
   write_frames(frames);
 }
 
-// A reply is not lost unless the link is full, so this need only cover a neighbour that waits for a core.
+// A reply is not lost unless the link is full, so this need only cover a local peer that waits for a core.
 Duration LocalOutbound::reply_time() const { return std::chrono::milliseconds(5); }
 
 Duration LocalOutbound::unanswered_for() const {

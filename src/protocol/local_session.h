@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/context.h"
-#include "protocol/neighbours.h"
+#include "protocol/local_peers.h"
 
 namespace taketurns {
 

@@ -11,10 +11,10 @@ constexpr size_t kBytesInAll = 4 << 20;
 }  // namespace
 
 void LocalSessions::receive() {
-  Neighbours* const neighbours = context_.platform.neighbours;
-  if (neighbours == nullptr) return;
-  neighbours->refresh();
-  while (std::unique_ptr<LocalLink> link = neighbours->accept()) {
+  LocalPeers* const local_peers = context_.platform.local_peers;
+  if (local_peers == nullptr) return;
+  local_peers->refresh();
+  while (std::unique_ptr<LocalLink> link = local_peers->accept()) {
     inbound_.push_back(std::make_unique<LocalInbound>(context_, std::move(link)));
   }
   serve_each(&LocalSession::receive);

@@ -4,7 +4,7 @@
 
 namespace taketurns {
 
-/// Serves all of an endpoint's sessions through shared memory, and owns those that neighbours have opened.
+/// Serves all of an endpoint's sessions through shared memory, and owns those that local peers have opened.
 class LocalSessions {
  public:
   explicit LocalSessions(Context& context) : context_(context), more_(context.clock, [] {}) {}

@@ -30,7 +30,7 @@ void SendTask::add(const PlannedPacket& packet, Pins& pins) {
 void SendTask::submit(PortIndex from, const Address& to, size_t length, size_t stride) {
   length_ = length;
   stride_ = stride;
-  transmitter_->aim(from, to, length);
+  transmitter_->prepare(from, to, length);
   lanes_.submit(*this, kAnyLane);
   is_submitted_ = true;
 }

@@ -125,14 +125,14 @@ void LanePool::submit(Task& task, LaneIndex near) {
   } catch (const std::bad_alloc&) {
     return execute(task, kServingLane);
   }
-  deal();
+  distribute();
   if (backlog_.size() > kTasksPerPass + awake_count()) run_oldest();
 }
 
 // While other lanes are awake it runs one task at most, since they need the core to go on making more.
 void LanePool::dispatch(bool core_is_idle) {
   placement_.note(kServingLane);
-  deal();
+  distribute();
   if (backlog_.size() < 2) backlogged_since_ = kNever;
   // Rather than sleep, it takes any task that has not begun. Its lane has a long one, or has lost its core.
   if (backlog_.empty() && real_now() - last_change_ >= kSpin) return steal(0);
@@ -165,10 +165,10 @@ void LanePool::run_oldest() {
   more_will_come_.store(!backlog_.empty(), std::memory_order_relaxed);
   execute(task, kServingLane);
   more_will_come_.store(false, std::memory_order_relaxed);
-  deal();
+  distribute();
 }
 
-void LanePool::deal() {
+void LanePool::distribute() {
   if (backlog_.empty() || lanes_.empty()) return;
   for (Submitted& submitted : submitted_) {
     if (submitted.lane != nullptr && submitted.task->has_run_) unload(submitted);

@@ -71,7 +71,7 @@ class LanePool final : public Lanes {
   void work(Lane& lane, LaneIndex index);
   Task* await_task(Lane& lane, LaneIndex index, std::atomic<Task*>& slot);
 
-  void deal();
+  void distribute();
   Lane* least_loaded();
   bool give(Task& task, Lane& lane);
   void run_oldest();

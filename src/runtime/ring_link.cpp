@@ -37,7 +37,7 @@ bool RingLink::write(const LinkRecord& record) {
     return false;
   }
   if (is_data) refused_.reset();
-  if (writer_.write(record)) socket_->ring();
+  if (writer_.write(record)) socket_->wake_peer();
   return true;
 }
 
@@ -48,7 +48,7 @@ std::optional<LinkRecord> RingLink::peek() {
 }
 
 void RingLink::consume() {
-  if (reader_.consume()) socket_->ring();
+  if (reader_.consume()) socket_->wake_peer();
 }
 
 bool RingLink::announce_sleep() {

@@ -4,7 +4,7 @@
 
 #include <atomic>
 
-#include "protocol/neighbours.h"
+#include "protocol/local_peers.h"
 #include "runtime/ring_copier.h"
 
 namespace taketurns {

@@ -106,13 +106,13 @@ std::optional<UnixSocket::Introduction> UnixSocket::read_introduction() {
 }
 
 // If the socket is full, the peer has been woken already.
-void UnixSocket::ring() { send(socket_.get(), "", 1, MSG_NOSIGNAL); }
+void UnixSocket::wake_peer() { send(socket_.get(), "", 1, MSG_NOSIGNAL); }
 
 void UnixSocket::drain() {
-  std::byte rings[64];
+  std::byte wake_ups[64];
   ssize_t length = 0;
   do {
-    length = recv(socket_.get(), rings, sizeof rings, 0);
+    length = recv(socket_.get(), wake_ups, sizeof wake_ups, 0);
   } while (length > 0);
   has_hung_up_ = length == 0 || errno != EAGAIN;
 }

@@ -45,7 +45,7 @@ class UnixSocket {
   /// Nothing if it has yet to come, or if the peer has hung up.
   std::optional<Introduction> read_introduction();
   /// Wakes the peer. This and the next two do not throw.
-  void ring();
+  void wake_peer();
   /// Discards the peer's rings, and finds out whether it has hung up.
   void drain();
   bool has_hung_up() const { return has_hung_up_; }

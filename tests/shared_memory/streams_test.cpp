@@ -164,7 +164,7 @@ TEST_F(LocalStreams, NeedThePeersKey) {
   EXPECT_EQ(send_one(told, to, to.address(), {{}, false, other_job.key}), FlowTransport::shared_memory);
 }
 
-// A live neighbour ignores another key. To take that for a closed port would name a paused rank as dead.
+// A live local peer ignores another key. To take that for a closed port would name a paused rank as dead.
 TEST_F(LocalStreams, ReportNoRefusalByANeighbourThatIsDialledWithAnotherKey) {
   std::atomic<int> refusals = 0;
   Endpoint from(options());
@@ -178,10 +178,10 @@ TEST_F(LocalStreams, ReportNoRefusalByANeighbourThatIsDialledWithAnotherKey) {
 
 TEST_F(LocalStreams, UseUdpBeyondTheLimitOnLinks) {
   Endpoint from(options());
-  std::vector<Endpoint> neighbours;
+  std::vector<Endpoint> local_peers;
   std::vector<Sender> senders;
   for (int count = 0; count < 66; ++count) {
-    Endpoint& to = neighbours.emplace_back(options());
+    Endpoint& to = local_peers.emplace_back(options());
     const std::string name = std::to_string(count);
     senders.push_back(from.open_sender(to.address(), name));
     senders.back().send(to_vector(name), kPatient);

@@ -56,17 +56,17 @@ class LocalLink {
 };
 
 /// The other endpoints on this host that run as the same user and share memory.
-class Neighbours {
+class LocalPeers {
  public:
-  virtual ~Neighbours() = default;
+  virtual ~LocalPeers() = default;
 
-  /// Whether a neighbour with this key listens at the address now. This endpoint counts as one.
+  /// Whether a local peer with this key listens at the address now. This endpoint counts as one.
   virtual bool includes(const Address& peer, const Key& key) = 0;
   /// Null if no other endpoint does, or if no memory can be shared with it.
   virtual std::unique_ptr<LocalLink> connect(const Address& peer, const Key& key) = 0;
   /// Learns of new and closed links. The core calls it at the start of each poll.
   virtual void refresh() = 0;
-  /// The next link that a neighbour has made, or null.
+  /// The next link that a local peer has made, or null.
   virtual std::unique_ptr<LocalLink> accept() = 0;
   /// Why memory could not be shared, if that has happened.
   virtual std::optional<std::string> warning() const = 0;

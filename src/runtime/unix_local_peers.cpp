@@ -1,4 +1,4 @@
-#include "runtime/unix_neighbours.h"
+#include "runtime/unix_local_peers.h"
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
@@ -23,7 +23,7 @@ bool is_ipv4_loopback(const Address& address) { return address.is_ipv4() && addr
 
 }  // namespace
 
-UnixNeighbours::UnixNeighbours(Crypto& crypto, const Key& key, const Address& bound)
+UnixLocalPeers::UnixLocalPeers(Crypto& crypto, const Key& key, const Address& bound)
     : crypto_(crypto),
       bound_(bound),
       group_{Descriptor(checked(epoll_create1(EPOLL_CLOEXEC), "cannot create an epoll"))} {
@@ -35,7 +35,7 @@ UnixNeighbours::UnixNeighbours(Crypto& crypto, const Key& key, const Address& bo
   });
 }
 
-void UnixNeighbours::attempt(const std::function<void()>& step) {
+void UnixLocalPeers::attempt(const std::function<void()>& step) {
   try {
     step();
   } catch (const Error& error) {
@@ -44,13 +44,13 @@ void UnixNeighbours::attempt(const std::function<void()>& step) {
   }
 }
 
-std::string UnixNeighbours::name_for(const Address& bound, const Key& key) const {
+std::string UnixLocalPeers::name_for(const Address& bound, const Key& key) const {
   const std::string subject = fmt::format("taketurns neighbour {} at {}", LinkMemory::kVersion, to_string(bound));
   const Secret digest = crypto_.authenticate(key.bytes, std::as_bytes(std::span(subject)));
   return fmt::format("taketurns/{:02x}", fmt::join(std::span(digest).first(16), ""));
 }
 
-bool UnixNeighbours::is_on_this_host(const Address& peer) {
+bool UnixLocalPeers::is_on_this_host(const Address& peer) {
   if (is_ipv4_loopback(peer)) return true;
   if (real_now() >= list_addresses_again_) {
     list_addresses_again_ = real_now() + kAddressMemory;
@@ -60,16 +60,16 @@ bool UnixNeighbours::is_on_this_host(const Address& peer) {
   return std::ranges::count(host_addresses_, peer.with_port(0)) > 0;
 }
 
-std::vector<Address> UnixNeighbours::bindings_for(const Address& peer) {
+std::vector<Address> UnixLocalPeers::bindings_for(const Address& peer) {
   if (!is_on_this_host(peer)) return {};
   std::vector<Address> bindings{peer, Address().with_port(peer.port)};
   if (peer.is_ipv4()) bindings.push_back(Address::ipv4(0, peer.port));
   return bindings;
 }
 
-bool UnixNeighbours::is_self(const Address& peer) { return std::ranges::count(bindings_for(peer), bound_) > 0; }
+bool UnixLocalPeers::is_self(const Address& peer) { return std::ranges::count(bindings_for(peer), bound_) > 0; }
 
-std::unique_ptr<UnixSocket> UnixNeighbours::reach(const Address& peer, const Key& key) {
+std::unique_ptr<UnixSocket> UnixLocalPeers::reach(const Address& peer, const Key& key) {
   for (const Address& bound : bindings_for(peer)) {
     auto socket = std::make_unique<UnixSocket>(group_);
     if (!socket->connect(name_for(bound, key))) continue;
@@ -79,14 +79,14 @@ std::unique_ptr<UnixSocket> UnixNeighbours::reach(const Address& peer, const Key
   return nullptr;
 }
 
-bool UnixNeighbours::includes(const Address& peer, const Key& key) {
+bool UnixLocalPeers::includes(const Address& peer, const Key& key) {
   bool found = false;
   attempt([&] { found = is_self(peer) || reach(peer, key) != nullptr; });
   return found;
 }
 
 // An endpoint dials itself to find out what this host's firewall does to UDP, so that flow must stay on UDP.
-std::unique_ptr<LocalLink> UnixNeighbours::connect(const Address& peer, const Key& key) {
+std::unique_ptr<LocalLink> UnixLocalPeers::connect(const Address& peer, const Key& key) {
   std::unique_ptr<LocalLink> link;
   attempt([&] {
     if (is_self(peer)) return;
@@ -109,12 +109,12 @@ std::unique_ptr<LocalLink> UnixNeighbours::connect(const Address& peer, const Ke
   return link;
 }
 
-bool UnixNeighbours::may_sleep() {
+bool UnixLocalPeers::may_sleep() {
   announced_sleep_ = true;
   return std::ranges::all_of(links_, &RingLink::announce_sleep);
 }
 
-void UnixNeighbours::refresh() {
+void UnixLocalPeers::refresh() {
   const bool has_slept = std::exchange(announced_sleep_, false);
   const Time now = real_now();
   if (!has_slept && now < read_sockets_again_) return;
@@ -127,7 +127,7 @@ void UnixNeighbours::refresh() {
   }
 }
 
-void UnixNeighbours::on_readable(UnixSocket& socket) {
+void UnixLocalPeers::on_readable(UnixSocket& socket) {
   const auto waiting = std::ranges::find(unintroduced_, &socket, &std::unique_ptr<UnixSocket>::get);
   if (&socket == listening_.get()) {
     attempt([this] { accept_sockets(); });
@@ -140,7 +140,7 @@ void UnixNeighbours::on_readable(UnixSocket& socket) {
   }
 }
 
-void UnixNeighbours::accept_sockets() {
+void UnixLocalPeers::accept_sockets() {
   while (std::unique_ptr<UnixSocket> socket = listening_->accept()) {
     if (!socket->peer_is_same_user()) continue;
     socket->watch();
@@ -148,7 +148,7 @@ void UnixNeighbours::accept_sockets() {
   }
 }
 
-void UnixNeighbours::read_introduction(std::unique_ptr<UnixSocket> socket) {
+void UnixLocalPeers::read_introduction(std::unique_ptr<UnixSocket> socket) {
   if (const std::optional<UnixSocket::Introduction> introduction = socket->read_introduction()) {
     LinkMemory::Mapping memory = LinkMemory::map(introduction->memory, !group_.closes_in_children);
     socket->drain();  // The peer may have hung up already, and that edge will not come again.
@@ -159,7 +159,7 @@ void UnixNeighbours::read_introduction(std::unique_ptr<UnixSocket> socket) {
   }
 }
 
-std::unique_ptr<LocalLink> UnixNeighbours::accept() {
+std::unique_ptr<LocalLink> UnixLocalPeers::accept() {
   if (accepted_.empty()) return nullptr;
   std::unique_ptr<LocalLink> link = std::move(accepted_.front());
   accepted_.pop_front();

@@ -9,21 +9,21 @@
 namespace taketurns {
 
 /// Finds the endpoints on this host by Unix sockets, and passes them memory. Each listens under a name that is a digest
-/// of its key and its UDP address. So an address leads to a neighbour only if it is that endpoint's own, in this
+/// of its key and its UDP address. So an address leads to a local peer only if it is that endpoint's own, in this
 /// network namespace: the address of a relay, or of a software switch, leads to none.
-class UnixNeighbours final : public Neighbours {
+class UnixLocalPeers final : public LocalPeers {
  public:
   /// `bound` is the address of the endpoint's listening socket, as the kernel gives it. Throws Error(system).
-  UnixNeighbours(Crypto& crypto, const Key& key, const Address& bound);
+  UnixLocalPeers(Crypto& crypto, const Key& key, const Address& bound);
 
   /// Readable when the core should be polled, if may_sleep() has returned true since it last was.
   int descriptor() const { return group_.epoll.get(); }
-  /// Call it before sleeping on descriptor(). Until the next poll, each neighbour then pays a system call to wake this
+  /// Call it before sleeping on descriptor(). Until the next poll, each local peer then pays a system call to wake this
   /// endpoint. Returns false if the core should be polled now.
   bool may_sleep();
   /// From now on a forked child gets neither sockets nor memory, and so must neither use nor destroy this.
   void close_in_forked_children() { group_.closes_in_children = true; }
-  /// Has connect() call `action` when it finds that a former neighbour no longer listens.
+  /// Has connect() call `action` when it finds that a former local peer no longer listens.
   void on_refusal(std::function<void(const Address&)> action) { on_refusal_ = std::move(action); }
 
   bool includes(const Address& peer, const Key& key) override;
@@ -39,7 +39,7 @@ class UnixNeighbours final : public Neighbours {
   bool is_on_this_host(const Address& peer);
   /// The addresses that a socket which receives at `peer` may be bound to. None if `peer` is on another host.
   std::vector<Address> bindings_for(const Address& peer);
-  /// Null if no neighbour listens at `peer`.
+  /// Null if no local peer listens at `peer`.
   std::unique_ptr<UnixSocket> reach(const Address& peer, const Key& key);
   bool is_self(const Address& peer);
   void on_readable(UnixSocket& socket);
@@ -53,7 +53,7 @@ class UnixNeighbours final : public Neighbours {
   std::unique_ptr<UnixSocket> listening_;                  // Null if that failed.
   std::vector<std::unique_ptr<UnixSocket>> unintroduced_;  // Accepted, but their memory has yet to come.
   std::deque<std::unique_ptr<LocalLink>> accepted_;
-  std::set<std::string> known_;  // Names each address and key that a neighbour has been found with.
+  std::set<std::string> known_;  // Names each address and key that a local peer has been found with.
   std::function<void(const Address&)> on_refusal_;
   std::vector<Address> host_addresses_;
   Time list_addresses_again_{};
