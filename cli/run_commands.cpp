@@ -12,7 +12,7 @@
 namespace taketurns {
 namespace {
 
-constexpr double kGreatestSlow = 10'000;
+constexpr double kMaxSlow = 10'000;
 
 int run(const Scenario& scenario, const RunOptions& options) {
   const RunOutcome outcome = launch(scenario, options);
@@ -85,8 +85,8 @@ void add_run(CLI::App& program) {
                    "Use streams that keep no state, to see what durability costs");
   add_cluster_options(command, options.cluster);
   command.callback([arguments] {
-    if (const double slow = arguments->run.slow; !(slow >= 1 && slow <= kGreatestSlow)) {
-      throw CLI::ValidationError("--slow", fmt::format("must be from 1 to {}", kGreatestSlow));
+    if (const double slow = arguments->run.slow; !(slow >= 1 && slow <= kMaxSlow)) {
+      throw CLI::ValidationError("--slow", fmt::format("must be from 1 to {}", kMaxSlow));
     }
     exit_with([&] { return run(arguments->scenario.load(), arguments->run); });
   });

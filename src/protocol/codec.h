@@ -14,10 +14,10 @@
 namespace taketurns {
 
 /// Leaves room to count on without wrapping.
-inline constexpr uint64_t kLargestCount = uint64_t{1} << 62;
+inline constexpr uint64_t kMaxCount = uint64_t{1} << 62;
 
 inline bool is_possible(const Cursor& place) {
-  return place.messages < kLargestCount && place.bytes < kLargestCount && (!place.ended || place.messages > 0);
+  return place.messages < kMaxCount && place.bytes < kMaxCount && (!place.ended || place.messages > 0);
 }
 
 template <class Self>

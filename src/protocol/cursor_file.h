@@ -14,7 +14,7 @@ struct SavedState {
   bool operator==(const SavedState&) const = default;
   static void fields(auto& self, auto& codec) {
     codec(self.cursor, self.highest_epoch, self.peer_epoch, self.finished);
-    codec.require(self.highest_epoch < kLargestCount && self.peer_epoch < kLargestCount);
+    codec.require(self.highest_epoch < kMaxCount && self.peer_epoch < kMaxCount);
   }
 };
 

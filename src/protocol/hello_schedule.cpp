@@ -10,12 +10,12 @@ using namespace std::chrono_literals;
 constexpr int kWaitsPerSilence = 4;
 constexpr Duration kFirstWait = 10ms;  // It doubles up to the usual one.
 constexpr Duration kUsualWait = 50ms;
-constexpr Duration kLongestWait = 500ms;
+constexpr Duration kMaxWait = 500ms;
 // Data must move within 250 ms of a mended cut, even if the responder has forgotten the session and only every second
 // Hello can reach it.
-constexpr Duration kLongestWaitWithSession = 80ms;
+constexpr Duration kMaxWaitWithSession = 80ms;
 constexpr Duration kFirstFreshPort = 500ms;
-constexpr Duration kLongestFreshPortWait = 4s;
+constexpr Duration kMaxFreshPortWait = 4s;
 constexpr uint32_t kAttemptsPerVersionProbe = 12;
 
 }  // namespace
@@ -27,7 +27,7 @@ HelloSchedule::Attempt HelloSchedule::next(Time now, bool has_session) {
     next_fresh_port_ = now + kFirstFreshPort;
   }
   const Duration silence = now - began_;
-  const Duration longest = has_session ? kLongestWaitWithSession : kLongestWait;
+  const Duration longest = has_session ? kMaxWaitWithSession : kMaxWait;
   const Duration wait = std::min(silence + kFirstWait, std::clamp(silence / kWaitsPerSilence, kUsualWait, longest));
   const auto others = static_cast<uint32_t>(ports_.size() - 1);
   // A firewall may pass only the listening port, and that port's path may be dead. The waits vary, or a Hello could
@@ -37,7 +37,7 @@ HelloSchedule::Attempt HelloSchedule::next(Time now, bool has_session) {
                   .wait = wait * 3 / 4 + random_.up_to(wait / 2)};
   if (earlier == 0 || others == 0) return attempt;
   if (now >= next_fresh_port_) {
-    next_fresh_port_ = now + std::min(silence, kLongestFreshPortWait);
+    next_fresh_port_ = now + std::min(silence, kMaxFreshPortWait);
     attempt.other_port = ports_.fresh_port();
   } else {
     attempt.other_port = static_cast<PortIndex>(1 + (earlier - 1) % others);

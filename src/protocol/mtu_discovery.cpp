@@ -10,8 +10,8 @@ using namespace std::chrono_literals;
 constexpr Bytes kEthernet{1500};
 constexpr Bytes kIpv6Minimum{1280};
 constexpr Bytes kIpv4Minimum{576};
-constexpr Bytes kLeastRouteMtu{552};  // Linux believes no smaller report.
-constexpr Bytes kLargestPacket{kMaxBatchBytes + 28};
+constexpr Bytes kMinRouteMtu{552};  // Linux believes no smaller report.
+constexpr Bytes kMaxPacket{kMaxBatchBytes + 28};
 
 constexpr int kSuspiciousRounds = 4;
 constexpr int kSuspiciousRoundsOnOnePort = 3;
@@ -20,7 +20,7 @@ constexpr int kMaxProbes = 4;
 constexpr double kSearchPrecision = 0.01;
 // Congestion can pass for a black hole, so the first retry of what was given up comes soon.
 constexpr Duration kFirstRetry = 1s;
-constexpr Duration kLongestRetry = 30s;
+constexpr Duration kMaxRetry = 30s;
 
 bool is_acked(const Ack& ack, PacketNumber number) {
   PacketNumber edge = ack.next;
@@ -53,12 +53,11 @@ MtuDiscovery::MtuDiscovery(Context& context, const Address& peer, Prober& prober
       uses_gso_(context.settings.gso),
       probe_overdue_(context.clock, [this] { on_probe_overdue(); }),
       retry_interval_(kFirstRetry),
-      next_retry_(context.clock.now() + kLongestRetry) {}
+      next_retry_(context.clock.now() + kMaxRetry) {}
 
 Bytes MtuDiscovery::query_max_size() {
-  const Bytes stated =
-      context_.settings.mtu > Bytes() ? std::min(context_.settings.mtu, kLargestPacket) : kLargestPacket;
-  return follows_route_ ? std::clamp(context_.platform.network.mtu_toward(peer_), kLeastRouteMtu, stated) : stated;
+  const Bytes stated = context_.settings.mtu > Bytes() ? std::min(context_.settings.mtu, kMaxPacket) : kMaxPacket;
+  return follows_route_ ? std::clamp(context_.platform.network.mtu_toward(peer_), kMinRouteMtu, stated) : stated;
 }
 
 Bytes MtuDiscovery::safe_size() const {
@@ -75,7 +74,7 @@ void MtuDiscovery::on_sent() {
     }
   } else if (probing_.goal == Goal::none && context_.clock.now() >= next_retry_) {
     max_size_ = query_max_size();
-    retry_interval_ = std::min(2 * retry_interval_, kLongestRetry);
+    retry_interval_ = std::min(2 * retry_interval_, kMaxRetry);
     batch_probe_is_next_ = context_.settings.gso && !uses_gso_;
     current_ < max_size_ ? start_probing(Goal::raise_size, max_size_) : stop_probing();
   }
@@ -158,7 +157,7 @@ void MtuDiscovery::stop_probing() {
   }
   const bool is_whole = current_ >= max_size_ && uses_gso_ == context_.settings.gso;
   const Time now = context_.clock.now();
-  const Time retry = now + (is_whole ? kLongestRetry : retry_interval_);
+  const Time retry = now + (is_whole ? kMaxRetry : retry_interval_);
   next_retry_ = next_retry_ > now ? std::min(next_retry_, retry) : retry;
   probing_ = {};
   probe_overdue_.cancel();

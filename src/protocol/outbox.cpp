@@ -11,7 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kHeartbeat = 200ms;
-constexpr Duration kLongestRetry = 50ms;
+constexpr Duration kMaxRetry = 50ms;
 constexpr size_t kManyStreams = 1000;
 // How long it keeps trying to tell the receiver of a saved end or a failure.
 constexpr Duration kLinger = 1s;
@@ -361,8 +361,7 @@ void Outbox::send_request() {
   awaits_status_ = true;
   retry_interval_ = std::min(std::max(2 * retry_interval_, flow_.reply_time()), kHeartbeat);
   // The retries of thousands of streams would themselves keep a busy peer from answering.
-  request_timer_.set(now +
-                     std::min(retry_interval_, context_.outboxes.size() < kManyStreams ? kLongestRetry : kHeartbeat));
+  request_timer_.set(now + std::min(retry_interval_, context_.outboxes.size() < kManyStreams ? kMaxRetry : kHeartbeat));
 }
 
 std::string_view Outbox::describe_silence() const {

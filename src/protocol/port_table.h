@@ -14,14 +14,14 @@ class PortTable {
   /// Firewalls and NATs keep an entry for each port and peer. The flows divide this many pairs among them,
   static constexpr int kPairBudget = 1024;
   /// but each may have this many.
-  static constexpr int kFewestPerFlow = 4;
+  static constexpr int kMinPerFlow = 4;
 
   PortTable(Network& network, Clock& clock, const Settings& settings);
 
   /// Every PortIndex in use is below this.
   int size() const { return static_cast<int>(ports_.size()); }
   /// How many working ports one flow may use.
-  int share() const { return std::min(size(), std::max(kPairBudget / std::max(flows_, 1), kFewestPerFlow)); }
+  int share() const { return std::min(size(), std::max(kPairBudget / std::max(flows_, 1), kMinPerFlow)); }
   /// Changes when the index comes to name another port.
   uint32_t generation(PortIndex port) const { return ports_[port].generation; }
   uint64_t replaced() const { return replaced_; }

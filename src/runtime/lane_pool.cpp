@@ -107,7 +107,7 @@ Task* LanePool::await_task(Lane& lane, LaneIndex index, std::atomic<Task*>& slot
 
 // A flow that one thread keeps up with stays on that thread, and lets the lanes fall asleep.
 bool LanePool::wants(Bytes batch) {
-  if (batch < kSmallestTask) return false;
+  if (batch < kMinTask) return false;
   batches_in_a_row_ = batches_in_a_row_ % (1 << 30) + 1;
   if (awake_count() > 0) return has_tasks() || batches_in_a_row_ > 1 || is_eager(real_now());
   if (batches_in_a_row_ % kBatchesWorthALane == 0 || is_eager(real_now())) wake_another();

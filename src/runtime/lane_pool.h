@@ -21,7 +21,7 @@ namespace taketurns {
 class LanePool final : public Lanes {
  public:
   /// Less work than this does not repay the passing of a task between cores.
-  static constexpr Bytes kSmallestTask{16 << 10};
+  static constexpr Bytes kMinTask{16 << 10};
 
   /// A lane calls `wake_server` when it finishes a task after may_sleep() has returned true.
   LanePool(int count, std::function<void()> wake_server);

@@ -82,7 +82,7 @@ void LaneReader::hand_over(Read& read) {
   const bool has_read = read.buffer != nullptr && read.reading.length > 0;
   if (has_read) lent_.push_back(read.buffer);
   const std::optional<ReceivedBatch> batch = read.buffer != nullptr ? network_.finish(read.reading) : std::nullopt;
-  const bool is_large = batch && Bytes(batch->datagrams.size()) >= LanePool::kSmallestTask;
+  const bool is_large = batch && Bytes(batch->datagrams.size()) >= LanePool::kMinTask;
   if (!batch) {
     read_ahead_ /= 2;
   } else if (is_large) {

@@ -6,7 +6,7 @@ namespace taketurns {
 namespace {
 
 constexpr size_t kHugePage = 2 << 20;
-constexpr size_t kMappingSize = PagePool::kLargest + kHugePage;
+constexpr size_t kMappingSize = PagePool::kMaxSize + kHugePage;
 constexpr size_t kRequestsToGrow = 100;
 constexpr Duration kCountingPeriod = std::chrono::milliseconds(10);
 
@@ -17,7 +17,7 @@ std::byte* PagePool::take(Time now) {
     counting_since_ = now;
     requests_ = 0;
   }
-  if (++requests_ % kRequestsToGrow == 0 && size_ < kLargest) grow();
+  if (++requests_ % kRequestsToGrow == 0 && size_ < kMaxSize) grow();
   return free_.empty() ? nullptr : free_.pop_front();
 }
 
@@ -31,7 +31,7 @@ void PagePool::grow() {
   }
   void* start = mapping_.get();
   size_t room = kMappingSize;
-  std::align(kHugePage, kLargest, start, room);
+  std::align(kHugePage, kMaxSize, start, room);
   for (const size_t end = size_ + kHugePage; size_ < end; size_ += kBufferSize) {
     free_.push_back(static_cast<std::byte*>(start) + size_);
   }

@@ -13,7 +13,7 @@ class PagePool {
  public:
   static constexpr size_t kBufferSize = 64 << 10;
   /// Writing to memory that another processor still has in its cache is slow, so this is the size of a large cache.
-  static constexpr size_t kLargest = 32 << 20;
+  static constexpr size_t kMaxSize = 32 << 20;
 
   /// Null if none is free.
   std::byte* take(Time now);

@@ -10,14 +10,14 @@ namespace taketurns {
 /// others, and returns whether to poll on. Once another has taken the offer, it says no for long enough that the time
 /// lost that way stays a small part of all.
 inline bool core_is_spare() {
-  constexpr Duration kLongestYield = std::chrono::microseconds(300);
+  constexpr Duration kMaxYield = std::chrono::microseconds(300);
   constexpr int kRestPerLoss = 30;
   thread_local Time resting_until;
   const Time before = std::chrono::steady_clock::now();
   if (before < resting_until) return false;
   std::this_thread::yield();
   const Time after = std::chrono::steady_clock::now();
-  if (after - before < kLongestYield) return true;
+  if (after - before < kMaxYield) return true;
   resting_until = after + kRestPerLoss * (after - before);
   return false;
 }

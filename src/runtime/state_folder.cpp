@@ -12,7 +12,7 @@ namespace taketurns {
 namespace {
 
 constexpr const char* kLockFile = ".lock";
-constexpr Bytes kLargestStateFile{1 << 20};
+constexpr Bytes kMaxStateFile{1 << 20};
 
 Descriptor open_folder(const std::filesystem::path& path) {
   return Descriptor(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
@@ -79,7 +79,7 @@ std::vector<std::byte> StateFolder::read(const std::string& file) {
   while (const ssize_t length = TEMP_FAILURE_RETRY(::read(source.get(), block, sizeof block))) {
     require(length > 0, "read", file);
     contents.insert(contents.end(), block, block + length);
-    if (Bytes(contents.size()) > kLargestStateFile) {
+    if (Bytes(contents.size()) > kMaxStateFile) {
       throw Error(ErrorCode::storage, fmt::format("{} is far too long to be a state file", (path_ / file).string()));
     }
   }

@@ -9,7 +9,7 @@ namespace taketurns::transfer {
 namespace {
 
 /// Enough to keep sending while the receiver syncs.
-constexpr size_t kMostUnacknowledgedPieces = 96;
+constexpr size_t kMaxUnacknowledgedPieces = 96;
 
 class FileSender {
  public:
@@ -84,7 +84,7 @@ class FileSender {
   }
 
   void read_ahead() {
-    while (next_read_ < source_.size() && pool_.in_use() < kMostUnacknowledgedPieces) {
+    while (next_read_ < source_.size() && pool_.in_use() < kMaxUnacknowledgedPieces) {
       if (next_read_ == burst_end_ && !begin_burst()) return;
       read_piece(std::min<uint64_t>(kPieceSize, burst_end_ - next_read_));
     }
