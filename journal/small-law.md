@@ -17,7 +17,7 @@ Any weight that favours short bursts can be abused by a job whose bursts are all
 | --- | --- |
 | Only cap the weight | Needed anyway, for the queue's sake. But a cap low enough for the bound also flattens the turns. |
 | Terms that lift a starved burst, as 0.1 had | They act after the harm is done, and the ablation removed them at no cost. |
-| **Charge urgency times time against the job's period** | Chosen. It does not depend on what was declared, and a job that computes for long can afford a sharp turn. |
+| **Charge weight times time against the job's period** | Chosen. It does not depend on what was declared, and a job that computes for long can afford a sharp turn. |
 
 The budget alone left long bursts late, since they start with a low weight. A floor that rises with the time lost mended that.
 
@@ -67,13 +67,62 @@ comparisons on the 20-seed tests and on real processes, so the tests' first 20 s
 - A steep rise along the burst suits real rings (1.037 at a power of 1.8, against 1.06 at 1.3), and cost mice-and-elephants 0.012. Twenty
   other settings did not move that scenario. A stronger size term did.
 
+## Crowds that lifted their own queues
+
+With the guard off, 69 hard generated scenarios still had 240 late bursts, and 32 over the equal-share bound. The mean state of each late
+burst's last flow showed one picture. Its weight was 15 to 60, the queue was near the whole buffer, and losses had cut its bid by up to
+five times. Short bursts began at the ceiling, age took all others there, and the path's factor of up to 7.7 came on top. Once the queue
+cannot rise, losses set the shares.
+
+Each row is one change, on those scenarios and on four 7 s runs of mesh-200. Counts of this size vary by about a fifth between similar laws.
+
+| change | hard: over equal share, late | mesh: late | |
+| --- | --- | --- | --- |
+| none | 32, 240 | 89 | |
+| the budget covers the whole weight, and not only the urgency | 16, 197 | 68 | kept |
+| `H^0.7`, and a term that lifts a flow on a long path while it starves | 37, 212 | 22 | not kept |
+| the same, with half the level | 13, 60 | 13 | the level fell by a quarter |
+| the same, with 20 ms added to each solo time instead | 16, 123 | 23 | kept, with 18 ms |
+| a price that steepens near the buffer's size | 43, 393 | 64 | not kept: it punishes the sum of several queues |
+| a ceiling on the rate that follows the best rate, not the recent one | 33, 264 | 78 | not kept |
+
+The term for starvation was the expected cure. It needs three constants, and once the queues were shorter it gained little: 29 late on the
+mesh without it, and 10 to 29 with it, at up to 0.01 of speed. `H` in place of `H^steepness` was as good on the hard scenarios, but gave
+three-bottlenecks 50 late bursts in 40 noisy runs, against 2. The steep rise at a burst's very end proved idle, and is deleted.
+
+The level cannot fall further. Rings on many paths need a queue to keep those busy (0.01 slower at 290 µs than at 450). And below three
+packet times, the phase of a flow's timed packets moves its share under `fair` by a fifth.
+
+Two smaller causes showed in single traces. A flow whose acks waited 8 ms behind other jobs' data grew from a window for 1 ms, though its
+own way was empty. And a flow that had the link only briefly let its stated rate fade to two thirds, so the worst placed jobs bid least.
+
+## A bid that followed the measured rate
+
+Where noise sets the level, the bid was in proportion to the best rate measured, and the weight rose with it too. A flow that never had the
+link alone measured its share, bid less and measured less. Eight unequal jobs on 2 Gbit/s with no stated rate had 20 to 26 of 240 bursts over
+the equal-share bound. A flow cannot tell a slow path from a crowded one, so flows need a rate in common, and the NIC's is the only one.
+
+All of the NIC's rate would let a faster NIC buy a share. A quarter does not, up to four times as fast. Without a limit on how far that may
+be above the measured rate, a slow path overflows: with a limit of 16, a lone job on 100 Mbit/s lost up to 5% of its packets, and with 4 the
+small jobs still starved. It is 10. One burst in 280 is still over the bound on real processes.
+
+## Clock drift
+
+The base of the one-way delay followed the drift only when a queue emptied, so 7 of 40 runs with long bursts at 500 ppm broke the bound. A
+Kalman filter on the best sample of each 50 ms cured that, but took a growing queue for 15 ppm, which gave one of three equal flows
+60% more than the others. Intersecting the bounds that each sample sets, and taking the smallest drift within them, has no such bias: 0 of 60.
+
 ## What 0.1 did better
 
 Its queues were ten times longer, which made it indifferent to small errors in the delay. On quiet real hosts, three-bottlenecks found its
-order in 8 runs of 12, against 2 of 6 now. On mesh-200 it had at most 6 late bursts in 73,000, against 396 now; its terms for starvation
-on long paths are the likely reason. Under
-`fair`, a latecomer to a link that never idles got its share, and now gets up to a third more. A floor on the level that is a part of
-the queue budget would be common to all hosts and might win this back. It was not tried, since it gives up equal shares for unlike NICs.
+order in 8 runs of 12, and now seldom does within 8 s. On mesh-200 it had at most 6 late bursts in 73,000, against about 165 now. Under
+`fair`, a latecomer to a link that never idles got its share, and now gets up to a quarter more: the queue dips only by one flow's window.
+
+A floor on the level of 2% to 5% of the queue budget was tried for this. At 3% it cured the latecomer (3.03 to 3.18 solo times, against 2.43
+to 3.65). But under a floor, a faster NIC buys a share. Real mixed-nics went from 1.011 to 1.045-1.11, the hard scenarios with variations
+went from 44 bursts over the equal-share bound to 84, and duels hardly gained. A finer grain of 70 µs took real rack-scale from 1.08 to 1.16.
+
+A duel cannot reach 0.25 with these weights. The leader's is about four times the newcomer's, so it would pay 0.25 even with exact shares.
 
 ## The policer
 
