@@ -90,6 +90,9 @@ The term for starvation was the expected cure. It needs three constants, and onc
 mesh without it, and 10 to 29 with it, at up to 0.01 of speed. `H` in place of `H^steepness` was as good on the hard scenarios, but gave
 three-bottlenecks 50 late bursts in 40 noisy runs, against 2. The steep rise at a burst's very end proved idle, and is deleted.
 
+A floor that is complete after 0.12 solo times, in place of 0.22, gave about a quarter fewer late bursts on the mesh. But waiting rings then
+never fall silent, and rack-ecmp stayed near 1.07 in four seeds of ten.
+
 The level cannot fall further. Rings on many paths need a queue to keep those busy (0.01 slower at 290 µs than at 450). And below three
 packet times, the phase of a flow's timed packets moves its share under `fair` by a fifth.
 
@@ -115,7 +118,9 @@ Kalman filter on the best sample of each 50 ms cured that, but took a growing qu
 ## What 0.1 did better
 
 Its queues were ten times longer, which made it indifferent to small errors in the delay. On quiet real hosts, three-bottlenecks found its
-order in 8 runs of 12, and now seldom does within 8 s. On mesh-200 it had at most 6 late bursts in 73,000, against about 165 now. Under
+order in 8 runs of 12. Now it depends on the machine: within 7 s, 5 runs of 7 on one, and 1 or 2 in 10 on another, with the
+constants before or after the changes above. The long job seems to bid too little there, since `H^2.1` gave 9 of 10 on the first machine.
+That was not adopted, as a larger factor lengthens the queues of crowds. On mesh-200 it had at most 6 late bursts in 73,000, against about 165 now. Under
 `fair`, a latecomer to a link that never idles got its share, and now gets up to a quarter more: the queue dips only by one flow's window.
 
 A floor on the level of 2% to 5% of the queue budget was tried for this. At 3% it cured the latecomer (3.03 to 3.18 solo times, against 2.43
