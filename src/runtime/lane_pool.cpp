@@ -15,6 +15,11 @@ using namespace std::chrono_literals;
 
 // A thread polls for about as long as a sleep and a wake-up would cost it.
 constexpr Duration kSpin = 50us;
+// A lane that has been working may poll for as long again, up to this. In a fast flow a short gap is soon over, and a
+// lane that sleeps through it can take milliseconds to get a core back.
+constexpr Duration kMaxEarnedSpin = 500us;
+// The same for the serving thread, while it keeps several lanes at work.
+constexpr Duration kSpinInFastFlow = 300us;
 // So many tasks keep a lane busy while the serving thread makes a pass and runs tasks of its own.
 constexpr int kMaxLoad = 6;
 // Behind so many, a task waits for longer than another lane takes to wake.
@@ -76,22 +81,28 @@ void LanePool::execute(Task& task, LaneIndex lane) noexcept {
 void LanePool::work(Lane& lane, LaneIndex index) {
   placement_.keep_apart(index, real_now());
   lane.state = Lane::awake;
-  for (size_t slot = 0; Task* task = await_task(lane, index, lane.mailbox[slot % Lane::kSlots]); ++slot) {
+  Duration earned{};
+  for (size_t slot = 0; Task* task = await_task(lane, index, lane.mailbox[slot % Lane::kSlots], earned); ++slot) {
     if (task == recalled()) continue;
+    const Time began = real_now();
     execute(*task, index);
     if (server_sleeps_ && server_sleeps_.exchange(false)) wake_server_();
-    placement_.keep_apart(index, real_now());
+    const Time now = real_now();
+    earned = std::min(earned + (now - began), kMaxEarnedSpin);
+    placement_.keep_apart(index, now);
   }
 }
 
 // The lane announces its sleep and then looks again, and give() fills the slot and then looks at the state. So one of
 // them always sees the other. Returns null once the pool is stopping.
-Task* LanePool::await_task(Lane& lane, LaneIndex index, std::atomic<Task*>& slot) {
+Task* LanePool::await_task(Lane& lane, LaneIndex index, std::atomic<Task*>& slot, Duration& earned) {
+  const Duration patience = kSpin + earned;
   for (Time idle_since = kNever; slot == nullptr;) {
     if (stopping_) return nullptr;
     const Time now = real_now();
     idle_since = std::min(idle_since, now);
-    if (now - idle_since < kSpin || more_will_come_ || (is_eager(now) && core_is_spare())) {
+    earned = std::clamp(patience - (now - idle_since), Duration{}, earned);
+    if (now - idle_since < kSpin || earned > Duration{} || more_will_come_ || (is_eager(now) && core_is_spare())) {
       pause_briefly();
       continue;
     }
@@ -297,7 +308,11 @@ void LanePool::report_finished() {
   if (has_reported) last_change_ = real_now();
 }
 
-bool LanePool::busy() const { return has_tasks() && (!backlog_.empty() || real_now() - last_change_ < kSpin); }
+bool LanePool::busy() const {
+  if (!backlog_.empty()) return true;
+  const Duration patience = awake_count() > 1 ? kSpinInFastFlow : has_tasks() ? kSpin : Duration{};
+  return patience > Duration{} && real_now() - last_change_ < patience;
+}
 
 bool LanePool::may_sleep() {
   if (submitted_.empty()) return true;

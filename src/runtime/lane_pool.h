@@ -69,7 +69,7 @@ class LanePool final : public Lanes {
 
   static void execute(Task& task, LaneIndex lane) noexcept;
   void work(Lane& lane, LaneIndex index);
-  Task* await_task(Lane& lane, LaneIndex index, std::atomic<Task*>& slot);
+  Task* await_task(Lane& lane, LaneIndex index, std::atomic<Task*>& slot, Duration& earned);
 
   void distribute();
   Lane* least_loaded();
