@@ -7,7 +7,7 @@
 
 namespace taketurns {
 
-/// How long and how much a thread has lately been off the processor when it had work to do.
+/// Measures a thread's recent absences: the times when it had work to do but was not running on any processor.
 class Absences {
  public:
   void add(Duration overdue, Time now) {
@@ -19,11 +19,12 @@ class Absences {
   }
 
   Duration longest() const { return longest_.get(); }
-  /// Of all time, idle time included. So it is about the most that absences can slow a job down by.
+  /// The fraction of recent time, idle time included, that was spent absent. It bounds how much absences slow a job.
   double part() const { return part_; }
 
  private:
-  static constexpr Duration kWakeUp = std::chrono::microseconds(500);  // Even a quiet host may take this long.
+  // Shorter delays are ignored, since even a quiet host has them.
+  static constexpr Duration kWakeUp = std::chrono::microseconds(500);
   static constexpr Duration kFadeStep = std::chrono::milliseconds(100);
   static constexpr double kMemorySeconds = 2;
 

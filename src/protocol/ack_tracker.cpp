@@ -6,7 +6,7 @@
 namespace taketurns {
 namespace {
 
-// Later Acks make up for lost ones, and old gaps do not swell them for ever.
+// Each range is repeated so that a lost Ack does no harm, but only this often so that old gaps do not keep Acks large.
 constexpr int kAcksForEachRange = 4;
 
 uint32_t saturated(uint64_t count) { return static_cast<uint32_t>(std::min<uint64_t>(count, UINT32_MAX)); }
@@ -54,7 +54,7 @@ Ack AckTracker::make_ack(PacketNumber& edge, std::span<const Timed> timings, Tim
   for (auto pending = pending_.rbegin(); pending != pending_.rend(); ++pending) {
     if (pending->number >= edge) continue;
     const auto range = std::ranges::upper_bound(seen_.ranges(), pending->number, {}, &RangeSet::Range::end);
-    if (range->begin > pending->number) break;  // It has been forgotten.
+    if (range->begin > pending->number) break;  // The replay window has dropped this range.
     if (ack.run_count == 0) {
       ack.next = range->end;
     } else if (ack.run_count + size_t{2} > Ack::kMaxRuns || ack.next - range->end > UINT32_MAX / 2) {

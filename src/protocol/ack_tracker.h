@@ -5,20 +5,21 @@
 
 namespace taketurns {
 
-/// What a responder has received, and the Acks that say so.
+/// Records which packets a responder has received, and builds the Acks that report them.
 class AckTracker {
  public:
   const ReplayWindow& seen() const { return seen_; }
 
   void add(PacketNumber number);
-  /// Without room, it takes the place of the latest.
+  /// Records when a packet arrived. If the list is full, this replaces its latest entry.
   void add_timing(PacketNumber number, Time arrived);
   bool has_room_for_timing() const { return timing_count_ < timings_.size(); }
   bool ack_owed() const { return ack_owed_; }
 
   /// Gives `send` an Ack with the new timings, and then others if the ranges do not fit one.
   void take_acks(Time now, const std::function<void(const Ack&)>& send);
-  /// Adds a path probe, and makes its Ack. That may be lost with its port, so what was owed before is still owed.
+  /// Records a path probe and returns an Ack for it. That Ack may be lost on the probed path, so it does not replace
+  /// any Ack that is already owed.
   Ack add_path_probe(PacketNumber number, Time arrived, Time now);
 
  private:
@@ -26,18 +27,18 @@ class AckTracker {
     PacketNumber number;
     Time arrived;
   };
-  /// A packet of a range that the next few Acks name.
+  /// A packet whose range of numbers must appear in the next few Acks.
   struct PendingRange {
     PacketNumber number;
     int acks_left;
   };
 
-  /// Names the highest range below `edge` that has news, and as many more as fit. Moves `edge` down past them.
+  /// Builds an Ack of as many pending ranges below `edge` as fit, highest first, and moves `edge` down past them.
   Ack make_ack(PacketNumber& edge, std::span<const Timed> timings, Time now) const;
 
   ReplayWindow seen_;
-  std::vector<PendingRange> pending_;  // In order of number.
-  PacketNumber next_in_sequence_ = 0;  // One past the latest arrival.
+  std::vector<PendingRange> pending_;  // Sorted by packet number.
+  PacketNumber next_in_sequence_ = 0;  // The number that would continue the latest arrival's range.
   bool ack_owed_ = false;
   std::array<Timed, Ack::kMaxTimings> timings_;
   size_t timing_count_ = 0;

@@ -5,7 +5,7 @@
 namespace taketurns {
 namespace {
 
-// Shorter waits for credit are part of any burst: they are round trips, and the receiver's scheduling.
+// Shorter waits for credit are normal in any burst, because of round trips and the receiver's scheduling.
 constexpr Duration kHoldBackAfter = std::chrono::milliseconds(20);
 // A receiver that is merely late for its own job's burst catches up sooner than this.
 constexpr Duration kBackgroundAfter = std::chrono::seconds(1);
@@ -22,7 +22,7 @@ void BurstAccount::update(const Reading& reading, Time now) {
     const bool is_stale = tracker_.begun() != held_in_burst_ && now - backlogged_since_ >= kBackgroundAfter;
     const bool was_dropped = reading.backlog == Bytes() && reading.acknowledged == Bytes();
     if (is_stale || was_dropped) {
-      state_ = State::background;  // The tracker has let go of these bytes already.
+      state_ = State::background;  // These bytes have already been removed from the tracker.
     } else if (!reading.blocked || reading.backlog != backlog_) {
       state_ = State::active;
       tracker_.on_resumed(part_, backlog_, now);

@@ -4,26 +4,27 @@
 
 namespace taketurns {
 
-/// Reports one stream's bytes to its endpoint's BurstTracker. Bytes that the receiver holds back leave the burst for as
-/// long as it does, so a slow, absent or dead reader of one stream cannot keep the bursts of the others from ending.
+/// Reports one stream's bytes to its endpoint's BurstTracker. While the receiver blocks the stream, its bytes are
+/// removed from the burst. So one slow or dead reader cannot keep the burst of the other streams from ending.
 class BurstAccount {
  public:
   struct Reading {
-    Bytes backlog;         ///< Queued, and not yet at the receiving host.
-    Bytes acknowledged;    ///< Since the last reading. The rest of any fall in the backlog was discarded.
+    Bytes backlog;  ///< Bytes that are queued and have not reached the receiving host.
+    /// Bytes that reached it since the last reading. If the backlog fell by more, the rest was discarded.
+    Bytes acknowledged;
     bool blocked = false;  ///< None of the backlog can move until the receiver acts.
   };
 
   BurstAccount(BurstTracker& tracker, BurstPart& part) : tracker_(tracker), part_(part) {}
 
-  /// Call it after each change, and now and then while the stream is blocked.
+  /// Call this after each change to the stream, and periodically while it is blocked.
   void update(const Reading& reading, Time now);
 
  private:
   enum class State : uint8_t {
-    active,      // The tracker has the backlog.
-    held_back,   // The tracker gets the backlog again when it moves.
-    background,  // The reader is slower than the job's bursts. The stream counts toward none until it has caught up.
+    active,      // The tracker counts the backlog.
+    held_back,   // The tracker will count the backlog again once the receiver unblocks it.
+    background,  // The reader is slower than the job's bursts, so the stream counts toward none until it catches up.
   };
 
   void report(Bytes acknowledged, Bytes change, Time now);
@@ -33,7 +34,7 @@ class BurstAccount {
   State state_ = State::active;
   Bytes backlog_;
   Time backlogged_since_;
-  Duration blocked_for_{};  // In all, since then.
+  Duration blocked_for_{};  // The total time blocked since `backlogged_since_`.
   std::optional<Time> last_blocked_;
   uint64_t held_in_burst_ = 0;
 };

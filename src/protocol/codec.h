@@ -1,4 +1,4 @@
-// One description of a record's fields serves both directions: `static void fields(auto& self, auto& codec)`.
+// Encodes and decodes records. Each record lists its fields once, in `static void fields(auto& self, auto& codec)`.
 // Numbers are little-endian base-128 varints, a digest is 8 bytes, and text has its length in front.
 #pragma once
 
@@ -13,7 +13,7 @@
 
 namespace taketurns {
 
-/// Leaves room to count on without wrapping.
+/// Larger counts are rejected, so that a count that was read can keep growing without overflow.
 inline constexpr uint64_t kMaxCount = uint64_t{1} << 62;
 
 inline bool is_possible(const Cursor& place) {
@@ -83,7 +83,7 @@ class Encoder : public Codec<Encoder> {
   size_t size_ = 0;
 };
 
-/// Text that it reads points into its input.
+/// Reads records. The text and byte fields that it returns point into its input.
 class Decoder : public Codec<Decoder> {
  public:
   explicit Decoder(ByteSpan input) : rest_(input) {}

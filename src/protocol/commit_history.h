@@ -7,8 +7,9 @@
 
 namespace taketurns {
 
-/// A receiver's latest commits, in memory. A sender that queues old messages again can have each step acknowledged by
-/// comparing digests with these. Beyond them, it can only be judged where the receiver now stands.
+/// A receiver's latest commits, kept in memory. When a restarted sender queues old messages again, it compares its
+/// digests with these and can acknowledge each commit as it reaches it. Older commits can only be verified at the
+/// receiver's current position.
 class CommitHistory {
  public:
   static constexpr size_t kMaxCommits = 8192;

@@ -9,7 +9,8 @@
 namespace taketurns {
 namespace {
 
-// A copy is its checksum and then this, padded with zeros. Every version keeps that much, and the version in front.
+// On disk, a copy is a checksum followed by this record, padded with zeros. Every format keeps that layout, with the
+// version first.
 struct Copy {
   uint64_t version = CursorFile::kVersion;
   uint64_t writes = 0;
@@ -20,7 +21,7 @@ struct Copy {
 
 constexpr size_t kCopySize = 128;
 
-// The name is covered too, so one stream's file cannot pass for another's.
+// The checksum covers the file's name too, so that one stream's file is not accepted for another stream.
 uint64_t checksum(std::string_view file, ByteSpan body) {
   const uint64_t seed = crc64_ecma_refl(0, reinterpret_cast<const uint8_t*>(file.data()), file.size());
   return crc64_ecma_refl(seed, reinterpret_cast<const uint8_t*>(body.data()), body.size());
@@ -45,7 +46,7 @@ std::optional<Copy> read_copy(const std::string& file, ByteSpan contents, size_t
 CursorFile::CursorFile(Disk* disk, std::string file, Disk::Report on_saved, Duration read_timeout)
     : disk_(disk), file_(std::move(file)), on_saved_(std::move(on_saved)), alive_(std::make_shared<CursorFile*>(this)) {
   if (disk_ == nullptr) return;
-  // A file with no sound copy counts as an empty disk: the peer is the witness of what it held.
+  // A file with no valid copy is treated as an empty disk. The peer's saved state will reveal what was lost.
   const std::vector<std::byte> contents = disk_->read(file_, read_timeout);
   for (const size_t offset : {size_t{0}, kCopyStride}) {
     if (const auto copy = read_copy(file_, contents, offset); copy && copy->writes > writes_) {

@@ -4,12 +4,12 @@
 
 namespace taketurns {
 
-/// All that one end of a durable stream remembers.
+/// The state that one end of a durable stream keeps on disk.
 struct SavedState {
-  Cursor cursor;  // Acknowledged, at a sender. Committed, at a receiver.
+  Cursor cursor;  // A sender saves what is acknowledged, and a receiver what is committed.
   uint64_t highest_epoch = 0;
   uint64_t peer_epoch = 0;
-  bool finished = false;  // At a receiver: the sender has saved the end too.
+  bool finished = false;  // A receiver sets this once the sender has saved the end too.
 
   bool operator==(const SavedState&) const = default;
   static void fields(auto& self, auto& codec) {

@@ -14,8 +14,9 @@ using namespace std::chrono_literals;
 // Each of these starts at the first value, and doubles up to the second.
 constexpr std::pair<Duration, Duration> kPollInterval{250us, 50ms};
 constexpr std::pair<Duration, Duration> kLookupInterval{250ms, 1s};
-constexpr std::pair<Duration, Duration> kAttemptTime{250ms, 1s};  // It doubles once all addresses have had a turn.
-// An address that has worked is kept through a silence this long, which a busy host can cause.
+// It doubles each time that all addresses have been tried.
+constexpr std::pair<Duration, Duration> kAttemptTime{250ms, 1s};
+// An address that has worked is kept through a silence of this length, because a busy host can cause one.
 constexpr Duration kKeepAddressFor = 1s;
 
 }  // namespace
@@ -67,7 +68,7 @@ void Destination::search() {
   if (address_ != before) on_moved_();
 }
 
-// A lookup that fails leaves the earlier addresses, since name servers have outages of their own.
+// If a lookup fails, the earlier addresses are kept, because name servers have outages too.
 void Destination::take_lookup(Time now) {
   try {
     if (!lookup_.valid()) {
@@ -77,7 +78,7 @@ void Destination::take_lookup(Time now) {
     }
     if (lookup_.wait_for(0s) != std::future_status::ready) return;
     std::vector<Address> found = lookup_.get();
-    // Servers rotate their answers, which must not make the turns skip an address.
+    // Name servers rotate their answers. Adopting each new order could skip an address for ever.
     if (!std::ranges::is_permutation(found, candidates_)) candidates_ = std::move(found);
     if (std::ranges::find(candidates_, address_) == candidates_.end()) next_move_ = now;
   } catch (const std::runtime_error& error) {

@@ -5,21 +5,21 @@
 
 namespace taketurns {
 
-/// Which address a flow dials. For a peer that was given by name, it looks the name up while the peer is silent, again
-/// and again, and tries its addresses in turn. See journal/names.md.
+/// Chooses the address that a flow connects to. If the peer was given by name, it resolves the name repeatedly while
+/// the peer is silent, and tries its addresses one after another. See journal/names.md.
 class Destination {
  public:
   /// `on_moved` is called when address() has changed.
   Destination(Clock& clock, Network& network, const Peer& peer, std::function<void()> on_moved);
 
-  /// Nothing until the name has resolved.
+  /// This is empty until the name has resolved.
   const std::optional<Address>& address() const { return address_; }
-  /// For an error: the name, and its addresses or why it has none.
+  /// Returns the name with its addresses, or with the reason why it has none, for an error message.
   std::string describe() const;
 
-  /// The peer is being dialled. The search goes on until on_answered().
+  /// Starts the search for a working address, which goes on until on_answered().
   void on_unanswered();
-  /// A handshake with address() is under way, and gets time to end.
+  /// A handshake with address() is under way, so the search waits for it to finish.
   void on_challenged();
   void on_answered(const Address& address);
 
@@ -42,7 +42,7 @@ class Destination {
   Duration attempt_time_{};
   Time next_lookup_;
   Time next_move_;
-  Timer search_;  // Set for as long as the search lasts.
+  Timer search_;  // This timer is set for as long as the search lasts.
 };
 
 }  // namespace taketurns

@@ -27,7 +27,7 @@ class EventLog {
     if (is_started()) despite_exceptions([&] { add({++count_, clock_.now(), level, kind, peer, describe()}); });
   }
 
-  /// Those that are still kept and have a greater number, in order.
+  /// Returns the kept events that are numbered above `number`, in order.
   std::vector<LogEvent> after(uint64_t number) const;
 
  private:

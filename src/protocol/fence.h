@@ -6,27 +6,28 @@
 
 namespace taketurns {
 
-/// Decides which incarnation of the peer a stream belongs to. Each end issues the other's epochs, so they outlive a
-/// wiped disk. The rules are the same at both ends.
+/// Decides which incarnation (one opening of a stream's end) of the peer may use the stream. Each end issues the
+/// other's epochs, so they survive a wiped disk. Both ends follow the same rules.
 class Fence {
  public:
   enum class Verdict : uint8_t {
     admitted,
-    peer_is_stale,  // It has been succeeded, or must show that it is not an echo from before its successor.
-    superseded,     // This end has been.
+    peer_is_stale,  // The peer has been superseded, or has yet to quote the latest epoch.
+    superseded,     // A later incarnation of this end has taken over.
   };
 
   explicit Fence(const Credentials& own) : own_(own) {}
 
   const Credentials& credentials() const { return own_; }
 
-  /// A newcomer's epoch will be above `floor`.
+  /// Checks the peer's credentials. A new incarnation is issued an epoch above `floor`.
   Verdict admit(const Credentials& peer, uint64_t floor = 0) {
     const bool known = peer.incarnation == own_.peer_incarnation;
-    // Two incarnations hold one epoch only if it was issued again from a lost disk. The later to come gets a new one.
+    // Two incarnations hold the same epoch only if the issuer lost its disk. The second to arrive gets a new epoch.
     const bool clashes = own_.peer_incarnation != 0 && peer.epoch == own_.peer_epoch;
     const bool newcomer = !known && (peer.epoch == 0 || clashes);
-    // A newcomer must quote the epoch that it replaces: a compare-and-swap, which an old packet cannot win.
+    // A new incarnation must quote the epoch that it replaces. This is a compare-and-swap, which a delayed packet from
+    // a dead incarnation cannot win.
     if (!known && (newcomer ? peer.highest_epoch : peer.epoch) < own_.peer_epoch) return Verdict::peer_is_stale;
     if (peer.peer_incarnation == own_.incarnation) {
       adopt_epoch(peer.peer_epoch);
@@ -44,7 +45,7 @@ class Fence {
     observe_epoch(epoch);
   }
 
-  /// Notes an epoch of this end, and says whether it is a successor's.
+  /// Records an epoch that was issued for this end, and returns whether it belongs to a later incarnation.
   bool observe_epoch(uint64_t epoch) {
     own_.highest_epoch = std::max(own_.highest_epoch, epoch);
     return own_.epoch != 0 && epoch > own_.epoch;

@@ -14,14 +14,14 @@ class FlowMonitor {
  public:
   FlowMonitor(EventLog& log, const Clock& clock) : log_(log), clock_(clock) {}
 
-  /// Whether to call observe() now. The guard's states can be brief, so a change of `guard` cannot wait.
+  /// Whether to call observe() now. The guard's states can be brief, so any change of `guard` is due at once.
   bool is_due(std::string_view guard) const { return clock_.now() >= next_look_ || guard != last_.guard; }
   /// `has_backlog` says whether a flow that is stalled has messages to deliver.
   void observe(const FlowStatistics& flow, bool has_backlog);
   void on_new_session(const FlowStatistics& flow);
 
  private:
-  /// A time during which the flow's activity was the same at each look.
+  /// A period during which every observation showed the same activity.
   struct Episode {
     FlowActivity activity = FlowActivity::idle;
     Time began;

@@ -5,14 +5,14 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// The wait is a part of the silence so far. Hellos to a host that is switched off lie in their socket's buffer for
-// seconds while the kernel looks for it, and many would leave no room for other peers' data.
+// The wait grows with the silence so far. Hellos to a host that is switched off stay in the socket's buffer for seconds
+// while the kernel resolves its address, and too many would block other peers' data.
 constexpr int kWaitsPerSilence = 4;
-constexpr Duration kFirstWait = 10ms;  // It doubles up to the usual one.
+constexpr Duration kFirstWait = 10ms;  // The wait doubles from this up to kUsualWait.
 constexpr Duration kUsualWait = 50ms;
 constexpr Duration kMaxWait = 500ms;
-// Data must move within 250 ms of a mended cut, even if the responder has forgotten the session and only every second
-// Hello can reach it.
+// Data must flow within 250 ms of a link's repair, even if the responder has forgotten the session and only every
+// second Hello can reach it.
 constexpr Duration kMaxWaitWithSession = 80ms;
 constexpr Duration kFirstFreshPort = 500ms;
 constexpr Duration kMaxFreshPortWait = 4s;
@@ -30,8 +30,8 @@ HelloSchedule::Attempt HelloSchedule::next(Time now, bool has_session) {
   const Duration longest = has_session ? kMaxWaitWithSession : kMaxWait;
   const Duration wait = std::min(silence + kFirstWait, std::clamp(silence / kWaitsPerSilence, kUsualWait, longest));
   const auto others = static_cast<uint32_t>(ports_.size() - 1);
-  // A firewall may pass only the listening port, and that port's path may be dead. The waits vary, or a Hello could
-  // meet the same full queue each time.
+  // Several ports are used, because a firewall may pass only the listening port, or that port's path may be dead. The
+  // wait is jittered so that Hellos do not meet the same full queue each time.
   Attempt attempt{.uses_listening_port = earlier % 2 == 0 || others == 0,
                   .probes_version = attempts_ % kAttemptsPerVersionProbe == 0,
                   .wait = wait * 3 / 4 + random_.up_to(wait / 2)};

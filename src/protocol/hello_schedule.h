@@ -12,17 +12,17 @@ class HelloSchedule {
     bool uses_listening_port = false;
     std::optional<PortIndex> other_port;
     bool probes_version = false;
-    Duration wait{};  ///< Until the next.
+    Duration wait{};  ///< The time until the next attempt.
   };
 
   HelloSchedule(PortTable& ports, uint64_t seed) : ports_(ports), random_(seed) {}
 
-  /// The responder has answered, so the next silence starts afresh.
+  /// Call this when the responder answers, to reset the backoff.
   void reset() { attempts_ = 0; }
   bool is_under_way() const { return attempts_ > 0; }
-  /// Whether a Hello now would be more than the schedule would soon send anyway.
+  /// Whether the waits have grown so long that an extra Hello now would save time.
   bool has_backed_off() const { return attempts_ > 3; }
-  /// `has_session` says that the responder answered once, so the silence may be a cut that is about to be mended.
+  /// `has_session` says that the responder has answered before, so the silence may be a brief link failure.
   Attempt next(Time now, bool has_session);
 
  private:

@@ -8,7 +8,7 @@
 namespace taketurns {
 namespace {
 
-// Nobody is held up by the commit of less than this, so its Status can wait for company.
+// A commit of fewer bytes than this cannot be blocking the sender, so its Status is delayed and coalesced.
 constexpr uint64_t kSmallCommitBytes = 4096;
 
 }  // namespace
@@ -50,8 +50,8 @@ void Inbox::post(std::span<std::byte> buffer) {
   throw_if_failed();
   if (reassembly_.handed_over().ended) return;
   reassembly_.post(buffer);
-  // The news is urgent only if the sender's credit may not reach this buffer's message. That is judged as if the
-  // buffers before it were of its size, and a wrong guess costs one lazy reply's delay.
+  // The new credit is sent at once only if the old credit may not cover this buffer's message. The estimate assumes
+  // that the earlier buffers have the same size, and a wrong guess costs one ack delay.
   const Cursor& next = reassembly_.handed_over();
   const uint64_t earlier = reassembly_.credit().posted_below - next.messages - 1;
   const auto margin = static_cast<uint64_t>(reassembly_.window().count()) / 2;
@@ -66,7 +66,7 @@ std::optional<Message> Inbox::receive() {
     uncommitted_.push_back(message.end);
     context_.received += Bytes(message.payload.bytes.size());
     note_progress();
-    if (message.end.ended) reassembly_.withdraw();  // The spare buffers are the caller's again.
+    if (message.end.ended) reassembly_.withdraw();  // Unused buffers return to the caller.
     const Credit credit = reassembly_.credit();
     const auto window = static_cast<uint64_t>(reassembly_.window().count());
     if ((window > 0 && credit.starting_below - announced_.starting_below > window / 4) ||
@@ -97,7 +97,7 @@ void Inbox::commit(const Cursor& end) {
   if (durable_) return;
   const bool small = end.bytes - committed_.bytes < kSmallCommitBytes && !end.ended && !prompt_commits_;
   committed_ = end;
-  if (!end.ended) acknowledged_ = end;  // No later incarnation could dispute it.
+  if (!end.ended) acknowledged_ = end;  // An ephemeral commit is final, since no later incarnation can resume.
   owe_status(small ? kMaxAckDelay : Duration{});
   notify();
 }
@@ -111,7 +111,7 @@ void Inbox::on_saved() {
   answer_accepted_ ? owe_status({}) : answer();
 }
 
-// The sender may have finished and gone, and its last word been lost. No later incarnation could dispute the end.
+// The sender may have finished and exited, and its last Progress may be lost. An ephemeral end is final without it.
 bool Inbox::needs_no_peer() const { return !durable_ && committed_.ended; }
 
 Waiting::For Inbox::obstacle() const {
@@ -131,7 +131,7 @@ void Inbox::on_offer(InboxTable& session, const Offer& offer) {
   on_offer_repeated();
 }
 
-// Replies to an Offer that it does not admit.
+// Returns whether the Offer is admitted, and sends the rejection if it is not.
 bool Inbox::admit(InboxTable& session, const Offer& offer) {
   const Credentials& own = fence_.credentials();
   const auto reject = [&](const Frame& reply) {
@@ -154,7 +154,7 @@ bool Inbox::admit(InboxTable& session, const Offer& offer) {
       return reset(ErrorCode::peer_restarted, "it has restarted, and the stream is ephemeral");
     }
     if (own.epoch != 0 && offer.credentials.incarnation != own.peer_incarnation) {
-      // The newcomer waits until the application opens the stream afresh.
+      // The new sender must wait until the application reopens the stream.
       if (offer.credentials.highest_epoch >= own.peer_epoch) {
         if (needs_no_peer()) mark_finished();
         fail(ErrorCode::peer_restarted, "the sender has restarted, and the stream is ephemeral");
@@ -166,7 +166,7 @@ bool Inbox::admit(InboxTable& session, const Offer& offer) {
     const std::optional<Reset> failure = reset_for(offer.binding);
     return failure ? reject(*failure) : reject(not_now);
   }
-  // Each newcomer gets its answer before the next may replace it, or two would replace each other for ever.
+  // One new sender must get its Answer before another may replace it, or two would replace each other for ever.
   const bool answer_pending = session_ != nullptr && settled_epoch() != own.peer_epoch;
   if (answer_pending && offer.credentials.incarnation != own.peer_incarnation) return reject(not_now);
   const Fence::Verdict verdict = fence_.admit(offer.credentials, durable_ ? 0 : ephemeral_epoch_);
@@ -175,7 +175,7 @@ bool Inbox::admit(InboxTable& session, const Offer& offer) {
   return verdict == Fence::Verdict::admitted || reject(not_now);
 }
 
-// A sender that has its Answer and still repeats the Offer cannot hear this end, which is as good as silence.
+// A sender that repeats its Offer after the Answer was sent cannot hear this end, so that does not end the silence.
 void Inbox::on_offer_repeated() {
   if (settled_epoch() != fence_.credentials().peer_epoch) on_opening_heartbeat({});
   answer();
@@ -189,8 +189,8 @@ void Inbox::answer() {
 
 void Inbox::send_keepalive() { session_->send(Status{.binding = binding_, .waiting = WaitReport::of(waiting())}); }
 
-// An epoch that is not saved may be issued again, and an old Offer that quoted it would then unseat its holder. But a
-// finished stream could not show a failure to save, so it answers even if its disk does not.
+// An unsaved epoch could be issued again after a crash, and an old Offer that quoted it would then displace its holder.
+// A finished stream is the exception: it cannot report a disk failure, so it answers even if its disk does not.
 uint64_t Inbox::settled_epoch() const {
   const bool cannot_save = state_ == StreamState::finished && (file_.has_failed() || own_disk_wait() >= kStallAfter);
   return cannot_save ? fence_.credentials().peer_epoch : file_.saved().peer_epoch;
@@ -256,7 +256,7 @@ void Inbox::on_failed() {
   failure ? send_failure(*failure) : detach();
 }
 
-// What was committed stays delivered, and the Status that said so may have been lost.
+// A Status goes before the Reset, because earlier commits still count and their Status may have been lost.
 void Inbox::send_failure(const Reset& failure) {
   status_owed_ = answer_accepted_;
   if (const std::optional<Status> status = take_status()) session_->send(*status);

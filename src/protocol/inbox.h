@@ -11,8 +11,8 @@ class InboxTable;
 /// The receiving end of a stream. It outlives the sessions that it is attached to.
 class Inbox final : public ReceiveStream, public StreamEnd {
  public:
-  /// An ephemeral stream forgets its epochs when it closes, but old Offers may still arrive. So all those of one
-  /// endpoint issue theirs above `ephemeral_epoch`, and raise it.
+  /// An ephemeral stream forgets its epochs when it closes, but old Offers may still arrive. So every ephemeral inbox
+  /// of an endpoint issues epochs above the shared `ephemeral_epoch`, and raises it.
   Inbox(Context& context, std::string name, const ReceiverOptions& options, uint64_t& ephemeral_epoch);
   ~Inbox() override;
 
@@ -29,7 +29,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   void commit(const Cursor& end) override;
   Cursor committed() const override { return committed_; }
 
-  /// An Offer under a binding that `session` has not seen before.
+  /// Handles an Offer whose binding `session` has not seen before.
   void on_offer(InboxTable& session, const Offer& offer);
   void on_offer_repeated();
   void on_progress(const Progress& progress);
@@ -49,7 +49,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   Waiting::For obstacle() const override;
 
   bool admit(InboxTable& session, const Offer& offer);
-  /// The latest epoch that senders may be told of.
+  /// The latest sender epoch that is safe to reveal, which is normally the latest one on disk.
   uint64_t settled_epoch() const;
   void answer();
   void send_keepalive();
@@ -70,11 +70,11 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   InboxTable* session_ = nullptr;
   Binding binding_;
   std::optional<Address> last_peer_;
-  Answer answer_;                 // As things stood on attaching. The sender goes on from there, whenever it gets this.
+  Answer answer_;  // The position at the time of attaching, from which the sender resumes however late it hears.
   bool answer_accepted_ = false;  // The sender has accepted the answer.
   bool status_owed_ = false;
   Credit announced_;
-  uint64_t replayed_ = 0;  // As the sender last said.
+  uint64_t replayed_ = 0;  // The sender's latest Progress::replayed.
 };
 
 }  // namespace taketurns

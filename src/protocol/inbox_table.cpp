@@ -26,7 +26,7 @@ void InboxTable::on_offer(const Offer& offer) {
   if (Inbox* inbox = attached(offer.binding)) return inbox->on_offer_repeated();
   if (offer.binding.slot >= slots_.size()) slots_.resize(offer.binding.slot + size_t{1});
   Slot& slot = slots_[offer.binding.slot];
-  // A binding is attached at most once, since data sent under it may have been dropped since.
+  // A binding is attached at most once, because data that arrived for it while it was detached has been dropped.
   if (offer.binding.number <= slot.binding) return send(Detached{offer.binding});
   if (slot.inbox != nullptr) slot.inbox->on_detached();
   slot.binding = offer.binding.number;

@@ -21,7 +21,7 @@ class InboxTable {
   void owe_status(const Binding& binding, Duration within);
   /// Sends all that is owed now.
   void flush();
-  /// The same, if a lazy reply has waited half its time.
+  /// Calls flush() if a delayed reply has already waited half of its delay.
   void flush_if_nearly_due() {
     if (reply_.due() <= context_.clock.now() + kMaxAckDelay / 2) flush();
   }
@@ -44,7 +44,7 @@ class InboxTable {
   void append(const Frame& frame);
 
   Context& context_;
-  Address peer_;  // For people to read. It keeps its port while the initiator changes ports.
+  Address peer_;  // This is for display, and keeps its port while the initiator changes ports.
   std::vector<Slot> slots_;
   Timer reply_;
 

@@ -1,4 +1,5 @@
-// Work that the core hands to other threads. The core itself is only ever touched by the thread that serves it.
+// A lane is a thread that runs tasks for the core, such as sealing and opening packets. Only the serving thread, which
+// calls the core, ever touches the core itself.
 #pragma once
 
 #include <atomic>
@@ -17,8 +18,8 @@ inline constexpr LaneIndex kAnyLane = -1;
 
 /// Lets the core keep the bytes of a received batch until a lane has opened them.
 struct BatchLoan {
-  std::shared_ptr<const void> owner;  ///< Null if they are not lent.
-  LaneIndex lane = kAnyLane;          ///< The one that has them in its cache.
+  std::shared_ptr<const void> owner;  ///< This is null if the bytes are not lent.
+  LaneIndex lane = kAnyLane;          ///< The lane that has the bytes in its cache.
 };
 
 class Task {
@@ -39,7 +40,7 @@ class Task {
 class Lanes {
  public:
   virtual ~Lanes() = default;
-  /// The serving lane is included.
+  /// The number of lanes, including the serving thread.
   virtual int count() const = 0;
   /// Whether a batch of this size should go into a task. If not, the caller deals with it at once.
   virtual bool wants(Bytes batch) = 0;

@@ -3,7 +3,7 @@
 namespace taketurns {
 namespace {
 
-// One attempt may have met a peer that was just ending.
+// A single failure may only mean that the peer was exiting.
 constexpr int kMaxFailures = 2;
 // A local peer that answers Hellos for this long, but not through the memory, has failed to accept the link.
 constexpr Duration kAcceptTimeout = std::chrono::seconds(1);

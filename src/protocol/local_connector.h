@@ -4,13 +4,13 @@
 
 namespace taketurns {
 
-/// Gets a flow a session through shared memory if its peer is a local peer, and owns that session. It gives up where
-/// that does not work, so that the flow goes on to UDP.
+/// Opens and owns a flow's shared-memory session if the peer is on this host. If that fails, the flow falls back to
+/// UDP.
 class LocalConnector {
  public:
   struct Callbacks {
     std::function<void(ByteSpan frames)> on_reply;
-    /// With a new session, or with null if there is none and the flow should dial again.
+    /// Called with the new session, or with null if there is none and the flow should connect again.
     std::function<void(LocalOutbound*)> on_session_changed;
   };
 
@@ -24,7 +24,7 @@ class LocalConnector {
   bool on_challenged(const Address& peer);
   /// Drops the attempt that is under way.
   void stop() { attempt_.reset(); }
-  /// The flow has a session over UDP.
+  /// Call this when the flow gets a session over UDP.
   void reset();
 
  private:
@@ -37,8 +37,8 @@ class LocalConnector {
   const Callbacks callbacks_;
   std::unique_ptr<LocalOutbound> attempt_;
   std::unique_ptr<LocalOutbound> session_;
-  Time attempt_deadline_ = kNever;  // On the attempt, by the time that this process has been awake.
-  int failures_ = 0;                // Since the flow last got a session.
+  Time attempt_deadline_ = kNever;  // This is measured by Clock::awake().
+  int failures_ = 0;                // Failed attempts since the flow last got a session.
 };
 
 }  // namespace taketurns

@@ -4,7 +4,7 @@
 
 namespace taketurns {
 
-// What a callback has just committed leaves in the same poll.
+// Flushing here lets a commit that a callback has just made leave in the same poll.
 bool LocalInbound::transmit(size_t /*budget*/) {
   if (reply_.due() <= context_.clock.now()) flush();
   return false;
@@ -19,7 +19,7 @@ bool LocalInbound::on_data(const LinkRecord& record) {
   const LinkRecord::Header& header = record.header;
   if (header.slot >= slots_.size()) return false;
   const Slot& slot = slots_[header.slot];
-  if (slot.inbox == nullptr || slot.binding != header.binding) return true;  // Its stream has gone since.
+  if (slot.inbox == nullptr || slot.binding != header.binding) return true;  // Its stream has since detached.
   const DataHeader fragment{.packet = {.kind = header.is_end != 0 ? kind::kEnd : uint8_t{0}},
                             .message_length = header.message_length,
                             .offset = header.offset};

@@ -19,7 +19,7 @@ class LocalOutbound final : public LocalSession, public FlowSession {
   LocalOutbound(Context& context, std::unique_ptr<LocalLink> link, const Key& key, OutboxTable& outboxes,
                 FlowStatistics& totals, Callbacks callbacks);
 
-  /// The flow has made this its session, so the streams' bindings belong to it.
+  /// Call this once the flow has adopted the session, so that the streams' bindings refer to it.
   void start() { is_started_ = true; }
   bool transmit(size_t budget) override;
 

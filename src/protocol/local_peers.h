@@ -11,7 +11,7 @@
 
 namespace taketurns {
 
-/// What a link carries in place of a packet.
+/// The unit that a shared-memory link carries, in place of a packet.
 struct LinkRecord {
   enum class Kind : uint8_t { token = 1, proof, frames, data };
 
@@ -62,7 +62,7 @@ class LocalPeers {
 
   /// Whether a local peer with this key listens at the address now. This endpoint counts as one.
   virtual bool includes(const Address& peer, const Key& key) = 0;
-  /// Null if no other endpoint does, or if no memory can be shared with it.
+  /// Returns null if no other endpoint listens at the address, or if no memory can be shared with it.
   virtual std::unique_ptr<LocalLink> connect(const Address& peer, const Key& key) = 0;
   /// Learns of new and closed links. The core calls it at the start of each poll.
   virtual void refresh() = 0;

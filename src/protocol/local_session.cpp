@@ -50,7 +50,7 @@ bool LocalSession::take(const LinkRecord& record) {
                                            : header.kind == LinkRecord::Kind::proof && take_proof(value);
   }
   if (header.kind == LinkRecord::Kind::data) return on_data(record);
-  FrameBuffer frames;  // They are decoded from a copy, which cannot change meanwhile.
+  FrameBuffer frames;  // The frames are decoded from a copy, which the peer cannot change meanwhile.
   if (header.kind != LinkRecord::Kind::frames || payload.size() > frames.size()) return false;
   std::copy_n(payload.data(), payload.size(), frames.data());
   on_frames(std::span(frames).first(payload.size()));
@@ -86,7 +86,7 @@ void LocalSession::enter(State state) {
   on_state_changed();
 }
 
-// Whatever overwrote the ring may have overwritten payload too, so a new session would be no remedy.
+// Whatever overwrote the ring may have overwritten payload too, so the streams fail instead of reconnecting.
 void LocalSession::end_as_corrupt() {
   if (state_ == State::established) abort_streams("the memory that its two ends share is corrupt");
   enter(State::ended);

@@ -21,7 +21,7 @@ class LocalSession {
   /// Names the session in a Hello, as the token of a Welcome does.
   const Nonce& responder_token() const { return tokens_.responder; }
 
-  /// These move about `budget` bytes at most, and return whether there may be more. They destroy no session.
+  /// These move at most about `budget` bytes, and return whether more may remain. They never destroy a session.
   bool receive(size_t budget);
   virtual bool transmit(size_t budget) = 0;
 
@@ -30,10 +30,10 @@ class LocalSession {
 
   LocalSession(Context& context, std::unique_ptr<LocalLink> link, const Key& key, Role role);
 
-  /// What it takes from a budget.
+  /// Returns how much of a budget the record uses.
   static size_t cost_of(const LinkRecord& record);
   LocalLink& link() const { return *link_; }
-  /// Drops them if the link is full, as the network might.
+  /// Drops the frames if the link is full, as a network might.
   void write_frames(ByteSpan frames) { link_->write({{LinkRecord::Kind::frames}, frames}); }
 
  private:

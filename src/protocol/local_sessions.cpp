@@ -3,7 +3,7 @@
 namespace taketurns {
 namespace {
 
-// The application sees a message, and answers it, while the message is still in the core's own cache.
+// This limit lets the application read and answer a message while it is still in the processor's cache.
 constexpr size_t kBytesPerSession = 256 << 10;
 // Packets and timers wait while memory is copied, so many sessions get less each.
 constexpr size_t kBytesInAll = 4 << 20;

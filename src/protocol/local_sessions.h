@@ -20,7 +20,7 @@ class LocalSessions {
 
   Context& context_;
   std::vector<std::unique_ptr<LocalInbound>> inbound_;
-  Timer more_;  // Only makes the core poll.
+  Timer more_;  // This timer does nothing but cause another poll.
   bool has_more_ = false;
 };
 

@@ -10,7 +10,7 @@ using namespace std::chrono_literals;
 constexpr Bytes kEthernet{1500};
 constexpr Bytes kIpv6Minimum{1280};
 constexpr Bytes kIpv4Minimum{576};
-constexpr Bytes kMinRouteMtu{552};  // Linux believes no smaller report.
+constexpr Bytes kMinRouteMtu{552};  // Linux ignores ICMP reports of a smaller MTU.
 constexpr Bytes kMaxPacket{kMaxBatchBytes + 28};
 
 constexpr int kSuspiciousRounds = 4;
@@ -18,7 +18,7 @@ constexpr int kSuspiciousRoundsOnOnePort = 3;
 constexpr int kMaxProbes = 4;
 // The search ends once it could gain less than this part of the size.
 constexpr double kSearchPrecision = 0.01;
-// Congestion can pass for a black hole, so the first retry of what was given up comes soon.
+// Congestion can look like a black hole, so an abandoned size or offload is first retried soon.
 constexpr Duration kFirstRetry = 1s;
 constexpr Duration kMaxRetry = 30s;
 
@@ -104,7 +104,7 @@ void MtuDiscovery::on_lost(const SentPacket& packet) {
   start_probing(Goal::confirm_size, current_);
 }
 
-// The timer sends the probe, since the caller may be in the midst of the records of sent packets.
+// The probe is sent from the timer, because the caller may be iterating over the records of sent packets.
 void MtuDiscovery::start_probing(Goal goal, Bytes size) {
   probing_ = {.goal = goal, .size = size};
   probe_overdue_.set(context_.clock.now());
@@ -126,7 +126,7 @@ void MtuDiscovery::on_probe_overdue() {
   if (probing_.companion != 0) ++(probing_.companion_arrived ? probing_.lost : probing_.unanswered);
   if (probing_.lost == kMaxProbes) return on_result(false);
   if (probing_.unanswered < kMaxProbes) return send_probe();
-  // That path is dead, and shows nothing. A search goes on where there is life.
+  // The probed path is dead, so the result is unknown. A search for a larger size continues on a working port.
   const bool moves = std::exchange(probed_port_, prober_.live_port()) != prober_.live_port();
   moves&& probing_.goal != Goal::confirm_size ? start_probing(probing_.goal, probing_.size) : stop_probing();
 }

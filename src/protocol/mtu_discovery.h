@@ -5,31 +5,31 @@
 
 namespace taketurns {
 
-/// How large a session's packets may be, and whether the kernel may be handed them in batches (GSO).
+/// Finds a session's path MTU, and whether batches may be sent with segmentation offload (GSO).
 ///
-/// It starts from the route's MTU, and follows the kernel when that falls. A path can also swallow large packets, or a
-/// driver batches, without a word. Losses then only raise a suspicion, which probes settle, as in RFC 8899. A probe is
-/// padding, so its loss is no sign of congestion. A small witness follows it on the same path, and tells a black hole
-/// from an outage. All paths share the size of the narrowest. See journal/packet-size.md.
+/// It starts from the route's MTU, and follows the kernel when that falls. A path can also drop large packets silently,
+/// and a driver can drop batches. Repeated losses therefore start probing, as in RFC 8899. A probe carries only
+/// padding, so its loss does not count as congestion. A small companion packet follows it on the same path, to tell a
+/// black hole from an outage. All paths use the MTU of the narrowest. See journal/packet-size.md.
 class MtuDiscovery {
  public:
   class Prober {
    public:
     virtual ~Prober() = default;
-    /// Sends one batch of so many IP packets of `size`, and then the witness. Returns the witness's number.
+    /// Sends one batch of `count` IP packets of `size`, and then the companion. Returns the companion's packet number.
     virtual PacketNumber send_size_probe(PortIndex port, Bytes size, int count) = 0;
     virtual Duration reply_time() const = 0;
-    /// One that is being answered.
+    /// Returns a port whose packets are being answered.
     virtual PortIndex live_port() = 0;
   };
 
   MtuDiscovery(Context& context, const Address& peer, Prober& prober);
 
-  /// The largest IP packet to send now. Once a probe of the usual size has been lost, data keeps clear of that size
-  /// while the proof goes on, or each round trip of it would lose another window.
+  /// The largest IP packet to send now. Once a probe of the current size has been lost, data uses a safe size until
+  /// probing ends, or each round trip would lose another window.
   Bytes current() const { return probing_.goal == Goal::confirm_size && probing_.lost > 0 ? safe_size() : current_; }
   bool uses_gso() const { return uses_gso_; }
-  /// Whether it was of a kind that has since been given up, so that its loss is no sign of congestion.
+  /// Whether the packet used a size or an offload that has since been abandoned, so that its loss is not congestion.
   bool explains_loss_of(const SentPacket& packet) const {
     return Bytes(packet.datagram_size) > current_ || (packet.segmented && !uses_gso_);
   }
@@ -38,25 +38,25 @@ class MtuDiscovery {
   void on_sent();
   void on_ack(const Ack& ack);
   void on_received(const SentPacket& packets);
-  /// For a loss on a path that is not silent, unless it is explained.
+  /// Call this for a loss that explains_loss_of() does not cover, unless the whole path is silent.
   void on_lost(const SentPacket& packet);
 
  private:
-  /// Round trips in a row that lost packets of some kind, with none of that kind received.
+  /// Counts consecutive round trips that lost packets of one kind while none of that kind was received.
   struct LossRun {
-    /// Returns how many there now are.
+    /// Records a loss. Returns the count if it begins a new round trip, and else zero.
     int add(uint32_t size, Time sent, Time now);
     void end_if_matched(uint32_t size) { *this = size >= largest ? LossRun{} : *this; }
 
-    uint32_t largest = 0;  // Of those lost in the latest round.
+    uint32_t largest = 0;  // The largest size that was lost in the latest round trip.
     int rounds = 0;
     Time round_began = Time::min();
   };
 
   enum class Goal : uint8_t {
     none,
-    confirm_size,  ///< Does the present size still get through?
-    raise_size,    ///< Does a larger one?
+    confirm_size,  ///< Check that the current size still gets through.
+    raise_size,    ///< Check whether a larger size gets through.
     confirm_gso,
   };
 
@@ -65,8 +65,8 @@ class MtuDiscovery {
     Bytes size;
     PacketNumber companion = 0;
     bool companion_arrived = false;
-    int lost = 0;        // Probes whose witness arrived,
-    int unanswered = 0;  // and those whose witness did not.
+    int lost = 0;        // Probes that were lost although their companion arrived.
+    int unanswered = 0;  // Probes that were lost together with their companion.
   };
 
   Bytes query_max_size();
@@ -82,13 +82,13 @@ class MtuDiscovery {
   const Address peer_;
   Prober& prober_;
   bool follows_route_;
-  Bytes max_size_;  // Of the settings and the route.
+  Bytes max_size_;  // The upper limit from the settings and the route.
   Bytes current_;
-  Bytes too_large_;  // The least size that the search under way has found to be lost.
+  Bytes too_large_;  // The smallest size that the current search has found to be dropped.
   bool uses_gso_;
 
   LossRun large_losses_;
-  std::vector<LossRun> large_losses_by_port_;  // One narrow path among many never makes a run of the others.
+  std::vector<LossRun> large_losses_by_port_;  // One narrow path among many shows only in its own port's losses.
   LossRun batch_losses_;
   bool batch_probe_is_next_ = false;
   PortIndex probed_port_ = kListeningPort;

@@ -8,21 +8,21 @@ namespace taketurns {
 /// A packet that has reached a session, and has yet to be acknowledged.
 struct Arrival {
   enum class Kind : uint8_t {
-    reserved,  ///< Data whose place in its message is reserved, for a lane to open it into.
-    forged,    ///< The same, once it has failed to open.
-    stored,    ///< Genuine data that its stream has taken.
+    reserved,  ///< Data that a lane will decrypt straight into its reserved place in a message.
+    forged,    ///< Reserved data that has failed authentication.
+    stored,    ///< Authenticated data that its stream has already stored.
     request,
     path_probe,
   };
 
   PacketNumber number = 0;
   Kind kind = Kind::stored;
-  DataContext covered{};  ///< Of data.
+  DataContext covered{};  ///< Only a data packet has this.
   ByteSpan sealed;        ///< These two are for a reserved packet.
   std::byte* place = nullptr;
 };
 
-/// Packets that arrived together, of which any lane may open the reserved ones. Those all belong to one stream.
+/// Holds packets that arrived together, so that any lane can decrypt the reserved ones, which belong to one stream.
 class OpenTask final : public Task, public Pin {
  public:
   class Owner {
@@ -34,14 +34,14 @@ class OpenTask final : public Task, public Pin {
   explicit OpenTask(Lanes& lanes) : lanes_(lanes) { packets_.reserve(kMaxBatchDatagrams); }
 
   void begin(Owner& owner, LaneKeys& keys, const Address& from, Time arrived);
-  /// For a packet that is not reserved.
+  /// Adds a packet that is not reserved, only to keep its place in the order of acknowledgement.
   void add(const Arrival& packet) { packets_.push_back(packet); }
   void add_reserved(const Arrival& packet, const BatchLoan& loan, Pins& pins);
   /// Whether it can take a reserved packet of the stream with these pins.
   bool can_add(const Pins& pins) const { return reserved_in_ == nullptr || (reserved_in_ == &pins && is_held()); }
-  /// No more packets follow.
+  /// Passes the task to the lanes. No more packets can be added.
   void submit();
-  /// Ends its use, whether or not it has been reported.
+  /// Ends the task's use, whether or not on_finished() has been called.
   void retire();
 
   bool is_gathering() const { return state_ == State::gathering; }
@@ -49,7 +49,7 @@ class OpenTask final : public Task, public Pin {
   const Address& from() const { return from_; }
   Time arrived() const { return arrived_; }
   std::span<const Arrival> packets() const { return packets_; }
-  /// Whether one of those that was reserved has proved genuine.
+  /// Whether a reserved packet has been authenticated.
   bool has_opened(const Arrival& packet) const {
     return &packet < packets_.data() + tried_ && packet.kind == Arrival::Kind::reserved;
   }
@@ -70,7 +70,7 @@ class OpenTask final : public Task, public Pin {
   BatchLoan loan_;
   const Pins* reserved_in_ = nullptr;
   std::vector<Arrival> packets_;
-  size_t tried_ = 0;  // How many of them have been opened, or found forged.
+  size_t tried_ = 0;  // The number of packets that run() has dealt with.
 };
 
 }  // namespace taketurns

@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 constexpr Duration kHeartbeat = 200ms;
 constexpr Duration kMaxRetry = 50ms;
 constexpr size_t kManyStreams = 1000;
-// How long it keeps trying to tell the receiver of a saved end or a failure.
+// How long a sender keeps trying to tell the receiver of a saved end or a failure.
 constexpr Duration kLinger = 1s;
 constexpr Duration kSlowSave = 100ms;
 
@@ -65,7 +65,7 @@ void Outbox::enqueue(Payload message, bool is_end) {
     throw Error(ErrorCode::message_too_large,
                 fmt::format("a message has {} bytes, and the limit is {}", size.count(), kMaxMessageSize.count()));
   }
-  // An application that has data again may know that the peer is back.
+  // An application that sends again after being idle may know that the peer is back, so reconnect at once.
   if (queue_.unreceived() == Bytes()) flow_.connect_soon();
   if (!queue_.has_unsent()) note_progress();
   if (heartbeat_slack_ > Duration{}) request_timer_.set_by(context_.clock.now() + kHeartbeat);
@@ -106,7 +106,7 @@ void Outbox::rebind() {
   prepare_to_finish_alone();
 }
 
-// Once the end is saved no receiver need ever answer, so all that is queued is checked against that end as it comes.
+// Once the end is saved, no receiver need ever answer. So messages are only digested, and checked against that end.
 void Outbox::prepare_to_finish_alone() {
   if (saved().ended) queue_.send_from(UINT64_MAX);
   on_queue_changed();
@@ -142,7 +142,7 @@ void Outbox::on_frame(const Answer& answer) {
   request_soon();
 }
 
-// Makes the queue go on from where the receiver stands.
+// Moves the queue to the receiver's position, or asks the application to seek there.
 void Outbox::align() {
   const Cursor place = answer_->handed_over;
   const bool held = place.messages >= queue_.base().messages && place.messages <= queue_.end().messages &&
@@ -163,7 +163,7 @@ void Outbox::align() {
   flow_.on_data_ready(*this);
 }
 
-// Checks the receiver's places against the queue's digests as far as they reach, and saves what has been committed.
+// Verifies the receiver's cursors against the queue's digests as far as those reach, and saves the verified commit.
 void Outbox::reconcile() {
   const Cursor& handed_over = answer_->handed_over;
   const Cursor committed = answer_->committed;
@@ -172,7 +172,8 @@ void Outbox::reconcile() {
     proven_ = true;
   }
   if (!proven_ && queue_.end().ended) return diverge(handed_over);
-  // A commit is a part of what was proven, however the queue's messages cut it. An ephemeral stream has one history.
+  // A commit within the verified bytes is valid even if the queue splits them into other messages. An ephemeral stream
+  // is never replayed, so all its commits are valid.
   bool checked = proven_ && (committed.messages <= handed_over.messages || !durable_);
   if (!checked && committed.messages >= queue_.base().messages && committed.messages <= queue_.digested()) {
     if (queue_.before(committed.messages) != committed) return diverge(committed);
@@ -188,7 +189,7 @@ void Outbox::reconcile() {
   on_saved();
 }
 
-// The receiver has committed more than is queued, and still remembers the commit that ended at the queue's end.
+// Verifies an old commit that ended exactly at the queue's end, while the receiver is further ahead than the queue.
 void Outbox::check_replay(const Cursor& commit) {
   const Cursor end = queue_.end();
   if (commit.messages != end.messages || commit.bytes != end.bytes || queue_.contradicts_known_prefix()) return;
@@ -216,7 +217,7 @@ void Outbox::follow_acknowledgement() {
   if (std::exchange(acknowledged_, place) != place) notify();
 }
 
-// An ephemeral stream never goes back before what the receiving application was handed, so it need not keep that.
+// An ephemeral stream never resends what the receiving application was handed, so it releases those messages.
 void Outbox::follow_hand_over(uint64_t messages) {
   if (!proven_ || messages <= handed_over_) return;
   handed_over_ = messages;
@@ -256,7 +257,8 @@ void Outbox::on_frame(const Status& status) {
   const Waiting receiver = status.waiting.read();
   if (status.credit.messages_below == 0) return on_opening_heartbeat(receiver);
   if (!answer_) return;
-  if (!queue_.is_blocked()) on_heartbeat(receiver);  // A path that carries only heartbeats is as good as cut.
+  // Heartbeats do not count as life on a path that loses all the data.
+  if (!queue_.is_blocked()) on_heartbeat(receiver);
   if (std::exchange(awaits_status_, false)) {
     const bool idle = status.committed.messages == queue_.end().messages;
     request_timer_.set(flow_.next_heartbeat(idle ? kHeartbeat + heartbeat_slack_ : kHeartbeat));
@@ -270,7 +272,7 @@ void Outbox::on_frame(const Status& status) {
   if (proven_ && credit_ != before) note_progress();
   follow_commit(status.committed);
   if (status.replayed && is_replaying()) check_replay(*status.replayed);
-  // What is handed over must be kept until a slow disk has saved its commit, so it makes no room in the queue.
+  // Messages must be kept until their commit is saved, so while the receiver's disk is slow they free no queue space.
   if (receiver.what != Waiting::For::disk || receiver.time < kSlowSave) {
     follow_hand_over(status.credit.messages_below - Credit::kMaxMessagesAhead);
   }
@@ -284,9 +286,9 @@ void Outbox::on_frame(const Detached& detached) {
     return rebind();
   }
   if (!durable_ && answer_ && detached.committed) follow_commit(*detached.committed);
-  if (!durable_ && acknowledged_.ended) mark_finished();  // The receiver has closed, having all of it.
+  if (!durable_ && acknowledged_.ended) mark_finished();  // The receiver closed after committing everything.
   const bool news = answer_ || detached.sender_epoch > fence_.credentials().highest_epoch;
-  // Another sender of an ephemeral stream is the receiver's affair.
+  // An ephemeral sender is not fenced, because the receiver decides which sender it accepts.
   if (fence_.observe_epoch(detached.sender_epoch) && durable_) return fail_as_superseded();
   rebind();
   if (news) request_soon();
@@ -294,7 +296,7 @@ void Outbox::on_frame(const Detached& detached) {
 
 void Outbox::on_frame(const Reset& reset) {
   silenced_ = true;
-  // A receiver that has committed the end has nothing more to lose, unless it lacks what it once had.
+  // A Reset does not fail a finished transfer if the receiver has shown that it holds the end.
   const bool has_end = needs_no_peer() && (answer_ || (last_verified_commit_ && last_verified_commit_->ended));
   has_end ? mark_finished() : fail(reset);
 }
@@ -319,7 +321,7 @@ void Outbox::report_to_burst() {
                 context_.clock.now());
 }
 
-// The receiver sends news unasked, but only once. An end that is held up by it must not wait for a heartbeat.
+// The receiver sends each update only once. If that is lost, a blocked sender must not wait for the next heartbeat.
 void Outbox::request_early_if_blocked() {
   const bool waits_for_commit = !durable_ && !queue_.has_unsent() && queue_.unreceived() == Bytes() &&
                                 queue_.end().messages > verified_commit_.messages;
@@ -376,7 +378,7 @@ void Outbox::on_failed() {
   proven_ = false;
   seek_request_.reset();
   give_up_telling_.reset();
-  queue_.reset(queue_.end());  // So that queued() still shows what was never acknowledged.
+  queue_.reset(queue_.end());  // This keeps queued() showing what was never acknowledged.
   on_queue_changed();
   request_soon();
 }

@@ -8,8 +8,8 @@ namespace taketurns {
 
 class OutboundFlow;
 
-/// The sending end of a stream. It attaches to each new session of its flow, and proves that it continues the same
-/// bytes before it sends or acknowledges any.
+/// The sending end of a stream. It attaches to each new session of its flow. Before it sends or acknowledges anything
+/// there, it verifies by digest that its bytes continue the ones that the receiver has.
 class Outbox final : public SendStream, public StreamEnd {
  public:
   Outbox(Context& context, OutboundFlow& flow, std::string name, const SenderOptions& options);
@@ -36,13 +36,13 @@ class Outbox final : public SendStream, public StreamEnd {
   void on_frame(const Detached& detached);
   void on_frame(const Reset& reset);
 
-  /// What it may send next.
+  /// Returns the next fragment that may be sent, if any.
   std::optional<Fragment> peek(uint32_t max_length) {
     return proven_ && !queue_.contradicts_known_prefix() ? queue_.peek(max_length, credit_) : std::nullopt;
   }
   SendQueue& queue() { return queue_; }
   bool waits_for_credit();
-  /// Call after taking fragments from the queue, or telling it of their fate.
+  /// Call this after taking fragments from the queue, or reporting them received or lost.
   void on_queue_changed();
 
  private:
@@ -54,7 +54,8 @@ class Outbox final : public SendStream, public StreamEnd {
   Waiting::For obstacle() const override;
   std::string_view describe_silence() const override;
 
-  /// What some incarnation of this end saw acknowledged. The queue may not have got there yet, and may differ.
+  /// The position that this or an earlier incarnation saved as acknowledged. The queue may not have reached it yet, and
+  /// may turn out to hold other bytes.
   const Cursor& saved() const { return file_.saved().cursor; }
   void unregister() noexcept;
   void enqueue(Payload message, bool is_end);
@@ -78,22 +79,22 @@ class Outbox final : public SendStream, public StreamEnd {
   SendQueue queue_;
   BurstAccount burst_;
   std::optional<Cursor> seek_request_;
-  std::optional<Cursor> last_verified_commit_;  // The last `verified_commit_` that was checked, under any binding.
-  Cursor acknowledged_;                         // Covers a queued message only if that very message was committed.
+  std::optional<Cursor> last_verified_commit_;  // This keeps `verified_commit_` across changes of binding.
+  Cursor acknowledged_;                         // This covers a queued message only if that very message was committed.
   uint64_t handed_over_ = 0;
 
   Binding binding_;
   std::optional<Answer> answer_;   // Under this binding. Its `committed` follows each Status.
   bool proven_ = false;            // The queue passes through answer_->handed_over.
-  Cursor acknowledged_at_attach_;  // What was acknowledged before that answer.
-  Cursor verified_commit_;         // The receiver's last commit that is known to be of this stream's bytes.
-  Cursor reported_commit_;         // The last of those that is saved here, for the receiver to hear.
+  Cursor acknowledged_at_attach_;  // What had been acknowledged when the Answer arrived.
+  Cursor verified_commit_;         // The receiver's latest commit that is known to match this sender's bytes.
+  Cursor reported_commit_;         // The latest verified commit that is saved here. Progress frames carry it.
   Credit credit_;
-  bool receiver_lacks_end_ = false;  // It was last heard to lack the end.
+  bool receiver_lacks_end_ = false;  // The receiver had not committed the end when it was last heard.
   bool silenced_ = false;            // The receiver knows of the failure.
 
   Timer request_timer_;
-  Timer early_request_timer_;  // Asks sooner, unless news comes first.
+  Timer early_request_timer_;  // This sends a request early, unless a new commit is heard first.
   Duration retry_interval_{};
   bool awaits_status_ = false;
   std::optional<Time> give_up_telling_;

@@ -10,8 +10,8 @@ namespace taketurns {
 
 class Outbox;
 
-/// The streams to one peer, by slot. Those that may have something to send stand in line, so that idle ones cost
-/// nothing for each packet.
+/// The streams to one peer, indexed by slot. Those that may have something to send are on a ready list, so that idle
+/// streams add no cost for each packet.
 class OutboxTable {
  public:
   bool empty() const { return free_.size() == slots_.size(); }
@@ -25,17 +25,17 @@ class OutboxTable {
     }
   }
 
-  /// Returns its slot.
+  /// Returns the stream's slot.
   uint16_t add(Outbox& outbox);
   void remove(const Outbox& outbox);
 
   /// Call it after anything that may have given the stream something to send.
   void mark_ready(const Outbox& outbox);
-  /// The first in line that has something to send, or null.
+  /// Returns the first stream on the ready list that has something to send, or null.
   Outbox* next_ready(bool urgent);
-  /// Whether each stream that has something to send is in line.
+  /// Whether every stream that has something to send is on the ready list.
   bool lists_all_ready() const;
-  /// That stream has had its turn.
+  /// Moves the first stream on the ready list to its back.
   void rotate(bool urgent) { ready_[urgent].push_back(ready_[urgent].pop_front()); }
 
  private:
@@ -47,7 +47,7 @@ class OutboxTable {
   std::vector<Slot> slots_;
   std::vector<uint16_t> free_;
   int bulk_streams_ = 0;
-  std::array<Ring<uint16_t>, 2> ready_;  // Of bulk streams, and of urgent ones.
+  std::array<Ring<uint16_t>, 2> ready_;  // Index 0 lists bulk streams, and index 1 urgent ones.
 };
 
 }  // namespace taketurns

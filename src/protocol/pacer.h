@@ -6,8 +6,8 @@
 
 namespace taketurns {
 
-/// A model of a link at a rate that may change: what has been sent and would still be waiting for it. Idle time earns
-/// no credit.
+/// Paces a flow by modelling a link whose rate may change, and the bytes still queued for it. Idle time earns no
+/// credit.
 class Pacer {
  public:
   void set_rate(Rate rate, Time now) {

@@ -1,4 +1,4 @@
-// The clear headers of sealed packets. A session is one-way: its initiator sends data, and its responder replies.
+// The unencrypted headers of sealed packets. A session is one-way: its initiator sends data, and its responder replies.
 #pragma once
 
 #include <algorithm>
@@ -13,17 +13,17 @@ static_assert(std::endian::native == std::endian::little, "headers are copied to
 
 /// A packet's first byte.
 namespace kind {
-inline constexpr uint8_t kPadding = 0;  // After a data packet: the rest of the datagram is to be ignored.
+inline constexpr uint8_t kPadding = 0;  // This follows a data packet, and marks the rest of the datagram as padding.
 inline constexpr uint8_t kHello = 1;
 inline constexpr uint8_t kChallenge = 2;
 inline constexpr uint8_t kWelcome = 3;
-inline constexpr uint8_t kRequest = 4;  // Frames from the initiator, acknowledged at once. With none, it is a probe.
+inline constexpr uint8_t kRequest = 4;  // Frames from the initiator, acknowledged at once. A probe has no frames.
 inline constexpr uint8_t kReply = 5;    // Frames from the responder.
 inline constexpr uint8_t kVersionRefusal = 6;
-inline constexpr uint8_t kData = 0x40;  // With any of these flags:
-inline constexpr uint8_t kTimed = 1;    //   report when this packet arrived,
-inline constexpr uint8_t kAckNow = 2;   //   acknowledge it without delay,
-inline constexpr uint8_t kEnd = 4;      //   its message is the stream's end.
+inline constexpr uint8_t kData = 0x40;  // Any of the three flags below may be added to this.
+inline constexpr uint8_t kTimed = 1;    // The responder must report when this packet arrived.
+inline constexpr uint8_t kAckNow = 2;   // The responder must acknowledge this packet without delay.
+inline constexpr uint8_t kEnd = 4;      // This packet's message is the stream's end.
 constexpr bool is_data(uint8_t first_byte) { return (first_byte & ~(kTimed | kAckNow | kEnd)) == kData; }
 }  // namespace kind
 
@@ -46,8 +46,8 @@ struct [[gnu::packed]] DataHeader {
   uint32_t offset;
 };
 
-/// What a data packet's tag covers. The last two are known to both ends and not sent, so a packet that was held up
-/// until its slot or its short message number came round again fails to open.
+/// The associated data that a data packet's tag covers. Both ends know `binding` and `message`, which are not sent. So
+/// a packet that was delayed until its slot or short message number was reused fails authentication.
 struct [[gnu::packed]] DataContext {
   DataHeader header;
   uint32_t binding;
@@ -57,11 +57,11 @@ struct [[gnu::packed]] DataContext {
 static_assert(sizeof(PacketHeader) == 6 && sizeof(DataHeader) == 18);
 inline constexpr size_t kDataOverhead = sizeof(DataHeader) + kTagSize;
 inline constexpr size_t kControlOverhead = sizeof(PacketHeader) + kTagSize;
-/// The largest that this release sends, which fits any MTU. It takes larger ones.
+/// The largest control packet that this release sends, which fits any MTU. Larger ones are accepted.
 inline constexpr size_t kMaxControlPacket = 512;
 using FrameBuffer = std::array<std::byte, kMaxControlPacket - kControlOverhead>;
 
-/// The IP and UDP headers.
+/// Returns the size of the IP and UDP headers.
 inline size_t network_overhead(const Address& peer) { return peer.is_ipv4() ? 28 : 48; }
 
 template <class Header>
@@ -88,7 +88,7 @@ inline PacketHeader packet_header(uint8_t first_byte, SessionId session, PacketN
   return {first_byte, session, static_cast<uint32_t>(number % (1U << kPacketNumberBits))};
 }
 
-/// The number nearest to `expected` that ends in the given bits.
+/// Expands a truncated number to the full number nearest to `expected`, as QUIC does for packet numbers.
 constexpr uint64_t expand(uint64_t low_bits, int bits, uint64_t expected) {
   const uint64_t period = uint64_t{1} << bits;
   const uint64_t lowest = expected > period / 2 ? expected - period / 2 : 0;

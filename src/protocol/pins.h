@@ -1,4 +1,5 @@
-// How tasks keep a stream's buffers in place. Whatever returns, moves or frees a buffer first waits for them.
+// Pins keep a stream's buffers in place while tasks use them. Code that returns, moves or frees a buffer first waits
+// for the tasks that have pinned it.
 #pragma once
 
 #include <algorithm>
@@ -25,7 +26,7 @@ class Pin {
 
  private:
   friend class Pins;
-  /// Returns once the task will touch those buffers no more.
+  /// Blocks until the task will no longer touch the pinned buffers.
   virtual void finish_with_buffers() = 0;
 
   Pins* pins_ = nullptr;

@@ -8,12 +8,12 @@
 namespace taketurns {
 
 /// An endpoint's source ports, which all its flows share. It limits how many each flow uses, closes those that are
-/// idle, and replaces those that lead nowhere.
+/// idle, and replaces those that get no replies.
 class PortTable {
  public:
-  /// Firewalls and NATs keep an entry for each port and peer. The flows divide this many pairs among them,
+  /// Firewalls and NATs keep an entry for each pair of port and peer. The flows divide this many pairs among them.
   static constexpr int kPairBudget = 1024;
-  /// but each may have this many.
+  /// Each flow may use this many ports, even if that exceeds the budget.
   static constexpr int kMinPerFlow = 4;
 
   PortTable(Network& network, Clock& clock, const Settings& settings);
@@ -22,7 +22,7 @@ class PortTable {
   int size() const { return static_cast<int>(ports_.size()); }
   /// How many working ports one flow may use.
   int share() const { return std::min(size(), std::max(kPairBudget / std::max(flows_, 1), kMinPerFlow)); }
-  /// Changes when the index comes to name another port.
+  /// The generation changes whenever the index is given another UDP port.
   uint32_t generation(PortIndex port) const { return ports_[port].generation; }
   uint64_t replaced() const { return replaced_; }
 
@@ -31,17 +31,17 @@ class PortTable {
   void on_sent(PortIndex port);
   void on_reply(PortIndex port);
 
-  /// For a port that one flow has long found silent. It stays if any other has lately had a reply there.
+  /// Replaces a port that one flow has long found silent, unless another flow has lately had a reply there.
   void replace_if_useless(PortIndex port);
-  /// Makes the last port a fresh one, unless it has just been made so. A NAT that leads all the others to a peer's old
-  /// place has no entry for this one.
+  /// Reopens the last port under a new number, at most once a second, and returns it. This gets past a NAT whose
+  /// entries for the other ports still lead to a peer's old address.
   PortIndex fresh_port();
 
  private:
   struct Port {
     uint32_t generation = 0;
     bool is_open = false;
-    bool was_used = false;  // Since the last sweep.
+    bool was_used = false;  // The port has sent since the last sweep.
     Time last_reply = Time::min();
   };
 

@@ -5,14 +5,14 @@
 
 namespace taketurns {
 
-/// Follows how long an initiator has gone unanswered, and says when it should probe or send again.
+/// Tracks how long an initiator has gone unanswered, and says when it should probe or retransmit.
 class ProbeSchedule {
  public:
   ProbeSchedule(const Clock& clock, const PathDelay& path, Duration queue_budget)
       : clock_(clock), path_(path), queue_budget_(queue_budget), last_sent_(clock.now()) {}
 
   void on_sent(Time sent, bool urgent);
-  /// What was just sent was a survey. It is not sent again, so its loss must not pass for a silent path.
+  /// Call this after sending a base-RTT probe. It is never repeated, so its loss must not count as silence.
   void on_base_rtt_probe_sent() { unanswered_since_.reset(); }
   void on_reply() {
     unanswered_since_.reset();
@@ -21,20 +21,21 @@ class ProbeSchedule {
 
   /// How long a reply should take.
   Duration reply_time() const;
-  /// Since the first packet, other than a survey, that went out after the last reply.
+  /// The time since the first packet that was sent after the last reply. Base-RTT probes do not count.
   Duration unanswered_for() const { return unanswered_since_ ? clock_.awake() - *unanswered_since_ : Duration{}; }
   bool awaits_reply() const { return awaits_reply_; }
-  /// Whether even the slowest probes would have been answered by now.
+  /// Whether the silence has outlasted the longest interval between probes.
   bool path_is_silent() const;
 
-  /// A probe finds the loss of the last packets sent. It goes sooner if there are no more to send.
+  /// When to send a tail loss probe, which reveals the loss of the last packets. It is sooner if there is no more data.
   Time tail_probe_due(bool has_more, bool ack_is_delayed) const;
-  /// A probe every `interval` keeps a sender that is yielding aware of the queue, unless its next batch will do.
+  /// When a yielding sender should probe the queue's delay. No probe is needed if its next batch is due soon after.
   Time queue_probe_due(Duration interval, Time next_batch) const;
-  /// A whole job waits for a barrier, and sending it again costs no more than asking after it.
+  /// When to retransmit urgent data. A whole job may be waiting for it, and resending it costs no more than a probe.
   Time urgent_resend_due() const;
 
-  /// Small and large probes by turns, ever more rarely, look for the delay of the empty path. Moves on to the next.
+  /// Returns the time of the next base-RTT probe. These measure the idle path's delay, alternate between small and
+  /// large packets, and become rarer over time.
   Time schedule_base_rtt_probe();
   bool base_rtt_probe_is_large() const { return base_rtt_probes_ % 2 == 0; }
 

@@ -21,14 +21,15 @@ class Reassembly {
   Credit credit() const;
   bool has_message() const { return whole_.messages > handed_over_.messages; }
 
-  /// Where a fragment can be opened before it is known to be genuine, since a good one will overwrite it. Else null.
+  /// Returns where a fragment can be decrypted in place, or null. The bytes there are still missing, so a forged packet
+  /// does no harm: the genuine one will overwrite it.
   std::byte* place_for(uint64_t message, uint32_t offset, size_t length);
   /// Takes a genuine fragment, and copies it unless it is in its place. Throws Error if its message cannot be held.
   void add(uint64_t message, const DataHeader& header, ByteSpan bytes);
 
-  /// Keeps a place that place_for() gave for a task, which must pin its message.
+  /// Reserves the result of place_for() for a task, which must pin the message.
   void reserve(uint64_t message, uint32_t offset, size_t length);
-  /// Whether a task has any of this place. Nothing may be added there.
+  /// Whether any of these bytes are reserved for a task. If so, nothing may be added there.
   bool is_reserved(uint64_t message, uint32_t offset, size_t length) const;
   /// Ends a reservation whose task has run, and whose pin is still held. Returns the bytes, which may have moved.
   ByteSpan end_reservation(uint64_t message, uint32_t offset, size_t length);
@@ -39,7 +40,7 @@ class Reassembly {
   void post(std::span<std::byte> buffer);
   /// Requires has_message(). Throws Error(message_too_large).
   Message take();
-  /// The sender will go on from handed_over().
+  /// Drops everything after handed_over(), from where the sender will resend.
   void forget_unreceived();
   void withdraw();
 
@@ -48,29 +49,29 @@ class Reassembly {
     bool started = false;
     bool is_end = false;
     std::span<std::byte> buffer;
-    std::shared_ptr<std::byte[]> storage;  // Unless the room was posted.
-    uint64_t prefix = 0;                   // All below this is here,
-    RangeSet beyond;                       // and these.
+    std::shared_ptr<std::byte[]> storage;  // This is null if `buffer` was posted by the application.
+    uint64_t prefix = 0;                   // All the bytes below this offset have arrived.
+    RangeSet beyond;                       // These ranges above the prefix have arrived too.
     RangeSet reserved;
-    Cursor end;  // Once it and all before it are whole.
+    Cursor end;  // This is set once the message and all earlier ones are complete.
   };
 
   void start(Partial& partial, size_t index, const DataHeader& header);
   static void move_arrived(Partial& partial, std::byte* to);
   void advance_whole();
 
-  Ring<Partial> partials_;  // Both count from handed_over_.
+  Ring<Partial> partials_;  // Index 0 of this and of `posted_` is the message at `handed_over_`.
   Ring<std::span<std::byte>> posted_;
-  size_t posted_in_a_row_ = 0;   // Bytes, since a message was last taken.
+  size_t posted_in_a_row_ = 0;   // Bytes posted since a message was last taken.
   bool outgrows_cache_ = false;  // So much was posted at once that the application cannot read it from the cache.
   Cursor handed_over_;
-  Cursor whole_;           // The end of the messages that are whole, in order.
-  uint64_t digested_ = 0;  // Of the message after those,
-  uint64_t digest_ = 0;    // and the digest up to there.
+  Cursor whole_;           // The end of the consecutive messages that are complete.
+  uint64_t digested_ = 0;  // How many bytes of the message after `whole_` have been digested.
+  uint64_t digest_ = 0;    // The digest up to that byte.
   Bytes window_;
   Bytes max_message_;
   Crypto* crypto_;
-  Pins pins_;  // Last, so that it waits before the buffers go.
+  Pins pins_;  // This is destroyed first, so that it waits for tasks before the buffers are freed.
 };
 
 }  // namespace taketurns

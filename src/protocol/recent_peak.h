@@ -6,7 +6,7 @@
 
 namespace taketurns {
 
-/// The longest of recent durations. It fades by an eighth each second, so it is remembered for many bursts.
+/// The maximum of recent durations. It decays by an eighth each second, so it is remembered for many bursts.
 class RecentPeak {
  public:
   void add(Duration value, Time now) {

@@ -11,7 +11,7 @@ class ReplayWindow {
   PacketNumber number_of(const PacketHeader& header) const { return expand(header.number, kPacketNumberBits, next_); }
   /// One past the highest so far.
   PacketNumber next() const { return next_; }
-  /// Also true of packets too old to tell.
+  /// This is also true of packets that are too old to be remembered.
   bool has(PacketNumber number) const { return number < forgotten_below_ || seen_.overlaps(number, number + 1); }
   const std::vector<RangeSet::Range>& ranges() const { return seen_.ranges(); }
 

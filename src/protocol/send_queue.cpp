@@ -56,7 +56,7 @@ void SendQueue::release_before(uint64_t message) {
     const Queued released = messages_.pop_front();
     base_ = released.end;
     losses_in_a_row_ = 0;
-    unreceived_ -= Bytes(released.unreceived);  // The commit has overtaken their Ack.
+    unreceived_ -= Bytes(released.unreceived);  // The commit has overtaken the Ack of these bytes.
     received_ += Bytes(released.unreceived);
   }
 }
@@ -80,7 +80,8 @@ void SendQueue::take(const Fragment& fragment) {
     if (lost.length == 0) lost_.pop_front();
     return;
   }
-  // The digest moves in steps that are long enough to be quick, and short enough to be in the cache for the cipher.
+  // The digest runs ahead in steps that are long enough to be fast, and short enough to stay in the cache for the
+  // cipher.
   constexpr uint64_t kDigestStep = 32 << 10;
   const size_t length = bytes_of(next_.message).size();
   next_.offset += fragment.length;
@@ -102,7 +103,7 @@ void SendQueue::on_received(const Fragment& fragment) {
   received_ += Bytes(fragment.length);
 }
 
-// Neighbours are put together again, since a short piece from the midst of a message would end its batch.
+// Adjacent lost fragments are merged, because a short fragment from the middle of a message would end its batch.
 void SendQueue::on_lost(const Fragment& fragment) {
   ++losses_in_a_row_;
   if (Fragment* last = lost_.empty() ? nullptr : &lost_.back();

@@ -7,18 +7,18 @@
 
 namespace taketurns {
 
-/// A sender's messages from queueing until the receiver commits them: what to send next, and their running digest.
+/// Holds a sender's messages until the receiver commits them. It chooses what to send next, and keeps their digest.
 class SendQueue {
  public:
   /// With no `crypto`, no digest is kept.
   SendQueue(const Cursor& start, Crypto* crypto) : crypto_(crypto) { reset(start); }
 
-  /// The place before the first message held, and the place after the last, whose digest may yet be zero.
+  /// These are the cursors before the first message held and after the last. The digest of end() may still be zero.
   const Cursor& base() const { return base_; }
   Cursor end() const { return messages_.empty() ? base_ : messages_.back().end; }
   /// The number of messages whose end has its digest.
   uint64_t digested() const { return digested_.message; }
-  /// The place before `message`, which lies from base() to end().
+  /// The cursor before `message`, which must lie from base() to end().
   const Cursor& before(uint64_t message) const { return message == base_.messages ? base_ : at(message - 1).end; }
   /// Payload that the receiving host does not yet have.
   Bytes unreceived() const { return unreceived_; }
@@ -26,12 +26,12 @@ class SendQueue {
   Bytes take_received() { return std::exchange(received_, {}); }
   /// Whether any payload is in flight, or lost and yet to be sent again.
   bool has_outstanding() const;
-  /// Whether the bytes so far contradict the witness.
+  /// Whether the queued bytes differ from the known prefix.
   bool contradicts_known_prefix() const { return contradicted_; }
 
   void push(Payload payload, bool is_end);
   void reset(const Cursor& start);
-  /// A place that the stream is known to have passed through. It is checked when the digest gets there.
+  /// Sets the length and digest of a prefix that the stream is known to have. It is checked when the digest reaches it.
   void set_known_prefix(const Cursor& prefix);
   /// Sends from `message` on, which may not have been queued yet. Earlier ones are only digested.
   void send_from(uint64_t message);
@@ -52,7 +52,7 @@ class SendQueue {
   /// All that is queued from the start of `part` on.
   size_t bytes_from(const Fragment& part) const { return end().bytes - before(part.message).bytes - part.offset; }
 
-  /// For tasks that seal its messages.
+  /// Tasks that seal these messages pin them here.
   Pins& pins() { return pins_; }
 
   void on_received(const Fragment& fragment);
@@ -91,7 +91,7 @@ class SendQueue {
   Bytes received_;
   Cursor known_prefix_;
   bool contradicted_ = false;
-  Pins pins_;  // Last, so that it waits before the messages go.
+  Pins pins_;  // This is destroyed first, so that it waits for tasks before the messages are freed.
 };
 
 }  // namespace taketurns

@@ -48,7 +48,8 @@ std::optional<Time> SendTask::sent() const {
   return sent != kNever ? std::optional(sent) : std::nullopt;
 }
 
-// A batch is sealed before it is sent. So an Ack or a commit never waits, unless a needless repeat is under way.
+// The payload is no longer needed once the batch is sent. So an Ack or a commit waits only for a spurious
+// retransmission.
 void SendTask::finish_with_buffers() {
   if (is_submitted_ && !sent()) lanes_.wait(*this);
 }

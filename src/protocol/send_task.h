@@ -12,8 +12,8 @@ struct PlannedPacket {
   PacketNumber number = 0;
   DataContext covered{};
   ByteSpan payload;
-  uint32_t padding_from = 0;  ///< In the batch. Padding runs from here
-  uint32_t start = 0;         ///< to here.
+  uint32_t padding_from = 0;  ///< The offset in the batch where the padding before this packet begins.
+  uint32_t start = 0;         ///< The offset of the packet itself.
 };
 
 /// Seals one batch and sends it, on any lane.
@@ -30,14 +30,14 @@ class SendTask final : public Task, public Pin {
   void begin(Owner& owner, LaneKeys& keys);
   void add(const PlannedPacket& packet, Pins& pins);
   void submit(PortIndex from, const Address& to, size_t length, size_t stride);
-  /// Ends its use, whether or not it has been reported.
+  /// Ends the task's use, whether or not on_finished() has been called.
   void retire();
 
   PacketNumber first_number() const { return packets_.front().number; }
   PacketNumber last_number() const { return packets_.back().number; }
-  /// When it was handed to the kernel, once it has been. Its Ack may arrive before its report.
+  /// When the batch was handed to the kernel, if it has been. Its Ack may arrive before on_finished() is called.
   std::optional<Time> sent() const;
-  /// When the kernel had taken it. Known once it is reported.
+  /// When the system call returned. It is valid from on_finished() on.
   Time left() const { return left_; }
 
  private:

@@ -19,12 +19,12 @@ class PacketKeys {
     return *kept.cipher;
   }
 
-  /// With cipher contexts of its own.
+  /// Returns the same keys with separate cipher contexts, for another thread.
   PacketKeys copy() const { return {crypto_, session_secret_, direction_}; }
 
   /// Builds a control packet in `out`, and returns its size.
   size_t seal_frames(SessionId session, PacketNumber number, ByteSpan frames, std::span<std::byte> out);
-  /// Returns a control packet's frames, which lie in `buffer`, if it is genuine.
+  /// Decrypts a control packet into `buffer` and returns its frames, or nothing if it fails authentication.
   std::optional<ByteSpan> open_frames(PacketNumber number, ByteSpan packet, std::vector<std::byte>& buffer);
 
  private:

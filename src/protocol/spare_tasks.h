@@ -5,11 +5,11 @@
 
 namespace taketurns {
 
-/// An endpoint's tasks of one kind, which its sessions use over and over, so that a batch allocates nothing.
+/// A pool of tasks of one kind, which an endpoint's sessions reuse so that a batch allocates nothing.
 template <class Kind>
 class SpareTasks {
  public:
-  /// `make` returns a std::unique_ptr to a new one.
+  /// Returns a free task. If there is none it calls `make`, which must return a std::unique_ptr to a new one.
   Kind& take(const auto& make) {
     if (spare_.empty()) {
       spare_.reserve(2 * all_.size() + 1 > spare_.capacity() ? 4 * all_.size() + 8 : 0);
@@ -22,7 +22,7 @@ class SpareTasks {
 
   void retire(Kind& task) noexcept {
     task.retire();
-    spare_.push_back(&task);  // There is always room.
+    spare_.push_back(&task);  // take() has reserved the capacity, so this cannot throw.
   }
 
  private:

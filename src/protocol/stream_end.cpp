@@ -7,7 +7,7 @@
 namespace taketurns {
 namespace {
 
-// How often an end that is waiting looks at how long it has been.
+// How often a waiting end checks whether its wait has become a stall.
 constexpr Duration kWaitCheckInterval = std::chrono::milliseconds(100);
 
 // Checks the options, and returns the disk that they call for.
@@ -24,7 +24,7 @@ Disk* disk_for(Context& context, const std::string& name, const StreamOptions& o
   return options.durable ? &context.disk : nullptr;
 }
 
-// A cursor from queued() may lack its digest. Taken as it is, it would look like one of other bytes.
+// A cursor from queued() may have no digest yet. Using it as it is would wrongly report that the stream has diverged.
 Cursor resume_position(const std::string& name, const std::optional<Cursor>& given, const Cursor& saved) {
   if (!given || *given == Cursor{saved.messages, saved.bytes, 0, saved.ended}) return saved;
   if (given->digest != 0 || given->bytes == 0) return *given;
@@ -53,7 +53,7 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
           disk_for(context, name_, options), CursorFile::name_for(name_, role),
           [this](const std::optional<Error>& error) {
             if (error) return fail(ErrorCode::storage, error->what());
-            write_began_ = context_.clock.awake();  // Of the next, if one was waiting.
+            write_began_ = context_.clock.awake();  // This times the next write, if one was queued.
             if (state_ != StreamState::failed) on_saved();
             notify();
           },
@@ -127,7 +127,7 @@ void StreamEnd::on_heartbeat(const Waiting& waiting) {
   watchdog_.set_now();
 }
 
-// This end's own silence began late, so it stalls when the peer does.
+// This end noticed the silence later than the peer did, so it stalls after half the usual time, together with the peer.
 void StreamEnd::on_deaf_heartbeat(const Waiting& waiting) {
   note_peer_waiting(waiting);
   if (!peer_deaf_since_) peer_deaf_since_ = context_.clock.awake();
@@ -141,7 +141,7 @@ void StreamEnd::mark_finished() {
 
 void StreamEnd::fail(ErrorCode code, std::string_view cause) {
   if (is_over()) return;
-  // To the peer of a durable stream these are like a crash: it waits for the next incarnation.
+  // A durable stream does not report these errors to its peer, which treats them as a crash and waits for a restart.
   const bool local = code == ErrorCode::peer_silent || code == ErrorCode::fenced || code == ErrorCode::storage ||
                      code == ErrorCode::system;
   if (durable_ ? !local : code != ErrorCode::peer_restarted) reason_for_peer_ = cause.substr(0, Reset::kMaxReason);
@@ -161,7 +161,7 @@ void StreamEnd::fail_with_endpoint(const Error& cause) noexcept {
     despite_exceptions([this] { enter(StreamState::failed); });
     despite_exceptions([this] { on_failed(); });
   }
-  if (observer_) observer_();  // No timer may run again.
+  if (observer_) observer_();  // The observer is called directly, since timers may never run again.
 }
 
 void StreamEnd::fail_as_superseded() { fail(ErrorCode::fenced, "a later incarnation of this end has taken over"); }
@@ -216,14 +216,14 @@ Duration StreamEnd::own_disk_wait() const {
   return std::max(reported_disk_wait_, file_.is_writing() ? context_.disk.stuck_for(write_began_) : Duration{});
 }
 
-// A peer that gives up on its disk says no more, so a wait that had become a stall is taken to go on.
+// A peer that times out on its disk stops reporting, so a wait that had become a stall is assumed to continue.
 Duration StreamEnd::peer_disk_wait() const {
   if (peer_waiting_.what != Waiting::For::disk || peer_waiting_.time < kStallAfter) return {};
   return peer_waiting_.time + (context_.clock.awake() - peer_waiting_heard_);
 }
 
-// A receiver that waits for its application is only slow. A sender that does can acknowledge nothing that it has
-// queued.
+// Only the sender's wait for its application counts. A receiver that waits is merely slow, but a replaying sender
+// cannot acknowledge anything until its application queues more.
 Duration StreamEnd::replay_wait() const {
   const Waiting sender = peer_role_ == "sender" ? peer_waiting_ : waiting();
   return sender.what == Waiting::For::application ? sender.time : Duration{};
@@ -271,7 +271,7 @@ void StreamEnd::fail_at_timeout() {
                      "has queued again all that the receiver has. Queue that first, or make it seekable",
                      time));
   } else if (refusal_) {
-    enter_failure(refusal_->code(), refusal_->what());  // A later sender may be right, so none is told.
+    enter_failure(refusal_->code(), refusal_->what());  // No Reset is kept, since a later sender may be compatible.
   } else {
     fail(ErrorCode::peer_silent, state_ == StreamState::opening
                                      ? fmt::format("no {} with this key and stream answered in {}", peer_role_, time)

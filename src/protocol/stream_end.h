@@ -6,12 +6,12 @@
 
 namespace taketurns {
 
-/// Whether `a` is an earlier place than `b`, even if messages were cut differently on the way to them.
+/// Whether `a` is an earlier position than `b`, even if the same bytes were split into different messages.
 inline bool is_before(const Cursor& a, const Cursor& b) {
   return std::tie(a.bytes, a.ended, a.messages) < std::tie(b.bytes, b.ended, b.messages);
 }
 
-/// Heartbeats would not come often enough to meet a timeout below half a second.
+/// The timeout has a lower limit, because heartbeats are too far apart for a shorter one.
 inline Duration timeout_of(const StreamOptions& options) {
   return std::clamp<Duration>(options.timeout, std::chrono::milliseconds(options.slow_heartbeat ? 3000 : 500),
                               kForever);
@@ -29,7 +29,7 @@ class StreamEnd {
   /// The library's own counterpart of `on_change`. It is also called when the endpoint stops and when this end is
   /// destroyed. It must not throw or change the stream.
   void set_observer(std::function<void()> observer) { observer_ = std::move(observer); }
-  /// The endpoint cannot go on. This works even with no memory to be had.
+  /// Fails the stream because its endpoint has stopped. This works even if no memory can be allocated.
   void fail_with_endpoint(const Error& cause) noexcept;
 
  protected:
@@ -39,13 +39,13 @@ class StreamEnd {
   virtual std::optional<Address> peer() const = 0;
   /// Empty if it is unknown.
   virtual std::string describe_peer() const { return peer() ? to_string(*peer()) : ""; }
-  /// Called once. The end must let go of the application's buffers.
+  /// This is called once. The end must release the application's buffers.
   virtual void on_failed() = 0;
   virtual void on_saved() = 0;
   /// Whether the stream is done even if the peer never speaks again.
   virtual bool needs_no_peer() const { return false; }
   virtual std::string_view describe_silence() const { return "has been silent"; }
-  /// What holds this end up, apart from its disk.
+  /// What blocks this end, apart from its disk.
   virtual Waiting::For obstacle() const = 0;
 
   StreamStatus describe() const;
@@ -57,15 +57,16 @@ class StreamEnd {
   std::optional<Reset> reset_for(const Binding& binding) const;
 
   void notify();
-  /// A wait for the application or for credit begins anew.
+  /// Restarts the timing of a wait for the application or for credit.
   void note_progress() { last_progress_ = context_.clock.awake(); }
   void note_disk_wait(Duration time);
-  /// A wait has begun that may become a stall.
+  /// Call this when a wait begins that may turn into a stall.
   void watch_wait();
   void on_heartbeat(const Waiting& waiting);
-  /// The peer is alive, but one end has yet to save the other's epoch. That ends the silence, and no more.
+  /// The peer is alive, but one end has yet to save the other's epoch. This ends the silence but leaves the state as it
+  /// is.
   void on_opening_heartbeat(const Waiting& waiting);
-  /// The peer says that it has not heard this end for half of kStallAfter. That does not end the silence.
+  /// The peer reports that it has not heard this end for half of kStallAfter. This does not end the silence.
   void on_deaf_heartbeat(const Waiting& waiting);
   void mark_finished();
   void fail(ErrorCode code, std::string_view cause);
@@ -73,7 +74,7 @@ class StreamEnd {
   void fail_as_superseded();
   void throw_if_failed() const;
   [[noreturn]] void refuse(std::string_view cause) const;
-  /// Saves the fence's epochs too.
+  /// Saves the cursor together with the fence's epochs.
   void save(const Cursor& cursor, bool finished = false);
 
   Context& context_;
@@ -82,11 +83,11 @@ class StreamEnd {
   const bool seekable_;
   const Duration heartbeat_slack_;  // How much further apart than usual an idle stream's heartbeats are.
   CursorFile file_;
-  const Cursor start_;  // Where this incarnation resumed.
+  const Cursor start_;  // The position from which this incarnation resumed.
   Fence fence_;
   StreamState state_ = StreamState::opening;
   bool is_flushing_ = false;
-  std::optional<Error> refusal_;  // Why a peer was turned away during the present silence.
+  std::optional<Error> refusal_;  // Why a peer was rejected during the current silence.
 
  private:
   void enter(StreamState state);

@@ -6,7 +6,7 @@
 
 namespace taketurns {
 
-/// Names one attachment of a stream to a session. A slot is reused, but a number only grows.
+/// Identifies one attachment of a stream to a session. Slots are reused, but the number only grows.
 struct Binding {
   uint16_t slot = 0;
   uint32_t number = 0;
@@ -15,11 +15,11 @@ struct Binding {
   static void fields(auto& self, auto& codec) { codec(self.slot, self.number); }
 };
 
-/// Who one end of a stream is, and whom it takes the other to be.
+/// The identity of one end of a stream, and the identity that it knows for the other end.
 struct Credentials {
-  uint64_t incarnation = 0;    // Random, for each opening.
-  uint64_t epoch = 0;          // Issued to this incarnation by the peer. Zero until then.
-  uint64_t highest_epoch = 0;  // Of any incarnation of this end, as far as it knows.
+  uint64_t incarnation = 0;    // This is drawn at random each time the end is opened.
+  uint64_t epoch = 0;          // The peer issues this to the incarnation. It is zero until then.
+  uint64_t highest_epoch = 0;  // The highest known epoch of any incarnation of this end.
   uint64_t peer_incarnation = 0;
   uint64_t peer_epoch = 0;
 
@@ -28,7 +28,7 @@ struct Credentials {
   }
 };
 
-/// Sender: "attach this stream". The reply is an Answer, a Detached or a Reset.
+/// The sender asks to attach a stream. The reply is an Answer, a Detached or a Reset.
 struct Offer {
   static constexpr int kType = 16;
 
@@ -40,7 +40,7 @@ struct Offer {
   static void fields(auto& self, auto& codec) { codec(self.binding, self.name, self.durable, self.credentials); }
 };
 
-/// Receiver: "attached, and this is where I stand".
+/// The receiver has attached the stream, and gives its position.
 struct Answer {
   static constexpr int kType = 17;
 
@@ -55,7 +55,7 @@ struct Answer {
   }
 };
 
-/// A Waiting as it travels.
+/// The wire form of a Waiting.
 struct WaitReport {
   uint8_t what = 0;
   uint32_t milliseconds = 0;
@@ -71,7 +71,7 @@ struct WaitReport {
   static void fields(auto& self, auto& codec) { codec(self.what, self.milliseconds); }
 };
 
-/// Sender: its heartbeat. The reply is a Status, a Detached or a Reset.
+/// The sender's heartbeat. The reply is a Status, a Detached or a Reset.
 struct Progress {
   static constexpr int kType = 18;
 
@@ -80,7 +80,7 @@ struct Progress {
   Cursor acknowledged;
   bool hears_receiver = false;
   WaitReport waiting;
-  uint64_t replayed = 0;  // The messages queued so far, if the receiver already has more. Else zero.
+  uint64_t replayed = 0;  // The number of messages queued so far if the receiver already has more, and else zero.
 
   static void fields(auto& self, auto& codec) {
     codec(self.binding, self.receiver_epoch, self.acknowledged, self.hears_receiver, self.waiting, self.replayed);
@@ -93,9 +93,9 @@ struct Credit {
   /// packet's short message number can tell apart.
   static constexpr uint64_t kMaxMessagesAhead = 1 << (kMessageNumberBits - 2);
 
-  uint64_t posted_below = 0;    // Those numbered below this,
-  uint64_t messages_below = 0;  // and those numbered below this
-  uint64_t starting_below = 0;  // that also start below this offset.
+  uint64_t posted_below = 0;    // A message below this number has a posted buffer.
+  uint64_t messages_below = 0;  // No message at or above this number may be sent.
+  uint64_t starting_below = 0;  // A message without a posted buffer must start below this offset.
 
   bool operator==(const Credit&) const = default;
   bool covers(uint64_t message, uint64_t offset) const {
@@ -104,7 +104,7 @@ struct Credit {
   static void fields(auto& self, auto& codec) { codec(self.posted_below, self.messages_below, self.starting_below); }
 };
 
-/// Receiver: where it stands. Until each end has saved the other's epoch it gives no credit, and only `waiting` counts.
+/// The receiver's position and credit. Until each end has saved the other's epoch, only `waiting` is valid.
 struct Status {
   static constexpr int kType = 19;
 
@@ -120,18 +120,18 @@ struct Status {
   }
 };
 
-/// Receiver: "no stream is attached under this binding".
+/// The receiver has no stream attached under this binding.
 struct Detached {
   static constexpr int kType = 20;
 
   Binding binding;
-  uint64_t sender_epoch = 0;        // The latest issued, if the stream is open here.
-  std::optional<Cursor> committed;  // By an ephemeral stream that was attached, whose last Status may have been lost.
+  uint64_t sender_epoch = 0;        // The latest epoch issued to a sender, if the stream is open here.
+  std::optional<Cursor> committed;  // The last commit of an ephemeral stream, in case its last Status was lost.
 
   static void fields(auto& self, auto& codec) { codec(self.binding, self.sender_epoch, self.committed); }
 };
 
-/// Either end: "the stream has failed".
+/// Either end reports that the stream has failed.
 struct Reset {
   static constexpr int kType = 21;
   static constexpr size_t kMaxReason = 200;

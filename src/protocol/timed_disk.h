@@ -7,7 +7,7 @@
 
 namespace taketurns {
 
-/// Passes calls on to a Disk, and tells one that hangs from one that is only working through a long queue.
+/// Wraps a Disk, and distinguishes a disk that hangs from one that is working through a long queue.
 class TimedDisk final : public Disk {
  public:
   TimedDisk(Disk* disk, const Clock& clock) : disk_(disk), clock_(clock) {}
@@ -24,7 +24,7 @@ class TimedDisk final : public Disk {
     unreported_->insert(number);
   }
 
-  /// For how long a write that began at `began`, by Clock::awake(), has come no nearer to its end.
+  /// How long a write has waited without the disk completing the oldest one. `began` is measured by Clock::awake().
   Duration stuck_for(Time began) const { return clock_.awake() - std::max(began, oldest_reported_at_); }
 
  private:
@@ -37,7 +37,8 @@ class TimedDisk final : public Disk {
   const Clock& clock_;
   uint64_t writes_ = 0;
   const std::shared_ptr<std::set<uint64_t>> unreported_ = std::make_shared<std::set<uint64_t>>();
-  Time oldest_reported_at_ = Time::min();  // Later writes may overtake one that hangs, so they show no progress.
+  // Only the oldest write shows progress, since later ones may overtake a hung one.
+  Time oldest_reported_at_ = Time::min();
 };
 
 }  // namespace taketurns

@@ -12,7 +12,7 @@ namespace taketurns {
 /// Gathers the frames of one control packet, or the options of one handshake packet. Each has its type as `kType`.
 class TlvWriter {
  public:
-  /// False if it does not fit.
+  /// Returns false if the body does not fit.
   template <class Body>
   bool add(const Body& body) {
     FrameBuffer buffer;
@@ -42,7 +42,7 @@ class TlvWriter {
   size_t size_ = 0;
 };
 
-/// Takes from `input` the next value that is of one of these types. False at the end, or at a malformed one.
+/// Reads the next value of one of these types from `input`. Returns false at the end, or at a malformed value.
 template <class... Bodies>
 bool read_tlv(Decoder& input, std::variant<Bodies...>& any) {
   for (;;) {

@@ -13,13 +13,13 @@ constexpr int kIncastSenders = 16;
 constexpr Bytes kMinGrant{32 << 10};
 constexpr Bytes kMaxGrant{256 << 10};
 constexpr int kMaxOutstandingGrants = 16;
-// How long a batch must have lain in the socket to start a line, and to keep one going.
+// Senders start to be queued when a batch has waited kFarBehind in the socket, and stay so while batches wait kBehind.
 constexpr Duration kFarBehind = 1ms;
 constexpr Duration kBehind = 100us;
-// So many in a period take a good part of a processor, even if it keeps up.
+// This many batches in one period use much of a processor, even if it keeps up with them.
 constexpr int kBusyBatches = 500;
 constexpr Duration kReviewInterval = 500us;
-// A turn that has not been used by then gives way to the equal share.
+// A grant that is unused for this long falls back to the equal share.
 constexpr Duration kGrantTimeout = 20ms;
 
 }  // namespace
@@ -52,7 +52,7 @@ void WindowAllocator::Share::on_batch(Time arrived) {
 
 Bytes WindowAllocator::Share::window() const {
   if (queue_entry_) return {};
-  // The idle may all begin together, as the workers of one job do.
+  // An idle session gets a share of all sessions, because they may all start together, as the workers of one job do.
   const bool idle = counted_in_ + 1 < allocator_.clock_.now().time_since_epoch() / kSharePeriod;
   const Bytes equal_share =
       allocator_.network_.receive_capacity() * (1.0 / (idle ? allocator_.shares_ : allocator_.expected_senders()));
@@ -75,7 +75,8 @@ bool WindowAllocator::is_incast(int sessions) const {
   return sessions > kIncastSenders && network_.receive_capacity() < kMaxGrant * sessions;
 }
 
-// While a crowd is arriving, shares of a half, a third, a quarter and so on would add up to many buffers.
+// While an incast is starting, shares of a half, a third, a quarter and so on would add up to many buffers. So the
+// count of senders is extrapolated.
 int WindowAllocator::expected_senders() const {
   const int64_t newcomers = is_incast(shares_) ? std::max(1, counted_ - counted_before_) : 1;
   return static_cast<int>(std::min<int64_t>(senders() * newcomers, shares_));
@@ -99,11 +100,11 @@ void WindowAllocator::issue_grants() {
   }
 }
 
-// A turn may be lost on its way, or go to a sender that is slow or has finished. So whenever this end has time to
-// spare or the line has long stood still, it writes off the turns that are out.
+// A grant may be lost, or go to a sender that is slow or has finished. So all outstanding grants expire whenever this
+// end has time to spare, or the queue has not moved for a long time.
 void WindowAllocator::review() {
   const bool has_time = clock_.now() - last_behind_ >= kReviewInterval;
-  // Where the network is the limit, senders use their turns slowly, and a few at a time would leave the link idle.
+  // If the network is the bottleneck, senders use their grants slowly, and too few grants would leave the link idle.
   extra_grants_ = has_time ? std::min(2 * extra_grants_ + 1, shares_) : extra_grants_ / 4;
   if (has_time || clock_.now() - last_granted_at_ >= kGrantTimeout) {
     outstanding_grants_ = 0;

@@ -7,14 +7,15 @@
 
 namespace taketurns {
 
-/// Divides the socket's buffer among the sessions that have lately sent data. If they are so many that equal shares
-/// would mean small batches, and this end is busy with them, they wait in line for a worthwhile window instead.
+/// Divides the socket's receive buffer among the sessions that have lately sent data. Normally each gets an equal
+/// window. In an incast, where equal windows would be small and this end is busy, senders are paused in a queue
+/// instead, and each in order gets a grant of one large window.
 class WindowAllocator {
  public:
-  /// One session's part.
+  /// One session's share of the buffer.
   class Share {
    public:
-    /// `on_grant` is called when the session's wait is over, and should lead to an Ack.
+    /// `on_grant` is called when the session reaches the head of the queue, and should send it a Window.
     Share(WindowAllocator& allocator, std::function<void()> on_grant)
         : allocator_(allocator), on_grant_(std::move(on_grant)) {
       ++allocator.shares_;
@@ -22,9 +23,9 @@ class WindowAllocator {
     Share(const Share&) = delete;
     ~Share();
 
-    /// For each batch of data.
+    /// Call this for each batch of data that arrives.
     void on_batch(Time arrived);
-    /// Zero tells the sender to wait.
+    /// A window of zero pauses the sender.
     Bytes window() const;
 
    private:
@@ -34,8 +35,8 @@ class WindowAllocator {
     std::function<void()> on_grant_;
     int64_t counted_in_ = -1;
     std::optional<std::list<Share*>::iterator> queue_entry_;
-    std::optional<Time> granted_at_;  // Until it is used.
-    uint64_t expiries_ = 0;           // The share's count at that time.
+    std::optional<Time> granted_at_;  // This is set until the grant is used.
+    uint64_t expiries_ = 0;           // The allocator's count of expiries at the time of the grant.
   };
 
   WindowAllocator(const Network& network, Clock& clock)
@@ -56,13 +57,13 @@ class WindowAllocator {
   int64_t period_ = 0;
   int counted_ = 0;
   int counted_before_ = 0;
-  int batches_ = 0;         // In this period,
-  int batches_before_ = 0;  // and the last.
+  int batches_ = 0;         // Batches that arrived in the current period.
+  int batches_before_ = 0;  // Batches that arrived in the previous period.
 
   std::list<Share*> queue_;
-  std::list<Share*> spare_entries_;  // So that joining the line does not allocate.
+  std::list<Share*> spare_entries_;  // List nodes are reused, so that joining the queue does not allocate.
   int outstanding_grants_ = 0;
-  int extra_grants_ = 0;  // Beyond those that the socket could hold, while this end keeps up with them.
+  int extra_grants_ = 0;  // Grants beyond what the socket could hold, which are issued while this end keeps up.
   uint64_t expiries_ = 0;
   Time last_granted_at_;
   Time last_behind_;
