@@ -37,23 +37,7 @@ TEST(HostNoise, IgnoresAQueueThatSwings) {
 // A burst is 23% of an iteration, so a fifth less rate would cost 6%.
 TEST(HostNoise, RandomJitterIsNotMistakenForAQueue) {
   for (const int jobs : {1, 4}) {
-    const JudgedRun played(parse_scenario(fmt::format(R"(
-duration = "20s"
-[fabric]
-nic = "500Mbit"
-delay_jitter = "300us"
-links = [{{ between = ["a", "b"], rate = "500Mbit" }}]
-[[job]]
-name = "job"
-count = {}
-workers = ["a", "b"]
-pattern = "pairs"
-compute = "200ms"
-burst = "3.75MB"
-jitter = "2ms"
-)",
-                                                      jobs),
-                                          "jitter.toml", {}));
+    const JudgedRun played(like_jobs(jobs, "20s", R"(delay_jitter = "300us")"));
     EXPECT_LT(played.slowdown(), 1.05) << played.summary();
     EXPECT_EQ(played.figures.bounds.over_replay_bound, 0) << played.summary();
   }

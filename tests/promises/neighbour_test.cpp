@@ -10,25 +10,8 @@ namespace {
 
 /// Jobs with 60 ms bursts on one link, and hosts as noisy as real ones.
 Scenario crowd(int jobs, std::string_view buffer, uint64_t seed, std::string_view more = "") {
-  return parse_scenario(fmt::format(R"(
-duration = "5s"
-[fabric]
-nic = "500Mbit"
-buffer = "{}"
-timer_lateness = "30us"
-delay_jitter = "15us"
-links = [{{ between = ["a", "b"], rate = "500Mbit" }}]
-[[job]]
-name = "job"
-count = {}
-workers = ["a", "b"]
-pattern = "pairs"
-compute = "200ms"
-burst = "3.75MB"
-jitter = "2ms"
-{})",
-                                    buffer, jobs, more),
-                        "crowd.toml", {.seed = seed});
+  const std::string fabric = fmt::format("buffer = \"{}\"\ntimer_lateness = \"30us\"\ndelay_jitter = \"15us\"", buffer);
+  return like_jobs(jobs, "5s", fabric, more, {.seed = seed});
 }
 
 constexpr std::string_view kNeighbour = R"([[job]]

@@ -34,6 +34,27 @@ burst = "1MB"
                      count);
 }
 
+/// Jobs with 60 ms bursts on one link. `fabric` has further keys of the fabric, and `more` lists further jobs.
+inline Scenario like_jobs(int count, std::string_view duration, std::string_view fabric, std::string_view more = "",
+                          const Overrides& overrides = {}) {
+  return parse_scenario(fmt::format(R"(duration = "{}"
+[fabric]
+nic = "500Mbit"
+{}
+links = [{{ between = ["a", "b"], rate = "500Mbit" }}]
+[[job]]
+name = "job"
+count = {}
+workers = ["a", "b"]
+pattern = "pairs"
+compute = "200ms"
+burst = "3.75MB"
+jitter = "2ms"
+{})",
+                                    duration, fabric, count, more),
+                        "crowd.toml", overrides);
+}
+
 /// `details` are further keys, one a line. An event with no `length` is never undone.
 inline std::string event(std::string_view action, std::string_view details, std::string_view at,
                          std::string_view length = "") {
