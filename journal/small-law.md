@@ -86,6 +86,9 @@ Each row is one change, on those scenarios and on four 7 s runs of mesh-200. Cou
 | a price that steepens near the buffer's size | 43, 393 | 64 | not kept: it punishes the sum of several queues |
 | a ceiling on the rate that follows the best rate, not the recent one | 33, 264 | 78 | not kept |
 
+With the final constants, 72 hard scenarios went from 48 bursts over the equal-share bound and 393 late to 17 and 206. Laws with a smaller
+factor for the path had fewer than half of those, but lost three-bottlenecks.
+
 The term for starvation was the expected cure. It needs three constants, and once the queues were shorter it gained little: 29 late on the
 mesh without it, and 10 to 29 with it, at up to 0.01 of speed. `H` in place of `H^steepness` was as good on the hard scenarios, but gave
 three-bottlenecks 50 late bursts in 40 noisy runs, against 2. The steep rise at a burst's very end proved idle, and is deleted.
@@ -107,7 +110,7 @@ the equal-share bound. A flow cannot tell a slow path from a crowded one, so flo
 
 All of the NIC's rate would let a faster NIC buy a share. A quarter does not, up to four times as fast. Without a limit on how far that may
 be above the measured rate, a slow path overflows: with a limit of 16, a lone job on 100 Mbit/s lost up to 5% of its packets, and with 4 the
-small jobs still starved. It is 10. One burst in 280 is still over the bound on real processes.
+small jobs still starved. It is 10. One or two bursts in 280 are still over the bound on real processes.
 
 ## Clock drift
 
@@ -120,7 +123,7 @@ Kalman filter on the best sample of each 50 ms cured that, but took a growing qu
 Its queues were ten times longer, which made it indifferent to small errors in the delay. On quiet real hosts, three-bottlenecks found its
 order in 8 runs of 12. Now it depends on the machine: within 7 s, 5 runs of 7 on one, and 1 or 2 in 10 on another, with the
 constants before or after the changes above. The long job seems to bid too little there, since `H^2.1` gave 9 of 10 on the first machine.
-That was not adopted, as a larger factor lengthens the queues of crowds. On mesh-200 it had at most 6 late bursts in 73,000, against about 165 now. Under
+That was not adopted, as a larger factor lengthens the queues of crowds. On mesh-200 it had at most 6 late bursts in 73,000, against 176 now, and 396 before the changes above. Under
 `fair`, a latecomer to a link that never idles got its share, and now gets up to a quarter more: the queue dips only by one flow's window.
 
 A floor on the level of 2% to 5% of the queue budget was tried for this. At 3% it cured the latecomer (3.03 to 3.18 solo times, against 2.43

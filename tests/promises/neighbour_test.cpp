@@ -4,6 +4,7 @@
 
 #include "promises/judged_run.h"
 #include "promises/seeds.h"
+#include "support/scenarios.h"
 
 namespace taketurns {
 namespace {
