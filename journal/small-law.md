@@ -110,7 +110,11 @@ the equal-share bound. A flow cannot tell a slow path from a crowded one, so flo
 
 All of the NIC's rate would let a faster NIC buy a share. A quarter does not, up to four times as fast. Without a limit on how far that may
 be above the measured rate, a slow path overflows: with a limit of 16, a lone job on 100 Mbit/s lost up to 5% of its packets, and with 4 the
-small jobs still starved. It is 10. One or two bursts in 280 are still over the bound on real processes.
+small jobs still starved. It is 10.
+
+A virtual NIC states no rate. Taking it for 10 Gbit/s made queues too long on 400 Mbit/s, where an untuned noisy overload had 26 of 1,522
+bursts over the bound. With 2 Gbit/s the unequal jobs had 42 of 1,050. With 4 neither has any. On virtual NICs that are much faster than
+that, the fault remains unless `nic_rate` is set.
 
 ## Clock drift
 

@@ -9,7 +9,7 @@ namespace {
 
 constexpr Rate kUnitRate = Rate::bits_per_second(100e6);       // At which Params::level is stated.
 constexpr Rate kTopRate = Rate::bits_per_second(100e9);        // Beyond it, even a noisy host's level falls.
-constexpr Rate kVirtualNicRate = Rate::bits_per_second(10e9);  // Stands in where no rate is stated.
+constexpr Rate kVirtualNicRate = Rate::bits_per_second(4e9);  // Stands in where no rate is stated.
 
 }  // namespace
 

@@ -31,7 +31,7 @@ TEST(Level, IsLongerThanTheNoise) { EXPECT_GT(Level(kParams, kGigabit * 25, true
 
 TEST(Level, DoesNotLowerTheBidOfANoisyHostThatHasMeasuredOnlyItsShare) {
   Level unstated(kParams, kUnknownNicRate, false);
-  EXPECT_GE(bid(unstated, kGigabit / 4, kNoise), bid(unstated, kGigabit * 2, kNoise));
+  EXPECT_GE(bid(unstated, kGigabit / 4, kNoise), bid(unstated, kGigabit, kNoise));
   Level stated(kParams, kGigabit * 100, true);
   EXPECT_GE(bid(stated, kGigabit * 5, kNoise), bid(stated, kGigabit * 25, kNoise));
 }
