@@ -82,6 +82,9 @@ Real FSDP2 jobs on a quiet machine took about 300 ms alone. These are the means 
 A search over fifteen settings of the loop and the weight found nothing under 0.7 of `fair`'s loss in the simulator, and that needed eight
 changes at once. Within so short a burst, a slow start orders the jobs better than the weights do.
 
+The law then took half the first window after a burst that met a queue, under `fair` too. Real FSDP2 jobs now take 371 ms against 374,
+and lose 0.93 of what `fair` loses, where the aim was 0.8. Pipelines under `fair` gained more from that start than they did with weights.
+
 ## What is left
 
 - A pipeline of two stages often sends in pairs, which look exactly like two equal DDP buckets. It also hears of its neighbour's progress
