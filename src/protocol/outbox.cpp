@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cassert>
+
 #include "base/despite_exceptions.h"
 #include "protocol/outbound_flow.h"
 
@@ -44,7 +46,7 @@ Outbox::Outbox(Context& context, OutboundFlow& flow, std::string name, const Sen
 Outbox::~Outbox() {
   despite_exceptions([this] {
     if (!durable_ && !saved().ended) fail(ErrorCode::aborted, "it was closed before its end");
-    if (state_ == StreamState::failed || (saved().ended && answer_)) send_request();
+    if (state_ == StreamState::failed || (saved().ended && has_answer())) send_request();
   });
   queue_.reset(queue_.base());
   despite_exceptions([this] { report_to_burst(); });
@@ -88,7 +90,7 @@ void Outbox::seek(const Cursor& place) {
   last_verified_commit_.reset();
   acknowledged_ = std::min(acknowledged_, place, is_before);
   handed_over_ = 0;
-  if (answer_) align();  // The receiver may have moved again meanwhile.
+  if (has_answer()) align();  // The receiver may have moved again meanwhile.
   on_queue_changed();
 }
 
@@ -99,8 +101,7 @@ void Outbox::on_new_session() {
 
 void Outbox::rebind() {
   binding_ = flow_.rebind(binding_);
-  answer_.reset();
-  proven_ = false;
+  attachment_ = Attachment::offered;
   verified_commit_ = reported_commit_ = {};
   credit_ = {};
   prepare_to_finish_alone();
@@ -113,7 +114,7 @@ void Outbox::prepare_to_finish_alone() {
 }
 
 void Outbox::on_frame(const Answer& answer) {
-  if (answer_ || is_over()) return;
+  if (has_answer() || is_over()) return;
   switch (fence_.admit(answer.credentials)) {
     case Fence::Verdict::peer_is_stale:
       return rebind();
@@ -122,13 +123,14 @@ void Outbox::on_frame(const Answer& answer) {
     case Fence::Verdict::admitted:
       break;
   }
+  attachment_ = Attachment::answered;
   answer_ = answer;
   on_heartbeat({});
   note_progress();
   watch_wait();
   acknowledged_at_attach_ = file_.wanted().cursor;
   receiver_lacks_end_ = !answer.committed.ended;
-  give_up_telling_.reset();
+  stop_lingering();
   if (is_before(answer.committed, acknowledged_at_attach_) && !(seekable_ && answer.seekable)) {
     return fail(
         ErrorCode::history_lost,
@@ -144,7 +146,8 @@ void Outbox::on_frame(const Answer& answer) {
 
 // Moves the queue to the receiver's position, or asks the application to seek there.
 void Outbox::align() {
-  const Cursor place = answer_->handed_over;
+  assert(has_answer());
+  const Cursor place = answer_.handed_over;
   const bool held = place.messages >= queue_.base().messages && place.messages <= queue_.end().messages &&
                     queue_.before(place.messages).bytes == place.bytes &&
                     queue_.before(place.messages).ended == place.ended;
@@ -165,16 +168,17 @@ void Outbox::align() {
 
 // Verifies the receiver's cursors against the queue's digests as far as those reach, and saves the verified commit.
 void Outbox::reconcile() {
-  const Cursor& handed_over = answer_->handed_over;
-  const Cursor committed = answer_->committed;
-  if (!proven_ && queue_.digested() >= handed_over.messages) {
+  assert(has_answer());
+  const Cursor& handed_over = answer_.handed_over;
+  const Cursor committed = answer_.committed;
+  if (!is_verified() && queue_.digested() >= handed_over.messages) {
     if (queue_.before(handed_over.messages) != handed_over) return diverge(handed_over);
-    proven_ = true;
+    attachment_ = Attachment::verified;
   }
-  if (!proven_ && queue_.end().ended) return diverge(handed_over);
+  if (!is_verified() && queue_.end().ended) return diverge(handed_over);
   // A commit within the verified bytes is valid even if the queue splits them into other messages. An ephemeral stream
   // is never replayed, so all its commits are valid.
-  bool checked = proven_ && (committed.messages <= handed_over.messages || !durable_);
+  bool checked = is_verified() && (committed.messages <= handed_over.messages || !durable_);
   if (!checked && committed.messages >= queue_.base().messages && committed.messages <= queue_.digested()) {
     if (queue_.before(committed.messages) != committed) return diverge(committed);
     checked = true;
@@ -200,8 +204,9 @@ void Outbox::check_replay(const Cursor& commit) {
 }
 
 void Outbox::follow_commit(const Cursor& committed) {
-  if (committed.messages <= answer_->committed.messages) return;
-  answer_->committed = committed;
+  assert(has_answer());
+  if (committed.messages <= answer_.committed.messages) return;
+  answer_.committed = committed;
   early_request_timer_.cancel();
   if (!seek_request_) reconcile();
 }
@@ -219,7 +224,7 @@ void Outbox::follow_acknowledgement() {
 
 // An ephemeral stream never resends what the receiving application was handed, so it releases those messages.
 void Outbox::follow_hand_over(uint64_t messages) {
-  if (!proven_ || messages <= handed_over_) return;
+  if (!is_verified() || messages <= handed_over_) return;
   handed_over_ = messages;
   if (!durable_) queue_.release_before(messages);
   notify();
@@ -233,7 +238,7 @@ void Outbox::on_saved() {
   } else if (is_before(acknowledged_at_attach_, saved())) {
     reported_commit_ = saved();  // Commits come faster than they are saved.
   }
-  const bool starting = answer_ && credit_.messages_below == 0;
+  const bool starting = has_answer() && credit_.messages_below == 0;
   if (starting || (reported_commit_ != before && (durable_ || reported_commit_.ended))) request_soon();
 }
 
@@ -244,7 +249,7 @@ bool Outbox::needs_no_peer() const {
 
 Waiting::For Outbox::obstacle() const {
   if (is_replaying() && queue_.end().messages > acknowledged_.messages) return Waiting::For::application;
-  return proven_ && queue_.lacks_credit(credit_) ? Waiting::For::credit : Waiting::For::nothing;
+  return is_verified() && queue_.lacks_credit(credit_) ? Waiting::For::credit : Waiting::For::nothing;
 }
 
 void Outbox::diverge(const Cursor& place) {
@@ -256,7 +261,7 @@ void Outbox::on_frame(const Status& status) {
   if (is_over()) return;
   const Waiting receiver = status.waiting.read();
   if (status.credit.messages_below == 0) return on_opening_heartbeat(receiver);
-  if (!answer_) return;
+  if (!has_answer()) return;
   // Heartbeats do not count as life on a path that loses all the data.
   if (!queue_.is_blocked()) on_heartbeat(receiver);
   if (std::exchange(awaits_status_, false)) {
@@ -269,7 +274,7 @@ void Outbox::on_frame(const Status& status) {
              std::max(before.starting_below, status.credit.starting_below)};
   if (credit_.posted_below != before.posted_below || credit_.messages_below != before.messages_below)
     retry_interval_ = {};
-  if (proven_ && credit_ != before) note_progress();
+  if (is_verified() && credit_ != before) note_progress();
   follow_commit(status.committed);
   if (status.replayed && is_replaying()) check_replay(*status.replayed);
   // Messages must be kept until their commit is saved, so while the receiver's disk is slow they free no queue space.
@@ -282,12 +287,12 @@ void Outbox::on_frame(const Status& status) {
 
 void Outbox::on_frame(const Detached& detached) {
   if (is_over()) {
-    silenced_ = silenced_ || answer_.has_value();
+    if (has_answer()) closing_ = Closing::done;
     return rebind();
   }
-  if (!durable_ && answer_ && detached.committed) follow_commit(*detached.committed);
+  if (!durable_ && has_answer() && detached.committed) follow_commit(*detached.committed);
   if (!durable_ && acknowledged_.ended) mark_finished();  // The receiver closed after committing everything.
-  const bool news = answer_ || detached.sender_epoch > fence_.credentials().highest_epoch;
+  const bool news = has_answer() || detached.sender_epoch > fence_.credentials().highest_epoch;
   // An ephemeral sender is not fenced, because the receiver decides which sender it accepts.
   if (fence_.observe_epoch(detached.sender_epoch) && durable_) return fail_as_superseded();
   rebind();
@@ -295,13 +300,13 @@ void Outbox::on_frame(const Detached& detached) {
 }
 
 void Outbox::on_frame(const Reset& reset) {
-  silenced_ = true;
+  closing_ = Closing::done;
   // A Reset does not fail a finished transfer if the receiver has shown that it holds the end.
-  const bool has_end = needs_no_peer() && (answer_ || (last_verified_commit_ && last_verified_commit_->ended));
+  const bool has_end = needs_no_peer() && (has_answer() || (last_verified_commit_ && last_verified_commit_->ended));
   has_end ? mark_finished() : fail(reset);
 }
 
-bool Outbox::waits_for_credit() { return proven_ && queue_.has_unsent() && !peek(1); }
+bool Outbox::waits_for_credit() { return is_verified() && queue_.has_unsent() && !peek(1); }
 
 void Outbox::on_queue_changed() {
   if (queue_.contradicts_known_prefix()) diverge(saved());
@@ -316,7 +321,8 @@ void Outbox::report_to_burst() {
     queue_.take_received();
     return burst_.update({}, context_.clock.now());
   }
-  const bool blocked = !proven_ || state_ == StreamState::stalled || (!queue_.has_outstanding() && waits_for_credit());
+  const bool blocked =
+      !is_verified() || state_ == StreamState::stalled || (!queue_.has_outstanding() && waits_for_credit());
   burst_.update({.backlog = queue_.unreceived(), .acknowledged = queue_.take_received(), .blocked = blocked},
                 context_.clock.now());
 }
@@ -325,7 +331,7 @@ void Outbox::report_to_burst() {
 void Outbox::request_early_if_blocked() {
   const bool waits_for_commit = !durable_ && !queue_.has_unsent() && queue_.unreceived() == Bytes() &&
                                 queue_.end().messages > verified_commit_.messages;
-  if (!answer_ || !(waits_for_commit || waits_for_credit())) return;
+  if (!has_answer() || !(waits_for_commit || waits_for_credit())) return;
   retry_interval_ = std::max(retry_interval_, flow_.reply_time() + 2 * kMaxAckDelay);
   early_request_timer_.set_by(context_.clock.now() + retry_interval_);
 }
@@ -336,24 +342,30 @@ void Outbox::request_soon() {
   request_timer_.set_now();
 }
 
+void Outbox::stop_lingering() {
+  if (closing_ == Closing::lingering) closing_ = Closing::not_begun;
+}
+
 void Outbox::send_request() {
   early_request_timer_.cancel();
   report_to_burst();
   const Time now = context_.clock.now();
   const std::optional<Reset> failure = reset_for(binding_);
-  if (silenced_ || (is_over() && !failure)) return;
+  if (closing_ == Closing::done || (is_over() && !failure)) return;
   if (failure || needs_no_peer()) {
-    if (!give_up_telling_) give_up_telling_ = context_.clock.awake() + kLinger;
-    if (context_.clock.awake() >= *give_up_telling_) {
-      silenced_ = true;
+    if (std::exchange(closing_, Closing::lingering) == Closing::not_begun) {
+      linger_until_ = context_.clock.awake() + kLinger;
+    }
+    if (context_.clock.awake() >= linger_until_) {
+      closing_ = Closing::done;
       return mark_finished();
     }
   }
   FrameWriter frames;
-  if (!answer_) frames.add(Offer{binding_, name_, durable_, fence_.credentials()});
+  if (!has_answer()) frames.add(Offer{binding_, name_, durable_, fence_.credentials()});
   if (failure) {
     frames.add(*failure);
-  } else if (answer_) {
+  } else if (has_answer()) {
     const uint64_t epoch = fence_.credentials().peer_epoch;
     frames.add(Progress{binding_, file_.saved().peer_epoch == epoch ? epoch : 0, reported_commit_,
                         silence() < 2 * kHeartbeat + heartbeat_slack_, WaitReport::of(waiting()),
@@ -375,9 +387,9 @@ std::optional<Address> Outbox::peer() const { return flow_.peer(); }
 std::string Outbox::describe_peer() const { return flow_.describe_peer(); }
 
 void Outbox::on_failed() {
-  proven_ = false;
+  if (is_verified()) attachment_ = Attachment::answered;
   seek_request_.reset();
-  give_up_telling_.reset();
+  stop_lingering();
   queue_.reset(queue_.end());  // This keeps queued() showing what was never acknowledged.
   on_queue_changed();
   request_soon();

@@ -38,7 +38,7 @@ class Outbox final : public SendStream, public StreamEnd {
 
   /// Returns the next fragment that may be sent, if any.
   std::optional<Fragment> peek(uint32_t max_length) {
-    return proven_ && !queue_.contradicts_known_prefix() ? queue_.peek(max_length, credit_) : std::nullopt;
+    return is_verified() && !queue_.contradicts_known_prefix() ? queue_.peek(max_length, credit_) : std::nullopt;
   }
   SendQueue& queue() { return queue_; }
   bool waits_for_credit();
@@ -46,6 +46,20 @@ class Outbox final : public SendStream, public StreamEnd {
   void on_queue_changed();
 
  private:
+  /// How far the stream has come under its current binding. Each new binding starts again from `offered`.
+  enum class Attachment : uint8_t {
+    offered,   ///< The receiver has not answered the Offer.
+    answered,  ///< The queue's digest has yet to be checked at the receiver's position, or the stream has failed.
+    verified,  ///< The queue continues the receiver's bytes, so data may be sent.
+  };
+
+  /// How far the sender has come in telling the receiver of a saved end or a failure.
+  enum class Closing : uint8_t {
+    not_begun,
+    lingering,  ///< Requests are repeated until `linger_until_`.
+    done,       ///< The receiver knows, or the time has run out. No more requests are sent.
+  };
+
   std::optional<Address> peer() const override;
   std::string describe_peer() const override;
   void on_failed() override;
@@ -63,13 +77,16 @@ class Outbox final : public SendStream, public StreamEnd {
   void prepare_to_finish_alone();
   void align();
   void reconcile();
-  bool is_replaying() const { return answer_ && !proven_ && !seek_request_; }
+  bool has_answer() const { return attachment_ != Attachment::offered; }
+  bool is_verified() const { return attachment_ == Attachment::verified; }
+  bool is_replaying() const { return attachment_ == Attachment::answered && !seek_request_; }
   void check_replay(const Cursor& commit);
   void follow_commit(const Cursor& committed);
   void follow_acknowledgement();
   void follow_hand_over(uint64_t messages);
   void diverge(const Cursor& place);
   void report_to_burst();
+  void stop_lingering();
   void send_request();
   void request_soon();
   void request_early_if_blocked();
@@ -84,20 +101,20 @@ class Outbox final : public SendStream, public StreamEnd {
   uint64_t handed_over_ = 0;
 
   Binding binding_;
-  std::optional<Answer> answer_;   // Under this binding. Its `committed` follows each Status.
-  bool proven_ = false;            // The queue passes through answer_->handed_over.
+  Attachment attachment_ = Attachment::offered;
+  Answer answer_;                  // This is valid once answered. Its `committed` follows each Status.
   Cursor acknowledged_at_attach_;  // What had been acknowledged when the Answer arrived.
   Cursor verified_commit_;         // The receiver's latest commit that is known to match this sender's bytes.
   Cursor reported_commit_;         // The latest verified commit that is saved here. Progress frames carry it.
   Credit credit_;
   bool receiver_lacks_end_ = false;  // The receiver had not committed the end when it was last heard.
-  bool silenced_ = false;            // The receiver knows of the failure.
 
   Timer request_timer_;
   Timer early_request_timer_;  // This sends a request early, unless a new commit is heard first.
   Duration retry_interval_{};
   bool awaits_status_ = false;
-  std::optional<Time> give_up_telling_;
+  Closing closing_ = Closing::not_begun;
+  Time linger_until_;  // This is measured by Clock::awake().
 };
 
 }  // namespace taketurns

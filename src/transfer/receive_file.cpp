@@ -22,13 +22,12 @@ class FileReceiver {
       open_stream(Cursor{});
     }
     stored_ = stream_->committed();
-    had_finished_ = stream_->state() == StreamState::finished;
-    if (had_finished_) {
+    if (stream_->state() == StreamState::finished) {
       // A finished stream cannot be aborted, so no sender may hear of it until the output has proved to be the file.
       output_.resume_at(stored_);
-      begin();
+      begin(Phase::already_finished);
     } else {
-      writer_.run([this, place = stored_] { output_.resume_at(place); }, [this] { begin(); });
+      writer_.run([this, place = stored_] { output_.resume_at(place); }, [this] { begin(Phase::receiving); });
     }
   }
 
@@ -38,6 +37,18 @@ class FileReceiver {
   }
 
  private:
+  enum class Phase : uint8_t {
+    verifying,  ///< The output file is being checked against the saved cursor.
+    receiving,
+    already_finished,  ///< An earlier run finished the transfer, and this one only answers a late sender.
+  };
+
+  enum class Sync : uint8_t {
+    idle,
+    running,
+    running_behind,  ///< More has been stored since the sync began, so another must follow.
+  };
+
   void open_stream(const std::optional<Cursor>& resume_from) {
     ReceiverOptions options;
     end_.set_stream_options(options, [this] { advance(); });
@@ -47,9 +58,11 @@ class FileReceiver {
     stream_ = end_.transport().open_receiver(kStreamName, std::move(options));
   }
 
-  void begin() {
-    begun_ = true;
-    if (had_finished_) end_.transport().call_at(end_.transport().now() + kWaitForSender, [this] { end_.conclude(); });
+  void begin(Phase phase) {
+    phase_ = phase;
+    if (phase_ == Phase::already_finished) {
+      end_.transport().call_at(end_.transport().now() + kWaitForSender, [this] { end_.conclude(); });
+    }
     for (size_t i = 0; i < kPostedPieces; ++i) post(pool_.take());
     advance();
   }
@@ -61,10 +74,10 @@ class FileReceiver {
   }
 
   void advance() {
-    if (!begun_ || end_.concluded()) return;
+    if (phase_ == Phase::verifying || end_.concluded()) return;
     const Cursor committed = stream_->committed();
     end_.report(*stream_, committed.bytes, committed.ended ? std::optional(committed.bytes) : std::nullopt);
-    if (had_finished_) return;
+    if (phase_ == Phase::already_finished) return;
     if (stream_->state() == StreamState::finished) return end_.conclude();
     if (stream_->state() == StreamState::failed) {
       const std::optional<Error> error = stream_->status().error;
@@ -84,21 +97,22 @@ class FileReceiver {
                 [this, piece, end = message.end] {
                   if (piece != nullptr) post(*piece);
                   stored_ = end;
-                  unsynced_ = true;
                   sync();
                 });
   }
 
   /// One sync covers all that was stored before it began, and writing goes on beside it.
   void sync() {
-    if (syncing_ || !unsynced_) return;
-    syncing_ = true;
-    unsynced_ = false;
+    if (sync_ != Sync::idle) {
+      sync_ = Sync::running_behind;
+      return;
+    }
+    sync_ = Sync::running;
     syncer_.run([this] { output_.sync(); },
                 [this, place = stored_] {
-                  syncing_ = false;
+                  const bool is_behind = std::exchange(sync_, Sync::idle) == Sync::running_behind;
                   if (live()) stream_->commit(place);
-                  sync();
+                  if (is_behind) sync();
                 });
   }
 
@@ -111,12 +125,10 @@ class FileReceiver {
   FileThread writer_{end_.loop(), [this](const Error& error) { end_.abort(*stream_, error); }};
   FileThread syncer_{end_.loop(), [this](const Error& error) { end_.abort(*stream_, error); }};
 
-  bool had_finished_ = false;
-  bool begun_ = false;
+  Phase phase_ = Phase::verifying;
   std::deque<PiecePool::Piece*> posted_;
   Cursor stored_;
-  bool unsynced_ = false;
-  bool syncing_ = false;
+  Sync sync_ = Sync::idle;
 };
 
 }  // namespace

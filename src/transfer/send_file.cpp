@@ -23,7 +23,6 @@ class FileSender {
       // The saved end says nothing of this receiver. A stream that stands before its end has to hear from it.
       open_stream(start = {});
     }
-    confirming_ = true;
     reader_.run([this, saved] { source_.confirm(saved); }, [this, start] { continue_from(start); });
   }
 
@@ -34,6 +33,12 @@ class FileSender {
   }
 
  private:
+  enum class Phase : uint8_t {
+    verifying,  ///< The source file is being checked against the position to resume from.
+    reading,
+    end_queued,
+  };
+
   void open_stream(const std::optional<Cursor>& resume_from) {
     SenderOptions options;
     end_.set_stream_options(options, [this] { advance(); });
@@ -44,7 +49,7 @@ class FileSender {
 
   /// Nothing is sent until the source has proved to hold what was delivered, so two versions are never spliced.
   void continue_from(const Cursor& place) {
-    confirming_ = true;
+    phase_ = Phase::verifying;
     ++attempt_;
     const bool sought = stream_->seek_request() == place;
     const Cursor saved = stream_->acknowledged();
@@ -55,10 +60,9 @@ class FileSender {
           source_.confirm(place);
         },
         [this, place] {
-          confirming_ = false;
+          phase_ = place.ended ? Phase::end_queued : Phase::reading;
           if (stream_->seek_request() == place) stream_->seek(place);
           next_read_ = burst_end_ = place.bytes;
-          end_queued_ = place.ended;
           declared_ = false;
           advance();
         });
@@ -67,7 +71,7 @@ class FileSender {
   void advance() {
     const StreamState state = stream_->state();
     if (state == StreamState::flowing || state == StreamState::stalled) outcome_ = Outcome::peer_heard;
-    if (confirming_ || end_.concluded()) return;
+    if (phase_ == Phase::verifying || end_.concluded()) return;
     if (stream_->seek_request()) return continue_from(*stream_->seek_request());
     if (state == StreamState::failed) return end_.conclude(stream_->status().error);
     end_.report(*stream_, acknowledged(), source_.size());
@@ -88,8 +92,8 @@ class FileSender {
       if (next_read_ == burst_end_ && !begin_burst()) return;
       read_piece(std::min<uint64_t>(kPieceSize, burst_end_ - next_read_));
     }
-    if (next_read_ < source_.size() || end_queued_) return;
-    end_queued_ = true;
+    if (next_read_ < source_.size() || phase_ == Phase::end_queued) return;
+    phase_ = Phase::end_queued;
     reader_.run([this] { source_.confirm_end(); },
                 [this, attempt = attempt_] {
                   if (still_wanted(attempt)) stream_->finish();
@@ -147,13 +151,12 @@ class FileSender {
 
   Outcome outcome_ = Outcome::no_peer_heard;
   uint64_t unproven_place_ = 0;  // A receiver that had fallen behind stands here, but may not have synced so far.
-  bool confirming_ = false;
+  Phase phase_ = Phase::verifying;
   uint64_t attempt_ = 0;  // Counts changes of place, which make the reads under way useless.
   uint64_t next_read_ = 0;
   uint64_t burst_end_ = 0;
   Time next_burst_;
   bool declared_ = false;
-  bool end_queued_ = false;
 };
 
 }  // namespace
