@@ -19,6 +19,8 @@ class BurstAccount {
 
   /// Call this after each change to the stream, and periodically while it is blocked.
   void update(const Reading& reading, Time now);
+  /// The part of the backlog that the tracker counts at the moment.
+  Bytes counted() const { return state_ == State::active ? backlog_ : Bytes(); }
 
  private:
   enum class State : uint8_t {

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cassert>
+
 #include "base/despite_exceptions.h"
 #include "protocol/inbox_table.h"
 
@@ -230,6 +232,9 @@ void Inbox::on_fragment(uint64_t message, const DataHeader& header, ByteSpan byt
 
 std::optional<Status> Inbox::take_status() {
   if (!std::exchange(status_owed_, false)) return std::nullopt;
+  assert(answer_accepted_);
+  assert(acknowledged_.messages <= committed_.messages && committed_.messages <= committing_.messages &&
+         committing_.messages <= reassembly_.handed_over().messages);
   announced_ = reassembly_.credit();
   const bool is_replayed = replayed_ > 0 && replayed_ < committed_.messages;
   return Status{binding_,

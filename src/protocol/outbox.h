@@ -42,6 +42,8 @@ class Outbox final : public SendStream, public StreamEnd {
   }
   SendQueue& queue() { return queue_; }
   bool waits_for_credit();
+  /// The bytes that this stream adds to its flow's backlog.
+  Bytes backlog() const { return burst_.counted(); }
   /// Call this after taking fragments from the queue, or reporting them received or lost.
   void on_queue_changed();
 

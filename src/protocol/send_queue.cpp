@@ -1,11 +1,18 @@
 #include "protocol/send_queue.h"
 
 #include <algorithm>
+#include <cassert>
 
 namespace taketurns {
 
 bool SendQueue::has_outstanding() const {
   return unreceived_ > (has_unsent() ? Bytes(bytes_from({next_.message, next_.offset})) : Bytes());
+}
+
+Bytes SendQueue::recount_unreceived() const {
+  Bytes total;
+  for (size_t i = 0; i < messages_.size(); ++i) total += Bytes(messages_[i].unreceived);
+  return total;
 }
 
 void SendQueue::push(Payload payload, bool is_end) {
@@ -84,6 +91,8 @@ void SendQueue::take(const Fragment& fragment) {
   // cipher.
   constexpr uint64_t kDigestStep = 32 << 10;
   const size_t length = bytes_of(next_.message).size();
+  assert(fragment.message == next_.message && fragment.offset == next_.offset &&
+         fragment.length <= length - next_.offset);
   next_.offset += fragment.length;
   if (next_.offset == length) next_ = {next_.message + 1};
   if (digested_ < next_) {
@@ -98,6 +107,7 @@ void SendQueue::on_received(const Fragment& fragment) {
   losses_in_a_row_ = 0;
   // A stream that fails drops its queue while packets are still in flight.
   if (fragment.message - base_.messages >= messages_.size()) return;
+  assert(fragment.length <= at(fragment.message).unreceived);
   at(fragment.message).unreceived -= fragment.length;
   unreceived_ -= Bytes(fragment.length);
   received_ += Bytes(fragment.length);

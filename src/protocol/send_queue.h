@@ -22,6 +22,8 @@ class SendQueue {
   const Cursor& before(uint64_t message) const { return message == base_.messages ? base_ : at(message - 1).end; }
   /// Payload that the receiving host does not yet have.
   Bytes unreceived() const { return unreceived_; }
+  /// Recounts unreceived() from the messages, to check the running total.
+  Bytes recount_unreceived() const;
   /// Payload that has reached the receiving host since the last call.
   Bytes take_received() { return std::exchange(received_, {}); }
   /// Whether any payload is in flight, or lost and yet to be sent again.
