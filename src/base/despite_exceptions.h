@@ -2,7 +2,8 @@
 
 namespace taketurns {
 
-/// For steps of cleaning up, when the first failure has been reported or nobody is left to tell. False if it threw.
+/// Runs a clean-up step and swallows its exception, for when a failure has already been reported or there is nobody to
+/// tell. Returns false if the step threw.
 template <typename Step>
 bool despite_exceptions(const Step& step) noexcept {
   try {

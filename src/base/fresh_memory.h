@@ -7,7 +7,8 @@
 
 namespace taketurns {
 
-/// Memory that is about to be filled. Faulting it in by small pages would take longer than sending it.
+/// Allocates memory that is about to be filled, in huge pages. Faulting it in by small pages takes longer than sending
+/// it.
 inline std::unique_ptr<std::byte[]> fresh_memory(size_t size) {
   constexpr size_t kHugePage = 2 << 20;
   auto memory = std::make_unique_for_overwrite<std::byte[]>(size);

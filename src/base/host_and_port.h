@@ -15,7 +15,7 @@ struct HostAndPort {
 
   std::string host;
   uint16_t port = 0;
-  std::optional<Address> address;  ///< If the host is written as a number.
+  std::optional<Address> address;  ///< This is set if the host is a numeric address.
 };
 
 Error unusable_address(std::string_view text, std::string_view cause);

@@ -21,8 +21,8 @@ constexpr Unit kTimeUnits[] = {{"ns", 1}, {"us", 1e3}, {"ms", 1e6}, {"s", 1e9}, 
 constexpr Unit kSizeUnits[] = {{"B", 1},        {"KB", 1e3},     {"MB", 1e6},    {"GB", 1e9},
                                {"KiB", 0x1p10}, {"MiB", 0x1p20}, {"GiB", 0x1p30}};
 constexpr Unit kRateUnits[] = {{"Kbit", 1e3}, {"Mbit", 1e6}, {"Gbit", 1e9}, {"Tbit", 1e12}};
-constexpr size_t kPrintedUnits = 4;    // The first of each kind. The rest are only read.
-constexpr double kMaxQuantity = 1e18;  // Leaves room in 64 bits to add a few.
+constexpr size_t kPrintedUnits = 4;    // Only the first units of each kind are printed, but all are parsed.
+constexpr double kMaxQuantity = 1e18;  // A few such quantities can be added without overflowing 64 bits.
 
 double parse_quantity(std::string_view text, std::string_view kind, std::span<const Unit> units) {
   const auto refuse = [&](std::string_view cause) {

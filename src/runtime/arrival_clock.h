@@ -4,12 +4,12 @@
 
 namespace taketurns {
 
-/// Turns the kernel's stamps on datagrams, which are by the wall clock, into monotonic times. An arrival that seems too
-/// early would lower a path's least delay for a long time, so where it is in doubt it gives the time of reading.
+/// Converts the kernel's receive timestamps from the wall clock to the monotonic clock. An arrival that seems too early
+/// would lower a path's minimum delay for a long time, so a doubtful timestamp is replaced by the time of reading.
 class ArrivalClock {
  public:
-  /// `wall` was read between `before` and `after`. The wall clock's lead changes only when it is set, so the lead is
-  /// kept for as long as it fits fresh readings.
+  /// `wall` was read between `before` and `after`. The offset between the two clocks changes only when the wall clock
+  /// is set, so it is kept for as long as it agrees with fresh readings.
   void compare_clocks(Time before, Duration wall, Time after) {
     const Duration least_lead = wall - after.time_since_epoch();
     const Duration most_lead = wall - before.time_since_epoch();
@@ -22,7 +22,8 @@ class ArrivalClock {
 
   /// The time of the last comparison.
   Time now() const { return now_; }
-  /// A stamp from before a forward step converts to a time before that step was noticed, however small the step.
+  /// A timestamp from before the wall clock was stepped forward converts to a time before `stepped_by_`, and is
+  /// rejected.
   Time arrival_of(Duration stamp) const {
     const Time arrived(stamp - lead_);
     return arrived <= now_ && arrived >= stepped_by_ ? arrived : now_;

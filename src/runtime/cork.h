@@ -6,8 +6,8 @@
 
 namespace taketurns {
 
-/// Notices calls that come back to back, such as a loop of small sends, so that they can share batches and replies. A
-/// call on its own, or one of a few, is never held.
+/// Coalesces calls that come back to back, such as a loop of small sends, so that they share batches and replies, as
+/// with TCP_CORK. A long enough series of such calls is a run. Calls outside a run are never held.
 class Cork {
  public:
   static constexpr Duration kMaxHold = std::chrono::microseconds(100);
@@ -20,7 +20,8 @@ class Cork {
     }
     return ++calls_ > kMinRun || waited_in_run_;
   }
-  /// A run goes on past a wait, as a receiver's does that keeps up. An exchange of single messages is no run.
+  /// A run continues across a wait, as for a receiver that keeps up with its sender. Single messages with a wait after
+  /// each are an exchange, and not a run.
   void on_caller_waits() {
     waited_in_run_ = std::exchange(calls_, 0) >= kMinRun;
     ++waits_;
@@ -29,18 +30,19 @@ class Cork {
   bool is_in_exchange() const { return waits_ >= kMinRun; }
   void end_exchange() { waits_ = 0; }
 
-  /// Whether the work of a call in a run, which began at `start` and queued `bytes`, may wait for company.
+  /// Returns whether a call in a run, which began at `start` and queued `bytes`, may be held to be sent with later
+  /// ones.
   bool hold(Time start, size_t bytes) {
     if (!is_holding()) holding_since_ = start;
     held_ += bytes + 1;
     return held_ < kMaxHeld && start - holding_since_ < kMaxHold / 2;
   }
   bool is_holding() const { return held_ > 0; }
-  /// The transport has done all that was held.
+  /// Call this once the transport has done all the work that was held.
   void on_released() { held_ = 0; }
 
  private:
-  static constexpr Duration kBackToBack = std::chrono::microseconds(10);  // About what a transmission costs.
+  static constexpr Duration kBackToBack = std::chrono::microseconds(10);  // This is about the cost of one transmission.
   static constexpr uint64_t kMinRun = 8;
   static constexpr size_t kMaxHeld = 4 * kMaxBatchBytes;
 

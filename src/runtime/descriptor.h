@@ -12,7 +12,7 @@
 
 namespace taketurns {
 
-/// "WHAT: CAUSE", with the cause from errno.
+/// Returns an error with the message "WHAT: CAUSE", where the cause comes from errno.
 inline Error errno_error(const std::string& what, ErrorCode code = ErrorCode::system, int number = errno) {
   return {code, what + ": " + std::generic_category().message(number)};
 }

@@ -4,10 +4,11 @@ namespace taketurns {
 namespace {
 
 constexpr Duration kInterfaceMemory = std::chrono::seconds(10);
-// The kernel takes several seconds to give up a neighbour that has died.
+// The kernel takes several seconds to expire the ARP entry of a dead host.
 constexpr Duration kNextHopMemory = std::chrono::seconds(1);
 constexpr size_t kMaxPeers = 1 << 16;
-// Parts of the send buffer. Past the first, each absent host gets one waiting packet; past the second, none.
+// These are fractions of the send buffer. Past the first, each unresolved host may have one waiting packet, and past
+// the second it may have none.
 constexpr double kFillingPart = 0.125;
 constexpr double kReservedFrom = 0.5;
 

@@ -11,13 +11,14 @@ namespace taketurns {
 /// kernel's answers for a while.
 class Egress {
  public:
-  /// For sockets that are bound to `local`, which may be a wildcard.
+  /// `local` is the address that the endpoint's sockets are bound to, and may be a wildcard.
   explicit Egress(const Address& local) : local_(local), own_(is_wildcard(local) ? 0 : interface_at(local)) {}
 
   /// The interface that a send must name, or zero.
   InterfaceIndex interface_toward(const Address& peer, Time now);
-  /// A packet for an absent host waits seconds for ARP, and holds the socket's send buffer meanwhile, so a few such
-  /// hosts could stop all others. This refuses such packets once the buffer begins to fill.
+  /// Returns whether a packet may be sent. One for an unreachable host waits seconds for ARP and holds send buffer
+  /// space meanwhile, so a few such hosts could block all others. Those packets are refused once the buffer begins to
+  /// fill.
   bool admits(UdpSocket& socket, const Address& peer, Time now);
 
  private:

@@ -9,7 +9,7 @@
 namespace taketurns {
 namespace {
 
-// A file system commits the syncs that wait together in one go, so each further thread is nearly free throughput.
+// A file system commits concurrent syncs together, so more threads give more throughput at little cost.
 constexpr size_t kMaxThreads = 16;
 // How long closing waits for one write.
 constexpr Duration kClosingTimeout = std::chrono::seconds(3);
@@ -31,13 +31,13 @@ struct FolderDisk::Job {
   std::string file;
   size_t offset = 0;
   std::vector<std::byte> bytes;
-  Report report;  // A read has none.
+  Report report;  // This is empty for a read.
   Time started;
   bool done = false;
   std::exception_ptr failure;
 };
 
-/// A job moves from list to list, which needs no memory, so no failure can keep its outcome from being told.
+/// Jobs are spliced from list to list without allocating, so running out of memory cannot lose a result.
 class FolderDisk::Queue {
  public:
   Queue(std::filesystem::path path, std::function<void()> on_finished)
@@ -78,7 +78,7 @@ class FolderDisk::Queue {
   std::condition_variable work_came;
   std::condition_variable job_ended;
   Jobs waiting;
-  Jobs running;  // At most one for each file, the oldest first.
+  Jobs running;  // The oldest is first, and each file has at most one.
   Jobs finished;
   std::atomic<bool> has_finished = false;
   bool closed = false;
@@ -171,7 +171,7 @@ void FolderDisk::write(const std::string& file, size_t offset, std::vector<std::
   submit(job);
 }
 
-// One at a time, so that an exception loses none of the rest.
+// Jobs are reported one at a time, so that an exception loses none of the rest.
 void FolderDisk::report_finished() {
   Queue& queue = *queue_;
   if (!queue.has_finished) return;

@@ -26,10 +26,11 @@ class FolderDisk final : public Disk {
   /// Calls the reports of the writes that have ended.
   void report_finished();
 
-  /// Does the waiting of the next read() of `file` now. It may be called from any thread, even after close().
+  /// Performs the next read() of `file` ahead of time, so that it will not block. Any thread may call this, even after
+  /// close().
   void read_ahead(const std::string& file, Duration timeout);
-  /// Finishes the writes that are queued, and frees the folder. A disk that hangs is left behind, as at a crash, and
-  /// its folder stays locked until it answers.
+  /// Finishes the queued writes and unlocks the folder. Writes that hang are abandoned, as in a crash, and the folder
+  /// then stays locked until they return.
   void close();
 
  private:
@@ -42,7 +43,7 @@ class FolderDisk final : public Disk {
 
   const std::shared_ptr<Queue> queue_;  // The threads share it, and may outlive this object.
   std::vector<std::jthread> threads_;
-  std::map<std::string, std::shared_ptr<Job>> reads_;  // Not yet collected, and not outdated by a write.
+  std::map<std::string, std::shared_ptr<Job>> reads_;  // Reads that read() has not collected and no write has outdated.
 };
 
 }  // namespace taketurns

@@ -10,7 +10,7 @@
 namespace taketurns {
 namespace {
 
-// Changes only in a new child, which has one thread.
+// This needs no lock, because it changes only in a new child, which has one thread.
 uint64_t forks_so_far = 0;
 
 struct ForkActions {

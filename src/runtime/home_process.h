@@ -9,7 +9,8 @@
 
 namespace taketurns {
 
-/// The process in which it was made. Asking takes no system call.
+/// Remembers the process that created it, so that an object can tell when it is in a forked child, without a system
+/// call.
 class HomeProcess {
  public:
   HomeProcess();
@@ -22,7 +23,8 @@ class HomeProcess {
   uint64_t forks_;
 };
 
-/// While it lives, each forked child runs `action` once, before fork() returns. Other threads may have been anywhere.
+/// While this object lives, each forked child runs `action` before fork() returns. The parent's other threads may have
+/// been in the middle of anything.
 class ForkAction {
  public:
   explicit ForkAction(std::function<void()> action);

@@ -11,7 +11,7 @@
 namespace taketurns {
 namespace {
 
-// The serving thread's bookkeeping cannot feed more.
+// The serving thread cannot keep more lanes than this busy.
 constexpr int kMaxAutomaticLanes = 8;
 
 cpu_set_t affinity_of(pid_t process) {

@@ -10,9 +10,9 @@ namespace taketurns {
 
 /// The processor time that this process can get, in cores.
 struct CoreBudget {
-  int own = 1;                  ///< In its affinity mask.
-  int launcher = 1;             ///< In its own mask or its parent's. The job's other local processes run on these.
-  std::optional<double> quota;  ///< Of its control group, which those processes share too.
+  int own = 1;       ///< The cores in the process's affinity mask.
+  int launcher = 1;  ///< The cores in its own or its parent's mask, which the job's other local processes share.
+  std::optional<double> quota;  ///< The CPU quota of its control group, which those processes share too.
 
   static CoreBudget of_this_process();
 };

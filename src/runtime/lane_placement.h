@@ -8,15 +8,15 @@
 
 namespace taketurns {
 
-/// Keeps an endpoint's lanes off each other's cores. In a virtual machine Linux takes idle cores for unavailable, so it
-/// often wakes a thread on a busy one, and leaves it there for milliseconds. No thread stays pinned.
+/// Keeps an endpoint's lanes off each other's cores. In a virtual machine Linux treats idle cores as unavailable, so it
+/// often wakes a thread on a busy one and leaves it there for milliseconds. No thread stays pinned.
 class LanePlacement {
  public:
   explicit LanePlacement(int count);
 
   /// Records the calling thread's core as the lane's. Takes no system call.
   void note(LaneIndex lane);
-  /// The same, but first moves the calling thread if a lane with a lower number has its core.
+  /// As note(), but first moves the calling thread if it shares its core with a lane of a lower number.
   void keep_apart(LaneIndex lane, Time now);
   void on_sleep(LaneIndex lane) { cores_[lane].store(kNoCore, std::memory_order_relaxed); }
 

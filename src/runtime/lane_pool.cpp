@@ -24,14 +24,14 @@ constexpr Duration kSpinInFastFlow = 300us;
 constexpr int kMaxLoad = 6;
 // Behind so many, a task waits for longer than another lane takes to wake.
 constexpr int kLongQueue = 3;
-// What one pass of the core may submit.
+// One pass of the core submits at most this many tasks.
 constexpr size_t kTasksPerPass = 4;
 // A paced sender that wakes late has a short backlog, which would be gone before a second lane had woken.
 constexpr Duration kBacklogWorthALane = 100us;
-// The same, for the batches that the serving thread deals with by itself.
+// The serving thread wakes a lane after handling this many batches in a row by itself.
 constexpr int kBatchesWorthALane = 8;
 
-/// Stands in a mailbox for a task that was taken back.
+/// Takes the mailbox slot of a task that was taken back.
 struct Recalled final : Task {
   void run(LaneIndex /*lane*/) override {}
   void on_finished() override {}
@@ -192,7 +192,7 @@ void LanePool::distribute() {
   }
 }
 
-// Among equals it takes the first, so that lanes which are not needed run dry and sleep.
+// Ties go to the first lane, so that lanes which are not needed run out of work and sleep.
 LanePool::Lane* LanePool::least_loaded() {
   Lane* best = nullptr;
   for (const std::unique_ptr<Lane>& lane : lanes_) {
@@ -218,7 +218,7 @@ void LanePool::wake(Lane& lane) {
 
 void LanePool::wake_another() {
   placement_.note(kServingLane);
-  // Each lane that is awake lets one more be on its way, so their number doubles with each wake-up time.
+  // As many lanes may be waking as are awake, so their number doubles with each wake-up latency.
   int may_be_waking = std::max(1, awake_count());
   for (const std::unique_ptr<Lane>& lane : lanes_) {
     if (lane->state == Lane::asleep) return wake(*lane);

@@ -20,7 +20,7 @@ namespace taketurns {
 /// Only the serving thread calls it. A lane's thread starts when it is first needed.
 class LanePool final : public Lanes {
  public:
-  /// Less work than this does not repay the passing of a task between cores.
+  /// A smaller batch is not worth the cost of passing a task between cores.
   static constexpr Bytes kMinTask{16 << 10};
 
   /// A lane calls `wake_server` when it finishes a task after may_sleep() has returned true.
@@ -58,12 +58,12 @@ class LanePool final : public Lanes {
     alignas(kCacheLine) std::atomic<State> state = waking;
     // The rest belongs to the serving thread.
     alignas(kCacheLine) size_t next_slot = 0;
-    int load = 0;  // Tasks that were dealt to it and are not known to have run.
+    int load = 0;  // Tasks that were given to this lane and are not known to have run.
     std::jthread thread;
   };
   struct Submitted {
     Task* task;
-    Lane* lane = nullptr;  // The one whose load counts it.
+    Lane* lane = nullptr;  // The lane whose load counts the task.
     bool prefers_lane = false;
   };
 
@@ -89,10 +89,10 @@ class LanePool final : public Lanes {
   const int count_;
   int max_started_;
   const std::function<void()> wake_server_;
-  std::vector<std::unique_ptr<Lane>> lanes_;  // From lane 1 on.
-  std::vector<Submitted> submitted_;          // Until they are reported, in the order of submission.
-  Ring<Task*> backlog_;                       // Those of them that no lane has yet.
-  int batches_in_a_row_ = 0;                  // Since the serving thread last caught up.
+  std::vector<std::unique_ptr<Lane>> lanes_;  // Index 0 is lane 1.
+  std::vector<Submitted> submitted_;          // Tasks that have not been reported yet, in the order of submission.
+  Ring<Task*> backlog_;                       // Submitted tasks that no lane has been given yet.
+  int batches_in_a_row_ = 0;                  // Batches since the serving thread last caught up.
   Time backlogged_since_ = kNever;
   Time last_change_;  // The last report, or the submission that ended a time with no tasks.
   LanePlacement placement_;

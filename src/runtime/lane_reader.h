@@ -8,22 +8,22 @@
 
 namespace taketurns {
 
-/// Has lanes read the listening socket while batches arrive faster than the serving thread can take them. Lanes never
-/// sleep on the socket. Each reads into buffers of its own, so that it opens a batch while that is in its cache.
+/// Lets lanes read the listening socket while batches arrive faster than the serving thread can take them. Lanes never
+/// sleep on the socket. Each reads into its own buffers, so that it can decrypt a batch while that is in its cache.
 class LaneReader {
  public:
-  /// Takes a batch, in the order of reading.
+  /// Receives each batch, in the order in which they were read.
   using Ingest = std::function<void(const ReceivedBatch&, const BatchLoan&)>;
 
   LaneReader(SocketNetwork& network, LanePool& lanes, Ingest ingest);
   LaneReader(const LaneReader&) = delete;
   ~LaneReader();
 
-  /// The serving thread must then leave the listening socket alone, or it would put batches out of order.
+  /// While this is true the serving thread must not read the listening socket, or it would reorder batches.
   bool is_reading() const { return read_ahead_ > 0 || reading_ > 0; }
-  /// A report will then wake the serving thread, so the socket need not.
+  /// While this is true a finished read will wake the serving thread, so the socket need not be watched.
   bool has_reads_out() const { return reading_ > 0; }
-  /// The serving thread has read a batch itself. Lanes take over if they want the work.
+  /// Call this when the serving thread has read a batch itself. Lanes take over the reading if the load is high enough.
   void on_read_alone(Bytes batch);
   /// Takes back the buffers that the core has finished with, and submits more reads.
   void replenish();
@@ -45,7 +45,7 @@ class LaneReader {
 
     LaneReader& reader;
     State state = State::idle;
-    uint64_t sequence = 0;  // Its place among all reads.
+    uint64_t sequence = 0;  // Gives the order in which the reads ran.
     LaneIndex lane = kServingLane;
     Buffer* buffer = nullptr;  // Null if the lane had none free.
     UdpSocket::Reading reading;
@@ -57,12 +57,12 @@ class LaneReader {
   SocketNetwork& network_;
   LanePool& lanes_;
   const Ingest ingest_;
-  std::vector<Buffer> buffers_;  // Lane by lane.
+  std::vector<Buffer> buffers_;  // Each lane has kBuffersPerLane consecutive ones.
   std::vector<Buffer*> lent_;
   std::deque<Read> reads_;
   int read_ahead_ = 0;  // How many reads to keep submitted. It grows while they find batches.
   int reading_ = 0;
-  uint64_t next_sequence_ = 0;  // To be handed over.
+  uint64_t next_sequence_ = 0;  // The read whose batch goes to the core next.
   alignas(64) std::atomic<uint64_t> reads_started_ = 0;
 };
 

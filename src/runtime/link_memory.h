@@ -10,7 +10,7 @@ namespace taketurns {
 /// The memory that the two ends of a link share. It has no name in any file system, so it is freed when its last user
 /// ends, however that happens.
 struct LinkMemory {
-  /// Names this layout and the records in it. Endpoints that differ in it do not find each other, and use UDP.
+  /// The version of this layout and its records. Endpoints with different versions do not find each other, and use UDP.
   static constexpr uint32_t kVersion = 1;
 
   struct Unmap {
@@ -25,7 +25,7 @@ struct LinkMemory {
 
   RingControl forward_control;
   RingControl reply_control;
-  alignas(4096) std::byte forward[1 << 20];  ///< From the initiator.
+  alignas(4096) std::byte forward[1 << 20];  ///< This ring carries the initiator's records.
   std::byte replies[128 << 10];
 };
 

@@ -1,4 +1,4 @@
-// Questions to the kernel's routing tables (rtnetlink). They need no privilege, and are answered at once.
+// Queries of the kernel's routing tables (rtnetlink). They need no privilege, and are answered at once.
 #pragma once
 
 #include <linux/rtnetlink.h>

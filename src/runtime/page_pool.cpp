@@ -21,7 +21,8 @@ std::byte* PagePool::take(Time now) {
   return free_.empty() ? nullptr : free_.pop_front();
 }
 
-// Not from the heap: the kernel may read these pages after the pool has gone, and must not find other data there.
+// The pages do not come from the heap, because the kernel may still read them after the pool is destroyed, and must not
+// find other data there.
 void PagePool::grow() {
   if (!mapping_) {
     void* mapped = mmap(nullptr, kMappingSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);

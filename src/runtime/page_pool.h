@@ -7,8 +7,8 @@
 
 namespace taketurns {
 
-/// Page-aligned batch buffers for sending in place. It grows only while they are asked for at several Gbit/s, since a
-/// machine may run thousands of slow endpoints.
+/// Page-aligned batch buffers for zero-copy sends. The pool grows only while buffers are requested at several Gbit/s,
+/// since a machine may run thousands of slow endpoints.
 class PagePool {
  public:
   static constexpr size_t kBufferSize = 64 << 10;
@@ -28,7 +28,7 @@ class PagePool {
 
   std::unique_ptr<void, Unmap> mapping_;
   size_t size_ = 0;
-  Ring<std::byte*> free_;  // Longest unused first.
+  Ring<std::byte*> free_;  // The buffer that has been unused longest is first.
   size_t requests_ = 0;
   Time counting_since_;
 };

@@ -5,7 +5,7 @@
 namespace taketurns {
 namespace {
 
-// Several, so that a name whose server is silent does not hold up the rest.
+// There are several threads, so that a name whose server is silent does not hold up the rest.
 constexpr int kMaxThreads = 8;
 
 }  // namespace

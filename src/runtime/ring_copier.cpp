@@ -11,7 +11,7 @@ namespace {
 // A smaller record is too quick to time, and its reader is probably waiting for it.
 constexpr size_t kLargeCopy = 32 << 10;
 constexpr uint32_t kCopiesPerComparison = 15;
-// Votes outweigh a copy that was interrupted, and this many are undone within a few megabytes if a thread moves.
+// A few votes outweigh one interrupted copy, and this many are reversed within a few megabytes if a thread migrates.
 constexpr int kMaxVotes = 4;
 
 void ordinary_copy(std::span<const std::byte> from, std::byte* to) { std::copy_n(from.data(), from.size(), to); }

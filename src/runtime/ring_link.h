@@ -11,7 +11,7 @@ class RingLink final : public LocalLink {
  public:
   enum class Side : uint8_t { initiator, responder };
 
-  /// It is in `links` for as long as it lives.
+  /// The link stays listed in `links` for as long as it lives.
   RingLink(std::unique_ptr<UnixSocket> socket, LinkMemory::Mapping memory, Side side, const Address& peer,
            std::vector<RingLink*>& links);
   RingLink(const RingLink&) = delete;
@@ -24,7 +24,7 @@ class RingLink final : public LocalLink {
   void consume() override;
 
   Side side() const { return side_; }
-  /// Asks the peer to wake this end for news. Returns false if there is news already.
+  /// Asks the peer to wake this end when there is something to do. Returns false if there already is.
   bool announce_sleep();
   void announce_waking();
 

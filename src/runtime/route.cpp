@@ -131,7 +131,7 @@ NextHop next_hop_toward(const Address& peer, const Address& from, InterfaceIndex
   const std::optional<NetlinkMessage> entry = question.ask(RTM_GETNEIGH);
   const uint16_t state = entry ? entry->header<ndmsg>().ndm_state : NUD_NONE;
   if (state == NUD_INCOMPLETE) return NextHop::searching;
-  // Of several gateways, the packets may all have gone to another.
+  // A route with several gateways may have sent every packet to another one, so a missing entry means nothing.
   return (state == NUD_NONE && !gateway) || state == NUD_FAILED ? NextHop::unknown : NextHop::known;
 }
 

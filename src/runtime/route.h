@@ -13,8 +13,8 @@ namespace taketurns {
 using InterfaceIndex = uint32_t;
 
 struct HostRoute {
-  Address source;  ///< This host's address on the way, with no port.
-  Bytes mtu;       ///< The largest IP packet, with what the kernel has learned of the path.
+  Address source;  ///< This host's source address for the route, with no port.
+  Bytes mtu;       ///< The largest IP packet, including what the kernel has learned of the path.
 };
 
 /// For a socket bound to `from`, which may be a wildcard, and sending by the interface `by`, if that names one. Sends
@@ -36,9 +36,9 @@ InterfaceIndex egress_interface(const Address& peer, const Address& from);
 
 /// Whether the link-layer address of the next hop is known, by ARP or neighbour discovery.
 enum class NextHop : uint8_t {
-  known,      ///< Or not needed.
-  unknown,    ///< A packet would start a search, and wait for it.
-  searching,  ///< A packet is waiting already.
+  known,      ///< The address is known, or none is needed.
+  unknown,    ///< A packet would start address resolution, and wait for it.
+  searching,  ///< Address resolution is under way, and a packet is already waiting.
 };
 NextHop next_hop_toward(const Address& peer, const Address& from, InterfaceIndex by);
 

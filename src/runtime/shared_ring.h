@@ -1,5 +1,5 @@
-// A queue of records in memory that two processes share, with one writer and one reader. Each keeps its own position
-// privately and checks all that it reads, so nothing that is written to the memory can send it outside.
+// A single-producer, single-consumer queue of records in shared memory. Each end keeps its own position privately and
+// validates all that it reads, so corrupt memory cannot make it access anything outside the ring.
 #pragma once
 
 #include <atomic>
@@ -25,7 +25,7 @@ class RingEnd {
   bool is_corrupt() const { return is_corrupt_; }
 
  protected:
-  /// Comes before each payload, which therefore starts a cache line. With no kind, it sends the reader to the start.
+  /// Precedes each payload, which therefore starts a cache line. A prefix with no kind tells the reader to wrap around.
   struct alignas(64) Prefix {
     LinkRecord::Header header;
     uint32_t length = 0;
@@ -39,13 +39,13 @@ class RingEnd {
   }
   /// From this end's position to the end of the memory.
   std::span<std::byte> ahead() const { return memory_.subspan(position_ & (memory_.size() - 1)); }
-  /// Says whether a peer had announced its sleep in `flag`, and takes on waking it.
+  /// Returns whether the peer has set `flag` to say that it sleeps, and clears it. The caller must then wake the peer.
   static bool take(std::atomic<uint32_t>& flag) { return flag.load() != 0 && flag.exchange(0) != 0; }
 
   RingControl& control_;
   const std::span<std::byte> memory_;
   uint64_t position_ = 0;
-  uint64_t peer_position_ = 0;  // As it was last read. Reading it costs a cache miss.
+  uint64_t peer_position_ = 0;  // A cached copy, since reading the shared one costs a cache miss.
   bool is_corrupt_ = false;
 };
 

@@ -90,7 +90,7 @@ std::vector<Address> Address::resolve_all(std::string_view text) {
     const Address address = to_address(entry->ai_addr).with_port(parts.port);
     if (std::ranges::find(all, address) == all.end()) all.push_back(address);
   }
-  // A listener on 0.0.0.0 hears only IPv4.
+  // IPv4 comes first, because a peer that listens on 0.0.0.0 cannot be reached over IPv6.
   std::stable_partition(all.begin(), all.end(), [](const Address& address) { return address.is_ipv4(); });
   return all;
 }

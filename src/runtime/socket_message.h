@@ -15,11 +15,11 @@
 
 namespace taketurns {
 
-/// Where a datagram is to seem to come from, and how it leaves.
+/// The source address and IP header fields of an outgoing datagram.
 struct Origin {
   const ReplySources::Host* source = nullptr;  ///< Without one, the kernel chooses.
-  int routers = 0;                             ///< That it has crossed already, for a program that forwards.
-  uint32_t interface = 0;                      ///< To leave by, with a source. Without one, the route decides.
+  int routers = 0;                             ///< A program that forwards sets the number already crossed.
+  uint32_t interface = 0;  ///< The outgoing interface, which needs a `source`. With zero, the route decides.
   int dscp = 0;
 };
 
@@ -32,27 +32,27 @@ class MessageParts {
 
  private:
   SocketAddress peer_;
-  // For a segment size, a hop limit, a DSCP, a timestamp, a local address in each family, and an error.
+  // This holds a segment size, a hop limit, a DSCP, a timestamp, a local address of each family, and an error.
   alignas(cmsghdr) char control_[3 * CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec)) +
                                  2 * CMSG_SPACE(sizeof(in6_pktinfo)) +
                                  CMSG_SPACE(sizeof(sock_extended_err) + sizeof(sockaddr_in6))];
   iovec buffer_;
 };
 
-// What the kernel said of a message that was received.
+// These read what the kernel reported about a received message.
 
 Address peer_of(const msghdr& message);
-/// Known only on a wildcard socket.
+/// Returns the local address that it was sent to, which only a wildcard socket reports.
 std::optional<ReplySources::Host> destination_of(msghdr& message);
-/// Of the datagrams that were merged, if several were.
+/// Returns the size of the datagrams that GRO merged, if it merged any.
 std::optional<size_t> stride_of(msghdr& message);
 /// How many routers it crossed, if its sender began with kHopLimit.
 int routers_of(msghdr& message);
 /// Zero unless the socket asked for it.
 int dscp_of(msghdr& message);
-/// By the wall clock.
+/// Returns the receive timestamp, which is on the wall clock.
 std::optional<Duration> stamp_of(msghdr& message);
-/// Whether one from the error queue says that nothing listens at its peer.
+/// Whether a message from the error queue says that the peer's port is closed.
 bool is_refusal(msghdr& message, int family);
 
 inline bool is_one_datagram(std::span<const iovec> pieces, size_t stride) {

@@ -6,9 +6,9 @@
 
 namespace taketurns {
 
-/// For a thread that polls where it could sleep, since waking takes longer than a small collective. Offers its core to
-/// others, and returns whether to poll on. Once another has taken the offer, it says no for long enough that the time
-/// lost that way stays a small part of all.
+/// Yields the core of a thread that is busy-polling, and returns whether it may go on polling. Polling avoids a
+/// wake-up, which takes longer than a small collective. If another thread used the core, this returns false for long
+/// enough that the time lost to yielding stays a small fraction of the total.
 inline bool core_is_spare() {
   constexpr Duration kMaxYield = std::chrono::microseconds(300);
   constexpr int kRestPerLoss = 30;

@@ -33,7 +33,7 @@ StateFolder::StateFolder(std::filesystem::path path) : path_(std::move(path)) {
   lock();
 }
 
-// A killed process may have left names in the page cache alone.
+// A killed process may have created directory entries that are only in the page cache.
 void StateFolder::sync_folders_once() {
   const std::lock_guard guard(first_sync_);
   if (folders_are_synced_) return;

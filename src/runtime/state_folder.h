@@ -36,7 +36,7 @@ class StateFolder {
   std::mutex first_sync_;
   bool folders_are_synced_ = false;
   std::mutex mutex_;
-  std::set<std::string> unsynced_names_;  // Of files made since the folder was last synced.
+  std::set<std::string> unsynced_names_;  // Files that were created since the folder was last synced.
 };
 
 }  // namespace taketurns

@@ -24,8 +24,9 @@ bool is_acknowledged(const Stream& stream, const Cursor& place) {
   return acknowledged.messages >= place.messages && acknowledged.bytes >= place.bytes;
 }
 
-/// Whether `place` is acknowledged. Throws the stream's error if it never will be, or if the error casts doubt on what
-/// was. A peer may well close a stream once it has committed all that it expects.
+/// Returns whether `place` is acknowledged. Throws the stream's error if it never will be, or if the error casts doubt
+/// on earlier acknowledgements. A peer that leaves does not, since it may close once it has committed all that it
+/// expects.
 bool has_reached(const Stream& stream, const Cursor& place) {
   const bool reached = is_acknowledged(stream, place);
   if (stream.state() != StreamState::failed) return reached;

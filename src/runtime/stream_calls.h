@@ -1,5 +1,5 @@
-// What each blocking call does, waits for and reports, without the waiting. Sender and Receiver add the threads, and
-// the fault search drives the same code in simulated time.
+// The logic of each blocking call, without the blocking. Sender and Receiver add the threads, and the fault search
+// drives the same code in simulated time.
 #pragma once
 
 #include "protocol/ring.h"
@@ -7,7 +7,7 @@
 
 namespace taketurns {
 
-/// Each of these throws the error of a stream that has failed, unless what it asks for came about first.
+/// Each call throws the error of a failed stream, unless the condition that it asks about was met first.
 class SendCalls {
  public:
   /// The limit becomes `grown_limit` once the receiver has stopped taking messages.
@@ -16,16 +16,16 @@ class SendCalls {
 
   /// Whether send() need wait no longer.
   bool is_ready_for(const Payload& message) { return is_ready_for(owned_size(message)); }
-  /// For a message that the stream would own.
+  /// As above, for a message of this size that the stream would own.
   bool is_ready_for(Bytes size);
   /// These two queue nothing, and return false, if a seek is requested.
   bool send(Payload message);
   bool finish();
   void seek(const Cursor& place);
 
-  /// What a flush waits for. The stream itself forgets it when a seek is requested.
+  /// The position that a flush waits for. The stream itself forgets it when a seek is requested.
   const Cursor& last_queued() const { return last_queued_; }
-  /// As the stream's own, but a stream that failed before it could seek still shows what was dropped.
+  /// As SendStream::queued(), but a stream that failed before it could seek still shows the messages that were dropped.
   Cursor queued() const;
   /// Call these around each wait for an acknowledgement.
   void begin_flush() { stream_.set_flushing(++flushes_ > 0); }
@@ -40,7 +40,7 @@ class SendCalls {
   Bytes queue_limit_;
   Bytes grown_limit_;
   Cursor last_queued_;
-  Ring<Bytes> costs_;  // Of the last messages queued, which the receiving application has not been handed.
+  Ring<Bytes> costs_;  // The cost of each queued message that the receiving application has not been handed yet.
   Bytes total_cost_;
   int flushes_ = 0;
 };

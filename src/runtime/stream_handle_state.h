@@ -1,4 +1,4 @@
-// What lies behind a Sender or a Receiver. Use it under an Access.
+// The state that a Sender or a Receiver refers to. Use it only while holding an Access.
 #pragma once
 
 #include <variant>

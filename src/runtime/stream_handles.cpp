@@ -8,7 +8,7 @@ namespace {
 using Access = SharedReactor::Access;
 using State = StreamHandle::State;
 
-// Wasting a copy of this much costs less than taking the mutex twice.
+// A copy of this size that may be wasted costs less than taking the mutex twice to check for room first.
 constexpr Bytes kCheapCopy{4096};
 
 bool wait_for_acknowledgement(Access& access, State& state, const Cursor& place, const Wait& wait) {

@@ -7,7 +7,7 @@
 namespace taketurns {
 namespace {
 
-// A queue limit that grows, and a receive that gives up, do so by the clock, with no change to the stream.
+// A queue limit can grow, and a receive can time out, with no change to the stream. So those watches are polled.
 constexpr Duration kClockCheckInterval = std::chrono::milliseconds(200);
 
 void observe(StreamHandle::State& stream, std::function<void()> observer) {

@@ -6,7 +6,8 @@
 
 namespace taketurns {
 
-/// AES-128-GCM, HMAC-SHA256, CRC-64/XZ and the system's randomness. It holds no state, so threads may share one.
+/// AES-128-OCB, HMAC-SHA256, CRC-64/XZ and the system's randomness. Threads may share one, except for
+/// make_ephemeral_key().
 std::unique_ptr<Crypto> make_system_crypto();
 
 }  // namespace taketurns

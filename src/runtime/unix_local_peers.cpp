@@ -85,7 +85,7 @@ bool UnixLocalPeers::includes(const Address& peer, const Key& key) {
   return found;
 }
 
-// An endpoint dials itself to find out what this host's firewall does to UDP, so that flow must stay on UDP.
+// An endpoint connects to itself only to test this host's firewall, so that flow must stay on UDP.
 std::unique_ptr<LocalLink> UnixLocalPeers::connect(const Address& peer, const Key& key) {
   std::unique_ptr<LocalLink> link;
   attempt([&] {

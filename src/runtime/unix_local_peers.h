@@ -8,9 +8,9 @@
 
 namespace taketurns {
 
-/// Finds the endpoints on this host by Unix sockets, and passes them memory. Each listens under a name that is a digest
-/// of its key and its UDP address. So an address leads to a local peer only if it is that endpoint's own, in this
-/// network namespace: the address of a relay, or of a software switch, leads to none.
+/// Finds the endpoints on this host through Unix sockets, and passes them shared memory. Each listens under a name that
+/// is a digest of its key and its UDP address. So only an endpoint's own address in this network namespace finds it,
+/// and the address of a relay or a software switch does not.
 class UnixLocalPeers final : public LocalPeers {
  public:
   /// `bound` is the address of the endpoint's listening socket, as the kernel gives it. Throws Error(system).
@@ -51,9 +51,9 @@ class UnixLocalPeers final : public LocalPeers {
   UnixSocket::Group group_;
   std::vector<RingLink*> links_;
   std::unique_ptr<UnixSocket> listening_;                  // Null if that failed.
-  std::vector<std::unique_ptr<UnixSocket>> unintroduced_;  // Accepted, but their memory has yet to come.
+  std::vector<std::unique_ptr<UnixSocket>> unintroduced_;  // These are accepted, but their memory has yet to arrive.
   std::deque<std::unique_ptr<LocalLink>> accepted_;
-  std::set<std::string> known_;  // Names each address and key that a local peer has been found with.
+  std::set<std::string> known_;  // The name of each address and key at which a local peer has been found.
   std::function<void(const Address&)> on_refusal_;
   std::vector<Address> host_addresses_;
   Time list_addresses_again_{};

@@ -75,7 +75,7 @@ bool UnixSocket::peer_is_same_user() const {
   return peer.uid == geteuid();
 }
 
-// Edges are enough, and a connection that cannot be accepted then keeps nobody awake.
+// The socket is edge-triggered, so that a connection which cannot be accepted does not keep the endpoint awake.
 void UnixSocket::watch() {
   epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.ptr = this}};
   checked(epoll_ctl(group_.epoll.get(), EPOLL_CTL_ADD, socket_.get(), &event), "cannot watch a Unix socket");

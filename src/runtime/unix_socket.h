@@ -46,7 +46,7 @@ class UnixSocket {
   std::optional<Introduction> read_introduction();
   /// Wakes the peer. This and the next two do not throw.
   void wake_peer();
-  /// Discards the peer's rings, and finds out whether it has hung up.
+  /// Discards the peer's wake-ups, and finds out whether it has hung up.
   void drain();
   bool has_hung_up() const { return has_hung_up_; }
 

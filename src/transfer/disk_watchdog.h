@@ -1,4 +1,5 @@
-// A call on a dead file server or volume never returns, and nothing can interrupt it. So a thread watches them.
+// A call on a dead file server or volume never returns, and nothing can interrupt it. So a thread watches for such
+// calls.
 #pragma once
 
 #include <atomic>
@@ -40,7 +41,7 @@ class DiskWatchdog {
   /// the stream fail and tell its peer.
   DiskWatchdog(Duration timeout, std::function<void(const Error&)> give_up);
 
-  /// Of the calls under way. Time that the process spends frozen does not count.
+  /// The age of the oldest call under way. Time that the process spends frozen does not count.
   Duration longest_wait() const { return longest_wait_; }
 
  private:

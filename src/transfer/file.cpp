@@ -44,7 +44,7 @@ File File::open_to_write(const std::filesystem::path& path) {
   const DiskCall call("sync", path.native());
   if (::fsync(file.descriptor_.get()) != 0) file.fail("sync");
   const Descriptor folder(::open(std::filesystem::canonical(path).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
-  // A drop box may be written but not opened, so its whole file system is synced.
+  // A folder that is writable but not readable cannot be opened to sync it, so its whole file system is synced.
   if (!(folder ? sync_folder(folder) : ::syncfs(file.descriptor_.get()) == 0)) file.fail("sync the folder of");
   return file;
 }

@@ -11,13 +11,13 @@
 
 namespace taketurns::transfer {
 
-/// As Cursor::digest, on any thread.
+/// Continues a digest as Cursor::digest does. Any thread may call it.
 uint64_t extend_digest(uint64_t digest, ByteSpan bytes);
 
 /// An open regular file. Every failure throws Error(storage), with the path and the cause.
 class File {
  public:
-  /// Most writes to a file change this. One through a memory mapping need not, and the time can be set back.
+  /// Most writes to a file change its stamp. A write through a memory mapping need not, and the time can be set back.
   struct Stamp {
     uint64_t size = 0;
     Duration modified{};

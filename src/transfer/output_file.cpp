@@ -18,7 +18,8 @@ OutputFile::OutputFile(const std::filesystem::path& path, const std::filesystem:
   }
 }
 
-// Older state folders have it as "output". A file of that name which is no claim on this one may be the user's.
+// Older state folders call this file "output". It is renamed only if it holds a valid record, since it may be the
+// user's.
 File OutputFile::open_ownership_file(const std::filesystem::path& state_folder) const {
   const std::filesystem::path path = state_folder / "output.claim";
   const std::filesystem::path older = state_folder / "output";

@@ -9,23 +9,24 @@
 
 namespace taketurns::transfer {
 
-/// The bytes found in the file, and a digest of that and of which file it is.
+/// The size that the output file had before this transfer, and a digest of that size and the file's identity.
 using OwnershipRecord = std::array<uint64_t, 2>;
 
-/// The file being received. Bytes that are there already are compared, not written again. Those that it held before
-/// this state folder first met it are never changed: they are the user's, or were acknowledged under a lost state.
+/// The file being received. Bytes that it already holds are compared, and not written again. Bytes that it held before
+/// this state folder first used it are never changed, because they are the user's or were acknowledged under a lost
+/// state.
 class OutputFile {
  public:
   OutputFile(const std::filesystem::path& path, const std::filesystem::path& state_folder);
 
   uint64_t size() const { return size_; }
-  /// Treats all that the file holds now as found, whatever the state folder says.
+  /// Treats all that the file holds now as pre-existing, whatever the state folder says.
   void disown();
   /// Throws Error(diverged) unless the file holds what lies before `place`. Storing continues from there.
   void resume_at(const Cursor& place);
   /// Takes the stream's next message, or its end. Throws Error(diverged) or Error(storage).
   void store(const Message& message);
-  /// May run beside the other calls.
+  /// This may run concurrently with the other calls.
   void sync() { file_.sync(); }
 
  private:
@@ -34,14 +35,14 @@ class OutputFile {
   void finish(const Cursor& end);
   void require_digest(const Cursor& place) const;
   File open_ownership_file(const std::filesystem::path& state_folder) const;
-  /// Nothing unless it is a claim on this file.
+  /// Returns nothing unless the record describes this output file.
   std::optional<uint64_t> preexisting_size_in(const File& ownership) const;
   OwnershipRecord ownership_record(uint64_t preexisting_size) const;
   void save_ownership();
   [[noreturn]] void refuse(std::string_view difference) const;
 
   File file_;
-  File ownership_;  // Says which file this state folder writes, and how many of its bytes were found there.
+  File ownership_;  // This holds the OwnershipRecord.
   uint64_t size_;
   uint64_t preexisting_size_ = 0;
   bool ownership_saved_ = false;

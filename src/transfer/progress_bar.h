@@ -6,7 +6,7 @@
 
 namespace taketurns::transfer {
 
-/// Shows a transfer on standard error. A terminal gets one line that is redrawn, and a log only the stalls.
+/// Shows a transfer on standard error. A terminal gets one line that is redrawn, and a log gets only the stalls.
 class ProgressBar {
  public:
   ProgressBar();

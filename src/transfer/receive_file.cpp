@@ -8,7 +8,7 @@ namespace taketurns::transfer {
 namespace {
 
 constexpr size_t kPostedPieces = 48;
-/// How long a receiver that had finished before it was started listens for a sender that has not.
+/// A receiver that had already finished in an earlier run waits this long, in case its sender has not finished.
 constexpr Duration kWaitForSender = std::chrono::seconds(1);
 
 class FileReceiver {

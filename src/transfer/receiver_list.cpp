@@ -11,7 +11,7 @@ ReceiverList::ReceiverList(const std::filesystem::path& state_folder)
   std::string text(std::min(file_.stamp().size, kMaxSize), '\0');
   file_.read(0, std::as_writable_bytes(std::span(text)));
   std::istringstream lines(text);
-  // A line with no end may be the start of a longer name.
+  // A last line without a newline may be a truncated name, so it is ignored.
   for (std::string name; std::getline(lines, name) && !lines.eof();) names_.insert(name);
 }
 

@@ -8,7 +8,7 @@
 namespace taketurns::transfer {
 namespace {
 
-/// Enough to keep sending while the receiver syncs.
+/// This many pieces are enough to keep sending while the receiver syncs.
 constexpr size_t kMaxUnacknowledgedPieces = 96;
 
 class FileSender {
@@ -20,7 +20,7 @@ class FileSender {
     if (!saved.ended) receivers_.reset_to(options.to);
     Cursor start = saved;
     if (!receivers_.has(options.to)) {
-      // The saved end says nothing of this receiver. A stream that stands before its end has to hear from it.
+      // The saved end was reached with another receiver. Reopening from the start makes the stream ask this one.
       open_stream(start = {});
     }
     reader_.run([this, saved] { source_.confirm(saved); }, [this, start] { continue_from(start); });
@@ -79,7 +79,8 @@ class FileSender {
     if (state != StreamState::opening) read_ahead();
   }
 
-  /// Leaves out what the receiver has lost, or may have, until it is sent again.
+  /// Returns the bytes to report as acknowledged. It excludes what the receiver has or may have lost, until that is
+  /// resent.
   uint64_t acknowledged() const {
     if (stream_->state() == StreamState::opening) return 0;
     if (stream_->state() == StreamState::finished) return source_.size();
@@ -107,7 +108,7 @@ class FileSender {
     const uint64_t size = std::min<uint64_t>(rest, options_.burst.count());
     burst_end_ = next_read_ + size;
     if (options_.every > Duration::zero()) {
-      // The beat survives a late timer, but bursts missed in a stall are not made up for.
+      // A late timer does not shift the schedule, but bursts that were missed in a stall are not made up for.
       next_burst_ = (now < next_burst_ + options_.every ? next_burst_ : now) + options_.every;
       wake_at(next_burst_);
       end_.transport().declare_burst(Bytes(size));
@@ -143,16 +144,16 @@ class FileSender {
   const SendOptions& options_;
   SourceFile source_;
   PiecePool pool_;
-  uint64_t held_bytes_ = 0;  // Queued, and not yet committed.
+  uint64_t held_bytes_ = 0;  // Bytes that are queued and not yet committed.
   TransferEnd end_;
   ReceiverList receivers_;
   std::unique_ptr<SendStream> stream_;
   FileThread reader_{end_.loop(), [this](const Error& error) { end_.abort(*stream_, error); }};
 
   Outcome outcome_ = Outcome::no_peer_heard;
-  uint64_t unproven_place_ = 0;  // A receiver that had fallen behind stands here, but may not have synced so far.
+  uint64_t unproven_place_ = 0;  // The position of a receiver that fell behind, which it may not have synced yet.
   Phase phase_ = Phase::verifying;
-  uint64_t attempt_ = 0;  // Counts changes of place, which make the reads under way useless.
+  uint64_t attempt_ = 0;  // This grows with each seek, so that reads from before the seek are discarded.
   uint64_t next_read_ = 0;
   uint64_t burst_end_ = 0;
   Time next_burst_;

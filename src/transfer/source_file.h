@@ -5,7 +5,7 @@
 
 namespace taketurns::transfer {
 
-/// The file being sent. It refuses to give bytes of two different versions: see Error(diverged).
+/// The file being sent. It throws Error(diverged) rather than return bytes of two different versions.
 class SourceFile {
  public:
   explicit SourceFile(const std::filesystem::path& path);
@@ -13,7 +13,7 @@ class SourceFile {
   uint64_t size() const { return opened_as_.size; }
   /// Throws unless the file begins with the bytes that lie before `place`, and ends there if `place` is the end.
   void confirm(const Cursor& place);
-  /// Goes on from the place confirmed.
+  /// Reads on from the position that was last confirmed.
   void read(std::span<std::byte> bytes);
   /// After the last read, throws unless the file still is what was read.
   void confirm_end() const;

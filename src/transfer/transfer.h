@@ -1,4 +1,4 @@
-// One file over one durable stream. Run again with the same state folder, either end resumes.
+// Sends one file over one durable stream. Either end resumes if it is run again with the same state folder.
 #pragma once
 
 #include <filesystem>

@@ -10,7 +10,7 @@ constexpr Duration kLinger = std::chrono::milliseconds(20);
 }  // namespace
 
 PiecePool::Piece& PiecePool::take() {
-  // Left unset, so that small messages touch only the pages that they need.
+  // The memory is not initialized, so that small messages touch only the pages that they need.
   if (free_.empty()) return *pieces_.emplace_back(std::make_unique_for_overwrite<Piece>());
   Piece& piece = *free_.back();
   free_.pop_back();

@@ -38,7 +38,7 @@ class TransferEnd {
   Transport& transport() { return loop_.transport(); }
   void set_stream_options(StreamOptions& stream, std::function<void()> on_change) const;
 
-  /// Passes the progress on if it is news.
+  /// Calls `on_progress` if the count or the stream's state has changed.
   void report(const Stream& stream, uint64_t acknowledged, std::optional<uint64_t> size);
   /// Passes on the host's warnings a second after the first call.
   void warn_if_it_lasts();
@@ -47,7 +47,8 @@ class TransferEnd {
   /// Concludes with a failure at this end, and tells the peer.
   void abort(Stream& stream, const Error& error);
   bool concluded() const { return concluded_; }
-  /// Throws the error that it was concluded with. `stream` gives the stream that is open, which hears from `watchdog`.
+  /// Runs the loop until conclude(), and throws the error given to that. `stream` returns the open stream, which is
+  /// told of the waits that `watchdog` measures.
   void run(const DiskWatchdog& watchdog, const std::function<Stream*()>& stream);
 
  private:
