@@ -10,7 +10,7 @@ namespace {
 
 static_assert(static_cast<int>(ErrorCode::message_too_large) == TAKETURNS_MESSAGE_TOO_LARGE);
 
-// Of a fixed size, so that running out of memory can be reported too.
+// The buffer has a fixed size, so that running out of memory can be reported too.
 thread_local std::array<char, 1024> last_error{};
 
 }  // namespace

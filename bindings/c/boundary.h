@@ -37,7 +37,7 @@ namespace taketurns::capi {
 /// Keeps `cause` for taketurns_last_error(), and returns `result`.
 taketurns_result failure(taketurns_result result, std::string_view cause) noexcept;
 
-/// The same for the results that are not errors, which have fixed causes.
+/// As failure(), for the results that are not errors and have fixed messages.
 taketurns_result outcome(taketurns_result result) noexcept;
 
 /// Runs `action` and turns what it throws into a result. It may return a result itself, or false for a seek request.
@@ -91,7 +91,7 @@ taketurns_result create(Handle** handle, const Make& make) noexcept {
   });
 }
 
-/// Stores what `get` returns in `*out`. It is not called if that would be lost.
+/// Stores what `get` returns in `*out`. It checks `out` first, so that no result is lost.
 template <typename Value, typename Get>
 taketurns_result store(Value* out, const Get& get) noexcept {
   return guarded([&] {

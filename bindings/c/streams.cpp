@@ -55,7 +55,7 @@ struct Release {
 
 Payload lent(const void* bytes, size_t size, Release release) {
   Payload payload;
-  // The owner must point somewhere even if the context is NULL, or it would pass for no owner.
+  // The owner must be non-null even if the context is NULL, or the payload would count as having no owner.
   if (release.function != nullptr) payload.owner = Owner(&kDefaultOptions, release);
   payload.bytes = bytes_at(bytes, size);
   return payload;

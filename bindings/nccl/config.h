@@ -28,7 +28,7 @@ struct Config {
   std::vector<Device> devices;
   Settings settings;
   std::optional<Key> shared_key;
-  /// As in EndpointOptions.
+  /// These two mean the same as in EndpointOptions.
   int lanes = 0;
   int local_processes = 1;
   /// How long a peer may be unreachable.

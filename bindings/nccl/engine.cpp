@@ -14,7 +14,7 @@ namespace {
 
 constexpr size_t kMaxRefusals = 4096;
 
-// The plugin reports its streams' failures itself, and to the endpoint even an orderly close is one.
+// Stream events are skipped, because the plugin reports failures itself and even an orderly close logs as one.
 void log_event(const LogEvent& event) {
   if (event.kind != EventKind::stream) log(LogLevel::info, event.message.c_str());
 }

@@ -17,14 +17,14 @@ class Engine {
  public:
   Engine(const Config& config, const Device& device);
   Engine(const Engine&) = delete;
-  /// Drains first.
+  /// Calls drain() first.
   ~Engine();
 
   const Config& config() const { return config_; }
   const Address& address() const { return address_; }
-  /// For a new listener.
+  /// Returns the handle for a new listener.
   Handle make_handle() const;
-  /// The key with which to dial the handle's listener.
+  /// Returns the key for connecting to the handle's listener.
   const Key& key_for(const Handle& handle) const { return config_.shared_key ? key_ : handle.key; }
 
   /// Runs `action` on this thread, with the transport to itself.
@@ -36,11 +36,11 @@ class Engine {
   /// Waits until no connection is lingering.
   void drain();
 
-  /// The rest is for with_transport() and the transport's callbacks.
+  /// Use the calls below only inside with_transport() and the transport's callbacks.
   Transport& transport() { return *transport_; }
   /// Whether the host at `peer` has said, since then, that nothing listens there.
   bool was_refused(const Address& peer, Time since) const;
-  /// The one watch for all connections to a peer, and the one for all from it.
+  /// All connections to one peer share a watch, and all connections from it share another.
   std::shared_ptr<PeerWatch> watch_for(const Handle& handle) { return find_watch(handle.endpoint, handle); }
   std::shared_ptr<PeerWatch> watch_for(const Introduction& sender) { return find_watch(sender.watch, sender); }
   /// Keeps the connection, and calls its check() every kCheckInterval, until it is over.

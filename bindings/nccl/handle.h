@@ -33,7 +33,7 @@ struct Identity {
     return own;
   }
 
-  /// As seen from the interface with the address `own`, whose link a link-local address is then on.
+  /// Returns the process's address as seen from the interface `own`, which supplies the zone of a link-local address.
   Address address(const Address& own) const {
     return {host, port, host[0] == 0xfe && (host[1] & 0xc0) == 0x80 ? own.zone : 0};
   }
@@ -52,7 +52,7 @@ struct Identity {
 struct Handle {
   static constexpr std::array<char, 10> kFormat{'t', 'a', 'k', 'e', 't', 'u', 'r', 'n', 's', '2'};
 
-  /// Throws Error(incompatible) for another transport's.
+  /// Throws Error(incompatible) for the handle of another transport or release.
   static Handle read(const void* bytes) {
     Handle handle;
     std::memcpy(&handle, bytes, sizeof handle);
@@ -72,7 +72,7 @@ struct Handle {
   Identity listener;
   Token endpoint{};  ///< Tells the listener's endpoint from an earlier one at its address.
   Token stream{};
-  Key key;  ///< Of the listener's endpoint. Zeros if it uses a key file.
+  Key key;  ///< The key of the listener's endpoint, or zeros if it uses a key file.
 };
 
 /// A connection's first message.

@@ -58,7 +58,7 @@ void PeerWatch::judge_silence() {
   const Address address = peer_.address(engine_.address());
   if (engine_.was_refused(address, silent_since_))
     return give_up({ErrorCode::peer_silent, "it is dead or cut off: it is silent, and its port is closed"});
-  // A receiver only ever answers, so it must dial to learn that the port is closed.
+  // A receiver only sends replies, so it must open a stream of its own to learn that the peer's port is closed.
   if (receiver_ && !probe_)
     probe_ = engine_.transport().open_sender(address, stream_name(random_token()), {{.timeout = kForever}, true});
 }

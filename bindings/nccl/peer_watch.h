@@ -14,8 +14,8 @@ class Engine;
 /// does not count against others.
 inline constexpr Duration kCheckInterval = std::chrono::milliseconds(50);
 
-/// Tells whether a peer lives, on behalf of all connections to it, or of all connections from it. It is an empty stream
-/// with quick heartbeats, so the connections can have slow ones and their number does not matter.
+/// Detects a dead peer for all connections to it, or for all connections from it. It keeps an empty stream with fast
+/// heartbeats, so the connections can have slow ones however many they are.
 class PeerWatch {
  public:
   /// For connections to the handle's listener.
@@ -25,7 +25,7 @@ class PeerWatch {
 
   const Identity& peer() const { return peer_; }
   const Token& token() const { return token_; }
-  /// Why the peer was given up, once it has been.
+  /// Why the peer was declared dead, once it has been.
   const std::optional<Error>& verdict() const { return verdict_; }
   /// A connection was established, perhaps before this stream has opened.
   void on_answered() { has_answered_ = true; }

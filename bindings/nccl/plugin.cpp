@@ -100,7 +100,7 @@ PropertiesV11 Plugin::properties(int device) {
 }
 
 // NCCL may pair devices on different subnets. Packets with one device's address would then leave by another's
-// interface, where reverse-path filters drop them. So that other device dials, as it does under NCCL's own sockets.
+// interface, where reverse-path filters drop them. So that other device connects, as it does with NCCL's own sockets.
 int Plugin::device_toward(const Identity& peer, int preferred) {
   const std::lock_guard lock(mutex_);
   const Address& own = device_at(preferred).address;

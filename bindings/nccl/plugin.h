@@ -7,7 +7,8 @@
 
 namespace taketurns::nccl {
 
-/// What NCCL holds as a listener, sender or receiver. The last one of a device stops its engine.
+/// The object that NCCL holds as a listener, sender or receiver. A device's engine stops when its last one is
+/// destroyed.
 class Comm {
  public:
   Comm(std::shared_ptr<Engine> engine, std::shared_ptr<Connection> connection)
@@ -35,7 +36,7 @@ class Plugin {
 
   /// Reads the environment, unless connections are open. Returns a token for the communicator.
   void* init();
-  /// Drops the communicator's connections that are still being dialled.
+  /// Drops the communicator's connections that are not yet established.
   void finalize(void* context);
 
   int device_count();

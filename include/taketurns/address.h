@@ -14,14 +14,14 @@ namespace taketurns {
 struct Address {
   std::array<uint8_t, 16> host{};
   uint16_t port = 0;
-  uint32_t zone = 0;  ///< Of a link-local IPv6 address: the index of this host's interface on that link.
+  uint32_t zone = 0;  ///< For a link-local IPv6 address, the index of this host's interface on that link.
 
   /// `host` is in host byte order: 0x7f000001 is 127.0.0.1.
   static Address ipv4(uint32_t host, uint16_t port);
   /// Reads "HOST:PORT", "[IPV6]:PORT" or "[IPV6%ZONE]:PORT", and blocks to look a name up. Returns at least one
   /// address, with those of IPv4 first. Throws Error(invalid_argument).
   static std::vector<Address> resolve_all(std::string_view text);
-  /// The first of those.
+  /// Returns the first address that resolve_all() gives.
   static Address resolve(std::string_view text);
   /// An address of this host's interface: IPv4 if it has one, and link-local only if it has no other. Throws
   /// Error(invalid_argument), which lists the interfaces.
@@ -34,8 +34,9 @@ struct Address {
 
 std::string to_string(const Address& address);
 
-/// Whom a sender dials: an address, or text as Address::resolve() reads it. A name is looked up in the background, and
-/// again whenever the peer is silent, and each of its addresses is tried. So it need not resolve yet.
+/// The endpoint that a sender connects to: an address, or text as Address::resolve() reads it. A name is looked up in
+/// the background, and again whenever the peer is silent, and each of its addresses is tried. So it need not resolve
+/// yet.
 using Peer = std::variant<Address, std::string>;
 
 }  // namespace taketurns

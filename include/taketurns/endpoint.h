@@ -55,15 +55,16 @@ class StreamHandle {
 
 enum class SendResult : uint8_t { queued, would_block, seek_requested };
 
-/// Blocking calls that return a bool return true, unless the stream is seekable and its receiver stands elsewhere. They
-/// then return false at once, having done nothing: answer seek_request() with seek(), and send from there.
+/// The blocking calls that return a bool return true, unless the stream is seekable and the receiver's position is
+/// outside the queue. They then return false at once, having done nothing. Answer seek_request() with seek(), and send
+/// from there.
 class Sender : public StreamHandle {
  public:
   /// Queues a message without copying it, and blocks only for room in the queue (see Endpoint::open_sender). If that
   /// wait fails, the message is not queued. With no owner, the bytes must stay unchanged until the message is
   /// acknowledged, or the stream fails or is closed.
   bool send(Payload message, const Wait& wait);
-  /// The same, with a copy.
+  /// As above, but queues a copy of the message.
   bool send(std::span<const std::byte> message, const Wait& wait);
   /// Blocks until `place`, a value of queued(), is acknowledged.
   bool wait_acknowledged(const Cursor& place, const Wait& wait);
@@ -93,7 +94,7 @@ class Receiver : public StreamHandle {
  public:
   /// The next message. The stream's end comes as a message too, with `end.ended`, and is committed like any other.
   Message receive(const Wait& wait);
-  /// The same without blocking. A Selector says when to try again.
+  /// As receive(), but does not block. A Selector says when to try again.
   std::optional<Message> try_receive();
   /// The next message, in `buffer`, which the transport no longer touches once this returns or throws. A message that
   /// does not fit fails the stream.
@@ -105,7 +106,7 @@ class Receiver : public StreamHandle {
 
   /// Declares all up to `end` delivered, and blocks until both ends have saved that. A deadline does not undo it.
   void commit(const Cursor& end, const Wait& wait);
-  /// The same without blocking. It holds once acknowledged() reaches `end`.
+  /// As commit(), but does not block. The commit is complete once acknowledged() reaches `end`.
   void start_commit(const Cursor& end);
   /// The last commit that is safe on this end's disk. On opening, the place where the stream resumes.
   Cursor committed() const;
@@ -130,10 +131,10 @@ class Endpoint {
 
   Address address() const;
 
-  /// Sender::send() blocks while the message would take the bytes that the stream owns, and that the receiving
-  /// application has yet to receive, past `queue_limit`; a larger message goes alone. A durable stream also keeps what
-  /// was received until it is committed. With no limit given it is kDefaultQueueLimit, until a receiver has once taken
-  /// nothing for a second. It may be sending a whole burst of its own first, so the limit is then kGrownQueueLimit.
+  /// `queue_limit` bounds the bytes that the stream owns and that the receiving application has yet to receive.
+  /// Sender::send() blocks while a message would exceed it, though a larger message may go alone. A durable stream also
+  /// keeps what was received until it is committed. The default is kDefaultQueueLimit. It grows to kGrownQueueLimit
+  /// once a receiver has taken nothing for a second, since that receiver may be sending a whole burst of its own first.
   Sender open_sender(const Peer& peer, std::string name, SenderOptions options = {},
                      std::optional<Bytes> queue_limit = {});
   Receiver open_receiver(std::string name, const ReceiverOptions& options = {});
@@ -151,8 +152,8 @@ class Endpoint {
   void wait_until(const std::function<bool()>& done, const Wait& wait);
 
   /// Serves the transport for one pass on this thread, unless another caller is serving it, and never sleeps. The
-  /// endpoint's own thread stands back until half a millisecond passes without a call. Returns whether more work is
-  /// ready at once. Throws the exception that stopped the endpoint, if one has.
+  /// endpoint's own thread pauses until half a millisecond passes without a call. Returns whether more work is ready at
+  /// once. Throws the exception that stopped the endpoint, if there was one.
   bool poll();
   /// For the caller's own epoll or event loop. It is readable whenever poll() has work, timers included, and whenever
   /// another thread has served the transport since the last poll(). So call poll(), look at the streams, and then wait

@@ -9,7 +9,7 @@ namespace taketurns {
 
 /// The numbers travel between peers and through the C interface, so they never change.
 enum class ErrorCode : uint8_t {
-  invalid_argument = 1,  ///< The call cannot be right. Nothing was changed.
+  invalid_argument = 1,  ///< The call was invalid, and changed nothing.
   system = 2,            ///< The operating system refused, for example to bind a port.
   deadline = 3,          ///< A blocking call's deadline passed. The stream lives on.
   cancelled = 4,         ///< A blocking call was cancelled. The stream lives on.
@@ -20,7 +20,7 @@ enum class ErrorCode : uint8_t {
   history_lost = 9,      ///< The receiver lacks acknowledged bytes, and they cannot be sent again.
   diverged = 10,         ///< The sender's bytes differ from those that the stream has already carried.
   storage = 11,          ///< The state folder cannot be read or written, or another process holds it.
-  incompatible = 12,     ///< The two ends' options or versions do not fit together.
+  incompatible = 12,     ///< The two ends' options or versions are not compatible.
   message_too_large = 13,
 };
 

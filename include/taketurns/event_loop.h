@@ -38,8 +38,8 @@ class EventLoop {
 
   Transport& transport();
   Address address() const;
-  /// Has run() call `action` with each address whose own host says that nothing listens there. Hosts say so at most
-  /// about once a second, firewalls may drop it, and nothing authenticates it.
+  /// Makes run() call `action` with each address whose own host reports that the port is closed (by ICMP). Hosts report
+  /// that at most about once a second, firewalls may drop the report, and nothing authenticates it.
   void on_refusal(std::function<void(const Address&)> action);
   /// Makes each forked child close its copies of the sockets, so that the ports close when this process ends. A child
   /// must then neither use nor destroy the loop.
@@ -57,8 +57,8 @@ class EventLoop {
   /// These three may be called from any thread.
   void stop();
   void post(std::function<void()> action);
-  /// For so long from now it polls where it would sleep, unless another thread wants its core. That saves the tens of
-  /// microseconds that waking takes. It does not wake a loop that sleeps.
+  /// For this long from now, the loop busy-polls instead of sleeping, unless another thread wants its core. That saves
+  /// the tens of microseconds that waking takes. It does not wake a loop that is asleep.
   void stay_awake(Duration time);
 
  private:

@@ -1,4 +1,4 @@
-// Why a flow slowed down or fell silent: an endpoint's recent events, and a hook that hears of each.
+// An endpoint's recent events, which show why a flow slowed down or fell silent, and a hook that is called for each.
 #pragma once
 
 #include <functional>
@@ -21,7 +21,7 @@ std::string_view to_string(LogLevel level);
 enum class EventKind : uint8_t {
   session,           ///< A flow has completed a handshake.
   yielding,          ///< A queue on the path has begun or ceased to hold a flow back.
-  receiver_limited,  ///< The same for its receiver's window or credit.
+  receiver_limited,  ///< The receiver's window or credit has begun or ceased to hold a flow back.
   silence,           ///< A flow's peer has fallen silent, or answers again.
   guard,             ///< The guard against competing traffic has changed its state.
   loss,              ///< A flow has sent data again, or has timed out waiting for an ack.
@@ -45,7 +45,7 @@ struct LogOptions {
   /// Called as each event happens, with the endpoint locked, on whichever thread is using it. It must be quick, and
   /// must not call the endpoint or its streams. What it throws is ignored. Closing the endpoint may call it too.
   std::function<void(const LogEvent&)> hook;
-  LogLevel level = LogLevel::info;  ///< The least that the hook hears of.
+  LogLevel level = LogLevel::info;  ///< The hook is called for events of this level and above.
 };
 
 }  // namespace taketurns

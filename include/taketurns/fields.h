@@ -36,7 +36,7 @@ struct Field {
   std::string_view metric;  ///< Its name in Prometheus, without the prefix. Empty if it has no samples of its own.
   std::string_view help;
   double metric_scale = 1;                ///< From the value's unit to the metric's.
-  std::vector<std::string_view> choices;  ///< If any are given, each has a sample, which is 1 for the present one.
+  std::vector<std::string_view> choices;  ///< If any are given, each has a sample, which is 1 for the current value.
 };
 
 Record to_record(const Statistics& statistics);

@@ -19,7 +19,7 @@ class KeyExchange {
   /// Draws a fresh secret. Throws Error(system).
   KeyExchange();
 
-  /// For the other side.
+  /// The public share to send to the other side.
   const Share& share() const { return share_; }
   /// The same key that the other side gets from our share. Each peer's share gives another key.
   /// Throws Error(invalid_argument) for bytes that are not a share.

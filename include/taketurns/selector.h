@@ -32,8 +32,9 @@ class Selector {
   /// Does nothing if there is no such watch.
   void unwatch(Token token);
 
-  /// The watches that are ready. Blocks until there is one, and returns none if the timeout passes first. Throws
-  /// Error(cancelled) once a stop is requested. Its cost depends on the number that are ready, not on all.
+  /// Returns the watches that are ready. Blocks until there is one, and returns none if the timeout passes first.
+  /// Throws Error(cancelled) once a stop is requested. Its cost depends on the number of ready watches, and not on the
+  /// total.
   std::vector<Token> wait(const Wait& wait);
   /// For poll() or epoll. It is readable whenever a watch is ready, and stays so until a wait() finds none. Do not read
   /// or close it.

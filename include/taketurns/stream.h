@@ -24,7 +24,7 @@ inline constexpr size_t kMaxStreamsPerPeer = 65'536;
 struct Cursor {
   uint64_t messages = 0;
   uint64_t bytes = 0;
-  uint64_t digest = 0;  ///< CRC-64 of all the bytes so far, wherever the messages part them. Zero if ephemeral.
+  uint64_t digest = 0;  ///< CRC-64 of all bytes so far, whatever the message sizes. Zero if ephemeral.
   bool ended = false;   ///< Past the stream's end, which counts as one last, empty message.
 
   bool operator==(const Cursor&) const = default;
@@ -46,9 +46,9 @@ struct Message {
 enum class StreamState : uint8_t {
   opening,   ///< The peer has yet to answer for the first time.
   flowing,   ///< The peer answers. A stream that is idle or yielding is flowing.
-  stalled,   ///< For most of a second the peer has been silent, or else see `stall_cause`.
+  stalled,   ///< The peer has been silent for most of a second, or see `stall_cause`.
   finished,  ///< The end was committed and acknowledged.
-  failed,    ///< For good; see `error`.
+  failed,    ///< The failure is permanent, and `error` gives its cause.
 };
 
 std::string_view to_string(StreamState state);
@@ -57,13 +57,14 @@ std::string_view to_string(StreamState state);
 struct Waiting {
   enum class For : uint8_t {
     nothing,
-    disk,         ///< Its own.
-    application,  ///< At a receiver, to receive or commit. At a sender, to queue again what the receiver already has.
-    credit,       ///< At a sender, for room at the receiver.
+    disk,  ///< This end's own disk.
+    /// A receiver waits for it to receive or commit, and a restarted sender for it to queue old messages again.
+    application,
+    credit,  ///< A sender waits for room at the receiver.
   };
 
   For what = For::nothing;
-  Duration time{};  ///< Since it last made progress.
+  Duration time{};  ///< The time since the wait last made progress.
 };
 
 std::string_view to_string(Waiting::For what);
@@ -73,9 +74,9 @@ struct StreamStatus {
   StreamState state = StreamState::opening;
   std::optional<Address> peer;  ///< A receiver learns it from the sender.
   std::optional<Error> error;
-  std::string stall_cause;  ///< In words, if it is stalled, or if a disk holds up its opening.
+  std::string stall_cause;  ///< This is set if the stream is stalled, or if a disk holds up its opening.
   Waiting waiting;
-  Waiting peer_waiting;  ///< As the peer last said.
+  Waiting peer_waiting;  ///< What the peer last reported.
 };
 
 struct StreamOptions {
@@ -84,17 +85,17 @@ struct StreamOptions {
   bool durable = false;
   /// The stream fails once the peer has been silent, or either end's disk has not answered, for this long.
   Duration timeout = std::chrono::seconds(30);
-  /// Where a durable stream's application stands, if it saves that itself. By default, the state folder's cursor.
+  /// The position of a durable stream's application, if it saves that itself. The default is the state folder's cursor.
   std::optional<Cursor> resume_from;
-  /// Lets a durable stream repair a receiver that lost acknowledged bytes, if both ends say so. A sender thereby
-  /// says that it can read its source from any place (see SendStream::seek_request). A receiver says that its
-  /// position is the whole truth about what it holds, so that nothing past it counts as delivered.
+  /// Lets a durable stream repair a receiver that lost acknowledged bytes, if both ends set it. A sender thereby says
+  /// that it can read its source from any position (see SendStream::seek_request). A receiver says that it holds
+  /// nothing past its position, so that nothing past it counts as delivered.
   bool seekable = false;
   /// Called on the transport's thread after anything that the stream's accessors show has changed, and never from
   /// within a call of yours. It may use or destroy any stream.
   std::function<void()> on_change;
-  /// For one of thousands of streams, if another watches the peer. It then sends an eighth of the heartbeats, but
-  /// silence takes over 2 s to show, and `timeout` is at least 3 s. Both ends must agree.
+  /// Set this on each of thousands of streams if another stream monitors the peer. The stream then sends an eighth of
+  /// the heartbeats, but silence takes over 2 s to show, and `timeout` is at least 3 s. Both ends must agree.
   bool slow_heartbeat = false;
 };
 
@@ -155,7 +156,8 @@ class SendStream : public Stream {
   /// On a seekable stream: where the receiver stands, if that is outside what was queued. The queue has then been
   /// dropped, and send() and finish() throw Error(invalid_argument) until seek() is called.
   virtual std::optional<Cursor> seek_request() const = 0;
-  /// Answers the request with the same place as the source has it now. Another digest fails the stream as diverged.
+  /// Answers the request with the source's own cursor for that position. A different digest fails the stream as
+  /// diverged.
   virtual void seek(const Cursor& place) = 0;
 };
 
@@ -170,8 +172,8 @@ class ReceiveStream : public Stream {
   virtual bool has_message() const = 0;
   /// The next message, if it is here whole.
   virtual std::optional<Message> receive() = 0;
-  /// Declares all up to `end`, the end of a received message, delivered. It is saved, then shown to the sender, and
-  /// holds once acknowledged() reaches it.
+  /// Declares everything up to `end`, the end of a received message, delivered. The commit is saved and then reported
+  /// to the sender, and is complete once acknowledged() reaches it.
   virtual void commit(const Cursor& end) = 0;
   /// The last commit that is safe on this end's disk. On opening, the place where the stream resumes.
   virtual Cursor committed() const = 0;

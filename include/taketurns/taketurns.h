@@ -30,7 +30,8 @@ typedef enum taketurns_result {
   TAKETURNS_STORAGE = 11,
   TAKETURNS_INCOMPATIBLE = 12,
   TAKETURNS_MESSAGE_TOO_LARGE = 13,
-  /// A seekable stream's receiver stands elsewhere, and the call did nothing. See taketurns_sender_seek_request().
+  /// A seekable stream's receiver is at another position, and the call did nothing. See
+  /// taketurns_sender_seek_request().
   TAKETURNS_SEEK_REQUESTED = 256,
   /// A call with `try` in its name could not go through at once, and did nothing.
   TAKETURNS_WOULD_BLOCK = 257
@@ -115,7 +116,7 @@ typedef struct taketurns_endpoint taketurns_endpoint;
 taketurns_result taketurns_endpoint_open(const taketurns_endpoint_options* options, taketurns_endpoint** endpoint);
 taketurns_result taketurns_endpoint_address(const taketurns_endpoint* endpoint, char address[TAKETURNS_ADDRESS_SIZE]);
 taketurns_result taketurns_endpoint_declare_burst(taketurns_endpoint* endpoint, uint64_t bytes);
-/// Serves the endpoint for one pass on this thread, and never sleeps. Its own thread stands back until half a
+/// Serves the endpoint for one pass on this thread, and never sleeps. The endpoint's own thread pauses until half a
 /// millisecond passes without a call. `more`, which may be NULL, says whether more work is ready at once.
 taketurns_result taketurns_endpoint_poll(taketurns_endpoint* endpoint, bool* more);
 /// For poll() or epoll. It is readable whenever taketurns_endpoint_poll() has work. Do not read or close it.
@@ -185,7 +186,7 @@ taketurns_result taketurns_sender_try_wait_acknowledged(taketurns_sender* sender
 taketurns_result taketurns_sender_start_finish(taketurns_sender* sender, taketurns_cursor* end);
 taketurns_result taketurns_sender_queued(const taketurns_sender* sender, taketurns_cursor* place);
 taketurns_result taketurns_sender_acknowledged(const taketurns_sender* sender, taketurns_cursor* place);
-/// After TAKETURNS_SEEK_REQUESTED: where the receiver stands. Answer with that place as the source has it now.
+/// Gives the receiver's position after TAKETURNS_SEEK_REQUESTED. Answer with the source's own cursor for that position.
 taketurns_result taketurns_sender_seek_request(const taketurns_sender* sender, taketurns_cursor* place);
 taketurns_result taketurns_sender_seek(taketurns_sender* sender, taketurns_cursor place);
 taketurns_result taketurns_sender_abort(taketurns_sender* sender, const char* reason);
@@ -208,7 +209,7 @@ taketurns_result taketurns_receiver_open(taketurns_endpoint* endpoint, const cha
 /// The next message, which must be released. The stream's end comes as a message too, and is committed like any other.
 taketurns_result taketurns_receiver_receive(taketurns_receiver* receiver, taketurns_wait wait,
                                             taketurns_message* message);
-/// The same without blocking: it gives TAKETURNS_WOULD_BLOCK if the next message is not here whole.
+/// As above, but gives TAKETURNS_WOULD_BLOCK if the next message has not fully arrived.
 taketurns_result taketurns_receiver_try_receive(taketurns_receiver* receiver, taketurns_message* message);
 /// The next message, in `buffer`. One that does not fit fails the stream.
 taketurns_result taketurns_receiver_receive_into(taketurns_receiver* receiver, void* buffer, size_t size,
@@ -217,7 +218,7 @@ taketurns_result taketurns_receiver_receive_into(taketurns_receiver* receiver, v
 taketurns_result taketurns_receiver_post(taketurns_receiver* receiver, void* buffer, size_t size);
 /// Declares all up to `end` delivered, and blocks until both ends have saved that. A deadline does not undo it.
 taketurns_result taketurns_receiver_commit(taketurns_receiver* receiver, taketurns_cursor end, taketurns_wait wait);
-/// The same without blocking.
+/// As above, but does not block.
 taketurns_result taketurns_receiver_start_commit(taketurns_receiver* receiver, taketurns_cursor end);
 /// The last commit that is safe on this end's disk. On opening, the place where the stream resumes.
 taketurns_result taketurns_receiver_committed(const taketurns_receiver* receiver, taketurns_cursor* place);
@@ -301,7 +302,8 @@ typedef struct taketurns_statistics {
 taketurns_result taketurns_endpoint_statistics(const taketurns_endpoint* endpoint, taketurns_statistics** statistics);
 /// The one of `values` that has this name, or NULL if there is none.
 const taketurns_statistic* taketurns_statistics_find(const taketurns_statistics* statistics, const char* name);
-/// In Prometheus's text format, to be freed with free(). `labels` is NULL, or names and values in turn, then NULL.
+/// Gives Prometheus's text format, to be freed with free(). `labels` is NULL, or alternating names and values, then
+/// NULL.
 taketurns_result taketurns_statistics_prometheus(const taketurns_statistics* statistics, const char* const* labels,
                                                  char** text);
 void taketurns_statistics_free(taketurns_statistics* statistics);

@@ -8,7 +8,7 @@
 
 namespace taketurns::python {
 
-/// Threads receive from it in turn, so that none takes a message that lies in another's buffer.
+/// A Receiver that one thread uses at a time, so that no thread takes a message that lies in another's buffer.
 struct SharedReceiver : Receiver {
   explicit SharedReceiver(Receiver&& receiver) : Receiver(std::move(receiver)) {}
   SharedReceiver(const SharedReceiver&) = delete;

@@ -97,7 +97,7 @@ std::map<std::string, std::string> labels_argument(const py::object& labels) {
   }
 }
 
-/// With what both kinds of endpoint have. Its constructor ends with the `own` arguments.
+/// Defines a class with the methods that both kinds of endpoint have. Its constructor ends with the `own` arguments.
 template <typename Self, typename Open, typename Listen, typename... Own>
 py::class_<Self, Holder<Self>> endpoint_class(py::module_& module, const char* name, const char* help, Open open,
                                               const Listen& listen, const Own&... own) {

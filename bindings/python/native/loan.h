@@ -26,7 +26,8 @@ class Loan {
 
   /// The one type of the elements of all its buffers.
   DataType element_type() const;
-  /// For a call that only moves bytes. Bytes and structures state no type, and so go with any.
+  /// The element type to state in a call that only moves bytes. Plain bytes and structures state none, and match any
+  /// type.
   ElementType stated_type() const;
   /// Ends the loan at once.
   void give_back();

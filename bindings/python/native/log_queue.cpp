@@ -12,7 +12,7 @@ using namespace py::literals;
 namespace taketurns::python {
 namespace {
 
-// Later events are dropped while an interpreter that is stuck lets this many wait.
+// If a stuck interpreter lets this many events pile up, later ones are dropped.
 constexpr size_t kMaxWaiting = 4096;
 
 struct LogQueue {

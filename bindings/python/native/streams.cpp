@@ -21,7 +21,7 @@ void raise_unless_done(bool done) {
   if (!done) throw_seek_requested();
 }
 
-/// That a view is read-only is not enough, since what lies under it may be writable.
+/// A read-only view is not enough, since the object beneath it may be writable.
 bool never_changes(py::handle data) {
   if (PyMemoryView_Check(data.ptr())) return never_changes(data.attr("obj"));
   return PyBytes_Check(data.ptr());
@@ -105,7 +105,7 @@ std::unique_lock<std::timed_mutex> take_turn(SharedReceiver& receiver, const Dea
   return turn;
 }
 
-// These three need the receiver's turn.
+// These three need the receiver's mutex.
 
 void post(SharedReceiver& receiver, py::handle buffer) {
   if (receiver.posted) throw Error(ErrorCode::invalid_argument, "a task is already receiving into a buffer");

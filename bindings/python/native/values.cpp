@@ -8,7 +8,7 @@ namespace {
 py::object value_type(std::string_view name) { return py::module_::import("taketurns.values").attr(py::str(name)); }
 py::object from_errors(const char* name) { return py::module_::import("taketurns.errors").attr(name); }
 
-// A peer's words need not be UTF-8, and may have been cut in the middle of a letter.
+// A peer's text need not be UTF-8, and may have been cut in the middle of a character.
 py::str text(std::string_view bytes) { return py::bytes(bytes).attr("decode")("utf-8", "replace"); }
 
 struct ToPython {

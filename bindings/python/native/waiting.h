@@ -107,7 +107,7 @@ class Deadline {
   static constexpr Duration kSlice = std::chrono::milliseconds(50);
 
   Duration time_left() const { return std::max(Duration(0), end_ - std::chrono::steady_clock::now()); }
-  /// The library names the time that it was given, which was only the last slice.
+  /// Rewrites the error's message, which names only the last slice, to name the whole timeout.
   Error with_whole_timeout(const Error& error, Duration slice) const;
 
   Duration timeout_;

@@ -59,7 +59,7 @@ class Backend final : public c10d::Backend {
 
   /// Null unless this process has an open backend with that id.
   static std::shared_ptr<GroupEndpoint> endpoint_of(const std::string& id);
-  /// Says so if one of these ranks of the open backend with that id has died or left.
+  /// Returns a message if one of these ranks of the open backend with that id has died or left.
   static std::optional<std::string> loss_among(const std::string& id, const std::vector<int>& ranks);
   /// For each group that has a collective under way: a call that aborts the group unless that one has ended since.
   static std::vector<std::function<void()>> aborts_for_unfinished();

@@ -7,13 +7,13 @@
 
 namespace taketurns::pytorch {
 
-/// A group orders the collectives that share memory, but does not see the copies to and from stand-ins, which happen on
-/// whichever thread is at hand. This keeps the caller from seeing the difference.
+/// A group orders the collectives that share memory, but it does not see the copies to and from staging tensors, which
+/// any thread may make. This class orders those copies too.
 class Backlog {
  public:
   void add(const c10::intrusive_ptr<Work>& work);
   void remove(const Work& work);
-  /// Writes back the results of all whose operations are done.
+  /// Writes back the results of every work whose operations are done.
   void settle_finished();
   /// The earlier collectives whose results must be in place before a collective on `buffers` can begin.
   std::vector<c10::intrusive_ptr<Work>> prerequisites_of(const Buffers& buffers) const;

@@ -116,7 +116,7 @@ std::vector<Input> Buffers::read(const Tensors& tensors) {
 }
 
 void Buffers::derive_result(const at::Tensor& tensor, std::function<at::Tensor()> compute) {
-  // The tensor's present entries are replaced outside the group's order, as a stand-in's tensor is.
+  // The tensor's current entries are replaced outside the group's order, so they are treated as staged.
   has_stand_ins_ = true;
   for (const at::Tensor& part : {tensor._indices(), tensor._values()})
     uses_.push_back({part, part, extent_of(part), Access::replace});

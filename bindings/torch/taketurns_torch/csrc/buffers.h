@@ -20,10 +20,10 @@ class Buffers {
   Output updated(const at::Tensor& tensor) { return target(tensor, Access::update); }
   Output written(const at::Tensor& tensor) { return target(tensor, Access::write); }
   std::vector<Output> written(const Tensors& tensors);
-  /// Several tensors of one type, end to end.
+  /// Packs several tensors of one type end to end.
   Output updated_together(const Tensors& tensors);
 
-  /// One that counts as the result, although this rank only reads it.
+  /// Takes a tensor that counts as the call's result, although this rank only reads it.
   Output shown(const at::Tensor& tensor);
 
   /// Call these after the others. An input that overlaps an output is copied, unless its byte `offset` is `in_place`.
@@ -33,10 +33,10 @@ class Buffers {
   /// Makes the sparse `tensor` the only result, which write_back() fills with what `compute` makes of the outputs.
   void derive_result(const at::Tensor& tensor, std::function<at::Tensor()> compute);
 
-  /// Whether these share memory with `earlier` in a way that the group cannot order: one of the two writes it, and one
-  /// reaches it through a stand-in.
+  /// Whether these buffers share memory with `earlier` in a way that the group cannot order, because one of the two
+  /// writes it and one reaches it through a staging tensor.
   bool must_follow(const Buffers& earlier) const;
-  /// Fills the stand-ins from the caller's tensors.
+  /// Fills the staging tensors from the caller's tensors.
   void copy_in() const;
   /// Moves the results from the copies to the caller's tensors.
   void write_back() const;
@@ -53,7 +53,7 @@ class Buffers {
   /// One of the caller's tensors.
   struct Use {
     at::Tensor tensor;
-    at::Tensor stand_in;  // Undefined if the tensor is used where it lies.
+    at::Tensor stand_in;  // This is undefined if the tensor is used in place.
     Input extent;         // From the tensor's first byte to its last.
     Access access;
   };
@@ -62,13 +62,13 @@ class Buffers {
   std::function<at::Tensor()> compute_result_;
   std::vector<Use> uses_;
   bool has_stand_ins_ = false;
-  std::map<const std::byte*, const std::byte*> targets_;  // From start to end.
+  std::map<const std::byte*, const std::byte*> targets_;  // Maps the start of each output to its end.
 };
 
 inline ElementType type_of(const at::Tensor& tensor) {
   return ElementType(c10::getDtypeNames(tensor.scalar_type()).first);
 }
-/// A complex number is two of its parts, which allows only a sum or an average.
+/// A complex number is reduced as two real numbers, which is valid only for a sum or an average.
 DataType reduced_type(const at::Tensor& tensor, Reduction reduction);
 Reduction reduction_of(const c10d::ReduceOp& operation);
 

@@ -15,7 +15,7 @@ namespace taketurns::pytorch {
 class Completer {
  public:
   static Completer& for_calls_from_this_thread();
-  /// Before the interpreter ends, since a thread that takes the GIL after that is killed.
+  /// Call this before the interpreter ends, since a thread that takes the GIL after that is killed.
   static void wait_until_all_idle(Duration limit);
 
   void run(std::function<void()> action);

@@ -9,7 +9,7 @@
 
 namespace taketurns::pytorch {
 
-/// Of each interface that is up.
+/// Returns the addresses of each interface that is up.
 std::map<std::string, std::vector<std::string>> addresses_by_interface();
 /// The near and far ends of a TCP connection that this process has open to that port, on whatever host.
 std::optional<std::pair<std::string, std::string>> connection_to_port(uint16_t port);

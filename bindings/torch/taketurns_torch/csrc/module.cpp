@@ -18,7 +18,7 @@ namespace {
 
 namespace py = pybind11;
 
-/// As the user typed them. One that is missing keeps its default.
+/// Settings by name, as the user typed them. One that is missing keeps its default.
 using Texts = std::map<std::string, std::string>;
 
 template <class Value, class Parser>
