@@ -38,7 +38,7 @@ struct Identity {
     return {host, port, host[0] == 0xfe && (host[1] & 0xc0) == 0x80 ? own.zone : 0};
   }
 
-  std::string in_words() const {
+  std::string describe() const {
     const std::string_view name(host_name.data(), strnlen(host_name.data(), host_name.size()));
     return fmt::format("process {} on {} at {}", process, name, to_string(Address{host, port}));
   }

@@ -33,7 +33,7 @@ void PeerWatch::check(bool in_use) {
   const StreamState state = stream().state();
   if (state == StreamState::failed) return give_up(stream().status().error.value());
   if (state == StreamState::flowing) {
-    if (std::exchange(has_warned_, false)) log(LogLevel::warn, (peer_.in_words() + " answers again").c_str());
+    if (std::exchange(has_warned_, false)) log(LogLevel::warn, (peer_.describe() + " answers again").c_str());
     silence_ = {};
     return probe_.reset();
   }
@@ -46,7 +46,7 @@ void PeerWatch::check(bool in_use) {
   if (verdict_ || !in_use || silence_ < kSilenceBeforeWarning || std::exchange(has_warned_, true)) return;
   log(LogLevel::warn, fmt::format("{} is silent. It may be paused or cut off, or its host may be dead. Requests fail "
                                   "if that lasts for {} (TAKETURNS_SILENCE)",
-                                  peer_.in_words(), to_string(engine_.config().silence))
+                                  peer_.describe(), to_string(engine_.config().silence))
                           .c_str());
 }
 

@@ -65,10 +65,10 @@ void* Plugin::init() {
 void Plugin::finalize(void* context) {
   std::vector<std::unique_ptr<Comm>> dropped;  // Closing may wait, so it follows the unlocking.
   const std::lock_guard lock(mutex_);
-  for (auto& [name, comm] : dialling_) {
+  for (auto& [name, comm] : connecting_) {
     if (name.first == context) dropped.push_back(std::move(comm));
   }
-  std::erase_if(dialling_, [](const auto& entry) { return !entry.second; });
+  std::erase_if(connecting_, [](const auto& entry) { return !entry.second; });
 }
 
 int Plugin::device_count() {
@@ -130,16 +130,16 @@ std::unique_ptr<Comm> Plugin::connect(void* context, int device, const void* han
   const Handle peer = Handle::read(handle);
   const std::pair name(context, peer.stream);
   std::unique_lock lock(mutex_);
-  auto earlier = dialling_.extract(name);
+  auto earlier = connecting_.extract(name);
   lock.unlock();
   std::unique_ptr<Comm> comm = earlier ? std::move(earlier.mapped()) : nullptr;
   if (!comm) {
     const std::shared_ptr<Engine> engine = engine_for(device_toward(peer.listener, device));
-    comm = std::make_unique<Comm>(engine, Connection::dial(*engine, peer));
+    comm = std::make_unique<Comm>(engine, Connection::connect(*engine, peer));
   }
   if (comm->connection().is_established()) return comm;
   const std::lock_guard relock(mutex_);
-  dialling_.emplace(name, std::move(comm));
+  connecting_.emplace(name, std::move(comm));
   return nullptr;
 }
 

@@ -55,9 +55,9 @@ class Plugin {
   HomeProcess home_;
   std::mutex mutex_;
   Config config_;
-  std::vector<std::weak_ptr<Engine>> engines_;                         // By device.
-  std::map<std::pair<void*, Token>, std::unique_ptr<Comm>> dialling_;  // By context and stream.
-  std::set<std::string> lent_texts_;                                   // NCCL keeps the pointers.
+  std::vector<std::weak_ptr<Engine>> engines_;                           // By device.
+  std::map<std::pair<void*, Token>, std::unique_ptr<Comm>> connecting_;  // By context and stream.
+  std::set<std::string> lent_texts_;                                     // NCCL keeps the pointers.
   uintptr_t contexts_ = 0;
 };
 

@@ -16,8 +16,8 @@ struct SharedReceiver : Receiver {
   /// The transport must let go of the posted buffer before the loan ends.
   ~SharedReceiver() { close(); }
 
-  std::timed_mutex turn;
-  std::shared_ptr<Loan> posted;  ///< The buffer for the next message, if it has one. It is guarded by `turn`.
+  std::timed_mutex mutex;
+  std::shared_ptr<Loan> posted;  ///< The buffer for the next message, if it has one. It is guarded by `mutex`.
 };
 
 /// Starts the thread that passes events on to Python's logging, if need be. It needs the GIL.

@@ -40,11 +40,11 @@ void enqueue(const LogEvent& event) {
 }
 
 void wait_for_events(double timeout) {
-  const Duration patience = seconds_argument(timeout, "timeout");
+  const Duration limit = seconds_argument(timeout, "timeout");
   without_gil([&] {
     LogQueue& queue = log_queue();
     std::unique_lock lock(queue.mutex);
-    queue.filled.wait_for(lock, patience, [&] { return !queue.events.empty(); });
+    queue.filled.wait_for(lock, limit, [&] { return !queue.events.empty(); });
   });
 }
 

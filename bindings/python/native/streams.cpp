@@ -99,10 +99,10 @@ void finish(Sender& sender, Timeout timeout, const Cancel* cancel) {
   raise_unless_done(Deadline(timeout, cancel).retry([&](const Wait& slice) { return sender.finish(slice); }));
 }
 
-std::unique_lock<std::timed_mutex> take_turn(SharedReceiver& receiver, const Deadline& deadline) {
-  std::unique_lock turn(receiver.turn, std::try_to_lock);
-  if (!turn) deadline.poll("another thread is receiving", [&](Duration limit) { return turn.try_lock_for(limit); });
-  return turn;
+std::unique_lock<std::timed_mutex> lock_receiver(SharedReceiver& receiver, const Deadline& deadline) {
+  std::unique_lock lock(receiver.mutex, std::try_to_lock);
+  if (!lock) deadline.poll("another thread is receiving", [&](Duration limit) { return lock.try_lock_for(limit); });
+  return lock;
 }
 
 // These three need the receiver's mutex.
@@ -136,20 +136,20 @@ Borrower<Message> hand_over(SharedReceiver& receiver, Message message) {
 
 Borrower<Message> receive(SharedReceiver& receiver, Timeout timeout, const Cancel* cancel) {
   const Deadline deadline(timeout, cancel);
-  const auto turn = take_turn(receiver, deadline);
+  const auto lock = lock_receiver(receiver, deadline);
   return hand_over(receiver, deadline.retry([&](const Wait& slice) { return receiver.receive(slice); }));
 }
 
 std::optional<Borrower<Message>> try_receive(SharedReceiver& receiver) {
-  const std::unique_lock turn(receiver.turn, std::try_to_lock);
-  std::optional<Message> message = turn ? without_gil([&] { return receiver.try_receive(); }) : std::nullopt;
+  const std::unique_lock lock(receiver.mutex, std::try_to_lock);
+  std::optional<Message> message = lock ? without_gil([&] { return receiver.try_receive(); }) : std::nullopt;
   return message ? std::optional(hand_over(receiver, std::move(*message))) : std::nullopt;
 }
 
 // The buffer stays posted from one slice of the wait to the next. Taking it back would copy all that has arrived.
 Borrower<Message> receive_into(SharedReceiver& receiver, py::handle buffer, Timeout timeout, const Cancel* cancel) {
   const Deadline deadline(timeout, cancel);
-  const auto turn = take_turn(receiver, deadline);
+  const auto lock = lock_receiver(receiver, deadline);
   post(receiver, buffer);
   try {
     return hand_over(receiver, deadline.retry([&](const Wait& slice) { return receiver.receive(slice); }));
@@ -236,12 +236,12 @@ void bind_receiver(py::module_& module) {
   type.def(
       "_post_next",
       [](SharedReceiver& self, py::handle buffer) {
-        const auto turn = take_turn(self, Deadline());
+        const auto lock = lock_receiver(self, Deadline());
         post(self, buffer);
       },
       "buffer"_a);
   type.def("_withdraw", [](SharedReceiver& self) {
-    const auto turn = take_turn(self, Deadline());
+    const auto lock = lock_receiver(self, Deadline());
     withdraw(self);
   });
   type.def(

@@ -64,9 +64,9 @@ class Backend final : public c10d::Backend {
   /// For each group that has a collective under way: a call that aborts the group unless that one has ended since.
   static std::vector<std::function<void()>> aborts_for_unfinished();
   /// Waits this long for the collectives under way, and then leaves the group.
-  void close(Duration patience);
+  void close(Duration grace);
   /// Closes every backend that is still open.
-  static void close_all(Duration patience);
+  static void close_all(Duration grace);
 
  private:
   using Call = std::function<Operation(Group&)>;

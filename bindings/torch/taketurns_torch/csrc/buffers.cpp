@@ -51,10 +51,10 @@ bool overlaps(const std::map<const std::byte*, const std::byte*>& extents, Input
 
 }  // namespace
 
-const at::Tensor& Buffers::use(const at::Tensor& tensor, Access access, at::Tensor stand_in) {
-  has_stand_ins_ |= stand_in.defined();
-  uses_.push_back({tensor, std::move(stand_in), extent_of(tensor), access});
-  return uses_.back().stand_in.defined() ? uses_.back().stand_in : tensor;
+const at::Tensor& Buffers::use(const at::Tensor& tensor, Access access, at::Tensor staging) {
+  has_staging_ |= staging.defined();
+  uses_.push_back({tensor, std::move(staging), extent_of(tensor), access});
+  return uses_.back().staging.defined() ? uses_.back().staging : tensor;
 }
 
 Output Buffers::target(const at::Tensor& tensor, Access access) {
@@ -117,7 +117,7 @@ std::vector<Input> Buffers::read(const Tensors& tensors) {
 
 void Buffers::derive_result(const at::Tensor& tensor, std::function<at::Tensor()> compute) {
   // The tensor's current entries are replaced outside the group's order, so they are treated as staged.
-  has_stand_ins_ = true;
+  has_staging_ = true;
   for (const at::Tensor& part : {tensor._indices(), tensor._values()})
     uses_.push_back({part, part, extent_of(part), Access::replace});
   results_ = {tensor};
@@ -126,11 +126,11 @@ void Buffers::derive_result(const at::Tensor& tensor, std::function<at::Tensor()
 
 bool Buffers::must_follow(const Buffers& earlier) const {
   if (compute_result_ && earlier.compute_result_ && results_[0].is_same(earlier.results_[0])) return true;
-  if (!has_stand_ins_ && !earlier.has_stand_ins_) return false;
+  if (!has_staging_ && !earlier.has_staging_) return false;
   for (const Use& before : earlier.uses_) {
-    if (before.access == Access::read && before.stand_in.defined()) continue;  // It has been copied already.
+    if (before.access == Access::read && before.staging.defined()) continue;  // It has been copied already.
     for (const Use& now : uses_) {
-      const bool is_copied = before.stand_in.defined() || now.stand_in.defined();
+      const bool is_copied = before.staging.defined() || now.staging.defined();
       const bool is_written = before.access != Access::read || now.access != Access::read;
       if (is_copied && is_written && overlaps(before.extent, now.extent)) return true;
     }
@@ -140,15 +140,15 @@ bool Buffers::must_follow(const Buffers& earlier) const {
 
 void Buffers::copy_in() const {
   for (const Use& use : uses_) {
-    if (use.stand_in.defined() && (use.access == Access::read || use.access == Access::update))
-      copy(use.tensor, use.stand_in);
+    if (use.staging.defined() && (use.access == Access::read || use.access == Access::update))
+      copy(use.tensor, use.staging);
   }
 }
 
 void Buffers::write_back() const {
   for (const Use& use : uses_) {
-    if (use.stand_in.defined() && (use.access == Access::write || use.access == Access::update))
-      copy(use.stand_in, use.tensor);
+    if (use.staging.defined() && (use.access == Access::write || use.access == Access::update))
+      copy(use.staging, use.tensor);
   }
   if (compute_result_) copy(compute_result_(), results_[0]);
 }

@@ -40,7 +40,7 @@ class Buffers {
   void copy_in() const;
   /// Moves the results from the copies to the caller's tensors.
   void write_back() const;
-  bool has_stand_ins() const { return has_stand_ins_; }
+  bool has_staging() const { return has_staging_; }
   const Tensors& results() const { return results_; }
 
  private:
@@ -48,20 +48,20 @@ class Buffers {
 
   Output target(const at::Tensor& tensor, Access access);
   /// Returns the tensor whose memory the group is to use.
-  const at::Tensor& use(const at::Tensor& tensor, Access access, at::Tensor stand_in = {});
+  const at::Tensor& use(const at::Tensor& tensor, Access access, at::Tensor staging = {});
 
   /// One of the caller's tensors.
   struct Use {
     at::Tensor tensor;
-    at::Tensor stand_in;  // This is undefined if the tensor is used in place.
-    Input extent;         // From the tensor's first byte to its last.
+    at::Tensor staging;  // This is undefined if the tensor is used in place.
+    Input extent;        // From the tensor's first byte to its last.
     Access access;
   };
 
   Tensors results_;
   std::function<at::Tensor()> compute_result_;
   std::vector<Use> uses_;
-  bool has_stand_ins_ = false;
+  bool has_staging_ = false;
   std::map<const std::byte*, const std::byte*> targets_;  // Maps the start of each output to its end.
 };
 

@@ -131,9 +131,9 @@ struct ToPython {
 };
 
 void close_at_exit() {
-  constexpr Duration kPatience = std::chrono::seconds(2);
-  Backend::close_all(kPatience);
-  Completer::wait_until_all_idle(kPatience);
+  constexpr Duration kGrace = std::chrono::seconds(2);
+  Backend::close_all(kGrace);
+  Completer::wait_until_all_idle(kGrace);
 }
 
 }  // namespace
