@@ -97,7 +97,7 @@ TEST_F(CStreams, TryCallsAndASelectorCarryMessagesWithoutBlocking) {
   ASSERT_OK(taketurns_sender_try_wait_acknowledged(sender_, end));
   EXPECT_EQ(releases_, 1);
 
-  // With room for one token, all the watches that are ready get a turn.
+  // With room for one token, each watch that is ready is still returned in time.
   ASSERT_OK(taketurns_selector_watch_commit(selector, receiver_, message_.end, 3));
   EXPECT_THAT((std::vector{ready(kBrief), ready(kBrief)}), testing::UnorderedElementsAre(2, 3));
 }

@@ -48,7 +48,7 @@ TEST_P(Loss, OfAllLargePacketsIsMadeUpFor) {
 
 INSTANTIATE_TEST_SUITE_P(EphemeralAndDurable, Loss, testing::Bool());
 
-// An idle initiator surveys its path, and does not ask again if a survey is lost.
+// An idle initiator sends base-RTT probes, and does not repeat one that is lost.
 TEST(IdleLoss, DoesNotPutOffTheRepairOfALaterOne) {
   for (int lost = 0; lost < 30; ++lost) {
     TwoMachines pair;

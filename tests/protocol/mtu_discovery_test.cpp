@@ -6,9 +6,9 @@ namespace {
 
 constexpr size_t kHeaders = 28;
 
-class PacketSizeTest : public testing::Test, protected TwoMachines {
+class MtuDiscoveryTest : public testing::Test, protected TwoMachines {
  protected:
-  PacketSizeTest() {
+  MtuDiscoveryTest() {
     a.mtu = Bytes(9000);
     a.restart();
     bed.filter = [this](const sim::Datagram& packet) {
@@ -49,7 +49,7 @@ class PacketSizeTest : public testing::Test, protected TwoMachines {
   SendStream* bulk_ = nullptr;
 };
 
-TEST_F(PacketSizeTest, FollowsAPathThatShrinksInSilence) {
+TEST_F(MtuDiscoveryTest, FollowsAPathThatShrinksInSilence) {
   send_burst();
   for (const size_t mtu : {8950, 4000, 1500, 1450, 1280, 900, 576}) {
     swallow_above(mtu);
@@ -60,7 +60,7 @@ TEST_F(PacketSizeTest, FollowsAPathThatShrinksInSilence) {
   }
 }
 
-TEST_F(PacketSizeTest, IsNotMisledBySmallerMessagesThatPass) {
+TEST_F(MtuDiscoveryTest, IsNotMisledBySmallerMessagesThatPass) {
   const std::vector<std::byte> small = random_bytes(4096);
   b.open_sink({}, "small");
   const std::unique_ptr<SendStream> urgent = a.transport->open_sender(b.host.address(), "small", {.urgent = true});
@@ -69,7 +69,7 @@ TEST_F(PacketSizeTest, IsNotMisledBySmallerMessagesThatPass) {
   EXPECT_LT(send_burst(), 500ms);
 }
 
-TEST_F(PacketSizeTest, ReturnsToTheFullSize) {
+TEST_F(MtuDiscoveryTest, ReturnsToTheFullSize) {
   swallow_above(1500);
   send_for(200ms);
   EXPECT_EQ(largest_, 1500);
@@ -78,7 +78,7 @@ TEST_F(PacketSizeTest, ReturnsToTheFullSize) {
   EXPECT_EQ(largest_, 9000);
 }
 
-TEST_F(PacketSizeTest, FitsOneNarrowPathAmongMany) {
+TEST_F(MtuDiscoveryTest, FitsOneNarrowPathAmongMany) {
   passes_ = [](const sim::Datagram& packet) {
     return packet.from_port % 4 != 1 || packet.bytes.size() + kHeaders <= 1500;
   };
@@ -88,7 +88,7 @@ TEST_F(PacketSizeTest, FitsOneNarrowPathAmongMany) {
   EXPECT_EQ(a.transport->statistics().flows.at(0).retransmitted, before);
 }
 
-TEST_F(PacketSizeTest, OutlastsLossAndOutages) {
+TEST_F(MtuDiscoveryTest, OutlastsLossAndOutages) {
   Random random(1);
   passes_ = [&](const sim::Datagram&) { return !random.chance(0.05) && bed.now().time_since_epoch() % 1s < 700ms; };
   for (int burst = 0; burst < 30; ++burst) {

@@ -170,7 +170,7 @@ TEST(Connecting, AnAbsentHostBacksOff) {
   EXPECT_EQ(link.sender.state(), StreamState::flowing);
 }
 
-// A receiver that is behind a crowd tells most of it to wait, and later grants each a turn in a reply of its own.
+// A receiver that falls behind in an incast pauses most senders, and later sends each a grant in a reply of its own.
 TEST(Replies, ThatGrantATurnAreRepeated) {
   const auto longest_wait = [](bool loses_grants) {
     SpineRig rig({Spine{kGigabit * 100}}, kGigabit * 100);

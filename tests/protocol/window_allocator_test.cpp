@@ -94,7 +94,7 @@ TEST_F(WindowAllocatorTest, AnIncastThatItCannotKeepUpWithTakesLargeGrantsThatFi
     EXPECT_LE(grant * static_cast<double>(grants_.size() - next - 1), kCapacity);
   }
   EXPECT_GE(std::ranges::count_if(served, [](int grants) { return grants == 3 || grants == 4; }),
-            1000 - 61);  // The first 61 made no crowd.
+            1000 - 61);  // The first 61 were too few for an incast.
 }
 
 TEST_F(WindowAllocatorTest, AGrantThatHasExpiredMakesNoRoomWhenItIsUsed) {
@@ -127,7 +127,7 @@ TEST_F(WindowAllocatorTest, SpareGrantsAreSoonGoneOnceItFallsBehind) {
   pass(3ms);
   ASSERT_GT(grants_in_next_review(), 10 * fitting);
 
-  // A sender that is still in line keeps it behind, and frees no grant.
+  // A sender that is still queued keeps it behind, and frees no grant.
   const size_t given = grants_.size();
   for (int step = 0; step < 25; ++step) {
     shares_.back()->on_batch(clock_.now() - 1ms);

@@ -42,8 +42,8 @@ TEST(PeerKey, TheKeyAndBothHandshakePacketsDoNotGiveTheSecret) {
   TransportClock clock(1);
   SocketNetwork network(loopback(), {}, clock);
   Handshake handshake(*crypto, network, Key::generate());
-  const EphemeralKey diallers = make_system_crypto()->make_ephemeral_key().value();
-  HandshakePacket hello{.header = {.kind = kind::kHello}, .share = diallers.share};
+  const EphemeralKey initiators = make_system_crypto()->make_ephemeral_key().value();
+  HandshakePacket hello{.header = {.kind = kind::kHello}, .share = initiators.share};
   HandshakePacket welcome{.header = {.kind = kind::kWelcome}};
   const auto hello_bytes = Handshake::encode(hello);
   const std::optional<Secret> secret = handshake.complete_welcome(hello, hello_bytes, welcome);
@@ -51,11 +51,11 @@ TEST(PeerKey, TheKeyAndBothHandshakePacketsDoNotGiveTheSecret) {
 
   ASSERT_TRUE(secret);
   EXPECT_LE(welcome_bytes.size(), hello_bytes.size());
-  EXPECT_EQ(handshake.session_secret(hello_bytes, welcome_bytes, diallers, welcome.share), secret);
+  EXPECT_EQ(handshake.session_secret(hello_bytes, welcome_bytes, initiators, welcome.share), secret);
   EXPECT_NE(handshake.session_secret(hello_bytes, welcome_bytes), secret);
   const EphemeralKey bystanders = make_system_crypto()->make_ephemeral_key().value();
   EXPECT_NE(handshake.session_secret(hello_bytes, welcome_bytes, bystanders, welcome.share), secret);
-  EXPECT_FALSE(handshake.session_secret(hello_bytes, welcome_bytes, diallers, std::nullopt));
+  EXPECT_FALSE(handshake.session_secret(hello_bytes, welcome_bytes, initiators, std::nullopt));
   hello.share = KeyExchange::Share{};
   EXPECT_FALSE(handshake.complete_welcome(hello, hello_bytes, welcome));
 }

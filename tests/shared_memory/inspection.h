@@ -28,6 +28,6 @@ inline std::vector<void*> mapped_links() {
 }
 
 /// In this thread's network namespace.
-inline std::vector<std::string> neighbour_sockets() { return lines_with("/proc/thread-self/net/unix", "@taketurns/"); }
+inline std::vector<std::string> local_peer_sockets() { return lines_with("/proc/thread-self/net/unix", "@taketurns/"); }
 
 }  // namespace taketurns

@@ -116,13 +116,13 @@ class Job {
     for (;;) pause();
   }
 
-  static void add_up(Group& group, uint32_t turn) {
-    std::vector<uint32_t> numbers(turn % 2 == 0 ? 700'000 : 100);
+  static void add_up(Group& group, uint32_t round) {
+    std::vector<uint32_t> numbers(round % 2 == 0 ? 700'000 : 100);
     const auto size = static_cast<uint32_t>(group.size());
-    for (uint32_t index = 0; index < numbers.size(); ++index) numbers[index] = index * turn + group.rank();
+    for (uint32_t index = 0; index < numbers.size(); ++index) numbers[index] = index * round + group.rank();
     group.all_reduce(std::as_writable_bytes(std::span(numbers)), DataType::uint32).wait();
     for (uint32_t index = 0; index < numbers.size(); ++index) {
-      if (numbers[index] != size * index * turn + size * (size - 1) / 2) _exit(kWrongAnswer);
+      if (numbers[index] != size * index * round + size * (size - 1) / 2) _exit(kWrongAnswer);
     }
   }
 
@@ -281,7 +281,7 @@ TEST_F(LocalJobs, OutliveForksAndNameADeadRankWhoseChildLives) {
   EXPECT_EQ(inherited_links->load(), 0);
   job.expect_last_named(job.kill_last());
   job.process(0).kill();
-  EXPECT_THAT(neighbour_sockets(), IsEmpty());
+  EXPECT_THAT(local_peer_sockets(), IsEmpty());
   may_exit->store(true);
 }
 
@@ -302,11 +302,11 @@ TEST_F(LocalJobs, LeaveNothingWhenKilledAtAnyMoment) {
       if (trial % 4 != 0) job.listens();
       std::this_thread::sleep_for(up_to(5ms));
     }
-    ASSERT_THAT(neighbour_sockets(), IsEmpty());
+    ASSERT_THAT(local_peer_sockets(), IsEmpty());
   }
   const Job job({.size = 3});
   job.expect_progress_over(FlowTransport::shared_memory);
-  EXPECT_THAT(neighbour_sockets(), testing::Not(IsEmpty()));
+  EXPECT_THAT(local_peer_sockets(), testing::Not(IsEmpty()));
 }
 
 }  // namespace

@@ -87,7 +87,7 @@ class MessageTooLargeError(Error):
 
 
 class SeekRequestedError(Error):
-    """A seekable stream's receiver stands elsewhere, and the call did nothing. See Sender.seek()."""
+    """A seekable stream's receiver is at another position, and the call did nothing. See Sender.seek()."""
 
     code = 256
 

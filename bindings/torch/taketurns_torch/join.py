@@ -77,10 +77,10 @@ def join(request: Any, options: Options | None) -> Any:
             f"the ranks listen on loopback, but are on both {first} and {second}. "
             "If joining fails, set TAKETURNS_INTERFACE."
         )
-    neighbours = sum(card["machine"] == machine for card in cards)
-    neighbours = max(neighbours, int(os.environ.get("LOCAL_WORLD_SIZE") or 1))
+    local_ranks = sum(card["machine"] == machine for card in cards)
+    local_ranks = max(local_ranks, int(os.environ.get("LOCAL_WORLD_SIZE") or 1))
 
-    endpoint = native.share_endpoint(key, network.with_port(host, 0), settings, neighbours)
+    endpoint = native.share_endpoint(key, network.with_port(host, 0), settings, local_ranks)
     addresses, _ = rendezvous.exchange([host, endpoint.port])
     members = [network.with_port(network.as_seen_from(host, peer), port) for peer, port in addresses]
     carrier = native.join(

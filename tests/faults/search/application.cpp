@@ -184,8 +184,8 @@ class ReceivingApplication final : public Application {
         calls_->withdraw();
         posted_.clear();
       }
-      for (; posted_.size() < posts_ahead_; calls_->post({posted_.back().get(), Source::kLongestMessage})) {
-        posted_.push_back(std::make_unique_for_overwrite<std::byte[]>(Source::kLongestMessage));
+      for (; posted_.size() < posts_ahead_; calls_->post({posted_.back().get(), Source::kMaxMessage})) {
+        posted_.push_back(std::make_unique_for_overwrite<std::byte[]>(Source::kMaxMessage));
       }
       std::optional<Message> message = calls_->take();
       if (message && incarnation_->handed_over.ended) {

@@ -26,7 +26,7 @@ struct PathFault {
   size_t mtu = SIZE_MAX;
 };
 
-/// Carries packets between nodes. A node has one address that its peers dial, which leads to one of its machines.
+/// Carries packets between nodes. A node has one address that its peers connect to, which leads to one of its machines.
 class HostileWire : private sim::Receiver {
  public:
   static constexpr size_t kPaths = 4;
@@ -34,7 +34,7 @@ class HostileWire : private sim::Receiver {
   HostileWire(sim::EventQueue& queue, Random random, Findings& findings);
 
   sim::Fabric& fabric() { return fabric_; }
-  /// Returns the address to dial. Nodes are numbered from 0, and all are added before any machine.
+  /// Returns the address to connect to. Nodes are numbered from 0, and all are added before any machine.
   Address add_node();
   /// Leads the node's address to the machine's process. If `masquerade`, that also sends from the node's address.
   void lead(size_t node, sim::HostId machine, uint16_t port, bool masquerade, bool has_many_ports);

@@ -5,7 +5,7 @@
 namespace taketurns::faults {
 
 size_t Source::draw_message_size(Random& random) {
-  constexpr std::array<size_t, 8> kLimits = {0, 1, 100, 100, 1500, 3000, 10'000, kLongestMessage};
+  constexpr std::array<size_t, 8> kLimits = {0, 1, 100, 100, 1500, 3000, 10'000, kMaxMessage};
   return random.below(kLimits[random.below(kLimits.size())] + 1);
 }
 

@@ -23,7 +23,7 @@ class Source {
   /// Whether `place` is one of this source's. With `any_cut`, messages may part anywhere.
   bool passes_through(const Cursor& place, bool any_cut) const;
 
-  static constexpr size_t kLongestMessage = 60'000;
+  static constexpr size_t kMaxMessage = 60'000;
   static size_t draw_message_size(Random& random);
 
  private:
