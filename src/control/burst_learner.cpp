@@ -25,9 +25,9 @@ constexpr Duration kMaxBackwardPass = 2s;
 constexpr int kRecentPauses = 48;
 constexpr size_t kMaxPauses = 8UL * kRecentPauses;
 
-/// By more than computing varies from one iteration to the next.
+/// Whether `a` exceeds `b` by more than computing time varies from one iteration to the next.
 bool clearly_longer(Duration a, Duration b) { return to_seconds(a) > 1.4 * to_seconds(b); }
-/// By more than a backward pass is longer than a forward pass.
+/// Whether `a` exceeds `b` by more than a backward pass exceeds a forward pass.
 bool far_longer(Duration a, Duration b) { return a > 3 * b; }
 bool same_size(Bytes a, Bytes b) { return is_near(a, b, b); }
 

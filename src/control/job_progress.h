@@ -7,12 +7,12 @@
 
 namespace taketurns {
 
-/// What a receiver says with its acks. Entry k is the least progress, in 255ths, of any burst within k hops downstream
+/// A receiver sends this with its Acks. Entry k is the least progress, in 255ths, of any burst within k hops downstream
 /// of it. Counting hops keeps an old value from circling a ring for ever.
 using Rumour = std::array<std::byte, 4>;
 
 /// Learns how far the slowest of a job's nearby workers has come. A job ends with its slowest flow, so one that runs
-/// ahead gains nothing, and only takes a link from another job. News that is lost or late just lapses.
+/// ahead gains nothing, and only takes a link from another job. Reports expire, so a lost one does no harm.
 class JobProgress {
  public:
   explicit JobProgress(Duration lifetime) : lifetime_(lifetime) {}

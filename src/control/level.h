@@ -4,11 +4,11 @@
 
 namespace taketurns {
 
-/// Gives a flow's level, which is the queue that it would hold alone with a weight of 1.
+/// Gives a flow's level, which is the queueing delay that it would cause alone with a weight of 1.
 ///
 /// A flow's bid is its best rate times a power of its level. The level falls as that rate rises, so that neither a
-/// faster NIC nor a higher measurement buys a share. But a queue must be longer than the hosts' noise to be measured,
-/// and at high rates that sets the level.
+/// faster NIC nor a higher measurement gives a larger share. But a queue must be longer than the hosts' noise to be
+/// measured, and at high rates that sets the level.
 class Level {
  public:
   Level(const Params& params, Rate nic_rate, bool is_stated);
@@ -18,8 +18,8 @@ class Level {
 
  private:
   const Params& params_;
-  const Rate common_rate_;  // A flow that has measured less still bids as one that has measured this.
-  Rate best_;               // It seldom changes, so what follows from it is kept.
+  const Rate common_rate_;  // A flow that has measured less than this bids as if it had measured this.
+  Rate best_;               // This seldom changes, so the two values below are cached for it.
   Seconds quiet_level_{};
   double noise_scale_ = 1;
 };

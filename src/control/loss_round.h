@@ -18,7 +18,7 @@ class LossRound {
     return begins;
   }
 
-  /// True if all the round's packets have now arrived after all.
+  /// Returns true if all the losses of the round have now proved spurious.
   bool on_found(Time sent) { return covers(sent) && --losses_ == 0; }
 
  private:

@@ -8,7 +8,7 @@ namespace {
 constexpr size_t kMaxMarks = 64;
 /// Evidence fades over this many bursts, and a place at which the job has not paused for as many is forgotten.
 constexpr int kMemory = 7;
-/// Each burst gives up to 1 of evidence. This much decides, and twice as much moves the start of the burst.
+/// Each burst adds up to 1 to the evidence. This much settles a place, and twice as much moves the start of the burst.
 constexpr double kEnoughEvidence = 0.8;
 /// Only a small first bucket gives way. Holding back more gains nothing, and a pipeline's sends look overlapped too,
 /// although the next stage waits for them.

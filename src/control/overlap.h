@@ -15,9 +15,9 @@ inline constexpr double kSizeTolerance = 0.01;
 
 inline bool is_near(Bytes a, Bytes b, Bytes burst) { return std::max(a, b) - std::min(a, b) <= burst * kSizeTolerance; }
 
-/// If a job waits for the network, the pause that follows keeps its length however late it begins. If the job computes
-/// on, as it does between DDP's buckets, the pause ends on time however late it begins. Contention shows which of the
-/// two holds at each place where the job pauses. Places are counted in bytes from the start of the burst.
+/// If a job waits for the network, the pause that follows keeps its length however late it begins. If the job goes on
+/// computing, as it does between DDP's buckets, the pause ends on time however late it begins. Contention shows which
+/// of the two holds at each place where the job pauses. A place is a count of bytes from the start of the burst.
 class Overlap {
  public:
   /// A pause ends. Returns true if the job has turned out to wait here, and not where the burst was thought to end.
