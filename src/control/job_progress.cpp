@@ -10,25 +10,25 @@ constexpr double kSteps = 255;
 
 }  // namespace
 
-void JobProgress::hear(const void* source, const Rumour& rumour, Time now) {
-  for (size_t hops = 0; hops < rumour.size(); ++hops) {
-    const double fraction = std::to_integer<int>(rumour[hops]) / kSteps;
-    News& news = news_[hops];
-    if (source == news.source || fraction <= least(1, news, now)) news = {fraction, source, now + lifetime_};
+void JobProgress::on_report(const void* source, const ProgressReport& report, Time now) {
+  for (size_t hops = 0; hops < report.size(); ++hops) {
+    const double fraction = std::to_integer<int>(report[hops]) / kSteps;
+    Entry& entry = entries_[hops];
+    if (source == entry.source || fraction <= least(1, entry, now)) entry = {fraction, source, now + lifetime_};
   }
 }
 
-Rumour JobProgress::tell(double own, Time now) const {
-  Rumour rumour;
-  for (size_t hops = 0; hops < rumour.size(); ++hops) {
-    const double fraction = hops == 0 ? own : least(own, news_[hops - 1], now);
-    rumour[hops] = static_cast<std::byte>(std::ceil(fraction * kSteps));
+ProgressReport JobProgress::make_report(double own, Time now) const {
+  ProgressReport report;
+  for (size_t hops = 0; hops < report.size(); ++hops) {
+    const double fraction = hops == 0 ? own : least(own, entries_[hops - 1], now);
+    report[hops] = static_cast<std::byte>(std::ceil(fraction * kSteps));
   }
-  return rumour;
+  return report;
 }
 
-double JobProgress::least(double own, const News& news, Time now) {
-  return now < news.lapses ? std::min(own, news.fraction) : own;
+double JobProgress::least(double own, const Entry& entry, Time now) {
+  return now < entry.expires ? std::min(own, entry.fraction) : own;
 }
 
 }  // namespace taketurns

@@ -5,7 +5,7 @@
 namespace taketurns {
 namespace {
 
-constexpr double kFewestPackets = 2;
+constexpr double kMinPackets = 2;
 
 }  // namespace
 
@@ -27,7 +27,7 @@ void Mltcp::on_received(Bytes size, Time sent, Time /*now*/) {
 void Mltcp::on_lost(Bytes /*size*/, Time sent, Time now) {
   if (!loss_round_.on_lost(sent, now)) return;
   before_cut_ = packets_;
-  slow_start_below_ = packets_ = std::max(packets_ / 2, kFewestPackets);
+  slow_start_below_ = packets_ = std::max(packets_ / 2, kMinPackets);
 }
 
 void Mltcp::on_spurious_loss(Time sent) {

@@ -131,13 +131,13 @@ TEST(BurstTracker, DoesNotYieldForAPeerThatHasNothingLeftToSend) {
   own.on_queued(own_part, Bytes(2000), now);
   own.on_acknowledged(own_part, Bytes(1500), now);
   peer.on_queued(peer_part, Bytes(1000), now);
-  own.hear(&peer, peer.rumour(now).value(), now);
+  own.on_report(&peer, peer.progress_report(now).value(), now);
   EXPECT_EQ(own.progress()->slowest, 0);
 
   peer.on_acknowledged(peer_part, Bytes(1000), now + 1ms);
-  own.hear(&peer, peer.rumour(now + 1ms).value(), now + 1ms);
+  own.on_report(&peer, peer.progress_report(now + 1ms).value(), now + 1ms);
   EXPECT_EQ(own.progress()->slowest, 0.75);
-  EXPECT_FALSE(peer.rumour(now + 1s));
+  EXPECT_FALSE(peer.progress_report(now + 1s));
 }
 
 TEST(BurstTracker, ReportsTheTimeLost) {

@@ -15,7 +15,7 @@ class Ring8 : public testing::Test {
       now_ += 1ms;
       for (size_t rank = 0; rank < own_.size(); ++rank) {
         const size_t next = (rank + 1) % own_.size();
-        workers_[rank].hear(&workers_[next], workers_[next].tell(own_[next], now_), now_);
+        workers_[rank].on_report(&workers_[next], workers_[next].make_report(own_[next], now_), now_);
       }
     }
   }

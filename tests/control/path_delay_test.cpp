@@ -26,7 +26,7 @@ class Path : public testing::Test {
     delay_.add({now_, batch, (there + offset_) % kPeriod, kPeriod, both, both, nic_wait});
   }
 
-  void survey() {
+  void probe_base_rtt() {
     send(kProbe);
     send(kLargeProbe);
   }
@@ -42,7 +42,7 @@ class Path : public testing::Test {
 };
 
 TEST_F(Path, SizeIsNotMistakenForAQueue) {
-  survey();
+  probe_base_rtt();
   for (const Bytes batch : {kPacket, kPacket * 4, kPacket * 2, Bytes(700), kProbe}) {
     send(batch);
     EXPECT_NEAR(queueing_us(), 0, 5) << batch.count();
@@ -50,7 +50,7 @@ TEST_F(Path, SizeIsNotMistakenForAQueue) {
 }
 
 TEST_F(Path, DataThatNeverMeetsAnEmptyPathSeesTheWholeQueue) {
-  survey();
+  probe_base_rtt();
   for (const Bytes batch : {kPacket, kPacket * 4, kPacket * 2}) {
     send(batch, 2ms);
     EXPECT_NEAR(queueing_us(), 2000, 5) << batch.count();
@@ -58,13 +58,13 @@ TEST_F(Path, DataThatNeverMeetsAnEmptyPathSeesTheWholeQueue) {
 }
 
 TEST_F(Path, OnlyTheWayThereCounts) {
-  survey();
+  probe_base_rtt();
   send(kPacket, 300us, 3ms);
   EXPECT_NEAR(queueing_us(), 300, 5);
 }
 
 TEST_F(Path, OwnLeadAtTheNicDoesNotCount) {
-  survey();
+  probe_base_rtt();
   send(kPacket, 100us, {}, 400us);
   EXPECT_NEAR(queueing_us(), 100, 5);
 }
@@ -72,7 +72,7 @@ TEST_F(Path, OwnLeadAtTheNicDoesNotCount) {
 TEST_F(Path, StandingQueueOutlastsClockDriftEitherWay) {
   for (const double drift : {50e-6, -50e-6}) {
     drift_ = drift;
-    survey();
+    probe_base_rtt();
     for (int i = 1; i <= 20'000; ++i) send(kPacket, i % 500 == 0 ? 0ms : 1ms);
     send(kPacket, 1ms);
     EXPECT_NEAR(queueing_us(), 1000, 30) << drift;
@@ -83,7 +83,7 @@ TEST_F(Path, DriftIsLearnedOnAnIdlePathAndAllowedForInAQueue) {
   for (const double drift : {900e-6, -900e-6}) {
     delay_ = {kNic, kPacket};
     drift_ = drift;
-    for (int i = 0; i < 250; ++i) survey();
+    for (int i = 0; i < 250; ++i) probe_base_rtt();
     for (int i = 0; i < 2000; ++i) send(kPacket, 1ms, 1ms);
     EXPECT_NEAR(queueing_us(), 1000, 50) << drift;
   }
@@ -92,21 +92,21 @@ TEST_F(Path, DriftIsLearnedOnAnIdlePathAndAllowedForInAQueue) {
 TEST_F(Path, AClockStepIsNotMistakenForDrift) {
   for (int i = 0; i < 250; ++i) {
     if (i % 100 == 50) offset_ -= 5ms;
-    survey();
+    probe_base_rtt();
   }
   for (int i = 0; i < 2000; ++i) send(kPacket, 1ms, 1ms);
   EXPECT_NEAR(queueing_us(), 1000, 5);
 }
 
 TEST_F(Path, ASampleThatTookNoTimeDoesNotBecomeTheFloor) {
-  survey();
+  probe_base_rtt();
   delay_.add({now_, kPacket, offset_ - 20ms, kPeriod, 0us, 700us});
   send(kPacket);
   EXPECT_NEAR(queueing_us(), 0, 5);
 }
 
 TEST_F(Path, AQueueThatSwingsIsNotMistakenForJitter) {
-  survey();
+  probe_base_rtt();
   for (int i = 0; i < 2000; ++i) {
     const int queue_us = 300 * std::abs(i % 20 - 10);
     send(kPacket, queue_us * 1us, 2ms);
@@ -115,12 +115,12 @@ TEST_F(Path, AQueueThatSwingsIsNotMistakenForJitter) {
 }
 
 TEST_F(Path, ChangeOfRouteIsLearned) {
-  survey();
+  probe_base_rtt();
   propagation_ += 2ms;
-  for (int i = 0; i < 31'000; ++i) survey();
+  for (int i = 0; i < 31'000; ++i) probe_base_rtt();
   EXPECT_NEAR(queueing_us(), 0, 5);
   propagation_ -= 1ms;
-  survey();
+  probe_base_rtt();
   send(kPacket, 500us);
   EXPECT_NEAR(queueing_us(), 500, 5);
 }
