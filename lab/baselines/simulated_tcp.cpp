@@ -18,7 +18,7 @@ void SimulatedTcp::on_resume(const FlowSample& flow, Duration pause) {
 
 void SimulatedTcp::on_sample(const FlowSample& flow) {
   flow_ = flow;
-  if (is_in_slow_start() && growth_->ends_slow_start(window_, flow.path.round_trip, flow.path.least_round_trip)) {
+  if (is_in_slow_start() && growth_->ends_slow_start(window_, flow.path.round_trip, flow.path.min_round_trip)) {
     slow_start_below_ = window_;
   }
 }
@@ -41,7 +41,7 @@ void SimulatedTcp::on_lost(Bytes /*size*/, Time sent, Time now) {
 }
 
 void SimulatedTcp::on_spurious_loss(Time sent) {
-  if (loss_round_.on_found(sent)) slow_start_below_ = window_ = std::max(window_, before_cut_);
+  if (loss_round_.on_spurious_loss(sent)) slow_start_below_ = window_ = std::max(window_, before_cut_);
 }
 
 Allowance SimulatedTcp::allowance(Time /*now*/) const { return {.window = flow_.packet * window_, .rate = nic_rate_}; }

@@ -11,13 +11,13 @@ constexpr Duration kMinSpan = 100ms;
 
 }  // namespace
 
-void ClockDrift::add(const Sample& sample, Duration least_round_trip) {
+void ClockDrift::add(const Sample& sample, Duration min_round_trip) {
   // A sample that was queued less makes a better reference, and may show that the bounds so far were wrong.
   if (!reference_ || sample.round_trip < reference_->round_trip - kTimestampError) return restart(sample);
   const Seconds span = sample.sent - reference_->sent;
   if (span < kMinSpan) return;
   const auto max_queue = [&](const Sample& of) {
-    return std::max(of.round_trip - least_round_trip, Duration{}) + kTimestampError;
+    return std::max(of.round_trip - min_round_trip, Duration{}) + kTimestampError;
   };
   const Duration change = sample.one_way - reference_->one_way;
   min_drift_ = std::max(min_drift_, (change - max_queue(sample)) / span);

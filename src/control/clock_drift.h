@@ -21,7 +21,7 @@ class ClockDrift {
   };
 
   /// All the delays are for a packet of the smallest size.
-  void add(const Sample& sample, Duration least_round_trip);
+  void add(const Sample& sample, Duration min_round_trip);
   /// Returns how much the peer's clock gains in that time.
   Seconds over(Duration time) const { return std::clamp(0.0, min_drift_, max_drift_) * Seconds(time); }
 

@@ -19,7 +19,7 @@ class LossRound {
   }
 
   /// Returns true if all the losses of the round have now proved spurious.
-  bool on_found(Time sent) { return covers(sent) && --losses_ == 0; }
+  bool on_spurious_loss(Time sent) { return covers(sent) && --losses_ == 0; }
 
  private:
   Time began_ = Time::min();

@@ -31,7 +31,7 @@ void Mltcp::on_lost(Bytes /*size*/, Time sent, Time now) {
 }
 
 void Mltcp::on_spurious_loss(Time sent) {
-  if (loss_round_.on_found(sent)) slow_start_below_ = packets_ = std::max(packets_, before_cut_);
+  if (loss_round_.on_spurious_loss(sent)) slow_start_below_ = packets_ = std::max(packets_, before_cut_);
 }
 
 Allowance Mltcp::allowance(Time /*now*/) const {

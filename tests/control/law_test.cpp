@@ -42,7 +42,7 @@ struct Flow {
   FlowSample sample{.now = Time(1h),
                     .packet = Bytes(1500),
                     .backlog = Bytes(1'000'000),
-                    .path = {.has_samples = true, .batch = Bytes(1500), .least_round_trip = kEmptyTrip}};
+                    .path = {.has_samples = true, .batch = Bytes(1500), .min_round_trip = kEmptyTrip}};
 };
 
 BurstProgress at(double done) {
