@@ -7,8 +7,8 @@
 namespace taketurns {
 namespace {
 
-constexpr Rate kUnitRate = Rate::bits_per_second(100e6);       // At which Params::level is stated.
-constexpr Rate kTopRate = Rate::bits_per_second(100e9);        // Beyond it, even a noisy host's level falls.
+constexpr Rate kUnitRate = Rate::bits_per_second(100e6);      // At which Params::level is stated.
+constexpr Rate kTopRate = Rate::bits_per_second(100e9);       // Beyond it, even a noisy host's level falls.
 constexpr Rate kVirtualNicRate = Rate::bits_per_second(4e9);  // Stands in where no rate is stated.
 
 }  // namespace

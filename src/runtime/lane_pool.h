@@ -1,4 +1,4 @@
-// An endpoint's worker threads. The serving thread deals tasks out to a small mailbox for each, so that lanes share no
+// An endpoint's worker threads. The serving thread passes tasks to a small mailbox for each, so that lanes share no
 // lock and no queue. It runs whatever they have no room for, and wakes another lane only when that work piles up.
 #pragma once
 
@@ -33,10 +33,10 @@ class LanePool final : public Lanes {
   void wait(Task& task) override;
   void withdraw(Task& task) override;
 
-  /// Deals out the waiting tasks, and runs some of those that are left over. Call it after each Core::poll().
+  /// Distributes the waiting tasks, and runs some of those that are left over. Call it after each Core::poll().
   void dispatch(bool core_is_idle);
-  /// For so long from now the process's cores have nothing better to do. Lanes then wake at the first batch or
-  /// backlog, and poll where they would sleep. It replaces the last such time.
+  /// Says that the process has nothing else to compute for this long from now. Lanes then wake at the first batch or
+  /// backlog, and poll instead of sleeping. Each call replaces the last.
   void expect_batches(Duration time);
   /// Reports the tasks that have run. An exception from one is thrown here, after its report.
   void report_finished();
@@ -99,7 +99,7 @@ class LanePool final : public Lanes {
   alignas(kCacheLine) std::atomic<bool> server_sleeps_ = false;
   std::atomic<bool> stopping_ = false;
   std::atomic<Time> eager_until_{};
-  /// The serving thread is running a task, and will deal out more after it. Idle lanes stay awake for those.
+  /// The serving thread is running a task, and will distribute more after it. Idle lanes stay awake for those.
   alignas(kCacheLine) std::atomic<bool> more_will_come_ = false;
 };
 
