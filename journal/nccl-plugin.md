@@ -118,6 +118,21 @@ endpoint's thread takes over, so the two threads fought for the lock. That threa
 With one lane, the cipher takes 40% of the time and the kernel 45%. A page pool of 32 MB, of 8 MB or none gave 10.6, 10.3 and
 10.3 Gbit/s on a busy machine, where TCP gave 12.1.
 
+On a machine with nothing else to do, at commit 986b03d, 100 MB took 13.1 Gbit/s on one lane, 25.9 on four and 14.1 over TCP. Lanes
+then idled while the proxy ran tasks itself, and on a busy machine four lanes sometimes gave no more than one. Six queued tasks for each
+lane in place of three added a tenth. With that and the later work on lanes, such as keeping them off each other's cores, four gave 42.
+
+## Sharing, run by run
+
+A cell is how much longer an iteration of four jobs takes than alone. The time alone is a mean of only 12 iterations, so a cell is
+uncertain by about half a point. CUBIC lost 29%, 41% and 30% on the idle machine.
+
+| commit and machine | one burst | four buckets | 0.5 ms in flight |
+| --- | --- | --- | --- |
+| 3694d2f, idle | -1.2%, -0.2%, -0.1% | 5.0%, 5.9%, 8.3% | 0.2%, 0.8%, 2.2% |
+| 6e88fde, a load of 4 to 8 on 32 cores | -0.9%, -0.5% | 7.1%, 9.9% | 0.7%, 1.4% |
+| various, a load of 18 to 31 | -0.6%, 0.4% | 7.2%, 10.7% | 0.5%, 2.5%, 4.8%, 5.2%, 8.1% |
+
 ## Finding it in a wheel
 
 A wheel's folder is not on the library path, and NCCL falls back to its sockets without a word. The loader first matches a name
