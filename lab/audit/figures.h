@@ -1,4 +1,4 @@
-// The figures by which a run is judged, from its scenario and its record alone. docs/audit.md defines them.
+// The figures by which a run is judged, from its scenario and its record alone. docs/lab/audit.md defines them.
 #pragma once
 
 #include <optional>

@@ -14,7 +14,7 @@ import churn
 from rig import Rig, wait_for
 
 Figures = dict[str, Any]
-# By docs/audit.md: "measurably" is 1%, and nothing is left to gain where fair sharing is within 5% of the floor.
+# By docs/lab/audit.md: "measurably" is 1%, and nothing is left to gain where fair sharing is within 5% of the floor.
 MARGIN, NOTHING_TO_GAIN = 0.01, 1.05
 SPARE_SCENARIOS = 3
 

@@ -215,7 +215,7 @@ burst = "1MB"
 class RandomOutages : public testing::TestWithParam<int> {};
 
 /// A burst or a barrier that is slow for its own reasons can make a true record look faulty in two ways (see
-/// docs/audit.md). So this allows those, and itself checks that a job which is whole again soon goes on.
+/// docs/lab/audit.md). So this allows those, and itself checks that a job which is whole again soon goes on.
 TEST_P(RandomOutages, KeepDeliveryAndNeverHangAJob) {
   constexpr int kSeedsEach = 50;
   for (int seed = GetParam() * kSeedsEach; seed < (GetParam() + 1) * kSeedsEach; ++seed) {
