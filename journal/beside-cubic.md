@@ -58,7 +58,7 @@ Simulated, with the guard on and off:
 - Reno is harder than kernel CUBIC, since it halves and paces, and so lets the queue empty. In 6 fresh seeds, one job had
   1, 0 and 3 late bursts at 1, 4 and 16 ms, and four jobs had 2, 0 and 9.
 
-[The kernel fabric](../docs/lab/kernel-fabric.md) has the figures beside real CUBIC.
+[The results](../docs/results.md) have the figures beside real CUBIC.
 
 ## What lost
 

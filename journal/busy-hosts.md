@@ -2,7 +2,7 @@
 
 Beside two spinning processes on each core, four jobs ran at 1.33 where kernel CUBIC gave 1.10 to 1.24. Training hosts are
 busy, so that undid the product. The real figures below are from the kernel fabric at 1 Gbit/s, with bursts of 62 ms, on virtual
-machines with Linux 7.3, a 2.8 ms slice and a 4 ms tick. Slowdowns count from iteration 5. docs/tuning.md has the current ones.
+machines with Linux 7.3, a 2.8 ms slice and a 4 ms tick. Slowdowns count from iteration 5. docs/results.md has the current ones.
 
 ## The noise is absence
 

@@ -2,7 +2,7 @@
 
 With two cores a rank, DDP's 25 MB all-reduce took 33 ms against Gloo's 21. The collectives had lanes of their own: separate
 transports with a fixed slice of the NIC each, which bid separately for the network, and of which a rank pinned to two cores got
-one. Current figures are in docs/pytorch.md. Those here come from a quiet 32-core virtual machine (AMD EPYC Zen 3) unless stated.
+one. Current figures are in docs/results.md. Those here come from a quiet 32-core virtual machine (AMD EPYC Zen 3) unless stated.
 The same binary there takes either about 8 or about 14 ms for one all-reduce, from one minute to the next, presumably as the host
 moves the virtual cores between caches. Small differences could therefore not be told apart.
 

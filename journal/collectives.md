@@ -1,7 +1,7 @@
 # Collectives: plans, lanes and blame
 
 Timings here are from a 32-vCPU AMD EPYC virtual machine that ran other work, on 12 of its cores unless stated. They vary
-by 20% from run to run. Current figures are in docs/pytorch.md.
+by 20% from run to run. Current figures are in docs/results.md.
 
 ## One runner, and algorithms as data
 

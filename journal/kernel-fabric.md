@@ -1,7 +1,7 @@
 # Measuring against the kernel's TCPs
 
 A comparison on our own switch with our own Reno proves little. The kernel fabric puts the same workers on namespaces,
-veth and tbf, and on CUBIC, Reno and BBR. Current figures are in docs/lab/kernel-fabric.md.
+veth and tbf, and on CUBIC, Reno and BBR. Current figures are in docs/results.md.
 
 ## How large a unit should a queue drop?
 

@@ -1,7 +1,7 @@
 # Many paths and harder links, on all three fabrics
 
 A real spine is many links behind a hash, and the control law must keep its bound behind policers, beside TCP and on longer routes.
-The lab could show none of that on every fabric. Current figures are in docs/lab/running.md, simulator.md and kernel-fabric.md.
+The lab could show none of that on every fabric. Current figures are in docs/results.md.
 
 ## Source ports through the software switch
 

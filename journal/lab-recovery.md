@@ -62,7 +62,7 @@ real cost, so it was not built.
 
 With all five removed, 3 of 6,000 fresh scenarios had a fault, all "slow to recover" in all-to-all jobs of two packets a flow.
 The wider search, with 2 ms buffers at 10 Mbit/s and links degraded to a tenth, left 16 of those in 6,000, and 6 links over their
-rate after late barriers. With default buffers and two separate outages, 2,000 had none. See "Limits" in docs/lab/audit.md.
+rate after late barriers. With default buffers and two separate outages, 2,000 had none. See "Figures" in docs/lab/audit.md.
 
 "Slow to recover" cannot be cured in the record: a burst that was already over its bound when the outage came is misjudged
 whether its row is kept, cut short or left out.

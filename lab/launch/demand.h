@@ -8,7 +8,7 @@
 
 namespace taketurns {
 
-/// Cores kept busy at full speed, on average, by the costs in docs/lab/running.md.
+/// Cores kept busy at full speed, on average.
 struct CpuDemand {
   std::vector<double> workers;  ///< By WorkerId.
   std::vector<double> ports;    ///< By LinkId.
