@@ -23,7 +23,10 @@ import collectives
 import disks
 import exits
 import files
+import flights
 import forks
+import lanes
+import nccl
 import network
 import planted
 import pytorch
@@ -44,6 +47,17 @@ CHECKS: dict[str, Callable[[Rig], None]] = {
     "full-speed": streams.check_full_speed,
     "spoiled-packets": streams.check_spoiled_packets,
     "crowded-datagrams": streams.check_crowded_datagrams,
+    "lanes-durable": lanes.check_durable,
+    "lanes-ephemeral": functools.partial(lanes.check_ephemeral, lanes.ImpatientPair),
+    "lanes-routed": lanes.check_routed,
+    "lanes-starved": lanes.check_starved,
+    "shared-durable": lanes.check_shared_durable,
+    "shared-ephemeral": functools.partial(lanes.check_ephemeral, lanes.SharingPair),
+    "flights": flights.check,
+    "routed-flights": flights.check_routed,
+    "nccl": nccl.check,
+    "routed-nccl": nccl.check_routed,
+    "nccl-exits": nccl.check_exits,
     "collectives": collectives.check,
     "closed-ports": collectives.check_closed_ports,
     "late-joiner": collectives.check_late_joiner,
@@ -73,6 +87,7 @@ CHECKS: dict[str, Callable[[Rig], None]] = {
 }
 QUIET = {"timing", "long-outages", "outages.toml", "overlapping-faults.toml", "real-churn", "slow-receiver", "pytorch"}
 AS_ROOT = ["hung-disks", "hung-files", "dying-paths", "routed-files", "routed-groups", "group-exits"]
+AS_ROOT += ["lanes-routed", "lanes-starved", "routed-flights", "routed-nccl", "nccl-exits"]
 THROUGH_C = ["saved-cursor", "own-cursor", "seekable", "ephemeral", "refusals", "timing", "collectives", "partitions"]
 NAMES = [*CHECKS, *(f"c-{name}" for name in THROUGH_C)]
 
@@ -107,10 +122,12 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 30))
     parser.add_argument("--only", nargs="+", choices=NAMES, default=NAMES)
     parser.add_argument("--torch-python", type=Path, help="an interpreter that has PyTorch and this build's wheel")
+    parser.add_argument("--sanitized", type=Path, help="a sanitized build with the Python module, for the clients")
     parser.add_argument("--judge", type=Path, help="run as JUDGE SCENARIO DIR, it prints figures in place of the run's")
     arguments = parser.parse_args()
     programs = [program.resolve() for program in (arguments.program, arguments.older) if program]
-    tools = Tools(programs, arguments.judge, arguments.torch_python)
+    sanitized = arguments.sanitized and arguments.sanitized.resolve()
+    tools = Tools(programs, arguments.judge, arguments.torch_python, sanitized)
     lacking = {"pytorch": not tools.torch_python and "--torch-python", "syncs": not shutil.which("strace") and "strace"}
     if not network.is_possible():
         lacking |= dict.fromkeys(AS_ROOT, "root, nft and tc")

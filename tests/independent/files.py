@@ -87,6 +87,10 @@ class Transfer:
         self.rig.counts["rubbish refused"] += 1
         return True
 
+    def has_written(self) -> bool:
+        """Until then no crash could leave rubbish, so whatever is in the output is someone else's."""
+        return self.out.exists() and self.out.stat().st_size > 0
+
     def restart(self, end: str, how: str) -> None:
         kill(self.ends[end])
         self.compare()
@@ -102,7 +106,7 @@ class Transfer:
                     for _ in range(self.rig.random.choice([1, 200])):
                         data[self.rig.random.randrange(len(data))] ^= 0x55
                     path.write_bytes(data)
-        elif how == "rubbish" and end == "recv" and self.out.exists() and self.acked < SIZE // 2:
+        elif how == "rubbish" and end == "recv" and self.has_written() and self.acked < SIZE // 2:
             self.rubbish_at.append(self.out.stat().st_size)
             with self.out.open("ab") as out, self.source.open("rb") as source:
                 out.write(bytes(byte ^ 0xFF for byte in os.pread(source.fileno(), 70_001, self.rubbish_at[-1])))

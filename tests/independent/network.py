@@ -35,6 +35,8 @@ class Network:
     Each apply() also draws anew which paths are dead, and the MTU.
     """
 
+    is_congested = True  # By a bottleneck of 1 Gbit/s and a rival TCP flow.
+
     def __init__(self, rig: Rig, hosts: int = 2) -> None:
         self.rig, self.cut, self.harm = rig, "none", 0.0
         self.seen: Counter[str] = Counter()
@@ -51,16 +53,19 @@ class Network:
             self._run(
                 self._router,
                 f"""ip link add name port{n} up mtu 9000 type veth peer name eth0 mtu 9000 netns {host}
-                    ip address add 10.0.{n}.1/24 dev port{n}
-                    tc qdisc add dev port{n} root tbf rate 1gbit burst 200k latency 10ms""",
+                    ip address add 10.0.{n}.1/24 dev port{n}""",
             )
+            if self.is_congested:
+                self._run(self._router, f"tc qdisc add dev port{n} root tbf rate 1gbit burst 200k latency 10ms")
             self._run(
                 host,
                 f"""for last in 2 3 4; do ip address add 10.0.{n}.$last/24 dev eth0; done
-                    ip link set eth0 up; ip route add default via 10.0.{n}.1""",
+                    ip link set eth0 up; ip route add default via 10.0.{n}.1
+                    until ip link show eth0 | grep -q 'state UP'; do sleep 0.02; done""",
             )
-        self._spawn([*self.entry(1), sys.executable, "-c", RIVAL])
-        self._spawn([*self.entry(0), sys.executable, "-c", RIVAL, self.ip(1)])
+        if self.is_congested:
+            self._spawn([*self.entry(1), sys.executable, "-c", RIVAL])
+            self._spawn([*self.entry(0), sys.executable, "-c", RIVAL, self.ip(1)])
 
     @staticmethod
     def ip(host: int) -> str:
@@ -135,3 +140,15 @@ class Network:
 
     def _run(self, pid: int, script: str) -> None:
         subprocess.run([*map(str, self._entry(pid)), "sh", "-ec", script], check=True)
+
+
+class FastNetwork(Network):
+    """It is fast enough to keep lanes busy, and its router changes a byte of payload in some batches.
+
+    No checksum is verified on a veth device, so those batches reach the cipher.
+    """
+
+    is_congested = False
+
+    def filter(self, *rules: str) -> float:
+        return super().filter(*rules, "udp length > 1000 numgen random mod 1000 < 2 @th,4000,8 set 0x55")

@@ -1,10 +1,12 @@
-"""Shows that the judges can fail: each fault is planted in a true record, and must be found."""
+"""Shows that the judges can fail: each fault is planted in a record, and must be found."""
 
 import json
 from collections.abc import Callable
 from pathlib import Path
 
 import collectives
+import flights
+import nccl
 from relay import Relay
 from rig import Event, Rig, events, free_address, wait_for
 from streams import Pair
@@ -44,3 +46,9 @@ def check(rig: Rig) -> None:
         expect_found(rig, name, words, lambda: pair.judge_record(complete=True))
     write(log := rig.folder / "group.log", [{"what": "result", "size": 1, "right": False}])
     expect_found(rig, "a wrong sum", "WRONG", lambda: collectives.judge(rig, log))
+    result = {"what": "result", "size": 1, "right": True, "calls": 1, "step": "0"}
+    write(log, [result | {"bits": {"0": crc}} for crc in (1, 2)])
+    expect_found(rig, "unlike averages", "BITS", lambda: flights.judge(rig, log))
+    for what, words in ("got", "CORRUPT"), ("sent", "LOST"):
+        write(log, [{"what": what, "channel": 0, "number": 0, "size": 1, "crc": -1}])
+        expect_found(rig, f"a slice that is {words}", words, lambda: nccl.judge(rig, log, 100, [0, 1]))

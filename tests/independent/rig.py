@@ -1,9 +1,11 @@
 """What every check needs: a folder, child processes, their logs, and a tally."""
 
 import contextlib
+import functools
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import socket
@@ -23,6 +25,7 @@ class Tools(NamedTuple):
     programs: list[Path]  # The one under test, and perhaps an older one.
     judge: Path | None
     torch_python: Path | None
+    sanitized: Path | None  # A build folder for the clients.
 
 
 class Rig:
@@ -74,11 +77,11 @@ class Rig:
     def start_client(
         self, script: str, log: Path, version: Path | None = None, entry: Sequence[object] = (), /, **plan: object
     ) -> Child:
-        build = (version or self.program).parent
+        build = self.tools.sanitized or (version or self.program).parent
         library = {"TAKETURNS_LIBRARY": str(build / "libtaketurns.so")} if self.through_c else {}
-        return self.start(
-            [*entry, sys.executable, *self.script(script, plan)], log, PYTHONPATH=f"{build}/python", **library
-        )
+        command = [*entry, *(sanitizing(build) if self.tools.sanitized else []), sys.executable]
+        plan |= {"build": str(build)}
+        return self.start([*command, *self.script(script, plan)], log, PYTHONPATH=f"{build}/python", **library)
 
     def start_torch_client(self, log: Path, /, **plan: object) -> Child:
         """Its interpreter has the wheel installed."""
@@ -91,6 +94,22 @@ class Rig:
         for child in self.children:
             kill(child)
         self.children.clear()
+
+
+@functools.cache
+def sanitizing(build: Path) -> list[str]:
+    """The start of a command that lets the interpreter load a sanitized library."""
+    needed = subprocess.check_output(["ldd", build / "libtaketurns.so"], text=True)
+    runtimes = re.findall(r"/\S+/lib[at]san\.so\S*", needed) + re.findall(r"/\S+/libstdc\+\+\.so\S*", needed)
+    return ["setarch", "-R", "env", f"LD_PRELOAD={' '.join(runtimes)}", "ASAN_OPTIONS=detect_leaks=0"]
+
+
+def lane_threads(child: Child) -> list[int]:
+    """They start only under load, so they are evidence that a check reached the lanes."""
+    with contextlib.suppress(OSError):
+        names = Path(f"/proc/{child.pid}/task").glob("*/comm")
+        return [int(name.parent.name) for name in names if name.read_text() == "taketurns-lane\n"]
+    return []
 
 
 def kill(child: Child) -> None:

@@ -21,7 +21,8 @@ ZEROS = bytes(4 << 20)
 plan: dict[str, Any] = json.loads(sys.argv[1])
 pool = memoryview(content.pool(plan["seed"]))
 durable, seekable = plan["kind"] != "ephemeral", plan["kind"] == "seekable"
-endpoint = api.Endpoint(api.Key.from_file(plan["key"]), plan["listen"], state_folder=plan["state"], mtu=plan["mtu"])
+settings: dict[str, Any] = {"state_folder": plan["state"], "mtu": plan["mtu"]} | plan.get("settings", {})
+endpoint = api.Endpoint(api.Key.from_file(plan["key"]), plan["listen"], **settings)
 options: dict[str, Any] = {"durable": durable, "seekable": seekable, "timeout": plan["timeout"]}
 opened: dict[int, taketurns.Sender | taketurns.Receiver] = {}
 

@@ -20,6 +20,8 @@ def pool(seed: str) -> memoryview:
 
 
 class Pair:
+    script = "stream_client.py"
+
     def __init__(self, rig: Rig, relay: Relay | Network, kind: str, streams: int, largest: int, **plan: object) -> None:
         self.rig, self.relay, self.kind, self.streams, self.largest = rig, relay, kind, streams, largest
         self.folder = rig.folder / "pair"
@@ -27,7 +29,7 @@ class Pair:
         (self.folder / "ledgers").mkdir(parents=True)
         self.direct = plan.pop("direct", False)
         self.states = {end: Path(str(plan.pop(f"{end}_state", self.folder / end))) for end in ENDS}
-        self.script = str(plan.pop("script", "stream_client.py"))
+        self.script = str(plan.pop("script", self.script))
         self.plan = {"timeout": 30, "pause": 0, "totals": None, "mtu": rig.random.choice([1500, 9000, 0])} | plan
         self.plan = {"volleys": False, "nap": 0, "queue_limit": 64 << 20, "step": 0} | self.plan
         self.plan |= {"kind": kind, "streams": streams, "largest": largest, "ledgers": str(self.folder / "ledgers")}
@@ -60,6 +62,9 @@ class Pair:
     def moves(self, seconds: float) -> bool:
         before = self.progress()
         return wait_for(lambda: self.progress() > before, seconds)
+
+    def has_begun(self, seconds: float) -> bool:
+        return wait_for(lambda: all(whole_lines(self.ledger(stream)) for stream in range(self.streams)), seconds)
 
     def settled(self, end: str) -> bool:
         return len(self.log(end, "finished", True) + self.log(end, "failed", True)) == self.streams
@@ -158,15 +163,15 @@ def storm(
     kind: str,
     shapes: list[tuple[int, int]],
     volleys: bool = False,
-    routed: bool = False,
+    network: type[Network] | None = None,
     pair_type: type[Pair] = Pair,
 ) -> None:
     for streams, largest in itertools.cycle(shapes):
         if not rig.running():
             return
-        with Network(rig) if routed else Relay(free_address(), rig.seed, harm=0.002) as relay:
+        with network(rig) if network else Relay(free_address(), rig.seed, harm=0.002) as relay:
             pause = streams / 2000
-            direct = rig.random.random() < 0.3 and not routed
+            direct = rig.random.random() < 0.3 and not network
             pair = pair_type(rig, relay, kind, streams, largest, pause=pause, volleys=volleys, direct=direct)
             until = time.monotonic() + 10
             while rig.running() and time.monotonic() < until:
@@ -201,7 +206,31 @@ def check_seekable(rig: Rig) -> None:
 
 def check_dying_paths(rig: Rig) -> None:
     """The same storm across a router, with the receiver dialled by a name that moves."""
-    storm(rig, "cursor", [(8, 4 << 20), (60, 100_000)], routed=True)
+    storm(rig, "cursor", [(8, 4 << 20), (60, 100_000)], network=Network)
+
+
+def end_ephemeral(pair: Pair, how: str, victim: str) -> None:
+    """Strikes streams whose timeout is 3 s, and judges how they fail."""
+    rig, relay = pair.rig, pair.relay
+    survivor = "send" if victim == "recv" else "recv"
+    if how == "cut":
+        relay.cut = "out" if victim == "send" else "back"
+        relay.apply()
+    else:
+        (freeze if how == "freeze" else kill)(pair.ends[victim])
+    struck = time.monotonic()
+    if how == "restart":
+        pair.ends[victim] = pair.start(victim)
+    rig.expect(wait_for(functools.partial(pair.settled, survivor), 12), f"{how} of {victim} went unseen")
+    for failure in pair.log(survivor, "failed"):
+        wanted = ["PeerRestartedError"] if how == "restart" else ["PeerSilentError"]
+        rig.expect(failure["error"] in wanted + ["AbortedError"] * (how == "cut"), f"{how}: {failure}")
+        rig.measure(f"failure after {how}, with a timeout of 3 s", failure["at"] - struck, 7 if how == "cut" else 4)
+    rig.expect(not pair.log(survivor, "finished"), f"{how} of {victim} looked like an end")
+    if how == "kill":
+        del pair.ends[victim]
+    pair.judge(complete=False)
+    rig.counts[how] += 1
 
 
 def check_ephemeral(rig: Rig) -> None:
@@ -211,29 +240,9 @@ def check_ephemeral(rig: Rig) -> None:
             return
         with Relay(free_address(), rig.seed, harm=0.005) as relay:
             pair = Pair(rig, relay, "ephemeral", 6, 4 << 20, timeout=3)
-            rig.expect(wait_for(lambda p=pair: all(whole_lines(p.ledger(s)) for s in range(6)), 20), "no start")  # type: ignore[misc]
+            rig.expect(pair.has_begun(20), "no start")
             time.sleep(rig.random.uniform(0, 0.5))
-            survivor = "send" if victim == "recv" else "recv"
-            if how == "cut":
-                relay.cut = "out" if victim == "send" else "back"
-                relay.apply()
-            else:
-                (freeze if how == "freeze" else kill)(pair.ends[victim])
-            struck = time.monotonic()
-            if how == "restart":
-                pair.ends[victim] = pair.start(victim)
-            rig.expect(wait_for(functools.partial(pair.settled, survivor), 12), f"{how} of {victim} went unseen")
-            for failure in pair.log(survivor, "failed"):
-                wanted = ["PeerRestartedError"] if how == "restart" else ["PeerSilentError"]
-                rig.expect(failure["error"] in wanted + ["AbortedError"] * (how == "cut"), f"{how}: {failure}")
-                rig.measure(
-                    f"failure after {how}, with a timeout of 3 s", failure["at"] - struck, 7 if how == "cut" else 4
-                )
-            rig.expect(not pair.log(survivor, "finished"), f"{how} of {victim} looked like an end")
-            if how == "kill":
-                del pair.ends[victim]
-            pair.judge(complete=False)
-            rig.counts[how] += 1
+            end_ephemeral(pair, how, victim)
 
 
 def check_full_speed(rig: Rig) -> None:
