@@ -3,56 +3,37 @@
 
 Each host is a real `taketurns run --hosts` with its own address, cores and monotonic clock, in a private network
 namespace. That exercises the roll call, the placement, the merge and recovery, but not a real network.
+With --faults, three hosts also crash, and three more are later cut off.
 Needs util-linux and iproute2, and no root.
 """
 
 import argparse
-import csv
 import json
 import os
 import random
-import re
 import statistics
 import subprocess
 import sys
 import tempfile
 import time
-from collections import defaultdict
 from pathlib import Path
 
+from larchmont import CRASH_AT, OUTAGE, PARTITION_AT, RELAUNCH_AT, ROOT, add_options, scenario_text
 from list_outages import Outage, list_outages
-
-ROOT = Path(__file__).resolve().parents[2]
-SOLO_ITERATION = 0.26
-RELAUNCHED = {f"gpt{number}" for number in range(30)}
-# In scenario seconds: when each fault begins, and how long it lasts.
-RELAUNCH_AT, CRASH_AT, PARTITION_AT, OUTAGE = 3.0, 8.0, 12.0, 1.0
+from recovery import describe_recovery
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--program", type=Path, default=ROOT / "build/taketurns")
     parser.add_argument("--hosts", type=int, default=1)
-    parser.add_argument("--racks", type=int, default=50, help="each ring has a worker in every rack")
-    parser.add_argument("--duration", type=float, default=25, help="scenario seconds; --faults needs 17")
+    add_options(parser)
     parser.add_argument("--slow", type=float, default=8)
     parser.add_argument("--policy", default="taketurns")
-    parser.add_argument("--faults", action="store_true", help="relaunch 30 jobs, crash 3 hosts, then cut off 3 more")
+    parser.add_argument("--paths", type=int, help="as for `taketurns run`")
     parser.add_argument("--out", type=Path, help="a new folder to keep the hosts' folders in")
     parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
     return parser.parse_args()
-
-
-def write_scenario(arguments: argparse.Namespace, path: Path) -> None:
-    text = (ROOT / "scenarios/larchmont.toml").read_text()
-    racks = json.dumps([f"rack{number}" for number in range(arguments.racks)])
-    text = re.sub(r"racks = \d+", f"racks = {arguments.racks}", text)
-    text = re.sub(r"workers = \[.*\]", f"workers = {racks}", text)
-    text = re.sub(r'duration = ".*"', f'duration = "{arguments.duration}s"', text)
-    if arguments.faults:
-        jobs = json.dumps(sorted(RELAUNCHED))
-        text += f'[[event]]\nat = "{RELAUNCH_AT}s"\ndo = "kill"\njobs = {jobs}\nfor = "{OUTAGE}s"\n'
-    path.write_text(text)
 
 
 class Hosts:
@@ -61,13 +42,14 @@ class Hosts:
         self.addresses = [f"127.100.{index // 250}.{index % 250 + 1}" for index in range(arguments.hosts)]
         self.outs = [folder / f"host{index}" for index in range(arguments.hosts)]
         (folder / "hosts").write_text("\n".join(self.addresses))
-        write_scenario(arguments, folder / "larchmont.toml")
+        (folder / "larchmont.toml").write_text(scenario_text(arguments))
         self.copies = [self.start(index) for index in range(arguments.hosts)]
 
     def start(self, index: int) -> subprocess.Popen[bytes]:
         count = self.arguments.hosts
         command = [self.arguments.program, "run", self.folder / "larchmont.toml", "--out", self.outs[index]]
         command += ["--slow", self.arguments.slow, "--policy", self.arguments.policy]
+        command += ["--paths", self.arguments.paths] if self.arguments.paths else []
         if count > 1:
             cores = sorted(os.sched_getaffinity(0))
             first = index * len(cores) // count
@@ -118,32 +100,12 @@ def ip(command: str) -> None:
     subprocess.run(["ip", *command.split()], check=True)
 
 
-def describe_recovery(bursts_file: Path) -> str:
-    """Iterations until the mean over the jobs is back within 3% of its level just before the first fault."""
-    with bursts_file.open() as file:
-        rows = [(row["job"], float(row["compute_start"]), float(row["burst_end"])) for row in csv.DictReader(file)]
-    usual = statistics.fmean(end - start for _, start, end in rows if RELAUNCH_AT - 1 < end < RELAUNCH_AT)
-    lines = []
-    faults = {"relaunch": (RELAUNCH_AT, CRASH_AT), "crash": (CRASH_AT, PARTITION_AT), "partition": (PARTITION_AT, 1e9)}
-    for name, (began, until) in faults.items():
-        by_job = defaultdict(list)
-        for job, start, end in rows:
-            if began + OUTAGE < start and end < until and not (name == "relaunch" and job in RELAUNCHED):
-                by_job[job].append(end - start)
-        means = [statistics.fmean(times) for times in zip(*by_job.values(), strict=False)]
-        back = next((number for number in range(len(means)) if max(means[number:]) <= 1.03 * usual), None)
-        times = sorted(seconds for own in by_job.values() for seconds in own)
-        p99 = times[int(0.99 * len(times))] / SOLO_ITERATION
-        lines.append(f"after the {name}: {len(by_job)} jobs, p99 slowdown {p99:.2f}, back after {back} of {len(means)}")
-    return "\n".join(lines)
-
-
 def report(arguments: argparse.Namespace, outs: list[Path]) -> None:
     audit = subprocess.run([arguments.program, "audit", *outs], capture_output=True, text=True, check=False)
     subprocess.run([arguments.program, "report", *outs], capture_output=True, check=False)
     print("\n".join(line[:150] for line in audit.stdout.splitlines() if not line.startswith(("  ", "4."))))
     if arguments.faults:
-        print(describe_recovery(outs[0] / "bursts.csv"))
+        print(describe_recovery(outs[0]))
     hosts = [json.loads((out / "host.json").read_text()) for out in outs]
 
     def total(key: str) -> float:

@@ -97,6 +97,21 @@ std::vector<size_t> share_out(const Scenario& scenario, const std::vector<Piece>
   return slice_evenly(line, hosts);
 }
 
+/// For each switch, the one whose processes serve its ports. Switches that have no workers, and that no event kills or
+/// pauses, all use the first of them. With a process for each of 15 spines, a rack's bundles would be a fifteenth the
+/// size, and every host would run all 15.
+std::vector<SwitchId> servers_of(const Scenario& scenario) {
+  std::vector<bool> needs_own(scenario.switches.size());
+  for (const Worker& worker : scenario.workers) needs_own[worker.attached_to] = true;
+  for (const Event& event : scenario.events) {
+    for (const SwitchId id : event.switches) needs_own[id] = true;
+  }
+  const auto first = static_cast<SwitchId>(std::ranges::find(needs_own, false) - needs_own.begin());
+  std::vector<SwitchId> servers(needs_own.size());
+  for (SwitchId id = 0; id < servers.size(); ++id) servers[id] = needs_own[id] ? id : first;
+  return servers;
+}
+
 }  // namespace
 
 std::vector<PartId> Placement::parts_on(HostIndex host) const {
@@ -118,10 +133,11 @@ std::vector<WorkerId> Placement::workers_on(HostIndex host) const {
 Placement place(const Scenario& scenario, size_t hosts, double slow) {
   const std::vector<Piece> pieces = list_pieces(scenario, hosts > 1);
   const std::vector<size_t> cuts = share_out(scenario, pieces, hosts);
+  const std::vector<SwitchId> servers = servers_of(scenario);
   std::map<std::pair<HostIndex, SwitchId>, std::vector<Piece>> groups;
   for (HostIndex host = 0; host < hosts; ++host) {
     for (size_t index = cuts[host]; index < cuts[host + 1]; ++index) {
-      groups[{host, scenario.links[pieces[index].link].from.id}].push_back(pieces[index]);
+      groups[{host, servers[scenario.links[pieces[index].link].from.id]}].push_back(pieces[index]);
     }
   }
 

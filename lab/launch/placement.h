@@ -10,7 +10,8 @@ namespace taketurns {
 
 using HostIndex = uint32_t;
 
-/// A process that serves some of one switch's output ports.
+/// A process that serves some of one switch's output ports. Switches that have no workers, and that no event kills or
+/// pauses, share processes, which are named after the first of them.
 struct Part {
   SwitchId of_switch = 0;
   HostIndex host = 0;

@@ -13,10 +13,14 @@ namespace {
 using testing::HasSubstr;
 
 void expect_sound(const Scenario& scenario, const Placement& placement, size_t hosts) {
+  std::set<SwitchId> needs_own;
+  for (const Worker& worker : scenario.workers) needs_own.insert(worker.attached_to);
+  for (const Event& event : scenario.events) needs_own.insert(event.switches.begin(), event.switches.end());
   for (LinkId id = 0; id < scenario.links.size(); ++id) {
     const Node from = scenario.links[id].from;
     const Part& part = placement.parts.at(placement.owners[id]);
-    ASSERT_EQ(part.of_switch, from.is_worker ? scenario.workers[from.id].attached_to : from.id);
+    const SwitchId own = from.is_worker ? scenario.workers[from.id].attached_to : from.id;
+    ASSERT_TRUE(part.of_switch == own || !(needs_own.contains(own) || needs_own.contains(part.of_switch)));
   }
   for (WorkerId id = 0; id < scenario.workers.size(); ++id) {
     const Worker& worker = scenario.workers[id];
@@ -28,7 +32,7 @@ void expect_sound(const Scenario& scenario, const Placement& placement, size_t h
 }
 
 TEST(Placement, EveryPortHasAPartOfItsSwitchAndEveryWorkerSharesItsHost) {
-  for (const char* name : {"two-jobs", "mixed-cluster", "mesh-200", "larchmont"}) {
+  for (const char* name : {"two-jobs", "mixed-cluster", "mesh-200", "larchmont", "larchmont-ecmp", "spine-failures"}) {
     const Scenario scenario = shipped_scenario(name);
     for (const size_t hosts : {1, 2, 7, 64, 1000, 5000}) {
       SCOPED_TRACE(fmt::format("{} on {}", name, hosts));
@@ -40,6 +44,15 @@ TEST(Placement, EveryPortHasAPartOfItsSwitchAndEveryWorkerSharesItsHost) {
 TEST(Placement, ALightSwitchIsOneProcess) {
   const Scenario scenario = shipped_scenario("rack-scale");
   EXPECT_EQ(place(scenario, 1, 4).parts.size(), scenario.switches.size());
+}
+
+TEST(Placement, SpinesShareAProcessUnlessAnEventKillsThem) {
+  EXPECT_EQ(place(shipped_scenario("rack-ecmp"), 1, 20).parts.size(), 8 + 1);
+  EXPECT_EQ(place(shipped_scenario("spine-failures"), 1, 20).parts.size(), 8 + 2);
+  for (const size_t hosts : {50, 64, 256}) {
+    const Placement placement = place(shipped_scenario("larchmont-ecmp"), hosts, 16);
+    for (const Part& part : placement.parts) ASSERT_LT(part.number_on_host, 3) << hosts;  // Two racks and the spines.
+  }
 }
 
 TEST(Placement, NoProcessCarriesAWholeSpine) {
