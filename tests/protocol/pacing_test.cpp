@@ -40,5 +40,31 @@ TEST_F(Pacing, FindsAnUnstatedRateWithinAFewRoundTrips) {
 
 TEST_F(Pacing, HoldsAShortOneToAStatedRate) { EXPECT_GT(time_to_send(Rate::bits_per_second(2e9), 150'000), 400us); }
 
+/// Of a long message at 100 Mbit/s. Each batch leaves from another port than the one before, with few exceptions.
+double packets_in_a_batch(Duration timer_lateness) {
+  Testbed bed;
+  Machine& a = bed.add_machine(timer_lateness);
+  Machine& b = bed.add_machine();
+  a.stated_rate = Rate::bits_per_second(1e8);
+  a.restart();
+  const Sink& sink = b.open_sink();
+  double packets = 0;
+  double batches = 0;
+  bed.filter = [&, port = uint16_t{0}](const sim::Datagram& datagram) mutable {
+    if (!kind::is_data(static_cast<uint8_t>(datagram.bytes[0]))) return true;
+    ++packets;
+    batches += std::exchange(port, datagram.from_port) != datagram.from_port;
+    return true;
+  };
+  a.open_sender(b).send(Payload::copy_of(random_bytes(3'000'000)));
+  EXPECT_NE(bed.run_until([&] { return !sink.messages.empty(); }), kForever);
+  return packets / batches;
+}
+
+TEST(Batches, GrowOnlyOnAHostThatIsShortOfCpu) {
+  EXPECT_LT(packets_in_a_batch(50us), 2.5);
+  EXPECT_GT(packets_in_a_batch(400us), 3);
+}
+
 }  // namespace
 }  // namespace taketurns

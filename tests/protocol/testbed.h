@@ -32,7 +32,8 @@ class Machine {
  public:
   static constexpr Rate kRate = Rate::bits_per_second(1e9);
 
-  Machine(sim::Fabric& fabric, Crypto& crypto) : host(fabric, crypto, {.interface_rate = kRate * 400}, Random(1)) {
+  Machine(sim::Fabric& fabric, Crypto& crypto, Duration timer_lateness = {})
+      : host(fabric, crypto, {.timer_lateness = timer_lateness, .interface_rate = kRate * 400}, Random(1)) {
     restart();
   }
 
@@ -87,9 +88,9 @@ class Testbed {
  public:
   explicit Testbed(std::unique_ptr<Crypto> crypto = sim::make_seeded_crypto(Random(1))) : crypto_(std::move(crypto)) {}
 
-  Machine& add_machine() {
+  Machine& add_machine(Duration timer_lateness = {}) {
     routes_.push_back({add_port()});
-    return machines_.emplace_back(fabric_, *crypto_);
+    return machines_.emplace_back(fabric_, *crypto_, timer_lateness);
   }
 
   Time now() const { return queue_.now(); }
