@@ -17,9 +17,9 @@ from dataclasses import replace
 from pathlib import Path
 from statistics import fmean, median
 
-from course import outages, recovery_from, slowdown_of_part
 from generate import generate
-from hardships import hardships
+from impairments import impairments
+from recovery import outages, recovery_from, slowdown_of_part
 from runs import OURS, Figures, Run, Simulator
 from variants import GUEST, alone, lasting, with_guests
 
@@ -40,14 +40,14 @@ TARGETS = {
     "mesh-200": 1.27,
     "larchmont-fragmented": 1.36,
 }
-MOST_SETTLING_ITERATIONS = 10
-MOST_ORDER_SWAPS = 0.05
-MOST_OVER_FAIR = 1.01
-MOST_JOB_OVER_FAIR = 1.10
-LEAST_GAIN = 0.01  # a smaller one counts as none
-MOST_RECOVERY_ITERATIONS = 5
+MAX_SETTLING_ITERATIONS = 10
+MAX_ORDER_SWAPS = 0.05
+MAX_OVER_FAIR = 1.01
+MAX_JOB_OVER_FAIR = 1.10
+MIN_GAIN = 0.01  # a smaller one counts as none
+MAX_RECOVERY_ITERATIONS = 5
 DRIFT_ITERATIONS = {"tight-gap": 2000, "mesh-200": 1000}
-MOST_DRIFT = 1.01
+MAX_DRIFT = 1.01
 
 
 def print_table(header: list[str], rows: Iterable[list[str]]) -> None:
@@ -128,21 +128,21 @@ def table(simulator: Simulator, arguments: argparse.Namespace) -> list[str]:
 
         limits = [
             ("slowdown", means[OURS], TARGETS.get(name, float("inf"))),
-            ("slowdown over fair's", means[OURS] / means["fair"], MOST_OVER_FAIR),
-            ("iterations to settle", settled, MOST_SETTLING_ITERATIONS),
-            ("order swaps", swaps, MOST_ORDER_SWAPS),
-            ("worst job over fair", job, MOST_JOB_OVER_FAIR),
+            ("slowdown over fair's", means[OURS] / means["fair"], MAX_OVER_FAIR),
+            ("iterations to settle", settled, MAX_SETTLING_ITERATIONS),
+            ("order swaps", swaps, MAX_ORDER_SWAPS),
+            ("worst job over fair", job, MAX_JOB_OVER_FAIR),
         ]
         misses += [f"{case}: {what} {value:.4g}, above {limit}" for what, value, limit in limits if value > limit]
         misses += [f"{case}: {broken}" for broken in broken_promises(ours)]
-        no_gain += [f"{case} ({other})" for other in policies[1:] if means[OURS] > means[other] - LEAST_GAIN]
+        no_gain += [f"{case} ({other})" for other in policies[1:] if means[OURS] > means[other] - MIN_GAIN]
 
     each = " / ".join(policies)
     print(f"Slowdown: the mean and range of {arguments.seeds} seeds.\n")
     print_table(["scenario", *policies, f"time lost: {each}"], slowdowns)
     header = ["settled after", "order swaps", "worst over replay", "worst over equal share", "worst job over fair"]
     print_table(["scenario", f"99th percentile: {each}", *header], details)
-    print(f"A gain of under {LEAST_GAIN}: {'; '.join(no_gain) or 'nowhere'}.\n")
+    print(f"A gain of under {MIN_GAIN}: {'; '.join(no_gain) or 'nowhere'}.\n")
     return misses
 
 
@@ -163,8 +163,8 @@ def guests(simulator: Simulator, arguments: argparse.Namespace) -> list[str]:
         guest, replay = worst_job_over(mixed, fair, GUEST), max(column(mixed, "worst_over_replay"))
         slowdowns = [f"{fmean(column(results, 'slowdown')):.3f}" for results in (mixed, fair)]
         rows.append([case, *slowdowns, f"{guest:.2f}", f"{replay:.2f}"])
-        if guest > MOST_JOB_OVER_FAIR:
-            misses.append(f"{case}: a guest takes {guest:.2f} times as long as among its own kind")
+        if guest > MAX_JOB_OVER_FAIR:
+            misses.append(f"{case}: a guest takes {guest:.2f} times as long as when all jobs share fairly")
         misses += [f"{case}: {broken}" for broken in broken_promises(mixed)]
     print_table(["guests", "slowdown", "all fair", "worst guest over all fair", "our worst over replay"], rows)
     return misses
@@ -193,7 +193,7 @@ def generated(simulator: Simulator, arguments: argparse.Namespace) -> list[str]:
     return [f"{name}: {broken}" for name in worst_first for broken in broken_promises([ours[name]])] + [
         f"{name}: slowdown {ours[name]['slowdown']:.3f}, and {fair[name]['slowdown']:.3f} under fair"
         for name in sorted(ratios, key=lambda name: -ratios[name])
-        if ratios[name] > MOST_OVER_FAIR
+        if ratios[name] > MAX_OVER_FAIR
     ]
 
 
@@ -214,8 +214,8 @@ def recovery(simulator: Simulator, arguments: argparse.Namespace) -> list[str]:
             rows.append([case, str(ours[0].bystanders), *map(spread, worst), *listed])
             if fmean(worst[0]) > fmean(worst[1]):
                 misses.append(f"{case}: worst iteration {fmean(worst[0]):.3f}, and {fmean(worst[1]):.3f} under fair")
-            if median(back[0]) > MOST_RECOVERY_ITERATIONS:
-                misses.append(f"{case}: back after {median(back[0]):g} iterations, above {MOST_RECOVERY_ITERATIONS}")
+            if median(back[0]) > MAX_RECOVERY_ITERATIONS:
+                misses.append(f"{case}: back after {median(back[0]):g} iterations, above {MAX_RECOVERY_ITERATIONS}")
     print(f"Over {arguments.seeds} seeds. Each policy comes back to within 3% of its own steady slowdown.\n")
     print_table(["outage", "bystanders", "worst iteration", "under fair", "iterations until back", "under fair"], rows)
     return misses
@@ -224,13 +224,13 @@ def recovery(simulator: Simulator, arguments: argparse.Namespace) -> list[str]:
 def drift(simulator: Simulator, arguments: argparse.Namespace) -> list[str]:
     rows, misses = [], []
     for name, text in read_scenarios(arguments, DRIFT_ITERATIONS).items():
-        glimpse = simulator.record(Run(name, lasting(text, 3)))
-        period = max(each.alone for job in glimpse.values() for each in job) * TARGETS.get(name, 1)
+        short_run = simulator.record(Run(name, lasting(text, 3)))
+        period = max(each.alone for job in short_run.values() for each in job) * TARGETS.get(name, 1)
         wanted = arguments.iterations or DRIFT_ITERATIONS.get(name, 1000)
         jobs = simulator.record(Run(name, lasting(text, wanted * period))).values()
         first, last = (slowdown_of_part(jobs, part, 5) for part in (0, 4))
         rows.append([name, f"{median(map(len, jobs)):.0f}", f"{first:.3f}", f"{last:.3f}"])
-        if last > MOST_DRIFT * first:
+        if last > MAX_DRIFT * first:
             misses.append(f"{name}: the slowdown drifts from {first:.3f} to {last:.3f}")
     print_table(["scenario", "iterations of the median job", "slowdown of the first fifth", "of the last"], rows)
     return misses
@@ -239,24 +239,24 @@ def drift(simulator: Simulator, arguments: argparse.Namespace) -> list[str]:
 def robustness(simulator: Simulator, arguments: argparse.Namespace) -> list[str]:
     scenarios = read_scenarios(arguments, ["four-jobs", "three-bottlenecks", "rack-scale"])
     cases = {
-        (name, hardship): seeded_runs(name, hardship.text, arguments, random_starts=False)
+        (name, impairment): seeded_runs(name, impairment.text, arguments, random_starts=False)
         for name, text in scenarios.items()
-        for hardship in hardships(text)
+        for impairment in impairments(text)
     }
     as_fair = {
         run: replace(run, policy="fair")
-        for (name, hardship), runs in cases.items()
+        for (name, impairment), runs in cases.items()
         for run in runs
-        if hardship.cost is None or name not in TARGETS
+        if impairment.cost is None or name not in TARGETS
     }
     played = simulator.play_all([*(run for runs in cases.values() for run in runs), *as_fair.values()])
     rows, misses = [], []
-    for (name, hardship), runs in cases.items():
-        case, ours = f"{name}, {hardship.name}", [played[run] for run in runs]
+    for (name, impairment), runs in cases.items():
+        case, ours = f"{name}, {impairment.name}", [played[run] for run in runs]
         if runs[0] in as_fair:
-            limit = MOST_OVER_FAIR * fmean(played[as_fair[run]]["slowdown"] for run in runs)
+            limit = MAX_OVER_FAIR * fmean(played[as_fair[run]]["slowdown"] for run in runs)
         else:
-            limit = TARGETS[name] + (hardship.cost or 0)
+            limit = TARGETS[name] + (impairment.cost or 0)
         slowdowns = column(ours, "slowdown")
         rows.append([case, spread(slowdowns), f"{limit:.3f}", f"{max(column(ours, 'worst_over_replay')):.2f}"])
         if fmean(slowdowns) > limit:

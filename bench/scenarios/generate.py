@@ -21,14 +21,14 @@ NIC_BYTES_PER_S = NIC_GBIT * 1e9 / 8
 PACKET_BYTES = 1400
 
 # A scenario is scaled so that it is quick to simulate, yet not so coarse that packets decide the outcome.
-MOST_PACKETS = 2_000_000
-MOST_PACKETS_WITH_WIDE_JOB = 6_000_000
-LEAST_PACKETS_PER_FLOW = 24
-LEAST_PACKETS_PER_BUFFER = 48
+MAX_PACKETS = 2_000_000
+MAX_PACKETS_WITH_WIDE_JOB = 6_000_000
+MIN_PACKETS_PER_FLOW = 24
+MIN_PACKETS_PER_BUFFER = 48
 CALM_ITERATIONS = 45  # of the slowest job if it were alone, after the last change
 
 WIDE_JOB_WORKERS = [128, 192, 256, 384]
-LEAST_CLOS_LOAD = 0.55  # Many uplinks and few jobs would leave nothing to take turns on.
+MIN_CLOS_LOAD = 0.55  # Many uplinks and few jobs would leave nothing to take turns on.
 
 Link = tuple[str, str]
 
@@ -258,14 +258,14 @@ def draw_churn(rng: random.Random, scenario: Scenario) -> float:
     return 4
 
 
-def fit_scale(scenario: Scenario, most_packets: int) -> bool:
+def fit_scale(scenario: Scenario, max_packets: int) -> bool:
     """Chooses the scale. False if none makes the scenario both small enough and fine enough."""
     senders = sum(job.count * scenario.duty(job) * sum(part for *_, part in job.flows()) for job in scenario.jobs)
     packets_per_s = NIC_BYTES_PER_S / PACKET_BYTES
     shortest_flow = min(burst * job.flows()[0][2] for job in scenario.jobs for _, burst in job.steps)
     shortest_buffer = scenario.buffer * min(1, *scenario.rates.values())
-    coarsest = packets_per_s * min(shortest_flow / LEAST_PACKETS_PER_FLOW, shortest_buffer / LEAST_PACKETS_PER_BUFFER)
-    scenario.scale = max(200, math.ceil(senders * scenario.duration * packets_per_s / most_packets))
+    coarsest = packets_per_s * min(shortest_flow / MIN_PACKETS_PER_FLOW, shortest_buffer / MIN_PACKETS_PER_BUFFER)
+    scenario.scale = max(200, math.ceil(senders * scenario.duration * packets_per_s / max_packets))
     return scenario.scale <= coarsest
 
 
@@ -280,12 +280,12 @@ def draw_scenario(seed: int) -> Scenario:
         if wide_job_size:
             scenario.jobs.append(draw_wide_job(rng, topology, wide_job_size))
         fit_rates(rng, scenario)
-        if topology.ecmp and max(scenario.loads().values()) < LEAST_CLOS_LOAD:
+        if topology.ecmp and max(scenario.loads().values()) < MIN_CLOS_LOAD:
             continue
         calm_from = draw_churn(rng, scenario)
         slowest = max(scenario.solo_period(job) for job in scenario.jobs)
         scenario.duration = math.ceil(calm_from + CALM_ITERATIONS * slowest * max(1, *scenario.loads().values()))
-        if fit_scale(scenario, MOST_PACKETS_WITH_WIDE_JOB if wide_job_size else MOST_PACKETS):
+        if fit_scale(scenario, MAX_PACKETS_WITH_WIDE_JOB if wide_job_size else MAX_PACKETS):
             return scenario
 
 

@@ -12,8 +12,8 @@ import pytest
 ROOT = Path(__file__).resolve().parents[2]
 sys.path.insert(0, str(ROOT / "bench/scenarios"))
 
-from course import Outage, Recovery, outages, recovery_from, slowdown_of_part  # noqa: E402
 from generate import generate, write  # noqa: E402
+from recovery import Outage, Recovery, outages, recovery_from, slowdown_of_part  # noqa: E402
 from runs import Iteration  # noqa: E402
 
 PROGRAM = os.environ.get("TAKETURNS_PROGRAM", ROOT / "build/taketurns")

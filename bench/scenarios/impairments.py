@@ -17,7 +17,7 @@ HALVED_AT = "3s"
 
 
 @dataclass(frozen=True)
-class Hardship:
+class Impairment:
     name: str
     text: str
     cost: float | None = 0  # what it may add to the scenario's target, or None if only fair sharing sets a limit
@@ -35,7 +35,7 @@ def halved(rate: str) -> str:
     return re.sub(r"[\d.]+", lambda number: f"{float(number[0]) / 2:f}", rate, count=1)
 
 
-def hardships(text: str) -> Iterator[Hardship]:
+def impairments(text: str) -> Iterator[Impairment]:
     """The scenario's own events are left out."""
     scenario: Scenario = tomllib.loads(text) | {"duration": DURATION, "event": []}
 
@@ -45,11 +45,11 @@ def hardships(text: str) -> Iterator[Hardship]:
     if scenario.get("scale", 1) <= COARSEST_TO_UNSCALE:
         for buffer in ("250us", "1ms"):
             unscaled = changed({"mtu": 9000, "buffer": buffer}, scale=1, duration=UNSCALED_DURATION)
-            yield Hardship(f"unscaled, {buffer} buffer", unscaled)
+            yield Impairment(f"unscaled, {buffer} buffer", unscaled)
     losses = [{"at": "0s", "do": "degrade", "link": ends, "loss": 0.01} for ends, _ in cables(scenario)]
-    yield Hardship("1% loss on every cable", changed(event=losses), cost=0.02)
-    yield Hardship("50 ppm clock drift", changed({"clock_drift_ppm": 50}))
+    yield Impairment("1% loss on every cable", changed(event=losses), cost=0.02)
+    yield Impairment("50 ppm clock drift", changed({"clock_drift_ppm": 50}))
     for ends, rate in list(cables(scenario))[:1]:
         halving = {"at": HALVED_AT, "do": "degrade", "link": ends, "rate": halved(rate)}
-        yield Hardship("a link's rate halved", changed(event=[halving]), cost=None)
-    yield Hardship("exact ties", changed(job=[job | {"jitter": "0s", "skew": "0s"} for job in scenario["job"]]))
+        yield Impairment("a link's rate halved", changed(event=[halving]), cost=None)
+    yield Impairment("exact ties", changed(job=[job | {"jitter": "0s", "skew": "0s"} for job in scenario["job"]]))
