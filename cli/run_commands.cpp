@@ -29,7 +29,7 @@ int run(const Scenario& scenario, const RunOptions& options) {
   }
   fmt::print("{}\n", describe(outcome.health));
   std::fflush(stdout);
-  if (outcome.distrust) fmt::print(stderr, "{}\n", outcome.distrust->warning);
+  if (outcome.overload) fmt::print(stderr, "{}\n", outcome.overload->warning);
   return is_kept ? 0 : 1;
 }
 
@@ -58,7 +58,7 @@ void add_cluster_options(CLI::App& command, ClusterOptions& options) {
       ->needs(hosts);
   group
       .add_option_function<std::string>(
-          "--wait", [&options](const std::string& time) { options.patience = parse_duration(time); },
+          "--wait", [&options](const std::string& time) { options.wait_limit = parse_duration(time); },
           "How long to wait for the other hosts; 60s by default")
       ->type_name("TIME")
       ->needs(hosts);

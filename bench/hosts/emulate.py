@@ -2,7 +2,7 @@
 """Plays larchmont on this machine, whole or as many hosts, and prints one line of figures.
 
 Each host is a real `taketurns run --hosts` with its own address, cores and monotonic clock, in a private network
-namespace. That exercises the roll call, the placement, the merge and recovery, but not a real network.
+namespace. That exercises the rendezvous, the placement, the merge and recovery, but not a real network.
 With --faults, three hosts also crash, and three more are later cut off.
 Needs util-linux and iproute2, and no root.
 """

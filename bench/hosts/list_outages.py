@@ -22,7 +22,7 @@ class Outage(NamedTuple):
 
 
 def events_for(folder: Path, is_crash: bool) -> Iterator[str]:
-    """Each without its times."""
+    """Yields the events that describe one host's outage, without their times."""
     nics = []
     for job in tomllib.loads((folder / "scenario.toml").read_text())["job"]:
         names = [f"{job['name']}{number}" for number in range(job["count"])] if "count" in job else [job["name"]]

@@ -57,7 +57,7 @@ class Rig {
                               .trunks = trunks_,
                               .worker_port = port(),
                               .origin = std::chrono::steady_clock::now()};
-      switches_.emplace_back(scenario_, setup, sockets_[part], tally_);
+      switches_.emplace_back(scenario_, setup, sockets_[part], counters_);
     }
   }
 
@@ -86,12 +86,12 @@ class Rig {
       for (int passes = 0; awaited > 0; awaited -= drain(size)) {
         if (++passes > 1000) throw std::runtime_error("packets were lost: raise net.core.rmem_max");
         for (size_t part = 0; part < switches_.size(); ++part) {
-          if (cores > 1) keep_to_core((part + 1) % cores);
+          if (cores > 1) pin_to_core((part + 1) % cores);
           const Duration before = cpu_time();
           switches_[part].serve();
           counts[part].cpu += cpu_time() - before;
         }
-        if (cores > 1) keep_to_core(0);
+        if (cores > 1) pin_to_core(0);
       }
     }
     return counts;
@@ -114,7 +114,7 @@ class Rig {
   size_t drain(size_t size) {
     size_t bytes = 0;
     for (UdpSocket& worker : workers_) {
-      while (const auto batch = worker.receive(room_)) {
+      while (const auto batch = worker.receive(buffer_)) {
         WorkerId source = 0;
         std::memcpy(&source, batch->datagrams.last(sizeof source).data(), sizeof source);
         if (batch->stride == size && source != worker_at(batch->from.host)) throw std::runtime_error("a wrong packet");
@@ -131,9 +131,9 @@ class Rig {
   std::deque<SwitchSockets> sockets_;
   std::deque<LocalTrunks> hosts_;
   std::vector<Address> trunks_;
-  SwitchTally tally_;
+  SwitchCounters counters_;
   std::deque<SwitchProcess> switches_;
-  std::vector<std::byte> room_ = std::vector<std::byte>(UdpSocket::kReceiveBufferSize);
+  std::vector<std::byte> buffer_ = std::vector<std::byte>(UdpSocket::kReceiveBufferSize);
 };
 
 void report(Rig& rig, size_t batch, Duration time, size_t cores) {

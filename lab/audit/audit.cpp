@@ -9,12 +9,12 @@
 namespace taketurns {
 namespace {
 
-constexpr size_t kMostListed = 5;
+constexpr size_t kMaxListed = 5;
 
 void list(std::vector<std::string>& lines, std::string line) {
-  if (lines.size() < kMostListed) {
+  if (lines.size() < kMaxListed) {
     lines.push_back(std::move(line));
-  } else if (lines.size() == kMostListed) {
+  } else if (lines.size() == kMaxListed) {
     lines.emplace_back("and more");
   }
 }

@@ -15,7 +15,7 @@ namespace {
 
 /// A virtio_net_hdr precedes each frame, so that a segmented batch stays whole. Its header file is not valid C++.
 constexpr size_t kOffloadHeader = 10;
-constexpr size_t kLargestFrame = kOffloadHeader + ETH_HLEN + 65'535;
+constexpr size_t kMaxFrame = kOffloadHeader + ETH_HLEN + 65'535;
 constexpr int kSocketBuffer = 32 << 20;
 constexpr int kFramesAtOnce = 64;
 
@@ -53,7 +53,7 @@ Descriptor open_packet_socket(const CableEnd& end, uint16_t protocol) {
 DelayLine::DelayLine(const CableEnd& near, const CableEnd& far, std::function<Duration(Time)> delay_at)
     : out_(open_packet_socket(near, 0)), in_(open_packet_socket(far, ETH_P_ALL)), delay_at_(std::move(delay_at)) {}
 
-Time DelayLine::serve(std::span<std::byte> room, TransportClock clock, FabricStrain& strain) {
+Time DelayLine::serve(std::span<std::byte> room, TransportClock clock, FabricCounters& counters) {
   int count = 0;
   for (; count < kFramesAtOnce; ++count) {
     const ssize_t length = recv(in_.get(), room.data(), room.size(), 0);
@@ -66,25 +66,25 @@ Time DelayLine::serve(std::span<std::byte> room, TransportClock clock, FabricStr
   tpacket_stats since_last{};
   socklen_t size = sizeof since_last;
   if (count > 1) getsockopt(in_.get(), SOL_PACKET, PACKET_STATISTICS, &since_last, &size);
-  strain.overflowed += since_last.tp_drops;
+  counters.overflowed += since_last.tp_drops;
   for (; !frames_.empty(); frames_.pop_front()) {
     const auto& [due, frame] = frames_.front();
     if (due > clock.now()) return due;
     send(out_.get(), frame.data(), frame.size(), 0);
-    strain.lateness.add(clock.now() - due);
-    ++strain.delivered;
+    counters.lateness.add(clock.now() - due);
+    ++counters.delivered;
   }
   return kNever;
 }
 
-void DelayLine::run(std::vector<DelayLine>& lines, TransportClock clock, FabricStrain& strain) {
+void DelayLine::run(std::vector<DelayLine>& lines, TransportClock clock, FabricCounters& counters) {
   prctl(PR_SET_TIMERSLACK, 1);
   std::vector<pollfd> inputs;
   inputs.reserve(lines.size());
   for (const DelayLine& line : lines) inputs.push_back({line.in_.get(), POLLIN});
-  for (std::vector<std::byte> room(kLargestFrame);;) {
+  for (std::vector<std::byte> room(kMaxFrame);;) {
     Time next = kNever;
-    for (DelayLine& line : lines) next = std::min(next, line.serve(room, clock, strain));
+    for (DelayLine& line : lines) next = std::min(next, line.serve(room, clock, counters));
     const Duration left = std::clamp<Duration>(clock.to_real(next) - std::chrono::steady_clock::now(), {},
                                                std::chrono::milliseconds(500));
     const timespec timeout{0, left.count()};

@@ -32,11 +32,11 @@ class DelayLine {
   DelayLine(const CableEnd& near, const CableEnd& far, std::function<Duration(Time)> delay_at);
 
   /// Serves them until the process is killed.
-  [[noreturn]] static void run(std::vector<DelayLine>& lines, TransportClock clock, FabricStrain& strain);
+  [[noreturn]] static void run(std::vector<DelayLine>& lines, TransportClock clock, FabricCounters& counters);
 
  private:
   /// Takes in what has come, sends what is due, and returns when more will be.
-  Time serve(std::span<std::byte> room, TransportClock clock, FabricStrain& strain);
+  Time serve(std::span<std::byte> room, TransportClock clock, FabricCounters& counters);
 
   Descriptor out_;
   Descriptor in_;

@@ -19,7 +19,7 @@ using namespace std::chrono_literals;
 
 constexpr uint32_t kFirstAddress = 0x0a000001;
 constexpr uint16_t kPort = 7000;
-constexpr size_t kMostNodes = 4096;
+constexpr size_t kMaxNodes = 4096;
 
 std::string dotted(uint32_t address) {
   return fmt::format("{}.{}.{}.{}", address >> 24, address >> 16 & 0xff, address >> 8 & 0xff, address & 0xff);
@@ -29,8 +29,8 @@ void refuse_what_cannot_be_played(const Scenario& scenario) {
   const auto refuse = [](const std::string& what) {
     throw Error(ErrorCode::invalid_argument, "the kernel fabric cannot play " + what + "; use the software fabric");
   };
-  if (scenario.switches.size() + scenario.workers.size() > kMostNodes) {
-    refuse(fmt::format("more than {} workers and switches", kMostNodes));
+  if (scenario.switches.size() + scenario.workers.size() > kMaxNodes) {
+    refuse(fmt::format("more than {} workers and switches", kMaxNodes));
   }
   for (const Event& event : scenario.events) {
     const Impairment& fault = event.impairment;
@@ -55,7 +55,7 @@ KernelFabric::KernelFabric(const Scenario& scenario, double slow)
       slow_(slow),
       shaper_(scenario, slow),
       samples_(scenario.duration / link_sample_interval(scenario) * scenario.trunk_count() + 1),
-      strains_(scenario.switches.size()) {
+      counters_(scenario.switches.size()) {
   refuse_what_cannot_be_played(scenario);
   for (WorkerId worker = 0; worker < scenario.workers.size(); ++worker) {
     for (const WorkerId peer : peers_of(scenario, worker)) {
@@ -71,7 +71,7 @@ KernelFabric::KernelFabric(const Scenario& scenario, double slow)
   for (LinkId link = 0; link < scenario.links.size(); ++link) {
     const Node from = scenario.links[link].from;
     const bool is_tcp_nic = from.is_worker && is_tcp(scenario.jobs[scenario.workers[from.id].job].policy);
-    const Bytes batch = is_tcp_nic ? shaper_.batch_at(scenario.links[link].rate) : kLargestBatch * 2;
+    const Bytes batch = is_tcp_nic ? shaper_.batch_at(scenario.links[link].rate) : kMaxBatch * 2;
     commands[index_of(from)] += fmt::format(
         "link set link{0} addrgenmode none\n"
         "link set link{0} address {1} mtu {2} gso_max_segs {4} up\n"
@@ -210,15 +210,15 @@ void KernelFabric::delay_packets(SwitchId id, Time origin) {
     lines.emplace_back(end_of(link), end_of(link ^ 1),
                        [this, link, origin](Time now) { return shaper_.delay(link, now - origin); });
   }
-  DelayLine::run(lines, TransportClock(slow_), strains_[id]);
+  DelayLine::run(lines, TransportClock(slow_), counters_[id]);
 }
 
-FabricStrain KernelFabric::strain() const {
-  FabricStrain all;
+FabricCounters KernelFabric::counters() const {
+  FabricCounters all;
   for (const auto& [id, links] : delayed_) {
-    all.lateness += strains_[id].lateness;
-    all.delivered += strains_[id].delivered;
-    all.overflowed += strains_[id].overflowed;
+    all.lateness += counters_[id].lateness;
+    all.delivered += counters_[id].delivered;
+    all.overflowed += counters_[id].overflowed;
   }
   return all;
 }

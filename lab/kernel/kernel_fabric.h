@@ -24,7 +24,7 @@ class KernelFabric : public Fabric {
   /// The kernel does the switching. Each switch has a process that samples its queues, and may have one for delays.
   std::vector<SwitchId> switch_processes() const override;
   void run_switch(size_t process, Time origin) override;
-  FabricStrain strain() const override;
+  FabricCounters counters() const override;
   void write_links(const std::filesystem::path& folder) const override;
   void apply(const Change& change) override;
 
@@ -49,8 +49,8 @@ class KernelFabric : public Fabric {
   // A worker has an address for each of its peers to send to, so that plain routes by destination can give each pair
   // its own path. By sender and receiver.
   std::map<std::pair<WorkerId, WorkerId>, uint32_t> addresses_;
-  SharedArray<LinkSample> samples_;    // By interval, then by link. Those never taken have no time.
-  SharedArray<FabricStrain> strains_;  // Of the delays, by switch.
+  SharedArray<LinkSample> samples_;       // By interval, then by link. Those never taken have no time.
+  SharedArray<FabricCounters> counters_;  // Of the delays, by switch.
 };
 
 }  // namespace taketurns::kernel

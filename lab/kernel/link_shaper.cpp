@@ -37,7 +37,7 @@ Bytes within_tc_range(Bytes size) { return std::min(size, Bytes(INT32_MAX)); }
 std::string interface_of(LinkId link) { return fmt::format("link{}", link); }
 
 Bytes LinkShaper::batch_at(Rate rate) const {
-  return std::clamp(rate * (scenario_.buffer / kBatchesPerBuffer), scenario_.mtu, kLargestBatch);
+  return std::clamp(rate * (scenario_.buffer / kBatchesPerBuffer), scenario_.mtu, kMaxBatch);
 }
 
 Rate LinkShaper::charged_rate(LinkId link, Duration time) const {

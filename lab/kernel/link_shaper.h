@@ -10,7 +10,7 @@ namespace taketurns::kernel {
 
 /// Every interface knows the far end of its cable as this gateway.
 inline constexpr std::string_view kGateway = "169.254.0.1";
-inline constexpr Bytes kLargestBatch{65'536};
+inline constexpr Bytes kMaxBatch{65'536};
 
 /// The name of the interface that the link leaves by.
 std::string interface_of(LinkId link);

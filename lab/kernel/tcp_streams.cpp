@@ -63,12 +63,12 @@ void TcpEnd::queue(Payload bytes) {
 }
 
 void TcpEnd::flush() {
-  constexpr size_t kMostPieces = 64;
+  constexpr size_t kMaxPieces = 64;
   while (!sockets_.empty() && greeted_ >= sockets_.size() && !outgoing_.empty()) {
-    std::array<iovec, kMostPieces> pieces{};
+    std::array<iovec, kMaxPieces> pieces{};
     auto [socket, room] = stripe_at(bytes_written_);
     size_t count = 0;
-    for (; count < std::min(kMostPieces, outgoing_.size()) && room > 0; room -= pieces[count++].iov_len) {
+    for (; count < std::min(kMaxPieces, outgoing_.size()) && room > 0; room -= pieces[count++].iov_len) {
       const std::span<const std::byte> bytes = outgoing_[count].bytes;
       pieces[count] = {const_cast<std::byte*>(bytes.data()), std::min(bytes.size(), room)};
     }

@@ -31,8 +31,8 @@ Children::~Children() {
   ::sigprocmask(SIG_SETMASK, &old_mask_, nullptr);
 }
 
-Children::Id Children::add(std::string title, std::string name, std::function<void()> life) {
-  children_.push_back({std::move(title), std::move(name), std::move(life)});
+Children::Id Children::add(std::string title, std::string name, std::function<void()> body) {
+  children_.push_back({std::move(title), std::move(name), std::move(body)});
   return children_.size() - 1;
 }
 
@@ -40,24 +40,24 @@ void Children::start(Id child) {
   const pid_t parent = ::getpid();
   const pid_t pid = ::fork();
   if (pid < 0) throw errno_error("cannot start " + children_[child].name);
-  if (pid == 0) live(children_[child], parent);
+  if (pid == 0) run_child(children_[child], parent);
   children_[child].pid = pid;
   children_[child].paused = false;
 }
 
-// A child keeps the blocked signals, so a Ctrl-C that reaches the whole group leaves the launcher to end it.
-void Children::live(const Child& child, pid_t parent) {
+// A child inherits the blocked signals. A Ctrl-C therefore stops only the launcher, which then kills the children.
+void Children::run_child(const Child& child, pid_t parent) {
   // SIGKILL, since it also ends a stopped process. The parent may have died before the request.
   if (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != parent) ::_exit(1);
   ::prctl(PR_SET_NAME, child.title.c_str());
   try {
-    child.life();
+    child.body();
   } catch (const std::exception& error) {
-    if (Failure& failure = failure_.front(); !failure.claimed.exchange(true)) {
+    if (Failure& failure = failure_.front(); !failure.taken.exchange(true)) {
       fmt::format_to_n(failure.text.data(), failure.text.size() - 1, "{}: {}", child.name, error.what());
       failure.written = true;
     } else {
-      ::pause();  // The launcher will hear of the first.
+      ::pause();  // Another child failed first. Stay alive, so that the launcher reports that one.
     }
   }
   ::_exit(1);

@@ -1,4 +1,4 @@
-// The processes of a run. None outlives this object, nor this process, however that ends.
+// The child processes of a run. All of them are killed when this object is destroyed or this process dies.
 #pragma once
 
 #include <signal.h>
@@ -36,41 +36,41 @@ class Children {
   Children& operator=(const Children&) = delete;
   ~Children();
 
-  /// Starts nothing yet. `title` is for `ps`, `name` for errors, and `life` should never return.
-  Id add(std::string title, std::string name, std::function<void()> life);
+  /// Starts nothing yet. `title` is for `ps`, `name` for errors, and `body` should never return.
+  Id add(std::string title, std::string name, std::function<void()> body);
   size_t size() const { return children_.size(); }
   bool is_running(Id child) const { return children_[child].pid != 0; }
 
   void start(Id child);
-  /// With SIGKILL. Returns once they are gone.
+  /// Sends SIGKILL, and returns once they are gone.
   void kill(std::span<const Id> children);
   void kill_all();
   void set_paused(Id child, bool paused);
 
-  /// Of the child's lives that kill() has ended.
+  /// The CPU time of all the child's processes that kill() has ended.
   Duration cpu_time(Id child) const { return children_[child].cpu_time; }
 
   /// Returns at `until`, by the system's monotonic clock, or once `descriptor` can be read. Throws Interrupted, or
-  /// Error(system) if a child has died unbidden.
+  /// Error(system) if a child has died unexpectedly.
   void wait(Time until, int descriptor = -1);
 
  private:
   struct Child {
     std::string title;
     std::string name;
-    std::function<void()> life;
+    std::function<void()> body;
     pid_t pid = 0;
     bool paused = false;
     Duration cpu_time{};
   };
-  /// The first exception in any child. When one fails, thousands may.
+  /// The first exception thrown in any child. Only one is kept, since thousands may fail for the same cause.
   struct Failure {
-    std::atomic<bool> claimed;
+    std::atomic<bool> taken;
     std::atomic<bool> written;
     std::array<char, 1000> text;
   };
 
-  [[noreturn]] void live(const Child& child, pid_t parent);
+  [[noreturn]] void run_child(const Child& child, pid_t parent);
   void report_deaths();
 
   std::vector<Child> children_;

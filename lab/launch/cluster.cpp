@@ -30,7 +30,7 @@ PortRange parse_ports(std::string_view text) {
   throw invalid(fmt::format("--ports: \"{}\" is not a range of two or more ports, such as 7600-7999", text));
 }
 
-/// "HOST:PORT", from that, a bare host or a bare IPv6 address.
+/// Returns "HOST:PORT". The input may already have a port, or be a bare host name or IPv6 address.
 std::string with_port(std::string_view host, uint16_t port) {
   const auto colons = std::count(host.begin(), host.end(), ':');
   if (colons > 1 && !host.starts_with('[')) return fmt::format("[{}]:{}", host, port);
@@ -39,13 +39,13 @@ std::string with_port(std::string_view host, uint16_t port) {
 
 std::vector<Host> read_hosts(const std::filesystem::path& path, uint16_t first_port) {
   constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
-  constexpr size_t kLargestFile = 4 << 20;
+  constexpr size_t kMaxFile = 4 << 20;
   std::ifstream file(path, std::ios::binary);
-  std::string text(kLargestFile + 1, '\0');
+  std::string text(kMaxFile + 1, '\0');
   file.read(text.data(), static_cast<std::streamsize>(text.size()));
   if (!file.is_open() || file.bad()) throw errno_error("cannot read " + path.string(), ErrorCode::invalid_argument);
   text.resize(file.gcount());
-  if (text.size() > kLargestFile) throw invalid(path.string() + " is too large to be a list of hosts");
+  if (text.size() > kMaxFile) throw invalid(path.string() + " is too large to be a list of hosts");
 
   std::vector<Host> hosts;
   std::string_view rest = std::string_view(text).substr(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
@@ -61,12 +61,12 @@ std::vector<Host> read_hosts(const std::filesystem::path& path, uint16_t first_p
     hosts.push_back({std::string(name), {}});
   }
   if (hosts.empty()) throw invalid(path.string() + " lists no host");
-  if (hosts.size() > kMostHosts) throw invalid(fmt::format("{} lists more than {} hosts", path.string(), kMostHosts));
+  if (hosts.size() > kMaxHosts) throw invalid(fmt::format("{} lists more than {} hosts", path.string(), kMaxHosts));
   return hosts;
 }
 
-void look_up(Cluster& cluster, uint16_t first_port, Duration patience) {
-  const Time deadline = std::chrono::steady_clock::now() + patience;
+void look_up(Cluster& cluster, uint16_t first_port, Duration wait_limit) {
+  const Time deadline = std::chrono::steady_clock::now() + wait_limit;
   for (HostIndex index = 0; index < cluster.hosts.size();) {
     try {
       cluster.hosts[index].address = Address::resolve(with_port(cluster.hosts[index].name, first_port));
@@ -91,7 +91,7 @@ Cluster Cluster::load(const ClusterOptions& options) {
     throw invalid(fmt::format("--host-index is {}, but {} lists hosts 0 to {}", options.index,
                               options.hosts_file.string(), cluster.hosts.size() - 1));
   }
-  look_up(cluster, first_port, options.patience);
+  look_up(cluster, first_port, options.wait_limit);
   std::map<Address, HostIndex> seen;
   for (HostIndex index = 0; index < cluster.hosts.size(); ++index) {
     const auto [earlier, is_new] = seen.emplace(cluster.hosts[index].address, index);

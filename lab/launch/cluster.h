@@ -16,15 +16,15 @@ struct ClusterOptions {
   /// One `HOST` or `HOST:PORT` a line. Empty for a run on this machine alone.
   std::filesystem::path hosts_file;
   HostIndex index = 0;
-  /// A host takes the first for the roll call and the next for its switch processes. Its line may move the first.
+  /// A host takes the first for the rendezvous and the next for its switch processes. Its line may move the first.
   /// Empty means 7600-7999.
   std::string ports;
   std::string listen;  ///< The local address to bind. By default, all.
-  Duration patience = std::chrono::seconds(60);
+  Duration wait_limit = std::chrono::seconds(60);
 };
 
 struct Host {
-  std::string name;  ///< As the file has it.
+  std::string name;  ///< As written in the hosts file.
   Address address;   ///< With its first port.
 };
 
@@ -33,10 +33,10 @@ struct Cluster {
   HostIndex index = 0;
   Address listen;  ///< With this host's first port.
   size_t ports = 0;
-  /// If the options gave a range: this host's, for the workers' source ports. Those are on loopback addresses.
+  /// The workers' source ports, if the options gave a range. They are bound on loopback addresses.
   std::optional<PortRange> worker_ports;
 
-  /// Reads the hosts file and looks the names up, for as long as `patience` allows, since a host may have no name
+  /// Reads the hosts file and looks the names up, for as long as `wait_limit` allows, since a host may have no name
   /// until it is up. Throws Error(invalid_argument).
   static Cluster load(const ClusterOptions& options);
 
@@ -44,6 +44,6 @@ struct Cluster {
   std::string describe(HostIndex host) const;
 };
 
-inline constexpr size_t kMostHosts = 8192;
+inline constexpr size_t kMaxHosts = 8192;
 
 }  // namespace taketurns

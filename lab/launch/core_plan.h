@@ -1,4 +1,4 @@
-// Which core each of a host's processes keeps to, on a crowded machine.
+// Which core each of a host's processes is pinned to, on a crowded machine.
 #pragma once
 
 #include <optional>
@@ -14,11 +14,11 @@ struct CorePlan {
   std::vector<size_t> workers;  ///< By WorkerId.
 };
 
-/// Gives the cores equal work, and keeps workers with their switch as far as that allows, which spares them the
-/// interrupts between cores. Nothing if the processes are better left free.
+/// Gives the cores equal work. Workers stay on their switch's core where possible, which avoids interrupts between
+/// cores. Returns nothing if the processes are better left unpinned.
 std::optional<CorePlan> plan_cores(const Scenario& scenario, const Placement& placement, HostIndex host, size_t cores);
 
 /// Binds this process to the `nth` of the cores that it could use before the first call.
-void keep_to_core(size_t nth);
+void pin_to_core(size_t nth);
 
 }  // namespace taketurns

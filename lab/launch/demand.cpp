@@ -23,7 +23,7 @@ constexpr double kEdgePortPerBatch = 13e-6;
 constexpr double kEdgePortPerPacket = 0.5e-6;
 constexpr double kTrunkPortPerPacket = 2e-6;
 constexpr double kTrunkPortPerBundle = 10e-6;   // One in and one out.
-constexpr double kSharedMemoryTrunkCost = 0.5;  // Of those two.
+constexpr double kSharedMemoryTrunkCost = 0.5;  // A factor on both trunk costs.
 /// A sender's batch holds about this much of its NIC's time.
 constexpr Duration kBatchTime = std::chrono::microseconds(100);
 constexpr Bytes kProcessMemory{2 << 20};
@@ -97,8 +97,8 @@ Estimate estimate_run(const Scenario& scenario, const Machine& machine) {
   for (const auto* costs : {&demand.workers, &demand.ports}) {
     for (const double cost : *costs) slow = std::max(slow, cost);
   }
-  estimate.least_slow = static_cast<int>(std::clamp(std::ceil(slow / kUsableCpuShare), 1.0, 1e9));
-  const size_t parts = place(scenario, 1, estimate.least_slow).parts.size();
+  estimate.min_slow = static_cast<int>(std::clamp(std::ceil(slow / kUsableCpuShare), 1.0, 1e9));
+  const size_t parts = place(scenario, 1, estimate.min_slow).parts.size();
   estimate.processes = scenario.workers.size() + parts;
   double memory = static_cast<double>(parts * kProcessMemory.count());
   for (WorkerId worker = 0; worker < scenario.workers.size(); ++worker) {
@@ -112,7 +112,7 @@ Estimate estimate_run(const Scenario& scenario, const Machine& machine) {
 std::string describe_fit(const Scenario& scenario, const Machine& machine) {
   const Estimate estimate = estimate_run(scenario, machine);
   std::string verdict = "it should keep up in real time";
-  if (estimate.least_slow > 1) verdict = fmt::format("it needs about --slow {}", estimate.least_slow);
+  if (estimate.min_slow > 1) verdict = fmt::format("it needs about --slow {}", estimate.min_slow);
   if (!estimate.fits_memory) verdict = "it has too little memory: raise --scale, or use `taketurns sim`";
   const std::string cores = estimate.cores < 0.1 ? "under 0.1" : fmt::format("{:.1f}", estimate.cores);
   return fmt::format(

@@ -17,7 +17,7 @@ struct CpuDemand {
 };
 
 CpuDemand cpu_demand(const Scenario& scenario);
-/// The same without its margin for bundles that travel by UDP.
+/// The same, for a run whose switch processes exchange bundles through shared memory instead of UDP.
 CpuDemand cpu_demand_within_host(const Scenario& scenario);
 
 /// What a worker's process will hold, its burst buffers included.
@@ -36,10 +36,10 @@ struct Machine {
 
 struct Estimate {
   size_t processes = 0;
-  double cores = 0;  ///< Kept busy without --slow.
+  double cores = 0;  ///< The cores kept busy without --slow.
   Bytes memory;
   bool fits_memory = true;
-  int least_slow = 1;  ///< The least --slow that should leave the machine quiet enough.
+  int min_slow = 1;  ///< The smallest --slow at which the machine should keep up.
 };
 
 /// For a run on one machine.

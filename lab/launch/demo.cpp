@@ -31,7 +31,7 @@ jitter = "2ms"
 )";
 
 /// Leaves the rest of the machine to whatever else its owner is doing.
-constexpr double kMostCpuShare = 0.15;
+constexpr double kMaxCpuShare = 0.15;
 constexpr Duration kTimeDrawn = std::chrono::milliseconds(2000);
 
 /// With the fastest link that this machine carries easily.
@@ -39,7 +39,7 @@ Scenario sized_scenario(LabPolicy policy, Duration duration) {
   Scenario scenario;
   for (const int scale : {400, 1000, 2000}) {
     scenario = parse_scenario(fmt::format(kScenario, to_seconds(duration), scale), "demo.toml", {.policy = policy});
-    if (cpu_demand(scenario).total() <= kMostCpuShare * Machine::here().cores) break;
+    if (cpu_demand(scenario).total() <= kMaxCpuShare * Machine::here().cores) break;
   }
   return scenario;
 }
@@ -66,7 +66,7 @@ Result play(const Scenario& scenario, const std::filesystem::path& folder, const
     fmt::print("  An iteration takes {} in the end: a slowdown of {:.2f}.\n",
                to_string(from_seconds(rhythm->slowdown * to_seconds(solo))), rhythm->slowdown);
   }
-  if (outcome.distrust) fmt::print("  The machine was busy, so these figures are worse than the transport's own.\n");
+  if (outcome.overload) fmt::print("  The machine was busy, so these figures are worse than the transport's own.\n");
   const Audit verdicts = audit(run, figures);
   if (!verdicts.delivery_kept()) fmt::print("{}", summarize(run, figures, verdicts));
   return {figures.rhythm, verdicts.delivery_kept()};

@@ -24,22 +24,22 @@ bool is_disk(const fs::directory_entry& entry) {
 
 }  // namespace
 
-Descriptor claim_folder(const fs::path& folder) {
+Descriptor lock_folder(const fs::path& folder) {
   make_folder(folder);
-  Descriptor claim(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!claim) throw errno_error("cannot open " + folder.string(), ErrorCode::storage);
+  Descriptor lock(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock) throw errno_error("cannot open " + folder.string(), ErrorCode::storage);
   // The processes of a run that was just killed take a moment to go. A file system without locks gives another error.
   constexpr int kTries = 20;
-  for (int tries = 1; ::flock(claim.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK; ++tries) {
+  for (int tries = 1; ::flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK; ++tries) {
     if (tries == kTries) {
       throw Error(ErrorCode::storage, folder.string() + " is in use by another run: each run and host needs its own");
     }
     std::this_thread::sleep_for(std::chrono::milliseconds(50));
   }
-  return claim;
+  return lock;
 }
 
-Disks::Disks(const fs::path& parent, bool rejoins) : root_(parent / "taketurns-disks"), claim_(claim_folder(root_)) {
+Disks::Disks(const fs::path& parent, bool rejoins) : root_(parent / "taketurns-disks"), lock_(lock_folder(root_)) {
   if (!std::all_of(fs::directory_iterator(root_), {}, is_disk)) {
     throw Error(ErrorCode::storage, root_.string() + " holds files that no run put there: move them away");
   }

@@ -8,19 +8,20 @@
 
 namespace taketurns {
 
-/// Makes the folder if need be, and keeps other runs out of it for as long as the result lives.
-Descriptor claim_folder(const std::filesystem::path& folder);
+/// Creates the folder if needed, and locks other runs out of it until the result is closed.
+Descriptor lock_folder(const std::filesystem::path& folder);
 
 class Disks {
  public:
-  /// They lie in a folder of their own under `parent`. An earlier run's go, unless this host `rejoins` that run.
+  /// The disks are kept in their own folder under `parent`. Those of an earlier run are deleted, unless this host
+  /// `rejoins` that run.
   Disks(const std::filesystem::path& parent, bool rejoins);
 
   std::filesystem::path folder_of(WorkerId worker) const;
 
   /// Copies a disk, which may be in use, for an event to put back.
   void copy(WorkerId worker, size_t event) const;
-  /// These two need the worker dead.
+  /// The worker must be dead for these two.
   void roll_back(WorkerId worker, size_t event) const;
   void wipe(WorkerId worker) const;
 
@@ -30,7 +31,7 @@ class Disks {
   std::filesystem::path copy_of(WorkerId worker, size_t event) const;
 
   std::filesystem::path root_;
-  Descriptor claim_;
+  Descriptor lock_;
 };
 
 }  // namespace taketurns

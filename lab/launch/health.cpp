@@ -22,15 +22,15 @@ struct Tolerance {
   double buffers;
 };
 
-/// A late delivery reads as a queue, so that its sender yields.
+/// A late delivery looks like queueing delay, and makes its sender slow down.
 constexpr Tolerance kDeliveries{.share = 0.02, .buffers = 0.1};
-/// A sample is a mean over some 16 wake-ups, so this is one wait of most of a buffer. Only a few workers need be that
-/// late, in the moments when many bursts meet, for their jobs to lose their turns.
+/// A sample is the mean of about 16 wake-ups, so this limit equals one wait of most of a buffer time. A few such waits
+/// while many bursts overlap are enough for jobs to lose their turns.
 constexpr Tolerance kTimers{.share = 0.01, .buffers = 0.05};
 /// Batches lost in the kernel, for each packet delivered.
-constexpr double kMostOverflow = 1e-4;
+constexpr double kMaxOverflow = 1e-4;
 
-/// Of each core that this process may use.
+/// Returns the idle time of each core that this process may use.
 std::vector<Duration> idle_times() {
   cpu_set_t allowed;
   const bool knows_affinity = ::sched_getaffinity(0, sizeof allowed, &allowed) == 0;
@@ -66,7 +66,7 @@ double BusyMeter::share() const {
   return std::accumulate(each.begin(), each.end(), 0.0) / static_cast<double>(std::max<size_t>(each.size(), 1));
 }
 
-std::optional<Distrust> judge(const Health& health, Duration buffer) {
+std::optional<OverloadWarning> judge(const Health& health, Duration buffer) {
   std::vector<std::string> signs;
   double lateness = 0;
   for (const auto& [what, samples, tolerance] :
@@ -78,7 +78,7 @@ std::optional<Distrust> judge(const Health& health, Duration buffer) {
     signs.push_back(fmt::format("{:g}% of {} were {} late or more", 100 * tolerance.share, what, to_string(late)));
     lateness = std::max(lateness, excess);
   }
-  if (static_cast<double>(health.fabric.overflowed) > kMostOverflow * static_cast<double>(health.fabric.delivered)) {
+  if (static_cast<double>(health.fabric.overflowed) > kMaxOverflow * static_cast<double>(health.fabric.delivered)) {
     signs.push_back(
         fmt::format("the kernel dropped {} batches that a switch had no time to read (a larger "
                     "net.core.rmem_max would help)",
@@ -91,11 +91,12 @@ std::optional<Distrust> judge(const Health& health, Duration buffer) {
   const double load = std::max(own_share, health.busiest_process) / kUsableCpuShare;
   const double factor = load > 0.8 ? std::max(load, std::sqrt(lateness)) : lateness;
   const auto needed = static_cast<int>(std::ceil(health.slow * std::clamp(factor, 1.25, 1000.0)));
-  const bool has_company = health.machine_busy > own_share + 0.25;
-  return Distrust{fmt::format("The machine was too busy for this run to be trusted: {}. {}un it again with --slow {}.",
-                              fmt::join(signs, ", and "),
-                              has_company ? "Other programs kept it busy too. Stop them, or r" : "R", needed),
-                  needed};
+  const bool has_other_load = health.machine_busy > own_share + 0.25;
+  return OverloadWarning{
+      fmt::format("The machine was too busy for this run to be trusted: {}. {}un it again with --slow {}.",
+                  fmt::join(signs, ", and "), has_other_load ? "Other programs kept it busy too. Stop them, or r" : "R",
+                  needed),
+      needed};
 }
 
 std::string describe(const Health& health) {

@@ -24,23 +24,23 @@ class BusyMeter {
 
 struct Health {
   double slow = 1;
-  double cores = 1;         ///< Of this machine.
+  double cores = 1;         ///< All that this machine has.
   double worker_cores = 0;  ///< Kept busy on average.
   double switch_cores = 0;
   double busiest_process = 0;  ///< Its share of one core.
-  double machine_busy = 0;     ///< With other programs too.
+  double machine_busy = 0;     ///< The busy share of all cores, other programs included.
   Duration startup{};
-  FabricStrain fabric;
+  FabricCounters fabric;
   Lateness worker_timers;  ///< In scenario time.
 };
 
-struct Distrust {
+struct OverloadWarning {
   std::string warning;
   int slow_needed = 1;
 };
 
-/// Nothing if the run can be trusted. `buffer` is the scenario's, which the queueing delays are parts of.
-std::optional<Distrust> judge(const Health& health, Duration buffer);
+/// Returns nothing if the run can be trusted. Lateness is judged against `buffer`, the scenario's buffer time.
+std::optional<OverloadWarning> judge(const Health& health, Duration buffer);
 
 /// One line.
 std::string describe(const Health& health);

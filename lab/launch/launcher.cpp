@@ -6,10 +6,10 @@
 
 #include "kernel/kernel_fabric.h"
 #include "launch/demand.h"
-#include "launch/host_roll_call.h"
 #include "launch/progress_line.h"
+#include "launch/rendezvous.h"
 #include "launch/software_fabric.h"
-#include "launch/stage.h"
+#include "launch/supervisor.h"
 #include "runtime/transport_clock.h"
 #include "workload/files.h"
 #include "workload/record.h"
@@ -19,11 +19,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kLookPeriod = 50ms;
+constexpr Duration kPollPeriod = 50ms;
 
 Time real_now() { return std::chrono::steady_clock::now(); }
 
-/// Of all that the hosts must agree on.
+/// A hash of everything that the hosts must agree on.
 uint64_t fingerprint(const Scenario& scenario, const RunOptions& options, const Placement& placement, size_t hosts) {
   std::string text = scenario.text;
   std::erase(text, '\r');
@@ -57,7 +57,7 @@ class Launcher {
 
   RunOutcome run() {
     check_machine();
-    const Descriptor claim = claim_folder(options_.out);
+    const Descriptor lock = lock_folder(options_.out);
     const bool rejoins = join();
     const std::unique_ptr<Fabric> fabric = make_fabric();
     const Disks disks(options_.state.empty() ? options_.out : options_.state, rejoins);
@@ -66,19 +66,19 @@ class Launcher {
       if (!rejoins || !std::filesystem::exists(options_.out / "run.json")) {
         begin_run_folder(options_.out, scenario_, options_.fabric);
       }
-      Stage stage(scenario_, workers_,
-                  {.run = run_,
-                   .slow = options_.slow,
-                   .durable = options_.durable,
-                   .gives_way = options_.fabric == "software" && is_crowded(),
-                   .run_folder = options_.out},
-                  *fabric, disks, children_);
-      play(stage, outcome);
+      Supervisor supervisor(scenario_, workers_,
+                            {.run = run_,
+                             .slow = options_.slow,
+                             .durable = options_.durable,
+                             .low_priority = options_.fabric == "software" && is_crowded(),
+                             .run_folder = options_.out},
+                            *fabric, disks, children_);
+      play(supervisor, outcome);
     } catch (...) {
       disks.remove_all();
       throw;
     }
-    outcome.distrust = judge(outcome.health, scenario_.buffer);
+    outcome.overload = judge(outcome.health, scenario_.buffer);
     fabric->write_links(options_.out);
     write_host_file(outcome, rejoins);
     disks.remove_all();
@@ -96,9 +96,9 @@ class Launcher {
                               workers_.size(), memory / 1e9, to_string(machine_.memory)));
     }
     if (hosts_ > 1) return;
-    const int least_slow = estimate_run(scenario_, machine_).least_slow;
-    if (options_.slow < least_slow) {
-      fmt::print(stderr, "This machine may not keep up: it is likely to need --slow {}.\n", least_slow);
+    const int min_slow = estimate_run(scenario_, machine_).min_slow;
+    if (options_.slow < min_slow) {
+      fmt::print(stderr, "This machine may not keep up: it is likely to need --slow {}.\n", min_slow);
     }
   }
 
@@ -110,16 +110,16 @@ class Launcher {
   /// Learns the run's number. Returns whether the run is already under way, as after this host lost its power.
   bool join() {
     if (!cluster_) return false;
-    // Time for the news to go round, and for the workers' first packets to find their way.
+    // Leave time for the start time to reach every host, and for the workers to connect.
     const Duration lead =
         2s + 10ms * hosts_ + from_seconds(0.4 * options_.slow) + time_to_connect(scenario_.workers.size() / hosts_, 1);
-    roll_call_.emplace(*cluster_, fingerprint(scenario_, options_, placement_, hosts_), lead);
-    await_hosts([&] { return roll_call_->run() != 0; });
-    run_ = roll_call_->run();
-    return roll_call_->start().has_value();
+    rendezvous_.emplace(*cluster_, fingerprint(scenario_, options_, placement_, hosts_), lead);
+    await_hosts([&] { return rendezvous_->run() != 0; });
+    run_ = rendezvous_->run();
+    return rendezvous_->start().has_value();
   }
 
-  /// For workers to open their streams, which takes a few syncs and round trips.
+  /// The time that workers need to open their streams, which takes a few syncs and round trips.
   Duration time_to_connect(size_t workers, double cores) const {
     return 200ms + from_seconds(0.05 * options_.slow + 0.02 * static_cast<double>(workers) / cores);
   }
@@ -136,67 +136,67 @@ class Launcher {
     throw Error(ErrorCode::invalid_argument, fmt::format("there is no fabric \"{}\"", options_.fabric));
   }
 
-  void play(Stage& stage, RunOutcome& outcome) {
-    stage.start();
-    while (!stage.is_ready()) wait(real_now() + 5ms);
+  void play(Supervisor& supervisor, RunOutcome& outcome) {
+    supervisor.start();
+    while (!supervisor.is_ready()) wait(real_now() + 5ms);
     Time start = real_now() + time_to_connect(workers_.size(), machine_.cores);
-    if (roll_call_) {
-      roll_call_->set_ready();
-      await_hosts([&] { return roll_call_->start().has_value(); });
-      start = *roll_call_->start();
-      first_offset_ = *roll_call_->offset();
+    if (rendezvous_) {
+      rendezvous_->set_ready();
+      await_hosts([&] { return rendezvous_->start().has_value(); });
+      start = *rendezvous_->start();
+      first_offset_ = *rendezvous_->offset();
     }
     const Time origin = clock_.from_real(start);
     unix_start_ = std::chrono::system_clock::now().time_since_epoch() + (start - real_now());
-    stage.begin(origin, clock_.now() - origin);
+    supervisor.begin(origin, clock_.now() - origin);
     start = std::max(start, real_now());
     outcome.health.startup = start - launched_;
     while (real_now() < start) wait(start);
 
     const BusyMeter busy;
     try {
-      perform(stage, origin);
+      play_until_over(supervisor, origin);
     } catch (const Interrupted& interruption) {
       outcome.interruption = interruption;
     }
     outcome.health.machine_busy = busy.share();
-    stage.end(real_now() - start, outcome.health);
-    if (roll_call_ && roll_call_->is_over() && roll_call_->has_followers()) {
-      for (const Time until = real_now() + HostRollCall::kLinger; real_now() < until;) wait(until);
+    supervisor.end(real_now() - start, outcome.health);
+    if (rendezvous_ && rendezvous_->is_over() && rendezvous_->has_followers()) {
+      for (const Time until = real_now() + Rendezvous::kLinger; real_now() < until;) wait(until);
     }
   }
 
-  void perform(Stage& stage, Time origin) {
-    ProgressLine progress(scenario_, stage.workers());
+  void play_until_over(Supervisor& supervisor, Time origin) {
+    ProgressLine progress(scenario_, supervisor.workers());
     const Duration deadline = scenario_.duration + kGracePeriod;
     for (Duration now{}; (now = clock_.now() - origin) < deadline;) {
-      const Duration next = stage.play_events(now, [&](const Change& change) { progress.announce(change); });
-      if (roll_call_) roll_call_->set_finished(stage.is_finished());
-      if (roll_call_ ? roll_call_->is_over() : stage.is_finished()) return;
+      const Duration next = supervisor.play_events(now, [&](const Change& change) { progress.announce(change); });
+      if (rendezvous_) rendezvous_->set_finished(supervisor.is_finished());
+      if (rendezvous_ ? rendezvous_->is_over() : supervisor.is_finished()) return;
       progress.show(now);
-      wait(std::min(clock_.to_real(origin + std::min(next, deadline)), real_now() + kLookPeriod));
+      wait(std::min(clock_.to_real(origin + std::min(next, deadline)), real_now() + kPollPeriod));
     }
   }
 
   void await_hosts(const std::function<bool()>& is_done) {
-    const Time deadline = real_now() + options_.cluster.patience;
-    for (Time next_word = real_now() + 10s; !is_done(); wait(deadline)) {
+    const Time deadline = real_now() + options_.cluster.wait_limit;
+    for (Time next_notice = real_now() + 10s; !is_done(); wait(deadline)) {
       if (real_now() >= deadline) {
         throw Error(ErrorCode::peer_silent,
-                    fmt::format("the run did not start within {}: {}", to_string(options_.cluster.patience),
-                                roll_call_->describe_missing()));
+                    fmt::format("the run did not start within {}: {}", to_string(options_.cluster.wait_limit),
+                                rendezvous_->describe_missing()));
       }
-      if (real_now() < next_word) continue;
-      fmt::print(stderr, "Waiting: {}\n", roll_call_->describe_missing());
-      next_word += 10s;
+      if (real_now() < next_notice) continue;
+      fmt::print(stderr, "Waiting: {}\n", rendezvous_->describe_missing());
+      next_notice += 10s;
     }
   }
 
-  /// May return earlier.
+  /// Serves the rendezvous and the children until `until` at the latest.
   void wait(Time until) {
-    if (!roll_call_) return children_.wait(until);
-    children_.wait(std::min(until, roll_call_due_), roll_call_->descriptor());
-    roll_call_due_ = roll_call_->serve();
+    if (!rendezvous_) return children_.wait(until);
+    children_.wait(std::min(until, rendezvous_due_), rendezvous_->descriptor());
+    rendezvous_due_ = rendezvous_->serve();
   }
 
   void write_host_file(const RunOutcome& outcome, bool rejoined) const {
@@ -213,7 +213,7 @@ class Launcher {
                                 {"slow", options_.slow},
                                 {"unix_start", to_seconds(unix_start_)},
                                 {"complete", !outcome.interruption},
-                                {"trusted", !outcome.distrust},
+                                {"trusted", !outcome.overload},
                                 {"workers", workers_.size()},
                                 {"switch_processes", children_.size() - workers_.size()},
                                 {"startup_seconds", to_seconds(health.startup)},
@@ -228,13 +228,13 @@ class Launcher {
                                 {"delivery_lateness", seconds(health.fabric.lateness)},
                                 {"transit_jitter", seconds(health.fabric.transit)},
                                 {"timer_lateness", seconds(health.worker_timers)}};
-    if (outcome.distrust) {
-      file["warning"] = outcome.distrust->warning;
-      file["slow_needed"] = outcome.distrust->slow_needed;
+    if (outcome.overload) {
+      file["warning"] = outcome.overload->warning;
+      file["slow_needed"] = outcome.overload->slow_needed;
     }
-    if (roll_call_) {
+    if (rendezvous_) {
       // The logs already allow for the first offset. A host that rejoined measured that afresh, partway through.
-      const HostRollCall::Offset last = *roll_call_->offset();
+      const Rendezvous::Offset last = *rendezvous_->offset();
       const Duration span = last.taken - first_offset_.taken;
       file["rejoined"] = rejoined;
       file["clock_error_seconds"] = to_seconds(std::max(first_offset_.error, last.error));
@@ -254,10 +254,10 @@ class Launcher {
   std::vector<WorkerId> workers_;
   uint64_t run_ = draw_run_number();
   Children children_;
-  std::optional<HostRollCall> roll_call_;
+  std::optional<Rendezvous> rendezvous_;
   Duration unix_start_{};  // When scenario time was zero, to line the record up with what happened outside it.
-  Time roll_call_due_{};
-  HostRollCall::Offset first_offset_;
+  Time rendezvous_due_{};
+  Rendezvous::Offset first_offset_;
 };
 
 }  // namespace

@@ -21,7 +21,7 @@ struct RunOptions {
 
 struct RunOutcome {
   Health health;
-  std::optional<Distrust> distrust;
+  std::optional<OverloadWarning> overload;
   bool is_whole = true;  ///< The folder has all the workers' logs, since there was one host.
   /// If a signal cut the run short. The folder has the logs up to then.
   std::optional<Interrupted> interruption;

@@ -12,15 +12,15 @@
 namespace taketurns {
 namespace {
 
-/// Of one core, on average. Bursts that coincide raise it severalfold.
-constexpr double kMostWorkPerPart = 0.45;
+/// The average share of one core that a part may use. Coinciding bursts raise its load severalfold.
+constexpr double kMaxWorkPerPart = 0.45;
 /// A port between switches costs this much more when its bundles cross a network.
 constexpr double kNetworkCost = 2;
 /// CPU seconds that each end of a real network spends on a packet and its share of the acknowledgements.
 constexpr double kCrossingPerPacket = 6e-6;
-/// That cost follows datagrams. A host with fewer workers than this sends them in small bundles, which cost more,
+/// That cost is per datagram. A host with fewer workers than this sends smaller bundles, so each packet costs more.
 constexpr double kWorkersForFullBundles = 30;
-constexpr double kMostSmallBundleCost = 4;  // until each holds a single batch.
+constexpr double kMaxSmallBundleCost = 4;  // The factor when each bundle holds a single batch.
 
 /// A worker with its two links, or one link between switches.
 struct Piece {
@@ -29,9 +29,9 @@ struct Piece {
   double part_work;
 };
 
-/// In the order in which packets pass: for each switch, the ports that lead to it from switches that have no workers,
-/// then its workers, and then its own ports. A cut anywhere in a rack is then crossed by only one link's worth of a
-/// ring.
+/// Lists the pieces in the order in which packets pass them. For each switch, that is the ports that lead to it from
+/// switches without workers, then its workers, then its own ports. Wherever the list is split between hosts, a ring
+/// then crosses the split only once.
 std::vector<Piece> list_pieces(const Scenario& scenario, bool crosses_network) {
   const CpuDemand demand = cpu_demand(scenario);
   std::vector<std::deque<Piece>> near(scenario.switches.size());
@@ -53,11 +53,11 @@ std::vector<Piece> list_pieces(const Scenario& scenario, bool crosses_network) {
   return pieces;
 }
 
-/// Cores that each end would spend on what one piece hands to another, by their places in the list.
+/// The CPU cost, in cores, to each of two pieces if they are on different hosts. The key is their indices.
 std::map<std::pair<size_t, size_t>, double> crossing_work(const Scenario& scenario, const std::vector<Piece>& pieces,
                                                           size_t hosts) {
   const double workers_on_a_host = static_cast<double>(scenario.workers.size()) / static_cast<double>(hosts);
-  const double small_bundle_cost = std::clamp(kWorkersForFullBundles / workers_on_a_host, 1.0, kMostSmallBundleCost);
+  const double small_bundle_cost = std::clamp(kWorkersForFullBundles / workers_on_a_host, 1.0, kMaxSmallBundleCost);
   std::vector<size_t> piece_of(scenario.links.size());
   for (size_t index = 0; index < pieces.size(); ++index) piece_of[pieces[index].link] = index;
   for (const Worker& worker : scenario.workers) piece_of[worker.uplink] = piece_of[worker.downlink];
@@ -78,21 +78,21 @@ std::map<std::pair<size_t, size_t>, double> crossing_work(const Scenario& scenar
   return work;
 }
 
-/// Where each host's pieces begin, and then the list's end.
+/// Returns the index at which each host's pieces begin, followed by the size of the list.
 std::vector<size_t> share_out(const Scenario& scenario, const std::vector<Piece>& pieces, size_t hosts) {
   if (hosts == 1) return {0, pieces.size()};
   const auto crossings = crossing_work(scenario, pieces, hosts);
   double total = 1e-9;
   for (const Piece& piece : pieces) total += piece.host_work;
   for (const auto& [ends, work] : crossings) total += 2 * work;
-  const auto whole = [&](double work) { return static_cast<int64_t>(work / total * (kMostLineCost / 2.0)); };
+  const auto whole = [&](double work) { return static_cast<int64_t>(work / total * (kMaxLineCost / 2.0)); };
 
   std::vector<PieceCosts> line;
   line.reserve(pieces.size());
   for (const Piece& piece : pieces) line.push_back({1 + whole(piece.host_work)});
   for (const auto& [ends, work] : crossings) {
-    line[ends.first].apart[ends.second] += whole(work);
-    line[ends.second].apart[ends.first] += whole(work);
+    line[ends.first].crossing_costs[ends.second] += whole(work);
+    line[ends.second].crossing_costs[ends.first] += whole(work);
   }
   return slice_evenly(line, hosts);
 }
@@ -147,7 +147,7 @@ Placement place(const Scenario& scenario, size_t hosts, double slow) {
     const auto [host, of_switch] = key;
     double work = 0;
     for (const Piece& piece : group) work += piece.part_work / slow;
-    const double share = work / std::ceil(work / kMostWorkPerPart);
+    const double share = work / std::ceil(work / kMaxWorkPerPart);
     double given = 0;
     for (double due = 0; const Piece& piece : group) {
       if (&piece == &group.front() || given + piece.part_work / slow / 2 > due) {

@@ -12,7 +12,7 @@ using Wide = __int128_t;
 
 Wide fourth_power(int64_t cost) { return Wide{cost} * cost * cost * cost; }
 
-/// A piece cannot be split, so one that is more than a slice's share counts as just that.
+/// A piece cannot be split, so its work is capped at one slice's share.
 std::vector<int64_t> work_capped_at_one_slice(const Line& line, size_t slices) {
   constexpr int kRounds = 20;
   std::vector<int64_t> work;
@@ -38,15 +38,15 @@ std::vector<size_t> slice_by_work_alone(const Line& line, size_t slices) {
   return cuts;
 }
 
-/// What a slice from `begin` to `end` pays more once it takes in `piece`.
+/// The cost that `piece` adds to the slice from `begin` to `end`.
 int64_t cost_of_joining(const PieceCosts& piece, size_t begin, size_t end) {
   int64_t cost = piece.work;
-  for (const auto& [other, traffic] : piece.apart) cost += begin <= other && other < end ? -traffic : traffic;
+  for (const auto& [other, traffic] : piece.crossing_costs) cost += begin <= other && other < end ? -traffic : traffic;
   return cost;
 }
 
-/// The cut between two slices that gives the least sum of their costs' fourth powers. That chiefly spares the busier,
-/// who sets the pace, but takes a large saving of traffic at a small cost in balance.
+/// Returns the cut between two slices that minimises the sum of their costs' fourth powers. That mainly relieves the
+/// busier slice, which sets the pace, but accepts a small imbalance for a large saving of traffic.
 size_t best_cut(const Line& line, size_t begin, size_t present, size_t end) {
   std::vector<Wide> scores(end - begin + 1);
   int64_t left = 0;
@@ -64,10 +64,10 @@ size_t best_cut(const Line& line, size_t begin, size_t present, size_t end) {
 }  // namespace
 
 std::vector<size_t> slice_evenly(const Line& line, size_t slices) {
-  constexpr int kMostSweeps = 100;
+  constexpr int kMaxSweeps = 100;
   std::vector<size_t> cuts = slice_by_work_alone(line, slices);
   bool has_moved = true;
-  for (int sweep = 0; sweep < kMostSweeps && std::exchange(has_moved, false); ++sweep) {
+  for (int sweep = 0; sweep < kMaxSweeps && std::exchange(has_moved, false); ++sweep) {
     for (size_t cut = 1; cut < slices; ++cut) {
       const size_t best = best_cut(line, cuts[cut - 1], cuts[cut], cuts[cut + 1]);
       has_moved |= std::exchange(cuts[cut], best) != best;

@@ -11,13 +11,12 @@ namespace taketurns {
 
 struct PieceCosts {
   int64_t work = 1;
-  /// By the other piece's place in the line: what each of the two pays for their traffic if they are in different
-  /// slices.
-  std::map<size_t, int64_t> apart;
+  /// What this piece and another each pay for their traffic if they are in different slices, by the other's index.
+  std::map<size_t, int64_t> crossing_costs;
 };
 
 /// The costs of a line must add up to less than this.
-inline constexpr int64_t kMostLineCost = int64_t{1} << 31;
+inline constexpr int64_t kMaxLineCost = int64_t{1} << 31;
 
 /// Returns where each slice begins, and then the line's end. The slices cost about the same, traffic included, and some
 /// are empty if the pieces are few.

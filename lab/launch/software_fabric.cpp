@@ -11,12 +11,11 @@ namespace taketurns {
 namespace {
 
 const Address kAnyLoopbackPort = Address::ipv4(0x7f000001, 0);
-/// Each worker has an address of its own, so all can use the same numbers. These lie below the system's ephemeral
-/// ports, which thousands of workers would otherwise leave to no other program, and from which other runs take their
-/// own.
+/// Each worker has its own address, so all can use the same port numbers. The range lies below the system's ephemeral
+/// ports, which thousands of workers would otherwise exhaust.
 constexpr PortRange kSourcePorts{24'576, 26'623};
 
-/// `first` has the port of the host's roll call.
+/// `first` has the port of the host's rendezvous.
 Address trunk_address(Address first, const Part& part, const Cluster& cluster) {
   const size_t needed = part.number_on_host + 2;
   if (needed > cluster.ports || first.port + needed - 1 > UINT16_MAX) {
@@ -45,16 +44,16 @@ SoftwareFabric::SoftwareFabric(const Scenario& scenario, const Placement& placem
       reservation_(kAnyLoopbackPort),
       parts_(placement.parts_on(cluster != nullptr ? cluster->index : 0)),
       local_trunks_(scenario, placement.owners, parts_),
-      tallies_(parts_.size()),
+      switch_counters_(parts_.size()),
       link_samples_(scenario.trunk_count() * (scenario.duration / link_sample_interval(scenario))) {
   scenario.refuse_policies({LabPolicy::tcp_cubic, LabPolicy::tcp_reno, LabPolicy::tcp_bbr});
   const HostIndex host = cluster != nullptr ? cluster->index : 0;
   if (const auto plan = is_crowded ? plan_cores(scenario, placement, host, allowed_cores()) : std::nullopt) {
     cores_.emplace(scenario, placement, host, *plan, slow);
   }
-  if (scenario.mtu > Bytes(kLargestBundledPacket + kIpUdpHeaderSize)) {
-    throw Error(ErrorCode::invalid_argument, fmt::format("the software fabric carries an mtu of at most {}",
-                                                         kLargestBundledPacket + kIpUdpHeaderSize));
+  if (scenario.mtu > Bytes(kMaxBundledPacket + kIpUdpHeaderSize)) {
+    throw Error(ErrorCode::invalid_argument,
+                fmt::format("the software fabric carries an mtu of at most {}", kMaxBundledPacket + kIpUdpHeaderSize));
   }
   for (const Part& part : placement.parts) {
     if (cluster == nullptr) {
@@ -97,27 +96,27 @@ void SoftwareFabric::run_switch(size_t process, Time origin) {
                           .run = run_,
                           .origin = origin,
                           .slow = slow_};
-  SwitchProcess(scenario_, setup, sockets_[process], tallies_[process]).run();
+  SwitchProcess(scenario_, setup, sockets_[process], switch_counters_[process]).run();
 }
 
 void SoftwareFabric::between_bursts(WorkerId worker) {
   if (cores_) cores_->bind_worker(worker);
 }
 
-void SoftwareFabric::tend(Duration now) {
-  if (cores_) cores_->tend(now);
+void SoftwareFabric::tick(Duration now) {
+  if (cores_) cores_->tick(now);
 }
 
-FabricStrain SoftwareFabric::strain() const {
-  FabricStrain strain;
+FabricCounters SoftwareFabric::counters() const {
+  FabricCounters total;
   for (size_t process = 0; process < parts_.size(); ++process) {
-    const SwitchTally& tally = tallies_[process];
-    strain.lateness += tally.lateness;
-    strain.transit += tally.transit;
-    strain.delivered += tally.delivered;
-    if (!is_ever_paused(scenario_, placement_.parts[parts_[process]].of_switch)) strain.overflowed += tally.overflowed;
+    const SwitchCounters& own = switch_counters_[process];
+    total.lateness += own.lateness;
+    total.transit += own.transit;
+    total.delivered += own.delivered;
+    if (!is_ever_paused(scenario_, placement_.parts[parts_[process]].of_switch)) total.overflowed += own.overflowed;
   }
-  return strain;
+  return total;
 }
 
 void SoftwareFabric::write_links(const std::filesystem::path& folder) const {

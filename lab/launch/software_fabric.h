@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "launch/cluster.h"
-#include "launch/core_keeper.h"
+#include "launch/core_balancer.h"
 #include "launch/placement.h"
 #include "switch/switch_process.h"
 #include "util/shared_array.h"
@@ -23,8 +23,8 @@ class SoftwareFabric : public Fabric {
   std::vector<SwitchId> switch_processes() const override;
   void run_switch(size_t process, Time origin) override;
   void between_bursts(WorkerId worker) override;
-  void tend(Duration now) override;
-  FabricStrain strain() const override;
+  void tick(Duration now) override;
+  FabricCounters counters() const override;
   void write_links(const std::filesystem::path& folder) const override;
 
  private:
@@ -33,13 +33,13 @@ class SoftwareFabric : public Fabric {
   uint64_t run_;
   double slow_;
   PortRange source_ports_;
-  /// Holds a port on 127.0.0.1, so that no other run takes it, and this run's workers have it on their own addresses.
+  /// Reserves a port number on 127.0.0.1 against other runs. This run's workers listen on it at their own addresses.
   UdpSocket reservation_;
-  std::vector<PartId> parts_;  // This host's, as are the sockets and tallies.
+  std::vector<PartId> parts_;  // This host's, as are the sockets and counters.
   std::deque<SwitchSockets> sockets_;
-  std::optional<CoreKeeper> cores_;
+  std::optional<CoreBalancer> cores_;
   LocalTrunks local_trunks_;
-  SharedArray<SwitchTally> tallies_;
+  SharedArray<SwitchCounters> switch_counters_;
   SharedArray<LinkSample> link_samples_;
   std::vector<Address> trunks_;  // By PartId, or empty if shared memory carries every bundle.
 };

@@ -9,7 +9,7 @@
 namespace taketurns {
 namespace {
 
-/// The payloads are synthetic, so it need only tell runs and jobs apart.
+/// The payloads are synthetic, so the key need not be secret. It only has to differ between runs and jobs.
 Key job_key(uint64_t run, JobId job) {
   Random random = Random(run).branch("key", job);
   Key key;
@@ -20,7 +20,7 @@ Key job_key(uint64_t run, JobId job) {
 }  // namespace
 
 void run_worker(const Scenario& scenario, Fabric& fabric, const WorkerLaunch& launch, WorkerStatus& status) {
-  if (const sched_param none{}; launch.gives_way) ::sched_setscheduler(0, SCHED_IDLE, &none);
+  if (const sched_param none{}; launch.low_priority) ::sched_setscheduler(0, SCHED_IDLE, &none);
   request_short_slice();
   const JobId job = scenario.workers[launch.id].job;
   const std::unique_ptr<WorkerLoop> loop = fabric.open(launch.id, {.key = job_key(launch.run, job),

@@ -1,4 +1,4 @@
-// The life of one worker's process.
+// The body of one worker's process.
 #pragma once
 
 #include <atomic>
@@ -14,7 +14,7 @@ struct WorkerStatus {
   std::atomic<bool> is_ready;  ///< It has its socket and its disk.
   std::atomic<bool> is_finished;
   std::atomic<uint64_t> iteration;
-  std::atomic<double> slowdown;  ///< Of its last iteration. Zero before there is one.
+  std::atomic<double> slowdown;  ///< The slowdown of its last iteration, or zero before the first.
   Lateness timers;               ///< Sampled in each iteration. Read only once the worker is dead.
 };
 
@@ -25,7 +25,7 @@ struct WorkerLaunch {
   bool durable = true;
   /// Run only when no switch wants the core. A switch is one busy process among many light ones, so on a crowded
   /// machine an equal share of a core would starve it.
-  bool gives_way = false;
+  bool low_priority = false;
   std::filesystem::path run_folder;
   std::filesystem::path state_folder;
   /// Blocks until the launcher knows scenario time zero, on the transport's clock.

@@ -54,9 +54,9 @@ void measure(JudgedRun& judged) {
   }
   std::ranges::stable_sort(judged.link_samples, {}, &LinkSample::time);
 
-  constexpr size_t kMostWarnings = 3;
-  if (const size_t count = judged.warnings.size(); count > kMostWarnings) {
-    judged.warnings.resize(kMostWarnings - 1);
+  constexpr size_t kMaxWarnings = 3;
+  if (const size_t count = judged.warnings.size(); count > kMaxWarnings) {
+    judged.warnings.resize(kMaxWarnings - 1);
     judged.warnings.push_back(fmt::format("{} more of its hosts give warnings", count - judged.warnings.size()));
   }
   for (const std::string& warning :

@@ -96,9 +96,9 @@ Bytes Field::size(double scale) const {
 
 Rate Field::rate(double scale) const {
   const Rate scaled = parsed("200Gbit", parse_rate) / scale;
-  if (scaled < scenario_limits::kLeastRate || scaled > scenario_limits::kGreatestRate) {
+  if (scaled < scenario_limits::kMinRate || scaled > scenario_limits::kMaxRate) {
     refuse(fmt::format("divided by the scale of {}, it must be from {} to {}", scale,
-                       to_string(scenario_limits::kLeastRate), to_string(scenario_limits::kGreatestRate)));
+                       to_string(scenario_limits::kMinRate), to_string(scenario_limits::kMaxRate)));
   }
   return scaled;
 }

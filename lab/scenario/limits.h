@@ -20,11 +20,11 @@ inline constexpr size_t kEventTargets = 2'000'000;  ///< Workers, over all the e
 inline constexpr Duration kTime = std::chrono::hours(24 * 7);
 
 /// After scaling.
-inline constexpr Rate kLeastRate = Rate::bits_per_second(1e3);
-inline constexpr Rate kGreatestRate = Rate::bits_per_second(1e15);
+inline constexpr Rate kMinRate = Rate::bits_per_second(1e3);
+inline constexpr Rate kMaxRate = Rate::bits_per_second(1e15);
 inline constexpr Bytes kBurst{1'000'000'000'000};
 
-inline constexpr int64_t kLeastMtu = 576;
-inline constexpr int64_t kGreatestMtu = 65'535;
+inline constexpr int64_t kMinMtu = 576;
+inline constexpr int64_t kMaxMtu = 65'535;
 
 }  // namespace taketurns::scenario_limits

@@ -19,10 +19,10 @@ constexpr std::string_view kHeader = "time,link,utilization,queue,drops,name";
 }  // namespace
 
 Duration link_sample_interval(const Scenario& scenario) {
-  constexpr size_t kMostPerLink = 2'000;
-  constexpr size_t kMostInAll = 200'000;
+  constexpr size_t kMaxPerLink = 2'000;
+  constexpr size_t kMaxInAll = 200'000;
   const size_t trunks = std::max<size_t>(scenario.trunk_count(), 1);
-  const auto samples = static_cast<int64_t>(std::clamp<size_t>(kMostInAll / trunks, 1, kMostPerLink));
+  const auto samples = static_cast<int64_t>(std::clamp<size_t>(kMaxInAll / trunks, 1, kMaxPerLink));
   return std::max<Duration>(scenario.duration / samples, std::chrono::milliseconds(1));
 }
 

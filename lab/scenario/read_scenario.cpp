@@ -11,20 +11,20 @@
 namespace taketurns {
 namespace {
 
-constexpr double kLeastScale = 1e-6;
-constexpr double kGreatestScale = 1e9;
+constexpr double kMinScale = 1e-6;
+constexpr double kMaxScale = 1e9;
 
 /// toml++ recurses once for each part of a dotted key, without a limit.
 void refuse_deep_keys(std::string_view text, const std::filesystem::path& file) {
-  constexpr size_t kMostDots = 1000;
+  constexpr size_t kMaxDots = 1000;
   size_t line = 1;
   size_t dots = 0;
   for (const char letter : text) {
     line += letter == '\n' ? 1 : 0;
     dots = letter == '\n' ? 0 : dots + (letter == '.' ? 1 : 0);
-    if (dots > kMostDots) {
+    if (dots > kMaxDots) {
       throw Error(ErrorCode::invalid_argument,
-                  fmt::format("{}:{}: a line can have at most {} dots; break it up", file.string(), line, kMostDots));
+                  fmt::format("{}:{}: a line can have at most {} dots; break it up", file.string(), line, kMaxDots));
     }
   }
 }
@@ -50,15 +50,15 @@ void delay_starts(Scenario& scenario) {
 }  // namespace
 
 Scenario parse_scenario(std::string_view text, const std::filesystem::path& file, const Overrides& overrides) {
-  if (overrides.scale && !(*overrides.scale >= kLeastScale && *overrides.scale <= kGreatestScale)) {
-    throw Error(ErrorCode::invalid_argument, fmt::format("--scale must be from {} to {}", kLeastScale, kGreatestScale));
+  if (overrides.scale && !(*overrides.scale >= kMinScale && *overrides.scale <= kMaxScale)) {
+    throw Error(ErrorCode::invalid_argument, fmt::format("--scale must be from {} to {}", kMinScale, kMaxScale));
   }
   const toml::table document = parse_toml(text, file);
   const Table top(Field(document, ""), {"seed", "duration", "scale", "fabric", "job", "event"});
   Draft draft{.scenario = {.name = file.stem(), .text = std::string(text), .overrides = overrides}};
   Scenario& scenario = draft.scenario;
   if (const auto seed = top.find("seed")) scenario.seed = seed->integer(0, std::numeric_limits<int64_t>::max());
-  if (const auto scale = top.find("scale")) scenario.scale = scale->number(kLeastScale, kGreatestScale);
+  if (const auto scale = top.find("scale")) scenario.scale = scale->number(kMinScale, kMaxScale);
   scenario.seed = overrides.seed.value_or(scenario.seed);
   scenario.scale = overrides.scale.value_or(scenario.scale);
   scenario.duration = top.get("duration").positive_time();

@@ -49,7 +49,7 @@ class HollowCipher : public Cipher {
  private:
   using Tag = std::array<uint64_t, kTagSize / sizeof(uint64_t)>;
 
-  static bool is_carried(ByteSpan plain) { return plain.size() + kTagSize <= kLongestControlDatagram; }
+  static bool is_carried(ByteSpan plain) { return plain.size() + kTagSize <= kMaxControlDatagram; }
   static void copy_if_carried(ByteSpan plain, std::byte* out) {
     if (!plain.empty() && out != plain.data() && is_carried(plain)) std::memcpy(out, plain.data(), plain.size());
   }

@@ -9,9 +9,9 @@
 namespace taketurns::sim {
 
 /// Only data datagrams are longer than this.
-inline constexpr size_t kLongestControlDatagram = 512;
+inline constexpr size_t kMaxControlDatagram = 512;
 /// What a data datagram has ahead of its payload, at most.
-inline constexpr size_t kLongestDataHeader = 32;
+inline constexpr size_t kMaxDataHeader = 32;
 
 /// The real ciphers and digest.
 std::unique_ptr<Crypto> make_seeded_crypto(Random random);

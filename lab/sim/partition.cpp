@@ -8,11 +8,11 @@
 namespace taketurns::sim {
 namespace {
 
-constexpr size_t kMostShards = 16;
+constexpr size_t kMaxShards = 16;
 /// Shards meet after every link delay, which is worth it only if each has this much to do in between.
-constexpr double kLeastCrossingsPerRound = 8;
+constexpr double kMinCrossingsPerRound = 8;
 /// With fewer, the bursts of the moment may all be in a few shards.
-constexpr size_t kLeastWorkersPerShard = 32;
+constexpr size_t kMinWorkersPerShard = 32;
 
 /// Workers on one switch stay together, as far as shards of equal size allow.
 std::vector<ShardId> place_workers(const Scenario& scenario, size_t shards) {
@@ -47,8 +47,8 @@ Partition partition(const Scenario& scenario) {
   Rate traffic;
   for (const Rate rate : offered_load(scenario).links) traffic = traffic + rate;
   const double crossings_per_second = traffic.bytes_per_second() / static_cast<double>(scenario.mtu.count());
-  const double worth = crossings_per_second * to_seconds(scenario.delay) / kLeastCrossingsPerRound;
-  const size_t most = std::clamp<size_t>(scenario.workers.size() / kLeastWorkersPerShard, 1, kMostShards);
+  const double worth = crossings_per_second * to_seconds(scenario.delay) / kMinCrossingsPerRound;
+  const size_t most = std::clamp<size_t>(scenario.workers.size() / kMinWorkersPerShard, 1, kMaxShards);
 
   Partition result{.shards = static_cast<size_t>(std::clamp(worth, 1.0, static_cast<double>(most)))};
   result.slot = std::clamp<Duration>(from_seconds(static_cast<double>(result.shards) / crossings_per_second),

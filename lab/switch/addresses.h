@@ -13,7 +13,7 @@ inline constexpr uint32_t kFirstWorkerHost = 0x7f010000;  // 127.1.0.0
 
 inline Address worker_address(WorkerId worker, uint16_t port) { return Address::ipv4(kFirstWorkerHost + worker, port); }
 
-/// Past any scenario's workers, if the host is no worker's.
+/// Returns an id beyond any scenario's workers if the address is not a worker's.
 inline WorkerId worker_at(const decltype(Address::host)& host) {
   return (uint32_t{host[12]} << 24 | uint32_t{host[13]} << 16 | uint32_t{host[14]} << 8 | host[15]) - kFirstWorkerHost;
 }

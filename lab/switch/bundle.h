@@ -15,9 +15,9 @@ namespace taketurns {
 static_assert(std::endian::native == std::endian::little, "Bundles are copied as they lie in memory.");
 
 struct BundleHeader {
-  uint64_t run = 0;  ///< Keeps out the strays of other runs.
-  Duration age{};    ///< From the instant that its frames' times count from, until it was sent.
-  Time sent;         ///< By the sender's clock. Another host only measures the network's noise by it.
+  uint64_t run = 0;  ///< Bundles of other runs are dropped.
+  Duration age{};    ///< The time from the base of its frames' times until it was sent.
+  Time sent;         ///< By the sender's clock. Other hosts use it only to measure jitter.
 };
 
 /// Precedes each packet.
@@ -29,12 +29,12 @@ struct Frame {
   uint16_t more : 1 = 0;
 };
 
-inline constexpr size_t kLargestBundledPacket = kMaxBatchBytes - sizeof(BundleHeader) - sizeof(Frame);
+inline constexpr size_t kMaxBundledPacket = kMaxBatchBytes - sizeof(BundleHeader) - sizeof(Frame);
 
 class BundleWriter {
  public:
   bool empty() const { return length_ == sizeof(BundleHeader); }
-  /// With one more packet.
+  /// The bundle's length if a packet of `size` bytes were added.
   size_t length_with(size_t size) const { return length_ + sizeof(Frame) + size; }
 
   void add(const Frame& frame, ByteSpan packet) {
@@ -59,7 +59,7 @@ class BundleReader {
  public:
   explicit BundleReader(ByteSpan bundle) : rest_(bundle) {}
 
-  /// The header, and then each Frame. Nothing once too few bytes are left.
+  /// Reads the header, and after that each Frame. Returns nothing if too few bytes are left.
   template <typename Fields>
   std::optional<Fields> read() {
     const auto bytes = read_bytes(sizeof(Fields));

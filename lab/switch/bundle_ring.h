@@ -15,13 +15,13 @@ namespace taketurns {
 
 class BundleRing {
  public:
-  /// For a reader that is late. One that keeps up touches only the first few pages.
+  /// Sized for a reader that falls behind. One that keeps up touches only the first few pages.
   static constexpr size_t kCapacity = 8 << 20;
 
   /// Leaves the pages untouched.
   BundleRing() {}
 
-  /// Returns false if there is no room. `bundle` is not empty.
+  /// Returns false if the ring is full. `bundle` is not empty.
   bool push(ByteSpan bundle) {
     uint64_t head = head_.load(std::memory_order_relaxed);
     uint64_t tail = tail_.load(std::memory_order_acquire);

@@ -14,7 +14,7 @@
 
 namespace taketurns {
 
-/// The slots of the ports of the workers that hang off one switch process.
+/// Assigns slots to the ports of the workers that are attached to one switch process.
 class PortSlots {
  public:
   explicit PortSlots(uint16_t listening_port) : listening_port_(listening_port) {}
@@ -35,7 +35,7 @@ class PortSlots {
   std::unordered_map<WorkerId, Table> tables_;
 };
 
-/// For workers. It hears this machine only. Throws Error(system).
+/// Opens a socket for workers, which receives only from this machine. Throws Error(system).
 ForwardingSocket open_edge_socket();
 
 /// A switch process's socket for each slot.

@@ -5,18 +5,18 @@
 namespace taketurns {
 namespace {
 
-/// The longest that a packet waits for the rest of its batch, which may have been dropped, as a part of the buffer.
-constexpr int kGatheringsPerBuffer = 10;
+/// A packet waits for the rest of its batch, which may have been dropped, for at most the buffer time divided by this.
+constexpr int kCoalescingWaitsPerBuffer = 10;
 constexpr size_t kDeliveriesAtOnce = 16;
 
 }  // namespace
 
-Forwarder::Forwarder(const Scenario& scenario, const ForwarderOptions& options, ForwarderOutlet& outlet)
+Forwarder::Forwarder(const Scenario& scenario, const ForwarderOptions& options, ForwarderOutput& output)
     : scenario_(scenario),
       options_(options),
-      outlet_(outlet),
-      largest_(std::min(static_cast<size_t>(scenario.mtu.count()) - kIpUdpHeaderSize, kLargestBundledPacket)),
-      pool_(largest_),
+      output_(output),
+      max_packet_size_(std::min(static_cast<size_t>(scenario.mtu.count()) - kIpUdpHeaderSize, kMaxBundledPacket)),
+      pool_(max_packet_size_),
       sample_interval_(link_sample_interval(scenario)) {
   pieces_.reserve(kDeliveriesAtOnce * kMaxBatchDatagrams);
   for (LinkId link = 0; link < options.owners.size(); ++link) {
@@ -77,7 +77,7 @@ Time Forwarder::poll(Time now) {
   const Time next_bundle = send_due_bundles(now + options_.lookahead);
 
   if (now >= next_sample_) sample_links(now);
-  const Time next_stale = close_stale_trains(now);
+  const Time next_stale = close_stale_batches(now);
   deliver_due(now);
   const auto first_of = [](const Timeline& timeline) { return timeline.empty() ? kNever : timeline.top().due; };
   return std::min({next_bundle, next_stale, next_sample_, first_of(on_links_), first_of(arriving_)});
@@ -109,7 +109,8 @@ Forwarder::Path* Forwarder::find_path(const Headers& headers) {
 }
 
 bool Forwarder::enters_here(const Path* path, size_t hop, size_t size) const {
-  return path != nullptr && hop < path->hops.size() && path->hops[hop].port != nullptr && size > 0 && size <= largest_;
+  return path != nullptr && hop < path->hops.size() && path->hops[hop].port != nullptr && size > 0 &&
+         size <= max_packet_size_;
 }
 
 void Forwarder::set_time(Time now) {
@@ -128,7 +129,7 @@ void Forwarder::set_time(Time now) {
 void Forwarder::sample_links(Time now) {
   const int64_t intervals = (now - options_.origin) / sample_interval_;
   for (auto& [port, meter] : meters_)
-    outlet_.record(intervals - 1, meter.sample(*port, now, intervals * sample_interval_));
+    output_.record(intervals - 1, meter.sample(*port, now, intervals * sample_interval_));
   next_sample_ = options_.origin + (intervals + 1) * sample_interval_;
 }
 
@@ -144,40 +145,41 @@ void Forwarder::cross_link(Path& path, Packet* packet, Time now) {
 }
 
 void Forwarder::leave_link(Path& path, Packet* packet, const Passage& passage) {
-  if (packet->hop == path.hops.size()) return gather(path, packet, passage.arrival);
+  if (packet->hop == path.hops.size()) return coalesce(path, packet, passage.arrival);
   // The next part keeps a path's packets in the order sent, so a reordered one must wait here.
   if (path.hops[packet->hop].trunk != nullptr && !passage.reordered) return relay(path, packet, passage.arrival);
   on_links_.push({passage.arrival, order_++, &path, packet});
 }
 
-void Forwarder::gather(Path& path, Packet* packet, Time arrival) {
-  Train& train = path.gathering;
-  if (train.count > 0 && (packet->size > train.first->size || packet->ports != train.first->ports)) close_train(path);
-  if (train.count++ == 0) {
-    train.first = packet;
-    train.number = ++order_;
-    if (packet->more) gathering_.push_back({arrival + scenario_.buffer / kGatheringsPerBuffer, train.number, &path});
+void Forwarder::coalesce(Path& path, Packet* packet, Time arrival) {
+  Batch& batch = path.coalescing;
+  if (batch.count > 0 && (packet->size > batch.first->size || packet->ports != batch.first->ports)) close_batch(path);
+  if (batch.count++ == 0) {
+    batch.first = packet;
+    batch.number = ++order_;
+    if (packet->more)
+      coalescing_.push_back({arrival + scenario_.buffer / kCoalescingWaitsPerBuffer, batch.number, &path});
   } else {
-    train.last->next = packet;
+    batch.last->next = packet;
   }
-  train.last = packet;
-  train.due = arrival;
-  const size_t stride = train.first->size;
-  const bool is_full = train.count == kMaxBatchDatagrams || (train.count + 1) * stride > kMaxBatchBytes;
-  if (!packet->more || packet->size < stride || is_full) close_train(path);
+  batch.last = packet;
+  batch.due = arrival;
+  const size_t stride = batch.first->size;
+  const bool is_full = batch.count == kMaxBatchDatagrams || (batch.count + 1) * stride > kMaxBatchBytes;
+  if (!packet->more || packet->size < stride || is_full) close_batch(path);
 }
 
-void Forwarder::close_train(Path& path) {
-  arriving_.push({path.gathering.due, order_++, &path, path.gathering.first});
-  path.gathering = {};
+void Forwarder::close_batch(Path& path) {
+  arriving_.push({path.coalescing.due, order_++, &path, path.coalescing.first});
+  path.coalescing = {};
 }
 
-Time Forwarder::close_stale_trains(Time now) {
-  for (; !gathering_.empty(); gathering_.pop_front()) {
-    const Timed& wait = gathering_.front();
-    if (wait.path->gathering.number != wait.order) continue;
+Time Forwarder::close_stale_batches(Time now) {
+  for (; !coalescing_.empty(); coalescing_.pop_front()) {
+    const Timed& wait = coalescing_.front();
+    if (wait.path->coalescing.number != wait.order) continue;
     if (wait.due > now) return wait.due;
-    close_train(*wait.path);
+    close_batch(*wait.path);
   }
   return kNever;
 }
@@ -186,17 +188,17 @@ void Forwarder::deliver_due(Time now) {
   const auto is_due = [&] { return !arriving_.empty() && arriving_.top().due <= now; };
   while (is_due()) {
     for (; deliveries_.size() < kDeliveriesAtOnce && is_due(); arriving_.pop()) {
-      const Timed& train = arriving_.top();
+      const Timed& batch = arriving_.top();
       const size_t first = pieces_.size();
       // A released packet keeps its bytes until the pool is next asked for one.
-      for (Packet* packet = train.packet; packet != nullptr; pool_.release(std::exchange(packet, packet->next))) {
+      for (Packet* packet = batch.packet; packet != nullptr; pool_.release(std::exchange(packet, packet->next))) {
         pieces_.push_back({packet->bytes().data(), packet->size});
       }
       const auto datagrams = std::span(pieces_).subspan(first);
-      deliveries_.push_back({train.path->source, train.path->target, train.packet->ports, datagrams,
-                             datagrams.front().iov_len, train.due, static_cast<int>(train.path->hops.size()) - 1});
+      deliveries_.push_back({batch.path->source, batch.path->target, batch.packet->ports, datagrams,
+                             datagrams.front().iov_len, batch.due, static_cast<int>(batch.path->hops.size()) - 1});
     }
-    outlet_.deliver(deliveries_);
+    output_.deliver(deliveries_);
     deliveries_.clear();
     pieces_.clear();
   }
@@ -204,10 +206,10 @@ void Forwarder::deliver_due(Time now) {
 
 void Forwarder::relay(Path& path, Packet* packet, Time arrival) {
   Trunk& trunk = *path.hops[packet->hop].trunk;
-  if (trunk.limit == 0) trunk.limit = outlet_.bundle_limit(trunk.part);
+  if (trunk.limit == 0) trunk.limit = output_.bundle_limit(trunk.part);
   if (!trunk.bundle.empty() && trunk.bundle.length_with(packet->size) > trunk.limit) send_bundle(trunk);
   if (trunk.bundle.empty()) trunk.base = trunk.due = arrival;
-  if (!std::exchange(trunk.is_listed, true)) unsent_.push_back(&trunk);
+  if (!std::exchange(trunk.is_pending, true)) pending_.push_back(&trunk);
   trunk.due = std::min(trunk.due, arrival);
   trunk.bundle.add({arrival - trunk.base,
                     {path.source, path.target, packet->ports, path.dscp},
@@ -219,17 +221,17 @@ void Forwarder::relay(Path& path, Packet* packet, Time arrival) {
 }
 
 void Forwarder::send_bundle(Trunk& trunk) {
-  const Time sent = outlet_.now();
-  outlet_.relay(trunk.part, trunk.bundle.finish({options_.run, sent - trunk.base, sent}));
+  const Time sent = output_.now();
+  output_.relay(trunk.part, trunk.bundle.finish({options_.run, sent - trunk.base, sent}));
 }
 
 Time Forwarder::send_due_bundles(Time horizon) {
   Time next = kNever;
-  for (Trunk* trunk : unsent_) {
-    trunk->is_listed = trunk->due > horizon;
-    trunk->is_listed ? void(next = std::min(next, trunk->due)) : send_bundle(*trunk);
+  for (Trunk* trunk : pending_) {
+    trunk->is_pending = trunk->due > horizon;
+    trunk->is_pending ? void(next = std::min(next, trunk->due)) : send_bundle(*trunk);
   }
-  std::erase_if(unsent_, [](const Trunk* trunk) { return !trunk->is_listed; });
+  std::erase_if(pending_, [](const Trunk* trunk) { return !trunk->is_pending; });
   return next;
 }
 

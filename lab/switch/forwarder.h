@@ -40,12 +40,12 @@ struct Delivery {
   std::span<const iovec> datagrams;
   size_t stride = 0;
   Time due;
-  int switches = 0;  ///< That they crossed.
+  int switches = 0;  ///< The number of switches that they crossed.
 };
 
-class ForwarderOutlet {
+class ForwarderOutput {
  public:
-  virtual ~ForwarderOutlet() = default;
+  virtual ~ForwarderOutput() = default;
   virtual Time now() = 0;
   virtual void deliver(std::span<const Delivery> deliveries) = 0;
   virtual void relay(PartId part, ByteSpan bundle) = 0;
@@ -57,7 +57,7 @@ class ForwarderOutlet {
 
 class Forwarder {
  public:
-  Forwarder(const Scenario& scenario, const ForwarderOptions& options, ForwarderOutlet& outlet);
+  Forwarder(const Scenario& scenario, const ForwarderOptions& options, ForwarderOutput& output);
 
   /// Moves the clock on. Call it before each round of input.
   void set_time(Time now);
@@ -69,14 +69,15 @@ class Forwarder {
   Time poll(Time now);
 
  private:
-  /// The packets bound for another part. Their way there is settled, so they can go at any time until the first is due.
+  /// The packets bound for another part. Their arrival times are already known, so they may be sent at any time until
+  /// the first is due.
   struct Trunk {
     PartId part = 0;
     size_t limit = 0;
     BundleWriter bundle;
     Time base;  // Its frames' times count from this.
     Time due = kNever;
-    bool is_listed = false;
+    bool is_pending = false;
   };
   /// One of the two is null.
   struct Hop {
@@ -84,7 +85,7 @@ class Forwarder {
     Trunk* trunk;
   };
   /// Packets that have crossed their last link. Those sent together are delivered together, as by a NIC with GRO.
-  struct Train {
+  struct Batch {
     Packet* first = nullptr;
     Packet* last = nullptr;
     size_t count = 0;
@@ -98,10 +99,10 @@ class Forwarder {
     WorkerId target;
     uint8_t dscp;
     std::vector<Hop> hops;
-    Train gathering;
+    Batch coalescing;
     Time last_entry = Time::min();
   };
-  /// A packet on a link, or a train before its worker.
+  /// A packet on a link, or a batch that awaits delivery to its worker.
   struct Timed {
     Time due;
     uint64_t order;
@@ -117,9 +118,9 @@ class Forwarder {
   void sample_links(Time now);
   void cross_link(Path& path, Packet* packet, Time now);
   void leave_link(Path& path, Packet* packet, const Passage& passage);
-  void gather(Path& path, Packet* packet, Time arrival);
-  void close_train(Path& path);
-  Time close_stale_trains(Time now);
+  void coalesce(Path& path, Packet* packet, Time arrival);
+  void close_batch(Path& path);
+  Time close_stale_batches(Time now);
   void deliver_due(Time now);
   void relay(Path& path, Packet* packet, Time arrival);
   void send_bundle(Trunk& trunk);
@@ -127,23 +128,23 @@ class Forwarder {
 
   const Scenario& scenario_;
   ForwarderOptions options_;
-  ForwarderOutlet& outlet_;
-  size_t largest_;
+  ForwarderOutput& output_;
+  size_t max_packet_size_;
   PacketPool pool_;
   std::unordered_map<LinkId, Port> ports_;
   std::map<std::pair<Route, uint8_t>, Path> paths_;  // By route and DSCP.
   std::unordered_map<uint64_t, Path*> paths_by_headers_;
   std::unordered_map<PartId, Trunk> trunks_;
-  std::vector<Trunk*> unsent_;
+  std::vector<Trunk*> pending_;
   std::deque<Change> link_events_;
   std::vector<std::pair<Port*, LinkMeter>> meters_;
   Duration sample_interval_;
   Time next_sample_ = kNever;
   Timeline on_links_;
   Timeline arriving_;
-  std::deque<Timed> gathering_;  // When to stop waiting for the rest of each train.
+  std::deque<Timed> coalescing_;  // When to stop waiting for the rest of each batch.
   std::vector<Delivery> deliveries_;
-  std::vector<iovec> pieces_;  // Theirs. It never grows past what was reserved.
+  std::vector<iovec> pieces_;  // The datagrams of deliveries_. Never reallocated.
   uint64_t order_ = 0;
   Time earliest_ = Time::min();
 };

@@ -16,7 +16,7 @@ bool ForwardingSocket::send_many(std::span<const OutgoingBatch> batches) {
       messages[index] = {parts[index].for_sending(family(), {&source, routers}, to, pieces, segment)};
     }
     int sent = count > 0 ? sendmmsg(descriptor(), messages.data(), count, 0) : 0;
-    if (sent <= 0) {  // The first was refused, and may yet go another way.
+    if (sent <= 0) {  // The kernel refused the first batch. send_batch() may succeed without GSO.
       const auto& [source, to, pieces, stride, routers] = batches.front();
       sent_all &= send_batch({&source, routers}, to, pieces, stride) == 0;
       sent = 1;
@@ -33,13 +33,13 @@ uint64_t ForwardingSocket::overflows() const {
   return counters[SK_MEMINFO_DROPS];
 }
 
-std::span<ReceivedBatch> ForwardingSocket::receive_many(std::span<std::byte> room, std::span<ReceivedBatch> batches) {
+std::span<ReceivedBatch> ForwardingSocket::receive_many(std::span<std::byte> buffer, std::span<ReceivedBatch> batches) {
   std::array<Reading, kMaxAtOnce> readings;
   std::array<mmsghdr, kMaxAtOnce> messages;
-  const size_t wanted = std::min({batches.size(), room.size() / kReceiveBufferSize, kMaxAtOnce});
+  const size_t wanted = std::min({batches.size(), buffer.size() / kReceiveBufferSize, kMaxAtOnce});
   for (size_t index = 0; index < wanted; ++index) {
     messages[index] = {
-        readings[index].parts.for_receiving(room.subspan(index * kReceiveBufferSize, kReceiveBufferSize))};
+        readings[index].parts.for_receiving(buffer.subspan(index * kReceiveBufferSize, kReceiveBufferSize))};
   }
   const int got = recvmmsg(descriptor(), messages.data(), wanted, 0, nullptr);
   size_t count = 0;

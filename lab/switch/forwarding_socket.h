@@ -23,8 +23,8 @@ class ForwardingSocket : public UdpSocket {
 
   /// Sends each batch from its own address of this host. Returns false if the kernel refused any.
   bool send_many(std::span<const OutgoingBatch> batches);
-  /// As many as wait and fit in `batches`, with kReceiveBufferSize of `room` for each. Returns those.
-  std::span<ReceivedBatch> receive_many(std::span<std::byte> room, std::span<ReceivedBatch> batches);
+  /// Reads the waiting batches into `batches`, with kReceiveBufferSize of `buffer` for each. Returns those filled.
+  std::span<ReceivedBatch> receive_many(std::span<std::byte> buffer, std::span<ReceivedBatch> batches);
   /// Batches that the kernel has dropped because the receive buffer was full.
   uint64_t overflows() const;
 };

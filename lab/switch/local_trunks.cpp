@@ -42,41 +42,42 @@ LocalTrunks::LocalTrunks(const Scenario& scenario, std::span<const PartId> owner
       pairs_(neighbours(scenario, owners, numbers_)),
       rings_(pairs_.size()),
       readers_(parts.size()) {
-  while (bells_.size() < parts.size()) {
-    bells_.emplace_back(checked(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "cannot create an eventfd"));
+  while (wakeup_fds_.size() < parts.size()) {
+    wakeup_fds_.emplace_back(checked(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "cannot create an eventfd"));
   }
 }
 
 LocalTrunks::End LocalTrunks::end_of(PartId part) const {
   End end;
   end.self_ = &readers_[numbers_.at(part)];
-  end.bell_ = bells_[numbers_.at(part)].get();
+  end.wakeup_fd_ = wakeup_fds_[numbers_.at(part)].get();
   end.outputs_.resize(numbers_.rbegin()->first + size_t{1});
   for (size_t ring = 0; ring < pairs_.size(); ++ring) {
     const auto [writer, reader] = pairs_[ring];
     const size_t number = numbers_.at(reader);
     if (reader == part) end.inputs_.push_back(&rings_[ring]);
-    if (writer == part) end.outputs_[reader] = {&rings_[ring], &readers_[number], bells_[number].get()};
+    if (writer == part) end.outputs_[reader] = {&rings_[ring], &readers_[number], wakeup_fds_[number].get()};
   }
   return end;
 }
 
-// The writer stores and then looks for a listener, and a listener does the reverse, so one of them sees the other.
-// Only the reader withdraws its request, or a writer that was killed just then would leave it deaf.
+// The writer pushes and then checks wants_wakeup. The reader sets wants_wakeup and then checks the ring. So at least
+// one sees the other. Only the reader clears the flag, since a writer could be killed between clearing it and waking
+// the reader.
 void LocalTrunks::End::send(PartId part, ByteSpan bundle) {
   const Output& output = outputs_[part];
   if (!output.ring->push(bundle)) ++output.reader->overflows;
-  if (output.reader->wants_bell) ::eventfd_write(output.bell, 1);
+  if (output.reader->wants_wakeup) ::eventfd_write(output.wakeup_fd, 1);
 }
 
 bool LocalTrunks::End::listen() {
-  self_->wants_bell = true;
+  self_->wants_wakeup = true;
   return std::all_of(inputs_.begin(), inputs_.end(), [](const BundleRing* ring) { return ring->empty(); });
 }
 
-void LocalTrunks::End::stop_listening(bool has_rung) {
-  self_->wants_bell = false;
-  if (eventfd_t rings = 0; has_rung) ::eventfd_read(bell_, &rings);
+void LocalTrunks::End::stop_listening(bool was_woken) {
+  self_->wants_wakeup = false;
+  if (eventfd_t count = 0; was_woken) ::eventfd_read(wakeup_fd_, &count);
 }
 
 }  // namespace taketurns

@@ -15,7 +15,7 @@ namespace taketurns {
 /// Made before the processes are forked, so that it outlives each of them.
 class LocalTrunks {
   struct alignas(64) Reader {
-    std::atomic<bool> wants_bell = false;
+    std::atomic<bool> wants_wakeup = false;
     std::atomic<uint64_t> overflows = 0;
   };
 
@@ -35,23 +35,23 @@ class LocalTrunks {
     /// Bundles that were dropped because this part had left too many unread.
     uint64_t overflows() const { return self_->overflows; }
 
-    /// Asks the others to make bell() readable when they next send. Returns false if bundles already wait.
+    /// Asks the others to make wakeup_fd() readable when they next send. Returns false if bundles already wait.
     bool listen();
-    void stop_listening(bool has_rung);
-    int bell() const { return bell_; }
+    void stop_listening(bool was_woken);
+    int wakeup_fd() const { return wakeup_fd_; }
 
    private:
     friend LocalTrunks;
     struct Output {
       BundleRing* ring = nullptr;
       Reader* reader = nullptr;
-      int bell = -1;
+      int wakeup_fd = -1;
     };
 
     std::vector<BundleRing*> inputs_;
     std::vector<Output> outputs_;  // By PartId.
     Reader* self_ = nullptr;
-    int bell_ = -1;
+    int wakeup_fd_ = -1;
   };
 
   /// Joins those of this host's `parts` that a packet could pass between. Throws Error(system).
@@ -60,11 +60,11 @@ class LocalTrunks {
   End end_of(PartId part) const;
 
  private:
-  std::map<PartId, size_t> numbers_;              // Of each part's reader and bell.
+  std::map<PartId, size_t> numbers_;              // Of each part's reader and wakeup_fd.
   std::vector<std::pair<PartId, PartId>> pairs_;  // The writer and reader of each ring.
   SharedArray<BundleRing> rings_;
   SharedArray<Reader> readers_;
-  std::vector<Descriptor> bells_;
+  std::vector<Descriptor> wakeup_fds_;
 };
 
 }  // namespace taketurns

@@ -41,7 +41,7 @@ struct Packet {
   Packet* next = nullptr;
   uint16_t size = 0;
   uint16_t hop = 0;   ///< How many links of its route it has crossed.
-  bool more = false;  ///< Its sender's batch goes on after it.
+  bool more = false;  ///< More packets of its sender's batch follow.
   PortPair ports;
 
   std::span<std::byte> bytes() { return {reinterpret_cast<std::byte*>(this + 1), size}; }
@@ -50,7 +50,7 @@ struct Packet {
 /// Grows to the most packets ever held at once, and reuses the latest freed, which the cache still holds.
 class PacketPool {
  public:
-  explicit PacketPool(size_t largest) : slot_size_((sizeof(Packet) + largest + kLine - 1) / kLine * kLine) {}
+  explicit PacketPool(size_t max_size) : slot_size_((sizeof(Packet) + max_size + kLine - 1) / kLine * kLine) {}
 
   Packet* copy_of(ByteSpan bytes, PortPair ports, uint16_t hop, bool more) {
     if (free_ == nullptr) grow();

@@ -13,11 +13,11 @@ namespace taketurns {
 namespace {
 
 /// In real time. A wake-up costs about this much anyway.
-constexpr Duration kShortestRound = std::chrono::microseconds(20);
-/// So that a flood cannot keep a round from sending.
-constexpr size_t kMostBatchesPerRound = 256;
-/// Where the path takes less, the kernel cuts a bundle into fragments, which still beats a call for each packet.
-constexpr size_t kSmallestBundleLimit = 16'000;
+constexpr Duration kMinRound = std::chrono::microseconds(20);
+/// Bounds the reading, so that a flood cannot keep a round from sending.
+constexpr size_t kMaxBatchesPerRound = 256;
+/// On a path with a smaller MTU the kernel fragments the bundle, which is still cheaper than a call for each packet.
+constexpr size_t kMinBundleLimit = 16'000;
 /// Two hosts' clocks drift apart by less than one part in this.
 constexpr int kTimePerDrift = 10'000;
 constexpr size_t kIpv6UdpHeaderSize = 48;
@@ -39,22 +39,22 @@ SwitchSockets::SwitchSockets(const Address& trunk_address)
     : edge(open_edge_socket()), trunk(open_trunk(trunk_address)) {}
 
 SwitchProcess::SwitchProcess(const Scenario& scenario, const SwitchSetup& setup, SwitchSockets& sockets,
-                             SwitchTally& tally)
+                             SwitchCounters& counters)
     : scenario_(scenario),
       setup_(setup),
       clock_(setup.slow),
       sockets_(sockets),
       edges_(sockets.edge),
       slots_(setup.worker_port),
-      tally_(tally),
+      counters_(counters),
       trunk_count_(scenario.trunk_count()),
-      quantum_(std::max(scenario.buffer / kRoundsPerBuffer, from_seconds(to_seconds(kShortestRound) / setup.slow))),
+      quantum_(std::max(scenario.buffer / kRoundsPerBuffer, from_seconds(to_seconds(kMinRound) / setup.slow))),
       forwarder_(scenario, {setup.part, setup.owners, setup.run, setup.origin, quantum_}, *this),
-      room_(ForwardingSocket::kMaxAtOnce * ForwardingSocket::kReceiveBufferSize) {
+      buffer_(ForwardingSocket::kMaxAtOnce * ForwardingSocket::kReceiveBufferSize) {
   for (const Worker& worker : scenario.workers) has_workers_ |= setup.owners[worker.uplink] == setup.part;
   setup_.neighbours.receive([](ByteSpan /*stale*/) {});
   for (ForwardingSocket* socket : {&sockets.edge, &sockets.trunk}) {
-    while (socket->receive(room_)) {
+    while (socket->receive(buffer_)) {
     }
   }
   overflows_seen_ = overflows();
@@ -67,7 +67,7 @@ void SwitchProcess::run() {
     const Time due = serve();
     if (began >= next_count) {
       const uint64_t dropped = overflows();
-      tally_.overflowed += dropped - std::exchange(overflows_seen_, dropped);
+      counters_.overflowed += dropped - std::exchange(overflows_seen_, dropped);
       next_count = began + std::chrono::milliseconds(100);
     }
     // When busy, sleep through arrivals: the kernel stamps them, and their senders are spared waking this process.
@@ -79,8 +79,8 @@ void SwitchProcess::run() {
 size_t SwitchProcess::read(ForwardingSocket& socket, const auto& take) {
   std::array<ReceivedBatch, ForwardingSocket::kMaxAtOnce> slots;
   size_t count = 0;
-  for (bool has_more = true; has_more && count < kMostBatchesPerRound;) {
-    const std::span<ReceivedBatch> batches = socket.receive_many(room_, slots);
+  for (bool has_more = true; has_more && count < kMaxBatchesPerRound;) {
+    const std::span<ReceivedBatch> batches = socket.receive_many(buffer_, slots);
     for (const ReceivedBatch& batch : batches) take(batch, clock_.from_real(batch.arrived));
     count += batches.size();
     has_more = batches.size() == slots.size();
@@ -142,9 +142,9 @@ void SwitchProcess::take_bundle(const Address& from, ByteSpan bundle, Time arriv
   const auto header = forwarder_.from_switch(bundle, arrived);
   if (!header) return;
   const Duration took = arrived - header->sent;
-  auto& [quickest, as_of] = quickest_.try_emplace(from, took, arrived).first->second;
-  quickest = std::min(took, quickest + (arrived - std::exchange(as_of, arrived)) / kTimePerDrift);
-  tally_.transit.add(took - quickest);
+  auto& [min_transit, as_of] = min_transit_.try_emplace(from, took, arrived).first->second;
+  min_transit = std::min(took, min_transit + (arrived - std::exchange(as_of, arrived)) / kTimePerDrift);
+  counters_.transit.add(took - min_transit);
 }
 
 Time SwitchProcess::now() { return clock_.now(); }
@@ -154,14 +154,14 @@ void SwitchProcess::deliver(std::span<const Delivery> deliveries) {
     const auto& [source, target, ports, datagrams, stride, due, switches] = deliveries[index];
     if (const std::optional<uint16_t> port = slots_.port_of(target, ports.target)) {
       outgoing_.push_back({worker_address(source, 0).host, worker_address(target, *port), datagrams, stride, switches});
-      tally_.delivered += datagrams.size();
+      counters_.delivered += datagrams.size();
     }
     if (index + 1 < deliveries.size() && deliveries[index + 1].ports.source == ports.source) continue;
     edges_.at(ports.source).send_many(outgoing_);
     outgoing_.clear();
   }
   const Time sent = now();
-  for (const Delivery& delivery : deliveries) tally_.lateness.add(sent - delivery.due);
+  for (const Delivery& delivery : deliveries) counters_.lateness.add(sent - delivery.due);
 }
 
 void SwitchProcess::relay(PartId part, ByteSpan bundle) {
@@ -173,7 +173,7 @@ size_t SwitchProcess::bundle_limit(PartId part) {
   if (setup_.neighbours.reaches(part)) return kMaxBatchBytes;
   const auto route = find_route(setup_.trunks[part]);
   const size_t unfragmented = route ? static_cast<size_t>(route->mtu.count()) - kIpv6UdpHeaderSize : 0;
-  return std::clamp(unfragmented, kSmallestBundleLimit, kMaxBatchBytes);
+  return std::clamp(unfragmented, kMinBundleLimit, kMaxBatchBytes);
 }
 
 void SwitchProcess::record(size_t interval, const LinkSample& sample) {
@@ -186,7 +186,7 @@ void SwitchProcess::wait(Time until, bool wake_for_input) {
   if (left <= Duration::zero()) return;
   const timespec timeout{left / std::chrono::seconds(1), (left % std::chrono::seconds(1)).count()};
   if (!wake_for_input) return void(::ppoll(nullptr, 0, &timeout, nullptr));
-  std::array<pollfd, 4> inputs{{{setup_.neighbours.bell(), POLLIN},
+  std::array<pollfd, 4> inputs{{{setup_.neighbours.wakeup_fd(), POLLIN},
                                 {setup_.trunks.empty() ? -1 : sockets_.trunk.descriptor(), POLLIN},
                                 {has_workers_ ? sockets_.edge.descriptor() : -1, POLLIN},
                                 {edges_.others(), POLLIN}}};

@@ -13,7 +13,7 @@
 
 namespace taketurns {
 
-/// A busy switch works in rounds, this many to a buffer time: that is its noise, and the size of its bundles.
+/// A busy switch runs this many rounds in one buffer time. The round sets its timing noise and the size of its bundles.
 inline constexpr int kRoundsPerBuffer = 80;
 
 /// They can outlive a process, so that a restarted switch has its old addresses.
@@ -21,14 +21,14 @@ struct SwitchSockets {
   /// Throws Error(system).
   explicit SwitchSockets(const Address& trunk_address);
 
-  ForwardingSocket edge;   ///< For workers, which dial each other at its port.
+  ForwardingSocket edge;   ///< Workers send to each other through this port.
   ForwardingSocket trunk;  ///< For the switch processes that shared memory does not reach.
 };
 
 /// Plain data, so that the launcher can read it even after a SIGKILL.
-struct SwitchTally {
-  Lateness lateness;        ///< Of the batches handed to workers, in scenario time.
-  Lateness transit;         ///< Of bundles on their way here, beyond the quickest from the same process.
+struct SwitchCounters {
+  Lateness lateness;        ///< How late batches reached the workers, in scenario time.
+  Lateness transit;         ///< Bundles' transit times, above the minimum from the same process.
   uint64_t delivered = 0;   ///< Packets handed to workers.
   uint64_t overflowed = 0;  ///< Batches and bundles that were dropped before the switch could read them.
 };
@@ -46,10 +46,10 @@ struct SwitchSetup {
   double slow = 1;
 };
 
-class SwitchProcess : ForwarderOutlet {
+class SwitchProcess : ForwarderOutput {
  public:
   /// Drops whatever reached the sockets before now.
-  SwitchProcess(const Scenario& scenario, const SwitchSetup& setup, SwitchSockets& sockets, SwitchTally& tally);
+  SwitchProcess(const Scenario& scenario, const SwitchSetup& setup, SwitchSockets& sockets, SwitchCounters& counters);
 
   /// Serves until the process is killed.
   [[noreturn]] void run();
@@ -85,13 +85,13 @@ class SwitchProcess : ForwarderOutlet {
   SwitchSockets& sockets_;
   EdgeSockets edges_;
   PortSlots slots_;
-  SwitchTally& tally_;
+  SwitchCounters& counters_;
   size_t trunk_count_;
   Duration quantum_;
   Forwarder forwarder_;
-  std::vector<std::byte> room_;
-  /// The least that a sender's bundles have lately taken, with the offset between the clocks, and as of when.
-  std::map<Address, std::pair<Duration, Time>> quickest_;
+  std::vector<std::byte> buffer_;
+  /// By sender: the recent minimum transit time, clock offset included, and when it was last updated.
+  std::map<Address, std::pair<Duration, Time>> min_transit_;
   std::vector<OutgoingBatch> outgoing_;
   std::vector<Reply> replies_;
   std::vector<std::byte> reply_bytes_;

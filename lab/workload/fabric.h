@@ -31,10 +31,10 @@ class UdpWorkerLoop : public WorkerLoop {
   EventLoop loop_;
 };
 
-/// How far a fabric fell short of its model for want of CPU.
-struct FabricStrain {
-  Lateness lateness;        ///< Of its deliveries, in scenario time.
-  Lateness transit;         ///< Of what passed between its processes: between hosts, the network's noise.
+/// How far a fabric fell short of its model for lack of CPU.
+struct FabricCounters {
+  Lateness lateness;        ///< How late its deliveries were, in scenario time.
+  Lateness transit;         ///< The jitter between its processes, which across hosts is the network's.
   uint64_t delivered = 0;   ///< Packets.
   uint64_t overflowed = 0;  ///< Batches that the kernel dropped on the way to a switch.
 };
@@ -51,19 +51,19 @@ class Fabric {
 
   /// The switch that each of the fabric's own processes on this host belongs to. Events kill and pause them with it.
   virtual std::vector<SwitchId> switch_processes() const { return {}; }
-  /// The whole life of one of those. `origin` is scenario time zero, on the clock of the workers' transports.
+  /// The body of one of those processes. `origin` is scenario time zero, on the clock of the workers' transports.
   virtual void run_switch(size_t /*process*/, Time /*origin*/) {}
 
   /// Called in the worker's own process as each of its iterations ends.
   virtual void between_bursts(WorkerId /*worker*/) {}
   /// Called in the launcher many times a second during the run, with the scenario's time.
-  virtual void tend(Duration /*now*/) {}
+  virtual void tick(Duration /*now*/) {}
 
   /// Called in the launcher as each event begins or is undone, once it has killed, paused or restarted the processes.
   virtual void apply(const Change& /*change*/) {}
 
   /// Called in the launcher after the run.
-  virtual FabricStrain strain() const { return {}; }
+  virtual FabricCounters counters() const { return {}; }
   virtual void write_links(const std::filesystem::path& /*folder*/) const {}
 };
 

@@ -11,7 +11,7 @@ namespace {
 /// Every message is a slice of this, so sending costs nothing and checking is one comparison with cached memory.
 std::span<const std::byte> pool() {
   static const std::vector<uint64_t> words = [] {
-    std::vector<uint64_t> drawn(2 * FlowContent::kLargestMessage / sizeof(uint64_t));
+    std::vector<uint64_t> drawn(2 * FlowContent::kMaxMessage / sizeof(uint64_t));
     Random random(0);
     for (uint64_t& word : drawn) word = random.next();
     return drawn;
@@ -30,11 +30,11 @@ FlowContent::FlowContent(const Scenario& scenario, const Job& job, const Flow& f
       payloads_(payloads),
       seed_(Random(scenario.seed).branch(job.name).branch(stream_name_).next()),
       starts_{0} {
-  for (size_t turn = 0; turn < job.steps.size(); ++turn) {
-    sizes_.push_back(flow.share_of(job.steps[(generation + turn) % job.steps.size()].burst).count());
+  for (size_t step = 0; step < job.steps.size(); ++step) {
+    sizes_.push_back(flow.share_of(job.steps[(generation + step) % job.steps.size()].burst).count());
     starts_.push_back(starts_.back() + sizes_.back());
   }
-  pool();  // Not during the first burst.
+  pool();  // Build the table now, not during the first burst.
 }
 
 uint64_t FlowContent::offset_of(uint64_t iteration) const {
@@ -50,9 +50,9 @@ uint64_t FlowContent::iteration_at(uint64_t offset) const {
 std::span<const std::byte> FlowContent::message_at(uint64_t offset) const {
   const uint64_t iteration = iteration_at(offset);
   const uint64_t burst = sizes_[(iteration - generation_) % sizes_.size()];
-  const uint64_t even_size = divide_up(burst, divide_up(burst, kLargestMessage));
+  const uint64_t even_size = divide_up(burst, divide_up(burst, kMaxMessage));
   const uint64_t size = std::min(even_size, offset_of(iteration + 1) - offset);
-  return pool().subspan(is_hollow() ? 0 : Random(seed_ + offset).below(kLargestMessage), size);
+  return pool().subspan(is_hollow() ? 0 : Random(seed_ + offset).below(kMaxMessage), size);
 }
 
 bool FlowContent::matches(uint64_t offset, std::span<const std::byte> message) const {

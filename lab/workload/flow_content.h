@@ -12,7 +12,7 @@ namespace taketurns {
 class FlowContent {
  public:
   /// Small enough to check in about ten microseconds.
-  static constexpr uint64_t kLargestMessage = 256 << 10;
+  static constexpr uint64_t kMaxMessage = 256 << 10;
 
   FlowContent(const Scenario& scenario, const Job& job, const Flow& flow, uint64_t generation, Payloads payloads);
 
@@ -35,7 +35,7 @@ class FlowContent {
   std::string stream_name_;
   Payloads payloads_;
   uint64_t seed_;
-  std::vector<uint64_t> sizes_;   // Of the bursts of one round of the job's steps, from the generation's first.
+  std::vector<uint64_t> sizes_;   // The bursts' sizes for one cycle of the job's steps, from the generation's first.
   std::vector<uint64_t> starts_;  // Their offsets, and then the round's end.
 };
 

@@ -6,11 +6,11 @@ namespace taketurns {
 namespace {
 
 /// Enough for the bytes in flight on any path that real processes can fill, and on any simulated one.
-constexpr uint64_t kMostRealBuffers = 64;
-constexpr uint64_t kMostHollowBuffers = 2048;
+constexpr uint64_t kMaxRealBuffers = 64;
+constexpr uint64_t kMaxHollowBuffers = 2048;
 
 std::span<std::byte> hollow_buffer() {
-  thread_local std::vector<std::byte> buffer(FlowContent::kLargestMessage);
+  thread_local std::vector<std::byte> buffer(FlowContent::kMaxMessage);
   return buffer;
 }
 
@@ -21,11 +21,11 @@ FlowEnd::FlowEnd(const FlowHost& host, FlowContent content, uint32_t peer, const
 
 void FlowEnd::fill_in(StreamOptions& options, std::function<void()> on_change) const {
   options.durable = host_.durable;
-  options.timeout = kForever;  // A job outwaits any outage.
+  options.timeout = kForever;  // A job waits through any outage.
   options.on_change = std::move(on_change);
 }
 
-void FlowEnd::note(LogKind kind, const Cursor& place, uint8_t error) {
+void FlowEnd::record_event(LogKind kind, const Cursor& place, uint8_t error) {
   const bool ends_burst = kind == LogKind::sent || kind == LogKind::held || kind == kinds_.acknowledged;
   host_.log.append({.kind = kind,
                     .error = error,
@@ -41,16 +41,16 @@ bool FlowEnd::watch(const Stream& stream) {
   const bool has_advanced = acknowledged.bytes > acknowledged_.bytes;
   if (has_advanced) {
     acknowledged_ = acknowledged;
-    note(kinds_.acknowledged, acknowledged_);
+    record_event(kinds_.acknowledged, acknowledged_);
   }
   const StreamState before = std::exchange(state_, stream.state());
   if (state_ == before) return has_advanced;
-  if (state_ == StreamState::stalled) note(kinds_.stalled, acknowledged_);
-  if (state_ == StreamState::flowing) note(kinds_.flowing, acknowledged_);
+  if (state_ == StreamState::stalled) record_event(kinds_.stalled, acknowledged_);
+  if (state_ == StreamState::flowing) record_event(kinds_.flowing, acknowledged_);
   if (state_ == StreamState::failed) {
     const std::optional<Error> error = stream.status().error;
     const ErrorCode code = error ? error->code() : ErrorCode::aborted;
-    note(kinds_.failed, acknowledged_, static_cast<uint8_t>(code));
+    record_event(kinds_.failed, acknowledged_, static_cast<uint8_t>(code));
     // A broken disk would break every generation.
     has_lost_history_ = code != ErrorCode::storage;
   }
@@ -67,7 +67,7 @@ Outflow::Outflow(const FlowHost& host, FlowContent content, uint32_t peer, const
   stream_ = host_.transport.open_sender(address, content_.stream_name(), std::move(options));
   acknowledged_ = stream_->acknowledged();
   queued_ = stream_->queued().bytes;
-  note(LogKind::sender_opened, acknowledged_);
+  record_event(LogKind::sender_opened, acknowledged_);
 }
 
 Bytes Outflow::unqueued_before(uint64_t iteration) const {
@@ -85,7 +85,7 @@ void Outflow::queue_before(uint64_t iteration) {
 
 void Outflow::hand_over(uint64_t iteration) {
   if (next_iteration() > iteration || stream_->state() == StreamState::failed) return;
-  note(LogKind::sent, {.bytes = content_.offset_of(iteration + 1)});
+  record_event(LogKind::sent, {.bytes = content_.offset_of(iteration + 1)});
   queue_before(iteration + 1);
 }
 
@@ -102,15 +102,15 @@ Inflow::Inflow(const FlowHost& host, FlowContent content, uint32_t peer)
   acknowledged_ = stream_->committed();
   received_ = acknowledged_.bytes;
   next_iteration_ = content_.iteration_at(received_);
-  note(LogKind::receiver_opened, acknowledged_);
+  record_event(LogKind::receiver_opened, acknowledged_);
   post_buffers();
 }
 
-/// Room for a whole burst and the start of the next, so that no sender waits for a buffer.
+/// Posts buffers for a whole burst and the start of the next, so that no sender waits for one.
 void Inflow::post_buffers() {
-  const uint64_t size = std::min(content_.largest_burst(), FlowContent::kLargestMessage);
+  const uint64_t size = std::min(content_.largest_burst(), FlowContent::kMaxMessage);
   const uint64_t count =
-      std::min(content_.largest_burst() / size + 3, content_.is_hollow() ? kMostHollowBuffers : kMostRealBuffers);
+      std::min(content_.largest_burst() / size + 3, content_.is_hollow() ? kMaxHollowBuffers : kMaxRealBuffers);
   if (!content_.is_hollow()) memory_.resize(count * size);
   for (uint64_t index = 0; index < count && stream_->state() != StreamState::failed; ++index) {
     posted_.push_back(content_.is_hollow() ? hollow_buffer() : std::span(memory_).subspan(index * size, size));
@@ -126,7 +126,7 @@ bool Inflow::take_messages() {
     if (!message) break;
     const std::span<const std::byte> bytes = message->payload.bytes;
     if (message->end.bytes != received_ + bytes.size() || !content_.matches(received_, bytes)) {
-      note(LogKind::corrupt, {.bytes = received_});
+      record_event(LogKind::corrupt, {.bytes = received_});
     }
     received_ += content_.message_at(received_).size();
     posted_.push_back(posted_.front());
@@ -134,7 +134,7 @@ bool Inflow::take_messages() {
     stream_->post(posted_.back());
     if (received_ == content_.offset_of(next_iteration_ + 1)) {
       ++next_iteration_;
-      note(LogKind::held, {.bytes = received_, .digest = message->end.digest});
+      record_event(LogKind::held, {.bytes = received_, .digest = message->end.digest});
       stream_->commit(message->end);
     }
   }

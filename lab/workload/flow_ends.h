@@ -35,7 +35,7 @@ class FlowEnd {
   ~FlowEnd() = default;
 
   void fill_in(StreamOptions& options, std::function<void()> on_change) const;
-  void note(LogKind kind, const Cursor& place, uint8_t error = 0);
+  void record_event(LogKind kind, const Cursor& place, uint8_t error = 0);
   /// Logs any change of state or acknowledgement, and says whether there was one.
   bool watch(const Stream& stream);
   bool has_failed() const { return state_ == StreamState::failed; }

@@ -61,8 +61,8 @@ std::optional<size_t> parse(const CsvReader& row, LogEntry& entry) {
   return bad == is_sound.end() ? std::nullopt : std::optional<size_t>(bad - is_sound.begin());
 }
 
-/// Whether a row that fails at `bad_column` is the beginning of a line, or of the header. A power cut may leave zero
-/// bytes in place of the rest. The beginning of a report of corruption is too grave to pass over.
+/// Whether a row that fails at `bad_column` could be a truncated line or header. A power cut may leave zero bytes in
+/// place of the rest. A truncated report of corruption is never ignored.
 bool may_be_torn(const CsvReader& row, size_t bad_column, const LogEntry& entry) {
   const std::vector<std::string_view>& fields = row.fields();
   if (fields.size() > row.columns().size()) return false;
@@ -137,7 +137,7 @@ WorkerLog read_log(const std::filesystem::path& run_folder, WorkerId worker) {
   if (!std::filesystem::exists(path)) return {};
   const std::string text = read_file(path);
   WorkerLog entries;
-  std::optional<Error> torn;  // Stands unless the file ends in mid-line, or a new life follows.
+  std::optional<Error> torn;  // Thrown unless the file ends in mid-line or a restart follows.
   for (CsvReader row(text, kHeader, path); row.next();) {
     LogEntry entry;
     if (const std::optional<size_t> bad_column = parse(row, entry)) {

@@ -7,7 +7,7 @@
 namespace taketurns {
 namespace {
 
-struct Sighting {
+struct RankEntry {
   uint32_t rank = 0;
   const LogEntry* entry = nullptr;
 };
@@ -21,12 +21,12 @@ class JobRecorder {
   JobRecorder(const Scenario& scenario, JobId job, Record& record)
       : scenario_(scenario), id_(job), job_(scenario.jobs[job]), record_(record), last_end_(job_.start) {}
 
-  void see(const Sighting& sighting) {
-    const LogEntry& entry = *sighting.entry;
-    if (entry.kind == LogKind::sent) mark(entry, &Marks::sent, {sighting.rank, entry.peer});
-    if (entry.kind == LogKind::held) mark(entry, &Marks::held, {entry.peer, sighting.rank});
+  void add(const RankEntry& seen) {
+    const LogEntry& entry = *seen.entry;
+    if (entry.kind == LogKind::sent) mark(entry, &Marks::sent, {seen.rank, entry.peer});
+    if (entry.kind == LogKind::held) mark(entry, &Marks::held, {entry.peer, seen.rank});
     if (entry.kind == LogKind::resumed) resumptions_.push_back(&entry);
-    if (entry.kind == LogKind::finished) finishes_[sighting.rank] = entry.time;
+    if (entry.kind == LogKind::finished) finishes_[seen.rank] = entry.time;
   }
 
   /// Gives up the burst that is still under way: when one of its senders came back too late to repeat it, or else when
@@ -72,7 +72,7 @@ class JobRecorder {
     forget_before(key, start);
   }
 
-  /// Of the bursts that the job has wholly handed over since the last row, and before `time`.
+  /// The latest unfinished burst that the job handed over completely, since the last row and before `time`.
   Open::iterator latest_under_way(Duration time) {
     auto found = open_.end();
     for (auto burst = open_.begin(); burst != open_.end(); ++burst) {
@@ -82,19 +82,19 @@ class JobRecorder {
     return found;
   }
 
-  /// The job has gone on from another place, so what it had under way was given up when it resumed there.
+  /// The job has resumed at another burst. Records the burst that it had under way as failed at that moment.
   void give_up_for(BurstKey next, Duration next_start) {
     const auto pending = latest_under_way(next_start);
     if (pending == open_.end()) return;
     const Duration start = latest(pending->second.sent);
-    const auto turn = std::find_if(resumptions_.begin(), resumptions_.end(), [&](const LogEntry* entry) {
+    const auto resumed = std::find_if(resumptions_.begin(), resumptions_.end(), [&](const LogEntry* entry) {
       return entry->time > start && entry->generation == next.first && entry->iteration <= next.second;
     });
-    if (turn == resumptions_.end()) return;
-    // Disks that were put back to the middle of a burst make the job repeat a part of it, which is no row's time.
+    if (resumed == resumptions_.end()) return;
+    // After a rollback to the middle of a burst the job repeats part of it. That time belongs to the failed row.
     const auto part = open_.find({next.first, next.second - 1});
     const Duration part_end = part == open_.end() ? Duration::min() : latest(part->second.held);
-    add_row(pending->first, start, std::max((*turn)->time, std::min(part_end, next_start)), false);
+    add_row(pending->first, start, std::max((*resumed)->time, std::min(part_end, next_start)), false);
   }
 
   /// Marks of the next burst stay, since on many hosts the order of times is only as good as their clocks.
@@ -106,7 +106,7 @@ class JobRecorder {
   }
 
   void add_row(BurstKey key, Duration start, Duration end, bool ok) {
-    // Going back by one burst is only a commit that a crash overtook.
+    // Going back by one burst means only that a crash came before its commit.
     if (key.first != expected_.first || key.second + 1 < expected_.second) ++generation_;
     start = std::max(start, last_end_);
     record_.push_back({.job = id_,
@@ -142,14 +142,14 @@ Record make_record(const Scenario& scenario, const Logs& logs) {
   Record record;
   for (JobId id = 0; id < scenario.jobs.size(); ++id) {
     const Job& job = scenario.jobs[id];
-    std::vector<Sighting> sightings;
+    std::vector<RankEntry> entries;
     for (uint32_t rank = 0; rank < job.worker_count; ++rank) {
-      for (const LogEntry& entry : logs[job.first_worker + rank]) sightings.push_back({rank, &entry});
+      for (const LogEntry& entry : logs[job.first_worker + rank]) entries.push_back({rank, &entry});
     }
-    std::stable_sort(sightings.begin(), sightings.end(),
-                     [](const Sighting& a, const Sighting& b) { return a.entry->time < b.entry->time; });
+    std::stable_sort(entries.begin(), entries.end(),
+                     [](const RankEntry& a, const RankEntry& b) { return a.entry->time < b.entry->time; });
     JobRecorder recorder(scenario, id, record);
-    for (const Sighting& sighting : sightings) recorder.see(sighting);
+    for (const RankEntry& seen : entries) recorder.add(seen);
     recorder.close();
   }
   return record;

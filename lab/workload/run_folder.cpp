@@ -59,7 +59,7 @@ void refuse_stray_logs(const std::filesystem::path& folder, const Scenario& scen
                                                        logs.begin()->string(), scenario.workers.size()));
 }
 
-/// Nor would any look at an entry about a flow that the job lacks.
+/// No check would look at an entry about a flow that the job lacks.
 void refuse_stray_entries(const std::filesystem::path& folder, const Scenario& scenario, WorkerId id,
                           const WorkerLog& log) {
   const Worker& worker = scenario.workers[id];

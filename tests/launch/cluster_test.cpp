@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "launch/host_roll_call.h"
+#include "launch/rendezvous.h"
 #include "support/temporary_folder.h"
 #include "support/throws_error.h"
 #include "workload/files.h"
@@ -80,21 +80,21 @@ class Hosts {
       for (auto& call : calls) call ? call->serve() : Time();
     }
   }
-  void serve_until_all(const std::function<bool(const HostRollCall&)>& holds) {
+  void serve_until_all(const std::function<bool(const Rendezvous&)>& holds) {
     serve_until(
         [&] { return std::all_of(calls.begin(), calls.end(), [&](auto& call) { return !call || holds(*call); }); });
   }
 
-  std::vector<std::optional<HostRollCall>> calls;
+  std::vector<std::optional<Rendezvous>> calls;
 
  private:
   UdpSocket reservation_{Address::ipv4(0x7f000001, 0)};
   std::vector<Cluster> clusters_;
 };
 
-bool has_start(const HostRollCall& call) { return call.start().has_value(); }
+bool has_start(const Rendezvous& call) { return call.start().has_value(); }
 
-TEST(HostRollCall, AllAgreeOnTheRunAndItsStartAndEndOnlyWhenTheLastHasFinished) {
+TEST(Rendezvous, AllAgreeOnTheRunAndItsStartAndEndOnlyWhenTheLastHasFinished) {
   Hosts hosts(300);  // Three levels under host 0.
   hosts.start_all_but({});
   hosts.serve_until_all(has_start);
@@ -108,21 +108,21 @@ TEST(HostRollCall, AllAgreeOnTheRunAndItsStartAndEndOnlyWhenTheLastHasFinished) 
   hosts.serve_until([&] { return std::chrono::steady_clock::now() > later; });
   EXPECT_FALSE(hosts.calls[0]->is_over());
   hosts.calls.back()->set_finished(true);
-  hosts.serve_until_all(&HostRollCall::is_over);
+  hosts.serve_until_all(&Rendezvous::is_over);
 }
 
-TEST(HostRollCall, EveryHostNamesJustTheMissingEvenIfItsParentIsOne) {
+TEST(Rendezvous, EveryHostNamesJustTheMissingEvenIfItsParentIsOne) {
   Hosts hosts(40);
   hosts.start_all_but({1, 39});
   hosts.serve_until_all(
-      [](const HostRollCall& call) { return call.describe_missing() == "missing host 1 (h1), host 39 (h39)"; });
+      [](const Rendezvous& call) { return call.describe_missing() == "missing host 1 (h1), host 39 (h39)"; });
   EXPECT_FALSE(hosts.calls[0]->start());
   hosts.start(1);
   hosts.start(39);
   hosts.serve_until_all(has_start);
 }
 
-TEST(HostRollCall, AHostThatPlaysSomethingElseIsToldAndNamed) {
+TEST(Rendezvous, AHostThatPlaysSomethingElseIsToldAndNamed) {
   Hosts hosts(3);
   hosts.start_all_but({2});
   EXPECT_EQ(hosts.calls[1]->describe_missing(), "no word from host 0 (h0)");
@@ -132,14 +132,14 @@ TEST(HostRollCall, AHostThatPlaysSomethingElseIsToldAndNamed) {
   EXPECT_THAT(hosts.calls[0]->describe_missing(), AllOf(HasSubstr("host 2 (h2) with another"), Not(HasSubstr("h0"))));
 }
 
-TEST(HostRollCall, HostsThatBeginTheNextRunWaitForThoseThatLingerInTheLast) {
+TEST(Rendezvous, HostsThatBeginTheNextRunWaitForThoseThatLingerInTheLast) {
   for (const uint64_t next_fingerprint : {1, 2}) {
     Hosts hosts(20);
     hosts.start_all_but({});
     hosts.serve_until_all(has_start);
     const uint64_t last_run = hosts.calls[0]->run();
     for (auto& call : hosts.calls) call->set_finished(true);
-    hosts.serve_until_all(&HostRollCall::is_over);
+    hosts.serve_until_all(&Rendezvous::is_over);
     for (size_t host = 0; host < 20; ++host) {
       if (host != 1) hosts.start(host, next_fingerprint);
     }
@@ -151,7 +151,7 @@ TEST(HostRollCall, HostsThatBeginTheNextRunWaitForThoseThatLingerInTheLast) {
   }
 }
 
-TEST(HostRollCall, AnyHostCanRejoinARunUnderWay) {
+TEST(Rendezvous, AnyHostCanRejoinARunUnderWay) {
   Hosts hosts(3);
   hosts.start_all_but({});
   hosts.serve_until_all(has_start);

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "launch/core_keeper.h"
+#include "launch/core_balancer.h"
 #include "launch/demand.h"
 #include "support/scenarios.h"
 
@@ -39,11 +39,11 @@ TEST(CorePlan, LeavesProcessesFreeOnASmallMachineOrWithFewWorkers) {
   }
 }
 
-TEST(CoreKeeper, EvensOutCoresThatAreSlowOrHaveOtherWorkAndThenLeavesThemAlone) {
+TEST(CoreBalancer, EvensOutCoresThatAreSlowOrHaveOtherWorkAndThenLeavesThemAlone) {
   constexpr size_t kCores = 32;
   const Scenario scenario = shipped_scenario("larchmont");
   const Placement placement = place(scenario, 1, 8);
-  CoreKeeper keeper(scenario, placement, 0, plan_cores(scenario, placement, 0, kCores).value(), 8);
+  CoreBalancer keeper(scenario, placement, 0, plan_cores(scenario, placement, 0, kCores).value(), 8);
   const auto measure = [&] {
     std::vector<double> busy(kCores, 0.25);
     for (WorkerId id = 0; id < scenario.workers.size(); ++id) busy.at(keeper.core_of(id)) += 0.005;
@@ -51,11 +51,11 @@ TEST(CoreKeeper, EvensOutCoresThatAreSlowOrHaveOtherWorkAndThenLeavesThemAlone) 
     busy[7] *= 1.3;
     return busy;
   };
-  for (int round = 0; round < 10; ++round) keeper.even_out(measure());
+  for (int round = 0; round < 10; ++round) keeper.rebalance(measure());
   const std::vector<double> settled = measure();
   const auto [least, most] = std::minmax_element(settled.begin(), settled.end());
   EXPECT_LT(*most - *least, 0.03);
-  keeper.even_out(settled);
+  keeper.rebalance(settled);
   EXPECT_EQ(measure(), settled);
 }
 

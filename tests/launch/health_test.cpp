@@ -21,19 +21,19 @@ Health with_late_deliveries(int in_a_thousand, double busy_cores) {
 TEST(Health, RareStallsAreTrusted) { EXPECT_FALSE(judge(with_late_deliveries(5, 3), kBuffer)); }
 
 TEST(Health, ASaturatedMachineIsToldASlowThatWouldUnloadIt) {
-  const auto distrust = judge(with_late_deliveries(300, 9.9), kBuffer);
-  ASSERT_TRUE(distrust);
-  EXPECT_EQ(distrust->slow_needed, 4);
-  EXPECT_THAT(distrust->warning, testing::AllOf(HasSubstr("--slow 4"), Not(HasSubstr("Other programs"))));
+  const auto overload = judge(with_late_deliveries(300, 9.9), kBuffer);
+  ASSERT_TRUE(overload);
+  EXPECT_EQ(overload->slow_needed, 4);
+  EXPECT_THAT(overload->warning, testing::AllOf(HasSubstr("--slow 4"), Not(HasSubstr("Other programs"))));
 }
 
 TEST(Health, OtherProgramsAreBlamedWhenTheRunWasLight) {
   Health health = with_late_deliveries(300, 1);
   health.machine_busy = 1;
-  const auto distrust = judge(health, kBuffer);
-  ASSERT_TRUE(distrust);
-  EXPECT_GE(distrust->slow_needed, 6);  // Which brings 3 ms within the tolerance.
-  EXPECT_THAT(distrust->warning, HasSubstr("Other programs"));
+  const auto overload = judge(health, kBuffer);
+  ASSERT_TRUE(overload);
+  EXPECT_GE(overload->slow_needed, 6);  // Which brings 3 ms within the tolerance.
+  EXPECT_THAT(overload->warning, HasSubstr("Other programs"));
 }
 
 TEST(Health, TimersThatAreLateOnlyWhenManyBurstsMeetSpoilARun) {
@@ -44,10 +44,10 @@ TEST(Health, TimersThatAreLateOnlyWhenManyBurstsMeetSpoilARun) {
   };
   EXPECT_FALSE(with_late_timers(5, 3ms));
   EXPECT_FALSE(with_late_timers(100, 400us));
-  const auto distrust = with_late_timers(20, 850us);
-  ASSERT_TRUE(distrust);
-  EXPECT_EQ(distrust->slow_needed, 3);
-  EXPECT_THAT(distrust->warning, HasSubstr("1% of the workers' timers"));
+  const auto overload = with_late_timers(20, 850us);
+  ASSERT_TRUE(overload);
+  EXPECT_EQ(overload->slow_needed, 3);
+  EXPECT_THAT(overload->warning, HasSubstr("1% of the workers' timers"));
 }
 
 TEST(Health, LateTimersOrKernelDropsAloneSpoilARun) {

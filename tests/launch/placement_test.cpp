@@ -115,8 +115,8 @@ TEST(Demand, ASmallerMachineNeedsMoreSlowMotion) {
   const Bytes plenty(int64_t{1} << 40);
   const Estimate large = estimate_run(scenario, {32, plenty});
   EXPECT_GT(large.processes, 3050);
-  EXPECT_NEAR(estimate_run(scenario, {2, plenty}).least_slow, 16 * large.least_slow, 16);
-  EXPECT_THAT(describe_fit(scenario, {32, plenty}), HasSubstr(fmt::format("--slow {}", large.least_slow)));
+  EXPECT_NEAR(estimate_run(scenario, {2, plenty}).min_slow, 16 * large.min_slow, 16);
+  EXPECT_THAT(describe_fit(scenario, {32, plenty}), HasSubstr(fmt::format("--slow {}", large.min_slow)));
   EXPECT_THAT(describe_fit(scenario, {32, Bytes(1 << 30)}), HasSubstr("too little memory"));
   EXPECT_THAT(describe_fit(shipped_scenario("two-jobs"), {32, plenty}), HasSubstr("real time"));
 }

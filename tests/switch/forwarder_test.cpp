@@ -30,7 +30,7 @@ struct Arrival {
 };
 
 /// Switch "a" and switch "b", one part each, in virtual time. Jobs send from even workers on "a" to odd ones on "b".
-class Network : ForwarderOutlet {
+class Network : ForwarderOutput {
  public:
   explicit Network(const std::string& events = "") : Network(two_switches("10s", pair_jobs(2) + events)) {}
   explicit Network(Scenario scenario) : scenario_(std::move(scenario)) {
@@ -39,7 +39,7 @@ class Network : ForwarderOutlet {
     }
     for (const PartId part : {0, 1}) {
       parts_.emplace_back(scenario_, ForwarderOptions{part, owners_, kRun, kOrigin, 100us},
-                          static_cast<ForwarderOutlet&>(*this));
+                          static_cast<ForwarderOutput&>(*this));
     }
   }
 

@@ -10,7 +10,7 @@ namespace {
 
 class ForwardingSocketTest : public testing::Test {
  protected:
-  ByteVector room_;
+  ByteVector buffer_;
   ForwardingSocket receiver_{loopback()};
 };
 
@@ -29,12 +29,12 @@ TEST_F(ForwardingSocketTest, SendsAndReceivesManyBatchesAtOnceAndGoesOnPastOneTh
   outgoing[kRefused].to.port = 0;
   EXPECT_FALSE(sender.send_many(outgoing));
 
-  room_.resize(ForwardingSocket::kMaxAtOnce * ForwardingSocket::kReceiveBufferSize);
+  buffer_.resize(ForwardingSocket::kMaxAtOnce * ForwardingSocket::kReceiveBufferSize);
   std::array<ReceivedBatch, ForwardingSocket::kMaxAtOnce> slots;
   for (size_t index = 0; index < kBatches;) {
     pollfd readable{.fd = receiver_.descriptor(), .events = POLLIN};
     ASSERT_EQ(poll(&readable, 1, 20'000), 1);
-    for (const ReceivedBatch& batch : receiver_.receive_many(room_, slots)) {
+    for (const ReceivedBatch& batch : receiver_.receive_many(buffer_, slots)) {
       if (index == kRefused) ++index;
       EXPECT_EQ(batch.from.host, outgoing[index].source);
       EXPECT_EQ(batch.routers, 4);
@@ -42,7 +42,7 @@ TEST_F(ForwardingSocketTest, SendsAndReceivesManyBatchesAtOnceAndGoesOnPastOneTh
       EXPECT_EQ(to_vector(batch.datagrams), contents[index++]);
     }
   }
-  EXPECT_TRUE(receiver_.receive_many(room_, slots).empty());
+  EXPECT_TRUE(receiver_.receive_many(buffer_, slots).empty());
 }
 
 TEST_F(ForwardingSocketTest, HoldsWhatItsCapacitySaysAndCountsTheRest) {

@@ -95,8 +95,8 @@ TEST(LocalTrunks, RingTheBellOnlyOfAPartThatListensAndCountWhatItLeftNoRoomFor) 
   LocalTrunks::End writer = trunks.end_of(0);
   LocalTrunks::End reader = trunks.end_of(1);
   const auto has_rung = [&] {
-    pollfd bell{reader.bell(), POLLIN};
-    return ::poll(&bell, 1, 0) == 1;
+    pollfd wakeup_fd{reader.wakeup_fd(), POLLIN};
+    return ::poll(&wakeup_fd, 1, 0) == 1;
   };
   const std::vector<std::byte> bundle(kMaxBatchBytes);
   ASSERT_TRUE(writer.reaches(1));

@@ -47,9 +47,9 @@ TEST_P(TwoSwitches, HoldALinksRateWithinOnePercentOnRealSockets) {
                        .origin = origin,
                        .slow = kSlow};
   };
-  SwitchTally tally;
-  SwitchProcess first(scenario, setup(0), a, tally);
-  SwitchProcess second(scenario, setup(1), b, tally);
+  SwitchCounters counters;
+  SwitchProcess first(scenario, setup(0), a, counters);
+  SwitchProcess second(scenario, setup(1), b, counters);
 
   // A busy machine can only delay a batch. So the least lag behind the link's rate, early and late, must agree.
   const Duration packet_time = Bytes(1500) / (scenario.nic / kSlow);
@@ -57,14 +57,14 @@ TEST_P(TwoSwitches, HoldALinksRateWithinOnePercentOnRealSockets) {
   constexpr size_t kWindow = 500;
   std::array<Duration, 3> least_lag{kForever, kForever, kForever};
   const std::vector<std::byte> batch(kBatch * kFull);
-  std::vector<std::byte> room(UdpSocket::kReceiveBufferSize);
+  std::vector<std::byte> buffer(UdpSocket::kReceiveBufferSize);
   const Time began = std::chrono::steady_clock::now();
   for (size_t sent = 0, received = 0; received < kPackets; std::this_thread::sleep_for(200us)) {
     ASSERT_LT(std::chrono::steady_clock::now() - began, 120s);
     if (sent < received + kWindow) sent += kBatch * sender.send(worker_address(1, a.edge.address().port), batch, kFull);
     first.serve();
     second.serve();
-    while (const auto arrival = receiver.receive(room)) {
+    while (const auto arrival = receiver.receive(buffer)) {
       ASSERT_EQ(arrival->from, worker_address(0, b.edge.address().port));
       ASSERT_EQ(arrival->stride, kFull);
       Duration& least = least_lag[std::min<size_t>(3 * received / kPackets, 2)];
@@ -74,7 +74,7 @@ TEST_P(TwoSwitches, HoldALinksRateWithinOnePercentOnRealSockets) {
   }
   EXPECT_GT(least_lag[0], 0s);
   EXPECT_LT(abs(least_lag[2] - least_lag[0]), kPackets / 3 * packet_time / 100);
-  EXPECT_GE(tally.delivered, kPackets);
+  EXPECT_GE(counters.delivered, kPackets);
 }
 
 TEST(SwitchProcess, RepliesFindTheirPortsAndKeepTheirPlaceAmongData) {
@@ -93,14 +93,14 @@ burst = "1MB"
   SwitchSockets sockets(kLoopback);
   const std::vector<PartId> owners(scenario.links.size(), 0);
   const LocalTrunks trunks(scenario, owners, std::span(owners).first(1));
-  SwitchTally tally;
+  SwitchCounters counters;
   SwitchProcess process(scenario, {.owners = owners, .neighbours = trunks.end_of(0), .worker_port = port}, sockets,
-                        tally);
-  std::vector<std::byte> room(UdpSocket::kReceiveBufferSize);
+                        counters);
+  std::vector<std::byte> buffer(UdpSocket::kReceiveBufferSize);
   const auto await = [&](UdpSocket& socket) {
     for (const Time end = std::chrono::steady_clock::now() + 60s; std::chrono::steady_clock::now() < end;) {
       process.serve();
-      if (const auto batch = socket.receive(room)) return *batch;
+      if (const auto batch = socket.receive(buffer)) return *batch;
     }
     throw std::runtime_error("nothing arrived");
   };

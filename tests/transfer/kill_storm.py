@@ -15,7 +15,7 @@ from harness import PATIENCE, Transfer, kill, outcome
 from loop_disk import LoopDisk
 
 ENDS = ("send", "recv")
-MOST_SIGNALS_A_FILE = 25
+MAX_SIGNALS_A_FILE = 25
 
 
 def lose_unsynced_output(transfer, draw):
@@ -106,7 +106,7 @@ def storm_lane(seed, signals, cuts_power):
             transfer = Transfer(folder)
             disks = move_to_own_disks(transfer, cleanup) if cuts_power else None
             try:
-                storm_one_file(transfer, disks, draw, min(left, MOST_SIGNALS_A_FILE), counts)
+                storm_one_file(transfer, disks, draw, min(left, MAX_SIGNALS_A_FILE), counts)
             except Exception:
                 print(f"lane {seed}, file {counts['files']}; the log ends with {transfer.events()[-20:]}")
                 raise

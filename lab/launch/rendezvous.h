@@ -1,8 +1,8 @@
-// How the hosts of a run learn that all are there, when it starts and when it is over, and how their clocks stand.
+// How the hosts of a run agree on its start and its end, and measure the offsets between their clocks.
 //
-// They form a tree under host 0. Each keeps reporting to its parent, which answers with what it knows, so a lost note
-// does no harm and no host's load grows with the cluster. A note carries no command: only flags, times and who is
-// there.
+// The hosts form a tree under host 0. Each reports periodically to its parent, which answers with what it knows. A lost
+// datagram therefore does no harm, and no host's load grows with the cluster. A datagram carries only flags, times and
+// the set of hosts present, never a command.
 #pragma once
 
 #include <bitset>
@@ -15,19 +15,20 @@
 
 namespace taketurns {
 
-class HostRollCall {
+class Rendezvous {
  public:
   /// Only hosts with one `fingerprint` hear each other. The start comes `lead` after the last is ready. All times are
   /// the system's monotonic ones. Throws Error(system).
-  HostRollCall(const Cluster& cluster, uint64_t fingerprint, Duration lead);
+  Rendezvous(const Cluster& cluster, uint64_t fingerprint, Duration lead);
 
   int descriptor() const { return socket_.descriptor(); }
   /// Reads, answers and reports. Returns when it next wants to. Throws Error(incompatible) if an ancestor plays
   /// something else.
   Time serve();
 
-  void set_ready() { is_ready_ = true; }
-  void set_finished(bool finished) { is_finished_ = finished; }
+  void set_ready() { phase_ = std::max(phase_, Phase::running); }
+  /// A finished host runs again if an event restarts one of its workers.
+  void set_finished(bool finished) { phase_ = finished ? Phase::finished : Phase::running; }
 
   /// A random number that is the same on all hosts. Zero until it is known.
   uint64_t run() const { return run_; }
@@ -43,7 +44,7 @@ class HostRollCall {
   /// How far the common clock leads this host's, by the best of the recent samples.
   struct Offset {
     Duration lead{};
-    Duration error{};  ///< At most, either way.
+    Duration error{};  ///< A bound on the error, in either direction.
     Time taken;
   };
   std::optional<Offset> offset() const;
@@ -51,41 +52,41 @@ class HostRollCall {
   static constexpr Duration kLinger = std::chrono::seconds(2);
 
  private:
-  using Presence = std::bitset<kMostHosts>;
-  struct Note;
+  using Presence = std::bitset<kMaxHosts>;
+  enum class Phase : uint8_t { preparing, running, finished };
+  struct Datagram;
   struct Follower {
     Presence present;
     bool is_finished = false;
-    bool plays_another = false;
+    bool is_incompatible = false;
     Time heard;
   };
 
-  void take_report(const Note& note, const ReceivedBatch& batch);
-  void take_answer(const Note& note, const ReceivedBatch& batch);
+  void take_report(const Datagram& datagram, const ReceivedBatch& batch);
+  void take_answer(const Datagram& datagram, const ReceivedBatch& batch);
   void report(Time now);
   void decide(Time now);
-  void send(const Address& to, Note note, const Presence& present);
-  Presence present_below(Time now) const;
-  bool is_finished_below() const;
+  void send(const Address& to, Datagram datagram, const Presence& present);
+  Presence present_in_subtree(Time now) const;
+  bool is_subtree_finished() const;
 
   const Cluster& cluster_;
   uint64_t fingerprint_;
   Duration lead_;
   UdpSocket socket_;
-  std::vector<std::byte> room_;
+  std::vector<std::byte> buffer_;
   std::map<HostIndex, Follower> followers_;
   std::deque<Offset> samples_;
-  Presence present_;  // As an ancestor last told.
+  Presence present_;  // From the latest answer.
   uint64_t run_ = 0;
   Time start_{};  // On the common clock. Zero until agreed.
   Time next_report_{};
   Time parent_heard_;
-  bool is_ready_ = false;
-  bool is_finished_ = false;
+  Phase phase_ = Phase::preparing;  // This host's own.
   bool is_over_ = false;
 };
 
-/// Not zero, and not to be guessed.
+/// Returns an unpredictable number other than zero.
 uint64_t draw_run_number();
 
 }  // namespace taketurns

@@ -13,19 +13,19 @@
 namespace taketurns {
 
 /// Made in the launcher before it forks.
-class CoreKeeper {
+class CoreBalancer {
  public:
-  CoreKeeper(const Scenario& scenario, const Placement& placement, HostIndex host, const CorePlan& plan, double slow);
+  CoreBalancer(const Scenario& scenario, const Placement& placement, HostIndex host, const CorePlan& plan, double slow);
 
   size_t core_of(WorkerId worker) const { return worker_cores_[worker]; }
   /// Each is called in the process that it binds. A worker moves only when it calls again.
-  void bind_part(PartId part) const { keep_to_core(part_cores_[part]); }
-  void bind_worker(WorkerId worker) const { keep_to_core(core_of(worker)); }
+  void bind_part(PartId part) const { pin_to_core(part_cores_[part]); }
+  void bind_worker(WorkerId worker) const { pin_to_core(core_of(worker)); }
 
-  /// Now and then, measures the cores and calls even_out().
-  void tend(Duration now);
+  /// Now and then, measures the cores and calls rebalance().
+  void tick(Duration now);
   /// Gives some workers of the busiest cores to the idlest. `busy` is each core's share.
-  void even_out(std::span<const double> busy);
+  void rebalance(std::span<const double> busy);
 
  private:
   void move_one(size_t from, size_t to);
@@ -36,7 +36,7 @@ class CoreKeeper {
   std::vector<size_t> part_cores_;
   SharedArray<std::atomic<size_t>> worker_cores_;
   Duration period_;
-  Duration next_look_{};
+  Duration next_check_{};
   std::optional<BusyMeter> meter_;
 };
 

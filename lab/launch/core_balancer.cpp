@@ -1,4 +1,4 @@
-#include "launch/core_keeper.h"
+#include "launch/core_balancer.h"
 
 #include <algorithm>
 #include <cmath>
@@ -8,12 +8,12 @@ namespace taketurns {
 namespace {
 
 /// In real time. The kernel counts idle time in hundredths of a second.
-constexpr double kShortestPeriodSeconds = 2;
-/// So that every job has sent, and workers have made their last moves.
+constexpr double kMinPeriodSeconds = 2;
+/// A measurement must be long enough for every job to send and for the workers to finish their last moves.
 constexpr double kIterationsPerPeriod = 1.5;
-/// Of a core. A smaller difference may be noise.
-constexpr double kLeastGap = 0.02;
-/// A move narrows the gap from both ends, so this closes three fifths of it.
+/// The smallest difference in load, as a share of a core, that is worth a move. A smaller one may be noise.
+constexpr double kMinGap = 0.02;
+/// The share of a gap that is moved. It narrows the gap from both ends, so 0.3 closes 60% of it.
 constexpr double kGapMoved = 0.3;
 
 Duration longest_iteration(const Scenario& scenario) {
@@ -26,26 +26,26 @@ Duration longest_iteration(const Scenario& scenario) {
 
 }  // namespace
 
-CoreKeeper::CoreKeeper(const Scenario& scenario, const Placement& placement, HostIndex host, const CorePlan& plan,
-                       double slow)
+CoreBalancer::CoreBalancer(const Scenario& scenario, const Placement& placement, HostIndex host, const CorePlan& plan,
+                           double slow)
     : scenario_(scenario),
       placement_(placement),
       workers_(placement.workers_on(host)),
       part_cores_(plan.parts),
       worker_cores_(plan.workers.size()),
       period_(from_seconds(
-          std::max(kIterationsPerPeriod * to_seconds(longest_iteration(scenario)), kShortestPeriodSeconds / slow))) {
+          std::max(kIterationsPerPeriod * to_seconds(longest_iteration(scenario)), kMinPeriodSeconds / slow))) {
   for (WorkerId id = 0; id < plan.workers.size(); ++id) worker_cores_[id] = plan.workers[id];
 }
 
-void CoreKeeper::tend(Duration now) {
-  if (now < next_look_) return;
-  next_look_ = now + period_;
-  if (meter_) even_out(meter_->shares());
+void CoreBalancer::tick(Duration now) {
+  if (now < next_check_) return;
+  next_check_ = now + period_;
+  if (meter_) rebalance(meter_->shares());
   meter_.emplace();
 }
 
-void CoreKeeper::even_out(std::span<const double> busy) {
+void CoreBalancer::rebalance(std::span<const double> busy) {
   std::vector<size_t> cores(busy.size());
   std::iota(cores.begin(), cores.end(), 0);
   std::sort(cores.begin(), cores.end(), [&](size_t a, size_t b) { return busy[a] > busy[b]; });
@@ -54,13 +54,14 @@ void CoreKeeper::even_out(std::span<const double> busy) {
     const size_t from = cores[rank];
     const size_t to = cores[cores.size() - 1 - rank];
     const double gap = busy[from] - busy[to];
-    if (gap < kLeastGap) return;
+    if (gap < kMinGap) return;
     for (auto moves = std::lround(kGapMoved * gap / per_worker); moves > 0; --moves) move_one(from, to);
   }
 }
 
-// Of the job that is most lopsided between the two, and rather one that is not beside its switch.
-void CoreKeeper::move_one(size_t from, size_t to) {
+// Moves a worker of the job that is most unevenly split between the two cores. It prefers a worker that does not share
+// its core with its switch.
+void CoreBalancer::move_one(size_t from, size_t to) {
   std::vector<int> excess(scenario_.jobs.size());
   std::vector<WorkerId> candidates;
   for (const WorkerId id : workers_) {

@@ -1,4 +1,4 @@
-#include "launch/stage.h"
+#include "launch/supervisor.h"
 
 #include <fcntl.h>
 
@@ -9,8 +9,8 @@
 
 namespace taketurns {
 
-Stage::Stage(const Scenario& scenario, std::vector<WorkerId> workers, WorkerLaunch common, Fabric& fabric,
-             const Disks& disks, Children& children)
+Supervisor::Supervisor(const Scenario& scenario, std::vector<WorkerId> workers, WorkerLaunch common, Fabric& fabric,
+                       const Disks& disks, Children& children)
     : scenario_(scenario),
       workers_(std::move(workers)),
       switches_(fabric.switch_processes()),
@@ -20,8 +20,8 @@ Stage::Stage(const Scenario& scenario, std::vector<WorkerId> workers, WorkerLaun
       statuses_(workers_.size()) {
   std::array<int, 2> ends{};
   checked(::pipe2(ends.data(), O_CLOEXEC), "cannot make a pipe");
-  gate_ = Descriptor(ends[0]);
-  gate_lock_ = Descriptor(ends[1]);
+  start_pipe_read_ = Descriptor(ends[0]);
+  start_pipe_write_ = Descriptor(ends[1]);
 
   common.await_origin = [this] { return await_origin(); };
   for (size_t index = 0; index < workers_.size(); ++index) {
@@ -39,50 +39,50 @@ Stage::Stage(const Scenario& scenario, std::vector<WorkerId> workers, WorkerLaun
   for (const Change& change : scenario.changes()) {
     const Event& event = scenario.events[change.event];
     if (change.begins && event.action == Action::rollback) {
-      cues_.emplace(rollback_copy_time(scenario, event), Cue{change, true});
+      tasks_.emplace(rollback_copy_time(scenario, event), Task{change, true});
     }
-    cues_.emplace(change.at, Cue{change});
+    tasks_.emplace(change.at, Task{change});
   }
 }
 
-Time Stage::await_origin() {
-  gate_lock_ = {};
-  for (char none = 0; ::read(gate_.get(), &none, 1) < 0 && errno == EINTR;) {
+Time Supervisor::await_origin() {
+  start_pipe_write_ = {};
+  for (char none = 0; ::read(start_pipe_read_.get(), &none, 1) < 0 && errno == EINTR;) {
   }
   return origin_.front();
 }
 
-void Stage::start() {
-  // Payloads are slices of one table, which this makes, so that all the workers share it.
+void Supervisor::start() {
+  // Build the payload table before forking, so that all the workers share one copy.
   const Job& job = scenario_.jobs.front();
   const FlowContent content(scenario_, job, job.flows.front(), 0, Payloads::real);
   for (Children::Id child = 0; child < children_.size(); ++child) children_.start(child);
 }
 
-bool Stage::is_ready() const {
+bool Supervisor::is_ready() const {
   return std::all_of(statuses_.begin(), statuses_.end(), [](const WorkerStatus& s) { return s.is_ready.load(); });
 }
 
-void Stage::begin(Time origin, Duration now) {
+void Supervisor::begin(Time origin, Duration now) {
   if (now > Duration::zero()) {
-    cues_.erase(cues_.begin(), cues_.upper_bound(now));
-    for (Children::Id child = 0; child < children_.size(); ++child) settle(child, now);
+    tasks_.erase(tasks_.begin(), tasks_.upper_bound(now));
+    for (Children::Id child = 0; child < children_.size(); ++child) reconcile(child, now);
   }
   origin_.front() = origin;
-  gate_lock_ = {};
+  start_pipe_write_ = {};
 }
 
-Duration Stage::play_events(Duration now, const std::function<void(const Change&)>& announce) {
-  for (; !cues_.empty() && cues_.begin()->first <= now; cues_.erase(cues_.begin())) {
-    const Cue& cue = cues_.begin()->second;
-    play(cue);
-    if (!cue.is_copy) announce(cue.change);
+Duration Supervisor::play_events(Duration now, const std::function<void(const Change&)>& announce) {
+  for (; !tasks_.empty() && tasks_.begin()->first <= now; tasks_.erase(tasks_.begin())) {
+    const Task& task = tasks_.begin()->second;
+    play(task);
+    if (!task.is_copy) announce(task.change);
   }
-  fabric_.tend(now);
-  return cues_.empty() ? kForever : cues_.begin()->first;
+  fabric_.tick(now);
+  return tasks_.empty() ? kForever : tasks_.begin()->first;
 }
 
-std::vector<Children::Id> Stage::processes_hit_by(const Event& event) const {
+std::vector<Children::Id> Supervisor::processes_hit_by(const Event& event) const {
   std::vector<Children::Id> hit;
   for (size_t index = 0; index < workers_.size(); ++index) {
     if (std::binary_search(event.workers.begin(), event.workers.end(), workers_[index])) hit.push_back(index);
@@ -94,11 +94,11 @@ std::vector<Children::Id> Stage::processes_hit_by(const Event& event) const {
   return hit;
 }
 
-void Stage::play(const Cue& cue) {
-  const Change& change = cue.change;
+void Supervisor::play(const Task& task) {
+  const Change& change = task.change;
   const Event& event = scenario_.events[change.event];
   const std::vector<Children::Id> hit = processes_hit_by(event);
-  if (cue.is_copy) {
+  if (task.is_copy) {
     for (const Children::Id child : hit) disks_.copy(workers_[child], change.event);
     return;
   }
@@ -109,12 +109,12 @@ void Stage::play(const Cue& cue) {
       if (event.action == Action::rollback) disks_.roll_back(workers_[child], change.event);
     }
   }
-  for (const Children::Id child : hit) settle(child, change.at);
+  for (const Children::Id child : hit) reconcile(child, change.at);
   fabric_.apply(change);
 }
 
 /// Brings a process into the state that all the events in force call for.
-void Stage::settle(Children::Id child, Duration time) {
+void Supervisor::reconcile(Children::Id child, Duration time) {
   const bool is_worker = child < workers_.size();
   const Node node{is_worker, is_worker ? workers_[child] : switches_[child - workers_.size()]};
   if (scenario_.is_dead(node, time)) return children_.kill({&child, 1});
@@ -125,12 +125,12 @@ void Stage::settle(Children::Id child, Duration time) {
   children_.set_paused(child, scenario_.is_paused(node, time));
 }
 
-bool Stage::is_finished() const {
-  return cues_.upper_bound(scenario_.duration) == cues_.begin() &&
+bool Supervisor::is_finished() const {
+  return tasks_.upper_bound(scenario_.duration) == tasks_.begin() &&
          std::all_of(statuses_.begin(), statuses_.end(), [](const WorkerStatus& s) { return s.is_finished.load(); });
 }
 
-void Stage::end(Duration elapsed, Health& health) {
+void Supervisor::end(Duration elapsed, Health& health) {
   children_.kill_all();
   for (Children::Id child = 0; child < children_.size(); ++child) {
     const double share = to_seconds(children_.cpu_time(child)) / to_seconds(elapsed);
@@ -138,7 +138,7 @@ void Stage::end(Duration elapsed, Health& health) {
     health.busiest_process = std::max(health.busiest_process, share);
   }
   for (const WorkerStatus& status : statuses_) health.worker_timers += status.timers;
-  health.fabric = fabric_.strain();
+  health.fabric = fabric_.counters();
 }
 
 }  // namespace taketurns

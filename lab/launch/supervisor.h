@@ -10,19 +10,20 @@
 
 namespace taketurns {
 
-class Stage {
+class Supervisor {
  public:
   /// `common` has what all the workers' launches share. Starts nothing yet.
-  Stage(const Scenario& scenario, std::vector<WorkerId> workers, WorkerLaunch common, Fabric& fabric,
-        const Disks& disks, Children& children);
-  Stage(const Stage&) = delete;
-  Stage& operator=(const Stage&) = delete;
-  ~Stage() { children_.kill_all(); }
+  Supervisor(const Scenario& scenario, std::vector<WorkerId> workers, WorkerLaunch common, Fabric& fabric,
+             const Disks& disks, Children& children);
+  Supervisor(const Supervisor&) = delete;
+  Supervisor& operator=(const Supervisor&) = delete;
+  ~Supervisor() { children_.kill_all(); }
 
   /// Starts every process. They get ready, and then wait for begin().
   void start();
   bool is_ready() const;
-  /// Lets them go. `origin` is scenario time zero on the transports' clock. A host that rejoins a run is past it.
+  /// Releases the processes. `origin` is scenario time zero on the transports' clock. `now` is positive on a host that
+  /// rejoins a run.
   void begin(Time origin, Duration now);
 
   /// Plays the events that are due by `now`, and tells `announce` of each. Returns when the next is.
@@ -34,16 +35,16 @@ class Stage {
   void end(Duration elapsed, Health& health);
 
  private:
-  /// A change, or else the copying of disks for a rollback.
-  struct Cue {
+  /// Something to do at a set time: apply a change, or copy the disks for a later rollback.
+  struct Task {
     Change change;
     bool is_copy = false;
   };
 
   Time await_origin();
   std::vector<Children::Id> processes_hit_by(const Event& event) const;
-  void play(const Cue& cue);
-  void settle(Children::Id child, Duration time);
+  void play(const Task& task);
+  void reconcile(Children::Id child, Duration time);
 
   const Scenario& scenario_;
   std::vector<WorkerId> workers_;  // In order. They are the first children, and the switch processes follow.
@@ -53,9 +54,9 @@ class Stage {
   Children& children_;
   SharedArray<WorkerStatus> statuses_;
   SharedArray<std::atomic<Time>> origin_{1};
-  Descriptor gate_;       // Reads as ended once the launcher has closed
-  Descriptor gate_lock_;  // this, the pipe's other end.
-  std::multimap<Duration, Cue> cues_;
+  Descriptor start_pipe_read_;   // Children block on this pipe.
+  Descriptor start_pipe_write_;  // The launcher closes this end to release them.
+  std::multimap<Duration, Task> tasks_;
 };
 
 }  // namespace taketurns

@@ -7,26 +7,26 @@
 namespace taketurns {
 
 /// All its times are scenario times.
-class JobRollCall {
+class LivenessCheck {
  public:
   /// A worker made after its job's start is behind from the first.
-  JobRollCall(const Scenario& scenario, const Job& job, Barrier& barrier, Duration now);
+  LivenessCheck(const Scenario& scenario, const Job& job, Barrier& barrier, Duration now);
 
-  /// The worker will be ready to hand over at `ready`. Returns when to call(), if it is behind. That is early enough
-  /// for a healthy job to lose no time.
+  /// The worker will be ready to hand over at `ready`. Returns when to begin() a check, if it is behind. That is early
+  /// enough for a healthy job to lose no time.
   std::optional<Duration> on_compute(Duration now, Duration ready);
-  void call(Duration now);
-  /// Calls the roll if it must, and the barrier then reports the answer as a change.
+  void begin(Duration now);
+  /// Begins a check if one is needed. The barrier then reports the answer as a change.
   bool allows_hand_over(Duration now);
   void on_hand_over(Duration now, const Step& step);
 
  private:
   Barrier& barrier_;
   Duration slack_;       // More than a healthy job's workers are ever apart.
-  Duration on_time_by_;  // For the next compute to begin.
+  Duration on_time_by_;  // The worker is behind if its next compute begins after this.
   Duration hand_over_by_{};
-  Duration called_{};
-  int calls_ = 0;
+  Duration checked_at_{};
+  int checks_ = 0;
 };
 
 }  // namespace taketurns
