@@ -186,6 +186,13 @@ void Channels::close_stalled() {
   }
 }
 
+void Channels::abort_all(std::string_view reason) {
+  for (const auto& [peer, link] : links_) {
+    if (link.sender) link.sender->abort(reason);
+    if (link.receiver) link.receiver->abort(reason);
+  }
+}
+
 void Channels::close_all() {
   links_.clear();
   closed_ = true;

@@ -63,6 +63,8 @@ class Channels {
   /// Does the same for every peer whose acknowledgements have stopped coming.
   void close_stalled();
   void close_all();
+  /// Fails every stream, and gives its peer this reason.
+  void abort_all(std::string_view reason);
 
  private:
   struct Link {

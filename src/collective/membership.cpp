@@ -6,7 +6,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/despite_exceptions.h"
 #include "collective/control_message.h"
+#include "collective/farewell.h"
 #include "collective/unreachable.h"
 
 namespace taketurns::collective {
@@ -57,6 +59,11 @@ Membership::Membership(const Environment& environment, const GroupOptions& optio
   for (int rank = 0; options.all_listening && rank < size; ++rank) expect(rank);
 }
 
+Membership::~Membership() {
+  if (!failure_ && !has_left(options_.rank)) return;
+  despite_exceptions([this] { channels_.abort_all(to_reason(failure_ ? Farewell(*failure_) : left_after_)); });
+}
+
 std::string Membership::name(int rank) const {
   return fmt::format("rank {}", options_.job_ranks.empty() ? rank : options_.job_ranks[rank]);
 }
@@ -102,6 +109,7 @@ void Membership::fail(const Error& error) {
 
 void Membership::leave(uint64_t collectives) {
   states_[options_.rank] = RankState::left;
+  left_after_ = collectives;
   flood({Notice::departure, 0, options_.rank, collectives});
 }
 
@@ -153,6 +161,10 @@ void Membership::on_change(int peer) {
 void Membership::check_stream(int peer) {
   const std::optional<Error> error = channels_.status(peer).error;
   if (!error || has_left(peer)) return;
+  if (const std::optional<Farewell> farewell = find_farewell(*error)) {
+    if (const auto* failure = std::get_if<Error>(&*farewell)) return fail(*failure);
+    return on_notice({Notice::departure, 0, peer, std::get<uint64_t>(*farewell)}, {});
+  }
   if (error->code() != ErrorCode::peer_restarted)
     return fail(Error(error->code(), fmt::format("{} lost {}: {}", name(options_.rank), name(peer), error->what())));
   const std::string cause = fmt::format("{} has restarted, or two processes claim that rank", name(peer));

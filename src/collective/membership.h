@@ -27,6 +27,7 @@ class Membership {
   };
 
   Membership(const Environment& environment, const GroupOptions& options, Callbacks callbacks);
+  ~Membership();
 
   /// Such as "rank 3".
   std::string name(int rank) const;
@@ -111,6 +112,7 @@ class Membership {
   Time inquiry_ends_{};
   std::optional<std::pair<Time, Error>> pending_failure_;
   std::optional<Error> failure_;
+  uint64_t left_after_ = 0;  // The number of collectives, once this rank has left.
 };
 
 }  // namespace taketurns::collective

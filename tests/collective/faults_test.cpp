@@ -26,10 +26,11 @@ struct Outcome {
 struct Process {
   Process(Environment shared, const GroupOptions& options)
       : environment(std::move(shared)),
-        communicator(environment, options, {[](const Error&) {}, [](int, const Error&) {}}) {}
+        communicator(std::in_place, environment, options,
+                     Communicator::Callbacks{[](const Error&) {}, [](int, const Error&) {}}) {}
 
   Environment environment;
-  Communicator communicator;
+  std::optional<Communicator> communicator;
 };
 
 class SimulatedJob {
@@ -66,7 +67,7 @@ class SimulatedJob {
                                   refuses(static_cast<int>(std::ranges::find(all, peer) - all.begin()));
                          };
                          auto process = std::make_shared<Process>(Environment{transport, was_refused}, options_);
-                         ranks_[rank] = &process->communicator;
+                         ranks_[rank] = process.get();
                          this->transport = &transport;
                          return process;
                        }});
@@ -75,7 +76,7 @@ class SimulatedJob {
   void all_reduce(int rank, size_t count) {
     data[rank] = pattern(rank, count);
     hosts[rank].run([this, rank] {
-      ranks_[rank]->submit(
+      ranks_[rank]->communicator->submit(
           Planner(rank, options_.members).all_reduce(bytes(data[rank]), DataType::int32, Reduction::sum),
           completion(rank));
     });
@@ -86,7 +87,7 @@ class SimulatedJob {
     results.resize(size());
     for (int rank = 0; rank < size(); ++rank) {
       hosts[rank].run([&, rank] {
-        ranks_[rank]->submit(
+        ranks_[rank]->communicator->submit(
             Planner(rank, options_.members).all_reduce(bytes(more[rank]), DataType::int32, Reduction::sum),
             {kTimeout, [&, rank](const std::optional<Error>& error, int) {
                results[rank] = {now(), error};
@@ -104,19 +105,37 @@ class SimulatedJob {
   void barrier() {
     for (int rank = 0; rank < size(); ++rank)
       hosts[rank].run(
-          [this, rank] { ranks_[rank]->submit(Planner(rank, options_.members).barrier(), completion(rank)); });
+          [this, rank] { ranks_[rank]->communicator->submit(Planner(rank, options_.members).barrier(), completion(rank)); });
   }
 
   void receive_from_anybody(int rank) {
-    hosts[rank].run([this, rank] { ranks_[rank]->receive({}, Group::kAnySource, 0, {}, completion(rank)); });
+    hosts[rank].run([this, rank] { ranks_[rank]->communicator->receive({}, Group::kAnySource, 0, {}, completion(rank)); });
   }
 
   /// From rank 0 to rank 1.
   void send(size_t count) {
     data[0] = pattern(0, count);
     data[1].resize(count);
-    hosts[0].run([this] { ranks_[0]->send(bytes(data[0]), 1, 0, {}, completion(0)); });
-    hosts[1].run([this] { ranks_[1]->receive(bytes(data[1]), 0, 0, {}, completion(1)); });
+    hosts[0].run([this] { ranks_[0]->communicator->send(bytes(data[0]), 1, 0, {}, completion(0)); });
+    hosts[1].run([this] { ranks_[1]->communicator->receive(bytes(data[1]), 0, 0, {}, completion(1)); });
+  }
+
+  void abort(int rank, const std::string& reason) {
+    hosts[rank].run([this, rank, reason] { ranks_[rank]->communicator->abort(reason); });
+  }
+
+  void fail_locally(int rank, const Error& error) {
+    hosts[rank].run([this, rank, error] { ranks_[rank]->communicator->fail_locally(error); });
+  }
+
+  /// Closes the group and exits. With `destroys`, the group's streams are closed too, which tells their peers.
+  void close(int rank) {
+    hosts[rank].run([this, rank] {
+      ranks_[rank]->communicator->close([this, rank] {
+        if (destroys) ranks_[rank]->communicator.reset();
+        queue_.after(0s, [this, rank] { hosts[rank].kill(); });
+      });
+    });
   }
 
   void pass(Duration time) { queue_.run_until(queue_.now() + time); }
@@ -147,6 +166,7 @@ class SimulatedJob {
   std::function<bool(int rank)> refuses = [](int) { return false; };
   Time last_refusal = kNever;
   bool closes_when_done = false;
+  bool destroys = false;
   bool exits_when_done = false;
   std::vector<Numbers> data;
   std::vector<Outcome> outcomes;
@@ -163,19 +183,13 @@ class SimulatedJob {
             [this, posted = now()] { return now() - posted; }};
   }
 
-  void close(int rank) {
-    hosts[rank].run([this, rank] {
-      ranks_[rank]->close([this, rank] { queue_.after(0s, [this, rank] { hosts[rank].kill(); }); });
-    });
-  }
-
   Random random_;
   Key key_ = Key::from_text(std::string(64, '7'));
   GroupOptions options_;
   sim::EventQueue queue_;
   std::unique_ptr<Crypto> crypto_;
   sim::Fabric fabric_;
-  std::vector<Communicator*> ranks_;
+  std::vector<Process*> ranks_;
 
  public:
   std::deque<sim::Host> hosts;  // Last, since their processes use all the rest.
@@ -347,6 +361,86 @@ TEST_P(Faults, ALateOrPausedRankIsNoFailure) {
   job.all_reduce(culprit, count);
   job.pass(1s);
   job.expect_sums(count);
+}
+
+/// The others stop waiting for a rank that has stalled, so their streams are gone when it wakes.
+class PausedRank : public Faults {
+ protected:
+  PausedRank() {
+    job.destroys = true;
+    job.all_reduce(culprit, count);
+    job.pass(10ms);
+    job.hosts[culprit].pause();
+  }
+
+  /// Returns the paused rank's error, after all others have left.
+  Error wake_alone() {
+    for (int rank = 0; rank < job.size(); ++rank) {
+      if (rank != culprit) job.close(rank);
+    }
+    job.pass(3s);
+    EXPECT_FALSE(job.hosts[0].is_alive());
+    job.hosts[culprit].resume();
+    job.pass(10ms);
+    return job.outcomes[culprit].error.value();
+  }
+};
+
+TEST_P(PausedRank, LearnsTheReasonForAnAbort) {
+  job.abort(0, "out of coffee");
+  job.pass(10ms);
+  const Error error = wake_alone();
+  EXPECT_EQ(error.code(), ErrorCode::aborted);
+  EXPECT_STREQ(error.what(), "rank 0 aborted the group: out of coffee");
+}
+
+TEST_P(PausedRank, LearnsTheStartOfALongReason) {
+  std::string reason;
+  for (int index = 0; index < 500; ++index) reason += "é";
+  job.abort(0, std::string(count % 3, '.') + reason);
+  job.pass(10ms);
+  EXPECT_THAT(wake_alone().what(), testing::MatchesRegex("rank 0 aborted the group: [.]*(é){70,}[.]{3}"));
+}
+
+TEST_P(PausedRank, LearnsTheCodeOfAFailure) {
+  job.fail_locally(0, Error(ErrorCode::system, "the sender says: no memory"));
+  job.pass(10ms);
+  const Error error = wake_alone();
+  EXPECT_EQ(error.code(), ErrorCode::system);
+  EXPECT_STREQ(error.what(), "on rank 0, the sender says: no memory");
+}
+
+TEST_P(PausedRank, LearnsThatTheOthersHaveLeft) {
+  EXPECT_THAT(wake_alone().what(), testing::MatchesRegex("rank [0-9]+ left the group without finishing .*"));
+}
+
+INSTANTIATE_TEST_SUITE_P(RanksAndCounts, PausedRank,
+                         testing::Combine(testing::Values(2, 3, 8, 21), testing::Values(10, 50'000)));
+
+TEST(PausedRanks, SucceedInACallThatTheirPeerFinishedBeforeItLeft) {
+  int overtaken = 0;
+  for (const size_t count : {10, 50'000, 100'000}) {
+    for (int variant = 0; variant < 3 * 100; ++variant) {
+      SCOPED_TRACE(testing::Message() << count << " numbers, variant " << variant);
+      SimulatedJob job(2);
+      job.closes_when_done = job.destroys = true;
+      job.pass(1s);
+      variant % 3 == 0 ? job.all_reduce_except(-1, count) : job.send(count);
+      const int paused = variant % 3 == 2 ? 1 : 0;
+      job.pass(variant / 3 * (2us + count * 1ns));
+      job.hosts[paused].pause();
+      job.pass(4s);
+      overtaken += !job.outcomes[paused].time && job.outcomes[1 - paused].time ? 1 : 0;
+      job.hosts[paused].resume();
+      job.pass(1s);
+      for (const Outcome& outcome : job.outcomes) {
+        ASSERT_TRUE(outcome.time);
+        ASSERT_FALSE(outcome.error) << outcome.error->what();
+      }
+      variant % 3 == 0 ? job.expect_sums(count) : [&] { EXPECT_TRUE(job.data[1] == pattern(0, count)); }();
+    }
+  }
+  EXPECT_GT(overtaken, 10);
 }
 
 TEST_P(Faults, LossHarmsNothingEvenIfRanksLeaveAtOnce) {
