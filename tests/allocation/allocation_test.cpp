@@ -6,7 +6,13 @@
 
 namespace {
 std::atomic<size_t> allocations = 0;
+std::atomic<size_t> releases = 0;
+
+void release(void* memory) {
+  releases += memory != nullptr ? 1 : 0;
+  std::free(memory);
 }
+}  // namespace
 
 [[gnu::noinline]] void* operator new(size_t size) {
   ++allocations;
@@ -17,8 +23,8 @@ std::atomic<size_t> allocations = 0;
   ++allocations;
   return std::malloc(size);
 }
-[[gnu::noinline]] void operator delete(void* memory) noexcept { std::free(memory); }
-[[gnu::noinline]] void operator delete(void* memory, size_t) noexcept { std::free(memory); }
+[[gnu::noinline]] void operator delete(void* memory) noexcept { release(memory); }
+[[gnu::noinline]] void operator delete(void* memory, size_t) noexcept { release(memory); }
 
 namespace taketurns {
 namespace {
@@ -51,9 +57,16 @@ TEST_P(DataPath, AllocatesNothingForAPacketOrABatch) {
   if (lanes == 1) {
     EXPECT_LT(carry(), 50);
   } else {
-    // Threads and tasks are made when the load first calls for them, which may be in any message. These hold over
+    // The pools of threads and tasks grow when the load calls for it, which may be in any message. They free nothing,
+    // so each message is held to the same limit by what it frees. The total shows a leak: these messages hold over
     // 10,000 batches, and a lane that is off its core can leave some hundreds of tasks waiting.
-    EXPECT_LT(carry() + carry() + carry() + carry() + carry(), 2000);
+    size_t total = 0;
+    for (int round = 0; round < 5; ++round) {
+      const size_t before = releases;
+      total += carry();
+      EXPECT_LT(releases - before, 50) << round;
+    }
+    EXPECT_LT(total, 2000);
   }
 }
 

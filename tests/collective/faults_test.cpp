@@ -104,12 +104,14 @@ class SimulatedJob {
 
   void barrier() {
     for (int rank = 0; rank < size(); ++rank)
-      hosts[rank].run(
-          [this, rank] { ranks_[rank]->communicator->submit(Planner(rank, options_.members).barrier(), completion(rank)); });
+      hosts[rank].run([this, rank] {
+        ranks_[rank]->communicator->submit(Planner(rank, options_.members).barrier(), completion(rank));
+      });
   }
 
   void receive_from_anybody(int rank) {
-    hosts[rank].run([this, rank] { ranks_[rank]->communicator->receive({}, Group::kAnySource, 0, {}, completion(rank)); });
+    hosts[rank].run(
+        [this, rank] { ranks_[rank]->communicator->receive({}, Group::kAnySource, 0, {}, completion(rank)); });
   }
 
   /// From rank 0 to rank 1.

@@ -17,8 +17,11 @@ void expect_all_fail(const std::vector<Operation>& operations, ErrorCode code, c
   for (const Operation& operation : operations) EXPECT_THAT([&] { operation.wait(); }, throws_error(code, text));
 }
 
-TEST(Messages, TagsAreTakenInAnyOrderAndEachInItsOwn) {
-  LocalJob job(2);
+using Messages = OnEachTransport;
+INSTANTIATE_ON_EACH_TRANSPORT(Messages);
+
+TEST_P(Messages, TagsAreTakenInAnyOrderAndEachInItsOwn) {
+  LocalJob job(GetParam(), 2);
   std::vector<Numbers> sent{pattern(0, 100'000), pattern(1, 3), pattern(2, 100'000), {}, pattern(4, 3)};
   const std::vector tags{7, 7, 8, 9, 7};
   std::vector<Operation> sends;
@@ -32,8 +35,8 @@ TEST(Messages, TagsAreTakenInAnyOrderAndEachInItsOwn) {
   for (const Operation& send : sends) send.wait();
 }
 
-TEST(Messages, KeepTheirOrderWhenMoreAreSentThanMayTravelUnasked) {
-  LocalJob job(2);
+TEST_P(Messages, KeepTheirOrderWhenMoreAreSentThanMayTravelUnasked) {
+  LocalJob job(GetParam(), 2);
   std::vector<Numbers> sent(90);
   std::vector<Operation> sends;
   for (int index = 0; index < std::ssize(sent); ++index) {
@@ -50,8 +53,8 @@ TEST(Messages, KeepTheirOrderWhenMoreAreSentThanMayTravelUnasked) {
   for (const Operation& send : sends) send.wait();
 }
 
-TEST(Messages, AnySourceNamesTheSender) {
-  LocalJob job(8);
+TEST_P(Messages, AnySourceNamesTheSender) {
+  LocalJob job(GetParam(), 8);
   std::vector<Numbers> sent = job.patterns(20'000);
   for (int rank = 1; rank < job.size; ++rank) job.groups[rank]->send(bytes(sent[rank]), 0);
   std::set<int> sources;
@@ -66,16 +69,19 @@ TEST(Messages, AnySourceNamesTheSender) {
   job.groups.clear();
 }
 
-LocalJob joined_job(int size, int lanes) {
-  LocalJob job(size, lanes);
+LocalJob joined_job(FlowTransport transport, int size, int lanes) {
+  LocalJob job(transport, size, lanes);
   job.run([](Group& group, int) { return group.barrier(); });
   return job;
 }
 
-TEST(LargeMessages, KeepOrderTagsAndSourcesWhateverProtocolEachUses) {
+using LargeMessages = OnEachTransport;
+INSTANTIATE_ON_EACH_TRANSPORT(LargeMessages);
+
+TEST_P(LargeMessages, KeepOrderTagsAndSourcesWhateverProtocolEachUses) {
   const std::vector<size_t> counts{700'001, 9'000, 60'000, 3, 59'999, 90'001, 0, 500'000};
   for (const bool joined : {true, false}) {
-    LocalJob job = joined ? joined_job(3, 4) : LocalJob(3, 4);
+    LocalJob job = joined ? joined_job(GetParam(), 3, 4) : LocalJob(GetParam(), 3, 4);
     std::deque<Numbers> sent;
     std::vector<Operation> sends;
     for (const int rank : {1, 2}) {
@@ -101,9 +107,9 @@ TEST(LargeMessages, KeepOrderTagsAndSourcesWhateverProtocolEachUses) {
   }
 }
 
-TEST(LargeMessages, MayBeTakenInAnotherOrderByARankThatThenLeaves) {
+TEST_P(LargeMessages, MayBeTakenInAnotherOrderByARankThatThenLeaves) {
   for (int round = 0; round < 10; ++round) {
-    LocalJob job = joined_job(2, 3);
+    LocalJob job = joined_job(GetParam(), 2, 3);
     std::vector<Numbers> sent{pattern(0, 300'000), pattern(1, 300'000)};
     std::vector<Numbers> got(2, Numbers(300'000));
     const std::vector sends{job.groups[0]->send(bytes(sent[0]), 1, 0), job.groups[0]->send(bytes(sent[1]), 1, 1)};
@@ -116,9 +122,9 @@ TEST(LargeMessages, MayBeTakenInAnotherOrderByARankThatThenLeaves) {
   }
 }
 
-TEST(LargeMessages, LetGoOfTheirBuffersBeforeTheyFail) {
+TEST_P(LargeMessages, LetGoOfTheirBuffersBeforeTheyFail) {
   for (int round = 0; round < 8; ++round) {
-    LocalJob job = joined_job(2, 3);
+    LocalJob job = joined_job(GetParam(), 2, 3);
     std::vector<Numbers> data(2, Numbers(10'000'000, 1));
     const auto operations = job.start([&](Group& group, int rank) {
       return rank == 0 ? group.send(bytes(data[0]), 1) : group.receive(bytes(data[1]), 0);
@@ -135,8 +141,8 @@ TEST(LargeMessages, LetGoOfTheirBuffersBeforeTheyFail) {
   }
 }
 
-TEST(Messages, TimeOutOnlyWhileTheyAreWaitedFor) {
-  LocalJob job = joined_job(2, 1);
+TEST_P(Messages, TimeOutOnlyWhileTheyAreWaitedFor) {
+  LocalJob job = joined_job(GetParam(), 2, 1);
   job.groups[0]->set_timeout(1s);
   const Operation early = job.groups[0]->receive({}, 1, 1);
   const Operation never = job.groups[0]->receive({}, 1, 2);
@@ -149,24 +155,29 @@ TEST(Messages, TimeOutOnlyWhileTheyAreWaitedFor) {
   expect_all_fail({never}, ErrorCode::deadline, "rank 0 waited 1s to receive from rank 1 with tag 2");
 }
 
-TEST(Lanes, ShareOneFlowToEachPeer) {
-  LocalJob job(2, 4, Rate::bits_per_second(1e9));
+using Lanes = OnEachTransport;
+INSTANTIATE_ON_EACH_TRANSPORT(Lanes);
+
+TEST_P(Lanes, ShareOneFlowToEachPeer) {
+  LocalJob job(GetParam(), 2, 4, Rate::bits_per_second(1e9));
   std::vector<Numbers> data = job.patterns(500'001);
   job.run([&](Group& group, int rank) { return group.broadcast(bytes(data[rank]), 1); });
   EXPECT_TRUE(data[0] == pattern(1, 500'001));
-  EXPECT_EQ(job.endpoints[1].statistics().flows.size(), 1);
+  const std::vector<FlowStatistics> flows = job.endpoints[1].statistics().flows;
+  ASSERT_EQ(flows.size(), 1);
+  EXPECT_EQ(flows[0].transport, GetParam());
 }
 
-TEST(Messages, SizesMustAgree) {
-  LocalJob job(2);
+TEST_P(Messages, SizesMustAgree) {
+  LocalJob job(GetParam(), 2);
   Numbers five(5);
   Numbers six(6);
   expect_all_fail({job.groups[0]->send(bytes(five), 1), job.groups[1]->receive(bytes(six), 0)}, ErrorCode::incompatible,
                   "rank 0 sent 20 bytes with tag 0, but rank 1 expects 24");
 }
 
-TEST(Messages, FlowAfterAnotherRankHasLeft) {
-  LocalJob job(3);
+TEST_P(Messages, FlowAfterAnotherRankHasLeft) {
+  LocalJob job(GetParam(), 3);
   job.groups[2].reset();
   Numbers sent{42};
   Numbers got{0};
@@ -177,8 +188,8 @@ TEST(Messages, FlowAfterAnotherRankHasLeft) {
   expect_all_fail({job.groups[0]->receive(bytes(got), 2)}, ErrorCode::aborted, "rank 2 has left");
 }
 
-TEST(Messages, AReceiveFromAnybodyFailsOnceAllHaveLeft) {
-  LocalJob job(3);
+TEST_P(Messages, AReceiveFromAnybodyFailsOnceAllHaveLeft) {
+  LocalJob job(GetParam(), 3);
   const Operation waiting = job.groups[0]->receive({});
   job.groups[2].reset();
   EXPECT_FALSE(waiting.wait_for(50ms));
@@ -189,7 +200,10 @@ TEST(Messages, AReceiveFromAnybodyFailsOnceAllHaveLeft) {
   expect_all_fail({waiting}, ErrorCode::aborted, "no other rank is left");
 }
 
-TEST(Mismatch, IsAnErrorOnEveryRank) {
+using Mismatch = OnEachTransport;
+INSTANTIATE_ON_EACH_TRANSPORT(Mismatch);
+
+TEST_P(Mismatch, IsAnErrorOnEveryRank) {
   using Odd = std::function<Operation(Group&, Output)>;
   const std::vector<std::pair<Odd, std::string>> cases{
       {[](Group& group, Output) { return group.barrier(); }, "barrier"},
@@ -198,7 +212,7 @@ TEST(Mismatch, IsAnErrorOnEveryRank) {
       {[](Group& group, Output data) { return group.all_reduce(data.first(40), DataType::int32); }, "sum of 10 int32"}};
   for (const size_t count : {100, 200'000}) {
     for (const auto& odd : cases) {
-      LocalJob job(4, 2);
+      LocalJob job(GetParam(), 4, 2);
       std::vector<Numbers> data = job.patterns(count);
       expect_all_fail(job.start([&](Group& group, int rank) {
         return rank == 2 ? odd.first(group, bytes(data[rank])) : group.all_reduce(bytes(data[rank]), DataType::int32);
@@ -208,14 +222,14 @@ TEST(Mismatch, IsAnErrorOnEveryRank) {
   }
 }
 
-TEST(Mismatch, OfRoots) {
-  LocalJob job(2);
+TEST_P(Mismatch, OfRoots) {
+  LocalJob job(GetParam(), 2);
   std::vector<Numbers> data = job.patterns(4);
   expect_all_fail(job.start([&](Group& group, int rank) { return group.broadcast(bytes(data[rank]), rank); }),
                   ErrorCode::incompatible, "with root");
 }
 
-TEST(Mismatch, OfTypesThatAreOnlyMoved) {
+TEST_P(Mismatch, OfTypesThatAreOnlyMoved) {
   using Call = std::function<Operation(Group&, Output, Output, ElementType)>;
   const auto halves = [](auto buffer) { return split_evenly(buffer, 2); };
   const auto half = [](Output buffer) { return buffer.first(buffer.size() / 2); };
@@ -230,7 +244,7 @@ TEST(Mismatch, OfTypesThatAreOnlyMoved) {
       }};
   for (const size_t count : {2, 200'000}) {
     for (const Call& call : calls) {
-      LocalJob job(2);
+      LocalJob job(GetParam(), 2);
       std::vector<Numbers> inputs = job.patterns(count);
       std::vector<Numbers> outputs = inputs;
       const auto against_int32 = [&](ElementType other) {
@@ -245,8 +259,8 @@ TEST(Mismatch, OfTypesThatAreOnlyMoved) {
   }
 }
 
-TEST(Mismatch, OfBlocks) {
-  LocalJob job(2);
+TEST_P(Mismatch, OfBlocks) {
+  LocalJob job(GetParam(), 2);
   std::vector<Numbers> inputs = job.patterns(4);
   std::vector<Numbers> outputs{Numbers(2), Numbers(3)};
   const auto operations = job.start([&](Group& group, int rank) {
@@ -255,8 +269,11 @@ TEST(Mismatch, OfBlocks) {
   expect_all_fail(operations, ErrorCode::incompatible, "rank 0 sends 8 bytes to rank 1, which expects 12");
 }
 
-TEST(Refusals, ChangeNothing) {
-  LocalJob job(2);
+using Refusals = OnEachTransport;
+INSTANTIATE_ON_EACH_TRANSPORT(Refusals);
+
+TEST_P(Refusals, ChangeNothing) {
+  LocalJob job(GetParam(), 2);
   Group& group = *job.groups[0];
   Numbers data(4);
   const Output all = bytes(data);
@@ -273,8 +290,11 @@ TEST(Refusals, ChangeNothing) {
   job.run([](Group& each, int) { return each.barrier(); });
 }
 
-TEST(Waiting, MayTimeOutAndGoOn) {
-  LocalJob job(2);
+using Waiting = OnEachTransport;
+INSTANTIATE_ON_EACH_TRANSPORT(Waiting);
+
+TEST_P(Waiting, MayTimeOutAndGoOn) {
+  LocalJob job(GetParam(), 2);
   const Operation early = job.groups[0]->barrier();
   std::promise<void> called;
   early.on_done([&] { called.set_value(); });
@@ -284,8 +304,11 @@ TEST(Waiting, MayTimeOutAndGoOn) {
   EXPECT_FALSE(early.error());
 }
 
-TEST(Abort, EndsEveryOperationOnEveryRank) {
-  LocalJob job(4, 2);
+using Abort = OnEachTransport;
+INSTANTIATE_ON_EACH_TRANSPORT(Abort);
+
+TEST_P(Abort, EndsEveryOperationOnEveryRank) {
+  LocalJob job(GetParam(), 4, 2);
   std::vector<Numbers> data = job.patterns(1'000'000);
   std::vector<Operation> operations;
   for (int rank = 1; rank < job.size; ++rank) {
@@ -298,8 +321,11 @@ TEST(Abort, EndsEveryOperationOnEveryRank) {
   EXPECT_TRUE(job.groups[3]->error());
 }
 
-TEST(Exceptions, OnANetworkThreadFailEveryGroupWithTheCause) {
-  LocalJob job = joined_job(2, 2);
+using Exceptions = OnEachTransport;
+INSTANTIATE_ON_EACH_TRANSPORT(Exceptions);
+
+TEST_P(Exceptions, OnANetworkThreadFailEveryGroupWithTheCause) {
+  LocalJob job = joined_job(GetParam(), 2, 2);
   Group other(job.endpoints[0], {0, job.members, "other"});
   const Operation bystander = other.barrier();
   const Operation remote = job.groups[1]->receive({}, 0, 7);
@@ -311,8 +337,11 @@ TEST(Exceptions, OnANetworkThreadFailEveryGroupWithTheCause) {
   EXPECT_THAT([&] { Group(job.endpoints[0], {0, job.members, "late"}); }, throws_error(ErrorCode::system, "bad_alloc"));
 }
 
-TEST(Joining, ARankThatCanOnlyDialOutIsReachedWhereItsPacketsComeFrom) {
-  LocalJob job(6, 2);
+using Joining = OnEachTransport;
+INSTANTIATE_ON_EACH_TRANSPORT(Joining);
+
+TEST_P(Joining, ARankThatCanOnlyDialOutIsReachedWhereItsPacketsComeFrom) {
+  LocalJob job(GetParam(), 6, 2);
   job.groups.clear();
   job.members[3].host = Address::resolve("127.0.0.3:1").host;
   for (int rank = 0; rank < job.size; ++rank) {
@@ -331,8 +360,8 @@ TEST(Joining, ARankThatCanOnlyDialOutIsReachedWhereItsPacketsComeFrom) {
   EXPECT_TRUE(data[3] == data[0]);
 }
 
-TEST(Joining, FailsIfRanksDisagreeOnWhichShareAnAddress) {
-  LocalJob job(2);
+TEST_P(Joining, FailsIfRanksDisagreeOnWhichShareAnAddress) {
+  LocalJob job(GetParam(), 2);
   std::vector<Address> other = job.members;
   other[1].host = Address::resolve("127.0.0.2:1").host;
   Group first(job.endpoints[0], {0, job.members, "split"});
@@ -340,8 +369,8 @@ TEST(Joining, FailsIfRanksDisagreeOnWhichShareAnAddress) {
   expect_all_fail({first.barrier(), second.barrier()}, ErrorCode::incompatible, "which members share an address");
 }
 
-TEST(Joining, ASecondProcessThatClaimsARankIsTold) {
-  LocalJob job = joined_job(2, 1);
+TEST_P(Joining, ASecondProcessThatClaimsARankIsTold) {
+  LocalJob job = joined_job(GetParam(), 2, 1);
   const GroupEndpoint endpoint({{.listen = Address::ipv4(0x7f000001, 0), .key = job.key}, 1});
   Group second(endpoint, {1, {job.members[0], endpoint.address()}});
   const Operation refused = second.barrier();
@@ -351,8 +380,11 @@ TEST(Joining, ASecondProcessThatClaimsARankIsTold) {
               throws_error(ErrorCode::aborted, "rank 1 has restarted, or two processes claim"));
 }
 
-TEST(Closing, CancelsHereAndFailsTheOthers) {
-  LocalJob job(3);
+using Closing = OnEachTransport;
+INSTANTIATE_ON_EACH_TRANSPORT(Closing);
+
+TEST_P(Closing, CancelsHereAndFailsTheOthers) {
+  LocalJob job(GetParam(), 3);
   job.run([](Group& group, int) { return group.barrier(); });
   const Operation abandoned = job.groups[0]->barrier();
   const Operation waiting = job.groups[1]->barrier();
@@ -361,9 +393,9 @@ TEST(Closing, CancelsHereAndFailsTheOthers) {
   expect_all_fail({waiting, job.groups[2]->barrier()}, ErrorCode::aborted, "rank 0 left the group");
 }
 
-TEST(Closing, RightAfterTheLastCallHarmsNobody) {
+TEST_P(Closing, RightAfterTheLastCallHarmsNobody) {
   for (int round = 0; round < 20; ++round) {
-    LocalJob job(5, 2);
+    LocalJob job(GetParam(), 5, 2);
     std::vector<Numbers> data = job.patterns(round % 2 == 0 ? 10 : 100'000);
     std::vector<std::future<void>> ranks(job.size);
     for (int rank = 0; rank < job.size; ++rank) {
@@ -377,9 +409,9 @@ TEST(Closing, RightAfterTheLastCallHarmsNobody) {
 }
 
 // A stream that was offered before its receiver opened can still be opening when the group ends.
-TEST(Closing, WaitsForNoRankThatHeardTheGoodbyeFromAnother) {
+TEST_P(Closing, WaitsForNoRankThatHeardTheGoodbyeFromAnother) {
   for (int round = 0; round < 300; ++round) {
-    LocalJob job(3);
+    LocalJob job(GetParam(), 3);
     job.run([](Group& group, int) { return group.barrier(); });
     const Time start = std::chrono::steady_clock::now();
     job.groups[0].reset();
@@ -387,13 +419,16 @@ TEST(Closing, WaitsForNoRankThatHeardTheGoodbyeFromAnother) {
   }
 }
 
-TEST(Subgroups, AThousandMayBeOpenAtOnce) {
+using Subgroups = OnEachTransport;
+INSTANTIATE_ON_EACH_TRANSPORT(Subgroups);
+
+TEST_P(Subgroups, AThousandMayBeOpenAtOnce) {
 #ifdef __SANITIZE_THREAD__
   constexpr int kRanks = 2 * 150;  // It is too slow to answer the heartbeats of more.
 #else
   constexpr int kRanks = 2 * 1000;
 #endif
-  LocalJob job(2);
+  LocalJob job(GetParam(), 2);
   std::deque<Group> groups;
   std::vector data(kRanks, Numbers(10'000, 1));
   std::vector<Operation> sums;
@@ -406,8 +441,8 @@ TEST(Subgroups, AThousandMayBeOpenAtOnce) {
   EXPECT_TRUE(data == std::vector(kRanks, Numbers(10'000, 2)));
 }
 
-TEST(Subgroups, ShareAnEndpointAndNotTheirFate) {
-  LocalJob job(3);
+TEST_P(Subgroups, ShareAnEndpointAndNotTheirFate) {
+  LocalJob job(GetParam(), 3);
   const std::vector members{job.members[2], job.members[1]};
   Group first(job.endpoints[2], {.rank = 0, .members = members, .name = "pair", .job_ranks = {2, 1}});
   Group second(job.endpoints[1], {.rank = 1, .members = members, .name = "pair", .job_ranks = {2, 1}});

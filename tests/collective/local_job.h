@@ -41,15 +41,21 @@ inline Numbers sum_of(const std::vector<Numbers>& lists) {
   return sum;
 }
 
+using OnEachTransport = testing::TestWithParam<FlowTransport>;
+
+#define INSTANTIATE_ON_EACH_TRANSPORT(suite)                                                             \
+  INSTANTIATE_TEST_SUITE_P(On, suite, testing::Values(FlowTransport::udp, FlowTransport::shared_memory), \
+                           [](const auto& each) { return each.param == FlowTransport::udp ? "Udp" : "SharedMemory"; })
+
 struct LocalJob {
   /// The first rank has one lane more than the others, since ranks need not agree on that.
-  /// With several hosts, the ranks take turns among that many loopback addresses, and share no memory.
-  explicit LocalJob(int size, int lanes = 1, Rate nic_rate = {}, int hosts = 1) : size(size) {
+  /// With several hosts, the ranks take turns among that many loopback addresses.
+  LocalJob(FlowTransport transport, int size, int lanes = 1, Rate nic_rate = {}, int hosts = 1) : size(size) {
     GroupEndpointOptions options{
         {.listen = Address::ipv4(0x7f000001, 0), .key = key, .settings = {.nic_rate = nic_rate}}};
     for (int rank = 0; rank < size; ++rank) {
       options.listen = Address::ipv4(0x7f000001 + rank % hosts, 0);
-      options.settings.shared_memory = hosts == 1;
+      options.settings.shared_memory = transport == FlowTransport::shared_memory;
       options.lanes = rank == 0 ? lanes + 1 : lanes;
       members.push_back(endpoints.emplace_back(options).address());
     }

@@ -44,13 +44,16 @@ struct RandomCall {
   std::vector<size_t> starts;
 };
 
-TEST(Order, QueuedCallsOnOverlappingMemoryTakeEffectOneAfterAnother) {
+using Order = OnEachTransport;
+INSTANTIATE_ON_EACH_TRANSPORT(Order);
+
+TEST_P(Order, QueuedCallsOnOverlappingMemoryTakeEffectOneAfterAnother) {
   constexpr size_t kMemory = 3'000'000;
   constexpr std::array<size_t, 5> kCounts{1, 700, 9000, 100'000, 400'000};
   for (uint64_t seed = 0; seed < 6; ++seed) {
     Random random(seed);
     const auto below = [&](size_t limit) { return static_cast<size_t>(random.uniform() * static_cast<double>(limit)); };
-    LocalJob job(2 + static_cast<int>(seed % 3), 2, {}, 1 + static_cast<int>(seed % 2));
+    LocalJob job(GetParam(), 2 + static_cast<int>(seed % 3), 2, {}, 1 + static_cast<int>(seed % 2));
     std::vector<Numbers> memories = job.patterns(kMemory);
     std::vector<Numbers> expected = memories;
     std::vector<Operation> operations;
@@ -67,8 +70,8 @@ TEST(Order, QueuedCallsOnOverlappingMemoryTakeEffectOneAfterAnother) {
   }
 }
 
-TEST(Order, ThousandsOfSmallCallsEndInTheOrderInWhichTheyWereMade) {
-  LocalJob job(3);
+TEST_P(Order, ThousandsOfSmallCallsEndInTheOrderInWhichTheyWereMade) {
+  LocalJob job(GetParam(), 3);
   std::vector<Numbers> data = job.patterns(3000);
   const Numbers sum = sum_of(data);
   std::vector<size_t> ended;

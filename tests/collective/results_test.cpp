@@ -8,14 +8,15 @@ namespace {
 
 constexpr std::array<size_t, 6> kCounts{0, 1, 1001, 8193, 70'001, 300'007};
 
-class Results : public testing::TestWithParam<std::tuple<int, int, int>> {
+class Results : public testing::TestWithParam<std::tuple<FlowTransport, std::tuple<int, int, int>>> {
  protected:
   /// Block `to` of rank `from`. The sizes vary, and some are zero.
   static Numbers uneven(int from, int to, size_t count) {
     return pattern(from * 31 + to, count * ((from + 2 * to + 1) % 3) / 2);
   }
 
-  LocalJob job{std::get<0>(GetParam()), std::get<1>(GetParam()), {}, std::get<2>(GetParam())};
+  const std::tuple<int, int, int> shape = std::get<1>(GetParam());
+  LocalJob job{std::get<0>(GetParam()), std::get<0>(shape), std::get<1>(shape), {}, std::get<2>(shape)};
   const int size = job.size;
 };
 
@@ -168,9 +169,12 @@ TEST_P(Results, AllToAll) {
   }
 }
 
-TEST(SegmentedRings, GiveTheRightSumsWithinAHostAndAcrossHosts) {
+using SegmentedRings = OnEachTransport;
+INSTANTIATE_ON_EACH_TRANSPORT(SegmentedRings);
+
+TEST_P(SegmentedRings, GiveTheRightSumsWithinAHostAndAcrossHosts) {
   for (const auto& [hosts, count] : {std::pair(1, 1'000'003), std::pair(3, 12'400'001)}) {
-    LocalJob job(3, 2, {}, hosts);
+    LocalJob job(GetParam(), 3, 2, {}, hosts);
     std::vector<Numbers> data = job.patterns(count);
     const Numbers sum = sum_of(data);
     const std::array<size_t, 4> edges{0, 7, sum.size() / 2, sum.size()};
@@ -200,9 +204,11 @@ TEST_P(Results, QueuedCallsOnOneBufferRunInOrder) {
   EXPECT_TRUE(data == std::vector(size, sum));
 }
 
-INSTANTIATE_TEST_SUITE_P(RanksLanesAndHosts, Results,
-                         testing::Values(std::tuple(1, 1, 1), std::tuple(2, 3, 1), std::tuple(3, 2, 3),
-                                         std::tuple(4, 1, 1), std::tuple(5, 4, 2), std::tuple(7, 1, 3)));
+INSTANTIATE_TEST_SUITE_P(TransportRanksLanesAndHosts, Results,
+                         testing::Combine(testing::Values(FlowTransport::udp, FlowTransport::shared_memory),
+                                          testing::Values(std::tuple(1, 1, 1), std::tuple(2, 3, 1), std::tuple(3, 2, 3),
+                                                          std::tuple(4, 1, 1), std::tuple(5, 4, 2),
+                                                          std::tuple(7, 1, 3))));
 
 }  // namespace
 }  // namespace taketurns

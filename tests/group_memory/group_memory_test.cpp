@@ -9,13 +9,16 @@ namespace {
 
 using namespace std::chrono_literals;
 
-TEST(FailedAllocation, GivesTheRightAnswerOrItsCause) {
+using FailedAllocation = OnEachTransport;
+INSTANTIATE_ON_EACH_TRANSPORT(FailedAllocation);
+
+TEST_P(FailedAllocation, GivesTheRightAnswerOrItsCause) {
   is_test_thread = true;
   int failures = 0;
   for (int64_t skipped = 0; skipped < 200; skipped += 5) {
     std::vector<Numbers> data{pattern(0, 200'000), pattern(1, 200'000)};
     const Numbers sum = sum_of(data);
-    LocalJob job(2, 2);
+    LocalJob job(GetParam(), 2, 2);
     job.run([](Group& group, int) { return group.barrier(); });
     for (const auto& group : job.groups) group->set_timeout(2s);  // The failed rank may be unable to tell the other.
     allocations_left = skipped;

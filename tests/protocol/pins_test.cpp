@@ -3,6 +3,7 @@
 
 #include "protocol/reassembly.h"
 #include "protocol/send_queue.h"
+#include "protocol/two_machines.h"
 
 namespace taketurns {
 namespace {
@@ -64,6 +65,34 @@ TEST(Reservations, AreFreeForAnotherSessionOnceCancelled) {
   EXPECT_FALSE(task.is_held());
   task.hold(reassembly.pins(), 0);
   EXPECT_FALSE(reassembly.is_reserved(0, 0, 100));
+}
+
+// A durable sender closes without a word. Its inbox detaches when another stream takes its slot, while late lanes still
+// hold packets that name that slot.
+TEST(Reservations, AreCancelledWhenAnotherStreamTakesTheSlot) {
+  const std::vector<std::byte> first = random_bytes(3'000'000, 1);
+  const std::vector<std::byte> second = random_bytes(3'000'000, 2);
+  for (Duration delay = 1ms; delay <= 20ms; delay += 1ms) {
+    SCOPED_TRACE(to_string(delay));
+    Testbed bed;
+    Machine& from = bed.add_machine();
+    Machine& to = bed.add_machine({}, 4);
+    const Sink& displaced = to.open_sink(kDurable, "first");
+    const Sink& newcomer = to.open_sink({}, "second");
+    std::unique_ptr<SendStream> sender = from.transport->open_sender(to.host.address(), "first", {kDurable});
+    bed.run_for(1s);
+    sender->send({first});
+    bed.run_for(delay);
+    ASSERT_TRUE(displaced.messages.empty());
+    sender.reset();
+    from.open_sender(to, {}, "second").send({second});
+    bed.run_until([&] { return !newcomer.messages.empty(); }, 60s);
+    EXPECT_TRUE(newcomer.messages == std::vector(1, second));
+    EXPECT_TRUE(displaced.messages.empty());
+    from.open_sender(to, kDurable, "first").send({first});
+    bed.run_until([&] { return !displaced.messages.empty(); }, 60s);
+    EXPECT_TRUE(displaced.messages == std::vector(1, first));
+  }
 }
 
 }  // namespace

@@ -32,8 +32,11 @@ class Machine {
  public:
   static constexpr Rate kRate = Rate::bits_per_second(1e9);
 
-  Machine(sim::Fabric& fabric, Crypto& crypto, Duration timer_lateness = {})
-      : host(fabric, crypto, {.timer_lateness = timer_lateness, .interface_rate = kRate * 400}, Random(1)) {
+  /// With several lanes, each of their tasks is milliseconds late.
+  Machine(sim::Fabric& fabric, Crypto& crypto, Duration timer_lateness = {}, int lanes = 1)
+      : host(fabric, crypto,
+             {.timer_lateness = timer_lateness, .interface_rate = kRate * 400, .lanes = lanes, .lane_lateness = 2ms},
+             Random(1)) {
     restart();
   }
 
@@ -88,9 +91,9 @@ class Testbed {
  public:
   explicit Testbed(std::unique_ptr<Crypto> crypto = sim::make_seeded_crypto(Random(1))) : crypto_(std::move(crypto)) {}
 
-  Machine& add_machine(Duration timer_lateness = {}) {
+  Machine& add_machine(Duration timer_lateness = {}, int lanes = 1) {
     routes_.push_back({add_port()});
-    return machines_.emplace_back(fabric_, *crypto_, timer_lateness);
+    return machines_.emplace_back(fabric_, *crypto_, timer_lateness, lanes);
   }
 
   Time now() const { return queue_.now(); }

@@ -22,6 +22,7 @@ TEST(Prometheus, GivesBaseUnitsAndOneHeaderForEachName) {
   EXPECT_THAT(text, HasSubstr("\ntaketurns_flow_silent_paths{peer=\"127.0.0.1:2\"} 8\n"));
   EXPECT_THAT(text, HasSubstr("gauge\ntaketurns_timer_lateness_seconds 0.25\n"));
   EXPECT_THAT(text, HasSubstr("\ntaketurns_packets_rejected_total 3\n"));
+  EXPECT_THAT(text, testing::EndsWith("\n"));
 }
 
 TEST(Prometheus, GivesTheSettingsTheGuardAndWhatStreamsWaitFor) {

@@ -29,18 +29,23 @@ def use_subgroups(default_backend):
             group = dist.new_group(members, backend="taketurns")
             if dist.get_rank() in members:
                 assert sum_of_ranks(group) == sum(members)
+                dist.all_reduce(large := torch.ones(10_000_000), group=group)  # Load is what starts a lane's thread.
+                assert large.min() == large.max() == len(members)
         assert sum_of_ranks() == 6
         if default_backend == "taketurns":
             assert threads_named("taketurns-loop") == 1
+            assert threads_named("taketurns-lane") == taketurns_torch.statistics()["lanes"] - 1
         dist.barrier()
         dist.destroy_process_group()
-        assert threads_named("taketurns-loop") == 0
+        assert threads_named("taketurns-loop") == threads_named("taketurns-lane") == 0
         os.environ["MASTER_PORT"] = os.environ["NEXT_PORT"]
 
 
 @pytest.mark.parametrize("default_backend", ["taketurns", "cpu:gloo"])
 def test_subgroups_share_one_endpoint(default_backend):
-    ranks.run(use_subgroups, 4, default_backend, NEXT_PORT=str(ranks.free_port()))
+    settings = {"TAKETURNS_LANES": "2", "TAKETURNS_SHARED_MEMORY": "0"}
+    ranks.run(use_subgroups, 4, default_backend, NEXT_PORT=str(ranks.free_port()), **settings)
+    ranks.run(use_subgroups, 4, default_backend, NEXT_PORT=str(ranks.free_port()), TAKETURNS_LANES="1")
 
 
 def keep_many_groups():
