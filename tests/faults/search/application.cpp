@@ -28,7 +28,7 @@ class SendingApplication final : public Application {
     stream_ = setup_.transport.open_sender(setup_.peer, facts().name, options);
     const Cursor saved = stream_->acknowledged();
     // The transport can judge only the bytes that it is given.
-    if (!source_->passes_through(place.value_or(saved), facts().cut_anew)) place = Cursor{};
+    if (!source_->passes_through(place.value_or(saved), facts().varies_boundaries)) place = Cursor{};
     if (place) {
       options.resume_from = place;
       stream_.reset();
@@ -41,7 +41,7 @@ class SendingApplication final : public Application {
     calls_.emplace(*stream_, queue_limit, queue_limit);
     next_.reset();
     flush_.reset();
-    is_stubborn_ = setup_.is_stormy && setup_.random.chance(0.3);
+    flushes_without_deadline_ = setup_.faults_are_on && setup_.random.chance(0.3);
     flush_chance_ = std::array{0.0, 0.0, 0.2, 1.0}[setup_.random.below(4)];
     if (setup_.random.chance(0.3)) setup_.transport.declare_burst(Bytes(1 + source_->bytes().size()));
     return saved;
@@ -67,7 +67,7 @@ class SendingApplication final : public Application {
     if (!flush_) return false;
     const std::optional<bool> result = calls_->acknowledgement_of(flush_->place);
     if (!result && setup_.transport.now() < flush_->deadline) return true;
-    if (!result && is_stubborn_ && stream_->status().waiting.what == Waiting::For::application) {
+    if (!result && flushes_without_deadline_ && stream_->status().waiting.what == Waiting::For::application) {
       setup_.findings.reach("flushed behind the receiver");
       facts().ends[kSender].flushed_behind = true;  // Unless the receiver remembers this place, it must give up.
       return true;
@@ -82,7 +82,7 @@ class SendingApplication final : public Application {
 
   void start_flush() {
     // Once the faults are over, the application's own delays must not pass for a hang.
-    const Duration limit = setup_.random.up_to(setup_.is_stormy ? 100ms : 5ms);
+    const Duration limit = setup_.random.up_to(setup_.faults_are_on ? 100ms : 5ms);
     flush_ = {calls_->last_queued(), setup_.transport.now() + limit};
     calls_->begin_flush();
     wake_after(limit);
@@ -93,7 +93,7 @@ class SendingApplication final : public Application {
     setup_.findings.require(*held_ == 0, incarnation_->label, "a seek lets go of the queue");
     setup_.findings.reach(place.bytes < stream_->acknowledged().bytes ? "receiver repaired" : "sender sought ahead");
     next_.reset();
-    if (source_->own_form_of(place) == place && !source_->passes_through(place, facts().cut_anew)) {
+    if (source_->own_form_of(place) == place && !source_->passes_through(place, facts().varies_boundaries)) {
       return calls_->seek({.messages = UINT64_MAX});  // The same bytes, but in other messages.
     }
     calls_->seek(source_->own_form_of(place));
@@ -103,13 +103,13 @@ class SendingApplication final : public Application {
   bool send_next() {
     const Cursor place = stream_->queued();
     const ByteSpan rest = source_->bytes().subspan(place.bytes);
-    if (facts().cut_anew ? rest.empty() : place.messages == source_->message_count()) {
+    if (facts().varies_boundaries ? rest.empty() : place.messages == source_->message_count()) {
       setup_.findings.trace("{} finishes after {}", incarnation_->label, describe(place));
       return calls_->finish();
     }
     if (!next_) {
-      next_ = facts().cut_anew ? rest.first(std::min(rest.size(), Source::draw_message_size(setup_.random)))
-                               : source_->message(place.messages);
+      next_ = facts().varies_boundaries ? rest.first(std::min(rest.size(), Source::draw_message_size(setup_.random)))
+                                        : source_->message(place.messages);
     }
     const ByteSpan bytes = *next_;
     ++*held_;
@@ -150,7 +150,7 @@ class SendingApplication final : public Application {
   };
   std::optional<Flush> flush_;
   double flush_chance_ = 0;
-  bool is_stubborn_ = false;  // A flush behind the receiver has no deadline.
+  bool flushes_without_deadline_ = false;  // A flush behind the receiver has no deadline.
 };
 
 class ReceivingApplication final : public Application {
@@ -253,7 +253,7 @@ void Application::open() {
       .opened = setup_.queue.now(),
       .superseded = setup_.is_superseded});
   longest_think_ = std::array<Duration, 4>{0ms, 2ms, 30ms, 150ms}[setup_.random.below(4)];
-  thoughts_left_ = 60;  // On a long stream, the application's own delays must not pass for a hang.
+  delays_left_ = 60;  // On a long stream, the application's own delays must not pass for a hang.
   const Cursor start = open_stream({.durable = facts().durable,
                                     .timeout = end.timeout,
                                     .resume_from = end.saves_cursor ? std::optional(setup_.saved_cursor) : std::nullopt,
@@ -278,8 +278,8 @@ void Application::abort() {
 
 bool Application::is_ready() {
   if (setup_.transport.now() < thinking_until_) return false;
-  if (longest_think_ == Duration::zero() || thoughts_left_ == 0 || setup_.random.chance(0.6)) return true;
-  --thoughts_left_;
+  if (longest_think_ == Duration::zero() || delays_left_ == 0 || setup_.random.chance(0.6)) return true;
+  --delays_left_;
   const Duration delay = setup_.random.up_to(longest_think_);
   thinking_until_ = setup_.transport.now() + delay;
   wake_after(delay);
@@ -294,7 +294,7 @@ void Application::step() {
   if (incarnation_->is_closed()) return;
   observe();
   if (!incarnation_->is_over()) return work();
-  if (!setup_.is_stormy || setup_.random.chance(0.7)) return;
+  if (!setup_.faults_are_on || setup_.random.chance(0.7)) return;
   setup_.findings.reach("stream destroyed in its callback");
   close();
   destroy_stream();
@@ -324,7 +324,7 @@ void Application::observe() {
   setup_.stream.failure.on_failed(seen, *status.error);
   if (status.error->code() == ErrorCode::fenced || setup_.random.chance(0.3)) return;
   setup_.transport.call_at(setup_.transport.now() + setup_.random.up_to(200ms), [this, failed = incarnation_] {
-    if (setup_.is_stormy && !setup_.is_superseded && incarnation_ == failed) open();
+    if (setup_.faults_are_on && !setup_.is_superseded && incarnation_ == failed) open();
   });
 }
 

@@ -24,7 +24,7 @@ struct ApplicationSetup {
   Address peer;
   Cursor& saved_cursor;  ///< Part of the application's own durable state.
   const bool& is_superseded;
-  const bool& is_stormy;               ///< While so, it may open a failed stream again.
+  const bool& faults_are_on;           ///< While true, it may reopen a failed stream.
   std::function<void()> on_milestone;  ///< A good moment for a fault.
   Random random;
 };
@@ -65,7 +65,7 @@ class Application {
 
   Role role_;
   Duration longest_think_{};
-  int thoughts_left_ = 0;
+  int delays_left_ = 0;
   Time thinking_until_{};
 };
 

@@ -15,7 +15,7 @@ bool reaches(const Cursor& a, const Cursor& b) {
 bool DeliveryChecker::lies_in(const Source& source, const Cursor& place) const {
   Cursor with_digest = place;
   if (!stream_.durable) with_digest.digest = source.own_form_of(place).digest;
-  return source.passes_through(with_digest, stream_.cut_anew);
+  return source.passes_through(with_digest, stream_.varies_boundaries);
 }
 
 // A sender that had saved the end finishes alone if it is given the same bytes, however its messages part them.
@@ -24,7 +24,7 @@ bool DeliveryChecker::is_own(const Incarnation& sender, const Cursor& place) con
   return finishes_alone ? sender.source->own_form_of(place) == place : lies_in(*sender.source, place);
 }
 
-bool DeliveryChecker::is_witnessed() const {
+bool DeliveryChecker::is_remembered() const {
   return stream_.durable && !stream_.repairable() && !stream_.ends[kSender].lost_state();
 }
 
@@ -63,10 +63,11 @@ void DeliveryChecker::on_received(Incarnation& receiver, const Message& message)
   require(
       !before.ended && message.end.messages == before.messages + 1 && message.end.bytes == before.bytes + bytes.size(),
       "messages come in order");
-  require(!is_witnessed() || message.end.messages > receiver.acknowledged_before,
+  require(!is_remembered() || message.end.messages > receiver.acknowledged_before,
           "an acknowledged message is not handed over again");
 
-  // A digest binds all that came before. Without one, the sources that fit must be followed from message to message.
+  // A digest covers all earlier bytes. Without one, the checker must track which sources still match, message by
+  // message.
   std::vector<const Source*>& sources = possible_sources_[&receiver];
   if (stream_.durable || before.messages == 0) {
     sources.clear();
@@ -105,7 +106,7 @@ void DeliveryChecker::on_acknowledged(Incarnation& end, const Cursor& place) {
   }
   if (end.role == kSender) {
     require(is_own(end, place), "what is acknowledged to a sender is its own bytes");
-  } else if (is_witnessed()) {
+  } else if (is_remembered()) {
     for (uint64_t message = before.messages; message < place.messages; ++message) {
       require(delivered_.insert(message).second, "no two incarnations deliver one message");
     }
@@ -119,7 +120,7 @@ void DeliveryChecker::on_flushed(const Incarnation& sender, const Cursor& place)
   const bool committed = std::ranges::any_of(commits_asked_, [&](const Place& asked) {
     const Cursor commit{get<0>(asked), get<1>(asked), get<2>(asked), get<3>(asked)};
     return commit.bytes >= place.bytes && (commit.ended || !place.ended) &&
-           (stream_.cut_anew || commit.ended || commit.messages >= place.messages) && is_own(sender, commit);
+           (stream_.varies_boundaries || commit.ended || commit.messages >= place.messages) && is_own(sender, commit);
   });
   findings_.require(committed, sender.label, "a flush returns only once the sender's own bytes were committed");
 }

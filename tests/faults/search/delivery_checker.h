@@ -27,8 +27,8 @@ class DeliveryChecker {
 
   bool lies_in(const Source& source, const Cursor& place) const;
   bool is_own(const Incarnation& sender, const Cursor& place) const;
-  /// Whether someone is sure to remember what was delivered, and none of it may be delivered again.
-  bool is_witnessed() const;
+  /// Whether one end is sure to remember what was delivered, so that none of it may be delivered again.
+  bool is_remembered() const;
 
   StreamCase& stream_;
   Findings& findings_;

@@ -56,7 +56,7 @@ bool FailureChecker::really_happened(const Incarnation& end, ErrorCode cause) co
       return own.aborted || peer.aborted ||
              (!stream_.durable && std::ranges::any_of(peer.incarnations, &Incarnation::is_over));
     case ErrorCode::fenced:
-      return peer.has_two_histories() || (own.had_rival && !is_clear_successor(end));
+      return peer.has_two_histories() || (own.had_two_at_once && !is_clear_successor(end));
     case ErrorCode::history_lost:
       return stream_.may_have_lost_history();
     case ErrorCode::diverged:
@@ -68,7 +68,7 @@ bool FailureChecker::really_happened(const Incarnation& end, ErrorCode cause) co
   }
 }
 
-// It opened after every rival had first flowed, and the peer remembers them.
+// It opened after every other incarnation had first flowed, and the peer remembers them.
 bool FailureChecker::is_clear_successor(const Incarnation& end) const {
   return !stream_.ends[other(end.role)].lost_state() &&
          std::ranges::all_of(stream_.ends[end.role].incarnations, [&](const Incarnation& rival) {
@@ -77,10 +77,10 @@ bool FailureChecker::is_clear_successor(const Incarnation& end) const {
 }
 
 bool FailureChecker::may_hear_nothing(const Incarnation& end) const {
-  if (end.superseded || (stream_.disturbed && !stream_.ends[end.role].is_patient)) return true;
+  if (end.superseded || (stream_.disturbed && !stream_.ends[end.role].outlasts_faults)) return true;
   const Incarnation& peer = present(stream_.ends[other(end.role)]);
   const bool still_answers = stream_.durable && peer.role == kReceiver && peer.state == StreamState::finished &&
-                             !stream_.ends[kSender].has_two_histories() && !stream_.ends[kReceiver].had_rival;
+                             !stream_.ends[kSender].has_two_histories() && !stream_.ends[kReceiver].had_two_at_once;
   return peer.is_closed() || (peer.is_over() && !still_answers);
 }
 

@@ -5,12 +5,12 @@
 
 namespace taketurns::faults {
 
-/// The second promise: trouble shows, and is never made up. Nothing is silently cut short.
+/// The second promise: every failure is reported, none is invented, and no stream is silently cut short.
 class FailureChecker {
  public:
   FailureChecker(const StreamCase& stream, Findings& findings) : stream_(stream), findings_(findings) {}
 
-  /// `queued` is a sender's.
+  /// `queued` applies only to a sender.
   void on_finished(const Incarnation& end, const Cursor& queued);
   void on_failed(const Incarnation& end, const Error& error);
   /// A call that waited for the acknowledgement of `place` threw `thrown`.
@@ -18,9 +18,9 @@ class FailureChecker {
                       const Cursor& place);
   /// Nothing from the peer's node has reached `end` for this long, while it ran.
   void on_silence(const Incarnation& end, Duration silence);
-  /// Long after the faults have ended.
+  /// Call this long after the faults have ended.
   void require_over();
-  /// Long after both ends were then started afresh.
+  /// Call this long after both ends were then restarted.
   void require_finished();
 
  private:

@@ -67,7 +67,7 @@ std::shared_ptr<Node::Applications> Node::start_applications(Machine& machine, T
                                                .peer = world_.addresses[stream.facts.ends[kReceiver].node],
                                                .saved_cursor = machine.cursors[stream.facts.name],
                                                .is_superseded = machine.is_superseded,
-                                               .is_stormy = world_.is_stormy,
+                                               .faults_are_on = world_.faults_are_on,
                                                .on_milestone = [this] { world_.on_milestone(index_); },
                                                .random = Random(random_.next())},
                                               role));
@@ -78,7 +78,7 @@ std::shared_ptr<Node::Applications> Node::start_applications(Machine& machine, T
 }
 
 void Node::lead_to(Machine& machine) {
-  world_.wire.lead(index_, machine.host.id(), machine.port, machine.masquerades, settings_.paths > 1);
+  world_.wire.route_address(index_, machine.host.id(), machine.port, machine.masquerades, settings_.paths > 1);
 }
 
 void Node::heal() {
@@ -86,7 +86,7 @@ void Node::heal() {
     machine.host.disk().set_full(false);
     machine.host.resume();
   }
-  lead_address_back();
+  route_address_back();
   start();
 }
 
@@ -141,7 +141,7 @@ sim::Host& Node::move_to_other_machine() {
   predecessor.is_superseded = true;
   if (const auto applications = predecessor.applications.lock()) {
     for (const auto& application : *applications) application->mark_superseded();
-    for_each_end([](CheckedStream&, Role, EndCase& end) { end.had_rival = true; });
+    for_each_end([](CheckedStream&, Role, EndCase& end) { end.had_two_at_once = true; });
   }
   present_ = 1 - present_;
   restore(image, true);

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "faults/search/application.h"
-#include "faults/search/hostile_wire.h"
+#include "faults/search/faulty_network.h"
 #include "sim/host.h"
 
 namespace taketurns::faults {
@@ -15,10 +15,10 @@ struct World {
 
   sim::EventQueue queue{std::chrono::microseconds(512)};
   Findings findings;
-  HostileWire wire;
+  FaultyNetwork wire;
   std::vector<Address> addresses;
   std::deque<CheckedStream> streams;
-  bool is_stormy = true;
+  bool faults_are_on = true;
   std::function<void(size_t node)> on_milestone;
 };
 
@@ -31,7 +31,7 @@ class Node {
   void start();
   void kill() { present().host.kill(); }
   sim::Host& host() { return present().host; }
-  /// Wakes both machines, makes room on their disks, leads the node's address to the present one, and starts it.
+  /// Resumes both machines, frees their disks, routes the node's address to the present one, and starts it.
   void heal();
   void kill_both();
 
@@ -45,8 +45,8 @@ class Node {
   void hang_disk_until(Time time);
   /// Starts a successor on the other machine, from a copy of the disk or an empty one, and returns the predecessor.
   sim::Host& move_to_other_machine();
-  void lead_address_to_predecessor() { lead_to(machines_[1 - present_]); }
-  void lead_address_back() { lead_to(present()); }
+  void route_address_to_predecessor() { lead_to(machines_[1 - present_]); }
+  void route_address_back() { lead_to(present()); }
   void change_a_source();
   void reopen_a_stream();
   void abort_a_stream();

@@ -39,11 +39,11 @@ struct EndCase {
   bool seekable = false;
   bool saves_cursor = false;  ///< The application gives `resume_from`.
   Duration timeout{};
-  bool is_patient = false;  ///< Its timeout is longer than the whole storm.
+  bool outlasts_faults = false;  ///< Its timeout is longer than the fault phase.
 
-  int states_lost = 0;         ///< How often its state folder was wiped, damaged, or replaced by a copy.
-  bool lost_position = false;  ///< So was whatever holds its cursor.
-  bool had_rival = false;      ///< Two incarnations were alive at once.
+  int states_lost = 0;           ///< How often its state folder was wiped, damaged, or replaced by a copy.
+  bool lost_position = false;    ///< Whatever holds its cursor was lost too.
+  bool had_two_at_once = false;  ///< Two incarnations were alive at once.
   bool disk_was_full = false;
   bool disk_hung = false;
   bool aborted = false;
@@ -52,14 +52,15 @@ struct EndCase {
   std::deque<Incarnation> incarnations;
 
   bool lost_state() const { return states_lost > 0; }
-  /// It may have issued epochs from two histories, so that one from the first looks like a successor's in the second.
-  bool has_two_histories() const { return had_rival || states_lost > 1; }
+  /// Whether it may have issued epochs from two histories. An epoch from the first can then look like a successor's in
+  /// the second.
+  bool has_two_histories() const { return had_two_at_once || states_lost > 1; }
 };
 
 struct StreamCase {
   std::string name;
   bool durable = false;
-  bool cut_anew = false;  ///< Each sender parts the bytes into messages in its own way.
+  bool varies_boundaries = false;  ///< Each sender chooses its own message boundaries.
   std::array<EndCase, 2> ends;
   /// The last is the present one. Each sender of an ephemeral stream has its own.
   std::deque<Source> sources;

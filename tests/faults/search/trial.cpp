@@ -9,13 +9,13 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// A long storm's outages outlast a session.
-Duration draw_storm(Random& random) { return 200ms + random.up_to(random.chance(0.95) ? 4s : 40s); }
+/// Draws how long faults are injected. In a long phase, outages outlast a session.
+Duration draw_fault_phase(Random& random) { return 200ms + random.up_to(random.chance(0.95) ? 4s : 40s); }
 
 class Trial {
  public:
   Trial(uint64_t seed, bool traced)
-      : random_(seed), storm_(draw_storm(random_)), world_(random_.branch("wire"), traced) {
+      : random_(seed), fault_phase_(draw_fault_phase(random_)), world_(random_.branch("wire"), traced) {
     const size_t node_count = random_.chance(0.7) ? 2 : 3;
     for (size_t i = 0; i < node_count; ++i) world_.addresses.push_back(world_.wire.add_node());
     for (size_t i = 0, count = 1 + random_.below(4); i < count; ++i) add_stream(fmt::format("s{}", i), node_count);
@@ -25,21 +25,21 @@ class Trial {
       if (random_.chance(fault.share_of_trials)) faults_.push_back(&fault);
     }
     world_.on_milestone = [this, chance = random_.chance(0.5) ? 0.03 : 0.15](size_t node) {
-      if (!world_.is_stormy || !random_.chance(chance)) return;
-      strike_after(random_.up_to(random_.chance(0.7) ? 1ms : 20ms), random_.chance(0.5) ? node : any_node());
+      if (!world_.faults_are_on || !random_.chance(chance)) return;
+      inject_after(random_.up_to(random_.chance(0.7) ? 1ms : 20ms), random_.chance(0.5) ? node : any_node());
     };
   }
 
   TrialResult run() {
     // One end may wait out its timeout only after the other has waited out its own.
-    const Duration recovery = 3 * patient_timeout();
-    for (Node& node : nodes_) during_storm(random_.up_to(50ms), [&node] { node.start(); });
-    for (uint64_t left = random_.below(10); left > 0; --left) strike_after(random_.up_to(storm_), any_node());
-    run_for(storm_);
+    const Duration recovery = 3 * long_timeout();
+    for (Node& node : nodes_) during_faults(random_.up_to(50ms), [&node] { node.start(); });
+    for (uint64_t left = random_.below(10); left > 0; --left) inject_after(random_.up_to(fault_phase_), any_node());
+    run_for(fault_phase_);
 
     world_.findings.trace("the faults end");
-    world_.is_stormy = false;
-    world_.wire.mend_all(random_.chance(0.5));
+    world_.faults_are_on = false;
+    world_.wire.repair_all(random_.chance(0.5));
     for (Node& node : nodes_) node.heal();
     run_for(recovery);
     for (CheckedStream& stream : world_.streams) stream.failure.require_over();
@@ -63,7 +63,7 @@ class Trial {
   struct Fault {
     const char* name;
     double share_of_trials;
-    void (*strike)(Trial&, Node&);
+    void (*inject)(Trial&, Node&);
   };
   static const std::array<Fault, 20> kFaults;
 
@@ -78,50 +78,50 @@ class Trial {
       end.saves_cursor = plan.durable && random_.chance(0.35);
       set_timeout(end, random_.chance(0.8));
     }
-    plan.cut_anew = plan.repairable() && random_.chance(0.5);
+    plan.varies_boundaries = plan.repairable() && random_.chance(0.5);
     if (plan.durable) plan.sources.emplace_back(random_);
-    world_.findings.trace("{}: node {} to {}, durable {}, seekable {} {}, saves cursor {} {}, cut anew {}", plan.name,
-                          sender.node, receiver.node, plan.durable, sender.seekable, receiver.seekable,
-                          sender.saves_cursor, receiver.saves_cursor, plan.cut_anew);
+    world_.findings.trace("{}: node {} to {}, durable {}, seekable {} {}, saves cursor {} {}, varies boundaries {}",
+                          plan.name, sender.node, receiver.node, plan.durable, sender.seekable, receiver.seekable,
+                          sender.saves_cursor, receiver.saves_cursor, plan.varies_boundaries);
     world_.streams.emplace_back(std::move(plan), world_.findings);
   }
 
-  Duration patient_timeout() const { return storm_ + 4s; }
-  void set_timeout(EndCase& end, bool is_patient) {
-    end.is_patient = is_patient;
-    end.timeout = is_patient ? patient_timeout() : 500ms + random_.up_to(1500ms);
+  Duration long_timeout() const { return fault_phase_ + 4s; }
+  void set_timeout(EndCase& end, bool outlasts_faults) {
+    end.outlasts_faults = outlasts_faults;
+    end.timeout = outlasts_faults ? long_timeout() : 500ms + random_.up_to(1500ms);
   }
 
   size_t any_node() { return random_.below(nodes_.size()); }
-  Duration a_while() {
-    return random_.up_to(std::array<Duration, 4>{1ms, 50ms, 300ms, storm_ * 2 / 3}[random_.below(4)]);
+  Duration random_delay() {
+    return random_.up_to(std::array<Duration, 4>{1ms, 50ms, 300ms, fault_phase_ * 2 / 3}[random_.below(4)]);
   }
 
-  void during_storm(Duration delay, std::function<void()> action) {
+  void during_faults(Duration delay, std::function<void()> action) {
     world_.queue.after(delay, [this, action = std::move(action)] {
-      if (world_.is_stormy) action();
+      if (world_.faults_are_on) action();
     });
   }
 
   void restart_later(Node& node) {
-    during_storm(a_while(), [&node] { node.start(); });
+    during_faults(random_delay(), [&node] { node.start(); });
   }
 
-  void strike_after(Duration delay, size_t node) {
-    during_storm(delay, [this, node] {
-      if (faults_.empty() || strikes_left_-- <= 0) return;
+  void inject_after(Duration delay, size_t node) {
+    during_faults(delay, [this, node] {
+      if (faults_.empty() || faults_left_-- <= 0) return;
       const Fault& fault = *faults_[random_.below(faults_.size())];
-      world_.findings.trace("node {} is struck", node);
+      world_.findings.trace("a fault hits node {}", node);
       world_.findings.reach(fault.name);
       for (CheckedStream& stream : world_.streams) stream.facts.disturbed = true;
-      fault.strike(*this, nodes_[node]);
+      fault.inject(*this, nodes_[node]);
     });
   }
 
   void pause(sim::Host& host) {
     host.pause();
     for (Node& node : nodes_) node.report_silences();
-    during_storm(a_while(), [&host] { host.resume(); });
+    during_faults(random_delay(), [&host] { host.resume(); });
   }
 
   void cut_link() {
@@ -132,33 +132,33 @@ class Trial {
       if (both_ways) world_.wire.cut(to, from, step);
     };
     change(1);
-    during_storm(a_while(), [change] { change(-1); });
+    during_faults(random_delay(), [change] { change(-1); });
   }
 
-  PathFault& any_path() { return world_.wire.path(random_.below(HostileWire::kPaths)); }
+  PathFault& any_path() { return world_.wire.path(random_.below(FaultyNetwork::kPaths)); }
 
   void flap(PathFault& path, Duration interval, int times) {
     path.is_dead = times % 2 == 1;
-    if (times > 0) during_storm(interval, [this, &path, interval, times] { flap(path, interval, times - 1); });
+    if (times > 0) during_faults(interval, [this, &path, interval, times] { flap(path, interval, times - 1); });
   }
 
-  void change_weather() {
+  void change_packet_faults() {
     const auto some = [&] { return random_.chance(0.5) ? 0 : 0.4 * random_.uniform(); };
-    world_.wire.set_weather({some(), some(), some(), some(), some() / 2, some(), a_while()});
+    world_.wire.set_packet_faults({some(), some(), some(), some(), some() / 2, some(), random_delay()});
   }
 
   void start_successor(Node& node) {
     if (random_.chance(0.6)) pause(node.host());
     node.move_to_other_machine();
     if (random_.chance(0.5)) return;
-    const Duration delay = a_while();
-    during_storm(delay, [&node] { node.lead_address_to_predecessor(); });
-    during_storm(delay + a_while(), [&node] { node.lead_address_back(); });
+    const Duration delay = random_delay();
+    during_faults(delay, [&node] { node.route_address_to_predecessor(); });
+    during_faults(delay + random_delay(), [&node] { node.route_address_back(); });
   }
 
   void run_for(Duration time) {
     const Time end = world_.queue.now() + time;
-    while (world_.findings.violation().empty() && world_.queue.now() < end && (world_.is_stormy || !all_over())) {
+    while (world_.findings.violation().empty() && world_.queue.now() < end && (world_.faults_are_on || !all_over())) {
       world_.queue.run_until(std::min(end, world_.queue.now() + kCheckInterval));
       for (Node& node : nodes_) {
         node.report_silences();
@@ -176,11 +176,11 @@ class Trial {
   }
 
   Random random_;
-  Duration storm_;
+  Duration fault_phase_;
   World world_;
   std::deque<Node> nodes_;
   std::vector<const Fault*> faults_;
-  int strikes_left_ = 40;
+  int faults_left_ = 40;
 };
 
 const std::array<Trial::Fault, 20> Trial::kFaults = {{
@@ -190,7 +190,7 @@ const std::array<Trial::Fault, 20> Trial::kFaults = {{
     {"rollback", 0.2,
      [](Trial& trial, Node& node) {
        node.take_backup();
-       trial.during_storm(trial.a_while(), [&] { node.roll_back(), trial.restart_later(node); });
+       trial.during_faults(trial.random_delay(), [&] { node.roll_back(), trial.restart_later(node); });
      }},
     {"damaged state", 0.15, [](Trial& trial, Node& node) { node.damage_state(), trial.restart_later(node); }},
     {"changed source", 0.15,
@@ -198,11 +198,11 @@ const std::array<Trial::Fault, 20> Trial::kFaults = {{
     {"full disk", 0.25,
      [](Trial& trial, Node& node) {
        node.fill_disk();
-       trial.during_storm(trial.a_while(), [&disk = node.host().disk()] { disk.set_full(false); });
+       trial.during_faults(trial.random_delay(), [&disk = node.host().disk()] { disk.set_full(false); });
      }},
     {"hung disk", 0.25,
      [](Trial& trial, Node& node) {
-       node.hang_disk_until(std::min(trial.world_.queue.now() + 2 * trial.a_while(), Time() + trial.storm_));
+       node.hang_disk_until(std::min(trial.world_.queue.now() + 2 * trial.random_delay(), Time() + trial.fault_phase_));
      }},
     {"pause", 0.4, [](Trial& trial, Node& node) { trial.pause(node.host()); }},
     {"successor", 0.25, [](Trial& trial, Node& node) { trial.start_successor(node); }},
@@ -211,11 +211,11 @@ const std::array<Trial::Fault, 20> Trial::kFaults = {{
     {"clock jump", 0.25, [](Trial&, Node& node) { node.jump_clock(); }},
     {"cut", 0.5, [](Trial& trial, Node&) { trial.cut_link(); }},
     {"path dies", 0.3, [](Trial& trial, Node&) { trial.any_path().is_dead = true; }},
-    {"path flaps", 0.3, [](Trial& trial, Node&) { trial.flap(trial.any_path(), trial.a_while() / 4, 21); }},
+    {"path flaps", 0.3, [](Trial& trial, Node&) { trial.flap(trial.any_path(), trial.random_delay() / 4, 21); }},
     {"path lengthens", 0.3, [](Trial& trial, Node&) { trial.any_path().detour = trial.random_.up_to(30ms); }},
     {"path narrows", 0.3, [](Trial& trial, Node&) { trial.any_path().mtu = 576 + trial.random_.below(1500); }},
-    {"bad weather", 0.6, [](Trial& trial, Node&) { trial.change_weather(); }},
-    {"clear weather", 0.2, [](Trial& trial, Node&) { trial.world_.wire.set_weather({}); }},
+    {"packet faults begin", 0.6, [](Trial& trial, Node&) { trial.change_packet_faults(); }},
+    {"packet faults end", 0.2, [](Trial& trial, Node&) { trial.world_.wire.set_packet_faults({}); }},
 }};
 
 }  // namespace

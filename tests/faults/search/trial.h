@@ -1,4 +1,4 @@
-// One seed's run: a storm of faults, then healing, then a clean restart of everything.
+// One seed's run: a phase of faults, then repair, then a clean restart of everything.
 #pragma once
 
 #include "faults/search/findings.h"

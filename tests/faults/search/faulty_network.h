@@ -8,14 +8,14 @@
 
 namespace taketurns::faults {
 
-/// The chance, for each packet, of each mishap.
-struct Weather {
+/// The probability of each fault, for each packet.
+struct PacketFaults {
   double loss = 0;
   double delay = 0;
   double duplicate = 0;
   double corrupt = 0;
-  double cut_short = 0;
-  double replay = 0;  ///< Of an earlier packet, maybe to or from another machine.
+  double truncate = 0;
+  double replay = 0;  ///< Replays an earlier packet, maybe to or from another machine.
   Duration longest_delay{};
 };
 
@@ -26,25 +26,27 @@ struct PathFault {
   size_t mtu = SIZE_MAX;
 };
 
-/// Carries packets between nodes. A node has one address that its peers connect to, which leads to one of its machines.
-class HostileWire : private sim::Receiver {
+/// Carries packets between nodes. A node has one address that its peers connect to, which is routed to one of its
+/// machines.
+class FaultyNetwork : private sim::Receiver {
  public:
   static constexpr size_t kPaths = 4;
 
-  HostileWire(sim::EventQueue& queue, Random random, Findings& findings);
+  FaultyNetwork(sim::EventQueue& queue, Random random, Findings& findings);
 
   sim::Fabric& fabric() { return fabric_; }
   /// Returns the address to connect to. Nodes are numbered from 0, and all are added before any machine.
   Address add_node();
-  /// Leads the node's address to the machine's process. If `masquerade`, that also sends from the node's address.
-  void lead(size_t node, sim::HostId machine, uint16_t port, bool masquerade, bool has_many_ports);
+  /// Routes the node's address to the machine's process. With `masquerade`, that process also sends from the node's
+  /// address.
+  void route_address(size_t node, sim::HostId machine, uint16_t port, bool masquerade, bool has_many_ports);
 
-  void set_weather(const Weather& weather) { weather_ = weather; }
-  /// Cuts, or mends, one direction. Cuts add up.
+  void set_packet_faults(const PacketFaults& faults) { packet_faults_ = faults; }
+  /// Adds `change` to the number of cuts in force in one direction.
   void cut(size_t from_node, size_t to_node, int change) { cuts_[{from_node, to_node}] += change; }
   PathFault& path(size_t index) { return paths_[index]; }
-  /// All but one path's fault, if `keeps_a_scar`. That then spares the machines that have no way round it.
-  void mend_all(bool keeps_a_scar);
+  /// Ends all faults, or all but one path's. A remaining one affects only machines that have other paths to use.
+  void repair_all(bool keeps_one_path_faulty);
   Time last_arrival(size_t from_node, sim::HostId machine) { return arrivals_[{from_node, machine}]; }
 
  private:
@@ -74,11 +76,11 @@ class HostileWire : private sim::Receiver {
   Duration buffer_;
   Duration delay_;
   bool delivering_ = false;
-  Weather weather_;
+  PacketFaults packet_faults_;
   const Random hash_ = random_.branch("hash");
   std::array<PathFault, kPaths> paths_;
-  bool is_mended_ = false;
-  std::vector<sim::HostId> leads_to_;
+  bool is_repaired_ = false;
+  std::vector<sim::HostId> machine_of_node_;
   std::map<sim::HostId, Machine> machines_;
   std::map<std::pair<size_t, size_t>, int> cuts_;
   std::map<std::pair<size_t, sim::HostId>, Time> arrivals_;
