@@ -12,8 +12,8 @@ Duration last_hand_over(const Burst& burst) { return burst.end - std::min(kRound
 
 Evidence::Evidence(const Scenario& played, const Record& rows, const FlowRecord& flows)
     : scenario(played), record(rows), bursts(rows.size()) {
-  Ways ways(scenario);
-  for (const Job& job : scenario.jobs) outages.push_back(outages_of(scenario, ways, job));
+  IdealRouting routing(scenario);
+  for (const Job& job : scenario.jobs) outages.push_back(outages_of(scenario, routing, job));
   for (size_t row = 0; row < record.size(); ++row) {
     const Burst& burst = record[row];
     BurstEvidence& evidence = bursts[row];

@@ -12,7 +12,7 @@ struct BurstEvidence {
   std::vector<HandOver> hand_overs;  ///< Those made in its iteration, by flow and then by time.
   Duration first_start{};            ///< The earliest of them.
   bool is_excused = false;
-  bool is_cut_off = false;  ///< By an outage with no way round, so it may have been carried in pieces.
+  bool is_cut_off = false;  ///< An outage left it no path, so it may have been carried in pieces.
 };
 
 struct Evidence {

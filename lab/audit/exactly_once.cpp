@@ -21,7 +21,7 @@ class StreamCheck {
   uint64_t replay(std::vector<const LogEntry*> entries) {
     std::stable_sort(entries.begin(), entries.end(), [](auto* a, auto* b) { return a->time < b->time; });
     for (const LogEntry* entry : entries) {
-      if (entry->kind == LogKind::held) holdings_.emplace(entry->offset, entry);
+      if (entry->kind == LogKind::held) held_entries_.emplace(entry->offset, entry);
     }
     for (const LogEntry* entry : entries) {
       if (entry->kind == LogKind::sender_opened) on_sender_opened(*entry);
@@ -63,7 +63,7 @@ class StreamCheck {
            std::any_of(run_.logs[worker].begin(), run_.logs[worker].end(), restarts_without_disk);
   }
 
-  /// Logs are not synced, so a host's power cut takes the end of the receiver's.
+  /// Logs are not synced, so a power cut on the receiver's host may lose the end of its log.
   bool may_be_unlogged(Duration time) const {
     const LogEntry* restart = restart_after(run_.logs[history_.target()], time);
     if (restart == nullptr) return false;
@@ -81,15 +81,15 @@ class StreamCheck {
   }
 
   void on_sender_opened(const LogEntry& entry) {
-    if (entry.offset < sender_knows_ && !lost_disk(history_.source(), acknowledged_->time, entry.time)) {
-      breach(entry, "the sender had reported {} bytes acknowledged, and restarted at {} on its own disk", sender_knows_,
-             entry.offset);
+    if (entry.offset < sender_acknowledged_ && !lost_disk(history_.source(), acknowledged_->time, entry.time)) {
+      breach(entry, "the sender had reported {} bytes acknowledged, and restarted at {} on its own disk",
+             sender_acknowledged_, entry.offset);
     }
-    sender_knows_ = std::min(sender_knows_, entry.offset);
+    sender_acknowledged_ = std::min(sender_acknowledged_, entry.offset);
   }
 
   void on_acknowledged(const LogEntry& entry) {
-    const auto [first, last] = holdings_.equal_range(entry.offset);
+    const auto [first, last] = held_entries_.equal_range(entry.offset);
     if (first == last && may_be_unlogged(entry.time)) {
       add_note(verdict_, history_.describe(entry.time, "unchecked, since a crash of the host cut the receiver's log"));
     } else if (first == last || first->second->time > entry.time + kClockTolerance) {
@@ -97,12 +97,12 @@ class StreamCheck {
     } else if (std::any_of(first, last, [&](const auto& held) { return held.second->digest != entry.digest; })) {
       breach(entry, "the two ends' digests of the first {} bytes differ", entry.offset);
     }
-    sender_knows_ = std::max(sender_knows_, entry.offset);
+    sender_acknowledged_ = std::max(sender_acknowledged_, entry.offset);
     if (!acknowledged_ || entry.offset >= acknowledged_->offset) acknowledged_ = &entry;
   }
 
   void on_receiver_opened(const LogEntry& entry) {
-    if (entry.offset > 0 && !holdings_.contains(entry.offset) && !may_be_unlogged(start_of(entry) - Duration(1))) {
+    if (entry.offset > 0 && !held_entries_.contains(entry.offset) && !may_be_unlogged(start_of(entry) - Duration(1))) {
       breach(entry, "the receiver resumed at byte {}, which it had never reached", entry.offset);
     }
     if (acknowledged_ && entry.offset < acknowledged_->offset && !is_receiver_behind_ &&
@@ -127,7 +127,7 @@ class StreamCheck {
     const uint64_t from = std::exchange(receiver.committed, entry.offset);
     if (entry.offset <= from) return;
     if (committed_ && from < committed_->offset) {
-      // With both disks gone no witness is left, which is the promise's stated limit.
+      // With both disks lost, neither end can know what was delivered. The promise excludes this case.
       const Duration written = committed_->time;
       if (!lost_disk(history_.source(), written, entry.time) || !lost_disk(history_.target(), written, entry.time)) {
         breach(entry, "bytes {} to {} were delivered twice", from, std::min(entry.offset, committed_->offset));
@@ -136,7 +136,7 @@ class StreamCheck {
                                                                      "to byte {} as from a checkpoint",
                                                                      from)));
         if (acknowledged_ && acknowledged_->time < receiver.opened) acknowledged_ = nullptr;
-        sender_knows_ = acknowledged_ ? sender_knows_ : 0;
+        sender_acknowledged_ = acknowledged_ ? sender_acknowledged_ : 0;
       }
     }
     committed_ = &entry;
@@ -146,11 +146,11 @@ class StreamCheck {
   const FlowHistory& history_;
   Verdict& verdict_;
 
-  std::multimap<uint64_t, const LogEntry*> holdings_;  // By offset.
-  std::map<uint32_t, Receiver> receivers_;             // By life.
-  const LogEntry* acknowledged_ = nullptr;             // The furthest.
-  const LogEntry* committed_ = nullptr;                // The latest.
-  uint64_t sender_knows_ = 0;
+  std::multimap<uint64_t, const LogEntry*> held_entries_;  // By offset.
+  std::map<uint32_t, Receiver> receivers_;                 // By life.
+  const LogEntry* acknowledged_ = nullptr;                 // The furthest.
+  const LogEntry* committed_ = nullptr;                    // The latest.
+  uint64_t sender_acknowledged_ = 0;
   bool is_receiver_behind_ = false;
 };
 

@@ -20,20 +20,20 @@ EventList events_that(const Scenario& scenario, Filter counts) {
 }
 
 /// A degraded cable that still carries something.
-bool reduces_rate(const Event& event) { return event.action == Action::degrade && spoiled_share(event) < 1; }
+bool reduces_rate(const Event& event) { return event.action == Action::degrade && loss_share(event) < 1; }
 
-/// The least that the link carries under any of `degrades`. Both directions of a cable count as reduced.
+/// The link's lowest rate under any of `degrades`. Both directions of a cable count as reduced.
 Rate reduced_rate(const Scenario& scenario, LinkId link, const EventList& degrades) {
   const Rate own = scenario.links[link].rate;
-  Rate least = own;
+  Rate min_rate = own;
   for (const Event* event : degrades) {
-    if (!is_aimed_at(scenario, *event, link)) continue;
-    least = std::min(least, event->impairment.rate.value_or(own) * (1 - spoiled_share(*event)));
+    if (!hits_link(scenario, *event, link)) continue;
+    min_rate = std::min(min_rate, event->impairment.rate.value_or(own) * (1 - loss_share(*event)));
   }
-  return least;
+  return min_rate;
 }
 
-/// The outages of links and switches that spread flows are going round during the burst.
+/// The outages of links and switches that spread flows must route around during the burst.
 EventList detours(const Scenario& scenario, const Burst& burst) {
   if (scenario.routing != Routing::ecmp) return {};
   return events_that(scenario, [&](const Event& event) {
@@ -49,8 +49,8 @@ std::vector<Replay::RateChange> rate_changes(const Scenario& scenario) {
     const EventList in_force =
         events_that(scenario, [&](const Event& event) { return reduces_rate(event) && event.is_active(change.at); });
     const LinkId link = scenario.events[change.event].links.front();
-    for (const LinkId way : {link, link ^ 1})
-      changes.push_back({change.at, way, reduced_rate(scenario, way, in_force)});
+    for (const LinkId direction : {link, link ^ 1})
+      changes.push_back({change.at, direction, reduced_rate(scenario, direction, in_force)});
   }
   return changes;
 }
@@ -58,15 +58,15 @@ std::vector<Replay::RateChange> rate_changes(const Scenario& scenario) {
 Replay plan_replay(const Evidence& evidence, std::span<const Duration> equal_share, Balancing balancing) {
   const Scenario& scenario = evidence.scenario;
   Replay replay{.rate_changes = rate_changes(scenario)};
-  Ways ways(scenario);
-  std::map<std::pair<JobId, EventList>, uint32_t> first_ways;
+  IdealRouting routing(scenario);
+  std::map<std::pair<JobId, EventList>, uint32_t> first_flows;
   for (uint32_t row = 0; row < evidence.record.size(); ++row) {
     const Burst& burst = evidence.record[row];
     const Job& job = scenario.jobs[burst.job];
     const EventList avoided = balancing == Balancing::spread ? detours(scenario, burst) : EventList();
-    const auto [first_way, is_new] = first_ways.try_emplace({burst.job, avoided}, replay.ways.size());
+    const auto [first_flow, is_new] = first_flows.try_emplace({burst.job, avoided}, replay.flows.size());
     if (is_new) {
-      for (const Flow& flow : job.flows) replay.ways.push_back(ways.of(flow, balancing, avoided));
+      for (const Flow& flow : job.flows) replay.flows.push_back(routing.of(flow, balancing, avoided));
     }
     const std::vector<HandOver>& hand_overs = evidence.bursts[row].hand_overs;
     for (auto one = hand_overs.begin(); one != hand_overs.end(); ++one) {
@@ -75,7 +75,7 @@ Replay plan_replay(const Evidence& evidence, std::span<const Duration> equal_sha
       const Duration repeat = next != hand_overs.end() && next->flow == one->flow ? next->start : kForever;
       replay.transfers.push_back(
           {.burst = row,
-           .way = first_way->second + one->flow,
+           .flow = first_flow->second + one->flow,
            .start = to_seconds(one->start),
            .recorded_end = to_seconds(std::min({one->end, repeat, burst.end})),
            .deadline = to_seconds(std::min(one->start + equal_share[row], repeat)),
@@ -89,7 +89,7 @@ Replay plan_replay(const Evidence& evidence, std::span<const Duration> equal_sha
 
 std::vector<Duration> equal_share_times(const Evidence& evidence) {
   const Scenario& scenario = evidence.scenario;
-  Ways ways(scenario);
+  IdealRouting routing(scenario);
   std::map<EventList, EqualShares> shares;                        // By detours.
   std::map<std::tuple<JobId, EventList, EventList>, Rate> paces;  // By job, degrades and detours.
   std::vector<Duration> times;
@@ -105,7 +105,7 @@ std::vector<Duration> equal_share_times(const Evidence& evidence) {
     }
     const auto [pace, is_new] = paces.try_emplace({burst.job, degrades, avoided});
     if (is_new) {
-      const EqualShares& equal_shares = shares.try_emplace(avoided, scenario, ways, avoided).first->second;
+      const EqualShares& equal_shares = shares.try_emplace(avoided, scenario, routing, avoided).first->second;
       pace->second = equal_shares.pace(job, [&](LinkId link) { return reduced_rate(scenario, link, degrades); });
     }
     times.push_back(job.steps[burst.step].burst / pace->second);

@@ -41,7 +41,7 @@ std::vector<BurstFigures> measure_bursts(const Evidence& evidence) {
   return figures;
 }
 
-/// The worst is negative if every burst took under one buffer time, so the first must replace the zero.
+/// The first ratio always replaces the initial zero, since ratios are negative for bursts shorter than a buffer time.
 void keep_worst(double& worst, double ratio, size_t before) { worst = before == 0 ? ratio : std::max(worst, ratio); }
 
 void count(const Job& job, const Burst& burst, const BurstFigures& figures, Bounds& bounds) {

@@ -14,10 +14,10 @@ inline constexpr double kShareBound = 1.5;
 
 struct BurstFigures {
   bool excused = false;  ///< Its own workers or path were down.
-  double slowdown = 0;   ///< Of its iteration.
+  double slowdown = 0;   ///< The slowdown of its iteration.
   /// From its last hand-over, or from when that was due if it was held back, less one buffer time.
   Duration took{};
-  Duration head_start{};  ///< Of its first hand-over before that. The replay counts it, and the equal share does not.
+  Duration head_start{};  ///< How much earlier its first hand-over was. Only the replay counts this.
   Duration equal_share{};
   Duration replay{};
 
@@ -30,7 +30,7 @@ struct BurstFigures {
 /// Iterations in which a job is still learning its path.
 inline constexpr size_t kWarmUpIterations = 5;
 
-/// Of the bursts that are not excused. Jobs with a policy of their own are not among the judged.
+/// How the bursts compare with their bounds. Excused bursts and jobs with their own policy are counted apart.
 struct Bounds {
   size_t judged = 0;
   size_t excused = 0;
@@ -43,11 +43,11 @@ struct Bounds {
   double own_policy_worst_over_equal_share = 0;
 };
 
-/// Of the iterations after the last change.
+/// The figures of the iterations after the last start, stop or event.
 struct Rhythm {
-  Duration calm_from{};  ///< That change.
+  Duration calm_from{};  ///< The time of the last change.
   double slowdown = 0;
-  double part_of_workers = 0;  ///< That these figures cover.
+  double part_of_workers = 0;  ///< The fraction of all workers that these figures cover.
   double slowdown_from_iteration_5 = 0;
   double p99_slowdown = 0;
   std::optional<size_t> settled_after;
@@ -67,7 +67,7 @@ struct WorkerTime {
   }
 };
 
-/// Of every iteration from each job's sixth that no outage excuses.
+/// Covers every iteration from each job's sixth, except those that an outage excuses.
 struct WholeRun {
   WorkerTime all;
   std::vector<WorkerTime> jobs;  ///< By JobId.
@@ -89,7 +89,7 @@ struct Figures {
 Figures compute_figures(const Run& run);
 /// Without `flows` the replay is coarser: all the flows of a burst start and end together.
 Figures compute_figures(const Scenario& scenario, const Record& record, const FlowRecord& flows = {});
-/// That part alone, which is quick.
+/// Computes only the steady-state figures, which is quick.
 std::optional<Rhythm> compute_rhythm(const Scenario& scenario, const Record& record);
 
 /// The time lost to contention: the run's slowdown from iteration 5, less that of its jobs alone. None unless `others`

@@ -17,7 +17,7 @@ constexpr Duration kStallDeadline = std::chrono::milliseconds(1250);
 bool is_flowing(LogKind kind) { return kind == LogKind::sender_flowing || kind == LogKind::receiver_flowing; }
 
 /// A stream that has only been opened says that its peer has yet to answer.
-bool is_trouble(LogKind kind) {
+bool is_not_flowing(LogKind kind) {
   return kind == LogKind::sender_opened || kind == LogKind::sender_stalled || kind == LogKind::sender_failed ||
          kind == LogKind::receiver_opened || kind == LogKind::receiver_stalled || kind == LogKind::receiver_failed;
 }
@@ -25,7 +25,8 @@ bool is_trouble(LogKind kind) {
 bool showed_flowing(const std::vector<const LogEntry*>& end, Duration time) {
   bool flowing = false;
   for (const LogEntry* entry : end) {
-    if (entry->time <= time && (is_flowing(entry->kind) || is_trouble(entry->kind))) flowing = is_flowing(entry->kind);
+    if (entry->time <= time && (is_flowing(entry->kind) || is_not_flowing(entry->kind)))
+      flowing = is_flowing(entry->kind);
   }
   return flowing;
 }
@@ -56,7 +57,7 @@ class SilenceCheck {
   }
 
  private:
-  /// By the scenario, or by a restart that it does not list, such as after a host's power cut.
+  /// Whether the worker was down, by a scenario event or by an unlisted restart such as after a power cut.
   bool was_down(WorkerId worker, Duration from, Duration to) const {
     const auto& events = run_.scenario.events;
     return restart_after(run_.logs[worker], from) != nullptr ||
@@ -65,8 +66,7 @@ class SilenceCheck {
            });
   }
 
-  /// A switch that wakes from a pause sends on what it held, and a peer answers what had reached it before the outage.
-  /// The silence then begins anew.
+  /// When a stall must show. After a pause, a switch or peer sends what it had held, which restarts the silence.
   Duration stall_due(const FlowHistory& history, Duration outage) const {
     Duration due = outage + kStallDeadline;
     for (const Event* pause : pauses_) {
@@ -81,7 +81,7 @@ class SilenceCheck {
     for (const Event& event : run_.scenario.events) {
       const Duration due = stall_due(history, event.at);
       if (!is_total(event) || due >= std::min(end_of(event), last_entry_)) continue;
-      if (!cuts_off(ways_, event, *history.job, *history.flow) || was_down(worker, event.at, due)) continue;
+      if (!cuts_off(routing_, event, *history.job, *history.flow) || was_down(worker, event.at, due)) continue;
       ++stalls_due_;
       if (!showed_flowing(end, due)) continue;
       add_breach(verdict_, history.describe(due, fmt::format("{} still showed a flowing stream, {} into a {}",
@@ -102,7 +102,7 @@ class SilenceCheck {
     });
     const Duration over = run_.scenario.duration + kGracePeriod;
     const bool was_shown = !showed_flowing(history.sender, over) || was_down(history.source(), burst.time, over) ||
-                           std::any_of(history.sender.rbegin(), sent, [](auto* e) { return is_trouble(e->kind); });
+                           std::any_of(history.sender.rbegin(), sent, [](auto* e) { return is_not_flowing(e->kind); });
     if (has_arrived || was_shown || restart_after(run_.logs[history.target()], burst.time) != nullptr) return;
     const WorkerLog& log = run_.logs[history.source()];
     if (std::any_of(log.begin(), log.end(), [](const LogEntry& entry) { return entry.kind == LogKind::finished; })) {
@@ -113,7 +113,7 @@ class SilenceCheck {
   }
 
   const Run& run_;
-  Ways ways_{run_.scenario};
+  IdealRouting routing_{run_.scenario};
   Verdict verdict_{.promise = "Failures show", .outcome = Verdict::Outcome::kept};
   std::vector<const Event*> pauses_;  // In the order that they end.
   Duration last_entry_{};

@@ -16,26 +16,26 @@ bool hits_worker(const Event& event, WorkerId worker) {
   return std::binary_search(event.workers.begin(), event.workers.end(), worker);
 }
 
-bool is_outage(const Event& event) { return event.action != Action::degrade || spoiled_share(event) >= kHeavyLoss; }
+bool is_outage(const Event& event) { return event.action != Action::degrade || loss_share(event) >= kHeavyLoss; }
 
-bool cuts_off(Ways& ways, const Event& event, const Job& job, const Flow& flow) {
+bool cuts_off(IdealRouting& routing, const Event& event, const Job& job, const Flow& flow) {
   return is_outage(event) && (hits_worker(event, job.first_worker + flow.source) ||
-                              hits_worker(event, job.first_worker + flow.target) || !ways.can_avoid(flow, event));
+                              hits_worker(event, job.first_worker + flow.target) || !routing.can_avoid(flow, event));
 }
 
-std::vector<Outage> outages_of(const Scenario& scenario, Ways& ways, const Job& job) {
+std::vector<Outage> outages_of(const Scenario& scenario, IdealRouting& routing, const Job& job) {
   if (scenario.events.empty()) return {};
   std::set<LinkId> routes;
   std::set<LinkId> paths;
   for (const Flow& flow : job.flows) {
     routes.insert(flow.route.begin(), flow.route.end());
-    for (const Crossing& crossing : ways.possible(flow)) paths.insert(crossing.link);
+    for (const LinkFraction& crossing : routing.possible(flow)) paths.insert(crossing.link);
   }
   std::vector<Outage> outages;
   for (const Event& event : scenario.events) {
     if (!is_outage(event)) continue;
-    const auto is_hit = [&](LinkId link) { return is_aimed_at(scenario, event, link); };
-    if (std::ranges::any_of(job.flows, [&](const Flow& flow) { return cuts_off(ways, event, job, flow); })) {
+    const auto is_hit = [&](LinkId link) { return hits_link(scenario, event, link); };
+    if (std::ranges::any_of(job.flows, [&](const Flow& flow) { return cuts_off(routing, event, job, flow); })) {
       outages.push_back({&event, end_of(event), true});
     } else if (std::ranges::any_of(routes, is_hit)) {
       outages.push_back({&event, end_of(event)});

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "scenario/ways.h"
+#include "scenario/ideal_routing.h"
 #include "workload/record.h"
 
 namespace taketurns {
@@ -23,7 +23,7 @@ inline Duration drift_over(const Scenario& scenario, Duration time) {
 
 inline Duration end_of(const Event& event) { return event.until.value_or(kForever); }
 /// The share of packets that a degraded link loses or corrupts.
-inline double spoiled_share(const Event& event) { return event.impairment.loss + event.impairment.corrupt; }
+inline double loss_share(const Event& event) { return event.impairment.loss + event.impairment.corrupt; }
 /// Nothing gets through in either direction.
 bool is_total(const Event& event);
 
@@ -32,18 +32,18 @@ bool is_outage(const Event& event);
 
 bool hits_worker(const Event& event, WorkerId worker);
 /// It is an outage of either end, or of every path that the flow may take.
-bool cuts_off(Ways& ways, const Event& event, const Job& job, const Flow& flow);
+bool cuts_off(IdealRouting& routing, const Event& event, const Job& job, const Flow& flow);
 
 /// A stretch in which an event excuses one job.
 struct Outage {
   const Event* event = nullptr;
   Duration until{};
-  bool cuts_off = false;  ///< One of the job's flows has no way round it.
+  bool cuts_off = false;  ///< One of the job's flows has no other path.
 
   bool overlaps(const Burst& burst) const { return event->at <= burst.end && burst.compute_start < until + kRounding; }
 };
 
 /// In order of time: the outages of the job's own workers and fixed routes, and the onset of those on its other paths.
-std::vector<Outage> outages_of(const Scenario& scenario, Ways& ways, const Job& job);
+std::vector<Outage> outages_of(const Scenario& scenario, IdealRouting& routing, const Job& job);
 
 }  // namespace taketurns

@@ -141,7 +141,7 @@ bool is_feasible(std::vector<Demand> demands) {
 /// A link, or a group of them, that all of a flow must cross.
 struct Bottleneck {
   Rate rate;
-  std::map<JobId, double> seconds_per_byte;  ///< Of each job's burst.
+  std::map<JobId, double> seconds_per_byte;  ///< For each job's burst.
 };
 
 /// The links, and then for each switch its trunks out and its trunks in, each taken together. Under ECMP the record
@@ -156,13 +156,13 @@ std::vector<Bottleneck> find_bottlenecks(const Scenario& scenario) {
     if (id >= scenario.trunk_count()) continue;
     for (const size_t group : {out_of(link.from.id), into(link.to.id)}) all[group].rate = all[group].rate + link.rate;
   }
-  Ways ways(scenario);
+  IdealRouting routing(scenario);
   for (JobId job = 0; job < scenario.jobs.size(); ++job) {
     for (const Flow& flow : scenario.jobs[job].flows) {
       const auto cross = [&](size_t id) {
         all[id].seconds_per_byte[job] += flow.part / all[id].rate.bytes_per_second();
       };
-      for (const auto [link, part] : ways.possible(flow)) {
+      for (const auto [link, part] : routing.possible(flow)) {
         if (part == 1) cross(link);
       }
       const SwitchId first = scenario.links[flow.route.front()].to.id;
@@ -181,7 +181,8 @@ std::string bottleneck_name(const Scenario& scenario, size_t id) {
   return fmt::format("the way {} {}", group % 2 == 0 ? "out of" : "into", scenario.switches[group / 2]);
 }
 
-/// A burst starts with its last worker. The others have been sending, and for long if an outage held that one up.
+/// The earliest that any of the burst can have been sent. Its recorded start is its last worker's, and after an outage
+/// the others may have begun long before.
 Duration release_time(const Evidence& evidence, const Burst& burst) {
   const Scenario& scenario = evidence.scenario;
   if (evidence.of(burst).is_excused) return earliest_start(scenario, burst);

@@ -16,8 +16,8 @@ constexpr double kResolution = 1e-4;
 void drop_redundant_links(Replay& replay, const std::vector<Link>& links) {
   using Users = std::vector<std::pair<size_t, double>>;
   std::vector<Users> users(links.size());
-  for (size_t way = 0; way < replay.ways.size(); ++way) {
-    for (const auto [link, part] : replay.ways[way]) users[link].emplace_back(way, part);
+  for (size_t flow = 0; flow < replay.flows.size(); ++flow) {
+    for (const auto [link, part] : replay.flows[flow]) users[link].emplace_back(flow, part);
   }
   std::vector<bool> is_needed(links.size());
   for (const Replay::RateChange& change : replay.rate_changes) is_needed[change.link] = true;
@@ -27,7 +27,8 @@ void drop_redundant_links(Replay& replay, const std::vector<Link>& links) {
     if (links[link].rate < links[kept].rate) kept = link;
   }
   for (const auto& [same_users, link] : slowest) is_needed[link] = true;
-  for (Way& way : replay.ways) std::erase_if(way, [&](const Crossing& crossing) { return !is_needed[crossing.link]; });
+  for (FlowLinks& flow : replay.flows)
+    std::erase_if(flow, [&](const LinkFraction& crossing) { return !is_needed[crossing.link]; });
 }
 
 class Player {
@@ -64,7 +65,7 @@ class Player {
 
   void reshare() {
     sending_.clear();
-    for (const Active& transfer : active_) sending_.push_back(&replay_.ways[transfer.way]);
+    for (const Active& transfer : active_) sending_.push_back(&replay_.flows[transfer.flow]);
     const std::vector<Rate>& rates = max_min_.share(sending_);
     for (size_t index = 0; index < rates.size(); ++index) active_[index].rate = rates[index].bytes_per_second();
   }
@@ -95,7 +96,7 @@ class Player {
   std::vector<Replay::RateChange>::const_iterator next_change_ = replay_.rate_changes.begin();
   MaxMin max_min_;
   std::vector<Active> active_;
-  std::vector<const Way*> sending_;
+  std::vector<const FlowLinks*> sending_;
   std::vector<double> ends_;
   bool is_stale_ = false;
   double now_ = 0;

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "scenario/ways.h"
+#include "scenario/ideal_routing.h"
 
 namespace taketurns {
 
@@ -11,10 +11,10 @@ struct Replay {
   /// Times are in seconds and sizes in bytes, as plain numbers for the inner loops.
   struct Transfer {
     uint32_t burst = 0;
-    uint32_t way = 0;
+    uint32_t flow = 0;  ///< An index into `flows`.
     double start = 0;
-    /// It keeps its share until then, even if it is done. Else the replay, which carries no headers, would run ahead of
-    /// any transport on a full link.
+    /// It keeps its share until then, even if it is done. Otherwise the replay, which carries no headers, would run
+    /// ahead of any transport on a full link.
     double recorded_end = 0;
     double deadline = 0;  ///< It counts as done by then at the latest.
     double bytes = 0;
@@ -25,7 +25,7 @@ struct Replay {
     Rate rate;
   };
 
-  std::vector<Way> ways;
+  std::vector<FlowLinks> flows;
   std::vector<Transfer> transfers;
   std::vector<RateChange> rate_changes;
 };

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "audit/figures.h"
-#include "scenario/ways.h"
+#include "scenario/ideal_routing.h"
 
 namespace taketurns {
 namespace {
@@ -76,11 +76,11 @@ bool is_run_alone(const Run& alone, const Job& job, const Run& run) {
 
 /// For each job, the later ones that cross one of its links.
 std::vector<std::set<size_t>> later_neighbours(const Scenario& scenario, const std::vector<CalmJob>& jobs) {
-  Ways ways(scenario);
+  IdealRouting routing(scenario);
   std::map<LinkId, std::vector<size_t>> users;
   for (size_t index = 0; index < jobs.size(); ++index) {
     for (const Flow& flow : jobs[index].job->flows) {
-      for (const Crossing& crossing : ways.possible(flow)) {
+      for (const LinkFraction& crossing : routing.possible(flow)) {
         if (auto& list = users[crossing.link]; list.empty() || list.back() != index) list.push_back(index);
       }
     }
@@ -118,9 +118,9 @@ double order_swaps(const Scenario& scenario, const std::vector<CalmJob>& jobs) {
 }
 
 std::optional<size_t> settled_after(const std::vector<CalmJob>& jobs, double steady_slowdown) {
-  size_t fewest = SIZE_MAX;
-  for (const CalmJob& calm : jobs) fewest = std::min(fewest, calm.bursts.size());
-  for (size_t first = 0; first < fewest; ++first) {
+  size_t min_bursts = SIZE_MAX;
+  for (const CalmJob& calm : jobs) min_bursts = std::min(min_bursts, calm.bursts.size());
+  for (size_t first = 0; first < min_bursts; ++first) {
     const auto window = [first](const CalmJob& calm) { return calm.from(first, kSettlingWindow); };
     if (mean_slowdown(jobs, window) <= kSettlingMargin * steady_slowdown) return first;
   }

@@ -4,15 +4,15 @@
 #include <cmath>
 
 #include "audit/checks.h"
+#include "scenario/ideal_routing.h"
 #include "scenario/load.h"
-#include "scenario/ways.h"
 
 namespace taketurns {
 namespace {
 
 /// Less than this is not a measurable difference.
 constexpr double kMargin = 0.01;
-/// Fair sharing that stays within this factor of the least slowdown loses little but headers, and leaves nothing to
+/// Fair sharing that stays within this factor of the minimum slowdown loses little but headers, and leaves nothing to
 /// gain.
 constexpr double kUncontended = 1.05;
 constexpr double kWithHeaders = 1.05;
@@ -20,14 +20,14 @@ constexpr double kWithHeaders = 1.05;
 bool is_slower(double slowdown, double other) { return slowdown > other * (1 + kMargin); }
 
 /// More than 1 where links are offered more than they can carry, so that no schedule could help.
-double least_slowdown(const Scenario& scenario) {
+double min_slowdown(const Scenario& scenario) {
   const std::vector<Rate> offered = offered_load(scenario).links;
-  Ways ways(scenario);
+  IdealRouting routing(scenario);
   double sum = 0;
   for (JobId id = 0; id < scenario.jobs.size(); ++id) {
     double overload = 1;
     for (const Flow& flow : scenario.jobs[id].flows) {
-      for (const auto [link, part] : ways.possible(flow)) {
+      for (const auto [link, part] : routing.possible(flow)) {
         overload = std::max(overload, offered[link] * kWithHeaders / scenario.links[link].rate);
       }
     }
@@ -98,7 +98,7 @@ Verdict check_gain(const Scenario& scenario, const Figures& figures, const Figur
     verdict.outcome = Verdict::Outcome::kept;
   } else if (is_slower(slowdown, fair_slowdown)) {
     add_breach(verdict, "slower than fair sharing");
-  } else if (fair_slowdown < kUncontended * least_slowdown(scenario)) {
+  } else if (fair_slowdown < kUncontended * min_slowdown(scenario)) {
     verdict.evidence += "; there is nothing to gain";
   } else {
     add_breach(verdict, "no measurable gain over fair sharing");

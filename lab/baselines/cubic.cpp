@@ -8,9 +8,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr double kBeta = 0.7;   // What a loss leaves of the window.
-constexpr double kCurve = 0.4;  // Packets for each second cubed.
-/// Packets a round trip, at which it matches Reno's mean rate. This rules on a data centre's short round trips.
+constexpr double kBeta = 0.7;   // The multiplicative decrease.
+constexpr double kCurve = 0.4;  // C in the RFC, in packets per second cubed.
+/// The increase, in packets per round trip, that matches Reno's mean rate. It dominates at data-centre round trips.
 constexpr double kRenoIncrease = 3 * (1 - kBeta) / (1 + kBeta);
 constexpr double kMaxGrowthPerAck = 0.5;
 /// Until its first loss, Linux grows the window by at least 5% a round trip.
@@ -40,8 +40,8 @@ void Cubic::skip(Duration idle) {
   if (epoch_) epoch_->plateau_at += idle;
 }
 
-bool Cubic::ends_slow_start(double window, Duration round_trip, Duration least) const {
-  return window >= kMinHystartWindow && round_trip > least + std::clamp<Duration>(least / 8, 4ms, 16ms);
+bool Cubic::ends_slow_start(double window, Duration round_trip, Duration min_rtt) const {
+  return window >= kMinHystartWindow && round_trip > min_rtt + std::clamp<Duration>(min_rtt / 8, 4ms, 16ms);
 }
 
 }  // namespace taketurns::baselines

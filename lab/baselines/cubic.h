@@ -12,13 +12,13 @@ class Cubic final : public WindowGrowth {
   double grow(double window, double acked, Time now) override;
   double cut(double window) override;
   void skip(Duration idle) override;
-  bool ends_slow_start(double window, Duration round_trip, Duration least) const override;
+  bool ends_slow_start(double window, Duration round_trip, Duration min_rtt) const override;
 
  private:
   /// A stretch of congestion avoidance without loss.
   struct Epoch {
-    Time plateau_at;     // When the curve is flat,
-    double plateau = 0;  // and its height there.
+    Time plateau_at;     // When the curve is flat (K in the RFC).
+    double plateau = 0;  // The window at that time (W_max).
     double reno_window = 0;
   };
 

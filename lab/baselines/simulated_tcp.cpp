@@ -19,13 +19,13 @@ void SimulatedTcp::on_resume(const FlowSample& flow, Duration pause) {
 void SimulatedTcp::on_sample(const FlowSample& flow) {
   flow_ = flow;
   if (is_in_slow_start() && growth_->ends_slow_start(window_, flow.path.round_trip, flow.path.min_round_trip)) {
-    slow_start_below_ = window_;
+    ssthresh_ = window_;
   }
 }
 
 bool SimulatedTcp::is_window_limited() const {
-  const Bytes most_in_flight = std::min(nic_rate_ * (flow_.path.smoothed_round_trip + kOwnQueue), flow_.backlog);
-  return window_ < most_in_flight / flow_.packet * (is_in_slow_start() ? 2 : 1);
+  const Bytes max_in_flight = std::min(nic_rate_ * (flow_.path.smoothed_round_trip + kOwnQueue), flow_.backlog);
+  return window_ < max_in_flight / flow_.packet * (is_in_slow_start() ? 2 : 1);
 }
 
 void SimulatedTcp::on_received(Bytes size, Time sent, Time now) {
@@ -37,11 +37,11 @@ void SimulatedTcp::on_received(Bytes size, Time sent, Time now) {
 void SimulatedTcp::on_lost(Bytes /*size*/, Time sent, Time now) {
   if (!loss_round_.on_lost(sent, now)) return;
   before_cut_ = window_;
-  slow_start_below_ = window_ = std::max(growth_->cut(window_), kMinWindow);
+  ssthresh_ = window_ = std::max(growth_->cut(window_), kMinWindow);
 }
 
 void SimulatedTcp::on_spurious_loss(Time sent) {
-  if (loss_round_.on_spurious_loss(sent)) slow_start_below_ = window_ = std::max(window_, before_cut_);
+  if (loss_round_.on_spurious_loss(sent)) ssthresh_ = window_ = std::max(window_, before_cut_);
 }
 
 Allowance SimulatedTcp::allowance(Time /*now*/) const { return {.window = flow_.packet * window_, .rate = nic_rate_}; }

@@ -24,7 +24,7 @@ class SimulatedTcp final : public Controller {
   double weight() const override { return 1; }
 
  private:
-  bool is_in_slow_start() const { return window_ < slow_start_below_; }
+  bool is_in_slow_start() const { return window_ < ssthresh_; }
   /// A window grows only while the flow can fill it.
   bool is_window_limited() const;
 
@@ -32,7 +32,7 @@ class SimulatedTcp final : public Controller {
   std::unique_ptr<WindowGrowth> growth_;
   FlowSample flow_;
   double window_ = 10;  // In packets, as are the next two.
-  double slow_start_below_ = 1e18;
+  double ssthresh_ = 1e18;
   double before_cut_ = 0;
   LossRound loss_round_;
 };

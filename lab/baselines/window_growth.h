@@ -16,7 +16,7 @@ class WindowGrowth {
   /// For this long the window was not what limited the flow.
   virtual void skip(Duration /*idle*/) {}
   /// Whether slow start should end before a loss, now that the round trip has risen to `round_trip`.
-  virtual bool ends_slow_start(double /*window*/, Duration /*round_trip*/, Duration /*least*/) const { return false; }
+  virtual bool ends_slow_start(double /*window*/, Duration /*round_trip*/, Duration /*min_rtt*/) const { return false; }
 };
 
 /// RFC 5681.

@@ -24,7 +24,7 @@ bool set_option(const Descriptor& socket, int level, int name, const Value& valu
   return setsockopt(socket.get(), level, name, &value, sizeof value) == 0;
 }
 
-/// It hears only the frames that are for another host, and none if `protocol` is zero.
+/// The socket receives only frames addressed to another host, and none if `protocol` is zero.
 Descriptor open_packet_socket(const CableEnd& end, uint16_t protocol) {
   end.space.enter();
   Descriptor socket(checked(::socket(AF_PACKET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
@@ -53,15 +53,15 @@ Descriptor open_packet_socket(const CableEnd& end, uint16_t protocol) {
 DelayLine::DelayLine(const CableEnd& near, const CableEnd& far, std::function<Duration(Time)> delay_at)
     : out_(open_packet_socket(near, 0)), in_(open_packet_socket(far, ETH_P_ALL)), delay_at_(std::move(delay_at)) {}
 
-Time DelayLine::serve(std::span<std::byte> room, TransportClock clock, FabricCounters& counters) {
+Time DelayLine::serve(std::span<std::byte> buffer, TransportClock clock, FabricCounters& counters) {
   int count = 0;
   for (; count < kFramesAtOnce; ++count) {
-    const ssize_t length = recv(in_.get(), room.data(), room.size(), 0);
+    const ssize_t length = recv(in_.get(), buffer.data(), buffer.size(), 0);
     if (length < 0 && errno == EAGAIN) break;
     checked(length, "cannot read a batch from a packet socket; a delay on the kernel fabric needs Linux 6.2");
-    room[kOffloadHeader + ETH_ALEN - 1] = std::byte{1};  // Makes kDetourAddress into kHardwareAddress.
+    buffer[kOffloadHeader + ETH_ALEN - 1] = std::byte{1};  // Makes kDelayLineAddress into kHardwareAddress.
     const Time now = clock.now();
-    frames_.emplace_back(now + delay_at_(now), std::vector(room.begin(), room.begin() + length));
+    frames_.emplace_back(now + delay_at_(now), std::vector(buffer.begin(), buffer.begin() + length));
   }
   tpacket_stats since_last{};
   socklen_t size = sizeof since_last;
@@ -82,9 +82,9 @@ void DelayLine::run(std::vector<DelayLine>& lines, TransportClock clock, FabricC
   std::vector<pollfd> inputs;
   inputs.reserve(lines.size());
   for (const DelayLine& line : lines) inputs.push_back({line.in_.get(), POLLIN});
-  for (std::vector<std::byte> room(kMaxFrame);;) {
+  for (std::vector<std::byte> buffer(kMaxFrame);;) {
     Time next = kNever;
-    for (DelayLine& line : lines) next = std::min(next, line.serve(room, clock, counters));
+    for (DelayLine& line : lines) next = std::min(next, line.serve(buffer, clock, counters));
     const Duration left = std::clamp<Duration>(clock.to_real(next) - std::chrono::steady_clock::now(), {},
                                                std::chrono::milliseconds(500));
     const timespec timeout{0, left.count()};

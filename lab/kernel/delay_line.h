@@ -1,6 +1,6 @@
 // Lengthens a veth cable, on kernels that have no netem.
 //
-// While a link has a delay, its near end writes to kDetourAddress. The far end's kernel ignores such frames. A delay
+// While a link has a delay, its near end writes to kDelayLineAddress. The far end's kernel ignores such frames. A delay
 // line reads them there, holds them, and sends them down the same cable again to the right address, past its queue.
 #pragma once
 
@@ -18,7 +18,7 @@ namespace taketurns::kernel {
 
 /// Every interface has the first hardware address, and none the second.
 inline constexpr std::string_view kHardwareAddress = "02:00:00:00:00:01";
-inline constexpr std::string_view kDetourAddress = "02:00:00:00:00:02";
+inline constexpr std::string_view kDelayLineAddress = "02:00:00:00:00:02";
 
 struct CableEnd {
   const NetworkNamespace& space;
@@ -36,7 +36,7 @@ class DelayLine {
 
  private:
   /// Takes in what has come, sends what is due, and returns when more will be.
-  Time serve(std::span<std::byte> room, TransportClock clock, FabricCounters& counters);
+  Time serve(std::span<std::byte> buffer, TransportClock clock, FabricCounters& counters);
 
   Descriptor out_;
   Descriptor in_;

@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "kernel/delay_line.h"
-#include "kernel/queue_watch.h"
+#include "kernel/qdisc_reader.h"
 #include "kernel/tcp_loop.h"
 #include "workload/worker.h"
 
@@ -130,7 +130,7 @@ void KernelFabric::add_routes(std::vector<std::string>& commands) const {
     commands[index_of({true, pair.second})] += fmt::format("address add {}/32 dev lo\n", dotted(address));
   }
   // The kernel's 200 ms would cost TCP a whole iteration for each lost tail.
-  const auto least_timeout = std::chrono::ceil<std::chrono::milliseconds>((5ms + 2 * scenario_.buffer) * slow_);
+  const auto min_timeout = std::chrono::ceil<std::chrono::milliseconds>((5ms + 2 * scenario_.buffer) * slow_);
   for (const auto& [pair, address] : addresses_) {
     Route route = scenario_.route(pair.first, pair.second);
     if (scenario_.routing == Routing::ecmp) {
@@ -142,8 +142,8 @@ void KernelFabric::add_routes(std::vector<std::string>& commands) const {
       std::string& text = commands[index_of(from)];
       text += fmt::format("route add {}/32 via {} dev link{} onlink", dotted(address), kGateway, link);
       if (from.is_worker) {
-        text += fmt::format(" src {} rto_min {}ms", dotted(addresses_.at({pair.second, pair.first})),
-                            least_timeout.count());
+        text +=
+            fmt::format(" src {} rto_min {}ms", dotted(addresses_.at({pair.second, pair.first})), min_timeout.count());
       }
       text += '\n';
     }
@@ -229,7 +229,7 @@ void KernelFabric::sample_queues(SwitchId id, Time origin) {
   for (LinkId link = 0; link < scenario_.trunk_count(); ++link) {
     if (scenario_.links[link].from.id == id) trunks[if_nametoindex(interface_of(link).c_str())] = link;
   }
-  const QueueWatch watch;
+  const QdiscReader watch;
   const TransportClock clock(slow_);
   const Duration interval = link_sample_interval(scenario_);
   std::map<int, QueueCounters> before = watch.read();

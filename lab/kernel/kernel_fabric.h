@@ -50,7 +50,7 @@ class KernelFabric : public Fabric {
   // its own path. By sender and receiver.
   std::map<std::pair<WorkerId, WorkerId>, uint32_t> addresses_;
   SharedArray<LinkSample> samples_;       // By interval, then by link. Those never taken have no time.
-  SharedArray<FabricCounters> counters_;  // Of the delays, by switch.
+  SharedArray<FabricCounters> counters_;  // The DelayLines' counters, by switch.
 };
 
 }  // namespace taketurns::kernel

@@ -11,7 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// tbf counts it, and the scenario's links do not.
+/// tbf charges for this header, and the scenario's links do not.
 constexpr Bytes kEthernetHeader{14};
 /// A veth hop takes up to about this long by itself.
 constexpr Duration kVethDelay = 50us;
@@ -60,7 +60,7 @@ std::string LinkShaper::queue_commands(LinkId link, Duration time) {
   const Bytes limit = within_tc_range(packet + rate * scenario_.buffer);
   std::string text = fmt::format("{} root handle 1: tbf rate {:.0f}bit burst {} limit {}\n", replace,
                                  (rate / slow_).bits_per_second(), within_tc_range(burst).count(), limit.count());
-  // Kernels often lack tc's own policer. With room for one batch, tbf comes close.
+  // Kernels often lack tc's own policer. With a queue of one batch, tbf comes close.
   if (policer) return text + replace + " parent 1:1 handle 2: pfifo limit 1\n";
   return scenario_.classes > 1 ? text + class_commands(link, limit, !had_tbf) : text;
 }
@@ -108,7 +108,7 @@ bool LinkShaper::is_ever_delayed(LinkId link) const {
 
 std::string LinkShaper::delay_commands(LinkId link, Duration time) const {
   return fmt::format("neighbour replace {} lladdr {} dev {} nud permanent\n", kGateway,
-                     delay(link, time) > 0s ? kDetourAddress : kHardwareAddress, interface_of(link));
+                     delay(link, time) > 0s ? kDelayLineAddress : kHardwareAddress, interface_of(link));
 }
 
 }  // namespace taketurns::kernel

@@ -17,7 +17,7 @@ class NetworkNamespace {
 
   /// Moves this thread into it.
   void enter() const;
-  /// By which `ip` can name it.
+  /// The path by which `ip` can name it.
   std::string path() const;
 
   /// These enter it too. `program` is ip or tc, and `commands` has one a line.

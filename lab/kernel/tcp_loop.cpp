@@ -66,7 +66,7 @@ std::unique_ptr<ReceiveStream> TcpLoop::open_receiver(std::string name, Receiver
   refuse_durable(options);
   auto receiver = std::make_unique<TcpReceiver>(*this, name, std::move(options));
   receivers_[name] = receiver.get();
-  hand_over_connection(name);
+  attach_if_complete(name);
   return receiver;
 }
 
@@ -97,8 +97,8 @@ void TcpLoop::take_events() {
     const Token token = event.data.u64;
     if (token == kListenerToken) {
       accept_all();
-    } else if (greeting_.contains(token)) {
-      read_greeting(token);
+    } else if (awaiting_preamble_.contains(token)) {
+      read_preamble(token);
     } else {
       ready_.insert(token);
     }
@@ -116,29 +116,29 @@ void TcpLoop::run_timers() {
 void TcpLoop::accept_all() {
   while (Descriptor socket{accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)}) {
     watch(socket, ++last_token_);
-    greeting_[last_token_] = std::move(socket);
+    awaiting_preamble_[last_token_] = std::move(socket);
   }
 }
 
-void TcpLoop::read_greeting(Token token) {
-  const int socket = greeting_[token].get();
-  Greeting greeting{};
-  constexpr ssize_t kLength = sizeof greeting;
-  const ssize_t length = recv(socket, &greeting, kLength, MSG_PEEK);
+void TcpLoop::read_preamble(Token token) {
+  const int socket = awaiting_preamble_[token].get();
+  Preamble preamble{};
+  constexpr ssize_t kLength = sizeof preamble;
+  const ssize_t length = recv(socket, &preamble, kLength, MSG_PEEK);
   if (length < 0 ? errno == EAGAIN : length > 0 && length < kLength) return;
-  Descriptor connection = std::move(greeting_.extract(token).mapped());
-  if (recv(socket, &greeting, kLength, 0) != kLength || greeting.index >= greeting.count) return;
+  Descriptor connection = std::move(awaiting_preamble_.extract(token).mapped());
+  if (recv(socket, &preamble, kLength, 0) != kLength || preamble.index >= preamble.count) return;
   epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, socket, nullptr);
-  const std::string name(greeting.name.data(), strnlen(greeting.name.data(), greeting.name.size()));
-  unclaimed_[name].resize(greeting.count);
-  unclaimed_[name][greeting.index] = std::move(connection);
-  hand_over_connection(name);
+  const std::string name(preamble.name.data(), strnlen(preamble.name.data(), preamble.name.size()));
+  unattached_[name].resize(preamble.count);
+  unattached_[name][preamble.index] = std::move(connection);
+  attach_if_complete(name);
 }
 
-void TcpLoop::hand_over_connection(const std::string& name) {
-  if (!receivers_.contains(name) || !unclaimed_.contains(name)) return;
-  if (!std::ranges::all_of(unclaimed_[name], [](const Descriptor& socket) { return bool{socket}; })) return;
-  receivers_.extract(name).mapped()->adopt(std::move(unclaimed_.extract(name).mapped()));
+void TcpLoop::attach_if_complete(const std::string& name) {
+  if (!receivers_.contains(name) || !unattached_.contains(name)) return;
+  if (!std::ranges::all_of(unattached_[name], [](const Descriptor& socket) { return bool{socket}; })) return;
+  receivers_.extract(name).mapped()->adopt(std::move(unattached_.extract(name).mapped()));
 }
 
 }  // namespace taketurns::kernel

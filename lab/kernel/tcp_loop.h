@@ -18,7 +18,7 @@ struct TcpOptions {
   Address listen;                  ///< IPv4.
   std::string congestion_control;  ///< The kernel's name for it.
   double slow_motion = 1;
-  int connections = 1;  ///< Of each stream that is not urgent. Its bytes are dealt to them in turn.
+  int connections = 1;  ///< For each stream that is not urgent. Its bytes are striped across them.
 };
 
 /// A baseline, not a product: each stream has its own connections, in the clear. Streams are ephemeral, never show a
@@ -45,15 +45,15 @@ class TcpLoop : public Transport {
   friend class TcpEnd;
   friend class TcpSender;
   friend class TcpReceiver;
-  using Token = uint64_t;  // Names an end or a greeting in epoll, and is never used twice.
+  using Token = uint64_t;  // Names an end or a preamble in epoll, and is never used twice.
 
   Descriptor make_socket() const;
   void watch(const Descriptor& socket, Token token) const;
   void take_events();
   void run_timers();
   void accept_all();
-  void read_greeting(Token token);
-  void hand_over_connection(const std::string& name);
+  void read_preamble(Token token);
+  void attach_if_complete(const std::string& name);
 
   TcpOptions options_;
   TransportClock clock_;
@@ -65,10 +65,10 @@ class TcpLoop : public Transport {
   Duration timer_lateness_{};
   Token last_token_ = 0;
   std::map<Token, TcpEnd*> ends_;
-  std::set<Token> ready_;                                     // Ends with something to do.
-  std::map<Token, Descriptor> greeting_;                      // Accepted, and yet to name their stream.
-  std::map<std::string, std::vector<Descriptor>> unclaimed_;  // Named, and waiting for the rest or their receiver.
-  std::map<std::string, TcpReceiver*> receivers_;             // Those that wait for a connection.
+  std::set<Token> ready_;                                      // Ends with something to do.
+  std::map<Token, Descriptor> awaiting_preamble_;              // Accepted, and yet to name their stream.
+  std::map<std::string, std::vector<Descriptor>> unattached_;  // Named, and waiting for the rest or their receiver.
+  std::map<std::string, TcpReceiver*> receivers_;              // Those that wait for a connection.
 };
 
 }  // namespace taketurns::kernel

@@ -18,7 +18,7 @@ Payload bytes_of(const Plain& value) {
 }
 
 template <class Plain>
-std::span<std::byte> room_of(Plain& value) {
+std::span<std::byte> writable_bytes_of(Plain& value) {
   return std::as_writable_bytes(std::span(&value, 1));
 }
 
@@ -30,7 +30,7 @@ TcpEnd::TcpEnd(TcpLoop& loop, std::string name, std::function<void()> on_change)
 }
 
 void TcpEnd::serve() {
-  greet();
+  send_preambles();
   flush();
   take_in();
   if (!std::exchange(has_changed_, false) || !on_change_) return;
@@ -45,15 +45,15 @@ std::pair<int, size_t> TcpEnd::stripe_at(uint64_t offset) const {
   return {sockets_[offset / kStripe % sockets_.size()].get(), kStripe - offset % kStripe};
 }
 
-// A new connection takes all of so short a write, or none.
-void TcpEnd::greet() {
-  for (; greeted_ < sockets_.size(); ++greeted_) {
-    Greeting greeting{.index = static_cast<uint8_t>(greeted_), .count = static_cast<uint8_t>(sockets_.size())};
-    status_.name.copy(greeting.name.data(), greeting.name.size());
-    if (::send(sockets_[greeted_].get(), &greeting, sizeof greeting, MSG_NOSIGNAL) < 0) {
+// A new connection accepts so short a write whole or not at all.
+void TcpEnd::send_preambles() {
+  for (; preambles_sent_ < sockets_.size(); ++preambles_sent_) {
+    Preamble preamble{.index = static_cast<uint8_t>(preambles_sent_), .count = static_cast<uint8_t>(sockets_.size())};
+    status_.name.copy(preamble.name.data(), preamble.name.size());
+    if (::send(sockets_[preambles_sent_].get(), &preamble, sizeof preamble, MSG_NOSIGNAL) < 0) {
       return errno == EAGAIN ? void() : lose_connection(errno);
     }
-    if (greeted_ + 1 == sockets_.size()) enter(StreamState::flowing);
+    if (preambles_sent_ + 1 == sockets_.size()) enter(StreamState::flowing);
   }
 }
 
@@ -64,13 +64,13 @@ void TcpEnd::queue(Payload bytes) {
 
 void TcpEnd::flush() {
   constexpr size_t kMaxPieces = 64;
-  while (!sockets_.empty() && greeted_ >= sockets_.size() && !outgoing_.empty()) {
+  while (!sockets_.empty() && preambles_sent_ >= sockets_.size() && !outgoing_.empty()) {
     std::array<iovec, kMaxPieces> pieces{};
-    auto [socket, room] = stripe_at(bytes_written_);
+    auto [socket, stripe_left] = stripe_at(bytes_written_);
     size_t count = 0;
-    for (; count < std::min(kMaxPieces, outgoing_.size()) && room > 0; room -= pieces[count++].iov_len) {
+    for (; count < std::min(kMaxPieces, outgoing_.size()) && stripe_left > 0; stripe_left -= pieces[count++].iov_len) {
       const std::span<const std::byte> bytes = outgoing_[count].bytes;
-      pieces[count] = {const_cast<std::byte*>(bytes.data()), std::min(bytes.size(), room)};
+      pieces[count] = {const_cast<std::byte*>(bytes.data()), std::min(bytes.size(), stripe_left)};
     }
     const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = count};
     ssize_t written = sendmsg(socket, &message, MSG_NOSIGNAL);
@@ -86,8 +86,8 @@ void TcpEnd::flush() {
 bool TcpEnd::fill(std::span<std::byte> target) {
   while (filled_ < target.size()) {
     if (sockets_.empty()) return false;
-    const auto [socket, room] = stripe_at(bytes_read_);
-    const ssize_t length = recv(socket, &target[filled_], std::min(target.size() - filled_, room), 0);
+    const auto [socket, stripe_left] = stripe_at(bytes_read_);
+    const ssize_t length = recv(socket, &target[filled_], std::min(target.size() - filled_, stripe_left), 0);
     if (length <= 0) {
       if (length == 0 || errno != EAGAIN) lose_connection(length == 0 ? ECONNRESET : errno);
       return false;
@@ -127,7 +127,7 @@ TcpSender::TcpSender(TcpLoop& loop, std::string name, std::function<void()> on_c
 }
 
 void TcpSender::connect() {
-  greeted_ = 0;
+  preambles_sent_ = 0;
   const SocketAddress peer(*status_.peer);
   for (int count = 0; count < connections_; ++count) {
     Descriptor socket = loop_.make_socket();
@@ -136,7 +136,7 @@ void TcpSender::connect() {
   }
 }
 
-/// Until the greetings are written, the peer may just not be listening yet.
+/// Until the preambles are written, the peer may just not be listening yet.
 void TcpSender::lose_connection(int cause) {
   if (status_.state != StreamState::opening) return TcpEnd::lose_connection(cause);
   sockets_.clear();
@@ -163,7 +163,7 @@ void TcpSender::finish() {
 void TcpSender::seek(const Cursor& /*place*/) { throw Error(ErrorCode::invalid_argument, "no seek was requested"); }
 
 void TcpSender::take_in() {
-  while (fill(room_of(incoming_))) {
+  while (fill(writable_bytes_of(incoming_))) {
     acknowledged_ = incoming_;
     has_changed_ = true;
     if (acknowledged_.ended) enter(StreamState::finished);
@@ -188,19 +188,19 @@ void TcpReceiver::adopt(std::vector<Descriptor> connections) {
 void TcpReceiver::post(std::span<std::byte> buffer) {
   throw_if_failed();
   posted_.push_back(buffer);
-  if (has_length_ && !room_) serve_soon();
+  if (has_length_ && !buffer_) serve_soon();
 }
 
 void TcpReceiver::withdraw() {
   posted_.clear();
   for (Message& message : arrived_) message.payload = Payload::copy_of(message.payload.bytes);
-  if (room_) own_room(std::vector(room_->begin(), room_->end()));
+  if (buffer_) own_buffer(std::vector(buffer_->begin(), buffer_->end()));
 }
 
-void TcpReceiver::own_room(std::vector<std::byte> memory) {
+void TcpReceiver::own_buffer(std::vector<std::byte> memory) {
   const auto owner = std::make_shared<std::vector<std::byte>>(std::move(memory));
-  room_ = *owner;
-  room_owner_ = owner;
+  buffer_ = *owner;
+  buffer_owner_ = owner;
 }
 
 std::optional<Message> TcpReceiver::receive() {
@@ -208,7 +208,7 @@ std::optional<Message> TcpReceiver::receive() {
   Message message = std::move(arrived_.front());
   arrived_.pop_front();
   arrived_bytes_ -= Bytes(message.payload.bytes.size());
-  if (has_length_ && !room_) serve_soon();
+  if (has_length_ && !buffer_) serve_soon();
   return message;
 }
 
@@ -222,32 +222,32 @@ void TcpReceiver::commit(const Cursor& end) {
 
 void TcpReceiver::take_in() {
   while (!read_.ended) {
-    has_length_ = has_length_ || fill(room_of(length_));
-    if (!has_length_ || !find_room() || !fill(*room_)) return;
-    read_ = {.messages = read_.messages + 1, .bytes = read_.bytes + room_->size(), .ended = length_ == kEndOfStream};
-    arrived_.push_back({{*room_, std::move(room_owner_)}, read_});
-    arrived_bytes_ += Bytes(room_->size());
-    room_.reset();
+    has_length_ = has_length_ || fill(writable_bytes_of(length_));
+    if (!has_length_ || !find_buffer() || !fill(*buffer_)) return;
+    read_ = {.messages = read_.messages + 1, .bytes = read_.bytes + buffer_->size(), .ended = length_ == kEndOfStream};
+    arrived_.push_back({{*buffer_, std::move(buffer_owner_)}, read_});
+    arrived_bytes_ += Bytes(buffer_->size());
+    buffer_.reset();
     has_length_ = false;
     has_changed_ = true;
   }
 }
 
-bool TcpReceiver::find_room() {
-  if (room_) return true;
+bool TcpReceiver::find_buffer() {
+  if (buffer_) return true;
   if (length_ == kEndOfStream) {
-    room_.emplace();
+    buffer_.emplace();
   } else if (posted_.empty() && arrived_bytes_ >= window_) {
     return false;
   } else if (length_ > (posted_.empty() ? static_cast<uint64_t>(max_message_.count()) : posted_.front().size())) {
     fail({ErrorCode::message_too_large, "a message of stream " + status_.name + " does not fit"});
   } else if (posted_.empty()) {
-    own_room(std::vector<std::byte>(length_));
+    own_buffer(std::vector<std::byte>(length_));
   } else {
-    room_ = posted_.front().first(length_);
+    buffer_ = posted_.front().first(length_);
     posted_.pop_front();
   }
-  return room_.has_value();
+  return buffer_.has_value();
 }
 
 }  // namespace taketurns::kernel

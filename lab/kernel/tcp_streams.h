@@ -1,4 +1,4 @@
-// The two ends of a stream over TCP. The sender writes a greeting on each connection, and then messages, each behind
+// The two ends of a stream over TCP. The sender writes a preamble on each connection, and then messages, each behind
 // its length, in stripes across them all. The receiver writes back each cursor that it commits. Both are on one
 // machine, so byte order is no concern.
 #pragma once
@@ -11,10 +11,10 @@
 
 namespace taketurns::kernel {
 
-struct Greeting {
+struct Preamble {
   std::array<char, kMaxStreamNameLength> name;  ///< The stream's, padded with zeros.
-  uint8_t index;                                ///< Of this connection,
-  uint8_t count;                                ///< among the stream's.
+  uint8_t index;                                ///< This connection's number.
+  uint8_t count;                                ///< How many connections the stream has.
 };
 
 /// What both ends share: the connection, the state and the callback.
@@ -44,13 +44,13 @@ class TcpEnd {
   TcpLoop& loop_;
   const TcpLoop::Token token_;
   std::vector<Descriptor> sockets_;
-  size_t greeted_ = SIZE_MAX;  // A sender counts the connections that have had their greeting.
+  size_t preambles_sent_ = SIZE_MAX;  // A sender counts the connections that have had their preamble.
   StreamStatus status_;
   Cursor acknowledged_;
   bool has_changed_ = false;
 
  private:
-  void greet();
+  void send_preambles();
   void flush();
   /// The connection that carries this byte of either direction, and how many from there on.
   std::pair<int, size_t> stripe_at(uint64_t offset) const;
@@ -109,8 +109,8 @@ class TcpReceiver : public TcpStream<ReceiveStream> {
 
  private:
   void take_in() override;
-  bool find_room();
-  void own_room(std::vector<std::byte> memory);
+  bool find_buffer();
+  void own_buffer(std::vector<std::byte> memory);
 
   Bytes window_;
   Bytes max_message_;
@@ -118,10 +118,10 @@ class TcpReceiver : public TcpStream<ReceiveStream> {
   std::deque<Message> arrived_;
   Bytes arrived_bytes_;
   Cursor read_;
-  uint64_t length_ = 0;  // Of the message being read.
+  uint64_t length_ = 0;  // The length of the message being read.
   bool has_length_ = false;
-  std::optional<std::span<std::byte>> room_;
-  std::shared_ptr<const void> room_owner_;
+  std::optional<std::span<std::byte>> buffer_;
+  std::shared_ptr<const void> buffer_owner_;
 };
 
 }  // namespace taketurns::kernel

@@ -63,14 +63,14 @@ Column figures_of(const JudgedRun& judged, const Report& report) {
   };
 }
 
-/// A scenario or folder may be named anything, and must not get to command the terminal.
+/// Replaces control characters, since a scenario's or folder's name could hold terminal escapes.
 std::string printable(std::string text) {
   std::ranges::replace_if(
       text, [](unsigned char letter) { return letter < ' ' || letter == 0x7f; }, '?');
   return text;
 }
 
-/// In a terminal's columns. fmt tells it only by how much it pads.
+/// The width in terminal columns. fmt reveals it only through its padding.
 size_t display_width(const std::string& text) {
   return 2 * text.size() - fmt::formatted_size("{:{}}", text, text.size());
 }
@@ -92,7 +92,7 @@ std::string aligned(const Table& table) {
   return text;
 }
 
-/// Of each run that has a fair twin: the sum, and the jobs that gain and lose most.
+/// For each run that has a fair twin, the total saving and the jobs that gain and lose most.
 std::string savings_text(const Report& report) {
   constexpr size_t kShownAtEachEnd = 6;
   std::string text;

@@ -124,7 +124,7 @@ Report judge_runs(std::span<const std::filesystem::path> folders) {
     judged.fair = find_fair_twin(judged.run, report);
     judged.audit = audit(judged.run, judged.figures, judged.fair ? &report[*judged.fair].figures : nullptr);
     if (judged.fair) {
-      judged.savings = work_out_savings(judged.figures.whole_run, report[*judged.fair].figures.whole_run);
+      judged.savings = compute_savings(judged.figures.whole_run, report[*judged.fair].figures.whole_run);
     } else {
       judged.audit.promises.back().evidence = why_not_compared(judged);
     }

@@ -7,7 +7,7 @@
 #include <set>
 
 #include "report/report.h"
-#include "scenario/ways.h"
+#include "scenario/ideal_routing.h"
 #include "workload/json_file.h"
 
 namespace taketurns {
@@ -74,11 +74,11 @@ Json jobs_json(const JudgedRun& judged) {
 using JobsByLink = std::vector<std::set<JobId>>;
 
 JobsByLink jobs_by_link(const Scenario& scenario) {
-  Ways ways(scenario);
+  IdealRouting routing(scenario);
   JobsByLink crossing(scenario.links.size());
   for (JobId id = 0; id < scenario.jobs.size(); ++id) {
     for (const Flow& flow : scenario.jobs[id].flows) {
-      for (const auto [link, part] : ways.possible(flow)) crossing[link].insert(id);
+      for (const auto [link, part] : routing.possible(flow)) crossing[link].insert(id);
     }
   }
   return crossing;
@@ -100,7 +100,8 @@ Json fault_json(const Scenario& scenario, const Event& event, const JobsByLink& 
   for (const LinkId link : event.links) {
     targets.push_back(scenario.link_name(link));
     // Acknowledgements take a cable's other direction.
-    for (const LinkId way : {link, link ^ 1U}) jobs.insert(crossing[way].begin(), crossing[way].end());
+    for (const LinkId direction : {link, link ^ 1U})
+      jobs.insert(crossing[direction].begin(), crossing[direction].end());
   }
   if (const size_t count = targets.size(); count > 4) {
     targets.resize(3);

@@ -17,9 +17,9 @@ struct JudgedRun {
   std::vector<std::filesystem::path> folders;
   Run run;
   Figures figures;
-  std::optional<size_t>
-      fair;  ///< The place in the report of the fair run of the same scenario, unless this is a fair run.
-  std::optional<Savings> savings;   ///< Over that run.
+  /// The index in the report of the fair run of the same scenario, unless this is a fair run.
+  std::optional<size_t> fair;
+  std::optional<Savings> savings;   ///< Its savings over that run.
   std::optional<double> time_lost;  ///< If the report has runs of its jobs alone.
   Audit audit;
   std::vector<LinkSample> link_samples;

@@ -50,7 +50,7 @@ std::string describe_who_pays(const Savings& savings, const Scenario& scenario) 
 
 }  // namespace
 
-Savings work_out_savings(const WholeRun& run, const WholeRun& fair) {
+Savings compute_savings(const WholeRun& run, const WholeRun& fair) {
   Savings savings;
   for (JobId id = 0; id < run.jobs.size(); ++id) {
     const std::optional<double> slowdown = run.jobs[id].slowdown();

@@ -13,10 +13,10 @@ struct JobSaving {
   JobId job = 0;
   double under_fair = 0;
   double slowdown = 0;
-  double alone_seconds =
-      0;  ///< That its workers would have needed for this run's work, with the network to themselves.
+  /// The time that its workers would have needed for this run's work, with the network to themselves.
+  double alone_seconds = 0;
 
-  /// In its time for the same work. It is negative for a gain.
+  /// The relative change in its time for the same work. It is negative for a gain.
   double change() const { return slowdown / under_fair - 1; }
   bool gains() const { return change() < -kSame; }
   bool loses() const { return change() > kSame; }
@@ -24,15 +24,15 @@ struct JobSaving {
   static constexpr double kSame = 0.005;
 };
 
-/// The runs last equally long, but do unlike amounts of work. So this prices one run's work at the other's slowdowns.
+/// The runs last equally long but do different amounts of work, so this prices one run's work at the other's slowdowns.
 struct Savings {
   double saved_seconds = 0;  ///< Of all workers together. It is negative for a loss.
-  double fair_seconds = 0;   ///< That they would have needed under fair sharing.
-  std::vector<JobSaving>
-      jobs;  ///< From the greatest gain to the greatest loss. Those too short to compare are missing.
+  double fair_seconds = 0;   ///< The time that they would have needed under fair sharing.
+  /// From the greatest gain to the greatest loss. Jobs too short to compare are missing.
+  std::vector<JobSaving> jobs;
 };
 
-Savings work_out_savings(const WholeRun& run, const WholeRun& fair);
+Savings compute_savings(const WholeRun& run, const WholeRun& fair);
 
 /// A few sentences.
 std::string describe(const Savings& savings, const Scenario& scenario);

@@ -46,8 +46,8 @@ std::string describe_jobs(const Scenario& scenario) {
 
 std::string describe_busiest_links(const Scenario& scenario, const Load& load) {
   constexpr size_t kShown = 5;
-  Ways ways(scenario);
-  const std::vector<double> crossings = count_crossings(scenario, ways, balancings(scenario).back());
+  IdealRouting routing(scenario);
+  const std::vector<double> crossings = count_crossings(scenario, routing, balancings(scenario).back());
   const auto demand = [&](LinkId link) { return load.links[link] / scenario.links[link].rate; };
   std::vector<LinkId> links(scenario.links.size());
   std::iota(links.begin(), links.end(), 0);
@@ -64,7 +64,7 @@ std::string describe_busiest_links(const Scenario& scenario, const Load& load) {
   return tabulate(rows) + (is_overloaded ? "Demand is over 100%, so some jobs must wait under any policy.\n" : "");
 }
 
-/// No error, since a file may be played for less than its whole length.
+/// These are not errors, since a file may be played for less than its whole length.
 std::string describe_what_never_happens(const Scenario& scenario) {
   std::string text;
   const auto mention = [&](const auto& all, const auto& is_idle, const auto& describe_one) {
@@ -92,11 +92,11 @@ std::string describe_coarse_scale(const Scenario& scenario) {
   // Verdicts were seen to reverse at 33 packets in a buffer, and at 50 in a burst: see journal/judging-a-run.md.
   constexpr double kMinPackets = 64;
   if (scenario.scale <= 1) return {};
-  double fewest = kMinPackets;
+  double min_packets = kMinPackets;
   std::string holder;
   const auto consider = [&](double bytes, const auto& name) {
     const double packets = bytes / static_cast<double>(scenario.mtu.count());
-    if (packets < fewest) std::tie(fewest, holder) = std::pair(packets, name());
+    if (packets < min_packets) std::tie(min_packets, holder) = std::pair(packets, name());
   };
   for (const Job& job : scenario.jobs) {
     for (const Flow& flow : job.flows) {
@@ -116,7 +116,7 @@ std::string describe_coarse_scale(const Scenario& scenario) {
   return fmt::format(
       "A scale of {} is so coarse that {} holds only {:.1f} packets, and which policy wins may differ from full "
       "size. Use --scale {:.0f} or less.",
-      scenario.scale, holder, fewest, std::max(1.0, std::floor(scenario.scale * fewest / kMinPackets)));
+      scenario.scale, holder, min_packets, std::max(1.0, std::floor(scenario.scale * min_packets / kMinPackets)));
 }
 
 std::string describe(const Scenario& scenario) {

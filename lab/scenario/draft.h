@@ -12,7 +12,7 @@
 
 namespace taketurns {
 
-/// Numbers by name.
+/// Looks up ids by name.
 class Directory {
  public:
   /// False if the name, in just this spelling, is taken.
@@ -48,7 +48,7 @@ struct Draft {
   Directory workers;
   std::map<std::pair<SwitchId, SwitchId>, LinkId> trunks;  ///< The links between switches.
 
-  /// Creates it if need be. `origin` takes the blame for one too many.
+  /// Creates the switch if it is new. An error for too many switches points at `origin`.
   SwitchId switch_named(const std::string& name, const Field& origin);
   /// Returns the direction from `a` to `b`.
   LinkId add_cable(Node a, Node b, Rate rate);

@@ -48,18 +48,18 @@ bool Field::flag() const {
   return node_->as_boolean()->get();
 }
 
-int64_t Field::integer(int64_t least, int64_t greatest) const {
+int64_t Field::integer(int64_t min, int64_t max) const {
   const std::optional<int64_t> value = node_->is_number() ? node_->value<int64_t>() : std::nullopt;
-  if (!value || *value < least || *value > greatest) {
-    refuse(fmt::format("it must be a whole number from {} to {}, without quotes", least, greatest));
+  if (!value || *value < min || *value > max) {
+    refuse(fmt::format("it must be a whole number from {} to {}, without quotes", min, max));
   }
   return *value;
 }
 
-double Field::number(double least, double greatest) const {
+double Field::number(double min, double max) const {
   const double value = node_->is_number() ? node_->value_or<double>(NAN) : NAN;
-  if (!(value >= least && value <= greatest)) {
-    refuse(fmt::format("it must be a number from {} to {}, without quotes", least, greatest));
+  if (!(value >= min && value <= max)) {
+    refuse(fmt::format("it must be a number from {} to {}, without quotes", min, max));
   }
   return value;
 }
@@ -103,7 +103,7 @@ Rate Field::rate(double scale) const {
   return scaled;
 }
 
-size_t Field::place_among(std::span<const std::string_view> names) const {
+size_t Field::index_among(std::span<const std::string_view> names) const {
   return parsed(names.front(), [&](std::string_view word) { return choose_name(word, names); });
 }
 

@@ -1,4 +1,4 @@
-// TOML values that know where they stand, so that every complaint names the file, the line and the key.
+// TOML values with their source positions, so that every error names the file, the line and the key.
 #pragma once
 
 #include <toml++/toml.h>
@@ -28,8 +28,8 @@ class Field {
   /// Text that is fit to name a job or a switch.
   const std::string& name() const;
   bool flag() const;
-  int64_t integer(int64_t least, int64_t greatest) const;
-  double number(double least, double greatest) const;
+  int64_t integer(int64_t min, int64_t max) const;
+  double number(double min, double max) const;
   Duration time() const;
   Duration positive_time() const;
   Bytes size(double scale) const;
@@ -37,7 +37,7 @@ class Field {
 
   template <class Enumeration>
   Enumeration choice(std::span<const std::string_view> names) const {
-    return static_cast<Enumeration>(place_among(names));
+    return static_cast<Enumeration>(index_among(names));
   }
 
   /// A list's items. Any other value counts as a list of one.
@@ -46,7 +46,7 @@ class Field {
  private:
   friend class Table;
 
-  size_t place_among(std::span<const std::string_view> names) const;
+  size_t index_among(std::span<const std::string_view> names) const;
   template <class Parse>
   auto parsed(std::string_view example, Parse parse) const;
 

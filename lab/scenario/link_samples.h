@@ -11,7 +11,7 @@ namespace taketurns {
 
 inline constexpr std::string_view kLinkSamplesFile = "links.csv";
 
-/// Of the interval that ends at `time`.
+/// Describes the interval that ends at `time`.
 struct LinkSample {
   Duration time{};
   LinkId link = 0;

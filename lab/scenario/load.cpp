@@ -3,20 +3,20 @@
 #include <algorithm>
 #include <cmath>
 
-#include "scenario/ways.h"
+#include "scenario/ideal_routing.h"
 
 namespace taketurns {
 namespace {
 
 // For each flow, as the simulator counts them with bursts of one byte.
-constexpr double kChatterPerBurst = 5;
-constexpr double kChatterPerSecond = 32;
+constexpr double kControlPacketsPerBurst = 5;
+constexpr double kControlPacketsPerSecond = 32;
 
 }  // namespace
 
 Load offered_load(const Scenario& scenario) {
   Load load{.links = std::vector<Rate>(scenario.links.size())};
-  Ways ways(scenario);
+  IdealRouting routing(scenario);
   for (const Job& job : scenario.jobs) {
     Bytes cycle;
     for (const Step& step : job.steps) cycle += step.burst;
@@ -27,8 +27,9 @@ Load offered_load(const Scenario& scenario) {
     for (const Flow& flow : job.flows) {
       const Bytes size = flow.share_of(mean_burst);
       load.packets += iterations * std::ceil(size / scenario.mtu);
-      load.chatter += iterations * kChatterPerBurst + seconds * kChatterPerSecond;
-      for (const auto [link, part] : ways.possible(flow)) load.links[link] = load.links[link] + size / iteration * part;
+      load.control_packets += iterations * kControlPacketsPerBurst + seconds * kControlPacketsPerSecond;
+      for (const auto [link, part] : routing.possible(flow))
+        load.links[link] = load.links[link] + size / iteration * part;
     }
   }
   return load;

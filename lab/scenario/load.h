@@ -10,8 +10,8 @@ namespace taketurns {
 struct Load {
   /// By LinkId: payload, averaged over whole iterations, with every job running. Under ECMP it is spread evenly.
   std::vector<Rate> links;
-  double packets = 0;  ///< Of data, over the whole run.
-  double chatter = 0;  ///< Roughly, the other packets: barriers, commits and heartbeats, with their replies.
+  double packets = 0;          ///< Data packets, over the whole run.
+  double control_packets = 0;  ///< Roughly, the other packets: barriers, commits and heartbeats, with their replies.
 };
 
 Load offered_load(const Scenario& scenario);

@@ -5,18 +5,18 @@
 #include <span>
 #include <vector>
 
-#include "scenario/ways.h"
+#include "scenario/ideal_routing.h"
 
 namespace taketurns {
 
-/// Keeps its working memory, so that each sharing costs only as much as its ways are long.
+/// Keeps its working memory, so that each sharing costs only as much as its flows have links.
 class MaxMin {
  public:
   explicit MaxMin(std::span<const Link> links);
 
   void set_rate(LinkId link, Rate rate) { links_[link].rate = rate.bytes_per_second(); }
-  /// The rate of a flow on each of `ways`, while all of them send at once. Valid until the next call.
-  const std::vector<Rate>& share(std::span<const Way* const> ways);
+  /// The rate of a flow for each of `flows`, while all of them send at once. Valid until the next call.
+  const std::vector<Rate>& share(std::span<const FlowLinks* const> flows);
 
  private:
   struct Sharing {
@@ -26,12 +26,12 @@ class MaxMin {
     uint32_t unsettled = 0;  // Zero between calls.
     uint32_t last_user = 0;
 
-    /// A load of next to nothing is mostly rounding, and limits no flow.
+    /// A load near zero is rounding error, and limits no flow.
     double share() const { return load > 1e-9 ? spare / load : std::numeric_limits<double>::infinity(); }
   };
   /// The users of one link form a list.
   struct User {
-    uint32_t way;
+    uint32_t flow;
     uint32_t previous;
   };
 

@@ -11,7 +11,7 @@ inline size_t count_flows(Pattern pattern, size_t workers) {
   return (pattern == Pattern::all_to_all ? workers : 1) * (workers - 1);
 }
 
-/// Without its route. Flows are in order of source, then of target.
+/// Returns the flow without its route. Flows are ordered by source, then by target.
 inline Flow nth_flow(Pattern pattern, uint32_t workers, uint32_t index) {
   if (pattern == Pattern::pairs) return {index, index + workers / 2};
   if (pattern == Pattern::ring) return {index, (index + 1) % workers};

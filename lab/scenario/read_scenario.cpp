@@ -65,7 +65,7 @@ Scenario parse_scenario(std::string_view text, const std::filesystem::path& file
   read_fabric(top.get("fabric"), draft);
   read_jobs(top.get("job"), draft);
   read_events(top.items("event"), draft);
-  work_out_reference_times(scenario);
+  compute_reference_times(scenario);
   if (overrides.random_starts) delay_starts(scenario);
   return std::move(scenario);
 }

@@ -32,7 +32,7 @@ class Router {
     uint64_t count : 40 = 0;  // Stops growing past any hash, where it no longer changes the choice.
   };
 
-  /// From each switch. Worked out when first needed.
+  /// The shortest paths from each switch, computed when first needed.
   const std::vector<Paths>& paths_to(SwitchId destination) const;
 
   std::vector<std::vector<Exit>> exits_;  // In order of the next switch's name.

@@ -15,23 +15,23 @@ namespace {
 constexpr Rate kUnlimited = Rate::bytes_per_second(std::numeric_limits<double>::infinity());
 
 /// The pace of a worker's whole burst that the job's slowest flow allows, with the fabric to itself.
-Rate solo_pace(const Job& job, Balancing balancing, Ways& ways, MaxMin& max_min) {
-  std::vector<Way> own;
-  std::vector<const Way*> sending;
+Rate solo_pace(const Job& job, Balancing balancing, IdealRouting& routing, MaxMin& max_min) {
+  std::vector<FlowLinks> own;
+  std::vector<const FlowLinks*> sending;
   own.reserve(job.flows.size());
   sending.reserve(job.flows.size());
-  for (const Flow& flow : job.flows) sending.push_back(&own.emplace_back(ways.of(flow, balancing)));
+  for (const Flow& flow : job.flows) sending.push_back(&own.emplace_back(routing.of(flow, balancing)));
   const std::vector<Rate>& rates = max_min.share(sending);
   Rate pace = kUnlimited;
   for (size_t index = 0; index < rates.size(); ++index) pace = std::min(pace, rates[index] / job.flows[index].part);
   return pace;
 }
 
-void refuse_vast_spreads(const Scenario& scenario, Ways& ways) {
+void refuse_vast_spreads(const Scenario& scenario, IdealRouting& routing) {
   size_t hops = 0;
   for (const Job& job : scenario.jobs) {
     for (const Flow& flow : job.flows) {
-      hops += ways.possible(flow).size();
+      hops += routing.possible(flow).size();
       if (hops <= scenario_limits::kHops) continue;
       throw Error(
           ErrorCode::invalid_argument,
@@ -43,21 +43,21 @@ void refuse_vast_spreads(const Scenario& scenario, Ways& ways) {
 
 }  // namespace
 
-std::vector<double> count_crossings(const Scenario& scenario, Ways& ways, Balancing balancing,
+std::vector<double> count_crossings(const Scenario& scenario, IdealRouting& routing, Balancing balancing,
                                     const EventList& avoided) {
   std::vector<double> crossings(scenario.links.size());
   for (const Job& job : scenario.jobs) {
     for (const Flow& flow : job.flows) {
-      for (const auto [link, part] : ways.of(flow, balancing, avoided)) crossings[link] += part;
+      for (const auto [link, part] : routing.of(flow, balancing, avoided)) crossings[link] += part;
     }
   }
   return crossings;
 }
 
-EqualShares::EqualShares(const Scenario& scenario, Ways& ways, EventList avoided)
-    : ways_(ways), avoided_(std::move(avoided)) {
+EqualShares::EqualShares(const Scenario& scenario, IdealRouting& routing, EventList avoided)
+    : routing_(routing), avoided_(std::move(avoided)) {
   for (const Balancing balancing : balancings(scenario)) {
-    crossings_.emplace_back(balancing, count_crossings(scenario, ways, balancing, avoided_));
+    crossings_.emplace_back(balancing, count_crossings(scenario, routing, balancing, avoided_));
   }
 }
 
@@ -65,7 +65,7 @@ Rate EqualShares::pace(const Job& job, const std::function<Rate(LinkId)>& rate_o
   Rate pace = kUnlimited;
   for (const auto& [balancing, crossings] : crossings_) {
     for (const Flow& flow : job.flows) {
-      for (const Crossing& crossing : ways_.of(flow, balancing, avoided_)) {
+      for (const LinkFraction& crossing : routing_.of(flow, balancing, avoided_)) {
         pace = std::min(pace, rate_of(crossing.link) / (crossings[crossing.link] * flow.part));
       }
     }
@@ -73,15 +73,15 @@ Rate EqualShares::pace(const Job& job, const std::function<Rate(LinkId)>& rate_o
   return pace;
 }
 
-void work_out_reference_times(Scenario& scenario) {
-  Ways ways(scenario);
-  if (scenario.routing == Routing::ecmp) refuse_vast_spreads(scenario, ways);
-  const EqualShares equal_shares(scenario, ways);
+void compute_reference_times(Scenario& scenario) {
+  IdealRouting routing(scenario);
+  if (scenario.routing == Routing::ecmp) refuse_vast_spreads(scenario, routing);
+  const EqualShares equal_shares(scenario, routing);
   MaxMin max_min(scenario.links);
   for (Job& job : scenario.jobs) {
     Rate solo;
     for (const Balancing balancing : balancings(scenario))
-      solo = std::max(solo, solo_pace(job, balancing, ways, max_min));
+      solo = std::max(solo, solo_pace(job, balancing, routing, max_min));
     const Rate equal_share = equal_shares.pace(job, [&](LinkId link) { return scenario.links[link].rate; });
     for (Step& step : job.steps) {
       step.solo = step.burst / solo;

@@ -69,7 +69,7 @@ void SimulatedDisk::lose_power() {
 }
 
 void SimulatedDisk::tear(const std::vector<std::byte>& written, std::vector<std::byte>& kept) {
-  // The file may have grown part of the way. Of the bytes that changed, one stretch is new, or else is rubbish.
+  // The file may have grown part of the way. Of the bytes that changed, one stretch is new, or else is garbage.
   kept.resize(kept.size() + random_.below(written.size() - kept.size() + 1));
   std::vector<size_t> changed;
   for (size_t index = 0; index < kept.size(); ++index) {
@@ -77,9 +77,9 @@ void SimulatedDisk::tear(const std::vector<std::byte>& written, std::vector<std:
   }
   const size_t first = random_.chance(0.5) ? 0 : random_.below(changed.size() + 1);
   const size_t end = first + random_.below(changed.size() - first + 1);
-  const bool is_rubbish = random_.chance(0.25);
+  const bool is_garbage = random_.chance(0.25);
   for (const size_t index : std::span(changed).subspan(first, end - first)) {
-    kept[index] = is_rubbish ? static_cast<std::byte>(random_.next()) : written[index];
+    kept[index] = is_garbage ? static_cast<std::byte>(random_.next()) : written[index];
   }
 }
 

@@ -11,7 +11,7 @@
 namespace taketurns::sim {
 
 struct DiskOptions {
-  /// A write reports after the first, plus an exponential draw with the second as its mean.
+  /// A write takes the first time, plus an exponential draw whose mean is the second.
   Duration least_sync_time = std::chrono::milliseconds(1);
   Duration mean_extra_sync_time = std::chrono::microseconds(500);
 };
@@ -37,7 +37,7 @@ class SimulatedDisk : public Disk, private Timer {
   /// While it is full, a write fails, and may have changed any first part of its bytes.
   void set_full(bool full) { full_ = full; }
 
-  /// From now on writes take turns, and each takes at least `time`.
+  /// From now on writes run one at a time, and each takes at least `time`.
   void slow_down(Duration time) { time_each_ = time; }
   /// No write that begins from now on reports before `time`.
   void hang_until(Time time) { hung_until_ = time; }

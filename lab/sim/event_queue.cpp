@@ -48,13 +48,13 @@ void EventQueue::run_until(Time end) {
 
 void EventQueue::add_to_open_slot(Timer& timer) {
   timer.link_ = nullptr;
-  const Entry entry{timer.due_, timer.turn_, &timer};
+  const Entry entry{timer.due_, timer.sequence_, &timer};
   open_.insert(std::upper_bound(open_.begin() + static_cast<ptrdiff_t>(next_open_), open_.end(), entry), entry);
 }
 
 void EventQueue::remove(Timer& timer) {
   if (timer.link_ == nullptr) {
-    const Entry entry{timer.due_, timer.turn_, &timer};
+    const Entry entry{timer.due_, timer.sequence_, &timer};
     std::lower_bound(open_.begin() + static_cast<ptrdiff_t>(next_open_), open_.end(), entry)->timer = nullptr;
   } else {
     *timer.link_ = timer.next_;
@@ -74,7 +74,7 @@ inline Timer* EventQueue::advance() {
   open_.clear();
   next_open_ = 0;
 
-  // To the next occupied slot, but no further than the start of the next round, which draws on the far wheel.
+  // To the next occupied slot, but no further than the start of the next rotation, which draws on the far wheel.
   uint64_t slot = open_slot_ + 1;
   while (slot % kNearSlots != 0) {
     const uint64_t later = occupied_[slot % kNearSlots / 64] >> (slot % 64);
@@ -88,23 +88,23 @@ inline Timer* EventQueue::advance() {
   if (prefetches_) prefetch_ahead_of(slot);
 
   const uint64_t index = slot % kNearSlots;
-  if (index == 0) begin_round();
+  if (index == 0) begin_rotation();
   occupied_[index / 64] &= ~(uint64_t{1} << (index % 64));
   return std::exchange(near_[index], nullptr);
 }
 
-void EventQueue::begin_round() {
+void EventQueue::begin_rotation() {
   for (Timer* timer = std::exchange(far_[(open_slot_ >> kNearBits) % kFarSlots], nullptr); timer != nullptr;) {
     Timer& waiting = *std::exchange(timer, timer->next_);
     // Those of the first slot join its list, which is about to be opened.
-    slot_of(waiting.due_) == open_slot_ ? push(near_[0], waiting) : file(waiting);
+    slot_of(waiting.due_) == open_slot_ ? push(near_[0], waiting) : insert(waiting);
   }
 }
 
 void EventQueue::open(Timer* first) {
   for (Timer* timer = first; timer != nullptr; timer = timer->next_) {
     timer->link_ = nullptr;
-    open_.push_back({timer->due_, timer->turn_, timer});
+    open_.push_back({timer->due_, timer->sequence_, timer});
   }
   std::sort(open_.begin(), open_.end());
 }

@@ -27,8 +27,8 @@ class Timer {
 
   /// kNever unless it is waiting.
   Time due() const { return due_; }
-  /// Orders those of one queue that are due at the same time.
-  uint64_t turn() const { return turn_; }
+  /// Breaks ties between timers that are due at the same time.
+  uint64_t sequence() const { return sequence_; }
 
  private:
   friend class EventQueue;
@@ -37,7 +37,7 @@ class Timer {
   virtual void prefetch() const {}
 
   Time due_ = kNever;
-  uint64_t turn_ = 0;
+  uint64_t sequence_ = 0;
   Timer* next_ = nullptr;
   Timer** link_ = nullptr;  // What points to it, or null once its slot has been opened.
 };
@@ -56,8 +56,8 @@ class alignas(64) EventQueue {
     cancel(timer);
     if (time == kNever) return;
     timer.due_ = std::max(time, now_);
-    timer.turn_ = ++turns_;
-    file(timer);
+    timer.sequence_ = ++last_sequence_;
+    insert(timer);
   }
   void cancel(Timer& timer) {
     if (timer.due_ != kNever) remove(timer);
@@ -73,14 +73,14 @@ class alignas(64) EventQueue {
  private:
   static constexpr int kNearBits = 13;
   static constexpr uint64_t kNearSlots = 1 << kNearBits;
-  static constexpr uint64_t kFarSlots = 1 << 10;  // Each is one whole round of the near wheel.
+  static constexpr uint64_t kFarSlots = 1 << 10;  // Each is one whole rotation of the near wheel.
 
   struct Entry {
     Time due;
-    uint64_t turn;
+    uint64_t sequence;
     Timer* timer;  // Null if cancelled.
 
-    bool operator<(const Entry& other) const { return due != other.due ? due < other.due : turn < other.turn; }
+    bool operator<(const Entry& other) const { return due != other.due ? due < other.due : sequence < other.sequence; }
   };
   struct Action : Timer {
     void fire() override;
@@ -92,7 +92,7 @@ class alignas(64) EventQueue {
 
   uint64_t slot_of(Time time) const { return static_cast<uint64_t>(time.time_since_epoch().count()) >> slot_bits_; }
 
-  void file(Timer& timer) {
+  void insert(Timer& timer) {
     const uint64_t slot = slot_of(timer.due_);
     if (slot <= open_slot_) {
       add_to_open_slot(timer);
@@ -119,7 +119,7 @@ class alignas(64) EventQueue {
   }
   /// Moves on to the next slot that may hold anything, and takes out its list.
   Timer* advance();
-  void begin_round();
+  void begin_rotation();
   void open(Timer* first);
   void prefetch_ahead_of(uint64_t slot) const;
 
@@ -127,7 +127,7 @@ class alignas(64) EventQueue {
   int slot_bits_;
   bool prefetches_;
   bool stopped_ = false;
-  uint64_t turns_ = 0;
+  uint64_t last_sequence_ = 0;
   uint64_t open_slot_ = 0;
   std::vector<Entry> open_;  // Sorted.
   size_t next_open_ = 0;

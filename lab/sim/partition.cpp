@@ -11,7 +11,7 @@ namespace {
 constexpr size_t kMaxShards = 16;
 /// Shards meet after every link delay, which is worth it only if each has this much to do in between.
 constexpr double kMinCrossingsPerRound = 8;
-/// With fewer, the bursts of the moment may all be in a few shards.
+/// With fewer workers in each shard, the bursts in progress may all be in a few shards.
 constexpr size_t kMinWorkersPerShard = 32;
 
 /// Workers on one switch stay together, as far as shards of equal size allow.
@@ -47,10 +47,10 @@ Partition partition(const Scenario& scenario) {
   Rate traffic;
   for (const Rate rate : offered_load(scenario).links) traffic = traffic + rate;
   const double crossings_per_second = traffic.bytes_per_second() / static_cast<double>(scenario.mtu.count());
-  const double worth = crossings_per_second * to_seconds(scenario.delay) / kMinCrossingsPerRound;
-  const size_t most = std::clamp<size_t>(scenario.workers.size() / kMinWorkersPerShard, 1, kMaxShards);
+  const double useful_shards = crossings_per_second * to_seconds(scenario.delay) / kMinCrossingsPerRound;
+  const size_t max_shards = std::clamp<size_t>(scenario.workers.size() / kMinWorkersPerShard, 1, kMaxShards);
 
-  Partition result{.shards = static_cast<size_t>(std::clamp(worth, 1.0, static_cast<double>(most)))};
+  Partition result{.shards = static_cast<size_t>(std::clamp(useful_shards, 1.0, static_cast<double>(max_shards)))};
   result.slot = std::clamp<Duration>(from_seconds(static_cast<double>(result.shards) / crossings_per_second),
                                      Duration(8), std::chrono::microseconds(16));
   result.workers = place_workers(scenario, result.shards);

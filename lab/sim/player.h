@@ -15,21 +15,21 @@ struct PlayOptions {
   /// Real payloads go through real ciphers. The record is the same either way.
   Payloads payloads = Payloads::hollow;
   bool durable = true;  ///< See WorkerSetup.
-  /// At most. Only large scenarios use several, and the result does not depend on how many.
+  /// An upper limit. Only large scenarios use several, and the result does not depend on how many.
   size_t threads = 1;
   /// Optional. Called now and then with the scenario time reached.
   std::function<void(Duration)> on_progress;
   /// Optional, for tests that plant faults: what runs in place of a SyntheticWorker, and the Crypto of all hosts.
   std::function<std::shared_ptr<void>(Transport&, LogSink&, WorkerSetup, Host&)> make_worker;
   Crypto* crypto = nullptr;
-  Params params{};  ///< Of all workers.
+  Params params{};  ///< The control law's constants, for all workers.
 };
 
 struct Playback {
   Run run;
   std::vector<LinkSample> link_samples;
   std::vector<PortCounters> ports;  ///< By LinkId.
-  Duration length{};                ///< Of scenario time.
+  Duration length{};                ///< In scenario time.
   uint64_t datagrams = 0;
   uint64_t batches = 0;  ///< On real hosts, CPU time follows these rather than the datagrams.
 };

@@ -3,23 +3,23 @@
 namespace taketurns::sim {
 namespace {
 
-/// A round takes some microseconds. A thread that waits for longer does the work of those that have lost their core.
-constexpr Duration kPatience = std::chrono::microseconds(50);
+/// A round takes some microseconds. A thread that waits longer steals the shards of threads that were descheduled.
+constexpr Duration kStealAfter = std::chrono::microseconds(50);
 
 }  // namespace
 
-ShardRunner::ShardRunner(Fabric& fabric, Duration least_delay, size_t threads)
+ShardRunner::ShardRunner(Fabric& fabric, Duration min_delay, size_t threads)
     : fabric_(fabric),
-      round_length_(least_delay),
+      round_length_(min_delay),
       threads_(std::clamp<size_t>(threads, 1, fabric.shard_count())),
       claimed_(fabric.shard_count()),
       failures_(fabric.shard_count()),
-      gate_(static_cast<ptrdiff_t>(threads_)) {
+      barrier_(static_cast<ptrdiff_t>(threads_)) {
   for (size_t thread = 1; thread < threads_; ++thread) {
     helpers_.emplace_back([this, thread] {
-      for (gate_.arrive_and_wait(); !closing_; gate_.arrive_and_wait()) {
+      for (barrier_.arrive_and_wait(); !closing_; barrier_.arrive_and_wait()) {
         work(thread);
-        gate_.arrive_and_wait();
+        barrier_.arrive_and_wait();
       }
     });
   }
@@ -27,7 +27,7 @@ ShardRunner::ShardRunner(Fabric& fabric, Duration least_delay, size_t threads)
 
 ShardRunner::~ShardRunner() {
   closing_ = true;
-  gate_.arrive_and_wait();
+  barrier_.arrive_and_wait();
 }
 
 void ShardRunner::run_until(Time end) {
@@ -37,9 +37,9 @@ void ShardRunner::run_until(Time end) {
   rounds_ = (end_ - begin_ + round_length_ - Duration(1)) / round_length_;
   done_.value = 0;
   for (Count& count : claimed_) count.value = 0;
-  gate_.arrive_and_wait();
+  barrier_.arrive_and_wait();
   work(0);
-  gate_.arrive_and_wait();
+  barrier_.arrive_and_wait();
   for (const std::exception_ptr& failure : failures_) {
     if (failure) std::rethrow_exception(failure);
   }
@@ -52,7 +52,7 @@ void ShardRunner::work(size_t thread) {
     done_.value += run_unclaimed(round, thread * shards / threads_, (thread + 1) * shards / threads_);
     const Time began_waiting = std::chrono::steady_clock::now();
     while (done_.value / shards == round) {
-      if (std::chrono::steady_clock::now() - began_waiting < kPatience) continue;
+      if (std::chrono::steady_clock::now() - began_waiting < kStealAfter) continue;
       if (const size_t count = run_unclaimed(round, 0, shards)) {
         done_.value += count;
       } else {

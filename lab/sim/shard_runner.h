@@ -15,8 +15,8 @@ namespace taketurns::sim {
 /// the shards are independent, and it makes no difference which thread runs which, or in what order.
 class ShardRunner {
  public:
-  /// `least_delay` is that of the fabric's ports, and must be positive if there are several shards.
-  ShardRunner(Fabric& fabric, Duration least_delay, size_t threads);
+  /// `min_delay` is that of the fabric's ports, and must be positive if there are several shards.
+  ShardRunner(Fabric& fabric, Duration min_delay, size_t threads);
   ~ShardRunner();
 
   /// Brings every shard to `end`. Passes on an exception from any of them.
@@ -42,7 +42,7 @@ class ShardRunner {
   std::vector<Count> claimed_;                // By shard: the rounds that some thread has begun.
   Count done_;                                // Rounds times shards.
   std::vector<std::exception_ptr> failures_;  // By shard.
-  std::barrier<> gate_;
+  std::barrier<> barrier_;
   std::vector<std::jthread> helpers_;
 };
 

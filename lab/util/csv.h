@@ -53,7 +53,7 @@ class CsvReader {
       split(row, separator_, fields_);
       if (std::ranges::all_of(fields_, &std::string_view::empty)) continue;
       if (std::exchange(is_first_row_, false) && read_header(row)) continue;
-      if (!places_.empty()) put_in_order();
+      if (!column_indices_.empty()) put_in_order();
       return true;
     }
     return false;
@@ -73,7 +73,7 @@ class CsvReader {
     return error == std::errc() && end == fields_[column].end();
   }
 
-  /// The complaint about the current row, whose first bad or missing field is `column`.
+  /// The error for the current row, whose first bad or missing field is `column`.
   Error unreadable(size_t column) const {
     const std::string cause = column < columns_.size() ? fmt::format("its `{}` is missing or wrong", columns_[column])
                                                        : "it has too many fields";
@@ -99,14 +99,14 @@ class CsvReader {
     std::vector<std::string_view> names;
     for (const char separator : {',', ';', '\t'}) {
       split(row, separator, names);
-      std::vector<size_t> places;
+      std::vector<size_t> indices;
       for (const std::string_view column : columns_) {
         const auto name = std::ranges::find_if(names, [&](auto other) { return equal_ignoring_case(other, column); });
-        if (name != names.end()) places.push_back(name - names.begin());
+        if (name != names.end()) indices.push_back(name - names.begin());
       }
-      if (places.size() < columns_.size()) continue;
+      if (indices.size() < columns_.size()) continue;
       separator_ = separator;
-      if (names.size() > columns_.size() || !std::ranges::is_sorted(places)) places_ = places;
+      if (names.size() > columns_.size() || !std::ranges::is_sorted(indices)) column_indices_ = indices;
       return true;
     }
     return false;
@@ -114,7 +114,7 @@ class CsvReader {
 
   void put_in_order() {
     const std::vector<std::string_view> written = std::exchange(fields_, {});
-    for (const size_t place : places_) fields_.push_back(place < written.size() ? written[place] : "");
+    for (const size_t index : column_indices_) fields_.push_back(index < written.size() ? written[index] : "");
   }
 
   std::string_view rest_;
@@ -122,7 +122,7 @@ class CsvReader {
   std::filesystem::path file_;
   std::vector<std::string_view> columns_;
   std::vector<std::string_view> fields_;
-  std::vector<size_t> places_;  // Of the columns in the file. Empty if it has just those, in order.
+  std::vector<size_t> column_indices_;  // Where the file has each column. Empty if it has just those, in order.
   char separator_ = ',';
   size_t line_ = 0;
   bool is_first_row_ = true;

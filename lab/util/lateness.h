@@ -26,7 +26,7 @@ class Lateness {
 
   uint64_t count() const { return std::accumulate(counts_.begin(), counts_.end(), uint64_t{0}); }
 
-  /// What that `fraction` of the samples lie below. Zero if there are none.
+  /// The value that `fraction` of the samples lie below. Zero if there are none.
   Duration quantile(double fraction) const {
     const double wanted = fraction * static_cast<double>(count());
     uint64_t seen = 0;

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "audit/audit.h"
-#include "scenario/ways.h"
+#include "scenario/ideal_routing.h"
 #include "support/scenarios.h"
 
 namespace taketurns {
@@ -161,7 +161,7 @@ TEST(Ecmp, AFlowIsSpreadEvenlyOverPathsNotOverNextHops) {
                   links, event("cut", "link = ['z', 'd']", "0s")),
       "test.toml");
   const auto part_on_a_b = [&](const EventList& avoided) {
-    const Way way = Ways(scenario).of(scenario.jobs[0].flows[0], Balancing::spread, avoided);
+    const FlowLinks way = IdealRouting(scenario).of(scenario.jobs[0].flows[0], Balancing::spread, avoided);
     EXPECT_EQ(scenario.link_name(way[1].link), "a>b");
     return way[1].part;
   };

@@ -100,7 +100,7 @@ TEST_F(RecordTest, ANewGenerationGivesUpTheBurstUnderWay) {
                                     FieldsAre(0, 1, 0, 500ms, 591ms, 601ms, true, 1)));
 }
 
-TEST_F(RecordTest, AJobThatStartsOverWithNoWitnessIsANewGenerationToo) {
+TEST_F(RecordTest, AJobThatStartsOverWithNoEndThatRemembersIsANewGenerationToo) {
   for (const int iteration : {0, 1, 2}) log_burst(100ms * (iteration + 1), iteration);
   log_burst(900ms, 0);
   EXPECT_THAT(record().back(), FieldsAre(0, 3, 0, 310ms, 900ms, 910ms, true, 1));

@@ -36,7 +36,7 @@ TEST(Health, OtherProgramsAreBlamedWhenTheRunWasLight) {
   EXPECT_THAT(overload->warning, HasSubstr("Other programs"));
 }
 
-TEST(Health, TimersThatAreLateOnlyWhenManyBurstsMeetSpoilARun) {
+TEST(Health, TimersThatAreLateOnlyWhenManyBurstsMeetMakeARunUntrusted) {
   const auto with_late_timers = [](int in_a_thousand, Duration late) {
     Health health = with_late_deliveries(0, 6.6);
     for (int index = 0; index < 1000; ++index) health.worker_timers.add(index < in_a_thousand ? late : 150us);
@@ -50,7 +50,7 @@ TEST(Health, TimersThatAreLateOnlyWhenManyBurstsMeetSpoilARun) {
   EXPECT_THAT(overload->warning, HasSubstr("1% of the workers' timers"));
 }
 
-TEST(Health, LateTimersOrKernelDropsAloneSpoilARun) {
+TEST(Health, LateTimersOrKernelDropsAloneMakeARunUntrusted) {
   Health health = with_late_deliveries(0, 1);
   health.fabric.overflowed = 10;
   EXPECT_THAT(judge(health, kBuffer).value().warning, HasSubstr("rmem_max"));

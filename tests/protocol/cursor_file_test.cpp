@@ -64,7 +64,7 @@ TEST_F(CursorFileTest, AnotherStreamsFileCountsAsEmpty) {
 TEST_F(CursorFileTest, LaterVersionIsRefused) {
   std::vector<std::byte> contents = golden();
   contents.at(sizeof(uint64_t)) = std::byte{2};
-  mend_checksum(kName, contents);
+  fix_checksum(kName, contents);
   EXPECT_THAT([&] { load(contents); }, throws_error(ErrorCode::storage, "format 2"));
 }
 

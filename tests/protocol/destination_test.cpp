@@ -57,7 +57,7 @@ TEST_F(DestinationTest, AsksUntilTheNameResolves) {
   EXPECT_THAT(run_for(1100ms), testing::ElementsAre(kFirst));
 }
 
-TEST_F(DestinationTest, GivesEachAddressItsTurnThoughTheServerRotatesThem) {
+TEST_F(DestinationTest, TriesEachAddressThoughTheServerRotatesThem) {
   answer_ = {kFirst, kSecond, kThird};
   destination_.on_unanswered();
   EXPECT_THAT(run_for(2s), testing::ElementsAre(kFirst, kSecond, kThird, kFirst, kSecond, kThird));

@@ -65,15 +65,15 @@ TEST_F(NoEntry, Replays) {
   expect_no_harm(flood([](std::vector<std::byte>&) {}));
 }
 
-TEST_F(NoEntry, SpoiledPacketsLeaveAPostedBufferAlonePastItsMessage) {
+TEST_F(NoEntry, CorruptedPacketsLeaveAPostedBufferAlonePastItsMessage) {
   std::vector<std::byte> buffer(100'000);
   ReceiveStream& receiver = b.open_receiver({}, "posted");
   receiver.post(buffer);
   bed.filter = [&](const sim::Datagram& packet) {
     for (size_t bit = 0; bit < 8 * std::min(packet.bytes.size(), sizeof(DataHeader)); ++bit) {
-      std::vector<std::byte> spoiled(packet.bytes.begin(), packet.bytes.end());
-      spoiled[bit / 8] ^= std::byte{1} << bit % 8;
-      bed.inject(packet, spoiled);
+      std::vector<std::byte> corrupted(packet.bytes.begin(), packet.bytes.end());
+      corrupted[bit / 8] ^= std::byte{1} << bit % 8;
+      bed.inject(packet, corrupted);
     }
     return true;
   };
@@ -113,14 +113,14 @@ TEST_F(NoEntry, WholeSessionReplayedToAFreshProcess) {
 }
 
 TEST_F(NoEntry, WrongKeyGetsNoReply) {
-  Machine& stranger = bed.add_machine();
-  stranger.restart({{std::byte{2}}});
+  Machine& outsider = bed.add_machine();
+  outsider.restart({{std::byte{2}}});
   int replies = 0;
   bed.filter = [&](const sim::Datagram& packet) {
-    replies += packet.to == stranger.host.id();
+    replies += packet.to == outsider.host.id();
     return true;
   };
-  SendStream& intruder = stranger.open_sender(b, {.durable = true, .timeout = 600s});
+  SendStream& intruder = outsider.open_sender(b, {.durable = true, .timeout = 600s});
   send_all(intruder);
   bed.run_for(601s);
   EXPECT_EQ(failure_of(intruder), ErrorCode::peer_silent);
@@ -160,9 +160,9 @@ TEST(PacketKeys, OpenPacketsReorderedAcrossAChange) {
     std::vector<std::byte> packet(frames.size() + kControlOverhead);
     sealer.seal_frames(1, number, frames, packet);
     ASSERT_EQ(expand(read_header<PacketHeader>(packet).number, kPacketNumberBits, kChange - 1), number);
-    std::vector<std::byte> room;
-    EXPECT_FALSE(opener.open_frames(number - (1 << kPacketNumberBits), packet, room));
-    EXPECT_TRUE(std::ranges::equal(opener.open_frames(number, packet, room).value(), frames));
+    std::vector<std::byte> buffer;
+    EXPECT_FALSE(opener.open_frames(number - (1 << kPacketNumberBits), packet, buffer));
+    EXPECT_TRUE(std::ranges::equal(opener.open_frames(number, packet, buffer).value(), frames));
   }
 }
 

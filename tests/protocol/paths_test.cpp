@@ -171,7 +171,7 @@ TEST(Connecting, AnAbsentHostBacksOff) {
 }
 
 // A receiver that falls behind in an incast pauses most senders, and later sends each a grant in a reply of its own.
-TEST(Replies, ThatGrantATurnAreRepeated) {
+TEST(Replies, ThatCarryAGrantAreRepeated) {
   const auto longest_wait = [](bool loses_grants) {
     SpineRig rig({Spine{kGigabit * 100}}, kGigabit * 100);
     SpineRig::Process& hub = rig.add_process(0, Bytes(1 << 20));

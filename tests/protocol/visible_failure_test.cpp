@@ -113,7 +113,7 @@ TEST_F(VisibleFailure, AbortWithDataInFlightReachesThePeer) {
   EXPECT_THAT(sink->stream->status().error->what(), HasSubstr("no longer wanted"));
 }
 
-TEST(MendedCut, CarriesDataWithin250Milliseconds) {
+TEST(RepairedCut, CarriesDataWithin250Milliseconds) {
   for (const Policy policy : {Policy::taketurns, Policy::fair, Policy::mltcp}) {
     // After 10 s the responder has forgotten the session, so data waits for the next Hello.
     for (const Duration length : {30ms, 700ms, 3'333ms, 11'000ms, 11'125ms, 11'250ms, 11'375ms, 25'000ms}) {

@@ -146,10 +146,10 @@ def test_errors_are_typed_and_name_their_cause(ends):
 
 def test_a_silent_peer_fails_the_stream(ends):
 
-    with taketurns.Endpoint(taketurns.Key.generate(), "127.0.0.1:0") as stranger:
-        sender = ends[0].open_sender(stranger.address, "other", timeout=0.3)
+    with taketurns.Endpoint(taketurns.Key.generate(), "127.0.0.1:0") as wrong_key:
+        sender = ends[0].open_sender(wrong_key.address, "other", timeout=0.3)
         sender.send(b"x")
-        with pytest.raises(taketurns.PeerSilentError, match=stranger.address):
+        with pytest.raises(taketurns.PeerSilentError, match=wrong_key.address):
             sender.flush(timeout=PATIENCE)
 
 

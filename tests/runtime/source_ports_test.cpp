@@ -96,12 +96,14 @@ TEST(SocketNetwork, NeverFragmentsFromAnyPort) {
       [] {
         SocketNetwork network(Address::ipv4(0, 0), {}, TransportClock(1));
         std::ranges::fill(network.batch_buffer(), std::byte{});
-        for (const auto& [peer, room] : {std::pair("127.0.0.1:9", 1472), {"[::1]:9", 1452}}) {
+        for (const auto& [peer, max_payload] : {std::pair("127.0.0.1:9", 1472), {"[::1]:9", 1452}}) {
           for (const PortIndex port : {0, 1}) {
-            for (const auto& [length, stride] :
-                 {std::pair(room, room), {room + 1, room + 1}, {9000, room}, {9000, room + 1}}) {
+            for (const auto& [length, stride] : {std::pair(max_payload, max_payload),
+                                                 {max_payload + 1, max_payload + 1},
+                                                 {9000, max_payload},
+                                                 {9000, max_payload + 1}}) {
               network.transmit(port, Address::resolve(peer), length, stride);
-              EXPECT_EQ(network.exceeded_mtu(), stride > room) << peer << " " << length;
+              EXPECT_EQ(network.exceeded_mtu(), stride > max_payload) << peer << " " << length;
             }
           }
         }

@@ -226,9 +226,9 @@ TEST_F(StreamHandles, FlushWhatThePeerCommittedBeforeItClosed) {
 }
 
 TEST_F(StreamHandles, FailWhenNoPeerHasTheKey) {
-  const Endpoint stranger({.listen = loopback(), .key = Key::generate()});
-  Sender sender = left_.open_sender(stranger.address(), "stream", {{.timeout = 300ms}});
-  EXPECT_THAT([&] { sender.finish(kPatient); }, throws_error(ErrorCode::peer_silent, to_string(stranger.address())));
+  const Endpoint wrong_key({.listen = loopback(), .key = Key::generate()});
+  Sender sender = left_.open_sender(wrong_key.address(), "stream", {{.timeout = 300ms}});
+  EXPECT_THAT([&] { sender.finish(kPatient); }, throws_error(ErrorCode::peer_silent, to_string(wrong_key.address())));
 }
 
 TEST_F(StreamHandles, ResumeAfterTheReceiverRestarts) {

@@ -64,7 +64,7 @@ TEST(Port, DropsOnlyThePacketsThatDoNotFit) {
   EXPECT_EQ(port.offer(kStart + 12us, kFullDatagram).copies, 1);
 }
 
-TEST(Port, ACutDropsEverythingUntilMended) {
+TEST(Port, ACutDropsEverythingUntilRepaired) {
   Port port = make_port("1Gbit");
   port.impair({.cut = true});
   EXPECT_EQ(port.offer(kStart, 100).copies, 0);
@@ -74,7 +74,7 @@ TEST(Port, ACutDropsEverythingUntilMended) {
   EXPECT_EQ(port.offer(kStart + 1s, kFullDatagram).arrival, kStart + 1s + 22us);
 }
 
-TEST(Port, SpoilsPacketsWithTheGivenProbabilities) {
+TEST(Port, ImpairsPacketsWithTheGivenProbabilities) {
   constexpr int kPackets = 200'000;
   Port port = make_port("1Gbit");
   port.impair({.loss = 0.5, .corrupt = 0.1, .duplicate = 0.2, .reorder = 0.3});

@@ -165,14 +165,14 @@ TEST_F(LocalStreams, NeedThePeersKey) {
 }
 
 // A live local peer ignores another key. To take that for a closed port would name a paused rank as dead.
-TEST_F(LocalStreams, ReportNoRefusalByANeighbourThatIsDialledWithAnotherKey) {
+TEST_F(LocalStreams, ReportNoRefusalByALocalPeerThatIsAddressedWithAnotherKey) {
   std::atomic<int> refusals = 0;
   Endpoint from(options());
   Endpoint to(options());
   from.on_refusal([&](const Address&) { ++refusals; });
   send_one(from, to, to.address());
-  Sender stranger = from.open_sender(to.address(), "s", {{.timeout = 500ms}, false, Key::generate()});
-  EXPECT_THAT([&] { stranger.finish(kPatient); }, throws_error(ErrorCode::peer_silent));
+  Sender wrong_key = from.open_sender(to.address(), "s", {{.timeout = 500ms}, false, Key::generate()});
+  EXPECT_THAT([&] { wrong_key.finish(kPatient); }, throws_error(ErrorCode::peer_silent));
   EXPECT_EQ(refusals, 0);
 }
 

@@ -206,7 +206,7 @@ TEST(Forwarder, AStoppedSwitchCannotSpendTheTimeThatPassed) {
   EXPECT_GE(network.deliveries.front().due, 990ms);
 }
 
-TEST(Forwarder, AOneWayCutDropsThatWayUntilItIsMended) {
+TEST(Forwarder, AOneWayCutDropsThatWayUntilItIsRepaired) {
   Network network(link_event("cut", "one_way = true", "2ms"));
   for (int round = 0; round < 3; ++round) {
     network.send(0, 1, 1);

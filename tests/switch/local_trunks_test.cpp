@@ -87,7 +87,7 @@ TEST(BundleRing, AWriterThatIsKilledLeavesOnlyWholeBundlesInOrder) {
   }
 }
 
-TEST(LocalTrunks, RingTheBellOnlyOfAPartThatListensAndCountWhatItLeftNoRoomFor) {
+TEST(LocalTrunks, WakeOnlyAPartThatListensAndCountItsOverflows) {
   const Scenario scenario = two_switches("10s", pair_jobs(1));
   std::vector<PartId> owners;
   for (const Link& link : scenario.links) owners.push_back(link.from.id);  // Worker n hangs off switch n.

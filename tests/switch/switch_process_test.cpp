@@ -55,7 +55,7 @@ TEST_P(TwoSwitches, HoldALinksRateWithinOnePercentOnRealSockets) {
   const Duration packet_time = Bytes(1500) / (scenario.nic / kSlow);
   constexpr size_t kPackets = 1500;
   constexpr size_t kWindow = 500;
-  std::array<Duration, 3> least_lag{kForever, kForever, kForever};
+  std::array<Duration, 3> min_lag{kForever, kForever, kForever};
   const std::vector<std::byte> batch(kBatch * kFull);
   std::vector<std::byte> buffer(UdpSocket::kReceiveBufferSize);
   const Time began = std::chrono::steady_clock::now();
@@ -67,13 +67,13 @@ TEST_P(TwoSwitches, HoldALinksRateWithinOnePercentOnRealSockets) {
     while (const auto arrival = receiver.receive(buffer)) {
       ASSERT_EQ(arrival->from, worker_address(0, b.edge.address().port));
       ASSERT_EQ(arrival->stride, kFull);
-      Duration& least = least_lag[std::min<size_t>(3 * received / kPackets, 2)];
+      Duration& lag = min_lag[std::min<size_t>(3 * received / kPackets, 2)];
       received += arrival->datagrams.size() / kFull;
-      least = std::min<Duration>(least, arrival->arrived - began - received * packet_time);
+      lag = std::min<Duration>(lag, arrival->arrived - began - received * packet_time);
     }
   }
-  EXPECT_GT(least_lag[0], 0s);
-  EXPECT_LT(abs(least_lag[2] - least_lag[0]), kPackets / 3 * packet_time / 100);
+  EXPECT_GT(min_lag[0], 0s);
+  EXPECT_LT(abs(min_lag[2] - min_lag[0]), kPackets / 3 * packet_time / 100);
   EXPECT_GE(counters.delivered, kPackets);
 }
 

@@ -14,7 +14,7 @@ struct Compute {
 
 /// Starts a collective on the ring of all ranks. Collectives run in order, while the rank goes on with its program.
 struct Collective {
-  Bytes size;  ///< Of the whole tensor.
+  Bytes size;  ///< The size of the whole tensor.
   int passes;  ///< Around the ring: two for an all-reduce, and one for an all-gather or a reduce-scatter.
 };
 
@@ -52,7 +52,7 @@ inline Collective reduce_scatter(Bytes size) { return {size, 1}; }
 
 /// Gradients that are all-reduced together.
 struct Bucket {
-  Duration compute;  ///< Before it is ready.
+  Duration compute;  ///< The computing before it is ready.
   Bytes size;
 };
 
@@ -67,8 +67,8 @@ inline Job data_parallel(const std::vector<Bucket>& buckets, int ranks = 2) {
 
 struct Model {
   int layers = 8;
-  Duration forward;  ///< Of one layer. Its backward pass takes twice as long.
-  Bytes size;        ///< Of one layer's weights or activations, whichever the style sends.
+  Duration forward;  ///< One layer's forward pass. Its backward pass takes twice as long.
+  Bytes size;        ///< One layer's weights or activations, whichever the style sends.
   int ranks = 2;
   Duration optimizer{};  ///< Once in an iteration.
 };

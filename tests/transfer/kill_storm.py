@@ -51,7 +51,7 @@ def move_to_own_disks(transfer, cleanup):
     return disks
 
 
-def storm_one_file(transfer, disks, draw, most_signals, counts):
+def storm_one_file(transfer, disks, draw, max_signals, counts):
     size = draw.choice([0, 1, draw.randrange(1 << 20), *(draw.randrange(64 << 20) for _ in range(5))])
     transfer.fill(size, draw.random())
     relayed = size < 16 << 20 and transfer.through_relay()
@@ -63,7 +63,7 @@ def storm_one_file(transfer, disks, draw, most_signals, counts):
         return transfer.send("--burst", f"{burst}B", "--every", f"{draw.choice([0, 1, 5, 20])}ms")
 
     ends = {end: start(end) for end in ENDS}
-    for _ in range(most_signals):
+    for _ in range(max_signals):
         time.sleep(draw.expovariate(1 / 0.04))
         running = [end for end, process in ends.items() if process.poll() is None]
         if not running:

@@ -36,10 +36,10 @@ function lowerBound(sorted, value) {
   return low;
 }
 
-function roundTicks(from, to, count, leastStep = 0) {
+function roundTicks(from, to, count, minStep = 0) {
   const rough = (to - from) / count;
   const power = 10 ** Math.floor(Math.log10(rough));
-  const step = Math.max(leastStep, power * [1, 2, 5, 10].find((multiple) => multiple * power >= rough));
+  const step = Math.max(minStep, power * [1, 2, 5, 10].find((multiple) => multiple * power >= rough));
   const ticks = [];
   for (let n = Math.ceil(from / step); n * step <= to + step * 1e-9; n++) ticks.push(n * step);
   return ticks;
@@ -99,8 +99,8 @@ class Chart {
     this.pen.fillText(text, x, y);
   }
 
-  xAxis(text = (tick) => `${plain(tick)} s`, leastStep = 0) {
-    for (const tick of roundTicks(this.x0, this.x1, Math.max(2, (this.right - this.left) / 70), leastStep)) {
+  xAxis(text = (tick) => `${plain(tick)} s`, minStep = 0) {
+    for (const tick of roundTicks(this.x0, this.x1, Math.max(2, (this.right - this.left) / 70), minStep)) {
       this.pen.fillStyle = colour("grid");
       this.pen.fillRect(Math.round(this.x(tick)), this.top, 1, this.bottom - this.top + 4);
       this.label(text(tick), this.x(tick), this.bottom + 14, "center");

@@ -35,7 +35,7 @@ burst = "50MB"
   EXPECT_THROW(play(two_switches("1s", pair_jobs(1), {.policy = LabPolicy::tcp_bbr})), Error);
 }
 
-TEST(Hardships, APolicerDropsAndNeverQueues) {
+TEST(Impairments, APolicerDropsAndNeverQueues) {
   const Scenario plain = two_switches("1s", pair_jobs(1) + R"(nic = "8Gbit")", {.policy = LabPolicy::tcp_reno});
   const Playback played = play(with_text(plain, R"(rate = "800Mbit")", R"(rate = "800Mbit", policer = "2ms")"));
   EXPECT_GT(played.ports[0].overflowed, 0U);
@@ -44,7 +44,7 @@ TEST(Hardships, APolicerDropsAndNeverQueues) {
   for (const Burst& burst : played.run.bursts) EXPECT_GT(time_of(burst), 8ms);
 }
 
-TEST(Hardships, WithClassesAcksPassAQueueThatTcpFills) {
+TEST(Impairments, WithClassesAcksPassAQueueThatTcpFills) {
   const Scenario fifo = two_switches("2s", R"(
 [[job]]
 name = "small"
@@ -74,7 +74,7 @@ policy = "tcp-cubic"
   EXPECT_LT(mean_time_to_ack(with_text(fifo, "[fabric]", "[fabric]\nclasses = 2")) + 4ms, mean_time_to_ack(fifo));
 }
 
-TEST(Hardships, AJobsOwnNicSetsItsPaceWhetherItIsToldOrNot) {
+TEST(Impairments, AJobsOwnNicSetsItsPaceWhetherItIsToldOrNot) {
   for (const bool untuned : {false, true}) {
     const Scenario scenario = two_switches("1s", pair_jobs(1) + R"(nic = "200Mbit")", {.untuned = untuned});
     EXPECT_EQ(scenario.settings(0).nic_rate, untuned ? Rate() : parse_rate("200Mbit"));
@@ -83,20 +83,20 @@ TEST(Hardships, AJobsOwnNicSetsItsPaceWhetherItIsToldOrNot) {
   }
 }
 
-TEST(Hardships, ADegradeLengthensALinkForItsTime) {
+TEST(Impairments, ADegradeLengthensALinkForItsTime) {
   const std::string longer = event("degrade", "link = [\"a\", \"b\"]\ndelay = \"20ms\"", "1s", "1s");
   const Record bursts = play(two_switches("4s", pair_jobs(1) + longer)).run.bursts;
   for (const Burst& burst : bursts) EXPECT_TRUE(burst.start < 1s || burst.end > 2s || time_of(burst) > 30ms);
   EXPECT_LT(time_of(bursts.back()), 12ms);
 }
 
-TEST(Hardships, AnAbsentHostDelaysBursts) {
+TEST(Impairments, AnAbsentHostDelaysBursts) {
   const Scenario calm = two_switches("2s", pair_jobs(1));
   const Scenario busy = with_text(calm, "[fabric]", "[fabric]\nlongest_absence = \"50ms\"");
   EXPECT_LT(play(busy).run.bursts.size() + 2, play(calm).run.bursts.size());
 }
 
-TEST(Hardships, AClockStepShortensNoCompute) {
+TEST(Impairments, AClockStepShortensNoCompute) {
   const std::string steps =
       R"(clock_step = [{ worker = 0, at = "0.55s", by = "1s" }, { worker = 1, at = "1s", by = "5ms", clock = "wall" }])";
   PlayOptions options;
@@ -114,7 +114,7 @@ TEST(Hardships, AClockStepShortensNoCompute) {
   for (const Burst& burst : bursts) EXPECT_GE(burst.start - burst.compute_start, 90ms);
 }
 
-TEST(Hardships, AJobMayDeclareOtherSizesThanItSends) {
+TEST(Impairments, AJobMayDeclareOtherSizesThanItSends) {
   const std::string job = R"(
 [[job]]
 name = "job"

@@ -15,9 +15,9 @@ struct QueueCounters {
 };
 
 /// For the network namespace that it was made in. Throws Error(system).
-class QueueWatch {
+class QdiscReader {
  public:
-  QueueWatch();
+  QdiscReader();
   /// By interface index.
   std::map<int, QueueCounters> read() const;
 

@@ -1,4 +1,4 @@
-#include "kernel/queue_watch.h"
+#include "kernel/qdisc_reader.h"
 
 #include <linux/pkt_sched.h>
 #include <linux/rtnetlink.h>
@@ -24,10 +24,10 @@ void note_queue(const nlmsghdr* message, std::map<int, QueueCounters>& queues) {
 
 }  // namespace
 
-QueueWatch::QueueWatch()
+QdiscReader::QdiscReader()
     : socket_(checked(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE), "cannot open a netlink socket")) {}
 
-std::map<int, QueueCounters> QueueWatch::read() const {
+std::map<int, QueueCounters> QdiscReader::read() const {
   const struct {
     nlmsghdr header;
     tcmsg queue;
