@@ -17,8 +17,6 @@ constexpr std::string_view to_string(Guard::State state) {
       return "pushing";
     case Guard::State::draining:
       return "draining";
-    case Guard::State::pausing:
-      return "pausing";
     case Guard::State::competing:
       return "competing";
   }

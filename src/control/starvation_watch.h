@@ -1,58 +1,60 @@
 #pragma once
 
+#include <algorithm>
+
 #include "control/guard_sample.h"
 #include "control/params.h"
 
 namespace taketurns {
 
-/// Decides when a flow has waited for longer than other Taketurns flows would explain.
+/// Measures how long a flow has starved behind a queue that looks like that of a loss-based sender, such as CUBIC.
 ///
-/// Those make a flow wait too, but their queue is usually short, it dips whenever one of their bursts ends, and the
-/// flow's turn does come. So only time behind a high queue that never dips counts, and a flow whose turn has come after
-/// long waits becomes more patient.
+/// Such a sender's window only grows until the buffer overflows. So its queue is high and does not fall, or, in a
+/// shallow buffer, it is a quick sawtooth that is nearly full on average. The queue of Taketurns flows is usually
+/// short, and it falls whenever one of their bursts ends.
 class StarvationWatch {
  public:
-  /// `trunks` is the number of links between routers on the path, each of which may hold a queue.
-  StarvationWatch(const Params& params, Seconds queue_budget, int trunks, bool knows_rate);
+  struct Beliefs {
+    bool knows_rate = false;           ///< If not, the flow cannot tell what share it is getting.
+    bool suspects_competitor = false;  ///< Its queue falls after each overflow, so only a deep dip counts.
+    Seconds trusted_queue{};           ///< Taketurns flows on this path may hold this much.
+  };
 
-  bool is_starved(const GuardSample& sample) const;
+  /// `trunks` is the number of links between routers on the path, each of which may hold a queue.
+  StarvationWatch(const Params& params, Seconds queue_budget, int trunks)
+      : params_(params), trunks_(trunks), budget_(trunks * queue_budget), buffer_(budget_) {}
+
+  Seconds starved_for() const { return starved_for_; }
   /// A queue above this is longer than Taketurns flows usually hold.
   Seconds high_queue(const GuardSample& sample) const;
+  Seconds buffer() const { return buffer_; }
+  Seconds near_full() const { return params_.near_full * buffer_; }
   /// The mean over a time that smooths the others' bunches.
   Seconds slow_queue() const { return slow_queue_; }
-  /// Competing traffic has been found, and is still expected.
-  bool is_wary() const { return patience_ < params_.patience; }
-  /// Beside competing traffic, a flow that was told no rate cannot have measured the path's.
-  bool knows_rate() const { return knows_rate_; }
+  /// The buffer is nearly full on average, or often fuller than that, however deep the queue dips in between.
+  bool is_sawtooth() const { return long_queue_ > near_full() || full_part_ > params_.sawtooth_part; }
+  /// The burst spans many teeth.
+  bool is_shallow(const GuardSample& sample) const { return params_.sawtooth_trips * buffer_ < sample.solo_time; }
 
-  void on_resume() { starved_for_ = slow_queue_ = highest_queue_ = {}; }
-  void on_burst();
-  /// `is_claiming` says that the flow is taking more than the law gives it.
-  void on_sample(const GuardSample& sample, Seconds mean_queue, bool is_claiming);
+  void on_resume();
+  void on_sample(const GuardSample& sample, Beliefs beliefs);
+  /// The flow's own claim has overflowed the buffer, which may be smaller than the queue budget says.
+  void on_overflow() { buffer_ = std::min(budget_, peak_sample_); }
   /// The wait is explained, so it starts again.
-  void forgive() { starved_for_ = {}; }
-  /// `is_proof` says that the flow itself had filled the queue, with no loss.
-  void on_drained(bool is_proof);
-  void on_competitor() { patience_ = params_.wary_patience * std::max(patience_, params_.patience); }
+  void restart() { starved_for_ = {}; }
 
  private:
-  Seconds patience(const GuardSample& sample) const;
-
   const Params& params_;
-  const Seconds queue_budget_;
   const int trunks_;
-  bool knows_rate_;
-  double patience_;  // In solo times.
+  const Seconds budget_;  // Of all the path's queues together.
+  Seconds buffer_;        // The same, or less if the path has overflowed sooner.
 
   Seconds slow_queue_{};
-  Seconds highest_queue_{};  // Since the last dip.
+  Seconds long_queue_{};      // The mean over several teeth of a sawtooth.
+  Seconds peak_since_dip_{};  // Of slow_queue_.
+  Seconds peak_sample_{};     // Since the flow last resumed.
   Seconds starved_for_{};
-
-  // Of the present burst.
-  bool has_drained_ = false;
-  double wait_ = 0;  // In solo times.
-  Seconds served_{};
-  Seconds claimed_{};
+  double full_part_ = 0;  // The part of the time for which the queue was above what a loss leaves of a full one.
 };
 
 }  // namespace taketurns

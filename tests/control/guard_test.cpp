@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <cmath>
 #include <functional>
 #include <span>
 
@@ -54,9 +55,11 @@ class Guarded : public testing::Test {
   }
 
   static Seconds fixed_window(Seconds /*queue*/) { return 2ms; }
-  /// Taketurns flows, which hold a high queue, and hear that it is nearly full when the flow does.
-  Neighbour crowd() const {
-    return [this](Seconds) { return guard_.is_silent() ? Seconds{} : Seconds(3ms); };
+  /// Taketurns flows, which hold a high queue. They cut their windows when it grows, and take a while to recover.
+  static Neighbour crowd() {
+    return [window = Seconds(2ms)](Seconds queue) mutable {
+      return window *= std::pow(2ms / std::max(queue, kLevel), queue > 2ms ? 0.05 : 0.005);
+    };
   }
 
   const Params params_{};
@@ -82,7 +85,7 @@ TEST_F(Guarded, CompetesWithTrafficThatHoldsTheQueueThroughAProbe) {
   ASSERT_GE(states.size(), 4);
   EXPECT_THAT(std::span(states).first(4), ElementsAre(testing_route, pushing, draining, competing));
   EXPECT_LT(first_step_, kSoloTime);
-  EXPECT_TRUE(guard_.is_wary());
+  EXPECT_TRUE(guard_.suspects_competitor());
 }
 
 TEST_F(Guarded, ActsSoonerInTheNextBurst) {
@@ -92,12 +95,28 @@ TEST_F(Guarded, ActsSoonerInTheNextBurst) {
   EXPECT_LT(first_step_, first * 3 / 4);
 }
 
+TEST_F(Guarded, CompetesWithoutAProbeOnceThreeHaveFoundTheQueueHeld) {
+  for (int burst = 0; burst < 3; ++burst) play(200ms, fixed_window);
+  const auto states = play(200ms, fixed_window);
+  ASSERT_FALSE(states.empty());
+  EXPECT_EQ(states.front(), competing);
+}
+
+TEST_F(Guarded, ShrinksItsClaimByWhatWasLost) {
+  play(100ms, fixed_window);
+  ASSERT_EQ(guard_.state(), competing);
+  const Seconds claim = guard_.claim();
+  for (int packet = 0; packet < 100; ++packet) guard_.on_lost(claim / 100);
+  EXPECT_LT(guard_.claim(), claim / 2);
+  EXPECT_GT(guard_.claim(), Seconds{});
+}
+
 TEST_F(Guarded, YieldsAgainAndGrowsPatientIfTheQueueDrains) {
   const auto states = play(100ms, crowd());
   ASSERT_GE(states.size(), 4);
   EXPECT_THAT(std::span(states).first(4), ElementsAre(testing_route, pushing, draining, yielding));
   EXPECT_THAT(states, testing::Not(testing::Contains(competing)));
-  EXPECT_FALSE(guard_.is_wary());
+  EXPECT_FALSE(guard_.suspects_competitor());
 }
 
 TEST_F(Guarded, TakesADelayThatItsOwnSendingDoesNotMoveForTheRoute) {
@@ -107,12 +126,17 @@ TEST_F(Guarded, TakesADelayThatItsOwnSendingDoesNotMoveForTheRoute) {
   EXPECT_TRUE(has_new_route_);
 }
 
-TEST_F(Guarded, PausesWhenTheQueueIsNearlyFullButNotForLongAfterAWildSample) {
-  GuardSample sample{.sent = now_, .now = now_, .elapsed = 100s, .queue = 100s, .rest = kStep, .solo_time = 1h};
-  guard_.on_sample(sample);
+TEST_F(Guarded, IsNotSilentForLongAfterAWildSample) {
+  GuardSample sample{.elapsed = kStep, .queue = 2ms, .rest = kStep, .level = kLevel, .solo_time = kSoloTime};
+  const auto step = [&](Duration time) {
+    sample.sent = sample.now += time;
+    guard_.on_sample(sample);
+  };
+  for (int steps = 0; steps < 1000 && guard_.state() != pushing; ++steps) step(kStep);
+  sample.queue = sample.elapsed = 100s;
+  step(kStep);
   EXPECT_TRUE(guard_.is_silent());
-  sample.now += 1s;
-  guard_.on_sample(sample);
+  step(1s);
   EXPECT_FALSE(guard_.is_silent());
 }
 

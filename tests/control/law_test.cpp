@@ -117,9 +117,9 @@ TEST(Law, KeepsItsRateThroughALossThatNoQueueExplains) {
   EXPECT_EQ(flow.allowance().rate, kNic);
 }
 
-TEST(Law, EndsAPauseThoughOnlyAnEmptyMessageWaits) {
+TEST(Law, EndsASilenceThoughOnlyAnEmptyMessageWaits) {
   Flow flow(Policy::fair, std::nullopt, 9ms);
-  flow.meet(9ms);
+  for (int trip = 0; trip < 100 && flow.allowance().window > Bytes(); ++trip) flow.meet(9ms);
   ASSERT_EQ(flow.allowance().window, Bytes());
   flow.sample.backlog = {};
   for (int trip = 0; trip < 5; ++trip) flow.meet(0us);

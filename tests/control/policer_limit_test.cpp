@@ -30,9 +30,9 @@ class Policed : public testing::Test {
       now_ += kPacket / rate;
       if (random_.chance(chance_of_loss(rate))) {
         ++lost;
-        limit_.on_lost(kPacket);
+        limit_.on_lost(kPacket, now_);
       } else {
-        limit_.on_received(kPacket, now_, kPacket, kNic);
+        limit_.on_received(kPacket, now_, now_, kPacket, kNic);
       }
     }
     return {kPacket * (sent - lost) / time, static_cast<double>(lost) / sent};
@@ -52,6 +52,23 @@ TEST_F(Policed, SettlesJustUnderAPolicersRate) {
   EXPECT_LT(outcome.loss, 0.1);
 }
 
+TEST_F(Policed, IsNotMisledByABucketThatFilledDuringAStall) {
+  send(12ms, policer);
+  send(6ms, [](Rate) { return 0.1; });
+  const Outcome outcome = send(5s, policer);
+  EXPECT_LT(outcome.loss, 0.1);
+  EXPECT_LT(limit_.limit(), kNic / 10);
+}
+
+TEST_F(Policed, LeavesAShareToASenderThatShowsOnlyAfterEachTimeout) {
+  send(200ms, policer);
+  const auto beside_tcp = [&](Rate rate) { return now_.time_since_epoch() % 200ms < 10ms ? 0.2 : policer(rate); };
+  send(200ms, beside_tcp);
+  const Outcome outcome = send(5s, beside_tcp);
+  EXPECT_LT(outcome.delivered, kNic / 20 * 0.6);
+  EXPECT_GT(outcome.delivered, kNic / 20 * 0.45);
+}
+
 TEST_F(Policed, ForgetsALimitWhenTheLossTurnsOutToBeAnOverflow) {
   send(100ms, [](Rate) { return 0.9; });
   ASSERT_TRUE(limit_.limit());
@@ -61,6 +78,10 @@ TEST_F(Policed, ForgetsALimitWhenTheLossTurnsOutToBeAnOverflow) {
 
 TEST_F(Policed, LosesLittleRateToABadCable) {
   EXPECT_GT(send(1s, [](Rate) { return 0.02; }).delivered, kNic * 0.95);
+}
+
+TEST_F(Policed, DropsALimitIfSendingAboveItLosesNoMore) {
+  EXPECT_GT(send(1s, [](Rate) { return 0.09; }).delivered, kNic * 0.85);
 }
 
 TEST_F(Policed, HasItsRateBackSoonAfterLongAndHeavyLoss) {

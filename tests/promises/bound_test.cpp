@@ -50,7 +50,7 @@ struct Case {
   std::string_view nic = "400Mbit";
   std::string_view link = R"(rate = "400Mbit")";
   bool untuned = false;
-  double most_for_guests = 2;  // Of jobs with their own policy, in equal-share times. TCP keeps half its share.
+  double max_for_guests = 2;  // Of jobs with their own policy, in equal-share times. TCP keeps half its share.
 
   /// On odd seeds the jobs start together, and on even ones at random.
   Scenario scenario(uint64_t seed) const {
@@ -87,10 +87,10 @@ std::vector<Case> unruly_jobs() {
       {"CheckpointBesideThreeJobs", periodic(3) + checkpointing(R"(declare = "none")")},
       {.name = "LongBurstsBesideARestlessFairJob",
        .rest = elephant() + restless("6MB", R"(policy = "fair")"),
-       .most_for_guests = kShareBound},
+       .max_for_guests = kShareBound},
       {.name = "BesidePeriodicFairJobs",
        .rest = periodic(2) + jobs("guest", 2, R"("170ms")", R"("3MB")", R"(policy = "fair")"),
-       .most_for_guests = kShareBound},
+       .max_for_guests = kShareBound},
       {"Overload", periodic(8)},
   };
 }
@@ -163,33 +163,25 @@ std::vector<Case> tcp_neighbours() {
 
 /// What does hold in a case where some bursts break the bound.
 struct Miss {
-  double most_part_over;  // Of the bursts of all seeds.
-  double most_for_a_job;  // Of any job's bursts together on any seed, in equal-share times.
+  double max_part_over;  // Of the bursts of all seeds.
+  double max_for_a_job;  // Of any job's bursts together on any seed, in equal-share times.
 };
 
 /// These are faults of the law. The limits only keep them from growing, and a case that is cured leaves the list.
 const std::map<std::string_view, Miss>& known_misses() {
   static const std::map<std::string_view, Miss> misses = {
-      // A burst can take too long to find out that the queue is TCP's.
-      {"OneJobBesideCUBICOn4ms", {0.02, kShareBound}},
+      // A first burst can take too long to find out that the queue is TCP's.
+      {"OneJobBesideCUBICOn4ms", {0.015, kShareBound}},
       {"OneJobBesideCUBICOn16ms", {0.02, kShareBound}},
-      {"OneJobBesideRenoOn1ms", {0.02, kShareBound}},
-      {"OneJobBesideRenoOn4ms", {0.02, kShareBound}},
+      {"OneJobBesideRenoOn4ms", {0.01, kShareBound}},
       {"OneJobBesideRenoOn16ms", {0.04, kShareBound}},
-      {"FourJobsBesideCUBICOn4ms", {0.01, kShareBound}},
-      {"FourJobsBesideCUBICOn16ms", {0.05, 2}},
-      {"FourJobsBesideRenoOn16ms", {0.05, 2}},
-      // The flow stays below a policer's rate, and TCP takes the rest.
-      {"BesideCUBICBehindAPolicer", {1, 2.2}},
-      // A first burst, whose senders all begin at the full rate, can just miss it.
-      {"IncastFrom100On150us", {0.15, 1.7}},
-      // While the queue never empties, a drifting clock hides part of it from one flow.
-      {"ClockDriftInLongBursts", {0.1, 1.7}},
-      // The guard can take a crowd of Taketurns flows for other traffic.
-      {"NicsFasterThanTheLink", {0.005, 2}},
-      {"UntunedWithUnlikeNics", {0.01, 2}},
-      {"UntunedInOverload", {0.015, 3.5}},
-      {"UntunedOnAShallowBuffer", {0.015, 3}},
+      {"FourJobsBesideCUBICOn4ms", {0.005, kShareBound}},
+      {"FourJobsBesideCUBICOn16ms", {0.025, 2}},
+      {"FourJobsBesideRenoOn16ms", {0.025, 2}},
+      // The guard can take a crowd of Taketurns flows for competing traffic.
+      {"NicsFasterThanTheLink", {0.002, kShareBound}},
+      {"UntunedInOverload", {0.005, kShareBound}},
+      {"UntunedOnAShallowBuffer", {0.002, kShareBound}},
   };
   return misses;
 }
@@ -213,7 +205,7 @@ void for_each_seed(const Case& hard, const std::function<void(const JudgedRun&)>
     EXPECT_EQ(bounds.failed_without_cause, 0U);
     EXPECT_LE(bounds.excused, 2 * played.run.scenario.events.size());
     EXPECT_EQ(bounds.with_own_policy > 0, std::ranges::any_of(played.run.scenario.jobs, &Job::has_own_policy));
-    EXPECT_LE(bounds.own_policy_worst_over_equal_share, hard.most_for_guests);
+    EXPECT_LE(bounds.own_policy_worst_over_equal_share, hard.max_for_guests);
     check(played);
   }
 }
@@ -235,11 +227,11 @@ TEST_P(MissedBound, IsMissedByNoMoreThanIsKnown) {
   double over = 0;
   double judged = 0;
   for_each_seed(GetParam(), [&](const JudgedRun& played) {
-    EXPECT_LE(played.worst_job_over_equal_share(), miss.most_for_a_job);
+    EXPECT_LE(played.worst_job_over_equal_share(), miss.max_for_a_job);
     over += static_cast<double>(played.figures.bounds.over_equal_share_bound);
     judged += static_cast<double>(played.figures.bounds.judged);
   });
-  EXPECT_LE(over / judged, miss.most_part_over);
+  EXPECT_LE(over / judged, miss.max_part_over);
 }
 
 INSTANTIATE_TEST_SUITE_P(, MissedBound, testing::ValuesIn(cases(true)), testing::PrintToStringParamName());

@@ -1,4 +1,4 @@
-// Beside a neighbour that fills buffers and never pauses, and in the crowds of our own kind that look like one.
+// Beside a neighbour that fills buffers and never pauses, and in the crowds of Taketurns flows that look like one.
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
@@ -26,7 +26,7 @@ policy = "mltcp"
 
 struct Buffer {
   const char* size;
-  double most_part_over;  // Of the bursts of all seeds.
+  double max_part_over;  // Of the bursts of all seeds.
 };
 
 std::ostream& operator<<(std::ostream& out, const Buffer& buffer) { return out << buffer.size; }
@@ -47,15 +47,15 @@ TEST_P(NeighbourOnBuffer, BothSidesKeepTheirShare) {
       bursts += judged.figures.bounds.judged;
     }
   }
-  EXPECT_LE(static_cast<double>(over) / static_cast<double>(bursts), GetParam().most_part_over);
+  EXPECT_LE(static_cast<double>(over) / static_cast<double>(bursts), GetParam().max_part_over);
 }
 
 INSTANTIATE_TEST_SUITE_P(, NeighbourOnBuffer,
-                         testing::Values(Buffer{"1ms", 0.004}, Buffer{"4ms", 0.004}, Buffer{"16ms", 0.045}),
+                         testing::Values(Buffer{"1ms", 0.001}, Buffer{"4ms", 0.004}, Buffer{"16ms", 0.025}),
                          testing::PrintToStringParamName());
 
-TEST(Neighbour, AnOverloadOfOurOwnKindIsNotMistakenForOne) {
-  for (uint64_t seed = 21; seed <= 26; ++seed) {
+TEST(Neighbour, AnOverloadOfTaketurnsFlowsIsNotMistakenForOne) {
+  for (const uint64_t seed : seeds(30)) {
     const sim::Playback playback = sim::play(crowd(8, "10ms", seed));
     EXPECT_LT(playback.ports[0].overflowed, playback.ports[0].packets / 50) << "seed " << seed;
   }
