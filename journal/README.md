@@ -1,0 +1,111 @@
+# The journal
+
+Each page records one design decision: the problem, the options, what was measured and what failed. Its figures belong to
+the code of that time, and [the results](../docs/results.md) have the current ones. Older pages use
+[older words](vocabulary.md). [alternatives/](alternatives/README.md) keeps the designs that lost.
+
+To understand today's control law, read [why turns emerge](00-why-turns-emerge.md), [the small law](small-law.md) and
+[the guard](guard.md), in that order.
+
+## The control law
+
+| Page | Decision | Status |
+| --- | --- | --- |
+| [00-why-turns-emerge](00-why-turns-emerge.md) | Give a burst more weight as it progresses, so that any offset between jobs grows. | Stands |
+| [small-law](small-law.md) | Set the rate to a bid divided by a power of the queue, and give each job a budget of weight. | Stands |
+| [guard](guard.md) | Detect competing traffic by pausing and seeing whether the queue drains. | Stands |
+| [delay-floor](delay-floor.md) | Correct the measured queue for packet size, the sender's own lead, clock drift and jitter. | Stands |
+| [busy-hosts](busy-hosts.md) | Keep the host's transmit queue filled, so that a descheduled sender does not idle the link. | Stands |
+| [job-progress](job-progress.md) | Report the progress of a job's slowest flow in its acks. | Stands |
+| [learning-bursts](learning-bursts.md) | Learn an undeclared burst from the byte distance between long pauses. | Narrowed by training-styles |
+| [training-styles](training-styles.md) | Treat an iteration as one burst only if it has a long pause. | Stands |
+| [overlapped-buckets](overlapped-buckets.md) | Let buckets that are sent during computing give way. | Simplified by training-styles |
+| [bytes-that-are-not-progress](bytes-that-are-not-progress.md) | Count only acknowledged bytes as a burst's progress. | Stands |
+
+## Earlier control laws
+
+| Page | Decision | Status |
+| --- | --- | --- |
+| [urgency-in-the-fluid-model](urgency-in-the-fluid-model.md) | Search for the law's terms in a fluid model. | Replaced by urgency-in-packets |
+| [urgency-in-packets](urgency-in-packets.md) | Fit those terms to real queues. | Replaced by flatter-shares |
+| [flatter-shares](flatter-shares.md) | Flatten the weights to keep the 1.5x bound. | Replaced by small-law |
+| [joint-bursts](joint-bursts.md) | Use steeper weights for jobs whose workers all send. | Replaced by small-law |
+| [price-loop](price-loop.md) | Steady the loop from delay to rate for long round trips. | Replaced by small-law |
+| [path-length](path-length.md) | Count a path's routers by the TTL, and let a longer path bid more. | The idea stands, in small-law |
+| [unknown-nic-rate](unknown-nic-rate.md) | Cap an unknown NIC rate at a multiple of the best rate seen. | The idea stands, in small-law |
+| [shared-first-window](shared-first-window.md) | Divide the first window among an endpoint's busy flows. | The idea stands, in small-law |
+| [beside-cubic](beside-cubic.md) | Compete as soon as a flow starves, and test the queue afterwards. | Replaced by trust |
+| [trust](trust.md) | Test the queue before competing. | Replaced by guard |
+| [baseline](baseline.md) | Compare the later versions of that law against commit 36c8b79. | Historical |
+
+## The protocol
+
+| Page | Decision | Status |
+| --- | --- | --- |
+| [own-udp-transport](own-udp-transport.md) | Build a transport on UDP, with one-way sessions and idempotent frames. | Stands |
+| [wire-version-2](wire-version-2.md) | Give frames a length and the handshake options, and refuse other versions explicitly. | Stands |
+| [delivery](delivery.md) | Acknowledge only what both ends have saved, and fence old incarnations. | Stands |
+| [waits-that-cannot-end](waits-that-cannot-end.md) | Have each heartbeat say what its end is waiting for. | Stands |
+| [many-paths](many-paths.md) | Spread each flow over 32 source ports, and measure each path's detour. | Stands |
+| [packet-size](packet-size.md) | Suspect the MTU on loss, and settle it with probes. | Stands |
+| [many-peers](many-peers.md) | In an incast, grant large windows to a few senders at a time. | Stands |
+| [spare-turns](spare-turns.md) | Issue spare grants early, so that the link does not idle between them. | Stands |
+| [names](names.md) | Resolve a host name in the background, and try its addresses one at a time. | Stands |
+
+## The data path and the runtime
+
+| Page | Decision | Status |
+| --- | --- | --- |
+| [lanes](lanes.md) | Keep the protocol on one thread, and hand encryption and system calls to others. | Stands |
+| [shared-memory](shared-memory.md) | Carry the streams of one host in a session over shared rings. | Stands |
+| [sending-in-place](sending-in-place.md) | Lend batches to the kernel with `vmsplice`. | Stands |
+| [second-cipher](second-cipher.md) | Use only Libgcrypt's AES-OCB, since a second library gained under 20%. | Stands |
+| [small-messages](small-messages.md) | Put several packets in one datagram. | Stands |
+| [wake-ups](wake-ups.md) | Let a blocked caller serve the socket. | Stands |
+| [hosts-and-sockets](hosts-and-sockets.md) | Hold back packets to hosts that ARP cannot find, and name the interface in each send. | Stands |
+| [exiting](exiting.md) | Drop OpenSSL, whose exit handler crashed a running endpoint. | Stands |
+| [forked-children](forked-children.md) | Make an inherited endpoint inert in a forked child. | Stands |
+| [kernel-and-library-assumptions](kernel-and-library-assumptions.md) | Check each assumption about Linux, the ciphers and PyTorch against its source. | Stands, but intel-ipsec-mb is gone |
+
+## Collectives
+
+| Page | Decision | Status |
+| --- | --- | --- |
+| [collectives](collectives.md) | Describe each algorithm as a plan of steps, and name the rank that failed. | Stands, except for its lanes |
+| [collectives-on-few-cores](collectives-on-few-cores.md) | Use one transport for all of a rank's lanes, served by the caller. | Stands |
+| [order-of-collectives](order-of-collectives.md) | Let collectives overlap unless they share memory or a size class. | Stands |
+| [groups-at-the-edges](groups-at-the-edges.md) | Average without overflow, and let a rank exit once it has done its part. | Stands |
+
+## Interfaces
+
+| Page | Decision | Status |
+| --- | --- | --- |
+| [interfaces-and-packages](interfaces-and-packages.md) | Copy Python's mutable buffers by default, and build the wheel with scikit-build-core. | Stands |
+| [waiting-on-many-streams](waiting-on-many-streams.md) | Offer a level-triggered watch for each blocking call. | Stands |
+| [statistics-and-events](statistics-and-events.md) | Describe each statistic once, keep a ring of events, and export only the public interface. | Stands |
+| [pytorch-backend](pytorch-backend.md) | Separate copying a result back from running the caller's callbacks. | Stands |
+| [nccl-plugin](nccl-plugin.md) | Use one endpoint for each process and interface, and agree keys through NCCL's handles. | Stands |
+| [transfer-proofs](transfer-proofs.md) | Have `send` remember its receivers, and read the file again before it reports success. | Stands |
+
+## The lab
+
+| Page | Decision | Status |
+| --- | --- | --- |
+| [simulator](simulator.md) | Leave payloads out, use a timing wheel, and run shards in parallel. | Stands |
+| [software-switch](software-switch.md) | Compute exact packet times, and wake in coarse rounds. | Stands |
+| [kernel-fabric](kernel-fabric.md) | Compare with the kernel's TCPs on namespaces, veth and tbf, in equal batches. | Stands |
+| [lab-fabrics](lab-fabrics.md) | Play ECMP, classes, policers and delay on all three fabrics. | Stands |
+| [lab-barrier](lab-barrier.md) | Use a mesh barrier for small jobs and a star for large ones. | Stands |
+| [lab-recovery](lab-recovery.md) | Have workers exchange state, and begin a new generation when history is lost. | Stands |
+| [many-hosts](many-hosts.md) | Let hosts meet in a tree, and each compute the same placement. | Stands |
+| [crowded-machine](crowded-machine.md) | Pin processes to cores on a crowded machine, and rebalance during the run. | Stands |
+| [trusting-a-run](trusting-a-run.md) | Distrust a run if over 1% of its timers are late by a twentieth of the buffer. | Stands |
+| [judging-a-run](judging-a-run.md) | Judge from the logs, refuse unreadable lines, and report the jobs left out. | Stands |
+
+## Checking and maintaining
+
+| Page | Decision | Status |
+| --- | --- | --- |
+| [fault-search](fault-search.md) | Search seeded faults in the simulator, and demand a real cause for every failure. | Stands |
+| [independent-check](independent-check.md) | Check the promises on real processes, with no code shared with the other tests. | Stands |
+| [vocabulary](vocabulary.md) | Use the field's terms in the code, each with one meaning. | Stands |

@@ -1,0 +1,32 @@
+# Designs that lost
+
+These are kept as they were measured, and the build ignores them. Each belongs to a base commit, and most will not build
+against a later one.
+
+A patch names its base in its first lines. To try one:
+
+```sh
+git worktree add --detach ../trial BASE
+git -C ../trial apply "$PWD/journal/alternatives/NAME.patch"
+```
+
+The other entries:
+
+| Entry | Base | Kind | Journal page |
+| --- | --- | --- | --- |
+| `cipher_libraries.cpp` | 9a0364b | A benchmark | [A second cipher](../second-cipher.md) |
+| `cipher_prefetch.cpp` | 876cab7 | A benchmark | [Sending in place](../sending-in-place.md) |
+| `send_paths.cpp` | d84d6aa | A benchmark | [Sending in place](../sending-in-place.md) |
+| `shared_memory_copies.cpp` | 8f1b45a | A benchmark | [Shared memory](../shared-memory.md) |
+| `planted_faults.py` | 9c0d8e2 | A script that edits the core | [The fault search](../fault-search.md) |
+| `fluid/` | 438cbf8 | A program | [The fluid model](../urgency-in-the-fluid-model.md) |
+| `fitted-law/` | 20deb52 | Release 0.1's `src/control` | [The small law](../small-law.md) |
+| `guard_by_experience.cpp` | 83409e6 | A listing | [Beside CUBIC](../beside-cubic.md) |
+| `guard_by_ledger.cpp` | 8b72453 | A listing | [Beside CUBIC](../beside-cubic.md) |
+| `guard_by_patience.cpp`, `guard_searched_family.cpp` | 3f3566a | Listings | [Asking before claiming](../trust.md) |
+| `urgency/searched-family.cpp`, `urgency/steep-with-a-guard.cpp` | 83409e6 | Listings | [A flatter law](../flatter-shares.md) |
+| `urgency/behind-and-room.cpp` | 3f3566a | A listing | [Path length](../path-length.md) |
+| `urgency/joint-family.cpp` | 3f3566a | A listing | [Joint bursts](../joint-bursts.md) |
+
+A listing is for reading. It is a version of `starvation_guard` or `urgency` in its base's `src/control`, and may need
+changes to that header before it compiles.
