@@ -6,10 +6,12 @@ guests [SCENARIO...]   how jobs that keep the fair policy fare among ours
 generated              ours against fair on random scenarios
 recovery [SCENARIO...] the bystanders of each outage, after its repair (default: relaunch and outages)
 drift [SCENARIO...]    the first and last fifth of a long run (default: tight-gap and mesh-200)
+cases PATTERN...       ours and fair on cases such as 'rack-ecmp:untuned:s{1..3}', which lab/tune/cases.py explains
 robustness [SCENARIO...] unscaled, with loss, clock drift, a halved link and exact ties (default: three small ones)
 """
 
 import argparse
+import math
 import os
 import sys
 from collections.abc import Iterable, Iterator
@@ -24,6 +26,9 @@ from runs import OURS, Figures, Run, Simulator
 from variants import GUEST, alone, lasting, with_guests
 
 ROOT = Path(__file__).resolve().parents[2]
+sys.path.insert(0, str(ROOT / "lab/tune"))
+
+from cases import CaseError, expand, prepare  # noqa: E402
 
 TARGETS = {
     "two-jobs": 1.04,
@@ -197,6 +202,45 @@ def generated(simulator: Simulator, arguments: argparse.Namespace) -> list[str]:
     ]
 
 
+def pooled(results: list[Figures]) -> list[str]:
+    """One row for several runs. A run lacks the steady-state figures if it ends soon after its last change."""
+
+    def known(key: str) -> list[float]:
+        return [figures[key] for figures in results if figures.get(key) is not None] or [math.nan]
+
+    row = [str(len(results)), spread(known("slowdown")), f"{fmean(known('whole_run_slowdown')):.3f}"]
+    row += [f"{fmean(known('p99_slowdown')):.2f}", f"{min(known('settled_after'))}-{max(known('settled_after'))}"]
+    row += [f"{fmean(known('order_swaps')):.1%}", str(sum(known("bursts_judged")))]
+    for form in ("equal_share", "replay"):
+        over, worst = known(f"over_{form}_bound"), max(known(f"worst_over_{form}"))
+        row.append(f"{sum(over)} in {sum(map(bool, over))} runs, worst {worst:.2f}")
+    return row
+
+
+def named_cases(simulator: Simulator, arguments: argparse.Namespace) -> list[str]:
+    if not arguments.scenario:
+        raise ValueError("cases needs a pattern, such as 'four-jobs:s{1..3}'")
+    paths = () if arguments.paths is None else ("--paths", str(arguments.paths))
+    groups: dict[str, list[Run]] = {}
+    for pattern in arguments.scenario:
+        prepared = {name: prepare(name) for name in expand(pattern)}
+        runs = [Run(name, case.text, other_options=(*case.options, *paths)) for name, case in prepared.items()]
+        groups[pattern] = runs
+        within_capacity = [run for run in runs if not simulator.is_overloaded(run)]
+        if 0 < len(within_capacity) < len(runs):
+            groups[f"{pattern}, not overloaded"] = within_capacity
+    policies, ours = (OURS, "fair"), dict.fromkeys(run for runs in groups.values() for run in runs)
+    played = simulator.play_all(replace(run, policy=policy) for run in ours for policy in policies)
+    rows = [
+        [name, policy, *pooled([played[replace(run, policy=policy)] for run in runs])]
+        for name, runs in groups.items()
+        for policy in policies
+    ]
+    header = ["cases", "policy", "runs", "slowdown", "whole run", "99th percentile", "settled after", "order swaps"]
+    print_table([*header, "bursts", "over the equal-share bound", "over the replay bound"], rows)
+    return [f"{run.name}: {broken}" for run in ours for broken in broken_promises([played[run]])]
+
+
 def recovery(simulator: Simulator, arguments: argparse.Namespace) -> list[str]:
     rows, misses = [], []
     for name, text in read_scenarios(arguments, ["relaunch", "outages"]).items():
@@ -274,11 +318,13 @@ def positive(text: str) -> int:
 
 def main() -> int:
     modes = {mode.__name__: mode for mode in (table, guests, generated, recovery, drift, robustness)}
+    modes["cases"] = named_cases
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("mode", nargs="?", choices=modes, default="table")
     parser.add_argument("scenario", nargs="*", help="a shipped scenario's name, or a file (default: all shipped)")
     parser.add_argument("--seeds", type=positive, default=3, help="runs of each scenario (default 3)")
     parser.add_argument("--no-mltcp", action="store_true", help="leave that baseline out of the table")
+    parser.add_argument("--paths", type=positive, help="source ports for each flow of the cases (default 32)")
     parser.add_argument("--first", type=int, default=0, help="the first generated scenario's seed (default 0)")
     parser.add_argument("--count", type=positive, default=200, help="how many to generate (default 200)")
     parser.add_argument("--iterations", type=positive, help="about how long a drift run is (default 1000 or 2000)")
@@ -290,7 +336,7 @@ def main() -> int:
     programs = (arguments.program.resolve(), (arguments.baseline_program or arguments.program).resolve())
     try:
         misses = modes[arguments.mode](Simulator(*programs, arguments.cache, arguments.jobs), arguments)
-    except (OSError, RuntimeError, ValueError) as error:
+    except (CaseError, OSError, RuntimeError, ValueError) as error:
         parser.exit(2, f"compare: {error}\n")
     except KeyError as error:
         parser.exit(2, f"compare: a run gave no {error}. It needs ten iterations after the scenario's last change.\n")

@@ -3,6 +3,7 @@
 import csv
 import hashlib
 import json
+import re
 import subprocess
 import sys
 import tempfile
@@ -26,10 +27,12 @@ class Run:
     policy: str = OURS
     seed: int | None = None
     random_starts: bool = False
+    other_options: tuple[str, ...] = ()  # for `taketurns sim`
 
     def options(self) -> list[str]:
         seed = [] if self.seed is None else ["--seed", str(self.seed)]
-        return ["--policy", self.policy, *seed, *(["--random-starts"] if self.random_starts else [])]
+        starts = ["--random-starts"] if self.random_starts else []
+        return ["--policy", self.policy, *seed, *starts, *self.other_options]
 
 
 @dataclass(frozen=True)
@@ -96,6 +99,14 @@ class Simulator:
                 if sys.stderr.isatty():
                     print(f"{len(figures)} of {len(distinct)} runs", end="\r", file=sys.stderr)
         return figures
+
+    def is_overloaded(self, run: Run) -> bool:
+        """Whether its jobs together ask some link for more than its rate, as `taketurns check` counts it."""
+        with tempfile.NamedTemporaryFile("w", suffix=".toml") as scenario:
+            scenario.write(run.text)
+            scenario.flush()
+            checked = subprocess.check_output([self.program, "check", scenario.name], text=True)
+        return any(int(demand) > 100 for demand in re.findall(r"(\d+)%$", checked, re.MULTILINE))
 
     def record(self, run: Run) -> Record:
         """One run at a time, on all the cores that it can use."""

@@ -99,3 +99,25 @@ def test_drift(tmp_path):
     [row] = compare(tmp_path, "drift", "--iterations", "50")
     assert 45 <= mean(row[1]) <= 50
     assert 1 < mean(row[3]) < mean(row[2])
+
+
+def cases(folder, *arguments):
+    command = [sys.executable, "-B", ROOT / "bench/compare", "cases", *arguments, "--jobs", "2"]
+    return subprocess.run([*command, "--program", PROGRAM, "--cache", folder], capture_output=True, text=True)
+
+
+def test_cases_are_pooled_with_and_without_overloads(tmp_path):
+    pattern = "{four-jobs,overload}:6:x1000:s{1..2}"
+    rows = [line.strip("| ").split(" | ") for line in cases(tmp_path, pattern).stdout.splitlines()[2:6]]
+    assert [row[:3] for row in rows] == [
+        [pattern, "taketurns", "4"],
+        [pattern, "fair", "4"],
+        [f"{pattern}, not overloaded", "taketurns", "2"],
+        [f"{pattern}, not overloaded", "fair", "2"],
+    ]
+    assert mean(rows[2][4]) < min(mean(rows[0][4]), mean(rows[3][4]))
+
+
+def test_an_unknown_case_is_named(tmp_path):
+    result = cases(tmp_path, "four-jobs:sideways")
+    assert (result.returncode, result.stderr) == (2, 'compare: there is no change "sideways"\n')
