@@ -111,7 +111,10 @@ int routers_of(msghdr& message) {
   return left ? std::max(kHopLimit - *left, 0) : 0;
 }
 
-int dscp_of(msghdr& message) { return find_control<uint8_t>(message, SOL_IP, IP_TOS).value_or(0) >> 2; }
+int dscp_of(msghdr& message) {
+  if (const auto type_of_service = find_control<uint8_t>(message, SOL_IP, IP_TOS)) return *type_of_service >> 2;
+  return find_control<int>(message, SOL_IPV6, IPV6_TCLASS).value_or(0) >> 2;
+}
 
 std::optional<Duration> stamp_of(msghdr& message) {
   const auto stamp = find_control<timespec>(message, SOL_SOCKET, SCM_TIMESTAMPNS);
