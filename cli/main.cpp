@@ -31,6 +31,7 @@ int main(int argc, char** argv) {
   taketurns::add_report_commands(program);
   taketurns::add_audit_commands(program);
   taketurns::add_transfer_commands(program);
+  taketurns::add_doctor_command(program);
   try {
     const int code = run_command(program, argc, argv);
     if (code == 0 && (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)) {

@@ -1,0 +1,121 @@
+#include <fmt/format.h>
+
+#include "control/params.h"
+#include "doctor/advice.h"
+#include "runtime/udp_socket.h"
+
+namespace taketurns::doctor {
+namespace {
+
+// A thread that is absent this much cannot keep a link full by sending ahead.
+constexpr double kStarvedFraction = 0.1;
+// Below this, an endpoint's own statistics carry a warning.
+constexpr Bytes kSmallBuffer{4'000'000};
+
+/// The best estimate of the rate at which `from` sends, or zero.
+Rate sending_rate(const End& from) {
+  const std::optional<Load>& load = from.outbound.load;
+  if (from.settings.nic_rate > Rate()) return from.settings.nic_rate;
+  if (load && load->saturated() && !load->overran_receiver) return load->delivery_rate;
+  return std::max(from.host.nic_rate.value_or(Rate()), load ? load->delivery_rate : Rate());
+}
+
+// All that is in flight must fit the receive buffer, and a standing queue is in flight too.
+Finding judge_buffers(const End& end, const End& peer) {
+  const Bytes wanted = UdpSocket::Options().buffer;
+  const Bytes in_flight = sending_rate(peer) * (peer.outbound.round_trip + peer.settings.queue_budget / 2);
+  const Bytes needed = std::clamp(in_flight, kSmallBuffer, wanted);
+  const Host& host = end.host;
+  const std::string granted = fmt::format("A socket gets {} to receive in and {} to send from",
+                                          to_string(host.receive_buffer), to_string(host.send_buffer));
+  if (std::min(host.receive_buffer, host.send_buffer) >= needed) return {"buffers", Verdict::ok, granted + "."};
+  return {"buffers", Verdict::change,
+          fmt::format("{}, but this path needs {}. A smaller buffer limits what can be in flight.", granted,
+                      to_string(needed)),
+          fmt::format("Run `sysctl -w net.core.rmem_max={0} net.core.wmem_max={0}`, outside any container.",
+                      wanted.count())};
+}
+
+Finding judge_gso(const End& end) {
+  const std::optional<Batches>& batches = end.outbound.batches;
+  if (!end.settings.gso) return {"GSO", Verdict::note, "It is turned off, which costs several times the CPU."};
+  if (!batches) return {"GSO", Verdict::unknown, "No batch could be tried, since the path did not answer."};
+  if (!batches->accepted) {
+    return {"GSO", Verdict::change,
+            "The kernel refuses batches of datagrams on this route, so sending costs several times the CPU.",
+            fmt::format("Use Linux 4.18 or later, with checksum offload: `ethtool -K {} tx on`. IPsec routes may take "
+                        "no batches at all.",
+                        end.host.interface)};
+  }
+  if (!batches->arrive) {
+    return {"GSO", Verdict::change,
+            "Batches of datagrams vanish while single ones pass. Each sender loses some round trips to find that out.",
+            fmt::format("Try `ethtool -K {} tx-udp-segmentation off`. If they still vanish, set {}.",
+                        end.host.interface, setting("gso", "0"))};
+  }
+  if (end.host.udp_segmentation == false) {
+    return {"GSO", Verdict::note, "Batches arrive, but the kernel splits them although the interface could.",
+            fmt::format("To save CPU, run `ethtool -K {} tx-udp-segmentation on`.", end.host.interface)};
+  }
+  return {"GSO", Verdict::ok, "The kernel takes datagrams in batches, and they arrive."};
+}
+
+Finding judge_gro(const End& end, const End& peer) {
+  const std::optional<Load>& load = peer.outbound.load;
+  if (load && load->datagrams_per_read >= 1.5) {
+    return {"GRO", Verdict::ok,
+            fmt::format("Under load, each read brought {:.1f} datagrams.", load->datagrams_per_read)};
+  }
+  if (end.host.gro == false && end.host.nic_rate) {
+    return {"GRO", Verdict::change,
+            fmt::format("{} does not merge datagrams, so receiving costs several times the CPU.", end.host.interface),
+            fmt::format("Run `ethtool -K {} gro on`.", end.host.interface)};
+  }
+  if (end.host.gro == false) {
+    return {"GRO", Verdict::note, fmt::format("It is off on {}, which is a virtual interface.", end.host.interface),
+            fmt::format("If receiving is short of CPU, try `ethtool -K {} gro on`.", end.host.interface)};
+  }
+  return {"GRO", Verdict::unknown,
+          load ? fmt::format("No datagrams were merged at {}. They may have come too far apart.",
+                             to_string(load->delivery_rate))
+               : "No load came this way, so it is not known whether datagrams are merged."};
+}
+
+Finding judge_cores(const Host& host) {
+  const std::string cores = fmt::format("This process may run on {} core{}", host.cores, host.cores == 1 ? "" : "s");
+  if (!host.cpu_quota || *host.cpu_quota >= host.cores) return {"CPU", Verdict::ok, cores + ", and no quota stops it."};
+  return {"CPU", Verdict::change,
+          fmt::format("{}, but its control group has a quota of {:.3g}. A job that spends the quota is stopped until "
+                      "the next period, transport and all.",
+                      cores, *host.cpu_quota),
+          "Remove the CPU limit (write `max` to the group's cpu.max), or give the job whole cores in a cpuset."};
+}
+
+Finding judge_timing(const Host& host) {
+  const Timing& timing = host.timing;
+  std::string text = fmt::format("Timers were usually {} late, and {} at worst. ", to_string(timing.usual_lateness),
+                                 to_string(timing.worst_lateness));
+  text += timing.longest_absence == Duration()
+              ? fmt::format("A busy thread never lost its core for {}.", to_string(kShortestAbsence))
+              : fmt::format("A busy thread lost its core for {:.1f}% of the time, and for {} at most.",
+                            100 * timing.absent_fraction, to_string(timing.longest_absence));
+  const double absent = std::max(timing.late_fraction, timing.absent_fraction);
+  if (absent <= Params().busy_part) return {"timing", Verdict::ok, text};
+  if (absent <= kStarvedFraction) {
+    return {"timing", Verdict::note,
+            text + " Senders cover such absences by sending ahead, if they know the NIC's rate."};
+  }
+  return {"timing", Verdict::change, text + " Other work competes for the cores.",
+          fmt::format("Leave a core free for each endpoint, or run `chrt -f -p 1 TID` on the threads whose names begin "
+                      "with taketurns.{}",
+                      host.has_short_slice ? "" : " Linux 6.12 and later also wake those threads sooner.")};
+}
+
+}  // namespace
+
+std::vector<Finding> judge_host(const End& end, const End& peer) {
+  return {judge_buffers(end, peer), judge_gso(end), judge_gro(end, peer), judge_cores(end.host),
+          judge_timing(end.host)};
+}
+
+}  // namespace taketurns::doctor

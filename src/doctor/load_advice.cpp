@@ -1,0 +1,85 @@
+#include <fmt/format.h>
+
+#include "doctor/advice.h"
+
+namespace taketurns::doctor {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The rate is measured to about a tenth, and other traffic lowers it.
+constexpr double kRateTolerance = 1.25;
+// A full buffer that drains sooner cannot be told from a policer, which has none.
+constexpr Duration kShortestBuffer = 100us;
+constexpr double kLossThatHidesOverflow = 0.05;
+
+/// Returns why the load shows neither the path's rate nor its buffer, if so.
+std::optional<std::string> why_inconclusive(const Direction& direction) {
+  if (!direction.load) return "No load was sent.";
+  const Load& load = *direction.load;
+  double sent = 0;
+  double arrived = 0;
+  for (const Port& port : direction.ports) {
+    sent += port.answered > 0 ? port.sent : 0;
+    arrived += port.answered > 0 ? port.arrived : 0;
+  }
+  if (1 - arrived / sent > kLossThatHidesOverflow) return "The path loses too much without load.";
+  if (load.saturated() && !load.overran_receiver) return std::nullopt;
+  return fmt::format("The path carries at least {}. The doctor's one {} thread could not fill it.",
+                     to_string(load.delivery_rate), load.overran_receiver ? "receiving" : "sending");
+}
+
+Finding judge_rate(const End& from, Rate measured) {
+  const std::string text = fmt::format("The path carries {}", to_string(measured));
+  const std::string remedy = fmt::format("If no other traffic shared the path, and no other peer is faster, set {}.",
+                                         setting("nic_rate", to_string(measured)));
+  const bool is_set = from.settings.nic_rate > Rate();
+  const std::optional<Rate> stated = is_set ? from.settings.nic_rate : from.host.nic_rate;
+  if (!stated) {
+    return {"rate", Verdict::note, text + ". The NIC states no rate, so each endpoint learns it in its first burst.",
+            remedy};
+  }
+  const std::string both =
+      fmt::format("{}, and {} {}.", text, is_set ? "nic_rate is" : "the NIC states", to_string(*stated));
+  if (*stated > measured * kRateTolerance) {
+    return {"rate", Verdict::change, both + " A sender's first bursts overrun the path.", remedy};
+  }
+  if (measured > *stated * kRateTolerance)
+    return {"rate", Verdict::change, both + " Senders leave the rest idle.", remedy};
+  return {"rate", Verdict::ok, both};
+}
+
+Finding judge_buffer(const End& from, const Load& load) {
+  const Bytes queued = load.delivery_rate * load.queue;
+  const Duration budget = from.settings.queue_budget;
+  if (load.held_by_sender > queued * 0.5) {
+    return {"queue", Verdict::unknown,
+            "The queue formed in the sending host, so the switches' buffers were not measured. Set queue_budget to a "
+            "port's buffer divided by its rate."};
+  }
+  if (load.queue < kShortestBuffer) {
+    return {"queue", Verdict::unknown,
+            "The path dropped packets with no queue to speak of. It has a policer, or a buffer too small to measure."};
+  }
+  const std::string text =
+      fmt::format("The narrowest link queues {}{}, or {}. The queue budget is {}.",
+                  load.overflowed() ? "" : "at least ", to_string(load.queue), to_string(queued), to_string(budget));
+  if (budget <= 2 * load.queue) return {"queue", Verdict::ok, text};
+  if (!load.overflowed()) return {"queue", Verdict::unknown, text + " The load was too short to fill the buffer."};
+  return {"queue", Verdict::change, text + " Senders overflow a buffer of less than half the budget.",
+          fmt::format("On every sender of this fabric, set {}.", setting("queue_budget", to_string(load.queue)))};
+}
+
+}  // namespace
+
+std::vector<Finding> judge_load(const End& from) {
+  if (const std::optional<std::string> reason = why_inconclusive(from.outbound)) {
+    return {{"rate", Verdict::unknown, *reason},
+            {"queue", Verdict::unknown,
+             "No buffer was filled. Set queue_budget to a switch port's buffer divided by its rate."}};
+  }
+  const Load& load = from.outbound.load.value();
+  return {judge_rate(from, load.delivery_rate), judge_buffer(from, load)};
+}
+
+}  // namespace taketurns::doctor

@@ -1,0 +1,102 @@
+#include "doctor/load_ramp.h"
+
+namespace taketurns::doctor {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Rate kFirstRate = Rate::bits_per_second(10e6);
+constexpr Duration kShortSpell = 30ms;
+constexpr Duration kLongSpell = 250ms;
+constexpr int kMaxLongSpells = 5;
+constexpr Duration kBatchTime = 250us;
+constexpr Duration kMaxCatchUp = 10ms;
+constexpr Duration kMarkInterval = 2ms;
+constexpr Duration kDrainMargin = 5ms;
+constexpr double kKeptPace = 0.7;       // Of the intended rate. A sender below this is itself the limit.
+constexpr double kNotableDrops = 0.02;  // Of what was sent. Fewer hardly change the measured rate.
+
+class Ramp {
+ public:
+  Ramp(Conversation& conversation, const LoadShape& shape)
+      : conversation_(conversation), link_(conversation.link()), shape_(shape) {}
+
+  // A late thread can make a short spell look like the limit, so only a long one ends the search.
+  Load run() {
+    int long_spells = 0;
+    for (Rate rate = kFirstRate;; rate = rate * 2) {
+      const Load trial = send_spell(rate, kShortSpell);
+      if (!reached_limit(trial, rate)) continue;
+      const Rate overload = std::clamp(trial.delivery_rate * 2, rate / 2, rate * 2);
+      const Load load = send_spell(overload, kLongSpell);
+      if (reached_limit(load, overload) || ++long_spells == kMaxLongSpells) return load;
+    }
+  }
+
+ private:
+  static bool reached_limit(const Load& load, Rate intended) {
+    return load.saturated() || load.sent / load.duration < intended * kKeptPace;
+  }
+
+  Load send_spell(Rate rate, Duration span) {
+    ++spell_;
+    const auto max_count = static_cast<int>(std::min(kMaxBatchDatagrams, kMaxBatchBytes / shape_.packet_size.count()));
+    const int count =
+        shape_.in_batches ? std::clamp(static_cast<int>(rate * kBatchTime / shape_.packet_size), 1, max_count) : 1;
+    const Bytes batch = shape_.packet_size * count;
+    Load load;
+    const Time began = now();
+    Time next_mark = began;
+    for (Time next = began; now() < began + span; next = std::max(next + batch / rate, now() - kMaxCatchUp)) {
+      if (next > now()) conversation_.wait(next);
+      if (shape_.dscp != 0 && now() >= next_mark) {
+        next_mark = now() + kMarkInterval;
+        send({.dscp = shape_.dscp});
+      }
+      send({.size = shape_.packet_size, .count = count});
+      load.sent += batch;
+    }
+    load.duration = now() - began;
+    for (const WorkingPort& port : shape_.ports)
+      load.held_by_sender += link_.network().ports().find(port.index)->unsent();
+    add_tally(load);
+    return load;
+  }
+
+  void send(SendOptions options) {
+    const WorkingPort& port = shape_.ports[(options.dscp != 0 ? marks_++ : batches_++) % shape_.ports.size()];
+    options.port = port.index;
+    link_.send(Filler{spell_, to_wire(now().time_since_epoch() + port.least_delay), options.dscp != 0}, options);
+  }
+
+  // The first request waits behind one path's queue. The others' may be as long again.
+  void add_tally(Load& load) {
+    const Tally early = conversation_.ask(Tally{spell_});
+    conversation_.wait(now() + std::min(from_wire(early.queue), kLongSpell) + kDrainMargin);
+    const Tally tally = conversation_.ask(Tally{spell_});
+    load.arrived = Bytes(tally.bytes);
+    load.delivery_rate = Rate::bytes_per_second(static_cast<double>(tally.bytes_per_second));
+    load.queue = from_wire(tally.queue);
+    if (tally.has_marked) load.marked_queue = from_wire(tally.marked_queue);
+    const auto reads = static_cast<double>(std::max<uint64_t>(tally.reads, 1));
+    load.datagrams_per_read = static_cast<double>(tally.datagrams) / reads;
+    // A socket counts its drops in reads, not in datagrams.
+    const uint32_t drops = tally.socket_drops - socket_drops_;
+    socket_drops_ = tally.socket_drops;
+    load.overran_receiver = load.arrived * (drops / reads) > load.sent * kNotableDrops;
+  }
+
+  Conversation& conversation_;
+  Link& link_;
+  const LoadShape& shape_;
+  uint32_t spell_ = 0;
+  uint32_t socket_drops_ = 0;
+  size_t batches_ = 0;
+  size_t marks_ = 0;
+};
+
+}  // namespace
+
+Load measure_load(Conversation& conversation, const LoadShape& shape) { return Ramp(conversation, shape).run(); }
+
+}  // namespace taketurns::doctor

@@ -1,0 +1,173 @@
+// What the doctor measures. Whatever could not be measured is left empty. Each record names its fields for JSON.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "taketurns/units.h"
+
+#define TAKETURNS_FIELD(name) visit(#name, self.name)
+
+namespace taketurns::doctor {
+
+/// A thread is absent while it has work but no core. Shorter delays than this occur on quiet hosts too.
+inline constexpr Duration kShortestAbsence = std::chrono::microseconds(500);
+
+struct Timing {
+  Duration usual_lateness{};  ///< The median lateness of a sleeping thread's timers.
+  Duration worst_lateness{};
+  double late_fraction = 0;    ///< Of the time, spent absent after a timer.
+  Duration longest_absence{};  ///< Of a thread that never sleeps.
+  double absent_fraction = 0;  ///< Of that thread's time.
+
+  static void fields(auto& self, auto& visit) {
+    TAKETURNS_FIELD(usual_lateness), TAKETURNS_FIELD(worst_lateness), TAKETURNS_FIELD(late_fraction);
+    TAKETURNS_FIELD(longest_absence), TAKETURNS_FIELD(absent_fraction);
+  }
+};
+
+struct Host {
+  std::string address;
+  std::string interface;
+  std::optional<Rate> nic_rate;  ///< As an endpoint would take it from the driver.
+  /// Whether these features of the interface are on. They are empty if it lacks them.
+  std::optional<bool> gro;
+  std::optional<bool> udp_segmentation;
+  Bytes receive_buffer;
+  Bytes send_buffer;
+  int cores = 0;
+  std::optional<double> cpu_quota;
+  bool has_short_slice = false;
+  Timing timing;
+
+  static void fields(auto& self, auto& visit) {
+    TAKETURNS_FIELD(address), TAKETURNS_FIELD(interface), TAKETURNS_FIELD(nic_rate), TAKETURNS_FIELD(gro);
+    TAKETURNS_FIELD(udp_segmentation), TAKETURNS_FIELD(receive_buffer), TAKETURNS_FIELD(send_buffer);
+    TAKETURNS_FIELD(cores), TAKETURNS_FIELD(cpu_quota), TAKETURNS_FIELD(has_short_slice), TAKETURNS_FIELD(timing);
+  }
+};
+
+/// The probes from one source port.
+struct Port {
+  int number = 0;
+  int sent = 0;
+  int arrived = 0;
+  int answered = 0;
+  int routers = 0;
+  Duration extra_delay{};  ///< Its least one-way delay, less that of the fastest port.
+
+  static void fields(auto& self, auto& visit) {
+    TAKETURNS_FIELD(number), TAKETURNS_FIELD(sent), TAKETURNS_FIELD(arrived), TAKETURNS_FIELD(answered);
+    TAKETURNS_FIELD(routers), TAKETURNS_FIELD(extra_delay);
+  }
+};
+
+/// The ICMP answers to packets from many source ports that expired at one distance.
+struct Hop {
+  int answers = 0;
+  int routers = 0;  ///< Distinct addresses that answered.
+
+  static void fields(auto& self, auto& visit) { TAKETURNS_FIELD(answers), TAKETURNS_FIELD(routers); }
+};
+
+struct Mtu {
+  Bytes interface;       ///< The route's MTU before any probe.
+  Bytes reported;        ///< The route's MTU afterwards, which ICMP may have lowered.
+  Bytes passes;          ///< The largest IP packet that crosses every working path.
+  int narrow_ports = 0;  ///< Source ports whose packets of the reported size vanish.
+
+  static void fields(auto& self, auto& visit) {
+    TAKETURNS_FIELD(interface), TAKETURNS_FIELD(reported), TAKETURNS_FIELD(passes), TAKETURNS_FIELD(narrow_ports);
+  }
+};
+
+struct Batches {
+  bool accepted = false;  ///< The sender's kernel takes a batch in one call (UDP GSO).
+  bool arrive = false;
+
+  static void fields(auto& self, auto& visit) { TAKETURNS_FIELD(accepted), TAKETURNS_FIELD(arrive); }
+};
+
+struct Marks {
+  std::optional<int> arrives_as;  ///< The DSCP that a marked packet arrives with. Empty if such packets vanish.
+
+  static void fields(auto& self, auto& visit) { TAKETURNS_FIELD(arrives_as); }
+};
+
+/// A spell of traffic at a steady rate, over all working ports. Sizes include the IP and UDP headers.
+struct Load {
+  Duration duration{};
+  Bytes sent;
+  Bytes arrived;
+  Rate delivery_rate;                    ///< In the second half, when any burst allowance has been spent.
+  Duration queue{};                      ///< The median queueing delay near the end.
+  std::optional<Duration> marked_queue;  ///< The same for packets with the acks' DSCP.
+  Bytes held_by_sender;                  ///< What waited in the sender's own transmit queue at the end.
+  bool overran_receiver = false;         ///< The receiving socket dropped a notable part.
+  double datagrams_per_read = 0;         ///< Above 1 where the receiver merges datagrams (UDP GRO).
+
+  double lost_fraction() const { return 1 - arrived / sent; }
+  bool overflowed() const { return lost_fraction() > 0.1; }
+  /// Whether something along the way carried less than was sent.
+  bool saturated() const { return overflowed() || queue > duration / 5; }
+
+  static void fields(auto& self, auto& visit) {
+    TAKETURNS_FIELD(duration), TAKETURNS_FIELD(sent), TAKETURNS_FIELD(arrived), TAKETURNS_FIELD(delivery_rate);
+    TAKETURNS_FIELD(queue), TAKETURNS_FIELD(marked_queue), TAKETURNS_FIELD(held_by_sender);
+    TAKETURNS_FIELD(overran_receiver), TAKETURNS_FIELD(datagrams_per_read);
+  }
+};
+
+/// The way from one host to the other.
+struct Direction {
+  std::vector<Port> ports;  ///< The listening port comes first.
+  Duration round_trip{};    ///< The least.
+  Duration jitter{};        ///< The 90th percentile of one-way delay above each port's least.
+  std::vector<Hop> hops;
+  std::optional<Mtu> mtu;
+  std::optional<Batches> batches;
+  std::optional<Marks> marks;
+  std::optional<Load> load;  ///< The heaviest that was sent.
+
+  static void fields(auto& self, auto& visit) {
+    TAKETURNS_FIELD(ports), TAKETURNS_FIELD(round_trip), TAKETURNS_FIELD(jitter), TAKETURNS_FIELD(hops);
+    TAKETURNS_FIELD(mtu), TAKETURNS_FIELD(batches), TAKETURNS_FIELD(marks), TAKETURNS_FIELD(load);
+  }
+};
+
+/// The settings that jobs on a host will use, as in Settings. The advice is relative to them.
+struct JobSettings {
+  Duration queue_budget{};
+  Rate nic_rate;
+  Bytes mtu;
+  int ack_dscp = 0;
+  bool gso = true;
+
+  static void fields(auto& self, auto& visit) {
+    TAKETURNS_FIELD(queue_budget), TAKETURNS_FIELD(nic_rate), TAKETURNS_FIELD(mtu), TAKETURNS_FIELD(ack_dscp);
+    TAKETURNS_FIELD(gso);
+  }
+};
+
+/// All that one host measured.
+struct End {
+  JobSettings settings;
+  Host host;
+  Direction outbound;
+
+  static void fields(auto& self, auto& visit) {
+    TAKETURNS_FIELD(settings), TAKETURNS_FIELD(host), TAKETURNS_FIELD(outbound);
+  }
+};
+
+struct Measurements {
+  End connecting;
+  End listening;
+
+  static void fields(auto& self, auto& visit) { TAKETURNS_FIELD(connecting), TAKETURNS_FIELD(listening); }
+};
+
+}  // namespace taketurns::doctor
+
+#undef TAKETURNS_FIELD

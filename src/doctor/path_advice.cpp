@@ -1,0 +1,203 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "doctor/advice.h"
+
+namespace taketurns::doctor {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Smaller differences of delay come from the hosts.
+constexpr Duration kDelayResolution = 100us;
+// Two equally likely routers are both seen in this many answers, 97 times in 100. Linux gives no more at once.
+constexpr int kEnoughAnswers = 6;
+constexpr double kHeavyLoss = 0.01;
+constexpr double kJitterPartOfBudget = 0.1;
+
+std::vector<Port> ports_where(const Direction& direction, bool answered) {
+  std::vector<Port> chosen;
+  std::ranges::copy_if(direction.ports, std::back_inserter(chosen),
+                       [&](const Port& port) { return (port.answered > 0) == answered; });
+  return chosen;
+}
+
+/// If the dead ports all lie outside the span of the working ones, returns that span. A hash scatters its victims.
+std::optional<std::pair<int, int>> passing_range(const Direction& direction) {
+  constexpr size_t kTooFewToTell = 3;
+  std::vector<int> working;
+  std::vector<int> dead;
+  for (size_t i = 1; i < direction.ports.size(); ++i) {
+    (direction.ports[i].answered > 0 ? working : dead).push_back(direction.ports[i].number);
+  }
+  if (std::min(working.size(), dead.size()) < kTooFewToTell) return std::nullopt;
+  const std::pair range(std::ranges::min(working), std::ranges::max(working));
+  const bool scattered = std::ranges::any_of(dead, [&](int port) { return range.first < port && port < range.second; });
+  return scattered ? std::nullopt : std::optional(range);
+}
+
+Finding judge_ports(const Direction& direction) {
+  const std::vector<Port> dead = ports_where(direction, false);
+  const size_t total = direction.ports.size();
+  if (dead.empty() && total == 1) return {"ports", Verdict::note, "Only one port may be used, so a flow has one path."};
+  if (dead.empty()) return {"ports", Verdict::ok, fmt::format("All {} source ports work.", total)};
+
+  const std::string open_ports =
+      "Let UDP pass between the hosts from any port to any port, or open one range and set " +
+      setting("ports", "FIRST-LAST") + ".";
+  if (dead.size() == total) {
+    return {"ports", Verdict::change,
+            "No source port gets an answer, so this host cannot send data. Nothing else was measured this way.",
+            open_ports};
+  }
+  if (dead.size() + 1 == total && direction.ports.front().answered > 0) {
+    return {"ports", Verdict::change,
+            fmt::format("Only the listening port, {}, works, as behind a firewall. A flow has one path.",
+                        direction.ports.front().number),
+            open_ports};
+  }
+  std::vector<int> numbers(dead.size());
+  std::ranges::transform(dead, numbers.begin(), &Port::number);
+  std::ranges::sort(numbers);
+  const auto unanswered = std::ranges::count_if(dead, &Port::arrived);
+  const std::string text =
+      fmt::format("{} of {} source ports fail: {} on the way there, and {} on the way back. They are {}.", dead.size(),
+                  total, std::ssize(dead) - unanswered, unanswered, fmt::join(numbers, ", "));
+  if (const auto range = passing_range(direction)) {
+    return {"ports", Verdict::change,
+            fmt::format("{} All from {} to {} work, as behind a firewall that passes a range.", text, range->first,
+                        range->second),
+            "Set " + setting("ports", fmt::format("{}-{}", range->first, range->second)) +
+                ", or to the firewall's whole range."};
+  }
+  return {
+      "ports", Verdict::change, text + " They are scattered, as when one of several ECMP paths is dead.",
+      "Flows avoid such ports, but other traffic cannot. Find the link or switch with `traceroute -U --sport=PORT`."};
+}
+
+/// Counts the sets of ports that differ in their number of routers, or clearly in their delay.
+int distinct_delays(std::vector<Port> working, Duration jitter) {
+  std::ranges::sort(working, {}, [](const Port& port) { return std::pair(port.routers, port.extra_delay); });
+  int groups = 1;
+  for (size_t i = 1; i < working.size(); ++i) {
+    const Duration gap = working[i].extra_delay - working[i - 1].extra_delay;
+    groups += working[i].routers != working[i - 1].routers || gap > std::max(kDelayResolution, jitter) ? 1 : 0;
+  }
+  return groups;
+}
+
+Finding judge_multipath(const Direction& direction, const std::vector<Port>& working) {
+  const auto [shortest, longest] = std::ranges::minmax(working, {}, &Port::routers);
+  int paths = distinct_delays(working, direction.jitter);
+  const bool delays_differ = paths > 1;
+  for (const Hop& hop : direction.hops) paths = std::max(paths, hop.routers);
+  if (paths > 1) {
+    std::string text = fmt::format("Source ports take at least {} different paths.", paths);
+    if (delays_differ) {
+      text += fmt::format(" They cross {} to {} routers, and the slowest takes {} longer.", shortest.routers,
+                          longest.routers, to_string(std::ranges::max(working, {}, &Port::extra_delay).extra_delay));
+    }
+    return {"paths", Verdict::ok, text};
+  }
+  const bool all_answered =
+      std::ssize(direction.hops) == longest.routers &&
+      std::ranges::all_of(direction.hops, [](const Hop& hop) { return hop.answers >= kEnoughAnswers; });
+  if (longest.routers == 0 || !all_answered) {
+    return {"paths", Verdict::unknown,
+            fmt::format("The paths cannot be counted: every port has the same delay, and {}.",
+                        longest.routers == 0 ? "no router is visible between the hosts"
+                                             : "too few routers answer a traceroute")};
+  }
+  if (longest.routers == 1) return {"paths", Verdict::ok, "One router lies between the hosts."};
+  return {"paths", Verdict::note,
+          fmt::format("Every source port that was traced crosses the same {} routers. Parallel links between two "
+                      "routers would not show.",
+                      longest.routers),
+          "If there are other paths, make ECMP hash on UDP ports. On a Linux router, run "
+          "`sysctl -w net.ipv4.fib_multipath_hash_policy=1`, or the same under net.ipv6."};
+}
+
+Finding judge_loss(const std::vector<Port>& working) {
+  int sent = 0;
+  int arrived = 0;
+  for (const Port& port : working) {
+    sent += port.sent;
+    arrived += port.arrived;
+  }
+  const int lost = sent - arrived;
+  const std::string text = fmt::format("The working ports lost {} of {} probes, without any load.", lost, sent);
+  if (lost <= 1 || lost < kHeavyLoss * sent) return {"loss", Verdict::ok, text};
+  return {"loss", Verdict::change, text,
+          "Look for errors and drops with `ip -s link` and in the switches' counters, and for a rate limit on UDP."};
+}
+
+Finding judge_delay(const End& from) {
+  const std::string text = fmt::format("The round trip takes {}, and the delay this way varies by {}.",
+                                       to_string(from.outbound.round_trip), to_string(from.outbound.jitter));
+  if (from.outbound.jitter <= from.settings.queue_budget * kJitterPartOfBudget) return {"delay", Verdict::ok, text};
+  return {"delay", Verdict::change, text + " Senders take so much jitter for a queue, and slow down.",
+          "If other traffic shares the path, run again without it. Otherwise give the hosts' network interrupts and "
+          "virtual switches cores of their own."};
+}
+
+Finding judge_mtu(const End& from) {
+  if (!from.outbound.mtu) return {"MTU", Verdict::unknown, "The path stopped answering during the search."};
+  const auto [interface, reported, passes, narrow_ports] = *from.outbound.mtu;
+  const std::string text = fmt::format("Packets of {} bytes pass.", passes.count());
+  const bool is_set = from.settings.mtu > Bytes() && from.settings.mtu <= passes;
+  if (passes == interface || is_set) return {"MTU", Verdict::ok, text};
+  const std::string remedy =
+      fmt::format("Raise the MTU along the path to {}, or run `ip link set {} mtu {}`, or set {}.", interface.count(),
+                  from.host.interface, passes.count(), setting("mtu", fmt::format("{}B", passes.count())));
+  if (narrow_ports == 0) {
+    return {"MTU", Verdict::note,
+            fmt::format("{} The route began at {}, but ICMP reports the limit, and senders follow it.", text,
+                        interface.count()),
+            remedy};
+  }
+  return {"MTU", Verdict::change,
+          fmt::format("{} The route allows {}, but those vanish without an ICMP error, from {} of {} working ports. "
+                      "Each sender loses some round trips to find this black hole.",
+                      text, reported.count(), narrow_ports, ports_where(from.outbound, true).size()),
+          remedy};
+}
+
+Finding judge_dscp(const End& from) {
+  const int dscp = from.settings.ack_dscp;
+  const std::optional<Marks>& marks = from.outbound.marks;
+  if (dscp == 0) return {"DSCP", Verdict::note, "Acks are not marked, so they wait behind data."};
+  if (!marks) return {"DSCP", Verdict::unknown, "The path stopped answering during the check."};
+  if (!marks->arrives_as) {
+    return {"DSCP", Verdict::change, fmt::format("Packets with DSCP {} are dropped, and all acks carry it.", dscp),
+            fmt::format("Let that class pass, or set {}.", setting("ack_dscp", "0"))};
+  }
+  const std::string rule = fmt::format("Make the switches trust DSCP {}, and give it a higher class than 0.", dscp);
+  if (*marks->arrives_as != dscp) {
+    return {"DSCP", Verdict::change,
+            fmt::format("The acks' DSCP {} arrives as {}, so switches cannot keep acks out of the queues that data "
+                        "builds.",
+                        dscp, *marks->arrives_as),
+            fmt::format("{} If you cannot, set {}.", rule, setting("ack_dscp", "0"))};
+  }
+  const std::string text = fmt::format("The acks' DSCP {} arrives intact.", dscp);
+  const std::optional<Load>& load = from.outbound.load;
+  if (!load || !load->saturated() || load->overran_receiver || !load->marked_queue || load->queue < 1ms) {
+    return {"DSCP", Verdict::ok, text + " No queue was built that could show whether it has priority."};
+  }
+  if (*load->marked_queue < load->queue / 4) return {"DSCP", Verdict::ok, text + " It overtakes a queue of data."};
+  return {"DSCP", Verdict::note, text + " It has no priority, and waits behind data.", rule};
+}
+
+}  // namespace
+
+std::vector<Finding> judge_paths(const End& from) {
+  const Direction& direction = from.outbound;
+  const std::vector<Port> working = ports_where(direction, true);
+  if (working.empty()) return {judge_ports(direction)};
+  return {judge_ports(direction), judge_multipath(direction, working),
+          judge_loss(working),    judge_delay(from),
+          judge_mtu(from),        judge_dscp(from)};
+}
+
+}  // namespace taketurns::doctor

@@ -1,0 +1,106 @@
+#include "doctor/path_survey.h"
+
+#include <map>
+
+#include "doctor/percentile.h"
+
+namespace taketurns::doctor {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kProbesPerPort = 16;
+constexpr Duration kProbeInterval = 400us;
+constexpr Duration kFirstAnswerTimeout = 2s;
+constexpr Duration kLastAnswerTimeout = 200ms;
+
+class Survey {
+ public:
+  Survey(Conversation& conversation, Direction& direction)
+      : conversation_(conversation), link_(conversation.link()), direction_(direction) {}
+
+  std::vector<WorkingPort> run() {
+    while (port_count_ < link_.port_count()) {
+      const UdpSocket* const socket = link_.network().ports().find(port_count_);
+      if (socket == nullptr) break;
+      direction_.ports.push_back({.number = socket->address().port});
+      ++port_count_;
+    }
+    delays_.resize(direction_.ports.size());
+    send_probes();
+    if (round_trips_.empty()) wait(kFirstAnswerTimeout, [] { return true; });
+    if (round_trips_.empty()) return {};
+    wait(kLastAnswerTimeout + 2 * percentile(round_trips_, 100), [this] { return unanswered_.empty(); });
+    return summarize();
+  }
+
+ private:
+  struct Sent {
+    PortIndex port = 0;
+    Time time;
+  };
+
+  void send_probes() {
+    for (int round = 0; round < kProbesPerPort; ++round) {
+      for (PortIndex index = 0; index < port_count_; ++index) {
+        const PacketNumber number = link_.send(Probe{index}, {.port = index});
+        unanswered_[number] = {index, link_.last_sent()};
+        ++direction_.ports[index].sent;
+        wait(kProbeInterval, [] { return false; });
+      }
+    }
+  }
+
+  /// `done` is asked after each answer.
+  void wait(Duration timeout, const std::function<bool()>& done) {
+    if (unanswered_.empty()) return;
+    conversation_.wait(now() + timeout, [&](const Incoming& incoming) { return record(incoming) && done(); });
+  }
+
+  bool record(const Incoming& incoming) {
+    const auto* echo = std::get_if<Echo>(&incoming.message);
+    const auto probe = unanswered_.find(incoming.envelope.request);
+    if (echo == nullptr || probe == unanswered_.end()) return false;
+    const auto [index, sent] = probe->second;
+    unanswered_.erase(probe);
+    ++direction_.ports[index].answered;
+    direction_.ports[index].routers = echo->routers;
+    delays_[index].push_back(from_wire(echo->arrived) - sent.time_since_epoch());
+    round_trips_.push_back(incoming.arrived - sent);
+    conversation_.prefer(index);
+    return true;
+  }
+
+  std::vector<WorkingPort> summarize() {
+    const ProbeCounts arrivals = conversation_.ask(ProbeCounts{});
+    std::vector<WorkingPort> working;
+    std::vector<Duration> excess;
+    for (PortIndex index = 0; index < port_count_; ++index) {
+      direction_.ports[index].arrived = static_cast<int>(arrivals.counts[index]);
+      if (delays_[index].empty()) continue;
+      working.push_back({index, percentile(delays_[index], 0)});
+      for (const Duration delay : delays_[index]) excess.push_back(delay - working.back().least_delay);
+    }
+    const Duration least = std::ranges::min(working, {}, &WorkingPort::least_delay).least_delay;
+    for (const WorkingPort& port : working) direction_.ports[port.index].extra_delay = port.least_delay - least;
+    direction_.round_trip = percentile(round_trips_, 0);
+    direction_.jitter = percentile(excess, 90);
+    return working;
+  }
+
+  Conversation& conversation_;
+  Link& link_;
+  Direction& direction_;
+  PortIndex port_count_ = 0;
+  std::map<PacketNumber, Sent> unanswered_;
+  std::vector<std::vector<Duration>> delays_;  // For each port.
+  std::vector<Duration> round_trips_;
+};
+
+}  // namespace
+
+std::vector<WorkingPort> survey_paths(Conversation& conversation, Direction& direction) {
+  return Survey(conversation, direction).run();
+}
+
+}  // namespace taketurns::doctor

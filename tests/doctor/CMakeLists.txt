@@ -1,0 +1,1 @@
+taketurns_test(doctor taketurns_doctor)

@@ -1,0 +1,260 @@
+#include "doctor/advice.h"
+
+#include <gmock/gmock.h>
+
+#include "doctor/json.h"
+#include "taketurns/error.h"
+
+namespace taketurns::doctor {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::AllOf;
+using testing::Field;
+using testing::HasSubstr;
+
+constexpr Rate kLinkRate = Rate::bits_per_second(10e9);
+
+/// A host on a sound fabric of four spines, whose ports hold 8 ms.
+End sound_end() {
+  End end{.settings = {.queue_budget = 10ms, .ack_dscp = 48},
+          .host = {.address = "192.0.2.1",
+                   .interface = "eth0",
+                   .nic_rate = kLinkRate,
+                   .gro = true,
+                   .receive_buffer = Bytes(32 << 20),
+                   .send_buffer = Bytes(32 << 20),
+                   .cores = 8,
+                   .has_short_slice = true},
+          .outbound = {.round_trip = 40us,
+                       .jitter = 5us,
+                       .hops = {{32, 1}, {32, 4}, {32, 1}},
+                       .mtu = Mtu{Bytes(9000), Bytes(9000), Bytes(9000)},
+                       .batches = Batches{true, true},
+                       .marks = Marks{48},
+                       .load = Load{.duration = 250ms,
+                                    .sent = kLinkRate * 500ms,
+                                    .arrived = kLinkRate * 258ms,
+                                    .delivery_rate = kLinkRate,
+                                    .queue = 8ms,
+                                    .marked_queue = 10us,
+                                    .datagrams_per_read = 7}}};
+  for (int i = 0; i < 32; ++i) end.outbound.ports.push_back({40'000 + 100 * i, 16, 16, 16, 3});
+  return end;
+}
+
+auto says(Verdict verdict, const std::string& text, const std::string& remedy = "") {
+  return AllOf(Field(&Finding::verdict, verdict), Field(&Finding::text, HasSubstr(text)),
+               Field(&Finding::remedy, HasSubstr(remedy)));
+}
+
+/// Tests spoil the connecting host, or its way to the other.
+class Advice : public testing::Test {
+ protected:
+  Finding on(const std::string& topic) const {
+    const std::vector<Section> sections = judge(both);
+    for (const Section& section : {sections[0], sections[2]}) {
+      const auto found = std::ranges::find(section.findings, topic, &Finding::topic);
+      if (found != section.findings.end()) return *found;
+    }
+    return {.verdict = Verdict::unknown, .text = "absent"};
+  }
+  void kill_ports(std::initializer_list<int> indexes) {
+    for (const int index : indexes) way.ports[index].arrived = way.ports[index].answered = 0;
+  }
+
+  Measurements both{sound_end(), sound_end()};
+  JobSettings& settings = both.connecting.settings;
+  Host& host = both.connecting.host;
+  Direction& way = both.connecting.outbound;
+  Load& load = *way.load;  // NOLINT(bugprone-unchecked-optional-access)
+};
+
+TEST_F(Advice, SoundHostsAreAllOk) {
+  EXPECT_EQ(count(judge(both), Verdict::ok), 2 * (5 + 8));
+  EXPECT_THAT(to_text(judge(both)), testing::EndsWith("To change: 0. Not measured: 0.\n"));
+}
+
+TEST_F(Advice, BuffersMustHoldWhatThePeerHasInFlight) {
+  host.receive_buffer = Bytes(4 << 20);
+  EXPECT_THAT(on("buffers"), says(Verdict::change, "needs 6.3MB", "sysctl -w net.core.rmem_max=33554432"));
+  both.listening.settings.queue_budget = 1ms;
+  EXPECT_EQ(on("buffers").verdict, Verdict::ok);
+  host.send_buffer = Bytes(212'992);
+  EXPECT_THAT(on("buffers"), says(Verdict::change, "213KB to send from", "net.core.wmem_max=33554432"));
+}
+
+TEST_F(Advice, Gso) {
+  host.udp_segmentation = false;
+  EXPECT_THAT(on("GSO"), says(Verdict::note, "kernel splits", "ethtool -K eth0 tx-udp-segmentation on"));
+  way.batches = Batches{.accepted = true};
+  EXPECT_THAT(on("GSO"), says(Verdict::change, "vanish", "TAKETURNS_GSO=0"));
+  way.batches = Batches{.arrive = true};
+  EXPECT_THAT(on("GSO"), says(Verdict::change, "refuses", "ethtool -K eth0 tx on"));
+  way.batches.reset();
+  EXPECT_EQ(on("GSO").verdict, Verdict::unknown);
+  settings.gso = false;
+  EXPECT_EQ(on("GSO").verdict, Verdict::note);
+}
+
+TEST_F(Advice, GroIsJudgedByTheLoadThatCameIn) {
+  load.datagrams_per_read = 1;
+  EXPECT_EQ(on("GRO").verdict, Verdict::ok);
+  both.listening.outbound.load = load;
+  EXPECT_EQ(on("GRO").verdict, Verdict::unknown);
+  host.gro = false;
+  EXPECT_THAT(on("GRO"), says(Verdict::change, "does not merge", "ethtool -K eth0 gro on"));
+  host.nic_rate.reset();
+  EXPECT_EQ(on("GRO").verdict, Verdict::note);
+}
+
+TEST_F(Advice, QuotaMattersOnlyBelowTheCores) {
+  host.cpu_quota = 8;
+  EXPECT_EQ(on("CPU").verdict, Verdict::ok);
+  host.cpu_quota = 2.5;
+  EXPECT_THAT(on("CPU"), says(Verdict::change, "quota of 2.5", "cpu.max"));
+}
+
+TEST_F(Advice, AbsencesAreCoveredUntilTheyTakeATenthOfTheTime) {
+  host.timing.late_fraction = 0.02;
+  EXPECT_THAT(on("timing"), says(Verdict::note, "sending ahead"));
+  host.timing = {.longest_absence = 6ms, .absent_fraction = 0.5};
+  EXPECT_THAT(on("timing"), says(Verdict::change, "50.0% of the time, and for 6ms", "chrt -f -p 1"));
+  host.has_short_slice = false;
+  EXPECT_THAT(on("timing").remedy, HasSubstr("Linux 6.12"));
+}
+
+TEST_F(Advice, ScatteredDeadPortsAreAPath) {
+  kill_ports({3, 9, 20});
+  way.ports[9].arrived = 16;
+  EXPECT_THAT(on("ports"),
+              says(Verdict::change, "2 on the way there, and 1 on the way back. They are 40300, 40900, 42000"));
+  EXPECT_THAT(on("ports").text, HasSubstr("ECMP"));
+  EXPECT_EQ(on("loss").verdict, Verdict::ok);
+}
+
+TEST_F(Advice, DeadPortsAroundARangeAreAFirewall) {
+  kill_ports({1, 31});
+  EXPECT_THAT(on("ports").text, HasSubstr("ECMP"));
+  kill_ports({30});
+  EXPECT_THAT(on("ports"), says(Verdict::change, "firewall", "TAKETURNS_PORTS=40200-42900"));
+}
+
+TEST_F(Advice, NothingIsJudgedOfADirectionThatIsBlocked) {
+  for (int i = 1; i < 32; ++i) kill_ports({i});
+  EXPECT_THAT(on("ports"), says(Verdict::change, "Only the listening port, 40000"));
+  kill_ports({0});
+  EXPECT_THAT(judge(both)[2].findings, testing::ElementsAre(says(Verdict::change, "No source port")));
+}
+
+TEST_F(Advice, PathsAreCountedByRoutersOrByDelay) {
+  EXPECT_THAT(on("paths"), says(Verdict::ok, "at least 4"));
+  way.hops[1].routers = 1;
+  EXPECT_THAT(on("paths"), says(Verdict::note, "same 3 routers", "fib_multipath_hash_policy=1"));
+  way.hops[1].answers = 2;
+  way.ports[4].extra_delay = 60us;
+  EXPECT_THAT(on("paths"), says(Verdict::unknown, "too few routers answer"));
+  way.ports[5].extra_delay = 2ms;
+  way.ports[6].routers = 5;
+  EXPECT_THAT(on("paths"),
+              says(Verdict::ok, "3 different paths. They cross 3 to 5 routers, and the slowest takes 2ms"));
+  way.jitter = 3ms;
+  EXPECT_THAT(on("paths").text, HasSubstr("at least 2"));
+}
+
+TEST_F(Advice, HeavyLossHidesTheRate) {
+  for (int i = 0; i < 5; ++i) way.ports[i].arrived = 15;
+  EXPECT_EQ(on("loss").verdict, Verdict::ok);
+  for (Port& port : way.ports) port.arrived = 14;
+  EXPECT_THAT(on("loss"), says(Verdict::change, "64 of 512"));
+  EXPECT_THAT(on("rate"), says(Verdict::unknown, "loses too much"));
+}
+
+TEST_F(Advice, JitterIsRelativeToTheBudget) {
+  way.jitter = 500us;
+  EXPECT_EQ(on("delay").verdict, Verdict::ok);
+  settings.queue_budget = 1ms;
+  EXPECT_EQ(on("delay").verdict, Verdict::change);
+}
+
+TEST_F(Advice, BlackHoleNeedsAChangeUntilTheMtuIsSet) {
+  way.mtu = Mtu{Bytes(9000), Bytes(1500), Bytes(1500)};
+  EXPECT_THAT(on("MTU"), says(Verdict::note, "ICMP reports"));
+  way.mtu = Mtu{Bytes(9000), Bytes(9000), Bytes(1450), 7};
+  EXPECT_THAT(on("MTU"), says(Verdict::change, "from 7 of 32", "ip link set eth0 mtu 1450"));
+  settings.mtu = Bytes(1500);
+  EXPECT_EQ(on("MTU").verdict, Verdict::change);
+  settings.mtu = Bytes(1450);
+  EXPECT_EQ(on("MTU").verdict, Verdict::ok);
+  way.mtu.reset();
+  EXPECT_EQ(on("MTU").verdict, Verdict::unknown);
+}
+
+TEST_F(Advice, Dscp) {
+  EXPECT_THAT(on("DSCP"), says(Verdict::ok, "overtakes"));
+  load.marked_queue = 7ms;
+  EXPECT_THAT(on("DSCP"), says(Verdict::note, "no priority", "higher class"));
+  way.marks = Marks{8};
+  EXPECT_THAT(on("DSCP"), says(Verdict::change, "arrives as 8", "trust DSCP 48"));
+  way.marks = Marks{};
+  EXPECT_THAT(on("DSCP"), says(Verdict::change, "dropped", "TAKETURNS_ACK_DSCP=0"));
+  settings.ack_dscp = 0;
+  EXPECT_EQ(on("DSCP").verdict, Verdict::note);
+}
+
+TEST_F(Advice, RateIsComparedWithTheSettingOrElseTheNic) {
+  host.nic_rate = Rate::bits_per_second(100e9);
+  EXPECT_THAT(on("rate"), says(Verdict::change, "the NIC states 100Gbit", "TAKETURNS_NIC_RATE=10Gbit"));
+  host.nic_rate.reset();
+  EXPECT_THAT(on("rate"), says(Verdict::note, "states no rate", "TAKETURNS_NIC_RATE=10Gbit"));
+  settings.nic_rate = kLinkRate * 1.1;
+  EXPECT_EQ(on("rate").verdict, Verdict::ok);
+  settings.nic_rate = kLinkRate / 2;
+  EXPECT_THAT(on("rate"), says(Verdict::change, "idle"));
+}
+
+TEST_F(Advice, TheDoctorsOwnLimitIsNotThePaths) {
+  host.nic_rate = Rate::bits_per_second(100e9);
+  load.overran_receiver = true;
+  EXPECT_THAT(on("rate"), says(Verdict::unknown, "receiving thread"));
+  load = {.duration = 250ms, .sent = load.sent, .arrived = load.sent, .delivery_rate = kLinkRate};
+  EXPECT_THAT(on("rate"), says(Verdict::unknown, "sending thread"));
+  EXPECT_EQ(on("queue").verdict, Verdict::unknown);
+}
+
+TEST_F(Advice, BudgetMayBeTwiceTheBuffer) {
+  load.queue = 5ms;
+  EXPECT_THAT(on("queue"), says(Verdict::ok, "queues 5ms, or 6.25MB"));
+  load.queue = 1ms;
+  EXPECT_THAT(on("queue"), says(Verdict::change, "queues 1ms", "TAKETURNS_QUEUE_BUDGET=1ms"));
+}
+
+TEST_F(Advice, NoBufferIsGuessed) {
+  load.held_by_sender = Bytes(9'000'000);
+  EXPECT_THAT(on("queue"), says(Verdict::unknown, "sending host"));
+  load.held_by_sender = Bytes();
+  load.queue = 20us;
+  EXPECT_THAT(on("queue"), says(Verdict::unknown, "policer"));
+  load.queue = 200ms;
+  load.arrived = load.sent;
+  EXPECT_THAT(on("queue"), says(Verdict::ok, "at least 200ms"));
+  settings.queue_budget = 1s;
+  EXPECT_THAT(on("queue"), says(Verdict::unknown, "too short"));
+}
+
+TEST_F(Advice, TextKeepsEachCommandOnOneLine) {
+  host.receive_buffer = Bytes(212'992);
+  EXPECT_THAT(to_text(judge(both)),
+              AllOf(HasSubstr("  CHANGE   buffers   A socket gets 213KB"), HasSubstr("To change: 1."),
+                    HasSubstr("`sysctl -w net.core.rmem_max=33554432 net.core.wmem_max=33554432`")));
+}
+
+TEST_F(Advice, MeasurementsSurviveJson) {
+  way.batches.reset();
+  const Measurements copy{end_from_json(to_json(both.connecting)), end_from_json(to_json(both.listening))};
+  EXPECT_EQ(to_json(copy, judge(copy)), to_json(both, judge(both)));
+  EXPECT_THROW(end_from_json(R"({"settings": 1})"), Error);
+}
+
+}  // namespace
+}  // namespace taketurns::doctor

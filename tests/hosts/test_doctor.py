@@ -1,0 +1,330 @@
+"""`taketurns doctor` between network namespaces that have real defects."""
+
+import json
+import os
+import re
+import time
+from pathlib import Path
+
+import pytest
+from conftest import PATIENCE, PROGRAM
+
+HOST_2 = "10.0.2.2:9000"
+FORWARD, BACK = "From 10.0.1.2 to 10.0.2.2", "From 10.0.2.2 to 10.0.1.2"
+WITHOUT_PRIVILEGE = ("setpriv", "--bounding-set=-net_admin")
+
+
+class Report:
+    def __init__(self, text):
+        self.all = json.loads(text)
+        self.forward = self.all["connecting"]["outbound"]
+        self.back = self.all["listening"]["outbound"]
+
+    def finding(self, topic, section=FORWARD):
+        (found,) = [f for f in self.all["findings"] if f["topic"] == topic and section in f["section"]]
+        return found
+
+    def verdict(self, topic, section=FORWARD):
+        return self.finding(topic, section)["verdict"]
+
+
+def doctor(host, *options, key="key", under=()):
+    return host.start(*under, PROGRAM, "doctor", "--key", key, *options)
+
+
+def examine(a, b, *options, to=HOST_2, listen="0.0.0.0:9000", load=False, under=()):
+    """Runs both ends, which must print the same and exit as their findings say."""
+    options = ["--json", *options]
+    ends = [
+        doctor(b, "--listen", listen, *options, *([] if load else ["--no-load"]), under=under),
+        doctor(a, "--to", to, *options, under=under),
+    ]
+    (output, errors), (other_output, other_errors) = [end.communicate(timeout=PATIENCE) for end in ends]
+    assert errors + other_errors == ""
+    assert output == other_output
+    report = Report(output)
+    changes = [finding for finding in report.all["findings"] if finding["verdict"] == "change"]
+    assert all(finding["remedy"] for finding in changes)
+    assert [end.returncode for end in ends] == [2 if changes else 0] * 2
+    return report
+
+
+def failure(process):
+    output, errors = process.communicate(timeout=PATIENCE)
+    assert (process.returncode, output) == (1, "")
+    return errors
+
+
+def dead_ports(direction):
+    return {port["number"] for port in direction["ports"] if port["answered"] == 0}
+
+
+def shape(host, interface, rate, limit):
+    host.run(f"tc qdisc add dev {interface} root tbf rate {rate} burst 20k limit {limit}")
+
+
+def leaves_and_spines(world, count, hash_ports=True):
+    """Hosts 1 and 2 on a leaf each. Spine N reaches leaf L over the subnet 10.L.N.0."""
+    spines = [world.host() for _ in range(count)]
+    leaves, hosts = [world.host(), world.host()], [world.host(), world.host()]
+    for router in spines + leaves:
+        router.run("echo 1 > /proc/sys/net/ipv4/ip_forward; echo 0 > /proc/sys/net/ipv4/icmp_ratelimit")
+    for side, (leaf, host) in enumerate(zip(leaves, hosts, strict=True), 1):
+        leaf.run(f"""ip link add host0 up type veth peer name eth0 netns {host.pid}
+                     ip address add 10.0.{side}.1/24 dev host0
+                     echo {int(hash_ports)} > /proc/sys/net/ipv4/fib_multipath_hash_policy""")
+        host.run(f"""ip address add 10.0.{side}.2/24 dev eth0; ip link set eth0 up
+                     ip route add default via 10.0.{side}.1""")
+        for n, spine in enumerate(spines):
+            leaf.run(f"""ip link add spine{n} up type veth peer name leaf{side} netns {spine.pid}
+                         ip address add 10.{side}.{n}.1/24 dev spine{n}""")
+            spine.run(f"""ip address add 10.{side}.{n}.2/24 dev leaf{side}; ip link set leaf{side} up
+                          ip route add 10.0.{side}.0/24 via 10.{side}.{n}.1""")
+        leaf.run("ip route add default " + " ".join(f"nexthop via 10.{side}.{n}.2" for n in range(count)))
+    return spines, leaves, hosts
+
+
+def test_loopback_in_plain_text(world):
+    host = world.host()
+    connecting = doctor(host, "--to", "127.0.0.1:9000")
+    time.sleep(0.3)
+    listening = doctor(host, "--listen", "127.0.0.1:9000")
+    text = connecting.communicate(timeout=PATIENCE)[0]
+    assert text == listening.communicate(timeout=PATIENCE)[0]
+    assert connecting.returncode == (2 if "CHANGE" in text else 0)
+    for line in ["ok +ports +All 32 source ports work", "ok +MTU +Packets of 65535 bytes", "unknown +rate +The path"]:
+        assert len(re.findall(line, text)) == 2, text
+
+
+def test_sound_network_needs_no_change(world):
+    _, a, b = world.routed(2, mtu=9000)
+    report = examine(a, b)
+    for section in FORWARD, BACK:
+        assert {report.verdict(topic, section) for topic in ["ports", "paths", "loss", "MTU", "DSCP"]} == {"ok"}
+        assert report.verdict("rate", section) == "unknown"
+    assert report.forward["mtu"]["passes"] == 9000
+    assert report.forward["batches"] == {"accepted": True, "arrive": True}
+    assert report.forward["load"] is report.back["load"] is None, "one end's --no-load holds for both"
+
+
+def test_ipv6(world):
+    router, a, b = world.routed(2)
+    router.run("echo 1 > /proc/sys/net/ipv6/conf/all/forwarding")
+    for n, host in enumerate([a, b], 1):
+        router.run(f"ip address add fd00:{n}::1/64 dev port{n} nodad")
+        host.run(f"ip address add fd00:{n}::2/64 dev eth0 nodad; ip route add default via fd00:{n}::1")
+    report = examine(a, b, to="[fd00:2::2]:9000", listen="[::]:9000")
+    for direction in report.forward, report.back:
+        assert (direction["mtu"]["passes"], direction["marks"]["arrives_as"]) == (1500, 48)
+        assert direction["hops"][0]["routers"] == 1
+
+
+def test_small_mtu_that_icmp_reports(world):
+    router, a, b = world.routed(2, mtu=9000)
+    router.run("ip link set port2 mtu 1400")
+    b.run("ip link set eth0 mtu 1400")
+    report = examine(a, b)
+    assert report.forward["mtu"] == {"interface": 9000, "reported": 1400, "passes": 1400, "narrow_ports": 0}
+    assert (report.verdict("MTU"), report.verdict("MTU", BACK)) == ("note", "ok")
+
+
+def test_black_hole_and_its_remedy(world):
+    router, a, b = world.routed(2, mtu=9000)
+    router.run("ip link set port2 mtu 1437")
+    b.run("ip link set eth0 mtu 1437")
+    router.filter("output", ["ip protocol icmp drop"])
+    report = examine(a, b)
+    assert report.forward["mtu"] == {"interface": 9000, "reported": 9000, "passes": 1437, "narrow_ports": 32}
+    assert (report.verdict("MTU"), report.verdict("paths")) == ("change", "unknown")
+    remedy = report.finding("MTU")["remedy"]
+    assert examine(a, b, "--mtu", re.search("TAKETURNS_MTU=(.*?)`", remedy)[1]).verdict("MTU") == "ok"
+    a.run(re.search("`(ip link.*?)`", remedy)[1])
+    assert examine(a, b).verdict("MTU") == "ok"
+
+
+def test_batches_that_vanish(world):
+    router, a, b = world.routed(2)
+    router.filter("forward", ["iifname port1 meta length > 1500 drop"])  # A veth passes each batch on whole.
+    report = examine(a, b)
+    assert (report.verdict("GSO", "connecting"), report.verdict("GSO", "listening")) == ("change", "ok")
+
+
+@pytest.mark.parametrize(("rule", "arrives_as"), [("ip dscp set 0", 0), ("ip dscp 48 drop", None)])
+def test_dscp_that_is_bleached_or_dropped_one_way(world, rule, arrives_as):
+    router, a, b = world.routed(2)
+    router.filter("forward", [f"iifname port2 {rule}"])
+    report = examine(a, b)
+    assert (report.forward["marks"]["arrives_as"], report.back["marks"]["arrives_as"]) == (48, arrives_as)
+    assert (report.verdict("DSCP"), report.verdict("DSCP", BACK)) == ("ok", "change")
+
+
+def test_buffers_without_privilege_are_what_the_sysctl_allows(world):
+    _, a, b = world.routed(2)
+    limit = min(int(Path("/proc/sys/net/core/rmem_max").read_text()), 32 << 20)
+    if limit == 32 << 20:
+        pytest.skip("net.core.rmem_max is ample, and a namespace has none of its own")
+    report = examine(a, b, "--nic-rate", "400Gbit", under=WITHOUT_PRIVILEGE)
+    assert report.all["listening"]["host"]["receive_buffer"] == limit
+    assert "net.core.rmem_max=33554432" in report.finding("buffers", "listening")["remedy"]
+    assert examine(a, b, "--nic-rate", "400Gbit").verdict("buffers", "listening") == "ok"
+
+
+@pytest.mark.parametrize(("hash_ports", "paths", "verdict"), [(True, 2, "ok"), (False, 1, "note")])
+def test_ecmp_paths_are_counted(world, hash_ports, paths, verdict):
+    _, _, (a, b) = leaves_and_spines(world, 2, hash_ports)
+    report = examine(a, b)
+    for direction, section in (report.forward, FORWARD), (report.back, BACK):
+        assert direction["hops"][1]["routers"] == paths
+        assert (report.verdict("paths", section), report.verdict("ports", section)) == (verdict, "ok")
+
+
+def test_one_dead_spine_of_three(world):
+    spines, _, (a, b) = leaves_and_spines(world, 3)
+    spines[1].run("""nft 'add table ip test; add set ip test lost { type inet_service; flags dynamic; }'""")
+    spines[1].filter("prerouting", ["iifname leaf1 udp dport 9000 add @lost { udp sport } drop"])
+    report = examine(a, b)
+    dropped = {int(port) for port in re.findall(r"\d+", spines[1].run("nft list set ip test lost"))}
+    assert dead_ports(report.forward) == dropped & {port["number"] for port in report.forward["ports"]} != set()
+    assert "and 0 on the way back" in report.finding("ports")["text"]
+    assert report.forward["mtu"]["passes"] == 1500
+
+
+def test_one_narrow_spine_of_two(world):
+    spines, _, (a, b) = leaves_and_spines(world, 2)
+    spines[0].run("ip link set leaf2 mtu 1300")
+    spines[0].filter("output", ["ip protocol icmp drop"])
+    mtu = examine(a, b).forward["mtu"]
+    assert mtu["passes"] == 1300
+    assert 0 < mtu["narrow_ports"] < 32
+
+
+def test_firewall_that_passes_one_port(world):
+    router, a, b = world.routed(2)
+    router.filter("forward", ["udp sport 9000 udp dport 9000 accept", "drop"])
+    report = examine(a, b, "--ports", "9000-9000")
+    assert [port["number"] for port in report.forward["ports"]] == [9000]
+    assert (report.verdict("ports"), report.verdict("MTU")) == ("note", "ok")
+
+
+def test_firewall_that_passes_a_range_and_its_remedy(world):
+    router, a, b = world.routed(2)
+    router.filter("forward", ["udp sport 9000-9599 udp dport 9000-9599 accept", "drop"])
+    report = examine(a, b, "--ports", "9000-9959")
+    for direction in report.forward, report.back:
+        assert dead_ports(direction) == {port["number"] for port in direction["ports"] if port["number"] > 9599}
+    assert report.verdict("ports") == "change"
+    assert examine(a, b, "--ports", "9000-9599").verdict("ports") == "ok"
+
+
+def test_firewall_that_lets_one_host_open_flows(world):
+    router, a, b = world.routed(2)
+    router.filter("forward", ["ct state established accept", "iifname port1 accept", "drop"])
+    report = examine(a, b)
+    assert report.verdict("ports") == "ok"
+    assert "Only the listening port, 9000, works" in report.finding("ports", BACK)["text"]
+
+
+def test_loss_is_not_taken_for_a_black_hole_or_dead_ports(world):
+    router, a, b = world.routed(2)
+    router.filter("forward", ["iifname port1 numgen inc mod 19 0 drop"])
+    report = examine(a, b)
+    assert [report.verdict(topic) for topic in ["loss", "ports", "MTU", "DSCP"]] == ["change", "ok", "ok", "ok"]
+    assert report.verdict("loss", BACK) == "ok"
+
+
+def test_rate_and_buffer_of_a_narrow_link(world):
+    router, a, b = world.routed(2)
+    shape(router, "port2", "100mbit", 500_000)
+    shape(b, "eth0", "50mbit", 250_000)
+    report = examine(a, b, "--nic-rate", "1Gbit", "--queue-budget", "200ms", load=True)
+    # A busy machine can only slow a shaper, so the lower bounds are loose.
+    load = report.forward["load"]
+    assert 50e6 < load["delivery_rate"] < 110e6
+    assert 30e6 < load["queue"] < 80e6
+    assert [report.verdict(topic) for topic in ["rate", "queue", "DSCP"]] == ["change", "change", "note"]
+    assert 25e6 < report.back["load"]["delivery_rate"] < 55e6
+    assert "formed in the sending host" in report.finding("queue", BACK)["text"]
+
+
+def test_dscp_that_has_priority(world):
+    router, a, b = world.routed(2)
+    router.run("""tc qdisc add dev port2 root handle 1: htb default 2
+                  tc class add dev port2 parent 1: classid 1:1 htb rate 10mbit
+                  tc class add dev port2 parent 1: classid 1:2 htb rate 20mbit""")
+    router.filter("forward", ["ip dscp 48 meta priority set 1:1"])
+    shape(router, "port1", "20mbit", 100_000)
+    report = examine(a, b, load=True)
+    assert "It overtakes" in report.finding("DSCP")["text"]
+    assert "no priority" in report.finding("DSCP", BACK)["text"]
+
+
+def test_core_that_is_shared_with_busy_processes(world):
+    host = world.host()
+    one_core = ("taskset", "-c", str(max(os.sched_getaffinity(0))))
+    for _ in range(3):
+        host.start(*one_core, "sh", "-c", "while :; do :; done")
+    report = examine(host, host, to="127.0.0.1:9000", under=one_core)
+    assert report.all["connecting"]["host"]["cores"] == 1
+    assert report.verdict("timing", "connecting") == "change"
+
+
+def test_absent_listener(world):
+    _, a, _ = world.routed(2)
+    assert "reports that the port is closed" in failure(doctor(a, "--to", HOST_2, "--timeout", "1s"))
+
+
+def test_no_route(world):
+    assert "no route to 10.0.2.2:9000" in failure(doctor(world.host(), "--to", HOST_2))
+
+
+@pytest.mark.parametrize(
+    ("rules", "key", "cause"),
+    [
+        (["drop"], "key", "UDP to this port is blocked"),
+        (["iifname port2 drop"], "key", "the answers did not get back"),
+        ([], "other", "with another key"),
+    ],
+)
+def test_listener_names_why_no_doctor_connected(world, rules, key, cause):
+    router, a, b = world.routed(2)
+    router.filter("forward", rules)
+    (world.folder / "other").write_text("0" * 64)
+    connecting = doctor(a, "--to", HOST_2, "--timeout", "60s", key=key)
+    listening = doctor(b, "--listen", HOST_2, "--timeout", "3s")
+    assert cause in failure(listening)
+    assert connecting.poll() is None
+    if key == "other":
+        assert b.counter("UdpOutDatagrams") == 0
+
+
+def test_blocked_udp_at_the_connecting_end(world):
+    router, a, _ = world.routed(2)
+    router.filter("forward", ["drop"])
+    assert "UDP is blocked, or the keys differ" in failure(doctor(a, "--to", HOST_2, "--timeout", "1s"))
+
+
+def test_peer_that_dies_midway(world):
+    _, a, b = world.routed(2)
+    listening, connecting = doctor(b, "--listen", HOST_2), doctor(a, "--to", HOST_2)
+    while b.counter("UdpOutDatagrams") < 100:
+        assert connecting.poll() is None
+    listening.kill()
+    assert "has been silent for 10s" in failure(connecting)
+
+
+@pytest.mark.parametrize(
+    ("options", "cause"),
+    [
+        ([], "--listen or --to is required"),
+        (["--to", HOST_2, "--listen", HOST_2], "excludes"),
+        (["--to", "10.0.2.2"], "--to"),
+        (["--to", "10.0.2.2:0"], "port 0"),
+        (["--listen", "0.0.0.0:0"], "port 0"),
+        (["--to", HOST_2, "--ack-dscp", "64"], "between 0 and 63"),
+        (["--listen", HOST_2], "cannot listen"),
+    ],
+)
+def test_bad_options(world, options, cause):
+    process = doctor(world.host(), *options)
+    assert cause in process.communicate(timeout=PATIENCE)[1]
+    assert process.returncode not in (0, 2)
