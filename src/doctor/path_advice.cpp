@@ -71,9 +71,9 @@ Finding judge_ports(const Direction& direction) {
             "Set " + setting("ports", fmt::format("{}-{}", range->first, range->second)) +
                 ", or to the firewall's whole range."};
   }
-  return {
-      "ports", Verdict::change, text + " They are scattered, as when one of several ECMP paths is dead.",
-      "Flows avoid such ports, but other traffic cannot. Find the link or switch with `traceroute -U --sport=PORT`."};
+  return {"ports", Verdict::change, text + " They are scattered, as when one of several ECMP paths is dead.",
+          "Flows avoid such ports, but other traffic cannot. Find the link or switch with "
+          "`traceroute -U --sport=SOURCE_PORT -p LISTENING_PORT PEER`."};
 }
 
 /// Counts the sets of ports that differ in their number of routers, or clearly in their delay.
@@ -91,7 +91,9 @@ Finding judge_multipath(const Direction& direction, const std::vector<Port>& wor
   const auto [shortest, longest] = std::ranges::minmax(working, {}, &Port::routers);
   int paths = distinct_delays(working, direction.jitter);
   const bool delays_differ = paths > 1;
-  for (const Hop& hop : direction.hops) paths = std::max(paths, hop.routers);
+  // The last of several routers is left out. Linux answers from the address of its way back, of which it may have many.
+  const std::vector<Hop>& hops = direction.hops;
+  for (size_t i = 0; i < hops.size() - (hops.size() > 1 ? 1 : 0); ++i) paths = std::max(paths, hops[i].routers);
   if (paths > 1) {
     std::string text = fmt::format("Source ports take at least {} different paths.", paths);
     if (delays_differ) {
@@ -100,14 +102,13 @@ Finding judge_multipath(const Direction& direction, const std::vector<Port>& wor
     }
     return {"paths", Verdict::ok, text};
   }
-  const bool all_answered =
-      std::ssize(direction.hops) == longest.routers &&
-      std::ranges::all_of(direction.hops, [](const Hop& hop) { return hop.answers >= kEnoughAnswers; });
-  if (longest.routers == 0 || !all_answered) {
+  const auto is_one_router = [](const Hop& hop) { return hop.answers >= kEnoughAnswers && hop.routers == 1; };
+  const bool is_one_route = std::ssize(hops) == longest.routers && std::ranges::all_of(hops, is_one_router);
+  if (longest.routers == 0 || !is_one_route) {
     return {"paths", Verdict::unknown,
             fmt::format("The paths cannot be counted: every port has the same delay, and {}.",
                         longest.routers == 0 ? "no router is visible between the hosts"
-                                             : "too few routers answer a traceroute")};
+                                             : "the routers' answers to a traceroute do not settle it")};
   }
   if (longest.routers == 1) return {"paths", Verdict::ok, "One router lies between the hosts."};
   return {"paths", Verdict::note,

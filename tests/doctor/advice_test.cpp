@@ -151,9 +151,11 @@ TEST_F(Advice, PathsAreCountedByRoutersOrByDelay) {
   EXPECT_THAT(on("paths"), says(Verdict::ok, "at least 4"));
   way.hops[1].routers = 1;
   EXPECT_THAT(on("paths"), says(Verdict::note, "same 3 routers", "fib_multipath_hash_policy=1"));
-  way.hops[1].answers = 2;
+  way.hops[2].routers = 4;
+  EXPECT_EQ(on("paths").verdict, Verdict::unknown);
+  way.hops = {{32, 1}, {2, 1}, {32, 1}};
   way.ports[4].extra_delay = 60us;
-  EXPECT_THAT(on("paths"), says(Verdict::unknown, "too few routers answer"));
+  EXPECT_THAT(on("paths"), says(Verdict::unknown, "do not settle it"));
   way.ports[5].extra_delay = 2ms;
   way.ports[6].routers = 5;
   EXPECT_THAT(on("paths"),
