@@ -1,5 +1,7 @@
 #include "doctor/conversation.h"
 
+#include <fmt/format.h>
+
 namespace taketurns::doctor {
 namespace {
 
@@ -45,8 +47,14 @@ Message Conversation::ask(const Message& request) {
     answer = incoming.message;
     return true;
   };
+  const Time give_up = now() + kMaxSilence + kPollInterval;  // Link reports a peer that is wholly silent first.
   // The usual port gets every second attempt, since a firewall may pass no other.
   for (int repeat = 1; !wait(now() + kRepeatInterval, take_answer); ++repeat) {
+    if (now() > give_up) {
+      throw Error(ErrorCode::peer_silent, fmt::format("the doctor at {} is still heard, but has stopped answering. The "
+                                                      "way there has been cut",
+                                                      to_string(link_.peer())));
+    }
     const auto port = static_cast<PortIndex>(repeat % 2 == 0 ? port_ : (port_ + repeat / 2 + 1) % link_.port_count());
     attempts.emplace_back(link_.send(request, {.port = port}), port);
   }

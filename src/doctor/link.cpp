@@ -12,7 +12,6 @@ using namespace std::chrono_literals;
 
 constexpr int kSourcePorts = 32;
 constexpr Duration kHelloInterval = 20ms;
-constexpr Duration kMaxSilence = 10s;
 // This bounds what replays of a recorded Hello can draw. A doctor that connects needs half as many.
 constexpr int kMaxAnswersPerSecond = 100;
 // Linux reports a closed port to each host once a second.

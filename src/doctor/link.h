@@ -10,6 +10,9 @@
 
 namespace taketurns::doctor {
 
+/// How long a doctor waits for its peer once they have met.
+inline constexpr Duration kMaxSilence = std::chrono::seconds(10);
+
 inline Time now() { return std::chrono::steady_clock::now(); }
 
 /// It lasts until the next Link::receive().

@@ -312,6 +312,13 @@ def test_peer_that_dies_midway(world):
     assert "has been silent for 10s" in failure(connecting)
 
 
+def test_one_direction_that_is_cut_midway(world):
+    router, a, b = world.routed(2)
+    router.filter("forward", ["iifname port2 udp dport 9000-9015 quota over 10 kbytes drop"])
+    doctor(a, "--to", HOST_2, "--ports", "9000-9063")
+    assert "has stopped answering" in failure(doctor(b, "--listen", HOST_2))
+
+
 @pytest.mark.parametrize(
     ("options", "cause"),
     [
