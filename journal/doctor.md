@@ -64,6 +64,15 @@ The doctor has three ways to be the limit itself: its sending thread, its receiv
 queue. It detects each, and then says what it did not measure. One thread sent 20 to 32 Gbit/s. Lanes would raise that, but
 they belong to the transport's sessions, and a port's buffer at such rates is in the switch's data sheet.
 
+## Between two virtual machines
+
+One trial with a round trip of 10 ms and 1% loss showed two faults. With 16 probes a port and a threshold of 1%, the same loss
+was "ok" one way (5 of 512) and a change the other (7 of 512). There are now 64 probes a port, and the threshold is 0.2%. And
+one direction showed 46 ms of jitter against the other's 0.6 ms, probably from one stall, so jitter is now the median over five
+spans of time. Neither change has been tried between machines.
+
+The queue read 6.4 ms one way and 17.7 ms the other. The narrowest link there was a tunnel short of CPU, which has no fixed rate.
+
 ## What is left
 
 - It has not met a physical NIC or switch. The advice about `ethtool` features is tested only on made-up measurements.

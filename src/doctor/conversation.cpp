@@ -76,6 +76,7 @@ void Conversation::serve(const Incoming& request) {
     allows_load_ = allows_load_ && intro->allows_load;
     link_.answer(request, own_intro());
   } else if (std::holds_alternative<ProbeCounts>(message)) {
+    probes_.socket_drops = meter_.socket_drops();
     link_.answer(request, probes_);
   } else if (const auto* tally = std::get_if<Tally>(&message)) {
     link_.answer(request, meter_.tally(tally->spell));

@@ -17,13 +17,8 @@ constexpr double kLossThatHidesOverflow = 0.05;
 std::optional<std::string> why_inconclusive(const Direction& direction) {
   if (!direction.load) return "No load was sent.";
   const Load& load = *direction.load;
-  double sent = 0;
-  double arrived = 0;
-  for (const Port& port : direction.ports) {
-    sent += port.answered > 0 ? port.sent : 0;
-    arrived += port.answered > 0 ? port.arrived : 0;
-  }
-  if (1 - arrived / sent > kLossThatHidesOverflow) return "The path loses too much without load.";
+  if (direction.probes_lost() > kLossThatHidesOverflow * direction.probes_sent())
+    return "The path loses too much without load.";
   if (load.saturated() && !load.overran_receiver) return std::nullopt;
   return fmt::format("The path carries at least {}. The doctor's one {} thread could not fill it.",
                      to_string(load.delivery_rate), load.overran_receiver ? "receiving" : "sending");

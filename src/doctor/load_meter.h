@@ -11,6 +11,8 @@ class LoadMeter {
 
   void add(const Filler& filler, const Incoming& incoming);
   Tally tally(uint32_t spell) const;
+  /// How many batches the socket has had no room for since it was opened.
+  uint32_t socket_drops() const;
 
  private:
   struct Read {
@@ -19,8 +21,6 @@ class LoadMeter {
     Bytes size;
     bool marked = false;
   };
-
-  uint32_t socket_drops() const;
 
   const UdpSocket& socket_;
   uint32_t spell_ = 0;

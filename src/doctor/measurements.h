@@ -1,6 +1,7 @@
 // What the doctor measures. Whatever could not be measured is left empty. Each record names its fields for JSON.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -121,17 +122,31 @@ struct Load {
 
 /// The way from one host to the other.
 struct Direction {
-  std::vector<Port> ports;  ///< The listening port comes first.
-  Duration round_trip{};    ///< The least.
-  Duration jitter{};        ///< The 90th percentile of one-way delay above each port's least.
+  std::vector<Port> ports;    ///< The listening port comes first.
+  int dropped_by_socket = 0;  ///< Probes that a late receiver had no room for, which the path did not lose.
+  Duration round_trip{};      ///< The least.
+  Duration jitter{};          ///< The usual 90th percentile of one-way delay above each port's least.
   std::vector<Hop> hops;
   std::optional<Mtu> mtu;
   std::optional<Batches> batches;
   std::optional<Marks> marks;
   std::optional<Load> load;  ///< The heaviest that was sent.
 
+  /// These count the probes of the working ports.
+  int probes_sent() const {
+    int sent = 0;
+    for (const Port& port : ports) sent += port.answered > 0 ? port.sent : 0;
+    return sent;
+  }
+  int probes_lost() const {
+    int lost = -dropped_by_socket;
+    for (const Port& port : ports) lost += port.answered > 0 ? port.sent - port.arrived : 0;
+    return std::max(lost, 0);
+  }
+
   static void fields(auto& self, auto& visit) {
-    TAKETURNS_FIELD(ports), TAKETURNS_FIELD(round_trip), TAKETURNS_FIELD(jitter), TAKETURNS_FIELD(hops);
+    TAKETURNS_FIELD(ports), TAKETURNS_FIELD(dropped_by_socket);
+    TAKETURNS_FIELD(round_trip), TAKETURNS_FIELD(jitter), TAKETURNS_FIELD(hops);
     TAKETURNS_FIELD(mtu), TAKETURNS_FIELD(batches), TAKETURNS_FIELD(marks), TAKETURNS_FIELD(load);
   }
 };

@@ -50,9 +50,11 @@ struct ProbeCounts {
   static constexpr int kType = 4;
 
   std::array<uint32_t, kMaxPaths> counts{};
+  uint32_t socket_drops = 0;
 
   static void fields(auto& self, auto& codec) {
     for (auto& count : self.counts) codec(count);
+    codec(self.socket_drops);
   }
 };
 

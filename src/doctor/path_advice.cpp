@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 constexpr Duration kDelayResolution = 100us;
 // Two equally likely routers are both seen in this many answers, 97 times in 100. Linux gives no more at once.
 constexpr int kEnoughAnswers = 6;
-constexpr double kHeavyLoss = 0.01;
+constexpr double kHeavyLoss = 0.002;
 constexpr double kJitterPartOfBudget = 0.1;
 
 std::vector<Port> ports_where(const Direction& direction, bool answered) {
@@ -119,16 +119,12 @@ Finding judge_multipath(const Direction& direction, const std::vector<Port>& wor
           "`sysctl -w net.ipv4.fib_multipath_hash_policy=1`, or the same under net.ipv6."};
 }
 
-Finding judge_loss(const std::vector<Port>& working) {
-  int sent = 0;
-  int arrived = 0;
-  for (const Port& port : working) {
-    sent += port.sent;
-    arrived += port.arrived;
-  }
-  const int lost = sent - arrived;
+Finding judge_loss(const Direction& direction) {
+  const int sent = direction.probes_sent();
+  const int lost = direction.probes_lost();
   const std::string text = fmt::format("The working ports lost {} of {} probes, without any load.", lost, sent);
-  if (lost <= 1 || lost < kHeavyLoss * sent) return {"loss", Verdict::ok, text};
+  if (lost == 0) return {"loss", Verdict::ok, text};
+  if (lost == 1 || lost < kHeavyLoss * sent) return {"loss", Verdict::note, text};
   return {"loss", Verdict::change, text,
           "Look for errors and drops with `ip -s link` and in the switches' counters, and for a rate limit on UDP."};
 }
@@ -197,7 +193,7 @@ std::vector<Finding> judge_paths(const End& from) {
   const std::vector<Port> working = ports_where(direction, true);
   if (working.empty()) return {judge_ports(direction)};
   return {judge_ports(direction), judge_multipath(direction, working),
-          judge_loss(working),    judge_delay(from),
+          judge_loss(direction),  judge_delay(from),
           judge_mtu(from),        judge_dscp(from)};
 }
 

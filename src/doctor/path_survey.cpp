@@ -9,8 +9,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr int kProbesPerPort = 16;
-constexpr Duration kProbeInterval = 400us;
+constexpr int kProbesPerPort = 64;
+constexpr int kJitterSpans = 5;
+constexpr Duration kProbeInterval = 200us;
 constexpr Duration kFirstAnswerTimeout = 2s;
 constexpr Duration kLastAnswerTimeout = 200ms;
 
@@ -26,7 +27,7 @@ class Survey {
       direction_.ports.push_back({.number = socket->address().port});
       ++port_count_;
     }
-    delays_.resize(direction_.ports.size());
+    least_delays_.resize(port_count_, Duration::max());
     send_probes();
     if (round_trips_.empty()) wait(kFirstAnswerTimeout, [] { return true; });
     if (round_trips_.empty()) return {};
@@ -37,14 +38,19 @@ class Survey {
  private:
   struct Sent {
     PortIndex port = 0;
+    int round = 0;
     Time time;
+  };
+  struct Answered {
+    Sent probe;
+    Duration delay;
   };
 
   void send_probes() {
     for (int round = 0; round < kProbesPerPort; ++round) {
       for (PortIndex index = 0; index < port_count_; ++index) {
         const PacketNumber number = link_.send(Probe{index}, {.port = index});
-        unanswered_[number] = {index, link_.last_sent()};
+        unanswered_[number] = {index, round, link_.last_sent()};
         ++direction_.ports[index].sent;
         wait(kProbeInterval, [] { return false; });
       }
@@ -61,11 +67,12 @@ class Survey {
     const auto* echo = std::get_if<Echo>(&incoming.message);
     const auto probe = unanswered_.find(incoming.envelope.request);
     if (echo == nullptr || probe == unanswered_.end()) return false;
-    const auto [index, sent] = probe->second;
+    const auto [index, round, sent] = probe->second;
+    answered_.push_back({probe->second, from_wire(echo->arrived) - sent.time_since_epoch()});
     unanswered_.erase(probe);
     ++direction_.ports[index].answered;
     direction_.ports[index].routers = echo->routers;
-    delays_[index].push_back(from_wire(echo->arrived) - sent.time_since_epoch());
+    least_delays_[index] = std::min(least_delays_[index], answered_.back().delay);
     round_trips_.push_back(incoming.arrived - sent);
     conversation_.prefer(index);
     return true;
@@ -74,18 +81,27 @@ class Survey {
   std::vector<WorkingPort> summarize() {
     const ProbeCounts arrivals = conversation_.ask(ProbeCounts{});
     std::vector<WorkingPort> working;
-    std::vector<Duration> excess;
+    direction_.dropped_by_socket = static_cast<int>(arrivals.socket_drops);
     for (PortIndex index = 0; index < port_count_; ++index) {
       direction_.ports[index].arrived = static_cast<int>(arrivals.counts[index]);
-      if (delays_[index].empty()) continue;
-      working.push_back({index, percentile(delays_[index], 0)});
-      for (const Duration delay : delays_[index]) excess.push_back(delay - working.back().least_delay);
+      if (direction_.ports[index].answered > 0) working.push_back({index, least_delays_[index]});
     }
     const Duration least = std::ranges::min(working, {}, &WorkingPort::least_delay).least_delay;
     for (const WorkingPort& port : working) direction_.ports[port.index].extra_delay = port.least_delay - least;
     direction_.round_trip = percentile(round_trips_, 0);
-    direction_.jitter = percentile(excess, 90);
+    direction_.jitter = jitter();
     return working;
+  }
+
+  // One stall of a host delays a whole run of probes, so this takes the median over several spans of time.
+  Duration jitter() const {
+    std::array<std::vector<Duration>, kJitterSpans> spans;
+    for (const auto& [probe, delay] : answered_) {
+      spans[probe.round * kJitterSpans / kProbesPerPort].push_back(delay - least_delays_[probe.port]);
+    }
+    std::vector<Duration> jitters(spans.size());
+    std::ranges::transform(spans, jitters.begin(), [](const auto& span) { return percentile(span, 90); });
+    return percentile(jitters, 50);
   }
 
   Conversation& conversation_;
@@ -93,7 +109,8 @@ class Survey {
   Direction& direction_;
   PortIndex port_count_ = 0;
   std::map<PacketNumber, Sent> unanswered_;
-  std::vector<std::vector<Duration>> delays_;  // For each port.
+  std::vector<Answered> answered_;
+  std::vector<Duration> least_delays_;  // For each port.
   std::vector<Duration> round_trips_;
 };
 

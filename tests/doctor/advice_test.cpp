@@ -165,8 +165,13 @@ TEST_F(Advice, PathsAreCountedByRoutersOrByDelay) {
 }
 
 TEST_F(Advice, HeavyLossHidesTheRate) {
+  way.ports[0].arrived = 15;
+  EXPECT_EQ(on("loss").verdict, Verdict::note);
   for (int i = 0; i < 5; ++i) way.ports[i].arrived = 15;
+  EXPECT_EQ(on("loss").verdict, Verdict::change);
+  way.dropped_by_socket = 5;
   EXPECT_EQ(on("loss").verdict, Verdict::ok);
+  way.dropped_by_socket = 0;
   for (Port& port : way.ports) port.arrived = 14;
   EXPECT_THAT(on("loss"), says(Verdict::change, "64 of 512"));
   EXPECT_THAT(on("rate"), says(Verdict::unknown, "loses too much"));

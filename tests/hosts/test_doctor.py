@@ -224,9 +224,10 @@ def test_firewall_that_lets_one_host_open_flows(world):
     assert "Only the listening port, 9000, works" in report.finding("ports", BACK)["text"]
 
 
-def test_loss_is_not_taken_for_a_black_hole_or_dead_ports(world):
+@pytest.mark.parametrize("one_in", [19, 199])
+def test_loss_is_not_taken_for_a_black_hole_or_dead_ports(world, one_in):
     router, a, b = world.routed(2)
-    router.filter("forward", ["iifname port1 numgen inc mod 19 0 drop"])
+    router.filter("forward", [f"iifname port1 numgen inc mod {one_in} 0 drop"])
     report = examine(a, b)
     assert [report.verdict(topic) for topic in ["loss", "ports", "MTU", "DSCP"]] == ["change", "ok", "ok", "ok"]
     assert report.verdict("loss", BACK) == "ok"
