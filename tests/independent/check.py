@@ -32,6 +32,7 @@ import planted
 import pytorch
 import refusals
 import runs
+import secrecy
 import steps
 import streams
 import syncs
@@ -76,6 +77,7 @@ CHECKS: dict[str, Callable[[Rig], None]] = {
     "exits": exits.check,
     "forks": forks.check,
     "refusals": refusals.check,
+    "secrecy": secrecy.check,
     "simulated-churn": functools.partial(runs.check_churn, "sim", churn.SHAPES, 6, 400),
     "real-churn": functools.partial(runs.check_churn, "run", ["one link"], 3, 800),
     "slow-receiver": refusals.check_slow_receiver,
