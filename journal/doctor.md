@@ -5,7 +5,7 @@ a queue budget ten times the buffer. The transport survives most of them in sile
 names them before a job runs. `src/doctor` measures into plain records (`measurements.h`), and the advice is a pure function
 of those.
 
-The figures are from network namespaces on a 32-core virtual machine with Linux 6.18, about half of whose cores were busy.
+The figures are from network namespaces on a 32-core virtual machine with Linux 6.18, under a load average of 13 to 36.
 The links are veth pairs with an MTU of 1,500, and the shapers are `tbf`.
 
 ## Its own probes, or a real flow
@@ -45,16 +45,16 @@ in both directions.
 
 | Shaper | Its limit | Measured rate, Mbit/s | Measured queue, ms |
 | --- | --- | --- | --- |
-| 10 Mbit/s | 20 ms | 9.9 | 19.7 |
-| 100 Mbit/s | 10 ms | 98.6 to 99.4 | 9.6 |
-| 1 Gbit/s | 1 ms | 978 to 993 | 0.42 to 0.93 |
+| 10 Mbit/s | 20 ms | 9.9 | 19.6 to 19.7 |
+| 100 Mbit/s | 10 ms | 99.1 to 99.4 | 9.6 |
+| 1 Gbit/s | 1 ms | 991 to 995 | 0.41 to 0.43 |
 | 1 Gbit/s | 10 ms | 993 | 9.8 to 9.9 |
-| 1 Gbit/s | 100 ms | 991 to 993 | 99.8 |
-| 5 Gbit/s | 2 ms | 4,835 to 4,957 | 2.0 |
+| 1 Gbit/s | 100 ms | 974 to 993 | 99.8 to 102.7 |
+| 5 Gbit/s | 2 ms | 4,955 to 4,958 | 2.0 |
 | A policer of 102 Mbit/s | none | 104 to 106 | reported as unknown |
 
 The shaper counts Ethernet headers, which are 0.9% of these packets. A limit of 1 ms holds only two whole batches, which veth
-passes undivided, so it reads up to one batch short. A whole run took 3.3 to 4.3 s.
+passes undivided, so it reads about one batch short. A whole run took 3.9 to 4.6 s.
 
 The rows at 1 Gbit/s have a bucket of 80 KB. With 60 KB, the shaper splits each batch, and the measurement suffered: in 9 of 18
 directions the sender could not exceed the link's rate, and the doctor said "at least 991Mbit" with the buffer unknown. In the
