@@ -1,8 +1,9 @@
 # An independent check of the promises about faults
 
-`tests/independent/check.py --program build/taketurns` makes real processes fail under load, records what their clients
-sent and got, and judges only that. It shares no code with the other tests. It takes about 12 minutes on 8 cores
-(`--seconds`, `--seed`, `--only`). Most of it is not in `make test`, since it measures wall-clock limits. Run it in the foreground:
+`tests/independent/run` builds the tree, makes real processes fail under load, records what their clients sent and got, and
+judges only that. It shares no code with the other tests, and needs root. Its options include `--seconds`, `--seed` and `--only`.
+[The last section](#lanes-shared-memory-and-the-nccl-plugin) has the latest outcome. Most of it is not in `make test`, since it
+measures wall-clock limits. Run it in the foreground:
 when a shell exited under it, its frozen children died of SIGHUP, as a frozen `sleep` does too.
 
 Its relay cuts either direction, changes ports, and loses, repeats, delays, shortens and corrupts whole batches. It also
@@ -304,3 +305,87 @@ which the network thread spends, so a thousand new peers would hold it for secon
 The crawl that `files` found was cured, as [the small law](small-law.md) describes: 40 of 40 starts through the relay reached 728 Mbit/s or more.
 The author of that fix then ran the same checks once, unchanged, with seed 2889029341, and all passed. The real run of `outages.toml` had no
 burst over either bound in 1,229. The margin of the test on a link that is never idle is now 0.6.
+
+## Lanes, shared memory and the NCCL plugin
+
+The promises were listed afresh, and twelve checks were added. Their clients lock each buffer with `mprotect` as soon as the manual
+says that it is theirs again, so a late access kills them. A sanitizer would miss the cipher's accesses.
+
+| Promise | Check |
+| --- | --- |
+| Promises 1 and 2 hold on 1, 4 and 8 lanes, among dead paths, and through shared memory or a change to it | `lanes-durable`, `lanes-ephemeral`, `lanes-routed`, `shared-durable`, `shared-ephemeral` |
+| A call that times out, is cancelled or is closed has queued or taken nothing, and has let go of its buffer. A ready watch lets its call through | The same five, whose streams use blocking calls, asyncio, or a selector with `poll()` |
+| The same holds while lanes lose their core and packets are corrupted at full speed | `lanes-starved` |
+| Up to 1,300 collectives in flight on overlapping memory give the results of running in order, with the same bits on each rank. Every rank learns of an abort or a death | `flights`, `routed-flights` |
+| NCCL slices arrive whole and in order, a finished send has arrived, and a lost peer is named in time | `nccl`, `routed-nccl`, `nccl-exits`, through both versions of the table |
+| Neither packets nor state show the payload or the key. Another key gets no answer, a replayed session delivers nothing, and state outlives a change of key | `secrecy` |
+
+### Planted bugs
+
+Eight bugs were planted in the product, one at a time, and each met a run of 30 s. The first draft of the checks missed four.
+Lanes had been running, but their tasks ended long before a caller could touch a buffer, and the relay was too slow to corrupt
+what they opened. `lanes-starved` and `nccl-exits` were written for those four. `planted-faults` also forges 11 records.
+
+| Bug | First draft | Now caught by |
+| --- | --- | --- |
+| A withdrawn buffer does not wait for its lanes | Missed | `lanes-starved`: the receiver crashes |
+| A closed stream does not wait for its lanes | Missed | `lanes-starved`: the sender crashes |
+| A lane accepts a bad tag | Missed | `lanes-starved`: `diverged` |
+| An NCCL rank does not linger at exit | Missed | `nccl-exits`: its peer fails |
+| A copy into shared memory is one byte short | Caught | `shared-ephemeral`: a corrupt message |
+| A watch is ready before its acknowledgement | Caught | `shared-ephemeral` |
+| Collectives ignore one direction of a conflict between a read and a write | Caught | `flights`: a wrong result |
+| An NCCL send is done once it is queued | Caught | `nccl` |
+
+### What failed on the way
+
+14. **A rank that was paused while another aborted woke without the reason. Fixed in `d90b6cb`.** `flights` failed within three
+    groups before the fix, and passed 27 groups with it.
+15. **Random loss slowed a lone flow without limit. Fixed in `8ee09ed` on short paths, and open on long ones.** The loss was taken
+    for a policer's. The table has the MB that `send` moved in 3 s at the end of one run of 20 to 40 s, across a router between namespaces. On the
+    long path the acks wait about 10 ms behind TCP. No byte was wrong, and the bound excuses such a link.
+
+    | Path and loss each way | 0.1 | `1168585` | `8ee09ed` |
+    | --- | --- | --- | --- |
+    | Short, 10% | 689 | 29 | 704 |
+    | Short, 25% | 113 | 3 | 299 |
+    | Long, 10% | 248 | Not run | 108 |
+    | Long, 25% | 99 | Not run | 3 |
+
+16. **A program that relies on 0.1's order of collectives can read stale data. Open, by design.** That manual said that collectives
+    "run one after another". A program that starts a large all-reduce and waits only for a later small one found the first unfinished
+    in 20 rounds of 20, against none under 0.1. No error shows. The changelog tells users to wait for each.
+17. **An NCCL rank that ends with `_exit()` can fail its peer's last send under loss.** No slice is lost. The manual now calls that
+    a death, and `nccl-exits` excuses that case alone.
+18. **One simulated scenario of 21 missed the replay bound at `1168585`,** in 6 bursts of 412 and by up to 2.48x, while five rings overloaded
+    a link. `fair` had 3 there, and 0.1 none. With the new guard it has 4, by up to 1.59x. The stated bound held.
+19. **`Bound.HoldsForEveryBurst/Overload` fails on unseen seeds.** With `TAKETURNS_FIRST_SEED=1001` at `8ee09ed`, one burst took 1.54x its
+    equal-share time. The other 96 tests of the promises passed.
+
+Three failures were the check's own. It put rubbish in an output that `recv` had never written, which no crash can do. It expected a ready
+message to outlast its sender's restart. And it ended every NCCL rank with `_exit()`.
+
+Under AddressSanitizer, seven of the new checks showed no memory error. Under ThreadSanitizer, four showed no race, but two checks of
+lanes ended early because the sanitizer could not map its own memory. Mixed with 0.1, streams are refused with `incompatible`, as the
+changelog says, and one file resumed correctly across three changes of version at both ends. `taketurns doctor` named planted loss, dead ports,
+a cleared DSCP and a black hole, and failed visibly at a cut and a kill.
+
+### Changes to tests since `3b88eaf`, reviewed
+
+| Test | Verdict |
+| --- | --- |
+| Two deleted tests of `Law` | As strict. Their logic moved to `BurstTracker`, whose new test covers both |
+| `Level.DoesNotLowerTheBidOfANoisyHost...` | **Weaker.** Its faster rate went from 2 to 1 Gbit/s to fit a new constant. At 2, the slower host now bids 24% less |
+| `EstimatesSizesThatWander` | Stricter in its 20 seeds, and the old seed still passes. It allows 3 misses where there is 1 |
+| The learner's two tests of knowing nothing | Replaced, since it now expects a burst to be like the last. `BurstTracker` holds the case of a flow that never pauses |
+| PyTorch's order of calls | **Weaker.** A small all-reduce is no longer a fence, which is finding 16 |
+| Tests of groups | **Were weaker**, since they had come to run only over shared memory. They now run over both transports |
+| PyTorch's count of threads, and Prometheus's last line | **Were weaker**, and are restored |
+| The socket's batch tests | As strict. They moved to the switch's socket with their code |
+| The Python stub | Slightly weaker. It skips every name that begins with an underscore when it compares members, but each must still exist |
+| NCCL's one-core, pause and oversize tests, and the bystander's key | Stricter, stricter, stricter, and as strict |
+| Shared memory off in `COptions` and NCCL's fixture | Justified, since ports and lost packets exist only on UDP. The plugin's default has just one test, so `nccl` also covers it |
+| Training | Half the sizes and rates, on 10 seeds in place of one. The old workload passes on those too |
+| Placement | Justified. Only switches with no workers and no events may share a process |
+| `bound_test.cpp` and `neighbour_test.cpp`, with the new guard | Stricter. No limit rose, and five cases left the known misses. The ten that remain are breaches of promise 3 |
+| The guard's pause at a nearly full queue | Went with its mechanism. The test of overflows in a crowd, now on 30 seeds, covers its purpose |
