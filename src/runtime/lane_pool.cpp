@@ -24,6 +24,8 @@ constexpr Duration kSpinInFastFlow = 300us;
 constexpr int kMaxLoad = 6;
 // Behind so many, a task waits for longer than another lane takes to wake.
 constexpr int kLongQueue = 3;
+// With so many lanes awake, a task that the idle serving thread took would gain less than they lose by waiting for it.
+constexpr int kManyLanes = 3;
 // One pass of the core submits at most this many tasks.
 constexpr size_t kTasksPerPass = 4;
 // A paced sender that wakes late has a short backlog, which would be gone before a second lane had woken.
@@ -147,7 +149,7 @@ void LanePool::dispatch(bool core_is_idle) {
   if (backlog_.size() < 2) backlogged_since_ = kNever;
   // Rather than sleep, it takes any task that has not begun. Its lane has a long one, or has lost its core.
   if (backlog_.empty() && real_now() - last_change_ >= kSpin) return steal(0);
-  if (backlog_.empty() && core_is_idle) return steal(kLongQueue);
+  if (backlog_.empty() && core_is_idle && awake_count() < kManyLanes) return steal(kLongQueue);
   while (!backlog_.empty()) {
     run_oldest();
     if (awake_count() > 0) return;
