@@ -66,3 +66,10 @@ The ring groups ranks by the address that they listen on, which every rank knows
 identity at the join would also group ranks that use different NICs of one machine. But calls may be made before the join has ended,
 and would have had to be planned twice. The join checks that all ranks derived the same ring. Its first version compared only the
 order, though the block size depends on the number of hosts too.
+
+## Where Gloo is not beaten
+
+Between network namespaces, an all-to-all of 1 MB takes about as long as Gloo's. The guess was that flows with short bursts learn too low a
+rate. But on a busy Zen 5 with two cores a rank, three runs took 1.10 to 1.21 ms as they were, 1.16 to 1.25 with a stated rate of
+100 Gbit/s, 1.05 to 1.23 on one path, and 1.42 to 1.68 on one lane. One lane is busy for 1.3 ms of each call, and a profile shows no single
+cost beyond the cipher and the kernel. Gloo copies the same bytes through the kernel, and seals nothing.

@@ -139,6 +139,12 @@ rank that is near its deadline floods an inquiry, and every rank answers for its
 A rank that can send but not hear would accuse an innocent neighbour, and be believed. So one that hears none of several
 neighbours names itself.
 
+A closing rank does not wait for a neighbour that has stalled, and a stream that is reset drops its unread messages. So a rank
+that was paused while the others aborted woke with "it was closed before its end", and not with their reason. Waiting longer would
+make every exit depend on the slowest rank. Keeping a failed stream's messages would change all streams, and would not help where the
+reset of the opposite stream is read first. So the last notice also travels as the reason of both resets. That holds 200 bytes, so a
+longer cause is shortened for such a rank.
+
 ## A killed rank
 
 TCP tells Gloo at once. Here it took the whole silence, 60 s. The kernel of a killed rank answers with ICMP, and there

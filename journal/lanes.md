@@ -69,20 +69,39 @@ every interface. The second only decides which of the application's threads serv
 - The receiver hands batches to the core in the order of reading, and acknowledges them in that order, control packets too.
   So a slow lane looks like an absent host, which the law already bears.
 
-On a link that the kernel shaped, two jobs that always send got equal shares at 4 Gbit/s with eight lanes and one. At 10 Gbit/s
-the eight got 12 to 32% more bursts. Lanes as such buy nothing, since against two lanes they got 4 to 10% fewer. The likely cause is
-that one thread, on a machine that was half busy, fell behind at that rate. That was not confirmed on a quiet machine.
-
 The simulator has no lanes unless a test asks for them. Its records of four-jobs, rack-ecmp and outages were byte for byte
 the same before and after. In the fault search half of the hosts run tasks late and out of order. Removing any of the three
 guards on a receiver's moving buffers broke 1 to 10 of 500 seeds. It did not notice the removal of the sender's pins, which
 have unit tests instead.
 
+## Lanes and a flow's share
+
+On a link that the kernel shaped, two jobs that always send got equal shares at 4 Gbit/s with eight lanes and one. At 10 Gbit/s
+the eight got 10 to 32% more bursts. The first guess was that the one thread could not keep up. That was wrong at this rate. These
+are the two jobs' bursts in 8 s of `bench/datapath/mixed-lanes.toml` with `compute = "2ms"`, on a Zen 5 that was half busy:
+
+| variant | eight lanes : one lane |
+| --- | --- |
+| As it was | 46:42, 46:42, 46:41, 47:40, 46:41, 48:40 |
+| No serving thread ever sleeps | 44:44, 44:44 |
+| Lanes only receive | 44:44, 44:44 |
+| A slow `sendmsg` on a lane still gives a delay sample | 48:39, 48:40 |
+| A contended flow uses lanes only above 10 Gbit/s | 46:41, 45:43, 45:43, 46:42, 45:42 |
+| **The same above 15 Gbit/s** | 45:43, 45:43 |
+| A contended flow never uses lanes | 45:43, 45:43 |
+
+A thread that waits for its lanes polls, and so meets its pacer's deadlines. One that sleeps woke 200 to 400 µs late a tenth of the time,
+and a pacer earns no credit. Polling in every sender would cure that, at the price of a whole core for each. Never using lanes under
+contention would leave a fast link to two jobs that need them. So a contended flow stays on one lane below about one lane's rate.
+
+That does not help at 20 Gbit/s, where the eight got 119 bursts to 52. With no lanes under contention it was still 109 to 62, and two jobs of
+one lane got 88 and 82. A sender that is near its thread's limit cannot make up for lost time, and its neighbour takes what it leaves.
+
 ## What each step gave
 
 The first version gave only 30 to 38 Gbit/s with eight lanes on a quiet Zen 3, or 37 to 44 by copying, against 77 to 91 for eight
 endpoints. It kept about 7 of 16 cores busy. Lanes slept 500 to 1,000 times for each GB, and a profile showed them sharing cores.
-The last version gives 58 to 67 there, against 72.
+The variants below raised that to 58 to 67.
 
 Separate runs on the busy Zen 5 ranged from 39 to 83 for one binary, so the variants below ran by turns in one process. Gbit/s, as
 the median and the least of 15 rounds, beside 75 and 54 for eight endpoints:
@@ -98,6 +117,18 @@ the median and the least of 15 rounds, beside 75 and 54 for eight endpoints:
 
 So moving lanes apart shows only in the worst round, and its case is weak. Six tasks gave a tenth more than three with four lanes
 sending both ways. Prefetching a task's records was not measured by itself.
+
+A profile then showed the receiver's serving thread spending over a third of its time in the cipher and the kernel, while its lanes polled for 44% of
+theirs. It took a queued task whenever it was idle for a moment. Those were under a tenth of the tasks, but each is several times as long as
+the bookkeeping for one, and a batch that it had read was also its to open. On the busy machine the variants could not be told apart. On
+a quiet one they gave these Gbit/s, as the medians of nine rounds in each of three runs:
+
+| variant | rate | CPU s/GB |
+| --- | --- | --- |
+| The idle serving thread takes a queued task | 61, 60, 63 | 1.98, 2.05, 1.93 |
+| **Not while three lanes are awake** | 77, 74, 67 | 1.58, 1.67, 1.81 |
+| That, and four reads ahead for each lane instead of two | 81, 73, 54 | 1.52, 1.65, 2.29 |
+| Those, and ten tasks queued for each lane instead of six | 69, 69, 74 | 1.74, 1.73, 1.64 |
 
 [Resting a lane](alternatives/resting-lanes.patch) after it loses its core lost. With a spinning process on every core, four lanes gave
 6.4 to 18 Gbit/s without it, 6.7 to 8.7 with it, and one lane 5.5 to 7.9.
@@ -115,7 +146,7 @@ sending both ways. Prefetching a task's records was not measured by itself.
 
 A durable stream's CRC runs on the serving thread, at about 175 Gbit/s from the cache.
 
-On Zen 3 nearly all 16 cores are now busy at 60 Gbit/s, much of it in polling, so the serving thread is the likely limit. It still plans
+On Zen 3 nearly all 16 cores are busy, much of the time in polling, so the serving thread is the likely limit. It still plans
 and acknowledges each packet by itself. At an MTU of 1,500 eight lanes reach only 61% of eight endpoints. Planning a run of equal packets
 as one record is the next step.
 
