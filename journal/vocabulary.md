@@ -46,6 +46,7 @@ In the lab and the tests:
 | `Distrust`, `FabricStrain`, `SwitchTally` | `OverloadWarning`, `FabricCounters`, `SwitchCounters` |
 | a switch's train, bell and outlet | batch, wake-up descriptor, output |
 | `Way`, `Ways`, `Crossing` | `FlowLinks`, `IdealRouting`, `LinkFraction` |
+| `Rhythm`, a calm job | `SteadyState`, a steady one |
 | a simulated timer's turn | sequence |
 | the TCP baseline's `Greeting`, `QueueWatch` | `Preamble`, `QdiscReader` |
 | hardship, chatter | impairment, control packets |
@@ -71,6 +72,7 @@ These clusters of flags became named states:
 - Text that feeds a key or names a file: "taketurns greeting", "taketurns neighbour" and `output.claim`.
 - `Outbox` and `Inbox`, since the field's names, `SendStream` and `ReceiveStream`, belong to the interfaces that they implement.
 - "Listener" in the NCCL plugin, where it is NCCL's own word.
+- `Figures::rhythm` and the alias `Ways`, which `tests/promises` still uses.
 - The lab's options, scenario keys, JSON keys and CSV columns, which users' scripts read.
 
 Six simulated scenarios, among them `outages`, `relaunch` and `spine-failures`, gave the same records and logs before and after,

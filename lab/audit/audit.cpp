@@ -25,13 +25,14 @@ bool is_baseline(const Scenario& scenario) {
   return std::ranges::none_of(scenario.jobs, [](const Job& job) { return job.policy == LabPolicy::taketurns; });
 }
 
-std::string describe(const std::optional<Rhythm>& rhythm) {
-  if (!rhythm) return "No steady state: no job has ten iterations after the last change.";
-  return fmt::format(
-      "Slowdown {:.3f} (99th percentile {:.3f}, worst job {:.3f}); {}; order swaps {:.1f}%", rhythm->slowdown,
-      rhythm->p99_slowdown, rhythm->worst_job_slowdown,
-      rhythm->settled_after ? fmt::format("settled after {} iterations", *rhythm->settled_after) : "never settled",
-      100 * rhythm->order_swaps);
+std::string describe(const std::optional<SteadyState>& steady_state) {
+  if (!steady_state) return "No steady state: no job has ten iterations after the last change.";
+  return fmt::format("Slowdown {:.3f} (99th percentile {:.3f}, worst job {:.3f}); {}; order swaps {:.1f}%",
+                     steady_state->slowdown, steady_state->p99_slowdown, steady_state->worst_job_slowdown,
+                     steady_state->settled_after
+                         ? fmt::format("settled after {} iterations", *steady_state->settled_after)
+                         : "never settled",
+                     100 * steady_state->order_swaps);
 }
 
 }  // namespace

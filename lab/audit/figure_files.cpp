@@ -36,12 +36,12 @@ void write_figures(const std::filesystem::path& folder, const Run& run, const Fi
 
 std::string to_json(const Figures& figures) {
   Json json = {{"record_faults", figures.record_faults}};
-  if (const std::optional<Rhythm>& rhythm = figures.rhythm) {
-    json["slowdown"] = rounded(rhythm->slowdown);
-    json["slowdown_from_iteration_5"] = rounded(rhythm->slowdown_from_iteration_5);
-    json["p99_slowdown"] = rounded(rhythm->p99_slowdown);
-    json["settled_after"] = rhythm->settled_after ? Json(*rhythm->settled_after) : Json();
-    json["order_swaps"] = rounded(rhythm->order_swaps);
+  if (const std::optional<SteadyState>& steady_state = figures.rhythm) {
+    json["slowdown"] = rounded(steady_state->slowdown);
+    json["slowdown_from_iteration_5"] = rounded(steady_state->slowdown_from_iteration_5);
+    json["p99_slowdown"] = rounded(steady_state->p99_slowdown);
+    json["settled_after"] = steady_state->settled_after ? Json(*steady_state->settled_after) : Json();
+    json["order_swaps"] = rounded(steady_state->order_swaps);
   }
   json["part_of_workers_in_slowdown"] = rounded(figures.rhythm ? figures.rhythm->part_of_workers : 0);
   json["whole_run_slowdown"] = rounded(figures.whole_run.all.slowdown());

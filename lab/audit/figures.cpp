@@ -111,7 +111,7 @@ Figures compute_figures(const Run& run) {
 
 Figures compute_figures(const Scenario& scenario, const Record& record, const FlowRecord& flows) {
   const Evidence evidence(scenario, record, flows);
-  Figures figures{.bursts = measure_bursts(evidence), .rhythm = compute_rhythm(scenario, record)};
+  Figures figures{.bursts = measure_bursts(evidence), .rhythm = compute_steady_state(scenario, record)};
   for (const Job& job : scenario.jobs) figures.job_names.push_back(job.name);
   figures.whole_run = measure_whole_run(scenario, record, figures.bursts);
   for (size_t row = 0; row < record.size(); ++row) {

@@ -44,8 +44,8 @@ struct Bounds {
 };
 
 /// The figures of the iterations after the last start, stop or event.
-struct Rhythm {
-  Duration calm_from{};  ///< The time of the last change.
+struct SteadyState {
+  Duration last_change{};  ///< The time of the last change.
   double slowdown = 0;
   double part_of_workers = 0;  ///< The fraction of all workers that these figures cover.
   double slowdown_from_iteration_5 = 0;
@@ -79,7 +79,7 @@ struct Figures {
   std::vector<std::string> job_names;  ///< By JobId.
   std::vector<BurstFigures> bursts;    ///< One for each row of the record.
   Bounds bounds;
-  std::optional<Rhythm> rhythm;  ///< None if no job has ten iterations after the last change.
+  std::optional<SteadyState> rhythm;  ///< None if no job has ten iterations after the last change.
   WholeRun whole_run;
   std::vector<std::string> record_faults;
 
@@ -90,7 +90,7 @@ Figures compute_figures(const Run& run);
 /// Without `flows` the replay is coarser: all the flows of a burst start and end together.
 Figures compute_figures(const Scenario& scenario, const Record& record, const FlowRecord& flows = {});
 /// Computes only the steady-state figures, which is quick.
-std::optional<Rhythm> compute_rhythm(const Scenario& scenario, const Record& record);
+std::optional<SteadyState> compute_steady_state(const Scenario& scenario, const Record& record);
 
 /// The time lost to contention: the run's slowdown from iteration 5, less that of its jobs alone. None unless `others`
 /// hold, for each of those jobs, a run of just one like it, under the same policy and played in the same way.

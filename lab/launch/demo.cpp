@@ -45,7 +45,7 @@ Scenario sized_scenario(LabPolicy policy, Duration duration) {
 }
 
 struct Result {
-  std::optional<Rhythm> rhythm;
+  std::optional<SteadyState> rhythm;
   bool is_delivered = false;
 };
 

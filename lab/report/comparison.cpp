@@ -32,9 +32,11 @@ Column figures_of(const JudgedRun& judged, const Report& report) {
   const Figures& fair = judged.fair ? report[*judged.fair].figures : none;
   const WholeRun& whole_run = judged.figures.whole_run;
   const Scenario& scenario = judged.run.scenario;
-  const std::optional<Rhythm>& rhythm = judged.figures.rhythm;
+  const std::optional<SteadyState>& steady_state = judged.figures.rhythm;
   const Bounds& bounds = judged.figures.bounds;
-  const auto steady = [&](double Rhythm::*figure) { return rhythm ? fmt::format("{:.3f}", (*rhythm).*figure) : kNone; };
+  const auto steady = [&](double SteadyState::*figure) {
+    return steady_state ? fmt::format("{:.3f}", (*steady_state).*figure) : kNone;
+  };
   const auto of_judged = [&](double ratio) { return bounds.judged > 0 ? fmt::format("{:.2f}", ratio) : kNone; };
   return {
       {"scenario", scenario.name},
@@ -43,15 +45,18 @@ Column figures_of(const JudgedRun& judged, const Report& report) {
       {"whole-run slowdown", slowdown_text(whole_run.all.slowdown())},
       {"whole-run slowdown against fair", change_text(whole_run.all.slowdown(), fair.whole_run.all.slowdown())},
       {"whole-run slowdown of the slowest job", slowdown_text(whole_run.worst_job_slowdown())},
-      {"workers in the steady state", fmt::format("{:.0f}%", rhythm ? std::floor(100 * rhythm->part_of_workers) : 0)},
-      {"slowdown", steady(&Rhythm::slowdown)},
-      {"slowdown against fair", rhythm && fair.rhythm ? change_text(rhythm->slowdown, fair.rhythm->slowdown) : kNone},
-      {"slowdown, 99th percentile", steady(&Rhythm::p99_slowdown)},
-      {"slowdown of the slowest job", steady(&Rhythm::worst_job_slowdown)},
-      {"slowdown from iteration 5", steady(&Rhythm::slowdown_from_iteration_5)},
+      {"workers in the steady state",
+       fmt::format("{:.0f}%", steady_state ? std::floor(100 * steady_state->part_of_workers) : 0)},
+      {"slowdown", steady(&SteadyState::slowdown)},
+      {"slowdown against fair",
+       steady_state && fair.rhythm ? change_text(steady_state->slowdown, fair.rhythm->slowdown) : kNone},
+      {"slowdown, 99th percentile", steady(&SteadyState::p99_slowdown)},
+      {"slowdown of the slowest job", steady(&SteadyState::worst_job_slowdown)},
+      {"slowdown from iteration 5", steady(&SteadyState::slowdown_from_iteration_5)},
       {"time lost to contention", slowdown_text(judged.time_lost)},
-      {"settled after iteration", rhythm && rhythm->settled_after ? fmt::to_string(*rhythm->settled_after) : kNone},
-      {"order swaps", rhythm ? fmt::format("{:.1f}%", 100 * rhythm->order_swaps) : kNone},
+      {"settled after iteration",
+       steady_state && steady_state->settled_after ? fmt::to_string(*steady_state->settled_after) : kNone},
+      {"order swaps", steady_state ? fmt::format("{:.1f}%", 100 * steady_state->order_swaps) : kNone},
       {"bursts judged", fmt::to_string(bounds.judged)},
       {"bursts excused", fmt::to_string(bounds.excused)},
       {"bursts of jobs with their own policy", fmt::to_string(bounds.with_own_policy)},

@@ -37,14 +37,15 @@ BurstState state_of(const Job& job, const Burst& burst, const BurstFigures& figu
 /// Each has a column for each property of its bursts.
 Json jobs_json(const JudgedRun& judged) {
   const Scenario& scenario = judged.run.scenario;
-  const std::optional<Rhythm>& rhythm = judged.figures.rhythm;
+  const std::optional<SteadyState>& steady_state = judged.figures.rhythm;
   Json jobs = Json::array();
   for (const Job& job : scenario.jobs) {
     Json json = {{"name", job.name},
                  {"workers", job.worker_count},
                  {"slowdown", nullptr},
                  {"whole_run_slowdown", or_null(judged.figures.whole_run.jobs[jobs.size()].slowdown())}};
-    if (rhythm && rhythm->job_slowdowns[jobs.size()]) json["slowdown"] = *rhythm->job_slowdowns[jobs.size()];
+    if (steady_state && steady_state->job_slowdowns[jobs.size()])
+      json["slowdown"] = *steady_state->job_slowdowns[jobs.size()];
     for (const Step& step : job.steps) {
       json["compute"].push_back(seconds(step.compute));
       json["solo"].push_back(seconds(step.solo));
@@ -116,7 +117,7 @@ Json fault_json(const Scenario& scenario, const Event& event, const JobsByLink& 
                                fmt::join(targets, ", "))}};
 }
 
-/// Those between switches that carry a job, the busiest first.
+/// The links between switches that carry a job, the busiest first.
 Json links_json(const JudgedRun& judged, const JobsByLink& crossing) {
   const Scenario& scenario = judged.run.scenario;
   std::vector<std::vector<LinkSample>> samples(scenario.links.size());

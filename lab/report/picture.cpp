@@ -81,9 +81,9 @@ class Picture {
 
  private:
   static std::string caption(const JudgedRun& judged) {
-    const auto& rhythm = judged.figures.rhythm;
-    if (rhythm && rhythm->part_of_workers == 1) {
-      return fmt::format("in steady state, iterations take {:.2f} times as long as alone", rhythm->slowdown);
+    const auto& steady_state = judged.figures.rhythm;
+    if (steady_state && steady_state->part_of_workers == 1) {
+      return fmt::format("in steady state, iterations take {:.2f} times as long as alone", steady_state->slowdown);
     }
     const std::optional<double> slowdown = judged.figures.whole_run.all.slowdown();
     return slowdown ? fmt::format("over the whole run, iterations take {:.2f} times as long as alone", *slowdown) : "";

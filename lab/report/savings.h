@@ -26,7 +26,7 @@ struct JobSaving {
 
 /// The runs last equally long but do different amounts of work, so this prices one run's work at the other's slowdowns.
 struct Savings {
-  double saved_seconds = 0;  ///< Of all workers together. It is negative for a loss.
+  double saved_seconds = 0;  ///< Summed over all workers. It is negative for a loss.
   double fair_seconds = 0;   ///< The time that they would have needed under fair sharing.
   /// From the greatest gain to the greatest loss. Jobs too short to compare are missing.
   std::vector<JobSaving> jobs;

@@ -17,8 +17,8 @@ std::vector<std::byte> SimulatedDisk::read(const std::string& file, Duration /*t
 }
 
 void SimulatedDisk::write(const std::string& file, size_t offset, std::vector<std::byte> bytes, Report report) {
-  Time done = std::max(queue_.now(), hung_until_) + options_.least_sync_time +
-              random_.exponential(options_.mean_extra_sync_time);
+  Time done =
+      std::max(queue_.now(), hung_until_) + options_.min_sync_time + random_.exponential(options_.mean_extra_sync_time);
   if (!pending_.empty()) done = std::max(done, pending_.back().done + time_each_);
   if (full_) bytes.resize(random_.below(bytes.size() + 1));
   pending_.push_back({done, file, offset, std::move(bytes), full_, std::move(report)});

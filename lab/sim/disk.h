@@ -12,7 +12,7 @@ namespace taketurns::sim {
 
 struct DiskOptions {
   /// A write takes the first time, plus an exponential draw whose mean is the second.
-  Duration least_sync_time = std::chrono::milliseconds(1);
+  Duration min_sync_time = std::chrono::milliseconds(1);
   Duration mean_extra_sync_time = std::chrono::microseconds(500);
 };
 

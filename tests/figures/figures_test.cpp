@@ -29,11 +29,11 @@ TEST(Figures, TwoJobsInLockstepTakeExactlyTheirFairShare) {
   const Figures figures = compute_figures(scenario, record);
 
   EXPECT_THAT(figures.record_faults, IsEmpty());
-  const Rhythm rhythm = figures.rhythm.value_or(Rhythm{});
-  EXPECT_NEAR(rhythm.slowdown, 1.1, 1e-9);
-  EXPECT_NEAR(rhythm.p99_slowdown, 1.1, 1e-9);
-  EXPECT_EQ(rhythm.settled_after, 0);
-  EXPECT_EQ(rhythm.order_swaps, 0);
+  const SteadyState steady_state = figures.rhythm.value_or(SteadyState{});
+  EXPECT_NEAR(steady_state.slowdown, 1.1, 1e-9);
+  EXPECT_NEAR(steady_state.p99_slowdown, 1.1, 1e-9);
+  EXPECT_EQ(steady_state.settled_after, 0);
+  EXPECT_EQ(steady_state.order_swaps, 0);
   EXPECT_EQ(figures.bursts[0].equal_share, 20ms);
   EXPECT_NEAR(to_seconds(figures.bursts[0].replay), 0.020, 2e-4);
   EXPECT_EQ(figures.bursts[0].took, 10ms) << "less one buffer time";
@@ -64,7 +64,7 @@ TEST(Figures, JobsOfDifferentPeriodsSwapPlaces) {
   Record record;
   add_iterations(record, scenario, 0, 0s, 20ms);
   add_iterations(record, scenario, 1, 1ms, 10ms);
-  EXPECT_NEAR(compute_rhythm(scenario, record).value_or(Rhythm{}).order_swaps, 0.1, 0.005);
+  EXPECT_NEAR(compute_steady_state(scenario, record).value_or(SteadyState{}).order_swaps, 0.1, 0.005);
 }
 
 TEST(Figures, SettlingCountsTheSlowIterationsAtTheStart) {
@@ -73,9 +73,9 @@ TEST(Figures, SettlingCountsTheSlowIterationsAtTheStart) {
   add_iterations(record, scenario, 0, 0s, 60ms);
   record.resize(7);
   add_iterations(record, scenario, 0, record.back().end, 10ms);
-  const Rhythm rhythm = compute_rhythm(scenario, record).value_or(Rhythm{});
-  EXPECT_EQ(rhythm.settled_after, 7);
-  EXPECT_NEAR(rhythm.slowdown, 1, 1e-9);
+  const SteadyState steady_state = compute_steady_state(scenario, record).value_or(SteadyState{});
+  EXPECT_EQ(steady_state.settled_after, 7);
+  EXPECT_NEAR(steady_state.slowdown, 1, 1e-9);
 }
 
 TEST(Figures, ADegradedLinkStretchesTheBoundsAndExcusesOnlyHeavyLoss) {

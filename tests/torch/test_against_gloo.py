@@ -31,7 +31,7 @@ class Maker:
 
 def broadcast(make, group, root):
     data = make()
-    as_pairs = data.is_complex() and dist.get_backend(group) == "gloo"  # That of PyTorch 2.7 takes no complex numbers.
+    as_pairs = data.is_complex() and dist.get_backend(group) == "gloo"  # PyTorch 2.7's Gloo takes no complex numbers.
     dist.broadcast(torch.view_as_real(data) if as_pairs else data, root, group)
     return data
 
@@ -68,7 +68,7 @@ def scatter(make, group, root):
 
 def reduce_scatter(make, group, root):
     data, blocks = make(), make.each()
-    if dist.get_backend(group) == "gloo":  # That of PyTorch 2.7 takes no list.
+    if dist.get_backend(group) == "gloo":  # PyTorch 2.7's Gloo takes no list.
         dist.reduce_scatter_tensor(data, torch.cat(blocks), group=group)
     else:
         dist.reduce_scatter(data, blocks, group=group)
@@ -94,7 +94,7 @@ def all_to_all_uneven(make, group, root):
 
 def all_to_all(make, group, root):
     parts, blocks = make.each(), make.each()
-    if dist.get_backend(group) == "gloo":  # That of PyTorch 2.7 takes no lists.
+    if dist.get_backend(group) == "gloo":  # PyTorch 2.7's Gloo takes no lists.
         dist.all_to_all_single(whole := torch.stack(parts), torch.stack(blocks), group=group)
         return list(whole)
     dist.all_to_all(parts, blocks, group)

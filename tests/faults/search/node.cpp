@@ -10,7 +10,7 @@ sim::HostOptions draw_host_options(Random random) {
           .clock_drift = (random.uniform() - 0.5) * 2e-4,
           .timer_lateness = random.chance(0.5) ? 0us : 100us,
           .receive_capacity = Bytes(random.chance(0.8) ? 8 << 20 : 100'000),
-          .disk = {.least_sync_time = 100us, .mean_extra_sync_time = random.chance(0.7) ? 1ms : 30ms},
+          .disk = {.min_sync_time = 100us, .mean_extra_sync_time = random.chance(0.7) ? 1ms : 30ms},
           .lanes = random.chance(0.5) ? 1 : 4,
           .lane_lateness = random.chance(0.7) ? 20us : 500us};
 }

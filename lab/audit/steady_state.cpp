@@ -15,7 +15,7 @@ constexpr double kSettlingMargin = 1.02;
 
 using Bursts = std::span<const Burst>;
 
-struct CalmJob {
+struct SteadyJob {
   JobId id = 0;
   const Job* job = nullptr;
   std::vector<Burst> bursts;
@@ -47,14 +47,14 @@ Duration last_change(const Scenario& scenario) {
 }
 
 template <typename Part>
-double mean_slowdown(const std::vector<CalmJob>& jobs, Part part_of) {
+double mean_slowdown(const std::vector<SteadyJob>& jobs, Part part_of) {
   double sum = 0;
   double workers = 0;
-  for (const CalmJob& calm : jobs) {
-    const Bursts part = part_of(calm);
+  for (const SteadyJob& entry : jobs) {
+    const Bursts part = part_of(entry);
     if (part.empty()) continue;
-    sum += slowdown_of(*calm.job, part) * calm.job->worker_count;
-    workers += calm.job->worker_count;
+    sum += slowdown_of(*entry.job, part) * entry.job->worker_count;
+    workers += entry.job->worker_count;
   }
   return sum / workers;
 }
@@ -75,7 +75,7 @@ bool is_run_alone(const Run& alone, const Job& job, const Run& run) {
 }
 
 /// For each job, the later ones that cross one of its links.
-std::vector<std::set<size_t>> later_neighbours(const Scenario& scenario, const std::vector<CalmJob>& jobs) {
+std::vector<std::set<size_t>> later_neighbours(const Scenario& scenario, const std::vector<SteadyJob>& jobs) {
   IdealRouting routing(scenario);
   std::map<LinkId, std::vector<size_t>> users;
   for (size_t index = 0; index < jobs.size(); ++index) {
@@ -95,7 +95,7 @@ std::vector<std::set<size_t>> later_neighbours(const Scenario& scenario, const s
 }
 
 /// Two jobs keep their order while each iteration of the one holds exactly one burst of the other.
-double order_swaps(const Scenario& scenario, const std::vector<CalmJob>& jobs) {
+double order_swaps(const Scenario& scenario, const std::vector<SteadyJob>& jobs) {
   size_t iterations = 0;
   size_t swaps = 0;
   const std::vector<std::set<size_t>> neighbours = later_neighbours(scenario, jobs);
@@ -117,11 +117,11 @@ double order_swaps(const Scenario& scenario, const std::vector<CalmJob>& jobs) {
   return iterations == 0 ? 0 : static_cast<double>(swaps) / static_cast<double>(iterations);
 }
 
-std::optional<size_t> settled_after(const std::vector<CalmJob>& jobs, double steady_slowdown) {
+std::optional<size_t> settled_after(const std::vector<SteadyJob>& jobs, double steady_slowdown) {
   size_t min_bursts = SIZE_MAX;
-  for (const CalmJob& calm : jobs) min_bursts = std::min(min_bursts, calm.bursts.size());
+  for (const SteadyJob& entry : jobs) min_bursts = std::min(min_bursts, entry.bursts.size());
   for (size_t first = 0; first < min_bursts; ++first) {
-    const auto window = [first](const CalmJob& calm) { return calm.from(first, kSettlingWindow); };
+    const auto window = [first](const SteadyJob& entry) { return entry.from(first, kSettlingWindow); };
     if (mean_slowdown(jobs, window) <= kSettlingMargin * steady_slowdown) return first;
   }
   return {};
@@ -139,40 +139,40 @@ double slowdown_of(const Job& job, std::span<const Burst> bursts) {
   return to_seconds(taken) / to_seconds(std::max(alone, Duration(1)));
 }
 
-std::optional<Rhythm> compute_rhythm(const Scenario& scenario, const Record& record) {
-  Rhythm rhythm{.calm_from = last_change(scenario)};
-  std::vector<CalmJob> jobs;
+std::optional<SteadyState> compute_steady_state(const Scenario& scenario, const Record& record) {
+  SteadyState steady_state{.last_change = last_change(scenario)};
+  std::vector<SteadyJob> jobs;
   for (JobId id = 0; id < scenario.jobs.size(); ++id) jobs.push_back({id, &scenario.jobs[id]});
   for (const Burst& burst : record) {
-    if (burst.ok && burst.compute_start >= rhythm.calm_from) jobs[burst.job].bursts.push_back(burst);
+    if (burst.ok && burst.compute_start >= steady_state.last_change) jobs[burst.job].bursts.push_back(burst);
   }
-  std::erase_if(jobs, [](const CalmJob& calm) { return calm.bursts.size() < 2 * kSettlingWindow; });
+  std::erase_if(jobs, [](const SteadyJob& entry) { return entry.bursts.size() < 2 * kSettlingWindow; });
   if (jobs.empty()) return {};
 
-  rhythm.slowdown = mean_slowdown(jobs, [](const CalmJob& calm) { return calm.steady(); });
-  rhythm.slowdown_from_iteration_5 =
-      mean_slowdown(jobs, [](const CalmJob& calm) { return calm.from(kWarmUpIterations); });
-  rhythm.settled_after = settled_after(jobs, rhythm.slowdown);
-  rhythm.order_swaps = order_swaps(scenario, jobs);
-  rhythm.job_slowdowns.resize(scenario.jobs.size());
+  steady_state.slowdown = mean_slowdown(jobs, [](const SteadyJob& entry) { return entry.steady(); });
+  steady_state.slowdown_from_iteration_5 =
+      mean_slowdown(jobs, [](const SteadyJob& entry) { return entry.from(kWarmUpIterations); });
+  steady_state.settled_after = settled_after(jobs, steady_state.slowdown);
+  steady_state.order_swaps = order_swaps(scenario, jobs);
+  steady_state.job_slowdowns.resize(scenario.jobs.size());
   std::vector<double> each;
   double workers = 0;
-  for (const CalmJob& calm : jobs) {
-    const double slowdown = slowdown_of(*calm.job, calm.steady());
-    rhythm.job_slowdowns[calm.id] = slowdown;
-    workers += calm.job->worker_count;
-    rhythm.worst_job_slowdown = std::max(rhythm.worst_job_slowdown, slowdown);
-    for (const Burst& burst : calm.steady()) each.push_back(slowdown_of(*calm.job, {&burst, 1}));
+  for (const SteadyJob& entry : jobs) {
+    const double slowdown = slowdown_of(*entry.job, entry.steady());
+    steady_state.job_slowdowns[entry.id] = slowdown;
+    workers += entry.job->worker_count;
+    steady_state.worst_job_slowdown = std::max(steady_state.worst_job_slowdown, slowdown);
+    for (const Burst& burst : entry.steady()) each.push_back(slowdown_of(*entry.job, {&burst, 1}));
   }
-  rhythm.part_of_workers = workers / static_cast<double>(scenario.workers.size());
+  steady_state.part_of_workers = workers / static_cast<double>(scenario.workers.size());
   const auto p99 = each.begin() + static_cast<ptrdiff_t>(0.99 * static_cast<double>(each.size()));
   std::nth_element(each.begin(), p99, each.end());
-  rhythm.p99_slowdown = *p99;
-  return rhythm;
+  steady_state.p99_slowdown = *p99;
+  return steady_state;
 }
 
 std::optional<double> time_lost(const Run& run, std::span<const Run* const> others) {
-  const std::optional<Rhythm> together = compute_rhythm(run.scenario, run.bursts);
+  const std::optional<SteadyState> together = compute_steady_state(run.scenario, run.bursts);
   if (!together || run.scenario.jobs.size() == 1) return {};
   double sum = 0;
   double workers = 0;
@@ -181,7 +181,7 @@ std::optional<double> time_lost(const Run& run, std::span<const Run* const> othe
     const Job& job = run.scenario.jobs[id];
     const auto lone = std::ranges::find_if(others, [&](const Run* other) { return is_run_alone(*other, job, run); });
     if (lone == others.end()) return {};
-    const std::optional<Rhythm> alone = compute_rhythm((*lone)->scenario, (*lone)->bursts);
+    const std::optional<SteadyState> alone = compute_steady_state((*lone)->scenario, (*lone)->bursts);
     if (!alone) return {};
     sum += alone->slowdown_from_iteration_5 * job.worker_count;
     workers += job.worker_count;
