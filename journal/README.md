@@ -85,6 +85,7 @@ To understand today's control law, read [why turns emerge](00-why-turns-emerge.m
 | [statistics-and-events](statistics-and-events.md) | Describe each statistic once, keep a ring of events, and export only the public interface. | Stands |
 | [pytorch-backend](pytorch-backend.md) | Separate copying a result back from running the caller's callbacks. | Stands |
 | [nccl-plugin](nccl-plugin.md) | Use one endpoint for each process and interface, and agree keys through NCCL's handles. | Stands |
+| [doctor](doctor.md) | Measure a fabric with the doctor's own probes, apart from the transport. | Stands |
 | [transfer-proofs](transfer-proofs.md) | Have `send` remember its receivers, and read the file again before it reports success. | Stands |
 
 ## The lab
