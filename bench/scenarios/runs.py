@@ -105,7 +105,8 @@ class Simulator:
         with tempfile.NamedTemporaryFile("w", suffix=".toml") as scenario:
             scenario.write(run.text)
             scenario.flush()
-            checked = subprocess.check_output([self.program, "check", scenario.name], text=True)
+            command = [str(self.program), "check", scenario.name]
+            checked = subprocess.check_output(command, stderr=subprocess.DEVNULL, text=True)
         return any(int(demand) > 100 for demand in re.findall(r"(\d+)%$", checked, re.MULTILINE))
 
     def record(self, run: Run) -> Record:
