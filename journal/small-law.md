@@ -141,11 +141,12 @@ A duel cannot reach 0.25 with these weights. The leader's is about four times th
 Loss above 7% with no queue, in two spans of 128 packets, sets a limit at 80% of what came through. One late sample first counted as a
 queue, so on a busy machine the limit was never set, and 617 MB went out for 150. Two samples in a row are now needed, and it is 160 to 185.
 
-Leaving kernel CUBIC half its share is unsolved. It needs long spells without loss, and once it is in exponential back-off it shows nothing.
+CUBIC needs long spells without loss, and once it is in exponential back-off it shows nothing. None of these first rules left it half
+its share reliably. [The guard's page](guard.md#the-policer) has the rule that replaced them.
 
 | rule | CUBIC's Mbit/s of 200, in single runs | a lone job's worst burst |
 | --- | --- | --- |
 | limit at 80%, quick growth | 20 to 28 | 1.25 |
 | 66%, slow growth | 42 to 97 | 1.73 |
 | 80%, and any loss cuts it down to half | 9 to 146, and the flow itself can be left with 50 | 1.25 |
-| **77% to 80%, and any loss cuts it down to 64%** | 1 to 159; at least 50 in 6 runs of 10 | 1.25 to 1.38 |
+| 77% to 80%, and any loss cuts it down to 64% | 1 to 159; at least 50 in 6 runs of 10 | 1.25 to 1.38 |

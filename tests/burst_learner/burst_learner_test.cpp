@@ -202,7 +202,7 @@ TEST(BurstLearner, EstimatesSizesThatWander) {
     }
   }
   // Once in 2,000 iterations, four sizes in a row are equal and the next is smaller. That looks like a late peer.
-  EXPECT_LE(miscounted, 3);
+  EXPECT_LE(miscounted, 1);
 }
 
 }  // namespace

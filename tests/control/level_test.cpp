@@ -32,6 +32,8 @@ TEST(Level, IsLongerThanTheNoise) { EXPECT_GT(Level(kParams, kGigabit * 25, true
 TEST(Level, DoesNotLowerTheBidOfANoisyHostThatHasMeasuredOnlyItsShare) {
   Level unstated(kParams, kUnknownNicRate, false);
   EXPECT_GE(bid(unstated, kGigabit / 4, kNoise), bid(unstated, kGigabit, kNoise));
+  // A virtual NIC counts as 4 Gbit/s, so a host that has measured over a quarter of that does bid more.
+  EXPECT_GE(bid(unstated, kGigabit / 4, kNoise), bid(unstated, kGigabit * 2, kNoise) * 0.75);
   Level stated(kParams, kGigabit * 100, true);
   EXPECT_GE(bid(stated, kGigabit * 5, kNoise), bid(stated, kGigabit * 25, kNoise));
 }
