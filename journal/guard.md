@@ -49,6 +49,25 @@ with no probes, broke 57. The second design without the pause broke 31.
 The last row was measured with a fixed growth of a quarter. Growth into the free room gave 44 of 1,270 against 31, but four jobs
 completed 8% more bursts, since they no longer regrew into a full buffer. It was kept for that.
 
+A probe could also find a queue "held" that was not even high. Taketurns flows on a short path recover within a millisecond of the drain,
+and the prober's sparse probes missed the dip. When a link's rate was halved under four jobs, 10 seeds in 12 then latched, at 2.02 to 2.21
+against 1.92. A first verdict now needs a high queue, which left 1 in 12. A threshold of 1.5 times that left none, but needs a constant.
+
+### One job beside kernel CUBIC on a 1 ms buffer
+
+CUBIC's sawtooth there takes 100 to 200 ms to show. The flow then competes well, but has claimed under 81% of the burst's bytes, so it
+forgets the competitor and starts afresh. Remembering it cures that, and makes four jobs without TCP latch on the same buffer.
+These are real processes on the kernel fabric, in runs of 5 s.
+
+| after a burst that met a sawtooth, the flow remembers its competitor | bursts over the bound beside CUBIC | four jobs without TCP | 54 hard generated scenarios |
+| --- | --- | --- | --- |
+| **if it claimed over 81%** | 1 of 15 to 10 of 10 | 1.02 to 1.05 | 17 |
+| if it claimed over 60% | 1 of 15 to 10 of 10 | 1.02 to 1.08 | not run |
+| if it claimed over 19% | the first only | 1.20 to 1.63 | 57 |
+| if it waited for over its solo time first (`alternatives/remember-late-claims.patch`) | the first only | 1.11 to 1.41 | 56 |
+
+The first was kept. A shallow buffer without TCP is the common case, and the job beside CUBIC still gets about a fifth of the link.
+
 ### What lost
 
 | option | outcome |
@@ -81,6 +100,12 @@ The independent check found that random loss could start this too. The kernel lo
 in a row can pass 7%. A lone flow then fell to an eighth of its rate. A policer drops all of the 25% excess that a measurement sends,
 and a cable does not, so a measurement whose spans mostly lose under 13% now sets no limit. At 25% random loss the flow is still
 taken to be policed, and moves half of what release 0.1 did.
+
+With a round trip of 10 ms, 25% loss holds a flow at the limit's floor, a thirtieth of release 0.1's rate.
+
+Random loss also met jitter. A long path's jitter passed for a queue, so each loss counted as an overflow, and the cuts piled up over 75
+round trips. One flow at 10 ms with 1% loss and 200 µs of jitter a hop ran at a slowdown of 4.8 to 5.6, and at 1.7 to 2.4 with no cuts.
+A queue under an eighth of the minimum round trip no longer explains a loss, which gives 2.5 to 3.2. A sixteenth gained nothing.
 
 ## What is left
 

@@ -88,6 +88,12 @@ TEST_F(Guarded, CompetesWithTrafficThatHoldsTheQueueThroughAProbe) {
   EXPECT_TRUE(guard_.suspects_competitor());
 }
 
+TEST_F(Guarded, DoesNotCompeteForAQueueThatIsHeldButNotHigh) {
+  const auto states = play(200ms, [](Seconds) { return 6 * kLevel; });
+  EXPECT_THAT(states, testing::Contains(draining));
+  EXPECT_THAT(states, testing::Not(testing::Contains(competing)));
+}
+
 TEST_F(Guarded, ActsSoonerInTheNextBurst) {
   play(200ms, fixed_window);
   const Duration first = first_step_;

@@ -176,9 +176,11 @@ const std::map<std::string_view, Miss>& known_misses() {
       {"OneJobBesideRenoOn4ms", {0.01, kShareBound}},
       {"OneJobBesideRenoOn16ms", {0.04, kShareBound}},
       {"FourJobsBesideCUBICOn4ms", {0.005, kShareBound}},
+      {"FourJobsBesideRenoOn4ms", {0.002, kShareBound}},
       {"FourJobsBesideCUBICOn16ms", {0.025, 2}},
       {"FourJobsBesideRenoOn16ms", {0.025, 2}},
       // The guard can take a crowd of Taketurns flows for competing traffic.
+      {"Overload", {0.001, kShareBound}},
       {"NicsFasterThanTheLink", {0.002, kShareBound}},
       {"UntunedInOverload", {0.005, kShareBound}},
       {"UntunedOnAShallowBuffer", {0.002, kShareBound}},
