@@ -73,3 +73,6 @@ Between network namespaces, an all-to-all of 1 MB takes about as long as Gloo's.
 rate. But on a busy Zen 5 with two cores a rank, three runs took 1.10 to 1.21 ms as they were, 1.16 to 1.25 with a stated rate of
 100 Gbit/s, 1.05 to 1.23 on one path, and 1.42 to 1.68 on one lane. One lane is busy for 1.3 ms of each call, and a profile shows no single
 cost beyond the cipher and the kernel. Gloo copies the same bytes through the kernel, and seals nothing.
+
+Through shared memory with two cores a rank, all-to-alls of 1 and 25 MB reach 1.9 times Gloo's speed, and not twice. A second core adds nothing
+there, since the serving thread does all the copying through the rings. The 25 MB call takes 8 ms, against a roofline of 5.

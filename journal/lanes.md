@@ -96,6 +96,15 @@ contention would leave a fast link to two jobs that need them. So a contended fl
 
 That does not help at 20 Gbit/s, where the eight got 119 bursts to 52. With no lanes under contention it was still 109 to 62, and two jobs of
 one lane got 88 and 82. A sender that is near its thread's limit cannot make up for lost time, and its neighbour takes what it leaves.
+A quiet Zen 3 shows the same: with the chosen rule, the eight got 0 to 5% more at 10 Gbit/s, and 1.7 to 1.8 times as many at 20.
+
+## Ranks that share a NIC
+
+`bench/collective/shared_nic.py` puts eight ranks behind each of two NICs, and tells them nothing. On a quiet Zen 3 no case's median burst
+was over 1.1 times its equal share, but 112 of 7,200 bursts broke the bound, by up to 3.9 times that share. The ring had 16 in each run, which
+is one for each rank. In runs on a busy machine that listed them, the ring's were nearly all first bursts, of 60 to 74 ms against a share of 30.
+The likely cause is that a flow with no stated rate must first find one, but that was not confirmed. Most of the unequal pairs' late bursts
+came later in the run. Neither is fixed.
 
 ## What each step gave
 
@@ -147,7 +156,7 @@ a quiet one they gave these Gbit/s, as the medians of nine rounds in each of thr
 A durable stream's CRC runs on the serving thread, at about 175 Gbit/s from the cache.
 
 On Zen 3 nearly all 16 cores are busy, much of the time in polling, so the serving thread is the likely limit. It still plans
-and acknowledges each packet by itself. At an MTU of 1,500 eight lanes reach only 61% of eight endpoints. Planning a run of equal packets
+and acknowledges each packet by itself. At an MTU of 1,500 eight lanes reach only 51 to 58% of eight endpoints. Planning a run of equal packets
 as one record is the next step.
 
 One lane remains about a tenth slower than release 0.1. Many paths are the suspect: in one noisy pair of runs, a single path gave 13.6
