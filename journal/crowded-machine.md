@@ -83,3 +83,64 @@ On relaunch, one run in four had 23 breaches, those looked at all within 0.2 s, 
 - **Rounds twice as long** saved 13% of the switches' time and 3% of the run's, for twice the jitter.
 - **Not listening until the pace allows a batch, even with the window shut** (`alternatives/doze-until-paced.patch`) was meant to halve
   the wake-ups. It saved 9% of them and about 2% of the CPU.
+
+## Why larchmont gave 1.67 after the control law was rewritten
+
+On one machine larchmont gave 1.67 at `--slow 8`, with timers milliseconds late. The suspects were the control law's answer to
+late timers, and the lab. It was neither: the transport's batches had become smaller.
+
+- **Lateness alone does little.** Six racks in `sim` give 1.025 with exact timers, 1.028 with a mean lateness of 400 µs, and 1.22 at 1 ms.
+- **The same lab did well with the older transport.** Six racks on four cores load a machine as 50 do on 32. Side by side on a busy
+  machine at `--slow 8`, `36c8b79` gave 1.115, `20deb52` 1.110, and `0f8d13c` 1.525, with 1.68 over the whole run.
+- **A batch held 1.7 packets instead of 3.0,** so each packet cost half as much CPU again. A batch lasted at most two grains, or 222 µs
+  on a 4 ms buffer, which is one whole packet at 100 Mbit/s. Release 0.1 had let it grow to 480 µs when timers were late. Without that
+  relief the first iterations are limited by CPU, and the jobs stay bunched.
+
+These are six racks for 4 s at `--slow 10`, on four otherwise idle machines with four Zen 5 cores each:
+
+| longest time of a batch | runs | packets in a batch | slowdown |
+| --- | --- | --- | --- |
+| `20deb52` | 4 | 2.2 to 2.4 | 1.037 to 1.046 |
+| 2 grains (`0f8d13c`) | 20 | 1.4 to 1.5 | 1.09 to 1.31 |
+| 6 grains | 2 | 2.9, 3.2 | 1.039, 1.110 |
+| up to 3 packets, in proportion to the grain | 2 | 2.2, 2.4 | 1.040, 1.082 |
+| 2 × lateness, up to 750 µs | 4 | 1.8 to 2.2 | 1.053 to 1.074 |
+| **4 × lateness, up to 500 µs** | 4 | 2.1 to 2.2 | 1.041 to 1.052 |
+| 4 × lateness, up to 750 µs | 4 | 2.1 to 2.5 | 1.044 to 1.060 |
+| 8 × lateness, up to 500 µs | 4 | 2.1 to 2.7 | 1.036 to 1.046 |
+
+The last row is slightly better, but it changes the batches of every host whose timers are 28 µs late, which is most hosts. The rule
+chosen starts at 55 µs. Its limit is twice the sender's lead. The control law's own grain is unchanged. The first trial of larger
+batches ran on a shared machine and showed no gain (1.43 to 1.50, and once no steady state), which nearly ended the search.
+
+### The whole of larchmont, against older commits
+
+The older commits cannot play ECMP, so this is larchmont cut to 5 s at `--slow 8`. Each pair of commits ran alternately on a machine
+with 32 Zen 3 cores and nothing else to do. No run was `trusted`.
+
+| commit | slowdown | CPU seconds | over the equal-share bound | over the replay bound |
+| --- | --- | --- | --- | --- |
+| `20deb52` | 1.094, 1.081, 1.070 | 1,133, 1,158, 1,151 | 0, 0, 0 | 0, 4, 2 |
+| `f92e494` beside it | 1.104, 1.097, 1.097 | 1,217, 1,224, 1,213 | 0, 0, 0 | 0, 0, 0 |
+| `36c8b79` | 1.520, 1.583, 1.394 | 981, 1,008, 1,036 | 0, 0, 0 | 43, 52, 8 |
+| `f92e494` beside it | 1.477, 1.125, 1.093 | 1,138, 1,218, 1,223 | **34 of 796**, 0, 0 | 64, 15, 1 |
+
+So the new transport is still 1.5% slower here than release 0.1, and takes 6% more CPU. The run at 1.477 is unexplained, since its logs
+were not kept. Its machine was 81% busy and the others' 88%, and the hypervisor took under 0.2%.
+
+## larchmont-ecmp on one machine
+
+**The target of 1.10 was missed.** These are single runs of 7.5 s at `aa16886`, on the same kind of machine. `sim` gives 1.07. No burst
+was over the equal-share bound.
+
+| policy | `--slow` | slowdown | p99 | busy | packets in a batch | `trusted` |
+| --- | --- | --- | --- | --- | --- | --- |
+| `taketurns` | 10 | 1.205 | 1.35 | 89% | 1.9 | no |
+| `taketurns` | 12 | 1.142 | 1.22 | 88% | 1.5 | no |
+| `taketurns` | 16 | 1.132 | 1.21 | 87% | 1.3 | yes |
+| `taketurns` | 20 | 1.107 | 1.16 | 83% | 1.1 | yes |
+| `fair` | 16 | 1.633 | 1.79 | 65% | 1.3 | yes |
+| `taketurns --paths 1` | 16 | 2.209 | 3.16 | 55% | 1.0 | yes |
+
+More slow motion hardly frees the machine, because batches shrink as the timers become more exact. That must end at one packet in a batch,
+which `--slow 20` has nearly reached. No larger value was tried.

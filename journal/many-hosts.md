@@ -89,3 +89,86 @@ power cuts as cut links, and a dead process cannot show a stall. They are now li
 
 **The full 100,000 workers were not simulated to the end.** `large_cluster.py` with its defaults needs 9.3 GB, and was stopped after 39
 minutes on three shared cores.
+
+## ECMP on many hosts
+
+**The problem.** Each host serves the spines' ports into its own racks, and each switch had its own processes. With larchmont-ecmp's
+15 spines, every host ran 17 switch processes, and a rack's bundles were a fifteenth the size.
+
+| spines' processes | switch processes on 4 hosts | switches' cores there | slowdown there | switches' cores on one machine |
+| --- | --- | --- | --- | --- |
+| One or more for each spine | 68 | 3.0 | 1.088 | 2.1 |
+| **Shared, unless an event kills or pauses the spine** | 13 | 1.8 | 1.079 | 1.5 |
+
+These are single runs at `--slow 12`, with 5 racks on the four hosts and 6 on the one machine. The second run on four hosts also had the
+larger batches of [a crowded machine](crowded-machine.md), which its punctual timers did not call for. A spine that is to die keeps its
+own processes, so that it still dies by SIGKILL. Serving the spines' ports from the racks' processes would save another hop, and was not built.
+
+### larchmont-ecmp with 3,000 workers
+
+The machines are AMD EPYC (Zen 5) virtual machines. Their network runs through tunnels on their own cores, with a round trip of about 2 ms
+and an MTU of 60,000. Speeds vary between machines and runs. Each row is one run of 7.5 s, or 5 s on 750 machines, and no burst was over
+the equal-share bound. `sim` gives 1.07.
+
+| machines × cores | commit | policy | `--slow` | slowdown | p99 | late bursts | CPU: median, busiest | hosts `trusted` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 64 × 2 | f92e494 | `taketurns` | 16 | 1.103 | 1.14 | 0 of 1,447 | 50%, 64% | 64 |
+| 64 × 2 | f92e494 | `taketurns` | 20 | 1.098 | 1.13 | 0 of 1,457 | 44%, 56% | 64 |
+| 64 × 2 | f92e494 | `taketurns` | 24 | 1.090 | 1.12 | 0 of 1,467 | 40%, 56% | 64 |
+| 64 × 2 | f92e494 | `fair` | 20 | 1.601 | 1.77 | 0 of 1,053 | 36%, 50% | 63 |
+| 64 × 2 | f92e494 | `taketurns --paths 1` | 20 | 2.269 | 3.39 | 9 of 758 | 31%, 54% | 64 |
+| 750 × 1 | c2faa09 | `taketurns` | 32 | 1.093 | 1.13 | 0 of 935 | 18%, 35% | 750 |
+| 64 × 2, another set | 9cd488e | `taketurns` | 20 | 1.0995 | 1.14 | 0 of 1,468 | 43%, 63% | 63 |
+| 64 × 2, that set | 9cd488e | `fair` | 20 | 1.602 | 1.83 | 0 of 1,076 | 38%, 53% | 61 |
+
+The target of 1.10 holds from `--slow 20`, with no margin. At 16 a burst takes 83 ms, against 73 ms for ten racks in `sim`. Adding 25 µs of
+jitter and 40 µs to each link in `sim` explains only 0.005 of the gap of 0.04, and the rest was not traced. A run on 1,000 machines was
+too costly, and so was `fair` on 750.
+
+### Faults under full load
+
+`bench/hosts/larchmont.py --scenario larchmont-ecmp --duration 22.5 --faults` ran on 64 machines at `--slow 16`. Thirty jobs were relaunched,
+a spine was killed, three machines lost their power, and three others were cut off, each for 1.5 s. The audit was clean in all three runs. In
+each of the two under `taketurns`, about 135 GB arrived exactly once, 532 stalls were shown in time, and none of some 3,060 judged bursts
+was over either bound.
+
+The middle columns count the iterations after a repair until the bystanders' mean slowdown stays within 3% of that before the faults.
+
+| commit, policy | before | relaunch | dead spine | power cuts | partition | after the last fault | whole run |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| f92e494, `taketurns` | 1.119 | 5 | 0 | 5 | 5 | 1.105 | 1.156 |
+| f92e494, `fair` | 1.661 | 0 | 0 | 0 | 0 | 1.612 | 1.587 |
+| 9cd488e, `taketurns` | 1.112 | **over 6** | 0 | **over 8** | 5 | 1.107 | 1.163 |
+
+**Promise 4 holds after churn,** and in the first pair every job was at least 16% faster than under `fair`. `audit --against` refuses that
+pair, because their listed outages differ by some milliseconds, so the figures come from each run's own audit.
+
+**Recovery in 5 iterations was missed.** In the last run the next fault came before the jobs were back, at 1.153 after the relaunch and at
+1.167 after the power cuts. The first run only just passes: against its final 1.105, the power cuts and the partition took 6. An outage stalls
+every ring, so all 60 jobs resume together, and from a common start they take 6 or 7 iterations to settle even in `sim`. One run of each
+commit cannot tell whether the change of the law or the other set of machines made the difference. A rehearsal with 3 racks on four machines
+at `--slow 8` took 3, 0, 7 and 11 iterations.
+
+## Collectives between machines
+
+`bench/collective/between_machines.py` ran on four machines with two cores each, an MTU of 1,500, and tunnels that carry about 1.7 Gbit/s.
+A cell gives milliseconds for a call of 4 KB and for one of 4 MB, at 9cd488e. Every answer was right.
+
+| round trip, loss each way | call | Taketurns | Gloo on BBR | Gloo on CUBIC |
+| --- | --- | --- | --- | --- |
+| about 2 ms, none | all-reduce | 3.0, 237 | 11.4, 115 | 11.1, 104 |
+| | all-to-all | 2.6, 65 | 2.1, 41 | 2.3, 37 |
+| 10 ms, none | all-reduce | 16, 321 | 68, 147 | 69, 133 |
+| | all-to-all | 11, 143 | 11, 54 | 11, 50 |
+| 10 ms, 1% | all-reduce | 24 to 26, 586 to 995 | 101, 252 | 4 MB did not finish: over 4,000 |
+| | all-to-all | 18 to 19, 203 to 211 | 22, 99 | not run |
+
+The lossy cells of Taketurns cover three runs. The 586 and CUBIC were on another four machines than BBR and the other two, which gave 974 and 995.
+
+**Large calls lose to TCP here, except to CUBIC under loss.** They also take 3 to 12 times Gloo's CPU, not counting the tunnels. Before 9cd488e
+the lossy all-reduce took 1,189 to 1,310 ms in four runs, beside 293 ms for BBR. Without loss it took 349 ms at 2 ms (BBR 125, CUBIC 118),
+and 350 and 360 ms at 10 ms (BBR 150 and 199). One path, a stated NIC rate and a queue budget of 50 ms each left it over 500 ms under loss.
+
+The simulator reproduced the fault with one flow at 400 Mbit/s over 10 ms. Its slowdown was 1.16 on a clean path, 1.57 with 1% loss, 1.68 with
+200 µs of jitter, and 5.58 with both. Jitter looked like a queue, so random loss counted as overflow. 9cd488e allows for a long path's jitter,
+which removed only part of the loss on real machines.
