@@ -339,7 +339,7 @@ what they opened. `lanes-starved` and `nccl-exits` were written for those four. 
 
 ### What failed on the way
 
-14. **A rank that was paused while another aborted woke without the reason. Fixed in `d90b6cb`.** `flights` failed within three
+14. **A rank that was paused while another aborted woke without the reason. Fixed in `d90b6cb`.** `flights` failed within four
     groups before the fix, and passed 27 groups with it.
 15. **Random loss slowed a lone flow without limit. Fixed in `8ee09ed` on short paths, and open on long ones.** The loss was taken
     for a policer's. The table has the MB that `send` moved in 3 s at the end of one run of 20 to 40 s, across a router between namespaces. On the
