@@ -375,8 +375,8 @@ a cleared DSCP and a black hole, and failed visibly at a cut and a kill.
 | Test | Verdict |
 | --- | --- |
 | Two deleted tests of `Law` | As strict. Their logic moved to `BurstTracker`, whose new test covers both |
-| `Level.DoesNotLowerTheBidOfANoisyHost...` | **Weaker.** Its faster rate went from 2 to 1 Gbit/s to fit a new constant. At 2, the slower host now bids 24% less |
-| `EstimatesSizesThatWander` | Stricter in its 20 seeds, and the old seed still passes. It allows 3 misses where there is 1 |
+| `Level.DoesNotLowerTheBidOfANoisyHost...` | **Weaker.** Its faster rate went from 2 to 1 Gbit/s to fit a new constant. At 2, the slower host now bids 24% less. A new line bounds that at 25% |
+| `EstimatesSizesThatWander` | Stricter in its 20 seeds, and the old seed still passes. It allowed 3 misses where there is 1, and now allows 1 |
 | The learner's two tests of knowing nothing | Replaced, since it now expects a burst to be like the last. `BurstTracker` holds the case of a flow that never pauses |
 | PyTorch's order of calls | **Weaker.** A small all-reduce is no longer a fence, which is finding 16 |
 | Tests of groups | **Were weaker**, since they had come to run only over shared memory. They now run over both transports |
@@ -387,5 +387,45 @@ a cleared DSCP and a black hole, and failed visibly at a cut and a kill.
 | Shared memory off in `COptions` and NCCL's fixture | Justified, since ports and lost packets exist only on UDP. The plugin's default has just one test, so `nccl` also covers it |
 | Training | Half the sizes and rates, on 10 seeds in place of one. The old workload passes on those too |
 | Placement | Justified. Only switches with no workers and no events may share a process |
-| `bound_test.cpp` and `neighbour_test.cpp`, with the new guard | Stricter. No limit rose, and five cases left the known misses. The ten that remain are breaches of promise 3 |
+| `bound_test.cpp` and `neighbour_test.cpp`, with the new guard | Stricter. No limit rose, and five cases left the known misses. The ten that remained are breaches of promise 3 |
+| `Overload` and `FourJobsBesideRenoOn4ms`, added to the known misses | **Weaker**, and true. Each held only on the seeds that it was tested on. They allow 0.1% and 0.2% of bursts over the bound |
 | The guard's pause at a nearly full queue | Went with its mechanism. The test of overflows in a crowd, now on 30 seeds, covers its purpose |
+
+### The final pass, at `17f7388`
+
+`tests/independent/run` ran once in a fresh clone, with seed 907881022 and figures from a separate judge. Its 54 checks took 7 minutes on a
+virtual machine with 32 cores, of which other work took about half. **51 passed and 3 failed.** No byte was lost, repeated or wrong.
+
+| Promise | Count | Result |
+| --- | --- | --- |
+| 1, and the same after an old, empty or damaged disk | 106 GB, with 421,834 messages, 18,950 checked results or rounds of collectives and 43,909 NCCL slices. 856 kills, of which 279 also harmed the state; 1,087 freezes; 230 cuts | Kept |
+| 2 | 44 timed outages. Stalled in 0.86 s and data in 0.16 s at worst. A killed rank whose port was seen closed was named in 0.81 s | Kept |
+| 3, the stated bound | None over it in 5,315 simulated bursts, nor in the real runs | Kept |
+| The replay bound, which is not promised | None over it in the simulator. One burst of `outages.toml` took 1.66x, and one of `real-churn` 1.57x. `overlapping-faults.toml` had 7, but distrusted its machine | **Miss 10 again** |
+| 4, simulated | 7 scenarios of 7 were faster than `fair` | Kept |
+| 4, real | No pair of runs both trusted their machine | **Failure 20** |
+| NCCL ranks that exit under 10% or 25% loss | 29 pairs ended. The 30th was still moving after 60 s | **Finding 15** |
+
+20. **Promise 4 is not confirmed on real processes, and one case shows no gain. Open.** The three real scenarios were then run again one at a
+    time, with the same seed, which also reached a fourth. It has two jobs that load their link to 90%. That was the only pair to trust its
+    machine, and it ran 3% slower than `fair`. Three more rounds of it followed, with the runs of a round side by side. Other work took 30%
+    to 70% of the cores throughout, so a quiet machine may differ. In the simulator that scenario gives 1.021, against 1.105.
+
+    | Scenario | Slowdown in each run | Under `fair` | Under 0.1 |
+    | --- | --- | --- | --- |
+    | First | 1.034, 1.055 | 1.063, 1.153 | |
+    | Second | 1.052, 1.082 | 1.143, 1.121 | |
+    | Third | 1.025, 1.082 | 1.165, 1.036 | |
+    | Fourth | 1.070, 1.046, 1.084, 1.087 | 1.037, 1.067, 1.048, 1.050 | Not run, 1.043, 1.058, 1.067 |
+
+    So it was faster in 6 pairs of 10. The fourth scenario gave 1.048, 1.076 and 1.095 at `8ee09ed`, so the law's last change is not the
+    cause. One earlier pair, of another scenario at `1168585`, trusted its machine and gave 1.019 against 1.214. In the second run,
+    `outages.toml` had 5 bursts over the replay bound, at up to 1.98x, and none over the stated one.
+
+At this commit, finding 15's long path gives 98 MB at 10% loss and 8 MB at 25%, and finding 16 is unchanged. The 97 tests of the promises all
+pass with `TAKETURNS_FIRST_SEED=2001`, which nobody had tried. `kill_storm.py --power-cuts`, which is not part of this check, found no violation in 292
+power cuts, 108 stops and 16 cut links. A first attempt at it failed because its logging library had not been built.
+
+The README, the page on delivery and the security page were read against these runs. Nothing seen contradicts them, except that the README's gain
+was not seen in the fourth scenario. Not checked: several machines, real NCCL, the selector through C or C++'s own interface, running
+out of memory, and the security page's claims about key exchanges, ICMP and other users.
