@@ -135,6 +135,9 @@ to 3.65). But under a floor, a faster NIC buys a share. Real mixed-nics went fro
 went from 44 bursts over the equal-share bound to 84, and duels hardly gained. A finer grain of 70 µs took real rack-scale from 1.08 to 1.16.
 
 A duel cannot reach 0.25 with these weights. The leader's is about four times the newcomer's, so it would pay 0.25 even with exact shares.
+The simulator gives 0.36 to 0.56, with or without the guard. Real PyTorch ranks gave 0.33 to 0.50 on one day. On another they gave 0.77 to
+1.24 a quarter of the way in, and 0.83 with the earlier build, on a machine where a lone all-reduce took a fifth longer than its time on
+the wire. A trace showed that the guard never left `yielding` there. The cause was not found.
 
 ## The policer
 
