@@ -73,6 +73,8 @@ bool SendCalls::finish() {
 
 void SendCalls::seek(const Cursor& place) {
   stream_.seek(place);
+  if (stream_.state() == StreamState::failed) return;  // A wait must throw, and not take the queue for empty.
+  ++seeks_;
   last_queued_ = place;
   costs_.clear();
   total_cost_ = {};

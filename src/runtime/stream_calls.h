@@ -23,8 +23,10 @@ class SendCalls {
   bool finish();
   void seek(const Cursor& place);
 
+  /// How many seeks have been answered. Each drops the queue, so a call that waits across one must return false.
+  uint64_t seeks() const { return seeks_; }
   /// The position that a flush waits for. The stream itself forgets it when a seek is requested.
-  const Cursor& last_queued() const { return last_queued_; }
+  Cursor last_queued() const { return last_queued_; }
   /// As SendStream::queued(), but a stream that failed before it could seek still shows the messages that were dropped.
   Cursor queued() const;
   /// Call these around each wait for an acknowledgement.
@@ -32,6 +34,10 @@ class SendCalls {
   void end_flush() { stream_.set_flushing(--flushes_ > 0); }
   /// True once `place` is acknowledged, false if a seek is requested, and nothing until then.
   std::optional<bool> acknowledgement_of(const Cursor& place) const;
+  /// As above, for a wait that began when seeks() had this value.
+  std::optional<bool> acknowledgement_of(const Cursor& place, uint64_t seeks_before) const {
+    return seeks_ == seeks_before ? acknowledgement_of(place) : false;
+  }
 
  private:
   static Bytes owned_size(const Payload& message) { return Bytes(message.owner ? message.bytes.size() : 0); }
@@ -43,6 +49,7 @@ class SendCalls {
   Ring<Bytes> costs_;  // The cost of each queued message that the receiving application has not been handed yet.
   Bytes total_cost_;
   int flushes_ = 0;
+  uint64_t seeks_ = 0;
 };
 
 class ReceiveCalls {

@@ -18,7 +18,8 @@ bool wait_for_acknowledgement(Access& access, State& state, const Cursor& place,
   };
   const std::unique_ptr<State, decltype(end_flush)> flushing(&state);
   std::optional<bool> result;
-  const auto settled = [&] { return (result = state.sending().acknowledgement_of(place)).has_value(); };
+  const uint64_t seeks = state.sending().seeks();
+  const auto settled = [&] { return (result = state.sending().acknowledgement_of(place, seeks)).has_value(); };
   state.wait_until(access, settled, wait, access.deadline_of(wait), "waiting for an acknowledgement");
   return *result;
 }
@@ -78,12 +79,15 @@ void StreamHandle::abort(std::string_view reason) {
 
 bool Sender::send(Payload message, const Wait& wait) {
   Access access(*state().reactor, Access::read);
-  const auto ready = [&] { return state().sending().is_ready_for(message); };
+  const uint64_t seeks = state().sending().seeks();
+  const auto has_sought = [&] { return state().sending().seeks() != seeks; };
+  const auto ready = [&] { return state().sending().is_ready_for(message) || has_sought(); };
   // Another thread may take the room before this one wakes.
   const Time deadline = access.deadline_of(wait);
   do {
     state().wait_until(access, ready, wait, deadline, "send");
   } while (!ready());
+  if (has_sought()) return false;
   access.will_queue(message.bytes.size());
   return state().sending().send(std::move(message));
 }

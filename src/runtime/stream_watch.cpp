@@ -14,6 +14,11 @@ void observe(StreamHandle::State& stream, std::function<void()> observer) {
   if (stream.is_open()) dynamic_cast<StreamEnd&>(*stream.stream).set_observer(std::move(observer));
 }
 
+uint64_t seeks_of(const StreamHandle::State& stream) {
+  const auto* calls = std::get_if<SendCalls>(&stream.calls);
+  return calls != nullptr ? calls->seeks() : 0;
+}
+
 }  // namespace
 
 ReadyList::Entry::iterator ReadyList::add(Entry& entry) noexcept {
@@ -52,16 +57,15 @@ int ReadyList::descriptor() {
 }
 
 StreamWatch::StreamWatch(StreamHandle::State& stream, const Call& call, ReadyList& list, Selector::Token token)
-    : stream_(stream), call_(call), list_(list), entry_{token} {
+    : stream_(stream), call_(call), seeks_(seeks_of(stream)), list_(list), entry_{token} {
   stream.watches.push_back(this);
   observe(stream, [&stream] { update_watches(stream); });
-  if (is_flush()) stream.sending().begin_flush();
   update();
 }
 
 StreamWatch::~StreamWatch() {
   if (entry_.empty()) list_.remove(place_, entry_);
-  if (is_flush()) stream_.sending().end_flush();
+  set_flushing(false);
   std::erase(stream_.watches, this);
   if (stream_.watches.empty()) observe(stream_, nullptr);
 }
@@ -69,6 +73,11 @@ StreamWatch::~StreamWatch() {
 bool StreamWatch::is_flush() const {
   return std::holds_alternative<Acknowledgement>(call_) && stream_.is_open() &&
          std::holds_alternative<SendCalls>(stream_.calls);
+}
+
+void StreamWatch::set_flushing(bool flushing) {
+  if (!is_flush() || std::exchange(is_flushing_, flushing) == flushing) return;
+  flushing ? stream_.sending().begin_flush() : stream_.sending().end_flush();
 }
 
 bool StreamWatch::update() noexcept {
@@ -79,6 +88,7 @@ bool StreamWatch::update() noexcept {
   } catch (const std::exception&) {
     ready = true;  // The call would throw at once.
   }
+  set_flushing(!ready);
   if (ready && !entry_.empty()) place_ = list_.add(entry_);
   if (!ready && entry_.empty()) list_.remove(place_, entry_);
   return ready;
@@ -88,7 +98,7 @@ bool StreamWatch::is_ready() const {
   if (!stream_.is_open() || stream_.stream->state() == StreamState::failed) return true;
   if (const auto* send = std::get_if<Send>(&call_)) return stream_.sending().is_ready_for(send->size);
   if (const auto* acknowledgement = std::get_if<Acknowledgement>(&call_)) {
-    return is_flush() ? stream_.sending().acknowledgement_of(acknowledgement->place).has_value()
+    return is_flush() ? stream_.sending().acknowledgement_of(acknowledgement->place, seeks_).has_value()
                       : stream_.receiving().holds(acknowledgement->place);
   }
   return stream_.receiving().is_ready();

@@ -55,10 +55,14 @@ class StreamWatch {
  private:
   bool is_ready() const;
   bool is_flush() const;
+  /// A watch for an acknowledgement counts as a flush while it is not ready.
+  void set_flushing(bool flushing);
   void update_later();
 
   StreamHandle::State& stream_;
   const Call call_;
+  const uint64_t seeks_;  // SendCalls::seeks() when the watch was made.
+  bool is_flushing_ = false;
   ReadyList& list_;
   ReadyList::Entry entry_;  // Empty while it is in the list.
   ReadyList::Entry::iterator place_;
