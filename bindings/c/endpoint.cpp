@@ -63,9 +63,7 @@ taketurns_result taketurns_extend_digest(taketurns_endpoint* endpoint, const voi
                                          uint64_t* digest) {
   return guarded([&] {
     required(digest, "digest");
-    required(endpoint, "endpoint")->endpoint.with_transport([&](Transport& transport) {
-      *digest = transport.extend_digest(*digest, bytes_at(bytes, size));
-    });
+    *digest = required(endpoint, "endpoint")->endpoint.extend_digest(*digest, bytes_at(bytes, size));
   });
 }
 

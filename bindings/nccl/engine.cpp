@@ -12,12 +12,16 @@
 namespace taketurns::nccl {
 namespace {
 
+using Access = SharedReactor::Access;
+
 constexpr size_t kMaxRefusals = 4096;
 
 // Stream events are skipped, because the plugin reports failures itself and even an orderly close logs as one.
 void log_event(const LogEvent& event) {
   if (event.kind != EventKind::stream) log(LogLevel::info, event.message.c_str());
 }
+
+Statistics statistics_of(SharedReactor& endpoint) { return Access(endpoint, Access::read).transport().statistics(); }
 
 }  // namespace
 
@@ -31,23 +35,28 @@ Engine::Engine(const Config& config, const Device& device)
                  .local_processes = config.local_processes,
                  .log = {log_event}}),
       address_(endpoint_.address()) {
+  const int lanes = Access(endpoint_, Access::read).transport().lanes();
   log(LogLevel::info,
-      fmt::format("listening at {} on {}, with {} lanes", to_string(address_), device.name, endpoint_.lanes()).c_str());
-  for (const std::string& warning : endpoint_.statistics().warnings) log(LogLevel::info, warning.c_str());
+      fmt::format("listening at {} on {}, with {} lanes", to_string(address_), device.name, lanes).c_str());
+  for (const std::string& warning : statistics_of(endpoint_).warnings) log(LogLevel::info, warning.c_str());
   with_transport([this](Transport& transport) {
     transport_ = &transport;
     check();
+    endpoint_.on_refusal([this](const Address& peer) {
+      if (refusals_.size() >= kMaxRefusals) refusals_.clear();
+      refusals_[peer] = transport_->now();
+    });
   });
-  endpoint_.on_refusal([this](const Address& peer) {
-    if (refusals_.size() >= kMaxRefusals) refusals_.clear();
-    refusals_[peer] = transport_->now();
-  });
+}
+
+void Engine::with_transport(const std::function<void(Transport&)>& action) {
+  endpoint_.change(Access::change, [&](Access& access) { action(access.transport()); });
 }
 
 Engine::~Engine() {
   drain();
   despite_exceptions([this] {
-    const BurstStatistics bursts = endpoint_.statistics().bursts;
+    const BurstStatistics bursts = statistics_of(endpoint_).bursts;
     log(LogLevel::info, fmt::format("closing {} after {} bursts. It expected {} in each, and lost {} to other traffic",
                                     to_string(address_), bursts.completed, to_string(bursts.expected_size),
                                     to_string(bursts.total_time_lost))
@@ -69,7 +78,10 @@ Handle Engine::make_handle() const {
 }
 
 void Engine::wait_while(const std::function<bool()>& condition) {
-  despite_exceptions([&] { endpoint_.wait_until(std::not_fn(condition), kForever); });
+  despite_exceptions([&] {
+    Access access(endpoint_, Access::change);
+    access.wait_for_core(std::not_fn(condition), access.deadline_of(kForever), {});
+  });
 }
 
 void Engine::drain() {

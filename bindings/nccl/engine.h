@@ -5,7 +5,7 @@
 
 #include "nccl/config.h"
 #include "nccl/peer_watch.h"
-#include "taketurns/endpoint.h"
+#include "runtime/shared_reactor.h"
 
 namespace taketurns::nccl {
 
@@ -28,7 +28,7 @@ class Engine {
   const Key& key_for(const Handle& handle) const { return config_.shared_key ? key_ : handle.key; }
 
   /// Runs `action` on this thread, with the transport to itself.
-  void with_transport(const std::function<void(Transport&)>& action) { endpoint_.with_transport(action); }
+  void with_transport(const std::function<void(Transport&)>& action);
   /// Serves the transport for one pass, unless another thread is doing so.
   void poll() { endpoint_.poll(); }
   /// Serves the transport until `condition` no longer holds, or the endpoint has failed.
@@ -63,7 +63,9 @@ class Engine {
   std::set<std::shared_ptr<Connection>> connections_;
   // A watch outlasts its connections, so that its two ends need not agree on when the last one closed.
   std::map<Token, std::shared_ptr<PeerWatch>> watches_;
-  Endpoint endpoint_;  // After the members that its thread uses, so that it stops before they go.
+  // The plugin's callbacks are the library's own code, so they run on the serving thread, as a group's do. This comes
+  // after the members that its thread uses, so that it stops before they go.
+  SharedReactor endpoint_;
   const Address address_;
 };
 

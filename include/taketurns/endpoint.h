@@ -1,5 +1,5 @@
-// The blocking interface. Every call here may be made from any thread. Within a transport callback, a call that would
-// have to wait throws Error(invalid_argument), and so does Endpoint::close().
+// The blocking interface. Every call here may be made from any thread. Within a callback, a call that would have to
+// wait throws Error(invalid_argument).
 #pragma once
 
 #include <chrono>
@@ -39,7 +39,8 @@ class StreamHandle {
   /// Whether `place` is acknowledged. It does not block, but throws the stream's error if `place` never will be.
   bool is_acknowledged(const Cursor& place) const;
   void abort(std::string_view reason);
-  /// Destroys the stream, as the destructor does. Calls under way and later ones throw Error(cancelled).
+  /// Destroys the stream, as the destructor does. Calls under way and later ones throw Error(cancelled). If another
+  /// thread is in the stream's `on_change`, this waits for it, except within Endpoint::with_transport().
   void close();
 
   struct State;
@@ -78,6 +79,8 @@ class Sender : public StreamHandle {
   [[nodiscard]] SendResult try_send(std::span<const std::byte> message);
   /// Whether a message of this size could be queued now. It is also true if a seek is requested.
   bool has_room_for(Bytes size) const;
+  /// Blocks until has_room_for() is true.
+  void wait_for_room(Bytes size, const Wait& wait) const;
   /// Queues the stream's end without blocking, and returns the place after it. Nothing if a seek is requested.
   std::optional<Cursor> start_finish();
 
@@ -96,6 +99,8 @@ class Receiver : public StreamHandle {
   Message receive(const Wait& wait);
   /// As receive(), but does not block. A Selector says when to try again.
   std::optional<Message> try_receive();
+  /// Blocks until try_receive() would give a message.
+  void wait_for_message(const Wait& wait) const;
   /// The next message, in `buffer`, which the transport no longer touches once this returns or throws. A message that
   /// does not fit fails the stream.
   Message receive_into(std::span<std::byte> buffer, const Wait& wait);
@@ -116,8 +121,12 @@ class Receiver : public StreamHandle {
   using StreamHandle::StreamHandle;
 };
 
-/// A Transport on a UDP socket, with a thread that serves it. A blocked caller serves it in that thread's place, so
-/// callbacks may run on any thread that uses the endpoint, but only one at a time.
+/// A Transport on a UDP socket, with a thread that serves it. A blocked caller serves it in that thread's place.
+///
+/// A second thread runs the callbacks and the log hook, and releases the owners of payloads. It does so in order, one at
+/// a time, and with no lock held. So a callback may take a lock, use any endpoint, close this one or call exit(), and a
+/// slow one delays only the other callbacks. An exception from a callback stops the endpoint: it fails every stream,
+/// and is thrown by every later blocking call.
 class Endpoint {
  public:
   static constexpr Bytes kDefaultQueueLimit{256 << 20};
@@ -140,15 +149,19 @@ class Endpoint {
   Receiver open_receiver(std::string name, const ReceiverOptions& options = {});
 
   void declare_burst(Bytes size);
+  /// As Transport::extend_digest(). The endpoint goes on working meanwhile.
+  uint64_t extend_digest(uint64_t digest, std::span<const std::byte> bytes) const;
   Statistics statistics() const;
   /// As Transport::events().
   std::vector<LogEvent> events(uint64_t after = 0) const;
 
-  /// Runs `action` at once, with the transport to itself. Streams that it opens may be used and destroyed only in such
-  /// actions and in callbacks, and must be destroyed before close(). An exception from `action` passes through. One
-  /// from a callback stops the endpoint: it fails every stream, and is thrown by every later blocking call.
+  /// Runs `action` at once, with the transport to itself. So do the callbacks that it gives to the transport, which must
+  /// therefore be quick, take no lock that is held around a call of this endpoint, and not call close(). Streams that
+  /// it opens may be used and destroyed only in such actions and callbacks, and must be destroyed before close(). An
+  /// exception from `action` passes through.
   void with_transport(const std::function<void(Transport&)>& action);
-  /// Blocks until `done` returns true. It is called with the transport to itself, whenever that may have changed.
+  /// Blocks until `done` returns true. It is called with the transport to itself, whenever that may have changed and
+  /// after each callback.
   void wait_until(const std::function<bool()>& done, const Wait& wait);
 
   /// Serves the transport for one pass on this thread, unless another caller is serving it, and never sleeps. The
@@ -165,7 +178,7 @@ class Endpoint {
   int lanes() const;
 
   /// Closes every Sender and Receiver, and frees the port and the state folder, as the destructor does. Calls under
-  /// way and later ones throw Error(cancelled).
+  /// way and later ones throw Error(cancelled). It waits for the callbacks to end, unless it is called from one.
   void close();
 
  private:

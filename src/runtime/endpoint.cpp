@@ -2,19 +2,30 @@
 
 #include "runtime/shared_reactor.h"
 #include "runtime/stream_handle_state.h"
+#include "runtime/system_crypto.h"
 
 namespace taketurns {
 namespace {
 
 using Access = SharedReactor::Access;
 
-std::shared_ptr<StreamHandle::State> adopt(const std::shared_ptr<SharedReactor>& reactor,
-                                           std::unique_ptr<Stream> stream) {
+/// `open` makes the stream, and the calls that go with it.
+template <typename Open>
+std::shared_ptr<StreamHandle::State> open_stream(SharedReactor& reactor, const std::string& name,
+                                                 std::string_view role, StreamOptions& options, const Open& open) {
+  reactor.read_state_ahead(name, role, options);
   auto state = std::make_shared<StreamHandle::State>();
-  state->reactor = reactor;
-  state->name = stream->status().name;
-  state->stream = stream.get();
-  reactor->streams.emplace(state->stream, std::move(stream));
+  state->reactor = reactor.shared_from_this();
+  state->name = name;
+  state->is_durable = options.durable;
+  reactor.change(Access::change, [&](Access& access) {
+    Transport& transport = access.working_transport();
+    options.on_change = reactor.deliveries().defer_change(std::move(options.on_change), state.get());
+    std::unique_ptr<Stream> stream = open(transport, state->calls);
+    options.on_change = nullptr;
+    state->stream = stream.get();
+    reactor.streams.emplace(state->stream, std::move(stream));
+  });
   return state;
 }
 
@@ -28,10 +39,13 @@ Endpoint& Endpoint::operator=(Endpoint&& other) noexcept {
   return *this;
 }
 
-Endpoint::~Endpoint() { close(); }
+Endpoint::~Endpoint() {
+  if (reactor_) reactor_->close_soon();
+}
 
 void Endpoint::close() {
-  if (reactor_) reactor_->close();
+  // A delivery that this waits for may destroy the Endpoint.
+  if (const std::shared_ptr<SharedReactor> reactor = reactor_) reactor->close();
 }
 
 SharedReactor& Endpoint::reactor() const {
@@ -45,23 +59,31 @@ Sender Endpoint::open_sender(const Peer& peer, std::string name, SenderOptions o
                              std::optional<Bytes> queue_limit) {
   if (queue_limit && *queue_limit < Bytes(0))
     throw Error(ErrorCode::invalid_argument, "a sender's queue limit cannot be negative");
-  reactor().read_state_ahead(name, "sender", options);
-  const Access access(reactor(), Access::change);
-  auto state = adopt(reactor_, access.working_transport().open_sender(peer, std::move(name), std::move(options)));
-  state->calls.emplace<SendCalls>(state->open<SendStream>(), queue_limit.value_or(kDefaultQueueLimit),
-                                  queue_limit.value_or(kGrownQueueLimit));
-  return Sender(std::move(state));
+  return Sender(open_stream(reactor(), name, "sender", options, [&](Transport& transport, auto& calls) {
+    std::unique_ptr<SendStream> stream = transport.open_sender(peer, std::move(name), options);
+    calls.template emplace<SendCalls>(*stream, queue_limit.value_or(kDefaultQueueLimit),
+                                      queue_limit.value_or(kGrownQueueLimit));
+    return stream;
+  }));
 }
 
 Receiver Endpoint::open_receiver(std::string name, const ReceiverOptions& options) {
-  reactor().read_state_ahead(name, "receiver", options);
-  const Access access(reactor(), Access::change);
-  auto state = adopt(reactor_, access.working_transport().open_receiver(std::move(name), options));
-  state->calls.emplace<ReceiveCalls>(state->open<ReceiveStream>(), options);
-  return Receiver(std::move(state));
+  ReceiverOptions own = options;
+  return Receiver(open_stream(reactor(), name, "receiver", own, [&](Transport& transport, auto& calls) {
+    std::unique_ptr<ReceiveStream> stream = transport.open_receiver(std::move(name), own);
+    calls.template emplace<ReceiveCalls>(*stream, own);
+    return stream;
+  }));
 }
 
-void Endpoint::declare_burst(Bytes size) { Access(reactor(), Access::change).transport().declare_burst(size); }
+void Endpoint::declare_burst(Bytes size) {
+  reactor().change(Access::change, [&](Access& access) { access.transport().declare_burst(size); });
+}
+
+uint64_t Endpoint::extend_digest(uint64_t digest, std::span<const std::byte> bytes) const {
+  Access(reactor(), Access::read).transport();  // Throws once closed.
+  return make_system_crypto()->extend_digest(digest, bytes);
+}
 
 Statistics Endpoint::statistics() const { return Access(reactor(), Access::read).transport().statistics(); }
 
@@ -70,7 +92,8 @@ std::vector<LogEvent> Endpoint::events(uint64_t after) const {
 }
 
 void Endpoint::with_transport(const std::function<void(Transport&)>& action) {
-  action(Access(reactor(), Access::change).transport());
+  const std::shared_ptr<SharedReactor> kept = reactor_;  // The action may destroy the Endpoint.
+  action(Access(reactor(), Access::change).application_transport());
 }
 
 bool Endpoint::poll() { return reactor().poll(); }
@@ -80,7 +103,7 @@ int Endpoint::descriptor() { return reactor().descriptor(); }
 void Endpoint::on_refusal(std::function<void(const Address&)> action) {
   const Access access(reactor(), Access::read);
   access.transport();  // Throws once closed.
-  reactor_->on_refusal(std::move(action));
+  reactor_->on_refusal(reactor_->deliveries().defer_refusal(std::move(action)));
 }
 
 int Endpoint::lanes() const { return Access(reactor(), Access::read).transport().lanes(); }

@@ -25,9 +25,12 @@ class Selector::Watches {
 
   std::vector<Token> wait(const Wait& wait) {
     const Time deadline = std::chrono::steady_clock::now() + std::clamp(wait.timeout, Duration(0), kForever);
+    const bool may_wait = !Deliveries::in_callback() && !Access::is_held_here();
     while (true) {
-      std::vector<Token> ready = still_ready(ready_.wait(deadline, wait.stop));
+      std::vector<Token> ready = still_ready(ready_.wait(may_wait ? deadline : Time(), wait.stop));
       if (!ready.empty()) return ready;
+      if (!may_wait && wait.timeout > Duration(0))
+        throw Error(ErrorCode::invalid_argument, "a callback cannot wait for a stream");
       if (wait.stop.stop_requested()) throw cut_short(wait, "the wait for a stream");
       if (std::chrono::steady_clock::now() >= deadline) return {};
     }
@@ -43,9 +46,8 @@ class Selector::Watches {
     Watch(StreamHandle::State& watched, const StreamWatch::Call& call, ReadyList& list, Token token)
         : stream(watched.shared_from_this()) {
       // Other watches set timers, or tell the stream that it is being flushed.
-      const Access access(*stream->reactor,
-                          std::holds_alternative<StreamWatch::Receive>(call) ? Access::read : Access::change);
-      watch.emplace(watched, call, list, token);
+      stream->reactor->change(std::holds_alternative<StreamWatch::Receive>(call) ? Access::read : Access::change,
+                              [&](Access&) { watch.emplace(watched, call, list, token); });
     }
     Watch(const Watch&) = delete;
     Watch& operator=(const Watch&) = delete;

@@ -29,17 +29,18 @@ struct StreamHandle::State : std::enable_shared_from_this<State> {
     return std::get<ReceiveCalls>(calls);
   }
 
-  /// Access::wait_until(), with the stream's name, state and peer in the error of a wait that is cut short.
+  /// Access::wait_for_core(), with the stream's name, state and peer in the error of a wait that is cut short.
   template <typename Done>
   void wait_until(SharedReactor::Access& access, const Done& done, const Wait& wait, Time deadline,
                   std::string_view call) const {
-    if (!access.wait_until(std::cref(done), deadline, wait.stop)) throw cut_short(wait, describe(call));
+    if (!access.wait_for_core(std::cref(done), deadline, wait.stop)) throw cut_short(wait, describe(call));
   }
 
   std::string describe(std::string_view call) const;
 
   std::shared_ptr<SharedReactor> reactor;
   std::string name;
+  bool is_durable = false;
   Stream* stream = nullptr;  // Owned by the reactor.
   std::variant<std::monostate, SendCalls, ReceiveCalls> calls;
   bool receiving_into = false;  // A call of receive_into() has the next message.

@@ -12,6 +12,7 @@ using State = StreamHandle::State;
 constexpr Bytes kCheapCopy{4096};
 
 bool wait_for_acknowledgement(Access& access, State& state, const Cursor& place, const Wait& wait) {
+  access.will_await_releases();
   state.sending().begin_flush();
   const auto end_flush = [](State* flushed) {
     if (flushed->is_open()) flushed->sending().end_flush();
@@ -22,6 +23,41 @@ bool wait_for_acknowledgement(Access& access, State& state, const Cursor& place,
   const auto settled = [&] { return (result = state.sending().acknowledgement_of(place, seeks)).has_value(); };
   state.wait_until(access, settled, wait, access.deadline_of(wait), "waiting for an acknowledgement");
   return *result;
+}
+
+/// Who made a payload's owner. The application's may run any code when it is released.
+enum class Owner : uint8_t { library, application };
+
+bool queue(Access& access, State& state, Payload& message, Owner owner) {
+  access.will_queue(message.bytes.size());
+  access.will_await_releases();
+  if (owner == Owner::application) message.owner = state.reactor->deliveries().defer_release(std::move(message.owner));
+  const bool is_queued = state.sending().send(std::move(message));
+  access.will_await_releases(!is_queued);
+  return is_queued;
+}
+
+bool send_to(State& state, Payload message, Owner owner, const Wait& wait) {
+  return state.reactor->change(Access::read, [&](Access& access) {
+    access.will_await_releases();
+    const uint64_t seeks = state.sending().seeks();
+    const auto has_sought = [&] { return state.sending().seeks() != seeks; };
+    const auto ready = [&] { return state.sending().is_ready_for(message) || has_sought(); };
+    // Another thread may take the room before this one wakes.
+    const Time deadline = access.deadline_of(wait);
+    do {
+      state.wait_until(access, ready, wait, deadline, "send");
+    } while (!ready());
+    return !has_sought() && queue(access, state, message, owner);
+  });
+}
+
+SendResult try_send_to(State& state, Payload message, Owner owner) {
+  return state.reactor->change(Access::read, [&](Access& access) {
+    if (!state.sending().is_ready_for(message)) return SendResult::would_block;
+    if (state.open<SendStream>().seek_request()) return SendResult::seek_requested;
+    return queue(access, state, message, owner) ? SendResult::queued : SendResult::seek_requested;
+  });
 }
 
 }  // namespace
@@ -47,8 +83,10 @@ StreamHandle::~StreamHandle() { close(); }
 
 void StreamHandle::close() {
   if (!state_ || state_->reactor->is_inherited()) return;
-  const Access access(*state_->reactor, Access::change);
-  state_->reactor->streams.extract(std::exchange(state_->stream, nullptr));
+  const std::shared_ptr<State> own = state_;  // A release that this waits for may destroy the handle.
+  Access access(*own->reactor, Access::change);
+  access.will_await_releases(true, own.get());
+  own->reactor->streams.erase(std::exchange(own->stream, nullptr));
 }
 
 State& StreamHandle::state() const {
@@ -73,42 +111,29 @@ bool StreamHandle::is_acknowledged(const Cursor& place) const {
 }
 
 void StreamHandle::abort(std::string_view reason) {
-  const Access access(*state().reactor, Access::change);
-  state().open().abort(reason);
+  const std::shared_ptr<State> own = state().shared_from_this();  // As in close().
+  own->reactor->change(Access::change, [&](Access& access) {
+    access.will_await_releases();
+    own->open().abort(reason);
+  });
 }
 
 bool Sender::send(Payload message, const Wait& wait) {
-  Access access(*state().reactor, Access::read);
-  const uint64_t seeks = state().sending().seeks();
-  const auto has_sought = [&] { return state().sending().seeks() != seeks; };
-  const auto ready = [&] { return state().sending().is_ready_for(message) || has_sought(); };
-  // Another thread may take the room before this one wakes.
-  const Time deadline = access.deadline_of(wait);
-  do {
-    state().wait_until(access, ready, wait, deadline, "send");
-  } while (!ready());
-  if (has_sought()) return false;
-  access.will_queue(message.bytes.size());
-  return state().sending().send(std::move(message));
+  return send_to(state(), std::move(message), Owner::application, wait);
 }
 
 bool Sender::send(std::span<const std::byte> message, const Wait& wait) {
   if (Bytes(message.size()) > kMaxMessageSize) return send(Payload{message}, wait);  // Refused without the copy.
-  return send(Payload::copy_of(message), wait);
+  return send_to(state(), Payload::copy_of(message), Owner::library, wait);
 }
 
-SendResult Sender::try_send(Payload message) {
-  Access access(*state().reactor, Access::read);
-  if (!state().sending().is_ready_for(message)) return SendResult::would_block;
-  access.will_queue(message.bytes.size());
-  return state().sending().send(std::move(message)) ? SendResult::queued : SendResult::seek_requested;
-}
+SendResult Sender::try_send(Payload message) { return try_send_to(state(), std::move(message), Owner::application); }
 
 SendResult Sender::try_send(std::span<const std::byte> message) {
   const Bytes size(message.size());
   if (size > kMaxMessageSize) return try_send(Payload{message});  // Refused without the copy.
   if (size > kCheapCopy && !has_room_for(size)) return SendResult::would_block;
-  return try_send(Payload::copy_of(message));
+  return try_send_to(state(), Payload::copy_of(message), Owner::library);
 }
 
 bool Sender::has_room_for(Bytes size) const {
@@ -116,26 +141,39 @@ bool Sender::has_room_for(Bytes size) const {
   return state().sending().is_ready_for(std::min(size, kMaxMessageSize));
 }
 
+void Sender::wait_for_room(Bytes size, const Wait& wait) const {
+  State& own = state();
+  own.reactor->change(Access::read, [&](Access& access) {
+    const auto has_room = [&] { return own.sending().is_ready_for(std::min(size, kMaxMessageSize)); };
+    own.wait_until(access, has_room, wait, access.deadline_of(wait), "send");
+  });
+}
+
 std::optional<Cursor> Sender::start_finish() {
-  const Access access(*state().reactor, Access::change);
-  SendCalls& calls = state().sending();
-  return calls.finish() ? std::optional(calls.queued()) : std::nullopt;
+  return state().reactor->change(Access::change, [&](Access&) {
+    SendCalls& calls = state().sending();
+    return calls.finish() ? std::optional(calls.queued()) : std::nullopt;
+  });
 }
 
 bool Sender::wait_acknowledged(const Cursor& place, const Wait& wait) {
-  Access access(*state().reactor, Access::read);
-  return wait_for_acknowledgement(access, state(), place, wait);
+  return state().reactor->change(
+      Access::read, [&](Access& access) { return wait_for_acknowledgement(access, state(), place, wait); });
 }
 
 bool Sender::flush(const Wait& wait) {
-  Access access(*state().reactor, Access::read);
-  return wait_for_acknowledgement(access, state(), state().sending().last_queued(), wait);
+  return state().reactor->change(Access::read, [&](Access& access) {
+    return wait_for_acknowledgement(access, state(), state().sending().last_queued(), wait);
+  });
 }
 
 bool Sender::finish(const Wait& wait) {
-  Access access(*state().reactor, Access::change);
-  SendCalls& calls = state().sending();
-  return calls.finish() && wait_for_acknowledgement(access, state(), calls.last_queued(), wait);
+  return state().reactor->change(Access::change, [&](Access& access) {
+    SendCalls& calls = state().sending();
+    // A call that cannot wait is refused before it has changed anything.
+    if (!access.may_wait() && !calls.acknowledgement_of({.ended = true})) access.require_may_wait();
+    return calls.finish() && wait_for_acknowledgement(access, state(), calls.last_queued(), wait);
+  });
 }
 
 Cursor Sender::queued() const {
@@ -149,76 +187,90 @@ std::optional<Cursor> Sender::seek_request() const {
 }
 
 void Sender::seek(const Cursor& place) {
-  const Access access(*state().reactor, Access::change);
-  state().sending().seek(place);
+  state().reactor->change(Access::change, [&](Access&) { state().sending().seek(place); });
 }
 
 Message Receiver::receive(const Wait& wait) {
   State& own = state();
-  Access access(*own.reactor, Access::read);
-  std::optional<Message> message;
-  const auto taken = [&] {
-    if (!own.receiving_into) message = own.receiving().take();
-    return message.has_value();
-  };
-  own.wait_until(access, taken, wait, access.deadline_of(wait), "receive");
-  access.will_queue(0);
-  return std::move(*message);
+  return own.reactor->change(Access::read, [&](Access& access) {
+    std::optional<Message> message;
+    const auto taken = [&] {
+      if (!own.receiving_into) message = own.receiving().take();
+      return message.has_value();
+    };
+    own.wait_until(access, taken, wait, access.deadline_of(wait), "receive");
+    access.will_queue(0);
+    return std::move(*message);
+  });
 }
 
 std::optional<Message> Receiver::try_receive() {
-  Access access(*state().reactor, Access::read);
-  if (state().receiving_into) return std::nullopt;
-  std::optional<Message> message = state().receiving().take();
-  if (message) access.will_queue(0);
-  return message;
+  return state().reactor->change(Access::read, [&](Access& access) -> std::optional<Message> {
+    if (state().receiving_into) return std::nullopt;
+    std::optional<Message> message = state().receiving().take();
+    if (message) access.will_queue(0);
+    return message;
+  });
+}
+
+void Receiver::wait_for_message(const Wait& wait) const {
+  State& own = state();
+  own.reactor->change(Access::read, [&](Access& access) {
+    const auto is_ready = [&] { return !own.receiving_into && own.receiving().is_ready(); };
+    own.wait_until(access, is_ready, wait, access.deadline_of(wait), "receive");
+  });
 }
 
 Message Receiver::receive_into(std::span<std::byte> buffer, const Wait& wait) {
   State& own = state();
-  Access access(*own.reactor, Access::queue);
-  const Time deadline = access.deadline_of(wait);
-  const auto is_free = [&] { return !own.receiving_into; };
-  while (!is_free()) own.wait_until(access, is_free, wait, deadline, "receive");
-  if (!own.receiving().post_next(buffer)) return *own.receiving().take();
-  own.receiving_into = true;
-  std::optional<Message> message;
-  try {
-    own.wait_until(
-        access, [&] { return (message = own.receiving().take()).has_value(); }, wait, deadline, "receive");
-  } catch (...) {
+  return own.reactor->change(Access::queue, [&](Access& access) {
+    const Time deadline = access.deadline_of(wait);
+    const auto is_free = [&] { return !own.receiving_into; };
+    while (!is_free()) own.wait_until(access, is_free, wait, deadline, "receive");
+    if (!own.receiving().post_next(buffer)) return *own.receiving().take();
+    own.receiving_into = true;
+    std::optional<Message> message;
+    try {
+      own.wait_until(
+          access, [&] { return (message = own.receiving().take()).has_value(); }, wait, deadline, "receive");
+    } catch (...) {
+      own.receiving_into = false;
+      if (own.is_open()) own.receiving().withdraw();
+      throw;
+    }
     own.receiving_into = false;
-    if (own.is_open()) own.receiving().withdraw();
-    throw;
-  }
-  own.receiving_into = false;
-  return std::move(*message);
+    return std::move(*message);
+  });
 }
 
 void Receiver::post(std::span<std::byte> buffer) {
-  const Access access(*state().reactor, Access::queue);
-  if (state().receiving_into) {
-    throw Error(ErrorCode::invalid_argument, "a buffer cannot be posted while receive_into() waits");
-  }
-  state().receiving().post(buffer);
+  state().reactor->change(Access::queue, [&](Access&) {
+    if (state().receiving_into) {
+      throw Error(ErrorCode::invalid_argument, "a buffer cannot be posted while receive_into() waits");
+    }
+    state().receiving().post(buffer);
+  });
 }
 
 void Receiver::withdraw() {
-  const Access access(*state().reactor, Access::change);
-  if (state().is_open() && !state().receiving_into) state().receiving().withdraw();
+  state().reactor->change(Access::change, [&](Access&) {
+    if (state().is_open() && !state().receiving_into) state().receiving().withdraw();
+  });
 }
 
 void Receiver::commit(const Cursor& end, const Wait& wait) {
   State& own = state();
-  Access access(*own.reactor, Access::queue);
-  own.receiving().commit(end);
-  own.wait_until(
-      access, [&] { return own.receiving().holds(end); }, wait, access.deadline_of(wait), "commit");
+  own.reactor->change(Access::queue, [&](Access& access) {
+    // A call that cannot wait is refused before it has changed anything. Only these two kinds of commit take time.
+    if (!access.may_wait() && (own.is_durable || end.ended) && !own.receiving().holds(end)) access.require_may_wait();
+    own.receiving().commit(end);
+    own.wait_until(
+        access, [&] { return own.receiving().holds(end); }, wait, access.deadline_of(wait), "commit");
+  });
 }
 
 void Receiver::start_commit(const Cursor& end) {
-  const Access access(*state().reactor, Access::queue);
-  state().open<ReceiveStream>().commit(end);
+  state().reactor->change(Access::queue, [&](Access&) { state().open<ReceiveStream>().commit(end); });
 }
 
 Cursor Receiver::committed() const {
