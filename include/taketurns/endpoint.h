@@ -123,10 +123,10 @@ class Receiver : public StreamHandle {
 
 /// A Transport on a UDP socket, with a thread that serves it. A blocked caller serves it in that thread's place.
 ///
-/// A second thread runs the callbacks and the log hook, and releases the owners of payloads. It does so in order, one at
-/// a time, and with no lock held. So a callback may take a lock, use any endpoint, close this one or call exit(), and a
-/// slow one delays only the other callbacks. An exception from a callback stops the endpoint: it fails every stream,
-/// and is thrown by every later blocking call.
+/// A second thread runs the callbacks and the log hook, and releases the owners of payloads. It does so in order, one
+/// at a time, and with no lock held. So a callback may take a lock, use any endpoint, close this one or call exit(),
+/// and a slow one delays only the other callbacks. An exception from a callback stops the endpoint: it fails every
+/// stream, and is thrown by every later blocking call.
 class Endpoint {
  public:
   static constexpr Bytes kDefaultQueueLimit{256 << 20};
@@ -155,10 +155,10 @@ class Endpoint {
   /// As Transport::events().
   std::vector<LogEvent> events(uint64_t after = 0) const;
 
-  /// Runs `action` at once, with the transport to itself. So do the callbacks that it gives to the transport, which must
-  /// therefore be quick, take no lock that is held around a call of this endpoint, and not call close(). Streams that
-  /// it opens may be used and destroyed only in such actions and callbacks, and must be destroyed before close(). An
-  /// exception from `action` passes through.
+  /// Runs `action` at once, with the transport to itself. So do the callbacks that it gives to the transport, which
+  /// must therefore be quick, take no lock that is held around a call of this endpoint, and not call close(). Streams
+  /// that it opens may be used and destroyed only in such actions and callbacks, and must be destroyed before close().
+  /// An exception from `action` passes through.
   void with_transport(const std::function<void(Transport&)>& action);
   /// Blocks until `done` returns true. It is called with the transport to itself, whenever that may have changed and
   /// after each callback.

@@ -42,8 +42,8 @@ struct LogEvent {
 };
 
 struct LogOptions {
-  /// Called for each event, in order, as a callback of the endpoint. What it throws is ignored. Closing the endpoint may
-  /// call it too. It misses events while it is over 4,096 behind.
+  /// Called for each event, in order, as a callback of the endpoint. What it throws is ignored. Closing the endpoint
+  /// may call it too. It misses events while it is over 4,096 behind.
   std::function<void(const LogEvent&)> hook;
   LogLevel level = LogLevel::info;  ///< The hook is called for events of this level and above.
 };

@@ -131,8 +131,8 @@ std::function<void()> ApplicationTransport::defer(const std::shared_ptr<Delivery
 
 void ApplicationTransport::call_at(Time time, std::function<void()> action) {
   change([&] {
-    core_->call_at(
-        time, [this, call = std::make_shared<Delivery>(std::move(action))]() mutable { on_due(std::move(call)); });
+    core_->call_at(time,
+                   [this, call = std::make_shared<Delivery>(std::move(action))]() mutable { on_due(std::move(call)); });
   });
 }
 

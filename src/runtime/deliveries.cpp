@@ -22,18 +22,23 @@ Time real_now() { return std::chrono::steady_clock::now(); }
 
 }  // namespace
 
-class Deliveries::List {
+class Deliveries::List : public std::enable_shared_from_this<List> {
  public:
   explicit List(Observer observer) : observer_(std::move(observer)) {}
 
   /// The list that the calling thread empties, if any. A child that a callback has forked is not in that callback.
   static List* of_this_thread() { return here_ != nullptr && here_->home_.is_current() ? here_ : nullptr; }
 
-  void start(const std::shared_ptr<List>& self) {
-    thread_ = start_background_thread("taketurns-call", [self] { self->serve(); });
+  void start() {
+    if (has_started_) return;
+    const std::lock_guard lock(mutex_);
+    if (has_started_ || is_stopping_) return;
+    thread_ = start_background_thread("taketurns-call", [self = shared_from_this()] { self->serve(); });
+    has_started_ = true;
   }
 
   void add(std::shared_ptr<Delivery> delivery, bool is_release) noexcept {
+    if (!is_release) despite_exceptions([this] { start(); });
     const std::lock_guard lock(mutex_);
     if (queue_.push(std::move(delivery))) ++added_;
     if (is_release) last_release_ = added_;
@@ -63,6 +68,11 @@ class Deliveries::List {
     std::unique_lock lock(mutex_);
     is_stopping_ = true;
     filled_.notify_one();
+    if (!has_started_ && !std::exchange(has_left_, true)) {
+      lock.unlock();
+      while (const std::shared_ptr<Delivery> delivery = take()) despite_exceptions([&] { delivery->run(); });
+      lock.lock();
+    }
     if (!turn.would_deadlock) progressed_.wait(lock, [this] { return has_left_; });
     is_stopped = true;
     std::jthread thread = std::move(thread_);
@@ -165,10 +175,13 @@ class Deliveries::List {
   bool is_stopping_ = false;
   bool has_left_ = false;   // The thread takes no more deliveries.
   bool has_ended_ = false;  // It can be joined, too.
+  std::atomic<bool> has_started_ = false;
   std::jthread thread_;
 };
 
-Deliveries::Deliveries(Observer observer) : list_(std::make_shared<List>(std::move(observer))) { list_->start(list_); }
+Deliveries::Deliveries(Observer observer) : list_(std::make_shared<List>(std::move(observer))) {}
+
+void Deliveries::start() { list_->start(); }
 
 bool Deliveries::in_callback() { return List::of_this_thread() != nullptr; }
 
@@ -176,6 +189,11 @@ void Deliveries::add(std::shared_ptr<Delivery> delivery) noexcept { list_->add(s
 
 std::shared_ptr<const void> Deliveries::defer_release(std::shared_ptr<const void> owner) {
   if (owner.use_count() == 0) return owner;
+  start();
+  return stand_in_for(std::move(owner));
+}
+
+std::shared_ptr<const void> Deliveries::stand_in_for(std::shared_ptr<const void> owner) {
   const void* const pointer = owner.get();
   return stand_in(pointer, std::make_shared<Delivery>(nullptr, std::move(owner)),
                   [list = list_](std::shared_ptr<Delivery> release) { list->add(std::move(release), true); });
@@ -183,6 +201,7 @@ std::shared_ptr<const void> Deliveries::defer_release(std::shared_ptr<const void
 
 std::function<void()> Deliveries::defer_change(std::function<void()> action, const void* source) {
   if (!action) return nullptr;
+  start();
   auto delivery = std::make_shared<Delivery>(std::move(action));
   delivery->source = source;
   const std::weak_ptr<Delivery> weak = delivery;
@@ -199,7 +218,7 @@ std::function<void(const Argument&)> Deliveries::defer_notices(std::function<voi
   if (!action) return nullptr;
   auto original = std::make_shared<const std::function<void(const Argument&)>>(std::move(action));
   const auto* const call = original.get();  // Its release is listed after every call of it.
-  return [list = list_, call, kept = defer_release(std::move(original))](const Argument& argument) {
+  return [list = list_, call, kept = stand_in_for(std::move(original))](const Argument& argument) {
     if (list->listed_notices >= kMaxListedNotices) return;
     auto notice = std::make_shared<Delivery>([&list = *list, call, argument] {
       --list.listed_notices;

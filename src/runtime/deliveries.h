@@ -17,7 +17,6 @@ class Deliveries {
     std::function<void()> on_exception;  ///< This is called in the handler of a delivery's exception.
   };
 
-  /// Throws Error(system).
   explicit Deliveries(Observer observer);
   Deliveries(const Deliveries&) = delete;
   Deliveries& operator=(const Deliveries&) = delete;
@@ -26,9 +25,15 @@ class Deliveries {
   /// Whether this thread is running a delivery of any endpoint.
   static bool in_callback();
 
+  /// Starts the thread, unless it runs. Throws Error(system). add() tries to as well, but cannot report a failure, so
+  /// call this on accepting a callback that must not be lost.
+  void start();
   /// If `delivery` is the last reference, it is also destroyed on the thread.
   void add(std::shared_ptr<Delivery> delivery) noexcept;
-  void post(std::function<void()> action) { add(std::make_shared<Delivery>(std::move(action))); }
+  void post(std::function<void()> action) {
+    start();
+    add(std::make_shared<Delivery>(std::move(action)));
+  }
 
   /// These four return stand-ins that the core may call and destroy anywhere, while the originals are called and
   /// destroyed on the thread.
@@ -50,6 +55,7 @@ class Deliveries {
  private:
   class List;
 
+  std::shared_ptr<const void> stand_in_for(std::shared_ptr<const void> owner);
   template <typename Argument>
   std::function<void(const Argument&)> defer_notices(std::function<void(const Argument&)> action);
 

@@ -11,8 +11,8 @@ using Access = SharedReactor::Access;
 
 /// `open` makes the stream, and the calls that go with it.
 template <typename Open>
-std::shared_ptr<StreamHandle::State> open_stream(SharedReactor& reactor, const std::string& name,
-                                                 std::string_view role, StreamOptions& options, const Open& open) {
+std::shared_ptr<StreamHandle::State> open_stream(SharedReactor& reactor, const std::string& name, std::string_view role,
+                                                 StreamOptions& options, const Open& open) {
   reactor.read_state_ahead(name, role, options);
   auto state = std::make_shared<StreamHandle::State>();
   state->reactor = reactor.shared_from_this();

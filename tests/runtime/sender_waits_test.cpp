@@ -63,6 +63,7 @@ TEST_F(SenderWaits, FinishIsFalseAcrossASeek) {
 TEST_F(SenderWaits, SendQueuesNothingAcrossASeek) {
   deliver_to_a_doomed_receiver(Bytes(0));
   EXPECT_FALSE(result_across_a_seek([&] { return sender_->send(message_, kPatient); }));
+  left_.wait_until([&] { return !sender_->seek_request(); }, kPatient);  // The callback runs on a thread of its own.
   EXPECT_EQ(sender_->queued(), Cursor{});
 }
 
