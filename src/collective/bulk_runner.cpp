@@ -19,8 +19,9 @@ constexpr Bytes kSharedMemoryWindow{kChunkSize};
 }  // namespace
 
 BulkRunner::BulkRunner(Environment& environment, std::string name, const GroupOptions& options,
-                       std::function<void()> on_change)
+                       std::function<void()> on_progress, std::function<void()> on_change)
     : environment_(environment),
+      on_progress_(std::move(on_progress)),
       on_change_(std::move(on_change)),
       is_on_one_host_(Ring(options.rank, options.members).hosts() == 1),
       channels_(environment.transport, {.name = std::move(name),
@@ -99,6 +100,7 @@ void BulkRunner::receive_chunks(int peer, Queue& queue) {
       produced_[chunk.step] += chunk.size;
     }
     channels_.commit(peer);
+    on_progress_();
   }
 }
 
@@ -127,6 +129,7 @@ void BulkRunner::retire_tasks() {
     produced_[chunk.step] += chunk.size;
     if (steps_[chunk.step].to == nullptr) partial_results_.push_back(std::move(chunk.staging));
   }
+  on_progress_();
   on_change_();
 }
 

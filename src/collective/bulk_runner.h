@@ -21,7 +21,8 @@ namespace taketurns::collective {
 class BulkRunner {
  public:
   /// `on_change` is called after any event that may let the steps go on. It should call advance().
-  BulkRunner(Environment& environment, std::string name, const GroupOptions& options, std::function<void()> on_change);
+  BulkRunner(Environment& environment, std::string name, const GroupOptions& options, std::function<void()> on_progress,
+             std::function<void()> on_change);
 
   /// The steps must last until they are done, or until stop().
   void start(const Steps& steps, ReduceKernel kernel);
@@ -72,6 +73,7 @@ class BulkRunner {
   void retire_tasks();
 
   Environment& environment_;
+  std::function<void()> on_progress_;
   std::function<void()> on_change_;
   bool is_on_one_host_;
 

@@ -25,16 +25,33 @@ Communicator::Communicator(Environment& environment, const GroupOptions& options
                    .on_grace_period = [this] { on_grace_period(); },
                    .collectives_called = [this] { return scheduler_.submitted(); },
                    .on_change = [this] { continue_closing(); }}),
-      point_to_point_(environment.transport, options, membership_, [this] { continue_closing(); }),
-      scheduler_(environment, options, membership_,
+      point_to_point_(environment.transport, options, membership_, callbacks_.on_progress,
+                      [this] { continue_closing(); }),
+      scheduler_(environment, options, membership_, callbacks_.on_progress,
                  [this] {
                    check_abandoned_receives();
+                   check_held_calls();
                    continue_closing();
                  }),
-      timer_(environment.transport, [this] { continue_closing(); }) {
+      order_(std::bind_front(&Scheduler::submit, &scheduler_)),
+      timer_(environment.transport, [this] {
+        check_held_calls();
+        continue_closing();
+      }) {
   submit(Planner(rank_, options.members).join(), {options.timeout, [this](const std::optional<Error>& error, int) {
                                                     if (!error) membership_.on_joined();
                                                   }});
+}
+
+void Communicator::submit(Plan plan, Completion completion, CallOrder::Id place) {
+  order_.add(place, std::move(plan), std::move(completion));
+  check_held_calls();
+}
+
+void Communicator::give_up_place(CallOrder::Id place) {
+  held_since_.reset();
+  order_.give_up(place);
+  check_held_calls();
 }
 
 void Communicator::send(Input data, int destination, int tag, ElementType type, Completion completion) {
@@ -85,12 +102,25 @@ void Communicator::check_abandoned_receives() {
             fmt::format("{} waits for a message, but no other rank is left in the group", membership_.name(rank_))));
 }
 
+// The scheduler has no deadline for calls that it has not been given.
+void Communicator::check_held_calls() {
+  const Completion* held = scheduler_.is_empty() ? order_.first_held() : nullptr;
+  if (held == nullptr) return held_since_.reset();
+  const Time now = environment_.transport.now();
+  if (!held_since_) held_since_ = now;
+  if (now < *held_since_ + held->timeout) return timer_.fire_by(*held_since_ + held->timeout);
+  membership_.fail(Error(ErrorCode::deadline,
+                         fmt::format("on {}, a collective has waited {} for the callback of an earlier one to return",
+                                     membership_.name(rank_), to_string(held->timeout))));
+}
+
 void Communicator::stop(const Error& error) {
   if (stopped_) return;
   stopped_ = error;
   callbacks_.on_failure(error);
   point_to_point_.stop(error);
   scheduler_.stop(error);
+  order_.stop();
 }
 
 void Communicator::close(std::function<void()> on_closed) {
@@ -113,7 +143,7 @@ void Communicator::continue_closing() {
     if (!stopped_ && is_needed && waits_until(closing_since_ + kLinger)) return;
     phase_ = Phase::leaving;
     membership_.leave(scheduler_.succeeded());
-    stop(Error(ErrorCode::cancelled, "the group was closed"));
+    stop(closed_error());
   }
   if (phase_ != Phase::leaving) return;
   if (!membership_.settled() && waits_until(closing_since_ + 2 * kLinger)) return;

@@ -1,6 +1,7 @@
 // One rank of one group, as a state machine. No call here blocks.
 #pragma once
 
+#include "collective/call_order.h"
 #include "collective/membership.h"
 #include "collective/point_to_point.h"
 #include "collective/scheduler.h"
@@ -15,13 +16,22 @@ class Communicator {
     std::function<void(const Error&)> on_failure;
     std::function<void(int rank, const Error&)> on_death;
     std::function<void(int rank)> on_departure = [](int) {};
+    std::function<void()> on_progress = [] {};  // Data has been written to an operation's buffer.
   };
 
   Communicator(Environment& environment, const GroupOptions& options, Callbacks callbacks);
 
-  void submit(Plan plan, Completion completion) { scheduler_.submit(std::move(plan), std::move(completion)); }
+  /// What operations fail with once the group has been closed.
+  static Error closed_error() { return {ErrorCode::cancelled, "the group was closed"}; }
+
+  /// These three are CallOrder's.
+  void submit(Plan plan, Completion completion, CallOrder::Id place = CallOrder::kEnd);
+  void keep_place(CallOrder::Id place, CallOrder::Id outer, CallOrder::Id call) { order_.keep(place, outer, call); }
+  void give_up_place(CallOrder::Id place);
   void send(Input data, int destination, int tag, ElementType type, Completion completion);
   void receive(Output data, int source, int tag, ElementType type, Completion completion);
+  /// Forgets a receive that has matched no message, without finishing it. Returns whether there was one.
+  bool withdraw(uint64_t id) { return point_to_point_.withdraw(id); }
   void set_timeout(Duration timeout) { membership_.set_timeout(timeout); }
   void abort(std::string_view reason);
   /// Fails the group on every rank, for a cause that lies in this process.
@@ -40,6 +50,7 @@ class Communicator {
   void on_death(int rank, const Error& error);
   void on_grace_period();
   void check_abandoned_receives();
+  void check_held_calls();
   void stop(const Error& error);
   void continue_closing();
 
@@ -49,8 +60,10 @@ class Communicator {
   Membership membership_;
   PointToPoint point_to_point_;
   Scheduler scheduler_;
+  CallOrder order_;
   DeadlineTimer timer_;
 
+  std::optional<Time> held_since_;  // Since then, no collective has run although some are held.
   std::optional<Error> stopped_;
   Phase phase_ = Phase::open;
   std::function<void()> on_closed_;

@@ -16,6 +16,8 @@ struct Completion {
   /// Returns how long callers have waited for the operation. Only that time counts against a send's or receive's
   /// timeout.
   std::function<Duration()> waited;
+  /// Tells the operation from the others of its group.
+  uint64_t id = 0;
 };
 
 }  // namespace taketurns::collective

@@ -22,9 +22,10 @@ bool EagerExchange::Call::awaits(int peer) const {
 }
 
 EagerExchange::EagerExchange(Transport& transport, const GroupOptions& options, const Membership& membership,
-                             std::function<void(int peer)> on_change)
+                             std::function<void()> on_progress, std::function<void(int peer)> on_change)
     : ring_(options.rank, options.members),
       membership_(membership),
+      on_progress_(std::move(on_progress)),
       channels_(transport, {.name = options.name + "/eager",
                             .rank = options.rank,
                             .members = options.members,
@@ -117,6 +118,7 @@ bool EagerExchange::run_step(Call& call, const Step& step) {
     Input& bytes = inbound.front().bytes;
     if (bytes.size() < step.size) throw Error(ErrorCode::incompatible, "a peer sent a truncated message");
     apply(step, call.plan_->kernel, 0, bytes.first(step.size), step.to);
+    on_progress_();
     bytes = bytes.subspan(step.size);
     if (bytes.empty()) inbound.erase(inbound.begin());
   }

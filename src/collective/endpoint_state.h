@@ -31,13 +31,16 @@ class GroupEndpoint::State : public std::enable_shared_from_this<State> {
 
   /// Runs an action at once, with sole use of the transport. Throws its Error, or the endpoint's.
   void call(const std::function<void(collective::Environment&, Groups&)>& action);
-  /// Runs an action as a callback of the transport, in the order of these calls, unless the endpoint has stopped.
-  void post(std::function<void()> action);
+  /// Runs an action as a callback of the transport, in the order of these calls, unless the group has closed or the
+  /// endpoint has stopped.
+  void post(std::shared_ptr<collective::GroupState> group, std::function<void(collective::Communicator&)> action);
   /// Posts the action that begins an operation. The operation ends with finish(), or when the endpoint stops.
-  Operation start(std::function<void(const OperationState&)> action);
+  Operation start(OperationState operation, std::function<void(const OperationState&)> action);
   /// Ends an operation once the transport has sent what the peers still need, since its waiter may then end the
   /// process. Call it from a callback of the transport.
   void finish(const OperationState& operation, const std::optional<Error>& error = {}, int source = -1);
+  /// As Operation::withdraw(), for a receive of this group.
+  bool withdraw(const OperationState& operation, const collective::GroupState& group);
   /// Serves the transport until the operation is done or the limit has passed.
   void wait_for(const Operation::State& operation, Duration limit);
 
@@ -45,11 +48,18 @@ class GroupEndpoint::State : public std::enable_shared_from_this<State> {
   Groups& groups() { return groups_; }
 
  private:
+  struct InOrderOfCalls {
+    bool operator()(const OperationState& left, const OperationState& right) const {
+      return left->id() != right->id() ? left->id() < right->id() : left < right;
+    }
+  };
+
   void record_refusal(const Address& peer);
   bool was_refused(const Address& peer, Time since) const;
   void fail(const std::function<void()>& serve) noexcept;
 
   const Error out_of_memory_{ErrorCode::system, "the network thread ran out of memory"};  // Made while it can be.
+  const Error withdrawn_{ErrorCode::cancelled, "the receive was withdrawn"};
   std::atomic<bool> has_failed_ = false;
   std::optional<Error> failure_;  // It never changes once has_failed_ is set.
   SharedReactor reactor_;
@@ -57,7 +67,7 @@ class GroupEndpoint::State : public std::enable_shared_from_this<State> {
   // These are used only under an Access to the reactor.
   collective::Environment environment_;
   std::map<Address, Time> refusals_;  // The latest for each address.
-  std::set<OperationState> unfinished_;
+  std::set<OperationState, InOrderOfCalls> unfinished_;
   Time last_start_;
   /// Whether the last operation was waited for as soon as it had begun. The next one then probably will be too, and
   /// waking the background thread for it would only add two hand-overs.

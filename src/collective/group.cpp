@@ -3,17 +3,19 @@
 #include <fmt/format.h>
 
 #include <atomic>
-#include <set>
 #include <tuple>
 
 #include "collective/endpoint_state.h"
+#include "collective/place.h"
 #include "collective/planner.h"
 
 namespace taketurns {
 
 using collective::Communicator;
 using collective::Completion;
+using collective::GroupState;
 using collective::Plan;
+using Kind = Operation::State::Kind;
 using OperationState = GroupEndpoint::State::OperationState;
 
 namespace {
@@ -46,6 +48,25 @@ GroupOptions checked(GroupOptions options, const Address& own) {
   return options;
 }
 
+Communicator::Callbacks recording_in(const std::shared_ptr<GroupState>& group) {
+  return {.on_failure =
+              [group](const Error& error) {
+                const std::lock_guard lock(group->mutex);
+                group->error = error;
+              },
+          .on_death =
+              [group](int peer, const Error& error) {
+                const std::lock_guard lock(group->mutex);
+                group->deaths.emplace(peer, error);
+              },
+          .on_departure =
+              [group](int peer) {
+                const std::lock_guard lock(group->mutex);
+                group->departed.insert(peer);
+              },
+          .on_progress = [group] { ++group->progress; }};
+}
+
 template <class Block>
 std::vector<Block> split(Block buffer, int count) {
   if (count < 1 || buffer.size() % count != 0) {
@@ -72,40 +93,47 @@ class Group::Implementation {
         size(static_cast<int>(options.members.size())),
         planner(rank, options.members),
         state_(*endpoint.state_),
+        group_(std::make_shared<GroupState>(endpoint.state_)),
         timeout_(options.timeout) {
     state_.call([&](collective::Environment& environment, GroupEndpoint::State::Groups& groups) {
-      communicator_ = groups.emplace(groups.end(), environment, options,
-                                     Communicator::Callbacks{std::bind_front(&Implementation::record_failure, this),
-                                                             std::bind_front(&Implementation::record_death, this),
-                                                             std::bind_front(&Implementation::record_departure, this)});
+      group_->communicator = groups.emplace(groups.end(), environment, options, recording_in(group_));
     });
   }
 
-  ~Implementation() {
-    const Operation closing = state_.start([this](const OperationState& operation) {
-      communicator_->close([this, operation] {
-        state_.groups().erase(communicator_);
+  /// Callbacks may go on using the group until this returns.
+  void close() {
+    const Operation closing = state_.start(make_operation(Kind::closing), [this](const OperationState& operation) {
+      (*group_->communicator)->close([this, operation] {
+        state_.groups().erase(*std::exchange(group_->communicator, std::nullopt));
         state_.finish(operation);
       });
     });
     closing.wait_for(kForever);
+    while (const size_t left = group_->operations_not_done) group_->operations_not_done.wait(left);
   }
 
   template <class Action>
-  Operation start(Action action) {
-    return state_.start([this, action = std::move(action), timeout = timeout_.load()](const OperationState& operation) {
-      const auto finish = [&state = state_, operation](const std::optional<Error>& error, int source) {
+  Operation start(Kind kind, Action action) {
+    return state_.start(make_operation(kind), [&state = state_, group = group_, action = std::move(action),
+                                               timeout = timeout_.load()](const OperationState& operation) {
+      if (!group->communicator) return state.finish(operation, Communicator::closed_error());
+      const auto finish = [&state, operation](const std::optional<Error>& error, int source) {
         state.finish(operation, error, source);
       };
-      action(*communicator_, Completion{timeout, finish, [operation] { return operation->waited(); }});
+      action(**group->communicator,
+             Completion{timeout, finish, [operation] { return operation->waited(); }, operation->id()});
     });
   }
 
+  OperationState make_operation(Kind kind) const { return std::make_shared<Operation::State>(group_, kind); }
+
   Operation submit(Plan plan, ElementType type = {}) {
     plan.call.element = type;
-    return start([shared = std::make_shared<Plan>(std::move(plan))](Communicator& communicator, Completion completion) {
-      communicator.submit(std::move(*shared), std::move(completion));
-    });
+    return start(Kind::collective,
+                 [shared = std::make_shared<Plan>(std::move(plan)), place = collective::Place::current(*group_)](
+                     Communicator& communicator, Completion completion) {
+                   communicator.submit(std::move(*shared), std::move(completion), place);
+                 });
   }
 
   void check_peer(int peer, std::string_view role) const {
@@ -115,29 +143,29 @@ class Group::Implementation {
 
   void set_timeout(Duration timeout) {
     timeout_ = timeout;
-    state_.post([this, timeout] { communicator_->set_timeout(timeout); });
+    state_.post(group_, [timeout](Communicator& communicator) { communicator.set_timeout(timeout); });
   }
 
   void abort(std::string_view reason) {
-    state_.post([this, reason = std::string(reason)] { communicator_->abort(reason); });
+    state_.post(group_, [reason = std::string(reason)](Communicator& communicator) { communicator.abort(reason); });
   }
 
   std::optional<Error> error() const {
-    const std::lock_guard lock(mutex_);
-    return error_ ? error_ : state_.failure();
+    const std::lock_guard lock(group_->mutex);
+    return group_->error ? group_->error : state_.failure();
   }
 
   std::optional<Error> death_of(int peer) const {
     collective::check_rank(peer, size, "rank");
-    const std::lock_guard lock(mutex_);
-    const auto death = deaths_.find(peer);
-    return death != deaths_.end() ? std::optional(death->second) : std::nullopt;
+    const std::lock_guard lock(group_->mutex);
+    const auto death = group_->deaths.find(peer);
+    return death != group_->deaths.end() ? std::optional(death->second) : std::nullopt;
   }
 
   bool has_left(int peer) const {
     collective::check_rank(peer, size, "rank");
-    const std::lock_guard lock(mutex_);
-    return departed_.contains(peer);
+    const std::lock_guard lock(group_->mutex);
+    return group_->departed.contains(peer);
   }
 
   const GroupEndpoint endpoint;
@@ -146,28 +174,9 @@ class Group::Implementation {
   const collective::Planner planner;
 
  private:
-  void record_failure(const Error& error) {
-    const std::lock_guard lock(mutex_);
-    error_ = error;
-  }
-
-  void record_death(int peer, const Error& error) {
-    const std::lock_guard lock(mutex_);
-    deaths_.emplace(peer, error);
-  }
-
-  void record_departure(int peer) {
-    const std::lock_guard lock(mutex_);
-    departed_.insert(peer);
-  }
-
   GroupEndpoint::State& state_;
+  const std::shared_ptr<GroupState> group_;
   std::atomic<Duration> timeout_;
-  std::list<Communicator>::iterator communicator_;  // For callbacks of the transport.
-  mutable std::mutex mutex_;
-  std::optional<Error> error_;
-  std::map<int, Error> deaths_;
-  std::set<int> departed_;
 };
 
 Group::Group(const GroupEndpoint& endpoint, GroupOptions options)
@@ -175,7 +184,11 @@ Group::Group(const GroupEndpoint& endpoint, GroupOptions options)
 
 Group::~Group() {
   // A forked child has no network thread to wait for, and the group is still its parent's.
-  if (endpoint().state_->is_inherited()) std::ignore = implementation_.release();
+  if (endpoint().state_->is_inherited()) {
+    std::ignore = implementation_.release();
+  } else {
+    implementation_->close();
+  }
 }
 
 int Group::rank() const { return implementation_->rank; }
@@ -218,14 +231,14 @@ Operation Group::all_to_all(const std::vector<Input>& inputs, const std::vector<
 
 Operation Group::send(Input data, int destination, int tag, ElementType type) {
   implementation_->check_peer(destination, "destination");
-  return implementation_->start([=](Communicator& communicator, Completion completion) {
+  return implementation_->start(Kind::send, [=](Communicator& communicator, Completion completion) {
     communicator.send(data, destination, tag, type, std::move(completion));
   });
 }
 
 Operation Group::receive(Output data, int source, int tag, ElementType type) {
   if (source != kAnySource) implementation_->check_peer(source, "source");
-  return implementation_->start([=](Communicator& communicator, Completion completion) {
+  return implementation_->start(Kind::receive, [=](Communicator& communicator, Completion completion) {
     communicator.receive(data, source, tag, type, std::move(completion));
   });
 }

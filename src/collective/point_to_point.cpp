@@ -41,11 +41,12 @@ void PointToPoint::guarded(Action action) {
 }
 
 PointToPoint::PointToPoint(Transport& transport, const GroupOptions& options, Membership& membership,
-                           std::function<void()> on_change)
+                           std::function<void()> on_progress, std::function<void()> on_change)
     : transport_(transport),
       rank_(options.rank),
       size_(static_cast<int>(options.members.size())),
       membership_(membership),
+      on_progress_(std::move(on_progress)),
       on_change_(std::move(on_change)),
       control_(transport, {.name = options.name + "/p2p-control",
                            .rank = rank_,
@@ -108,6 +109,11 @@ void PointToPoint::receive(Output data, int source, int tag, ElementType type, C
   });
 }
 
+bool PointToPoint::withdraw(uint64_t id) {
+  return receives_.remove_if([id](const Receive& receive) { return receive.completion.id == id && !receive.number; }) >
+         0;
+}
+
 void PointToPoint::read_control(int peer) {
   while (std::optional<Message> message = control_.receive(peer)) {
     membership_.expect(peer);
@@ -154,6 +160,7 @@ void PointToPoint::advance_rendezvous(int peer) {
     const std::optional<Message> piece = rendezvous_.receive(peer);
     if (!piece) break;
     const Receives::iterator receive = receives.front();
+    on_progress_();
     receive->missing -= piece->payload.bytes.size();
     if (receive->missing > 0) continue;
     receives.pop_front();
@@ -189,6 +196,7 @@ void PointToPoint::match(Receives::iterator receive, const Request& request) {
         fmt::format("{} sent {} with tag {}, but {} expects {}", membership_.name(request.peer),
                     request.header.type.name(), request.header.tag, membership_.name(rank_), receive->type.name()));
   }
+  on_progress_();
   receive->peer = request.peer;
   receive->number = request.header.number;
   if (request.data.bytes.size() == request.header.size) {

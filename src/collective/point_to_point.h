@@ -15,10 +15,11 @@ namespace taketurns::collective {
 class PointToPoint {
  public:
   PointToPoint(Transport& transport, const GroupOptions& options, Membership& membership,
-               std::function<void()> on_change);
+               std::function<void()> on_progress, std::function<void()> on_change);
 
   void send(Input data, int destination, int tag, ElementType type, Completion completion);
   void receive(Output data, int source, int tag, ElementType type, Completion completion);
+  bool withdraw(uint64_t id);
   /// The rank has left or died.
   void on_departure(int rank);
   /// For a group that is about to fail: sends whose receipts have come wait for no further acknowledgement.
@@ -110,6 +111,7 @@ class PointToPoint {
   int rank_;
   int size_;
   Membership& membership_;
+  std::function<void()> on_progress_;
   std::function<void()> on_change_;
   Channels control_;
   Channels eager_;

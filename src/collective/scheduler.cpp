@@ -39,12 +39,12 @@ void Scheduler::for_each_channels(Action action) {
 }
 
 Scheduler::Scheduler(Environment& environment, const GroupOptions& options, Membership& membership,
-                     std::function<void()> on_change)
+                     const std::function<void()>& on_progress, std::function<void()> on_change)
     : transport_(environment.transport),
       rank_(options.rank),
       membership_(membership),
       on_change_(std::move(on_change)),
-      eager_(transport_, options, membership,
+      eager_(transport_, options, membership, on_progress,
              [this](int peer) {
                guarded([&] {
                  eager_.read(peer);
@@ -53,8 +53,9 @@ Scheduler::Scheduler(Environment& environment, const GroupOptions& options, Memb
              }),
       timer_(transport_, [this] { guarded([this] { check_oldest(); }); }) {
   for (size_t index = 0; index < kSizeClasses; ++index) {
-    size_classes_[index].runner = std::make_unique<BulkRunner>(
-        environment, fmt::format("{}/bulk{}", options.name, index), options, [this, index] { on_bulk_change(index); });
+    size_classes_[index].runner =
+        std::make_unique<BulkRunner>(environment, fmt::format("{}/bulk{}", options.name, index), options, on_progress,
+                                     [this, index] { on_bulk_change(index); });
   }
 }
 
@@ -85,8 +86,9 @@ void Scheduler::advance() {
       if (!admit()) break;
       collective = std::prev(active_.end());
     }
-    if (advance(*collective, earlier)) {
-      collective = succeed(collective);
+    if (advance(*collective, earlier) && collective == active_.begin()) {
+      succeed_oldest();
+      collective = active_.begin();
       continue;
     }
     earlier.bulk_left |= collective->bulk_left;
@@ -114,7 +116,7 @@ void Scheduler::find_prerequisite(Collectives::iterator collective) {
   collective->prerequisite = blocker == active_.rend() ? nullptr : &*blocker;
 }
 
-/// Returns whether the collective has succeeded.
+/// Returns whether the collective has done all its work.
 bool Scheduler::advance(Collective& collective, const Earlier& earlier) {
   using State = Collective::State;
   if (collective.state == State::blocked && collective.prerequisite == nullptr &&
@@ -124,8 +126,7 @@ bool Scheduler::advance(Collective& collective, const Earlier& earlier) {
   if (collective.state == State::running) eager_.run_steps(collective.eager);
   eager_.flush(collective.eager);
   if (collective.state == State::blocked) return false;
-  // Small collectives end in the order of their calls, so that their callbacks run in the same order on every rank.
-  if (earlier.eager_running == 0 && eager_.is_done(collective.eager)) collective.state = State::eager_done;
+  if (eager_.is_done(collective.eager)) collective.state = State::eager_done;
   for (size_t index = 0; index < kSizeClasses; ++index) {
     if (collective.bulk_left[index] && !earlier.bulk_left[index]) advance_bulk(collective, index);
   }
@@ -147,18 +148,17 @@ void Scheduler::advance_bulk(Collective& collective, size_t size_class) {
   collective.bulk_left.reset(size_class);
 }
 
-Scheduler::Collectives::iterator Scheduler::succeed(Collectives::iterator collective) {
-  if (collective == active_.begin()) oldest_since_.reset();
-  const auto next = std::next(collective);
+void Scheduler::succeed_oldest() {
+  oldest_since_.reset();
   Collectives finished;
-  finished.splice(finished.end(), active_, collective);
-  eager_.close(collective->eager);
-  for (auto later = next; later != active_.end(); ++later) {
-    if (later->prerequisite == &*collective) find_prerequisite(later);
+  finished.splice(finished.end(), active_, active_.begin());
+  const Collective& collective = finished.front();
+  eager_.close(collective.eager);
+  for (Collective& later : active_) {
+    if (later.prerequisite == &collective) later.prerequisite = nullptr;
   }
-  succeeded_ = !active_.empty() ? active_.front().sequence : submitted_ - queued_.size();
-  collective->completion.finish(std::nullopt, -1);
-  return next;
+  ++succeeded_;
+  collective.completion.finish(std::nullopt, -1);
 }
 
 bool Scheduler::awaits(const Collective& collective, int peer) const {

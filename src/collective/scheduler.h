@@ -12,7 +12,7 @@
 
 namespace taketurns::collective {
 
-/// Collectives run side by side, except that each waits for
+/// Collectives end in the order of their calls. They run side by side, except that each waits for
 ///  - the earlier ones that write memory which it uses, or use memory which it writes,
 ///  - the earlier ones with large steps in the same size class, and
 ///  - all earlier ones, if it is a barrier.
@@ -25,12 +25,11 @@ class Scheduler {
  public:
   /// `on_change` is called after collectives may have finished. Failures go to `membership`.
   Scheduler(Environment& environment, const GroupOptions& options, Membership& membership,
-            std::function<void()> on_change);
+            const std::function<void()>& on_progress, std::function<void()> on_change);
 
   /// The first must be the join, which runs alone.
   void submit(Plan plan, Completion completion);
   uint64_t submitted() const { return submitted_; }
-  /// The number of collectives before the first that has not succeeded.
   uint64_t succeeded() const { return succeeded_; }
   bool is_empty() const { return active_.empty() && queued_.empty(); }
 
@@ -90,7 +89,7 @@ class Scheduler {
   void find_prerequisite(Collectives::iterator collective);
   bool advance(Collective& collective, const Earlier& earlier);
   void advance_bulk(Collective& collective, size_t size_class);
-  Collectives::iterator succeed(Collectives::iterator collective);
+  void succeed_oldest();
   bool awaits(const Collective& collective, int peer) const;
   void check_oldest();
   void check_deadline(const Collective& oldest);

@@ -501,7 +501,7 @@ TEST(Messages, SurviveLossEvenIfRanksExitWithoutAGoodbye) {
 
 TEST(LargeMessages, NameTheEndThatDiesMidway) { expect_the_end_that_dies_midway_is_named(false, kTimeout, ""); }
 
-TEST(Passing, ASmallerCollectiveDoesNotWaitForALargerOne) {
+TEST(Passing, ASmallerCollectiveMovesBesideALargerOneAndEndsAfterIt) {
   constexpr size_t kLarge = 10'000'000;  // It takes over 400 ms.
   for (const auto& [count, limit] : {std::pair(1, 20ms), std::pair(20'000, 50ms), std::pair(500'000, 150ms)}) {
     SimulatedJob job(3);
@@ -512,11 +512,12 @@ TEST(Passing, ASmallerCollectiveDoesNotWaitForALargerOne) {
     std::vector<Outcome> outcomes;
     job.all_reduce_also(smaller, outcomes);
     job.pass(limit);
-    for (const Outcome& outcome : outcomes) EXPECT_TRUE(outcome.time && !outcome.error) << count;
+    for (const Outcome& outcome : outcomes) EXPECT_FALSE(outcome.time) << count;
     EXPECT_TRUE(smaller == std::vector(3, Numbers(count, 3))) << count;
     for (const Outcome& outcome : job.outcomes) EXPECT_FALSE(outcome.time);
     job.pass(1s);
     job.expect_sums(kLarge);
+    for (const Outcome& outcome : outcomes) EXPECT_TRUE(outcome.time && !outcome.error) << count;
   }
 }
 

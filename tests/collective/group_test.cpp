@@ -148,11 +148,32 @@ TEST_P(Messages, TimeOutOnlyWhileTheyAreWaitedFor) {
   const Operation never = job.groups[0]->receive({}, 1, 2);
   early.extend_timeout(60s);
   EXPECT_FALSE(early.wait_for(1500ms));
+  EXPECT_FALSE(never.wait_for(1200ms, Operation::Counted::no));
   job.groups[1]->send({}, 0, 1).wait();
   early.wait();
   while (!never.wait_for(10ms)) {
   }
   expect_all_fail({never}, ErrorCode::deadline, "rank 0 waited 1s to receive from rank 1 with tag 2");
+}
+
+TEST_P(Messages, AReceiveThatWasWithdrawnTakesNone) {
+  LocalJob job(GetParam(), 2);
+  for (const int round : {1, 2}) {  // Before the join, and after.
+    Numbers sent{round};
+    Numbers first{0};
+    Numbers second{0};
+    const Operation withdrawn = job.groups[0]->receive(bytes(first), 1);
+    const Operation kept = job.groups[0]->receive(bytes(second), 1);
+    EXPECT_TRUE(withdrawn.withdraw());
+    expect_all_fail({withdrawn}, ErrorCode::cancelled, "withdrawn");
+    const uint64_t before = kept.progress();
+    job.groups[1]->send(bytes(sent), 0).wait();
+    EXPECT_FALSE(kept.withdraw());
+    kept.wait();
+    EXPECT_GT(kept.progress(), before);
+    EXPECT_EQ(first, Numbers{0});
+    EXPECT_EQ(second, sent);
+  }
 }
 
 using Lanes = OnEachTransport;

@@ -167,16 +167,18 @@ def test_results_that_go_through_a_copy_keep_the_order_of_calls():
 
 def pass_a_large_call():
     dist.init_process_group("taketurns")
+    side = dist.new_group()
     work = dist.all_reduce(large := torch.ones(20_000_000), async_op=True)  # It takes over 3 s.
-    assert sum_of_ranks() == 1
-    dist.all_reduce(middling := torch.ones(100, 1000).t())
-    dist.all_reduce(sparse := torch.eye(2).to_sparse())
+    assert sum_of_ranks(side) == 1
+    dist.all_reduce(middling := torch.ones(100, 1000).t(), group=side)
+    dist.all_reduce(sparse := torch.eye(2).to_sparse(), group=side)
     assert not work.is_completed()
-    dist.barrier()
+    assert sum_of_ranks() == 1
+    assert work.is_completed()
     assert large.min() == middling.min() == sparse.to_dense()[1, 1] == 2
 
 
-def test_small_calls_pass_a_large_one():
+def test_small_calls_pass_a_large_one_only_in_another_group():
     ranks.run(pass_a_large_call, 2, TAKETURNS_NIC_RATE="200Mbit", TAKETURNS_SHARED_MEMORY="0")
 
 

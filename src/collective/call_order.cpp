@@ -1,0 +1,60 @@
+#include "collective/call_order.h"
+
+#include <algorithm>
+
+namespace taketurns::collective {
+
+void CallOrder::add(Id place, Plan plan, Completion completion) {
+  const auto before = find(place);
+  if (before == entries_.begin()) return submit_(std::move(plan), std::move(completion));
+  const Id id = completion.id;
+  insert(before, {id, place, Call{std::move(plan), std::move(completion)}});
+}
+
+void CallOrder::keep(Id place, Id outer, Id call) {
+  if (stopped_) return;
+  auto before = find(outer);
+  const auto held = find(call);
+  if (held != entries_.end() && held->outer != outer &&
+      std::any_of(before, entries_.end(), [call](const Entry& entry) { return entry.id == call; })) {
+    before = std::next(held);
+  }
+  insert(before, {place, outer});
+}
+
+void CallOrder::give_up(Id place) {
+  if (const auto entry = by_id_.extract(place)) entries_.erase(entry.mapped());
+  submit_ready();
+}
+
+void CallOrder::stop() {
+  stopped_ = true;
+  submit_ready();
+}
+
+const Completion* CallOrder::first_held() const {
+  const auto held = std::ranges::find_if(entries_, [](const Entry& entry) { return entry.call.has_value(); });
+  return held == entries_.end() ? nullptr : &held->call->completion;
+}
+
+CallOrder::Entries::iterator CallOrder::find(Id id) {
+  const auto entry = by_id_.find(id);
+  return entry == by_id_.end() ? entries_.end() : entry->second;
+}
+
+void CallOrder::insert(Entries::iterator before, Entry entry) {
+  const auto inserted = entries_.insert(before, std::move(entry));
+  by_id_.emplace(inserted->id, inserted);
+}
+
+// A call can fail the group, which brings stop() here again.
+void CallOrder::submit_ready() {
+  while (!entries_.empty() && (stopped_ || entries_.front().call)) {
+    Entry entry = std::move(entries_.front());
+    by_id_.erase(entry.id);
+    entries_.pop_front();
+    if (entry.call) submit_(std::move(entry.call->plan), std::move(entry.call->completion));
+  }
+}
+
+}  // namespace taketurns::collective

@@ -1,0 +1,61 @@
+// The order of a group's collectives, when callbacks make some of the calls.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+
+#include "collective/completion.h"
+#include "collective/plan.h"
+
+namespace taketurns::collective {
+
+/// A callback runs at another moment on each rank, so the time of a call cannot decide its position. Instead a place is
+/// kept for the callback's calls when it is attached, and later calls are held until that place is given up. The order
+/// then depends on the program alone.
+class CallOrder {
+ public:
+  /// Names a call or a place.
+  using Id = uint64_t;
+  /// The place of calls that are made outside any other, which is always last.
+  static constexpr Id kEnd = 0;
+
+  /// `submit` is given the calls in their order.
+  explicit CallOrder(std::function<void(Plan, Completion)> submit) : submit_(std::move(submit)) {}
+
+  /// Puts a call behind all that `place` has received so far.
+  void add(Id place, Plan plan, Completion completion);
+  /// Puts a new place, for the callback of `call`, behind all that `outer` has received so far. If the call itself
+  /// comes later than that, the place follows it directly.
+  void keep(Id place, Id outer, Id call);
+  void give_up(Id place);
+  /// Submits all the calls that are held, and holds no more.
+  void stop();
+
+  /// The first call that is held, if there is one.
+  const Completion* first_held() const;
+
+ private:
+  struct Call {
+    Plan plan;
+    Completion completion;
+  };
+
+  struct Entry {
+    Id id;
+    Id outer;
+    std::optional<Call> call;  // A place has none, and stands behind the calls that it has received.
+  };
+  using Entries = std::list<Entry>;
+
+  Entries::iterator find(Id id);
+  void insert(Entries::iterator before, Entry entry);
+  void submit_ready();
+
+  std::function<void(Plan, Completion)> submit_;
+  Entries entries_;  // The first is a place.
+  std::map<Id, Entries::iterator> by_id_;
+  bool stopped_ = false;
+};
+
+}  // namespace taketurns::collective
