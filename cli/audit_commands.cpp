@@ -2,6 +2,7 @@
 
 #include "audit/altered_record.h"
 #include "audit/audit.h"
+#include "base/diagnostics.h"
 #include "cli/commands.h"
 #include "cli/scenario_options.h"
 #include "scenario/adoption.h"
@@ -39,7 +40,7 @@ ExitCode run_audit(const AuditOptions& options) try {
   if (!verdicts.delivery_kept()) return kDeliveryBroken;
   return verdicts.all_kept() ? kAllKept : kTimingBroken;
 } catch (const std::exception& error) {
-  fmt::print(stderr, "taketurns: {}\n", error.what());
+  print_diagnostic("taketurns: {}\n", error.what());
   return kCannotAudit;
 }
 

@@ -1,6 +1,8 @@
 #include <fmt/format.h>
 
+#include "base/diagnostics.h"
 #include "cli/commands.h"
+#include "cli/key_file.h"
 #include "cli/parsed_option.h"
 #include "doctor/doctor.h"
 #include "doctor/json.h"
@@ -12,7 +14,7 @@ namespace {
 constexpr int kSomethingToChange = 2;
 
 void run_doctor(doctor::Options options, bool as_json) {
-  options.on_warning = [](const std::string& warning) { fmt::print(stderr, "warning: {}\n", warning); };
+  options.on_warning = [](const std::string& warning) { print_diagnostic("warning: {}\n", warning); };
   doctor::Measurements measurements;
   try {
     measurements = doctor::measure(options);
@@ -49,7 +51,7 @@ void add_doctor_command(CLI::App& program) {
                                          "On one host, the UDP address to take");
   add_parsed(command, "--to", options->to, Address::resolve, "HOST:PORT", "On the other host, where the first listens")
       ->excludes(listen);
-  add_parsed(command, "--key", options->key, Key::from_file, "KEYFILE", "The key that both ends share")->required();
+  add_parsed(command, "--key", options->key, read_key_file, "KEYFILE", "The key that both ends share")->required();
   add_parsed(
       command, "--interface", options->local, [](const std::string& name) { return Address::of_interface(name); },
       "NAME", "With --to, the interface to send by (default: the route's)")

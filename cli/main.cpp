@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "base/diagnostics.h"
 #include "cli/commands.h"
 #include "runtime/descriptor.h"
 
@@ -39,10 +40,10 @@ int main(int argc, char** argv) {
     }
     return code;
   } catch (const std::bad_alloc&) {
-    fmt::print(stderr, "taketurns: out of memory\n");
+    taketurns::print_diagnostic("taketurns: out of memory\n");
     return 1;
   } catch (const std::exception& error) {
-    fmt::print(stderr, "taketurns: {}\n", error.what());
+    taketurns::print_diagnostic("taketurns: {}\n", error.what());
     return 1;
   }
 }

@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "audit/audit.h"
+#include "base/diagnostics.h"
 #include "cli/commands.h"
 #include "cli/scenario_options.h"
 #include "launch/children.h"
@@ -19,7 +20,7 @@ int run(const Scenario& scenario, const RunOptions& options) {
   bool is_kept = true;
   if (outcome.interruption) {
     if (outcome.is_whole) write_record(options.out, load_run(options.out));
-    fmt::print(stderr, "Interrupted. What was played so far is in {}.\n", options.out.string());
+    print_diagnostic("Interrupted. What was played so far is in {}.\n", options.out.string());
     return outcome.interruption->exit_code();
   }
   if (outcome.is_whole) {
@@ -29,7 +30,7 @@ int run(const Scenario& scenario, const RunOptions& options) {
   }
   fmt::print("{}\n", describe(outcome.health));
   std::fflush(stdout);
-  if (outcome.overload) fmt::print(stderr, "{}\n", outcome.overload->warning);
+  if (outcome.overload) print_diagnostic("{}\n", outcome.overload->warning);
   return is_kept ? 0 : 1;
 }
 

@@ -18,7 +18,8 @@ target_link_options(taketurns_shared PRIVATE LINKER:--version-script=${symbols},
 # Before version 1, each minor version has its own binary interface.
 set_target_properties(taketurns_shared PROPERTIES
   OUTPUT_NAME taketurns EXPORT_NAME taketurns VERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR}
-  LINKER_LANGUAGE CXX LINK_DEPENDS ${symbols} LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR} INSTALL_RPATH $ORIGIN)
+  LINKER_LANGUAGE CXX LINK_DEPENDS ${symbols} LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+taketurns_run_path(taketurns_shared $ORIGIN)
 
 if(TAKETURNS_LAB)
   install(TARGETS taketurns_program)

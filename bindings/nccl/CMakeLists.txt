@@ -17,7 +17,7 @@ taketurns_nccl_plugin(taketurns ${sources})
 target_link_libraries(nccl_net_taketurns PRIVATE taketurns_runtime)
 # An RPATH, unlike a RUNPATH, leaves the program's own search path in force, and with it conda's newer libstdc++.
 target_link_options(nccl_net_taketurns PRIVATE LINKER:--disable-new-dtags)
-set_target_properties(nccl_net_taketurns PROPERTIES INSTALL_RPATH $ORIGIN)
+taketurns_run_path(nccl_net_taketurns $ORIGIN)
 
 install(TARGETS nccl_net_taketurns)
 install(TARGETS nccl_net_taketurns LIBRARY DESTINATION taketurns/lib COMPONENT wheel EXCLUDE_FROM_ALL)

@@ -10,15 +10,18 @@ target_include_directories(taketurns_python PRIVATE ${PROJECT_SOURCE_DIR}/src)
 taketurns_check_includes(taketurns_python ${CMAKE_CURRENT_SOURCE_DIR}/native base)
 target_compile_definitions(taketurns_python PRIVATE TAKETURNS_VERSION="${PROJECT_VERSION}")
 target_link_libraries(taketurns_python PRIVATE taketurns::taketurns fmt::fmt)
-set_target_properties(taketurns_python PROPERTIES OUTPUT_NAME _native LIBRARY_OUTPUT_DIRECTORY taketurns
-                                                  INSTALL_RPATH $ORIGIN/lib)
+set_target_properties(taketurns_python PROPERTIES OUTPUT_NAME _native LIBRARY_OUTPUT_DIRECTORY taketurns)
+taketurns_run_path(taketurns_python $ORIGIN/lib)
 # A RUNPATH, unlike an RPATH, would hide the interpreter's own search path. Under conda this module would then load the
 # system's libstdc++, which is too old for the PyTorch that is imported next.
 target_link_options(taketurns_python PRIVATE LINKER:--disable-new-dtags)
 
 # With these links, this folder of the build can stand on PYTHONPATH.
 file(GLOB modules CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} taketurns/*.py)
-file(MAKE_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/taketurns)
+file(MAKE_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/taketurns/lib)
+add_custom_command(TARGET taketurns_python POST_BUILD VERBATIM
+                   COMMAND ${CMAKE_COMMAND} -E create_symlink $<TARGET_SONAME_FILE:taketurns_shared>
+                           taketurns/lib/$<TARGET_SONAME_FILE_NAME:taketurns_shared>)
 foreach(module IN LISTS modules)
   file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR}/${module} ${CMAKE_CURRENT_BINARY_DIR}/${module} SYMBOLIC)
 endforeach()

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <sys/resource.h>
 
+#include "base/diagnostics.h"
 #include "kernel/kernel_fabric.h"
 #include "launch/demand.h"
 #include "launch/progress_line.h"
@@ -98,7 +99,7 @@ class Launcher {
     if (hosts_ > 1) return;
     const int min_slow = estimate_run(scenario_, machine_).min_slow;
     if (options_.slow < min_slow) {
-      fmt::print(stderr, "This machine may not keep up: it is likely to need --slow {}.\n", min_slow);
+      print_diagnostic("This machine may not keep up: it is likely to need --slow {}.\n", min_slow);
     }
   }
 
@@ -187,7 +188,7 @@ class Launcher {
                                 rendezvous_->describe_missing()));
       }
       if (real_now() < next_notice) continue;
-      fmt::print(stderr, "Waiting: {}\n", rendezvous_->describe_missing());
+      print_diagnostic("Waiting: {}\n", rendezvous_->describe_missing());
       next_notice += 10s;
     }
   }

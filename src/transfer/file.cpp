@@ -2,29 +2,51 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <isa-l/crc64.h>
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <thread>
 #include <vector>
 
 #include "runtime/system_crypto.h"
 #include "transfer/disk_watchdog.h"
 
 namespace taketurns::transfer {
+namespace {
+
+Duration since_epoch(const timespec& time) { return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec); }
+
+/// File times come from a clock that moves in ticks, so a second write within one tick would leave no trace.
+void wait_for_next_tick() {
+  timespec tick{};
+  ::clock_getres(CLOCK_REALTIME_COARSE, &tick);
+  std::this_thread::sleep_for(2 * since_epoch(tick));
+}
+
+}  // namespace
 
 uint64_t extend_digest(uint64_t digest, ByteSpan bytes) {
   static const std::unique_ptr<Crypto> crypto = make_system_crypto();
   return crypto->extend_digest(digest, bytes);
 }
 
-File::File(const std::filesystem::path& path, int flags) : name_(path.string()) {
+uint64_t checksum(std::string_view text) {
+  return crc64_ecma_refl(0, reinterpret_cast<const unsigned char*>(text.data()), text.size());
+}
+
+File::File(const std::filesystem::path& path, int flags, mode_t mode) : name_(path.string()) {
   const auto open = [&](int more) {
-    return Descriptor(TEMP_FAILURE_RETRY(::open(path.c_str(), flags | O_CLOEXEC | more, 0666)));
+    return Descriptor(TEMP_FAILURE_RETRY(::open(path.c_str(), flags | O_CLOEXEC | more, mode)));
   };
   // O_NONBLOCK keeps a named pipe from waiting for its other end. It also refuses a file on which a file server holds a
   // lease. That wait is wanted, and the kernel ends it after fs.lease-break-time.
-  descriptor_ = open(O_NONBLOCK);
-  if (!descriptor_ && errno == EWOULDBLOCK) descriptor_ = open(0);
+  {
+    const DiskCall call("open", name_);
+    descriptor_ = open(O_NONBLOCK);
+    if (!descriptor_ && errno != EWOULDBLOCK) fail("open");
+  }
+  if (!descriptor_) descriptor_ = open(0);
   if (!descriptor_) fail("open");
 }
 
@@ -35,13 +57,13 @@ File File::open_to_read(const std::filesystem::path& path) {
   return file;
 }
 
-File File::open_to_write(const std::filesystem::path& path) {
-  File file(path, O_RDWR | O_CREAT);
+File File::open_to_write(const std::filesystem::path& path, mode_t mode) {
+  File file(path, O_RDWR | O_CREAT, mode);
   file.stamp();
+  const DiskCall call("lock and sync", path.native());
   if (::flock(file.descriptor_.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
     throw Error(ErrorCode::storage, fmt::format("another process is writing {}", file.name_));
   }
-  const DiskCall call("sync", path.native());
   if (::fsync(file.descriptor_.get()) != 0) file.fail("sync");
   const Descriptor folder(::open(std::filesystem::canonical(path).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
   // A folder that is writable but not readable cannot be opened to sync it, so its whole file system is synced.
@@ -61,7 +83,7 @@ File::Stamp File::stamp() const {
   if (!S_ISREG(now.st_mode)) {
     throw Error(ErrorCode::storage, fmt::format("{} is not a regular file, which resuming needs", name_));
   }
-  return {static_cast<uint64_t>(now.st_size), std::chrono::seconds(now.st_mtim.tv_sec) + Duration(now.st_mtim.tv_nsec)};
+  return {static_cast<uint64_t>(now.st_size), since_epoch(now.st_mtim)};
 }
 
 bool File::is_still_at_its_path() const {
@@ -69,6 +91,37 @@ bool File::is_still_at_its_path() const {
   const struct stat open = status();
   struct stat named {};
   return ::stat(name_.c_str(), &named) == 0 && named.st_dev == open.st_dev && named.st_ino == open.st_ino;
+}
+
+// A mapped page that is dirty takes writes unseen. Once it has been written back, the next write moves the change time.
+// A new mode or link moves that time too, which is why one disturbed run is not a failure.
+bool File::read_at_rest(const std::function<void()>& read_all) const {
+  constexpr int kMaxRuns = 3;
+  for (int run = 0; run < kMaxRuns; ++run) {
+    const Duration changed = since_epoch(status().st_ctim);
+    wait_for_next_tick();
+    write_back();
+    read_all();
+    if (since_epoch(status().st_ctim) == changed) return true;
+  }
+  return false;
+}
+
+// Errors are ignored, since a file system that cannot sync is read-only. A failed write is reported once to each
+// descriptor, so this uses one of its own, and sync() still sees the failure.
+void File::write_back() const {
+  constexpr uint64_t kStep = 16 << 20;  // One call for the whole of a large file would look like a hung disk.
+  const Descriptor own = [&] {
+    const DiskCall call("open", name_);
+    return Descriptor(::open(name_.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  }();
+  const uint64_t size = stamp().size;
+  for (uint64_t offset = 0; offset < size; offset += kStep) {
+    const DiskCall call("sync", name_);
+    ::sync_file_range(own.get(), offset, kStep, SYNC_FILE_RANGE_WRITE_AND_WAIT);
+  }
+  const DiskCall call("sync", name_);
+  ::fdatasync(own.get());  // Only this call passes through an overlay file system.
 }
 
 void File::read(uint64_t offset, std::span<std::byte> bytes) const {
@@ -121,7 +174,10 @@ void File::sync() {
   if (::fdatasync(descriptor_.get()) != 0) fail("sync");
 }
 
-void File::drop_cache_from(uint64_t offset) { ::posix_fadvise(descriptor_.get(), offset, 0, POSIX_FADV_DONTNEED); }
+void File::drop_cache() {
+  const DiskCall call("examine", name_);
+  ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED);
+}
 
 void File::fail(std::string_view action) const {
   const int number = errno;

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <filesystem>
+#include <functional>
 #include <span>
 #include <string_view>
 
@@ -13,6 +14,9 @@ namespace taketurns::transfer {
 
 /// Continues a digest as Cursor::digest does. Any thread may call it.
 uint64_t extend_digest(uint64_t digest, ByteSpan bytes);
+
+/// A checksum of a path or the like, which is the same in every release.
+uint64_t checksum(std::string_view text);
 
 /// An open regular file. Every failure throws Error(storage), with the path and the cause.
 class File {
@@ -26,13 +30,18 @@ class File {
 
   static File open_to_read(const std::filesystem::path& path);
   /// Creates it if need be, makes its name and contents durable, and locks it against other writers of this kind.
-  static File open_to_write(const std::filesystem::path& path);
+  static File open_to_write(const std::filesystem::path& path, mode_t mode = 0666);
+  /// The same for a file in a state folder, which only its owner may use.
+  static File open_private(const std::filesystem::path& path) { return open_to_write(path, 0600); }
 
   const std::string& name() const { return name_; }
   Stamp stamp() const;
   uint64_t inode() const { return status().st_ino; }
   /// False once it was removed, or another file took its place.
   bool is_still_at_its_path() const;
+  /// Runs `read_all` until no write has come during a run, and returns false if writes keep coming. Unlike a stamp,
+  /// this sees writes through a mapping and writes whose time is set back.
+  bool read_at_rest(const std::function<void()>& read_all) const;
 
   void read(uint64_t offset, std::span<std::byte> bytes) const;
   bool has_byte_at(uint64_t offset) const;
@@ -43,12 +52,13 @@ class File {
   void write(uint64_t offset, ByteSpan bytes);
   void truncate(uint64_t size);
   void sync();
-  /// Makes later reads past `offset` come from the disk itself.
-  void drop_cache_from(uint64_t offset);
+  /// Makes later reads come from the disk itself.
+  void drop_cache();
 
  private:
-  File(const std::filesystem::path& path, int flags);
+  File(const std::filesystem::path& path, int flags, mode_t mode = 0);
   struct stat status() const;
+  void write_back() const;
   [[noreturn]] void fail(std::string_view action) const;
 
   std::string name_;

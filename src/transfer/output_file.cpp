@@ -5,70 +5,51 @@
 #include <algorithm>
 #include <cstring>
 
+#include "transfer/pieces.h"
+
 namespace taketurns::transfer {
+namespace {
 
-OutputFile::OutputFile(const std::filesystem::path& path, const std::filesystem::path& state_folder)
-    : file_(File::open_to_write(path)), ownership_(open_ownership_file(state_folder)), size_(file_.stamp().size) {
-  const std::optional<uint64_t> preexisting_size = preexisting_size_in(ownership_);
-  if (preexisting_size && *preexisting_size <= size()) {
-    preexisting_size_ = *preexisting_size;
-    ownership_saved_ = true;
-  } else {
-    disown();
-  }
-}
+/// A file that begins with this many of the sender's bytes is taken for the one that the claim was made on.
+constexpr uint64_t kTellingPrefix = 64 << 10;
 
-// Older state folders call this file "output". It is renamed only if it holds a valid record, since it may be the
-// user's.
-File OutputFile::open_ownership_file(const std::filesystem::path& state_folder) const {
-  const std::filesystem::path path = state_folder / "output.claim";
-  const std::filesystem::path older = state_folder / "output";
-  std::error_code missing;
-  if (!std::filesystem::exists(path, missing) &&
-      std::filesystem::file_size(older, missing) == sizeof(OwnershipRecord) &&
-      preexisting_size_in(File::open_to_read(older))) {
-    std::filesystem::rename(older, path);
-  }
-  return File::open_to_write(path);
-}
+}  // namespace
 
-std::optional<uint64_t> OutputFile::preexisting_size_in(const File& ownership) const {
-  OwnershipRecord record{};
-  if (ownership.stamp().size != sizeof record) return std::nullopt;
-  ownership.read(0, std::as_writable_bytes(std::span(record)));
-  return record == ownership_record(record[0]) ? std::optional(record[0]) : std::nullopt;
-}
-
-void OutputFile::disown() {
-  preexisting_size_ = size();
-  ownership_saved_ = false;
-  ownership_.truncate(0);
-  ownership_.sync();
+OutputFile::OutputFile(const std::filesystem::path& path, std::filesystem::path state_folder,
+                       std::function<void(const std::string&)> warn)
+    : file_(File::open_to_write(path)),
+      state_folder_(std::move(state_folder)),
+      warn_(std::move(warn)),
+      claim_(file_, state_folder_),
+      size_(file_.stamp().size) {
+  if (!claim_.start() || *claim_.start() > size()) disown();
 }
 
 void OutputFile::resume_at(const Cursor& place) {
-  if (place.ended && size() != place.bytes) {
-    refuse(fmt::format("it has {} bytes, and the file received had {}", size(), place.bytes));
+  if (place.ended) {
+    disown();
+    return finish(place);
   }
+  // After a failed sync the cache may show bytes that never reached the disk, also in the page where `place` lies.
+  file_.drop_cache();
   require_digest(place);
-  // After a failed sync the cache may show bytes that never reached the disk.
-  file_.drop_cache_from(place.bytes);
+  resumed_ = place.bytes > 0;
 }
 
 void OutputFile::store(const Message& message) {
-  notice_other_writers();
+  require_in_place();
   if (message.end.ended) return finish(message.end);
   const ByteSpan bytes = message.payload.bytes;
-  const uint64_t offset = message.end.bytes - bytes.size();
-  const size_t held = length_already_held(offset, bytes);
+  const size_t held = length_already_held(message.end.bytes - bytes.size(), bytes);
   if (held == bytes.size()) return;
-  if (offset + held < preexisting_size_) refuse(fmt::format("byte {} differs from the sender's", offset + held));
-  if (!ownership_saved_) save_ownership();
-  file_.write(offset + held, bytes.subspan(held));
-  size_ = std::max(size_, message.end.bytes);
+  const uint64_t offset = message.end.bytes - bytes.size() + held;
+  if (offset < size()) discard_from(offset, fmt::format("byte {} differs from the sender's", offset));
+  if (!claim_.start()) claim_.save(offset);
+  file_.write(offset, bytes.subspan(held));
+  size_ = message.end.bytes;
 }
 
-void OutputFile::notice_other_writers() const {
+void OutputFile::require_in_place() const {
   if (file_.stamp().size != size() || !file_.is_still_at_its_path()) {
     throw Error(ErrorCode::diverged, fmt::format("{} was resized, moved or removed during the transfer", file_.name()));
   }
@@ -82,29 +63,52 @@ size_t OutputFile::length_already_held(uint64_t offset, ByteSpan bytes) {
   return std::mismatch(held_.begin(), held_.end(), bytes.begin()).first - held_.begin();
 }
 
+// A power cut can spoil only what this transfer wrote and had not yet synced. So the bytes must lie under the claim,
+// and be no more than can be in flight. The claim knows the file only by its name and inode, which `cp` keeps, so the
+// contents must tell too, unless only zeros would go. Even so they may be the user's, if both ends' states are old.
+void OutputFile::discard_from(uint64_t offset, std::string_view difference) {
+  if (!claim_.start() || offset < *claim_.start() || size() - offset > kMaxUnacknowledgedPieces * kPieceSize) {
+    refuse(difference);
+  }
+  std::vector<std::byte> remains(size() - offset);
+  for (size_t done = 0; done < remains.size(); done += kPieceSize) {
+    file_.read(offset + done, std::span(remains).subspan(done, std::min(kPieceSize, remains.size() - done)));
+  }
+  if (std::ranges::any_of(remains, [](std::byte byte) { return byte != std::byte{0}; })) {
+    if (!resumed_ && offset < kTellingPrefix) refuse(difference);
+    keep_copy(offset, remains);
+  }
+  file_.truncate(offset);
+  size_ = offset;
+}
+
+void OutputFile::keep_copy(uint64_t offset, ByteSpan bytes) const {
+  for (int number = 1;; ++number) {
+    File copy = File::open_private(state_folder_ / fmt::format("replaced-{}-at-{}", number, offset));
+    if (copy.stamp().size > 0) continue;
+    copy.write(0, bytes);
+    copy.sync();
+    return warn_(fmt::format("{} held {} other bytes from byte {} on, as after a power cut. They are now in {}",
+                             file_.name(), bytes.size(), offset, copy.name()));
+  }
+}
+
 void OutputFile::finish(const Cursor& end) {
-  if (end.bytes < preexisting_size_) refuse(fmt::format("it has {} bytes, and the sender's has {}", size(), end.bytes));
-  require_digest(end);  // The file's times cannot tell another program's writes from ours.
-  if (size() > end.bytes) file_.truncate(end.bytes);  // The remains of a write that was never acknowledged.
+  if (size() != end.bytes) {
+    const std::string difference = fmt::format("it has {} bytes, and the sender's has {}", size(), end.bytes);
+    if (size() < end.bytes) refuse(difference);
+    discard_from(end.bytes, difference);
+  }
+  // The file's times cannot tell another program's earlier writes from ours, so all of it is read again.
+  if (!file_.read_at_rest([&] { require_digest(end); })) refuse("another program keeps writing it");
+  require_in_place();
+  disown();
 }
 
 void OutputFile::require_digest(const Cursor& place) const {
   if (file_.digest_range(0, 0, place.bytes) != place.digest) {
     refuse(fmt::format("its first {} bytes differ from those received", place.bytes));
   }
-}
-
-OwnershipRecord OutputFile::ownership_record(uint64_t preexisting_size) const {
-  const std::string text = fmt::format("{} {} {}", preexisting_size, file_.inode(),
-                                       std::filesystem::weakly_canonical(file_.name()).string());
-  return {preexisting_size, extend_digest(0, std::as_bytes(std::span(text)))};
-}
-
-void OutputFile::save_ownership() {
-  const auto record = ownership_record(preexisting_size_);
-  ownership_.write(0, std::as_bytes(std::span(record)));
-  ownership_.sync();
-  ownership_saved_ = true;
 }
 
 void OutputFile::refuse(std::string_view difference) const {

@@ -1,51 +1,47 @@
 #pragma once
 
-#include <array>
-#include <optional>
+#include <functional>
 #include <vector>
 
 #include "taketurns/stream.h"
-#include "transfer/file.h"
+#include "transfer/output_claim.h"
 
 namespace taketurns::transfer {
 
-/// The size that the output file had before this transfer, and a digest of that size and the file's identity.
-using OwnershipRecord = std::array<uint64_t, 2>;
-
-/// The file being received. Bytes that it already holds are compared, and not written again. Bytes that it held before
-/// this state folder first used it are never changed, because they are the user's or were acknowledged under a lost
-/// state.
+/// The file being received. Bytes that it already holds are compared, and not written again. Bytes that differ are
+/// replaced only if a power cut can have left them: see discard_from().
 class OutputFile {
  public:
-  OutputFile(const std::filesystem::path& path, const std::filesystem::path& state_folder);
+  /// `warn` is called from within store().
+  OutputFile(const std::filesystem::path& path, std::filesystem::path state_folder,
+             std::function<void(const std::string&)> warn);
 
   uint64_t size() const { return size_; }
-  /// Treats all that the file holds now as pre-existing, whatever the state folder says.
-  void disown();
+  /// Treats all that the file holds now as the user's, whatever the state folder says.
+  void disown() { claim_.drop(); }
   /// Throws Error(diverged) unless the file holds what lies before `place`. Storing continues from there.
   void resume_at(const Cursor& place);
   /// Takes the stream's next message, or its end. Throws Error(diverged) or Error(storage).
   void store(const Message& message);
+  /// Throws Error(diverged) if the file was resized, moved or removed.
+  void require_in_place() const;
   /// This may run concurrently with the other calls.
   void sync() { file_.sync(); }
 
  private:
-  void notice_other_writers() const;
   size_t length_already_held(uint64_t offset, ByteSpan bytes);
+  void discard_from(uint64_t offset, std::string_view difference);
+  void keep_copy(uint64_t offset, ByteSpan bytes) const;
   void finish(const Cursor& end);
   void require_digest(const Cursor& place) const;
-  File open_ownership_file(const std::filesystem::path& state_folder) const;
-  /// Returns nothing unless the record describes this output file.
-  std::optional<uint64_t> preexisting_size_in(const File& ownership) const;
-  OwnershipRecord ownership_record(uint64_t preexisting_size) const;
-  void save_ownership();
   [[noreturn]] void refuse(std::string_view difference) const;
 
   File file_;
-  File ownership_;  // This holds the OwnershipRecord.
+  const std::filesystem::path state_folder_;
+  const std::function<void(const std::string&)> warn_;
+  OutputClaim claim_;
   uint64_t size_;
-  uint64_t preexisting_size_ = 0;
-  bool ownership_saved_ = false;
+  bool resumed_ = false;  // The file has matched a saved cursor that covers some bytes.
   std::vector<std::byte> held_;
 };
 

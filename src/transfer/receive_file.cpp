@@ -14,7 +14,7 @@ constexpr Duration kWaitForSender = std::chrono::seconds(1);
 class FileReceiver {
  public:
   explicit FileReceiver(const TransferOptions& options)
-      : end_(options), output_(options.file, options.endpoint.state_folder) {
+      : end_(options), output_(options.file, options.endpoint.state_folder, options.on_warning) {
     open_stream({});
     if (output_.size() < stream_->committed().bytes) {
       // The sender will send everything again, and what remains of the file is compared with that.
@@ -108,12 +108,16 @@ class FileReceiver {
       return;
     }
     sync_ = Sync::running;
-    syncer_.run([this] { output_.sync(); },
-                [this, place = stored_] {
-                  const bool is_behind = std::exchange(sync_, Sync::idle) == Sync::running_behind;
-                  if (live()) stream_->commit(place);
-                  if (is_behind) sync();
-                });
+    syncer_.run(
+        [this, is_last = stored_.ended] {
+          output_.sync();
+          if (is_last) output_.require_in_place();
+        },
+        [this, place = stored_] {
+          const bool is_behind = std::exchange(sync_, Sync::idle) == Sync::running_behind;
+          if (live()) stream_->commit(place);
+          if (is_behind) sync();
+        });
   }
 
   bool live() const { return stream_->state() != StreamState::failed && stream_->state() != StreamState::finished; }

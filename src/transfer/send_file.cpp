@@ -8,9 +8,6 @@
 namespace taketurns::transfer {
 namespace {
 
-/// This many pieces are enough to keep sending while the receiver syncs.
-constexpr size_t kMaxUnacknowledgedPieces = 96;
-
 class FileSender {
  public:
   explicit FileSender(const SendOptions& options)
@@ -29,6 +26,7 @@ class FileSender {
   Outcome run(const DiskWatchdog& watchdog) {
     end_.run(watchdog, [this] { return stream_.get(); });
     if (outcome_ == Outcome::peer_heard) receivers_.add(options_.to);
+    source_.require_unchanged();  // The receiver's last check takes as long as reading the file.
     return outcome_;
   }
 

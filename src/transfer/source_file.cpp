@@ -32,9 +32,12 @@ void SourceFile::read(std::span<std::byte> bytes) {
   place_.digest = extend_digest(place_.digest, bytes);
 }
 
-// No stamp shows every write, so the file is read again. If both passes agree, it held these bytes between them.
+// No stamp shows every write, so the file is read again. If that gives the same digest, it held these bytes meanwhile.
 void SourceFile::confirm_end() const {
-  if (file_.digest_range(0, 0, size()) != place_.digest) fail_as_changed();
+  const auto compare = [&] {
+    if (file_.digest_range(0, 0, size()) != place_.digest) fail_as_changed();
+  };
+  if (!file_.read_at_rest(compare)) fail_as_changed();
   require_unchanged();
   require_stated_length();
 }
@@ -50,7 +53,7 @@ void SourceFile::require_stated_length() const {
 }
 
 void SourceFile::require_unchanged() const {
-  if (file_.stamp() != opened_as_) fail_as_changed();
+  if (file_.stamp() != opened_as_ || !file_.is_still_at_its_path()) fail_as_changed();
 }
 
 void SourceFile::fail_as_changed() const {

@@ -17,10 +17,11 @@ class SourceFile {
   void read(std::span<std::byte> bytes);
   /// After the last read, throws unless the file still is what was read.
   void confirm_end() const;
+  /// Throws if the file's size or time has changed, or its name no longer leads to it.
+  void require_unchanged() const;
 
  private:
   void require_stated_length() const;
-  void require_unchanged() const;
   [[noreturn]] void fail_as_changed() const;
 
   File file_;

@@ -21,7 +21,7 @@ struct TransferOptions {
   Duration timeout = std::chrono::seconds(30);
   /// Called on the caller's thread, whenever the count or the stream's state has changed.
   std::function<void(const Progress&)> on_progress = [](const Progress&) {};
-  /// Called on the same thread with each of Statistics::warnings, if the transfer lasts long enough for it to matter.
+  /// Called on any thread. It gets Statistics::warnings too, if the transfer lasts long enough for them to matter.
   std::function<void(const std::string&)> on_warning = [](const std::string&) {};
   /// Called on another thread if a call on a file has outlasted the timeout. Nothing can interrupt that call, so the
   /// transfer returns only if the disk comes back. Ending the process is safe, as a crash is.

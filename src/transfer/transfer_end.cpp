@@ -7,15 +7,14 @@ namespace {
 
 constexpr Duration kLinger = std::chrono::milliseconds(20);
 
+EventLoop open_loop(const EndpointOptions& options) {
+  const DiskCall call("open", options.state_folder.native());
+  return EventLoop(options);
+}
+
 }  // namespace
 
-PiecePool::Piece& PiecePool::take() {
-  // The memory is not initialized, so that small messages touch only the pages that they need.
-  if (free_.empty()) return *pieces_.emplace_back(std::make_unique_for_overwrite<Piece>());
-  Piece& piece = *free_.back();
-  free_.pop_back();
-  return piece;
-}
+TransferEnd::TransferEnd(const TransferOptions& options) : loop_(open_loop(options.endpoint)), options_(options) {}
 
 void TransferEnd::set_stream_options(StreamOptions& stream, std::function<void()> on_change) const {
   stream.durable = true;

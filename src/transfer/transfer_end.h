@@ -1,38 +1,20 @@
 // What the sending and the receiving end of a transfer share.
 #pragma once
 
-#include <array>
-#include <memory>
 #include <optional>
 #include <tuple>
-#include <vector>
 
 #include "transfer/disk_watchdog.h"
+#include "transfer/pieces.h"
 #include "transfer/transfer.h"
 
 namespace taketurns::transfer {
 
 inline constexpr char kStreamName[] = "file";
-/// The largest message. Both ends must agree on it.
-inline constexpr size_t kPieceSize = 1 << 20;
-
-/// Buffers of one piece each. The one freed last is used first, since it is likeliest to be in the cache.
-class PiecePool {
- public:
-  using Piece = std::array<std::byte, kPieceSize>;
-
-  size_t in_use() const { return pieces_.size() - free_.size(); }
-  Piece& take();
-  void give_back(Piece& piece) { free_.push_back(&piece); }
-
- private:
-  std::vector<std::unique_ptr<Piece>> pieces_;
-  std::vector<Piece*> free_;
-};
 
 class TransferEnd {
  public:
-  explicit TransferEnd(const TransferOptions& options) : loop_(options.endpoint), options_(options) {}
+  explicit TransferEnd(const TransferOptions& options);
 
   EventLoop& loop() { return loop_; }
   Transport& transport() { return loop_.transport(); }

@@ -30,6 +30,7 @@ def free_address():
 
 def keygen(path):
     path.write_bytes(subprocess.check_output([PROGRAM, "keygen"]))
+    path.chmod(0o600)
     return path
 
 
