@@ -1,0 +1,81 @@
+#!/usr/bin/env -S python3 -B
+"""Runs reproducers side by side, each on cores of its own, and prints one line for each.
+
+Set TAKETURNS and TORCH_PYTHON as README.md says. It exits 1 if a script fails that open.toml does not list.
+"""
+
+import argparse
+import os
+import queue
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import tomllib
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+LIMIT_SECONDS = 240
+OUTCOMES = {0: "passes", 1: "FAILS", 2: "NOT SET UP", None: "TIMED OUT"}
+# Some faults show only by chance, so an open bug's script may pass.
+OUTCOMES_IF_OPEN = {0: "open, passes", 1: "open, fails", 2: "open, not set up", None: "open, timed out"}
+
+
+def is_script(path):
+    return path.is_file() and os.access(path, os.X_OK)
+
+
+def scripts_named(name):
+    """A script, with or without its suffix, or all those of a folder."""
+    path = HERE / name
+    scripts = path.iterdir() if path.is_dir() else [path, *HERE.glob(f"{name}.*")]
+    return sorted(filter(is_script, scripts)) or sys.exit(f"{name} names no script in {HERE}")
+
+
+def play(script, free_cores, is_open):
+    cores, started = free_cores.get(), time.monotonic()
+    with tempfile.TemporaryFile("w+", errors="replace") as output:
+        command = ["taskset", "-c", cores, script]
+        child = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output, stderr=output, process_group=0)
+        try:
+            code = child.wait(LIMIT_SECONDS)
+        except subprocess.TimeoutExpired:
+            os.killpg(child.pid, signal.SIGKILL)
+            code = None
+        free_cores.put(cores)
+        output.seek(0)
+        figure = (output.read().strip().splitlines() or [""])[-1][:200]
+    outcome = (OUTCOMES_IF_OPEN if is_open else OUTCOMES).get(code, f"open, exit {code}" if is_open else f"EXIT {code}")
+    print(f"{outcome:16} {script.relative_to(HERE)} ({time.monotonic() - started:.0f} s): {figure}", flush=True)
+    return outcome
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", help="scripts or folders of them (default: all)")
+    parser.add_argument("--open", action="store_true", help="run the scripts of the open bugs")
+    parser.add_argument("--cores", type=int, default=4, help="for each script (default 4)")
+    options = parser.parse_args()
+    bugs = tomllib.loads((HERE / "open.toml").read_text())
+    open_scripts = [script for names in bugs.values() for name in names for script in scripts_named(name)]
+    scripts = [script for name in options.names for script in scripts_named(name)]
+    if options.open:
+        scripts += open_scripts
+    elif not scripts:
+        scripts = sorted(filter(is_script, HERE.glob("*/*")))
+
+    cores = sorted(os.sched_getaffinity(0))
+    free_cores = queue.Queue()
+    for first in range(0, max(1, len(cores) - options.cores + 1), options.cores):
+        free_cores.put(",".join(map(str, cores[first : first + options.cores])))
+    with ThreadPoolExecutor(free_cores.qsize()) as pool:
+        counts = Counter(pool.map(lambda script: play(script, free_cores, script in open_scripts), scripts))
+    print("; ".join(f"{count} {outcome.lower()}" for outcome, count in counts.most_common()))
+    sys.exit(any(outcome.isupper() for outcome in counts))
+
+
+if __name__ == "__main__":
+    main()
