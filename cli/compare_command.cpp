@@ -11,6 +11,7 @@
 #include "launch/demand.h"
 #include "scenario/adoption.h"
 #include "sim/player.h"
+#include "workload/files.h"
 
 namespace taketurns {
 namespace {
@@ -80,8 +81,11 @@ void run_compare(const CompareOptions& options) {
   if (!adopters.empty()) cases.emplace_back("some", with_adopters(everybody, adopters));
   cases.emplace_back("nobody", load_scenario(options.file, fair));
   ReportOptions report;
-  for (const auto& [name, scenario] : cases)
-    begin_run_folder(report.folders.emplace_back(options.out / name), scenario, "sim");
+  std::vector<Descriptor> locks;
+  for (const auto& [name, scenario] : cases) {
+    locks.push_back(lock_folder(report.folders.emplace_back(options.out / name)));
+    begin_run_folder(report.folders.back(), scenario, "sim");
+  }
   std::vector<std::future<void>> plays;
   plays.reserve(cases.size());
   for (const auto& [name, scenario] : cases) {

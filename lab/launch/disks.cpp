@@ -1,11 +1,8 @@
 #include "launch/disks.h"
 
-#include <fcntl.h>
 #include <fmt/core.h>
-#include <sys/file.h>
 
 #include <algorithm>
-#include <thread>
 
 #include "workload/files.h"
 
@@ -23,21 +20,6 @@ bool is_disk(const fs::directory_entry& entry) {
 }
 
 }  // namespace
-
-Descriptor lock_folder(const fs::path& folder) {
-  make_folder(folder);
-  Descriptor lock(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!lock) throw errno_error("cannot open " + folder.string(), ErrorCode::storage);
-  // The processes of a run that was just killed take a moment to go. A file system without locks gives another error.
-  constexpr int kTries = 20;
-  for (int tries = 1; ::flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK; ++tries) {
-    if (tries == kTries) {
-      throw Error(ErrorCode::storage, folder.string() + " is in use by another run: each run and host needs its own");
-    }
-    std::this_thread::sleep_for(std::chrono::milliseconds(50));
-  }
-  return lock;
-}
 
 Disks::Disks(const fs::path& parent, bool rejoins) : root_(parent / "taketurns-disks"), lock_(lock_folder(root_)) {
   if (!std::all_of(fs::directory_iterator(root_), {}, is_disk)) {

@@ -8,9 +8,6 @@
 
 namespace taketurns {
 
-/// Creates the folder if needed, and locks other runs out of it until the result is closed.
-Descriptor lock_folder(const std::filesystem::path& folder);
-
 class Disks {
  public:
   /// The disks are kept in their own folder under `parent`. Those of an earlier run are deleted, unless this host

@@ -1,9 +1,13 @@
 #include "workload/files.h"
 
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+
 #include <array>
 #include <fstream>
-
-#include "runtime/descriptor.h"
+#include <random>
+#include <thread>
 
 namespace taketurns {
 
@@ -19,19 +23,36 @@ std::string read_file(const std::filesystem::path& path) {
 
 void write_file(const std::filesystem::path& path, std::string_view text) {
   if (path.has_parent_path()) make_folder(path.parent_path());
-  const std::string draft = path.string() + ".new";
-  std::ofstream file(draft, std::ios::binary);
-  file << text;
-  file.close();
-  if (!file || std::rename(draft.c_str(), path.c_str()) != 0) {
-    throw errno_error("cannot write " + path.string(), ErrorCode::storage);
-  }
+  // The draft must not be a file that is there already.
+  const std::string draft = fmt::format("{}.{:08x}.new", path.string(), std::random_device()());
+  FILE* const file = std::fopen(draft.c_str(), "wxe");
+  if (file == nullptr) throw errno_error("cannot write " + path.string(), ErrorCode::storage);
+  const bool is_whole = text.empty() || std::fwrite(text.data(), text.size(), 1, file) == 1;
+  if (std::fclose(file) == 0 && is_whole && std::rename(draft.c_str(), path.c_str()) == 0) return;
+  const int cause = errno;
+  std::remove(draft.c_str());
+  throw errno_error("cannot write " + path.string(), ErrorCode::storage, cause);
 }
 
 void make_folder(const std::filesystem::path& folder) {
   std::error_code error;
   std::filesystem::create_directories(folder, error);
   if (error) throw errno_error("cannot make the folder " + folder.string(), ErrorCode::storage, error.value());
+}
+
+Descriptor lock_folder(const std::filesystem::path& folder) {
+  make_folder(folder);
+  Descriptor lock(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock) throw errno_error("cannot open " + folder.string(), ErrorCode::storage);
+  // The processes of a run that was just killed take a moment to go. A file system without locks gives another error.
+  constexpr int kTries = 20;
+  for (int tries = 1; ::flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK; ++tries) {
+    if (tries == kTries) {
+      throw Error(ErrorCode::storage, folder.string() + " is in use by another run: each run and host needs its own");
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  }
+  return lock;
 }
 
 }  // namespace taketurns

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <fstream>
 
 #include "util/csv.h"
 #include "workload/files.h"
@@ -130,6 +131,13 @@ void write_logs(const std::filesystem::path& run_folder, const Logs& logs) {
     for (const LogEntry& entry : logs[worker]) print(text, entry);
     write_file(log_path(run_folder, worker), {text.data(), text.size()});
   }
+}
+
+bool holds_log(const std::filesystem::path& file) {
+  std::string start(kHeader.size(), '\0');  // A power cut can leave a new log short, or with zeros.
+  std::ifstream stream(file, std::ios::binary);
+  stream.read(start.data(), std::ssize(start));
+  return stream.is_open() && !stream.bad() && kHeader.starts_with(start.substr(0, start.find('\0')));
 }
 
 WorkerLog read_log(const std::filesystem::path& run_folder, WorkerId worker) {

@@ -97,5 +97,7 @@ void write_logs(const std::filesystem::path& run_folder, const Logs& logs);
 /// Empty if the folder has no log of this worker. Passes over the last line of a life if a kill or a power cut tore
 /// it. Throws Error(invalid_argument), with the file and the line, for any other that it cannot read.
 WorkerLog read_log(const std::filesystem::path& run_folder, WorkerId worker);
+/// Whether the file begins as a worker's log does.
+bool holds_log(const std::filesystem::path& file);
 
 }  // namespace taketurns

@@ -1,5 +1,6 @@
 // Writes and reads the files of a run's folder.
 #include <fmt/format.h>
+#include <isa-l/crc64.h>
 
 #include <set>
 
@@ -14,6 +15,8 @@ namespace {
 constexpr std::array<std::string_view, 3> kModes = {"sim", "software", "kernel"};
 constexpr std::array kResults = {"law.txt",      "bounds.csv", "bursts.csv", "flows.csv",
                                  "figures.json", "host.json",  "links.csv",  "report.html"};
+/// The key in run.json for the checksum of the scenario.toml that the run wrote. It is null if the file is the user's.
+constexpr const char* kWrittenScenario = "written_scenario";
 
 Run read_description(const std::filesystem::path& folder) {
   if (!std::filesystem::exists(folder / "run.json")) {
@@ -79,37 +82,67 @@ void refuse_stray_entries(const std::filesystem::path& folder, const Scenario& s
   }
 }
 
-/// A folder with our run.json is ours. In any other, a file with one of our names is the user's.
-void refuse_to_overwrite_others(const std::filesystem::path& folder, const Scenario& scenario) {
-  const auto refuse_if_present = [&](const char* file) {
-    if (!std::filesystem::exists(folder / file)) return;
-    throw Error(ErrorCode::invalid_argument, fmt::format("{} is not from an earlier run, and would be overwritten. "
-                                                         "Choose another folder.",
-                                                         (folder / file).string()));
-  };
-  if (std::filesystem::exists(folder / "run.json")) {
-    const Json json = Json::parse(read_file(folder / "run.json"), nullptr, false);
-    if (json.contains("scenario") && json.contains("random_starts")) return;
+uint64_t checksum(std::string_view text) {
+  return crc64_ecma_refl(0, reinterpret_cast<const unsigned char*>(text.data()), text.size());
+}
+
+[[noreturn]] void refuse_to_overwrite(const std::filesystem::path& file) {
+  throw Error(
+      ErrorCode::invalid_argument,
+      fmt::format("{} is not from an earlier run, and would be overwritten. Choose another folder.", file.string()));
+}
+
+/// The run.json of an earlier run in the folder, if there is one.
+std::optional<Json> earlier_run(const std::filesystem::path& folder) {
+  if (!std::filesystem::exists(folder / "run.json")) return std::nullopt;
+  Json json = Json::parse(read_file(folder / "run.json"), nullptr, false);
+  if (!json.contains("scenario") || !json.contains("random_starts")) refuse_to_overwrite(folder / "run.json");
+  return json;
+}
+
+/// The results and logs that are in the folder. Throws unless an earlier run wrote them all.
+std::vector<std::filesystem::path> earlier_files(const std::filesystem::path& folder, bool holds_run) {
+  std::vector<std::filesystem::path> files;
+  for (const char* name : kResults) {
+    if (std::filesystem::exists(folder / name)) files.push_back(folder / name);
   }
-  refuse_if_present("run.json");
-  for (const char* file : kResults) refuse_if_present(file);
-  if (std::filesystem::exists(folder / "scenario.toml") && read_file(folder / "scenario.toml") != scenario.text) {
-    refuse_if_present("scenario.toml");
+  if (std::filesystem::is_directory(folder / "logs")) {
+    for (const auto& file : std::filesystem::directory_iterator(folder / "logs")) {
+      if (!is_log(file.path())) continue;
+      if (!holds_log(file.path())) refuse_to_overwrite(file.path());
+      files.push_back(file.path());
+    }
   }
+  if (!holds_run && !files.empty()) refuse_to_overwrite(files.front());
+  return files;
+}
+
+/// Whether the folder has a scenario.toml that the user wrote or changed. Earlier releases did not record theirs.
+bool has_users_scenario(const std::filesystem::path& folder, const std::optional<Json>& earlier) {
+  if (!std::filesystem::exists(folder / "scenario.toml")) return false;
+  if (!earlier) return true;
+  return earlier->contains(kWrittenScenario) &&
+         earlier->at(kWrittenScenario) != checksum(read_file(folder / "scenario.toml"));
+}
+
+/// What the folders of one run's hosts have in common.
+Json shared_description(const std::filesystem::path& folder) {
+  return from_json_file(folder / "run.json", [](Json json) {
+    json.erase(kWrittenScenario);
+    return json;
+  });
 }
 
 }  // namespace
 
 void begin_run_folder(const std::filesystem::path& folder, const Scenario& scenario, const std::string& mode) {
   make_folder(folder);
-  refuse_to_overwrite_others(folder, scenario);
-  for (const char* earlier : kResults) std::filesystem::remove(folder / earlier);
-  // The folder may be one that the user keeps other things in, so only our own logs go.
+  const std::optional<Json> earlier = earlier_run(folder);
+  const bool is_users = has_users_scenario(folder, earlier);
+  if (is_users && read_file(folder / "scenario.toml") != scenario.text) refuse_to_overwrite(folder / "scenario.toml");
+  for (const std::filesystem::path& file : earlier_files(folder, earlier.has_value())) std::filesystem::remove(file);
   make_folder(folder / "logs");
-  for (const auto& file : std::filesystem::directory_iterator(folder / "logs")) {
-    if (is_log(file.path())) std::filesystem::remove(file.path());
-  }
-  write_file(folder / "scenario.toml", scenario.text);
+  if (!is_users) write_file(folder / "scenario.toml", scenario.text);
   const Json description = {{"scenario", scenario.name},
                             {"mode", mode},
                             {"policy", to_string(scenario.overrides.policy)},
@@ -117,7 +150,8 @@ void begin_run_folder(const std::filesystem::path& folder, const Scenario& scena
                             {"scale", scenario.scale},
                             {"random_starts", scenario.overrides.random_starts},
                             {"paths", scenario.overrides.paths},
-                            {"untuned", scenario.overrides.untuned}};
+                            {"untuned", scenario.overrides.untuned},
+                            {kWrittenScenario, is_users ? Json() : Json(checksum(scenario.text))}};
   write_file(folder / "run.json", description.dump(1, ' ', false, Json::error_handler_t::replace) + "\n");
 }
 
@@ -144,11 +178,13 @@ Run load_run(std::span<const std::filesystem::path> folders) {
   Run run = read_description(folders.front());
   run.logs.resize(run.scenario.workers.size());
   for (const std::filesystem::path& folder : folders) {
-    for (const char* file : {"scenario.toml", "run.json"}) {
-      if (read_file(folder / file) == read_file(folders.front() / file)) continue;
+    const auto require_same = [&](bool is_same, const char* file) {
+      if (is_same) return;
       throw Error(ErrorCode::invalid_argument, fmt::format("{} and {} are not parts of one run: their {} differ",
                                                            folders.front().string(), folder.string(), file));
-    }
+    };
+    require_same(read_file(folder / "scenario.toml") == read_file(folders.front() / "scenario.toml"), "scenario.toml");
+    require_same(shared_description(folder) == shared_description(folders.front()), "run.json");
     const double drift = clock_drift(folder);
     refuse_stray_logs(folder, run.scenario);
     for (WorkerId worker = 0; worker < run.logs.size(); ++worker) {

@@ -1,5 +1,6 @@
 """What the program does with mistyped commands and options."""
 
+import fcntl
 import json
 import os
 import subprocess
@@ -62,3 +63,12 @@ def test_check_calls_a_tiny_load_small_and_gives_no_warning(tmp_path):
 @pytest.mark.parametrize(("burst", "remedy"), [("1B", "shorter duration"), ("1GB", "larger --scale")])
 def test_check_warns_of_a_long_simulation_and_names_what_shortens_it(tmp_path, burst, remedy):
     assert remedy in check_pair(tmp_path, "168h", "1ms", burst).stderr
+
+
+def test_sim_leaves_a_folder_that_another_run_is_using(tmp_path):
+    folder = os.open(tmp_path, os.O_RDONLY)
+    fcntl.flock(folder, fcntl.LOCK_EX)
+    result = run("sim", SCENARIO, "--scale", "20000", "--out", tmp_path)
+    os.close(folder)
+    assert "in use by another run" in result.stderr
+    assert not list(tmp_path.iterdir())

@@ -143,6 +143,38 @@ TEST_F(RecordTest, ARunReplacesAnEarlierRunButNoOtherFile) {
   EXPECT_EQ(read_file(folder_.path() / "mine" / "scenario.toml"), "precious");
 }
 
+TEST_F(RecordTest, ARunKeepsTheUsersLogsAndDrafts) {
+  const std::filesystem::path log = folder_.path() / "logs" / "worker-17.csv";
+  const std::filesystem::path draft = folder_.path() / "run.json.new";
+  write_file(draft, "precious");
+  for (int earlier_runs = 0; earlier_runs < 2; ++earlier_runs) {
+    write_file(log, "step,loss\n");
+    EXPECT_THAT([&] { begin_run_folder(folder_.path(), scenario_, "sim"); },
+                ThrowsMessage<Error>(HasSubstr("worker-17.csv is not from an earlier run")));
+    EXPECT_EQ(read_file(log), "step,loss\n");
+    std::filesystem::remove(log);
+    begin_run_folder(folder_.path(), scenario_, "sim");
+  }
+  EXPECT_EQ(read_file(draft), "precious");
+}
+
+TEST_F(RecordTest, ARunReplacesOnlyAScenarioThatARunWrote) {
+  Scenario edited = scenario_;
+  edited.text += "# changed\n";
+  const std::filesystem::path file = folder_.path() / "scenario.toml";
+  begin_run_folder(folder_.path(), edited, "sim");
+  begin_run_folder(folder_.path(), scenario_, "sim");
+  EXPECT_EQ(read_file(file), scenario_.text);
+
+  write_file(file, edited.text);
+  for (int plays_of_the_users_file = 0; plays_of_the_users_file < 3; ++plays_of_the_users_file) {
+    EXPECT_THAT([&] { begin_run_folder(folder_.path(), scenario_, "sim"); },
+                ThrowsMessage<Error>(HasSubstr("would be overwritten")));
+    EXPECT_EQ(read_file(file), edited.text);
+    begin_run_folder(folder_.path(), edited, "sim");
+  }
+}
+
 TEST_F(RecordTest, ALogGoesOnAfterATornLine) {
   const LogEntry entry{.kind = LogKind::held, .peer = 3, .iteration = 7, .offset = 9, .digest = UINT64_MAX};
   FileLog(folder_.path(), 0, [] { return -5ms; }).append(entry);
