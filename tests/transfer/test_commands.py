@@ -271,6 +271,29 @@ class Resuming(TransferTest):
             out.write(bytes(SIZE))
         self.completes()
 
+    def test_replaced_bytes_are_kept(self):
+        self.interrupt_at(1_000_000)
+        with self.transfer.out.open("ab") as out:
+            out.write(b"perhaps the user's")
+        self.completes()
+        kept = [file.read_bytes() for file in self.transfer.recv_state.glob("replaced-*")]
+        self.assertEqual(kept, [b"perhaps the user's"])
+
+    def test_more_than_can_be_in_flight_is_no_rubbish(self):
+        self.interrupt_at(1_000_000)
+        os.truncate(self.transfer.out, 200_000_000)
+        self.transfer.send()
+        self.fails(self.transfer.recv(), "diverged: .*out holds other data")
+        self.assertEqual(self.transfer.out.stat().st_size, 200_000_000)
+
+    def test_output_and_state_move_to_another_folder(self):
+        self.interrupt_at(1_000_000)
+        with self.transfer.out.open("ab") as out:
+            out.write(bytes(1000))
+        self.transfer.recv_state = shutil.copytree(self.transfer.recv_state, self.transfer.folder / "new/recv-state")
+        self.transfer.out = Path(shutil.copy(self.transfer.out, self.transfer.folder / "new"))
+        self.completes()
+
     def test_truncated_output(self):
         self.interrupt_at(1_000_000)
         os.truncate(self.transfer.out, 1234)
