@@ -152,6 +152,9 @@ class SendStream : public Stream {
   /// Says whether the application is waiting for an acknowledgement, and queues nothing meanwhile. If none can come
   /// until more is queued, the stream then fails at its timeout. Otherwise it would only show as stalled.
   virtual void set_flushing(bool /*flushing*/) {}
+  /// Says that the application waits for handed_over() to grow before it queues more. Returns for how long the
+  /// receiving application has taken nothing, or zero if a disk or the network is to blame.
+  virtual Duration note_full_queue() { return {}; }
 
   /// On a seekable stream: where the receiver stands, if that is outside what was queued. The queue has then been
   /// dropped, and send() and finish() throw Error(invalid_argument) until seek() is called.

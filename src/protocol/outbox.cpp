@@ -17,7 +17,8 @@ constexpr Duration kMaxRetry = 50ms;
 constexpr size_t kManyStreams = 1000;
 // How long a sender keeps trying to tell the receiver of a saved end or a failure.
 constexpr Duration kLinger = 1s;
-constexpr Duration kSlowSave = 100ms;
+
+bool is_slow_save(const Waiting& waiting) { return waiting.what == Waiting::For::disk && waiting.time >= 100ms; }
 
 }  // namespace
 
@@ -70,6 +71,7 @@ void Outbox::enqueue(Payload message, bool is_end) {
   // An application that sends again after being idle may know that the peer is back, so reconnect at once.
   if (queue_.unreceived() == Bytes()) flow_.connect_soon();
   if (!queue_.has_unsent()) note_progress();
+  if (handed_over() >= queue_.end().messages) unread_since_ = context_.clock.awake();
   if (heartbeat_slack_ > Duration{}) request_timer_.set_by(context_.clock.now() + kHeartbeat);
   queue_.push(std::move(message), is_end);
   if (is_replaying()) reconcile();
@@ -79,6 +81,11 @@ void Outbox::enqueue(Payload message, bool is_end) {
   }
   on_queue_changed();
   flow_.on_data_ready(*this);
+}
+
+Duration Outbox::note_full_queue() {
+  return state_ == StreamState::stalled || is_slow_save(peer_waiting()) ? Duration{}
+                                                                        : context_.clock.awake() - unread_since_;
 }
 
 void Outbox::seek(const Cursor& place) {
@@ -226,6 +233,7 @@ void Outbox::follow_acknowledgement() {
 void Outbox::follow_hand_over(uint64_t messages) {
   if (!is_verified() || messages <= handed_over_) return;
   handed_over_ = messages;
+  unread_since_ = context_.clock.awake();
   if (!durable_) queue_.release_before(messages);
   notify();
 }
@@ -262,6 +270,8 @@ void Outbox::on_frame(const Status& status) {
   const Waiting receiver = status.waiting.read();
   if (status.credit.messages_below == 0) return on_opening_heartbeat(receiver);
   if (!has_answer()) return;
+  const uint64_t handed_over = status.credit.messages_below - Credit::kMaxMessagesAhead;
+  queue_.on_handed_over(handed_over);
   // Heartbeats do not count as life on a path that loses all the data.
   if (!queue_.is_blocked()) on_heartbeat(receiver);
   if (std::exchange(awaits_status_, false)) {
@@ -278,9 +288,7 @@ void Outbox::on_frame(const Status& status) {
   follow_commit(status.committed);
   if (status.replayed && is_replaying()) check_replay(*status.replayed);
   // Messages must be kept until their commit is saved, so while the receiver's disk is slow they free no queue space.
-  if (receiver.what != Waiting::For::disk || receiver.time < kSlowSave) {
-    follow_hand_over(status.credit.messages_below - Credit::kMaxMessagesAhead);
-  }
+  if (!is_slow_save(receiver)) follow_hand_over(handed_over);
   if (status.finished && reported_commit_.ended) mark_finished();
   on_queue_changed();
 }

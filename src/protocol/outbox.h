@@ -25,6 +25,7 @@ class Outbox final : public SendStream, public StreamEnd {
   Cursor queued() const override { return queue_.end(); }
   uint64_t handed_over() const override { return std::max(handed_over_, queue_.base().messages); }
   void set_flushing(bool flushing) override { is_flushing_ = flushing; }
+  Duration note_full_queue() override;
   std::optional<Cursor> seek_request() const override { return seek_request_; }
   void seek(const Cursor& place) override;
 
@@ -101,6 +102,7 @@ class Outbox final : public SendStream, public StreamEnd {
   std::optional<Cursor> last_verified_commit_;  // This keeps `verified_commit_` across changes of binding.
   Cursor acknowledged_;                         // This covers a queued message only if that very message was committed.
   uint64_t handed_over_ = 0;
+  Time unread_since_;  // Messages have waited since then, by Clock::awake(), and none has been handed over.
 
   Binding binding_;
   Attachment attachment_ = Attachment::offered;

@@ -28,7 +28,7 @@ void SendQueue::reset(const Cursor& start) {
   pins_.revoke_all();
   messages_.clear();
   lost_.clear();
-  losses_in_a_row_ = 0;
+  losses_in_a_row_ = arrived_ = 0;
   base_ = start;
   next_ = digested_ = {start.messages};
   digest_ = start.digest;
@@ -46,7 +46,7 @@ void SendQueue::set_known_prefix(const Cursor& prefix) {
 
 void SendQueue::send_from(uint64_t message) {
   lost_.clear();
-  losses_in_a_row_ = 0;
+  losses_in_a_row_ = arrived_ = 0;
   next_ = {message};
   digest_until({std::min(message, end().messages)});
   unreceived_ = {};
@@ -69,7 +69,7 @@ void SendQueue::release_before(uint64_t message) {
 }
 
 std::optional<Fragment> SendQueue::peek(uint32_t max_length, const Credit& credit) {
-  while (!lost_.empty() && lost_.front().message < base_.messages) lost_.pop_front();
+  drop_needless_losses();
   if (!lost_.empty()) {
     const Fragment& lost = lost_.front();
     return Fragment{lost.message, lost.offset, std::min(lost.length, max_length)};
@@ -105,6 +105,23 @@ void SendQueue::take(const Fragment& fragment) {
 
 void SendQueue::on_received(const Fragment& fragment) {
   losses_in_a_row_ = 0;
+  count_as_received(fragment);
+}
+
+void SendQueue::on_handed_over(uint64_t messages) {
+  if (messages <= arrived_) return;
+  arrived_ = messages;
+  losses_in_a_row_ = 0;
+  drop_needless_losses();
+}
+
+// Once its application is far enough ahead, the receiver cannot expand these messages' short numbers, so it would never
+// acknowledge another copy.
+void SendQueue::drop_needless_losses() {
+  while (!lost_.empty() && has_arrived(lost_.front())) count_as_received(lost_.pop_front());
+}
+
+void SendQueue::count_as_received(const Fragment& fragment) {
   // A stream that fails drops its queue while packets are still in flight.
   if (fragment.message - base_.messages >= messages_.size()) return;
   assert(fragment.length <= at(fragment.message).unreceived);
@@ -115,6 +132,7 @@ void SendQueue::on_received(const Fragment& fragment) {
 
 // Adjacent lost fragments are merged, because a short fragment from the middle of a message would end its batch.
 void SendQueue::on_lost(const Fragment& fragment) {
+  if (has_arrived(fragment)) return count_as_received(fragment);
   ++losses_in_a_row_;
   if (Fragment* last = lost_.empty() ? nullptr : &lost_.back();
       last != nullptr && last->message == fragment.message && last->offset + last->length == fragment.offset) {

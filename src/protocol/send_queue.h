@@ -59,6 +59,8 @@ class SendQueue {
 
   void on_received(const Fragment& fragment);
   void on_lost(const Fragment& fragment);
+  /// The receiver has the first `messages` whole, even if copies of their fragments are lost.
+  void on_handed_over(uint64_t messages);
   /// Whether so much has been lost since anything arrived that the path seems to carry no data.
   bool is_blocked() const { return losses_in_a_row_ >= kBlockingLosses; }
 
@@ -78,6 +80,9 @@ class SendQueue {
 
   Queued& at(uint64_t message) { return messages_[message - base_.messages]; }
   const Queued& at(uint64_t message) const { return messages_[message - base_.messages]; }
+  bool has_arrived(const Fragment& fragment) const { return fragment.message < std::max(arrived_, base_.messages); }
+  void drop_needless_losses();
+  void count_as_received(const Fragment& fragment);
   void digest_until(Position position);
   void absorb(ByteSpan bytes, uint64_t offset);
 
@@ -86,6 +91,7 @@ class SendQueue {
   Ring<Queued> messages_;
   Ring<Fragment> lost_;
   uint64_t losses_in_a_row_ = 0;
+  uint64_t arrived_ = 0;  // The receiver is known to have this many messages.
   Position next_;
   Position digested_;
   uint64_t digest_ = 0;

@@ -252,7 +252,7 @@ void StreamEnd::watch() {
   if (state_ == StreamState::flowing && (silent >= stall_after || obstructed)) enter(StreamState::stalled);
   const Duration next = state_ == StreamState::flowing ? std::min(stall_after, timeout_) : timeout_;
   // Waking often lets the clock measure a pause of this process closely.
-  watchdog_.set(context_.clock.now() + std::min(next - silent, stall_after));
+  watchdog_.set(context_.clock.now() + std::min({next - silent, stall_after, timeout_ / 4}));
   if (obstructed || file_.is_writing() || replay_wait() > Duration{}) watch_wait();
 }
 

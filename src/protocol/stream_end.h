@@ -50,6 +50,7 @@ class StreamEnd {
 
   StreamStatus describe() const;
   Waiting waiting() const;
+  const Waiting& peer_waiting() const { return peer_waiting_; }
   Duration own_disk_wait() const;
   bool is_over() const { return state_ == StreamState::finished || state_ == StreamState::failed; }
   Duration silence() const { return context_.clock.awake() - last_heard_; }

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <thread>
 
@@ -12,17 +13,26 @@ namespace taketurns {
 namespace {
 
 constexpr const char* kLockFile = ".lock";
+constexpr mode_t kPrivateFile = S_IRUSR | S_IWUSR;
 constexpr Bytes kMaxStateFile{1 << 20};
 
 Descriptor open_folder(const std::filesystem::path& path) {
   return Descriptor(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
 }
 
+// Whoever can write the state can make a stream skip or repeat data. The folders above are left to the umask.
+void create_private_folder(const std::filesystem::path& path, std::error_code& problem) {
+  const std::filesystem::path folder = path.has_filename() ? path : path.parent_path();
+  if (folder.has_parent_path()) std::filesystem::create_directories(folder.parent_path(), problem);
+  if (!problem && mkdir(folder.c_str(), S_IRWXU) != 0 && errno != EEXIST)
+    problem.assign(errno, std::generic_category());
+}
+
 }  // namespace
 
 StateFolder::StateFolder(std::filesystem::path path) : path_(std::move(path)) {
   std::error_code problem;
-  std::filesystem::create_directories(path_, problem);
+  create_private_folder(path_, problem);
   if (!problem) real_path_ = std::filesystem::canonical(path_, problem);
   if (problem) {
     throw Error(ErrorCode::storage,
@@ -48,15 +58,24 @@ void StateFolder::sync_folders_once() {
 }
 
 StateFolder::~StateFolder() {
-  flock(lock_.get(), LOCK_UN);  // Closing is not enough if a forked child shares the descriptor.
+  // Closing is not enough if a forked child shares the descriptors.
+  flock(lock_.get(), LOCK_UN);
+  flock(folder_.get(), LOCK_UN);
 }
 
+// The folder's own lock survives a cleaner that removes the empty lock file. Only the file's lock reaches other hosts
+// on a network file system.
 void StateFolder::lock() {
-  lock_ = Descriptor(openat(folder_.get(), kLockFile, O_RDWR | O_CREAT | O_CLOEXEC, 0666));
+  lock_ = Descriptor(openat(folder_.get(), kLockFile, O_RDWR | O_CREAT | O_CLOEXEC, kPrivateFile));
   require(static_cast<bool>(lock_), "create", kLockFile);
+  take_lock(lock_, kLockFile);
+  take_lock(folder_, "");
+}
+
+void StateFolder::take_lock(const Descriptor& target, const std::string& file) {
   // A process that was killed a moment ago holds the lock until the kernel has taken it down.
-  for (int tries_left = 50; flock(lock_.get(), LOCK_EX | LOCK_NB) != 0; --tries_left) {
-    require(errno == EWOULDBLOCK, "lock", kLockFile);
+  for (int tries_left = 50; flock(target.get(), LOCK_EX | LOCK_NB) != 0; --tries_left) {
+    require(errno == EWOULDBLOCK, "lock", file);
     if (tries_left == 0) {
       throw Error(ErrorCode::storage,
                   fmt::format("the state folder {} is in use by another process or endpoint", path_.string()));
@@ -94,7 +113,7 @@ void StateFolder::write(const std::string& file, size_t offset, std::span<const 
       const std::lock_guard guard(mutex_);
       unsynced_names_.insert(file);
     }
-    target = Descriptor(openat(folder_.get(), file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666));
+    target = Descriptor(openat(folder_.get(), file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, kPrivateFile));
   }
   require(static_cast<bool>(target), "open", file);
   for (size_t done = 0; done < bytes.size();) {

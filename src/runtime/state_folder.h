@@ -25,6 +25,7 @@ class StateFolder {
 
  private:
   void lock();
+  void take_lock(const Descriptor& target, const std::string& file);
   void sync_folders_once();
   void sync_name(const std::string& file);
   void require(bool succeeded, const char* action, const std::string& file) const;

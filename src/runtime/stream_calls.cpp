@@ -44,11 +44,9 @@ bool SendCalls::is_ready_for(Bytes size) {
   const uint64_t handed_over = std::min(stream_.handed_over(), last_queued_.messages);
   while (costs_.size() > last_queued_.messages - handed_over) total_cost_ -= costs_.pop_front();
   const Bytes needed = total_cost_ + cost_of(size);
-  if (needed > queue_limit_ && queue_limit_ < grown_limit_) {
-    const Waiting waiting = stream_.status().waiting;
-    if (waiting.what == Waiting::For::credit && waiting.time >= kGrowAfter) queue_limit_ = grown_limit_;
-  }
-  return stream_.seek_request() || costs_.empty() || needed <= queue_limit_;
+  if (stream_.seek_request() || costs_.empty() || needed <= queue_limit_) return true;
+  if (stream_.note_full_queue() >= kGrowAfter) queue_limit_ = grown_limit_;
+  return needed <= queue_limit_;
 }
 
 bool SendCalls::send(Payload message) {

@@ -88,6 +88,23 @@ TEST_F(VisibleFailure, OwnPauseIsNotBlamedOnThePeer) {
   EXPECT_TRUE(finishes(*sender, *sink));
 }
 
+TEST(FrozenJob, OutlivesTheShortestTimeout) {
+  for (Duration phase = 0ms; phase < 500ms; phase += 25ms) {
+    TwoMachines pair;
+    const Sink& sink = pair.b.open_sink({.timeout = 500ms});
+    SendStream& sender = pair.a.open_sender(pair.b, {.timeout = 500ms});
+    pair.bed.run_for(1s + phase);
+    pair.a.host.pause();
+    pair.b.host.pause();
+    pair.bed.run_for(2s);
+    pair.b.host.resume();
+    pair.bed.run_for(20ms);
+    pair.a.host.resume();
+    sender.finish();
+    EXPECT_TRUE(pair.finishes(sender, sink)) << to_string(phase);
+  }
+}
+
 TEST_F(VisibleFailure, DeathIsNoEnd) {
   start_flowing(2s);
   a.host.kill();

@@ -76,6 +76,25 @@ TEST(FolderDisk, CannotBeShared) {
   EXPECT_THAT([&] { FolderDisk(folder / ".", wake_nobody); }, throws_error(ErrorCode::storage, "is in use"));
 }
 
+TEST(FolderDisk, StaysLockedWithoutItsLockFile) {
+  const TemporaryFolder folder;
+  const FolderDisk disk(folder.path(), wake_nobody);
+  ASSERT_TRUE(std::filesystem::remove(folder / ".lock"));
+  EXPECT_THAT([&] { FolderDisk(folder.path(), wake_nobody); }, throws_error(ErrorCode::storage, "in use"));
+}
+
+TEST(FolderDisk, IsPrivateWhateverTheUmask) {
+  const TemporaryFolder folder;
+  const mode_t earlier = umask(0);
+  FolderDisk disk(folder / "state/", wake_nobody);
+  EXPECT_EQ(outcome_of_write(disk, "cursor"), "");
+  umask(earlier);
+  using std::filesystem::perms;
+  for (const char* name : {"state", "state/cursor", "state/.lock"}) {
+    EXPECT_EQ(std::filesystem::status(folder / name).permissions() & ~perms::owner_all, perms::none) << name;
+  }
+}
+
 TEST(FolderDisk, ReportsAFullDiskAndGoesOn) {
   const TemporaryFolder folder;
   std::filesystem::create_symlink("/dev/full", folder / "cursor");

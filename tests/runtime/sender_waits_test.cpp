@@ -10,7 +10,7 @@ namespace {
 
 class SenderWaits : public EndpointPair {
  protected:
-  /// Opens a sender whose callback answers each seek. Its receiver takes one message, and then dies with its disk.
+  /// Opens a sender whose callback answers each seek. Its receiver takes one message, and then closes.
   void deliver_to_a_doomed_receiver(std::optional<Bytes> queue_limit = {}) {
     SenderOptions options{seekable_};
     options.on_change = [this] {
@@ -21,15 +21,14 @@ class SenderWaits : public EndpointPair {
     receiver_ = right_.open_receiver("stream", {seekable_});
     sender_->send(message_, kPatient);
     receiver_->commit(receiver_->receive(kPatient).end, kPatient);
-    right_.close();
+    receiver_->close();
     sender_->send(message_, kPatient);
   }
 
-  /// Returns the result of a call that is waiting when the receiver returns.
+  /// Returns the result of a call that is waiting when the receiver returns without its message.
   bool result_across_a_seek(const std::function<bool()>& call) {
     std::future<bool> result = start(call);
-    right_ = Endpoint(options_for("empty", address_.port));
-    receiver_ = right_.open_receiver("stream", {seekable_});
+    receiver_ = right_.open_receiver("stream", {{.durable = true, .resume_from = Cursor{}, .seekable = true}});
     return result.get();
   }
 
