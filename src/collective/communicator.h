@@ -34,6 +34,7 @@ class Communicator {
   bool withdraw(uint64_t id) { return point_to_point_.withdraw(id); }
   void set_timeout(Duration timeout) { membership_.set_timeout(timeout); }
   void abort(std::string_view reason);
+  void fail(const Error& error) { membership_.fail(error); }
   /// Fails the group on every rank, for a cause that lies in this process.
   void fail_locally(const Error& error);
   void close(std::function<void()> on_closed);

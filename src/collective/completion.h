@@ -8,14 +8,17 @@
 
 namespace taketurns::collective {
 
+struct Attention {
+  Duration waited{};        // Only this time counts against a send's or receive's timeout.
+  bool is_watched = false;  // Whether the application waits for the operation now, by any means.
+};
+
 /// An operation's timeout, and the way to report its outcome.
 struct Completion {
   Duration timeout;
   /// Called once, when no buffer is in use any more. For a receive, `source` is the rank that sent the message.
   std::function<void(const std::optional<Error>& error, int source)> finish;
-  /// Returns how long callers have waited for the operation. Only that time counts against a send's or receive's
-  /// timeout.
-  std::function<Duration()> waited;
+  std::function<Attention()> attention;
   /// Tells the operation from the others of its group.
   uint64_t id = 0;
 };

@@ -17,7 +17,6 @@ namespace taketurns {
 /// operation fails with the cause.
 class GroupEndpoint::State : public std::enable_shared_from_this<State> {
  public:
-  using Groups = std::list<collective::Communicator>;
   using OperationState = std::shared_ptr<Operation::State>;
 
   explicit State(const GroupEndpointOptions& options);
@@ -29,8 +28,15 @@ class GroupEndpoint::State : public std::enable_shared_from_this<State> {
   /// Why the endpoint has stopped, if it has.
   std::optional<Error> failure() const { return has_failed_ ? failure_ : std::nullopt; }
 
+  Deliveries& deliveries() { return reactor_.deliveries(); }
+
   /// Runs an action at once, with sole use of the transport. Throws its Error, or the endpoint's.
-  void call(const std::function<void(collective::Environment&, Groups&)>& action);
+  void call(const std::function<void(Transport&)>& action);
+  /// Makes the group's Communicator.
+  void open(std::shared_ptr<collective::GroupState> group, const GroupOptions& options,
+            collective::Communicator::Callbacks callbacks);
+  /// Closes it, and returns once all the group's operations have ended.
+  void close(collective::GroupState& group) noexcept;
   /// Runs an action as a callback of the transport, in the order of these calls, unless the group has closed or the
   /// endpoint has stopped.
   void post(std::shared_ptr<collective::GroupState> group, std::function<void(collective::Communicator&)> action);
@@ -44,14 +50,23 @@ class GroupEndpoint::State : public std::enable_shared_from_this<State> {
   /// Serves the transport until the operation is done or the limit has passed.
   void wait_for(const Operation::State& operation, Duration limit);
 
-  /// For callbacks of the transport.
-  Groups& groups() { return groups_; }
-
  private:
   struct InOrderOfCalls {
     bool operator()(const OperationState& left, const OperationState& right) const {
       return left->id() != right->id() ? left->id() < right->id() : left < right;
     }
+  };
+
+  struct Member {
+    Member(std::shared_ptr<collective::GroupState> shared, collective::Environment& environment,
+           const GroupOptions& options, collective::Communicator::Callbacks callbacks)
+        : group(std::move(shared)), communicator(environment, options, std::move(callbacks)) {
+      group->communicator = &communicator;
+    }
+    ~Member() { group->communicator = nullptr; }
+
+    std::shared_ptr<collective::GroupState> group;
+    collective::Communicator communicator;
   };
 
   void record_refusal(const Address& peer);
@@ -72,7 +87,7 @@ class GroupEndpoint::State : public std::enable_shared_from_this<State> {
   /// Whether the last operation was waited for as soon as it had begun. The next one then probably will be too, and
   /// waking the background thread for it would only add two hand-overs.
   bool caller_waits_promptly_ = false;
-  Groups groups_;
+  std::list<Member> groups_;
 };
 
 }  // namespace taketurns

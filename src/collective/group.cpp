@@ -95,37 +95,29 @@ class Group::Implementation {
         state_(*endpoint.state_),
         group_(std::make_shared<GroupState>(endpoint.state_)),
         timeout_(options.timeout) {
-    state_.call([&](collective::Environment& environment, GroupEndpoint::State::Groups& groups) {
-      group_->communicator = groups.emplace(groups.end(), environment, options, recording_in(group_));
-    });
+    state_.open(group_, options, recording_in(group_));
   }
 
-  /// Callbacks may go on using the group until this returns.
-  void close() {
-    const Operation closing = state_.start(make_operation(Kind::closing), [this](const OperationState& operation) {
-      (*group_->communicator)->close([this, operation] {
-        state_.groups().erase(*std::exchange(group_->communicator, std::nullopt));
-        state_.finish(operation);
-      });
-    });
-    closing.wait_for(kForever);
+  /// Callbacks may go on using the group until this returns. One that calls it cannot wait for those behind it.
+  void close() noexcept {
+    state_.close(*group_);
+    if (Deliveries::in_callback()) return;
     while (const size_t left = group_->operations_not_done) group_->operations_not_done.wait(left);
   }
 
   template <class Action>
   Operation start(Kind kind, Action action) {
-    return state_.start(make_operation(kind), [&state = state_, group = group_, action = std::move(action),
-                                               timeout = timeout_.load()](const OperationState& operation) {
-      if (!group->communicator) return state.finish(operation, Communicator::closed_error());
-      const auto finish = [&state, operation](const std::optional<Error>& error, int source) {
-        state.finish(operation, error, source);
-      };
-      action(**group->communicator,
-             Completion{timeout, finish, [operation] { return operation->waited(); }, operation->id()});
-    });
+    return state_.start(
+        std::make_shared<Operation::State>(group_, kind), [&state = state_, group = group_, action = std::move(action),
+                                                           timeout = timeout_.load()](const OperationState& operation) {
+          if (group->communicator == nullptr) return state.finish(operation, Communicator::closed_error());
+          const auto finish = [&state, operation](const std::optional<Error>& error, int source) {
+            state.finish(operation, error, source);
+          };
+          action(*group->communicator,
+                 Completion{timeout, finish, [operation] { return operation->attention(); }, operation->id()});
+        });
   }
-
-  OperationState make_operation(Kind kind) const { return std::make_shared<Operation::State>(group_, kind); }
 
   Operation submit(Plan plan, ElementType type = {}) {
     plan.call.element = type;

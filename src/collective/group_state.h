@@ -2,12 +2,12 @@
 #pragma once
 
 #include <atomic>
-#include <list>
 #include <map>
 #include <mutex>
 #include <set>
 
 #include "collective/communicator.h"
+#include "runtime/home_process.h"
 
 namespace taketurns::collective {
 
@@ -16,13 +16,15 @@ struct GroupState {
 
   CallOrder::Id next_id() { return ++last_id; }
 
+  const HomeProcess home;
   const std::weak_ptr<GroupEndpoint::State> endpoint;  // It outlives every operation that has not ended.
   std::atomic<CallOrder::Id> last_id = CallOrder::kEnd;
   std::atomic<size_t> operations_not_done = 0;
+  std::atomic<uint64_t> operations_ended = 0;
   std::atomic<uint64_t> progress = 0;
 
   // These are used only with the endpoint locked.
-  std::optional<std::list<Communicator>::iterator> communicator;  // Until the group has closed.
+  Communicator* communicator = nullptr;  // Until the group has closed.
   std::weak_ptr<Operation::State> last_ended_collective;
 
   std::mutex mutex;  // It guards the rest.

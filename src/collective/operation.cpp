@@ -1,33 +1,13 @@
+#include <cxxabi.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 
+#include "base/despite_exceptions.h"
 #include "collective/endpoint_state.h"
 #include "collective/place.h"
 
 namespace taketurns {
-namespace {
-
-Time real_now() { return std::chrono::steady_clock::now(); }
-
-}  // namespace
-
-/// While it lives, the operation counts as waited for.
-class Operation::State::Waiting {
- public:
-  explicit Waiting(State& state) : state_(state) {
-    const std::lock_guard lock(state_.mutex_);
-    if (state_.waiters_++ == 0) state_.waiting_since_ = real_now();
-  }
-  Waiting(const Waiting&) = delete;
-  ~Waiting() {
-    const std::lock_guard lock(state_.mutex_);
-    if (--state_.waiters_ == 0) state_.waited_ += real_now() - state_.waiting_since_;
-  }
-
- private:
-  State& state_;
-};
 
 Operation::State::State(std::shared_ptr<collective::GroupState> group, Kind kind)
     : group_(std::move(group)), kind_(kind), id_(group_->next_id()) {
@@ -38,15 +18,16 @@ Operation::State::~State() {
   if (phase_ != Phase::done && --group_->operations_not_done == 0) group_->operations_not_done.notify_all();
 }
 
-void Operation::State::end(const std::optional<Error>& error, int source) {
+void Operation::State::end(Deliveries& deliveries, const std::optional<Error>& error, int source) noexcept {
   error_ = error;
   source_ = source;
   phase_ = Phase::ended;
+  ++group_->operations_ended;
   if (kind_ == Kind::collective) {
     const Pointer previous = std::exchange(group_->last_ended_collective, weak_from_this()).lock();
     if (previous && previous->precede(shared_from_this())) return;
   }
-  conclude(shared_from_this());
+  if (const Pointer due = conclude(shared_from_this())) due->list_on(deliveries);
 }
 
 bool Operation::State::precede(Pointer next) {
@@ -56,14 +37,13 @@ bool Operation::State::precede(Pointer next) {
   return true;
 }
 
-void Operation::State::conclude(Pointer operation) {
+Operation::State::Pointer Operation::State::conclude(Pointer operation) {
   while (operation) {
-    if (std::optional<Pointer> next = operation->try_to_conclude()) {
-      operation = std::move(*next);
-    } else {
-      operation->run_callbacks();
-    }
+    std::optional<Pointer> next = operation->try_to_conclude();
+    if (!next) break;
+    operation = std::move(*next);
   }
+  return operation;
 }
 
 std::optional<Operation::State::Pointer> Operation::State::try_to_conclude() {
@@ -75,50 +55,79 @@ std::optional<Operation::State::Pointer> Operation::State::try_to_conclude() {
   return std::move(next_);
 }
 
-void Operation::State::run_callbacks() {
+void Operation::State::list_on(Deliveries& deliveries) noexcept {
+  std::unique_lock lock(mutex_);
+  std::shared_ptr<Delivery> delivery = std::move(delivery_);
+  lock.unlock();
+  deliveries.add(std::move(delivery));
+}
+
+void Operation::State::deliver(Pointer operation) {
+  std::exception_ptr thrown;
+  while (operation) {
+    if (std::exception_ptr failure = operation->run_callbacks()) thrown = std::move(failure);
+    operation = conclude(std::move(operation));
+    // If the endpoint is being destroyed, its list may end with this delivery.
+    if (const auto endpoint = operation ? operation->group_->endpoint.lock() : nullptr)
+      std::exchange(operation, nullptr)->list_on(endpoint->deliveries());
+  }
+  if (thrown) std::rethrow_exception(thrown);
+}
+
+std::exception_ptr Operation::State::run_callbacks() {
   std::list<std::function<void()>> callbacks;
   {
     const std::lock_guard lock(mutex_);
     callbacks.swap(callbacks_);
+    delivery_.reset();
   }
   caller_ = std::this_thread::get_id();
   std::exception_ptr thrown;
   for (; !callbacks.empty(); callbacks.pop_front()) {
     try {
       callbacks.front()();
+    } catch (const abi::__forced_unwind&) {  // The thread is being cancelled, or is exiting.
+      throw;
     } catch (...) {
       thrown = std::current_exception();
     }
   }
   caller_ = std::thread::id();
-  if (!thrown) return;
-  conclude(shared_from_this());
-  std::rethrow_exception(thrown);
+  return thrown;
 }
 
-Duration Operation::State::waited() {
-  const std::lock_guard lock(mutex_);
-  return waiters_ == 0 ? waited_ : waited_ + (real_now() - waiting_since_);
+void Operation::State::spread_failure() const {
+  if (kind_ == Kind::collective || !error_ || error_->code() == ErrorCode::cancelled) return;
+  despite_exceptions([this] {  // They have failed the group already, or this is a forked child.
+    if (const auto endpoint = group_->endpoint.lock())
+      endpoint->post(group_, [error = *error_](collective::Communicator& communicator) { communicator.fail(error); });
+  });
 }
 
-void Operation::extend_timeout(Duration more) const {
-  const std::lock_guard lock(state_->mutex_);
-  state_->waited_ = std::max(state_->waited_ - std::clamp(more, Duration(0), kForever), -kForever);
-}
+void Operation::extend_timeout(Duration more) const { state_->attention_.extend(more); }
 
-bool Operation::done() const { return state_->is_done(); }
+bool Operation::done() const {
+  if (state_->is_done()) return true;
+  if (state_->kind_ != State::Kind::collective) state_->attention_.poll(state_->group_->operations_ended);
+  return false;
+}
 
 bool Operation::wait_for(Duration limit, Counted counted) const {
-  if (done() || limit <= Duration(0)) return done();
-  limit = std::min(limit, kForever);
-  const Time end = real_now() + limit;
-  std::optional<State::Waiting> waiting;
-  if (counted == Counted::yes) waiting.emplace(*state_);
-  if (const auto endpoint = state_->group_->endpoint.lock()) endpoint->wait_for(*state_, limit);
-  if (done()) return true;
+  if (limit > Duration(0) && !state_->is_done()) state_->wait_for(std::min(limit, kForever), counted);
+  if (!(limit <= Duration(0) && counted == Counted::yes ? done() : state_->is_done())) return false;
+  if (limit > Duration(0) || counted == Counted::yes) state_->spread_failure();
+  return true;
+}
+
+void Operation::State::wait_for(Duration limit, Counted counted) {
+  const Time end = std::chrono::steady_clock::now() + limit;
+  group_->home.require_current();
+  if (Deliveries::in_callback()) throw Error(ErrorCode::invalid_argument, "a callback cannot wait for an operation");
+  const collective::AttentionMeter::Wait wait(attention_, counted);
+  if (const auto endpoint = group_->endpoint.lock()) endpoint->wait_for(*this, limit);
   // Callbacks may still be running after their endpoint has stopped.
-  std::unique_lock lock(state_->mutex_);
-  return state_->concluded_.wait_until(lock, end, [this] { return done(); });
+  std::unique_lock lock(mutex_);
+  concluded_.wait_until(lock, end, [this] { return is_done(); });
 }
 
 void Operation::wait(Duration limit) const {
@@ -127,9 +136,9 @@ void Operation::wait(Duration limit) const {
   if (const std::optional<Error> failure = error()) throw Error(*failure);
 }
 
-std::optional<Error> Operation::error() const { return done() ? state_->error_ : std::nullopt; }
+std::optional<Error> Operation::error() const { return state_->is_done() ? state_->error_ : std::nullopt; }
 
-int Operation::source() const { return done() ? state_->source_ : -1; }
+int Operation::source() const { return state_->is_done() ? state_->source_ : -1; }
 
 bool Operation::withdraw() const {
   const auto endpoint = state_->group_->endpoint.lock();
@@ -139,19 +148,33 @@ bool Operation::withdraw() const {
 uint64_t Operation::progress() const { return state_->group_->progress; }
 
 void Operation::on_done(std::function<void()> action) const {
-  if (done() || state_->kind_ != State::Kind::collective) return notify(std::move(action));
+  if (state_->kind_ != State::Kind::collective) {
+    state_->attention_.wait_from_now_on();
+    return notify([&state = *state_, action = std::move(action)] {
+      state.spread_failure();
+      action();
+    });
+  }
+  if (state_->is_done()) return action();
   notify([place = std::make_shared<collective::Place>(state_->group_, state_->id_), action = std::move(action)] {
     place->fill(action);
   });
 }
 
 void Operation::notify(std::function<void()> action) const {
+  if (state_->is_done()) return action();
+  state_->group_->home.require_current();
+  if (const auto endpoint = state_->group_->endpoint.lock()) endpoint->deliveries().start();
   std::list<std::function<void()>> callback;
   callback.push_back(std::move(action));
+  auto delivery = std::make_shared<Delivery>([state = state_] { State::deliver(state); });
   std::unique_lock lock(state_->mutex_);
-  if (!done()) return state_->callbacks_.splice(state_->callbacks_.end(), callback);
-  lock.unlock();
-  callback.front()();
+  if (state_->is_done()) {
+    lock.unlock();
+    return callback.front()();
+  }
+  if (state_->callbacks_.empty()) state_->delivery_ = std::move(delivery);
+  state_->callbacks_.splice(state_->callbacks_.end(), callback);
 }
 
 }  // namespace taketurns

@@ -5,7 +5,9 @@
 #include <mutex>
 #include <thread>
 
+#include "collective/attention.h"
 #include "collective/group_state.h"
+#include "runtime/deliveries.h"
 
 namespace taketurns {
 
@@ -13,7 +15,7 @@ namespace taketurns {
 /// and, if it is a collective, once the group's earlier collectives are done.
 class Operation::State : public std::enable_shared_from_this<State> {
  public:
-  enum class Kind : uint8_t { collective, send, receive, closing };
+  enum class Kind : uint8_t { collective, send, receive };
 
   State(std::shared_ptr<collective::GroupState> group, Kind kind);
   ~State();
@@ -22,26 +24,32 @@ class Operation::State : public std::enable_shared_from_this<State> {
   /// It is true too while the calling thread runs the operation's callbacks.
   bool is_done() const { return phase_ == Phase::done || caller_ == std::this_thread::get_id(); }
   /// Call it with the endpoint locked, and for a group's collectives in their order.
-  void end(const std::optional<Error>& error, int source);
-  /// For how long some thread has waited for it, less any extension of its timeout.
-  Duration waited();
+  void end(Deliveries& deliveries, const std::optional<Error>& error, int source = -1) noexcept;
+  collective::Attention attention() const { return attention_.read(); }
 
   bool has_begun = false;  // Whether its group has been given it. The endpoint's lock guards this.
 
  private:
   friend class Operation;
-  class Waiting;
   using Pointer = std::shared_ptr<State>;
 
   enum class Phase : uint8_t { running, ended, done };
 
   /// Returns false if the operation is done already.
   bool precede(Pointer next);
-  /// Takes an operation whose predecessors are done, and then its successors, as far as they go without a callback.
-  static void conclude(Pointer operation);
+  /// Makes an operation whose predecessors are done, and then its successors, done. Returns the first that has
+  /// callbacks to run instead, if there is one.
+  static Pointer conclude(Pointer operation);
   /// Makes it done and returns its successor, unless it has callbacks to run.
   std::optional<Pointer> try_to_conclude();
-  void run_callbacks();
+  /// Runs the callbacks of an operation whose turn it is, and passes the turn on.
+  static void deliver(Pointer operation);
+  /// Returns what a callback threw.
+  std::exception_ptr run_callbacks();
+  void wait_for(Duration limit, Counted counted);
+  void list_on(Deliveries& deliveries) noexcept;
+  /// A send or receive that lacks its peer ends alone, and fails the group once the application waits for it.
+  void spread_failure() const;
 
   const std::shared_ptr<collective::GroupState> group_;
   const Kind kind_;
@@ -54,9 +62,8 @@ class Operation::State : public std::enable_shared_from_this<State> {
   std::list<std::function<void()>> callbacks_;
   std::atomic<std::thread::id> caller_;  // The thread that runs them.
   Pointer next_;                         // The collective that has ended after this one, and waits for it to be done.
-  int waiters_ = 0;
-  Time waiting_since_;
-  Duration waited_{};  // In all the waits before waiting_since_.
+  std::shared_ptr<Delivery> delivery_;   // It is made with the first callback, since ending must not need memory.
+  collective::AttentionMeter attention_;
 };
 
 }  // namespace taketurns

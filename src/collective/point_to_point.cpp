@@ -272,7 +272,7 @@ void PointToPoint::check_deadlines() {
 }
 
 void PointToPoint::check_deadline(Pending& operation, std::string_view verb) {
-  const Duration before = std::exchange(operation.waited, operation.completion.waited());
+  const Duration before = std::exchange(operation.waited, operation.completion.attention().waited);
   const Duration left = operation.completion.timeout - operation.waited;
   const Duration until_inquiry = left - Membership::inquiry_lead(operation.completion.timeout);
   if (operation.waited == before) return timer_.fire_by(transport_.now() + std::max(until_inquiry, kWaiterCheck));

@@ -129,5 +129,87 @@ TEST_P(Callbacks, MayUseAGroupThatIsBeingDestroyed) {
   EXPECT_EQ(codes, std::vector(5, ErrorCode::cancelled));
 }
 
+TEST_P(Callbacks, MayOwnTheirGroupAndItsEndpoint) {
+  LocalJob job(GetParam(), 2);
+  const Operation barrier = job.groups[0]->barrier();
+  const Operation later = job.groups[0]->barrier();
+  std::atomic<bool> later_was_called = false;
+  later.notify([&] { later_was_called = true; });
+  barrier.on_done([group = std::shared_ptr(std::move(job.groups[0]))] {});
+  job.endpoints.clear();
+  job.groups[1]->barrier();
+  barrier.wait();
+  EXPECT_THAT([&] { later.wait(); }, throws_error(ErrorCode::cancelled));
+  EXPECT_TRUE(later_was_called);
+}
+
+TEST_P(Callbacks, DoNotHoldUpTheirEndpoint) {
+  LocalJob job(GetParam(), 2);
+  Group first(job.endpoints[0], {0, job.members, "other"});
+  Group second(job.endpoints[1], {1, job.members, "other"});
+  std::promise<void> began;
+  std::promise<void> released;
+  const Operation blocked = job.groups[0]->barrier();
+  blocked.on_done([&] {
+    began.set_value();
+    EXPECT_EQ(released.get_future().wait_for(20s), std::future_status::ready);
+  });
+  job.groups[1]->barrier();
+  began.get_future().wait();
+  second.barrier();
+  first.barrier().wait();
+  released.set_value();
+  blocked.wait();
+}
+
+TEST_P(Callbacks, DoNotNest) {
+  LocalJob job(GetParam(), 2);
+  bool has_returned = false;
+  Group own(job.endpoints[0], {0, {job.members[0]}, "own"});
+  const Operation barrier = job.groups[0]->barrier();
+  barrier.on_done([&] {
+    own.barrier().on_done([&] { EXPECT_TRUE(has_returned); });
+    has_returned = true;
+  });
+  job.groups[1]->barrier();
+  barrier.wait();
+}
+
+TEST_P(Callbacks, CannotWaitAndTryingUsesUpNoTimeout) {
+  LocalJob job(GetParam(), 2);
+  job.groups[0]->set_timeout(2s);
+  const Operation spare = job.groups[0]->receive({}, 1);
+  const Operation barrier = job.groups[0]->barrier();
+  barrier.on_done([&] { EXPECT_THAT([&] { spare.wait(); }, throws_error(ErrorCode::invalid_argument, "callback")); });
+  job.groups[1]->barrier();
+  barrier.wait();
+  EXPECT_FALSE(spare.wait_for(2500ms, Operation::Counted::no));
+}
+
+TEST_P(Callbacks, OrPollsCountAsWaitingForAMessage) {
+  for (const bool polls : {false, true}) {
+    LocalJob job(GetParam(), 2);
+    job.run([](Group& group, int) { return group.barrier(); });
+    job.groups[0]->set_timeout(1s);
+    const Operation receive = job.groups[0]->receive({}, 1);
+    if (!polls) receive.on_done([] {});
+    for (int poll = 0; polls && poll < 2000 && !receive.done(); ++poll) std::this_thread::sleep_for(10ms);
+    ASSERT_TRUE(receive.wait_for(polls ? 0s : 20s, Operation::Counted::no));
+    EXPECT_EQ(receive.error().value().code(), ErrorCode::deadline);
+  }
+}
+
+TEST_P(Callbacks, APollBetweenStepsIsNoWait) {
+  LocalJob job(GetParam(), 2);
+  job.run([](Group& group, int) { return group.barrier(); });
+  job.groups[0]->set_timeout(2s);
+  const Operation stop = job.groups[0]->receive({}, 1);
+  for (int step = 0; step < 25; ++step) {
+    ASSERT_FALSE(stop.done());
+    std::this_thread::sleep_for(100ms);
+    job.run([](Group& group, int) { return group.barrier(); });
+  }
+}
+
 }  // namespace
 }  // namespace taketurns

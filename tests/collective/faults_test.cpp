@@ -182,7 +182,9 @@ class SimulatedJob {
               if (exits_when_done) queue_.after(0s, [this, rank] { hosts[rank].kill(); });
               if (closes_when_done) queue_.after(0s, [this, rank] { close(rank); });
             },
-            [this, posted = now()] { return now() - posted; }};
+            [this, posted = now()] {
+              return Attention{now() - posted, true};
+            }};
   }
 
   Random random_;

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <mutex>
+#include <optional>
+
+#include "collective/completion.h"
+#include "taketurns/group.h"
+
+namespace taketurns::collective {
+
+/// Measures how an application waits for a send or receive, from any of its threads.
+class AttentionMeter {
+ public:
+  /// While it lives, the operation is waited for.
+  class Wait {
+   public:
+    Wait(AttentionMeter& meter, Operation::Counted counted) : meter_(meter), counted_(counted) { meter.begin(counted); }
+    Wait(const Wait&) = delete;
+    ~Wait() { meter_.end(counted_); }
+
+   private:
+    AttentionMeter& meter_;
+    Operation::Counted counted_;
+  };
+
+  void wait_from_now_on() { begin(Operation::Counted::yes); }
+  /// Polls count as a wait while the group's number of ended operations stays the same. A job that looks for a rare
+  /// message between its steps is not waiting for it.
+  void poll(uint64_t operations_ended);
+  void extend(Duration more);
+  Attention read() const;
+
+ private:
+  void begin(Operation::Counted counted);
+  void end(Operation::Counted counted);
+
+  mutable std::mutex mutex_;
+  int waiters_ = 0;
+  int counted_waiters_ = 0;
+  Time counted_since_;
+  Duration waited_{};                     // In all the waits before counted_since_, less any extension.
+  std::optional<Time> last_seen_;         // The latest poll, or end of a wait.
+  std::optional<uint64_t> polled_after_;  // If that was a poll: how many operations had ended.
+  Duration polled_{};
+};
+
+}  // namespace taketurns::collective
