@@ -16,7 +16,8 @@ PYTHONPATH=$(dirname "$SCRIPT")/lib
 export BUILD PYTHONPATH CONTROL=${CONTROL:-}
 export PATH=$PATH:/usr/sbin:/sbin OMP_NUM_THREADS=1 PYTHONDONTWRITEBYTECODE=1 TORCH_CPP_LOG_LEVEL=ERROR PYTHONWARNINGS=ignore
 export BACKEND=${BACKEND:-taketurns} MASTER_ADDR=127.0.0.1 MASTER_PORT=29500 WORLD_SIZE=2 GLOO_SOCKET_IFNAME=lo
-mount -t tmpfs none /run && cd /run && ip link set lo up || exit 2
+# OpenMP names a file in /dev/shm after its process id, which scripts that run side by side would share.
+mount -t tmpfs none /dev/shm && mount -t tmpfs none /run && cd /run && ip link set lo up || exit 2
 
 # Makes the hosts h1 at 10.0.0.1 and h2 at 10.0.0.2, whose interfaces are both called eth0.
 two_hosts() {
