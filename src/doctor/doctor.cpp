@@ -4,6 +4,7 @@
 #include "doctor/json.h"
 #include "doctor/load_ramp.h"
 #include "doctor/packet_checks.h"
+#include "doctor/packet_kinds.h"
 #include "doctor/route_trace.h"
 #include "protocol/core.h"
 #include "runtime/short_slice.h"
@@ -21,14 +22,12 @@ Direction measure_direction(Conversation& conversation, const Settings& settings
 
   const int routers = std::ranges::max(direction.ports, {}, &Port::routers).routers;
   direction.hops = trace_routes(conversation, settings.ports, routers, direction.round_trip);
-  const PortIndex best =
-      std::ranges::max(ports, {}, [&](const WorkingPort& port) { return direction.ports[port.index].answered; }).index;
-  if (settings.ack_dscp != 0) direction.marks = check_marks(conversation, best, settings.ack_dscp);
   direction.mtu = measure_mtu(conversation, ports);
   if (!direction.mtu) return direction;
 
   const Bytes packet_size = std::min(direction.mtu->passes, kJumboFrame);
-  if (settings.gso) direction.batches = check_batches(conversation, best, packet_size);
+  compare_packet_kinds(conversation, ports, packet_size, settings.ack_dscp, direction);
+  if (settings.gso) direction.batches = check_batches(conversation, ports, packet_size);
   if (conversation.allows_load()) {
     direction.load = measure_load(conversation, {.ports = ports,
                                                  .packet_size = packet_size,

@@ -17,11 +17,25 @@ constexpr double kLossThatHidesOverflow = 0.05;
 std::optional<std::string> why_inconclusive(const Direction& direction) {
   if (!direction.load) return "No load was sent.";
   const Load& load = *direction.load;
-  if (direction.probes_lost() > kLossThatHidesOverflow * direction.probes_sent())
+  const std::optional<PacketKinds>& kinds = direction.kinds;
+  if (direction.probes_lost() > kLossThatHidesOverflow * direction.probes_sent() ||
+      (kinds && kinds->full_lost > kLossThatHidesOverflow * kinds->sent))
     return "The path loses too much without load.";
   if (load.saturated() && !load.overran_receiver) return std::nullopt;
   return fmt::format("The path carries at least {}. The doctor's one {} thread could not fill it.",
                      to_string(load.delivery_rate), load.overran_receiver ? "receiving" : "sending");
+}
+
+Finding judge_lower_bound(const End& from, const std::string& why_only_that) {
+  const Rate stated = from.settings.nic_rate > Rate() ? from.settings.nic_rate : from.host.nic_rate.value_or(Rate());
+  const std::optional<Load>& load = from.outbound.load;
+  if (!load || stated == Rate() || load->delivery_rate <= stated * kRateTolerance) {
+    return {"rate", Verdict::unknown, why_only_that};
+  }
+  return {"rate", Verdict::change,
+          fmt::format("The path carries at least {}, but senders keep to {} and leave the rest idle.",
+                      to_string(load->delivery_rate), to_string(stated)),
+          fmt::format("Set {}, or to the NIC's true rate.", setting("nic_rate", to_string(load->delivery_rate)))};
 }
 
 Finding judge_rate(const End& from, Rate measured) {
@@ -69,7 +83,7 @@ Finding judge_buffer(const End& from, const Load& load) {
 
 std::vector<Finding> judge_load(const End& from) {
   if (const std::optional<std::string> reason = why_inconclusive(from.outbound)) {
-    return {{"rate", Verdict::unknown, *reason},
+    return {judge_lower_bound(from, *reason),
             {"queue", Verdict::unknown,
              "No buffer was filled. Set queue_budget to a switch port's buffer divided by its rate."}};
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <optional>
 #include <string>
 #include <vector>
@@ -91,9 +92,27 @@ struct Batches {
 };
 
 struct Marks {
-  std::optional<int> arrives_as;  ///< The DSCP that a marked packet arrives with. Empty if such packets vanish.
+  std::optional<int>
+      arrives_as;  ///< The DSCP that marked packets arrive with: a wrong one, if any. Empty if all vanish.
 
   static void fields(auto& self, auto& visit) { TAKETURNS_FIELD(arrives_as); }
+};
+
+/// Equal numbers of small plain packets, full ones and marked ones, and how many of each went unanswered.
+struct PacketKinds {
+  int sent = 0;
+  int plain_lost = 0;
+  int full_lost = 0;
+  int marked_lost = 0;
+
+  /// Whether that count of losses is more than the plain packets' by more than chance.
+  bool is_excessive(int lost) const {
+    return lost - plain_lost > (plain_lost == 0 ? 3 : 4 * std::sqrt(lost + plain_lost));
+  }
+
+  static void fields(auto& self, auto& visit) {
+    TAKETURNS_FIELD(sent), TAKETURNS_FIELD(plain_lost), TAKETURNS_FIELD(full_lost), TAKETURNS_FIELD(marked_lost);
+  }
 };
 
 /// A spell of traffic at a steady rate, over all working ports. Sizes include the IP and UDP headers.
@@ -130,6 +149,7 @@ struct Direction {
   std::optional<Mtu> mtu;
   std::optional<Batches> batches;
   std::optional<Marks> marks;
+  std::optional<PacketKinds> kinds;
   std::optional<Load> load;  ///< The heaviest that was sent.
 
   /// These count the probes of the working ports.
@@ -147,7 +167,8 @@ struct Direction {
   static void fields(auto& self, auto& visit) {
     TAKETURNS_FIELD(ports), TAKETURNS_FIELD(dropped_by_socket);
     TAKETURNS_FIELD(round_trip), TAKETURNS_FIELD(jitter), TAKETURNS_FIELD(hops);
-    TAKETURNS_FIELD(mtu), TAKETURNS_FIELD(batches), TAKETURNS_FIELD(marks), TAKETURNS_FIELD(load);
+    TAKETURNS_FIELD(mtu), TAKETURNS_FIELD(batches), TAKETURNS_FIELD(marks), TAKETURNS_FIELD(kinds);
+    TAKETURNS_FIELD(load);
   }
 };
 

@@ -96,19 +96,17 @@ std::optional<Mtu> measure_mtu(Conversation& conversation, const std::vector<Wor
   });
 }
 
-std::optional<Batches> check_batches(Conversation& conversation, PortIndex port, Bytes packet_size) {
+std::optional<Batches> check_batches(Conversation& conversation, const std::vector<WorkingPort>& ports,
+                                     Bytes packet_size) {
   Link& link = conversation.link();
+  // Among so many ports, heavy random loss would now and then fail one try.
+  const auto arrives = [&](const WorkingPort& port) {
+    const SendOptions batch{.port = port.index, .size = packet_size, .count = kBatchSize};
+    return try_packets(conversation, batch) || try_packets(conversation, batch);
+  };
   return unless_path_fails([&] {
-    return Batches{
-        .accepted = kernel_accepts_batch(link, packet_size.count() - network_overhead(link.peer())),
-        .arrive = try_packets(conversation, {.port = port, .size = packet_size, .count = kBatchSize}).has_value()};
-  });
-}
-
-std::optional<Marks> check_marks(Conversation& conversation, PortIndex port, int dscp) {
-  return unless_path_fails([&] {
-    const std::optional<Echo> echo = try_packets(conversation, {.port = port, .dscp = dscp});
-    return echo ? Marks{echo->dscp} : Marks{};
+    return Batches{.accepted = kernel_accepts_batch(link, packet_size.count() - network_overhead(link.peer())),
+                   .arrive = std::ranges::all_of(ports, arrives)};
   });
 }
 

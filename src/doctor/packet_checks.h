@@ -6,7 +6,7 @@
 namespace taketurns::doctor {
 
 std::optional<Mtu> measure_mtu(Conversation& conversation, const std::vector<WorkingPort>& ports);
-std::optional<Batches> check_batches(Conversation& conversation, PortIndex port, Bytes packet_size);
-std::optional<Marks> check_marks(Conversation& conversation, PortIndex port, int dscp);
+std::optional<Batches> check_batches(Conversation& conversation, const std::vector<WorkingPort>& ports,
+                                     Bytes packet_size);
 
 }  // namespace taketurns::doctor

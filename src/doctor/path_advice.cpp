@@ -123,10 +123,15 @@ Finding judge_loss(const Direction& direction) {
   const int sent = direction.probes_sent();
   const int lost = direction.probes_lost();
   const std::string text = fmt::format("The working ports lost {} of {} probes, without any load.", lost, sent);
+  const std::string remedy =
+      "Look for errors and drops with `ip -s link` and in the switches' counters, and for a rate limit on UDP.";
+  if (const std::optional<PacketKinds>& kinds = direction.kinds; kinds && kinds->is_excessive(kinds->full_lost)) {
+    return {"loss", Verdict::change,
+            fmt::format("{} Of {} full packets, they lost {}.", text, kinds->sent, kinds->full_lost), remedy};
+  }
   if (lost == 0) return {"loss", Verdict::ok, text};
   if (lost == 1 || lost < kHeavyLoss * sent) return {"loss", Verdict::note, text};
-  return {"loss", Verdict::change, text,
-          "Look for errors and drops with `ip -s link` and in the switches' counters, and for a rate limit on UDP."};
+  return {"loss", Verdict::change, text, remedy};
 }
 
 Finding judge_delay(const End& from) {
@@ -165,8 +170,11 @@ Finding judge_dscp(const End& from) {
   const std::optional<Marks>& marks = from.outbound.marks;
   if (dscp == 0) return {"DSCP", Verdict::note, "Acks are not marked, so they wait behind data."};
   if (!marks) return {"DSCP", Verdict::unknown, "The path stopped answering during the check."};
-  if (!marks->arrives_as) {
-    return {"DSCP", Verdict::change, fmt::format("Packets with DSCP {} are dropped, and all acks carry it.", dscp),
+  const std::optional<PacketKinds>& kinds = from.outbound.kinds;
+  if (!marks->arrives_as || (kinds && kinds->is_excessive(kinds->marked_lost))) {
+    const std::string part = kinds ? fmt::format(" ({} of {})", kinds->marked_lost, kinds->sent) : "";
+    return {"DSCP", Verdict::change,
+            fmt::format("Packets with DSCP {} are dropped{}, and all acks carry it.", dscp, part),
             fmt::format("Let that class pass, or set {}.", setting("ack_dscp", "0"))};
   }
   const std::string rule = fmt::format("Make the switches trust DSCP {}, and give it a higher class than 0.", dscp);

@@ -229,6 +229,25 @@ TEST_F(Advice, TheDoctorsOwnLimitIsNotThePaths) {
   EXPECT_EQ(on("queue").verdict, Verdict::unknown);
 }
 
+TEST_F(Advice, ALowerBoundShowsThatTheStatedRateIsTooLow) {
+  load = {.duration = 250ms, .sent = load.sent, .arrived = load.sent, .delivery_rate = kLinkRate};
+  settings.nic_rate = kLinkRate / 1.2;
+  EXPECT_EQ(on("rate").verdict, Verdict::unknown);
+  settings.nic_rate = kLinkRate / 100;
+  EXPECT_THAT(on("rate"), says(Verdict::change, "at least 10Gbit", "TAKETURNS_NIC_RATE=10Gbit"));
+}
+
+TEST_F(Advice, EachKindOfPacketIsComparedWithPlainOnes) {
+  way.kinds = PacketKinds{.sent = 2000, .full_lost = 400};
+  EXPECT_THAT(on("loss"), says(Verdict::change, "Of 2000 full packets, they lost 400"));
+  EXPECT_THAT(on("rate"), says(Verdict::unknown, "loses too much"));
+  way.kinds = PacketKinds{.sent = 2000, .marked_lost = 10};
+  EXPECT_THAT(on("DSCP"), says(Verdict::change, "dropped (10 of 2000)"));
+  way.kinds = PacketKinds{.sent = 2000, .plain_lost = 80, .full_lost = 95, .marked_lost = 100};
+  EXPECT_EQ(on("DSCP").verdict, Verdict::ok);
+  EXPECT_EQ(on("loss").verdict, Verdict::ok) << "that many were lost on the way back";
+}
+
 TEST_F(Advice, BudgetMayBeTwiceTheBuffer) {
   load.queue = 5ms;
   EXPECT_THAT(on("queue"), says(Verdict::ok, "queues 5ms, or 6.25MB"));

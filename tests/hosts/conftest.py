@@ -63,6 +63,7 @@ class World:
         (folder / "nsswitch.conf").write_text("hosts: files\n")
         (folder / "host.conf").write_text("multi on\n")
         (folder / "key").write_bytes(subprocess.check_output([PROGRAM, "keygen"]))
+        (folder / "key").chmod(0o600)
         (folder / "data").write_bytes(random.Random(1).randbytes(20_000_000))
         self.name()
 

@@ -233,6 +233,22 @@ def test_loss_is_not_taken_for_a_black_hole_or_dead_ports(world, one_in):
     assert report.verdict("loss", BACK) == "ok"
 
 
+@pytest.mark.parametrize(
+    ("rule", "topic"),
+    [
+        ("ip length > 1000 numgen inc mod 7 0 drop", "loss"),
+        ("ip dscp 48 udp sport & 3 == 1 drop", "DSCP"),
+        ("ip dscp 48 numgen inc mod 7 0 drop", "DSCP"),
+        ("udp sport & 3 == 1 ip dscp set 0", "DSCP"),
+    ],
+)
+def test_path_that_harms_only_some_packets_of_one_kind(world, rule, topic):
+    router, a, b = world.routed(2)
+    router.filter("forward", [f"iifname port1 {rule}"])
+    report = examine(a, b, "--ports", "30000-30099")
+    assert {each for each in ["loss", "ports", "DSCP"] if report.verdict(each) == "change"} == {topic}
+
+
 def test_rate_and_buffer_of_a_narrow_link(world):
     router, a, b = world.routed(2)
     shape(router, "port2", "100mbit", 500_000)
@@ -314,8 +330,9 @@ def test_peer_that_dies_midway(world):
 
 
 def test_one_direction_that_is_cut_midway(world):
+    """The echoes of the first doctor's probes take about 20 KB of the quota, and the second's probes 140 KB."""
     router, a, b = world.routed(2)
-    router.filter("forward", ["iifname port2 udp dport 9000-9015 quota over 10 kbytes drop"])
+    router.filter("forward", ["iifname port2 udp dport 9000-9015 quota over 60 kbytes drop"])
     doctor(a, "--to", HOST_2, "--ports", "9000-9063")
     assert "has stopped answering" in failure(doctor(b, "--listen", HOST_2))
 

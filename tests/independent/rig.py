@@ -44,6 +44,7 @@ class Rig:
         self.key = folder / "key"
         self.key.touch(0o600)
         self.key.write_bytes(subprocess.check_output([self.programs[-1], "keygen"]))
+        self.key.chmod(0o600)
         self.deadline = time.monotonic() + seconds
 
     def has_time(self) -> bool:
