@@ -6,6 +6,7 @@
 #include "cli/parsed_option.h"
 #include "doctor/doctor.h"
 #include "doctor/json.h"
+#include "protocol/core.h"
 #include "runtime/descriptor.h"
 
 namespace taketurns {
@@ -64,6 +65,11 @@ void add_doctor_command(CLI::App& program) {
   add_job_settings(command, options->settings);
   command.callback([options, listen, json] {
     if (listen->count() == 0 && !options->to) throw CLI::RequiredError("--listen or --to");
+    try {
+      check_settings(options->settings);
+    } catch (const Error& error) {
+      throw CLI::ValidationError(error.what());
+    }
     run_doctor(*options, json->count() > 0);
   });
 }

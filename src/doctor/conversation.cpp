@@ -120,7 +120,10 @@ std::string Conversation::await_text() {
 
 void Conversation::offer(std::string own) {
   own_text_ = std::move(own);
-  serve_until([this] { return heard_bye_ || now() - last_request_ > kLinger; });
+  serve_until([this] {
+    const bool has_sent_last_piece = own_delivered_ + Swap::kPieceSize >= own_text_.size();
+    return heard_bye_ || (has_sent_last_piece && now() - last_request_ > kLinger);
+  });
 }
 
 }  // namespace taketurns::doctor

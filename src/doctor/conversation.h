@@ -28,6 +28,7 @@ class Conversation {
   Request ask(const Request& request) {
     return std::get<Request>(ask(Message(request)));
   }
+  Time last_request() const { return last_request_; }
   /// Makes ask() begin at a port that is known to work.
   void prefer(PortIndex port) { port_ = port; }
 

@@ -6,7 +6,6 @@
 #include "doctor/packet_checks.h"
 #include "doctor/packet_kinds.h"
 #include "doctor/route_trace.h"
-#include "protocol/core.h"
 #include "runtime/short_slice.h"
 
 namespace taketurns::doctor {
@@ -47,7 +46,6 @@ End measure_end(Conversation& conversation, const Settings& settings) {
 
 // The ends take turns, so that neither disturbs what the other measures.
 Measurements measure(const Options& options) {
-  check_settings(options.settings);
   if (options.to.value_or(options.local).port == 0) {
     throw Error(ErrorCode::invalid_argument, "the doctors cannot meet at port 0; name another");
   }

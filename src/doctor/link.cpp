@@ -123,12 +123,9 @@ void Link::answer_hello(ByteSpan packet, Callers& callers, const Warn& warn) {
     return;
   }
   callers.with_key = from;
-  if (now() >= callers.second_ends) {
-    callers.second_ends = now() + 1s;
-    callers.answers_left = kMaxAnswersPerSecond;
-  }
-  if (callers.answers_left == 0) return;
-  --callers.answers_left;
+  std::erase_if(callers.answered, [second_ago = now() - 1s](Time time) { return time < second_ago; });
+  if (std::ssize(callers.answered) == kMaxAnswersPerSecond) return;
+  callers.answered.push_back(now());
   if (hello->header.version != kWireVersion) return handshake_.refuse_version(from, *hello);
   if (!handshake_.has_fresh_cookie(*hello, now())) {
     return handshake_.send(kListeningPort, from, handshake_.challenge(*hello, now()));

@@ -1,6 +1,8 @@
 // Sealed, unreliable messages between two doctors, over an endpoint's own sockets, handshake and cipher.
 #pragma once
 
+#include <deque>
+
 #include "doctor/messages.h"
 #include "protocol/handshake.h"
 #include "protocol/replay_window.h"
@@ -77,8 +79,7 @@ class Link {
     std::optional<Address> with_other_key;
     std::optional<Address> with_key;
     std::optional<HandshakePacket> welcome;
-    Time second_ends{};
-    int answers_left = 0;  // In this second.
+    std::deque<Time> answered;  // In the last second.
   };
 
   void start_session(const Secret& secret, bool connects);

@@ -21,6 +21,7 @@ std::optional<std::string> why_inconclusive(const Direction& direction) {
   if (direction.probes_lost() > kLossThatHidesOverflow * direction.probes_sent() ||
       (kinds && kinds->full_lost > kLossThatHidesOverflow * kinds->sent))
     return "The path loses too much without load.";
+  if (load.was_interrupted) return "The doctor kept losing its core while it sent the load.";
   if (load.saturated() && !load.overran_receiver) return std::nullopt;
   return fmt::format("The path carries at least {}. The doctor's one {} thread could not fill it.",
                      to_string(load.delivery_rate), load.overran_receiver ? "receiving" : "sending");

@@ -9,6 +9,9 @@ constexpr Rate kFirstRate = Rate::bits_per_second(10e6);
 constexpr Duration kShortSpell = 30ms;
 constexpr Duration kLongSpell = 250ms;
 constexpr int kMaxLongSpells = 5;
+constexpr int kMaxRepeats = 3;
+// A gap in sending lowers the measured rate by twice its part of the spell.
+constexpr Duration kMaxGap = kLongSpell / 12;
 constexpr Duration kBatchTime = 250us;
 constexpr Duration kMaxCatchUp = 10ms;
 constexpr Duration kMarkInterval = 2ms;
@@ -28,7 +31,9 @@ class Ramp {
       const Load trial = send_spell(rate, kShortSpell);
       if (!reached_limit(trial, rate)) continue;
       const Rate overload = std::clamp(trial.delivery_rate * 2, rate / 2, rate * 2);
-      const Load load = send_spell(overload, kLongSpell);
+      Load load = send_spell(overload, kLongSpell);
+      for (int repeats = 0; load.was_interrupted && repeats < kMaxRepeats; ++repeats)
+        load = send_spell(overload, kLongSpell);
       if (reached_limit(load, overload) || ++long_spells == kMaxLongSpells) return load;
     }
   }
@@ -47,8 +52,11 @@ class Ramp {
     Load load;
     const Time began = now();
     Time next_mark = began;
+    Time last_sent = began;
     for (Time next = began; now() < began + span; next = std::max(next + batch / rate, now() - kMaxCatchUp)) {
       if (next > now()) conversation_.wait(next);
+      load.was_interrupted |= now() - std::max(last_sent, next) > kMaxGap;
+      last_sent = now();
       if (shape_.dscp != 0 && now() >= next_mark) {
         next_mark = now() + kMarkInterval;
         send({.dscp = shape_.dscp});
@@ -56,6 +64,7 @@ class Ramp {
       send({.size = shape_.packet_size, .count = count});
       load.sent += batch;
     }
+    load.was_interrupted |= now() - std::max(last_sent, began + span) > kMaxGap;
     load.duration = now() - began;
     for (const WorkingPort& port : shape_.ports)
       load.held_by_sender += link_.network().ports().find(port.index)->unsent();

@@ -125,6 +125,7 @@ struct Load {
   std::optional<Duration> marked_queue;  ///< The same for packets with the acks' DSCP.
   Bytes held_by_sender;                  ///< What waited in the sender's own transmit queue at the end.
   bool overran_receiver = false;         ///< The receiving socket dropped a notable part.
+  bool was_interrupted = false;          ///< The sender lost its core for long enough to lower the rate.
   double datagrams_per_read = 0;         ///< Above 1 where the receiver merges datagrams (UDP GRO).
 
   double lost_fraction() const { return 1 - arrived / sent; }
@@ -135,7 +136,7 @@ struct Load {
   static void fields(auto& self, auto& visit) {
     TAKETURNS_FIELD(duration), TAKETURNS_FIELD(sent), TAKETURNS_FIELD(arrived), TAKETURNS_FIELD(delivery_rate);
     TAKETURNS_FIELD(queue), TAKETURNS_FIELD(marked_queue), TAKETURNS_FIELD(held_by_sender);
-    TAKETURNS_FIELD(overran_receiver), TAKETURNS_FIELD(datagrams_per_read);
+    TAKETURNS_FIELD(overran_receiver), TAKETURNS_FIELD(was_interrupted), TAKETURNS_FIELD(datagrams_per_read);
   }
 };
 

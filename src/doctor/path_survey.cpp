@@ -14,11 +14,17 @@ constexpr int kJitterSpans = 5;
 constexpr Duration kProbeInterval = 200us;
 constexpr Duration kFirstAnswerTimeout = 2s;
 constexpr Duration kLastAnswerTimeout = 200ms;
+constexpr Duration kPause = 200ms;
+constexpr int kMaxSurveys = 2;
 
 class Survey {
  public:
-  Survey(Conversation& conversation, Direction& direction)
-      : conversation_(conversation), link_(conversation.link()), direction_(direction) {}
+  /// `counts` holds what the peer has counted so far, and is brought up to date.
+  Survey(Conversation& conversation, Direction& direction, ProbeCounts& counts)
+      : conversation_(conversation), link_(conversation.link()), direction_(direction), counts_(counts) {}
+
+  /// Whether the peer seems to have been paused, which makes ports look dead or slow.
+  bool was_disturbed() const { return was_disturbed_; }
 
   std::vector<WorkingPort> run() {
     while (port_count_ < link_.port_count()) {
@@ -29,7 +35,12 @@ class Survey {
     }
     least_delays_.resize(port_count_, Duration::max());
     send_probes();
-    if (round_trips_.empty()) wait(kFirstAnswerTimeout, [] { return true; });
+    // Silence proves nothing about the ports unless the peer is heard meanwhile. The link ends a long one.
+    for (bool is_heard = false; round_trips_.empty() && !is_heard;) {
+      const Time began = now();
+      wait(kFirstAnswerTimeout, [] { return true; });
+      is_heard = conversation_.last_request() > began + kFirstAnswerTimeout / 2;
+    }
     if (round_trips_.empty()) return {};
     wait(kLastAnswerTimeout + 2 * percentile(round_trips_, 100), [this] { return unanswered_.empty(); });
     return summarize();
@@ -79,11 +90,13 @@ class Survey {
   }
 
   std::vector<WorkingPort> summarize() {
-    const ProbeCounts arrivals = conversation_.ask(ProbeCounts{});
+    const Time asked = now();
+    const ProbeCounts earlier = std::exchange(counts_, conversation_.ask(ProbeCounts{}));
+    was_disturbed_ = std::max(now() - asked, percentile(round_trips_, 100)) > kPause;
     std::vector<WorkingPort> working;
-    direction_.dropped_by_socket = static_cast<int>(arrivals.socket_drops);
+    direction_.dropped_by_socket = static_cast<int>(counts_.socket_drops - earlier.socket_drops);
     for (PortIndex index = 0; index < port_count_; ++index) {
-      direction_.ports[index].arrived = static_cast<int>(arrivals.counts[index]);
+      direction_.ports[index].arrived = static_cast<int>(counts_.counts[index] - earlier.counts[index]);
       if (direction_.ports[index].answered > 0) working.push_back({index, least_delays_[index]});
     }
     const Duration least = std::ranges::min(working, {}, &WorkingPort::least_delay).least_delay;
@@ -107,6 +120,8 @@ class Survey {
   Conversation& conversation_;
   Link& link_;
   Direction& direction_;
+  ProbeCounts& counts_;
+  bool was_disturbed_ = false;
   PortIndex port_count_ = 0;
   std::map<PacketNumber, Sent> unanswered_;
   std::vector<Answered> answered_;
@@ -117,7 +132,13 @@ class Survey {
 }  // namespace
 
 std::vector<WorkingPort> survey_paths(Conversation& conversation, Direction& direction) {
-  return Survey(conversation, direction).run();
+  ProbeCounts counts;
+  for (int surveys = 1;; ++surveys) {
+    direction = {};
+    Survey survey(conversation, direction, counts);
+    std::vector<WorkingPort> working = survey.run();
+    if (!survey.was_disturbed() || surveys == kMaxSurveys) return working;
+  }
 }
 
 }  // namespace taketurns::doctor

@@ -1,1 +1,5 @@
 taketurns_test(doctor taketurns_doctor)
+
+foreach(script IN ITEMS doctor-answers-200-hellos-in-a-second doctor-takes-a-paused-peer-for-a-firewall)
+  taketurns_reproducer(doctor tools/${script}.py)
+endforeach()

@@ -229,6 +229,12 @@ TEST_F(Advice, TheDoctorsOwnLimitIsNotThePaths) {
   EXPECT_EQ(on("queue").verdict, Verdict::unknown);
 }
 
+TEST_F(Advice, ALoadThatWasInterruptedGivesNoRate) {
+  load.was_interrupted = true;
+  load.delivery_rate = kLinkRate / 400;
+  EXPECT_THAT(on("rate"), says(Verdict::unknown, "losing its core"));
+}
+
 TEST_F(Advice, ALowerBoundShowsThatTheStatedRateIsTooLow) {
   load = {.duration = 250ms, .sent = load.sent, .arrived = load.sent, .delivery_rate = kLinkRate};
   settings.nic_rate = kLinkRate / 1.2;

@@ -329,6 +329,13 @@ def test_peer_that_dies_midway(world):
     assert "has been silent for 10s" in failure(connecting)
 
 
+@pytest.mark.parametrize("option", [("--ack-dscp", "99"), ("--mtu", "5B"), ("--queue-budget", "0s")])
+def test_setting_out_of_range_is_a_usage_error(world, option):
+    process = doctor(world.host(), "--listen", HOST_2, *option)
+    process.communicate(timeout=PATIENCE)
+    assert process.returncode >= 100
+
+
 def test_one_direction_that_is_cut_midway(world):
     """The echoes of the first doctor's probes take about 20 KB of the quota, and the second's probes 140 KB."""
     router, a, b = world.routed(2)
