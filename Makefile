@@ -11,12 +11,14 @@ export BUILD JOBS PYTHON
 MANY_SEEDS = Sharing.FairGives(EqualSharesIfTheLast|RoughlyEqual)|NeighbourOnBuffer|SmallCollectives.*Three|Training.Styles
 
 OLDEST_TORCH = $(shell sed -n 's/^OLDEST = "\(.*\)"/\1/p' bindings/torch/taketurns_torch/compiler.py)
+NEWEST_TORCH = $(shell sed -n 's/^NEWEST = "\(.*\)"/\1/p' bindings/torch/taketurns_torch/compiler.py)
+TORCH_PYTHON ?= $(BUILD)/torch-$(NEWEST_TORCH)/bin/python
 
 CONFIGURE = cmake -S . -G Ninja --log-level=WARNING
 CTEST = ctest --output-on-failure --no-tests=error --progress -j $(TEST_JOBS)
 
 .PHONY: build demo everything package test test-asan test-tsan test-fuzz test-packages lint clean
-.PHONY: test-torch test-torch-newest test-torch-oldest
+.PHONY: test-open-bugs test-torch test-torch-newest test-torch-oldest
 .NOTPARALLEL:
 
 build:
@@ -62,6 +64,11 @@ test-torch-oldest: export TORCH_VERSION = $(OLDEST_TORCH)
 test-torch-newest test-torch-oldest:
 	@tools/install-packages build test package
 	tests/torch/run
+
+# The bugs in the README's known issues. Their scripts are expected to fail.
+test-open-bugs:
+	@test -x $(TORCH_PYTHON) || { echo "Run make test test-torch-newest first" >&2; exit 1; }
+	TAKETURNS=$(abspath $(BUILD)/taketurns) TORCH_PYTHON=$(abspath $(TORCH_PYTHON)) tests/reproducers/run.py --open --cores 2
 
 lint:
 	@tools/install-packages build test lint
