@@ -30,6 +30,8 @@ struct EndpointOptions {
   LogOptions log{};
 };
 
+/// After fork() it belongs to the parent. The child may destroy it and its streams, but a call that would change or
+/// serve them throws Error(invalid_argument).
 class EventLoop {
  public:
   /// Throws Error(system), Error(storage) or Error(invalid_argument).
@@ -41,8 +43,7 @@ class EventLoop {
   /// Makes run() call `action` with each address whose own host reports that the port is closed (by ICMP). Hosts report
   /// that at most about once a second, firewalls may drop the report, and nothing authenticates it.
   void on_refusal(std::function<void(const Address&)> action);
-  /// Makes each forked child close its copies of the sockets, so that the ports close when this process ends. A child
-  /// must then neither use nor destroy the loop.
+  /// This does nothing, since every forked child closes its copies of the sockets.
   void close_in_forked_children();
 
   /// Serves the transport and calls its callbacks until stop(). An exception from a callback passes through.

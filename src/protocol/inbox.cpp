@@ -52,6 +52,8 @@ void Inbox::post(std::span<std::byte> buffer) {
   throw_if_failed();
   if (reassembly_.handed_over().ended) return;
   reassembly_.post(buffer);
+  while (!caller_continues_posts_ && reassembly_.continue_post()) {
+  }
   // The new credit is sent at once only if the old credit may not cover this buffer's message. The estimate assumes
   // that the earlier buffers have the same size, and a wrong guess costs one ack delay.
   const Cursor& next = reassembly_.handed_over();

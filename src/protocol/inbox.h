@@ -36,6 +36,8 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   void on_reset(const Reset& reset) { fail(reset); }
   void on_detached();
 
+  /// From now on, whoever calls post() sees to Reassembly::continue_post().
+  void leave_copies_to_caller() { caller_continues_posts_ = true; }
   Reassembly& reassembly() { return reassembly_; }
   void on_fragment(uint64_t message, const DataHeader& header, ByteSpan bytes);
   /// The Status that the sender is owed, if any.
@@ -72,6 +74,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   std::optional<Address> last_peer_;
   Answer answer_;  // The position at the time of attaching, from which the sender resumes however late it hears.
   bool answer_accepted_ = false;  // The sender has accepted the answer.
+  bool caller_continues_posts_ = false;
   bool status_owed_ = false;
   Credit announced_;
   uint64_t replayed_ = 0;  // The sender's latest Progress::replayed.

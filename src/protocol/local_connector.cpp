@@ -6,7 +6,7 @@ namespace {
 // A single failure may only mean that the peer was exiting.
 constexpr int kMaxFailures = 2;
 // A local peer that answers Hellos for this long, but not through the memory, has failed to accept the link.
-constexpr Duration kAcceptTimeout = std::chrono::seconds(1);
+constexpr Duration kAcceptTimeout = std::chrono::milliseconds(150);
 
 }  // namespace
 
@@ -18,6 +18,7 @@ bool LocalConnector::start(const Address& peer) {
   attempt_ =
       std::make_unique<LocalOutbound>(context_, std::move(link), key_, outboxes_, totals_,
                                       LocalOutbound::Callbacks{callbacks_.on_reply, [this] { on_state_changed(); }});
+  attempt_was_stopped_ = false;
   attempt_deadline_ = kNever;
   return true;
 }
@@ -26,11 +27,19 @@ bool LocalConnector::on_challenged(const Address& peer) {
   start(peer);
   const Time now = context_.clock.awake();
   attempt_deadline_ = std::min(attempt_deadline_, now + kAcceptTimeout);
-  if (attempt_ && now >= attempt_deadline_) {
+  if (attempt_ && now >= attempt_deadline_ && !attempt_->has_heard_peer()) {
+    context_.platform.local_peers->warn(to_string(peer) +
+                                        " has not accepted the memory, and may have no descriptor left");
     attempt_.reset();
     failures_ = kMaxFailures;
   }
   return attempt_ != nullptr;
+}
+
+void LocalConnector::stop() {
+  if (!attempt_) return;
+  attempt_was_stopped_ = true;
+  attempt_->end();
 }
 
 void LocalConnector::reset() {
@@ -51,7 +60,7 @@ void LocalConnector::on_state_changed() {
   const bool has_ended = session_ && session_->state() == State::ended;
   if (has_failed) {
     attempt_.reset();
-    ++failures_;
+    if (!attempt_was_stopped_) ++failures_;
   }
   if (has_ended) session_.reset();
   if ((has_failed || has_ended) && !session_) callbacks_.on_session_changed(nullptr);

@@ -22,8 +22,8 @@ class LocalConnector {
   /// The peer has answered a Hello, so it is running and has no session with this flow. Returns whether to wait for
   /// shared memory, and leave the UDP handshake unfinished.
   bool on_challenged(const Address& peer);
-  /// Drops the attempt that is under way.
-  void stop() { attempt_.reset(); }
+  /// Ends the attempt that is under way. It may be called while the sessions are being served.
+  void stop();
   /// Call this when the flow gets a session over UDP.
   void reset();
 
@@ -37,6 +37,7 @@ class LocalConnector {
   const Callbacks callbacks_;
   std::unique_ptr<LocalOutbound> attempt_;
   std::unique_ptr<LocalOutbound> session_;
+  bool attempt_was_stopped_ = false;
   Time attempt_deadline_ = kNever;  // This is measured by Clock::awake().
   int failures_ = 0;                // Failed attempts since the flow last got a session.
 };

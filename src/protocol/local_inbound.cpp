@@ -6,6 +6,7 @@ namespace taketurns {
 
 // Flushing here lets a commit that a callback has just made leave in the same poll.
 bool LocalInbound::transmit(size_t /*budget*/) {
+  write_held_frames();
   if (reply_.due() <= context_.clock.now()) flush();
   return false;
 }

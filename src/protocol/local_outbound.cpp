@@ -18,7 +18,7 @@ LocalOutbound::LocalOutbound(Context& context, std::unique_ptr<LocalLink> link, 
 // A fragment counts as received once it is in the link. If the link ends first, the stream attaches to the next
 // session and goes on from where its receiver stands.
 bool LocalOutbound::transmit(size_t budget) {
-  if (!may_have_data_ || !is_started_ || state() != State::established) return false;
+  if (!write_held_frames() || !may_have_data_ || !is_started_ || state() != State::established) return false;
   for (size_t spent = 0; spent < budget;) {
     Outbox* outbox = outboxes_.next_ready(true);
     if (outbox == nullptr) outbox = outboxes_.next_ready(false);

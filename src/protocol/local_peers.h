@@ -47,8 +47,8 @@ class LocalLink {
   /// Where the peer listens.
   virtual const Address& peer() const = 0;
   virtual State state() const = 0;
-  /// Returns false if there is no room. Data leaves some room for the other kinds, and once data has been refused, the
-  /// endpoint is woken when there is room again.
+  /// Returns false if there is no room. Data leaves some room for the other kinds, and once a record has been refused,
+  /// the endpoint is woken when there is room again.
   virtual bool write(const LinkRecord& record) = 0;
   /// The oldest unread record. Its payload lies in memory that the peer can change, and lasts until consume().
   virtual std::optional<LinkRecord> peek() = 0;
@@ -68,6 +68,8 @@ class LocalPeers {
   virtual void refresh() = 0;
   /// The next link that a local peer has made, or null.
   virtual std::unique_ptr<LocalLink> accept() = 0;
+  /// Records why memory could not be shared.
+  virtual void warn(std::string_view cause) = 0;
   /// Why memory could not be shared, if that has happened.
   virtual std::optional<std::string> warning() const = 0;
 };

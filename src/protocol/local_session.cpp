@@ -8,6 +8,8 @@ namespace {
 
 // What a record costs beyond its payload, in bytes that could be copied in the same time.
 constexpr size_t kRecordCost = 1024;
+// This is enough for a frame from each of the most streams that a session can have.
+constexpr size_t kMaxHeldRecords = 32'768;
 
 }  // namespace
 
@@ -39,6 +41,18 @@ bool LocalSession::receive(size_t budget) {
     }
   }
   return false;
+}
+
+void LocalSession::write_frames(ByteSpan frames) {
+  if (write_held_frames() && link_->write({{LinkRecord::Kind::frames}, frames})) return;
+  if (held_frames_.size() < kMaxHeldRecords) held_frames_.push_back({frames.begin(), frames.end()});
+}
+
+bool LocalSession::write_held_frames() {
+  while (!held_frames_.empty() && link_->write({{LinkRecord::Kind::frames}, held_frames_.front()})) {
+    held_frames_.pop_front();
+  }
+  return held_frames_.empty();
 }
 
 bool LocalSession::take(const LinkRecord& record) {

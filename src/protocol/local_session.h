@@ -2,6 +2,7 @@
 
 #include "protocol/context.h"
 #include "protocol/local_peers.h"
+#include "protocol/ring.h"
 
 namespace taketurns {
 
@@ -18,6 +19,9 @@ class LocalSession {
   virtual ~LocalSession();
 
   State state() const { return state_; }
+  /// Whether the peer has written anything, even if that has yet to be read.
+  bool has_heard_peer() const { return state_ != State::awaiting_token || link_->peek(); }
+  void end() { enter(State::ended); }
   /// Names the session in a Hello, as the token of a Welcome does.
   const Nonce& responder_token() const { return tokens_.responder; }
 
@@ -33,8 +37,10 @@ class LocalSession {
   /// Returns how much of a budget the record uses.
   static size_t cost_of(const LinkRecord& record);
   LocalLink& link() const { return *link_; }
-  /// Drops the frames if the link is full, as a network might.
-  void write_frames(ByteSpan frames) { link_->write({{LinkRecord::Kind::frames}, frames}); }
+  /// Holds the frames back while the link is full. Once too many are held, it drops them as a network might.
+  void write_frames(ByteSpan frames);
+  /// Writes as many of those as there is room for, and returns whether none is left.
+  bool write_held_frames();
 
  private:
   struct Tokens {
@@ -62,6 +68,7 @@ class LocalSession {
   const Role role_;
   State state_ = State::awaiting_token;
   Tokens tokens_;
+  Ring<std::vector<std::byte>> held_frames_;
 };
 
 }  // namespace taketurns

@@ -33,6 +33,11 @@ void LocalSessions::serve_each(bool (LocalSession::*step)(size_t)) {
   for (LocalSession* session : sessions) has_more_ |= (session->*step)(budget);
 }
 
+void LocalSessions::drop_inbound() noexcept {
+  for (const auto& session : inbound_) despite_exceptions([&] { session->transmit(0); });
+  inbound_.clear();
+}
+
 bool LocalSessions::includes(const Nonce& token) const {
   return std::ranges::any_of(inbound_, [&](const auto& session) { return session->responder_token() == token; });
 }

@@ -12,6 +12,8 @@ class LocalSessions {
   /// Each moves a bounded amount, and makes a poll due at once if more remains.
   void receive();
   void transmit();
+  /// Ends the sessions that local peers have opened, after writing what is owed to them.
+  void drop_inbound() noexcept;
   /// Whether this endpoint is the responder of a session with this token.
   bool includes(const Nonce& token) const;
 

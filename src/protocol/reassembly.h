@@ -44,6 +44,15 @@ class Reassembly {
   void forget_unreceived();
   void withdraw();
 
+  /// A message that moves between the transport's memory and a posted buffer may take seconds to copy. Each of these
+  /// copies one slice and returns whether more is left, so that the caller can serve the network in between. The first
+  /// follows post(). The others are optional, and come before take() and withdraw().
+  bool continue_post();
+  bool prepare_take();
+  bool prepare_withdraw();
+  /// The memory that take() may free, which is slow for a large message. Null if there is none.
+  std::shared_ptr<const void> storage_of_next() const { return has_message() ? partials_.front().storage : nullptr; }
+
  private:
   struct Partial {
     bool started = false;
@@ -53,11 +62,19 @@ class Reassembly {
     uint64_t prefix = 0;                   // All the bytes below this offset have arrived.
     RangeSet beyond;                       // These ranges above the prefix have arrived too.
     RangeSet reserved;
-    Cursor end;  // This is set once the message and all earlier ones are complete.
+    bool was_withdrawn = false;  // It stays in `storage` until it is taken, or each deadline would copy it twice.
+    std::shared_ptr<std::byte[]> next_storage;  // The place that it is being withdrawn to.
+    uint64_t copied = 0;                        // So much of the prefix is in its next place already.
+    Cursor end;                                 // This is set once the message and all earlier ones are complete.
   };
 
   void start(Partial& partial, size_t index, const DataHeader& header);
+  /// Returns false, having copied nothing, if at most a slice of the prefix is left.
+  static bool copy_slice(Partial& partial, std::byte* to);
   static void move_arrived(Partial& partial, std::byte* to);
+  bool is_in_posted_buffer(size_t index) const { return partials_[index].started && !partials_[index].storage; }
+  std::byte* next_storage_of(size_t index);
+  void move_to_storage(size_t index);
   void advance_whole();
 
   Ring<Partial> partials_;  // Index 0 of this and of `posted_` is the message at `handed_over_`.
@@ -70,6 +87,9 @@ class Reassembly {
   uint64_t digest_ = 0;    // The digest up to that byte.
   Bytes window_;
   Bytes max_message_;
+  // The sender keeps its credit for buffers that were withdrawn, so it may still send messages that would have fitted.
+  uint64_t withdrawn_below_ = 0;
+  size_t largest_withdrawn_ = 0;
   Crypto* crypto_;
   Pins pins_;  // This is destroyed first, so that it waits for tasks before the buffers are freed.
 };

@@ -116,6 +116,7 @@ class ApplicationTransport::ReceiveEnd final : public End<ReceiveStream> {
 void ApplicationTransport::run_next() {
   releases_.clear();
   if (const std::shared_ptr<Delivery> callback = callbacks_.pop()) callback->run();
+  home_.require_current();  // A child that was forked there must not go on with its parent's pass.
 }
 
 void ApplicationTransport::on_due(std::shared_ptr<Delivery> callback) {

@@ -1,6 +1,7 @@
 #include "runtime/deliveries.h"
 
 #include <cxxabi.h>
+#include <unistd.h>
 
 #include <condition_variable>
 #include <mutex>
@@ -130,6 +131,7 @@ class Deliveries::List : public std::enable_shared_from_this<List> {
         if (!is_stopped) observer_.on_exception();
       }
       delivery.reset();
+      if (!home_.is_current()) _exit(0);  // The delivery has forked, and this is the child's only thread.
       if (!is_stopped) observer_.after_each();
     }
     leave(true);

@@ -4,10 +4,13 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <functional>
+#include <optional>
 #include <string>
 #include <system_error>
 #include <utility>
 
+#include "runtime/home_process.h"
 #include "taketurns/error.h"
 
 namespace taketurns {
@@ -30,20 +33,32 @@ class Descriptor {
  public:
   Descriptor() = default;
   explicit Descriptor(int number) : number_(number) {}
-  Descriptor(Descriptor&& other) noexcept : number_(std::exchange(other.number_, -1)) {}
+  Descriptor(Descriptor&& other) noexcept { *this = std::move(other); }
   Descriptor& operator=(Descriptor&& other) noexcept {
     std::swap(number_, other.number_);
+    std::swap(only_in_, other.only_in_);
     return *this;
   }
   ~Descriptor() {
-    if (number_ >= 0) ::close(number_);
+    if (get() >= 0) only_in_ ? close_private() : void(::close(number_));
   }
 
-  int get() const { return number_; }
-  explicit operator bool() const { return number_ >= 0; }
+  /// These return what `open` does, with its errno, as a descriptor that no forked child keeps: it is closed there, and
+  /// get() gives -1. Otherwise a child could send under its parent's keys, hide its death, or block its restart.
+  /// Other threads cannot fork during this `open`, so it must not block.
+  static Descriptor open_private(const std::function<int()>& open);
+  /// This `open` may block. It is repeated if another thread forks meanwhile.
+  static Descriptor open_private_file(const std::function<int()>& open);
+
+  int get() const { return only_in_ && !only_in_->is_current() ? -1 : number_; }
+  explicit operator bool() const { return get() >= 0; }
 
  private:
+  void make_private();
+  void close_private() const noexcept;
+
   int number_ = -1;
+  std::optional<HomeProcess> only_in_;
 };
 
 /// Makes the names in a folder durable. Returns false, with errno set, if that fails. Some network and shared-folder

@@ -1,5 +1,6 @@
 #include "taketurns/endpoint.h"
 
+#include "protocol/inbox.h"
 #include "runtime/shared_reactor.h"
 #include "runtime/stream_handle_state.h"
 #include "runtime/system_crypto.h"
@@ -71,6 +72,7 @@ Receiver Endpoint::open_receiver(std::string name, const ReceiverOptions& option
   ReceiverOptions own = options;
   return Receiver(open_stream(reactor(), name, "receiver", own, [&](Transport& transport, auto& calls) {
     std::unique_ptr<ReceiveStream> stream = transport.open_receiver(std::move(name), own);
+    dynamic_cast<Inbox&>(*stream).leave_copies_to_caller();
     calls.template emplace<ReceiveCalls>(*stream, own);
     return stream;
   }));

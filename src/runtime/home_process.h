@@ -3,7 +3,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <memory>
 #include <utility>
 
@@ -21,19 +20,6 @@ class HomeProcess {
 
  private:
   uint64_t forks_;
-};
-
-/// While this object lives, each forked child runs `action` before fork() returns. The parent's other threads may have
-/// been in the middle of anything.
-class ForkAction {
- public:
-  explicit ForkAction(std::function<void()> action);
-  ForkAction(const ForkAction&) = delete;
-  ForkAction& operator=(const ForkAction&) = delete;
-  ~ForkAction();
-
- private:
-  std::function<void()> action_;
 };
 
 /// As std::make_shared, but a forked child lets go of the object without destroying it.

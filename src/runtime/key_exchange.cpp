@@ -1,6 +1,7 @@
 #include "taketurns/key_exchange.h"
 
 #include <algorithm>
+#include <cstdlib>
 #include <vector>
 
 #include "runtime/libgcrypt.h"
@@ -12,6 +13,14 @@ namespace {
 using Expression = std::unique_ptr<gcry_sexp, decltype(&gcry_sexp_release)>;
 
 constexpr std::byte kUncompressed{4};
+
+// Libgcrypt ends the process if its arithmetic finds no memory. So this first makes sure of far more than that needs.
+void require_memory() {
+  constexpr size_t kAmple = 1 << 20;
+  void* volatile block = std::malloc(kAmple);
+  if (block == nullptr) throw std::bad_alloc();
+  std::free(block);
+}
 
 Expression own(gcry_sexp_t expression) { return {expression, gcry_sexp_release}; }
 
@@ -38,6 +47,7 @@ struct KeyExchange::PrivateKey {
 };
 
 KeyExchange::KeyExchange() {
+  require_memory();
   start_libgcrypt();
   gcry_sexp_t pair = nullptr;
   require_libgcrypt(gcry_pk_genkey(&pair, build("(genkey (ecc (curve nistp256) (flags transient-key)))").get()));
@@ -50,6 +60,7 @@ Key KeyExchange::agree(std::span<const std::byte> peer_share) const {
     return Error(ErrorCode::invalid_argument, "the peer's key share is not a point of P-256");
   };
   if (peer_share.size() != share_.size() || peer_share[0] != kUncompressed) throw refusal();
+  require_memory();
   // Libgcrypt calls the multiplication "decrypting". It checks that the point lies on the curve.
   const Expression request = build("(enc-val (ecdh (e %b)))", static_cast<int>(peer_share.size()), peer_share.data());
   gcry_sexp_t product = nullptr;

@@ -10,6 +10,7 @@
 namespace taketurns {
 
 inline void require_libgcrypt(gcry_error_t failure) {
+  if (gcry_err_code(failure) == GPG_ERR_ENOMEM) throw std::bad_alloc();
   if (failure != 0) throw Error(ErrorCode::system, std::string("Libgcrypt failed: ") + gcry_strerror(failure));
 }
 

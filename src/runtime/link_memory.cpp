@@ -23,7 +23,7 @@ Descriptor LinkMemory::create() {
   return file;
 }
 
-LinkMemory::Mapping LinkMemory::map(const Descriptor& file, bool is_inherited_by_children) {
+LinkMemory::Mapping LinkMemory::map(const Descriptor& file) {
   struct stat status {};
   const int seals = checked(fcntl(file.get(), F_GET_SEALS), "a neighbour sent no memfd");
   if ((seals & kSeals) != kSeals || fstat(file.get(), &status) != 0 || status.st_size != sizeof(LinkMemory)) {
@@ -32,7 +32,7 @@ LinkMemory::Mapping LinkMemory::map(const Descriptor& file, bool is_inherited_by
   void* const start =
       mmap(nullptr, sizeof(LinkMemory), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, file.get(), 0);
   if (start == MAP_FAILED) throw errno_error("cannot map a memfd");
-  if (!is_inherited_by_children) madvise(start, sizeof(LinkMemory), MADV_DONTFORK);
+  madvise(start, sizeof(LinkMemory), MADV_DONTFORK);
   return Mapping(static_cast<LinkMemory*>(start));
 }
 

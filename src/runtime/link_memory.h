@@ -21,7 +21,8 @@ struct LinkMemory {
   /// A memfd for one link, with all its pages reserved and its size sealed, so that using it cannot raise SIGBUS.
   /// Both throw Error(system).
   static Descriptor create();
-  static Mapping map(const Descriptor& file, bool is_inherited_by_children);
+  /// No forked child gets the mapping.
+  static Mapping map(const Descriptor& file);
 
   RingControl forward_control;
   RingControl reply_control;

@@ -33,10 +33,10 @@ LocalLink::State RingLink::state() const {
 bool RingLink::write(const LinkRecord& record) {
   const bool is_data = record.header.kind == LinkRecord::Kind::data;
   if (!writer_.has_room(record.payload.size(), is_data ? kRoomForFrames : 0)) {
-    if (is_data) refused_ = record.payload.size();
+    refused_ = {record.payload.size(), is_data};
     return false;
   }
-  if (is_data) refused_.reset();
+  if (refused_ && (is_data || !refused_->is_data)) refused_.reset();
   if (writer_.write(record)) socket_->wake_peer();
   return true;
 }
@@ -54,7 +54,7 @@ void RingLink::consume() {
 bool RingLink::announce_sleep() {
   reader_.set_sleeping(true);
   if (refused_) writer_.set_sleeping(true);
-  if (refused_ && writer_.has_room(*refused_, kRoomForFrames)) {
+  if (refused_ && writer_.has_room(refused_->length, refused_->is_data ? kRoomForFrames : 0)) {
     refused_.reset();  // The data may have been withdrawn since, and must not keep this end awake.
     return false;
   }

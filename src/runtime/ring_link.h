@@ -29,6 +29,11 @@ class RingLink final : public LocalLink {
   void announce_waking();
 
  private:
+  struct Refused {
+    size_t length = 0;
+    bool is_data = false;
+  };
+
   const std::unique_ptr<UnixSocket> socket_;
   const LinkMemory::Mapping memory_;
   const Side side_;
@@ -36,8 +41,8 @@ class RingLink final : public LocalLink {
   std::vector<RingLink*>& links_;
   RingWriter writer_;
   RingReader reader_;
-  std::optional<size_t> refused_;  // The length of the data that last found no room.
-  bool is_drained_ = false;        // The peer has gone, and nothing was left to read after that.
+  std::optional<Refused> refused_;  // The record that last found no room.
+  bool is_drained_ = false;         // The peer has gone, and nothing was left to read after that.
 };
 
 }  // namespace taketurns

@@ -17,7 +17,7 @@ constexpr mode_t kPrivateFile = S_IRUSR | S_IWUSR;
 constexpr Bytes kMaxStateFile{1 << 20};
 
 Descriptor open_folder(const std::filesystem::path& path) {
-  return Descriptor(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  return Descriptor::open_private_file([&] { return open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC); });
 }
 
 // Whoever can write the state can make a stream skip or repeat data. The folders above are left to the umask.
@@ -58,7 +58,7 @@ void StateFolder::sync_folders_once() {
 }
 
 StateFolder::~StateFolder() {
-  // Closing is not enough if a forked child shares the descriptors.
+  // Closing is not enough while a child that has just been forked still has the descriptors.
   flock(lock_.get(), LOCK_UN);
   flock(folder_.get(), LOCK_UN);
 }
@@ -66,7 +66,8 @@ StateFolder::~StateFolder() {
 // The folder's own lock survives a cleaner that removes the empty lock file. Only the file's lock reaches other hosts
 // on a network file system.
 void StateFolder::lock() {
-  lock_ = Descriptor(openat(folder_.get(), kLockFile, O_RDWR | O_CREAT | O_CLOEXEC, kPrivateFile));
+  lock_ = Descriptor::open_private_file(
+      [this] { return openat(folder_.get(), kLockFile, O_RDWR | O_CREAT | O_CLOEXEC, kPrivateFile); });
   require(static_cast<bool>(lock_), "create", kLockFile);
   take_lock(lock_, kLockFile);
   take_lock(folder_, "");

@@ -10,6 +10,8 @@ using State = StreamHandle::State;
 
 // A copy of this size that may be wasted costs less than taking the mutex twice to check for room first.
 constexpr Bytes kCheapCopy{4096};
+// Giving back so many pages takes milliseconds, which the network must not wait for.
+constexpr Bytes kSlowToFree{64 << 20};
 
 bool wait_for_acknowledgement(Access& access, State& state, const Cursor& place, const Wait& wait) {
   access.will_await_releases();
@@ -31,7 +33,8 @@ enum class Owner : uint8_t { library, application };
 bool queue(Access& access, State& state, Payload& message, Owner owner) {
   access.will_queue(message.bytes.size());
   access.will_await_releases();
-  if (owner == Owner::application) message.owner = state.reactor->deliveries().defer_release(std::move(message.owner));
+  if (owner == Owner::application || Bytes(message.bytes.size()) > kSlowToFree)
+    message.owner = state.reactor->deliveries().defer_release(std::move(message.owner));
   const bool is_queued = state.sending().send(std::move(message));
   access.will_await_releases(!is_queued);
   return is_queued;
@@ -188,94 +191,6 @@ std::optional<Cursor> Sender::seek_request() const {
 
 void Sender::seek(const Cursor& place) {
   state().reactor->change(Access::change, [&](Access&) { state().sending().seek(place); });
-}
-
-Message Receiver::receive(const Wait& wait) {
-  State& own = state();
-  return own.reactor->change(Access::read, [&](Access& access) {
-    std::optional<Message> message;
-    const auto taken = [&] {
-      if (!own.receiving_into) message = own.receiving().take();
-      return message.has_value();
-    };
-    own.wait_until(access, taken, wait, access.deadline_of(wait), "receive");
-    access.will_queue(0);
-    return std::move(*message);
-  });
-}
-
-std::optional<Message> Receiver::try_receive() {
-  return state().reactor->change(Access::read, [&](Access& access) -> std::optional<Message> {
-    if (state().receiving_into) return std::nullopt;
-    std::optional<Message> message = state().receiving().take();
-    if (message) access.will_queue(0);
-    return message;
-  });
-}
-
-void Receiver::wait_for_message(const Wait& wait) const {
-  State& own = state();
-  own.reactor->change(Access::read, [&](Access& access) {
-    const auto is_ready = [&] { return !own.receiving_into && own.receiving().is_ready(); };
-    own.wait_until(access, is_ready, wait, access.deadline_of(wait), "receive");
-  });
-}
-
-Message Receiver::receive_into(std::span<std::byte> buffer, const Wait& wait) {
-  State& own = state();
-  return own.reactor->change(Access::queue, [&](Access& access) {
-    const Time deadline = access.deadline_of(wait);
-    const auto is_free = [&] { return !own.receiving_into; };
-    while (!is_free()) own.wait_until(access, is_free, wait, deadline, "receive");
-    if (!own.receiving().post_next(buffer)) return *own.receiving().take();
-    own.receiving_into = true;
-    std::optional<Message> message;
-    try {
-      own.wait_until(
-          access, [&] { return (message = own.receiving().take()).has_value(); }, wait, deadline, "receive");
-    } catch (...) {
-      own.receiving_into = false;
-      if (own.is_open()) own.receiving().withdraw();
-      throw;
-    }
-    own.receiving_into = false;
-    return std::move(*message);
-  });
-}
-
-void Receiver::post(std::span<std::byte> buffer) {
-  state().reactor->change(Access::queue, [&](Access&) {
-    if (state().receiving_into) {
-      throw Error(ErrorCode::invalid_argument, "a buffer cannot be posted while receive_into() waits");
-    }
-    state().receiving().post(buffer);
-  });
-}
-
-void Receiver::withdraw() {
-  state().reactor->change(Access::change, [&](Access&) {
-    if (state().is_open() && !state().receiving_into) state().receiving().withdraw();
-  });
-}
-
-void Receiver::commit(const Cursor& end, const Wait& wait) {
-  State& own = state();
-  own.reactor->change(Access::queue, [&](Access& access) {
-    // A call that cannot wait is refused before it has changed anything. Only these two kinds of commit take time.
-    if (!access.may_wait() && (own.is_durable || end.ended) && !own.receiving().holds(end)) access.require_may_wait();
-    own.receiving().commit(end);
-    own.wait_until(
-        access, [&] { return own.receiving().holds(end); }, wait, access.deadline_of(wait), "commit");
-  });
-}
-
-void Receiver::start_commit(const Cursor& end) {
-  state().reactor->change(Access::queue, [&](Access&) { state().open<ReceiveStream>().commit(end); });
-}
-
-Cursor Receiver::committed() const {
-  const Access access(*state().reactor, Access::read);
-  return state().open<ReceiveStream>().committed();
 }
 
 }  // namespace taketurns

@@ -36,19 +36,26 @@ class ReusedExchange {
   std::map<std::vector<std::byte>, Secret> agreed_;
 };
 
+/// Returns the SHA-256 of one block that holds the masked key, followed by the message.
+Secret hash_after_key(const Secret& key, std::byte mask, ByteSpan message) {
+  std::array<std::byte, 64> block;
+  block.fill(mask);
+  for (size_t index = 0; index < key.size(); ++index) block[index] ^= key[index];
+  const std::array parts{gcry_buffer_t{.len = block.size(), .data = block.data()},
+                         gcry_buffer_t{.len = message.size(), .data = const_cast<std::byte*>(message.data())}};
+  Secret hash;
+  require_libgcrypt(gcry_md_hash_buffers(GCRY_MD_SHA256, 0, hash.data(), parts.data(), parts.size()));
+  return hash;
+}
+
 class SystemCrypto final : public Crypto {
  public:
   std::unique_ptr<Cipher> make_cipher(const Secret& key) override { return make_ocb_cipher(key); }
 
+  // This is HMAC-SHA-256. Libgcrypt's own allocates, and ends the process if that fails.
   Secret authenticate(const Secret& key, ByteSpan message) override {
     start_libgcrypt();
-    const auto buffer_of = [](ByteSpan bytes) {
-      return gcry_buffer_t{.len = bytes.size(), .data = const_cast<std::byte*>(bytes.data())};
-    };
-    const std::array parts{buffer_of(key), buffer_of(message)};
-    Secret tag;
-    require_libgcrypt(gcry_md_hash_buffers(GCRY_MD_SHA256, GCRY_MD_FLAG_HMAC, tag.data(), parts.data(), parts.size()));
-    return tag;
+    return hash_after_key(key, std::byte{0x5c}, hash_after_key(key, std::byte{0x36}, message));
   }
 
   void randomize(std::span<std::byte> bytes) override {

@@ -39,9 +39,12 @@ void UnixLocalPeers::attempt(const std::function<void()>& step) {
   try {
     step();
   } catch (const Error& error) {
-    warning_ =
-        fmt::format("some traffic within this host uses UDP, which is slower than shared memory: {}", error.what());
+    warn(error.what());
   }
+}
+
+void UnixLocalPeers::warn(std::string_view cause) {
+  warning_ = fmt::format("some traffic within this host uses UDP, which is slower than shared memory: {}", cause);
 }
 
 std::string UnixLocalPeers::name_for(const Address& bound, const Key& key) const {
@@ -100,7 +103,7 @@ std::unique_ptr<LocalLink> UnixLocalPeers::connect(const Address& peer, const Ke
     }
     const UnixSocket::Introduction introduction{is_wildcard(bound_) ? peer.with_port(bound_.port) : bound_,
                                                 LinkMemory::create()};
-    LinkMemory::Mapping memory = LinkMemory::map(introduction.memory, !group_.closes_in_children);
+    LinkMemory::Mapping memory = LinkMemory::map(introduction.memory);
     socket->introduce(introduction);
     socket->watch();
     known_.insert(name_for(peer, key));
@@ -150,7 +153,7 @@ void UnixLocalPeers::accept_sockets() {
 
 void UnixLocalPeers::read_introduction(std::unique_ptr<UnixSocket> socket) {
   if (const std::optional<UnixSocket::Introduction> introduction = socket->read_introduction()) {
-    LinkMemory::Mapping memory = LinkMemory::map(introduction->memory, !group_.closes_in_children);
+    LinkMemory::Mapping memory = LinkMemory::map(introduction->memory);
     socket->drain();  // The peer may have hung up already, and that edge will not come again.
     accepted_.push_back(std::make_unique<RingLink>(std::move(socket), std::move(memory), RingLink::Side::responder,
                                                    introduction->initiator, links_));

@@ -21,8 +21,6 @@ class UnixLocalPeers final : public LocalPeers {
   /// Call it before sleeping on descriptor(). Until the next poll, each local peer then pays a system call to wake this
   /// endpoint. Returns false if the core should be polled now.
   bool may_sleep();
-  /// From now on a forked child gets neither sockets nor memory, and so must neither use nor destroy this.
-  void close_in_forked_children() { group_.closes_in_children = true; }
   /// Has connect() call `action` when it finds that a former local peer no longer listens.
   void on_refusal(std::function<void(const Address&)> action) { on_refusal_ = std::move(action); }
 
@@ -30,6 +28,7 @@ class UnixLocalPeers final : public LocalPeers {
   std::unique_ptr<LocalLink> connect(const Address& peer, const Key& key) override;
   void refresh() override;
   std::unique_ptr<LocalLink> accept() override;
+  void warn(std::string_view cause) override;
   std::optional<std::string> warning() const override { return warning_; }
 
  private:

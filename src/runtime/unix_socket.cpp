@@ -37,13 +37,9 @@ struct Envelope {
 }  // namespace
 
 UnixSocket::UnixSocket(const Group& group)
-    : UnixSocket(group, Descriptor(checked(socket(AF_UNIX, SOCK_STREAM | kFlags, 0), "cannot open a Unix socket"))) {}
-
-// A child that outlived its parent would keep the socket open, and so hide the death.
-UnixSocket::UnixSocket(const Group& group, Descriptor socket)
-    : group_(group), socket_(std::move(socket)), in_child_([this] {
-        if (group_.closes_in_children) ::close(socket_.get());
-      }) {}
+    : UnixSocket(group, Descriptor::open_private([] { return socket(AF_UNIX, SOCK_STREAM | kFlags, 0); })) {
+  checked(socket_.get(), "cannot open a Unix socket");
+}
 
 // Closing alone would leave it in the epoll while a forked child has a copy.
 UnixSocket::~UnixSocket() { epoll_ctl(group_.epoll.get(), EPOLL_CTL_DEL, socket_.get(), nullptr); }
@@ -55,9 +51,10 @@ void UnixSocket::listen(std::string_view name) {
 }
 
 std::unique_ptr<UnixSocket> UnixSocket::accept() {
-  const int accepted = accept4(socket_.get(), nullptr, nullptr, kFlags);
-  if (accepted < 0 && errno == EAGAIN) return nullptr;
-  return std::make_unique<UnixSocket>(group_, Descriptor(checked(accepted, "cannot accept a neighbour")));
+  Descriptor accepted = Descriptor::open_private([this] { return accept4(socket_.get(), nullptr, nullptr, kFlags); });
+  if (!accepted && errno == EAGAIN) return nullptr;
+  checked(accepted.get(), "cannot accept a neighbour");
+  return std::make_unique<UnixSocket>(group_, std::move(accepted));
 }
 
 bool UnixSocket::connect(std::string_view name) {

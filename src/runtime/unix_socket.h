@@ -1,11 +1,9 @@
 #pragma once
 
-#include <atomic>
 #include <memory>
 #include <optional>
 
 #include "runtime/descriptor.h"
-#include "runtime/home_process.h"
 #include "taketurns/address.h"
 
 namespace taketurns {
@@ -17,7 +15,6 @@ class UnixSocket {
   /// What all of an endpoint's Unix sockets share.
   struct Group {
     Descriptor epoll;  ///< Each event's pointer is its UnixSocket.
-    std::atomic<bool> closes_in_children = false;
   };
 
   /// The first thing that an initiator sends.
@@ -28,7 +25,7 @@ class UnixSocket {
 
   /// Throws Error(system), as all that follow do.
   explicit UnixSocket(const Group& group);
-  UnixSocket(const Group& group, Descriptor socket);
+  UnixSocket(const Group& group, Descriptor socket) : group_(group), socket_(std::move(socket)) {}
   UnixSocket(const UnixSocket&) = delete;
   ~UnixSocket();
 
@@ -53,7 +50,6 @@ class UnixSocket {
  private:
   const Group& group_;
   const Descriptor socket_;
-  const ForkAction in_child_;
   bool has_hung_up_ = false;
 };
 

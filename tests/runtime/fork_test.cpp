@@ -1,34 +1,110 @@
 #include <gtest/gtest.h>
 #include <sys/wait.h>
 
+#include <atomic>
 #include <csignal>
+#include <thread>
 
+#include "base/despite_exceptions.h"
 #include "endpoint_pair.h"
 #include "runtime/descriptor.h"
 
 namespace taketurns {
 namespace {
 
+/// A forked child that has begun to run, and sleeps until this is destroyed.
+class SleepingChild {
+ public:
+  SleepingChild() {
+    int ends[2];
+    checked(pipe(ends), "cannot make a pipe");
+    const Descriptor reading(ends[0]);
+    const Descriptor writing(ends[1]);
+    char started = 0;
+    pid_ = checked(fork(), "cannot fork");
+    if (pid_ == 0) {
+      if (write(writing.get(), &started, 1) == 1) sleep(60);
+      _exit(0);
+    }
+    EXPECT_EQ(read(reading.get(), &started, 1), 1);
+  }
+  SleepingChild(const SleepingChild&) = delete;
+  ~SleepingChild() {
+    kill(pid_, SIGKILL);
+    waitpid(pid_, nullptr, 0);
+  }
+
+  std::filesystem::path descriptors() const { return "/proc/" + std::to_string(pid_) + "/fd"; }
+
+ private:
+  pid_t pid_;
+};
+
 TEST(ForkedChild, DoesNotKeepItsParentsPort) {
   const Key key = Key::generate();
   Endpoint endpoint({.listen = loopback(), .key = key});
   const Address address = endpoint.address();
-  int ends[2];
-  ASSERT_EQ(pipe(ends), 0);
-  const Descriptor reading(ends[0]);
-  const Descriptor writing(ends[1]);
-  char started = 0;
-  const pid_t child = fork();
-  ASSERT_GE(child, 0);
-  if (child == 0) {
-    if (write(writing.get(), &started, 1) == 1) sleep(60);
-    _exit(0);
-  }
-  EXPECT_EQ(read(reading.get(), &started, 1), 1);
+  const SleepingChild child;
   endpoint.close();
   EXPECT_NO_THROW(Endpoint({.listen = address, .key = key}));
-  kill(child, SIGKILL);
-  waitpid(child, nullptr, 0);
+}
+
+TEST(ForkedChild, DoesNotKeepThePortOfAnEndpointThatIsOpening) {
+  const Key key = Key::generate();
+  for (int round = 0; round < 50; ++round) {
+    std::optional<Endpoint> endpoint;
+    std::atomic<bool> has_begun = false;
+    std::jthread opener([&] {
+      has_begun = true;
+      endpoint.emplace(EndpointOptions{.listen = loopback(), .key = key});
+    });
+    while (!has_begun) std::this_thread::yield();
+    std::this_thread::sleep_for(round * 4us);
+    const SleepingChild child;
+    opener.join();
+    const Address address = endpoint->address();
+    endpoint.reset();
+    ASSERT_NO_THROW(Endpoint({.listen = address, .key = key})) << round;
+  }
+}
+
+TEST(ForkedChild, DoesNotKeepTheStateFoldersLock) {
+  const TemporaryFolder folder;
+  const Endpoint endpoint({.listen = loopback(), .key = Key::generate(), .state_folder = folder / "state"});
+  const SleepingChild child;
+  for (const auto& descriptor : std::filesystem::directory_iterator(child.descriptors())) {
+    EXPECT_THAT(std::filesystem::read_symlink(descriptor).string(), testing::Not(testing::HasSubstr(folder / "state")));
+  }
+}
+
+TEST(ForkedChild, SendsNothingForItsParentsEventLoop) {
+  const Key key = Key::generate();
+  EventLoop peer({.listen = loopback(), .key = key, .lanes = 1});
+  auto loop = std::make_unique<EventLoop>(EndpointOptions{.listen = loopback(), .key = key, .lanes = 1});
+  std::unique_ptr<SendStream> sender = loop->transport().open_sender(peer.address(), "stream", {});
+  const std::unique_ptr<ReceiveStream> receiver = peer.transport().open_receiver("stream", {});
+  const auto pass_a_message = [&] {
+    sender->send({});
+    while (!receiver->receive() && receiver->state() != StreamState::failed) {
+      loop->poll();
+      peer.poll();
+    }
+  };
+  pass_a_message();
+  const pid_t child = fork();
+  if (child == 0) {
+    const bool is_refused =
+        !despite_exceptions([&] { sender->abort(""); }) && !despite_exceptions([&] { loop->poll(); });
+    sender.reset();
+    loop.reset();
+    _exit(is_refused ? 0 : 1);
+  }
+  int status = -1;
+  waitpid(child, &status, 0);
+  EXPECT_EQ(status, 0);
+  pass_a_message();
+  EXPECT_NE(receiver->state(), StreamState::failed);
+  EXPECT_EQ(peer.transport().statistics().packets_rejected, 0);
 }
 
 }  // namespace
