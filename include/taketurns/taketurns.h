@@ -102,7 +102,7 @@ typedef struct taketurns_endpoint_options {
   int no_gso;           ///< Not zero to hand the kernel one datagram at a time.
   int lanes;            ///< How many threads may seal, open and reduce at once.
   int shared_memory;    ///< With other endpoints on this host: 1 for on and -1 for off. By default, on only for groups.
-  /// Called as each event happens, on any thread. It must be quick, and must not call this library.
+  /// Called for each event, in order, on the endpoint's callback thread. A call that would wait is refused there.
   taketurns_event_handler log;
   void* log_context;
   int64_t log_level;  ///< The least taketurns_log_level that `log` hears of. By default, TAKETURNS_LOG_INFO.
@@ -166,8 +166,8 @@ taketurns_result taketurns_sender_open(taketurns_endpoint* endpoint, const char*
 /// Queues a copy of the message.
 taketurns_result taketurns_sender_send(taketurns_sender* sender, const void* bytes, size_t size, taketurns_wait wait);
 /// Queues the message with no copy. It must not change until `release(context)`, which is called exactly once,
-/// whatever the result, on any thread, and must not call this library. If `release` is NULL, the message must not
-/// change until it is acknowledged, or the stream fails or is freed.
+/// whatever the result, on any thread. A call that would wait is refused there. If `release` is NULL, the message must
+/// not change until it is acknowledged, or the stream fails or is freed.
 taketurns_result taketurns_sender_lend(taketurns_sender* sender, const void* bytes, size_t size,
                                        void (*release)(void* context), void* context, taketurns_wait wait);
 /// Blocks until `place`, a value from taketurns_sender_queued(), is acknowledged.

@@ -3,6 +3,7 @@
 
 #include "endpoint_pair.h"
 #include "protocol/reassembly.h"
+#include "runtime/shared_reactor.h"
 
 namespace taketurns {
 namespace {
@@ -53,21 +54,6 @@ TEST_F(LargeMessages, ArriveIntactAcrossDeadlinesAndBuffers) {
   }
 }
 
-TEST_F(LargeMessages, ArriveAtALoopOfWaitsWithNoTime) {
-  Receiver receiver = right_.open_receiver("stream");
-  sender_.send(Payload{message_}, kPatient);
-  const Time deadline = std::chrono::steady_clock::now() + 10s;
-  std::optional<Message> message;
-  for (bool is_late = false; !message && !is_late; is_late = std::chrono::steady_clock::now() > deadline) {
-    try {
-      message = receiver.receive(0s);
-    } catch (const Error& error) {
-      ASSERT_EQ(error.code(), ErrorCode::deadline);
-    }
-  }
-  EXPECT_TRUE(message);
-}
-
 TEST_F(LargeMessages, MayExceedMaxMessageIfAWithdrawnBufferHadRoom) {
   Receiver receiver = right_.open_receiver("stream", {.window = Bytes(0), .max_message = Bytes(1000)});
   right_.wait_until([&] { return receiver.status().state == StreamState::flowing; }, kPatient);
@@ -94,6 +80,17 @@ TEST_F(LargeMessages, AreLetGoOfBeforeACallSeesTheEndpointClosed) {
   });
   std::this_thread::sleep_for(50ms);
   left_.close();
+}
+
+// Otherwise a loop of such waits, which keeps the endpoint's own thread away, would receive nothing.
+TEST(WaitWithNoTime, StillReadsTheSocket) {
+  SharedReactor reactor({.listen = loopback(), .key = Key::generate()});
+  SharedReactor::Access access(reactor, SharedReactor::Access::read);
+  UdpSocket(loopback()).send(reactor.address(), ByteVector(100), 100);
+  const auto has_read = [&] { return access.transport().statistics().packets_rejected > 0; };
+  for (int tries = 0; tries < 1000 && !access.wait_until(has_read, Time(), {}); ++tries)
+    std::this_thread::sleep_for(1ms);
+  EXPECT_TRUE(has_read());
 }
 
 TEST(Reassembly, AWithdrawnMessageIsNotCopiedBackUntilItIsTaken) {

@@ -1,0 +1,29 @@
+# A call that was refused in a callback took effect
+
+## Found by
+
+The tester of the core.
+
+## How it showed
+
+In a callback, `commit` and `finish` threw `invalid_argument`, yet the message was committed and the stream was ended.
+
+## Cause
+
+They made their change first, and found out only then that they could not wait.
+
+## Fix
+
+They refuse before the change, unless they would not have to wait.
+
+## Cost
+
+None.
+
+## Test
+
+`Callbacks.ACallThatIsRefusedChangesNothing`.
+
+## Tried and failed
+
+Nothing.
