@@ -13,8 +13,10 @@
 namespace taketurns {
 namespace {
 
-// await_releases() gives up once one callback has run for the first of these, or it has waited for the second in all.
-constexpr Duration kSlowCallback = std::chrono::milliseconds(200);
+// await_releases() gives up once one delivery has run for the first of these, or it has waited for the third in all. A
+// query must not block, so it allows a callback only the second.
+constexpr Duration kSlowDelivery = std::chrono::milliseconds(200);
+constexpr Duration kQuickCallback = std::chrono::milliseconds(1);
 constexpr Duration kMaxReleaseWait = std::chrono::seconds(2);
 // A hook that is blocked must not make the endpoint use ever more memory.
 constexpr size_t kMaxListedNotices = 4096;
@@ -46,7 +48,7 @@ class Deliveries::List : public std::enable_shared_from_this<List> {
     filled_.notify_one();
   }
 
-  void await_releases(const void* source) noexcept {
+  void await_releases(Patience patience, const void* source) noexcept {
     if (ended_ >= last_release_) return;
     const Turn turn(*this);
     if (turn.would_deadlock) return;
@@ -58,9 +60,11 @@ class Deliveries::List : public std::enable_shared_from_this<List> {
         continue;
       }
       const Time now = real_now();
-      const Time deadline = std::min(limit, running_since_.value_or(now) + kSlowCallback);
+      const bool is_query = patience == Patience::of_query;
+      const Duration allowed = is_query && runs_callback_ ? kQuickCallback : kSlowDelivery;
+      const Time deadline = std::min(limit, running_since_.value_or(now) + allowed);
       if (now >= deadline) return;
-      progressed_.wait_until(lock, deadline);
+      progressed_.wait_until(lock, is_query ? std::min(deadline, now + kQuickCallback) : deadline);
     }
   }
 
@@ -142,12 +146,14 @@ class Deliveries::List : public std::enable_shared_from_this<List> {
     std::unique_lock lock(mutex_);
     if (std::exchange(running_since_, std::nullopt)) ++ended_;
     running_source_ = nullptr;
+    runs_callback_ = false;
     progressed_.notify_all();
     filled_.wait(lock, [this] { return !queue_.empty() || is_stopping_; });
     std::shared_ptr<Delivery> delivery = queue_.pop();
     if (delivery) {
       running_since_ = real_now();
       running_source_ = delivery->source;
+      runs_callback_ = delivery->action && !delivery->is_cancelled;
     }
     return delivery;
   }
@@ -174,6 +180,7 @@ class Deliveries::List : public std::enable_shared_from_this<List> {
   std::atomic<uint64_t> ended_ = 0;
   std::optional<Time> running_since_;
   const void* running_source_ = nullptr;
+  bool runs_callback_ = false;
   bool is_stopping_ = false;
   bool has_left_ = false;   // The thread takes no more deliveries.
   bool has_ended_ = false;  // It can be joined, too.
@@ -242,7 +249,9 @@ std::function<void(const Address&)> Deliveries::defer_refusal(std::function<void
   return defer_notices(std::move(action));
 }
 
-void Deliveries::await_releases(const void* source) noexcept { list_->await_releases(source); }
+void Deliveries::await_releases(Patience patience, const void* source) noexcept {
+  list_->await_releases(patience, source);
+}
 
 void Deliveries::stop() noexcept { list_->stop(); }
 

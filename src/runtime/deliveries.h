@@ -17,6 +17,9 @@ class Deliveries {
     std::function<void()> on_exception;  ///< This is called in the handler of a delivery's exception.
   };
 
+  /// How long await_releases() bears with one callback.
+  enum class Patience : uint8_t { of_blocking_call, of_query };
+
   explicit Deliveries(Observer observer);
   Deliveries(const Deliveries&) = delete;
   Deliveries& operator=(const Deliveries&) = delete;
@@ -47,7 +50,7 @@ class Deliveries {
   /// Waits until the originals of all the stand-ins that have been destroyed are gone too. It gives up on a callback
   /// that keeps them waiting, since that may want a lock which the caller holds. But it always waits for a callback of
   /// `source`, unless that is the caller or is waiting for the caller.
-  void await_releases(const void* source = nullptr) noexcept;
+  void await_releases(Patience patience, const void* source) noexcept;
   /// Waits until the list is empty, and ends the thread. If the thread is the caller or is waiting for it, the thread
   /// empties the list later, without calling the log hook or on_refusal.
   void stop() noexcept;

@@ -59,7 +59,7 @@ Descriptor Descriptor::open_private_file(const std::function<int()>& open) {
 
 void Descriptor::make_private() {
   private_descriptors().numbers.insert(number_);
-  only_in_.emplace();
+  is_private_ = true;
 }
 
 void Descriptor::close_private() const noexcept {

@@ -5,7 +5,6 @@
 
 #include <cerrno>
 #include <functional>
-#include <optional>
 #include <string>
 #include <system_error>
 #include <utility>
@@ -36,11 +35,12 @@ class Descriptor {
   Descriptor(Descriptor&& other) noexcept { *this = std::move(other); }
   Descriptor& operator=(Descriptor&& other) noexcept {
     std::swap(number_, other.number_);
-    std::swap(only_in_, other.only_in_);
+    std::swap(is_private_, other.is_private_);
+    std::swap(home_, other.home_);
     return *this;
   }
   ~Descriptor() {
-    if (get() >= 0) only_in_ ? close_private() : void(::close(number_));
+    if (get() >= 0) is_private_ ? close_private() : void(::close(number_));
   }
 
   /// These return what `open` does, with its errno, as a descriptor that no forked child keeps: it is closed there, and
@@ -50,7 +50,7 @@ class Descriptor {
   /// This `open` may block. It is repeated if another thread forks meanwhile.
   static Descriptor open_private_file(const std::function<int()>& open);
 
-  int get() const { return only_in_ && !only_in_->is_current() ? -1 : number_; }
+  int get() const { return is_private_ && !home_.is_current() ? -1 : number_; }
   explicit operator bool() const { return get() >= 0; }
 
  private:
@@ -58,7 +58,8 @@ class Descriptor {
   void close_private() const noexcept;
 
   int number_ = -1;
-  std::optional<HomeProcess> only_in_;
+  bool is_private_ = false;
+  HomeProcess home_;
 };
 
 /// Makes the names in a folder durable. Returns false, with errno set, if that fails. Some network and shared-folder

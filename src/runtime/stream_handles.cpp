@@ -6,6 +6,7 @@ namespace taketurns {
 namespace {
 
 using Access = SharedReactor::Access;
+using Patience = Deliveries::Patience;
 using State = StreamHandle::State;
 
 // A copy of this size that may be wasted costs less than taking the mutex twice to check for room first.
@@ -27,6 +28,13 @@ bool wait_for_acknowledgement(Access& access, State& state, const Cursor& place,
   return *result;
 }
 
+/// The Access of a call that may show a sender's messages as acknowledged or dropped, and so their owners as released.
+struct Query : Access {
+  explicit Query(const State& state) : Access(*state.reactor, Access::read) {
+    if (std::holds_alternative<SendCalls>(state.calls)) will_await_releases(Patience::of_query);
+  }
+};
+
 /// Who made a payload's owner. The application's may run any code when it is released.
 enum class Owner : uint8_t { library, application };
 
@@ -36,7 +44,7 @@ bool queue(Access& access, State& state, Payload& message, Owner owner) {
   if (owner == Owner::application || Bytes(message.bytes.size()) > kSlowToFree)
     message.owner = state.reactor->deliveries().defer_release(std::move(message.owner));
   const bool is_queued = state.sending().send(std::move(message));
-  access.will_await_releases(!is_queued);
+  if (is_queued) access.will_await_releases(std::nullopt);
   return is_queued;
 }
 
@@ -88,7 +96,7 @@ void StreamHandle::close() {
   if (!state_ || state_->reactor->is_inherited()) return;
   const std::shared_ptr<State> own = state_;  // A release that this waits for may destroy the handle.
   Access access(*own->reactor, Access::change);
-  access.will_await_releases(true, own.get());
+  access.will_await_releases(Patience::of_blocking_call, own.get());
   own->reactor->streams.erase(std::exchange(own->stream, nullptr));
 }
 
@@ -98,17 +106,17 @@ State& StreamHandle::state() const {
 }
 
 StreamStatus StreamHandle::status() const {
-  const Access access(*state().reactor, Access::read);
+  const Query query(state());
   return state().open().status();
 }
 
 Cursor StreamHandle::acknowledged() const {
-  const Access access(*state().reactor, Access::read);
+  const Query query(state());
   return state().open().acknowledged();
 }
 
 bool StreamHandle::is_acknowledged(const Cursor& place) const {
-  const Access access(*state().reactor, Access::read);
+  const Query query(state());
   if (std::holds_alternative<ReceiveCalls>(state().calls)) return state().receiving().holds(place);
   return state().sending().acknowledgement_of(place).value_or(false);
 }
@@ -185,7 +193,7 @@ Cursor Sender::queued() const {
 }
 
 std::optional<Cursor> Sender::seek_request() const {
-  const Access access(*state().reactor, Access::read);
+  const Query query(state());
   return state().open<SendStream>().seek_request();
 }
 

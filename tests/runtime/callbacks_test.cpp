@@ -137,14 +137,15 @@ TEST_F(Callbacks, NoneComesAfterItsStreamIsClosed) {
   left_.close();
 }
 
-TEST_F(Callbacks, OwnersAreReleasedBeforeFlushAndCloseReturn) {
+TEST_F(Callbacks, OwnersAreReleasedBeforeACallShowsThemFree) {
   int released = 0;
   Sender sender = left_.open_sender(right_.address(), "stream");
   Receiver receiver = right_.open_receiver("stream");
   for (int sent = 1; sent <= 100; ++sent) {
     sender.send(with_deleter([&] { ++released; }), kPatient);
     receiver.start_commit(receiver.receive(kPatient).end);
-    sender.flush(kPatient);
+    if (sent % 2 == 0) sender.flush(kPatient);
+    while (!sender.is_acknowledged(sender.queued())) std::this_thread::yield();
     ASSERT_EQ(released, sent);
   }
   sender.send(with_deleter([&] { ++released; }), kPatient);

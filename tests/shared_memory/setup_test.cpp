@@ -1,10 +1,9 @@
 // Links that are slow to form, never form, or are too small for all the frames of one moment.
-#include <sys/resource.h>
-
 #include <fstream>
 
 #include "processes.h"
 #include "runtime/test_bytes.h"
+#include "runtime/unix_socket.h"
 #include "support/temporary_folder.h"
 #include "taketurns/endpoint.h"
 
@@ -21,28 +20,20 @@ class LocalSetup : public ProcessTest {
     return {.listen = listen, .key = key_, .settings = {.shared_memory = true}};
   }
 
-  /// Commits each message of the stream, after `prepare`.
-  void receive_for_ever(const Address& listen, const std::function<void()>& prepare) {
-    Endpoint endpoint(options(listen));
-    Receiver receiver = endpoint.open_receiver("stream");
-    prepare();
-    stage_->store(1);
-    while (true) receiver.start_commit(receiver.receive(kForever).end);
-  }
-
-  bool reaches(int stage) const {
-    return eventually([&] { return stage_->load() == stage; });
-  }
-
   const Key key_ = Key::generate();
-  const Inherited<std::atomic<int>> stage_;
 };
 
 TEST_F(LocalSetup, APausedPeerWithTwoAddressesResumes) {
   const TemporaryFolder folder;
   std::ofstream(folder / "hosts") << "127.0.0.1 twice\n::1 twice\n";
-  Process receiver([&] { receive_for_ever(Address().with_port(kPort), [] {}); });
-  ASSERT_TRUE(reaches(1));
+  const Inherited<std::atomic<bool>> listens;
+  Process receiver([&] {
+    Endpoint endpoint(options(Address().with_port(kPort)));
+    Receiver stream = endpoint.open_receiver("stream");
+    listens->store(true);
+    while (true) stream.start_commit(stream.receive(kForever).end);
+  });
+  ASSERT_TRUE(eventually([&] { return listens->load(); }));
   Process sending([&] {
     checked(unshare(CLONE_NEWNS), "cannot make a mount namespace");
     checked(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), "cannot make mounts private");
@@ -62,23 +53,26 @@ TEST_F(LocalSetup, APausedPeerWithTwoAddressesResumes) {
   EXPECT_EQ(sending.join(), 0);
 }
 
+// A peer with no descriptor left looks like this: it answers over UDP, and leaves its Unix socket's connections
+// waiting.
 TEST_F(LocalSetup, FallsBackToUdpWithinASecondAndWarns) {
-  const Process receiver([&] {
-    receive_for_ever(loopback(kPort), [] {
-      const rlimit none{0, 0};
-      setrlimit(RLIMIT_NOFILE, &none);
-    });
-  });
-  ASSERT_TRUE(reaches(1));
-  Process sending([&] {
-    Endpoint endpoint(options(loopback()));
-    Sender sender = endpoint.open_sender(loopback(kPort), "stream", {{.timeout = 1s}});
-    sender.send(Payload{}, 60s);
-    sender.flush(60s);
-    if (!testing::Value(endpoint.statistics().warnings, testing::Contains(testing::HasSubstr("has not accepted"))))
-      throw std::logic_error("there is no warning");
-  });
-  EXPECT_EQ(sending.join(), 0);
+  std::string name;
+  {
+    const Endpoint earlier(options(loopback(kPort)));
+    for (std::ifstream sockets("/proc/thread-self/net/unix"); sockets >> name && !name.starts_with("@taketurns");) {
+    }
+  }
+  const UnixSocket::Group group;
+  UnixSocket unattended(group);
+  unattended.listen(name.substr(1));
+  Endpoint to({.listen = loopback(kPort), .key = key_});
+  Receiver receiver = to.open_receiver("stream");
+  Endpoint from(options(loopback()));
+  Sender sender = from.open_sender(to.address(), "stream", {{.timeout = 1s}});
+  sender.send(Payload{}, 60s);
+  from.wait_until([&] { return sender.status().state != StreamState::opening; }, 60s);
+  EXPECT_EQ(sender.status().state, StreamState::flowing);
+  EXPECT_THAT(from.statistics().warnings, testing::Contains(testing::HasSubstr("has not accepted")));
 }
 
 // The clock all but stands still, so no frame is ever repeated.
