@@ -1,4 +1,4 @@
-// What a listener tells its sender through NCCL, and what the sender answers in its first message.
+// What a listener tells its sender through NCCL, and what the sender tells it beside the slices.
 #pragma once
 
 #include <fmt/format.h>
@@ -11,6 +11,7 @@
 #include "taketurns/address.h"
 #include "taketurns/error.h"
 #include "taketurns/key.h"
+#include "taketurns/stream.h"
 
 namespace taketurns::nccl {
 
@@ -50,7 +51,7 @@ struct Identity {
 };
 
 struct Handle {
-  static constexpr std::array<char, 10> kFormat{'t', 'a', 'k', 'e', 't', 'u', 'r', 'n', 's', '2'};
+  static constexpr std::array<char, 10> kFormat{'t', 'a', 'k', 'e', 't', 'u', 'r', 'n', 's', '3'};
 
   /// Throws Error(incompatible) for the handle of another transport or release.
   static Handle read(const void* bytes) {
@@ -81,7 +82,29 @@ struct Introduction {
   Token watch{};  ///< Names the stream of the sender's PeerWatch.
 };
 
-static_assert(std::has_unique_object_representations_v<Introduction>);
+/// Tells a connection's receiver how many of its messages the sender knows to be delivered.
+struct Receipt {
+  Token stream{};
+  uint32_t padding = 0;
+  uint64_t messages = 0;
+};
+
+template <class Record>
+Payload payload_of(const Record& record) {
+  static_assert(std::has_unique_object_representations_v<Record>);
+  return Payload::copy_of(std::as_bytes(std::span(&record, 1)));
+}
+
+/// Throws Error(incompatible) if the message has another size.
+template <class Record>
+Record record_in(const Message& message) {
+  Record record;
+  if (message.payload.bytes.size() != sizeof record)
+    throw Error(ErrorCode::incompatible, "the sender is not this plugin");
+  std::memcpy(&record, message.payload.bytes.data(), sizeof record);
+  return record;
+}
+
 static_assert(sizeof(Handle) <= kHandleSize && std::has_unique_object_representations_v<Handle>);
 
 }  // namespace taketurns::nccl

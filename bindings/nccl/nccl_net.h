@@ -15,8 +15,6 @@ inline constexpr size_t kHandleSize = 128;
 /// How many requests a connection must be able to hold.
 inline constexpr size_t kMaxRequests = 32;
 inline constexpr int kHostMemory = 1;
-/// What NCCL leaves in place of a receive's request if the GPU will not wait for that request.
-inline constexpr uintptr_t kOptionalCompletion = 1;
 /// The subsystems INIT and NET, as NCCL_DEBUG_SUBSYS selects them.
 inline constexpr unsigned long kInitAndNet = 1 | 16;
 inline constexpr unsigned long kAllSubsystems = ~0UL;

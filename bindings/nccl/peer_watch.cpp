@@ -27,7 +27,27 @@ PeerWatch::PeerWatch(Engine& engine, const Introduction& introduction)
     : engine_(engine),
       peer_(introduction.sender),
       token_(introduction.watch),
-      receiver_(engine.transport().open_receiver(stream_name(token_), {{.timeout = kForever}})) {}
+      receiver_(engine.transport().open_receiver(stream_name(token_),
+                                                 {{.timeout = kForever, .on_change = [this] { read_receipts(); }}})) {}
+
+uint64_t PeerWatch::send(const Receipt& receipt) {
+  if (!sender_ || sender_->state() == StreamState::failed) return 0;  // The receiver then waits for no receipt.
+  sender_->send(payload_of(receipt));
+  return sender_->queued().messages;
+}
+
+void PeerWatch::read_receipts() {
+  try {
+    while (const std::optional<Message> message = receiver_->receive()) {
+      const auto receipt = record_in<Receipt>(*message);
+      receiver_->commit(message->end);
+      if (const auto found = subscribers_.find(receipt.stream); found != subscribers_.end())
+        found->second(receipt.messages);
+    }
+  } catch (const Error& error) {
+    receiver_->abort(error.what());
+  }
+}
 
 void PeerWatch::check(bool in_use) {
   const StreamState state = stream().state();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -14,8 +16,8 @@ class Engine;
 /// does not count against others.
 inline constexpr Duration kCheckInterval = std::chrono::milliseconds(50);
 
-/// Detects a dead peer for all connections to it, or for all connections from it. It keeps an empty stream with fast
-/// heartbeats, so the connections can have slow ones however many they are.
+/// Detects a dead peer for connections to it, or for connections from it. It keeps an urgent stream with fast
+/// heartbeats, so the connections can have slow ones however many they are. That stream also carries their receipts.
 class PeerWatch {
  public:
   /// For connections to the handle's listener.
@@ -27,13 +29,25 @@ class PeerWatch {
   const Token& token() const { return token_; }
   /// Why the peer was declared dead, once it has been.
   const std::optional<Error>& verdict() const { return verdict_; }
+  /// How long the peer has been silent, or zero while that is under a second.
+  Duration silence() const { return silence_; }
   /// A connection was established, perhaps before this stream has opened.
   void on_answered() { has_answered_ = true; }
   /// Call it every kCheckInterval until there is a verdict. It warns of silence only if connections are `in_use`.
   void check(bool in_use);
 
+  /// Returns a number for has_delivered().
+  uint64_t send(const Receipt& receipt);
+  bool has_delivered(uint64_t receipt) const { return !sender_ || sender_->handed_over() >= receipt; }
+  /// Calls `action` with the count in each receipt for that stream, until unsubscribe().
+  void subscribe(const Token& stream, std::function<void(uint64_t)> action) {
+    subscribers_[stream] = std::move(action);
+  }
+  void unsubscribe(const Token& stream) { subscribers_.erase(stream); }
+
  private:
   const Stream& stream() const { return sender_ ? static_cast<const Stream&>(*sender_) : *receiver_; }
+  void read_receipts();
   void judge_silence();
   void give_up(const Error& error);
 
@@ -43,6 +57,7 @@ class PeerWatch {
   std::unique_ptr<SendStream> sender_;
   std::unique_ptr<ReceiveStream> receiver_;
   std::unique_ptr<SendStream> probe_;
+  std::map<Token, std::function<void(uint64_t)>> subscribers_;
   Duration silence_{};
   Time silent_since_{};
   bool has_answered_ = false;

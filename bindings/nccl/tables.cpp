@@ -62,12 +62,9 @@ Result accept(void* listener, void** receiver, void** /*offload*/) {
   return guarded([&] { *receiver = comm_at(listener).accept().release(); });
 }
 
-Result register_memory(void* connection, void* data, size_t /*size*/, int kind, void** region) {
+Result register_memory(void* /*connection*/, void* data, size_t /*size*/, int kind, void** region) {
   *region = data;
-  return guarded([&] {
-    require(kind == kHostMemory, "only host memory can be registered");
-    comm_at(connection).connection().on_registered(data);
-  });
+  return guarded([&] { require(kind == kHostMemory, "only host memory can be registered"); });
 }
 
 Result deregister_memory(void* connection, void* region) {
@@ -83,18 +80,15 @@ std::span<std::byte> buffer_at(void* data, size_t size) {
 
 Result isend(void* sender, void* data, size_t size, int /*tag*/, void* region, void* /*profile*/, void** request) {
   *request = nullptr;
-  return guarded([&] { *request = comm_at(sender).connection().send(buffer_at(data, size), region); });
+  return guarded([&] { *request = comm_at(sender).connection().start(buffer_at(data, size), region); });
 }
 
 template <class Size>
 Result irecv(void* receiver, int count, void** data, Size* sizes, int* /*tags*/, void** regions, void** request) {
-  constexpr bool kHasHint = std::is_same_v<Size, size_t>;  // Version 8 has none, and may leave `*request` unset.
-  const bool completion_is_optional = kHasHint && reinterpret_cast<uintptr_t>(*request) == kOptionalCompletion;
   *request = nullptr;
   return guarded([&] {
     require(count == 1, "receives cannot be grouped");
-    *request = comm_at(receiver).connection().receive(buffer_at(*data, *sizes), regions != nullptr ? *regions : nullptr,
-                                                      completion_is_optional);
+    *request = comm_at(receiver).connection().start(buffer_at(*data, *sizes), regions != nullptr ? *regions : nullptr);
   });
 }
 

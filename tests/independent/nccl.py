@@ -79,15 +79,11 @@ def strike(rig: Rig, log: Path, ranks: list[Child], how: str, network: Network |
 
 
 def await_exits(rig: Rig, log: Path, ranks: list[Child], ending: str) -> list[int]:
-    """`_exit` skips the exit handlers, so it is a death: a send whose last acknowledgement is lost may then fail."""
     wait_for(lambda: all(rank.poll() is not None for rank in ranks), 60)
     last = time.monotonic() - max((each["at"] for each in events(log, "got")), default=0)
     codes = [rank.poll() for rank in ranks]
     rig.expect(codes == [0, 0], f"ranks crawl, hang or crash: {codes}, and the last slice came {last:.0f} s ago")
-    for failure in events(log, "failed"):
-        excused = ending == "_exit" and failure["channel"] % 2 == failure["rank"]
-        rig.expect(excused, f"{ending} failed the other rank: {events(log, 'warning')[-1:]}")
-        rig.counts["sends failed by _exit"] += excused
+    rig.expect(not events(log, "failed"), f"{ending} failed the other rank: {events(log, 'warning')[-1:]}")
     return [0, 1]
 
 

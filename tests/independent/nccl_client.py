@@ -58,7 +58,7 @@ def create(name: str, *arguments: object, offload: bool = False) -> c_void_p:
 
 
 class Channel:
-    """Every fifth slice names the region that was registered first, as those of the LL protocols do."""
+    """Slices name one of two regions, as those of NCCL's protocols do."""
 
     def __init__(self, comm: c_void_p, number: int, sends: bool) -> None:
         self.comm, self.number, self.sends = comm, number, sends

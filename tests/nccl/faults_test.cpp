@@ -176,7 +176,10 @@ TEST_P(Leaving, AReceiverRepeatsItsLastAcknowledgementIfThatWasLost) {
       net = new Net(NCCL_PLUGIN);
       receiver = accept_from(*net, first);
       std::array<std::byte, 100> buffer;
-      net->wait(net->irecv(receiver, buffer));
+      first.send();
+      first.receive();
+      net->irecv(receiver, buffer);
+      std::this_thread::sleep_for(100ms);  // It leaves with the slice delivered, and the request untested.
       first.send();
       if (GetParam() != Ending::close) std::exit(0);
       net->close_receiver(receiver);
@@ -184,9 +187,11 @@ TEST_P(Leaving, AReceiverRepeatsItsLastAcknowledgementIfThatWasLost) {
     const Net net(NCCL_PLUGIN);
     const HandleBytes handle = other.bootstrap().receive();
     void* sender = net.connect(handle);
+    other.bootstrap().receive();
     drop_packets(fmt::format("udp sport {}", Handle::read(&handle).listener.port));
     std::array<std::byte, 100> bytes{};
     void* request = net.isend(sender, bytes);
+    other.bootstrap().send();
     other.bootstrap().receive();
     std::this_thread::sleep_for(200ms);
     EXPECT_EQ(net.test(request), -1);
@@ -228,6 +233,96 @@ TEST_P(Leaving, ASenderDeliversALastSendThatItNeverTested) {
     shell("sleep 0.1; nft flush ruleset");
     EXPECT_EQ(net.wait(request), buffer.size());
     EXPECT_EQ(other.join(), 0);
+    net.close_receiver(receiver);
+  });
+  if (!permitted) GTEST_SKIP() << "no network namespaces";
+}
+
+TEST_P(Leaving, ASenderWaitsForASliceThatTakesLongButMoves) {
+  constexpr size_t kSize = 3 << 20;
+  set("TAKETURNS_MTU", "1500B");
+  const bool permitted = run_in_own_network([&] {
+    shell("ip link set lo mtu 1500 gso_max_segs 1; tc qdisc add dev lo root tbf rate 8mbit burst 16k latency 50ms");
+    OtherRank other([](const Bootstrap& first) {
+      static const Net* net = nullptr;
+      static void* sender = nullptr;
+      static std::array<std::byte, kSize> bytes{};
+      if (GetParam() == Ending::close_in_exit_handler) std::atexit([] { net->close_sender(sender); });
+      net = new Net(NCCL_PLUGIN);
+      sender = net->connect(first.receive());
+      net->isend(sender, bytes);
+      if (GetParam() != Ending::close) std::exit(0);
+      net->close_sender(sender);
+    });
+    const Net net(NCCL_PLUGIN);
+    void* receiver = accept_from(net, other.bootstrap());
+    std::vector<std::byte> buffer(kSize);
+    EXPECT_EQ(net.wait(net.irecv(receiver, buffer)), kSize);
+    EXPECT_EQ(other.join(), 0);
+    net.close_receiver(receiver);
+  });
+  if (!permitted) GTEST_SKIP() << "no network namespaces";
+}
+
+TEST_F(Faults, ClosingGivesUpOnAFrozenReceiver) {
+  const OtherRank other([](const Bootstrap& first) {
+    const Net net(NCCL_PLUGIN);
+    accept_from(net, first);
+    first.receive();
+  });
+  const Net net(NCCL_PLUGIN);
+  void* sender = net.connect(other.bootstrap().receive());
+  kill(other.process(), SIGSTOP);
+  waitpid(other.process(), nullptr, WUNTRACED);
+  std::array<std::byte, 100> bytes{};
+  net.isend(sender, bytes);
+  const Clock::time_point began = Clock::now();
+  net.close_sender(sender);
+  EXPECT_LT(Clock::now() - began, 4s);
+}
+
+// The cut is longer than an orderly close would wait.
+TEST_F(Faults, AReceiverThatEndsWithoutExitHandlersDoesNotFailTheLastSend) {
+  const bool permitted = run_in_own_network([&] {
+    OtherRank other([](const Bootstrap& first) {
+      const Net net(NCCL_PLUGIN);
+      void* receiver = accept_from(net, first);
+      first.send();
+      std::array<std::byte, 100> buffer;
+      net.wait(net.irecv(receiver, buffer));
+    });
+    const Net net(NCCL_PLUGIN);
+    const HandleBytes handle = other.bootstrap().receive();
+    void* sender = net.connect(handle);
+    other.bootstrap().receive();
+    drop_packets(fmt::format("udp sport {}", Handle::read(&handle).listener.port));
+    std::array<std::byte, 100> bytes{};
+    void* request = net.isend(sender, bytes);
+    shell("sleep 2.5; nft flush ruleset");
+    EXPECT_EQ(net.wait(request), bytes.size());
+    EXPECT_EQ(other.join(), 0);
+    net.close_sender(sender);
+  });
+  if (!permitted) GTEST_SKIP() << "no network namespaces";
+}
+
+TEST_F(Faults, AReceiveEndsWellIfItsSenderDiesBeforeTheReceipt) {
+  const bool permitted = run_in_own_network([&] {
+    OtherRank other([](const Bootstrap& first) {
+      const Net net(NCCL_PLUGIN);
+      std::array bytes{std::byte{7}};
+      void* sender = net.connect(first.receive());
+      for (int i = 0; i < 2; ++i) net.isend(sender, bytes);
+      std::this_thread::sleep_for(500ms);
+    });
+    const Net net(NCCL_PLUGIN);
+    void* receiver = accept_from(net, other.bootstrap());
+    EXPECT_EQ(other.join(), 0);
+    for (int i = 0; i < 2; ++i) {
+      std::array<std::byte, 1> buffer{};
+      EXPECT_EQ(net.wait(net.irecv(receiver, buffer)), 1);
+      EXPECT_EQ(buffer[0], std::byte{7});
+    }
     net.close_receiver(receiver);
   });
   if (!permitted) GTEST_SKIP() << "no network namespaces";
