@@ -9,13 +9,6 @@ using testing::ContainsRegex;
 using Faults = PluginTest;
 using Clock = std::chrono::steady_clock;
 
-void* accept_from(const Net& net, const Bootstrap& other) {
-  HandleBytes handle;
-  void* listener = net.listen(handle);
-  other.send(handle);
-  return net.accept(listener);
-}
-
 /// One channel, whose other end the other rank has.
 void add_end(const Net& net, const Bootstrap& other, Channel::End end, Channels& channels) {
   channels.emplace_back(net, end, end == Channel::End::sender ? net.connect(other.receive()) : accept_from(net, other),

@@ -50,6 +50,11 @@ inline std::string output_of(const char* command) {
   return text;
 }
 
+/// Carrier comes a moment after a link is set up.
+inline std::string wait_for_link(const std::string& name) {
+  return "until ip link show " + name + " | grep -q 'state UP'; do sleep 0.01; done;";
+}
+
 inline void drop_packets(const std::string& which) {
   shell("nft 'add table ip faults; add chain ip faults in { type filter hook input priority 0; }'");
   shell("nft 'add rule ip faults in " + which + " drop'");
@@ -63,6 +68,13 @@ inline NetError error_of(const std::function<void()>& action) {
     return error;
   }
   return {Result::success, "no error"};
+}
+
+inline void* accept_from(const Net& net, const Bootstrap& other) {
+  HandleBytes handle;
+  void* listener = net.listen(handle);
+  other.send(handle);
+  return net.accept(listener);
 }
 
 /// Both ends of a connection within this process.

@@ -19,11 +19,6 @@ std::vector<std::string> device_names() {
   return names;
 }
 
-/// Carrier comes a moment after a link is set up.
-std::string wait_for_link(const std::string& name) {
-  return "until ip link show " + name + " | grep -q 'state UP'; do sleep 0.01; done;";
-}
-
 long bytes_sent_by(const std::string& interface) {
   std::ifstream table("/proc/thread-self/net/dev");
   std::string word;
@@ -153,6 +148,42 @@ TEST_F(Settings, AnotherTransportsHandleIsRefusedAtOnce) {
   const NetError error = error_of([&] { net.try_connect(foreign); });
   EXPECT_EQ(error.result, Result::invalid_usage);
   EXPECT_THAT(error.what(), HasSubstr("another network transport"));
+}
+
+/// A process that connects with the handle that it is given, sends one byte, and then stays or closes.
+void claim_handle(bool stays, const Bootstrap& listener) {
+  const Net net(NCCL_PLUGIN);
+  void* sender = net.connect(listener.receive());
+  std::array bytes{std::byte{1}};
+  net.isend(sender, bytes);
+  if (!stays) net.close_sender(sender);
+  listener.send();
+  listener.receive();
+}
+
+TEST_F(Settings, ASecondClaimantOfAHandleFailsTheJobAtOnce) {
+  set("TAKETURNS_SILENCE", "10s");
+  for (const bool first_stays : {true, false}) {
+    const OtherRank first(std::bind_front(claim_handle, first_stays));
+    OtherRank second([](const Bootstrap& listener) {
+      const Net net(NCCL_PLUGIN);
+      const NetError error = error_of([&] { net.connect(listener.receive()); });
+      if (!testing::Value(error.what(), HasSubstr("two processes have connected"))) throw NetError(error);
+    });
+    const Net net(NCCL_PLUGIN);
+    HandleBytes handle;
+    void* listener = net.listen(handle);
+    first.bootstrap().send(handle);
+    void* receiver = net.accept(listener);
+    first.bootstrap().receive();
+    second.bootstrap().send(handle);
+    EXPECT_EQ(second.join(), 0);
+    std::array<std::byte, 1> buffer;
+    if (first_stays) {  // What it has sent is no longer handed over.
+      EXPECT_THAT(error_of([&] { net.wait(net.irecv(receiver, buffer)); }).what(), HasSubstr("two processes"));
+    }
+    net.close_receiver(receiver);
+  }
 }
 
 class KeyFile : public PluginTest {
