@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <ifaddrs.h>
 #include <net/if.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <charconv>
@@ -97,6 +98,14 @@ Device describe(const std::string& name, Rate stated) {
 }
 
 }  // namespace
+
+std::set<std::string> Config::variables() {
+  std::set<std::string> found;
+  for (char** entry = environ; entry != nullptr && *entry != nullptr; ++entry) {
+    if (matches("TAKETURNS_,NCCL_SOCKET_IFNAME=,LOCAL_WORLD_SIZE=", *entry)) found.insert(*entry);
+  }
+  return found;
+}
 
 Config Config::from_environment() {
   Config config;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -24,6 +25,8 @@ struct Device {
 struct Config {
   /// Throws Error(invalid_argument), which names the variable.
   static Config from_environment();
+  /// The variables that from_environment() may read, as NAME=VALUE.
+  static std::set<std::string> variables();
 
   std::vector<Device> devices;
   Settings settings;

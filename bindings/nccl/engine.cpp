@@ -93,12 +93,24 @@ bool Engine::was_refused(const Address& peer, Time since) const {
   return refusal != refusals_.end() && refusal->second >= since;
 }
 
+std::shared_ptr<PeerWatch> Engine::watch_for(const Handle& handle) {
+  const auto [first, end] = watches_.equal_range(handle.endpoint);
+  if (first != end && std::prev(end)->second->is_new()) return std::prev(end)->second;
+  return watches_.emplace(handle.endpoint, std::make_shared<PeerWatch>(*this, handle))->second;
+}
+
+std::shared_ptr<PeerWatch> Engine::watch_for(const Introduction& sender) {
+  if (const auto known = watches_.find(sender.watch); known != watches_.end()) return known->second;
+  return watches_.emplace(sender.watch, std::make_shared<PeerWatch>(*this, sender))->second;
+}
+
 void Engine::check() {
   transport_->call_at(transport_->now() + kCheckInterval, [this] { check(); });
   std::erase_if(watches_, [](const auto& entry) {
     const std::shared_ptr<PeerWatch>& watch = entry.second;
-    watch->check(watch.use_count() > 1);
-    return watch->verdict().has_value();
+    const bool in_use = watch.use_count() > 1;
+    watch->check(in_use);
+    return watch->verdict() || !(in_use || watch->is_wanted_when_unused());
   });
   std::erase_if(connections_, [](const auto& connection) { return !connection->check(); });
 }

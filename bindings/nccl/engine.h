@@ -40,20 +40,15 @@ class Engine {
   Transport& transport() { return *transport_; }
   /// Whether the host at `peer` has said, since then, that nothing listens there.
   bool was_refused(const Address& peer, Time since) const;
-  /// All connections to one peer share a watch, and all connections from it share another.
-  std::shared_ptr<PeerWatch> watch_for(const Handle& handle) { return find_watch(handle.endpoint, handle); }
-  std::shared_ptr<PeerWatch> watch_for(const Introduction& sender) { return find_watch(sender.watch, sender); }
+  /// Connections to one peer that open together share a watch, whose other end their receivers share.
+  std::shared_ptr<PeerWatch> watch_for(const Handle& handle);
+  std::shared_ptr<PeerWatch> watch_for(const Introduction& sender);
   /// Keeps the connection, and calls its check() every kCheckInterval, until it is over.
   void add(std::shared_ptr<Connection> connection) { connections_.insert(std::move(connection)); }
   void remove(const std::shared_ptr<Connection>& connection) { connections_.erase(connection); }
 
  private:
   void check();
-  std::shared_ptr<PeerWatch> find_watch(const Token& name, const auto& peer) {
-    auto known = watches_.find(name);
-    if (known == watches_.end()) known = watches_.emplace(name, std::make_shared<PeerWatch>(*this, peer)).first;
-    return known->second;
-  }
 
   const Config config_;
   const Key key_;
@@ -61,8 +56,8 @@ class Engine {
   Transport* transport_ = nullptr;
   std::map<Address, Time> refusals_;
   std::set<std::shared_ptr<Connection>> connections_;
-  // A watch outlasts its connections, so that its two ends need not agree on when the last one closed.
-  std::map<Token, std::shared_ptr<PeerWatch>> watches_;
+  // By the peer's endpoint for a sender, and by their own token for a receiver. The newest comes last.
+  std::multimap<Token, std::shared_ptr<PeerWatch>> watches_;
   // The plugin's callbacks are the library's own code, so they run on the serving thread, as a group's do. This comes
   // after the members that its thread uses, so that it stops before they go.
   SharedReactor endpoint_;

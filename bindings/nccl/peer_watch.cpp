@@ -1,5 +1,6 @@
 #include "nccl/peer_watch.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "nccl/engine.h"
@@ -13,6 +14,8 @@ using namespace std::chrono_literals;
 // How long a stream's peer has been silent when the stream shows as stalled.
 constexpr Duration kSilenceBeforeStall = 800ms;
 constexpr Duration kSilenceBeforeWarning = 1500ms;
+// NCCL opens a communicator's connections to a peer together, so they still share one watch or a few.
+constexpr Duration kMaxSharingTime = 1s;
 
 }  // namespace
 
@@ -29,6 +32,11 @@ PeerWatch::PeerWatch(Engine& engine, const Introduction& introduction)
       token_(introduction.watch),
       receiver_(engine.transport().open_receiver(stream_name(token_),
                                                  {{.timeout = kForever, .on_change = [this] { read_receipts(); }}})) {}
+
+// This clock runs on while the process is paused, as the peer's does.
+bool PeerWatch::is_new() const {
+  return std::chrono::steady_clock::now() - opened_ < std::min(kMaxSharingTime, engine_.config().silence / 4);
+}
 
 uint64_t PeerWatch::send(const Receipt& receipt) {
   if (!sender_ || sender_->state() == StreamState::failed) return 0;  // The receiver then waits for no receipt.

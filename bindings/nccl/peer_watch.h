@@ -27,6 +27,11 @@ class PeerWatch {
 
   const Identity& peer() const { return peer_; }
   const Token& token() const { return token_; }
+  /// Whether a new connection may share this watch. Either end may be about to give up an older one, or have done so
+  /// unheard, and that verdict is not the new connection's.
+  bool is_new() const;
+  /// A sender's watch ends with its last connection, and a receiver's when the sender ends it.
+  bool is_wanted_when_unused() const { return receiver_ || is_new(); }
   /// Why the peer was declared dead, once it has been.
   const std::optional<Error>& verdict() const { return verdict_; }
   /// How long the peer has been silent, or zero while that is under a second.
@@ -54,6 +59,7 @@ class PeerWatch {
   Engine& engine_;
   const Identity peer_;
   const Token token_;
+  const Time opened_ = std::chrono::steady_clock::now();
   std::unique_ptr<SendStream> sender_;
   std::unique_ptr<ReceiveStream> receiver_;
   std::unique_ptr<SendStream> probe_;

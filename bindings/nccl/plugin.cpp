@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <utility>
 
 #include "base/despite_exceptions.h"
 #include "nccl/log.h"
@@ -42,29 +43,44 @@ void Plugin::drain_at_exit() {
   despite_exceptions([] {
     Plugin& plugin = instance();
     std::unique_lock lock(plugin.mutex_);
-    const std::vector<std::weak_ptr<Engine>> engines = plugin.engines_;
+    const std::map<int, EngineSlot> engines = plugin.engines_;
     lock.unlock();
-    for (const auto& each : engines) {
-      if (const std::shared_ptr<Engine> engine = each.lock()) engine->drain();
+    for (const auto& [device, slot] : engines) {
+      if (const std::shared_ptr<Engine> engine = slot.engine.lock()) {
+        engine->drain();
+      } else {
+        slot.closed.wait();
+      }
     }
   });
 }
 
-void* Plugin::init() {
+void* Plugin::init(bool will_be_finalized) {
   const std::lock_guard lock(mutex_);
-  if (std::ranges::all_of(engines_, [](const auto& engine) { return engine.expired(); })) {
+  std::set<std::string> environment = Config::variables();
+  const bool is_in_use = !contexts_.empty() || version_8_environment_ == environment ||
+                         std::ranges::any_of(engines_, [](const auto& each) { return !each.second.engine.expired(); });
+  if (!is_in_use) {
     config_ = Config::from_environment();
-    engines_.assign(config_.devices.size(), {});
+    for (const auto& [device, slot] : std::exchange(engines_, {})) slot.closed.wait();
+    version_8_environment_.reset();
   }
   std::string text = fmt::format("policy {}, using", to_string(config_.settings.policy));
   for (size_t i = 0; i < config_.devices.size(); ++i) text += fmt::format(" [{}]{}", i, config_.devices[i].name);
   log(LogLevel::info, text.c_str());
-  return reinterpret_cast<void*>(++contexts_);  // NOLINT(performance-no-int-to-ptr): it is only ever compared.
+  void* context = reinterpret_cast<void*>(++last_context_);  // NOLINT(performance-no-int-to-ptr): it is only compared.
+  if (will_be_finalized) {
+    contexts_.insert(context);
+  } else {
+    version_8_environment_ = std::move(environment);
+  }
+  return context;
 }
 
 void Plugin::finalize(void* context) {
   std::vector<std::unique_ptr<Comm>> dropped;  // Closing may wait, so it follows the unlocking.
   const std::lock_guard lock(mutex_);
+  contexts_.erase(context);
   for (auto& [name, comm] : connecting_) {
     if (name.first == context) dropped.push_back(std::move(comm));
   }
@@ -113,8 +129,16 @@ int Plugin::device_toward(const Identity& peer, int preferred) {
 std::shared_ptr<Engine> Plugin::engine_for(int device) {
   const std::lock_guard lock(mutex_);
   const Device& chosen = device_at(device);
-  std::shared_ptr<Engine> engine = engines_[device].lock();
-  if (!engine) engines_[device] = engine = std::make_shared<Engine>(config_, chosen);
+  if (const auto known = engines_.find(device); known != engines_.end()) {
+    if (std::shared_ptr<Engine> engine = known->second.engine.lock()) return engine;
+    known->second.closed.wait();
+  }
+  const auto closing = std::make_shared<std::promise<void>>();
+  std::shared_ptr<Engine> engine(new Engine(config_, chosen), [closing](Engine* unused) {
+    delete unused;
+    closing->set_value();
+  });
+  engines_[device] = {engine, closing->get_future().share()};
   return engine;
 }
 

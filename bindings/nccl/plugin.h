@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <mutex>
 
 #include "nccl/connection.h"
@@ -34,8 +35,9 @@ class Plugin {
   /// Never destroyed, since a runtime may close its communicators from an exit handler. A forked child gets a new one.
   static Plugin& instance();
 
-  /// Reads the environment, unless connections are open. Returns a token for the communicator.
-  void* init();
+  /// Returns a token for the communicator. Communicators share the devices and the settings, so these are read only if
+  /// no other is alive. Under version 8, which has no finalize(), they are kept until the environment changes.
+  void* init(bool will_be_finalized);
   /// Drops the communicator's connections that are not yet established.
   void finalize(void* context);
 
@@ -47,6 +49,11 @@ class Plugin {
   std::unique_ptr<Comm> connect(void* context, int device, const void* handle);
 
  private:
+  struct EngineSlot {
+    std::weak_ptr<Engine> engine;
+    std::shared_future<void> closed;  // An engine holds its port for a while after its last user has gone.
+  };
+
   static void drain_at_exit();
   const Device& device_at(int index) const;
   int device_toward(const Identity& peer, int preferred);
@@ -55,10 +62,12 @@ class Plugin {
   HomeProcess home_;
   std::mutex mutex_;
   Config config_;
-  std::vector<std::weak_ptr<Engine>> engines_;                           // By device.
+  std::map<int, EngineSlot> engines_;                                    // By device.
   std::map<std::pair<void*, Token>, std::unique_ptr<Comm>> connecting_;  // By context and stream.
   std::set<std::string> lent_texts_;                                     // NCCL keeps the pointers.
-  uintptr_t contexts_ = 0;
+  uintptr_t last_context_ = 0;
+  std::set<void*> contexts_;  // Those that await finalize().
+  std::optional<std::set<std::string>> version_8_environment_;
 };
 
 }  // namespace taketurns::nccl

@@ -32,7 +32,7 @@ Comm& comm_at(void* pointer) { return *static_cast<Comm*>(pointer); }
 Result init(void** context, uint64_t /*communicator*/, void* /*config*/, Logger write, Unused /*profiler*/) {
   logger = write;
   *context = nullptr;
-  return guarded([&] { *context = Plugin::instance().init(); });
+  return guarded([&] { *context = Plugin::instance().init(true); });
 }
 
 Result finalize(void* context) {
@@ -114,8 +114,8 @@ Result close(void* comm) {
 }
 
 Result init_v8(Logger write) {
-  void* context = nullptr;
-  return init(&context, 0, nullptr, write, nullptr);
+  logger = write;
+  return guarded([] { Plugin::instance().init(false); });
 }
 
 Result get_properties_v8(int device, PropertiesV8* properties) {
