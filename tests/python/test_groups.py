@@ -116,3 +116,30 @@ def test_unusable_arguments_are_refused_and_the_group_lives_on(groups):
         with pytest.raises(taketurns.InvalidArgumentError, match=cause):
             call()
     on_all(groups, taketurns.Group.barrier)
+
+
+@pytest.mark.parametrize("other", [np.longdouble, "i4,i4", "U2", [("a_long_name", "i4"), ("another", "f4")]], ids=str)
+def test_every_type_but_plain_bytes_is_compared(groups, other):
+    buffers = [np.frombuffer(bytearray(16), kind) for kind in ("f8", other, "f8")]
+    with pytest.raises(taketurns.IncompatibleError, match="format"):
+        on_all(groups, lambda group: group.broadcast(buffers[group.rank], 0))
+
+
+@pytest.mark.parametrize(
+    ("held", "named"), [("f4", "float16"), ("i4", "float32"), ("f2", "bfloat16"), (">f4", "float32")]
+)
+def test_a_named_type_must_fit_the_buffer(groups, held, named):
+    with pytest.raises(taketurns.InvalidArgumentError, match=f"dtype is {named}, but the buffer holds"):
+        groups[0].all_reduce(np.ones(2, held), dtype=named, wait=False)
+
+
+def test_bytes_and_complex_numbers_can_be_named_real(groups):
+    raw = [bytearray(np.ones(2, "f4")) for _ in range(RANKS)]
+    pairs = [np.full(2, 1 + 2j, "c8") for _ in range(RANKS)]
+    on_all(groups, lambda group: [group.all_reduce(each[group.rank], dtype="float32") for each in (raw, pairs)])
+    assert raw[0] == bytes(np.full(2, 3, "f4")) and pairs[0][0] == 3 + 6j
+
+
+def test_a_buffer_is_split_only_between_its_elements(groups):
+    with pytest.raises(taketurns.InvalidArgumentError, match="2 elements do not divide among 3 ranks"):
+        groups[0].all_to_all(np.zeros(2, "i2,i2,i2"), np.zeros(2, "i2,i2,i2"), wait=False)

@@ -170,3 +170,23 @@ def test_no_method_with_arguments_is_left_out(kind, tmp_path):
 def test_a_damaged_pickle():
     text = (key := taketurns.Key.generate()).to_text()
     assert refuses(pickle.loads, pickle.dumps(key).replace(text.encode(), b"z" * len(text)))
+
+
+@pytest.mark.parametrize("protocol", range(pickle.HIGHEST_PROTOCOL + 1))
+def test_only_a_key_can_be_pickled(protocol, tmp_path):
+    for kind, (instance, _) in valid_calls(tmp_path).items():
+        if kind is taketurns.Key:
+            assert pickle.loads(pickle.dumps(instance, protocol)).to_text() == instance.to_text()
+        else:
+            with pytest.raises(TypeError, match="cannot pickle"):
+                pickle.dumps(instance, protocol)
+
+
+@pytest.mark.parametrize("kind", CLASSES)
+def test_an_object_that_was_never_initialized(kind, tmp_path):
+    _, methods = valid_calls(tmp_path)[kind]
+    for name, member in members_of(kind).items():
+        if not isinstance(member, staticmethod):
+            call = member.fget if isinstance(member, property) else getattr(kind, name)
+            with pytest.raises(TypeError):
+                call(kind.__new__(kind), **methods.get(name, {}))

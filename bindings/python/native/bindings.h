@@ -1,23 +1,17 @@
 // The parts of the module taketurns._native, whose types are in _native.pyi.
 #pragma once
 
-#include <mutex>
-
+#include "receiver.h"
 #include "values.h"
 #include "waiting.h"
 
 namespace taketurns::python {
 
-/// A Receiver that one thread uses at a time, so that no thread takes a message that lies in another's buffer.
-struct SharedReceiver : Receiver {
-  explicit SharedReceiver(Receiver&& receiver) : Receiver(std::move(receiver)) {}
-  SharedReceiver(const SharedReceiver&) = delete;
-  SharedReceiver& operator=(const SharedReceiver&) = delete;
-  /// The transport must let go of the posted buffer before the loan ends.
-  ~SharedReceiver() { close(); }
+/// A Sender that counts its seeks. Each drops the queue, so a call that began before one must not go on after it.
+struct SharedSender : Sender {
+  explicit SharedSender(Sender&& sender) : Sender(std::move(sender)) {}
 
-  std::timed_mutex mutex;
-  std::shared_ptr<Loan> posted;  ///< The buffer for the next message, if it has one. It is guarded by `mutex`.
+  uint64_t seeks = 0;  ///< The GIL guards it.
 };
 
 /// Starts the thread that passes events on to Python's logging, if need be. It needs the GIL.

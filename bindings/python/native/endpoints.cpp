@@ -63,12 +63,13 @@ auto constructor(Self* (*open)(EndpointOptions, Own...), EndpointOptions (*read_
   });
 }
 
-Holder<Sender> open_sender(Endpoint& endpoint, const std::string& peer, const std::string& name, bool durable,
-                           bool seekable, double timeout, const std::optional<Cursor>& resume_from, bool urgent,
-                           std::optional<uint64_t> queue_limit) {
+Holder<SharedSender> open_sender(Endpoint& endpoint, const std::string& peer, const std::string& name, bool durable,
+                                 bool seekable, double timeout, const std::optional<Cursor>& resume_from, bool urgent,
+                                 std::optional<uint64_t> queue_limit) {
   const std::optional<Bytes> limit = queue_limit ? std::optional(bytes_argument(*queue_limit)) : std::nullopt;
   const SenderOptions options{stream_options(durable, seekable, timeout, resume_from), urgent};
-  return Holder<Sender>(without_gil([&] { return new Sender(endpoint.open_sender(peer, name, options, limit)); }));
+  return Holder<SharedSender>(
+      without_gil([&] { return new SharedSender(endpoint.open_sender(peer, name, options, limit)); }));
 }
 
 Holder<SharedReceiver> open_receiver(Endpoint& endpoint, const std::string& name, bool durable, bool seekable,
@@ -82,8 +83,13 @@ Holder<SharedReceiver> open_receiver(Endpoint& endpoint, const std::string& name
 uint64_t extend_digest(Endpoint& endpoint, uint64_t digest, py::handle data) {
   Loan loan;
   const Input bytes = loan.input(data);
-  without_gil(
-      [&] { endpoint.with_transport([&](Transport& transport) { digest = transport.extend_digest(digest, bytes); }); });
+  constexpr size_t kPiece = 16 << 20;  // Signal handlers run between the pieces.
+  size_t start = 0;
+  do {
+    const Input piece = bytes.subspan(start, std::min(kPiece, bytes.size() - start));
+    digest = without_gil([&] { return endpoint.extend_digest(digest, piece); });
+    run_signal_handlers();
+  } while ((start += kPiece) < bytes.size());
   loan.give_back();
   return digest;
 }

@@ -1,5 +1,6 @@
 // Group and Operation.
 #include "base/arguments.h"
+#include "base/despite_exceptions.h"
 #include "bindings.h"
 #include "loan.h"
 
@@ -11,16 +12,74 @@ namespace {
 
 using TypeName = std::optional<std::string>;
 
-/// An operation, with the buffers that it uses.
-struct Pending {
-  Operation operation;
-  std::shared_ptr<Loan> loan;
-
-  void wait(const Deadline& deadline) const {
-    deadline.poll("the operation was under way", [&](Duration limit) { return operation.wait_for(limit); });
-    loan->give_back();
-    if (const auto error = operation.error()) throw Error(*error);
+/// Fails the group, and returns once that shows and the operation has let go of its buffers. It blocks.
+void abort_and_wait(const std::weak_ptr<Group>& group, const Operation& operation, std::string_view reason) {
+  if (const std::shared_ptr<Group> open = group.lock()) {
+    open->abort(reason);
+    open->barrier().wait_for(kForever);
   }
+  operation.wait_for(kForever);
+}
+
+/// An operation, with the buffers that it uses.
+class Pending {
+ public:
+  enum class Kind : uint8_t { receive, other };
+
+  Pending(Operation operation, Kind kind, std::shared_ptr<Loan> loan, std::weak_ptr<Group> group)
+      : operation_(std::move(operation)), kind_(kind), loan_(std::move(loan)), group_(std::move(group)) {}
+  Pending(const Pending&) = delete;
+  Pending& operator=(const Pending&) = delete;
+  ~Pending() {
+    if (kind_ == Kind::receive && is_overdue_) despite_exceptions([this] { without_gil([this] { give_up(); }); });
+  }
+
+  void wait(const Deadline& deadline) {
+    is_overdue_ = true;
+    SignalGate gate(operation_.progress());
+    deadline.poll(
+        "the operation was under way", [&](Duration limit) { return operation_.wait_for(limit); },
+        [&] {
+          if (!gate.run_handlers(operation_.progress())) throw py::error_already_set();
+        });
+    is_overdue_ = false;
+    loan_->give_back();
+    if (const auto error = operation_.error()) throw Error(*error);
+  }
+
+  /// The wait of a blocking call. Its caller cannot tell whether a call that raised took effect, so the group fails.
+  void wait_or_abort() {
+    try {
+      wait(Deadline());
+      run_signal_handlers();
+    } catch (const py::error_already_set&) {
+      without_gil([this] { abort_and_wait(group_, operation_, "interrupted"); });
+      is_overdue_ = false;
+      loan_->give_back();
+      throw;
+    }
+  }
+
+  bool done() {
+    const bool is_done = operation_.done();
+    is_overdue_ = is_overdue_ && !is_done;
+    return is_done;
+  }
+
+  int source() const { return operation_.source(); }
+
+ private:
+  /// Nobody will look at this receive again, so it must take no message, or else the loss must show.
+  void give_up() {
+    if (!operation_.withdraw() && !operation_.error())
+      abort_and_wait(group_, operation_, "a receive that was given up has taken a message");
+  }
+
+  Operation operation_;
+  Kind kind_;
+  std::shared_ptr<Loan> loan_;
+  std::weak_ptr<Group> group_;
+  bool is_overdue_ = false;  // A wait has ended early, and the program has not seen the outcome since.
 };
 
 /// A Group that can be closed before Python lets go of it.
@@ -46,19 +105,10 @@ class ClosableGroup {
 
   /// `prepare` borrows the buffers, and returns what starts the operation.
   template <typename Prepare>
-  Pending run(bool wait, const Prepare& prepare) const {
-    Pending pending = start(prepare);
-    if (!wait) return pending;
-    try {
-      pending.wait(Deadline());
-    } catch (const py::error_already_set&) {
-      // The caller is about to have its buffers back, so nothing may go on writing to them.
-      if (group_) use([](Group& group) { group.abort("interrupted"); });
-      without_gil([&] { pending.operation.wait_for(kForever); });
-      pending.loan->give_back();
-      throw;
-    }
-    return pending;
+  py::object run(bool wait, const Prepare& prepare, Pending::Kind kind = Pending::Kind::other) const {
+    Borrower<Pending> pending = start(prepare, kind);
+    if (wait) pending->wait_or_abort();
+    return deliver(std::move(pending));
   }
 
  private:
@@ -68,15 +118,18 @@ class ClosableGroup {
   }
 
   template <typename Prepare>
-  Pending start(const Prepare& prepare) const {
+  Borrower<Pending> start(const Prepare& prepare, Pending::Kind kind) const {
     const auto loan = std::make_shared<Loan>();
     try {
       const auto begin = prepare(*loan);
-      return use([&](Group& group) {
-        Pending pending{begin(group), loan};
-        pending.operation.on_done([loan] {});
-        return pending;
+      run_signal_handlers();
+      const std::weak_ptr<Group> weak = open();
+      Operation operation = use([&](Group& group) {
+        Operation begun = begin(group);
+        begun.notify([loan] {});
+        return begun;
       });
+      return Borrower<Pending>(new Pending(std::move(operation), kind, loan, weak));
     } catch (const std::exception&) {
       loan->give_back();
       throw;
@@ -98,7 +151,10 @@ Enum named(const std::string& name, Enum last) {
 }
 
 DataType type_of(const Loan& loan, const TypeName& name) {
-  return name ? named(*name, DataType::float64) : loan.element_type();
+  if (!name) return loan.element_type();
+  const DataType type = named(*name, DataType::float64);
+  loan.check_readable_as(type);
+  return type;
 }
 
 Reduction reduction_of(const std::string& name) { return named(name, Reduction::bit_xor); }
@@ -106,17 +162,22 @@ Reduction reduction_of(const std::string& name) { return named(name, Reduction::
 /// `given` is one buffer to cut evenly, or one for each rank.
 template <typename Block>
 std::vector<Block> blocks(Loan& loan, Block (Loan::*borrow)(py::handle), py::handle given, int ranks) {
-  if (PyObject_CheckBuffer(given.ptr()) != 0) return split_evenly((loan.*borrow)(given), ranks);
+  if (PyObject_CheckBuffer(given.ptr()) != 0) {
+    const Block whole = (loan.*borrow)(given);
+    if (const size_t count = loan.elements_of_last(); count % ranks != 0)
+      throw Error(ErrorCode::invalid_argument, fmt::format("{} elements do not divide among {} ranks", count, ranks));
+    return split_evenly(whole, ranks);
+  }
   std::vector<Block> result;
   for (const py::handle buffer : given) result.push_back((loan.*borrow)(buffer));
   return result;
 }
 
-Pending barrier(const ClosableGroup& self, bool wait) {
+py::object barrier(const ClosableGroup& self, bool wait) {
   return self.run(wait, [](Loan&) { return [](Group& group) { return group.barrier(); }; });
 }
 
-Pending broadcast(const ClosableGroup& self, py::handle data, int root, bool wait) {
+py::object broadcast(const ClosableGroup& self, py::handle data, int root, bool wait) {
   return self.run(wait, [&](Loan& loan) {
     return [&, bytes = loan.output(data), type = loan.stated_type()](Group& group) {
       return group.broadcast(bytes, root, type);
@@ -124,8 +185,8 @@ Pending broadcast(const ClosableGroup& self, py::handle data, int root, bool wai
   });
 }
 
-Pending all_reduce(const ClosableGroup& self, py::handle data, const std::string& reduction, const TypeName& dtype,
-                   bool wait) {
+py::object all_reduce(const ClosableGroup& self, py::handle data, const std::string& reduction, const TypeName& dtype,
+                      bool wait) {
   return self.run(wait, [&](Loan& loan) {
     const Output bytes = loan.output(data);
     return [&, bytes, type = type_of(loan, dtype)](Group& group) {
@@ -134,8 +195,8 @@ Pending all_reduce(const ClosableGroup& self, py::handle data, const std::string
   });
 }
 
-Pending reduce(const ClosableGroup& self, py::handle data, int root, const std::string& reduction,
-               const TypeName& dtype, bool wait) {
+py::object reduce(const ClosableGroup& self, py::handle data, int root, const std::string& reduction,
+                  const TypeName& dtype, bool wait) {
   return self.run(wait, [&](Loan& loan) {
     const Output bytes = loan.output(data);
     return [&, bytes, type = type_of(loan, dtype)](Group& group) {
@@ -144,8 +205,8 @@ Pending reduce(const ClosableGroup& self, py::handle data, int root, const std::
   });
 }
 
-Pending reduce_scatter(const ClosableGroup& self, py::handle inputs, py::handle output, const std::string& reduction,
-                       const TypeName& dtype, bool wait) {
+py::object reduce_scatter(const ClosableGroup& self, py::handle inputs, py::handle output, const std::string& reduction,
+                          const TypeName& dtype, bool wait) {
   return self.run(wait, [&](Loan& loan) {
     const auto from = blocks(loan, &Loan::input, inputs, self.size());
     const Output to = loan.output(output);
@@ -155,14 +216,14 @@ Pending reduce_scatter(const ClosableGroup& self, py::handle inputs, py::handle 
   });
 }
 
-Pending all_gather(const ClosableGroup& self, py::handle input, py::handle outputs, bool wait) {
+py::object all_gather(const ClosableGroup& self, py::handle input, py::handle outputs, bool wait) {
   return self.run(wait, [&](Loan& loan) {
     return [from = loan.input(input), to = blocks(loan, &Loan::output, outputs, self.size()),
             type = loan.stated_type()](Group& group) { return group.all_gather(from, to, type); };
   });
 }
 
-Pending gather(const ClosableGroup& self, py::handle input, py::handle outputs, int root, bool wait) {
+py::object gather(const ClosableGroup& self, py::handle input, py::handle outputs, int root, bool wait) {
   return self.run(wait, [&](Loan& loan) {
     const auto to = self.rank() == root ? blocks(loan, &Loan::output, outputs, self.size()) : std::vector<Output>();
     return [&, to, from = loan.input(input), type = loan.stated_type()](Group& group) {
@@ -171,7 +232,7 @@ Pending gather(const ClosableGroup& self, py::handle input, py::handle outputs, 
   });
 }
 
-Pending scatter(const ClosableGroup& self, py::handle inputs, py::handle output, int root, bool wait) {
+py::object scatter(const ClosableGroup& self, py::handle inputs, py::handle output, int root, bool wait) {
   return self.run(wait, [&](Loan& loan) {
     const auto from = self.rank() == root ? blocks(loan, &Loan::input, inputs, self.size()) : std::vector<Input>();
     return [&, from, to = loan.output(output), type = loan.stated_type()](Group& group) {
@@ -180,7 +241,7 @@ Pending scatter(const ClosableGroup& self, py::handle inputs, py::handle output,
   });
 }
 
-Pending all_to_all(const ClosableGroup& self, py::handle inputs, py::handle outputs, bool wait) {
+py::object all_to_all(const ClosableGroup& self, py::handle inputs, py::handle outputs, bool wait) {
   return self.run(wait, [&](Loan& loan) {
     const auto from = blocks(loan, &Loan::input, inputs, self.size());
     const auto to = blocks(loan, &Loan::output, outputs, self.size());
@@ -188,7 +249,7 @@ Pending all_to_all(const ClosableGroup& self, py::handle inputs, py::handle outp
   });
 }
 
-Pending send(const ClosableGroup& self, py::handle data, int destination, int tag, bool wait) {
+py::object send(const ClosableGroup& self, py::handle data, int destination, int tag, bool wait) {
   return self.run(wait, [&](Loan& loan) {
     return [&, bytes = loan.input(data), type = loan.stated_type()](Group& group) {
       return group.send(bytes, destination, tag, type);
@@ -196,12 +257,15 @@ Pending send(const ClosableGroup& self, py::handle data, int destination, int ta
   });
 }
 
-Pending receive(const ClosableGroup& self, py::handle data, std::optional<int> source, int tag, bool wait) {
-  return self.run(wait, [&](Loan& loan) {
-    return [&, bytes = loan.output(data), type = loan.stated_type()](Group& group) {
-      return group.receive(bytes, source.value_or(Group::kAnySource), tag, type);
-    };
-  });
+py::object receive(const ClosableGroup& self, py::handle data, std::optional<int> source, int tag, bool wait) {
+  return self.run(
+      wait,
+      [&](Loan& loan) {
+        return [&, bytes = loan.output(data), type = loan.stated_type()](Group& group) {
+          return group.receive(bytes, source.value_or(Group::kAnySource), tag, type);
+        };
+      },
+      Pending::Kind::receive);
 }
 
 Holder<ClosableGroup> open_group(const GroupEndpoint& endpoint, int rank, const std::vector<std::string>& members,
@@ -223,16 +287,17 @@ void bind_operation(py::module_& module) {
   py::class_<Pending, Borrower<Pending>>(module, "Operation", "Its buffers belong to the group until it is done.")
       .def(
           "wait",
-          [](const Pending& self, std::optional<double> timeout, const Cancel* cancel) {
+          [](Pending& self, std::optional<double> timeout, const Cancel* cancel) {
+            run_signal_handlers();
             self.wait(Deadline(timeout, cancel));
           },
           py::kw_only(), "timeout"_a = py::none(), "cancel"_a = py::none(),
           "Returns once it has succeeded, and raises its error once it has failed. It outlives a wait that ends "
           "sooner.")
       .def_property_readonly(
-          "done", [](const Pending& self) { return self.operation.done(); }, "Whether it has succeeded or failed.")
+          "done", [](Pending& self) { return self.done(); }, "Whether it has succeeded or failed.")
       .def_property_readonly(
-          "source", [](const Pending& self) { return self.operation.source(); },
+          "source", [](const Pending& self) { return self.source(); },
           "The rank whose message a successful receive() took.");
 }
 

@@ -12,7 +12,7 @@ namespace {
 
 struct Dropped {
   std::mutex mutex;
-  std::vector<Loan::View> views;
+  std::list<Loan::View> views;
 };
 
 // Never destroyed, since network threads may outlive the interpreter. A forked child starts afresh, since one of those
@@ -24,7 +24,17 @@ Dropped& dropped() {
   return *instance;
 }
 
-std::string_view format_of(const Py_buffer& view) { return view.format != nullptr ? view.format : "B"; }
+/// Without the mark of this machine's byte order.
+std::string_view format_of(const Py_buffer& view) {
+  const std::string_view format = view.format != nullptr ? view.format : "B";
+  return format.substr(format.find_first_of("@=<") == 0 ? 1 : 0);
+}
+
+/// Bytes, characters, and strings or padding of any length.
+bool is_plain_bytes(std::string_view format) {
+  return format == "B" || (format.find_first_not_of("0123456789") + 1 == format.size() &&
+                           format.find_first_of("csx") != std::string_view::npos);
+}
 
 // The names of a structure's fields stand between colons.
 bool holds_objects(std::string_view format) {
@@ -41,8 +51,7 @@ std::optional<DataType> known_type_of(const Py_buffer& view) {
       {"?", DataType::boolean}, {"b", DataType::int8},    {"B", DataType::uint8},   {"h", DataType::int16},
       {"H", DataType::uint16},  {"il", DataType::int32},  {"IL", DataType::uint32}, {"lq", DataType::int64},
       {"LQ", DataType::uint64}, {"e", DataType::float16}, {"f", DataType::float32}, {"d", DataType::float64}};
-  std::string_view format = format_of(view);
-  if (format.find_first_of("@=<") == 0) format.remove_prefix(1);
+  const std::string_view format = format_of(view);
   for (const auto& [codes, type] : kCodes) {
     const bool named = format.size() == 1 && codes.find(format) != std::string_view::npos;
     if (named && size_of(type) == static_cast<size_t>(view.itemsize)) return type;
@@ -56,11 +65,21 @@ DataType type_of(const Py_buffer& view) {
 }
 
 ElementType stated_type_of(const Py_buffer& view) {
-  if (const std::optional<DataType> type = known_type_of(view)) return *type == DataType::uint8 ? ElementType() : *type;
-  std::string_view format = format_of(view);
-  if (format.find_first_of("@=<") == 0) format.remove_prefix(1);
-  const bool is_number = format.starts_with('Z') || format.starts_with('>');  // Complex, or big-endian.
-  return is_number && format.size() <= 3 ? ElementType(fmt::format("format '{}'", format)) : ElementType();
+  constexpr size_t kMaxShownFormat = 15;  // A type's name has 24 bytes.
+  const std::string_view format = format_of(view);
+  if (is_plain_bytes(format)) return {};
+  if (const std::optional<DataType> type = known_type_of(view)) return *type;
+  if (format.size() <= kMaxShownFormat) return ElementType(fmt::format("format '{}'", format));
+  return ElementType(fmt::format("format #{:016x}", std::hash<std::string_view>()(format)));
+}
+
+/// NumPy has no bfloat16, so programs keep it in 16-bit integers. A complex number is two real ones.
+bool is_readable_as(const Py_buffer& view, DataType type) {
+  const std::string_view format = format_of(view);
+  const std::optional<DataType> own = known_type_of(view);
+  return own == type || is_plain_bytes(format) ||
+         (type == DataType::bfloat16 && (own == DataType::uint16 || own == DataType::int16)) ||
+         (type == DataType::float32 && format == "Zf") || (type == DataType::float64 && format == "Zd");
 }
 
 }  // namespace
@@ -73,12 +92,15 @@ void Loan::Release::operator()(Py_buffer* view) const {
 Loan::~Loan() {
   if (views_.empty()) return;
   const std::scoped_lock lock(dropped().mutex);
-  for (View& view : views_) dropped().views.push_back(std::move(view));
+  dropped().views.splice(dropped().views.end(), views_);
 }
 
 Output Loan::borrow(py::handle buffer, bool writable) {
   View view(new Py_buffer{});
-  if (PyObject_GetBuffer(buffer.ptr(), view.get(), PyBUF_FULL_RO) != 0) throw py::error_already_set();
+  if (PyObject_GetBuffer(buffer.ptr(), view.get(), PyBUF_FULL_RO) != 0) {
+    if (PyErr_ExceptionMatches(PyExc_ValueError) == 0) throw py::error_already_set();
+    throw Error(ErrorCode::invalid_argument, py::str(py::error_already_set().value()));
+  }
   const auto refuse = [](const char* cause) { throw Error(ErrorCode::invalid_argument, cause); };
   if (PyBuffer_IsContiguous(view.get(), 'C') == 0) refuse("the buffer is not contiguous in C order");
   if (writable && view->readonly != 0) refuse("the buffer is read-only");
@@ -89,11 +111,24 @@ Output Loan::borrow(py::handle buffer, bool writable) {
 }
 
 DataType Loan::element_type() const {
-  const DataType type = type_of(*views_.at(0));
+  const DataType type = type_of(*views_.front());
   for (const View& view : views_) {
     if (type_of(*view) != type) throw Error(ErrorCode::invalid_argument, "the buffers' element types differ");
   }
   return type;
+}
+
+void Loan::check_readable_as(DataType type) const {
+  for (const View& view : views_) {
+    if (is_readable_as(*view, type)) continue;
+    throw Error(ErrorCode::invalid_argument,
+                fmt::format("dtype is {}, but the buffer holds {}", to_string(type), stated_type_of(*view).name()));
+  }
+}
+
+size_t Loan::elements_of_last() const {
+  const Py_buffer& view = *views_.back();
+  return is_plain_bytes(format_of(view)) || view.itemsize == 0 ? view.len : view.len / view.itemsize;
 }
 
 ElementType Loan::stated_type() const {
@@ -107,10 +142,10 @@ ElementType Loan::stated_type() const {
 }
 
 // Releasing a buffer can run any Python code, so these two first take the views out of its reach.
-void Loan::give_back() { const std::vector<View> views = std::exchange(views_, {}); }
+void Loan::give_back() { const std::list<View> views = std::exchange(views_, {}); }
 
 void return_dropped_loans() {
-  std::vector<Loan::View> views;
+  std::list<Loan::View> views;
   const std::scoped_lock lock(dropped().mutex);
   views.swap(dropped().views);
 }

@@ -3,6 +3,7 @@
 
 #include <pybind11/pybind11.h>
 
+#include <list>
 #include <memory>
 #include <span>
 #include <vector>
@@ -26,8 +27,11 @@ class Loan {
 
   /// The one type of the elements of all its buffers.
   DataType element_type() const;
-  /// The element type to state in a call that only moves bytes. Plain bytes and structures state none, and match any
-  /// type.
+  /// Throws Error(invalid_argument) unless the elements of all its buffers can be read as this type.
+  void check_readable_as(DataType type) const;
+  /// The number of elements in the buffer that was borrowed last.
+  size_t elements_of_last() const;
+  /// The element type to state in a call that only moves bytes. Plain bytes state none, and match any type.
   ElementType stated_type() const;
   /// Ends the loan at once.
   void give_back();
@@ -40,7 +44,7 @@ class Loan {
  private:
   Output borrow(pybind11::handle buffer, bool writable);
 
-  std::vector<View> views_;
+  std::list<View> views_;  // A list, so that the destructor can hand them on without allocating.
 };
 
 /// Needs the GIL.

@@ -22,16 +22,16 @@ void watch_receive(Selector& selector, const SharedReceiver& receiver, Token tok
   without_gil([&] { selector.watch_receive(receiver, token); });
 }
 
-void watch_send(Selector& selector, const Sender& sender, uint64_t size, Token token) {
+void watch_send(Selector& selector, const SharedSender& sender, uint64_t size, Token token) {
   without_gil([&] { selector.watch_send(sender, bytes_argument(size), token); });
 }
 
 void watch_acknowledged(Selector& selector, py::handle stream, const Cursor& place, Token token) {
-  const bool is_sender = py::isinstance<Sender>(stream);
+  const bool is_sender = py::isinstance<SharedSender>(stream);
   if (!is_sender && !py::isinstance<SharedReceiver>(stream))
     throw py::type_error("stream must be a Sender or a Receiver");
   const StreamHandle* handle =
-      is_sender ? static_cast<StreamHandle*>(stream.cast<Sender*>()) : stream.cast<SharedReceiver*>();
+      is_sender ? static_cast<StreamHandle*>(stream.cast<SharedSender*>()) : stream.cast<SharedReceiver*>();
   without_gil([&] { selector.watch_acknowledged(*handle, place, token); });
 }
 

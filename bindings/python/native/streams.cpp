@@ -51,112 +51,128 @@ bool lend_or_copy(const std::shared_ptr<Loan>& loan, Input bytes, bool copy, con
   return false;
 }
 
-void send(Sender& sender, py::handle data, bool copy, Timeout timeout, const Cancel* cancel) {
-  const Deadline deadline(timeout, cancel);
-  const auto loan = std::make_shared<Loan>();
-  const Input bytes = loan->input(data);
-  raise_unless_done(lend_or_copy(loan, bytes, copy && !never_changes(data), [&](const Payload& payload) {
-    return deadline.retry([&](const Wait& slice) { return sender.send(payload, slice); });
-  }));
+void check_no_seek_since(const SharedSender& sender, uint64_t seeks) { raise_unless_done(sender.seeks == seeks); }
+
+/// Returns whether there was room. It keeps the GIL, so that no seek comes between the check and the queueing.
+bool queue(SharedSender& sender, const Payload& payload, uint64_t seeks) {
+  run_signal_handlers();
+  check_no_seek_since(sender, seeks);
+  const SendResult result = sender.try_send(payload);
+  raise_unless_done(result != SendResult::seek_requested);
+  return result == SendResult::queued;
 }
 
-bool try_send(Sender& sender, py::handle data, bool copy) {
+void send(SharedSender& sender, py::handle data, bool copy, Timeout timeout, const Cancel* cancel) {
+  const Deadline deadline(timeout, cancel);
+  const uint64_t seeks = sender.seeks;
   const auto loan = std::make_shared<Loan>();
   const Input bytes = loan->input(data);
-  copy = copy && !never_changes(data);
-  if (copy && !without_gil([&] { return sender.has_room_for(Bytes(bytes.size())); })) {
+  const auto wait_for_room = [&](const Wait& slice) { sender.wait_for_room(Bytes(bytes.size()), slice); };
+  lend_or_copy(loan, bytes, copy && !never_changes(data), [&](const Payload& payload) {
+    do {
+      deadline.retry(wait_for_room, [&] {
+        run_signal_handlers();
+        check_no_seek_since(sender, seeks);
+      });
+    } while (!queue(sender, payload, seeks));
+    return true;
+  });
+  postpone_signal_exception();
+}
+
+bool try_send(SharedSender& sender, py::handle data, bool copy, uint64_t seeks) {
+  check_no_seek_since(sender, seeks);
+  const auto loan = std::make_shared<Loan>();
+  const Input bytes = loan->input(data);
+  if (!without_gil([&] { return sender.has_room_for(Bytes(bytes.size())); })) {
     loan->give_back();
     return false;
   }
-  return lend_or_copy(loan, bytes, copy, [&](const Payload& payload) {
-    const SendResult result = without_gil([&] { return sender.try_send(payload); });
-    raise_unless_done(result != SendResult::seek_requested);
-    return result == SendResult::queued;
-  });
+  const bool queued = lend_or_copy(loan, bytes, copy && !never_changes(data),
+                                   [&](const Payload& payload) { return queue(sender, payload, seeks); });
+  if (queued) postpone_signal_exception();
+  return queued;
 }
 
-Cursor start_finish(Sender& sender) {
-  const std::optional<Cursor> end = without_gil([&] { return sender.start_finish(); });
+/// It keeps the GIL, as queue() does.
+Cursor start_finish(SharedSender& sender, uint64_t seeks) {
+  check_no_seek_since(sender, seeks);
+  const std::optional<Cursor> end = sender.start_finish();
   raise_unless_done(end.has_value());
   return *end;
+}
+
+void seek(SharedSender& sender, const Cursor& place) {
+  const bool is_requested = sender.seek_request().has_value();
+  sender.seek(place);
+  if (is_requested) ++sender.seeks;
 }
 
 template <typename Handle>
 bool is_acknowledged(Handle& stream, const Cursor& place) {
   if (without_gil([&] { return stream.is_acknowledged(place); })) return true;
-  if constexpr (std::is_same_v<Handle, Sender>) raise_unless_done(!without_gil([&] { return stream.seek_request(); }));
+  if constexpr (std::is_same_v<Handle, SharedSender>)
+    raise_unless_done(!without_gil([&] { return stream.seek_request(); }));
   return false;
 }
 
-void flush(Sender& sender, std::optional<Cursor> place, Timeout timeout, const Cancel* cancel) {
-  raise_unless_done(Deadline(timeout, cancel).retry([&](const Wait& slice) {
+void flush(SharedSender& sender, std::optional<Cursor> place, Timeout timeout, const Cancel* cancel) {
+  const uint64_t seeks = sender.seeks;
+  const auto wait = [&](const Wait& slice) {
     if (!place) place = sender.queued();
     return sender.wait_acknowledged(*place, slice);
+  };
+  raise_unless_done(Deadline(timeout, cancel).retry(wait, [&] {
+    run_signal_handlers();
+    check_no_seek_since(sender, seeks);
   }));
+  check_no_seek_since(sender, seeks);
 }
 
-void finish(Sender& sender, Timeout timeout, const Cancel* cancel) {
-  raise_unless_done(Deadline(timeout, cancel).retry([&](const Wait& slice) { return sender.finish(slice); }));
+void finish(SharedSender& sender, Timeout timeout, const Cancel* cancel) {
+  std::ignore = Deadline(timeout, cancel);  // A wrong timeout must be refused before the end is queued.
+  flush(sender, start_finish(sender, sender.seeks), timeout, cancel);
 }
 
-std::unique_lock<std::timed_mutex> lock_receiver(SharedReceiver& receiver, const Deadline& deadline) {
-  std::unique_lock lock(receiver.mutex, std::try_to_lock);
-  if (!lock) deadline.poll("another thread is receiving", [&](Duration limit) { return lock.try_lock_for(limit); });
-  return lock;
-}
-
-// These three need the receiver's mutex.
-
-void post(SharedReceiver& receiver, py::handle buffer) {
-  if (receiver.posted) throw Error(ErrorCode::invalid_argument, "a task is already receiving into a buffer");
-  auto loan = std::make_shared<Loan>();
-  const Output bytes = loan->output(buffer);
-  try {
-    without_gil([&] { receiver.post(bytes); });
-  } catch (const std::exception&) {
-    loan->give_back();
-    throw;
+/// Takes nothing while it waits, so that a signal's exception finds the message still there.
+Borrower<Message> await_message(SharedReceiver& receiver, const Deadline& deadline, SharedReceiver::Caller caller) {
+  while (true) {
+    deadline.retry([&](const Wait& slice) { receiver.wait_for_message(slice); });
+    run_signal_handlers();
+    if (Borrower<Message> message = receiver.take(caller)) return message;
+    if (caller == nullptr) receiver.wait_until_unclaimed(deadline);
   }
-  receiver.posted = std::move(loan);
 }
 
-void withdraw(SharedReceiver& receiver) {
-  if (!receiver.posted) return;
-  without_gil([&] { receiver.withdraw(); });
-  std::exchange(receiver.posted, nullptr)->give_back();
+py::object receive(SharedReceiver& receiver, Timeout timeout, const Cancel* cancel) {
+  return deliver(await_message(receiver, Deadline(timeout, cancel), nullptr));
 }
 
-/// A message that lies in the posted buffer keeps that alive.
-Borrower<Message> hand_over(SharedReceiver& receiver, Message message) {
-  if (message.end.ended) withdraw(receiver);
-  std::shared_ptr<Loan> loan = std::exchange(receiver.posted, nullptr);
-  if (!message.payload.owner) message.payload.owner = std::move(loan);
-  return Borrower<Message>(new Message(std::move(message)));
-}
-
-Borrower<Message> receive(SharedReceiver& receiver, Timeout timeout, const Cancel* cancel) {
-  const Deadline deadline(timeout, cancel);
-  const auto lock = lock_receiver(receiver, deadline);
-  return hand_over(receiver, deadline.retry([&](const Wait& slice) { return receiver.receive(slice); }));
-}
-
-std::optional<Borrower<Message>> try_receive(SharedReceiver& receiver) {
-  const std::unique_lock lock(receiver.mutex, std::try_to_lock);
-  std::optional<Message> message = lock ? without_gil([&] { return receiver.try_receive(); }) : std::nullopt;
-  return message ? std::optional(hand_over(receiver, std::move(*message))) : std::nullopt;
+py::object try_receive(SharedReceiver& receiver, SharedReceiver::Caller caller) {
+  without_gil([] {});  // A loop of these must let other threads run.
+  run_signal_handlers();
+  Borrower<Message> message = receiver.take(caller);
+  return message ? deliver(std::move(message)) : py::none();
 }
 
 // The buffer stays posted from one slice of the wait to the next. Taking it back would copy all that has arrived.
-Borrower<Message> receive_into(SharedReceiver& receiver, py::handle buffer, Timeout timeout, const Cancel* cancel) {
+py::object receive_into(SharedReceiver& receiver, py::handle buffer, Timeout timeout, const Cancel* cancel) {
   const Deadline deadline(timeout, cancel);
-  const auto lock = lock_receiver(receiver, deadline);
-  post(receiver, buffer);
+  const SharedReceiver::Caller caller = &deadline;
+  receiver.wait_until_unclaimed(deadline);
+  receiver.claim(caller, buffer);
   try {
-    return hand_over(receiver, deadline.retry([&](const Wait& slice) { return receiver.receive(slice); }));
+    return deliver(await_message(receiver, deadline, caller));
   } catch (const std::exception&) {
-    withdraw(receiver);
+    receiver.give_up(caller);
     throw;
   }
+}
+
+/// Leaves the buffer posted if it returns None or raises.
+py::object try_receive_into(SharedReceiver& receiver, py::handle buffer, py::handle caller) {
+  if (receiver.claimant() == nullptr) receiver.claim(caller.ptr(), buffer);
+  return receiver.claimant() == caller.ptr() ? try_receive(receiver, caller.ptr()) : py::none();
 }
 
 void commit(SharedReceiver& receiver, const Cursor& end, Timeout timeout, const Cancel* cancel) {
@@ -200,7 +216,7 @@ void bind_message(py::module_& module) {
 }
 
 void bind_sender(py::module_& module) {
-  auto type = stream_class<Sender>(module, "Sender", "The sending end of a stream.");
+  auto type = stream_class<SharedSender>(module, "Sender", "The sending end of a stream.");
   define_blocking(type, "send",
                   "Queues a message, and blocks only for room in the queue. `bytes` and views of them are never "
                   "copied. With copy=False "
@@ -210,18 +226,24 @@ void bind_sender(py::module_& module) {
                   "place"_a = py::none(), py::kw_only());
   define_blocking(type, "finish", "Queues the stream's end, and blocks until it is acknowledged.", &finish,
                   py::kw_only());
-  type.def("try_send", &try_send, "data"_a, py::kw_only(), "copy"_a = true,
-           "Like send(), but returns False instead of blocking.");
-  type.def("start_finish", &start_finish, "Queues the stream's end without blocking, and returns the place after it.");
+  type.def(
+      "try_send", [](SharedSender& self, py::handle data, bool copy) { return try_send(self, data, copy, self.seeks); },
+      "data"_a, py::kw_only(), "copy"_a = true, "Like send(), but returns False instead of blocking.");
+  type.def(
+      "start_finish", [](SharedSender& self) { return start_finish(self, self.seeks); },
+      "Queues the stream's end without blocking, and returns the place after it.");
+  // These are for aio.py, whose calls pass the count of seeks that they began with.
+  type.def_readonly("_seeks", &SharedSender::seeks)
+      .def("_check_no_seek_since", &check_no_seek_since, "seeks"_a)
+      .def("_try_send", &try_send, "data"_a, "copy"_a, "seeks"_a)
+      .def("_start_finish", &start_finish, "seeks"_a);
   type.def_property_readonly(
-          "queued", [](Sender& self) { return without_gil([&] { return self.queued(); }); },
+          "queued", [](SharedSender& self) { return without_gil([&] { return self.queued(); }); },
           "The place after the last message that was queued.")
       .def_property_readonly(
-          "seek_request", [](Sender& self) { return without_gil([&] { return self.seek_request(); }); },
+          "seek_request", [](SharedSender& self) { return without_gil([&] { return self.seek_request(); }); },
           "After SeekRequestedError: where the receiver stands.")
-      .def(
-          "seek", [](Sender& self, const Cursor& place) { without_gil([&] { self.seek(place); }); }, "place"_a,
-          "Answers the request with the same place as the source has it now.");
+      .def("seek", &seek, "place"_a, "Answers the request with the same place as the source has it now.");
 }
 
 void bind_receiver(py::module_& module) {
@@ -231,19 +253,16 @@ void bind_receiver(py::module_& module) {
                   &receive_into, "buffer"_a, py::kw_only());
   define_blocking(type, "commit", "Declares all up to `end` delivered, and blocks until both ends have saved that.",
                   &commit, "end"_a, py::kw_only());
-  type.def("try_receive", &try_receive, "Like receive(), but returns None instead of blocking.");
-  // These two are the halves of receive_into(), for aio.py.
   type.def(
-      "_post_next",
-      [](SharedReceiver& self, py::handle buffer) {
-        const auto lock = lock_receiver(self, Deadline());
-        post(self, buffer);
-      },
-      "buffer"_a);
-  type.def("_withdraw", [](SharedReceiver& self) {
-    const auto lock = lock_receiver(self, Deadline());
-    withdraw(self);
-  });
+      "try_receive", [](SharedReceiver& self) { return try_receive(self, nullptr); },
+      "Like receive(), but returns None instead of blocking.");
+  // These are the parts of receive_into(), for aio.py. Any object serves as `caller`.
+  type.def("_try_receive_into", &try_receive_into, "buffer"_a, "caller"_a)
+      .def(
+          "_has_claim", [](SharedReceiver& self, py::handle caller) { return self.claimant() == caller.ptr(); },
+          "caller"_a)
+      .def(
+          "_give_up", [](SharedReceiver& self, py::handle caller) { self.give_up(caller.ptr()); }, "caller"_a);
   type.def(
           "start_commit", [](SharedReceiver& self, const Cursor& end) { without_gil([&] { self.start_commit(end); }); },
           "end"_a, "Like commit(), but does not block.")

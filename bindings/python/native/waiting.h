@@ -11,7 +11,9 @@
 #include <type_traits>
 
 #include "loan.h"
+#include "signals.h"
 #include "taketurns/endpoint.h"
+#include "taketurns_python/signal_gate.h"
 
 namespace taketurns::python {
 
@@ -69,17 +71,17 @@ class Deadline {
   explicit Deadline(std::optional<double> timeout = {}, const Cancel* cancel = nullptr);
 
   /// Calls `attempt(Wait)` again while it throws Error(deadline) and there is time left.
-  template <typename Attempt>
-  auto retry(const Attempt& attempt) const {
+  template <typename Attempt, typename Between = void (*)()>
+  auto retry(const Attempt& attempt, const Between& between = &run_signal_handlers) const {
     while (true) {
       const Duration left = time_left();
       try {
-        return without_gil([&] { return attempt(Wait(std::min(left, kSlice), stop_)); });
+        return without_gil([&] { return attempt(Wait(std::min<Duration>(left, kSlice), stop_)); });
       } catch (const Error& error) {
         if (error.code() != ErrorCode::deadline) throw;
         if (left <= kSlice) throw with_whole_timeout(error, left);
       }
-      if (PyErr_CheckSignals() != 0) throw pybind11::error_already_set();
+      between();
     }
   }
 
@@ -88,24 +90,24 @@ class Deadline {
   void until(const Attempt& attempt) const {
     while (true) {
       const Duration left = time_left();
-      if (without_gil([&] { return attempt(Wait(std::min(left, kSlice), stop_)); }) || left <= kSlice) return;
-      if (PyErr_CheckSignals() != 0) throw pybind11::error_already_set();
+      if (without_gil([&] { return attempt(Wait(std::min<Duration>(left, kSlice), stop_)); }) || left <= kSlice) return;
+      run_signal_handlers();
     }
   }
 
   /// Calls `ready_within(Duration)` until it returns true. `obstacle` is for the error if it never does.
-  template <typename ReadyWithin>
-  void poll(const char* obstacle, const ReadyWithin& ready_within) const {
-    retry([&](const Wait& slice) {
+  template <typename ReadyWithin, typename Between = void (*)()>
+  void poll(const char* obstacle, const ReadyWithin& ready_within,
+            const Between& between = &run_signal_handlers) const {
+    const auto attempt = [&](const Wait& slice) {
       if (ready_within(slice.timeout)) return;
       if (stop_.stop_requested()) throw Error(ErrorCode::cancelled, std::string("cancelled while ") + obstacle);
       throw Error(ErrorCode::deadline, "the timeout of " + to_string(timeout_) + " passed while " + obstacle);
-    });
+    };
+    retry(attempt, between);
   }
 
  private:
-  static constexpr Duration kSlice = std::chrono::milliseconds(50);
-
   Duration time_left() const { return std::max(Duration(0), end_ - std::chrono::steady_clock::now()); }
   /// Rewrites the error's message, which names only the last slice, to name the whole timeout.
   Error with_whole_timeout(const Error& error, Duration slice) const;

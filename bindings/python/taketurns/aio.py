@@ -1,15 +1,17 @@
 """The blocking calls of a stream, for asyncio. They use no threads, and cancelling one loses nothing.
 
-Each waits until its call can go through at once, and then makes that call and returns with no `await` in between. So a
-call that is cancelled has not taken or queued a message.
+Each waits until its call can go through at once, and then makes that call as the last thing before it returns. So a
+call that is cancelled has not taken or queued a message. Nor has one that a signal handler ends, since Python runs
+handlers only at calls and at the ends of loops. Keep both out of the path from an attempt to the return.
 """
 
 import asyncio
-import contextlib
+import itertools
 import time
-from collections.abc import AsyncIterator, Callable
+from collections import OrderedDict
+from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, Literal, TypeVar
 from weakref import WeakKeyDictionary
 
 from ._native import Message, Receiver, Sender
@@ -23,6 +25,12 @@ __all__ = ["commit", "finish", "flush", "messages", "receive", "receive_into", "
 
 # A task whose calls never have to wait lets the others run after this many seconds.
 _TIME_SLICE = 0.001
+# A task looks this often whether another thread is still receiving into a buffer.
+_CLAIM_POLL = 0.001
+
+_Result = TypeVar("_Result")
+# The calls on one stream, in the order in which they began. Each sleeps on its event.
+_Line = OrderedDict[asyncio.Event, None]
 
 
 class _Watcher:
@@ -31,7 +39,7 @@ class _Watcher:
     def __init__(self) -> None:
         self.selector = Selector()
         self.slice_ends = 0.0
-        self.queues: dict[Sender | Receiver, tuple[asyncio.Lock, int]] = {}
+        self.lines: WeakKeyDictionary[Sender | Receiver, _Line] = WeakKeyDictionary()
 
     def wake(self) -> None:
         self.slice_ends = time.monotonic() + _TIME_SLICE
@@ -41,26 +49,44 @@ class _Watcher:
 
     async def until(self, watch: Callable[..., None]) -> None:
         future = asyncio.get_running_loop().create_future()
-        watch(key=future)
         try:
+            watch(key=future)
             await future
         finally:
             self.selector.unwatch(future)
 
-    @contextlib.asynccontextmanager
-    async def in_order(self, stream: Sender | Receiver) -> AsyncIterator[None]:
-        """Lets the calls on one stream go through one at a time, in the order in which they began."""
-        lock, calls = self.queues.get(stream) or (asyncio.Lock(), 0)
-        self.queues[stream] = lock, calls + 1
+    async def in_turn(
+        self,
+        stream: Sender | Receiver,
+        attempt: Callable[[], _Result | Literal[False] | None],
+        wait: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0),
+    ) -> _Result:
+        """Once the stream's earlier calls have ended, makes attempts until one has a result, and waits between them."""
+        line = self.lines.setdefault(stream, OrderedDict())
+        turn = asyncio.Event()
+        line[turn] = None
         try:
-            async with lock:
-                if time.monotonic() > self.slice_ends:
-                    await asyncio.sleep(0)
-                    self.slice_ends = time.monotonic() + _TIME_SLICE
-                yield
+            while next(iter(line)) is not turn:
+                await turn.wait()
+                turn.clear()
+            if time.monotonic() > self.slice_ends:
+                await asyncio.sleep(0)
+                self.slice_ends = time.monotonic() + _TIME_SLICE
+            while True:
+                _wake_second(line)  # It runs only after this attempt, and goes back to sleep if that fails.
+                if (result := attempt()) is not None and result is not False:
+                    return result
+                await wait()
+        except BaseException:
+            _wake_second(line)
+            raise
         finally:
-            if calls := self.queues.pop(stream)[1] - 1:
-                self.queues[stream] = lock, calls
+            del line[turn]
+
+
+def _wake_second(line: _Line) -> None:
+    for turn in itertools.islice(line, 1, 2):
+        turn.set()
 
 
 _watchers: WeakKeyDictionary[asyncio.AbstractEventLoop, _Watcher] = WeakKeyDictionary()
@@ -75,43 +101,66 @@ def _watcher() -> _Watcher:
     return watcher
 
 
-async def _next_message(watcher: _Watcher, receiver: Receiver) -> Message:
-    while (message := receiver.try_receive()) is None:
-        await watcher.until(partial(watcher.selector.watch_receive, receiver))
-    return message
-
-
-async def _acknowledgement(stream: Sender | Receiver, place: Cursor) -> None:
+async def _acknowledgement(stream: Sender | Receiver, place: Cursor, check: Callable[[], None] = lambda: None) -> None:
     watcher = _watcher()
-    while not stream.is_acknowledged(place):
+    while True:
+        is_acknowledged = stream.is_acknowledged(place)
+        check()
+        if is_acknowledged:
+            if isinstance(stream, Sender):
+                stream.flush(place)  # This has only to take back the buffers that were lent.
+            return
         await watcher.until(partial(watcher.selector.watch_acknowledged, stream, place))
 
 
 async def receive(receiver: Receiver) -> Message:
     """The next message."""
     watcher = _watcher()
-    async with watcher.in_order(receiver):
-        return await _next_message(watcher, receiver)
+    wait = partial(watcher.until, partial(watcher.selector.watch_receive, receiver))
+    return await watcher.in_turn(receiver, receiver.try_receive, wait)
 
 
 async def receive_into(receiver: Receiver, buffer: "_Output") -> Message:
     """The next message, in `buffer`, which the transport no longer touches once this returns or raises."""
-    watcher = _watcher()
-    async with watcher.in_order(receiver):
-        receiver._post_next(buffer)
-        try:
-            return await _next_message(watcher, receiver)
-        finally:
-            receiver._withdraw()
+    watcher, caller = _watcher(), object()
+
+    async def wait() -> None:
+        if receiver._has_claim(caller):
+            await watcher.until(partial(watcher.selector.watch_receive, receiver))
+        else:
+            await asyncio.sleep(_CLAIM_POLL)
+
+    try:
+        return await watcher.in_turn(receiver, partial(receiver._try_receive_into, buffer, caller), wait)
+    except BaseException:
+        receiver._give_up(caller)
+        raise
 
 
-async def messages(receiver: Receiver) -> AsyncIterator[Message]:
+class _Messages:
+    """Not a generator, since a cancellation or an error would end that as if the stream had ended."""
+
+    def __init__(self, receiver: Receiver) -> None:
+        self._receiver = receiver
+        self._is_over = False
+
+    def __aiter__(self) -> "_Messages":
+        return self
+
+    async def __anext__(self) -> Message:
+        if self._is_over:
+            raise StopAsyncIteration
+        message = await receive(self._receiver)
+        self._is_over = message.ended
+        return message
+
+    async def aclose(self) -> None:
+        self._is_over = True
+
+
+def messages(receiver: Receiver) -> AsyncIterator[Message]:
     """Each message in turn, for `async for`. The last is the stream's end, which must be committed like the others."""
-    while True:
-        message = await receive(receiver)
-        yield message
-        if message.ended:
-            return
+    return _Messages(receiver)
 
 
 async def commit(receiver: Receiver, end: Cursor) -> None:
@@ -124,22 +173,24 @@ async def commit(receiver: Receiver, end: Cursor) -> None:
 async def send(sender: Sender, data: "_Input", *, copy: bool = True) -> None:
     """Queues a message, and waits only for room in the queue. `copy` is as in `Sender.send()`."""
     watcher = _watcher()
-    async with watcher.in_order(sender):
-        while not sender.try_send(data, copy=copy):
-            buffer: Any = data
-            await watcher.until(partial(watcher.selector.watch_send, sender, memoryview(buffer).nbytes))
+    buffer: Any = data
+
+    async def wait() -> None:
+        await watcher.until(partial(watcher.selector.watch_send, sender, memoryview(buffer).nbytes))
+
+    await watcher.in_turn(sender, partial(sender._try_send, data, copy, sender._seeks), wait)
 
 
 async def flush(sender: Sender, place: Cursor | None = None) -> None:
     """Waits until `place` is acknowledged, or else all that earlier calls have queued or are waiting to queue."""
+    check = partial(sender._check_no_seek_since, sender._seeks)
     if place is None:
-        async with _watcher().in_order(sender):
-            place = sender.queued
-    await _acknowledgement(sender, place)
+        place = await _watcher().in_turn(sender, lambda: sender.queued)
+    await _acknowledgement(sender, place, check)
 
 
 async def finish(sender: Sender) -> None:
     """Queues the stream's end, and waits until it is acknowledged. It may be called again after it is cancelled."""
-    async with _watcher().in_order(sender):
-        end = sender.start_finish()
-    await _acknowledgement(sender, end)
+    seeks = sender._seeks
+    end = await _watcher().in_turn(sender, partial(sender._start_finish, seeks))
+    await _acknowledgement(sender, end, partial(sender._check_no_seek_since, seeks))

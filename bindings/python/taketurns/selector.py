@@ -2,6 +2,7 @@
 
 import itertools
 import threading
+import time
 from collections.abc import Callable, Hashable
 from functools import partial
 from typing import Any
@@ -44,9 +45,14 @@ class Selector:
 
     def wait(self, *, timeout: float | None = None, cancel: Cancel | None = None) -> list[Any]:
         """The keys of the watches that are ready. Blocks until there is one, and gives none if the timeout passes."""
-        tokens = self._native.wait(timeout, cancel)
-        with self._lock:
-            return [self._keys[token] for token in tokens if token in self._keys]
+        began, left = time.monotonic(), timeout
+        while tokens := self._native.wait(left, cancel):
+            with self._lock:
+                if keys := [self._keys[token] for token in tokens if token in self._keys]:
+                    return keys
+            # Another thread has replaced or removed them all.
+            left = timeout and max(0.0, timeout - (time.monotonic() - began))
+        return []
 
     def fileno(self) -> int:
         """A descriptor that is readable whenever a watch is ready, and stays so until a `wait()` finds none."""
