@@ -5,6 +5,7 @@ import socket
 import subprocess
 import sys
 import tempfile
+import time
 from datetime import timedelta
 from pathlib import Path
 
@@ -62,3 +63,15 @@ def run(function, size, *arguments, ends_badly=(), launcher=lambda rank: [], **v
             print(*(f"--- rank {rank}\n{text}" for rank, text in enumerate(outputs)))
     assert not any(codes), codes
     return outputs
+
+
+def tell(note):
+    """Passes a note to the other ranks, by a way that does not use the backend."""
+    dist.distributed_c10d._get_default_store().set(f"note {note}", "")
+
+
+def hear(note):
+    store, end = dist.distributed_c10d._get_default_store(), time.monotonic() + PATIENCE
+    while not store.check([f"note {note}"]):
+        assert time.monotonic() < end
+        time.sleep(0.002)

@@ -205,15 +205,15 @@ def claim_a_rank_twice(path):
         pause = time.sleep
         time.sleep = lambda seconds: (store.set(f"waiting {process}", ""), pause(seconds))
     try:
-        dist.init_process_group("taketurns", store=store, rank=min(process, 1), world_size=2)
+        dist.init_process_group("taketurns", store=store, rank=min(process, 1), world_size=3)
         dist.barrier()
     except dist.DistStoreError as error:
         print(error)
 
 
-def test_a_second_process_that_claims_a_rank_is_told(tmp_path):
+def test_a_second_process_that_claims_a_rank_fails_the_join(tmp_path):
     outputs = ranks.run(claim_a_rank_twice, 3, str(tmp_path / "store"))
-    assert sum("two processes claim rank 1" in output for output in outputs) == 1
+    assert all("two processes claim rank 1" in output for output in outputs)
 
 
 def die_at_first():

@@ -65,13 +65,13 @@ def _create(request: Any, options: Options | None) -> Any:
 def _endpoint(group: Any) -> Any:
     import torch.distributed as dist
 
-    from .extension import load
+    from .lookup import native_group
 
     group = dist.group.WORLD if group is None else group
     if not isinstance(group, dist.ProcessGroup):
         raise ValueError("taketurns: there is no such process group on this rank")
-    if NAME not in (backends := dist.get_backend_config(group)):
+    if NAME not in (backends := dist.distributed_c10d._world.pg_backend_config.get(group, NAME)):
         raise ValueError(f"taketurns: this process group uses {backends}")
-    if (endpoint := load().endpoint_of(group.group_name)) is None:
+    if (ours := native_group(group)) is None or (endpoint := ours.endpoint()) is None:
         raise ValueError("taketurns: the process group has been destroyed")
     return endpoint

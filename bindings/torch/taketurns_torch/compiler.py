@@ -17,6 +17,7 @@ import torch
 OLDEST = "2.7"
 NEWEST = "2.13"
 _SOURCES = Path(__file__).parent / "csrc"
+_MAX_UNITS = 4
 
 
 def check_version() -> None:
@@ -40,12 +41,16 @@ def build(folder: Path, log: Path) -> Path:
         *(_package() / "lib").glob("libtaketurns.so.*"),
         *(Path(torch.__file__).parent / "lib" / f"lib{name}.so" for name in ("c10", "torch_cpu", "torch_python")),
     ]
-    objects = {source: folder / f"{source.stem}.o" for source in _SOURCES.glob("*.cpp")}
+    # Reading PyTorch's headers takes most of the time, so each core compiles its share of the sources as one.
+    sources = sorted(_SOURCES.glob("*.cpp"))
+    units = [folder / f"unit{index}.cpp" for index in range(min(_MAX_UNITS, len(os.sched_getaffinity(0))))]
+    for index, unit in enumerate(units):
+        unit.write_text("".join(f'#include "{source.name}"\n' for source in sources[index :: len(units)]))
     linked = folder / "backend.so"
     try:
-        with concurrent.futures.ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-            list(pool.map(lambda source: _run(*flags, "-c", source, "-o", objects[source]), objects))
-        _run("-shared", "-s", *objects.values(), *libraries, "-o", linked)
+        with concurrent.futures.ThreadPoolExecutor(len(units)) as pool:
+            list(pool.map(lambda unit: _run(*flags, "-iquote", _SOURCES, "-c", unit, "-o", f"{unit}.o"), units))
+        _run("-shared", "-s", *(f"{unit}.o" for unit in units), *libraries, "-o", linked)
     except subprocess.CalledProcessError as error:
         log.write_bytes(error.stdout)
         raise RuntimeError(

@@ -12,6 +12,7 @@ import functools
 import hashlib
 import importlib.util
 import os
+import sys
 import sysconfig
 import tempfile
 from collections.abc import Iterator
@@ -34,8 +35,19 @@ def load() -> ModuleType:
     assert spec and spec.loader
     module = importlib.util.module_from_spec(spec)
     spec.loader.exec_module(module)
-    atexit.register(module.close_at_exit)
+    atexit.register(lambda _: None, _AfterExitHandlers(module))
     return module
+
+
+class _AfterExitHandlers:
+    """Any exit handler may need the groups. atexit lets go of its handlers' arguments once all of them have run."""
+
+    def __init__(self, native: ModuleType) -> None:
+        self._native = native
+
+    def __del__(self) -> None:
+        has_failed = hasattr(sys, "last_value")  # Python keeps the exception that ends it there.
+        self._native.leave_at_exit(has_failed)
 
 
 def find_or_compile() -> Path:

@@ -12,8 +12,9 @@ import torch
 from torch._C._distributed_c10d import _resolve_process_group
 from torch.distributed import DistBackendError
 
-from . import extension, interrupts, network
-from .keys import KeyAgreement
+from . import callbacks, extension, interrupts, network, shims
+from .keys import KeyAgreement, KeyFile
+from .lookup import native_group
 from .options import Options
 from .rendezvous import Rendezvous
 
@@ -26,7 +27,12 @@ class _Job:
 
     options: Options = Options()
     key: str | None = None
+    all_have_key: bool = False
+    key_files: dict[str, KeyFile] = dataclasses.field(default_factory=dict)
     warnings: set[str] = dataclasses.field(default_factory=set)
+
+    def read_key(self, path: str) -> str:
+        return self.key_files.setdefault(path, KeyFile(path)).read()
 
     def warn_once(self, text: str) -> None:
         if text not in self.warnings:
@@ -40,23 +46,30 @@ _job = _Job()
 def join(request: Any, options: Options | None) -> Any:
     """Returns the backend for PyTorch's `request`, once every rank has been reached."""
     global _job
-    if not request.global_ranks_in_group:
-        _job = _Job(options or Options())
-    settings = (options or _job.options).texts()
+    is_subgroup = bool(request.global_ranks_in_group)
+    # A group with no global ranks beside a default group has a store and members of its own, as a trainer's link to an
+    # inference engine does.
+    job = _job if is_subgroup else _Job(options or Options())
+    if not is_subgroup and not torch.distributed.is_initialized():
+        _job = job
+    settings = (options or Options()).over(job.options).texts()
     key_file, interface = settings.pop("key_file", None), settings.pop("interface", None)
     group_settings = {name: settings.pop(name) for name in _GROUP_SETTINGS if name in settings}
 
     native = extension.load()
     interrupts.watch()
+    callbacks.install()
+    shims.install()
     rank, timeout = request.group_rank, request.timeout.total_seconds()
     job_ranks = list(request.global_ranks_in_group or range(request.group_size))
-    keys = KeyAgreement(key_file, _job.key)
+    keys = KeyAgreement(job.read_key(key_file) if key_file else None, job.key, job.all_have_key)
     offer = network.offer_interface(interface) if interface else network.offer_toward_store(request.store)
     machine = socket.gethostname()
 
+    world = native_group() if is_subgroup else None
+
     def check_alive() -> None:
-        world = torch.distributed.group.WORLD
-        if world and (loss := native.loss_among(world.group_name, job_ranks)):
+        if world is not None and (loss := world.loss_among(job_ranks)):
             raise DistBackendError(f"taketurns: {loss}")
 
     rendezvous = Rendezvous(request.store, rank, job_ranks, timeout, check_alive)
@@ -66,14 +79,15 @@ def join(request: Any, options: Options | None) -> Any:
     )
     key = keys.conclude([card["key"] for card in cards], wrapped_keys[rank], job_ranks)
     if not key_file:
-        _job.key = _job.key or key
+        job.key = job.key or key
+        job.all_have_key |= not is_subgroup
     others = sorted({card["machine"] for card in cards} - {machine})
     offers = {job_rank: network.Offer(*card["addresses"]) for job_rank, card in zip(job_ranks, cards, strict=True)}
     host = network.settle_address(offer, offers, others)
     if host == network.LOOPBACK == offer.hosts[0] and others and not interface:
         # No error, since containers with different names can share a network.
         first, second = sorted([machine, others[0]])
-        _job.warn_once(
+        job.warn_once(
             f"the ranks listen on loopback, but are on both {first} and {second}. "
             "If joining fails, set TAKETURNS_INTERFACE."
         )
@@ -88,8 +102,10 @@ def join(request: Any, options: Options | None) -> Any:
     )
     backend = _resolve_process_group(carrier.name)._get_backend(torch.device("cpu"))
     backend.barrier().wait()
+    if not is_subgroup and rank < 2:  # One of the two is right, unless both are claimed twice.
+        rendezvous.claims.guard(rendezvous.name, native.group_named(request.group_id))
     is_first_on_machine = all(card["machine"] != machine for card in cards[:rank])
-    if is_first_on_machine and host != network.LOOPBACK and not request.global_ranks_in_group:
+    if is_first_on_machine and host != network.LOOPBACK and not is_subgroup:
         for text in endpoint.statistics()["warnings"]:
-            _job.warn_once(text)
+            job.warn_once(text)
     return backend

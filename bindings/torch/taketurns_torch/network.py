@@ -54,20 +54,33 @@ def offer_toward_store(store: Any) -> Offer:
     """The ranks can all reach the store, so its network is the best guess. A file has none, so the host name serves."""
     while hasattr(store, "underlying_store"):
         store = store.underlying_store
-    # The store's name may have several addresses, or by now none. Its open connection shows the one that works.
-    connection = hasattr(store, "port") and extension.load().connection_to_port(store.port)
+    connection = hasattr(store, "port") and _connection_to(getattr(store, "host", ""), store.port)
     near, far = connection or (address_toward(getattr(store, "host", None) or socket.gethostname()), None)
     siblings = [host for hosts in extension.load().addresses_by_interface().values() if near in hosts for host in hosts]
     return Offer([near, *sorted((host for host in siblings if host != near), key=kind_of)], store=far)
 
 
+def _connection_to(host: str, port: int) -> tuple[str, str] | None:
+    """A name may have several addresses, or by now none. The open connection shows the one that works.
+
+    The process may also be connected to other stores at the same port.
+    """
+    addresses = {_without_zone(address[0]) for *_, address in _resolve(host)}
+    connections: list[tuple[str, str]] = extension.load().connections_to_port(port)
+    connections.sort(key=lambda ends: (_without_zone(ends[1]) not in addresses, _is_loopback(ends[1])))
+    return connections[0] if connections else None
+
+
+def _resolve(host: str) -> list[Any]:
+    try:
+        return socket.getaddrinfo(host, 9, type=socket.SOCK_DGRAM)
+    except (socket.gaierror, UnicodeError):
+        return []
+
+
 def address_toward(host: str) -> str:
     """This machine's address on the route to `host`, or loopback if there is none. Sends nothing."""
-    try:
-        candidates = socket.getaddrinfo(host, 9, type=socket.SOCK_DGRAM)
-    except (socket.gaierror, UnicodeError):
-        return LOOPBACK
-    for family, kind, _, _, address in sorted(candidates, key=lambda candidate: candidate[0] != socket.AF_INET):
+    for family, kind, _, _, address in sorted(_resolve(host), key=lambda candidate: candidate[0] != socket.AF_INET):
         try:
             with socket.socket(family, kind) as probe:
                 probe.connect(address)

@@ -25,6 +25,11 @@ class Options:
     lanes: int | None = None
     key_file: str | os.PathLike[str] | None = None
 
+    def over(self, inherited: Options) -> Options:
+        """These options, with those that they do not name taken from `inherited`."""
+        named = {name: value for name, value in vars(self).items() if value is not None}
+        return dataclasses.replace(inherited, **named)
+
     def texts(self) -> dict[str, str]:
         """The settings that are given here or in the environment."""
         found = {}

@@ -10,30 +10,40 @@ from typing import Any
 
 from torch.distributed import DistStoreError
 
+from .claims import Claims, claimed_twice
+
 _MEETING = "taketurns/meeting"
+# A longer gap between two looks at the store means that the process was frozen, which does not count as waiting.
+_MAX_GAP = 1.0
 
 
 class Rendezvous:
     """A store can outlive a restart, and then holds what the dead ranks wrote.
 
     So rank 0 names each meeting afresh, and the others answer whatever name they find, until a result shows their own
-    fresh token. A result without that token, in a meeting that is known to be new, means that the rank is taken.
+    fresh token. Any other result, of a meeting that had none when they came, means that it has failed.
     """
 
     def __init__(self, store: Any, rank: int, job_ranks: list[int], timeout: float, check: Callable[[], None]) -> None:
         """`check` is called during every wait, and may end it by raising."""
         self.name = secrets.token_hex(8)
+        self.claims = Claims(store, len(job_ranks))
         self._token = self.name
         self._store = store
         self._rank = rank
         self._job_ranks = job_ranks
         self._timeout = timeout
-        self._deadline = time.monotonic() + timeout
+        self._waited = 0.0
+        self._last_look = time.monotonic()
         self._check = check
         self._round = 0
         self._pause = 0.0
         if rank == 0:
+            earlier = self._current_meeting()
+            self.claims.claim(self.name, job_ranks[0])
             store.set(_MEETING, self.name)
+            if earlier:
+                self.claims.claim(earlier, job_ranks[0])
 
     def exchange(self, value: Any, answer: Callable[[list[Any]], Any] = lambda _: None) -> tuple[list[Any], Any]:
         """Returns every rank's value, by rank, and what `answer` made of them on rank 0."""
@@ -46,48 +56,58 @@ class Rendezvous:
     def _key(self, part: int | str) -> str:
         return f"taketurns/{self.name}/{self._round}/{part}"
 
+    def _current_meeting(self) -> str | None:
+        return str(self._store.get(_MEETING).decode()) if self._store.check([_MEETING]) else None
+
     def _collect(self, entry: str, answer: Callable[[list[Any]], Any]) -> dict[str, Any]:
         keys = [self._key(rank) for rank in range(len(self._job_ranks))]
         self._store.set(keys[0], entry)
         while not self._store.check(keys):
-            if self._round == 1 and self._store.get(_MEETING).decode() != self.name:
-                raise self._claimed_twice()
+            self._check_claims()
             self._wait()
         entries = [json.loads(text) for text in self._store.multi_get(keys)]
+        self._check_claims()
         result = {"entries": entries, "answer": answer([value for _, value in entries])}
         self._store.set(self._key("all"), json.dumps(result))
         return result
 
+    def _check_claims(self) -> None:
+        """On rank 0, which tells the others."""
+        rank = self.claims.contested_rank(self.name)
+        if self._round == 1 and (current := self._current_meeting()) not in (self.name, None):
+            self.claims.contest(str(current), rank := self._job_ranks[0])
+        if rank is not None:
+            self._store.set(self._key("all"), json.dumps({"contested": rank}))
+            raise DistStoreError(f"taketurns: {claimed_twice(rank)}")
+
     def _contribute(self, entry: str) -> dict[str, Any]:
+        old_meeting = self._current_meeting() if self._round == 1 else None  # One that had ended before this came.
+        if old_meeting and not self._store.check([f"taketurns/{old_meeting}/1/all"]):
+            old_meeting = None
         answered = None
-        old_meeting = None  # One that had ended before this process came.
-        first_look = True
         while True:
-            if self._round == 1 and self._store.check([_MEETING]):
-                self.name = self._store.get(_MEETING).decode()
-            if answered != self.name:
-                self._store.set(self._key(self._rank), entry)
-                answered = self.name
-            if self.name != old_meeting and self._store.check([self._key("all")]):
-                result: dict[str, Any] = json.loads(self._store.get(self._key("all")))
-                if len(result["entries"]) == len(self._job_ranks) and result["entries"][self._rank][0] == self._token:
-                    return result
-                if not first_look:
-                    raise self._claimed_twice()
-                old_meeting = self.name
-            first_look = False
+            meeting = self._current_meeting() if self._round == 1 else self.name
+            if meeting and meeting != answered:
+                self.name = answered = meeting
+                if self._round > 1 or self.claims.claim(meeting, self._job_ranks[self._rank]):
+                    self._store.set(self._key(self._rank), entry)
+            if meeting not in (old_meeting, None) and self._store.check([self._key("all")]):
+                return self._accepted(json.loads(self._store.get(self._key("all"))))
             self._wait(after_old_meeting=self.name == old_meeting)
 
-    def _claimed_twice(self) -> DistStoreError:
-        rank = self._job_ranks[self._rank]
-        return DistStoreError(
-            f"taketurns: two processes claim rank {rank}, and the group goes on with the other. "
-            "Is one of them left over from an earlier start?"
-        )
+    def _accepted(self, result: dict[str, Any]) -> dict[str, Any]:
+        if (rank := result.get("contested")) is None:
+            if len(result["entries"]) == len(self._job_ranks) and result["entries"][self._rank][0] == self._token:
+                return result
+            self.claims.contest(self.name, rank := self._job_ranks[self._rank])
+        raise DistStoreError(f"taketurns: {claimed_twice(rank)}")
 
     def _wait(self, after_old_meeting: bool = False) -> None:
         self._check()
-        if time.monotonic() > self._deadline:
+        now = time.monotonic()
+        self._waited += min(now - self._last_look, _MAX_GAP)
+        self._last_look = now
+        if self._waited > self._timeout:
             absent = [job for rank, job in enumerate(self._job_ranks) if not self._store.check([self._key(rank)])]
             names = ", ".join(f"rank {rank}" for rank in (absent or self._job_ranks[:1])[:16])
             taken = f", or is in one with another process as rank {self._job_ranks[self._rank]}" * after_old_meeting

@@ -2,11 +2,8 @@
 #pragma once
 
 #include <torch/csrc/distributed/c10d/Backend.hpp>
-#include <unistd.h>
 
-#include <mutex>
-
-#include "backlog.h"
+#include "work.h"
 
 namespace taketurns::pytorch {
 
@@ -22,11 +19,11 @@ class Backend final : public c10d::Backend {
   // NOLINTNEXTLINE(readability-const-return-type)
   const std::string getBackendName() const override { return "taketurns"; }
   // NOLINTBEGIN(modernize-use-override): early versions of PyTorch lack these two.
-  c10::intrusive_ptr<Options> getBackendOptions() { return options_; }
-  void setTimeout(std::chrono::milliseconds timeout);
+  c10::intrusive_ptr<Options> getBackendOptions();
+  void setTimeout(std::chrono::milliseconds timeout) { group_->set_timeout(duration_of(timeout)); }
   // NOLINTEND(modernize-use-override)
   void setSequenceNumberForGroup() override {}
-  uint64_t getSequenceNumberForGroup() override;
+  uint64_t getSequenceNumberForGroup() override { return collectives_; }
   void abort() override;
   void shutdown() override;
 
@@ -57,37 +54,23 @@ class Backend final : public c10d::Backend {
   Result recv(Tensors& tensors, int source, int tag) override;
   Result recvAnysource(Tensors& tensors, int tag) override { return recv(tensors, Group::kAnySource, tag); }
 
-  /// Null unless this process has an open backend with that id.
-  static std::shared_ptr<GroupEndpoint> endpoint_of(const std::string& id);
-  /// Returns a message if one of these ranks of the open backend with that id has died or left.
-  static std::optional<std::string> loss_among(const std::string& id, const std::vector<int>& ranks);
-  /// For each group that has a collective under way: a call that aborts the group unless that one has ended since.
-  static std::vector<std::function<void()>> aborts_for_unfinished();
-  /// Waits this long for the collectives under way, and then leaves the group.
-  void close(Duration grace);
-  /// Closes every backend that is still open.
-  static void close_all(Duration grace);
-
  private:
   using Call = std::function<Operation(Group&)>;
+  struct Label {
+    c10d::OpType type;
+    const char* title;  // For the profiler.
+  };
 
-  Result start(Work::Label label, Buffers& buffers, std::chrono::milliseconds timeout, const std::vector<Call>& calls);
-  /// Waits for the operations and their results. A signal handler's exception ends the wait.
-  void await_results(const Operations& operations, Duration limit);
+  Result start(Label label, Buffers& buffers, std::chrono::milliseconds timeout, const std::vector<Call>& calls);
   /// Waits for the earlier collectives that the group cannot order before one on these buffers.
   void await_prerequisites(const Buffers& buffers);
 
   Result sum_sparse(const at::Tensor& tensor, const c10d::AllreduceOptions& options);
   std::vector<int64_t> count_entries(const at::Tensor& tensor, const c10d::AllreduceOptions& options);
 
-  std::string id_;
-  mutable std::mutex mutex_;
-  std::shared_ptr<GroupEndpoint> endpoint_;
-  std::shared_ptr<Group> group_;
+  std::shared_ptr<SharedGroup> group_;
   c10::intrusive_ptr<Options> options_;
-  std::shared_ptr<Backlog> backlog_ = std::make_shared<Backlog>();
-  uint64_t collectives_ = 0;
-  pid_t process_ = getpid();
+  std::atomic<uint64_t> collectives_ = 0;
 };
 
 }  // namespace taketurns::pytorch

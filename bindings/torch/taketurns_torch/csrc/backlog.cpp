@@ -1,52 +1,30 @@
 #include "backlog.h"
 
+#include "task.h"
+
 namespace taketurns::pytorch {
 
-void Backlog::add(const c10::intrusive_ptr<Work>& work) {
+void Backlog::add(Task& task) {
   const std::lock_guard lock(mutex_);
-  works_.emplace_back(work);
+  tasks_.emplace(task.number(), task.weak_from_this());
 }
 
-void Backlog::remove(const Work& work) {
+void Backlog::remove(const Task& task) {
   const std::lock_guard lock(mutex_);
-  std::erase_if(works_, [&](const auto& entry) { return entry._unsafe_get_target() == &work; });
+  tasks_.erase(task.number());
 }
 
-std::vector<c10::intrusive_ptr<Work>> Backlog::works() const {
-  std::vector<c10::intrusive_ptr<Work>> alive;
+Backlog::Tasks Backlog::tasks() const { return tasks_below(std::numeric_limits<uint64_t>::max()); }
+
+Backlog::Tasks Backlog::tasks_before(const Task& task) const { return tasks_below(task.number()); }
+
+Backlog::Tasks Backlog::tasks_below(uint64_t number) const {
+  Tasks alive;  // It outlives the lock, since freeing a tensor can need the GIL.
   const std::lock_guard lock(mutex_);
-  for (const auto& entry : works_) {
-    if (auto work = entry.lock()) alive.push_back(std::move(work));
+  for (auto entry = tasks_.begin(); entry != tasks_.end() && entry->first < number; ++entry) {
+    if (auto task = entry->second.lock()) alive.push_back(std::move(task));
   }
   return alive;
-}
-
-void Backlog::settle_finished() {
-  for (const auto& work : works()) {
-    if (work->operations().done()) work->settle();
-  }
-}
-
-std::vector<c10::intrusive_ptr<Work>> Backlog::prerequisites_of(const Buffers& buffers) const {
-  std::vector<c10::intrusive_ptr<Work>> earlier = works();
-  std::erase_if(earlier,
-                [&](const auto& work) { return !work->is_collective() || !buffers.must_follow(work->buffers()); });
-  return earlier;
-}
-
-Operations Backlog::unfinished() const {
-  Operations all;
-  for (const auto& work : works()) {
-    if (work->is_collective() && !work->operations().done()) all.add(work->operations());
-  }
-  return all;
-}
-
-std::optional<Operations> Backlog::oldest_unfinished() const {
-  for (const auto& work : works()) {
-    if (work->is_collective() && !work->operations().done()) return work->operations();
-  }
-  return std::nullopt;
 }
 
 }  // namespace taketurns::pytorch

@@ -1,32 +1,32 @@
-// The works of one group whose results have not yet reached the caller's tensors.
 #pragma once
 
+#include <map>
+#include <memory>
 #include <mutex>
-
-#include "work.h"
+#include <vector>
 
 namespace taketurns::pytorch {
 
-/// A group orders the collectives that share memory, but it does not see the copies to and from staging tensors, which
-/// any thread may make. This class orders those copies too.
+class Task;
+
+/// The tasks of one process group that are not finished, in the order of their calls. A Group orders the collectives
+/// that share memory, but it sees neither futures' callbacks nor the copies to and from staging tensors.
 class Backlog {
  public:
-  void add(const c10::intrusive_ptr<Work>& work);
-  void remove(const Work& work);
-  /// Writes back the results of every work whose operations are done.
-  void settle_finished();
-  /// The earlier collectives whose results must be in place before a collective on `buffers` can begin.
-  std::vector<c10::intrusive_ptr<Work>> prerequisites_of(const Buffers& buffers) const;
-  /// The collectives that are not done.
-  Operations unfinished() const;
-  /// The oldest of those, if there is one.
-  std::optional<Operations> oldest_unfinished() const;
+  using Tasks = std::vector<std::shared_ptr<Task>>;
+
+  /// Adding a task again changes nothing.
+  void add(Task& task);
+  void remove(const Task& task);
+  Tasks tasks() const;
+  /// Those that were called before this one.
+  Tasks tasks_before(const Task& task) const;
 
  private:
-  std::vector<c10::intrusive_ptr<Work>> works() const;
+  Tasks tasks_below(uint64_t number) const;
 
   mutable std::mutex mutex_;
-  std::vector<c10::weak_intrusive_ptr<Work>> works_;  // Weak, since freeing a tensor can need the GIL.
+  std::map<uint64_t, std::weak_ptr<Task>> tasks_;
 };
 
 }  // namespace taketurns::pytorch

@@ -17,7 +17,7 @@ void check_supported(const at::Tensor& tensor) {
 bool is_plain(const at::Tensor& tensor) { return tensor.is_contiguous() && !tensor.is_conj() && !tensor.is_neg(); }
 
 /// As with the built-in backends, a collective is hidden from autograd and allowed on inference tensors.
-void copy(const at::Tensor& from, const at::Tensor& to) {
+void copy_quietly(const at::Tensor& from, const at::Tensor& to) {
   const at::AutoDispatchBelowADInplaceOrView hidden;
   to.copy_(from);
 }
@@ -31,19 +31,6 @@ Output mutable_bytes_of(const at::Tensor& tensor) {
   return {static_cast<std::byte*>(tensor.mutable_data_ptr()), tensor.nbytes()};
 }
 
-Input extent_of(const at::Tensor& tensor) {
-  if (tensor.numel() == 0) return {};
-  int64_t last = 0;
-  for (int64_t dimension = 0; dimension < tensor.dim(); ++dimension) {
-    last += (tensor.size(dimension) - 1) * tensor.stride(dimension);
-  }
-  return {bytes_of(tensor).data(), (last + 1) * tensor.itemsize()};
-}
-
-bool overlaps(Input one, Input other) {
-  return std::max(one.data(), other.data()) < std::min(one.data() + one.size(), other.data() + other.size());
-}
-
 bool overlaps(const std::map<const std::byte*, const std::byte*>& extents, Input bytes) {
   const auto beyond = extents.lower_bound(bytes.data() + bytes.size());
   return !bytes.empty() && beyond != extents.begin() && std::prev(beyond)->second > bytes.data();
@@ -53,7 +40,7 @@ bool overlaps(const std::map<const std::byte*, const std::byte*>& extents, Input
 
 const at::Tensor& Buffers::use(const at::Tensor& tensor, Access access, at::Tensor staging) {
   has_staging_ |= staging.defined();
-  uses_.push_back({tensor, std::move(staging), extent_of(tensor), access});
+  uses_.push_back({tensor, std::move(staging), Footprint(tensor), access});
   return uses_.back().staging.defined() ? uses_.back().staging : tensor;
 }
 
@@ -119,20 +106,20 @@ void Buffers::derive_result(const at::Tensor& tensor, std::function<at::Tensor()
   // The tensor's current entries are replaced outside the group's order, so they are treated as staged.
   has_staging_ = true;
   for (const at::Tensor& part : {tensor._indices(), tensor._values()})
-    uses_.push_back({part, part, extent_of(part), Access::replace});
+    uses_.push_back({part, part, Footprint(part), Access::replace});
   results_ = {tensor};
   compute_result_ = std::move(compute);
 }
 
-bool Buffers::must_follow(const Buffers& earlier) const {
+bool Buffers::must_follow(const Buffers& earlier, bool is_same_group) const {
   if (compute_result_ && earlier.compute_result_ && results_[0].is_same(earlier.results_[0])) return true;
-  if (!has_staging_ && !earlier.has_staging_) return false;
+  if (is_same_group && !has_staging_ && !earlier.has_staging_) return false;
   for (const Use& before : earlier.uses_) {
     if (before.access == Access::read && before.staging.defined()) continue;  // It has been copied already.
     for (const Use& now : uses_) {
-      const bool is_copied = before.staging.defined() || now.staging.defined();
+      const bool is_unordered = !is_same_group || before.staging.defined() || now.staging.defined();
       const bool is_written = before.access != Access::read || now.access != Access::read;
-      if (is_copied && is_written && overlaps(before.extent, now.extent)) return true;
+      if (is_unordered && is_written && before.footprint.may_overlap(now.footprint)) return true;
     }
   }
   return false;
@@ -141,16 +128,20 @@ bool Buffers::must_follow(const Buffers& earlier) const {
 void Buffers::copy_in() const {
   for (const Use& use : uses_) {
     if (use.staging.defined() && (use.access == Access::read || use.access == Access::update))
-      copy(use.tensor, use.staging);
+      copy_quietly(use.tensor, use.staging);
   }
 }
 
 void Buffers::write_back() const {
+  if (!has_staging_) return;
+  // Any thread may do this, and its autocast and dispatch modes must not change the results.
+  const c10::impl::ForceDispatchKeyGuard no_modes(c10::default_included_set, c10::default_excluded_set);
+  const at::AutoDispatchBelowADInplaceOrView hidden;
   for (const Use& use : uses_) {
     if (use.staging.defined() && (use.access == Access::write || use.access == Access::update))
-      copy(use.staging, use.tensor);
+      copy_quietly(use.staging, use.tensor);
   }
-  if (compute_result_) copy(compute_result_(), results_[0]);
+  if (compute_result_) copy_quietly(compute_result_(), results_[0]);
 }
 
 DataType reduced_type(const at::Tensor& tensor, Reduction reduction) {

@@ -9,6 +9,8 @@
 #include <map>
 #include <vector>
 
+#include "footprint.h"
+
 namespace taketurns::pytorch {
 
 using Tensors = std::vector<at::Tensor>;
@@ -33,9 +35,9 @@ class Buffers {
   /// Makes the sparse `tensor` the only result, which write_back() fills with what `compute` makes of the outputs.
   void derive_result(const at::Tensor& tensor, std::function<at::Tensor()> compute);
 
-  /// Whether these buffers share memory with `earlier` in a way that the group cannot order, because one of the two
-  /// writes it and one reaches it through a staging tensor.
-  bool must_follow(const Buffers& earlier) const;
+  /// Whether these buffers share memory with `earlier` in a way that no Group orders: one of the two writes it, and
+  /// either they are in different Groups or one reaches it through a staging tensor.
+  bool must_follow(const Buffers& earlier, bool is_same_group) const;
   /// Fills the staging tensors from the caller's tensors.
   void copy_in() const;
   /// Moves the results from the copies to the caller's tensors.
@@ -54,7 +56,7 @@ class Buffers {
   struct Use {
     at::Tensor tensor;
     at::Tensor staging;  // This is undefined if the tensor is used in place.
-    Input extent;        // From the tensor's first byte to its last.
+    Footprint footprint;
     Access access;
   };
 

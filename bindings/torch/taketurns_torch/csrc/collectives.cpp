@@ -1,4 +1,6 @@
 // Turns each of PyTorch's calls into Group's.
+#include <c10/util/hash.h>
+
 #include "backend.h"
 
 namespace taketurns::pytorch {
@@ -37,10 +39,38 @@ std::vector<Bytes> split_rows(Bytes bytes, const at::Tensor& tensor, const std::
   return blocks;
 }
 
+/// Dimensions of one say nothing of how the elements lie.
+std::vector<int64_t> squeezed(std::vector<int64_t> shape) {
+  std::erase(shape, 1);
+  return shape;
+}
+
+/// Blocks may differ in size from rank to rank. One of the same size and another shape would be scrambled.
+void check_same_shape(const at::Tensor& model, at::TensorList blocks) {
+  check_same_type(model, blocks);
+  for (const at::Tensor& block : blocks) {
+    if (block.sizes() == model.sizes() || block.numel() != model.numel() || block.numel() == 0) continue;
+    TORCH_CHECK(squeezed(block.sizes().vec()) == squeezed(model.sizes().vec()), "taketurns expected a tensor of shape ",
+                model.sizes(), ", and got ", block.sizes());
+  }
+}
+
+/// The whole must be flat, or hold the blocks stacked or joined along its first dimension.
 void check_one_block_each(const at::Tensor& whole, const at::Tensor& block, int ranks) {
   check_same_type(whole, block);
   TORCH_CHECK(whole.numel() == block.numel() * ranks, "taketurns expected a tensor of ", ranks, " x ", block.numel(),
               " elements, and got ", whole.numel());
+  std::vector<int64_t> part = squeezed(whole.sizes().vec());
+  if (part.size() < 2 || whole.numel() == 0) return;
+  part[0] = part[0] % ranks == 0 ? part[0] / ranks : 0;
+  TORCH_CHECK(squeezed(part) == squeezed(block.sizes().vec()), "taketurns expected ", ranks, " tensors of shape ",
+              block.sizes(), " stacked or joined along the first dimension, and got ", whole.sizes());
+}
+
+ElementType sizes_of(const Tensors& tensors) {
+  std::string sizes;
+  for (const at::Tensor& tensor : tensors) sizes += std::to_string(tensor.numel()) + ",";
+  return ElementType("sizes #" + c10::sha1(sizes).str().substr(0, 17));
 }
 
 void check_pairs(const Tensors& outputs, const Tensors& inputs) {
@@ -76,8 +106,10 @@ Backend::Result Backend::allreduce_coalesced(Tensors& tensors, const c10d::Allre
   const Output data = buffers.updated_together(tensors);
   const Reduction reduction = reduction_of(options.reduceOp);
   const DataType type = reduced_type(tensors[0], reduction);
-  return start({OpType::ALLREDUCE, "taketurns:all_reduce"}, buffers, options.timeout,
-               {[&](Group& group) { return group.all_reduce(data, type, reduction); }});
+  std::vector<Call> calls{[&](Group& group) { return group.all_reduce(data, type, reduction); }};
+  // The sum sees only the total size. An empty broadcast makes the ranks compare how they cut it.
+  if (tensors.size() > 1) calls.emplace_back([&](Group& group) { return group.broadcast({}, 0, sizes_of(tensors)); });
+  return start({OpType::ALLREDUCE, "taketurns:all_reduce"}, buffers, options.timeout, calls);
 }
 
 Backend::Result Backend::reduce(Tensors& tensors, const c10d::ReduceOptions& options) {
@@ -91,7 +123,7 @@ Backend::Result Backend::reduce(Tensors& tensors, const c10d::ReduceOptions& opt
 }
 
 Backend::Result Backend::allgather(TensorLists& outputs, Tensors& inputs, const c10d::AllgatherOptions& options) {
-  check_same_type(only(inputs), only(outputs));
+  check_same_shape(only(inputs), only(outputs));
   Buffers buffers;
   const std::vector<Output> blocks = buffers.written(outputs[0]);
   const Input input = buffers.read(inputs[0]);
@@ -107,7 +139,7 @@ Backend::Result Backend::allgather_coalesced(TensorLists& outputs, Tensors& inpu
   for (size_t index = 0; index < inputs.size(); ++index) {
     Tensors column;
     for (const Tensors& of_rank : outputs) column.push_back(of_rank[index]);
-    check_same_type(inputs[index], column);
+    check_same_shape(inputs[index], column);
     const std::vector<Output> blocks = buffers.written(column);
     calls.emplace_back([blocks, input = buffers.read(inputs[index]), type = type_of(inputs[index])](Group& group) {
       return group.all_gather(input, blocks, type);
@@ -140,7 +172,7 @@ Backend::Result Backend::allgather_into_tensor_coalesced(Tensors& outputs, Tenso
 Backend::Result Backend::gather(TensorLists& outputs, Tensors& inputs, const c10d::GatherOptions& options) {
   const auto root = static_cast<int>(options.rootRank);
   const Tensors& targets = rank_ == root ? only(outputs) : Tensors();
-  check_same_type(only(inputs), targets);
+  check_same_shape(only(inputs), targets);
   Buffers buffers;
   const std::vector<Output> blocks = buffers.written(targets);
   const Input input = buffers.read(inputs[0]);
@@ -151,7 +183,7 @@ Backend::Result Backend::gather(TensorLists& outputs, Tensors& inputs, const c10
 Backend::Result Backend::scatter(Tensors& outputs, TensorLists& inputs, const c10d::ScatterOptions& options) {
   const auto root = static_cast<int>(options.rootRank);
   const Tensors& sources = rank_ == root ? only(inputs) : Tensors();
-  check_same_type(only(outputs), sources);
+  check_same_shape(only(outputs), sources);
   Buffers buffers;
   const Output output = buffers.written(outputs[0]);
   const std::vector<Input> blocks = buffers.read(sources);
@@ -161,7 +193,7 @@ Backend::Result Backend::scatter(Tensors& outputs, TensorLists& inputs, const c1
 
 Backend::Result Backend::reduce_scatter(Tensors& outputs, TensorLists& inputs,
                                         const c10d::ReduceScatterOptions& options) {
-  check_same_type(only(outputs), only(inputs));
+  check_same_shape(only(outputs), only(inputs));
   Buffers buffers;
   const Output output = buffers.written(outputs[0]);
   const std::vector<Input> blocks = buffers.read(inputs[0]);
@@ -211,6 +243,7 @@ Backend::Result Backend::alltoall(Tensors& outputs, Tensors& inputs, const c10d:
   TORCH_CHECK(!inputs.empty(), "taketurns:all_to_all needs at least one tensor");
   check_same_type(inputs[0], inputs);
   check_same_type(inputs[0], outputs);
+  if (rank_ < std::ssize(inputs)) check_same_shape(inputs[rank_], outputs[rank_]);
   Buffers buffers;
   const std::vector<Output> incoming = buffers.written(outputs);
   const std::vector<Input> outgoing = buffers.read(inputs);

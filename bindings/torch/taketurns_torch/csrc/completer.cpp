@@ -1,68 +1,133 @@
 #include "completer.h"
 
-#include <pthread.h>
-
-#include <array>
+#include <condition_variable>
+#include <deque>
+#include <map>
+#include <mutex>
 #include <thread>
+#include <utility>
+
+#include "per_process.h"
 
 namespace taketurns::pytorch {
 namespace {
 
-using Completers = std::array<Completer, 8>;
+constexpr Duration kPatience = std::chrono::milliseconds(500);
+/// Further threads end when they have nothing to do.
+constexpr int kMaxIdleThreads = 16;
 
-thread_local size_t next_depth = 0;
+struct Ticket {
+  Completer::Queue queue = nullptr;
+  uint64_t number = 0;
+};
 
-/// Never destroyed, since the threads are never joined. A forked child has none of them, and starts afresh.
-Completers& completers() {
-  static Completers* all = nullptr;
-  [[maybe_unused]] static const int once =
-      (all = new Completers, pthread_atfork(nullptr, nullptr, [] { all = new Completers; }));
-  return *all;
-}
+thread_local Ticket running;
 
-}  // namespace
-
-Completer& Completer::for_calls_from_this_thread() {
-  const size_t depth = next_depth % completers().size();
-  Completer& completer = completers()[depth];
-  const std::lock_guard lock(completer.mutex_);
-  if (!completer.started_) std::thread(&Completer::serve, &completer, depth).detach();
-  completer.started_ = true;
-  return completer;
-}
-
-void Completer::wait_until_all_idle(Duration limit) {
-  const auto deadline = std::chrono::steady_clock::now() + limit;
-  for (Completer& completer : completers()) {
-    std::unique_lock lock(completer.mutex_);
-    completer.changed_.wait_until(lock, deadline, [&] { return completer.actions_.empty() && !completer.busy_; });
-  }
-}
-
-void Completer::run(std::function<void()> action) {
-  {
+class Pool {
+ public:
+  void add(Completer::Queue queue, std::function<void()> action) {
     const std::lock_guard lock(mutex_);
-    actions_.push_back(std::move(action));
+    queues_[queue].actions.push_back(std::move(action));
+    ++unfinished_;
+    alert_a_thread();
   }
-  changed_.notify_all();
-}
 
-void Completer::serve(size_t depth) {
-  pthread_setname_np(pthread_self(), "taketurns-done");
-  next_depth = depth + 1;
-  std::unique_lock lock(mutex_);
-  while (true) {
-    changed_.wait(lock, [this] { return !actions_.empty(); });
-    std::function<void()> action = std::move(actions_.front());
-    actions_.pop_front();
-    busy_ = true;
+  void make_way() {
+    const std::lock_guard lock(mutex_);
+    if (release(running)) alert_a_thread();
+  }
+
+  bool is_idle_within(Duration limit) {
+    std::unique_lock lock(mutex_);
+    return finished_.wait_for(lock, limit, [this] { return unfinished_ == 0; });
+  }
+
+ private:
+  struct Waiting {
+    std::deque<std::function<void()>> actions;
+    uint64_t holder = 0;  // The number of the action that began last.
+    Time held_until;
+  };
+
+  void alert_a_thread() {
+    if (idle_threads_ > 0) return changed_.notify_one();
+    std::thread(&Pool::serve, this).detach();
+    ++idle_threads_;
+  }
+
+  /// Returns whether that lets another action begin.
+  bool release(const Ticket& ticket) {
+    const auto entry = queues_.find(ticket.queue);
+    if (entry == queues_.end() || entry->second.holder != ticket.number) return false;
+    entry->second.held_until = {};
+    if (!entry->second.actions.empty()) return true;
+    queues_.erase(entry);
+    return false;
+  }
+
+  /// The queue whose next action may begin first.
+  std::map<Completer::Queue, Waiting>::iterator soonest() {
+    auto found = queues_.end();
+    for (auto entry = queues_.begin(); entry != queues_.end(); ++entry) {
+      if (entry->second.actions.empty()) continue;
+      if (found == queues_.end() || entry->second.held_until < found->second.held_until) found = entry;
+    }
+    return found;
+  }
+
+  void serve() {
+    pthread_setname_np(pthread_self(), "taketurns-done");
+    std::unique_lock lock(mutex_);
+    while (true) {
+      const auto next = soonest();
+      const Time now = std::chrono::steady_clock::now();
+      if (next == queues_.end()) {
+        if (idle_threads_ > kMaxIdleThreads) break;
+        changed_.wait(lock);
+      } else if (const Time start = next->second.held_until; start > now) {
+        changed_.wait_until(lock, start);
+      } else {
+        running = {next->first, next->second.holder = ++begun_};
+        next->second.held_until = now + kPatience;
+        run_first(next->second.actions, lock);
+      }
+    }
+    --idle_threads_;
+  }
+
+  void run_first(std::deque<std::function<void()>>& actions, std::unique_lock<std::mutex>& lock) {
+    std::function<void()> action = std::move(actions.front());
+    actions.pop_front();
+    --idle_threads_;
+    if (soonest() != queues_.end()) alert_a_thread();
     lock.unlock();
     action();
     action = nullptr;
     lock.lock();
-    busy_ = false;
-    changed_.notify_all();
+    ++idle_threads_;
+    release(std::exchange(running, {}));
+    if (--unfinished_ == 0) finished_.notify_all();
   }
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::condition_variable finished_;
+  std::map<Completer::Queue, Waiting> queues_;
+  uint64_t begun_ = 0;
+  int unfinished_ = 0;
+  int idle_threads_ = 0;
+};
+
+}  // namespace
+
+void Completer::run(Queue queue, std::function<void()> action) { per_process<Pool>().add(queue, std::move(action)); }
+
+Completer::Queue Completer::current_queue() { return running.queue; }
+
+void Completer::make_way() {
+  if (running.number != 0) per_process<Pool>().make_way();
 }
+
+bool Completer::is_idle_within(Duration limit) { return per_process<Pool>().is_idle_within(limit); }
 
 }  // namespace taketurns::pytorch

@@ -3,31 +3,27 @@
 
 #include <taketurns/units.h>
 
-#include <condition_variable>
-#include <deque>
 #include <functional>
-#include <mutex>
 
 namespace taketurns::pytorch {
 
-/// A future's callbacks may take the GIL and block, so they cannot run on a network thread. They run in order on one of
-/// these. A callback may even wait for a collective of its own, as PowerSGD's does, so that one gets the next thread.
+/// A future's callbacks may take the GIL and block, so they cannot run on a network thread. Nor can they run on a
+/// thread that waits, since they would take on its autocast mode and swallow its signals. They run on these threads.
+///
+/// The actions of one queue begin in order, and each when the one before has returned. But a callback may wait for a
+/// later one, so the next also begins when an action makes way, or has run for half a second.
 class Completer {
  public:
-  static Completer& for_calls_from_this_thread();
-  /// Call this before the interpreter ends, since a thread that takes the GIL after that is killed.
-  static void wait_until_all_idle(Duration limit);
+  /// Any address names a queue.
+  using Queue = const void*;
 
-  void run(std::function<void()> action);
-
- private:
-  void serve(size_t depth);
-
-  std::mutex mutex_;
-  std::condition_variable changed_;
-  std::deque<std::function<void()>> actions_;
-  bool started_ = false;
-  bool busy_ = false;
+  static void run(Queue queue, std::function<void()> action);
+  /// The queue of the action that this thread is running, or null.
+  static Queue current_queue();
+  /// Lets the next action begin, if this thread is running one. Call it before waiting for what may need that.
+  static void make_way();
+  /// Wait for this before the interpreter ends, since a thread that takes the GIL after that is killed.
+  static bool is_idle_within(Duration limit);
 };
 
 }  // namespace taketurns::pytorch

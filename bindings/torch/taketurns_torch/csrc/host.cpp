@@ -39,7 +39,8 @@ std::map<std::string, std::vector<std::string>> addresses_by_interface() {
   return found;
 }
 
-std::optional<std::pair<std::string, std::string>> connection_to_port(uint16_t port) {
+std::vector<std::pair<std::string, std::string>> connections_to_port(uint16_t port) {
+  std::vector<std::pair<std::string, std::string>> found;
   std::error_code no_proc;
   for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", no_proc)) {
     const int descriptor = std::stoi(entry.path().filename());
@@ -48,9 +49,9 @@ std::optional<std::pair<std::string, std::string>> connection_to_port(uint16_t p
     socklen_t size = sizeof storage;
     if (getpeername(descriptor, address, &size) != 0 || !is_ip(address) || ntohs(storage.sin6_port) != port) continue;
     const std::string far = host_of(address);
-    if (getsockname(descriptor, address, &size) == 0) return std::pair(host_of(address), far);
+    if (getsockname(descriptor, address, &size) == 0) found.emplace_back(host_of(address), far);
   }
-  return std::nullopt;
+  return found;
 }
 
 }  // namespace taketurns::pytorch

@@ -3,7 +3,6 @@
 
 #include <cstdint>
 #include <map>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -11,7 +10,7 @@ namespace taketurns::pytorch {
 
 /// Returns the addresses of each interface that is up.
 std::map<std::string, std::vector<std::string>> addresses_by_interface();
-/// The near and far ends of a TCP connection that this process has open to that port, on whatever host.
-std::optional<std::pair<std::string, std::string>> connection_to_port(uint16_t port);
+/// The near and far ends of each connection that this process has open to that port, on whatever host.
+std::vector<std::pair<std::string, std::string>> connections_to_port(uint16_t port);
 
 }  // namespace taketurns::pytorch

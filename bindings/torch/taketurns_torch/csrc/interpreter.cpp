@@ -1,36 +1,68 @@
 #include "interpreter.h"
 
+#include <taketurns_python/signal_gate.h>
 #include <torch/csrc/Exceptions.h>
 #include <unistd.h>
+
+#include <atomic>
 
 namespace taketurns::pytorch {
 namespace {
 
-constexpr Duration kSlice = std::chrono::milliseconds(50);
+bool can_run_handlers() { return gettid() == getpid() && Py_IsInitialized() != 0; }
 
-std::optional<python_error> run_signal_handlers() {
-  const pybind11::gil_scoped_acquire gil;
-  if (PyErr_CheckSignals() == 0) return std::nullopt;
+/// It needs the GIL.
+[[noreturn]] void throw_python_error() {
   python_error raised;
   raised.persist();
-  return raised;
+  throw std::move(raised);
+}
+
+std::atomic<pid_t> announcing_process = 0;  // A forked child's signals are not its parent's.
+std::atomic<int> announcements = -1;
+std::atomic<bool> is_interrupted = false;
+std::atomic<void (*)(int)> pythons_handler = nullptr;
+
+void on_interrupt(int number) {
+  pythons_handler.load()(number);
+  if (getpid() != announcing_process) return;
+  const int error = errno;
+  is_interrupted = true;
+  std::ignore = write(announcements, "", 1);
+  errno = error;
+}
+
+/// Each call of signal.signal() puts Python's handler back. Any other is left alone, since it may call this one.
+void wrap_pythons_handler() {
+  struct sigaction action {};
+  sigaction(SIGINT, nullptr, &action);
+  const auto handler = action.sa_handler;
+  if (handler == SIG_DFL || handler == SIG_IGN || (action.sa_flags & SA_SIGINFO) != 0) return;
+  if (pythons_handler == nullptr) pythons_handler = handler;
+  if (handler != pythons_handler) return;
+  action.sa_handler = on_interrupt;
+  sigaction(SIGINT, &action, nullptr);
 }
 
 }  // namespace
 
-bool wait_interruptibly(const Operations& operations, Duration limit, const std::weak_ptr<Group>& group) {
-  if (gettid() != getpid()) return operations.wait_for(limit);  // Python runs handlers on the main thread only.
-  const Time end = std::chrono::steady_clock::now() + limit;
-  for (Duration left = limit; left > Duration(0); left = end - std::chrono::steady_clock::now()) {
-    if (operations.wait_for(std::min(left, kSlice))) return true;
-    if (Py_IsInitialized() == 0) continue;
-    if (std::optional<python_error> raised = run_signal_handlers()) {
-      if (const std::shared_ptr<Group> open = group.lock()) open->abort("it was interrupted");
-      operations.wait_for(kForever);
-      throw std::move(*raised);
-    }
+bool wait_interruptibly(const Awaited& awaited, Duration limit) {
+  if (!can_run_handlers()) return awaited.happens_within(limit);
+  python::SignalGate gate(awaited.progress());
+  for (Duration left = limit;; left -= python::kSlice) {
+    if (awaited.happens_within(std::min<Duration>(left, python::kSlice))) return true;
+    if (left <= python::kSlice) return false;
+    const pybind11::gil_scoped_acquire gil;
+    if (!gate.run_handlers(awaited.progress())) throw_python_error();
   }
-  return operations.done();
+}
+
+bool interpreter_has_ended() { return Py_IsInitialized() == 0; }
+
+void run_signal_handlers() {
+  if (!can_run_handlers()) return;
+  const pybind11::gil_scoped_acquire gil;
+  if (PyErr_CheckSignals() != 0) throw_python_error();
 }
 
 bool is_handling_exception() {
@@ -40,6 +72,24 @@ bool is_handling_exception() {
   if (!handled || handled.is_none()) return false;
   const bool exiting = PyErr_GivenExceptionMatches(handled.ptr(), PyExc_SystemExit) != 0;
   return !exiting || PyObject_IsTrue(handled.attr("code").ptr()) != 0;
+}
+
+void announce_interrupts_to(int descriptor) {
+  announcements = descriptor;
+  announcing_process = getpid();
+}
+
+bool interrupt_may_be_pending() { return is_interrupted; }
+
+void follow_interrupts() {
+  if (!can_run_handlers()) return;
+  wrap_pythons_handler();
+  if (!is_interrupted.exchange(false)) return;
+  // Only the main thread can ask, and asking takes the signal, so it is put back.
+  const pybind11::gil_scoped_acquire gil;
+  if (!python::sigint_has_default_handler() || PyOS_InterruptOccurred() == 0) return;
+  PyErr_SetInterrupt();
+  is_interrupted = true;
 }
 
 }  // namespace taketurns::pytorch

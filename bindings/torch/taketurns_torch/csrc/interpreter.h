@@ -1,17 +1,39 @@
 // What the backend asks of Python. These are called without the GIL.
 #pragma once
 
-#include "operations.h"
+#include <taketurns/units.h>
+
+#include <functional>
 
 namespace taketurns::pytorch {
 
-/// Like Operation::wait_for(), but lets Python's signal handlers run meanwhile. If one raises, as that of Ctrl-C does,
-/// this aborts the group, so that nothing goes on writing to the caller's tensors. It then throws that exception, and
-/// the operation is done.
-bool wait_interruptibly(const Operations& operations, Duration limit, const std::weak_ptr<Group>& group);
+/// Something that a thread can wait for.
+struct Awaited {
+  /// Waits this long at most, and returns whether it has happened.
+  std::function<bool(Duration)> happens_within;
+  /// As Operation::progress().
+  std::function<uint64_t()> progress = [] { return uint64_t{0}; };
+};
+
+/// Returns whether it happened within the limit. Python's signal handlers run meanwhile, as far as a SignalGate lets
+/// them. If one raises, as that of Ctrl-C does, this throws python_error.
+bool wait_interruptibly(const Awaited& awaited, Duration limit);
+
+/// After that, a tensor must not be freed on another thread, nor a callback run.
+bool interpreter_has_ended();
+
+/// Runs the handlers of the signals that have come, and throws python_error if one raises.
+void run_signal_handlers();
 
 /// Whether this thread is inside an `except` block, or a `finally` block that an exception is passing through.
 /// A successful sys.exit() does not count.
 bool is_handling_exception();
+
+/// From now on, each SIGINT writes a byte to this descriptor.
+void announce_interrupts_to(int descriptor);
+/// False once the main thread is known to have handled the last SIGINT.
+bool interrupt_may_be_pending();
+/// Keeps those two up to date. Call it before whatever may lead to a wait.
+void follow_interrupts();
 
 }  // namespace taketurns::pytorch

@@ -1,10 +1,10 @@
 // What the Python half of the backend calls.
-#include <c10/util/Logging.h>
 #include <pybind11/functional.h>
 #include <pybind11/stl.h>
 #include <taketurns/fields.h>
 #include <taketurns/key_exchange.h>
 #include <taketurns/prometheus.h>
+#include <torch/csrc/Exceptions.h>
 #include <torch/csrc/distributed/c10d/GroupRegistry.hpp>
 
 #include <charconv>
@@ -12,6 +12,9 @@
 #include "backend.h"
 #include "completer.h"
 #include "host.h"
+#include "leaving.h"
+#include "log_queue.h"
+#include "turn.h"
 
 namespace taketurns::pytorch {
 namespace {
@@ -46,14 +49,6 @@ bool parse_switch(std::string text) {
   if (text == "1" || text == "true") return true;
   if (text == "0" || text == "false") return false;
   throw Error(ErrorCode::invalid_argument, "'" + text + "' is none of 1, true, 0 and false");
-}
-
-void log_event(const LogEvent& event) {
-  if (event.level == LogLevel::warning) {
-    LOG(WARNING) << "taketurns: " << event.message;
-  } else {
-    LOG(INFO) << "taketurns: " << event.message;
-  }
 }
 
 /// Groups with the same key, address and settings get the same endpoint, and so share the NIC and their bursts.
@@ -130,16 +125,70 @@ struct ToPython {
   py::object operator()(auto plain) const { return py::cast(plain); }
 };
 
-void close_at_exit() {
-  constexpr Duration kGrace = std::chrono::seconds(2);
-  Backend::close_all(kGrace);
-  Completer::wait_until_all_idle(kGrace);
+/// For each group that has a collective under way: a call that aborts the group unless that one has ended since.
+std::vector<std::function<void()>> aborts_for_unfinished() {
+  std::vector<std::function<void()>> aborts;
+  for (const auto& group : SharedGroup::all()) {
+    for (const auto& task : group->backlog().tasks()) {
+      if (!task->is_collective() || task->has_ended()) continue;
+      aborts.emplace_back([group, oldest = task->operation()] {
+        if (!oldest.done()) group->abort("it was interrupted");
+      });
+      break;
+    }
+  }
+  return aborts;
+}
+
+std::optional<Turn::Source> source_of_last_future() {
+  const std::shared_ptr<Task> task = Work::take_last_asked();
+  return task ? std::optional(Turn::Source{task->is_collective() ? &task->group() : nullptr, task}) : std::nullopt;
+}
+
+/// Does the part of a wait for a future that PyTorch's own would do without signals, timeouts or letting others pass.
+void await_source(const Turn::Source& source) {
+  const std::shared_ptr<Task> task = source.task.lock();
+  if (!task || task->queue() == Completer::current_queue()) Completer::make_way();
+  follow_interrupts();
+  if (task && !task->group().is_inherited()) {
+    task->await_settled();
+    task->note_wait();
+  }
+}
+
+void bind_callbacks(py::module_& module) {
+  py::class_<Turn::Source>(module, "Source", py::module_local())
+      .def(py::init())
+      .def_property_readonly("is_collective", [](const Turn::Source& self) { return self.group != nullptr; })
+      .def("wait", await_source, py::call_guard<py::gil_scoped_release>());
+  py::class_<Turn>(module, "Turn", py::module_local())
+      .def(py::init<Turn::Source>())
+      .def("__enter__", &Turn::begin)
+      .def("__exit__", [](Turn& self, const py::args&) { self.end(); });
+  module.def("source_of_last_future", source_of_last_future);
 }
 
 }  // namespace
 
 PYBIND11_MODULE(taketurns_torch_native, module) {
   const py::call_guard<py::gil_scoped_release> without_gil;
+  py::register_local_exception_translator([](std::exception_ptr thrown) {
+    try {
+      std::rethrow_exception(std::move(thrown));
+    } catch (python_error& error) {
+      error.restore();
+    }
+  });
+  bind_callbacks(module);
+  py::class_<SharedGroup, std::shared_ptr<SharedGroup>>(module, "Group", py::module_local())
+      .def("endpoint", &SharedGroup::endpoint, without_gil)
+      .def("has_failed", &SharedGroup::has_failed, without_gil)
+      .def("leave", leave, without_gil)
+      .def("abort", &SharedGroup::abort, without_gil)
+      .def("loss_among", &SharedGroup::loss_among, without_gil)
+      .def(
+          "set_timeout", [](SharedGroup& self, double seconds) { self.set_timeout(from_seconds(seconds)); },
+          without_gil);
   py::class_<GroupEndpoint, std::shared_ptr<GroupEndpoint>>(module, "Endpoint", py::module_local())
       .def_property_readonly("port", [](const GroupEndpoint& endpoint) { return endpoint.address().port; })
       .def_property_readonly("lanes", &GroupEndpoint::lanes)
@@ -166,15 +215,16 @@ PYBIND11_MODULE(taketurns_torch_native, module) {
         return self.agree(std::as_bytes(std::span(share))).to_text();
       });
   module.def("addresses_by_interface", addresses_by_interface);
-  module.def("connection_to_port", connection_to_port);
-  module.def("loss_among", Backend::loss_among, without_gil);
-  module.def("aborts_for_unfinished", Backend::aborts_for_unfinished, without_gil);
-  module.def("endpoint_of", Backend::endpoint_of, without_gil);
+  module.def("connections_to_port", connections_to_port);
+  module.def("group_named", SharedGroup::named, without_gil);
+  module.def("aborts_for_unfinished", aborts_for_unfinished, without_gil);
+  module.def("announce_interrupts_to", announce_interrupts_to);
+  module.def("interrupt_may_be_pending", interrupt_may_be_pending);
   module.def("generate_key", [] { return Key::generate().to_text(); });
   module.def("read_key", [](const std::string& path) { return Key::from_file(path).to_text(); });
   module.def("share_endpoint", share_endpoint);
   module.def("join", join, without_gil);
-  module.def("close_at_exit", close_at_exit, without_gil);
+  module.def("leave_at_exit", leave_at_exit, without_gil);
 }
 
 }  // namespace taketurns::pytorch

@@ -11,16 +11,23 @@ namespace taketurns::pytorch {
 
 /// Returns how many entries each rank has, and checks that the shapes agree.
 std::vector<int64_t> Backend::count_entries(const at::Tensor& tensor, const c10d::AllreduceOptions& options) {
-  const auto shape = static_cast<int64_t>(c10::get_hash(tensor.sizes().vec(), tensor.sparse_dim()));
-  at::Tensor own = at::tensor({tensor._nnz(), shape}, at::kLong);
-  at::Tensor all = at::empty({size_, 2}, at::kLong);
+  constexpr int64_t kMaxDimensions = 64;
+  TORCH_CHECK(tensor.dim() <= kMaxDimensions, "taketurns takes at most ", kMaxDimensions, " dimensions");
+  std::vector<int64_t> description{tensor._nnz(), tensor.sparse_dim(), tensor.dim()};
+  const auto header = std::ssize(description);
+  description.insert(description.end(), tensor.sizes().begin(), tensor.sizes().end());
+  description.resize(header + kMaxDimensions);
+  at::Tensor own = at::tensor(description, at::kLong);
+  at::Tensor all = at::empty({size_, own.numel()}, at::kLong);
   _allgather_base(all, own, {.timeout = options.timeout})->wait();
   std::vector<int64_t> counts;
-  const auto rows = all.accessor<int64_t, 2>();
   for (int rank = 0; rank < size_; ++rank) {
-    TORCH_CHECK(rows[rank][1] == shape, "taketurns:all_reduce: this rank's sparse tensor has the shape ",
-                tensor.sizes(), ", and that of the group's rank ", rank, " has another");
-    counts.push_back(rows[rank][0]);
+    const int64_t* const other = all.const_data_ptr<int64_t>() + rank * own.numel();
+    TORCH_CHECK(std::equal(description.begin() + 1, description.end(), other + 1),
+                "taketurns:all_reduce: this rank's sparse tensor has the shape ", tensor.sizes(), " with ",
+                tensor.sparse_dim(), " sparse dimensions, and that of the group's rank ", rank, " has ",
+                at::IntArrayRef(other + header, std::clamp<int64_t>(other[2], 0, kMaxDimensions)), " with ", other[1]);
+    counts.push_back(other[0]);
   }
   return counts;
 }

@@ -1,14 +1,12 @@
-// An Operation as PyTorch sees it.
+// A Task as PyTorch sees it.
 #pragma once
 
-#include <ATen/core/ivalue.h>
+#include <ATen/record_function.h>
 #include <torch/csrc/distributed/c10d/Work.hpp>
 
 #include <atomic>
-#include <mutex>
 
-#include "buffers.h"
-#include "operations.h"
+#include "task.h"
 
 namespace taketurns::pytorch {
 
@@ -17,58 +15,40 @@ inline Duration duration_of(std::chrono::milliseconds time) {
   return from_seconds(static_cast<double>(time.count()) / 1e3);
 }
 
-class Backlog;
-
-class Work final : public c10d::Work {
+/// Marks a stretch of this thread's time for the profiler. No span lasts until a work ends, since the profiler may
+/// have stopped by then, and ending the span would write to its freed records.
+class Span {
  public:
-  struct Label {
-    c10d::OpType type;
-    const char* title;  // For the profiler.
-  };
-
-  /// Where a work comes from.
-  struct Origin {
-    int rank;
-    uint64_t sequence;
-    std::weak_ptr<Group> group;
-    std::shared_ptr<Backlog> backlog;
-  };
-
-  /// The work completes by itself, whether or not anybody keeps it.
-  static c10::intrusive_ptr<Work> follow(Operations operations, Buffers buffers, Label label, const Origin& origin);
-  Work(Operations operations, Buffers buffers, Label label, Origin origin);
-
-  bool wait(std::chrono::milliseconds timeout = kNoTimeout) override;
-  int sourceRank() const override { return operations_.front().source(); }
-  Tensors result() override { return buffers_.results(); }
-  c10::intrusive_ptr<c10::ivalue::Future> getFuture() override { return future_; }
-  uint64_t getSequencenumber() const override { return origin_.sequence; }
-
-  const Operations& operations() const { return operations_; }
-  const Buffers& buffers() const { return buffers_; }
-  bool is_collective() const { return !c10d::isP2POp(opType_); }
-  /// Once the operation is done: puts its results in the caller's tensors, or waits for the thread that is doing so.
-  /// Unlike completing the future, this runs none of the caller's code.
-  void settle();
+  Span(const char* title, const Tensors& tensors);
 
  private:
-  /// Keeps the work alive until it is complete. A thread that is waiting anyway completes it, which saves waking one.
-  struct Keeper {
-    std::mutex mutex;
-    c10::intrusive_ptr<Work> work;
-    int waiters = 0;
-  };
+  at::RecordFunction record_{at::RecordScope::USER_SCOPE};
+};
 
-  bool wait_for_operation(Duration limit);
-  void complete();
+/// The task goes on, whether or not anybody keeps this.
+class Work final : public c10d::Work {
+ public:
+  Work(std::shared_ptr<Task> task, int rank, c10d::OpType type, uint64_t sequence)
+      : c10d::Work(rank, type), task_(std::move(task)), sequence_(sequence) {}
+  ~Work() override;
 
-  Operations operations_;
-  Buffers buffers_;
-  Origin origin_;
-  std::once_flag settled_;
-  c10::intrusive_ptr<c10::ivalue::Future> future_;
-  std::shared_ptr<Keeper> keeper_ = std::make_shared<Keeper>();
-  std::atomic<bool> completing_ = false;
+  bool wait(std::chrono::milliseconds timeout = kNoTimeout) override;
+  bool isCompleted() override;
+  bool isSuccess() const override { return !exception(); }
+  std::exception_ptr exception() const override { return task_->is_finished() ? task_->failure() : nullptr; }
+  int sourceRank() const override { return task_->operation().source(); }
+  Tensors result() override;
+  c10::intrusive_ptr<c10::ivalue::Future> getFuture() override;
+  uint64_t getSequencenumber() const override { return sequence_; }
+
+  /// The task whose future this thread has asked for since the last call, if any. Python's bindings for a work are
+  /// PyTorch's, so this is how the backend's own Python code learns whose future it has.
+  static std::shared_ptr<Task> take_last_asked();
+
+ private:
+  std::shared_ptr<Task> task_;
+  uint64_t sequence_;
+  std::atomic<bool> is_overdue_ = false;  // A wait has timed out, and the program has not seen the outcome since.
 };
 
 }  // namespace taketurns::pytorch

@@ -1,0 +1,72 @@
+"""Admits one process for each rank of a meeting. Nothing tells which of two is the right one, so both fail."""
+
+from __future__ import annotations
+
+import atexit
+import contextlib
+import threading
+import weakref
+from typing import Any
+
+_CHECK_EVERY = 1.0  # Seconds.
+
+# A process may come back to a meeting of its own, when it tries again or finds its last one still in the store.
+_attended: set[str] = set()
+
+
+def claimed_twice(rank: int) -> str:
+    return f"two processes claim rank {rank}. Is one of them left over from an earlier start?"
+
+
+class Claims:
+    def __init__(self, store: Any, size: int) -> None:
+        # PyTorch keeps this one for as long as the group exists.
+        self._store = getattr(store, "underlying_store", store)
+        self._size = size
+
+    def claim(self, meeting: str, rank: int) -> bool:
+        """Returns whether the rank is this process's, and contests it otherwise.
+
+        A job of another size is another job, whose ranks take nothing from this one.
+        """
+        if meeting in _attended or self._store.add(f"taketurns/{meeting}/claims/{rank} of {self._size}", 1) == 1:
+            _attended.add(meeting)
+            return True
+        self.contest(meeting, rank)
+        return False
+
+    def contest(self, meeting: str, rank: int) -> None:
+        self._store.set(_contest_key(meeting), str(rank))
+
+    def contested_rank(self, meeting: str) -> int | None:
+        return _contested_rank(self._store, meeting)
+
+    def guard(self, meeting: str, group: Any) -> None:
+        """Aborts the group if a second process claims one of its ranks later, as the right one would after a fake."""
+        stop = threading.Event()
+        arguments = [weakref.ref(self._store), meeting, group, self._size, stop]
+        thread = threading.Thread(target=_guard, args=arguments, name="taketurns-claims", daemon=True)
+
+        def end() -> None:  # A thread that comes back from the store while the interpreter ends would abort it.
+            stop.set()
+            thread.join(2 * _CHECK_EVERY)
+
+        thread.start()
+        atexit.register(end)
+
+
+def _contest_key(meeting: str) -> str:
+    return f"taketurns/{meeting}/contested"
+
+
+def _contested_rank(store: Any, meeting: str) -> int | None:
+    key = _contest_key(meeting)
+    return int(store.get(key)) if store is not None and store.check([key]) else None
+
+
+def _guard(store: weakref.ref[Any], meeting: str, group: Any, size: int, stop: threading.Event) -> None:
+    # The store may end before the job does. And once a rank is lost, a claimant is its successor.
+    with contextlib.suppress(RuntimeError, ValueError):
+        while not stop.wait(_CHECK_EVERY) and not group.has_failed() and not group.loss_among(range(size)):
+            if (rank := _contested_rank(store(), meeting)) is not None:
+                group.abort(claimed_twice(rank))

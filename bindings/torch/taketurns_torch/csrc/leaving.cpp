@@ -1,0 +1,128 @@
+#include "leaving.h"
+
+#include <cstdlib>
+#include <future>
+
+#include "completer.h"
+#include "log_queue.h"
+#include "task.h"
+
+namespace taketurns::pytorch {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+/// On the way out with an error, this rank may have skipped a call that the others need before they can go on.
+constexpr Duration kGraceAfterError = std::chrono::seconds(2);
+/// Leaving takes no longer than this if the other ranks answer.
+constexpr Duration kUsualGoodbye = std::chrono::milliseconds(100);
+
+Duration time_until(Time end) { return std::max(end - Clock::now(), Duration(0)); }
+
+/// Waits for the group's collectives, and for what their callbacks start. Returns whether there were any.
+bool drain(SharedGroup& group, std::optional<Time> end) {
+  const auto is_due = [](const std::shared_ptr<Task>& task) {
+    return (task->is_collective() || task->has_ended()) && !task->is_finished();
+  };
+  for (bool any = false;; any = true) {
+    const Backlog::Tasks tasks = group.backlog().tasks();
+    if (std::ranges::none_of(tasks, is_due)) return any;
+    for (const auto& task : tasks) {
+      if (is_due(task) && !task->await_finished(end ? time_until(*end) : kForever)) return true;
+    }
+  }
+}
+
+/// Closing waits for silent ranks, so groups that are in trouble do it side by side.
+std::future<void> close_in_background(const std::shared_ptr<SharedGroup>& group) {
+  const auto closing =
+      std::make_shared<std::packaged_task<void()>>([open = group->detach()]() mutable { open.reset(); });
+  Completer::run(closing.get(), [closing] { (*closing)(); });
+  return closing->get_future();
+}
+
+/// PyTorch destroys the groups of a job one straight after the other, and they share one grace period.
+void leave_after_error(const std::shared_ptr<SharedGroup>& group) {
+  thread_local Time end_of_grace;
+  thread_local Time last_left;
+  if (Clock::now() - last_left > kUsualGoodbye) end_of_grace = Clock::now() + kGraceAfterError;
+  drain(*group, end_of_grace);
+  close_in_background(group).wait_for(std::max(time_until(end_of_grace), kUsualGoodbye));
+  last_left = Clock::now();
+}
+
+/// Python does not tell its exit handlers whether sys.exit() reports success. So collectives that need no Python are
+/// waited for after it has ended, when the C library tells the status.
+class Lingering {
+ public:
+  static void add(SharedGroup& group) {
+    static auto* const instance = [] {
+      auto* const made = new Lingering;
+      on_exit([](int status, void* self) { static_cast<Lingering*>(self)->leave(status); }, made);
+      return made;
+    }();
+    for (const auto& task : group.backlog().tasks()) {
+      if (task->is_collective()) instance->collectives_.push_back(task->operation());
+    }
+    instance->groups_.push_back(group.detach());
+  }
+
+ private:
+  void leave(int status) {
+    if (getpid() != process_) return;
+    const Time end = Clock::now() + (status == 0 ? kForever : kGraceAfterError);
+    for (const Operation& collective : collectives_) collective.wait_for(time_until(end));
+    groups_.clear();
+  }
+
+  std::vector<Operation> collectives_;
+  std::vector<std::shared_ptr<void>> groups_;
+  pid_t process_ = getpid();
+};
+
+bool has_futures(SharedGroup& group) { return std::ranges::any_of(group.backlog().tasks(), &Task::has_future); }
+
+bool has_collectives_under_way(SharedGroup& group) {
+  return std::ranges::any_of(group.backlog().tasks(),
+                             [](const auto& task) { return task->is_collective() && !task->is_finished(); });
+}
+
+void leave_after_success(const std::vector<std::shared_ptr<SharedGroup>>& groups) {
+  // A callback may start a collective in any group.
+  while (std::ranges::any_of(groups, [](const auto& group) { return has_futures(*group) && drain(*group, {}); })) {
+  }
+  for (const auto& group : groups) has_collectives_under_way(*group) ? Lingering::add(*group) : group->close();
+}
+
+}  // namespace
+
+void leave(const std::shared_ptr<SharedGroup>& group) {
+  if (group->is_inherited()) return;
+  if (is_handling_exception()) return leave_after_error(group);
+  drain(*group, {});
+  group->close();
+  drain(*group, {});  // Closing fails the sends and receives that are left, which may have callbacks.
+}
+
+void leave_at_exit(bool has_failed) {
+  const std::vector<std::shared_ptr<SharedGroup>> groups = SharedGroup::all();
+  std::exception_ptr interruption;
+  try {
+    if (has_failed) {
+      const Time end = Clock::now() + kGraceAfterError;
+      for (const auto& group : groups) drain(*group, end);
+    } else {
+      leave_after_success(groups);
+    }
+  } catch (const std::exception&) {
+    interruption = std::current_exception();
+  }
+  for (const auto& group : groups) {
+    if (group->endpoint()) close_in_background(group);
+  }
+  wait_interruptibly({&Completer::is_idle_within}, kForever);
+  flush_log(kUsualGoodbye);
+  if (interruption) std::rethrow_exception(interruption);
+}
+
+}  // namespace taketurns::pytorch

@@ -1,0 +1,13 @@
+// How this process leaves its groups. These are called without the GIL.
+#pragma once
+
+#include "shared_group.h"
+
+namespace taketurns::pytorch {
+
+/// For destroy_process_group(): waits for the group's collectives and callbacks, and leaves it.
+void leave(const std::shared_ptr<SharedGroup>& group);
+/// The same for all groups, as the interpreter ends. `has_failed` says that an exception ends it.
+void leave_at_exit(bool has_failed);
+
+}  // namespace taketurns::pytorch

@@ -1,0 +1,191 @@
+#include "task.h"
+
+#include <ATen/core/jit_type.h>
+
+#include <thread>
+
+#include "completer.h"
+#include "turn.h"
+
+namespace taketurns::pytorch {
+namespace {
+
+using Sequence = SharedGroup::Sequence;
+
+std::atomic<uint64_t> tasks_made = 0;
+thread_local std::weak_ptr<Task> completing;
+
+}  // namespace
+
+Task::Task(Kind kind, Operations operations, Buffers buffers, std::shared_ptr<SharedGroup> group, Sequence sequence)
+    : kind_(kind),
+      sequence_(sequence),
+      is_from_callback_(Turn::current() != nullptr || !completing.expired()),
+      number_(++tasks_made),
+      stamp_(Turn::stamp_now()),
+      operations_(std::move(operations)),
+      buffers_(std::move(buffers)),
+      group_(std::move(group)) {}
+
+bool Task::await_end(Duration limit, Operation::Counted counted) {
+  if (has_ended()) return true;
+  return group_->wait(
+      {[&](Duration slice) { return operation().wait_for(slice, counted); }, [&] { return operation().progress(); }},
+      limit);
+}
+
+void Task::note_wait() const {
+  const std::optional<Error> error = operation().error();
+  if (!error || is_collective()) return;
+  operation().wait_for(Duration(1));
+  group_->spread_failure(*error);
+}
+
+void Task::await_settled() {
+  await_end(kForever, Operation::Counted::yes);
+  settle();
+}
+
+bool Task::await_finished(Duration limit) {
+  const Time start = std::chrono::steady_clock::now();
+  if (!await_end(limit, limit == kForever ? Operation::Counted::yes : Operation::Counted::no)) return false;
+  if (is_finished()) return true;
+  if (Completer::current_queue() == queue()) Completer::make_way();
+  const auto finishes_within = [this](Duration slice) {
+    std::unique_lock lock(mutex_);
+    return finishing_.wait_for(lock, slice, [this] { return is_finished_; });
+  };
+  // Callbacks may be changing the tensors, so their first moments count as progress.
+  const Awaited callbacks{finishes_within,
+                          [readings = uint64_t{0}]() mutable { return std::min<uint64_t>(++readings, 2); }};
+  return group_->wait(callbacks, std::max(limit - (std::chrono::steady_clock::now() - start), Duration(0)));
+}
+
+bool Task::is_finished() {
+  if (!has_ended()) return false;
+  advance();
+  const std::lock_guard lock(mutex_);
+  return is_finished_ || runs_callbacks_here(weak_from_this());
+}
+
+std::exception_ptr Task::failure() const {
+  const std::lock_guard lock(mutex_);
+  return failure_;
+}
+
+c10::intrusive_ptr<c10::ivalue::Future> Task::future() {
+  std::unique_lock lock(mutex_);
+  if (future_) return future_;
+  future_ = c10::make_intrusive<c10::ivalue::Future>(c10::ListType::ofTensors());
+  if (is_finished_) {  // It has no callbacks yet.
+    failure_ ? future_->setError(failure_) : future_->markCompleted(c10::IValue(buffers_.results()));
+    return future_;
+  }
+  group_->backlog().add(*this);
+  lock.unlock();
+  after_end(queue(), &Task::complete_future);
+  return future_;
+}
+
+bool Task::has_future() const {
+  const std::lock_guard lock(mutex_);
+  return future_ != nullptr;
+}
+
+void Task::release() {
+  std::unique_lock lock(mutex_);
+  if (is_finished_ || future_ || group_->is_inherited()) return;
+  lock.unlock();
+  after_end(nullptr, &Task::advance);
+}
+
+bool Task::runs_callbacks_here(const std::weak_ptr<Task>& task) {
+  return !completing.expired() && !completing.owner_before(task) && !task.owner_before(completing);
+}
+
+void Task::after_end(const void* queue, void (Task::*method)()) {
+  // The library's thread must give its reference away, since freeing a tensor can need the GIL.
+  operation().notify([queue, method, kept = std::make_shared<std::shared_ptr<Task>>(shared_from_this())] {
+    if (interpreter_has_ended()) {
+      std::ignore = new std::shared_ptr(std::move(*kept));
+      return;
+    }
+    Completer::run(queue, [method, task = std::move(*kept)] {
+      while (!task->has_ended()) std::this_thread::yield();  // It counts as done once this notice has returned.
+      (*task.*method)();
+    });
+  });
+}
+
+void Task::settle() {
+  if (is_collective()) {
+    for (const auto& earlier : group_->backlog().tasks_before(*this)) {
+      if (earlier->has_ended()) earlier->write_back();
+    }
+  }
+  write_back();
+}
+
+void Task::write_back() {
+  std::call_once(written_back_, [this] {
+    try {
+      if (const std::optional<Error> error = operations_.error()) {
+        if (is_collective()) group_->spread_failure(*error);
+        // Programs look for the word "timeout", which PyTorch's own backends use.
+        const char* hint = error->code() == ErrorCode::deadline ? " (the process group's timeout has passed)" : "";
+        C10_THROW_ERROR(DistBackendError, c10::str("taketurns: ", error->what(), hint));
+      }
+      buffers_.write_back();
+    } catch (const std::exception&) {
+      const std::lock_guard lock(mutex_);
+      failure_ = std::current_exception();
+    }
+  });
+  std::unique_lock lock(mutex_);
+  if (!future_ && kind_ != Kind::barrier) mark_finished();
+}
+
+void Task::advance() {
+  std::unique_lock lock(mutex_);
+  if (is_finished_) return;
+  lock.unlock();
+  settle();
+  if (kind_ != Kind::barrier) return;
+  if (obstacle()) future();  // Its Completer then waits.
+  lock.lock();
+  if (!future_) mark_finished();
+}
+
+void Task::complete_future() {
+  settle();
+  if (kind_ == Kind::barrier) {
+    while (const std::shared_ptr<Task> earlier = obstacle()) earlier->await_finished();
+  }
+  completing = weak_from_this();
+  try {
+    const std::exception_ptr error = failure();
+    error ? future_->setError(error) : future_->markCompleted(c10::IValue(buffers_.results()));
+  } catch (const std::exception& error) {
+    LOG(ERROR) << "taketurns: a future's callback failed: " << error.what();
+  }
+  completing.reset();
+  std::unique_lock lock(mutex_);
+  mark_finished();
+}
+
+// That includes what earlier callbacks have started since. A callback's own barrier cannot wait for callbacks.
+std::shared_ptr<Task> Task::obstacle() const {
+  if (is_from_callback_ || failure()) return nullptr;
+  for (std::shared_ptr<Task>& task : group_->backlog().tasks()) {
+    if (task->stamp_ < stamp_ && (task->is_collective() || task->has_ended())) return std::move(task);
+  }
+  return nullptr;
+}
+
+void Task::mark_finished() {
+  if (std::exchange(is_finished_, true)) return;
+  group_->backlog().remove(*this);
+  finishing_.notify_all();
+}
+
+}  // namespace taketurns::pytorch

@@ -1,0 +1,88 @@
+// One call of the backend, from its start until its results are in place and its future's callbacks have run.
+#pragma once
+
+#include <ATen/core/ivalue.h>
+
+#include <condition_variable>
+#include <mutex>
+
+#include "buffers.h"
+#include "operations.h"
+#include "shared_group.h"
+
+namespace taketurns::pytorch {
+
+/// A task passes three stages. It has *ended* once the Group is done with it. It is *settled* once its results, and
+/// those of all earlier calls, are in the caller's tensors. It is *finished* once its future's callbacks have returned.
+///
+/// Whoever looks at a task settles it, which runs none of the caller's code. Only a Completer completes its future.
+class Task : public std::enable_shared_from_this<Task> {
+ public:
+  enum class Kind : uint8_t { collective, barrier, message };
+
+  /// Construct it while no other call of the group can start.
+  Task(Kind kind, Operations operations, Buffers buffers, std::shared_ptr<SharedGroup> group,
+       SharedGroup::Sequence sequence);
+
+  /// Both count the calls of the whole process. See Turn::stamp_now().
+  uint64_t number() const { return number_; }
+  uint64_t stamp() const { return stamp_; }
+  bool is_collective() const { return kind_ != Kind::message; }
+  SharedGroup::Sequence sequence() const { return sequence_; }
+  SharedGroup& group() const { return *group_; }
+  const Operation& operation() const { return operations_.last(); }
+  const Buffers& buffers() const { return buffers_; }
+
+  /// Looking does not count as waiting for a send or receive.
+  bool has_ended() const { return operation().wait_for(Duration(0), Operation::Counted::no); }
+  /// Call it once the program itself has waited. Only then does a failed send or receive fail the group.
+  void note_wait() const;
+  /// These throw what SharedGroup::wait() does. A limit replaces the group's timeout for a send or receive.
+  void await_settled();
+  bool await_finished(Duration limit = kForever);
+  /// It counts as finished within its own callbacks.
+  bool is_finished();
+  /// Null unless it is settled and has failed.
+  std::exception_ptr failure() const;
+
+  c10::intrusive_ptr<c10::ivalue::Future> future();
+  bool has_future() const;
+  /// Its owner is letting go, so it must stay alive, and finish, by itself.
+  void release();
+  /// The Completer's queue for its future.
+  const void* queue() const { return group_->queue_of(sequence_); }
+  /// Whether this thread is running that task's callbacks.
+  static bool runs_callbacks_here(const std::weak_ptr<Task>& task);
+
+ private:
+  bool await_end(Duration limit, Operation::Counted counted);
+  /// Calls the method on a Completer once the task has ended.
+  void after_end(const void* queue, void (Task::*method)());
+  void settle();
+  void write_back();
+  /// Finishes a task that has ended, unless that needs a Completer.
+  void advance();
+  void complete_future();
+  /// An earlier task that a barrier must still wait for.
+  std::shared_ptr<Task> obstacle() const;
+  /// It needs the mutex.
+  void mark_finished();
+
+  const Kind kind_;
+  const SharedGroup::Sequence sequence_;
+  const bool is_from_callback_;
+  const uint64_t number_;
+  const uint64_t stamp_;
+  const Operations operations_;
+  const Buffers buffers_;
+  const std::shared_ptr<SharedGroup> group_;
+  std::once_flag written_back_;
+
+  mutable std::mutex mutex_;
+  std::condition_variable finishing_;
+  std::exception_ptr failure_;
+  c10::intrusive_ptr<c10::ivalue::Future> future_;  // Null until somebody asks for it.
+  bool is_finished_ = false;
+};
+
+}  // namespace taketurns::pytorch

@@ -1,0 +1,90 @@
+"""Mends the places where PyTorch counts on its own backends. Groups of other backends are passed through untouched."""
+
+from __future__ import annotations
+
+import functools
+import sys
+from collections.abc import Callable
+from datetime import timedelta
+from typing import Any
+
+import torch
+from torch.distributed import distributed_c10d as c10d
+
+from . import NAME
+from .lookup import native_group
+
+
+def _is_called_from(package: str) -> bool:
+    """Whether the caller's caller is in that package."""
+    return bool(sys._getframe(2).f_globals.get("__name__", "").startswith(f"{package}."))
+
+
+def _setting_our_timeout(original: Callable[..., None]) -> Callable[..., None]:
+    """torch.distributed.breakpoint() raises every group's timeout through this function."""
+
+    @functools.wraps(original)
+    def set_timeout(timeout: timedelta, group: Any = None) -> None:
+        if (ours := native_group(group)) is not None:
+            ours.set_timeout(timeout.total_seconds())
+        if ours is None or (group or c10d.GroupMember.WORLD)._device_types != [torch.device("cpu")]:
+            original(timeout, group)
+
+    return set_timeout
+
+
+def _naming_a_cpu_backend(original: Callable[[Any], str]) -> Callable[[Any], str]:
+    """A ShardedTensor with no local shard takes itself to be on CUDA, unless its group's backend has Gloo's name."""
+
+    @functools.wraps(original)
+    def backend_name(group: Any) -> str:
+        is_ours = (
+            _is_called_from("torch.distributed._shard") and c10d._world.pg_backend_config.get(group) == f"cpu:{NAME}"
+        )
+        return "gloo" if is_ours else original(group)
+
+    return backend_name
+
+
+class _Batch:
+    def __init__(self, works: list[Any]) -> None:
+        self._works = works
+
+    def wait(self) -> bool:
+        return all(work.wait() for work in self._works)
+
+
+def _joining_a_pipelines_batch(original: Callable[[list[Any]], list[Any]]) -> Callable[[list[Any]], list[Any]]:
+    """Early pipelines wait only for a batch's last work, since NCCL gives just one."""
+
+    @functools.wraps(original)
+    def batch_isend_irecv(p2p_op_list: list[Any]) -> list[Any]:
+        works = original(p2p_op_list)
+        is_ours = _is_called_from("torch.distributed.pipelining") and native_group(p2p_op_list[0].group) is not None
+        return [_Batch(works)] if is_ours else works
+
+    return batch_isend_irecv
+
+
+def _reaching_our_group(original: Callable[[Any], None], action: Callable[[Any], None]) -> Callable[[Any], None]:
+    """The early wrappers of TORCH_DISTRIBUTED_DEBUG=DETAIL do not pass shutdown() and abort() on."""
+
+    @functools.wraps(original)
+    def method(group: Any) -> None:
+        original(group)
+        if (ours := native_group(group)) is not None:
+            action(ours)
+
+    return method
+
+
+@functools.cache
+def install() -> None:
+    c10d._set_pg_timeout = _setting_our_timeout(c10d._set_pg_timeout)
+    c10d.ProcessGroup._get_backend_name = _naming_a_cpu_backend(c10d.ProcessGroup._get_backend_name)
+    if torch.__version__ < "2.9":
+        torch.distributed.batch_isend_irecv = _joining_a_pipelines_batch(torch.distributed.batch_isend_irecv)
+    if torch.__version__ < "2.13":
+        kind = c10d.ProcessGroup
+        kind.shutdown = _reaching_our_group(kind.shutdown, lambda ours: ours.leave())
+        kind.abort = _reaching_our_group(kind.abort, lambda ours: ours.abort("its process group was aborted"))

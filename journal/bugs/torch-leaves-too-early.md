@@ -1,0 +1,37 @@
+# A rank closed its groups too early, or too slowly
+
+## Found by
+
+The testers of the connectors and of the clients.
+
+## How it showed
+
+An exit handler found its group closed, a callback was killed, and a late rank lost a broadcast
+(`connectors/torch-exit-*`). Under PyTorch 2.7's debug mode, `destroy_process_group` cut a sum short
+(`clients/torch-destroy-cuts-collectives-in-debug-mode`). After an exception it took 2 s for each group
+(`connectors/torch-destroy-waits-for-each-group`).
+
+## Cause
+
+The backend closed in an ordinary exit handler, with 2 s for each group whatever the reason. The old debug wrapper does
+not pass `shutdown()` on.
+
+## Fix
+
+The groups close after all exit handlers. Without an exception, the rank waits for its collectives and callbacks. Python
+does not tell the status of `sys.exit`, so collectives that have no future are waited for after it has ended, and only
+for 2 s if the status is an error. Groups share one grace period. `shutdown()` and `abort()` reach the backend past the
+old wrapper.
+
+## Cost
+
+A rank that exits with an unfinished future, other than by an exception, waits for it for up to the timeout, as with
+Gloo.
+
+## Test
+
+tests/torch/test_leaving.py.
+
+## Tried and failed
+
+Nothing.

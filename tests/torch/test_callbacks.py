@@ -1,0 +1,240 @@
+"""Futures' callbacks: when and where they run, and how their own collectives are paired."""
+
+import os
+import random
+import signal
+import threading
+import time
+from datetime import timedelta
+
+import pytest
+import ranks
+import torch
+import torch.distributed as dist
+from ranks import hear, tell
+from torch.distributed.algorithms.ddp_comm_hooks import powerSGD_hook
+
+
+def start():
+    dist.init_process_group("taketurns", timeout=timedelta(seconds=60))
+    return dist.get_rank()
+
+
+def summed(value, group=None):
+    return dist.all_reduce(torch.tensor([float(value)]), group=group, async_op=True).get_future()
+
+
+def train_with_powersgd():
+    rank = start()
+
+    def one_at_a_time(state, bucket):
+        (future := powerSGD_hook.powerSGD_hook(state, bucket)).wait()
+        return future
+
+    def gradients(hook):
+        torch.manual_seed(0)
+        layers = torch.nn.Sequential(*[torch.nn.Linear(256, 256) for _ in range(8)])
+        model = torch.nn.parallel.DistributedDataParallel(layers, bucket_cap_mb=0.25)
+        model.register_comm_hook(powerSGD_hook.PowerSGDState(None, start_powerSGD_iter=2), hook)
+        inputs = torch.Generator().manual_seed(rank)
+        for _ in range(10):
+            model.zero_grad()
+            model(torch.randn(16, 256, generator=inputs)).square().mean().backward()
+        return [parameter.grad for parameter in layers.parameters()]
+
+    torch.testing.assert_close(gradients(powerSGD_hook.powerSGD_hook), gradients(one_at_a_time), rtol=1e-4, atol=1e-9)
+
+
+def test_powersgd_with_many_buckets_gives_the_gradients_of_one_at_a_time():
+    ranks.run(train_with_powersgd, 3)
+
+
+def chain_collectives(shape):
+    """Each rank dawdles at other places, so that a callback runs at once on one rank and later on another."""
+    rank = start()
+    side, chance = dist.new_group(), random.Random(rank)
+
+    def dawdle():
+        time.sleep(chance.choice([0, 0, 0.005]))
+
+    def calling(value, results, group=None):
+        def callback(_):
+            dawdle()
+            results[value] = summed(value, group).wait()[0].item()
+
+        return callback
+
+    def attach(value, results):
+        future = summed(-1)
+        dawdle()
+        if shape == "chain":
+            return future.then(calling(value, results)).then(calling(value + 1, results))
+        if shape == "other group":
+            results[value] = summed(value, side).wait()[0].item()
+            return future.then(calling(value + 1, results, side))
+        if shape == "collected":
+            both = torch.futures.collect_all([future, summed(-2)])
+            return both.then(calling(value, results)).then(calling(value + 1, results))
+        own = torch.futures.Future()
+        if shape == "own future":
+            future.then(calling(value, results)).add_done_callback(lambda _: own.set_result(None))
+            dawdle()
+            return own.then(calling(value + 1, results))
+
+        def nest(_):
+            inner = summed(-3, side)
+            dawdle()
+            inner.then(calling(value, results)).then(calling(value + 1, results)).then(own.set_result)
+
+        future.add_done_callback(nest)
+        return own
+
+    for _ in range(20):
+        results = {}
+        torch.futures.wait_all([attach(value, results) for value in range(0, 12, 2)])
+        assert results == {value: 3 * value for value in range(12)}
+
+
+@pytest.mark.parametrize("shape", ["chain", "other group", "collected", "own future", "nested"])
+def test_callbacks_collectives_are_paired_alike(shape):
+    ranks.run(chain_collectives, 3, shape)
+
+
+def attach_in_time(note, callback, tensor=None):
+    """Returns a work whose callback was attached before it could end, on rank 0."""
+    if dist.get_rank() != 0:
+        hear(note)
+    work = dist.all_reduce(torch.ones(1) if tensor is None else tensor, async_op=True)
+    derived = work.get_future().then(callback)
+    tell(note)
+    return work, derived
+
+
+def wait_in_every_way():
+    start()
+
+    def poll(work):
+        while not work.is_completed():
+            time.sleep(0.001)
+
+    ways = {
+        "wait": lambda work: work.wait(),
+        "poll": poll,
+        "barrier": lambda _: dist.barrier(),
+        "polled barrier": lambda _: poll(dist.barrier(async_op=True)),
+        "barrier's future": lambda _: dist.barrier(async_op=True).get_future().wait(),
+        "destroy": lambda _: dist.destroy_process_group(),
+    }
+    for name, way in ways.items():
+        began, second = threading.Event(), torch.ones(200, 200).t()
+
+        def average(future, began=began, second=second):
+            began.set()
+            time.sleep(0.7)
+            future.value()[0].div_(2)
+            dist.all_reduce(second, async_op=True)
+
+        work, _ = attach_in_time(name, average, first := torch.ones(1))
+        began.wait()
+        way(work)
+        assert first == 1, name
+        assert name in ("wait", "poll") or second.min() == 2, name
+
+
+def test_every_wait_outlasts_the_callbacks():
+    ranks.run(wait_in_every_way, 2)
+
+
+def poll_a_barrier():
+    start()
+    for _ in range(10):
+        tensors = [torch.ones(1500, 1500).t(), torch.ones(500, 500).t()]
+        for tensor in tensors:
+            dist.all_reduce(tensor, async_op=True)
+        barrier = dist.barrier(async_op=True)
+        while not barrier.is_completed():
+            pass
+        assert [tensor[-1, -1].item() for tensor in tensors] == [2, 2]
+
+
+def test_a_polled_barrier_follows_results_that_are_copied():
+    ranks.run(poll_a_barrier, 2)
+
+
+def wait_under_autocast():
+    rank = start()
+    if rank == 1:
+        hear("waiting")
+        time.sleep(0.2)
+    work = dist.all_reduce(torch.ones(2, 2), async_op=True)
+    seen = work.get_future().then(lambda done: (threading.get_ident(), (done.value()[0] @ done.value()[0]).dtype))
+    with torch.autocast("cpu"):
+        tell("waiting")
+        work.wait()
+        dist.all_reduce(torch.eye(2, dtype=torch.float16).to_sparse())
+    assert rank == 1 or (seen.wait()[0] != threading.get_ident() and seen.wait()[1] == torch.float32)
+
+
+def test_a_callback_does_not_run_on_the_waiting_thread():
+    ranks.run(wait_under_autocast, 2)
+
+
+def wait_for_later_things():
+    if start() == 1:
+        hear("attached")
+    order, release = [], threading.Event()
+    works = [dist.all_reduce(torch.ones(size), async_op=True) for size in (1_000_000, 1, 1)]
+    futures = [work.get_future() for work in works]
+    chained = [future.then(lambda _, index=index: order.append(index)) for index, future in enumerate(futures)]
+    if dist.get_rank() == 0:
+        futures[0].then(lambda _: (chained[1].wait(), works[2].wait(), works[0].wait(), release.wait()))
+    tell("attached")
+    assert summed(1).wait()[0] == 2
+    release.set()
+    dist.barrier()
+    assert dist.get_rank() == 1 or order == [0, 1, 2]
+
+
+def test_callbacks_begin_in_order_and_may_wait_for_later_ones():
+    ranks.run(wait_for_later_things, 2)
+
+
+def die_before_a_callbacks_collective():
+    dist.init_process_group("taketurns")
+    (future := summed(1)).wait()
+    dist.barrier()
+    if dist.get_rank() == 2:
+        os.kill(os.getpid(), signal.SIGKILL)
+    with pytest.raises(RuntimeError, match="rank 2 .* dead"):
+        future.then(lambda _: dist.barrier()).wait()
+
+
+def test_a_callbacks_first_collective_names_a_dead_rank():
+    ranks.run(die_before_a_callbacks_collective, 3, ends_badly=[2])
+
+
+def differ_in_a_callback():
+    rank = start()
+    with pytest.raises(RuntimeError, match="the ranks differ"):
+        summed(1).then(lambda _: dist.all_reduce(torch.ones(1 + rank))).wait()
+    with pytest.raises(dist.DistBackendError, match="the ranks differ"):
+        dist.barrier()
+
+
+def test_a_failure_in_a_callback_fails_the_whole_group():
+    ranks.run(differ_in_a_callback, 2)
+
+
+def be_overtaken():
+    start()
+    late = (own := torch.futures.Future()).then(lambda _: dist.barrier())
+    summed(1).then(lambda _: dist.barrier()).wait()
+    tell(f"done {dist.get_rank()}")
+    hear(f"done {1 - dist.get_rank()}")
+    own.set_result(None)
+    with pytest.raises(RuntimeError, match="attached later"):
+        late.wait()
+
+
+def test_a_callback_that_has_lost_its_turn_fails_and_is_not_paired():
+    ranks.run(be_overtaken, 2)

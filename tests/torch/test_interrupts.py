@@ -1,0 +1,130 @@
+"""Signals are never lost, never acted on twice, and show no half-reduced tensors."""
+
+import asyncio
+import os
+import signal
+import sys
+import threading
+import time
+from datetime import timedelta
+
+import pytest
+import ranks
+import torch
+import torch.distributed as dist
+from ranks import hear, tell
+
+
+def start():
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    dist.init_process_group("taketurns", timeout=timedelta(seconds=60))
+    dist.all_gather_object(processes := [None, None], os.getpid())
+    return dist.get_rank(), processes
+
+
+def once_blocked(action):
+    """Runs the action once the main thread has stood still for a while."""
+
+    def place():
+        frame = sys._current_frames()[threading.main_thread().ident]
+        return frame, frame.f_lasti
+
+    def run():
+        places = [None]
+        while places[-4:] != [place()] * 4 or places[-1][0].f_globals["__name__"] == "threading":
+            places.append(place())
+            time.sleep(0.25)
+        action()
+
+    threading.Thread(target=run, daemon=True).start()
+
+
+def interrupt_as_it_ends():
+    rank, processes = start()
+    for attempt in range(3):
+        group, tensor = dist.new_group(), torch.ones(1)
+        if rank == 1:
+            hear(attempt)
+            os.kill(processes[0], signal.SIGINT)
+            dist.all_reduce(tensor, group=group, async_op=True)
+            continue
+        work = dist.all_reduce(tensor, group=group, async_op=True)
+        work.get_future().then(lambda _: None)
+        once_blocked(lambda attempt=attempt: tell(attempt))
+        with pytest.raises(KeyboardInterrupt):
+            work.wait()
+        with pytest.raises(dist.DistBackendError, match="interrupted"):
+            dist.barrier(group)
+    dist.barrier()
+
+
+def test_ctrl_c_at_the_end_of_a_wait_raises_and_aborts():
+    ranks.run(interrupt_as_it_ends, 2)
+
+
+def save_a_checkpoint():
+    start()
+    weights, seen = torch.ones(2_000_000), []
+
+    def signal_once_it_has_begun():
+        while weights.max() == 1:
+            time.sleep(0.001)
+        signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+
+    signal.signal(signal.SIGUSR1, lambda *_: seen.append(weights.unique().tolist()))
+    (thread := threading.Thread(target=signal_once_it_has_begun)).start()
+    dist.all_reduce(weights)
+    thread.join()
+    assert seen == [[2]]
+
+
+def test_a_handler_does_not_see_a_sum_that_is_under_way():
+    ranks.run(save_a_checkpoint, 2, TAKETURNS_NIC_RATE="100Mbit", TAKETURNS_SHARED_MEMORY="0")
+
+
+def catch_ctrl_c(call):
+    rank, _ = start()
+    model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(2, 2))
+    loss = model(torch.ones(2)).sum()
+    if rank == 0:
+        sys.setswitchinterval(1000)  # So no other thread looks until the interrupt is handled and the call has begun.
+        try:
+            signal.pthread_kill(threading.get_ident(), signal.SIGINT)
+        except KeyboardInterrupt:
+            pass
+        else:
+            raise AssertionError
+    else:
+        time.sleep(3)
+    loss.backward() if call == "backward" else dist.barrier()
+
+
+@pytest.mark.parametrize("call", ["barrier", "backward"])
+def test_a_ctrl_c_that_was_caught_aborts_nothing_later(call):
+    ranks.run(catch_ctrl_c, 2, call)
+
+
+def press_ctrl_c(where):
+    rank, _ = start()
+
+    async def handle_a_signal():
+        asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, print)
+
+    asyncio.run(handle_a_signal())
+    model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(2, 2))
+    loss = model(torch.ones(2)).sum()
+    if rank == 1:
+        with pytest.raises(dist.DistBackendError, match="rank 0 .*interrupted"):
+            dist.recv(torch.ones(1), 0)
+        return
+    once_blocked(lambda: os.kill(os.getpid(), signal.SIGINT))
+    with pytest.raises(KeyboardInterrupt):
+        try:
+            loss.backward() if where == "backward" else dist.barrier(async_op=True).get_future().wait()
+        finally:
+            time.sleep(0)  # Older versions raise the group's error first.
+
+
+@pytest.mark.parametrize("where", ["backward", "future"])
+def test_ctrl_c_ends_pytorch_s_own_waits_after_an_event_loop(where):
+    ranks.run(press_ctrl_c, 2, where)

@@ -1,0 +1,127 @@
+"""Who gets into a group, and with which options."""
+
+import os
+import signal
+import socket
+import subprocess
+import sys
+import time
+from datetime import timedelta
+
+import pytest
+import ranks
+import taketurns_torch
+import torch
+import torch.distributed as dist
+from taketurns_torch import Options, network
+from taketurns_torch.keys import KeyAgreement
+from taketurns_torch.rendezvous import Rendezvous
+
+
+def give_a_subgroup_one_option(folder):
+    rank = os.environ["RANK"]
+    os.chdir(folder)
+    dist.init_process_group("taketurns", pg_options=Options(key_file=rank, paths=2, policy="mltcp"))
+    os.chdir("/")
+    os.remove(f"{folder}/{rank}")
+    settings = taketurns_torch.statistics(dist.new_group(pg_options=Options(policy="fair")))["settings"]
+    assert (settings["policy"], settings["paths"]) == ("fair", 2)
+    with open(f"{folder}/{rank}", "w") as file:
+        file.write(rank * 64)
+    with pytest.raises(ValueError, match="their key files differ"):
+        dist.new_group(pg_options=Options(policy="fair"))
+    dist.barrier()
+
+
+def test_a_subgroup_s_options_override_only_what_they_name(tmp_path):
+    for rank in "01":
+        (tmp_path / rank).write_text("7" * 64)
+    ranks.run(give_a_subgroup_one_option, 2, str(tmp_path))
+
+
+def claim_a_rank_late(path, rank):
+    store, process = dist.FileStore(path), int(os.environ["RANK"])
+    if process == 2:
+        store.wait(["formed"])
+        dist.init_process_group("taketurns", store=store, rank=rank, world_size=2)
+    dist.init_process_group("taketurns", store=store, rank=process, world_size=2, timeout=timedelta(seconds=60))
+    dist.barrier()
+    store.set("formed", "")
+    with pytest.raises(dist.DistBackendError, match=f"two processes claim rank {rank}"):
+        dist.recv(torch.ones(1), 1 - process)
+
+
+@pytest.mark.parametrize("rank", [0, 1])
+def test_a_second_claim_fails_a_job_that_has_formed(tmp_path, rank):
+    ranks.run(claim_a_rank_late, 3, str(tmp_path / "store"), rank, ends_badly=[2])
+
+
+def start_again_on_one_store(path):
+    store, rank = dist.FileStore(path), int(os.environ["RANK"])
+    for _ in range(2):
+        dist.init_process_group("taketurns", store=store, rank=rank, world_size=2)
+        time.sleep(2.5 * (rank == 0))  # The other rank is meanwhile back at this meeting.
+        dist.send(torch.ones(1), 1, tag=0) if rank == 0 else dist.recv(torch.ones(1), 0)
+        time.sleep(2.5 * (rank == 0))
+        dist.barrier(dist.new_group([0])) if rank == 0 else dist.new_group([0])
+        dist.destroy_process_group()
+
+
+def test_a_process_that_starts_again_is_no_second_claimant(tmp_path):
+    ranks.run(start_again_on_one_store, 2, str(tmp_path / "store"))
+
+
+def test_the_job_s_key_is_not_given_out_in_a_subgroup():
+    own, strangers = KeyAgreement(None, "7" * 64, True), KeyAgreement(None, None, False)
+    offers = [own.offer(), strangers.offer()]
+    assert own.answer(offers) == [None, None]
+    with pytest.raises(ValueError, match="lacks the job's key"):
+        own.conclude(offers, None, [0, 1])
+
+
+def pose_as_a_rank():
+    """The two processes share nothing but the store, so the second stands for anybody who can write to it."""
+    try:
+        dist.init_process_group("taketurns", timeout=timedelta(seconds=60))
+        dist.broadcast(secret := torch.tensor(42 * (dist.get_rank() == 0)), 0)
+        print(f"read {secret.item()}")
+    except (dist.DistError, ValueError):
+        pass
+
+
+@pytest.mark.xfail(
+    strict=True, reason="without a key file, nothing tells a rank from a stranger who comes in its place"
+)
+def test_a_stranger_cannot_take_the_place_of_a_rank_that_never_comes():
+    assert "read 42" not in ranks.run(pose_as_a_rank, 2)[1]
+
+
+def be_frozen_while_waiting():
+    store, pauses = dist.HashStore(), iter(range(3))
+
+    def check():
+        if (pause := next(pauses, None)) == 0:
+            thaw = f"import os, time; time.sleep(6); os.kill({os.getpid()}, {int(signal.SIGCONT)})"
+            subprocess.Popen([sys.executable, "-c", thaw])
+            os.kill(os.getpid(), signal.SIGSTOP)
+        elif pause == 2:
+            store.set(f"taketurns/{rendezvous.name}/1/1", '["token", "late"]')
+
+    rendezvous = Rendezvous(store, 0, [0, 1], 5, check)
+    assert rendezvous.exchange("early")[0] == ["early", "late"]
+
+
+def test_frozen_time_does_not_count_toward_the_timeout():
+    ranks.run(be_frozen_while_waiting, 1)
+
+
+def test_another_store_at_the_same_port_is_not_taken_for_the_job_s():
+    with socket.create_server(("127.0.0.2", 0)) as other:
+        port = other.getsockname()[1]
+        with (
+            socket.create_server(("127.0.0.3", port)),
+            socket.create_connection(("127.0.0.2", port)),
+            socket.create_connection(("127.0.0.3", port)),
+        ):
+            store = type("Store", (), {"host": "127.0.0.3", "port": port})
+            assert network.offer_toward_store(store).store == "127.0.0.3"

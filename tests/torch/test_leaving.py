@@ -1,0 +1,102 @@
+"""What a rank still does as it exits or destroys its groups."""
+
+import atexit
+import sys
+import threading
+import time
+
+import pytest
+import ranks
+import torch
+import torch.distributed as dist
+from ranks import hear, tell
+
+
+def sum_in_an_exit_handler():
+    def report():
+        dist.all_reduce(total := torch.ones(1))
+        print(f"total {total.item()}")
+
+    atexit.register(report)
+    dist.init_process_group("taketurns")
+
+
+def test_an_earlier_exit_handler_finds_the_group_open():
+    assert all("total 2.0" in output for output in ranks.run(sum_in_an_exit_handler, 2))
+
+
+def exit_during_a_callback():
+    dist.init_process_group("taketurns")
+    if dist.get_rank() == 1:
+        hear("attached")
+        return dist.barrier()
+    began = threading.Event()
+    dist.barrier(async_op=True).get_future().then(lambda _: (began.set(), time.sleep(5), print("saved")))
+    tell("attached")
+    began.wait()
+
+
+def test_exit_waits_for_a_callback():
+    assert "saved" in ranks.run(exit_during_a_callback, 2)[0]
+
+
+def exit_before_a_late_rank(with_future):
+    dist.init_process_group("taketurns")
+    if dist.get_rank() == 0:
+        work = dist.broadcast(torch.from_numpy(torch.ones(300, 300).numpy()), 0, async_op=True)
+        return work.get_future() if with_future else None
+    time.sleep(6)
+    dist.broadcast(values := torch.zeros(300, 300), 0)
+    assert values.min() == 1
+
+
+@pytest.mark.parametrize("with_future", [False, True])
+def test_exit_waits_for_a_collective(with_future):
+    ranks.run(exit_before_a_late_rank, 2, with_future)
+
+
+def fail_with_a_collective_under_way(way):
+    dist.init_process_group("taketurns")
+    if dist.get_rank() == 1:
+        dist.barrier(async_op=True)
+        sys.exit(3) if way == "status" else 1 / 0
+    with pytest.raises(dist.DistBackendError, match="rank 1 has left"):
+        dist.recv(torch.ones(1), 1)
+
+
+@pytest.mark.parametrize("way", ["status", "exception"])
+def test_a_rank_that_fails_does_not_wait_for_its_collectives(way):
+    ranks.run(fail_with_a_collective_under_way, 2, way, ends_badly=[1])
+
+
+def destroy_at_once():
+    dist.init_process_group("taketurns")
+    dist.all_reduce(values := torch.ones(30_000_000), async_op=True)
+    dist.destroy_process_group()
+    assert values.min() == 2
+
+
+def test_destroying_waits_in_debug_mode_too():
+    ranks.run(destroy_at_once, 2, TORCH_DISTRIBUTED_DEBUG="DETAIL")
+
+
+def destroy_many_groups_after_an_error():
+    dist.init_process_group("taketurns")
+    groups = [dist.new_group() for _ in range(20)]
+    store = dist.distributed_c10d._get_default_store()
+    if dist.get_rank() == 0:
+        store.wait(["destroyed"])
+        return
+    for group in groups:
+        dist.barrier(group, async_op=True)
+    try:
+        raise ZeroDivisionError
+    except ZeroDivisionError:
+        began = time.monotonic()
+        dist.destroy_process_group()
+    store.set("destroyed", "")
+    assert time.monotonic() - began < len(groups)
+
+
+def test_groups_share_one_grace_period():
+    ranks.run(destroy_many_groups_after_an_error, 2)
