@@ -227,6 +227,21 @@ TEST_F(Callbacks, AWaitSeesWhatOneHasDone) {
   left_.wait_until([&] { return has_run.load(); }, kPatient);
 }
 
+TEST_F(Callbacks, ComeOnTimeIfAWaitsConditionAsksForThem) {
+  std::atomic<bool> may_ask = false;
+  bool rang = false;
+  const Receiver waker = call_back(left_, [&] {
+    std::this_thread::sleep_for(1s);  // No timer of the stream's is left by then.
+    may_ask = true;
+  });
+  const auto has_rung = [&] {
+    if (!may_ask.exchange(false)) return rang;
+    left_.with_transport([&](Transport& transport) { transport.call_at(transport.now(), [&] { rang = true; }); });
+    return false;
+  };
+  left_.wait_until(has_rung, 10s);
+}
+
 TEST(CallbackDeathTest, MayExitWhileItsEndpointIsAGlobal) {
   GTEST_FLAG_SET(death_test_style, "threadsafe");
   const auto program = [] {

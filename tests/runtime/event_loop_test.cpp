@@ -41,6 +41,17 @@ TEST(EventLoop, KeepsAStopThatComesBeforeTheRunAndCanRunAgain) {
   EXPECT_GE(loop.transport().now() - start, 5ms);
 }
 
+// The thread sanitizer sees the race that this guards against.
+TEST(EventLoop, MayBeDestroyedAsSoonAsAnotherThreadHasStoppedIt) {
+  for (int round = 0; round < 20; ++round) {
+    auto loop = std::make_unique<EventLoop>(local_options());
+    const std::jthread stopper(
+        [&loop = *loop, round] { round % 2 == 0 ? loop.stop() : loop.post([&] { loop.stop(); }); });
+    EXPECT_NO_THROW(loop->run());
+    loop.reset();
+  }
+}
+
 TEST(EventLoop, PassesAnExceptionOnAndLosesNoLaterAction) {
   EventLoop loop(local_options());
   loop.post([] { throw std::out_of_range("mine"); });
