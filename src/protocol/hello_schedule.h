@@ -29,6 +29,7 @@ class HelloSchedule {
   PortTable& ports_;
   Random random_;
   uint32_t attempts_ = 0;
+  uint32_t other_ports_tried_ = 0;
   Time began_;
   Time next_fresh_port_;
 };

@@ -33,16 +33,6 @@ bool is_acked(const Ack& ack, PacketNumber number) {
 
 }  // namespace
 
-int MtuDiscovery::LossRun::add(uint32_t size, Time sent, Time now) {
-  if (sent < round_began) {
-    largest = std::max(largest, size);
-    return 0;
-  }
-  largest = size;
-  round_began = now;
-  return ++rounds;
-}
-
 MtuDiscovery::MtuDiscovery(Context& context, const Address& peer, Prober& prober)
     : context_(context),
       peer_(peer),
@@ -85,7 +75,7 @@ void MtuDiscovery::on_received(const SentPacket& packets) {
   if (packets.port < large_losses_by_port_.size()) {
     large_losses_by_port_[packets.port].end_if_matched(packets.datagram_size);
   }
-  if (packets.segmented) batch_losses_ = {};
+  if (packets.segmented && packets.batch_size >= shortest_lost_batch_) batch_losses_ = {};
 }
 
 void MtuDiscovery::on_lost(const SentPacket& packet) {
@@ -95,11 +85,15 @@ void MtuDiscovery::on_lost(const SentPacket& packet) {
   large_losses_by_port_.resize(std::max<size_t>(large_losses_by_port_.size(), packet.port + 1));
   const bool on_all = large_losses_.add(size, packet.sent, now) >= kSuspiciousRounds;
   const bool on_one = large_losses_by_port_[packet.port].add(size, packet.sent, now) >= kSuspiciousRoundsOnOnePort;
-  const bool of_batches = packet.segmented && batch_losses_.add(0, packet.sent, now) >= kSuspiciousRounds;
+  if (packet.segmented && (batch_losses_.rounds == 0 || packet.batch_size < shortest_lost_batch_)) {
+    shortest_lost_batch_ = packet.batch_size;
+  }
+  const bool of_batches =
+      packet.segmented && batch_losses_.add(packet.batch_size, packet.sent, now) >= kSuspiciousRounds;
   if (!(on_all || on_one || of_batches) || probing_.goal != Goal::none) return;
   probed_port_ = packet.port;
   large_losses_ = large_losses_by_port_[probed_port_] = {};
-  if (of_batches) batch_losses_ = {};
+  if (of_batches) probed_batch_ = std::exchange(batch_losses_, {}).largest;
   batch_probe_is_next_ = of_batches;
   start_probing(Goal::confirm_size, current_);
 }
@@ -110,15 +104,25 @@ void MtuDiscovery::start_probing(Goal goal, Bytes size) {
   probe_overdue_.set(context_.clock.now());
 }
 
+int MtuDiscovery::packets_in_probe() const {
+  if (probing_.goal != Goal::confirm_gso) return 1;
+  const auto size = static_cast<size_t>(probing_.size.count());
+  const size_t most = std::min(kMaxBatchDatagrams, kMaxBatchBytes / (size - network_overhead(peer_)));
+  return static_cast<int>(std::min(std::max<size_t>((probed_batch_ + size - 1) / size, 2), most));
+}
+
 void MtuDiscovery::send_probe() {
-  probing_.companion = prober_.send_size_probe(probed_port_, probing_.size, probing_.goal == Goal::confirm_gso ? 2 : 1);
+  probing_.companion = prober_.send_size_probe(probed_port_, probing_.size, packets_in_probe());
   probing_.companion_arrived = false;
   probe_overdue_.set(context_.clock.now() + prober_.reply_time() + kMaxAckDelay);
 }
 
 void MtuDiscovery::on_ack(const Ack& ack) {
   if (probing_.companion == 0) return;
-  if (is_acked(ack, probing_.companion - 1)) return on_result(true);
+  // A full queue drops a part of a batch, and a driver drops all of it.
+  for (int back = packets_in_probe(); back > 0; --back) {
+    if (is_acked(ack, probing_.companion - back)) return on_result(true);
+  }
   probing_.companion_arrived |= is_acked(ack, probing_.companion);
 }
 

@@ -2,6 +2,7 @@
 
 #include "protocol/context.h"
 #include "protocol/loss_recovery.h"
+#include "protocol/loss_run.h"
 
 namespace taketurns {
 
@@ -42,17 +43,6 @@ class MtuDiscovery {
   void on_lost(const SentPacket& packet);
 
  private:
-  /// Counts consecutive round trips that lost packets of one kind while none of that kind was received.
-  struct LossRun {
-    /// Records a loss. Returns the count if it begins a new round trip, and else zero.
-    int add(uint32_t size, Time sent, Time now);
-    void end_if_matched(uint32_t size) { *this = size >= largest ? LossRun{} : *this; }
-
-    uint32_t largest = 0;  // The largest size that was lost in the latest round trip.
-    int rounds = 0;
-    Time round_began = Time::min();
-  };
-
   enum class Goal : uint8_t {
     none,
     confirm_size,  ///< Check that the current size still gets through.
@@ -72,6 +62,7 @@ class MtuDiscovery {
   Bytes query_max_size();
   Bytes safe_size() const;
   void start_probing(Goal goal, Bytes size);
+  int packets_in_probe() const;
   void send_probe();
   void on_probe_overdue();
   void on_result(bool passed);
@@ -89,7 +80,9 @@ class MtuDiscovery {
 
   LossRun large_losses_;
   std::vector<LossRun> large_losses_by_port_;  // One narrow path among many shows only in its own port's losses.
-  LossRun batch_losses_;
+  LossRun batch_losses_;  // A driver may drop only long batches, so a shorter one than all of these does not end it.
+  uint32_t shortest_lost_batch_ = 0;
+  uint32_t probed_batch_ = 0;  // A probe of GSO is as long as the batches that were lost.
   bool batch_probe_is_next_ = false;
   PortIndex probed_port_ = kListeningPort;
   Probing probing_;

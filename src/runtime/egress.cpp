@@ -14,12 +14,22 @@ constexpr double kReservedFrom = 0.5;
 
 }  // namespace
 
+Egress::Egress(const Address& local) : local_(local) {
+  if (is_wildcard(local)) return;
+  changes_.emplace();
+  own_ = interface_at(local);
+}
+
 Egress::Entry& Egress::entry_for(const Address& peer) {
   if (peers_.size() >= kMaxPeers) peers_.clear();
   return peers_[peer.with_port(0)];
 }
 
 InterfaceIndex Egress::interface_toward(const Address& peer, Time now) {
+  if (changes_ && changes_->take(now)) {
+    own_ = interface_at(local_);
+    peers_.clear();
+  }
   if (own_ == 0) return 0;
   Entry& known = entry_for(peer);
   if (now >= known.ask_interface_again) {

@@ -3,16 +3,17 @@
 #include <map>
 
 #include "runtime/route.h"
+#include "runtime/route_changes.h"
 #include "runtime/udp_socket.h"
 
 namespace taketurns {
 
 /// Decides how an endpoint's packets leave this host: by which interface, and whether at all. It remembers the
-/// kernel's answers for a while.
+/// kernel's answers for a while, or until the host's routes change.
 class Egress {
  public:
   /// `local` is the address that the endpoint's sockets are bound to, and may be a wildcard.
-  explicit Egress(const Address& local) : local_(local), own_(is_wildcard(local) ? 0 : interface_at(local)) {}
+  explicit Egress(const Address& local);
 
   /// The interface that a send must name, or zero.
   InterfaceIndex interface_toward(const Address& peer, Time now);
@@ -31,7 +32,8 @@ class Egress {
   Entry& entry_for(const Address& peer);
 
   Address local_;
-  InterfaceIndex own_;
+  std::optional<RouteChanges> changes_;  // Empty for a wildcard, which leaves routing to the kernel.
+  InterfaceIndex own_ = 0;
   std::map<Address, Entry> peers_;  // By host.
 };
 

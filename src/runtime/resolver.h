@@ -1,9 +1,8 @@
 #pragma once
 
-#include <deque>
+#include <functional>
 #include <future>
 #include <memory>
-#include <mutex>
 #include <string>
 #include <vector>
 
@@ -12,26 +11,21 @@
 namespace taketurns {
 
 /// Looks names up on threads of its own, which last only while there is work. A lookup cannot be interrupted, so
-/// nothing ever waits for them, not even the destructor.
+/// nothing ever waits for them, not even the destructor. Names whose server is silent do not hold up the rest.
 class Resolver {
  public:
-  Resolver() = default;
+  using Resolve = std::function<std::vector<Address>(std::string_view name)>;
+
+  explicit Resolver(Resolve resolve = Address::resolve_all);
   Resolver(const Resolver&) = delete;
   ~Resolver();
 
-  /// As Address::resolve_all().
   std::future<std::vector<Address>> look_up(const std::string& name);
 
  private:
-  struct Work {
-    std::mutex mutex;
-    std::deque<std::packaged_task<std::vector<Address>()>> lookups;
-    int threads = 0;
-  };
+  class Work;
 
-  static void serve(Work& work);
-
-  std::shared_ptr<Work> work_ = std::make_shared<Work>();
+  std::shared_ptr<Work> work_;
 };
 
 }  // namespace taketurns

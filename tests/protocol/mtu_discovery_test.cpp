@@ -88,6 +88,26 @@ TEST_F(MtuDiscoveryTest, FitsOneNarrowPathAmongMany) {
   EXPECT_EQ(a.transport->statistics().flows.at(0).retransmitted, before);
 }
 
+TEST_F(MtuDiscoveryTest, StopsUsingGsoIfOnlyLongBatchesVanish) {
+  constexpr size_t kLongestThatPasses = 2;
+  std::map<uint64_t, std::vector<std::pair<sim::Datagram, std::vector<std::byte>>>> batches;
+  passes_ = [&](const sim::Datagram& packet) {
+    if (packet.from != a.host.id()) return true;
+    batches[a.host.batches_sent()].emplace_back(packet, std::vector(packet.bytes.begin(), packet.bytes.end()));
+    return false;
+  };
+  each_millisecond_ = [&] {
+    for (const auto& [number, batch] : std::exchange(batches, {})) {
+      if (batch.size() > kLongestThatPasses) continue;
+      for (const auto& [packet, bytes] : batch) bed.inject(packet, bytes);
+    }
+  };
+  send_for(5s, 100ms);
+  const Bytes before = a.transport->statistics().flows.at(0).retransmitted;
+  send_for(1s);
+  EXPECT_EQ(a.transport->statistics().flows.at(0).retransmitted, before);
+}
+
 TEST_F(MtuDiscoveryTest, OutlastsLossAndOutages) {
   Random random(1);
   passes_ = [&](const sim::Datagram&) { return !random.chance(0.05) && bed.now().time_since_epoch() % 1s < 700ms; };

@@ -1,3 +1,4 @@
+#include "runtime/egress.h"
 #include "runtime/route.h"
 #include "support/own_network.h"
 #include "support/throws_error.h"
@@ -84,6 +85,33 @@ TEST(HostRoute, NamesTheInterfaceOnlyWhereItsRouteIsAsGood) {
     }
   };
   if (!in_own_network(setup, test)) GTEST_SKIP() << "needs a network namespace";
+}
+
+TEST(Egress, FollowsAnInterfaceThatReturns) {
+  const std::string plug_in = R"(
+      ip link add second up type veth peer name second-end; ip link set second-end up
+      ip address add 10.0.0.2/24 dev second)";
+  const auto test = [&] {
+    const Address own = Address::resolve("10.0.0.2:0");
+    const Address peer = Address::resolve("10.0.0.9:1");
+    Egress egress(own);
+    Time now = std::chrono::steady_clock::now();
+    const auto interface_after = [&](const std::string& commands) {
+      EXPECT_EQ(std::system(("PATH=$PATH:/usr/sbin:/sbin; " + commands).c_str()), 0);  // NOLINT(cert-env33-c)
+      return egress.interface_toward(peer, now += std::chrono::milliseconds(100));
+    };
+    const InterfaceIndex before = interface_at(own);
+    EXPECT_EQ(egress.interface_toward(peer, now), before);
+    EXPECT_EQ(interface_after("ip link set second down"), 0);
+    EXPECT_EQ(interface_after("ip link set second up"), before);
+    const InterfaceIndex after = interface_after("ip link delete second" + plug_in);
+    EXPECT_EQ(after, interface_at(own));
+    EXPECT_NE(after, before);
+  };
+  const std::string setup = R"(
+      ip link add first up type veth peer name first-end; ip link set first-end up
+      ip address add 10.0.0.1/24 dev first)";
+  if (!in_own_network(setup + plug_in, test)) GTEST_SKIP() << "needs a network namespace";
 }
 
 TEST(HostRoute, KnowsLoopback) {
