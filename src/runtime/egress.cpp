@@ -34,9 +34,14 @@ InterfaceIndex Egress::interface_toward(const Address& peer, Time now) {
   Entry& known = entry_for(peer);
   if (now >= known.ask_interface_again) {
     known.interface = must_name_interface(peer, local_, own_) ? own_ : 0;
+    known.needs_routed_source = is_filtered(peer, local_, own_);
     known.ask_interface_again = now + kInterfaceMemory;
   }
   return known.interface;
+}
+
+bool Egress::needs_routed_source(const Address& peer, Time now) {
+  return interface_toward(peer, now) == 0 && own_ != 0 && entry_for(peer).needs_routed_source;
 }
 
 bool Egress::admits(UdpSocket& socket, const Address& peer, Time now) {

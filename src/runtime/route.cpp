@@ -1,6 +1,7 @@
 #include "runtime/route.h"
 
 #include <linux/ethtool.h>
+#include <linux/netconf.h>
 #include <linux/sockios.h>
 #include <net/if.h>
 #include <sys/ioctl.h>
@@ -33,6 +34,16 @@ std::optional<NetlinkMessage> ask_route(const Address& peer, const Address& from
   if (!is_wildcard(from) && from.is_ipv4() == peer.is_ipv4()) question.add(RTA_SRC, octets_of(from));
   if (by != 0 || peer.zone != 0) question.add(RTA_OIF, by != 0 ? by : peer.zone);
   return question.ask(RTM_GETROUTE);
+}
+
+int32_t reverse_path_filter_of(uint32_t index) {
+  struct alignas(NLMSG_ALIGNTO) Header {
+    netconfmsg message{.ncm_family = AF_INET};
+  };
+  NetlinkMessage question(Header{});
+  question.add(NETCONFA_IFINDEX, index);
+  const std::optional<NetlinkMessage> answer = question.ask(RTM_GETNETCONF);
+  return answer ? value_in<int32_t>(answer->find(NETCONFA_RP_FILTER)).value_or(0) : 0;
 }
 
 // Asked by ioctl, since /sys shows the network namespace that mounted it, which may not be ours.
@@ -107,7 +118,15 @@ bool must_name_interface(const Address& peer, const Address& from, InterfaceInde
   }
   const std::optional<NetlinkMessage> by_own = ask_route(peer, from, own, RTM_F_FIB_MATCH);
   return by_own && value_in<uint32_t>(by_own->find(RTA_OIF)).value_or(own) == own &&
-         by_own->header<rtmsg>().rtm_dst_len >= usual->header<rtmsg>().rtm_dst_len;
+         by_own->header<rtmsg>().rtm_dst_len >= usual->header<rtmsg>().rtm_dst_len && !is_filtered(peer, from, own);
+}
+
+bool is_filtered(const Address& peer, const Address& from, InterfaceIndex own) {
+  constexpr int32_t kStrict = 1;
+  const std::optional<NetlinkMessage> usual = peer.is_ipv4() ? ask_route(peer, from, 0, RTM_F_FIB_MATCH) : std::nullopt;
+  return usual && usual->header<rtmsg>().rtm_type == RTN_UNICAST &&
+         value_in<uint32_t>(usual->find(RTA_OIF)).value_or(own) != own &&
+         std::max(reverse_path_filter_of(own), reverse_path_filter_of(NETCONFA_IFINDEX_ALL)) == kStrict;
 }
 
 InterfaceIndex egress_interface(const Address& peer, const Address& from) {

@@ -28,8 +28,11 @@ Rate nic_rate_at(const Address& local);
 
 /// Whether packets from the address `from` of the interface `own` must name that interface to leave by it. Linux
 /// routes by destination, so with two NICs on one subnet it would send both addresses' packets by the first. False if
-/// the peer is on this host, or another interface has a more specific route to it.
+/// the peer is on this host, if another interface has a more specific route to it, or if is_filtered().
 bool must_name_interface(const Address& peer, const Address& from, InterfaceIndex own);
+/// Whether `own` drops the peer's packets, because it filters strictly by reverse path (rp_filter=1), and the route to
+/// the peer leaves by another interface.
+bool is_filtered(const Address& peer, const Address& from, InterfaceIndex own);
 
 /// The interface by which an endpoint at `from` sends to `peer`. Zero if there is no route.
 InterfaceIndex egress_interface(const Address& peer, const Address& from);

@@ -111,6 +111,35 @@ TEST(SocketNetwork, NeverFragmentsFromAnyPort) {
       "ip link set lo mtu 1500");
 }
 
+TEST(SocketNetwork, LetsTheRouteChooseTheSourceWhereAStrictFilterWouldDropReplies) {
+  for (const std::string second : {"10.0.0.2", "10.0.1.2"}) {
+    for (const bool is_strict : {false, true}) {
+      const std::string setup =
+          "ip link add first up type veth peer name second; ip link set second up; "
+          "ip address add 10.0.0.1/24 dev first; ip address add " +
+          second + "/24 dev second; echo " + (is_strict ? "1" : "2") + " > /proc/sys/net/ipv4/conf/all/rp_filter; " +
+          "echo 0 > /proc/sys/net/ipv4/conf/second/rp_filter";
+      const auto test = [&] {
+        const Address own = Address::resolve(second + ":7000");
+        const Address peer = Address::resolve("10.0.0.9:7000");
+        SocketNetwork network(own, {}, TransportClock(1));
+        network.batch_buffer()[0] = {};
+        network.transmit(1, peer, 1, 1);
+        const std::shared_ptr<UdpSocket> twin = network.ports().share(SourcePorts::routed_twin(1));
+        ASSERT_EQ(twin != nullptr, is_strict) << second;
+        if (!is_strict) return;
+        EXPECT_EQ(egress_interface(peer, own), interface_at(Address::resolve("10.0.0.1:0")));
+        UdpSocket replier(loopback());
+        replier.send(Address::resolve("10.0.0.1:0").with_port(twin->address().port), random_bytes(1), 1);
+        pollfd readable{.fd = network.other_sockets(), .events = POLLIN};
+        ASSERT_EQ(poll(&readable, 1, 20'000), 1);
+        EXPECT_EQ(network.receive_at_other_ports().value().port, 1);
+      };
+      if (!in_own_network(setup, test)) GTEST_SKIP() << "needs a network namespace";
+    }
+  }
+}
+
 TEST(SocketNetwork, MarksRepliesAlone) {
   SocketNetwork network(Address::ipv4(0, 0), {}, TransportClock(1));
   const UdpSocket peer(loopback());

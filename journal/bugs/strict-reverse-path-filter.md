@@ -1,0 +1,33 @@
+# Ranks on different NICs could not join under a strict filter
+
+## Found by
+
+The tester of users' jobs.
+
+## How it showed
+
+Hosts had two NICs and `rp_filter=1`, and each rank named its own NIC. The join failed after the silence, with one subnet or
+two.
+
+## Cause
+
+A rank always sent from its own address, and by its own interface where it could. The filter drops such packets, or their
+replies, when the route to the other end leaves by another interface.
+
+## Fix
+
+`Egress` reads the filter's setting. Toward a peer that it would drop, no interface is named, and the source ports are twins
+that are bound to no address.
+
+## Cost
+
+Such a flow connects from its second Hello on, and uses the route's NIC. With `paths` of 1 it still cannot connect. The
+endpoint may hold twice as many source ports.
+
+## Test
+
+`SocketNetwork.LetsTheRouteChooseTheSourceWhereAStrictFilterWouldDropReplies`.
+
+## Tried and failed
+
+Nothing.
