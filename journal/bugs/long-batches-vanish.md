@@ -23,7 +23,7 @@ A probe of GSO is up to 64 KB. The record of a run of packets has one more field
 
 ## Test
 
-`MtuDiscoveryTest.StopsUsingGsoIfOnlyLongBatchesVanish`.
+`GsoTest.StopsIfOnlyLongBatchesVanish`.
 
 ## Tried and failed
 

@@ -88,26 +88,6 @@ TEST_F(MtuDiscoveryTest, FitsOneNarrowPathAmongMany) {
   EXPECT_EQ(a.transport->statistics().flows.at(0).retransmitted, before);
 }
 
-TEST_F(MtuDiscoveryTest, StopsUsingGsoIfOnlyLongBatchesVanish) {
-  constexpr size_t kLongestThatPasses = 2;
-  std::map<uint64_t, std::vector<std::pair<sim::Datagram, std::vector<std::byte>>>> batches;
-  passes_ = [&](const sim::Datagram& packet) {
-    if (packet.from != a.host.id()) return true;
-    batches[a.host.batches_sent()].emplace_back(packet, std::vector(packet.bytes.begin(), packet.bytes.end()));
-    return false;
-  };
-  each_millisecond_ = [&] {
-    for (const auto& [number, batch] : std::exchange(batches, {})) {
-      if (batch.size() > kLongestThatPasses) continue;
-      for (const auto& [packet, bytes] : batch) bed.inject(packet, bytes);
-    }
-  };
-  send_for(5s, 100ms);
-  const Bytes before = a.transport->statistics().flows.at(0).retransmitted;
-  send_for(1s);
-  EXPECT_EQ(a.transport->statistics().flows.at(0).retransmitted, before);
-}
-
 TEST_F(MtuDiscoveryTest, OutlastsLossAndOutages) {
   Random random(1);
   passes_ = [&](const sim::Datagram&) { return !random.chance(0.05) && bed.now().time_since_epoch() % 1s < 700ms; };
@@ -115,6 +95,38 @@ TEST_F(MtuDiscoveryTest, OutlastsLossAndOutages) {
     ASSERT_NE(send_burst(), kForever);
     EXPECT_EQ(largest_, 9000);
   }
+}
+
+class GsoTest : public testing::Test, protected TwoMachines {};
+
+TEST_F(GsoTest, StopsIfOnlyLongBatchesVanish) {
+  constexpr size_t kLongestThatPasses = 3;
+  bed.add_switches_before(b, 40);  // Batches grow with the round trip.
+  std::map<uint64_t, std::vector<std::pair<sim::Datagram, std::vector<std::byte>>>> batches;
+  bed.filter = [&](const sim::Datagram& packet) {
+    if (packet.from != a.host.id()) return true;
+    batches[a.host.batches_sent()].emplace_back(packet, std::vector(packet.bytes.begin(), packet.bytes.end()));
+    return false;
+  };
+  const std::vector<std::byte> burst = random_bytes(2'000'000);
+  const Sink& sink = b.open_sink();
+  SendStream& sender = a.open_sender(b);
+  // Returns how much has been sent again, after one more burst.
+  const auto send_burst = [&] {
+    sender.send({burst});
+    for (const Time end = bed.now() + 500ms; bed.now() < end; bed.run_for(20us)) {
+      for (const auto& [number, batch] : std::exchange(batches, {})) {
+        if (batch.size() > kLongestThatPasses) continue;
+        for (const auto& [packet, bytes] : batch) bed.inject(packet, bytes);
+      }
+    }
+    return a.transport->statistics().flows.at(0).retransmitted;
+  };
+  send_burst();
+  const Bytes at_first = send_burst();
+  EXPECT_GT(at_first, Bytes());
+  for (int count = 0; count < 6; ++count) EXPECT_EQ(send_burst(), at_first);
+  EXPECT_EQ(sink.messages.size(), 8);
 }
 
 }  // namespace
