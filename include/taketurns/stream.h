@@ -24,10 +24,16 @@ inline constexpr size_t kMaxStreamsPerPeer = 65'536;
 struct Cursor {
   uint64_t messages = 0;
   uint64_t bytes = 0;
-  uint64_t digest = 0;  ///< CRC-64 of all bytes so far, whatever the message sizes. Zero if ephemeral.
+  uint64_t digest = 0;  ///< Of all bytes so far, whatever the message sizes. Zero if ephemeral.
   bool ended = false;   ///< Past the stream's end, which counts as one last, empty message.
 
   bool operator==(const Cursor&) const = default;
+};
+
+/// The function behind Cursor::digest.
+enum class DigestKind : uint8_t {
+  fingerprint,  ///< See Transport::extend_digest().
+  crc64,        ///< CRC-64/XZ. A stream that carried bytes under state format 1 keeps it.
 };
 
 /// Bytes, and whatever keeps them alive. With no owner, the caller does.
@@ -79,6 +85,19 @@ struct StreamStatus {
   Waiting peer_waiting;  ///< What the peer last reported.
 };
 
+/// What a stream knows of its other end.
+struct PeerDetails {
+  /// Whether the stream's other end has been heard since this one opened. A stream that had ended in an earlier run can
+  /// finish without that.
+  bool peer_heard = false;
+  /// The stream has failed or finished, and is still trying to tell its peer. It gives up at its timeout.
+  bool is_telling_peer = false;
+  /// At a receiver: how many bytes its sender had saved as acknowledged when it attached.
+  uint64_t sender_acknowledged = 0;
+  /// It can change when the peer attaches, if this end's state folder did not know the stream.
+  DigestKind digest_kind = DigestKind::fingerprint;
+};
+
 struct StreamOptions {
   /// A durable stream keeps a cursor in the state folder and outlives restarts. An ephemeral one fails at a restart.
   /// Both ends must agree.
@@ -97,6 +116,10 @@ struct StreamOptions {
   /// Set this on each of thousands of streams if another stream monitors the peer. The stream then sends an eighth of
   /// the heartbeats, but silence takes over 2 s to show, and `timeout` is at least 3 s. Both ends must agree.
   bool slow_heartbeat = false;
+  /// Tells durable streams of one name apart, if both ends set it. An end then serves only a peer that has the state or
+  /// the label of its last one, and otherwise fails with Error(diverged) at its timeout. A receiver that had finished
+  /// also waits for its sender again, until the timeout.
+  uint64_t label = 0;
 };
 
 struct SenderOptions : StreamOptions {
@@ -105,6 +128,9 @@ struct SenderOptions : StreamOptions {
   /// The key of the peer's endpoint, in place of this one's. The handshake then adds a P-256 exchange, so whoever has
   /// only read that key cannot decrypt the stream. They could still connect to the peer, or pose as it.
   std::optional<Key> peer_key;
+  /// Says that the application has checked its source against the cursor that it resumes from. After a seek back, the
+  /// stream then sends each message at once, and does not wait until it has matched a saved digest.
+  bool checks_source = false;
 };
 
 struct ReceiverOptions : StreamOptions {
@@ -116,6 +142,8 @@ struct ReceiverOptions : StreamOptions {
   /// On an ephemeral stream, the commit of a few small messages waits up to 1 ms to share a packet. This sends it at
   /// once, for a sender that waits for it.
   bool prompt_commits = false;
+  /// The sender is kept waiting until ReceiveStream::confirm_position(), while the application checks what it holds.
+  bool checks_position = false;
 };
 
 /// Destroying an unfinished durable stream is like a crash, so it can be opened again. An ephemeral one is aborted.
@@ -125,14 +153,19 @@ class Stream {
   virtual ~Stream() = default;
   virtual StreamState state() const = 0;
   virtual StreamStatus status() const = 0;
+  virtual PeerDetails peer_details() const { return {}; }
   /// What both ends have saved as delivered. A sender that resumes or seeks to an earlier place shows that place, until
-  /// the messages that it queues again have proved to be the ones delivered.
+  /// the messages that it queues again have proved to be the ones delivered. It goes back if the receiver has lost
+  /// data, and starts at nothing toward another receiver than the last.
   virtual Cursor acknowledged() const = 0;
   /// Fails the stream at both ends with Error(aborted). The peer sees the first 200 bytes of `reason`.
   virtual void abort(std::string_view reason) = 0;
   /// For an application that reads or saves the stream's data itself: says for how long its disk has not answered,
   /// which is zero once it has. Both ends then stall and fail as they would for the state folder.
   virtual void report_disk_wait(Duration /*time*/) {}
+  /// Call this around each wait in which a thread blocks on the stream. If applications then wait for each other, the
+  /// stream stalls, and fails at its timeout.
+  virtual void set_blocked(bool /*blocked*/) {}
 };
 
 class SendStream : public Stream {
@@ -182,6 +215,8 @@ class ReceiveStream : public Stream {
   virtual Cursor committed() const = 0;
   /// Whether the sender's packets still arrive, but say that it does not hear this end.
   virtual bool sender_is_deaf() const { return false; }
+  /// See ReceiverOptions::checks_position.
+  virtual void confirm_position() {}
 };
 
 }  // namespace taketurns

@@ -65,8 +65,8 @@ Outflow::Outflow(const FlowHost& host, FlowContent content, uint32_t peer, const
     if (watch(*stream_)) host_.on_change();
   });
   stream_ = host_.transport.open_sender(address, content_.stream_name(), std::move(options));
-  acknowledged_ = stream_->acknowledged();
-  queued_ = stream_->queued().bytes;
+  acknowledged_ = stream_->queued();  // What the state file holds, even if the receiver has a new address.
+  queued_ = acknowledged_.bytes;
   record_event(LogKind::sender_opened, acknowledged_);
 }
 

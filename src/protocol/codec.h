@@ -1,5 +1,6 @@
 // Encodes and decodes records. Each record lists its fields once, in `static void fields(auto& self, auto& codec)`.
-// Numbers are little-endian base-128 varints, a digest is 8 bytes, and text has its length in front.
+// Numbers are little-endian base-128 varints, a digest is 8 bytes, times are in microseconds, and text has its length
+// in front.
 #pragma once
 
 #include <bit>
@@ -44,6 +45,15 @@ class Codec {
       self(present);
       if constexpr (!std::is_const_v<Field>) field = present ? std::optional(Cursor{}) : std::nullopt;
       if (field) self(*field);
+    } else if constexpr (std::same_as<std::remove_const_t<Field>, Duration>) {
+      auto microseconds = static_cast<uint64_t>(std::chrono::duration_cast<std::chrono::microseconds>(field).count());
+      self(microseconds);
+      require(microseconds <= uint64_t{kForever / std::chrono::microseconds(1)});
+      if constexpr (!std::is_const_v<Field>) field = std::chrono::microseconds(ok_ ? microseconds : 0);
+    } else if constexpr (std::is_enum_v<Field>) {
+      auto number = static_cast<std::underlying_type_t<Field>>(field);
+      self(number);
+      if constexpr (!std::is_const_v<Field>) field = static_cast<Field>(number);
     } else if constexpr (requires { Field::fields(field, self); }) {
       Field::fields(field, self);
     } else {

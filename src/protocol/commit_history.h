@@ -1,31 +1,51 @@
 #pragma once
 
-#include <algorithm>
-#include <deque>
+#include <tuple>
 
+#include "protocol/ring.h"
 #include "taketurns/stream.h"
 
 namespace taketurns {
 
-/// A receiver's latest commits, kept in memory. When a restarted sender queues old messages again, it compares its
-/// digests with these and can acknowledge each commit as it reaches it. Older commits can only be verified at the
-/// receiver's current position.
+/// Whether `a` is an earlier position than `b`, even if the same bytes were split into different messages.
+inline bool is_before(const Cursor& a, const Cursor& b) {
+  return std::tie(a.bytes, a.ended, a.messages) < std::tie(b.bytes, b.ended, b.messages);
+}
+
+/// The latest places that a stream has passed, in order. A sender that queues old messages again compares its digests
+/// with them.
 class CommitHistory {
  public:
   static constexpr size_t kMaxCommits = 8192;
 
-  void add(const Cursor& commit) {
-    if (commits_.size() == kMaxCommits) commits_.pop_front();
-    commits_.push_back(commit);
+  explicit CommitHistory(size_t capacity = kMaxCommits + 1) : capacity_(capacity) {}
+
+  const Ring<Cursor>& places() const { return places_; }
+  void clear() { places_ = {}; }
+
+  /// If the stream has gone back, the places from this one on are forgotten.
+  void add(const Cursor& place) {
+    while (!places_.empty() && !(is_before(places_.back(), place) && places_.back().messages < place.messages)) {
+      places_.pop_back();
+    }
+    if (places_.size() == capacity_) places_.pop_front();
+    places_.push_back(place);
   }
 
-  std::optional<Cursor> find(uint64_t messages) const {
-    const auto found = std::ranges::lower_bound(commits_, messages, {}, &Cursor::messages);
-    return found != commits_.end() && found->messages == messages ? std::optional(*found) : std::nullopt;
+  /// The last place that has no more than this many messages before it.
+  std::optional<Cursor> last_within(uint64_t messages) const {
+    const size_t count = places_.partition_point([&](const Cursor& place) { return place.messages <= messages; });
+    return count > 0 ? std::optional(places_[count - 1]) : std::nullopt;
+  }
+
+  /// The index of the first place that lies beyond this many bytes.
+  size_t first_beyond(uint64_t bytes) const {
+    return places_.partition_point([&](const Cursor& place) { return place.bytes <= bytes; });
   }
 
  private:
-  std::deque<Cursor> commits_;
+  size_t capacity_;
+  Ring<Cursor> places_;
 };
 
 }  // namespace taketurns

@@ -2,16 +2,16 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
-#include <isa-l/crc64.h>
 
+#include "protocol/digest.h"
 #include "protocol/packet.h"
 
 namespace taketurns {
 namespace {
 
-// On disk, a copy is a checksum followed by this record, padded with zeros. Every format keeps that layout, with the
-// version first.
-struct Copy {
+// A copy begins with a checksum and this record, padded with zeros. Every format keeps that layout, with the version
+// first. Format 1 had one page, and nothing after the record.
+struct Record {
   uint64_t version = CursorFile::kVersion;
   uint64_t writes = 0;
   SavedState state;
@@ -19,41 +19,95 @@ struct Copy {
   static void fields(auto& self, auto& codec) { codec(self.version, self.writes, self.state); }
 };
 
-constexpr size_t kCopySize = 128;
+// After the record come another checksum, a count, and that many places of the history.
+constexpr size_t kRecordSize = 128;
+constexpr size_t kChecksumSize = sizeof(uint64_t);
+constexpr size_t kPlacesInPage = 144;  // This many of the longest cursors fit into a block.
+// Any two pages in a row hold more than one page's worth.
+constexpr size_t kPages = 128;
+static_assert(kPages / 2 * kPlacesInPage > CommitHistory::kMaxCommits + kPlacesInPage);
 
-// The checksum covers the file's name too, so that one stream's file is not accepted for another stream.
-uint64_t checksum(std::string_view file, ByteSpan body) {
-  const uint64_t seed = crc64_ecma_refl(0, reinterpret_cast<const uint8_t*>(file.data()), file.size());
-  return crc64_ecma_refl(seed, reinterpret_cast<const uint8_t*>(body.data()), body.size());
+struct Copy {
+  Record record;
+  size_t page = 0;
+  std::vector<Cursor> places;
+};
+
+// The record's checksum covers the file's name too, so that one stream's file is not accepted for another stream.
+uint64_t record_checksum(std::string_view file, ByteSpan block) {
+  return extend_crc(extend_crc(0, std::as_bytes(std::span(file))), block.first(kRecordSize).subspan(kChecksumSize));
 }
 
-std::optional<Copy> read_copy(const std::string& file, ByteSpan contents, size_t offset) {
-  if (contents.size() < offset + kCopySize) return std::nullopt;
-  const ByteSpan body = contents.subspan(offset, kCopySize).subspan(sizeof(uint64_t));
-  if (read_header<uint64_t>(contents.subspan(offset)) != checksum(file, body)) return std::nullopt;
-  Copy copy;
+std::optional<std::vector<Cursor>> read_places(ByteSpan block) {
+  if (block.size() < kRecordSize + kChecksumSize) return std::nullopt;
+  const ByteSpan body = block.subspan(kRecordSize + kChecksumSize);
   Decoder input(body);
-  input(copy);
-  if (copy.version != CursorFile::kVersion) {
-    throw Error(ErrorCode::storage, fmt::format("the state file {} has format {}, and this release reads format {}",
-                                                file, copy.version, CursorFile::kVersion));
+  uint8_t count = 0;
+  input(count);
+  std::vector<Cursor> places(count);
+  for (Cursor& place : places) input(place);
+  const uint64_t sum = extend_crc(read_header<uint64_t>(block), body.first(body.size() - input.rest().size()));
+  const bool is_sound = input.ok() && sum == read_header<uint64_t>(block.subspan(kRecordSize));
+  return is_sound ? std::optional(std::move(places)) : std::nullopt;
+}
+
+std::optional<Copy> read_copy(const std::string& file, ByteSpan block, size_t page) {
+  if (block.size() < kRecordSize || read_header<uint64_t>(block) != record_checksum(file, block)) return std::nullopt;
+  Record record;
+  Decoder input(block.first(kRecordSize).subspan(kChecksumSize));
+  input(record);
+  if (record.version == 0 || record.version > CursorFile::kVersion) {
+    throw Error(ErrorCode::storage,
+                fmt::format("the state file {} has format {}, and this release reads formats 1 to {}", file,
+                            record.version, CursorFile::kVersion));
   }
-  return input.ok() ? std::optional(copy) : std::nullopt;
+  if (!input.ok()) return std::nullopt;
+  if (record.version == 1) record.state.digest_kind = DigestKind::crc64;
+  std::optional<std::vector<Cursor>> places = record.version == 1 ? std::vector<Cursor>() : read_places(block);
+  return places ? std::optional(Copy{record, page, *std::move(places)}) : std::nullopt;
+}
+
+std::vector<std::byte> write_copy(const std::string& file, const Record& record, const std::vector<Cursor>& places) {
+  std::vector<std::byte> block(CursorFile::kCopyStride);
+  Encoder(std::span(block).first(kRecordSize).subspan(kChecksumSize))(record);
+  const std::span body = std::span(block).subspan(kRecordSize + kChecksumSize);
+  Encoder output(body);
+  output(places.size());
+  for (const Cursor& place : places) output(place);
+  const uint64_t record_sum = record_checksum(file, block);
+  const uint64_t places_sum = extend_crc(record_sum, body.first(output.size()));
+  std::memcpy(block.data(), &record_sum, kChecksumSize);
+  std::memcpy(&block[kRecordSize], &places_sum, kChecksumSize);
+  block.resize(kRecordSize + kChecksumSize + output.size());
+  return block;
 }
 
 }  // namespace
 
 CursorFile::CursorFile(Disk* disk, std::string file, Disk::Report on_saved, Duration read_timeout)
     : disk_(disk), file_(std::move(file)), on_saved_(std::move(on_saved)), alive_(std::make_shared<CursorFile*>(this)) {
-  if (disk_ == nullptr) return;
-  // A file with no valid copy is treated as an empty disk. The peer's saved state will reveal what was lost.
-  const std::vector<std::byte> contents = disk_->read(file_, read_timeout);
-  for (const size_t offset : {size_t{0}, kCopyStride}) {
-    if (const auto copy = read_copy(file_, contents, offset); copy && copy->writes > writes_) {
-      writes_ = copy->writes;
-      saved_ = wanted_ = copy->state;
-    }
+  if (disk_ != nullptr) load(disk_->read(file_, read_timeout));
+}
+
+void CursorFile::load(ByteSpan contents) {
+  std::vector<Copy> copies;
+  for (size_t block = 0; block < 2 * kPages && block * kCopyStride < contents.size(); ++block) {
+    if (auto copy = read_copy(file_, contents.subspan(block * kCopyStride), block / 2))
+      copies.push_back(*std::move(copy));
   }
+  // A file with no valid copy is treated as an empty disk. The peer's saved state will reveal what was lost.
+  if (copies.empty()) return remember({});
+  std::ranges::sort(copies, {}, [](const Copy& copy) { return copy.record.writes; });
+  for (const Copy& copy : copies) {
+    for (const Cursor& place : copy.places) history_.add(place);
+    history_.add(copy.record.state.cursor);
+  }
+  const Copy& latest = copies.back();
+  writes_ = latest.record.writes;
+  saved_ = wanted_ = latest.record.state;
+  page_ = latest.page;
+  page_places_ = latest.places;
+  if (page_places_.empty()) unwritten_ = 1;
 }
 
 std::string CursorFile::name_for(std::string_view stream, std::string_view suffix) {
@@ -62,21 +116,38 @@ std::string CursorFile::name_for(std::string_view stream, std::string_view suffi
 }
 
 void CursorFile::save(const SavedState& state) {
+  if (state.cursor != wanted_.cursor) remember(state.cursor);
   wanted_ = state;
   if (disk_ == nullptr) saved_ = state;
   start_write();
 }
 
+void CursorFile::remember(const Cursor& place) {
+  if (disk_ == nullptr) return;
+  history_.add(place);
+  unwritten_ = std::min(unwritten_ + 1, history_.places().size());
+}
+
+// If more places have come than a page holds, it gets an even sample of them.
+void CursorFile::move_unwritten_to_page() {
+  const size_t count = std::min(unwritten_, kPlacesInPage);
+  if (page_places_.size() + count > kPlacesInPage) {
+    page_ = (page_ + 1) % kPages;
+    page_places_.clear();
+  }
+  const Ring<Cursor>& places = history_.places();
+  for (size_t i = 1; i <= count; ++i) {
+    page_places_.push_back(places[places.size() - unwritten_ + i * unwritten_ / count - 1]);
+  }
+  unwritten_ = 0;
+}
+
 void CursorFile::start_write() {
   if (phase_ != Phase::idle || wanted_ == saved_) return;
   phase_ = Phase::writing;
-  std::vector<std::byte> bytes(kCopySize);
-  const std::span body = std::span(bytes).subspan(sizeof(uint64_t));
-  Encoder output(body);
-  output(Copy{.writes = writes_ + 1, .state = wanted_});
-  const uint64_t sum = checksum(file_, body);
-  std::memcpy(bytes.data(), &sum, sizeof sum);
-  disk_->write(file_, writes_ % 2 * kCopyStride, std::move(bytes),
+  move_unwritten_to_page();
+  disk_->write(file_, (2 * page_ + writes_ % 2) * kCopyStride,
+               write_copy(file_, {.writes = writes_ + 1, .state = wanted_}, page_places_),
                [this, alive = std::weak_ptr(alive_), state = wanted_](const std::optional<Error>& error) {
                  if (alive.expired()) return;
                  phase_ = error ? Phase::failed : Phase::idle;

@@ -1,28 +1,45 @@
 #pragma once
 
 #include "protocol/codec.h"
+#include "protocol/commit_history.h"
 
 namespace taketurns {
 
-/// The state that one end of a durable stream keeps on disk.
+/// What an end remembers of the last peer that attached. All are zero until then.
+struct KnownPeer {
+  uint64_t identity = 0;
+  uint64_t label = 0;
+  uint64_t receiver_name = 0;  // A checksum of the name or address by which the sender reached the receiver.
+
+  bool operator==(const KnownPeer&) const = default;
+};
+
+/// The state that one end of a durable stream keeps on disk. Add fields only at the end: an older record reads as zeros
+/// there.
 struct SavedState {
   Cursor cursor;  // A sender saves what is acknowledged, and a receiver what is committed.
   uint64_t highest_epoch = 0;
   uint64_t peer_epoch = 0;
   bool finished = false;  // A receiver sets this once the sender has saved the end too.
+  uint64_t identity = 0;  // This is drawn at random by the first opening that finds none.
+  KnownPeer peer;
+  DigestKind digest_kind = DigestKind::fingerprint;
+  bool is_in_doubt = false;  // A sender sets this while its last receiver is not known to hold all up to `cursor`.
 
   bool operator==(const SavedState&) const = default;
   static void fields(auto& self, auto& codec) {
-    codec(self.cursor, self.highest_epoch, self.peer_epoch, self.finished);
+    codec(self.cursor, self.highest_epoch, self.peer_epoch, self.finished, self.identity, self.peer.identity,
+          self.peer.label, self.peer.receiver_name, self.digest_kind, self.is_in_doubt);
     codec.require(self.highest_epoch < kMaxCount && self.peer_epoch < kMaxCount);
   }
 };
 
-/// Keeps a SavedState in two checksummed copies, a disk block apart, and overwrites the older. A torn write thus
-/// leaves the one before it. With no disk, for an ephemeral stream, every save is done at once.
+/// Keeps a SavedState, and the history of its cursor, in a ring of pages. Each page has two checksummed copies, a disk
+/// block apart, and saves alternate between them. A torn write thus leaves the one before it. With no disk, for an
+/// ephemeral stream, every save is done at once and there is no history.
 class CursorFile {
  public:
-  static constexpr uint64_t kVersion = 1;
+  static constexpr uint64_t kVersion = 2;
   static constexpr size_t kCopyStride = 4096;
 
   /// Reads the file. Throws Error(storage). `on_saved` is called when a write ends, with its error if it failed.
@@ -33,15 +50,21 @@ class CursorFile {
 
   const SavedState& saved() const { return saved_; }
   const SavedState& wanted() const { return wanted_; }
+  /// It reaches up to wanted().
+  const CommitHistory& history() const { return history_; }
   bool is_writing() const { return phase_ == Phase::writing; }
   bool has_failed() const { return phase_ == Phase::failed; }
   /// States given while a write is under way are merged into one more write.
   void save(const SavedState& state);
+  /// Adds a place on the way to the next save's cursor to the history.
+  void remember(const Cursor& place);
 
  private:
   /// After a failure nothing more is written, since the other copy is the only sound one.
   enum class Phase : uint8_t { idle, writing, failed };
 
+  void load(ByteSpan contents);
+  void move_unwritten_to_page();
   void start_write();
 
   Disk* disk_;
@@ -49,6 +72,10 @@ class CursorFile {
   Disk::Report on_saved_;
   SavedState saved_;
   SavedState wanted_;
+  CommitHistory history_;
+  size_t unwritten_ = 0;  // This many places at the history's end are in no page yet.
+  size_t page_ = 0;
+  std::vector<Cursor> page_places_;
   uint64_t writes_ = 0;
   Phase phase_ = Phase::idle;
   std::shared_ptr<CursorFile*> alive_;  // A write may report after this object is gone.

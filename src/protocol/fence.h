@@ -1,8 +1,7 @@
 #pragma once
 
-#include <algorithm>
-
 #include "protocol/frames.h"
+#include "protocol/timer.h"
 
 namespace taketurns {
 
@@ -12,47 +11,41 @@ class Fence {
  public:
   enum class Verdict : uint8_t {
     admitted,
-    peer_is_stale,  // The peer has been superseded, or has yet to quote the latest epoch.
-    superseded,     // A later incarnation of this end has taken over.
+    peer_is_stale,       // The peer has a lower epoch than the latest, or has yet to quote it.
+    peer_is_superseded,  // The peer was opened before an incarnation that has held the stream.
+    superseded,          // A later incarnation of this end has taken over.
   };
 
-  explicit Fence(const Credentials& own) : own_(own) {}
+  Fence(const Credentials& own, const Clock& clock);
 
   const Credentials& credentials() const { return own_; }
+  /// The credentials with this incarnation's present age, for the peer.
+  Credentials present() const;
+  Duration age() const { return clock_.now() - opened_; }
 
   /// Checks the peer's credentials. A new incarnation is issued an epoch above `floor`.
-  Verdict admit(const Credentials& peer, uint64_t floor = 0) {
-    const bool known = peer.incarnation == own_.peer_incarnation;
-    // Two incarnations hold the same epoch only if the issuer lost its disk. The second to arrive gets a new epoch.
-    const bool clashes = own_.peer_incarnation != 0 && peer.epoch == own_.peer_epoch;
-    const bool newcomer = !known && (peer.epoch == 0 || clashes);
-    // A new incarnation must quote the epoch that it replaces. This is a compare-and-swap, which a delayed packet from
-    // a dead incarnation cannot win.
-    if (!known && (newcomer ? peer.highest_epoch : peer.epoch) < own_.peer_epoch) return Verdict::peer_is_stale;
-    if (peer.peer_incarnation == own_.incarnation) {
-      adopt_epoch(peer.peer_epoch);
-    } else if (observe_epoch(peer.peer_epoch)) {
-      return Verdict::superseded;
-    }
-    own_.peer_epoch = newcomer ? std::max(peer.highest_epoch, floor) + 1 : std::max(own_.peer_epoch, peer.epoch);
-    own_.peer_incarnation = peer.incarnation;
-    return Verdict::admitted;
-  }
+  Verdict admit(const Credentials& peer, uint64_t floor = 0);
+  /// Whether admit() would give Verdict::peer_is_superseded.
+  bool is_superseded(const Credentials& peer) const;
+  /// Whether each end last dealt with another state than the other's, so that their epochs say nothing of each other.
+  bool is_foreign(const Credentials& peer) const;
+  /// The admitted peer had this age when it got a frame that was first sent at `sent`.
+  void note_holders_age(Time sent, Duration age);
 
   /// Takes the epoch that the peer has issued to this incarnation.
-  void adopt_epoch(uint64_t epoch) {
-    own_.epoch = std::max(own_.epoch, epoch);
-    observe_epoch(epoch);
-  }
-
+  void adopt_epoch(uint64_t epoch);
   /// Records an epoch that was issued for this end, and returns whether it belongs to a later incarnation.
-  bool observe_epoch(uint64_t epoch) {
-    own_.highest_epoch = std::max(own_.highest_epoch, epoch);
-    return own_.epoch != 0 && epoch > own_.epoch;
-  }
+  bool observe_epoch(uint64_t epoch);
 
  private:
+  bool may_be_older_than_holder(const Credentials& peer) const;
+  bool must_wait_for_holder(const Credentials& peer) const;
+
+  const Clock& clock_;
+  const Time opened_;
+  const Time opened_awake_;
   Credentials own_;
+  std::optional<Time> holder_opened_;  // An incarnation that has held the stream was opened no earlier than this.
 };
 
 }  // namespace taketurns

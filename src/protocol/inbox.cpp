@@ -17,19 +17,21 @@ constexpr uint64_t kSmallCommitBytes = 4096;
 
 Inbox::Inbox(Context& context, std::string name, const ReceiverOptions& options, uint64_t& ephemeral_epoch)
     : StreamEnd(context, std::move(name), options, "receiver"),
-      reassembly_(start_, options, durable_ ? &context.platform.crypto : nullptr),
+      reassembly_(start_, options, digest_function()),
       committing_(reassembly_.handed_over()),
       committed_(committing_),
       prompt_commits_(options.prompt_commits),
-      ephemeral_epoch_(ephemeral_epoch) {
+      ephemeral_epoch_(ephemeral_epoch),
+      is_position_confirmed_(!options.checks_position) {
   if (options.window < Bytes(0) || options.max_message < Bytes(0)) refuse("a size is negative");
   if (context.inboxes.contains(name_)) refuse("a receiver of this name is already open");
   if (is_before(committed_, file_.saved().cursor) && !seekable_) {
     fail(ErrorCode::history_lost, fmt::format("the receiving application resumes at byte {}, but had committed {}",
                                               committed_.bytes, file_.saved().cursor.bytes));
-  } else if (committed_.ended && file_.saved().finished) {
+  } else if (committed_.ended && file_.saved().finished && label_ == 0 && is_position_confirmed_) {
     mark_finished();
   }
+  context.closed_receivers.forget(name_);
   context.inboxes.emplace(name_, this);
 }
 
@@ -45,7 +47,20 @@ Inbox::~Inbox() {
       session.flush();
     });
   }
+  if (has_lasting_failure()) {
+    despite_exceptions([this] {
+      const Time now = context_.clock.now();
+      const Reset failure = reset_for({}).value();
+      context_.closed_receivers.add(
+          name_, {failure.code, std::string(failure.reason), fence_.credentials().peer_incarnation, now,
+                  now + std::min(timeout_, kMaxLastWordsTime)});
+    });
+  }
   context_.inboxes.erase(name_);
+}
+
+void Inbox::confirm_position() {
+  if (!std::exchange(is_position_confirmed_, true)) answer();
 }
 
 void Inbox::post(std::span<std::byte> buffer) {
@@ -70,6 +85,7 @@ std::optional<Message> Inbox::receive() {
     uncommitted_.push_back(message.end);
     context_.received += Bytes(message.payload.bytes.size());
     note_progress();
+    receives_while_sending_ |= context_.blocked_sends.threads > 0;
     if (message.end.ended) reassembly_.withdraw();  // Unused buffers return to the caller.
     const Credit credit = reassembly_.credit();
     const auto window = static_cast<uint64_t>(reassembly_.window().count());
@@ -95,7 +111,7 @@ void Inbox::commit(const Cursor& end) {
   }
   for (uint64_t i = 0; i < count; ++i) uncommitted_.pop_front();
   note_progress();
-  if (durable_) history_.add(committing_);
+  commits_while_waiting_ |= blocked_threads_ > 0;
   committing_ = end;
   save(committing_);
   if (durable_) return;
@@ -111,12 +127,15 @@ void Inbox::on_saved() {
   if (saved.cursor.messages > committed_.messages && saved.cursor.messages <= committing_.messages) {
     committed_ = saved.cursor;
   }
-  if (saved.finished && committed_.ended) mark_finished();
+  if (saved.finished && acknowledged_.ended) mark_finished();
   answer_accepted_ ? owe_status({}) : answer();
 }
 
-// The sender may have finished and exited, and its last Progress may be lost. An ephemeral end is final without it.
-bool Inbox::needs_no_peer() const { return !durable_ && committed_.ended; }
+// The sender may have finished and exited, and its last Progress may be lost. An ephemeral end is final without it,
+// and so is one that an earlier run finished, unless only another stream's sender has come.
+bool Inbox::needs_no_peer() const {
+  return committed_.ended && (!durable_ || (file_.saved().finished && is_position_confirmed_ && !refusal_));
+}
 
 Waiting::For Inbox::obstacle() const {
   return reassembly_.has_message() || !uncommitted_.empty() ? Waiting::For::application : Waiting::For::nothing;
@@ -128,8 +147,20 @@ void Inbox::on_offer(InboxTable& session, const Offer& offer) {
   session_ = &session;
   binding_ = offer.binding;
   session.attach(binding_, *this);
-  reassembly_.forget_unreceived();
-  answer_ = {binding_, fence_.credentials(), seekable_, committed_, reassembly_.handed_over()};
+  known_peer_ = {offer.credentials.identity, offer.label, offer.receiver_name};
+  sender_acknowledged_ = offer.acknowledged_bytes;
+  peer_heard_ = true;
+  if (offer.digest_kind == DigestKind::crc64) reassembly_.set_digest_kind(digest_kind_ = DigestKind::crc64);
+  reassembly_.forget_incomplete();
+  answer_ = {.binding = binding_,
+             .seekable = seekable_,
+             .committed = committed_,
+             .held = reassembly_.whole(),
+             .handed_over = reassembly_.handed_over().messages,
+             .label = label_,
+             .digest_kind = digest_kind_,
+             .age_at_offer = fence_.age()};
+  answered_at_.reset();
   announced_ = {};
   save(committing_, file_.wanted().finished && committing_.ended);
   on_offer_repeated();
@@ -145,7 +176,8 @@ bool Inbox::admit(InboxTable& session, const Offer& offer) {
   const auto reset = [&](ErrorCode code, std::string_view reason) {
     return reject(Reset{offer.binding, static_cast<uint8_t>(code), reason});
   };
-  const Detached not_now{offer.binding, settled_epoch()};
+  const Detached not_now = detached(
+      offer.binding, fence_.is_foreign(offer.credentials) ? Detached::Cause::foreign : Detached::Cause::not_now);
 
   if (offer.durable != durable_) {
     constexpr std::string_view kCause = "one end is durable and the other is not";
@@ -153,13 +185,20 @@ bool Inbox::admit(InboxTable& session, const Offer& offer) {
                      fmt::format("the sender at {} was refused: {}", to_string(session.peer()), kCause));
     return reset(ErrorCode::incompatible, kCause);
   }
+  if (is_stranger(offer)) {
+    if (label_ != 0 && !peer_heard_) {
+      refusal_.emplace(ErrorCode::diverged,
+                       fmt::format("the sender at {} belongs to another transfer", to_string(session.peer())));
+    }
+    return reject(Detached{offer.binding, Detached::Cause::stranger});
+  }
   if (!durable_) {
     if (offer.credentials.epoch != 0 && offer.credentials.peer_incarnation != own.incarnation) {
       return reset(ErrorCode::peer_restarted, "it has restarted, and the stream is ephemeral");
     }
     if (own.epoch != 0 && offer.credentials.incarnation != own.peer_incarnation) {
       // The new sender must wait until the application reopens the stream.
-      if (offer.credentials.highest_epoch >= own.peer_epoch) {
+      if (offer.credentials.highest_epoch >= own.peer_epoch && !fence_.is_superseded(offer.credentials)) {
         if (needs_no_peer()) mark_finished();
         fail(ErrorCode::peer_restarted, "the sender has restarted, and the stream is ephemeral");
       }
@@ -168,7 +207,9 @@ bool Inbox::admit(InboxTable& session, const Offer& offer) {
   }
   if (state_ == StreamState::failed) {
     const std::optional<Reset> failure = reset_for(offer.binding);
-    return failure ? reject(*failure) : reject(not_now);
+    if (!failure) return reject(not_now);
+    stop_telling();
+    return reject(*failure);
   }
   // One new sender must get its Answer before another may replace it, or two would replace each other for ever.
   const bool answer_pending = session_ != nullptr && settled_epoch() != own.peer_epoch;
@@ -176,22 +217,55 @@ bool Inbox::admit(InboxTable& session, const Offer& offer) {
   const Fence::Verdict verdict = fence_.admit(offer.credentials, durable_ ? 0 : ephemeral_epoch_);
   if (!durable_) ephemeral_epoch_ = std::max(ephemeral_epoch_, own.peer_epoch);
   if (verdict == Fence::Verdict::superseded) fail_as_superseded();
+  if (verdict == Fence::Verdict::peer_is_superseded) return reset(ErrorCode::fenced, "a later sender has taken over");
   return verdict == Fence::Verdict::admitted || reject(not_now);
+}
+
+// A peer with another state is taken for the last one on an empty disk, unless its label or its name differs too.
+bool Inbox::is_stranger(const Offer& offer) const {
+  const auto differ = [](uint64_t a, uint64_t b) { return a != 0 && b != 0 && a != b; };
+  const bool has_labels = label_ != 0 && offer.label != 0;
+  const bool seeks_another = offer.knows_receiver && offer.credentials.peer_identity != fence_.credentials().identity &&
+                             (differ(known_peer_.receiver_name, offer.receiver_name) ||
+                              (has_labels && (offer.has_delivered_end || differ(offer.receiver_label, label_))));
+  const bool awaits_another = has_labels && differ(known_peer_.identity, offer.credentials.identity) &&
+                              (acknowledged_.ended || differ(known_peer_.label, offer.label));
+  return seeks_another || awaits_another;
+}
+
+Detached Inbox::detached(const Binding& binding, Detached::Cause cause) const {
+  if (state_ == StreamState::finished && cause == Detached::Cause::closed) cause = Detached::Cause::finished;
+  if (state_ == StreamState::failed && cause != Detached::Cause::foreign) cause = Detached::Cause::failed;
+  return {binding, cause, settled_epoch(), is_position_confirmed_ ? committed_ : Cursor{}};
+}
+
+void Inbox::on_reset(const Reset& reset) {
+  fail(reset);
+  stop_telling();
+  detach();
 }
 
 // A sender that repeats its Offer after the Answer was sent cannot hear this end, so that does not end the silence.
 void Inbox::on_offer_repeated() {
-  if (settled_epoch() != fence_.credentials().peer_epoch) on_opening_heartbeat({});
+  if (!can_answer()) on_opening_heartbeat({});
+  stop_telling();
   answer();
 }
 
 void Inbox::answer() {
   if (session_ == nullptr) return;
   if (const std::optional<Reset> failure = reset_for(binding_)) return session_->send(*failure);
-  settled_epoch() == fence_.credentials().peer_epoch ? session_->send(answer_) : send_keepalive();
+  if (!can_answer()) return send_keepalive();
+  answer_.credentials = fence_.present();
+  answered_at_ = answered_at_.value_or(context_.clock.now());
+  session_->send(answer_);
 }
 
-void Inbox::send_keepalive() { session_->send(Status{.binding = binding_, .waiting = WaitReport::of(waiting())}); }
+void Inbox::send_keepalive() {
+  session_->send(Status{.binding = binding_,
+                        .committed = is_position_confirmed_ ? committed_ : Cursor{},
+                        .waiting = WaitReport::of(waiting())});
+}
 
 // An unsaved epoch could be issued again after a crash, and an old Offer that quoted it would then displace its holder.
 // A finished stream is the exception: it cannot report a disk failure, so it answers even if its disk does not.
@@ -201,13 +275,18 @@ uint64_t Inbox::settled_epoch() const {
 }
 
 void Inbox::on_progress(const Progress& progress) {
+  last_arrival_ = context_.clock.awake();
+  stop_telling();
   if (const std::optional<Reset> failure = reset_for(binding_)) return send_failure(*failure);
+  if (answered_at_ && progress.age_at_answer > Duration{})
+    fence_.note_holders_age(*answered_at_, progress.age_at_answer);
   if (progress.receiver_epoch == 0) {
     on_opening_heartbeat(progress.waiting.read());
     return send_keepalive();
   }
   answer_accepted_ = true;
   replayed_ = progress.replayed;
+  impasse_ = progress.impasse;
   fence_.adopt_epoch(progress.receiver_epoch);
   deaf_until_ = progress.hears_receiver ? Time() : context_.clock.now() + kStallAfter;
   progress.hears_receiver ? on_heartbeat(progress.waiting.read()) : on_deaf_heartbeat(progress.waiting.read());
@@ -216,13 +295,14 @@ void Inbox::on_progress(const Progress& progress) {
     acknowledged_ = progress.acknowledged;
     notify();
   }
-  save(committing_, acknowledged_.ended);
+  save(committing_, acknowledged_.ended || (file_.wanted().finished && committing_.ended));
   if (acknowledged_.ended && file_.saved().finished) mark_finished();
   owe_status({});
 }
 
 void Inbox::on_fragment(uint64_t message, const DataHeader& header, ByteSpan bytes) {
   if (state_ == StreamState::failed) return;
+  last_arrival_ = context_.clock.awake();
   try {
     if (obstacle() == Waiting::For::nothing) note_progress();
     reassembly_.add(message, header, bytes);
@@ -244,7 +324,21 @@ std::optional<Status> Inbox::take_status() {
                 announced_,
                 state_ == StreamState::finished,
                 WaitReport::of(waiting()),
-                is_replayed ? history_.find(replayed_) : std::nullopt};
+                is_replayed ? file_.history().last_within(replayed_) : std::nullopt,
+                context_.clock.awake() - last_arrival_,
+                wants_more(),
+                blocked_send()};
+}
+
+bool Inbox::wants_more() const {
+  return blocked_threads_ > 0 && !commits_while_waiting_ && !uncommitted_.empty() && !file_.is_writing();
+}
+
+WaitToken Inbox::blocked_send() const {
+  const Cursor& next = reassembly_.handed_over();
+  const bool holds_sender_up = reassembly_.has_message() || !announced_.covers(next.messages, next.bytes);
+  return holds_sender_up && !receives_while_sending_ ? context_.blocked_sends.token(context_.clock.awake())
+                                                     : WaitToken{};
 }
 
 void Inbox::owe_status(Duration within) {
@@ -274,7 +368,7 @@ void Inbox::detach() {
   if (session_ == nullptr) return;
   InboxTable& session = *session_;
   on_detached();
-  session.detach({binding_, settled_epoch(), durable_ ? std::nullopt : std::optional(committed_)});
+  session.detach(detached(binding_, Detached::Cause::closed));
 }
 
 void Inbox::on_detached() {
@@ -282,6 +376,7 @@ void Inbox::on_detached() {
   last_peer_ = peer();
   session_ = nullptr;
   answer_accepted_ = status_owed_ = false;
+  impasse_ = {};
 }
 
 }  // namespace taketurns

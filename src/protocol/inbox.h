@@ -1,6 +1,5 @@
 #pragma once
 
-#include "protocol/commit_history.h"
 #include "protocol/reassembly.h"
 #include "protocol/stream_end.h"
 
@@ -18,6 +17,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
 
   StreamState state() const override { return state_; }
   StreamStatus status() const override { return describe(); }
+  PeerDetails peer_details() const override { return details(sender_acknowledged_); }
   Cursor acknowledged() const override { return state_ == StreamState::finished ? committed_ : acknowledged_; }
   void abort(std::string_view reason) override { fail(ErrorCode::aborted, reason); }
   bool sender_is_deaf() const override { return context_.clock.now() < deaf_until_; }
@@ -28,12 +28,14 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   bool has_message() const override { return reassembly_.has_message(); }
   void commit(const Cursor& end) override;
   Cursor committed() const override { return committed_; }
+  void confirm_position() override;
+  void set_blocked(bool blocked) override { blocked_threads_ += blocked ? 1 : -1; }
 
   /// Handles an Offer whose binding `session` has not seen before.
   void on_offer(InboxTable& session, const Offer& offer);
   void on_offer_repeated();
   void on_progress(const Progress& progress);
-  void on_reset(const Reset& reset) { fail(reset); }
+  void on_reset(const Reset& reset);
   void on_detached();
 
   /// From now on, whoever calls post() sees to Reassembly::continue_post().
@@ -49,8 +51,15 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   void on_saved() override;
   bool needs_no_peer() const override;
   Waiting::For obstacle() const override;
+  Impasse impasse() const override { return impasse_; }
 
   bool admit(InboxTable& session, const Offer& offer);
+  bool is_stranger(const Offer& offer) const;
+  bool can_answer() const { return is_position_confirmed_ && settled_epoch() == fence_.credentials().peer_epoch; }
+  bool wants_more() const;
+  WaitToken blocked_send() const;
+  /// `cause` is replaced if the stream is over.
+  Detached detached(const Binding& binding, Detached::Cause cause) const;
   /// The latest sender epoch that is safe to reveal, which is normally the latest one on disk.
   uint64_t settled_epoch() const;
   void answer();
@@ -61,18 +70,25 @@ class Inbox final : public ReceiveStream, public StreamEnd {
 
   Reassembly reassembly_;
   Ring<Cursor> uncommitted_;  // The ends of the messages handed over since the last commit.
-  CommitHistory history_;
   Cursor committing_;
   Cursor committed_;
   Cursor acknowledged_;
   const bool prompt_commits_;
   uint64_t& ephemeral_epoch_;
   Time deaf_until_{};
+  bool is_position_confirmed_;
+  uint64_t sender_acknowledged_ = 0;
+  Time last_arrival_;  // Of anything from the attached sender. It is measured by Clock::awake().
+  // An application that has once done these has another thread, so its waits are no impasse.
+  bool commits_while_waiting_ = false;
+  bool receives_while_sending_ = false;
+  Impasse impasse_;
 
   InboxTable* session_ = nullptr;
   Binding binding_;
   std::optional<Address> last_peer_;
   Answer answer_;  // The position at the time of attaching, from which the sender resumes however late it hears.
+  std::optional<Time> answered_at_;
   bool answer_accepted_ = false;  // The sender has accepted the answer.
   bool caller_continues_posts_ = false;
   bool status_owed_ = false;

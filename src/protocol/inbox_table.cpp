@@ -17,8 +17,8 @@ void InboxTable::on_stream_frame(const Frame& frame) {
     Inbox* inbox = attached(progress->binding);
     inbox != nullptr ? inbox->on_progress(*progress) : send_detached(progress->binding);
   } else if (const auto* reset = std::get_if<Reset>(&frame)) {
-    if (Inbox* inbox = attached(reset->binding)) inbox->on_reset(*reset);
-    send(Detached{reset->binding});
+    Inbox* inbox = attached(reset->binding);
+    inbox != nullptr ? inbox->on_reset(*reset) : send_detached(reset->binding);
   }
 }
 
@@ -27,13 +27,16 @@ void InboxTable::on_offer(const Offer& offer) {
   if (offer.binding.slot >= slots_.size()) slots_.resize(offer.binding.slot + size_t{1});
   Slot& slot = slots_[offer.binding.slot];
   // A binding is attached at most once, because data that arrived for it while it was detached has been dropped.
-  if (offer.binding.number <= slot.binding) return send(Detached{offer.binding});
+  if (!offer.binding.follows(slot.binding)) return send_detached(offer.binding);
   if (slot.inbox != nullptr) slot.inbox->on_detached();
   slot.binding = offer.binding.number;
+  slot.cause = Detached::Cause::closed;
   slot.committed.reset();
   slot.inbox = nullptr;
   const auto inbox = context_.inboxes.find(offer.name);
-  inbox != context_.inboxes.end() ? inbox->second->on_offer(*this, offer) : send(Detached{offer.binding});
+  if (inbox != context_.inboxes.end()) return inbox->second->on_offer(*this, offer);
+  const std::optional<Reset> failure = context_.closed_receivers.reply_to(offer, context_.clock.now());
+  failure ? send(*failure) : send(Detached{offer.binding});
 }
 
 Inbox* InboxTable::attached(const Binding& binding) {
@@ -44,13 +47,14 @@ Inbox* InboxTable::attached(const Binding& binding) {
 void InboxTable::detach(const Detached& detached) {
   Slot& slot = slots_[detached.binding.slot];
   slot.inbox = nullptr;
+  slot.cause = detached.cause;
   slot.committed = detached.committed;
   send(detached);
 }
 
 void InboxTable::send_detached(const Binding& binding) {
   const bool current = binding.slot < slots_.size() && slots_[binding.slot].binding == binding.number;
-  send(Detached{.binding = binding, .committed = current ? slots_[binding.slot].committed : std::nullopt});
+  send(current ? Detached{binding, slots_[binding.slot].cause, 0, slots_[binding.slot].committed} : Detached{binding});
 }
 
 void InboxTable::send(const Frame& frame) {

@@ -31,7 +31,8 @@ class InboxTable {
     uint32_t binding = 0;
     bool owes_status = false;
     Inbox* inbox = nullptr;
-    std::optional<Cursor> committed;  // See Detached.
+    Detached::Cause cause = Detached::Cause::closed;  // These two are repeated from the inbox's own Detached.
+    std::optional<Cursor> committed;
   };
 
   InboxTable(Context& context, const Address& peer)

@@ -17,9 +17,11 @@ class Outbox final : public SendStream, public StreamEnd {
 
   StreamState state() const override { return state_; }
   StreamStatus status() const override { return describe(); }
+  PeerDetails peer_details() const override { return details(); }
   Cursor acknowledged() const override { return acknowledged_; }
   void abort(std::string_view reason) override { fail(ErrorCode::aborted, reason); }
   void report_disk_wait(Duration time) override { note_disk_wait(time); }
+  void set_blocked(bool blocked) override;
   void send(Payload message) override { enqueue(std::move(message), false); }
   void finish() override { enqueue({}, true); }
   Cursor queued() const override { return queue_.end(); }
@@ -36,6 +38,7 @@ class Outbox final : public SendStream, public StreamEnd {
   void on_frame(const Status& status);
   void on_frame(const Detached& detached);
   void on_frame(const Reset& reset);
+  void on_lost(const Fragment& fragment, Time sent);
 
   /// Returns the next fragment that may be sent, if any.
   std::optional<Fragment> peek(uint32_t max_length) {
@@ -52,15 +55,9 @@ class Outbox final : public SendStream, public StreamEnd {
   /// How far the stream has come under its current binding. Each new binding starts again from `offered`.
   enum class Attachment : uint8_t {
     offered,   ///< The receiver has not answered the Offer.
+    behind,    ///< The receiver has lost data. Nothing is done about it until that is saved.
     answered,  ///< The queue's digest has yet to be checked at the receiver's position, or the stream has failed.
     verified,  ///< The queue continues the receiver's bytes, so data may be sent.
-  };
-
-  /// How far the sender has come in telling the receiver of a saved end or a failure.
-  enum class Closing : uint8_t {
-    not_begun,
-    lingering,  ///< Requests are repeated until `linger_until_`.
-    done,       ///< The receiver knows, or the time has run out. No more requests are sent.
   };
 
   std::optional<Address> peer() const override;
@@ -69,30 +66,54 @@ class Outbox final : public SendStream, public StreamEnd {
   void on_saved() override;
   bool needs_no_peer() const override;
   Waiting::For obstacle() const override;
-  std::string_view describe_silence() const override;
+  void finish_alone() override;
+  bool is_blocked() const override { return queue_.blocked_since().has_value(); }
+  Impasse impasse() const override;
 
   /// The position that this or an earlier incarnation saved as acknowledged. The queue may not have reached it yet, and
   /// may turn out to hold other bytes.
   const Cursor& saved() const { return file_.saved().cursor; }
-  void unregister() noexcept;
-  void enqueue(Payload message, bool is_end);
-  void rebind();
-  void prepare_to_finish_alone();
-  void align();
-  void reconcile();
   bool has_answer() const { return attachment_ != Attachment::offered; }
   bool is_verified() const { return attachment_ == Attachment::verified; }
   bool is_replaying() const { return attachment_ == Attachment::answered && !seek_request_; }
+  /// Whether the saved peer was reached by the name that this incarnation was opened with.
+  bool knows_receiver() const;
+  /// Whether a receiver has acknowledged the end to this very incarnation.
+  bool has_delivered_end() const { return saved().ended && last_verified_commit_ && last_verified_commit_->ended; }
+
+  void unregister(const FrameWriter& last_words) noexcept;
+  void enqueue(Payload message, bool is_end);
+  void rebind();
+  void prepare_to_finish_alone();
+  bool admit(const Answer& answer);
+  void on_detached_when_over(const Detached& detached);
+  void follow_credit(const Credit& credit);
+  void report_to_burst();
+
+  // outbox_position.cpp compares the receiver's position with the sender's, and acknowledges.
+  Cursor acknowledged_at_opening() const;
+  void take_position(bool is_same_receiver);
+  void doubt_saved_end(const Cursor& committed);
+  void align();
+  void reconcile();
+  bool verify_position();
+  void save_verified_commit();
   void check_replay(const Cursor& commit);
   void follow_commit(const Cursor& committed);
   void follow_acknowledgement();
   void follow_hand_over(uint64_t messages);
   void diverge(const Cursor& place);
-  void report_to_burst();
-  void stop_lingering();
+
+  // outbox_requests.cpp decides when to ask the receiver, and what to say.
   void send_request();
   void request_soon();
   void request_early_if_blocked();
+  void linger();
+  void skip_gap_if_idle();
+  void watch_for_impasse(const Status& status, uint64_t handed_over);
+  Offer offer() const;
+  Progress progress() const;
+  FrameWriter last_words() const;
 
   OutboundFlow& flow_;
   const bool urgent_;
@@ -101,8 +122,8 @@ class Outbox final : public SendStream, public StreamEnd {
   std::optional<Cursor> seek_request_;
   std::optional<Cursor> last_verified_commit_;  // This keeps `verified_commit_` across changes of binding.
   Cursor acknowledged_;                         // This covers a queued message only if that very message was committed.
+  CommitHistory replayed_;                      // The ends of messages that were let go before they could be verified.
   uint64_t handed_over_ = 0;
-  Time unread_since_;  // Messages have waited since then, by Clock::awake(), and none has been handed over.
 
   Binding binding_;
   Attachment attachment_ = Attachment::offered;
@@ -111,14 +132,22 @@ class Outbox final : public SendStream, public StreamEnd {
   Cursor verified_commit_;         // The receiver's latest commit that is known to match this sender's bytes.
   Cursor reported_commit_;         // The latest verified commit that is saved here. Progress frames carry it.
   Credit credit_;
-  bool receiver_lacks_end_ = false;  // The receiver had not committed the end when it was last heard.
+  std::optional<Time> offered_at_;
+  Duration age_at_answer_{};
 
   Timer request_timer_;
   Timer early_request_timer_;  // This sends a request early, unless a new commit is heard first.
   Duration retry_interval_{};
   bool awaits_status_ = false;
-  Closing closing_ = Closing::not_begun;
-  Time linger_until_;  // This is measured by Clock::awake().
+
+  // These times are measured by Clock::awake().
+  Time last_queued_at_;
+  Time unread_since_;  // Messages have waited since then, and none has been handed over.
+  std::optional<Time> linger_until_;
+  Impasse::Kind mutual_wait_ = Impasse::Kind::none;
+  Time mutual_wait_began_;
+  Time mutual_wait_expires_;
+  bool sends_while_blocked_ = false;  // The application has another thread, which may end a wait for a commit.
 };
 
 }  // namespace taketurns

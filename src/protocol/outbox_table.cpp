@@ -1,5 +1,7 @@
 #include "protocol/outbox_table.h"
 
+#include <bit>
+
 #include "protocol/outbox.h"
 
 namespace taketurns {
@@ -13,8 +15,9 @@ Outbox* OutboxTable::find(const Binding& binding) const {
 
 uint16_t OutboxTable::add(Outbox& outbox) {
   if (free_.empty()) {
-    free_.push_back(static_cast<uint16_t>(slots_.size()));
+    free_.reserve(std::bit_ceil(slots_.size() + 1));  // Freeing a slot must need no memory.
     slots_.emplace_back();
+    free_.push_back(static_cast<uint16_t>(slots_.size() - 1));
   }
   const uint16_t slot = free_.back();
   free_.pop_back();
@@ -25,7 +28,6 @@ uint16_t OutboxTable::add(Outbox& outbox) {
 
 void OutboxTable::remove(const Outbox& outbox) {
   slots_[outbox.binding().slot].outbox = nullptr;
-  free_.push_back(outbox.binding().slot);
   if (!outbox.urgent()) --bulk_streams_;
 }
 

@@ -27,7 +27,10 @@ class OutboxTable {
 
   /// Returns the stream's slot.
   uint16_t add(Outbox& outbox);
+  /// The slot stays taken until it is freed.
   void remove(const Outbox& outbox);
+  void free(uint16_t slot) { free_.push_back(slot); }
+  Binding rebind(uint16_t slot) { return slots_[slot].binding = Binding{slot, slots_[slot].binding.number}.next(); }
 
   /// Call it after anything that may have given the stream something to send.
   void mark_ready(const Outbox& outbox);
@@ -41,6 +44,7 @@ class OutboxTable {
  private:
   struct Slot {
     Outbox* outbox = nullptr;
+    Binding binding;  // The latest one that was given out.
     std::array<bool, 2> is_listed{};
   };
 

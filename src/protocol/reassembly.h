@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/digest.h"
 #include "protocol/frames.h"
 #include "protocol/pins.h"
 #include "protocol/range_set.h"
@@ -10,13 +11,15 @@ namespace taketurns {
 /// Puts a stream's fragments together into messages, in posted buffers or its own.
 class Reassembly {
  public:
-  /// With no `crypto`, no digest is kept.
-  Reassembly(const Cursor& start, const ReceiverOptions& options, Crypto* crypto)
-      : handed_over_(start), window_(options.window), max_message_(options.max_message), crypto_(crypto) {
+  Reassembly(const Cursor& start, const ReceiverOptions& options, Digest function)
+      : handed_over_(start), window_(options.window), max_message_(options.max_message), function_(function) {
     forget_unreceived();
   }
 
   const Cursor& handed_over() const { return handed_over_; }
+  /// The end of the messages that are here whole.
+  const Cursor& whole() const { return whole_; }
+  void set_digest_kind(DigestKind kind) { function_.kind = kind; }
   Bytes window() const { return window_; }
   Credit credit() const;
   bool has_message() const { return whole_.messages > handed_over_.messages; }
@@ -40,8 +43,9 @@ class Reassembly {
   void post(std::span<std::byte> buffer);
   /// Requires has_message(). Throws Error(message_too_large).
   Message take();
-  /// Drops everything after handed_over(), from where the sender will resend.
+  /// These drop everything after handed_over(), and after whole().
   void forget_unreceived();
+  void forget_incomplete();
   void withdraw();
 
   /// A message that moves between the transport's memory and a posted buffer may take seconds to copy. Each of these
@@ -90,7 +94,7 @@ class Reassembly {
   // The sender keeps its credit for buffers that were withdrawn, so it may still send messages that would have fitted.
   uint64_t withdrawn_below_ = 0;
   size_t largest_withdrawn_ = 0;
-  Crypto* crypto_;
+  Digest function_;
   Pins pins_;  // This is destroyed first, so that it waits for tasks before the buffers are freed.
 };
 

@@ -21,7 +21,7 @@ void SendQueue::push(Payload payload, bool is_end) {
   const uint32_t unreceived = start.messages < next_.message ? 0 : length;
   messages_.push_back({std::move(payload), {start.messages + 1, start.bytes + length, 0, is_end}, unreceived});
   unreceived_ += Bytes(unreceived);
-  if (start.messages < next_.message) digest_until({start.messages + 1});
+  if (start.messages < next_.message || known_.must_check(start.bytes)) digest_until({start.messages + 1});
 }
 
 void SendQueue::reset(const Cursor& start) {
@@ -33,15 +33,24 @@ void SendQueue::reset(const Cursor& start) {
   next_ = digested_ = {start.messages};
   digest_ = start.digest;
   unreceived_ = {};
-  set_known_prefix(known_prefix_);
+  base_as_crc_ = function_ && function_.kind != DigestKind::crc64 ? std::optional(start.digest) : std::nullopt;
+  known_.start_at(start);
 }
 
-void SendQueue::set_known_prefix(const Cursor& prefix) {
-  known_prefix_ = prefix;
-  if (base_.bytes == prefix.bytes ? base_.digest != prefix.digest
-                                  : (base_.bytes < prefix.bytes ? base_ : prefix).ended) {
-    contradicted_ = true;
+bool SendQueue::matches_as_crc(const Cursor& place) const {
+  if (!base_as_crc_) return false;
+  Cursor own = before(place.messages);
+  own.digest = *base_as_crc_;
+  for (uint64_t message = base_.messages; message < place.messages; ++message) {
+    own.digest = extend_crc(own.digest, bytes_of(message));
   }
+  return own == place;
+}
+
+void SendQueue::switch_to_crc() {
+  function_.kind = DigestKind::crc64;
+  digest_ = base_.digest = std::exchange(base_as_crc_, std::nullopt).value_or(base_.digest);
+  digest_until(std::exchange(digested_, {base_.messages}));
 }
 
 void SendQueue::send_from(uint64_t message) {
@@ -62,6 +71,7 @@ void SendQueue::release_before(uint64_t message) {
     pins_.wait_for(base_.messages, base_.messages + 1);
     const Queued released = messages_.pop_front();
     base_ = released.end;
+    if (base_as_crc_) base_as_crc_ = extend_crc(*base_as_crc_, released.payload.bytes);
     losses_in_a_row_ = 0;
     unreceived_ -= Bytes(released.unreceived);  // The commit has overtaken the Ack of these bytes.
     received_ += Bytes(released.unreceived);
@@ -74,7 +84,7 @@ std::optional<Fragment> SendQueue::peek(uint32_t max_length, const Credit& credi
     const Fragment& lost = lost_.front();
     return Fragment{lost.message, lost.offset, std::min(lost.length, max_length)};
   }
-  if (!has_unsent() || lacks_credit(credit)) return std::nullopt;
+  if (!has_unsent() || lacks_credit(credit) || is_held_back()) return std::nullopt;
   const auto left = static_cast<uint32_t>(bytes_of(next_.message).size()) - next_.offset;
   return Fragment{next_.message, next_.offset, std::min(left, max_length)};
 }
@@ -87,6 +97,7 @@ void SendQueue::take(const Fragment& fragment) {
     if (lost.length == 0) lost_.pop_front();
     return;
   }
+  base_as_crc_.reset();
   // The digest runs ahead in steps that are long enough to be fast, and short enough to stay in the cache for the
   // cipher.
   constexpr uint64_t kDigestStep = 32 << 10;
@@ -131,9 +142,9 @@ void SendQueue::count_as_received(const Fragment& fragment) {
 }
 
 // Adjacent lost fragments are merged, because a short fragment from the middle of a message would end its batch.
-void SendQueue::on_lost(const Fragment& fragment) {
+void SendQueue::on_lost(const Fragment& fragment, Time sent) {
   if (has_arrived(fragment)) return count_as_received(fragment);
-  ++losses_in_a_row_;
+  if (losses_in_a_row_++ == 0) first_loss_sent_ = sent;
   if (Fragment* last = lost_.empty() ? nullptr : &lost_.back();
       last != nullptr && last->message == fragment.message && last->offset + last->length == fragment.offset) {
     last->length += fragment.length;
@@ -147,9 +158,10 @@ void SendQueue::digest_until(Position position) {
     Queued& queued = at(digested_.message);
     const ByteSpan bytes = queued.payload.bytes;
     const size_t stop = digested_.message == position.message ? position.offset : bytes.size();
-    if (crypto_ != nullptr) {
-      absorb(bytes.first(stop).subspan(digested_.offset), before(digested_.message).bytes + digested_.offset);
-      if (queued.end.ended && queued.end.bytes < known_prefix_.bytes) contradicted_ = true;
+    if (function_) {
+      const uint64_t offset = before(digested_.message).bytes + digested_.offset;
+      digest_ = known_.digest(function_, digest_, bytes.first(stop).subspan(digested_.offset), offset);
+      if (queued.end.ended) known_.on_end(queued.end.bytes);
     }
     if (digested_.message == position.message) {
       digested_ = position;
@@ -158,16 +170,6 @@ void SendQueue::digest_until(Position position) {
       digested_ = {digested_.message + 1};
     }
   }
-}
-
-void SendQueue::absorb(ByteSpan bytes, uint64_t offset) {
-  if (known_prefix_.ended && offset + bytes.size() > known_prefix_.bytes) contradicted_ = true;
-  if (offset < known_prefix_.bytes && known_prefix_.bytes <= offset + bytes.size()) {
-    digest_ = crypto_->extend_digest(digest_, bytes.first(known_prefix_.bytes - offset));
-    if (digest_ != known_prefix_.digest) contradicted_ = true;
-    bytes = bytes.subspan(known_prefix_.bytes - offset);
-  }
-  digest_ = crypto_->extend_digest(digest_, bytes);
 }
 
 }  // namespace taketurns

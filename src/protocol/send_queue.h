@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "protocol/digest.h"
+#include "protocol/known_prefix.h"
 #include "protocol/loss_recovery.h"
 #include "protocol/pins.h"
 
@@ -10,8 +12,9 @@ namespace taketurns {
 /// Holds a sender's messages until the receiver commits them. It chooses what to send next, and keeps their digest.
 class SendQueue {
  public:
-  /// With no `crypto`, no digest is kept.
-  SendQueue(const Cursor& start, Crypto* crypto) : crypto_(crypto) { reset(start); }
+  SendQueue(const Cursor& start, Digest function, const KnownPrefix& known = {}) : function_(function), known_(known) {
+    reset(start);
+  }
 
   /// These are the cursors before the first message held and after the last. The digest of end() may still be zero.
   const Cursor& base() const { return base_; }
@@ -29,12 +32,18 @@ class SendQueue {
   /// Whether any payload is in flight, or lost and yet to be sent again.
   bool has_outstanding() const;
   /// Whether the queued bytes differ from the known prefix.
-  bool contradicts_known_prefix() const { return contradicted_; }
+  bool contradicts_known_prefix() const { return known_.is_contradicted(); }
+  /// Whether the next message waits until enough is queued to check it against the known prefix.
+  bool is_held_back() const { return has_unsent() && !known_.lets_pass(at(next_.message).end.bytes); }
+  KnownPrefix& known_prefix() { return known_; }
+  const KnownPrefix& known_prefix() const { return known_; }
 
   void push(Payload payload, bool is_end);
   void reset(const Cursor& start);
-  /// Sets the length and digest of a prefix that the stream is known to have. It is checked when the digest reaches it.
-  void set_known_prefix(const Cursor& prefix);
+  /// Whether the digest before `place`, a message that has been digested, would be that place's as a CRC.
+  bool matches_as_crc(const Cursor& place) const;
+  /// Makes every digest a CRC. Nothing may have been sent.
+  void switch_to_crc();
   /// Sends from `message` on, which may not have been queued yet. Earlier ones are only digested.
   void send_from(uint64_t message);
   void release_before(uint64_t message);
@@ -46,7 +55,7 @@ class SendQueue {
   bool has_lost() const { return !lost_.empty(); }
   bool has_unsent() const { return next_.message < base_.messages + messages_.size(); }
   bool lacks_credit(const Credit& credit) const {
-    return has_unsent() && !credit.covers(next_.message, before(next_.message).bytes);
+    return has_unsent() && !credit.covers(next_.message, before(next_.message).bytes, is_end(next_.message));
   }
   ByteSpan bytes_of(uint64_t message) const { return at(message).payload.bytes; }
   bool is_end(uint64_t message) const { return at(message).end.ended; }
@@ -58,14 +67,17 @@ class SendQueue {
   Pins& pins() { return pins_; }
 
   void on_received(const Fragment& fragment);
-  void on_lost(const Fragment& fragment);
+  /// `sent` is measured by Clock::awake().
+  void on_lost(const Fragment& fragment, Time sent);
   /// The receiver has the first `messages` whole, even if copies of their fragments are lost.
   void on_handed_over(uint64_t messages);
-  /// Whether so much has been lost since anything arrived that the path seems to carry no data.
-  bool is_blocked() const { return losses_in_a_row_ >= kBlockingLosses; }
+  /// If several packets have been lost since anything arrived, when the first of them was sent.
+  std::optional<Time> blocked_since() const {
+    return losses_in_a_row_ >= kBlockingLosses ? std::optional(first_loss_sent_) : std::nullopt;
+  }
 
  private:
-  static constexpr uint64_t kBlockingLosses = 32;
+  static constexpr uint64_t kBlockingLosses = 3;
 
   struct Queued {
     Payload payload;
@@ -84,21 +96,21 @@ class SendQueue {
   void drop_needless_losses();
   void count_as_received(const Fragment& fragment);
   void digest_until(Position position);
-  void absorb(ByteSpan bytes, uint64_t offset);
 
-  Crypto* crypto_;
+  Digest function_;
+  KnownPrefix known_;
   Cursor base_;
   Ring<Queued> messages_;
   Ring<Fragment> lost_;
   uint64_t losses_in_a_row_ = 0;
+  Time first_loss_sent_;
   uint64_t arrived_ = 0;  // The receiver is known to have this many messages.
   Position next_;
   Position digested_;
   uint64_t digest_ = 0;
   Bytes unreceived_;
   Bytes received_;
-  Cursor known_prefix_;
-  bool contradicted_ = false;
+  std::optional<uint64_t> base_as_crc_;  // The base's digest as a CRC. It is kept until something is sent.
   Pins pins_;  // This is destroyed first, so that it waits for tasks before the messages are freed.
 };
 

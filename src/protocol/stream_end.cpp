@@ -34,10 +34,23 @@ Cursor resume_position(const std::string& name, const std::optional<Cursor>& giv
                           name));
 }
 
-Credentials new_incarnation(Crypto& crypto, const SavedState& saved) {
+std::string_view cause_of(Impasse::Kind kind) {
+  switch (kind) {
+    case Impasse::Kind::no_commit:
+      return "the sender waits for a commit, and the receiver waits for another message before it commits";
+    case Impasse::Kind::all_are_sending:
+      return "the applications wait for each other in a send or a flush, so none of them receives";
+    default:
+      return "the sender has yet to catch up with the receiver";
+  }
+}
+
+Credentials new_incarnation(Crypto& crypto, const SavedState& saved, bool durable) {
   Credentials own{.highest_epoch = saved.highest_epoch, .peer_epoch = saved.peer_epoch};
   crypto.randomize(std::as_writable_bytes(std::span(&own.incarnation, 1)));
   own.incarnation |= 1;
+  own.identity = saved.identity != 0 || !durable ? saved.identity : own.incarnation;
+  own.peer_identity = saved.peer.identity;
   return own;
 }
 
@@ -48,6 +61,8 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
       name_(std::move(name)),
       durable_(options.durable),
       seekable_(options.seekable),
+      label_(options.durable ? options.label : 0),
+      timeout_(timeout_of(options)),
       heartbeat_slack_(std::chrono::milliseconds(options.slow_heartbeat ? 1400 : 0)),
       file_(
           disk_for(context, name_, options), CursorFile::name_for(name_, role),
@@ -59,8 +74,11 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
           },
           timeout_of(options)),
       start_(resume_position(name_, options.resume_from, file_.saved().cursor)),
-      fence_(new_incarnation(context.platform.crypto, file_.saved())),
-      timeout_(timeout_of(options)),
+      fence_(new_incarnation(context.platform.crypto, file_.saved(), durable_), context.clock),
+      known_peer_(file_.saved().peer),
+      // A stream without bytes has no digest to keep.
+      digest_kind_(start_.bytes + file_.saved().cursor.bytes > 0 ? file_.saved().digest_kind : DigestKind::fingerprint),
+      is_in_doubt_(file_.saved().is_in_doubt),
       peer_role_(role == "sender" ? "receiver" : "sender"),
       last_heard_(context.clock.awake()),
       watchdog_(context.clock, [this] { watch(); }),
@@ -115,13 +133,18 @@ void StreamEnd::note_peer_waiting(const Waiting& waiting) {
 
 void StreamEnd::on_opening_heartbeat(const Waiting& waiting) {
   last_heard_ = context_.clock.awake();
+  peer_heard_ = true;
   refusal_.reset();
   note_peer_waiting(waiting);
 }
 
-void StreamEnd::on_heartbeat(const Waiting& waiting) {
+void StreamEnd::on_heartbeat(const Waiting& waiting, Duration unheard) {
   on_opening_heartbeat(waiting);
   peer_deaf_since_.reset();
+  last_heard_ -= unheard;
+  const Duration time_left = kStallAfter + heartbeat_slack_ - unheard;
+  if (state_ == StreamState::flowing) watchdog_.set_by(context_.clock.now() + time_left);
+  if (time_left <= Duration{}) return;
   if (state_ != StreamState::opening && (state_ != StreamState::stalled || is_obstructed())) return;
   enter(StreamState::flowing);
   watchdog_.set_now();
@@ -137,6 +160,15 @@ void StreamEnd::on_deaf_heartbeat(const Waiting& waiting) {
 
 void StreamEnd::mark_finished() {
   if (!is_over()) enter(StreamState::finished);
+}
+
+void StreamEnd::start_telling(Duration limit) {
+  telling_until_ = context_.clock.awake() + limit;
+  watchdog_.set_by(context_.clock.now() + limit);
+}
+
+void StreamEnd::stop_telling() {
+  if (std::exchange(telling_until_, std::nullopt)) notify();
 }
 
 void StreamEnd::fail(ErrorCode code, std::string_view cause) {
@@ -176,7 +208,9 @@ void StreamEnd::refuse(std::string_view cause) const {
 
 void StreamEnd::save(const Cursor& cursor, bool finished) {
   const bool was_writing = file_.is_writing();
-  file_.save({cursor, fence_.credentials().highest_epoch, fence_.credentials().peer_epoch, finished});
+  const Credentials& own = fence_.credentials();
+  file_.save(
+      {cursor, own.highest_epoch, own.peer_epoch, finished, own.identity, known_peer_, digest_kind_, is_in_doubt_});
   if (was_writing || !file_.is_writing()) return;
   write_began_ = context_.clock.awake();
   watch_wait();
@@ -209,6 +243,8 @@ void StreamEnd::enter_failure(ErrorCode code, std::string_view cause) {
   const std::string whom = name.empty() ? "" : fmt::format(", {} {}", peer_role_, name);
   error_.emplace(code, fmt::format("stream \"{}\"{}: {}", name_, whom, cause));
   enter(StreamState::failed);
+  // A peer that has been silent for the timeout gets only a moment more, since a later one must not be failed for it.
+  if (reason_for_peer_) start_telling(has_lasting_failure() ? timeout_ : kStallAfter);
   on_failed();
 }
 
@@ -222,28 +258,22 @@ Duration StreamEnd::peer_disk_wait() const {
   return peer_waiting_.time + (context_.clock.awake() - peer_waiting_heard_);
 }
 
-// Only the sender's wait for its application counts. A receiver that waits is merely slow, but a replaying sender
-// cannot acknowledge anything until its application queues more.
-Duration StreamEnd::replay_wait() const {
-  const Waiting sender = peer_role_ == "sender" ? peer_waiting_ : waiting();
-  return sender.what == Waiting::For::application ? sender.time : Duration{};
-}
-
 bool StreamEnd::is_obstructed() const {
-  return std::max({own_disk_wait(), peer_disk_wait(), replay_wait()}) >= kStallAfter;
+  return std::max({own_disk_wait(), peer_disk_wait(), impasse().time}) >= kStallAfter;
 }
 
 std::string StreamEnd::stall_cause() const {
   if (own_disk_wait() >= kStallAfter) return "this end's disk does not answer";
   if (peer_disk_wait() >= kStallAfter) return fmt::format("the {}'s disk does not answer", peer_role_);
   if (state_ != StreamState::stalled) return {};
-  if (silence() < kStallAfter && replay_wait() >= kStallAfter)
-    return "the sender has yet to catch up with the receiver";
-  return fmt::format("the {} is silent", peer_role_);
+  if (silence() < kStallAfter && impasse().time >= kStallAfter) return std::string(cause_of(impasse().kind));
+  return is_blocked() ? "the data does not reach the receiver" : fmt::format("the {} is silent", peer_role_);
 }
 
 void StreamEnd::watch() {
   fail_at_timeout();
+  if (telling_until_ && context_.clock.awake() >= *telling_until_) stop_telling();
+  if (telling_until_) watchdog_.set(context_.clock.now() + (*telling_until_ - context_.clock.awake()));
   if (is_over()) return;
   const Duration silent = silence();
   const bool obstructed = is_obstructed();
@@ -253,29 +283,35 @@ void StreamEnd::watch() {
   const Duration next = state_ == StreamState::flowing ? std::min(stall_after, timeout_) : timeout_;
   // Waking often lets the clock measure a pause of this process closely.
   watchdog_.set(context_.clock.now() + std::min({next - silent, stall_after, timeout_ / 4}));
-  if (obstructed || file_.is_writing() || replay_wait() > Duration{}) watch_wait();
+  if (obstructed || file_.is_writing() || impasse().time > Duration{}) watch_wait();
 }
 
 void StreamEnd::fail_at_timeout() {
-  const Duration replay = is_flushing_ ? replay_wait() : Duration{};
-  if (is_over() || std::max({silence(), own_disk_wait(), peer_disk_wait(), replay}) < timeout_) return;
-  if (needs_no_peer()) return mark_finished();
+  // The sender fails both ends at an impasse. One that is behind may still catch up, unless it waits for the receiver.
+  const Impasse stuck = peer_role_ == "receiver" ? impasse() : Impasse{};
+  const bool is_behind = stuck.kind == Impasse::Kind::sender_is_behind;
+  const Duration stuck_for = is_behind && !is_flushing_ ? Duration{} : stuck.time;
+  if (is_over() || std::max({silence(), own_disk_wait(), peer_disk_wait(), stuck_for}) < timeout_) return;
+  if (needs_no_peer()) return finish_alone();
   const std::string time = to_string(timeout_);
   if (own_disk_wait() >= timeout_) {
     fail(ErrorCode::storage, fmt::format("this end's disk has not answered for {}", time));
   } else if (peer_disk_wait() >= timeout_) {
     fail(ErrorCode::storage, fmt::format("the {}'s disk has not answered for {}", peer_role_, time));
+  } else if (silence() < timeout_ && !is_behind) {
+    fail(ErrorCode::aborted, fmt::format("{}, for {} now", cause_of(stuck.kind), time));
   } else if (silence() < timeout_) {
-    fail(ErrorCode::aborted,
-         fmt::format("the sender has waited {} for an acknowledgement, but cannot get one until it "
-                     "has queued again all that the receiver has. Queue that first, or make it seekable",
-                     time));
+    fail(ErrorCode::aborted, fmt::format("the sender has waited {} for an acknowledgement, but cannot get one until it "
+                                         "has queued again enough of its old messages to check them. Queue those first",
+                                         time));
   } else if (refusal_) {
     enter_failure(refusal_->code(), refusal_->what());  // No Reset is kept, since a later sender may be compatible.
   } else {
-    fail(ErrorCode::peer_silent, state_ == StreamState::opening
-                                     ? fmt::format("no {} with this key and stream answered in {}", peer_role_, time)
-                                     : fmt::format("the {} {} for {}", peer_role_, describe_silence(), time));
+    fail(ErrorCode::peer_silent,
+         state_ == StreamState::opening
+             ? fmt::format("no {} with this key and stream answered in {}", peer_role_, time)
+             : fmt::format("the {} {} for {}", peer_role_,
+                           is_blocked() ? "has taken in none of the data" : "has been silent", time));
   }
 }
 

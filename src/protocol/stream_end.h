@@ -2,14 +2,10 @@
 
 #include "protocol/context.h"
 #include "protocol/cursor_file.h"
+#include "protocol/digest.h"
 #include "protocol/fence.h"
 
 namespace taketurns {
-
-/// Whether `a` is an earlier position than `b`, even if the same bytes were split into different messages.
-inline bool is_before(const Cursor& a, const Cursor& b) {
-  return std::tie(a.bytes, a.ended, a.messages) < std::tie(b.bytes, b.ended, b.messages);
-}
 
 /// The timeout has a lower limit, because heartbeats are too far apart for a shorter one.
 inline Duration timeout_of(const StreamOptions& options) {
@@ -20,12 +16,14 @@ inline Duration timeout_of(const StreamOptions& options) {
 /// What the two ends of a stream have in common: saved state, fencing, and the state that the application sees.
 class StreamEnd {
  public:
+  static constexpr Duration kHeartbeat = std::chrono::milliseconds(200);
   static constexpr Duration kStallAfter = std::chrono::milliseconds(800);
 
   StreamEnd(const StreamEnd&) = delete;
   StreamEnd& operator=(const StreamEnd&) = delete;
   virtual ~StreamEnd();
 
+  const std::string& name() const { return name_; }
   /// The library's own counterpart of `on_change`. It is also called when the endpoint stops and when this end is
   /// destroyed. It must not throw or change the stream.
   void set_observer(std::function<void()> observer) { observer_ = std::move(observer); }
@@ -44,16 +42,26 @@ class StreamEnd {
   virtual void on_saved() = 0;
   /// Whether the stream is done even if the peer never speaks again.
   virtual bool needs_no_peer() const { return false; }
-  virtual std::string_view describe_silence() const { return "has been silent"; }
+  /// The timeout has passed, and the stream needs no peer.
+  virtual void finish_alone() { mark_finished(); }
+  /// Whether heartbeats pass, but data does not.
+  virtual bool is_blocked() const { return false; }
+  virtual Impasse impasse() const = 0;
   /// What blocks this end, apart from its disk.
   virtual Waiting::For obstacle() const = 0;
 
   StreamStatus describe() const;
+  PeerDetails details(uint64_t sender_acknowledged = 0) const {
+    return {peer_heard_, telling_until_.has_value(), sender_acknowledged, digest_kind_};
+  }
   Waiting waiting() const;
   const Waiting& peer_waiting() const { return peer_waiting_; }
   Duration own_disk_wait() const;
   bool is_over() const { return state_ == StreamState::finished || state_ == StreamState::failed; }
   Duration silence() const { return context_.clock.awake() - last_heard_; }
+  Digest digest_function() const { return {durable_ ? &context_.platform.crypto : nullptr, digest_kind_}; }
+  /// Whether a failed stream's peer should still be told once the stream is closed.
+  bool has_lasting_failure() const { return reason_for_peer_ && error_->code() != ErrorCode::peer_silent; }
   /// The Reset that the peer should get, if it should get one.
   std::optional<Reset> reset_for(const Binding& binding) const;
 
@@ -63,31 +71,43 @@ class StreamEnd {
   void note_disk_wait(Duration time);
   /// Call this when a wait begins that may turn into a stall.
   void watch_wait();
-  void on_heartbeat(const Waiting& waiting);
+  /// The peer has not had what this end sends for the time `unheard`, which counts as silence.
+  void on_heartbeat(const Waiting& waiting, Duration unheard = {});
   /// The peer is alive, but one end has yet to save the other's epoch. This ends the silence but leaves the state as it
   /// is.
   void on_opening_heartbeat(const Waiting& waiting);
   /// The peer reports that it has not heard this end for half of kStallAfter. This does not end the silence.
   void on_deaf_heartbeat(const Waiting& waiting);
   void mark_finished();
+  /// These two bracket the time in which a stream that is over repeats its last words.
+  void start_telling(Duration limit);
+  void stop_telling();
   void fail(ErrorCode code, std::string_view cause);
   void fail(const Reset& reset);
   void fail_as_superseded();
   void throw_if_failed() const;
   [[noreturn]] void refuse(std::string_view cause) const;
-  /// Saves the cursor together with the fence's epochs.
+  /// Saves the cursor together with the fence's epochs, and the rest of a SavedState.
   void save(const Cursor& cursor, bool finished = false);
 
   Context& context_;
   const std::string name_;
   const bool durable_;
   const bool seekable_;
+  const uint64_t label_;
+  const Duration timeout_;
   const Duration heartbeat_slack_;  // How much further apart than usual an idle stream's heartbeats are.
   CursorFile file_;
   const Cursor start_;  // The position from which this incarnation resumed.
   Fence fence_;
+  KnownPeer known_peer_;
+  DigestKind digest_kind_;
+  bool is_in_doubt_;  // See SavedState.
+  bool peer_heard_ = false;
+  std::optional<Time> telling_until_;  // This is measured by Clock::awake().
   StreamState state_ = StreamState::opening;
   bool is_flushing_ = false;
+  int blocked_threads_ = 0;
   std::optional<Error> refusal_;  // Why a peer was rejected during the current silence.
 
  private:
@@ -96,13 +116,11 @@ class StreamEnd {
   void enter_failure(ErrorCode code, std::string_view cause);
   void note_peer_waiting(const Waiting& waiting);
   Duration peer_disk_wait() const;
-  Duration replay_wait() const;
   bool is_obstructed() const;
   std::string stall_cause() const;
   void watch();
   void fail_at_timeout();
 
-  const Duration timeout_;
   const std::string_view peer_role_;
   std::optional<Error> error_;
   std::optional<std::string> reason_for_peer_;

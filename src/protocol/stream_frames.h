@@ -6,12 +6,15 @@
 
 namespace taketurns {
 
-/// Identifies one attachment of a stream to a session. Slots are reused, but the number only grows.
+/// Identifies one attachment of a stream to a session. Each slot counts its attachments from 1, and the count wraps.
 struct Binding {
   uint16_t slot = 0;
   uint32_t number = 0;
 
   bool operator==(const Binding&) const = default;
+  Binding next() const { return {slot, number == UINT32_MAX ? 1 : number + 1}; }
+  /// Whether this came after the slot's attachment of that number, which is zero if there was none.
+  bool follows(uint32_t other) const { return other == 0 || static_cast<int32_t>(number - other) > 0; }
   static void fields(auto& self, auto& codec) { codec(self.slot, self.number); }
 };
 
@@ -22,9 +25,15 @@ struct Credentials {
   uint64_t highest_epoch = 0;  // The highest known epoch of any incarnation of this end.
   uint64_t peer_incarnation = 0;
   uint64_t peer_epoch = 0;
+  uint64_t identity = 0;       // That of this end's state file. It is zero if the stream is ephemeral.
+  uint64_t peer_identity = 0;  // That of the last peer, which issued this end's epochs.
+  uint64_t epoch_on_disk = 0;  // What `highest_epoch` was at the opening, if that peer issued it.
+  Duration age{};              // The time since the opening, with any for which the process was frozen.
+  bool was_frozen = false;
 
   static void fields(auto& self, auto& codec) {
-    codec(self.incarnation, self.epoch, self.highest_epoch, self.peer_incarnation, self.peer_epoch);
+    codec(self.incarnation, self.epoch, self.highest_epoch, self.peer_incarnation, self.peer_epoch, self.identity,
+          self.peer_identity, self.epoch_on_disk, self.age, self.was_frozen);
   }
 };
 
@@ -36,8 +45,18 @@ struct Offer {
   std::string_view name;
   bool durable = false;
   Credentials credentials;
+  uint64_t label = 0;
+  uint64_t receiver_name = 0;   // See KnownPeer.
+  bool knows_receiver = false;  // The credentials' peer was reached by that name, and had `receiver_label`.
+  uint64_t receiver_label = 0;
+  bool has_delivered_end = false;  // That peer has acknowledged the end to this incarnation.
+  uint64_t acknowledged_bytes = 0;
+  DigestKind digest_kind = DigestKind::fingerprint;
 
-  static void fields(auto& self, auto& codec) { codec(self.binding, self.name, self.durable, self.credentials); }
+  static void fields(auto& self, auto& codec) {
+    codec(self.binding, self.name, self.durable, self.credentials, self.label, self.receiver_name, self.knows_receiver,
+          self.receiver_label, self.has_delivered_end, self.acknowledged_bytes, self.digest_kind);
+  }
 };
 
 /// The receiver has attached the stream, and gives its position.
@@ -48,10 +67,15 @@ struct Answer {
   Credentials credentials;
   bool seekable = false;
   Cursor committed;
-  Cursor handed_over;  // The application may yet commit up to here, so the sender goes on from here.
+  Cursor held;  // The application may yet commit up to here, so the sender goes on from here.
+  uint64_t handed_over = 0;
+  uint64_t label = 0;
+  DigestKind digest_kind = DigestKind::fingerprint;
+  Duration age_at_offer{};
 
   static void fields(auto& self, auto& codec) {
-    codec(self.binding, self.credentials, self.seekable, self.committed, self.handed_over);
+    codec(self.binding, self.credentials, self.seekable, self.committed, self.held, self.handed_over, self.label,
+          self.digest_kind, self.age_at_offer);
   }
 };
 
@@ -71,6 +95,30 @@ struct WaitReport {
   static void fields(auto& self, auto& codec) { codec(self.what, self.milliseconds); }
 };
 
+/// A wait that will not end unless one of the two applications does something else. The sender detects it.
+struct Impasse {
+  enum class Kind : uint8_t {
+    none,
+    sender_is_behind,  // Nothing can be checked until the sender's application queues more of its old messages.
+    no_commit,         // The sender flushes, and the receiver waits for another message before it commits.
+    all_are_sending,   // The receiver waits in a send or a flush, and in the end for this sender's application.
+  };
+
+  Kind kind = Kind::none;
+  Duration time{};
+
+  static void fields(auto& self, auto& codec) { codec(self.kind, self.time); }
+};
+
+/// See BlockedSends. Counting the hops makes a token die out once its stream no longer waits.
+struct WaitToken {
+  uint64_t value = 0;
+  uint8_t hops = 0;
+  Duration ring_age{};  // The time since it first came back to its stream, or zero.
+
+  static void fields(auto& self, auto& codec) { codec(self.value, self.hops, self.ring_age); }
+};
+
 /// The sender's heartbeat. The reply is a Status, a Detached or a Reset.
 struct Progress {
   static constexpr int kType = 18;
@@ -81,9 +129,12 @@ struct Progress {
   bool hears_receiver = false;
   WaitReport waiting;
   uint64_t replayed = 0;  // The number of messages queued so far if the receiver already has more, and else zero.
+  Impasse impasse;
+  Duration age_at_answer{};  // This is zero once a Status has come.
 
   static void fields(auto& self, auto& codec) {
-    codec(self.binding, self.receiver_epoch, self.acknowledged, self.hears_receiver, self.waiting, self.replayed);
+    codec(self.binding, self.receiver_epoch, self.acknowledged, self.hears_receiver, self.waiting, self.replayed,
+          self.impasse, self.age_at_answer);
   }
 };
 
@@ -98,13 +149,15 @@ struct Credit {
   uint64_t starting_below = 0;  // A message without a posted buffer must start below this offset.
 
   bool operator==(const Credit&) const = default;
-  bool covers(uint64_t message, uint64_t offset) const {
-    return message < messages_below && (message < posted_below || offset < starting_below);
+  /// The stream's end needs no room.
+  bool covers(uint64_t message, uint64_t offset, bool is_end = false) const {
+    return message < messages_below && (message < posted_below || offset < starting_below || is_end);
   }
   static void fields(auto& self, auto& codec) { codec(self.posted_below, self.messages_below, self.starting_below); }
 };
 
-/// The receiver's position and credit. Until each end has saved the other's epoch, only `waiting` is valid.
+/// The receiver's position and credit. Until each end has saved the other's epoch, only `committed` and `waiting`
+/// are valid.
 struct Status {
   static constexpr int kType = 19;
 
@@ -113,10 +166,14 @@ struct Status {
   Credit credit;
   bool finished = false;
   WaitReport waiting;
-  std::optional<Cursor> replayed;  // The commit that ended where Progress::replayed does, if it is remembered.
+  std::optional<Cursor> replayed;  // The last commit within Progress::replayed that is remembered.
+  Duration silence{};              // The time since anything came from the sender.
+  bool wants_more = false;         // The application waits for a message, and will not commit before it has one.
+  WaitToken blocked_send;
 
   static void fields(auto& self, auto& codec) {
-    codec(self.binding, self.committed, self.credit, self.finished, self.waiting, self.replayed);
+    codec(self.binding, self.committed, self.credit, self.finished, self.waiting, self.replayed, self.silence,
+          self.wants_more, self.blocked_send);
   }
 };
 
@@ -124,11 +181,21 @@ struct Status {
 struct Detached {
   static constexpr int kType = 20;
 
-  Binding binding;
-  uint64_t sender_epoch = 0;        // The latest epoch issued to a sender, if the stream is open here.
-  std::optional<Cursor> committed;  // The last commit of an ephemeral stream, in case its last Status was lost.
+  enum class Cause : uint8_t {
+    closed,    // The stream is not open here, or the binding is used up.
+    not_now,   // The sender must quote `sender_epoch`, or wait.
+    foreign,   // Likewise, but that epoch is from another history than the sender's. See Fence::is_foreign().
+    stranger,  // The two ends belong to different streams of this name.
+    failed,
+    finished,
+  };
 
-  static void fields(auto& self, auto& codec) { codec(self.binding, self.sender_epoch, self.committed); }
+  Binding binding;
+  Cause cause = Cause::closed;
+  uint64_t sender_epoch = 0;        // The latest epoch issued to a sender, if the stream is open here.
+  std::optional<Cursor> committed;  // The receiver's last commit, in case its last Status was lost.
+
+  static void fields(auto& self, auto& codec) { codec(self.binding, self.cause, self.sender_epoch, self.committed); }
 };
 
 /// Either end reports that the stream has failed.

@@ -45,6 +45,7 @@ class ApplicationTransport::End : public Kind {
 
   StreamState state() const override { return stream_->state(); }
   StreamStatus status() const override { return stream_->status(); }
+  PeerDetails peer_details() const override { return stream_->peer_details(); }
   Cursor acknowledged() const override { return stream_->acknowledged(); }
   void abort(std::string_view reason) override {
     transport_.change([&] { stream_->abort(reason); });
@@ -53,6 +54,7 @@ class ApplicationTransport::End : public Kind {
   void report_disk_wait(Duration time) override {
     transport_.change([&] { stream_->report_disk_wait(time); });
   }
+  void set_blocked(bool blocked) override { stream_->set_blocked(blocked); }
 
  protected:
   const HomeProcess home_;
@@ -111,6 +113,9 @@ class ApplicationTransport::ReceiveEnd final : public End<ReceiveStream> {
   }
   Cursor committed() const override { return stream_->committed(); }
   bool sender_is_deaf() const override { return stream_->sender_is_deaf(); }
+  void confirm_position() override {
+    transport_.change([&] { stream_->confirm_position(); });
+  }
 };
 
 void ApplicationTransport::run_next() {

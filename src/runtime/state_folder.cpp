@@ -14,7 +14,7 @@ namespace {
 
 constexpr const char* kLockFile = ".lock";
 constexpr mode_t kPrivateFile = S_IRUSR | S_IWUSR;
-constexpr Bytes kMaxStateFile{1 << 20};
+constexpr Bytes kMaxStateFile{1 << 20};  // Whatever lies beyond this is damage.
 
 Descriptor open_folder(const std::filesystem::path& path) {
   return Descriptor::open_private_file([&] { return open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC); });
@@ -99,9 +99,7 @@ std::vector<std::byte> StateFolder::read(const std::string& file) {
   while (const ssize_t length = TEMP_FAILURE_RETRY(::read(source.get(), block, sizeof block))) {
     require(length > 0, "read", file);
     contents.insert(contents.end(), block, block + length);
-    if (Bytes(contents.size()) > kMaxStateFile) {
-      throw Error(ErrorCode::storage, fmt::format("{} is far too long to be a state file", (path_ / file).string()));
-    }
+    if (Bytes(contents.size()) >= kMaxStateFile) break;
   }
   return contents;
 }

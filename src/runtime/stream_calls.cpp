@@ -46,7 +46,8 @@ bool SendCalls::is_ready_for(Bytes size) {
   const Bytes needed = total_cost_ + cost_of(size);
   if (stream_.seek_request() || costs_.empty() || needed <= queue_limit_) return true;
   if (stream_.note_full_queue() >= kGrowAfter) queue_limit_ = grown_limit_;
-  return needed <= queue_limit_;
+  // A stream that waits for old messages to check its queue against can send nothing until it has them.
+  return needed <= queue_limit_ || stream_.status().waiting.what == Waiting::For::application;
 }
 
 bool SendCalls::send(Payload message) {
@@ -103,7 +104,7 @@ std::optional<Message> ReceiveCalls::take() {
 bool ReceiveCalls::is_ready() const {
   require_working(stream_);
   if (stream_.has_message() || end_received_ || stream_.committed().ended) return true;
-  if (const Waiting sender = lacks_any_room_ ? stream_.status().peer_waiting : Waiting{};
+  if (const Waiting sender = lacks_any_room() ? stream_.status().peer_waiting : Waiting{};
       sender.what == Waiting::For::credit && sender.time >= timeout_) {
     throw Error(
         ErrorCode::invalid_argument,
@@ -115,7 +116,6 @@ bool ReceiveCalls::is_ready() const {
 void ReceiveCalls::post(std::span<std::byte> buffer) {
   stream_.post(buffer);
   ++buffers_posted_;
-  lacks_any_room_ = false;
 }
 
 bool ReceiveCalls::post_next(std::span<std::byte> buffer) {

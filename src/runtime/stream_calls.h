@@ -55,14 +55,14 @@ class SendCalls {
 class ReceiveCalls {
  public:
   ReceiveCalls(ReceiveStream& stream, const ReceiverOptions& options)
-      : stream_(stream), timeout_(options.timeout), lacks_any_room_(options.window == Bytes(0)) {}
+      : stream_(stream), timeout_(options.timeout), has_no_window_(options.window == Bytes(0)) {}
 
   /// The next message if it is here. Past the stream's end, that is the end again. Throws
-  /// Error(invalid_argument) once the sender has waited out the timeout for a receiver that never gives it room.
+  /// Error(invalid_argument) once the sender has waited out the timeout for a receiver that gives it no room.
   std::optional<Message> take();
   /// Whether take() would give a message. It throws what take() would.
   bool is_ready() const;
-  bool lacks_any_room() const { return lacks_any_room_; }
+  bool lacks_any_room() const { return has_no_window_ && buffers_posted_ == 0; }
   void post(std::span<std::byte> buffer);
   /// Posts the buffer for the very next message. False if the stream has ended, so that take() needs none.
   bool post_next(std::span<std::byte> buffer);
@@ -75,7 +75,7 @@ class ReceiveCalls {
  private:
   ReceiveStream& stream_;
   Duration timeout_;
-  bool lacks_any_room_;  // It has no window, and has never been given a buffer.
+  bool has_no_window_;
   size_t buffers_posted_ = 0;
   std::optional<Cursor> end_received_;
 };

@@ -33,6 +33,11 @@ struct StreamHandle::State : std::enable_shared_from_this<State> {
   template <typename Done>
   void wait_until(SharedReactor::Access& access, const Done& done, const Wait& wait, Time deadline,
                   std::string_view call) const {
+    const auto unblock = [](const State* state) {
+      if (state->is_open()) state->stream->set_blocked(false);
+    };
+    open().set_blocked(true);
+    const std::unique_ptr<const State, decltype(unblock)> blocked(this);
     if (!access.wait_for_core(std::cref(done), deadline, wait.stop)) throw cut_short(wait, describe(call));
   }
 

@@ -1,6 +1,5 @@
 #include "runtime/system_crypto.h"
 
-#include <isa-l/crc64.h>
 #include <sys/random.h>
 
 #include <functional>
@@ -8,6 +7,7 @@
 #include <vector>
 
 #include "runtime/descriptor.h"
+#include "runtime/fingerprint.h"
 #include "runtime/libgcrypt.h"
 #include "runtime/ocb_cipher.h"
 
@@ -64,9 +64,7 @@ class SystemCrypto final : public Crypto {
     }
   }
 
-  uint64_t extend_digest(uint64_t digest, ByteSpan bytes) override {
-    return crc64_ecma_refl(digest, octets(bytes.data()), bytes.size());
-  }
+  uint64_t extend_digest(uint64_t digest, ByteSpan bytes) override { return extend_fingerprint(digest, bytes); }
 
   std::optional<EphemeralKey> make_ephemeral_key() override {
     if (!exchange_ || exchange_->is_full()) exchange_ = std::make_shared<ReusedExchange>();

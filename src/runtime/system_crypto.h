@@ -6,7 +6,7 @@
 
 namespace taketurns {
 
-/// AES-128-OCB, HMAC-SHA256, CRC-64/XZ and the system's randomness. Threads may share one, except for
+/// AES-128-OCB, HMAC-SHA256, the fingerprint and the system's randomness. Threads may share one, except for
 /// make_ephemeral_key().
 std::unique_ptr<Crypto> make_system_crypto();
 

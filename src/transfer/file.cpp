@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <isa-l/crc64.h>
 #include <sys/file.h>
 #include <unistd.h>
 
@@ -26,14 +25,12 @@ void wait_for_next_tick() {
 
 }  // namespace
 
-uint64_t extend_digest(uint64_t digest, ByteSpan bytes) {
+uint64_t extend_digest(DigestKind kind, uint64_t digest, ByteSpan bytes) {
   static const std::unique_ptr<Crypto> crypto = make_system_crypto();
-  return crypto->extend_digest(digest, bytes);
+  return Digest{crypto.get(), kind}.extend(digest, bytes);
 }
 
-uint64_t checksum(std::string_view text) {
-  return crc64_ecma_refl(0, reinterpret_cast<const unsigned char*>(text.data()), text.size());
-}
+uint64_t checksum(std::string_view text) { return extend_crc(0, std::as_bytes(std::span(text))); }
 
 File::File(const std::filesystem::path& path, int flags, mode_t mode) : name_(path.string()) {
   const auto open = [&](int more) {
@@ -143,12 +140,12 @@ bool File::has_byte_at(uint64_t offset) const {
   return count > 0;
 }
 
-uint64_t File::digest_range(uint64_t digest, uint64_t begin, uint64_t end) const {
+uint64_t File::digest_range(DigestKind kind, uint64_t digest, uint64_t begin, uint64_t end) const {
   std::vector<std::byte> buffer(256 << 10);  // Stays in the processor's cache between the copy and the digest.
   for (; begin < end; begin += buffer.size()) {
     const std::span piece(buffer.data(), std::min<uint64_t>(buffer.size(), end - begin));
     read(begin, piece);
-    digest = extend_digest(digest, piece);
+    digest = extend_digest(kind, digest, piece);
   }
   return digest;
 }

@@ -7,13 +7,13 @@
 #include <span>
 #include <string_view>
 
-#include "protocol/platform.h"
+#include "protocol/digest.h"
 #include "runtime/descriptor.h"
 
 namespace taketurns::transfer {
 
 /// Continues a digest as Cursor::digest does. Any thread may call it.
-uint64_t extend_digest(uint64_t digest, ByteSpan bytes);
+uint64_t extend_digest(DigestKind kind, uint64_t digest, ByteSpan bytes);
 
 /// A checksum of a path or the like, which is the same in every release.
 uint64_t checksum(std::string_view text);
@@ -46,7 +46,7 @@ class File {
   void read(uint64_t offset, std::span<std::byte> bytes) const;
   bool has_byte_at(uint64_t offset) const;
   /// `digest` continued over the bytes from `begin` to `end`.
-  uint64_t digest_range(uint64_t digest, uint64_t begin, uint64_t end) const;
+  uint64_t digest_range(DigestKind kind, uint64_t digest, uint64_t begin, uint64_t end) const;
 
   /// Also starts the write-back, so that a later sync() has less to wait for.
   void write(uint64_t offset, ByteSpan bytes);

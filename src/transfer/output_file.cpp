@@ -25,20 +25,20 @@ OutputFile::OutputFile(const std::filesystem::path& path, std::filesystem::path 
   if (!claim_.start() || *claim_.start() > size()) disown();
 }
 
-void OutputFile::resume_at(const Cursor& place) {
+void OutputFile::resume_at(const Cursor& place, DigestKind kind) {
   if (place.ended) {
     disown();
-    return finish(place);
+    return finish(place, kind);
   }
   // After a failed sync the cache may show bytes that never reached the disk, also in the page where `place` lies.
   file_.drop_cache();
-  require_digest(place);
+  require_digest(place, kind);
   resumed_ = place.bytes > 0;
 }
 
-void OutputFile::store(const Message& message) {
+void OutputFile::store(const Message& message, DigestKind kind) {
   require_in_place();
-  if (message.end.ended) return finish(message.end);
+  if (message.end.ended) return finish(message.end, kind);
   const ByteSpan bytes = message.payload.bytes;
   const size_t held = length_already_held(message.end.bytes - bytes.size(), bytes);
   if (held == bytes.size()) return;
@@ -93,20 +93,20 @@ void OutputFile::keep_copy(uint64_t offset, ByteSpan bytes) const {
   }
 }
 
-void OutputFile::finish(const Cursor& end) {
+void OutputFile::finish(const Cursor& end, DigestKind kind) {
   if (size() != end.bytes) {
     const std::string difference = fmt::format("it has {} bytes, and the sender's has {}", size(), end.bytes);
     if (size() < end.bytes) refuse(difference);
     discard_from(end.bytes, difference);
   }
   // The file's times cannot tell another program's earlier writes from ours, so all of it is read again.
-  if (!file_.read_at_rest([&] { require_digest(end); })) refuse("another program keeps writing it");
+  if (!file_.read_at_rest([&] { require_digest(end, kind); })) refuse("another program keeps writing it");
   require_in_place();
   disown();
 }
 
-void OutputFile::require_digest(const Cursor& place) const {
-  if (file_.digest_range(0, 0, place.bytes) != place.digest) {
+void OutputFile::require_digest(const Cursor& place, DigestKind kind) const {
+  if (file_.digest_range(kind, 0, 0, place.bytes) != place.digest) {
     refuse(fmt::format("its first {} bytes differ from those received", place.bytes));
   }
 }

@@ -20,9 +20,9 @@ class OutputFile {
   /// Treats all that the file holds now as the user's, whatever the state folder says.
   void disown() { claim_.drop(); }
   /// Throws Error(diverged) unless the file holds what lies before `place`. Storing continues from there.
-  void resume_at(const Cursor& place);
+  void resume_at(const Cursor& place, DigestKind kind);
   /// Takes the stream's next message, or its end. Throws Error(diverged) or Error(storage).
-  void store(const Message& message);
+  void store(const Message& message, DigestKind kind);
   /// Throws Error(diverged) if the file was resized, moved or removed.
   void require_in_place() const;
   /// This may run concurrently with the other calls.
@@ -32,8 +32,8 @@ class OutputFile {
   size_t length_already_held(uint64_t offset, ByteSpan bytes);
   void discard_from(uint64_t offset, std::string_view difference);
   void keep_copy(uint64_t offset, ByteSpan bytes) const;
-  void finish(const Cursor& end);
-  void require_digest(const Cursor& place) const;
+  void finish(const Cursor& end, DigestKind kind);
+  void require_digest(const Cursor& place, DigestKind kind) const;
   [[noreturn]] void refuse(std::string_view difference) const;
 
   File file_;

@@ -24,10 +24,11 @@ class FileReceiver {
     stored_ = stream_->committed();
     if (stream_->state() == StreamState::finished) {
       // A finished stream cannot be aborted, so no sender may hear of it until the output has proved to be the file.
-      output_.resume_at(stored_);
+      output_.resume_at(stored_, digest_kind());
       begin(Phase::already_finished);
     } else {
-      writer_.run([this, place = stored_] { output_.resume_at(place); }, [this] { begin(Phase::receiving); });
+      writer_.run([this, place = stored_, kind = digest_kind()] { output_.resume_at(place, kind); },
+                  [this] { begin(Phase::receiving); });
     }
   }
 
@@ -93,7 +94,7 @@ class FileReceiver {
       piece = posted_.front();
       posted_.pop_front();
     }
-    writer_.run([this, message] { output_.store(message); },
+    writer_.run([this, message, kind = digest_kind()] { output_.store(message, kind); },
                 [this, piece, end = message.end] {
                   if (piece != nullptr) post(*piece);
                   stored_ = end;
@@ -120,6 +121,7 @@ class FileReceiver {
         });
   }
 
+  DigestKind digest_kind() const { return stream_->peer_details().digest_kind; }
   bool live() const { return stream_->state() != StreamState::failed && stream_->state() != StreamState::finished; }
 
   PiecePool pool_;

@@ -13,14 +13,15 @@ class FileSender {
   explicit FileSender(const SendOptions& options)
       : options_(options), source_(options.file), end_(options), receivers_(options.endpoint.state_folder) {
     open_stream({});
-    const Cursor saved = stream_->acknowledged();
+    const Cursor saved = stream_->queued();
     if (!saved.ended) receivers_.reset_to(options.to);
     Cursor start = saved;
     if (!receivers_.has(options.to)) {
       // The saved end was reached with another receiver. Reopening from the start makes the stream ask this one.
       open_stream(start = {});
     }
-    reader_.run([this, saved] { source_.confirm(saved); }, [this, start] { continue_from(start); });
+    reader_.run([this, saved, kind = stream_->peer_details().digest_kind] { source_.confirm(saved, kind); },
+                [this, start] { continue_from(start); });
   }
 
   Outcome run(const DiskWatchdog& watchdog) {
@@ -41,6 +42,7 @@ class FileSender {
     SenderOptions options;
     end_.set_stream_options(options, [this] { advance(); });
     options.resume_from = resume_from;
+    options.checks_source = true;
     stream_.reset();
     stream_ = end_.transport().open_sender(options_.to, kStreamName, std::move(options));
   }
@@ -50,20 +52,15 @@ class FileSender {
     phase_ = Phase::verifying;
     ++attempt_;
     const bool sought = stream_->seek_request() == place;
-    const Cursor saved = stream_->acknowledged();
-    if (sought && place.bytes <= saved.bytes) unproven_place_ = place.bytes;
-    reader_.run(
-        [this, place, lacks_end = sought && saved.ended && place != saved] {
-          if (lacks_end) receivers_.remove(options_.to);
-          source_.confirm(place);
-        },
-        [this, place] {
-          phase_ = place.ended ? Phase::end_queued : Phase::reading;
-          if (stream_->seek_request() == place) stream_->seek(place);
-          next_read_ = burst_end_ = place.bytes;
-          declared_ = false;
-          advance();
-        });
+    if (sought && place.bytes <= stream_->queued().bytes) unproven_place_ = place.bytes;
+    reader_.run([this, place, kind = stream_->peer_details().digest_kind] { source_.confirm(place, kind); },
+                [this, place] {
+                  phase_ = place.ended ? Phase::end_queued : Phase::reading;
+                  if (stream_->seek_request() == place) stream_->seek(place);
+                  next_read_ = burst_end_ = place.bytes;
+                  declared_ = false;
+                  advance();
+                });
   }
 
   void advance() {

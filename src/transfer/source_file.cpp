@@ -2,13 +2,15 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 namespace taketurns::transfer {
 
 SourceFile::SourceFile(const std::filesystem::path& path) : file_(File::open_to_read(path)), opened_as_(file_.stamp()) {
   require_stated_length();
 }
 
-void SourceFile::confirm(const Cursor& place) {
+void SourceFile::confirm(const Cursor& place, DigestKind kind) {
   const auto refuse = [&](const std::string& difference) {
     return Error(ErrorCode::diverged,
                  fmt::format("{} is not the file that this transfer began with: {}. To send it, use new state folders "
@@ -18,8 +20,8 @@ void SourceFile::confirm(const Cursor& place) {
   if (size() < place.bytes || (place.ended && size() != place.bytes)) {
     throw refuse(fmt::format("it has {} bytes, and {} were delivered", size(), place.bytes));
   }
-  if (place.bytes < place_.bytes) place_ = {};
-  const uint64_t digest = file_.digest_range(place_.digest, place_.bytes, place.bytes);
+  if (std::exchange(digest_kind_, kind) != kind || place.bytes < place_.bytes) place_ = {};
+  const uint64_t digest = file_.digest_range(kind, place_.digest, place_.bytes, place.bytes);
   require_unchanged();
   if (digest != place.digest) throw refuse(fmt::format("its first {} bytes differ from those delivered", place.bytes));
   place_ = place;
@@ -29,13 +31,13 @@ void SourceFile::read(std::span<std::byte> bytes) {
   file_.read(place_.bytes, bytes);
   require_unchanged();
   place_.bytes += bytes.size();
-  place_.digest = extend_digest(place_.digest, bytes);
+  place_.digest = extend_digest(digest_kind_, place_.digest, bytes);
 }
 
 // No stamp shows every write, so the file is read again. If that gives the same digest, it held these bytes meanwhile.
 void SourceFile::confirm_end() const {
   const auto compare = [&] {
-    if (file_.digest_range(0, 0, size()) != place_.digest) fail_as_changed();
+    if (file_.digest_range(digest_kind_, 0, 0, size()) != place_.digest) fail_as_changed();
   };
   if (!file_.read_at_rest(compare)) fail_as_changed();
   require_unchanged();

@@ -12,7 +12,7 @@ class SourceFile {
 
   uint64_t size() const { return opened_as_.size; }
   /// Throws unless the file begins with the bytes that lie before `place`, and ends there if `place` is the end.
-  void confirm(const Cursor& place);
+  void confirm(const Cursor& place, DigestKind kind);
   /// Reads on from the position that was last confirmed.
   void read(std::span<std::byte> bytes);
   /// After the last read, throws unless the file still is what was read.
@@ -26,6 +26,7 @@ class SourceFile {
 
   File file_;
   File::Stamp opened_as_;
+  DigestKind digest_kind_ = DigestKind::fingerprint;
   Cursor place_;
 };
 

@@ -216,9 +216,7 @@ burst = "100KB"
                                            "test.toml");
   taketurns::Run run = sim::play(scenario).run;
   EXPECT_THAT(audit_of(run).promises[1].breaches, testing::IsEmpty());
-  std::erase_if(run.logs[1], [](const LogEntry& entry) {
-    return entry.kind == LogKind::sender_stalled && entry.time > std::chrono::seconds(2);
-  });
+  std::erase_if(run.logs[1], [](const LogEntry& entry) { return entry.kind == LogKind::sender_stalled; });
   EXPECT_THAT(audit_of(run).promises[1].breaches, Contains(HasSubstr("flowing stream, 2.15s into a kill")));
 }
 

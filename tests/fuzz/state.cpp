@@ -15,7 +15,7 @@ void put_state(FuzzedDataProvider& input, Machine& machine, std::string_view rol
   for (const size_t offset : {size_t{0}, CursorFile::kCopyStride}) {
     const std::span copy = std::span(contents).subspan(offset, kStateCopySize);
     input.ConsumeData(&copy[sizeof(uint64_t)], input.ConsumeIntegralInRange<size_t>(0, 64));
-    if (input.ConsumeBool()) copy[sizeof(uint64_t)] = std::byte{CursorFile::kVersion};
+    if (input.ConsumeBool()) copy[sizeof(uint64_t)] = std::byte{1};
     if (input.ConsumeIntegral<uint8_t>() != 1) fix_checksum(name, copy);
   }
   if (input.ConsumeBool()) contents.resize(input.ConsumeIntegralInRange<size_t>(0, contents.size()));

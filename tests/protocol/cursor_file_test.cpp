@@ -12,8 +12,15 @@ namespace taketurns {
 namespace {
 
 const std::string kName = CursorFile::name_for("golden", "receiver");
-constexpr SavedState kOlder{{7, 5'000'000'000, 0x0123456789abcdef}, 3, 200};
-constexpr SavedState kNewer{{8, 5'000'000'000, 0x0123456789abcdef, true}, 3, 201, true};
+constexpr SavedState kOlder{{7, 5'000'000'000, 0x0123456789abcdef}, 3, 200, false, 11, {12, 13, 14}};
+constexpr SavedState kNewer{
+    {8, 5'000'000'000, 0x0123456789abcdef, true}, 3, 201, true, 11, {15, 16, 17}, DigestKind::crc64, true};
+
+SavedState as_version_1(const SavedState& state) {
+  return {state.cursor, state.highest_epoch, state.peer_epoch, state.finished, 0, {}, DigestKind::crc64};
+}
+
+SavedState state_at(uint64_t messages) { return {{messages, messages << 32, ~messages}}; }
 
 class CursorFileTest : public testing::Test {
  protected:
@@ -26,8 +33,9 @@ class CursorFileTest : public testing::Test {
     disk.put(name, std::move(contents));
     return CursorFile(&disk, name, nullptr).saved();
   }
-  static std::vector<std::byte> golden() {
-    std::ifstream file(TAKETURNS_SOURCE_DIR "/tests/protocol/state-version-1.bin", std::ios::binary);
+  static std::vector<std::byte> golden(int version = CursorFile::kVersion) {
+    std::ifstream file(TAKETURNS_SOURCE_DIR "/tests/protocol/state-version-" + std::to_string(version) + ".bin",
+                       std::ios::binary);
     std::vector<std::byte> bytes;
     for (char byte = 0; file.get(byte);) bytes.push_back(static_cast<std::byte>(byte));
     return bytes;
@@ -37,15 +45,19 @@ class CursorFileTest : public testing::Test {
   sim::SimulatedDisk disk{queue, {}, Random(1), [](const std::function<void()>& report) { report(); }};
 };
 
-TEST_F(CursorFileTest, ReadsVersion1) { EXPECT_EQ(load(golden()), kNewer); }
+TEST_F(CursorFileTest, ReadsVersion1) { EXPECT_EQ(load(golden(1)), as_version_1(kNewer)); }
 
-TEST_F(CursorFileTest, WritesVersion1) {
+TEST_F(CursorFileTest, ReadsVersion2) { EXPECT_EQ(load(golden()), kNewer); }
+
+TEST_F(CursorFileTest, WritesVersion2) {
   save(kOlder);
   save(kNewer);
   EXPECT_EQ(disk.files().at(kName), golden());
 }
 
 TEST_F(CursorFileTest, DamageToAnyByteLeavesTheOtherCopy) {
+  save(kOlder);
+  const size_t first_copy_size = disk.files().at(kName).size();
   const std::vector<std::byte> sound = golden();
   for (size_t i = 0; i < sound.size(); ++i) {
     std::vector<std::byte> contents = sound;
@@ -53,8 +65,49 @@ TEST_F(CursorFileTest, DamageToAnyByteLeavesTheOtherCopy) {
     EXPECT_EQ(load(contents), i < CursorFile::kCopyStride ? kNewer : kOlder) << i;
     contents = sound;
     contents.resize(i);
-    EXPECT_EQ(load(contents), i < kStateCopySize ? SavedState{} : kOlder) << i;
+    EXPECT_EQ(load(contents), i < first_copy_size ? SavedState{} : kOlder) << i;
   }
+}
+
+TEST_F(CursorFileTest, MigrationThatIsCutShortAtAnyByteLosesNothing) {
+  const std::vector<std::byte> old = golden(1);
+  load(old);
+  save(state_at(9));
+  const std::vector<std::byte> migrated = disk.files().at(kName);
+  ASSERT_EQ(migrated.at(sizeof(uint64_t)), std::byte{2}) << "an earlier release must refuse the file";
+  for (size_t written = 0; written < CursorFile::kCopyStride; ++written) {
+    std::vector<std::byte> contents = old;
+    std::copy_n(migrated.begin(), written, contents.begin());
+    EXPECT_THAT(load(contents), testing::AnyOf(as_version_1(kNewer), state_at(9))) << written;
+  }
+}
+
+TEST_F(CursorFileTest, KeepsTheLatestCommitsInBoundedSpace) {
+  // The worst batch leaves each page just over half full.
+  for (const uint64_t batch : {1, 73}) {
+    disk.replace({});
+    CursorFile file(&disk, kName, [](const std::optional<Error>&) {});
+    constexpr uint64_t kCount = 73 * 300;
+    for (uint64_t messages = 1; messages <= kCount; ++messages) {
+      if (messages % batch != 0) {
+        file.remember(state_at(messages).cursor);
+      } else {
+        file.save(state_at(messages));
+        queue.run_until(queue.now() + std::chrono::seconds(1));
+      }
+    }
+    const CursorFile reopened(&disk, kName, nullptr);
+    EXPECT_EQ(reopened.saved(), state_at(kCount));
+    for (uint64_t messages = kCount - CommitHistory::kMaxCommits; messages <= kCount; ++messages) {
+      ASSERT_EQ(reopened.history().last_within(messages), state_at(messages).cursor) << batch;
+    }
+    EXPECT_LE(disk.files().at(kName).size(), 1 << 20);
+  }
+}
+
+TEST_F(CursorFileTest, ForgetsTheCommitsThatAStreamHasGoneBackFrom) {
+  for (const uint64_t messages : {1, 2, 3, 1, 4}) save(state_at(messages));
+  EXPECT_EQ(CursorFile(&disk, kName, nullptr).history().last_within(3), state_at(1).cursor);
 }
 
 TEST_F(CursorFileTest, AnotherStreamsFileCountsAsEmpty) {
@@ -63,9 +116,9 @@ TEST_F(CursorFileTest, AnotherStreamsFileCountsAsEmpty) {
 
 TEST_F(CursorFileTest, LaterVersionIsRefused) {
   std::vector<std::byte> contents = golden();
-  contents.at(sizeof(uint64_t)) = std::byte{2};
+  contents.at(sizeof(uint64_t)) = std::byte{3};
   fix_checksum(kName, contents);
-  EXPECT_THAT([&] { load(contents); }, throws_error(ErrorCode::storage, "format 2"));
+  EXPECT_THAT([&] { load(contents); }, throws_error(ErrorCode::storage, "format 3"));
 }
 
 TEST_F(CursorFileTest, AnyStreamNameMakesAPlainFileName) {

@@ -32,7 +32,7 @@ class PinnedSendQueue : public testing::Test {
     }
   }
 
-  SendQueue queue_{{}, nullptr};
+  SendQueue queue_{{}, {}};
   std::array<Reader, 2> readers_;
 };
 
@@ -52,7 +52,7 @@ TEST_F(PinnedSendQueue, DroppingTheQueueWaitsForAllTasks) {
 }
 
 TEST(Reservations, AreFreeForAnotherSessionOnceCancelled) {
-  Reassembly reassembly({}, {}, nullptr);
+  Reassembly reassembly({}, {}, {});
   reassembly.add(0, {.message_length = 100}, std::array<std::byte, 10>{});
   Reader task;
   task.hold(reassembly.pins(), 0);

@@ -18,16 +18,16 @@ class SentMessages : public testing::Test {
     }
   }
   void lose_all() {
-    for (const Fragment& fragment : sent) queue.on_lost(fragment);
+    for (const Fragment& fragment : sent) queue.on_lost(fragment, {});
   }
   void expect_idle() {
-    EXPECT_FALSE(queue.is_blocked());
+    EXPECT_FALSE(queue.blocked_since());
     EXPECT_FALSE(queue.peek(1000, kPlenty));
     EXPECT_EQ(queue.unreceived(), Bytes());
   }
 
   const std::array<std::byte, 10> bytes{};
-  SendQueue queue{{}, nullptr};
+  SendQueue queue{{}, {}};
   std::vector<Fragment> sent;
 };
 
@@ -45,7 +45,7 @@ TEST_F(SentMessages, AreNotSentAgainOnceHandedOver) {
 
 TEST_F(SentMessages, AreNoLongerLostOnceHandedOver) {
   lose_all();
-  ASSERT_TRUE(queue.is_blocked());
+  ASSERT_TRUE(queue.blocked_since());
   queue.on_handed_over(kCount);
   expect_idle();
 }

@@ -132,10 +132,38 @@ TEST_F(Waits, OfASenderThatRepeatsAStepWithOtherBytesEndAtOnce) {
   EXPECT_EQ(failure_of(*sender), ErrorCode::diverged);
 }
 
-TEST_F(Waits, BehindAReceiverThatHasForgottenTheStepStallAndFailOnlyAFlush) {
+TEST_F(Waits, OfASenderThatFlushesEachStepEndAfterBothRestart) {
   deliver_steps();
+  b.host.lose_power();
   b.restart();
   sink = &b.open_sink(kHasty);
+  restart_on_empty_disk();
+  for (const std::vector<std::byte>& message : messages) EXPECT_TRUE(flushes(message));
+}
+
+TEST_F(Waits, OfARestartedSenderEndAtTheLastCommitThatItHasPassed) {
+  ReceiveStream& receiver = b.open_receiver({kHasty});
+  sender = &a.open_sender(b, kHasty);
+  for (int i = 0; i < 9; ++i) sender->send({messages[3]});
+  bed.run_for(50ms);
+  for (int i = 1; i <= 9; ++i) {
+    const Cursor end = receiver.receive().value().end;
+    if (i % 3 == 0) receiver.commit(end);
+  }
+  bed.run_for(50ms);
+  restart_on_empty_disk();
+  for (int i = 0; i < 7; ++i) sender->send({messages[3]});
+  bed.run_for(50ms);
+  EXPECT_EQ(sender->acknowledged().messages, 6);
+}
+
+TEST_F(Waits, BehindAReceiverThatHasForgottenTheStepStallAndFailOnlyAFlush) {
+  deliver_steps();
+  const Cursor place = sink->stream->committed();
+  b.host.kill();
+  b.host.disk().replace({});
+  b.restart();
+  sink = &b.open_sink({.durable = true, .timeout = 2s, .resume_from = place});
   restart_on_empty_disk();
   sender->send({messages[0]});
   bed.run_for(10s);

@@ -98,7 +98,7 @@ TEST_P(OtherVersion, IsNamedInTheSendersError) {
   EXPECT_THAT(sender.status().error->what(), HasSubstr("wire version " + std::to_string(GetParam())));
 }
 
-INSTANTIATE_TEST_SUITE_P(Versions, OtherVersion, testing::Values(1, 3));
+INSTANTIATE_TEST_SUITE_P(Versions, OtherVersion, testing::Values(1, 2, 4));
 
 TEST_F(Wire, WelcomeGrantsOnlyKnownFeaturesAndSkipsUnknownOptions) {
   std::optional<uint64_t> granted;

@@ -1,6 +1,9 @@
 #include <gtest/gtest.h>
 #include <openssl/evp.h>
 
+#include <set>
+
+#include "protocol/digest.h"
 #include "runtime/ocb_cipher.h"
 #include "runtime/system_crypto.h"
 #include "taketurns/key.h"
@@ -96,9 +99,28 @@ TEST(SystemCrypto, AuthenticatesWithHmacSha256) {
             "5bdcc146bf60754e6a042426089575c75a003f089d2739839dec58b964ec3843");
 }
 
-TEST(SystemCrypto, DigestIsCrc64WhereverTheBytesArePartedAt) {
+TEST(SystemCrypto, DigestIsNotCancelledByAChecksumInTheData) {
   const auto crypto = make_system_crypto();
-  EXPECT_EQ(crypto->extend_digest(0, to_vector("123456789")), 0x995d'c9bb'df19'39fa);
+  const std::function<uint64_t(ByteSpan)> checksums[] = {
+      [](ByteSpan body) { return extend_crc(0, body); }, [&](ByteSpan body) { return crypto->extend_digest(0, body); },
+      [&](ByteSpan body) { return ~crypto->extend_digest(0, body); },
+      [&](ByteSpan body) { return -crypto->extend_digest(0, body); }};
+  for (const auto& checksum_of : checksums) {
+    std::set<uint64_t> digests;
+    for (uint64_t seed = 0; seed < 100; ++seed) {
+      const ByteVector body = random_bytes(56, seed);
+      const uint64_t checksum = checksum_of(body);
+      digests.insert(crypto->extend_digest(crypto->extend_digest(0, body), std::as_bytes(std::span(&checksum, 1))));
+    }
+    EXPECT_EQ(digests.size(), 100);
+  }
+}
+
+TEST(SystemCrypto, DigestIsTheSameWhereverTheBytesArePartedAt) {
+  const auto crypto = make_system_crypto();
+  // These were worked out with Python's integers.
+  EXPECT_EQ(crypto->extend_digest(0, to_vector("123456789")), 0x18d91aa260ef5986);
+  EXPECT_EQ(crypto->extend_digest(0, ByteVector(1000)), 0x202c58022ca50258);
   const ByteVector bytes = random_bytes(3000);
   const ByteSpan all(bytes);
   for (size_t cut = 0; cut <= all.size(); ++cut) {

@@ -119,7 +119,7 @@ TEST(FolderDisk, NamesWhatItCannotUse) {
   std::filesystem::create_directory(folder / "folder");
   EXPECT_THAT([&] { FolderDisk(folder / "file", wake_nobody); }, throws_error(ErrorCode::storage, folder / "file"));
   FolderDisk disk(folder.path(), wake_nobody);
-  EXPECT_THAT([&] { disk.read("file", kForever); }, throws_error(ErrorCode::storage, "too long"));
+  EXPECT_EQ(disk.read("file", kForever).size(), 1 << 20);  // No record lies beyond.
   EXPECT_THAT([&] { disk.read("folder", kForever); }, throws_error(ErrorCode::storage, "Is a directory"));
 }
 

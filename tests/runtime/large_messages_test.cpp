@@ -97,7 +97,7 @@ TEST(Reassembly, AWithdrawnMessageIsNotCopiedBackUntilItIsTaken) {
   const ByteVector message = random_bytes(20 << 20);
   const size_t half = message.size() / 2;
   const auto length = static_cast<uint32_t>(message.size());
-  Reassembly reassembly({}, {}, nullptr);
+  Reassembly reassembly({}, {}, {});
   ByteVector first(message.size());
   reassembly.post(first);
   reassembly.add(0, {.message_length = length}, ByteSpan(message).first(half));

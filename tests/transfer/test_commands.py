@@ -463,9 +463,9 @@ class Closing(TransferTest):
         self.succeeds(self.transfer.recv())
         self.assertNotIn("heard", self.succeeds(sender))
         self.transfer.check_complete()
-        for address in (self.transfer.listen, first):
-            self.transfer.listen = address
-            self.assertRegex(self.succeeds(self.transfer.send()), "no receiver was heard")
+        self.assertRegex(self.succeeds(self.transfer.send("--timeout", "1500ms")), "no receiver was heard")
+        self.transfer.listen = first
+        self.fails(self.transfer.send("--timeout", "1500ms"), "peer_silent")
 
     def test_finished_state_is_no_proof_once_the_receiver_has_lost_the_file(self):
         self.completes()

@@ -26,7 +26,11 @@ class SendingApplication final : public Application {
     // A sender that names no place to resume from shows what its disk holds.
     std::optional<Cursor> place = std::exchange(options.resume_from, std::nullopt);
     stream_ = setup_.transport.open_sender(setup_.peer, facts().name, options);
-    const Cursor saved = stream_->acknowledged();
+    const Cursor saved = stream_->queued();
+    const auto& [sender, receiver] = facts().ends;
+    const bool may_doubt = receiver.lost_state() || facts().may_have_diverged() || receiver.aborted;
+    setup_.findings.require(stream_->acknowledged() == saved || (may_doubt && stream_->acknowledged() == Cursor{}),
+                            facts().name, "a sender shows what its disk holds, unless that is lost");
     // The transport can judge only the bytes that it is given.
     if (!source_->passes_through(place.value_or(saved), facts().varies_boundaries)) place = Cursor{};
     if (place) {
@@ -34,8 +38,9 @@ class SendingApplication final : public Application {
       stream_.reset();
       stream_ = setup_.transport.open_sender(setup_.peer, facts().name, options);
       const Cursor shown = stream_->acknowledged();
-      setup_.findings.require(shown == *place || shown == saved, facts().name,
-                              "a sender opens at the place that it names, or at its disk's");
+      setup_.findings.require(
+          shown == *place || shown == saved || (shown == Cursor{} && (may_doubt || sender.lost_state())), facts().name,
+          "a sender opens at the place that it names, or at its disk's");
     }
     const Bytes queue_limit(std::array{0, 5000, 256 << 20, 256 << 20}[setup_.random.below(4)]);
     calls_.emplace(*stream_, queue_limit, queue_limit);
@@ -91,7 +96,7 @@ class SendingApplication final : public Application {
   void seek(const Cursor& place) {
     setup_.findings.trace("{} seeks to {}", incarnation_->label, describe(place));
     setup_.findings.require(*held_ == 0, incarnation_->label, "a seek lets go of the queue");
-    setup_.findings.reach(place.bytes < stream_->acknowledged().bytes ? "receiver repaired" : "sender sought ahead");
+    setup_.findings.reach(place.bytes < stream_->queued().bytes ? "receiver repaired" : "sender sought ahead");
     next_.reset();
     if (source_->own_form_of(place) == place && !source_->passes_through(place, facts().varies_boundaries)) {
       return calls_->seek({.messages = UINT64_MAX});  // The same bytes, but in other messages.

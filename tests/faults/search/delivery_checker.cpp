@@ -96,8 +96,8 @@ void DeliveryChecker::on_acknowledged(Incarnation& end, const Cursor& place) {
   };
   if (place == end.acknowledged || (end.role == kReceiver && place.messages <= end.start.messages)) return;
   const Cursor before = std::exchange(end.acknowledged, place);
-  const bool is_repaired = end.role == kSender && stream_.repairable() && stream_.ends[kReceiver].lost_position;
-  require(reaches(place, before) || is_repaired, "acknowledgements go back only for a receiver that lost them");
+  const bool is_lost = end.role == kSender && stream_.ends[kReceiver].lost_position;
+  require(reaches(place, before) || is_lost, "acknowledgements go back only for a receiver that lost them");
   // A seek goes back to what the receiver was handed, all of which an earlier commit covered.
   if (!reaches(place, before) && !commits_asked_.contains(key(place))) return on_flushed(end, place);
   require(commits_asked_.contains(key(place)), "only what was committed is acknowledged");

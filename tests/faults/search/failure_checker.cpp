@@ -10,6 +10,12 @@ const Incarnation& present(const EndCase& end) {
                        [](const Incarnation& incarnation) { return !incarnation.superseded; });
 }
 
+bool seems_older_than_another(const Incarnation& end, const EndCase& own) {
+  return end.clock_jumps > Duration{} && std::ranges::any_of(own.incarnations, [&](const Incarnation& rival) {
+           return &rival != &end && rival.opened > end.opened - end.clock_jumps;
+         });
+}
+
 bool gave_up_a_flush(const StreamCase& stream, const Error& error) {
   return stream.ends[kSender].flushed_behind && error.code() == ErrorCode::aborted &&
          std::string_view(error.what()).find("for an acknowledgement") != std::string_view::npos;
@@ -56,7 +62,8 @@ bool FailureChecker::really_happened(const Incarnation& end, ErrorCode cause) co
       return own.aborted || peer.aborted ||
              (!stream_.durable && std::ranges::any_of(peer.incarnations, &Incarnation::is_over));
     case ErrorCode::fenced:
-      return peer.has_two_histories() || (own.had_two_at_once && !is_clear_successor(end));
+      return peer.has_two_histories() || (own.had_two_at_once && !is_clear_successor(end)) ||
+             seems_older_than_another(end, own);
     case ErrorCode::history_lost:
       return stream_.may_have_lost_history();
     case ErrorCode::diverged:
@@ -78,6 +85,7 @@ bool FailureChecker::is_clear_successor(const Incarnation& end) const {
 
 bool FailureChecker::may_hear_nothing(const Incarnation& end) const {
   if (end.superseded || (stream_.disturbed && !stream_.ends[end.role].outlasts_faults)) return true;
+  if (!stream_.durable && seems_older_than_another(present(stream_.ends[kSender]), stream_.ends[kSender])) return true;
   const Incarnation& peer = present(stream_.ends[other(end.role)]);
   const bool still_answers = stream_.durable && peer.role == kReceiver && peer.state == StreamState::finished &&
                              !stream_.ends[kSender].has_two_histories() && !stream_.ends[kReceiver].had_two_at_once;

@@ -173,6 +173,9 @@ void Node::jump_clock() {
   const Duration step = random_.up_to(random_.chance(0.5) ? Duration(500ms) : 1h);
   host().jump_clock(host().is_alive() || random_.chance(0.5) ? step : -step);
   present().last_seen_paused = world_.queue.now();
+  if (const auto applications = present().applications.lock()) {
+    for (const auto& application : *applications) application->note_clock_jump(step);
+  }
 }
 
 void Node::check_invariants() {

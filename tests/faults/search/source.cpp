@@ -1,6 +1,6 @@
 #include "faults/search/source.h"
 
-#include <isa-l/crc64.h>
+#include "runtime/fingerprint.h"
 
 namespace taketurns::faults {
 
@@ -32,8 +32,7 @@ Source Source::changed(Random& random) const {
 
 Cursor Source::own_form_of(const Cursor& place) const {
   const size_t length = std::min(place.bytes, bytes_.size());
-  return {place.messages, length, crc64_ecma_refl(0, reinterpret_cast<const uint8_t*>(bytes_.data()), length),
-          place.ended && length == bytes_.size()};
+  return {place.messages, length, extend_fingerprint(0, bytes().first(length)), place.ended && length == bytes_.size()};
 }
 
 bool Source::passes_through(const Cursor& place, bool any_cut) const {

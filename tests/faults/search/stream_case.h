@@ -17,6 +17,7 @@ struct Incarnation {
   Role role = kSender;
   std::string label;
   Time opened;
+  Duration clock_jumps{};  ///< By its own clock it was opened this much earlier, as if it had been frozen since.
   const Source* source = nullptr;  ///< A sender's.
   StreamState state = StreamState::opening;
   Time first_flowed = kNever;

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <isa-l/crc64.h>
+
+#include "protocol/platform.h"
+#include "taketurns/stream.h"
+
+namespace taketurns {
+
+/// Continues a CRC-64/XZ, which starts at zero.
+inline uint64_t extend_crc(uint64_t crc, ByteSpan bytes) {
+  return crc64_ecma_refl(crc, reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size());
+}
+
+/// The function behind one stream's Cursor::digest.
+struct Digest {
+  Crypto* crypto = nullptr;  ///< An ephemeral stream has none, and keeps no digest.
+  DigestKind kind = DigestKind::fingerprint;
+
+  explicit operator bool() const { return crypto != nullptr; }
+  uint64_t extend(uint64_t digest, ByteSpan bytes) const {
+    return kind == DigestKind::crc64 ? extend_crc(digest, bytes) : crypto->extend_digest(digest, bytes);
+  }
+};
+
+}  // namespace taketurns

@@ -1,0 +1,88 @@
+#include "protocol/fence.h"
+
+#include <algorithm>
+
+namespace taketurns {
+namespace {
+
+// A live holder finds a restarted peer within this time.
+constexpr Duration kHolderReturnsWithin = std::chrono::seconds(1);
+
+// Two hosts' clocks may run at rates that differ by up to this part.
+constexpr int kClockDriftDivisor = 1000;
+
+}  // namespace
+
+Fence::Fence(const Credentials& own, const Clock& clock)
+    : clock_(clock), opened_(clock.now()), opened_awake_(clock.awake()), own_(own) {
+  own_.epoch_on_disk = own.highest_epoch;
+}
+
+Credentials Fence::present() const {
+  Credentials credentials = own_;
+  credentials.age = age();
+  credentials.was_frozen = clock_.awake() - opened_awake_ < age();
+  return credentials;
+}
+
+Fence::Verdict Fence::admit(const Credentials& peer, uint64_t floor) {
+  if (is_superseded(peer)) return Verdict::peer_is_superseded;
+  const bool known = peer.incarnation == own_.peer_incarnation;
+  const bool foreign = is_foreign(peer);
+  // Two incarnations hold the same epoch only if the issuer lost its disk. The second to arrive gets a new epoch.
+  const bool clashes = own_.peer_incarnation != 0 && peer.epoch == own_.peer_epoch;
+  const bool newcomer = !known && (peer.epoch == 0 || clashes || foreign);
+  // A new incarnation must quote the epoch that it replaces. This is a compare-and-swap, which a delayed packet from
+  // a dead incarnation cannot win.
+  if (!known && (newcomer ? peer.highest_epoch : peer.epoch) < own_.peer_epoch) return Verdict::peer_is_stale;
+  if (newcomer && must_wait_for_holder(peer)) return Verdict::peer_is_stale;
+  if (peer.peer_incarnation == own_.incarnation) {
+    adopt_epoch(peer.peer_epoch);
+  } else {
+    if (foreign) own_.epoch = 0;  // This end is a newcomer to that peer, too.
+    if (observe_epoch(peer.peer_epoch)) return Verdict::superseded;
+  }
+  own_.peer_epoch = newcomer ? std::max(peer.highest_epoch, floor) + 1 : std::max(own_.peer_epoch, peer.epoch);
+  own_.peer_incarnation = peer.incarnation;
+  if (std::exchange(own_.peer_identity, peer.identity) != peer.identity) own_.epoch_on_disk = 0;
+  return Verdict::admitted;
+}
+
+// An incarnation that found the latest epoch on its disk was opened after that epoch's holder had attached.
+bool Fence::may_be_older_than_holder(const Credentials& peer) const {
+  const bool is_heir = peer.peer_identity == own_.identity && peer.epoch_on_disk >= own_.peer_epoch;
+  return peer.incarnation != own_.peer_incarnation && own_.peer_epoch != 0 && !is_heir;
+}
+
+// A packet's delay only makes its sender seem younger, so a true successor is never refused.
+bool Fence::is_superseded(const Credentials& peer) const {
+  return may_be_older_than_holder(peer) && holder_opened_ &&
+         peer.age - peer.age / kClockDriftDivisor > clock_.now() - *holder_opened_;
+}
+
+// After a restart this end does not know its holder's age, so a peer that has slept lets the holder come first.
+bool Fence::must_wait_for_holder(const Credentials& peer) const {
+  return may_be_older_than_holder(peer) && !holder_opened_ && peer.was_frozen && peer.age > age() &&
+         clock_.awake() - opened_awake_ < kHolderReturnsWithin;
+}
+
+bool Fence::is_foreign(const Credentials& peer) const {
+  return own_.peer_identity != 0 && own_.peer_identity != peer.identity && peer.peer_identity != 0 &&
+         peer.peer_identity != own_.identity;
+}
+
+void Fence::note_holders_age(Time sent, Duration age) {
+  holder_opened_ = std::max(holder_opened_.value_or(Time::min()), sent - age - age / kClockDriftDivisor);
+}
+
+void Fence::adopt_epoch(uint64_t epoch) {
+  own_.epoch = std::max(own_.epoch, epoch);
+  observe_epoch(epoch);
+}
+
+bool Fence::observe_epoch(uint64_t epoch) {
+  own_.highest_epoch = std::max(own_.highest_epoch, epoch);
+  return own_.epoch != 0 && epoch > own_.epoch;
+}
+
+}  // namespace taketurns

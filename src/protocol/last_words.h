@@ -1,0 +1,74 @@
+// What a closed stream still has to tell its peer: that it failed, or that its end was acknowledged.
+#pragma once
+
+#include <map>
+
+#include "protocol/frames.h"
+#include "protocol/timer.h"
+
+namespace taketurns {
+
+/// A closed stream is remembered for its timeout, but no longer than this.
+inline constexpr Duration kMaxLastWordsTime = std::chrono::seconds(60);
+
+/// Repeats the last requests of one flow's closed senders until the receiving endpoint replies. Each keeps its slot
+/// until then.
+class ClosedSenders {
+ public:
+  struct Hooks {
+    std::function<void(const FrameWriter&)> send;
+    std::function<void(uint16_t slot)> free_slot;
+  };
+
+  ClosedSenders(Clock& clock, Hooks hooks)
+      : clock_(clock), hooks_(std::move(hooks)), timer_(clock, [this] { repeat(); }) {}
+
+  /// `until` is measured by Clock::awake().
+  void add(const std::string& name, const Binding& binding, const FrameWriter& request, Time until);
+  void on_reply(const Binding& binding);
+  /// Gives up on this stream, if it is here. Its words must not reach a later stream of the same name.
+  void forget(std::string_view name);
+  /// Gives up on one stream, if there is any.
+  void forget_one();
+  void repeat_soon();
+
+ private:
+  struct Sender {
+    std::string name;
+    Binding binding;
+    FrameWriter request;
+    Time until;
+  };
+  using Senders = std::map<uint16_t, Sender>;
+
+  void repeat();
+  Senders::iterator remove(Senders::iterator sender);
+
+  Clock& clock_;
+  Hooks hooks_;
+  Senders senders_;  // By slot.
+  std::map<std::string, uint16_t, std::less<>> slots_;
+  Timer timer_;
+};
+
+/// The failures of an endpoint's closed receivers, for senders that have not heard of them.
+class ClosedReceivers {
+ public:
+  struct Failure {
+    uint8_t code = 0;
+    std::string reason;
+    uint64_t sender = 0;  ///< The incarnation that was attached. With none, any that was open at the time is told.
+    Time closed;
+    Time until;
+  };
+
+  void add(const std::string& name, Failure failure);
+  void forget(const std::string& name) { failures_.erase(name); }
+  std::optional<Reset> reply_to(const Offer& offer, Time now) const;
+
+ private:
+  std::map<std::string, Failure, std::less<>> failures_;
+  size_t size_after_sweep_ = 0;
+};
+
+}  // namespace taketurns

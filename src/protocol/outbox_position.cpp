@@ -1,0 +1,234 @@
+// The part of Outbox that compares the receiver's position with the sender's own bytes, and acknowledges them.
+#include <fmt/format.h>
+
+#include <cassert>
+
+#include "protocol/outbound_flow.h"
+#include "protocol/outbox.h"
+
+namespace taketurns {
+namespace {
+
+// After a repair, the same bytes may end after another number of messages.
+bool stands_at(const Cursor& a, const Cursor& b) {
+  return a == b || (a.ended && b.ended && a.bytes == b.bytes && a.digest == b.digest);
+}
+
+bool falls_short_of(const Cursor& a, const Cursor& b) { return is_before(a, b) && !stands_at(a, b); }
+
+}  // namespace
+
+Cursor Outbox::acknowledged_at_opening() const {
+  // State format 1 named no receiver.
+  if (is_in_doubt_ || (known_peer_.receiver_name != 0 && !knows_receiver())) return {};
+  if (!is_before(start_, saved())) return saved();
+  const std::optional<Cursor> remembered = file_.history().last_within(start_.messages);
+  return remembered.value_or(start_) == start_ ? start_ : Cursor{};
+}
+
+// Acts on a new Answer.
+void Outbox::take_position(bool is_same_receiver) {
+  const Cursor& committed = answer_.committed;
+  acknowledged_at_attach_ = file_.wanted().cursor;
+  const bool has_lost_data = falls_short_of(committed, acknowledged_at_attach_);
+  if (stands_at(committed, acknowledged_at_attach_)) {
+    is_in_doubt_ = false;
+  } else if (has_lost_data || acknowledged_at_attach_.ended || !is_same_receiver) {
+    is_in_doubt_ = acknowledged_at_attach_ != Cursor{};
+  }
+  save(acknowledged_at_attach_);
+  if (has_lost_data) {
+    attachment_ = Attachment::behind;
+    last_verified_commit_.reset();
+    acknowledged_ = is_same_receiver ? std::min(acknowledged_, committed, is_before) : Cursor{};
+    notify();
+  }
+  if (attachment_ != Attachment::behind || file_.saved().is_in_doubt) align();
+}
+
+// A receiver that has not answered may still show that it lacks the end.
+void Outbox::doubt_saved_end(const Cursor& committed) {
+  if (!durable_ || !saved().ended || stands_at(committed, saved()) || is_in_doubt_) return;
+  is_in_doubt_ = true;
+  save(file_.wanted().cursor);
+}
+
+// Moves the queue to the receiver's position, or asks the application to seek there.
+void Outbox::align() {
+  assert(has_answer());
+  attachment_ = Attachment::answered;
+  const Cursor place = answer_.held;
+  const bool can_repair = seekable_ && answer_.seekable;
+  if (!can_repair && is_before(answer_.committed, acknowledged_at_attach_)) {
+    return fail(ErrorCode::history_lost,
+                fmt::format("the receiver holds {} bytes in {} messages, but had acknowledged {} in {}",
+                            answer_.committed.bytes, answer_.committed.messages, acknowledged_at_attach_.bytes,
+                            acknowledged_at_attach_.messages));
+  }
+  if (seekable_ ? !can_repair && is_before(place, start_) : place.messages < queue_.base().messages) {
+    return fail(ErrorCode::history_lost, fmt::format("the receiver stands at byte {}, but the sender resumes at {}",
+                                                     place.bytes, std::max(start_.bytes, queue_.base().bytes)));
+  }
+  queue_.known_prefix().extend_to(acknowledged_at_attach_, queue_.base());
+  if (seek_request_) return;
+  const bool is_queued = place.messages >= queue_.base().messages && place.messages <= queue_.end().messages &&
+                         queue_.before(place.messages).bytes == place.bytes &&
+                         queue_.before(place.messages).ended == place.ended;
+  if (seekable_ && !is_queued) {
+    seek_request_ = place;
+    queue_.reset(queue_.base());
+    return notify();
+  }
+  queue_.send_from(place.messages);
+  if (std::exchange(handed_over_, answer_.handed_over) != handed_over_) notify();
+  reconcile();
+  flow_.on_data_ready(*this);
+}
+
+// Verifies the receiver's cursors against the queue's digests as far as those reach, and saves the verified commit.
+void Outbox::reconcile() {
+  assert(has_answer());
+  if (!is_verified() && !verify_position()) return;
+  const Cursor committed = answer_.committed;
+  // A commit within the verified bytes is valid even if the queue splits them into other messages. An ephemeral stream
+  // is never replayed, so all its commits are valid.
+  bool checked = is_verified() && (committed.messages <= answer_.held.messages || !durable_);
+  if (!checked && committed.messages >= queue_.base().messages && committed.messages <= queue_.digested()) {
+    if (queue_.before(committed.messages) != committed) return diverge(committed);
+    checked = true;
+  }
+  if (queue_.contradicts_known_prefix()) return;
+  const uint64_t first_held = queue_.base().messages;
+  if (checked) {
+    last_verified_commit_ = verified_commit_ = committed;
+    save_verified_commit();
+    if (!replayed_.places().empty()) replayed_.clear();
+  } else {
+    for (uint64_t message = first_held; message < std::min(committed.messages, queue_.digested()); ++message) {
+      replayed_.add(queue_.before(message + 1));
+    }
+  }
+  queue_.release_before(committed.messages);
+  if (queue_.base().messages != first_held) notify();
+  on_saved();
+}
+
+// Verifies the receiver's position if the queue reaches it. Returns false if the Answer is of no more use.
+bool Outbox::verify_position() {
+  const Cursor place = answer_.held;
+  const bool is_reached = queue_.digested() >= place.messages;
+  if (!is_reached && !queue_.end().ended) return true;
+  if (is_reached && queue_.before(place.messages) == place) {
+    attachment_ = Attachment::verified;
+    return true;
+  }
+  if (is_reached && saved().bytes == 0 && queue_.matches_as_crc(place)) {
+    // Both ends resume from cursors of state format 1, without the folders that would say so. The next Offer says it.
+    digest_kind_ = DigestKind::crc64;
+    queue_.switch_to_crc();
+    on_new_session();
+  } else {
+    diverge(place);
+  }
+  return false;
+}
+
+void Outbox::save_verified_commit() {
+  const Cursor before = file_.wanted().cursor;
+  if (falls_short_of(verified_commit_, before)) return;
+  is_in_doubt_ = false;
+  // Each message can then be checked as soon as it is queued again.
+  const auto remember = [&](const Cursor& place) {
+    if (is_before(before, place) && is_before(place, verified_commit_)) file_.remember(place);
+  };
+  const Ring<Cursor>& replayed = replayed_.places();
+  for (size_t index = replayed_.first_beyond(before.bytes); index < replayed.size(); ++index) remember(replayed[index]);
+  const uint64_t end = durable_ ? std::min(verified_commit_.messages, queue_.digested()) : 0;
+  for (uint64_t message = queue_.base().messages + 1; message < end; ++message) remember(queue_.before(message));
+  save(std::max(before, verified_commit_, is_before));
+}
+
+// Verifies an old commit within the queued messages, while the receiver is further ahead than the queue.
+void Outbox::check_replay(const Cursor& commit) {
+  const std::optional<Cursor> own =
+      commit.messages == queue_.base().messages ? queue_.base() : replayed_.last_within(commit.messages);
+  if (!own || own->messages != commit.messages || own->bytes != commit.bytes || queue_.contradicts_known_prefix())
+    return;
+  if (commit.messages <= verified_commit_.messages) return;
+  if (commit != *own) return diverge(commit);
+  last_verified_commit_ = verified_commit_ = commit;
+  save_verified_commit();
+  on_saved();
+}
+
+void Outbox::follow_commit(const Cursor& committed) {
+  assert(has_answer());
+  if (committed.messages <= answer_.committed.messages) return;
+  answer_.committed = committed;
+  early_request_timer_.cancel();
+  if (!seek_request_) reconcile();
+}
+
+void Outbox::follow_acknowledgement() {
+  Cursor place = acknowledged_;
+  if (last_verified_commit_ && !is_before(saved(), *last_verified_commit_)) {
+    place = *last_verified_commit_;
+  } else if (last_verified_commit_ && is_before(acknowledged_at_attach_, saved())) {
+    place = saved();  // Commits come faster than they are saved.
+  }
+  if (std::exchange(acknowledged_, place) != place) notify();
+}
+
+// An ephemeral stream never resends what the receiving application was handed, so it releases those messages.
+void Outbox::follow_hand_over(uint64_t messages) {
+  if (!(is_verified() || is_replaying()) || messages <= handed_over_) return;
+  handed_over_ = messages;
+  mutual_wait_ = Impasse::Kind::none;
+  unread_since_ = context_.clock.awake();
+  if (!durable_) queue_.release_before(messages);
+  notify();
+}
+
+void Outbox::on_saved() {
+  if (attachment_ == Attachment::behind) {
+    if (!file_.saved().is_in_doubt) return;
+    align();
+    on_queue_changed();
+  }
+  follow_acknowledgement();
+  const Cursor before = reported_commit_;
+  if (!is_before(saved(), verified_commit_)) {
+    reported_commit_ = verified_commit_;
+  } else if (is_before(acknowledged_at_attach_, saved())) {
+    reported_commit_ = saved();  // Commits come faster than they are saved.
+  }
+  const bool starting = has_answer() && credit_.messages_below == 0;
+  if (starting || (reported_commit_ != before && (durable_ || reported_commit_.ended))) request_soon();
+}
+
+// Without a word from the receiver, a saved end counts only for the very same messages, toward the very same peer.
+bool Outbox::needs_no_peer() const {
+  return has_delivered_end() ||
+         (saved().ended && queue_.end() == saved() && knows_receiver() && !is_in_doubt_ && !refusal_ && !seek_request_);
+}
+
+void Outbox::finish_alone() {
+  if (!has_delivered_end()) {
+    queue_.reset(saved());
+    acknowledged_ = saved();
+    context_.events.record(LogLevel::warning, EventKind::stream, peer(), [this] {
+      return fmt::format("stream \"{}\" was delivered in an earlier run, but no receiver has confirmed it now", name_);
+    });
+  }
+  mark_finished();
+}
+
+void Outbox::diverge(const Cursor& place) {
+  const std::string_view hint = digest_kind_ == DigestKind::crc64
+                                    ? ". It began under an earlier release, so a digest for it must be a CRC-64/XZ"
+                                    : "";
+  fail(ErrorCode::diverged,
+       fmt::format("the sender's first {} bytes are not the ones that the stream has carried{}", place.bytes, hint));
+}
+
+}  // namespace taketurns

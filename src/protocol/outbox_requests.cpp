@@ -1,0 +1,151 @@
+// The part of Outbox that decides when to ask the receiver, and what to tell it.
+#include "protocol/outbound_flow.h"
+#include "protocol/outbox.h"
+
+namespace taketurns {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kMaxRetry = 50ms;
+constexpr size_t kManyStreams = 1000;
+// How long a sender waits for the receiver to confirm that the end is acknowledged, before it shows as finished.
+constexpr Duration kLinger = 1s;
+// An application that has queued nothing for this long is taken to be waiting for the receiver.
+constexpr Duration kIdleAfter = 500ms;
+
+}  // namespace
+
+// The receiver sends each update only once. If that is lost, a blocked sender must not wait for the next heartbeat.
+void Outbox::request_early_if_blocked() {
+  const bool waits_for_commit = !durable_ && !queue_.has_unsent() && queue_.unreceived() == Bytes() &&
+                                queue_.end().messages > verified_commit_.messages;
+  if (!has_answer() || !(waits_for_commit || waits_for_credit())) return;
+  retry_interval_ = std::max(retry_interval_, flow_.reply_time() + 2 * kMaxAckDelay);
+  early_request_timer_.set_by(context_.clock.now() + retry_interval_);
+}
+
+void Outbox::request_soon() {
+  retry_interval_ = {};
+  awaits_status_ = false;
+  request_timer_.set_now();
+}
+
+void Outbox::send_request() {
+  early_request_timer_.cancel();
+  skip_gap_if_idle();
+  report_to_burst();
+  linger();
+  if (is_over() && !telling_until_) return;
+  const Time now = context_.clock.now();
+  FrameWriter frames;
+  if (!has_answer()) {
+    frames.add(offer());
+    offered_at_ = offered_at_.value_or(now);
+  }
+  if (const std::optional<Reset> failure = reset_for(binding_)) {
+    frames.add(*failure);
+  } else if (has_answer()) {
+    frames.add(progress());
+  }
+  flow_.request(frames);
+  awaits_status_ = true;
+  retry_interval_ = std::min(std::max(2 * retry_interval_, flow_.reply_time()), kHeartbeat);
+  // The retries of thousands of streams would themselves keep a busy peer from answering.
+  const bool is_pressing = context_.outboxes.size() < kManyStreams && !is_over();
+  request_timer_.set(now + std::min(retry_interval_, is_pressing ? kMaxRetry : kHeartbeat));
+}
+
+void Outbox::linger() {
+  if (is_over() || !has_delivered_end()) return;
+  linger_until_ = linger_until_.value_or(context_.clock.awake() + kLinger);
+  if (context_.clock.awake() < *linger_until_) return;
+  mark_finished();
+  start_telling(timeout_);
+}
+
+// The history keeps only the latest messages. Before those, an application that waits could never queue enough.
+void Outbox::skip_gap_if_idle() {
+  if (!is_verified() || !queue_.is_held_back() || queue_.known_prefix().knows_next_message()) return;
+  if (!is_flushing_ && context_.clock.awake() - last_queued_at_ < kIdleAfter) return;
+  queue_.known_prefix().skip_gap();
+  flow_.on_data_ready(*this);
+}
+
+Offer Outbox::offer() const {
+  return {.binding = binding_,
+          .name = name_,
+          .durable = durable_,
+          .credentials = fence_.present(),
+          .label = label_,
+          .receiver_name = durable_ ? flow_.peer_name() : 0,
+          .knows_receiver = durable_ && knows_receiver(),
+          .receiver_label = known_peer_.label,
+          .has_delivered_end = has_delivered_end(),
+          .acknowledged_bytes = file_.wanted().cursor.bytes,
+          .digest_kind = digest_kind_};
+}
+
+Progress Outbox::progress() const {
+  const uint64_t epoch = fence_.credentials().peer_epoch;
+  return {.binding = binding_,
+          .receiver_epoch = file_.saved().peer_epoch == epoch ? epoch : 0,
+          .acknowledged = reported_commit_,
+          .hears_receiver = is_over() || silence() < 2 * kHeartbeat + heartbeat_slack_,
+          .waiting = WaitReport::of(waiting()),
+          .replayed = is_replaying() ? queue_.end().messages : 0,
+          .impasse = impasse(),
+          .age_at_answer = credit_.messages_below == 0 ? age_at_answer_ : Duration{}};
+}
+
+// What the flow goes on repeating once this stream is closed.
+FrameWriter Outbox::last_words() const {
+  FrameWriter frames;
+  if (is_over() && !telling_until_) return frames;
+  if (has_lasting_failure()) {
+    frames.add(offer());
+    frames.add(reset_for(binding_).value());
+  } else if (has_answer() && reported_commit_.ended) {
+    frames.add(progress());
+  }
+  return frames;
+}
+
+Waiting::For Outbox::obstacle() const {
+  if (is_replaying() && queue_.end().messages > acknowledged_.messages) return Waiting::For::application;
+  if (!is_verified()) return Waiting::For::nothing;
+  if (queue_.is_held_back() && queue_.known_prefix().knows_next_message()) return Waiting::For::application;
+  return queue_.lacks_credit(credit_) ? Waiting::For::credit : Waiting::For::nothing;
+}
+
+Impasse Outbox::impasse() const {
+  const Waiting own = waiting();
+  if (own.what == Waiting::For::application) return {Impasse::Kind::sender_is_behind, own.time};
+  const Time now = context_.clock.awake();
+  if (mutual_wait_ == Impasse::Kind::none || now >= mutual_wait_expires_ || is_over()) return {};
+  return {mutual_wait_, now - mutual_wait_began_};
+}
+
+void Outbox::watch_for_impasse(const Status& status, uint64_t handed_over) {
+  if (blocked_threads_ == 0) return;
+  const Time now = context_.clock.awake();
+  // A wait that is made in slices has gaps, so one Status that does not show it is not its end.
+  const Time expires = now + kHeartbeat * 5 / 2 + heartbeat_slack_;
+  const auto note = [&](Impasse::Kind kind, Duration lasted) {
+    if (std::exchange(mutual_wait_, kind) != kind || now >= mutual_wait_expires_) mutual_wait_began_ = now - lasted;
+    mutual_wait_expires_ = expires;
+    watch_wait();
+  };
+  if (handed_over == queue_.end().messages) {
+    if (status.wants_more && is_flushing_ && !sends_while_blocked_) note(Impasse::Kind::no_commit, {});
+  } else if (now - unread_since_ >= kStallAfter) {
+    const WaitToken& heard = status.blocked_send;
+    const uint64_t own = fence_.credentials().incarnation;
+    const bool is_in_ring = heard.value == own || heard.ring_age > Duration{};
+    if (is_in_ring) note(Impasse::Kind::all_are_sending, std::min(heard.ring_age, now - unread_since_));
+    const Duration ring_age = heard.value == own ? now - mutual_wait_began_ : Duration{};
+    context_.blocked_sends.pass_on(heard.value > own ? heard : WaitToken{own, 0, ring_age}, now, expires);
+  }
+}
+
+}  // namespace taketurns
