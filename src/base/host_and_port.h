@@ -20,4 +20,9 @@ struct HostAndPort {
 
 Error unusable_address(std::string_view text, std::string_view cause);
 
+/// A lookup was answered, and the name has no address. Any other failure may be an outage of the name server.
+struct UnknownName : Error {
+  explicit UnknownName(const Error& error) : Error(error) {}
+};
+
 }  // namespace taketurns

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/host_and_port.h"
+
 namespace taketurns {
 namespace {
 
@@ -18,6 +20,8 @@ constexpr std::pair<Duration, Duration> kLookupInterval{250ms, 1s};
 constexpr std::pair<Duration, Duration> kAttemptTime{250ms, 1s};
 // An address that has worked is kept through a silence of this length, because a busy host can cause one.
 constexpr Duration kKeepAddressFor = 1s;
+// A responder that the name has already led to is doubted only for this long.
+constexpr Duration kPatienceWithKnownResponder = 1s;
 
 }  // namespace
 
@@ -32,7 +36,7 @@ Destination::Destination(Clock& clock, Network& network, const Peer& peer, std::
 
 std::string Destination::describe() const {
   if (name_.empty()) return to_string(*address_);
-  if (candidates_.empty()) {
+  if (candidates_.empty() || is_unknown_name_) {
     return fmt::format("{} ({})", name_, lookup_failure_.empty() ? "its lookup has not ended" : lookup_failure_);
   }
   std::vector<std::string> addresses(candidates_.size());
@@ -41,30 +45,77 @@ std::string Destination::describe() const {
 }
 
 void Destination::on_unanswered() {
-  if (name_.empty() || search_.due() != kNever) return;
+  if (name_.empty() || std::exchange(is_silent_, true)) return;
   lookup_interval_ = kLookupInterval.first;
   attempt_time_ = kAttemptTime.first;
   next_lookup_ = next_move_ = clock_.now() + (address_ ? kKeepAddressFor : Duration{});
-  search_.set(next_lookup_);
+  search_.set_by(next_lookup_);
 }
 
 void Destination::on_challenged() { next_move_ = std::max(next_move_, clock_.now() + kAttemptTime.second); }
 
 void Destination::on_answered(const Address& address) {
-  if (search_.due() == kNever) return;
-  search_.cancel();
-  lookup_ = {};
-  if (std::exchange(address_, address) != address) on_moved_();
+  if (!is_silent_ && answered_ == address) return;
+  is_silent_ = false;
+  answered_ = address;
+  if (!name_.empty() && !is_searching() && std::exchange(address_, address) != address) on_moved_();
+}
+
+// The flow's first lookup has only just ended, unless there was time for a second.
+void Destination::on_new_responder() {
+  if (answered_ || lookups_ > 1) responder_since_ = clock_.now();
+}
+
+bool Destination::vouches(Time opened, Duration patience) {
+  if (name_.empty()) return true;
+  const Time now = clock_.now();
+  const auto is_confirmed = [&] { return candidates_as_of_ >= responder_since_; };
+  const Duration interval = is_confirmed() ? kLookupInterval.second : kLookupInterval.first;
+  if (!lookup_.valid() &&
+      (lookup_began_ < responder_since_ || lookup_ended_ < opened || lookup_ended_ <= now - interval)) {
+    next_lookup_ = now;
+    take_lookup(now);
+    search_.set_now();
+  }
+  if (!lists(answered_)) {
+    if (std::exchange(stream_waits_until_, now + kLookupInterval.second) <= now) search_.set_now();
+    return false;
+  }
+  if (!is_confirmed()) return !is_unknown_name_ && now - responder_since_ >= patience;
+  return lookup_ended_ >= opened || now - lookup_began_ >= std::min(patience, kPatienceWithKnownResponder);
+}
+
+std::optional<Address> Destination::fallback() const {
+  return is_silent_ && address_ != answered_ && lists(answered_) ? answered_ : std::nullopt;
+}
+
+void Destination::return_to_fallback() {
+  if (!fallback()) return;
+  address_ = answered_;
+  on_challenged();
+  on_moved_();
+}
+
+bool Destination::lists(const std::optional<Address>& address) const {
+  return std::ranges::find(candidates_, address) != candidates_.end();
+}
+
+bool Destination::is_searching() const {
+  return is_silent_ || (clock_.now() < stream_waits_until_ && !lists(answered_));
 }
 
 void Destination::search() {
   const Time now = clock_.now();
   const std::optional<Address> before = address_;
-  take_lookup(now);
-  if (now >= next_move_ && !candidates_.empty()) try_next_address(now);
+  if (lookup_.valid() || is_searching()) take_lookup(now);
   poll_interval_ = std::min(2 * poll_interval_, kPollInterval.second);
-  search_.set(
-      std::min(lookup_.valid() ? now + poll_interval_ : next_lookup_, candidates_.empty() ? kNever : next_move_));
+  if (lookup_.valid()) search_.set(now + poll_interval_);
+  if (is_searching()) {
+    if (!candidates_.empty() && (now >= next_move_ || !lists(address_))) try_next_address(now);
+    search_.set_by(std::min(lookup_.valid() ? kNever : next_lookup_, candidates_.empty() ? kNever : next_move_));
+  } else {
+    address_ = answered_;
+  }
   if (address_ != before) on_moved_();
 }
 
@@ -73,6 +124,8 @@ void Destination::take_lookup(Time now) {
   try {
     if (!lookup_.valid()) {
       if (now < next_lookup_) return;
+      ++lookups_;
+      lookup_began_ = now;
       lookup_ = network_.look_up(name_);
       poll_interval_ = kPollInterval.first;
     }
@@ -80,10 +133,13 @@ void Destination::take_lookup(Time now) {
     std::vector<Address> found = lookup_.get();
     // Name servers rotate their answers. Adopting each new order could skip an address for ever.
     if (!std::ranges::is_permutation(found, candidates_)) candidates_ = std::move(found);
-    if (std::ranges::find(candidates_, address_) == candidates_.end()) next_move_ = now;
+    candidates_as_of_ = lookup_began_;
+    is_unknown_name_ = false;
   } catch (const std::runtime_error& error) {
     lookup_failure_ = error.what();
+    is_unknown_name_ |= dynamic_cast<const UnknownName*>(&error) != nullptr;
   }
+  lookup_ended_ = now;
   next_lookup_ = now + lookup_interval_;
   lookup_interval_ = std::min(2 * lookup_interval_, kLookupInterval.second);
 }

@@ -6,7 +6,8 @@
 namespace taketurns {
 
 /// Chooses the address that a flow connects to. If the peer was given by name, it resolves the name repeatedly while
-/// the peer is silent, and tries its addresses one after another. See journal/names.md.
+/// the peer is silent, and tries its addresses one after another. Another endpoint of the job may have taken an old
+/// address, so the name is also resolved before a stream attaches. See journal/names.md.
 class Destination {
  public:
   /// `on_moved` is called when address() has changed.
@@ -21,9 +22,24 @@ class Destination {
   void on_unanswered();
   /// A handshake with address() is under way, so the search waits for it to finish.
   void on_challenged();
+  /// The flow's session is at this address, and has been answered.
   void on_answered(const Address& address);
+  /// Call this before on_answered() if the session is with another endpoint than the last one.
+  void on_new_responder();
+
+  /// Whether a stream that was opened at `opened` may attach to the session, because the name still leads there. Ask
+  /// again for as long as the stream is unanswered. An outage of the name server holds it up only for `patience`.
+  bool vouches(Time opened, Duration patience);
+  /// Whether address() is tried although the session is answered, because the name has moved.
+  bool is_leaving() const { return !is_silent_ && address_ != answered_; }
+
+  /// The address that worked last, while the name's others are being tried.
+  std::optional<Address> fallback() const;
+  void return_to_fallback();
 
  private:
+  bool lists(const std::optional<Address>& address) const;
+  bool is_searching() const;
   void search();
   void take_lookup(Time now);
   void try_next_address(Time now);
@@ -32,17 +48,26 @@ class Destination {
   Network& network_;
   std::string name_;  // HOST:PORT. Empty if the peer was given by its address.
   std::optional<Address> address_;
+  std::optional<Address> answered_;
   std::function<void()> on_moved_;
+  bool is_silent_ = false;
+  Time responder_since_ = Time::min();  // Only a lookup that began since then speaks of the session's responder.
+  Time stream_waits_until_ = Time::min();
 
   std::vector<Address> candidates_;
   std::future<std::vector<Address>> lookup_;
+  int lookups_ = 0;
+  Time lookup_began_ = Time::min();
+  Time lookup_ended_ = Time::min();
+  Time candidates_as_of_ = Time::min();  // When the lookup that gave them began.
   std::string lookup_failure_;
+  bool is_unknown_name_ = false;
   Duration poll_interval_{};
   Duration lookup_interval_{};
   Duration attempt_time_{};
   Time next_lookup_;
   Time next_move_;
-  Timer search_;  // This timer is set for as long as the search lasts.
+  Timer search_;
 };
 
 }  // namespace taketurns

@@ -194,7 +194,7 @@ bool Inbox::admit(InboxTable& session, const Offer& offer) {
   }
   if (!durable_) {
     if (offer.credentials.epoch != 0 && offer.credentials.peer_incarnation != own.incarnation) {
-      return reset(ErrorCode::peer_restarted, "it has restarted, and the stream is ephemeral");
+      return reset(ErrorCode::peer_restarted, kEphemeralPeerRestarted);
     }
     if (own.epoch != 0 && offer.credentials.incarnation != own.peer_incarnation) {
       // The new sender must wait until the application reopens the stream.

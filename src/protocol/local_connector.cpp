@@ -20,11 +20,26 @@ bool LocalConnector::start(const Address& peer) {
                                       LocalOutbound::Callbacks{callbacks_.on_reply, [this] { on_state_changed(); }});
   attempt_was_stopped_ = false;
   attempt_deadline_ = kNever;
+  responder_ = 0;
   return true;
 }
 
-bool LocalConnector::on_challenged(const Address& peer) {
+bool LocalConnector::on_unanswered(const Address& peer) {
+  if (!attempt_ || attempt_->state() != LocalSession::State::established ||
+      !context_.platform.local_peers->is_bound_to(peer, key_)) {
+    return false;
+  }
+  return on_challenged(peer, attempt_->responder());
+}
+
+bool LocalConnector::on_challenged(const Address& peer, uint64_t responder) {
   start(peer);
+  responder_ = responder;
+  if (attempt_ && attempt_->state() == LocalSession::State::established) {
+    const bool is_responder = attempt_->responder() == responder;
+    on_state_changed();
+    return is_responder;
+  }
   const Time now = context_.clock.awake();
   attempt_deadline_ = std::min(attempt_deadline_, now + kAcceptTimeout);
   if (attempt_ && now >= attempt_deadline_ && !attempt_->has_heard_peer()) {
@@ -50,13 +65,14 @@ void LocalConnector::reset() {
 
 void LocalConnector::on_state_changed() {
   using State = LocalSession::State;
-  if (attempt_ && attempt_->state() == State::established) {
+  const bool is_decided = attempt_ && attempt_->state() == State::established && responder_ != 0;
+  if (is_decided && attempt_->responder() == responder_) {
     session_ = std::move(attempt_);
     failures_ = 0;
     session_->start();
     return callbacks_.on_session_changed(session_.get());
   }
-  const bool has_failed = attempt_ && attempt_->state() == State::ended;
+  const bool has_failed = is_decided || (attempt_ && attempt_->state() == State::ended);
   const bool has_ended = session_ && session_->state() == State::ended;
   if (has_failed) {
     attempt_.reset();

@@ -5,7 +5,7 @@
 namespace taketurns {
 
 /// Opens and owns a flow's shared-memory session if the peer is on this host. If that fails, the flow falls back to
-/// UDP.
+/// UDP. The peer's port may be forwarded elsewhere, so a Hello decides whether the link leads to the peer.
 class LocalConnector {
  public:
   struct Callbacks {
@@ -19,9 +19,12 @@ class LocalConnector {
 
   /// Returns whether this call has begun an attempt.
   bool start(const Address& peer);
+  /// No Hello has been answered, as behind a firewall. A link is then used if its endpoint is bound to the peer's very
+  /// address. Returns whether that has begun a session.
+  bool on_unanswered(const Address& peer);
   /// The peer has answered a Hello, so it is running and has no session with this flow. Returns whether to wait for
   /// shared memory, and leave the UDP handshake unfinished.
-  bool on_challenged(const Address& peer);
+  bool on_challenged(const Address& peer, uint64_t responder);
   /// Ends the attempt that is under way. It may be called while the sessions are being served.
   void stop();
   /// Call this when the flow gets a session over UDP.
@@ -38,6 +41,7 @@ class LocalConnector {
   std::unique_ptr<LocalOutbound> attempt_;
   std::unique_ptr<LocalOutbound> session_;
   bool attempt_was_stopped_ = false;
+  uint64_t responder_ = 0;  // The identity of the endpoint that has answered a Hello during this attempt, if any.
   Time attempt_deadline_ = kNever;  // This is measured by Clock::awake().
   int failures_ = 0;                // Failed attempts since the flow last got a session.
 };

@@ -21,6 +21,8 @@ class LocalOutbound final : public LocalSession, public FlowSession {
 
   /// Call this once the flow has adopted the session, so that the streams' bindings refer to it.
   void start() { is_started_ = true; }
+  /// The identity of the responder's endpoint, with which its token begins.
+  uint64_t responder() const { return read_header<uint64_t>(responder_token()); }
   bool transmit(size_t budget) override;
 
   const Address& peer() const override { return link().peer(); }

@@ -62,6 +62,8 @@ class LocalPeers {
 
   /// Whether a local peer with this key listens at the address now. This endpoint counts as one.
   virtual bool includes(const Address& peer, const Key& key) = 0;
+  /// Whether one is bound to this very address, and not to a wildcard.
+  virtual bool is_bound_to(const Address& peer, const Key& key) = 0;
   /// Returns null if no other endpoint listens at the address, or if no memory can be shared with it.
   virtual std::unique_ptr<LocalLink> connect(const Address& peer, const Key& key) = 0;
   /// Learns of new and closed links. The core calls it at the start of each poll.

@@ -19,6 +19,7 @@ LocalSession::LocalSession(Context& context, std::unique_ptr<LocalLink> link, co
     : endpoint_(context), link_(std::move(link)), key_(key), role_(role) {
   Nonce& token = role == Role::initiator ? tokens_.initiator : tokens_.responder;
   token = context.handshake.fresh_nonce();
+  if (role == Role::responder) std::ranges::copy(bytes_of(context.handshake.identity()), token.begin());
   link_->write({{LinkRecord::Kind::token}, token});
   context.local_sessions.push_back(this);
 }

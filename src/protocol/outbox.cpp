@@ -146,6 +146,7 @@ void Outbox::on_frame(const Answer& answer) {
   if (!admit(answer)) return;
   attachment_ = Attachment::answered;
   answer_ = answer;
+  responder_ = flow_.responder();
   age_at_answer_ = fence_.age();
   linger_until_.reset();
   on_heartbeat({});
@@ -230,6 +231,9 @@ void Outbox::on_frame(const Detached& detached) {
   // The receiver has closed after committing everything, or another one has its address by now.
   if (has_delivered_end() && (!durable_ || detached.cause == Cause::finished || detached.cause == Cause::stranger)) {
     mark_finished();
+  }
+  if (!durable_ && !is_over() && responder_ != 0 && responder_ != flow_.responder()) {
+    return on_frame(Reset{binding_, static_cast<uint8_t>(ErrorCode::peer_restarted), kEphemeralPeerRestarted});
   }
   if (detached.cause == Cause::stranger) {
     refusal_.emplace(label_ != 0 ? ErrorCode::diverged : ErrorCode::peer_silent,

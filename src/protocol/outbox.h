@@ -125,6 +125,7 @@ class Outbox final : public SendStream, public StreamEnd {
   CommitHistory replayed_;                      // The ends of messages that were let go before they could be verified.
   uint64_t handed_over_ = 0;
 
+  uint64_t responder_ = 0;  // The identity of the endpoint that answered last.
   Binding binding_;
   Attachment attachment_ = Attachment::offered;
   Answer answer_;                  // This is valid once answered. Its `committed` follows each Status.

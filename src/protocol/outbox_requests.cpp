@@ -38,8 +38,9 @@ void Outbox::send_request() {
   linger();
   if (is_over() && !telling_until_) return;
   const Time now = context_.clock.now();
+  const bool may_ask = has_answer() || flow_.may_offer(fence_.age(), timeout_ / 4);
   FrameWriter frames;
-  if (!has_answer()) {
+  if (may_ask && !has_answer()) {
     frames.add(offer());
     offered_at_ = offered_at_.value_or(now);
   }
@@ -48,7 +49,7 @@ void Outbox::send_request() {
   } else if (has_answer()) {
     frames.add(progress());
   }
-  flow_.request(frames);
+  if (may_ask) flow_.request(frames);
   awaits_status_ = true;
   retry_interval_ = std::min(std::max(2 * retry_interval_, flow_.reply_time()), kHeartbeat);
   // The retries of thousands of streams would themselves keep a busy peer from answering.

@@ -198,6 +198,8 @@ struct Detached {
   static void fields(auto& self, auto& codec) { codec(self.binding, self.cause, self.sender_epoch, self.committed); }
 };
 
+inline constexpr std::string_view kEphemeralPeerRestarted = "it has restarted, and the stream is ephemeral";
+
 /// Either end reports that the stream has failed.
 struct Reset {
   static constexpr int kType = 21;

@@ -109,6 +109,11 @@ InterfaceIndex interface_at(const Address& local) {
   return 0;
 }
 
+bool is_on_this_host(const Address& address) {
+  const std::optional<NetlinkMessage> route = ask_route(address, Address(), 0, 0);
+  return route && route->header<rtmsg>().rtm_type == RTN_LOCAL;
+}
+
 Rate nic_rate_at(const Address& local) { return rate_of(interface_at(local)); }
 
 bool must_name_interface(const Address& peer, const Address& from, InterfaceIndex own) {

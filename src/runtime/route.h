@@ -23,6 +23,8 @@ std::optional<HostRoute> find_route(const Address& peer, const Address& from = A
                                     InterfaceIndex by = 0);
 /// The interface that has the address `local`.
 InterfaceIndex interface_at(const Address& local);
+/// Whether the kernel delivers packets for this address to this host.
+bool is_on_this_host(const Address& address);
 /// The rate of that interface, or of the NIC beneath it.
 Rate nic_rate_at(const Address& local);
 

@@ -82,6 +82,8 @@ std::vector<Address> Address::resolve_all(std::string_view text) {
   const addrinfo hints{.ai_socktype = SOCK_DGRAM};
   addrinfo* first = nullptr;
   if (const int failure = getaddrinfo(parts.host.c_str(), nullptr, &hints, &first)) {
+    if (failure == EAI_NONAME || failure == EAI_NODATA)
+      throw UnknownName(unusable_address(text, gai_strerror(failure)));
     throw unusable_address(text, gai_strerror(failure));
   }
   const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(first, freeaddrinfo);

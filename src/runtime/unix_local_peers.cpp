@@ -88,6 +88,12 @@ bool UnixLocalPeers::includes(const Address& peer, const Key& key) {
   return found;
 }
 
+bool UnixLocalPeers::is_bound_to(const Address& peer, const Key& key) {
+  bool found = false;
+  attempt([&] { found = UnixSocket(group_).connect(name_for(peer, key)); });
+  return found;
+}
+
 // An endpoint connects to itself only to test this host's firewall, so that flow must stay on UDP.
 std::unique_ptr<LocalLink> UnixLocalPeers::connect(const Address& peer, const Key& key) {
   std::unique_ptr<LocalLink> link;

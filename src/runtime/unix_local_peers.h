@@ -25,6 +25,7 @@ class UnixLocalPeers final : public LocalPeers {
   void on_refusal(std::function<void(const Address&)> action) { on_refusal_ = std::move(action); }
 
   bool includes(const Address& peer, const Key& key) override;
+  bool is_bound_to(const Address& peer, const Key& key) override;
   std::unique_ptr<LocalLink> connect(const Address& peer, const Key& key) override;
   void refresh() override;
   std::unique_ptr<LocalLink> accept() override;

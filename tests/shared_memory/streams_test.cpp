@@ -60,6 +60,18 @@ TEST_F(LocalStreams, UseSharedMemoryOnlyIfBothEndsAskForIt) {
   EXPECT_EQ(transport_between(options(loopback(), {}), options(loopback(), {})), FlowTransport::udp);
 }
 
+TEST_F(LocalStreams, FollowAForwardedPortPastAnEndpointThatListensThere) {
+  const std::string forward = R"(nft 'add table ip t; add chain ip t c { type nat hook output priority -100; };
+      add rule ip t c ip daddr 127.0.0.1 udp dport 7000 dnat to 127.0.0.1:7001')";
+  const auto test = [&] {
+    Endpoint from(options());
+    const Endpoint bystander(options(Address::ipv4(0, 7000)));
+    Endpoint to(options(loopback(7001)));
+    EXPECT_EQ(send_one(from, to, loopback(7000)), FlowTransport::udp);
+  };
+  if (!in_own_network(forward, test)) GTEST_SKIP() << "needs a network namespace";
+}
+
 TEST_F(LocalStreams, CarryMessagesOfAllSizesBothWaysAtOnce) {
   const std::vector<size_t> sizes{0, 1, 63, 64, 65'535, 65'536, 65'537, 1 << 20, 0, 9'000'001, 13, 5'000'000};
   Endpoint left(options());

@@ -1,0 +1,171 @@
+// Whoever answers at an address with the job's key need not be the peer that a stream is meant for.
+#include "base/host_and_port.h"
+#include "protocol/handshake.h"
+#include "protocol/session_keys.h"
+#include "protocol/two_machines.h"
+
+namespace taketurns {
+namespace {
+
+class PeerIdentity : public testing::Test, protected TwoMachines {
+ protected:
+  PeerIdentity() {
+    a.host.set_name_server([this](const std::string&) {
+      std::promise<std::vector<Address>>& answer = answers_.emplace_back();
+      a.transport->call_at(a.transport->now() + lookup_time_, [&answer, addresses = addresses_] {
+        const UnknownName unknown(unusable_address("worker", "no such name"));
+        addresses.empty() ? answer.set_exception(std::make_exception_ptr(unknown)) : answer.set_value(addresses);
+      });
+      return answer.get_future();
+    });
+  }
+  ~PeerIdentity() override { senders_.clear(); }
+
+  SendStream& open_by_name(const StreamOptions& options, const std::string& name = "s") {
+    return *senders_.emplace_back(a.transport->open_sender(std::string("worker:7000"), name, {options}));
+  }
+  /// Returns a durable stream that is attached to `b`, and has sent nothing.
+  SendStream& attach() {
+    b.open_sink(kDurable);
+    SendStream& sender = open_by_name(kDurable);
+    EXPECT_NE(bed.run_until([&] { return sender.state() == StreamState::flowing; }), kForever);
+    return sender;
+  }
+  Duration time_to_deliver(SendStream& sender, const Sink& sink) {
+    const size_t before = sink.messages.size();
+    sender.send({messages[0]});
+    return bed.run_until([&] { return sink.messages.size() > before; });
+  }
+
+  Machine& c_ = bed.add_machine();
+  std::vector<Address> addresses_{b.host.address()};
+  Duration lookup_time_ = 1ms;
+  std::deque<std::promise<std::vector<Address>>> answers_;
+  std::vector<std::unique_ptr<SendStream>> senders_;
+};
+
+TEST_F(PeerIdentity, ANewSessionWaitsForTheNameEvenIfItsServerIsSlow) {
+  SendStream& sender = attach();
+  addresses_ = {c_.host.address()};
+  lookup_time_ = 2s;
+  b.restart();
+  const Sink& wrong = b.open_sink(kDurable);
+  EXPECT_NE(time_to_deliver(sender, c_.open_sink(kDurable)), kForever);
+  EXPECT_THAT(wrong.messages, testing::IsEmpty());
+}
+
+TEST_F(PeerIdentity, ANameThatIsGoneDoesNotLeadToItsOldAddress) {
+  SendStream& sender = attach();
+  addresses_ = {};
+  b.restart();
+  EXPECT_EQ(time_to_deliver(sender, b.open_sink(kDurable)), kForever);
+  addresses_ = {c_.host.address()};
+  EXPECT_LT(time_to_deliver(sender, c_.open_sink(kDurable)), 1s);
+}
+
+TEST_F(PeerIdentity, AStreamResumesThroughAnOutageOfTheNameServer) {
+  SendStream& sender = attach();
+  lookup_time_ = 1h;
+  b.restart();
+  EXPECT_NE(time_to_deliver(sender, b.open_sink(kDurable)), kForever);
+}
+
+TEST_F(PeerIdentity, AnUnansweredStreamFollowsTheName) {
+  SendStream& sender = attach();
+  b.restart();
+  bed.run_for(3s);
+  addresses_ = {c_.host.address()};
+  EXPECT_LT(time_to_deliver(sender, c_.open_sink(kDurable)), 1200ms);
+}
+
+TEST_F(PeerIdentity, ALaterStreamOfTheFlowFollowsTheName) {
+  attach();
+  addresses_ = {c_.host.address()};
+  const Sink& wrong = b.open_sink({}, "later");
+  EXPECT_LT(time_to_deliver(open_by_name({}, "later"), c_.open_sink({}, "later")), 100ms);
+  EXPECT_THAT(wrong.messages, testing::IsEmpty());
+}
+
+TEST_F(PeerIdentity, SpareAddressesDoNotDelayTheEndOfALongCut) {
+  addresses_ = {b.host.address(), c_.host.address().with_port(1), c_.host.address().with_port(2)};
+  const Sink& sink = b.open_sink();
+  SendStream& sender = open_by_name({});
+  ASSERT_NE(time_to_deliver(sender, sink), kForever);
+  lookup_time_ = 1h;  // The responder is the same one as before, so the name need not be confirmed.
+  for (const Duration cut : {10'500ms, 11'500ms, 12'500ms}) {
+    cut_both_ways();
+    bed.run_for(cut);
+    bed.filter = nullptr;
+    EXPECT_LT(time_to_deliver(sender, sink), 250ms);
+  }
+}
+
+TEST_F(PeerIdentity, AnEphemeralStreamFailsAtOnceIfAnotherEndpointAnswers) {
+  SendStream& sender = a.open_sender(b);
+  ASSERT_NE(time_to_deliver(sender, b.open_sink()), kForever);
+  b.restart();
+  EXPECT_LT(bed.run_until([&] { return failure_of(sender) == ErrorCode::peer_restarted; }), 1s);
+}
+
+TEST_F(PeerIdentity, AnEchoIsNoPeer) {
+  std::vector<std::pair<sim::Datagram, std::vector<std::byte>>> echoes;
+  bed.filter = [&](const sim::Datagram& packet) {
+    echoes.emplace_back(sim::Datagram{packet.to, packet.from, packet.to_port, packet.from_port},
+                        std::vector(packet.bytes.begin(), packet.bytes.end()));
+    return false;
+  };
+  const Sink& own = a.open_sink();
+  a.open_sender(b).send({messages[0]});
+  const auto echo = [&] {
+    for (const auto& [envelope, bytes] : std::exchange(echoes, {})) bed.inject(envelope, bytes);
+    return !own.messages.empty();
+  };
+  EXPECT_EQ(bed.run_until(echo), kForever);
+}
+
+TEST_F(PeerIdentity, AnEndpointReachesItselfAtItsOwnAddress) {
+  EXPECT_LT(time_to_deliver(a.open_sender(a), a.open_sink()), 5ms);
+}
+
+// A proxy stands in for the millions of lost replies: it holds the session's keys, and renumbers each reply.
+TEST_F(PeerIdentity, RepliesAreReadAfterTheirNumbersHaveWrapped) {
+  const std::unique_ptr<Crypto> crypto = sim::make_seeded_crypto(Random(1));
+  std::map<uint8_t, std::vector<std::byte>> handshake;
+  bed.filter = [&](const sim::Datagram& packet) {
+    const ByteSpan body = Handshake::without_tag(packet.bytes);
+    handshake[static_cast<uint8_t>(body[0])].assign(body.begin(), body.end());
+    return true;
+  };
+  b.open_sink();
+  SendStream& sender = a.open_sender(b);
+  bed.run_for(50ms);
+  struct : Network {
+    std::span<std::byte> batch_buffer() override { return {}; }
+    Time transmit(PortIndex /*from*/, const Address& /*to*/, size_t /*length*/, size_t /*stride*/) override {
+      return {};
+    }
+    Bytes mtu_toward(const Address& /*peer*/) override { return {}; }
+    Rate nic_rate_toward(const Address& /*peer*/) override { return {}; }
+    Bytes receive_capacity() const override { return {}; }
+  } no_network;
+  Handshake observer(*crypto, no_network, {{std::byte{1}}});
+  PacketKeys keys(*crypto, observer.session_secret(handshake[kind::kHello], handshake[kind::kWelcome]), kind::kReply);
+
+  bed.filter = [&](const sim::Datagram& packet) { return packet.from == a.host.id(); };
+  sender.send({messages[0]});
+  bed.run_for(5s);
+  bed.filter = [&](const sim::Datagram& packet) {
+    if (packet.from == a.host.id()) return true;
+    const auto header = read_header<PacketHeader>(packet.bytes);
+    std::vector<std::byte> plain;
+    std::vector<std::byte> sealed(packet.bytes.size());
+    const ByteSpan frames = keys.open_frames(header.number, packet.bytes, plain).value();
+    keys.seal_frames(header.session, header.number + PacketNumber{45'000'000}, frames, sealed);
+    bed.inject(packet, sealed);
+    return false;
+  };
+  EXPECT_LT(bed.run_until([&] { return sender.acknowledged().messages == 1; }), 250ms);
+}
+
+}  // namespace
+}  // namespace taketurns
