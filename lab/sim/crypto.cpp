@@ -34,7 +34,7 @@ class HollowCipher : public Cipher {
 
   void seal(uint64_t nonce, ByteSpan header, ByteSpan plain, std::byte* out) override {
     const Tag tag = tag_of(nonce, header, plain);
-    copy_if_carried(plain, out);
+    copy_if_carried(header, plain, out);
     std::memcpy(out + plain.size(), tag.data(), kTagSize);
   }
 
@@ -42,20 +42,20 @@ class HollowCipher : public Cipher {
     if (sealed.size() < kTagSize) return false;
     const ByteSpan plain = sealed.first(sealed.size() - kTagSize);
     if (std::memcmp(tag_of(nonce, header, plain).data(), sealed.last(kTagSize).data(), kTagSize) != 0) return false;
-    copy_if_carried(plain, out);
+    copy_if_carried(header, plain, out);
     return true;
   }
 
  private:
   using Tag = std::array<uint64_t, kTagSize / sizeof(uint64_t)>;
 
-  static bool is_carried(ByteSpan plain) { return plain.size() + kTagSize <= kMaxControlDatagram; }
-  static void copy_if_carried(ByteSpan plain, std::byte* out) {
-    if (!plain.empty() && out != plain.data() && is_carried(plain)) std::memcpy(out, plain.data(), plain.size());
+  static void copy_if_carried(ByteSpan header, ByteSpan plain, std::byte* out) {
+    if (!plain.empty() && out != plain.data() && !is_hollow_packet(header, plain.size()))
+      std::memcpy(out, plain.data(), plain.size());
   }
   Tag tag_of(uint64_t nonce, ByteSpan header, ByteSpan plain) const {
     const uint64_t hash = mix(mix(key_, nonce), header);
-    return {is_carried(plain) ? mix(hash, plain) : hash, plain.size()};
+    return {is_hollow_packet(header, plain.size()) ? hash : mix(hash, plain), plain.size()};
   }
 
   uint64_t key_;

@@ -6,6 +6,7 @@
 
 #include "audit/audit.h"
 #include "sim/partition.h"
+#include "support/scenarios.h"
 
 namespace taketurns::sim {
 namespace {
@@ -68,6 +69,17 @@ TEST(Player, TheSeedAloneDecidesEveryLogEntry) {
 
 TEST(Player, LeavingPayloadOutChangesNothing) {
   EXPECT_EQ(burst_ends(play_text(kTwoRings)), burst_ends(play_text(kTwoRings, 1, {.payloads = Payloads::real})));
+}
+
+TEST(Player, LeavingPayloadOutChangesNothingOnABadLink) {
+  for (const std::string fault : {"loss = 0.3", "corrupt = 0.3", "corrupt = 0.03"}) {
+    for (uint64_t seed = 0; seed < 4; ++seed) {
+      const Scenario scenario = two_switches(
+          "4s", pair_jobs(2) + event("degrade", "link = [\"a\", \"b\"]\n" + fault, "200ms", "3s"), {.seed = seed});
+      EXPECT_EQ(burst_ends(play(scenario)), burst_ends(play(scenario, {.payloads = Payloads::real})))
+          << fault << ", seed " << seed;
+    }
+  }
 }
 
 TEST(Player, TheNumberOfThreadsChangesNothing) {
