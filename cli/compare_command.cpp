@@ -21,7 +21,8 @@ struct CompareOptions : ScenarioOptions {
   std::vector<std::string> adopters;
 };
 
-/// The widest of the jobs that are free to adopt, until they have half the workers of those. One is always left.
+/// The widest of the jobs that are free to adopt, as many as fit into half the workers of those. That is at least one
+/// job if there are two, since the narrowest fits.
 std::set<JobId> widest_jobs(const Scenario& scenario) {
   std::vector<JobId> free;
   size_t workers = 0;
@@ -32,10 +33,11 @@ std::set<JobId> widest_jobs(const Scenario& scenario) {
   }
   std::ranges::stable_sort(free, std::greater(), [&](JobId id) { return scenario.jobs[id].worker_count; });
   std::set<JobId> chosen;
-  for (size_t taken = 0; 2 * taken < workers && chosen.size() + 1 < free.size();) {
-    const JobId next = free[chosen.size()];
-    chosen.insert(next);
-    taken += scenario.jobs[next].worker_count;
+  size_t taken = 0;
+  for (const JobId id : free) {
+    if (2 * (taken + scenario.jobs[id].worker_count) > workers) continue;
+    chosen.insert(id);
+    taken += scenario.jobs[id].worker_count;
   }
   return chosen;
 }

@@ -48,7 +48,9 @@ void add_cluster_options(CLI::App& command, ClusterOptions& options) {
   CLI::App& group = *command.add_option_group("Many machines", "Start one copy on each, with the same options");
   CLI::Option* hosts =
       group.add_option("--hosts", options.hosts_file, "The machines: one HOST or HOST:PORT a line")->type_name("FILE");
-  CLI::Option* index = group.add_option("--host-index", options.index, "Which of them this is, from 0")->type_name("I");
+  CLI::Option* index = group.add_option("--host-index", options.index, "Which of them this is, from 0")
+                           ->transform(decimal())
+                           ->type_name("I");
   hosts->needs(index);
   index->needs(hosts);
   group.add_option("--ports", options.ports, "The UDP ports that each host may take (default 7600-7999)")

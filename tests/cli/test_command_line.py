@@ -35,6 +35,27 @@ def test_a_seed_with_leading_zeros_is_decimal(tmp_path):
     assert json.loads((tmp_path / "run.json").read_text())["seed"] == 10
 
 
+def test_other_numbers_with_leading_zeros_are_decimal(tmp_path):
+    options = ["--scale", "20000", "--out", tmp_path / "out", "--paths", "010"]
+    assert run("sim", SCENARIO, *options, "--threads", "08").returncode == 0
+    assert json.loads((tmp_path / "out/run.json").read_text())["paths"] == 10
+    (tmp_path / "hosts").write_text("127.0.0.2\n")
+    result = run("run", SCENARIO, *options, "--hosts", tmp_path / "hosts", "--host-index", "010")
+    assert "--host-index is 10," in result.stderr
+
+
+@pytest.mark.parametrize(("widths", "adopters"), [([4, 4, 2], {"j0"}), ([6, 2, 2], {"j1", "j2"}), ([2, 2], {"j0"})])
+def test_compare_lets_no_more_than_half_the_workers_adopt_first(tmp_path, widths, adopters):
+    text = 'duration = "1s"\n[fabric]\nnic = "100Mbit"\nlinks = [{ between = ["a", "b"], rate = "100Mbit" }]\n'
+    for index, width in enumerate(widths):
+        text += f'[[job]]\nname = "j{index}"\nworkers = {["a", "b"] * (width // 2)}\n'
+        text += 'pattern = "ring"\ncompute = "200ms"\nburst = "200KB"\n'
+    (tmp_path / "jobs.toml").write_text(text)
+    assert run("compare", tmp_path / "jobs.toml", "--out", tmp_path).returncode == 0
+    rows = (tmp_path / "some/bounds.csv").read_text().splitlines()
+    assert {row.split(",")[0] for row in rows if ",judged," in row} == adopters
+
+
 @pytest.mark.parametrize("arguments", [["check", SCENARIO], ["--version"], ["--help"]])
 def test_output_that_cannot_be_written_is_a_failure(arguments):
     with open("/dev/full", "w") as full:
