@@ -2,6 +2,7 @@
 
 #include "audit/altered_record.h"
 #include "audit/audit.h"
+#include "audit/likeness.h"
 #include "base/diagnostics.h"
 #include "cli/commands.h"
 #include "cli/scenario_options.h"
@@ -16,14 +17,18 @@ struct AuditOptions {
   bool json = false;
 };
 
-std::optional<Figures> fair_figures(const Scenario& scenario, const std::vector<std::filesystem::path>& folders) {
+std::optional<Figures> fair_figures(const Run& run, const std::vector<std::filesystem::path>& folders) {
   if (folders.empty()) return {};
   const Run fair = load_whole_run(folders);
   const auto refuse = [&](std::string_view cause) {
     throw Error(ErrorCode::invalid_argument, fmt::format("--against: {} {}", folders.front().string(), cause));
   };
-  if (!same_workload(fair.scenario, scenario)) refuse("is a run of another scenario, or at another scale");
-  if (!is_fair_twin(fair.scenario, scenario)) refuse("was not run with --policy fair");
+  if (!same_workload(fair.scenario, run.scenario)) refuse("is a run of another scenario, or at another scale");
+  if (!is_fair_twin(fair.scenario, run.scenario)) refuse("was not run with --policy fair");
+  if (const std::string option = unlike_option(fair, run); !option.empty()) {
+    refuse(fmt::format("was not played like the run that it is to be compared with: they differ in {}", option));
+  }
+  for (const HostPart& part : fair.parts) warn(describe_warning(part));
   return compute_figures(fair);
 }
 
@@ -32,9 +37,10 @@ enum ExitCode { kAllKept = 0, kDeliveryBroken = 1, kTimingBroken = 2, kCannotAud
 ExitCode run_audit(const AuditOptions& options) try {
   const Run run = load_whole_run(options.folders);
   const Figures figures = compute_figures(run);
-  const std::optional<Figures> fair = fair_figures(run.scenario, options.against);
+  const std::optional<Figures> fair = fair_figures(run, options.against);
   const Audit verdicts = audit(run, figures, fair ? &*fair : nullptr);
   fmt::print("{}", options.json ? to_json(figures) : summarize(run, figures, verdicts));
+  for (const HostPart& part : run.parts) warn(describe_warning(part));
   warn(describe_altered_record(options.folders.front(), run));
   warn(describe_coarse_scale(run.scenario));
   if (!verdicts.delivery_kept()) return kDeliveryBroken;

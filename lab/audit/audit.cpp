@@ -35,6 +35,19 @@ std::string describe(const std::optional<SteadyState>& steady_state) {
                      100 * steady_state->order_swaps);
 }
 
+/// Takes back a verdict whose evidence is in doubt. What would have been its breaches become notes.
+void withhold(Verdict& verdict, const std::string& reason) {
+  verdict.outcome = Verdict::Outcome::untested;
+  verdict.evidence = fmt::format("{}; {}", reason, verdict.evidence);
+  for (std::string& breach : std::exchange(verdict.breaches, {})) list(verdict.notes, std::move(breach));
+}
+
+/// Why the run's slowdown cannot be compared with another's. Empty if it can.
+std::string why_incomparable(const Figures& figures) {
+  if (figures.stopped_at) return "it did not reach its end";
+  return figures.doubts.empty() ? "" : figures.doubts.front();
+}
+
 }  // namespace
 
 void add_breach(Verdict& verdict, std::string breach) {
@@ -55,6 +68,16 @@ bool Audit::all_kept() const { return std::none_of(promises.begin(), promises.en
 Audit audit(const Run& run, const Figures& figures, const Figures* fair) {
   Audit verdicts{{check_exactly_once(run), check_never_silent(run), check_share_bound(run, figures),
                   check_gain(run.scenario, figures, fair)}};
+  // A bound that held in spite of the machines' faults has held.
+  if (is_broken(verdicts.promises[2]) && !figures.doubts.empty())
+    withhold(verdicts.promises[2], figures.doubts.front());
+  if (fair != nullptr) {
+    if (const std::string ours = why_incomparable(figures); !ours.empty()) {
+      withhold(verdicts.promises[3], "this run cannot be compared, since " + ours);
+    } else if (const std::string theirs = why_incomparable(*fair); !theirs.empty()) {
+      withhold(verdicts.promises[3], "the fair run cannot be compared, since " + theirs);
+    }
+  }
   if (is_baseline(run.scenario) && (is_broken(verdicts.promises[2]) || is_broken(verdicts.promises[3]))) {
     verdicts.baseline_remark =
         "This run is a baseline to compare with. Only the taketurns policy makes promises 3 and 4.";
@@ -72,6 +95,11 @@ std::string summarize(const Run& run, const Figures& figures, const Audit& audit
                         figures.whole_run.worst_job_slowdown().value_or(0));
   }
   if (figures.rhythm && figures.rhythm->part_of_workers < 1) text += describe_left_out(scenario, figures) + '\n';
+  if (figures.stopped_at) {
+    text += fmt::format("The run was stopped at {:.3f} s of {}, and is judged up to then.\n",
+                        to_seconds(*figures.stopped_at), to_string(scenario.duration));
+  }
+  for (const std::string& doubt : figures.doubts) text += fmt::format("The times are in doubt: {}.\n", doubt);
   for (size_t index = 0; index < audit.promises.size(); ++index) {
     const Verdict& verdict = audit.promises[index];
     text +=

@@ -50,7 +50,7 @@ class StreamCheck {
   /// Whether the worker had lost, by `now`, what it may have saved at `written`.
   bool lost_disk(WorkerId worker, Duration written, Duration now) const {
     const auto overlaps = [&](Duration from, Duration to) {
-      return from <= now + kClockTolerance && written <= to + kClockTolerance;
+      return from <= now + kEventTolerance && written <= to + kEventTolerance;
     };
     const auto takes_disk = [&](const Event& event) {
       return (event.action == Action::wipe || event.action == Action::rollback) && hits_worker(event, worker) &&
@@ -65,13 +65,11 @@ class StreamCheck {
 
   /// Logs are not synced, so a power cut on the receiver's host may lose the end of its log.
   bool may_be_unlogged(Duration time) const {
-    const LogEntry* restart = restart_after(run_.logs[history_.target()], time);
-    if (restart == nullptr) return false;
-    const auto explains = [&](const Event& event) {
-      return event.action != Action::pause && hits_worker(event, history_.target()) && event.at <= restart->time &&
-             time <= end_of(event);
-    };
-    return std::none_of(run_.scenario.events.begin(), run_.scenario.events.end(), explains);
+    const WorkerLog& log = run_.logs[history_.target()];
+    const HostPart* part = run_.part_of(history_.target());
+    if (part != nullptr && part->ending == HostPart::Ending::lost && log.back().time <= time) return true;
+    const LogEntry* restart = restart_after(log, time);
+    return restart != nullptr && !is_killed_between(run_.scenario, history_.target(), time, restart->time);
   }
 
   /// When the receiving process that wrote this began.
@@ -90,9 +88,10 @@ class StreamCheck {
 
   void on_acknowledged(const LogEntry& entry) {
     const auto [first, last] = held_entries_.equal_range(entry.offset);
+    const Duration tolerance = clock_tolerance(run_, history_.source(), history_.target());
     if (first == last && may_be_unlogged(entry.time)) {
       add_note(verdict_, history_.describe(entry.time, "unchecked, since a crash of the host cut the receiver's log"));
-    } else if (first == last || first->second->time > entry.time + kClockTolerance) {
+    } else if (first == last || first->second->time > entry.time + tolerance) {
       breach(entry, "{} bytes were acknowledged before the receiver held them", entry.offset);
     } else if (std::any_of(first, last, [&](const auto& held) { return held.second->digest != entry.digest; })) {
       breach(entry, "the two ends' digests of the first {} bytes differ", entry.offset);

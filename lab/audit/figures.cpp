@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "audit/doubts.h"
 #include "audit/fair_share.h"
 #include "audit/record_faults.h"
 
@@ -76,6 +77,12 @@ WholeRun measure_whole_run(const Scenario& scenario, const Record& record, std::
   return whole_run;
 }
 
+Scenario played_until(Scenario scenario, Duration stop) {
+  scenario.duration = std::min(scenario.duration, stop);
+  for (Job& job : scenario.jobs) job.stop = std::min(job.stop, stop);
+  return scenario;
+}
+
 }  // namespace
 
 std::optional<double> WholeRun::worst_job_slowdown() const {
@@ -106,7 +113,13 @@ std::string describe_left_out(const Scenario& scenario, const Figures& figures) 
 }
 
 Figures compute_figures(const Run& run) {
-  return compute_figures(run.scenario, run.bursts, make_flow_record(run.scenario, run.logs, run.bursts));
+  const FlowRecord flows = make_flow_record(run.scenario, run.logs, run.bursts);
+  const std::optional<Duration> stop = run.stopped_at();
+  Figures figures = stop ? compute_figures(played_until(run.scenario, *stop), run.bursts, flows)
+                         : compute_figures(run.scenario, run.bursts, flows);
+  figures.stopped_at = stop;
+  figures.doubts = find_doubts(run);
+  return figures;
 }
 
 Figures compute_figures(const Scenario& scenario, const Record& record, const FlowRecord& flows) {

@@ -82,6 +82,8 @@ struct Figures {
   std::optional<SteadyState> rhythm;  ///< None if no job has ten iterations after the last change.
   WholeRun whole_run;
   std::vector<std::string> record_faults;
+  std::optional<Duration> stopped_at;  ///< If the run did not reach its end. The figures cover the time until then.
+  std::vector<std::string> doubts;     ///< Faults of the run's machines that may have slowed it.
 
   bool is_in_steady_state(JobId job) const { return rhythm && rhythm->job_slowdowns[job]; }
 };

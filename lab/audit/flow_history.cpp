@@ -31,6 +31,14 @@ std::vector<FlowHistory> flow_histories(const Run& run, const Job& job) {
   return histories;
 }
 
+Duration clock_tolerance(const Run& run, WorkerId one, WorkerId other) {
+  constexpr Duration kUnknownError = std::chrono::milliseconds(25);
+  const HostPart* first = run.part_of(one);
+  const HostPart* second = run.part_of(other);
+  if (first == second || first == nullptr || second == nullptr) return {};
+  return first->clock_error.value_or(kUnknownError) + second->clock_error.value_or(kUnknownError);
+}
+
 const LogEntry* restart_after(const WorkerLog& log, Duration time) {
   const auto next = std::find_if(log.begin(), log.end(), [&](const LogEntry& entry) { return entry.time > time; });
   return next != log.end() && next->kind == LogKind::started && next->life > 0 ? &*next : nullptr;

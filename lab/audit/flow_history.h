@@ -26,7 +26,10 @@ std::vector<FlowHistory> flow_histories(const Run& run, const Job& job);
 /// The worker's first entry after `time`, if that is the start of a new process.
 const LogEntry* restart_after(const WorkerLog& log, Duration time);
 
-/// How far the clocks of two hosts may disagree after their correction.
-inline constexpr Duration kClockTolerance = std::chrono::milliseconds(50);
+/// How far the times in two workers' logs may disagree. Workers on one host, or in a simulation, have one clock.
+Duration clock_tolerance(const Run& run, WorkerId one, WorkerId other);
+
+/// How far from its time in the scenario an event may hit a real process.
+inline constexpr Duration kEventTolerance = std::chrono::milliseconds(50);
 
 }  // namespace taketurns

@@ -2,8 +2,8 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <set>
 
+#include "audit/blackouts.h"
 #include "audit/checks.h"
 #include "audit/flow_history.h"
 #include "audit/outages.h"
@@ -31,23 +31,33 @@ bool showed_flowing(const std::vector<const LogEntry*>& end, Duration time) {
   return flowing;
 }
 
+struct Stretch {
+  Duration from{};
+  Duration until{};
+};
+
+/// The first time within `whole` that lies in none of `holes`, which are in order of their beginnings.
+std::optional<Duration> first_outside(Stretch whole, const std::vector<Stretch>& holes) {
+  for (const Stretch& hole : holes) {
+    if (hole.from <= whole.from) whole.from = std::max(whole.from, hole.until);
+  }
+  return whole.from < whole.until ? std::optional(whole.from) : std::nullopt;
+}
+
+bool has_finished(const WorkerLog& log) { return std::ranges::count(log, LogKind::finished, &LogEntry::kind) > 0; }
+
 class SilenceCheck {
  public:
-  explicit SilenceCheck(const Run& run) : run_(run) {
+  explicit SilenceCheck(const Run& run) : run_(run), changes_(run.scenario.changes()) {
     for (const WorkerLog& log : run.logs) {
       if (!log.empty()) last_entry_ = std::max(last_entry_, log.back().time);
     }
-    for (const Event& event : run.scenario.events) {
-      if (event.action == Action::pause && event.until) pauses_.push_back(&event);
-    }
-    std::sort(pauses_.begin(), pauses_.end(), [](const Event* a, const Event* b) { return a->until < b->until; });
   }
 
   Verdict run() {
     for (const Job& job : run_.scenario.jobs) {
       for (const FlowHistory& history : flow_histories(run_, job)) {
-        check_stalls(history, history.source(), history.sender);
-        check_stalls(history, history.target(), history.receiver);
+        check_stalls(history);
         check_last_burst(history);
       }
     }
@@ -62,33 +72,102 @@ class SilenceCheck {
     const auto& events = run_.scenario.events;
     return restart_after(run_.logs[worker], from) != nullptr ||
            std::any_of(events.begin(), events.end(), [&](const Event& event) {
-             return hits_worker(event, worker) && event.at <= to + kClockTolerance && from <= end_of(event);
+             return hits_worker(event, worker) && event.at <= to + kEventTolerance && from <= end_of(event);
            });
   }
 
-  /// When a stall must show. After a pause, a switch or peer sends what it had held, which restarts the silence.
-  Duration stall_due(const FlowHistory& history, Duration outage) const {
-    Duration due = outage + kStallDeadline;
-    for (const Event* pause : pauses_) {
-      const bool holds_packets =
-          !pause->switches.empty() || hits_worker(*pause, history.source()) || hits_worker(*pause, history.target());
-      if (holds_packets && outage < end_of(*pause) && end_of(*pause) <= due) due = end_of(*pause) + kStallDeadline;
-    }
-    return due;
+  /// Until when the worker is known to have run, unless an event or a restart says otherwise.
+  Duration watched_until(WorkerId worker) const {
+    const HostPart* part = run_.part_of(worker);
+    if (part != nullptr && part->ending == HostPart::Ending::lost) return run_.logs[worker].back().time;
+    if (part != nullptr && part->ending == HostPart::Ending::stopped) return part->until;
+    return has_finished(run_.logs[worker]) ? last_entry_ : run_.scenario.duration + kGracePeriod;
   }
 
-  void check_stalls(const FlowHistory& history, WorkerId worker, const std::vector<const LogEntry*>& end) {
+  /// When the worker's end need not show a stall, in order: while it is down itself, and after a pause. A switch or
+  /// peer then sends what it had held, which restarts the silence.
+  std::vector<Stretch> excuses(const FlowHistory& history, WorkerId worker) const {
+    std::vector<Stretch> stretches;
     for (const Event& event : run_.scenario.events) {
-      const Duration due = stall_due(history, event.at);
-      if (!is_total(event) || due >= std::min(end_of(event), last_entry_)) continue;
-      if (!cuts_off(routing_, event, *history.job, *history.flow) || was_down(worker, event.at, due)) continue;
+      if (hits_worker(event, worker)) stretches.push_back({event.at - kEventTolerance, end_of(event)});
+      const bool holds_packets =
+          !event.switches.empty() || hits_worker(event, history.source()) || hits_worker(event, history.target());
+      if (event.action == Action::pause && event.until && holds_packets) {
+        stretches.push_back({*event.until, *event.until + kStallDeadline});
+      }
+    }
+    const WorkerLog& log = run_.logs[worker];
+    for (size_t index = 1; index < log.size(); ++index) {
+      const Stretch gap{log[index - 1].time, log[index].time};
+      if (log[index].kind != LogKind::started) continue;
+      // A listed kill tells when the worker died. Otherwise it may have been at any time since its last entry.
+      Duration from = gap.from;
+      for (const Event& event : run_.scenario.events) {
+        const bool was_killed = event.action != Action::pause && hits_worker(event, worker);
+        if (was_killed && end_of(event) <= gap.until) from = std::max(from, end_of(event));
+      }
+      stretches.push_back({from, gap.until});
+    }
+    std::ranges::sort(stretches, {}, &Stretch::from);
+    return stretches;
+  }
+
+  /// When the end showed as flowing, in order.
+  std::vector<Stretch> flowing_stretches(WorkerId worker, const std::vector<const LogEntry*>& end) const {
+    std::vector<Stretch> stretches;
+    bool flows = false;
+    for (const LogEntry* entry : end) {
+      if (!flows && is_flowing(entry->kind)) stretches.push_back({entry->time, kForever});
+      if (flows && is_not_flowing(entry->kind)) stretches.back().until = entry->time;
+      flows = is_flowing(entry->kind) || (flows && !is_not_flowing(entry->kind));
+    }
+    // A new process shows nothing until it has opened its streams.
+    for (const LogEntry& entry : run_.logs[worker]) {
+      if (entry.kind != LogKind::started) continue;
+      for (Stretch& stretch : stretches) {
+        if (stretch.from < entry.time) stretch.until = std::min(stretch.until, entry.time);
+      }
+    }
+    return stretches;
+  }
+
+  void check_stalls(const FlowHistory& history) {
+    std::vector<Blackout> blackouts = blackouts_between(run_.scenario, changes_, history.source(), history.target());
+    for (const Blackout& back : blackouts_between(run_.scenario, changes_, history.target(), history.source())) {
+      const auto covers = [&](const Blackout& other) { return other.from <= back.from && back.until <= other.until; };
+      if (std::ranges::none_of(blackouts, covers)) blackouts.push_back(back);
+    }
+    if (blackouts.empty()) return;
+    check_end(history, history.source(), history.sender, blackouts);
+    check_end(history, history.target(), history.receiver, blackouts);
+  }
+
+  void check_end(const FlowHistory& history, WorkerId worker, const std::vector<const LogEntry*>& end,
+                 const std::vector<Blackout>& blackouts) {
+    if (end.empty()) return;
+    const std::vector<Stretch> excused = excuses(history, worker);
+    const std::vector<Stretch> flowing = flowing_stretches(worker, end);
+    const Duration watched = watched_until(worker);
+    for (const Blackout& blackout : blackouts) {
+      const Stretch due{blackout.from + kStallDeadline, std::min(blackout.until - early_repair(), watched)};
+      if (!first_outside(due, excused)) continue;
       ++stalls_due_;
-      if (!showed_flowing(end, due)) continue;
-      add_breach(verdict_, history.describe(due, fmt::format("{} still showed a flowing stream, {} into a {}",
-                                                             run_.scenario.workers[worker].name,
-                                                             to_string(due - event.at), to_string(event.action))));
+      for (const Stretch& stretch : flowing) {
+        const auto time =
+            first_outside({std::max(due.from, stretch.from), std::min(due.until, stretch.until)}, excused);
+        if (!time) continue;
+        const Blackout latest = as_of(run_.scenario, blackout, *time);
+        add_breach(verdict_,
+                   history.describe(*time, fmt::format("{} still showed a flowing stream, {} into a {}",
+                                                       run_.scenario.workers[worker].name,
+                                                       to_string(*time - latest.from), to_string(latest.cause))));
+        break;
+      }
     }
   }
+
+  /// By the clock of another host, a repair may seem to come early.
+  Duration early_repair() const { return run_.parts.size() > 1 ? kEventTolerance : Duration(); }
 
   /// Earlier bursts are covered by the order of delivery. The last must arrive, or someone must be told.
   void check_last_burst(const FlowHistory& history) {
@@ -104,8 +183,10 @@ class SilenceCheck {
     const bool was_shown = !showed_flowing(history.sender, over) || was_down(history.source(), burst.time, over) ||
                            std::any_of(history.sender.rbegin(), sent, [](auto* e) { return is_not_flowing(e->kind); });
     if (has_arrived || was_shown || restart_after(run_.logs[history.target()], burst.time) != nullptr) return;
-    const WorkerLog& log = run_.logs[history.source()];
-    if (std::any_of(log.begin(), log.end(), [](const LogEntry& entry) { return entry.kind == LogKind::finished; })) {
+    const HostPart* part = run_.part_of(history.target());
+    if (part != nullptr && part->ending == HostPart::Ending::lost) {
+      add_note(verdict_, history.describe(burst.time, "unchecked, since the receiver's host was lost"));
+    } else if (has_finished(run_.logs[history.source()])) {
       add_breach(verdict_, history.describe(burst.time, "the sender finished, but its last burst never arrived"));
     } else {
       add_note(verdict_, history.describe(burst.time, "the last burst was still flowing when the run ended"));
@@ -113,9 +194,8 @@ class SilenceCheck {
   }
 
   const Run& run_;
-  IdealRouting routing_{run_.scenario};
+  const std::vector<Change> changes_;
   Verdict verdict_{.promise = "Failures show", .outcome = Verdict::Outcome::kept};
-  std::vector<const Event*> pauses_;  // In the order that they end.
   Duration last_entry_{};
   size_t stalls_due_ = 0;
   size_t flows_ = 0;

@@ -24,21 +24,22 @@ inline Duration drift_over(const Scenario& scenario, Duration time) {
 inline Duration end_of(const Event& event) { return event.until.value_or(kForever); }
 /// The share of packets that a degraded link loses or corrupts.
 inline double loss_share(const Event& event) { return event.impairment.loss + event.impairment.corrupt; }
-/// Nothing gets through in either direction.
-bool is_total(const Event& event);
+/// Nothing gets through what it hits, which may be one direction of a link.
+bool stops_every_packet(const Event& event);
 
 /// Anything but a lightly degraded link.
 bool is_outage(const Event& event);
 
 bool hits_worker(const Event& event, WorkerId worker);
-/// It is an outage of either end, or of every path that the flow may take.
-bool cuts_off(IdealRouting& routing, const Event& event, const Job& job, const Flow& flow);
+/// Whether an event has the worker dead at some time from `from` to `to`.
+bool is_killed_between(const Scenario& scenario, WorkerId worker, Duration from, Duration to);
 
 /// A stretch in which an event excuses one job.
 struct Outage {
   const Event* event = nullptr;
   Duration until{};
-  bool cuts_off = false;  ///< One of the job's flows has no other path.
+  bool cuts_off = false;  ///< With the others in force, it leaves one of the job's flows no path.
+  bool is_total = false;  ///< It does so by itself, for every packet and in both directions.
 
   bool overlaps(const Burst& burst) const { return event->at <= burst.end && burst.compute_start < until + kRounding; }
 };

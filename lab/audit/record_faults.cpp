@@ -59,8 +59,7 @@ void check_timeline(const Evidence& evidence, JobId id, Faults& faults) {
       faults.push_back(fmt::format("{}: slow to recover, at {:.3f} s", job.name, to_seconds(burst.end)));
     }
     const auto lies_within = [&](const Outage& outage) {
-      return outage.cuts_off && is_total(*outage.event) && outage.event->at + kOutageOnset < burst.start &&
-             burst.end < outage.until;
+      return outage.is_total && outage.event->at + kOutageOnset < burst.start && burst.end < outage.until;
     };
     if (burst.ok && std::ranges::any_of(outages, lies_within)) {
       faults.push_back(fmt::format("{}: a burst during its outage, at {:.3f} s", job.name, to_seconds(burst.start)));

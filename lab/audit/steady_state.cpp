@@ -4,6 +4,7 @@
 #include <set>
 
 #include "audit/figures.h"
+#include "audit/likeness.h"
 #include "scenario/ideal_routing.h"
 
 namespace taketurns {
@@ -69,9 +70,9 @@ bool is_run_alone(const Run& alone, const Job& job, const Run& run) {
   const auto same_solo = [](const Step& a, const Step& b) {
     return std::chrono::abs(a.solo - b.solo) <= a.solo / 1000;
   };
-  return alone.scenario.jobs.size() == 1 && alone.mode == run.mode && lone.policy == job.policy &&
-         lone.pattern == job.pattern && lone.worker_count == job.worker_count && are_alike(lone, job) &&
-         std::ranges::equal(lone.steps, job.steps, same_solo);
+  return alone.scenario.jobs.size() == 1 && lone.policy == job.policy && lone.pattern == job.pattern &&
+         lone.worker_count == job.worker_count && are_alike(lone, job) &&
+         std::ranges::equal(lone.steps, job.steps, same_solo) && unlike_transport(alone, run).empty();
 }
 
 /// For each job, the later ones that cross one of its links.

@@ -21,17 +21,19 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kPollPeriod = 50ms;
+/// How much faster one host's clock may run than another's.
+constexpr double kMaxDrift = 100e-6;
 
 Time real_now() { return std::chrono::steady_clock::now(); }
 
 /// A hash of everything that the hosts must agree on.
 uint64_t fingerprint(const Scenario& scenario, const RunOptions& options, const Placement& placement, size_t hosts) {
-  std::string text = scenario.text;
-  std::erase(text, '\r');
-  Random mixer = Random(hosts).branch(text).branch(
-      fmt::format("{} {} {} {} {} {} {} {} {}", TAKETURNS_VERSION, to_string(scenario.overrides.policy), scenario.seed,
-                  scenario.scale, scenario.overrides.random_starts, scenario.overrides.paths,
-                  scenario.overrides.untuned, options.slow, options.durable));
+  Random mixer =
+      Random(hosts)
+          .branch(shared_text(scenario.text))
+          .branch(fmt::format("{} {} {} {} {} {} {} {} {}", TAKETURNS_VERSION, to_string(scenario.overrides.policy),
+                              scenario.seed, scenario.scale, scenario.overrides.random_starts, scenario.overrides.paths,
+                              scenario.overrides.untuned, options.slow, options.durable));
   for (const PartId owner : placement.owners) mixer = mixer.branch("", placement.parts[owner].host).branch("", owner);
   return mixer.next();
 }
@@ -59,14 +61,16 @@ class Launcher {
   RunOutcome run() {
     check_machine();
     const Descriptor lock = lock_folder(options_.out);
-    const bool rejoins = join();
+    rejoins_ = join();
     const std::unique_ptr<Fabric> fabric = make_fabric();
-    const Disks disks(options_.state.empty() ? options_.out : options_.state, rejoins);
+    const bool holds_other_run = rejoins_ && is_of_another_run(options_.out);
+    const Disks disks(options_.state.empty() ? options_.out : options_.state, rejoins_ && !holds_other_run);
     RunOutcome outcome{.health = {.slow = options_.slow, .cores = machine_.cores}, .is_whole = hosts_ == 1};
     try {
-      if (!rejoins || !std::filesystem::exists(options_.out / "run.json")) {
+      if (!rejoins_ || holds_other_run || !std::filesystem::exists(options_.out / "run.json")) {
         begin_run_folder(options_.out, scenario_, options_.fabric);
       }
+      write_host_file(identity());
       Supervisor supervisor(scenario_, workers_,
                             {.run = run_,
                              .slow = options_.slow,
@@ -76,13 +80,14 @@ class Launcher {
                             *fabric, disks, children_);
       play(supervisor, outcome);
     } catch (...) {
-      disks.remove_all();
+      if (hosts_ == 1) disks.remove_all();  // A host of several may rejoin, and then needs them.
       throw;
     }
     outcome.overload = judge(outcome.health, scenario_.buffer);
     fabric->write_links(options_.out);
-    write_host_file(outcome, rejoins);
-    disks.remove_all();
+    for (const WorkerId worker : workers_) FileLog::close(options_.out, worker, played_);
+    write_host_file(summary(outcome));
+    if (hosts_ == 1 || !outcome.interruption) disks.remove_all();
     return outcome;
   }
 
@@ -120,6 +125,18 @@ class Launcher {
     return rendezvous_->start().has_value();
   }
 
+  /// The run's number, as host.json has it.
+  std::string run_name() const { return fmt::format("{:016x}", Random(run_).next()); }
+
+  bool is_of_another_run(const std::filesystem::path& folder) const {
+    try {
+      const std::optional<HostPart> part = read_host_part(folder);
+      return part && part->run != run_name();
+    } catch (const Error&) {
+      return false;  // A power cut can leave the file empty, and the logs beside it must be kept.
+    }
+  }
+
   /// The time that workers need to open their streams, which takes a few syncs and round trips.
   Duration time_to_connect(size_t workers, double cores) const {
     return 200ms + from_seconds(0.05 * options_.slow + 0.02 * static_cast<double>(workers) / cores);
@@ -149,6 +166,7 @@ class Launcher {
     }
     const Time origin = clock_.from_real(start);
     unix_start_ = std::chrono::system_clock::now().time_since_epoch() + (start - real_now());
+    write_host_file(identity());
     supervisor.begin(origin, clock_.now() - origin);
     start = std::max(start, real_now());
     outcome.health.startup = start - launched_;
@@ -160,6 +178,7 @@ class Launcher {
     } catch (const Interrupted& interruption) {
       outcome.interruption = interruption;
     }
+    played_ = clock_.now() - origin;
     outcome.health.machine_busy = busy.share();
     supervisor.end(real_now() - start, outcome.health);
     if (rendezvous_ && rendezvous_->is_over() && rendezvous_->has_followers()) {
@@ -200,7 +219,18 @@ class Launcher {
     rendezvous_due_ = rendezvous_->serve();
   }
 
-  void write_host_file(const RunOutcome& outcome, bool rejoined) const {
+  void write_host_file(const nlohmann::ordered_json& file) const {
+    write_file(options_.out / "host.json", file.dump(1) + "\n");
+  }
+
+  /// What host.json holds while the run plays, and so what a lost host leaves.
+  nlohmann::ordered_json identity() const {
+    return {{"run", run_name()},     {"index", options_.cluster.index},       {"hosts", hosts_},
+            {"slow", options_.slow}, {"unix_start", to_seconds(unix_start_)}, {"complete", false},
+            {"ended", false}};
+  }
+
+  nlohmann::ordered_json summary(const RunOutcome& outcome) const {
     const Health& health = outcome.health;
     const auto seconds = [](const Lateness& lateness) {
       return nlohmann::ordered_json{{"p50", to_seconds(lateness.quantile(0.5))},
@@ -208,27 +238,25 @@ class Launcher {
                                     {"p99", to_seconds(lateness.quantile(0.99))},
                                     {"p99.9", to_seconds(lateness.quantile(0.999))}};
     };
-    nlohmann::ordered_json file{{"run", fmt::format("{:016x}", Random(run_).next())},
-                                {"index", options_.cluster.index},
-                                {"hosts", hosts_},
-                                {"slow", options_.slow},
-                                {"unix_start", to_seconds(unix_start_)},
-                                {"complete", !outcome.interruption},
-                                {"trusted", !outcome.overload},
-                                {"workers", workers_.size()},
-                                {"switch_processes", children_.size() - workers_.size()},
-                                {"startup_seconds", to_seconds(health.startup)},
-                                {"cores", health.cores},
-                                {"machine_busy", health.machine_busy},
-                                {"worker_cores", health.worker_cores},
-                                {"switch_cores", health.switch_cores},
-                                {"busiest_process", health.busiest_process},
-                                {"packets_delivered", health.fabric.delivered},
-                                {"batches_delivered", health.fabric.lateness.count()},
-                                {"kernel_drops", health.fabric.overflowed},
-                                {"delivery_lateness", seconds(health.fabric.lateness)},
-                                {"transit_jitter", seconds(health.fabric.transit)},
-                                {"timer_lateness", seconds(health.worker_timers)}};
+    nlohmann::ordered_json file = identity();
+    file.update({{"complete", !outcome.interruption},
+                 {"ended", true},
+                 {"played_seconds", to_seconds(played_)},
+                 {"trusted", !outcome.overload},
+                 {"workers", workers_.size()},
+                 {"switch_processes", children_.size() - workers_.size()},
+                 {"startup_seconds", to_seconds(health.startup)},
+                 {"cores", health.cores},
+                 {"machine_busy", health.machine_busy},
+                 {"worker_cores", health.worker_cores},
+                 {"switch_cores", health.switch_cores},
+                 {"busiest_process", health.busiest_process},
+                 {"packets_delivered", health.fabric.delivered},
+                 {"batches_delivered", health.fabric.lateness.count()},
+                 {"kernel_drops", health.fabric.overflowed},
+                 {"delivery_lateness", seconds(health.fabric.lateness)},
+                 {"transit_jitter", seconds(health.fabric.transit)},
+                 {"timer_lateness", seconds(health.worker_timers)}});
     if (outcome.overload) {
       file["warning"] = outcome.overload->warning;
       file["slow_needed"] = outcome.overload->slow_needed;
@@ -237,11 +265,18 @@ class Launcher {
       // The logs already allow for the first offset. A host that rejoined measured that afresh, partway through.
       const Rendezvous::Offset last = *rendezvous_->offset();
       const Duration span = last.taken - first_offset_.taken;
-      file["rejoined"] = rejoined;
-      file["clock_error_seconds"] = to_seconds(std::max(first_offset_.error, last.error));
-      file["clock_drift"] = rejoined || span < 1s ? 0.0 : to_seconds(last.lead - first_offset_.lead) / to_seconds(span);
+      const bool knows_drift = !rejoins_ && span >= 1s;
+      const double drift = knows_drift ? to_seconds(last.lead - first_offset_.lead) / to_seconds(span) : 0.0;
+      // The drift is no better known than the two offsets, and the logs allow for it only from the start on.
+      const double drift_error =
+          knows_drift ? to_seconds(first_offset_.error + last.error) / to_seconds(span) : kMaxDrift;
+      const double elapsed = options_.cluster.index == 0 ? 0 : to_seconds(real_now() - first_offset_.taken);
+      file["rejoined"] = rejoins_;
+      file["clock_error_seconds"] = to_seconds(first_offset_.error) + drift_error * elapsed +
+                                    std::abs(drift) * std::max(elapsed - to_seconds(played_) * options_.slow, 0.0);
+      file["clock_drift"] = drift;
     }
-    write_file(options_.out / "host.json", file.dump(1) + "\n");
+    return file;
   }
 
   const Scenario& scenario_;
@@ -257,6 +292,8 @@ class Launcher {
   Children children_;
   std::optional<Rendezvous> rendezvous_;
   Duration unix_start_{};  // When scenario time was zero, to line the record up with what happened outside it.
+  Duration played_{};      // In scenario time.
+  bool rejoins_ = false;
   Time rendezvous_due_{};
   Rendezvous::Offset first_offset_;
 };

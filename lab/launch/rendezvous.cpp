@@ -89,16 +89,16 @@ Time Rendezvous::serve() {
 void Rendezvous::take_report(const Datagram& datagram, const ReceivedBatch& batch) {
   if (is_over_ && datagram.run != run_) return;  // The sender has begun the next run already.
   const bool is_incompatible = datagram.fingerprint != fingerprint_;
-  if (cluster_.index == 0 && run_ == 0 && !is_incompatible) {
+  if (cluster_.index == 0 && !is_incompatible && start_ == Time{}) {
     // After a restart, host 0 learns the run's number and clock from the hosts that kept going.
-    run_ = datagram.run != 0 ? datagram.run : draw_run_number();
-    start_ = datagram.start;
+    if (run_ == 0) run_ = datagram.run;
+    if (run_ == datagram.run) start_ = datagram.start;
     if (start_ != Time{}) samples_.front().lead = datagram.sent - batch.arrived;
   }
   if (is_incompatible || (datagram.run != 0 && datagram.run != run_)) {
     followers_[datagram.from].is_incompatible = is_incompatible;
   } else {
-    followers_[datagram.from] = {datagram.present, datagram.is_finished != 0, false, batch.arrived};
+    followers_[datagram.from] = {datagram.run, datagram.present, datagram.is_finished != 0, false, batch.arrived};
   }
   Datagram answer{.asked = datagram.asked, .is_answer = 1, .is_finished = is_over_};
   if (const auto known = offset()) answer.heard = batch.arrived + known->lead;
@@ -114,7 +114,10 @@ void Rendezvous::take_answer(const Datagram& datagram, const ReceivedBatch& batc
                 cluster_.describe(datagram.from) +
                     (is_another_run ? " has begun another run" : " has another scenario, version or options"));
   }
-  if (datagram.from == parent_of(cluster_.index)) parent_heard_ = batch.arrived;
+  // A parent that has lost the run cannot tell host 0 of it.
+  const bool has_lost_run = datagram.run == 0 && run_ != 0;
+  if (datagram.from == parent_of(cluster_.index) && !has_lost_run) parent_heard_ = batch.arrived;
+  present_ = datagram.present;
   if (datagram.heard == Time{} || datagram.run == 0) return;
   const Duration in_flight = (batch.arrived - datagram.asked) - (datagram.sent - datagram.heard);
   samples_.push_back(
@@ -123,7 +126,6 @@ void Rendezvous::take_answer(const Datagram& datagram, const ReceivedBatch& batc
   if (samples_.size() < kMinSamples) return;
   run_ = datagram.run;
   if (start_ == Time{}) start_ = datagram.start;
-  present_ = datagram.present;
   is_over_ |= datagram.is_finished != 0;
 }
 
@@ -139,7 +141,13 @@ void Rendezvous::report(Time now) {
 
 void Rendezvous::decide(Time now) {
   present_ = present_in_subtree(now);
-  if (start_ == Time{} && present_.count() >= cluster_.hosts.size()) start_ = now + lead_;
+  if (start_ == Time{} && present_.count() >= cluster_.hosts.size()) {
+    if (run_ == 0) {
+      run_ = draw_run_number();
+    } else {
+      start_ = now + lead_;
+    }
+  }
   is_over_ |= is_subtree_finished();
 }
 
@@ -157,11 +165,12 @@ void Rendezvous::send(const Address& to, Datagram datagram, const Presence& pres
   socket_.send(to, std::as_bytes(std::span(&datagram, 1)).first(size), size);
 }
 
+/// Until the run has its number these are the hosts that lack one, and then those that have it and are ready.
 Rendezvous::Presence Rendezvous::present_in_subtree(Time now) const {
   Presence present;
-  present[cluster_.index] = phase_ != Phase::preparing;
+  present[cluster_.index] = run_ == 0 || phase_ != Phase::preparing;
   for (const auto& [host, follower] : followers_) {
-    if (follower.heard > now - kFreshness) present |= follower.present;
+    if (follower.run == run_ && follower.heard > now - kFreshness) present |= follower.present;
   }
   return present;
 }
@@ -186,7 +195,7 @@ std::optional<Rendezvous::Offset> Rendezvous::offset() const {
 }
 
 std::string Rendezvous::describe_missing() const {
-  if (cluster_.index != 0 && run_ == 0) return "no word from " + cluster_.describe(0);
+  if (cluster_.index != 0 && run_ == 0 && present_.none()) return "no word from " + cluster_.describe(0);
   std::vector<std::string> missing;
   for (HostIndex host = 0; host < cluster_.hosts.size(); ++host) {
     if (present_[host] || host == cluster_.index) continue;

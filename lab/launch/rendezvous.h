@@ -30,7 +30,8 @@ class Rendezvous {
   /// A finished host runs again if an event restarts one of its workers.
   void set_finished(bool finished) { phase_ = finished ? Phase::finished : Phase::running; }
 
-  /// A random number that is the same on all hosts. Zero until it is known.
+  /// A random number that is the same on all hosts. Zero until it is known. Host 0 draws a new one only once it has
+  /// heard that no host has one, so that a run which is under way anywhere is never begun afresh.
   uint64_t run() const { return run_; }
   /// On this host's clock, once agreed. A host that knows it before it is ready has rejoined a run under way.
   std::optional<Time> start() const;
@@ -56,6 +57,7 @@ class Rendezvous {
   enum class Phase : uint8_t { preparing, running, finished };
   struct Datagram;
   struct Follower {
+    uint64_t run = 0;
     Presence present;
     bool is_finished = false;
     bool is_incompatible = false;

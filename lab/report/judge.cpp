@@ -7,38 +7,25 @@
 #include <set>
 
 #include "audit/altered_record.h"
+#include "audit/likeness.h"
 #include "report/report.h"
 #include "scenario/adoption.h"
 #include "scenario/description.h"
-#include "workload/json_file.h"
+#include "workload/files.h"
 
 namespace taketurns {
 namespace {
-
-/// What a real run's launcher says about its own part.
-struct HostNote {
-  std::string shared_run;  ///< Empty unless the run had other hosts too.
-  std::string warning;
-};
-
-HostNote read_host_note(const std::filesystem::path& folder) {
-  if (!std::filesystem::exists(folder / "host.json")) return {};
-  return from_json_file(folder / "host.json", [](const Json& json) {
-    return HostNote{json.value("hosts", 1) > 1 ? json.value("run", "") : "",
-                    json.value("complete", true) ? json.value("warning", "") : "the run was stopped before its end"};
-  });
-}
 
 Report group_parts(std::span<const std::filesystem::path> folders) {
   Report report;
   std::map<std::string, size_t> shared;
   for (const std::filesystem::path& folder : folders) {
-    const HostNote note = read_host_note(folder);
+    const HostPart part = read_host_part(folder).value_or(HostPart());
     size_t index = report.size();
-    if (!note.shared_run.empty()) index = shared.try_emplace(note.shared_run, index).first->second;
+    if (part.hosts > 1 && !part.run.empty()) index = shared.try_emplace(part.run, index).first->second;
     if (index == report.size()) report.emplace_back();
     report[index].folders.push_back(folder);
-    if (!note.warning.empty()) report[index].warnings.push_back(fmt::format("{}: {}", folder.string(), note.warning));
+    if (const std::string warning = describe_warning(part); !warning.empty()) report[index].warnings.push_back(warning);
   }
   return report;
 }
@@ -67,18 +54,24 @@ void measure(JudgedRun& judged) {
   for (const std::string& fault : judged.figures.record_faults) judged.warnings.push_back("record fault: " + fault);
 }
 
-/// Of several fair runs, the one most like this one counts.
+bool is_fair_run_of(const Run& baseline, const Run& run) {
+  return is_fair_twin(baseline.scenario, run.scenario) &&
+         !std::ranges::equal(baseline.scenario.jobs, run.scenario.jobs, {}, &Job::policy, &Job::policy);
+}
+
+/// Of several fair runs that were played like this one, a sound one counts, and then one with its seed. The order in
+/// which the folders were named does not.
 std::optional<size_t> find_fair_twin(const Run& run, const Report& report) {
-  const Scenario& own = run.scenario;
+  const auto rank = [&](const JudgedRun& judged) {
+    const uint64_t seed = judged.run.scenario.seed;
+    return std::tuple(judged.figures.stopped_at || !judged.figures.doubts.empty(), seed != run.scenario.seed, seed,
+                      std::ranges::min(judged.folders));
+  };
   std::optional<size_t> found;
-  int best = -1;
-  for (const JudgedRun& candidate : report) {
-    const Scenario& other = candidate.run.scenario;
-    if (!is_fair_twin(other, own) || std::ranges::equal(other.jobs, own.jobs, {}, &Job::policy, &Job::policy)) continue;
-    const int likeness = 4 * static_cast<int>(candidate.run.mode == run.mode) +
-                         2 * static_cast<int>(other.overrides.random_starts == own.overrides.random_starts) +
-                         static_cast<int>(other.seed == own.seed);
-    if (likeness > best) std::tie(found, best) = std::pair(&candidate - report.data(), likeness);
+  for (size_t index = 0; index < report.size(); ++index) {
+    const JudgedRun& candidate = report[index];
+    if (!is_fair_run_of(candidate.run, run) || !unlike_option(candidate.run, run).empty()) continue;
+    if (!found || rank(candidate) < rank(report[*found])) found = index;
   }
   return found;
 }
@@ -91,9 +84,13 @@ bool is_partly_adopted(const Scenario& scenario) {
   return count_adopters(scenario) > 0 && count_adopters(scenario) < scenario.jobs.size();
 }
 
-const char* why_not_compared(const JudgedRun& judged) {
+std::string why_not_compared(const JudgedRun& judged, const Report& report) {
   if (judged.run.scenario.overrides.policy == LabPolicy::fair && !is_partly_adopted(judged.run.scenario))
     return "this run is the baseline";
+  for (const JudgedRun& other : report) {
+    if (is_fair_run_of(other.run, judged.run))
+      return "the report's fair run differs from this one in " + unlike_option(other.run, judged.run);
+  }
   return "the report has no run of this scenario under --policy fair";
 }
 
@@ -126,7 +123,7 @@ Report judge_runs(std::span<const std::filesystem::path> folders) {
     if (judged.fair) {
       judged.savings = compute_savings(judged.figures.whole_run, report[*judged.fair].figures.whole_run);
     } else {
-      judged.audit.promises.back().evidence = why_not_compared(judged);
+      judged.audit.promises.back().evidence = why_not_compared(judged, report);
     }
     judged.time_lost = time_lost(judged.run, runs);
   }

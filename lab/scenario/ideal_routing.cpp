@@ -37,9 +37,12 @@ FlowLinks IdealRouting::of(const Flow& flow, Balancing balancing, const EventLis
   return links;
 }
 
-bool IdealRouting::can_avoid(const Flow& flow, const Event& event) {
-  if (std::ranges::none_of(flow.route, [&](LinkId link) { return hits_link(scenario_, event, link); })) return true;
-  return scenario_.routing == Routing::ecmp && !spread_over(flow, trunks_of(flow), {&event}).empty();
+bool IdealRouting::can_avoid(const Flow& flow, const EventList& events) {
+  const auto is_hit = [&](LinkId link) {
+    return std::ranges::any_of(events, [&](const Event* event) { return hits_link(scenario_, *event, link); });
+  };
+  if (std::ranges::none_of(flow.route, is_hit)) return true;
+  return scenario_.routing == Routing::ecmp && !spread_over(flow, trunks_of(flow), events).empty();
 }
 
 const FlowLinks& IdealRouting::trunks_of(const Flow& flow) {

@@ -39,8 +39,8 @@ class IdealRouting {
   FlowLinks of(const Flow& flow, Balancing balancing, const EventList& avoided = {});
   /// Every link that the flow may cross.
   FlowLinks possible(const Flow& flow) { return of(flow, balancings(scenario_).back()); }
-  /// Whether the flow has a path that the event does not hit.
-  bool can_avoid(const Flow& flow, const Event& event);
+  /// Whether the flow has a path that none of the events hits.
+  bool can_avoid(const Flow& flow, const EventList& events);
 
  private:
   /// The flow's even spread between its first switch and its last.

@@ -51,8 +51,9 @@ bool FlowEnd::watch(const Stream& stream) {
     const std::optional<Error> error = stream.status().error;
     const ErrorCode code = error ? error->code() : ErrorCode::aborted;
     record_event(kinds_.failed, acknowledged_, static_cast<uint8_t>(code));
-    // A broken disk would break every generation.
-    has_lost_history_ = code != ErrorCode::storage;
+    // A broken disk would break every generation, so it ends the run.
+    if (error && code == ErrorCode::storage) throw Error(*error);
+    has_lost_history_ = true;
   }
   return true;
 }

@@ -14,10 +14,11 @@ namespace taketurns {
 namespace {
 
 constexpr std::string_view kHeader = "nanoseconds,life,kind,error,peer,generation,iteration,offset,digest";
-constexpr std::array<std::string_view, 18> kKindNames = {
-    "started", "ephemeral",    "generation",     "resumed",          "finished",         "sender_opened",
-    "sent",    "acknowledged", "sender_stalled", "sender_flowing",   "sender_failed",    "receiver_opened",
-    "held",    "committed",    "corrupt",        "receiver_stalled", "receiver_flowing", "receiver_failed"};
+constexpr std::array<std::string_view, 19> kKindNames = {
+    "started",         "ephemeral", "generation",   "resumed",        "finished",         "closed",
+    "sender_opened",   "sent",      "acknowledged", "sender_stalled", "sender_flowing",   "sender_failed",
+    "receiver_opened", "held",      "committed",    "corrupt",        "receiver_stalled", "receiver_flowing",
+    "receiver_failed"};
 static_assert(kKindNames.size() == static_cast<size_t>(LogKind::receiver_failed) + 1);
 constexpr size_t kKindColumn = 2;
 constexpr size_t kDigestDigits = 16;
@@ -115,6 +116,15 @@ void FileLog::append(LogEntry entry) {
   write({line.data(), line.size()});
 }
 
+void FileLog::close(const std::filesystem::path& run_folder, WorkerId worker, Duration time) {
+  const std::filesystem::path path = log_path(run_folder, worker);
+  if (!std::filesystem::exists(path)) return;
+  const bool is_torn = !read_file(path).ends_with('\n');
+  FileLog log(run_folder, worker, [time] { return time; });
+  if (!is_torn && log.life_ > 0) --log.life_;  // Only a new life excuses an unreadable line before it.
+  log.append({.kind = LogKind::closed});
+}
+
 void FileLog::write(std::string_view text) {
   while (!text.empty()) {
     const ssize_t written = ::write(file_.get(), text.data(), text.size());
@@ -129,6 +139,8 @@ void write_logs(const std::filesystem::path& run_folder, const Logs& logs) {
     text.append(kHeader);
     text.push_back('\n');
     for (const LogEntry& entry : logs[worker]) print(text, entry);
+    const LogEntry last = logs[worker].empty() ? LogEntry() : logs[worker].back();
+    print(text, {.time = last.time, .life = last.life, .kind = LogKind::closed});
     write_file(log_path(run_folder, worker), {text.data(), text.size()});
   }
 }
@@ -140,26 +152,33 @@ bool holds_log(const std::filesystem::path& file) {
   return stream.is_open() && !stream.bad() && kHeader.starts_with(start.substr(0, start.find('\0')));
 }
 
-WorkerLog read_log(const std::filesystem::path& run_folder, WorkerId worker) {
+WorkerLog read_log(const std::filesystem::path& run_folder, WorkerId worker, LogEnd end) {
   const std::filesystem::path path = log_path(run_folder, worker);
   if (!std::filesystem::exists(path)) return {};
   const std::string text = read_file(path);
   WorkerLog entries;
+  bool is_closed = false;
   std::optional<Error> torn;  // Thrown unless the file ends in mid-line or a restart follows.
   for (CsvReader row(text, kHeader, path); row.next();) {
     LogEntry entry;
     if (const std::optional<size_t> bad_column = parse(row, entry)) {
       if (!may_be_torn(row, *bad_column, entry)) throw row.unreadable(*bad_column);
+      if (!row.has_newline() && end == LogEnd::whole_line) throw row.unreadable(*bad_column);
       if (!row.has_newline()) break;
       if (torn) throw Error(*torn);
       torn = row.unreadable(*bad_column);
       continue;
     }
-    if (entries.empty() ? entry.kind == LogKind::started : entry.life > entries.back().life) torn.reset();
+    const bool begins_or_closes = entry.kind == LogKind::started || entry.kind == LogKind::closed;
+    if (entries.empty() ? begins_or_closes : entry.life > entries.back().life) torn.reset();
     if (torn) break;
-    entries.push_back(entry);
+    if (begins_or_closes) is_closed = entry.kind == LogKind::closed;
+    if (entry.kind != LogKind::closed) entries.push_back(entry);
   }
   if (torn) throw Error(*torn);
+  if (end == LogEnd::closed && !is_closed) {
+    throw Error(ErrorCode::invalid_argument, path.string() + " is cut short: it lacks its `closed` line");
+  }
   return entries;
 }
 

@@ -18,6 +18,7 @@ enum class LogKind : uint8_t {
   generation,  ///< It learned, or decided, that the job gave up its old streams.
   resumed,     ///< It began its first compute in this life or generation, that of `iteration`.
   finished,    ///< No burst may start any more, and all that it sent is acknowledged.
+  closed,      ///< The last line of a whole file, which read_log() leaves out.
 
   sender_opened,  ///< At `offset`, by the state folder.
   sent,           ///< It handed the flow's part of burst `iteration`, which ends at `offset`, to the transport.
@@ -82,6 +83,9 @@ class FileLog : public LogSink {
   FileLog(const std::filesystem::path& run_folder, WorkerId worker, Clock clock);
   void append(LogEntry entry) override;
 
+  /// Writes the last line of the worker's log, if it has one. The worker must have ended.
+  static void close(const std::filesystem::path& run_folder, WorkerId worker, Duration time);
+
  private:
   void write(std::string_view text);
 
@@ -92,11 +96,16 @@ class FileLog : public LogSink {
 };
 
 std::filesystem::path log_path(const std::filesystem::path& run_folder, WorkerId worker);
-/// Writes the files that FileLog would have. Throws Error(storage).
+/// Writes the files that FileLog would have, and closes them. Throws Error(storage).
 void write_logs(const std::filesystem::path& run_folder, const Logs& logs);
+
+/// Where a log that has lost nothing may end.
+enum class LogEnd : uint8_t { anywhere, whole_line, closed };
+
 /// Empty if the folder has no log of this worker. Passes over the last line of a life if a kill or a power cut tore
-/// it. Throws Error(invalid_argument), with the file and the line, for any other that it cannot read.
-WorkerLog read_log(const std::filesystem::path& run_folder, WorkerId worker);
+/// it. Throws Error(invalid_argument), with the file and the line, for any other that it cannot read, and for a file
+/// that was cut short.
+WorkerLog read_log(const std::filesystem::path& run_folder, WorkerId worker, LogEnd end = LogEnd::anywhere);
 /// Whether the file begins as a worker's log does.
 bool holds_log(const std::filesystem::path& file);
 

@@ -155,6 +155,11 @@ Record make_record(const Scenario& scenario, const Logs& logs) {
   return record;
 }
 
+std::optional<Duration> Run::stopped_at() const {
+  if (parts.empty() || std::ranges::count(parts, HostPart::Ending::complete, &HostPart::ending) > 0) return {};
+  return std::ranges::min(parts, {}, &HostPart::until).until;
+}
+
 std::span<const Burst> bursts_of(const Record& record, JobId job) {
   const auto [first, last] = std::equal_range(record.begin(), record.end(), Burst{.job = job},
                                               [](const Burst& a, const Burst& b) { return a.job < b.job; });

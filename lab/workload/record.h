@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "scenario/scenario.h"
+#include "workload/host_part.h"
 #include "workload/log.h"
 
 namespace taketurns {
@@ -47,10 +48,24 @@ struct Run {
   std::string mode;  ///< How it was played: "sim", "software" or "kernel".
   Logs logs;
   Record bursts;
+  std::string law;  ///< What `sim --law` changed, if anything.
+  /// One for each folder of a real run.
+  std::vector<HostPart> parts;
+  /// By WorkerId, the index of the part that holds its log. Empty if there are no parts.
+  std::vector<std::optional<size_t>> part_indices;
+
+  const HostPart* part_of(WorkerId worker) const {
+    return parts.empty() || !part_indices[worker] ? nullptr : &parts[*part_indices[worker]];
+  }
+  /// If no host played the run to its end, the time until which all of them played.
+  std::optional<Duration> stopped_at() const;
 };
 
 std::string bursts_csv(const Run& run);
 std::string flows_csv(const Run& run);
+
+/// The hosts of one run may have copies of its scenario that differ in their line ends, but not in this.
+std::string shared_text(std::string scenario_text);
 
 // All of these throw Error(storage), or Error(invalid_argument) for a folder that does not hold a run.
 
@@ -60,7 +75,8 @@ void begin_run_folder(const std::filesystem::path& folder, const Scenario& scena
 void write_record(const std::filesystem::path& folder, const Run& run);
 
 /// Reads the scenario and the logs, and makes the record from them. Several folders are the parts that the hosts of one
-/// run wrote. The times in a folder whose host.json gives a `clock_drift` are multiplied by one plus that.
+/// run wrote. The times in a folder whose host.json gives a `clock_drift` are multiplied by one plus that. The
+/// record of a run that was stopped has only the bursts that were over by then.
 Run load_run(std::span<const std::filesystem::path> folders);
 inline Run load_run(const std::filesystem::path& folder) { return load_run({&folder, 1}); }
 /// Also refuses a run with some worker's log missing, for which a judge would blame the transport.

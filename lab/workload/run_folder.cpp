@@ -17,6 +17,8 @@ constexpr std::array kResults = {"law.txt",      "bounds.csv", "bursts.csv", "fl
                                  "figures.json", "host.json",  "links.csv",  "report.html"};
 /// The key in run.json for the checksum of the scenario.toml that the run wrote. It is null if the file is the user's.
 constexpr const char* kWrittenScenario = "written_scenario";
+/// The key that says that each log gets a last line. Release 0.2 and earlier wrote none.
+constexpr const char* kClosesLogs = "closes_logs";
 
 Run read_description(const std::filesystem::path& folder) {
   if (!std::filesystem::exists(folder / "run.json")) {
@@ -32,17 +34,9 @@ Run read_description(const std::filesystem::path& folder) {
     const std::string_view mode = kModes.at(choose_name(json.at("mode").get<std::string>(), kModes));
     Run run{.scenario = load_scenario(folder / "scenario.toml", overrides), .mode = std::string(mode)};
     run.scenario.name = json.at("scenario").get<std::string>();
+    if (std::filesystem::exists(folder / "law.txt")) run.law = read_file(folder / "law.txt");
     return run;
   });
-}
-
-double clock_drift(const std::filesystem::path& folder) {
-  if (!std::filesystem::exists(folder / "host.json")) return 0;
-  const double drift =
-      from_json_file(folder / "host.json", [](const Json& json) { return json.value("clock_drift", 0.0); });
-  if (std::abs(drift) < 1) return drift;
-  throw Error(ErrorCode::invalid_argument,
-              fmt::format("{}: clock_drift must be between -1 and 1", (folder / "host.json").string()));
 }
 
 bool is_log(const std::filesystem::path& file) {
@@ -129,11 +123,39 @@ bool has_users_scenario(const std::filesystem::path& folder, const std::optional
 Json shared_description(const std::filesystem::path& folder) {
   return from_json_file(folder / "run.json", [](Json json) {
     json.erase(kWrittenScenario);
+    json.erase("scenario");  // Each host may have its own name for the file.
     return json;
   });
 }
 
+/// Moves the logs of one folder into the run, with their times corrected.
+void add_logs(Run& run, HostPart& part, size_t index) {
+  const bool closes_logs =
+      from_json_file(part.folder / "run.json", [](const Json& json) { return json.value(kClosesLogs, false); });
+  const LogEnd whole = closes_logs ? LogEnd::closed : LogEnd::whole_line;
+  refuse_stray_logs(part.folder, run.scenario);
+  for (WorkerId worker = 0; worker < run.logs.size(); ++worker) {
+    WorkerLog log = read_log(part.folder, worker, part.ending == HostPart::Ending::lost ? LogEnd::anywhere : whole);
+    if (log.empty()) continue;
+    if (!run.logs[worker].empty()) {
+      throw Error(ErrorCode::invalid_argument,
+                  fmt::format("{} is not another part of the same run: it has a second log of {}", part.folder.string(),
+                              run.scenario.workers[worker].name));
+    }
+    refuse_stray_entries(part.folder, run.scenario, worker, log);
+    for (LogEntry& entry : log) entry.time += from_seconds(to_seconds(entry.time) * part.clock_drift);
+    part.until = std::max(part.until, log.back().time);
+    run.logs[worker] = std::move(log);
+    run.part_indices[worker] = index;
+  }
+}
+
 }  // namespace
+
+std::string shared_text(std::string scenario_text) {
+  std::erase(scenario_text, '\r');
+  return scenario_text;
+}
 
 void begin_run_folder(const std::filesystem::path& folder, const Scenario& scenario, const std::string& mode) {
   make_folder(folder);
@@ -151,6 +173,7 @@ void begin_run_folder(const std::filesystem::path& folder, const Scenario& scena
                             {"random_starts", scenario.overrides.random_starts},
                             {"paths", scenario.overrides.paths},
                             {"untuned", scenario.overrides.untuned},
+                            {kClosesLogs, true},
                             {kWrittenScenario, is_users ? Json() : Json(checksum(scenario.text))}};
   write_file(folder / "run.json", description.dump(1, ' ', false, Json::error_handler_t::replace) + "\n");
 }
@@ -177,30 +200,27 @@ Run load_run(std::span<const std::filesystem::path> folders) {
   if (folders.empty()) throw Error(ErrorCode::invalid_argument, "no run folder was given");
   Run run = read_description(folders.front());
   run.logs.resize(run.scenario.workers.size());
+  run.part_indices.resize(run.logs.size());
+  std::string number;
   for (const std::filesystem::path& folder : folders) {
     const auto require_same = [&](bool is_same, const char* file) {
       if (is_same) return;
       throw Error(ErrorCode::invalid_argument, fmt::format("{} and {} are not parts of one run: their {} differ",
                                                            folders.front().string(), folder.string(), file));
     };
-    require_same(read_file(folder / "scenario.toml") == read_file(folders.front() / "scenario.toml"), "scenario.toml");
+    require_same(shared_text(read_file(folder / "scenario.toml")) == shared_text(run.scenario.text), "scenario.toml");
     require_same(shared_description(folder) == shared_description(folders.front()), "run.json");
-    const double drift = clock_drift(folder);
-    refuse_stray_logs(folder, run.scenario);
-    for (WorkerId worker = 0; worker < run.logs.size(); ++worker) {
-      WorkerLog log = read_log(folder, worker);
-      if (log.empty()) continue;
-      if (!run.logs[worker].empty()) {
-        throw Error(ErrorCode::invalid_argument,
-                    fmt::format("{} is not another part of the same run: it has a second log of {}", folder.string(),
-                                run.scenario.workers[worker].name));
-      }
-      refuse_stray_entries(folder, run.scenario, worker, log);
-      for (LogEntry& entry : log) entry.time += from_seconds(to_seconds(entry.time) * drift);
-      run.logs[worker] = std::move(log);
-    }
+    const HostPart::Ending unrecorded = run.mode == "sim" ? HostPart::Ending::complete : HostPart::Ending::lost;
+    HostPart part = read_host_part(folder).value_or(HostPart{.folder = folder, .ending = unrecorded});
+    if (number.empty()) number = part.run;
+    require_same(part.run.empty() || part.run == number, "numbers in host.json");
+    add_logs(run, part, run.parts.size());
+    if (run.mode != "sim") run.parts.push_back(std::move(part));
   }
   run.bursts = make_record(run.scenario, run.logs);
+  if (const std::optional<Duration> stop = run.stopped_at()) {
+    std::erase_if(run.bursts, [&](const Burst& burst) { return burst.end > *stop; });
+  }
   return run;
 }
 

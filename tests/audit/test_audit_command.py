@@ -208,3 +208,50 @@ def test_files_saved_by_a_spreadsheet_give_the_same_report(ours, separator):
         with open(ours / name, "w", newline="", encoding="utf-8-sig") as file:
             csv.writer(file, delimiter=separator).writerows(rows)
     assert (taketurns("report", ours).stdout, (ours / "report.html").read_text()) == before
+
+
+@pytest.mark.parametrize("option", ["--paths=1", "--untuned", "--random-starts", "--ephemeral"])
+def test_a_fair_run_with_other_options_is_no_baseline(ours, tmp_path, option):
+    unlike = simulate(tmp_path / "unlike", "--policy", "fair", option)
+    name = option.partition("=")[0]
+    result = taketurns("audit", ours, "--against", unlike)
+    assert result.returncode == 3 and name in result.stderr
+    assert re.search(r"^4\. .*? untested", taketurns("report", ours, unlike).stdout, re.M)
+
+
+def test_the_order_of_the_folders_does_not_choose_the_baseline(ours, tmp_path):
+    options = {"a": ["--paths=1"], "b": ["--seed=7"], "c": ["--seed=8"]}
+    fair = [simulate(tmp_path / name, "--policy", "fair", *more) for name, more in options.items()]
+
+    def change(*baselines):
+        return re.search(
+            r"^whole-run slowdown against fair +(\S+)", taketurns("report", ours, *baselines).stdout, re.M
+        )[1]
+
+    assert change(*fair) == change(*reversed(fair)) == change(fair[1])
+
+
+def as_release_0_2_wrote_it(folder):
+    description = json.loads((folder / "run.json").read_text())
+    description.pop("closes_logs", None)
+    (folder / "run.json").write_text(json.dumps(description))
+    for log in folder.glob("logs/*"):
+        log.write_text(re.sub(r".*,closed,.*\n", "", log.read_text()))
+
+
+def test_a_folder_of_release_0_2_gets_the_same_verdicts(ours):
+    before = taketurns("audit", ours)
+    as_release_0_2_wrote_it(ours)
+    after = taketurns("audit", ours)
+    assert (after.returncode, after.stdout, after.stderr) == (0, before.stdout, "")
+
+
+@pytest.mark.parametrize(("is_old", "short_of_line_end"), [(False, 0), (False, 20), (True, 20)])
+def test_a_log_that_was_cut_short_is_refused(ours, is_old, short_of_line_end):
+    if is_old:
+        as_release_0_2_wrote_it(ours)
+    log = ours / "logs" / "worker-1.csv"
+    text = log.read_text()
+    log.write_text(text[: text.index("\n", len(text) // 2) + 1 - short_of_line_end])
+    result = taketurns("audit", ours)
+    assert result.returncode == 3 and "worker-1.csv" in result.stderr

@@ -151,6 +151,19 @@ TEST(Rendezvous, HostsThatBeginTheNextRunWaitForThoseThatLingerInTheLast) {
   }
 }
 
+TEST(Rendezvous, HostsThatAreLostTogetherBeginNoRunOfTheirOwn) {
+  Hosts hosts(18);  // The last reports to host 1, and is the only one that is left.
+  hosts.start_all_but({});
+  hosts.serve_until_all(has_start);
+  const uint64_t run = hosts.calls[0]->run();
+  hosts.start_all_but({17});
+  hosts.serve_until_all([](const Rendezvous& call) { return call.run() != 0; });
+  for (auto& call : hosts.calls) {
+    EXPECT_EQ(call->run(), run);
+    EXPECT_TRUE(call->start());
+  }
+}
+
 TEST(Rendezvous, AnyHostCanRejoinARunUnderWay) {
   Hosts hosts(3);
   hosts.start_all_but({});

@@ -237,6 +237,90 @@ def test_hosts_share_a_run_and_one_that_crashes_rejoins_it(tmp_path, start, rest
     assert "3 hosts" in run("report", *hosts.folders).stdout
 
 
+@pytest.mark.parametrize(("lost", "how"), [([1, 0], signal.SIGKILL), ([1], signal.SIGTERM)])
+def test_hosts_that_rejoin_keep_their_logs_and_disks(tmp_path, start, lost, how):
+    hosts = Hosts(tmp_path, start, "10s")
+    copies = [hosts.start(index) for index in range(3)]
+    wait_until(lambda: has_held_a_burst(hosts.folders[1]))
+    for index in lost:
+        copies[index].send_signal(how)
+        copies[index].wait()
+    assert list(hosts.folders[1].glob("taketurns-disks/*/*"))
+    logs = {log: log.read_text() for index in lost for log in hosts.folders[index].glob("logs/*")}
+    copies[2].send_signal(signal.SIGSTOP)  # So the others hear each other first.
+    for index in lost:
+        copies[index] = hosts.start(index)
+    time.sleep(1)
+    copies[2].send_signal(signal.SIGCONT)
+    for copy in copies:
+        assert copy.wait(PATIENCE) == 0, copy.communicate()
+    assert all(log.read_text().startswith(text) for log, text in logs.items())
+    audit = run("audit", *hosts.folders)
+    assert audit.returncode == 0 and "an outage that the scenario does not list" in audit.stdout, audit
+
+
+def test_a_host_that_never_returns_is_part_of_the_report(tmp_path, start):
+    hosts = Hosts(tmp_path, start, "2s")
+    copies = [hosts.start(index) for index in range(3)]
+    wait_until(lambda: has_held_a_burst(hosts.folders[2]))
+    copies[2].kill()
+    assert [copy.wait(PATIENCE) for copy in copies[:2]] == [0, 0]
+    assert "3 hosts" in run("report", *hosts.folders).stdout
+    assert run("audit", *hosts.folders).returncode == 0
+
+
+def test_folders_are_merged_if_their_hosts_played_together_and_only_then(tmp_path, start):
+    hosts = Hosts(tmp_path, start, "1s")
+    usual = hosts.common[1]
+    other = tmp_path / "windows.toml"
+    other.write_text(usual.read_text(), newline="\r\n")
+    for _ in range(2):
+        earlier = hosts.folders[2].rename(tmp_path / "earlier") if hosts.folders[2].exists() else None
+        copies = []
+        for index, file in enumerate([usual, other, usual]):
+            hosts.common[1] = file
+            copies.append(hosts.start(index))
+        assert [copy.wait(PATIENCE) for copy in copies] == [0, 0, 0]
+    assert "3 hosts" in run("report", *hosts.folders).stdout
+    mixed = run("audit", *hosts.folders[:2], earlier)
+    assert mixed.returncode == 3 and "host.json" in mixed.stderr
+
+
+@pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL])
+def test_a_stopped_run_is_judged_up_to_its_stop(tmp_path, start, how):
+    launcher = start("run", scenario(tmp_path, "1h"), "--out", tmp_path / "out")
+    wait_until(
+        lambda: len(logs := list(tmp_path.glob("out/logs/*"))) == 6 and all("held" in x.read_text() for x in logs)
+    )
+    launcher.send_signal(how)
+    launcher.communicate()
+    printed = run("audit", tmp_path / "out").stdout
+    assert "The run was stopped at" in printed
+    assert "to 3600.000 s" not in printed and "failed without cause" not in printed
+
+
+def test_a_disk_that_takes_no_state_fails_the_run(tmp_path):
+    if subprocess.run(["unshare", "-Urm", "true"], capture_output=True).returncode != 0:
+        pytest.skip("a full disk needs a user namespace")
+    (tmp_path / "disk").mkdir()
+    fill = 'mount -t tmpfs -o size=1m none disk && head -c 1048576 /dev/zero > disk/filler && exec "$@"'
+    command = [
+        "unshare",
+        "-Urm",
+        "sh",
+        "-c",
+        fill,
+        "sh",
+        PROGRAM,
+        "run",
+        scenario(tmp_path),
+        "--out=out",
+        "--state=disk",
+    ]
+    result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=PATIENCE)
+    assert result.returncode == 1 and "No space left" in result.stderr and "taketurns-disks" in result.stderr
+
+
 def test_a_missing_host_is_named(tmp_path, start):
     hosts = Hosts(tmp_path, start, "1s")
     for copy in [hosts.start(0, "--wait", "6s"), hosts.start(1, "--wait", "5s")]:

@@ -1,0 +1,143 @@
+// What the audit makes of outages that it must piece together, of clocks, and of the faults of a run's own machines.
+#include <gmock/gmock.h>
+
+#include "audit/audit.h"
+#include "audit/outages.h"
+#include "sim/player.h"
+#include "support/scenarios.h"
+
+namespace taketurns {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using Outcome = Verdict::Outcome;
+
+Audit audit_of(const taketurns::Run& run) { return audit(run, compute_figures(run)); }
+
+bool is_stall(const LogEntry& entry) {
+  return entry.kind == LogKind::sender_stalled || entry.kind == LogKind::receiver_stalled;
+}
+
+Scenario two_spines(const std::string& events) {
+  return parse_scenario(R"(duration = "5s"
+[fabric]
+nic = "80Mbit"
+routing = "ecmp"
+leaf_spine = { racks = 2, spines = 2, uplink = "80Mbit" }
+[[job]]
+name = "job0"
+pattern = "pairs"
+workers = ["rack0", "rack1"]
+compute = "90ms"
+burst = "100KB"
+)" + events,
+                        "test.toml");
+}
+
+std::string both_spines() {
+  return event("kill", R"(switches = ["spine0"])", "500ms", "3500ms") +
+         event("cut", R"(link = ["spine1", "rack1"])", "1s", "3s");
+}
+
+TEST(HiddenOutage, IsFoundAtEitherEndWhateverTookThePaths) {
+  const auto on_link = [](const char* action, const std::string& keys, const char* length = "3s") {
+    return two_switches("5s", pair_jobs(1) + event(action, keys, "1s", length));
+  };
+  for (const Scenario& scenario :
+       {on_link("cut", "link = [\"a\", \"b\"]\none_way = true"),
+        on_link("cut", "link = [\"b\", \"a\"]\none_way = true"), on_link("degrade", "link = [\"a\", \"b\"]\nloss = 1"),
+        on_link("degrade", "link = [\"a\", \"b\"]\ncorrupt = 1"), on_link("cut", R"(link = ["a", "b"])", "1h"),
+        two_spines(both_spines())}) {
+    SCOPED_TRACE(scenario.text);
+    const taketurns::Run sound = sim::play(scenario).run;
+    EXPECT_THAT(audit_of(sound).promises[1].breaches, IsEmpty());
+    for (const WorkerId worker : {0, 1}) {
+      taketurns::Run run = sound;
+      std::erase_if(run.logs[worker], is_stall);
+      EXPECT_THAT(audit_of(run).promises[1].breaches, Contains(HasSubstr("still showed a flowing stream"))) << worker;
+    }
+  }
+}
+
+TEST(HiddenOutage, IsFoundWhenAStreamFlowsAgainInItsMiddle) {
+  taketurns::Run run =
+      sim::play(two_switches("5s", pair_jobs(1) + event("cut", R"(link = ["a", "b"])", "1s", "3s"))).run;
+  WorkerLog& log = run.logs[0];
+  LogEntry again = *std::ranges::find(log, LogKind::sender_stalled, &LogEntry::kind);
+  again.kind = LogKind::sender_flowing;
+  again.time = 3s;
+  log.insert(std::ranges::upper_bound(log, again.time, {}, &LogEntry::time), again);
+  EXPECT_THAT(audit_of(run).promises[1].breaches, Contains(HasSubstr("2s into a cut")));
+}
+
+TEST(Outages, ThatTogetherTakeEveryPathCutTheJobOff) {
+  const Scenario scenario = two_spines(both_spines());
+  IdealRouting routing(scenario);
+  EXPECT_THAT(outages_of(scenario, routing, scenario.jobs[0]),
+              testing::AllOf(testing::SizeIs(2), testing::Each(testing::Field(&Outage::cuts_off, true))));
+}
+
+/// A sound simulation, which can pass for a real run with one worker on each of two hosts.
+class TwoHosts : public testing::Test {
+ protected:
+  void make_real(const HostPart& receivers = {}) {
+    run_.parts = {{.clock_error = 0ms}, receivers};
+    run_.part_indices = {0, 1};
+  }
+  void acknowledge_early(Duration by) {
+    const auto find = [&](WorkerId worker, LogKind kind) {
+      return std::ranges::find(run_.logs[worker], kind, &LogEntry::kind);
+    };
+    find(0, LogKind::acknowledged)->time = find(1, LogKind::held)->time - by;
+  }
+  Outcome outcome(size_t promise) const { return audit_of(run_).promises.at(promise - 1).outcome; }
+
+  taketurns::Run run_ = sim::play(two_switches("3s", pair_jobs(1))).run;
+};
+
+TEST_F(TwoHosts, OneClockExcusesNoEarlyAcknowledgement) {
+  acknowledge_early(1ns);
+  EXPECT_EQ(outcome(1), Outcome::broken);
+  make_real({.clock_error = 2ms});
+  run_.part_indices = {1, 1};
+  EXPECT_EQ(outcome(1), Outcome::broken);
+}
+
+TEST_F(TwoHosts, TwoClocksExcuseOnlyTheirError) {
+  make_real({.clock_error = 2ms});
+  acknowledge_early(2ms);
+  EXPECT_EQ(outcome(1), Outcome::kept);
+  acknowledge_early(2001us);
+  EXPECT_EQ(outcome(1), Outcome::broken);
+}
+
+TEST_F(TwoHosts, TheEndOfALostHostsLogBreaksNoPromise) {
+  std::erase_if(run_.logs[1], [](const LogEntry& entry) { return entry.time > 1s; });
+  run_.bursts = make_record(run_.scenario, run_.logs);
+  make_real();
+  EXPECT_THAT((std::array{outcome(1), outcome(2), outcome(3)}), testing::Each(Outcome::broken));
+  make_real({.ending = HostPart::Ending::lost});
+  EXPECT_TRUE(audit_of(run_).all_kept());
+  EXPECT_EQ(outcome(3), Outcome::untested);
+}
+
+TEST_F(TwoHosts, ABusyMachineNeitherKeepsNorBreaksTheFourthPromise) {
+  const Figures sound = compute_figures(run_);
+  make_real({.is_trusted = false});
+  const Figures busy = compute_figures(run_);
+  for (const auto& [ours, fair] : {std::pair(sound, busy), std::pair(busy, sound)}) {
+    for (const double factor : {0.5, 2.0}) {
+      Figures baseline = fair;
+      baseline.rhythm->slowdown *= factor;
+      const Verdict verdict = audit(run_, ours, &baseline).promises[3];
+      EXPECT_EQ(verdict.outcome, Outcome::untested);
+      EXPECT_THAT(verdict.evidence, HasSubstr("too busy"));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace taketurns
