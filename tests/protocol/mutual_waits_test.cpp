@@ -37,5 +37,77 @@ TEST_F(MutualWaits, QueueDoesNotGrowForASteadyReader) {
   }
 }
 
+/// A sender that flushes one message, and a receiver that has taken it.
+class Flushing : public MutualWaits {
+ protected:
+  Flushing() {
+    sender.send(owned(8));
+    sender.set_flushing(true);
+    sender.set_blocked(true);
+    bed.run_for(50ms);
+    first = receiver.receive().value().end;
+  }
+
+  ReceiveStream& receiver = b.open_receiver({{.timeout = 3s}});
+  SendStream& sender = a.open_sender(b, {.timeout = 3s});
+  Cursor first;
+};
+
+TEST_F(Flushing, AgainstAReceiverThatWaitsForMoreStallsAndFails) {
+  receiver.set_blocked(true);
+  bed.run_for(1300ms);
+  EXPECT_EQ(sender.state(), StreamState::stalled);
+  EXPECT_THAT(receiver.status().stall_cause, testing::HasSubstr("waits for a commit"));
+  bed.run_for(2s);
+  EXPECT_EQ(failure_of(sender), ErrorCode::aborted);
+  EXPECT_EQ(failure_of(receiver), ErrorCode::aborted);
+}
+
+TEST_F(Flushing, AgainstASlowReceiverFlows) {
+  EXPECT_EQ(bed.run_until([&] { return sender.state() != StreamState::flowing; }), kForever);
+}
+
+TEST_F(Flushing, AgainstAReceiverThatCommitsOnAnotherThreadFlows) {
+  receiver.set_blocked(true);
+  receiver.commit(first);
+  sender.set_blocked(false);
+  sender.send(owned(8));
+  sender.set_blocked(true);
+  bed.run_for(50ms);
+  ASSERT_TRUE(receiver.receive());
+  EXPECT_EQ(bed.run_until([&] { return sender.state() != StreamState::flowing; }), kForever);
+}
+
+/// Three workers in a ring, each with a message that the next has not taken.
+class WorkerRing : public MutualWaits {
+ protected:
+  WorkerRing() {
+    const std::array workers{&a, &b, &bed.add_machine()};
+    for (size_t i = 0; i < workers.size(); ++i) {
+      workers[i]->open_receiver({{.timeout = 5s}});
+      senders.push_back(&workers[i]->open_sender(*workers[(i + 1) % workers.size()], {.timeout = 5s}));
+      senders.back()->send(owned(8));
+    }
+  }
+  size_t count(StreamState state) const { return std::ranges::count(senders, state, &SendStream::state); }
+
+  std::vector<SendStream*> senders;
+};
+
+TEST_F(WorkerRing, InWhichAllAreBlockedStallsAndFails) {
+  for (SendStream* sender : senders) sender->set_blocked(true);
+  bed.run_for(4s);
+  EXPECT_EQ(count(StreamState::stalled), 3);
+  bed.run_for(4s);
+  ASSERT_EQ(count(StreamState::failed), 3);
+  EXPECT_THAT(senders[0]->status().error->what(), testing::HasSubstr("none of them receives"));
+}
+
+TEST_F(WorkerRing, InWhichOneComputesFlows) {
+  for (SendStream* sender : {senders[0], senders[1]}) sender->set_blocked(true);
+  EXPECT_EQ(bed.run_until([&] { return count(StreamState::flowing) < 3 && count(StreamState::opening) == 0; }),
+            kForever);
+}
+
 }  // namespace
 }  // namespace taketurns

@@ -1,34 +1,12 @@
+#include "protocol/delivered_stream.h"
 #include "protocol/packet.h"
-#include "protocol/two_machines.h"
 
 namespace taketurns {
 namespace {
 
 using testing::IsEmpty;
 
-class Restart : public testing::Test, protected TwoMachines {
- protected:
-  void deliver_all(const StreamOptions& options) {
-    sink = &b.open_sink(options);
-    sender = &a.open_sender(b, options);
-    send_all(*sender);
-    bed.run_for(100ms);
-    ASSERT_EQ(sender->acknowledged().messages, messages.size());
-  }
-  static void wipe(Machine& machine) {
-    machine.host.kill();
-    machine.host.disk().replace({});
-    machine.restart();
-  }
-  Machine& clone(Machine& original) {
-    Machine& copy = bed.add_machine();
-    copy.host.disk().replace(original.host.disk().files());
-    return copy;
-  }
-
-  Sink* sink = nullptr;
-  SendStream* sender = nullptr;
-};
+class Restart : public DeliveredStream {};
 
 TEST_F(Restart, ReceiverGetsAgainOnlyWhatItHadNotCommitted) {
   ReceiveStream& receiver = b.open_receiver({kDurable});

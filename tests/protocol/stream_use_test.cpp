@@ -1,3 +1,4 @@
+#include "protocol/stream_frames.h"
 #include "protocol/two_machines.h"
 #include "support/throws_error.h"
 
@@ -71,6 +72,21 @@ TEST_F(StreamUse, APostedBufferIsAnnouncedAtOnceOnlyIfTheWindowMayNotReachIt) {
   for (int i = 0; i < 13; ++i) receiver.post(buffer);
   bed.run_for(300us);
   EXPECT_EQ(packets, 1);
+}
+
+TEST_F(StreamUse, TheEndNeedsNoWindow) {
+  const ReceiveStream& receiver = b.open_receiver({.window = Bytes(0)});
+  a.open_sender(b).finish();
+  bed.run_for(50ms);
+  EXPECT_TRUE(receiver.has_message());
+}
+
+TEST(Binding, FollowsItsPredecessorWhenItsNumberWraps) {
+  const Binding last{0, UINT32_MAX};
+  EXPECT_TRUE(last.follows(0));
+  EXPECT_TRUE(last.next().follows(last.number));
+  EXPECT_FALSE(last.follows(last.next().number));
+  EXPECT_FALSE(last.follows(last.number));
 }
 
 TEST_F(StreamUse, MistakesAreRefusedAndChangeNothing) {

@@ -54,6 +54,24 @@ TEST_F(VisibleFailure, PathThatCarriesOnlyHeartbeatsStallsAndFails) {
   EXPECT_THAT(sender->status().error->what(), HasSubstr("none of the data"));
 }
 
+TEST_F(VisibleFailure, OneBlockedMessageShowsWithinASecond) {
+  start_flowing(5s);
+  bed.filter = [](const sim::Datagram& packet) { return packet.bytes.size() < 350; };
+  sender->send(Payload::copy_of(random_bytes(400)));
+  bed.run_for(1s);
+  EXPECT_TRUE(both_are(StreamState::stalled));
+}
+
+TEST_F(VisibleFailure, CommitsOfBufferedMessagesDoNotHideACut) {
+  ReceiveStream& receiver = b.open_receiver();
+  sender = &a.open_sender(b);
+  for (int i = 0; i < 10; ++i) sender->send({messages[0]});
+  bed.run_for(50ms);
+  bed.filter = [&](const sim::Datagram& packet) { return packet.from == b.host.id(); };
+  for (int i = 0; i < 10; ++i, bed.run_for(100ms)) receiver.commit(receiver.receive().value().end);
+  EXPECT_EQ(sender->state(), StreamState::stalled);
+}
+
 TEST_F(VisibleFailure, IdlingIsNoStall) {
   start_flowing(1s);
   EXPECT_EQ(bed.run_until([&] { return !both_are(StreamState::flowing); }, 30s), kForever);

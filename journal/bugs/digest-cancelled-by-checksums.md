@@ -1,0 +1,40 @@
+# A record's own CRC cancelled the digest
+
+## Found by
+
+The tester of streams.
+
+## How it showed
+
+Changed records that each ended in their CRC-64/XZ passed for the old ones
+(`core/digest-is-blind-to-checksummed-records`, `operator/changed-file-with-own-checksums-passes`).
+
+## Cause
+
+The digest was that same CRC.
+
+## Fix
+
+The digest is a Karp-Rabin fingerprint, the stream as one number modulo a random prime of 62 bits, and GMP's `mpn_mod_1`
+computes it. Two streams collide only if that prime divides their difference. It keeps the interface: 64 bits, continued
+from any cursor, split anywhere. Like any digest of that size, it does not resist a forger.
+
+A stream that carried bytes under state format 1 keeps its CRC, since nobody need still have the old bytes. Either end's
+state says so. If both ends have only their applications' cursors, the sender tries the CRC when the fingerprint does
+not match.
+
+## Cost
+
+One core digests 11 GB/s instead of 41, in blocks of 32 KB. Only durable streams have a digest. A program that computes
+digests for a stream from format 1 must compute CRC-64/XZ, and gets `diverged` with that advice otherwise.
+
+## Test
+
+`SystemCrypto.DigestIsNotCancelledByAChecksumInTheData` and `Upgrade.*`, which uses state files that both earlier
+releases wrote.
+
+## Tried and failed
+
+SHA-256, BLAKE2 and XXH3 need a block's worth of state to continue, and a cursor has 64 bits. Widening it breaks the C
+interface and every saved cursor. Chaining a hash over messages makes the digest depend on their sizes, which `recv`
+does not know. A second, hidden digest leaves `extend_digest` blind. A prime of 64 bits ran at 4 GB/s.

@@ -1,0 +1,33 @@
+# An abort or the last acknowledgement was lost in a short cut
+
+## Found by
+
+The tester of streams.
+
+## How it showed
+
+The peer waited for its timeout and failed with `peer_silent` (`core/short-cut-at-the-end-fails-the-receiver`,
+`core/abort-is-lost-in-a-short-cut`, `core/early-abort-is-never-told`).
+
+## Cause
+
+A sender repeated them for 1 s, and a closed end not at all.
+
+## Fix
+
+They are repeated until they are confirmed or the timeout passes. The flow does so for a closed sender, and the endpoint
+answers for a closed receiver, for up to 60 s or until the name is opened again.
+
+## Cost
+
+A closed sender keeps its slot and its flow meanwhile.
+
+## Test
+
+`LastWords.*` and `FinishedSender.ConfirmsTheEndToAReceiverThatRestarts`.
+
+## Tried and failed
+
+`finish` still returns 1 s after the end is acknowledged. Waiting for the confirmation would cost the whole timeout
+whenever a receiver exits and its last packet is lost. So a sender's process that exits during the cut still leaves its
+receiver waiting.

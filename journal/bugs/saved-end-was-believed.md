@@ -1,0 +1,35 @@
+# A sender finished on its saved end, although the receiver lacked the data
+
+## Found by
+
+The tester of streams.
+
+## How it showed
+
+`finish` succeeded toward a second receiver, during a repair, beside a receiver with a slow disk, and with extra empty
+messages (`core/finish-succeeds-toward-another-receiver`, `core/finish-succeeds-during-a-repair`,
+`core/finish-succeeds-before-a-slow-receiver-answers`, `transport/finish-succeeds-for-unsent-empty-messages`).
+
+## Cause
+
+A sender with a saved end finished after 1 s without an Answer. Its state named no peer, it kept what it learned of a
+loss only in memory, and it compared only bytes.
+
+## Fix
+
+The state names the receiver, and has a mark that the cursor is in doubt. The mark is saved before a seek is requested,
+and also when a keepalive, a Detached or a Reset shows that the end is missing. A sender finishes alone only at its
+timeout, toward the saved name, without the mark, and with the same count of messages. It then logs a warning.
+
+## Cost
+
+A rerun whose receiver is gone takes the whole timeout instead of 1 s. State format 1 names no receiver, so such a
+sender must hear its receiver once. Only the last receiver is remembered.
+
+## Test
+
+`SavedEnd.*`, `LabelledStream.*` and the fault search.
+
+## Tried and failed
+
+Nothing.

@@ -1,0 +1,41 @@
+# Other bytes replaced acknowledged ones
+
+## Found by
+
+The tester of streams.
+
+## How it showed
+
+After a seek back, changed messages were handed over and acknowledged (`core/other-bytes-pass-after-a-seek-back`). A
+checkpoint of `queued()` also hid changed messages (`core/queued-cursor-hides-a-divergence`).
+
+## Cause
+
+The sender knew a digest only at its saved cursor, and sent before its queue had reached that. It digested a message
+only as it sent it, so `queued()` had no digest, and passed for the saved cursor.
+
+## Fix
+
+The sender saves the ends of its last 8,192 messages. A message below the saved cursor is digested when it is queued,
+and sent only once it has matched a saved place.
+
+The history is bounded, so it can have gaps: before those 8,192 messages, where one save covered more than 144, and in a
+stream from state format 1. There the sender holds messages back for as long as the application keeps queueing. If the
+application flushes, or queues nothing for 0.5 s, they are sent unchecked, and a change shows only at the next saved
+place. That remains open.
+
+## Cost
+
+A save writes up to 4 KB instead of 128 bytes, and a state file grows to at most 1 MiB. A repair that splits the bytes
+differently cannot flush in the middle of an old message.
+
+## Test
+
+`SavedPosition.KeepsOtherBytesFromAReceiverThatIsRepaired`, `SavedPosition.ChecksARepairThatIsLongerThanItsHistory` and
+`SavedPosition.IsNotTakenForACursorThatWasQueuedWithOtherBytes`.
+
+## Tried and failed
+
+Holding everything back until the saved cursor would make a sender that flushes each step unable to repair. A first pass
+over the source has the same fault. Failing as soon as a changed message is queued leaves nobody to tell the receiver,
+so that waits for the Answer.

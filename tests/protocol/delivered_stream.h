@@ -1,0 +1,38 @@
+#pragma once
+
+#include "protocol/two_machines.h"
+
+namespace taketurns {
+
+/// For tests that begin with a stream whose messages have been delivered.
+class DeliveredStream : public testing::Test, protected TwoMachines {
+ protected:
+  void deliver_all(const StreamOptions& options) {
+    sink = &b.open_sink(options);
+    sender = &a.open_sender(b, options);
+    send_all(*sender);
+    bed.run_for(100ms);
+    ASSERT_EQ(sender->acknowledged().messages, messages.size());
+  }
+  void deliver_and_finish(const StreamOptions& options) {
+    deliver_all(options);
+    sender->finish();
+    ASSERT_TRUE(finishes(*sender, *sink));
+  }
+  static void replace_disk(Machine& machine, const sim::SimulatedDisk::Files& files) {
+    machine.host.kill();
+    machine.host.disk().replace(files);
+    machine.restart();
+  }
+  static void wipe(Machine& machine) { replace_disk(machine, {}); }
+  Machine& clone(Machine& original) {
+    Machine& copy = bed.add_machine();
+    copy.host.disk().replace(original.host.disk().files());
+    return copy;
+  }
+
+  Sink* sink = nullptr;
+  SendStream* sender = nullptr;
+};
+
+}  // namespace taketurns

@@ -1,0 +1,110 @@
+// A failure, or the news that the end is acknowledged, reaches the peer through a cut.
+#include "protocol/two_machines.h"
+
+namespace taketurns {
+namespace {
+
+/// The parameter says whether the end that has something to say is closed at once.
+class LastWords : public testing::TestWithParam<bool>, protected TwoMachines {
+ protected:
+  void open(const StreamOptions& options) {
+    receiver = b.transport->open_receiver("s", {options});
+    sender = a.transport->open_sender(b.host.address(), "s", {options});
+  }
+  void repair_after(Duration time) {
+    bed.run_for(time);
+    bed.filter = nullptr;
+    bed.run_for(500ms);
+  }
+  void abort(auto& stream) {
+    stream->abort("on purpose");
+    if (GetParam()) stream.reset();
+  }
+  static void expect_told(const Stream& stream) {
+    ASSERT_EQ(failure_of(stream), ErrorCode::aborted);
+    EXPECT_THAT(stream.status().error->what(), testing::HasSubstr("on purpose"));
+  }
+
+  std::unique_ptr<SendStream> sender;
+  std::unique_ptr<ReceiveStream> receiver;
+};
+
+TEST_P(LastWords, OfASenderThatAbortsOutlastItsSession) {
+  open({});
+  bed.run_for(50ms);
+  cut_both_ways();
+  abort(sender);
+  repair_after(15s);
+  expect_told(*receiver);
+}
+
+TEST_P(LastWords, OfAReceiverThatAbortsOutlastItsSession) {
+  open({});
+  bed.run_for(50ms);
+  cut_both_ways();
+  abort(receiver);
+  repair_after(15s);
+  expect_told(*sender);
+}
+
+TEST_P(LastWords, OfASenderThatNeverAttachedArrive) {
+  open(kDurable);
+  abort(sender);
+  bed.run_for(500ms);
+  expect_told(*receiver);
+}
+
+TEST_P(LastWords, OfAReceiverThatNeverAttachedArrive) {
+  cut_both_ways();
+  open(kDurable);
+  bed.run_for(10ms);
+  abort(receiver);
+  repair_after(10ms);
+  expect_told(*sender);
+}
+
+TEST_P(LastWords, OfAFinishedSenderOutlastACut) {
+  open(kDurable);
+  sender->finish();
+  bed.run_for(50ms);
+  bed.filter = [&](const sim::Datagram& packet) { return packet.from != a.host.id(); };
+  receiver->commit(receiver->receive().value().end);
+  ASSERT_NE(bed.run_until([&] { return sender->state() == StreamState::finished; }), kForever);
+  if (GetParam()) sender.reset();
+  repair_after(3s);
+  EXPECT_EQ(receiver->state(), StreamState::finished);
+}
+
+TEST_P(LastWords, SpareTheNextStreamOfTheName) {
+  cut_both_ways();
+  open({});
+  GetParam() ? sender->abort("old") : receiver->abort("old");
+  sender.reset();
+  receiver.reset();
+  bed.run_for(50ms);
+  sender = a.transport->open_sender(b.host.address(), "s", {});
+  repair_after(50ms);
+  receiver = b.transport->open_receiver("s", {});
+  bed.run_for(1s);
+  EXPECT_EQ(sender->state(), StreamState::flowing);
+  EXPECT_EQ(receiver->state(), StreamState::flowing);
+}
+
+INSTANTIATE_TEST_SUITE_P(Closed, LastWords, testing::Bool());
+
+TEST(FinishedSender, ConfirmsTheEndToAReceiverThatRestarts) {
+  TwoMachines two;
+  ReceiveStream& receiver = two.b.open_receiver({kDurable});
+  SendStream& sender = two.a.open_sender(two.b, kDurable);
+  sender.finish();
+  two.bed.run_for(50ms);
+  two.bed.filter = [&](const sim::Datagram& packet) { return packet.from != two.a.host.id(); };
+  receiver.commit(receiver.receive().value().end);
+  two.bed.run_for(3s);
+  two.bed.filter = nullptr;
+  two.b.restart();
+  EXPECT_TRUE(two.finishes(sender, two.b.open_sink(kDurable)));
+}
+
+}  // namespace
+}  // namespace taketurns

@@ -1,0 +1,203 @@
+// What a sender may conclude from its saved cursor, and what it must check before it sends again.
+#include "protocol/delivered_stream.h"
+
+namespace taketurns {
+namespace {
+
+const StreamOptions kHasty{.durable = true, .timeout = 3s, .seekable = true};
+const StreamOptions kFromTheStart{.durable = true, .timeout = 3s, .resume_from = Cursor{}, .seekable = true};
+
+class SavedEnd : public DeliveredStream {
+ protected:
+  SavedEnd() {
+    deliver_and_finish(kHasty);
+    a.restart();
+    wipe(b);
+  }
+  void expect_no_success() {
+    bed.run_for(4s);
+    EXPECT_EQ(failure_of(*sender), ErrorCode::peer_silent);
+  }
+};
+
+TEST_F(SavedEnd, CountsOnlyAfterTheWholeTimeoutAndWithAWarning) {
+  dynamic_cast<Core&>(*a.transport).start_events({.hook = [](const LogEvent&) {}});
+  sender = &a.open_sender(b, kHasty);
+  EXPECT_NEAR(to_seconds(bed.run_until([&] { return sender->state() == StreamState::finished; })), 3, 0.01);
+  EXPECT_THAT(a.transport->events(0), testing::Contains(testing::Field(&LogEvent::level, LogLevel::warning)));
+}
+
+TEST_F(SavedEnd, IsNoProofForAnotherReceiver) {
+  sender = &a.open_sender(bed.add_machine(), kHasty);
+  EXPECT_EQ(sender->acknowledged(), Cursor{});
+  expect_no_success();
+}
+
+TEST_F(SavedEnd, IsNoProofOnceTheReceiverHasLostIt) {
+  b.open_sink(kHasty);
+  sender = &a.open_sender(b, kHasty);
+  ASSERT_NE(bed.run_until([&] { return sender->seek_request().has_value(); }), kForever);
+  a.host.lose_power();
+  a.restart();
+  b.restart();
+  sender = &a.open_sender(b, kHasty);
+  EXPECT_EQ(sender->acknowledged(), Cursor{});
+  expect_no_success();
+}
+
+TEST_F(SavedEnd, IsNoProofBesideAReceiverThatDiesBeforeItsAnswer) {
+  b.host.disk().hang_until(bed.now() + 1h);
+  b.open_sink(kHasty);
+  sender = &a.open_sender(b, kHasty);
+  bed.run_for(300ms);
+  b.host.kill();
+  expect_no_success();
+}
+
+TEST_F(SavedEnd, WaitsForASlowReceiver) {
+  b.host.disk().hang_until(bed.now() + 2s);
+  b.open_sink(kHasty);
+  sender = &a.open_sender(b, kHasty);
+  bed.run_for(2200ms);
+  EXPECT_EQ(sender->seek_request(), Cursor{});
+}
+
+TEST_F(SavedEnd, IsNoProofForMoreEmptyMessages) {
+  sender = &a.open_sender(b, kFromTheStart);
+  send_all(*sender);
+  sender->send({});
+  sender->finish();
+  expect_no_success();
+}
+
+TEST_F(SavedEnd, AcknowledgesNoBufferThatMayYetBeSent) {
+  sender = &a.open_sender(b, kFromTheStart);
+  const auto owner = std::make_shared<int>();
+  for (const std::vector<std::byte>& message : messages) sender->send({message, owner});
+  sender->finish();
+  bed.run_for(2s);
+  EXPECT_EQ(sender->acknowledged(), Cursor{});
+  bed.run_for(2s);
+  EXPECT_TRUE(sender->acknowledged().ended);
+  EXPECT_EQ(owner.use_count(), 1);
+}
+
+class SavedPosition : public DeliveredStream {
+ protected:
+  void seek_back_to_the_start() {
+    wipe(b);
+    sink = &b.open_sink(kSeekable);
+    bed.run_for(1s);
+    sender->seek({});
+  }
+};
+
+TEST_F(SavedPosition, IsNotShownOnceItIsKnownToBeLost) {
+  for (const StreamOptions& options : {kDurable, kSeekable}) {
+    wipe(a);
+    wipe(b);
+    deliver_all(options);
+    wipe(b);
+    b.open_sink(options);
+    bed.run_for(1s);
+    EXPECT_EQ(sender->acknowledged(), Cursor{});
+  }
+}
+
+TEST_F(SavedPosition, OfTheApplicationIsNotSoughtBackFromUnlessBothEndsAgree) {
+  deliver_all(kDurable);
+  const Cursor place = sender->acknowledged();
+  wipe(a);
+  wipe(b);
+  b.open_sink(kDurable);
+  sender = &a.open_sender(b, {.durable = true, .resume_from = place, .seekable = true});
+  bed.run_for(100ms);
+  EXPECT_EQ(failure_of(*sender), ErrorCode::history_lost);
+}
+
+TEST_F(SavedPosition, ThatWasNeverDeliveredIsNotShownAsAcknowledged) {
+  deliver_all(kDurable);
+  a.restart();
+  const Cursor other{1, 1, a.transport->extend_digest(0, std::array{~messages[0][0]})};
+  EXPECT_EQ(a.open_sender(b, {.durable = true, .resume_from = other}).acknowledged(), Cursor{});
+  a.restart();
+  const Cursor own{1, 1, a.transport->extend_digest(0, messages[0])};
+  EXPECT_EQ(a.open_sender(b, {.durable = true, .resume_from = own}).acknowledged(), own);
+}
+
+TEST_F(SavedPosition, IsNotTakenForACursorThatWasQueuedWithOtherBytes) {
+  deliver_all(kDurable);
+  cut_both_ways();
+  a.restart();
+  sender = &a.open_sender(b, {.durable = true, .resume_from = Cursor{}});
+  for (const std::vector<std::byte>& message : messages)
+    sender->send(Payload::copy_of(random_bytes(message.size(), 1)));
+  const Cursor place = sender->queued();
+  a.restart();
+  EXPECT_EQ(failure_of(a.open_sender(b, {.durable = true, .resume_from = place})), ErrorCode::diverged);
+}
+
+TEST_F(SavedPosition, KeepsOtherBytesFromAReceiverThatIsRepaired) {
+  for (const size_t size : {size_t{100}, messages[2].size()}) {
+    wipe(a);
+    wipe(b);
+    deliver_all(kHasty);
+    a.restart();
+    sender = &a.open_sender(b, kHasty);
+    seek_back_to_the_start();
+    sender->send({messages[0]});
+    sender->send({messages[1]});
+    bed.run_for(50ms);
+    EXPECT_EQ(sender->acknowledged().messages, 2);
+    sender->send(Payload::copy_of(random_bytes(size, 1)));
+    sender->set_flushing(true);
+    bed.run_for(4s);
+    EXPECT_EQ(sink->messages.size(), 2);
+    EXPECT_EQ(failure_of(*sender), size == messages[2].size() ? ErrorCode::diverged : ErrorCode::aborted);
+  }
+}
+
+TEST_F(SavedPosition, ChecksARepairThatIsLongerThanItsHistory) {
+  for (const bool is_changed : {false, true}) {
+    wipe(a);
+    wipe(b);
+    constexpr uint64_t kCount = 10'000;
+    b.open_sink(kSeekable);
+    sender = &a.open_sender(b, kSeekable);
+    for (uint64_t i = 0; i < kCount; ++i) sender->send({messages[0]});
+    bed.run_for(1s);
+    seek_back_to_the_start();
+    sender->send(Payload::copy_of(std::array{is_changed ? ~messages[0][0] : messages[0][0]}));
+    for (uint64_t i = 1; i < kCount && !failure_of(*sender); ++i) {
+      sender->send({messages[0]});
+      if (i % 100 == 0) bed.run_for(1ms);
+    }
+    bed.run_for(1s);
+    EXPECT_EQ(sink->messages.size(), is_changed ? 0 : kCount);
+  }
+}
+
+TEST_F(SavedPosition, LetsASenderThatFlushesRepairMoreThanItsHistory) {
+  b.open_sink(kSeekable);
+  sender = &a.open_sender(b, kSeekable);
+  for (int i = 0; i < 10'000; ++i) sender->send({messages[0]});
+  bed.run_for(1s);
+  seek_back_to_the_start();
+  sender->send({messages[0]});
+  sender->set_flushing(true);
+  bed.run_for(50ms);
+  EXPECT_EQ(sender->acknowledged().messages, 1);
+}
+
+TEST_F(SavedPosition, OfAReceiverIncludesTheMessagesThatWaitThere) {
+  const ReceiveStream& receiver = b.open_receiver({kDurable});
+  send_all(a.open_sender(b, kDurable));
+  bed.run_for(50ms);
+  a.restart();
+  a.open_sender(b, kDurable);
+  bed.run_for(50ms);
+  EXPECT_TRUE(receiver.has_message());
+}
+
+}  // namespace
+}  // namespace taketurns

@@ -1,0 +1,125 @@
+// Which of several processes and states may hold an end of a stream.
+#include "protocol/delivered_stream.h"
+
+namespace taketurns {
+namespace {
+
+class Succession : public DeliveredStream {
+ protected:
+  /// Opens a sender that is paused before it has heard anybody, and then its successor.
+  void open_two_senders(const StreamOptions& options) {
+    sleeper = &a.open_sender(b, options);
+    bed.run_for(100ms);
+    a.host.pause();
+    bed.run_for(100ms);
+    sink = &b.open_sink(options);
+    sender = &other.open_sender(b, options);
+    bed.run_for(1s);
+  }
+  void expect_that_the_successor_finishes() {
+    bed.run_for(2s);
+    send_all(*sender);
+    sender->finish();
+    EXPECT_TRUE(finishes(*sender, *sink));
+    EXPECT_EQ(sink->messages, messages);
+  }
+  /// From now on, what is sent to `b` reaches `other`.
+  void move_address_to_other() {
+    bed.filter = [this](const sim::Datagram& packet) {
+      sim::Datagram moved = packet;
+      if (packet.to == b.host.id()) moved.to = other.host.id();
+      if (packet.from == other.host.id()) moved.from = b.host.id();
+      bed.inject(moved, packet.bytes);
+      return false;
+    };
+  }
+
+  Machine& other = bed.add_machine();
+  SendStream* sleeper = nullptr;
+};
+
+TEST_F(Succession, SenderThatWakesBeforeItsFirstAnswerIsFenced) {
+  open_two_senders(kDurable);
+  a.host.resume();
+  expect_that_the_successor_finishes();
+  EXPECT_EQ(failure_of(*sleeper), ErrorCode::fenced);
+}
+
+TEST_F(Succession, SenderThatWakesDoesNotFailAnEphemeralStream) {
+  open_two_senders({});
+  a.host.resume();
+  expect_that_the_successor_finishes();
+}
+
+TEST_F(Succession, SenderThatWakesYieldsToTheHolderOfARestartedReceiver) {
+  open_two_senders(kDurable);
+  other.host.pause();
+  b.restart();
+  sink = &b.open_sink(kDurable);
+  a.host.resume();
+  bed.run_for(700ms);
+  other.host.resume();
+  expect_that_the_successor_finishes();
+}
+
+TEST_F(Succession, ReceiverThatWakesBeforeItsFirstOfferIsFenced) {
+  const Sink& stale = b.open_sink(kSeekable);
+  b.host.pause();
+  bed.run_for(100ms);
+  move_address_to_other();
+  other.open_sink(kSeekable);
+  sender = &a.open_sender(b, kSeekable);
+  send_all(*sender);
+  bed.run_for(100ms);
+  bed.filter = nullptr;
+  b.host.resume();
+  bed.run_for(2s);
+  EXPECT_EQ(failure_of(*stale.stream), ErrorCode::fenced);
+  EXPECT_EQ(sender->acknowledged().messages, messages.size());
+  EXPECT_FALSE(sender->seek_request());
+}
+
+TEST_F(Succession, StateFromAnotherHistoryFencesNobody) {
+  for (Machine* restored : {&a, &b}) {
+    for (int run = 0; run < 4; ++run) {
+      a.restart();
+      b.restart();
+      b.open_sink(kDurable);
+      a.open_sender(b, kDurable);
+      bed.run_for(100ms);
+    }
+    const sim::SimulatedDisk::Files backup = restored->host.disk().files();
+    wipe(a);
+    wipe(b);
+    sink = &b.open_sink(kDurable);
+    sender = &a.open_sender(b, kDurable);
+    bed.run_for(100ms);
+    replace_disk(*restored, backup);
+    restored == &a ? void(sender = &a.open_sender(b, kDurable)) : void(sink = &b.open_sink(kDurable));
+    bed.run_for(1s);
+    EXPECT_EQ(sender->state(), StreamState::flowing);
+    EXPECT_EQ(sink->stream->state(), StreamState::flowing);
+  }
+}
+
+TEST_F(Succession, AnotherStreamsReceiverAtAReusedAddressIsRefused) {
+  const Sink& stranger = other.open_sink(kDurable);
+  Machine& its_sender = bed.add_machine();
+  its_sender.open_sender(other, kDurable);
+  b.open_sink(kDurable);
+  sender = &a.open_sender(b, {.durable = true, .timeout = 2s});
+  bed.run_for(100ms);
+  b.host.kill();
+  its_sender.host.kill();
+  a.restart();
+  move_address_to_other();
+  sender = &a.open_sender(b, {.durable = true, .timeout = 2s});
+  send_all(*sender);
+  bed.run_for(3s);
+  EXPECT_THAT(stranger.messages, testing::IsEmpty());
+  ASSERT_EQ(failure_of(*sender), ErrorCode::peer_silent);
+  EXPECT_THAT(sender->status().error->what(), testing::HasSubstr("another name"));
+}
+
+}  // namespace
+}  // namespace taketurns
