@@ -82,6 +82,10 @@ taketurns_result taketurns_operation_wait(const taketurns_operation* operation, 
   return guarded([&] { required(operation, "operation")->operation.wait(seconds_argument(timeout, "timeout")); });
 }
 
+taketurns_result taketurns_operation_done(const taketurns_operation* operation, bool* done) {
+  return store(done, [&] { return required(operation, "operation")->operation.done(); });
+}
+
 taketurns_result taketurns_operation_source(const taketurns_operation* operation, int* rank) {
   return store(rank, [&] { return required(operation, "operation")->operation.source(); });
 }

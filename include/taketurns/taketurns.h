@@ -377,6 +377,9 @@ typedef struct taketurns_operation taketurns_operation;
 
 /// Gives the operation's result, or TAKETURNS_DEADLINE if `timeout` passes first. It then lives on.
 taketurns_result taketurns_operation_wait(const taketurns_operation* operation, double timeout);
+/// Whether it has succeeded or failed. That tells the two meanings of TAKETURNS_DEADLINE apart, since a group's timeout
+/// gives it too.
+taketurns_result taketurns_operation_done(const taketurns_operation* operation, bool* done);
 /// The rank whose message a successful receive took.
 taketurns_result taketurns_operation_source(const taketurns_operation* operation, int* rank);
 void taketurns_operation_free(taketurns_operation* operation);

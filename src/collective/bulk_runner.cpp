@@ -18,17 +18,15 @@ constexpr Bytes kSharedMemoryWindow{kChunkSize};
 
 }  // namespace
 
-BulkRunner::BulkRunner(Environment& environment, std::string name, const GroupOptions& options,
+BulkRunner::BulkRunner(Environment& environment, const Roster& roster, std::string kind,
                        std::function<void()> on_progress, std::function<void()> on_change)
     : environment_(environment),
       on_progress_(std::move(on_progress)),
       on_change_(std::move(on_change)),
-      is_on_one_host_(Ring(options.rank, options.members).hosts() == 1),
-      channels_(environment.transport, {.name = std::move(name),
-                                        .rank = options.rank,
-                                        .members = options.members,
-                                        .shared_memory_window = kSharedMemoryWindow,
-                                        .on_change = [this](int) { on_change_(); }}) {}
+      is_on_one_host_(Ring(roster.rank, roster.members).hosts() == 1),
+      channels_(roster, {.kind = std::move(kind),
+                         .shared_memory_window = kSharedMemoryWindow,
+                         .on_change = [this](int) { on_change_(); }}) {}
 
 void BulkRunner::start(const Steps& steps, ReduceKernel kernel) {
   assert(is_done() && partial_results_.empty());
@@ -136,15 +134,10 @@ void BulkRunner::retire_tasks() {
 bool BulkRunner::is_done() const {
   const auto is_drained = [](const auto& entry) { return entry.second.is_drained(); };
   const auto is_delivered = [&](const auto& entry) {
-    return is_drained(entry) && channels_.all_delivered(entry.first);
+    return is_drained(entry) && channels_.is_done_with_all(entry.first);
   };
   return tasks_.empty() && copies_.is_drained() && std::ranges::all_of(inbound_, is_drained) &&
          std::ranges::all_of(outbound_, is_delivered);
-}
-
-bool BulkRunner::awaits(int peer) const {
-  const auto queue = inbound_.find(peer);
-  return queue != inbound_.end() && !queue->second.is_drained();
 }
 
 void BulkRunner::stop() {

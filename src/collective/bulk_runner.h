@@ -21,7 +21,7 @@ namespace taketurns::collective {
 class BulkRunner {
  public:
   /// `on_change` is called after any event that may let the steps go on. It should call advance().
-  BulkRunner(Environment& environment, std::string name, const GroupOptions& options, std::function<void()> on_progress,
+  BulkRunner(Environment& environment, const Roster& roster, std::string kind, std::function<void()> on_progress,
              std::function<void()> on_change);
 
   /// The steps must last until they are done, or until stop().
@@ -30,10 +30,8 @@ class BulkRunner {
   void allow_receiving() { may_receive_ = true; }
   /// Does all that is possible now. Throws Error(incompatible).
   void advance();
-  /// Whether the peers hold all that was sent, and no buffer is in use.
+  /// Whether all that was due has arrived, and no buffer is in use.
   bool is_done() const;
-  /// Whether data from this peer has yet to arrive.
-  bool awaits(int peer) const;
 
   /// Stops for good. No buffer is touched after this.
   void stop();

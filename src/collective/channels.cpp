@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace taketurns::collective {
 namespace {
@@ -25,26 +26,51 @@ Kind* if_working(const std::unique_ptr<Kind>& stream) {
 
 }  // namespace
 
-Channels::Channels(Transport& transport, Options options)
-    : transport_(transport), options_(std::move(options)), timer_(transport, [this] { check_openings(); }) {}
+Channels::Channels(const Roster& roster, Options options)
+    : roster_(roster),
+      transport_(roster.transport),
+      options_(std::move(options)),
+      timer_(transport_, [this] { check_links(); }) {}
 
-std::string Channels::stream_name(int from, int to) const { return fmt::format("{}/{}>{}", options_.name, from, to); }
+std::string Channels::stream_name(Link& link, int from, int to) const {
+  if (link.prefix.empty()) {
+    link.prefix = roster_.attempt ? fmt::format("{}/{:012x}/{}", roster_.name, *roster_.attempt, options_.kind)
+                                  : fmt::format("{}/{}", roster_.name, options_.kind);
+  }
+  return fmt::format("{}/{}>{}", link.prefix, from, to);
+}
 
 StreamOptions Channels::stream_options(int peer) {
-  return {.timeout = kForever,
-          .on_change = [this, peer] { options_.on_change(peer); },
-          .slow_heartbeat = !options_.watches_peers};
+  return {
+      .timeout = kForever, .on_change = [this, peer] { on_change(peer); }, .slow_heartbeat = !options_.watches_peers};
+}
+
+// Either call may close the link, and destroy the stream that has changed.
+void Channels::on_change(int peer) {
+  options_.on_change(peer);
+  const auto entry = links_.find(peer);
+  if (options_.watches_peers || entry == links_.end()) return;
+  Link& link = entry->second;
+  if (!link.sender || link.sender->state() != StreamState::stalled) {
+    link.stalled_since.reset();
+  } else if (!link.stalled_since) {
+    link.stalled_since = transport_.awake();
+    timer_.fire_by(*link.stalled_since + roster_.silence);
+  }
+  if ((link.sender && !if_working(link.sender)) || (link.receiver && !if_working(link.receiver)))
+    roster_.on_failed(peer, status(peer).error.value());
 }
 
 void Channels::open_sender(int peer, const Address& address) {
-  links_[peer].sender =
-      transport_.open_sender(address, stream_name(options_.rank, peer), {stream_options(peer), options_.urgent});
-  timer_.fire_by(transport_.now() + kHolePunchDelay);
+  Link& link = links_[peer];
+  link.sender =
+      transport_.open_sender(address, stream_name(link, roster_.rank, peer), {stream_options(peer), options_.urgent});
+  timer_.fire_by(transport_.awake() + kHolePunchDelay);
 }
 
 SendStream* Channels::sender(int peer) {
   Link& link = links_[peer];
-  if (!link.sender && !link.closed && !closed_) open_sender(peer, options_.members[peer]);
+  if (!link.sender && !link.closed && !closed_) open_sender(peer, roster_.members[peer]);
   return if_working(link.sender);
 }
 
@@ -53,17 +79,22 @@ ReceiveStream* Channels::receiver(int peer) {
   if (!link.receiver && !link.closed && !closed_) {
     ReceiverOptions options{stream_options(peer), options_.window};
     options.prompt_commits = true;
-    if (options_.shared_memory_window && transport_.shares_memory_with(options_.members[peer]))
+    if (options_.shared_memory_window && transport_.shares_memory_with(roster_.members[peer]))
       options.window = *options_.shared_memory_window;
-    link.receiver = transport_.open_receiver(stream_name(peer, options_.rank), options);
-    timer_.fire_by(transport_.now() + kHolePunchDelay);
+    link.receiver = transport_.open_receiver(stream_name(link, peer, roster_.rank), options);
+    timer_.fire_by(transport_.awake() + kHolePunchDelay);
   }
   return if_working(link.receiver);
 }
 
 void Channels::open(int peer) {
-  receiver(peer);
+  expect(peer);
   sender(peer);
+}
+
+void Channels::expect(int peer) {
+  if (!std::exchange(links_[peer].may_punch_hole, true)) timer_.fire_by(transport_.awake() + kHolePunchDelay);
+  receiver(peer);
 }
 
 void Channels::listen(int peer) {
@@ -71,11 +102,20 @@ void Channels::listen(int peer) {
   receiver(peer);
 }
 
-void Channels::check_openings() {
+void Channels::check_links() {
+  const Time now = transport_.awake();
+  std::optional<int> stalled;
   for (auto& [peer, link] : links_) {
-    if (punch_hole(peer, link)) timer_.fire_by(transport_.now() + kHolePunchDelay);
-    if (follow_hole_punch(peer, link)) timer_.fire_by(transport_.now() + kHolePunchDelay);
+    const bool punches = punch_hole(peer, link);
+    if (follow_hole_punch(peer, link) || punches) {
+      timer_.fire_by(now + kHolePunchDelay);
+      if (!options_.watches_peers) roster_.on_slow_to_open(peer);
+    }
+    if (!link.stalled_since) continue;
+    const Time limit = *link.stalled_since + roster_.silence;
+    now < limit ? timer_.fire_by(limit) : void(stalled = peer);
   }
+  if (stalled) roster_.on_stalled(*stalled, status(*stalled).stall_cause);
 }
 
 bool Channels::punch_hole(int peer, Link& link) {
@@ -84,7 +124,7 @@ bool Channels::punch_hole(int peer, Link& link) {
     return false;
   }
   if (link.may_punch_hole && !link.own_hole_punch) {
-    link.own_hole_punch = transport_.open_sender(options_.members[peer], stream_name(peer, options_.rank) + "?",
+    link.own_hole_punch = transport_.open_sender(roster_.members[peer], stream_name(link, peer, roster_.rank) + "?",
                                                  {{.timeout = kForever}, true});
   }
   return link.may_punch_hole;
@@ -97,8 +137,9 @@ bool Channels::follow_hole_punch(int peer, Link& link) {
     return false;
   }
   if (!link.peer_hole_punch)
-    link.peer_hole_punch = transport_.open_receiver(stream_name(options_.rank, peer) + "?", {{.timeout = kForever}});
-  const Address& listed = options_.members[peer];
+    link.peer_hole_punch =
+        transport_.open_receiver(stream_name(link, roster_.rank, peer) + "?", {{.timeout = kForever}});
+  const Address& listed = roster_.members[peer];
   const std::optional<Address> source = link.peer_hole_punch->status().peer;
   // If the listed address had ever answered, the peer might know this stream, and take a new one for a restart.
   if (!link.redirected_to && source && source->host != listed.host && has_never_answered(transport_, listed)) {
@@ -139,18 +180,18 @@ uint64_t Channels::messages_sent(int peer) const {
   return link != links_.end() ? link->second.sent : 0;
 }
 
-bool Channels::delivered(int peer, uint64_t messages) const {
+bool Channels::is_done_with(int peer, uint64_t messages) const {
   const auto link = links_.find(peer);
   if (link == links_.end() || !link->second.sender) return true;
   return link->second.sender->acknowledged().messages >= messages;
 }
 
-bool Channels::settled() const {
-  return std::all_of(links_.begin(), links_.end(), [this](const auto& entry) {
+bool Channels::all_senders(bool (*is_excused)(const SendStream&)) const {
+  return std::all_of(links_.begin(), links_.end(), [&](const auto& entry) {
     const SendStream* stream = if_working(entry.second.sender);
     // A peer closes both streams together, but cannot abort one that is still opening.
     const bool peer_closed = entry.second.receiver && !if_working(entry.second.receiver);
-    return !stream || peer_closed || stream->state() == StreamState::stalled || all_delivered(entry.first);
+    return !stream || peer_closed || is_excused(*stream) || is_done_with_all(entry.first);
   });
 }
 
@@ -178,7 +219,12 @@ bool Channels::refuse_newcomer(int peer, std::string_view reason) {
   return true;
 }
 
-void Channels::close(int peer) { links_[peer] = {.closed = true}; }
+void Channels::close(int peer) {
+  Link& link = links_[peer];
+  if (link.sender) link.sender->abort(roster_.farewell);
+  if (link.receiver) link.receiver->abort(roster_.farewell);
+  link = {.closed = true};
+}
 
 void Channels::close_stalled() {
   for (const auto& [peer, link] : links_) {
@@ -186,14 +232,17 @@ void Channels::close_stalled() {
   }
 }
 
-void Channels::abort_all(std::string_view reason) {
-  for (const auto& [peer, link] : links_) {
-    if (link.sender) link.sender->abort(reason);
-    if (link.receiver) link.receiver->abort(reason);
+void Channels::close_receivers() {
+  closed_ = true;
+  for (auto& [peer, link] : links_) {
+    if (!link.sender || (link.receiver && !if_working(link.receiver))) close(peer);
+    if (link.receiver) link.receiver->abort(roster_.farewell);
+    link.receiver.reset();
   }
 }
 
 void Channels::close_all() {
+  for (const auto& [peer, link] : links_) close(peer);
   links_.clear();
   closed_ = true;
 }

@@ -8,31 +8,31 @@
 #include <vector>
 
 #include "collective/deadline_timer.h"
-#include "taketurns/transport.h"
+#include "collective/roster.h"
 
 namespace taketurns::collective {
 
-/// Streams are opened at first use and never time out. One that has failed carries nothing more, and Membership finds
-/// the cause and tells every rank.
+/// Streams are opened at first use and never time out. One that fails or stays stalled is reported through the roster.
 ///
 /// A rank behind NAT or a stateful firewall can dial out but cannot be dialled. So a receiver that is slow to open
 /// punches a hole: it offers a spare stream to its sender. That opens the way back, and shows the sender where to dial.
 class Channels {
  public:
   struct Options {
-    std::string name;
-    int rank = 0;
-    std::vector<Address> members;
+    std::string kind;
     bool urgent = false;
     Bytes window = ReceiverOptions().window;
     std::optional<Bytes> shared_memory_window;  // It replaces `window` for a peer that shares memory with this rank.
     std::function<void(int peer)> on_change;
-    bool watches_peers = false;  // Without this, heartbeats are rare, so silence is slow to show.
+    /// The owner judges the streams itself, and nothing is reported. Without this, heartbeats are rare.
+    bool watches_peers = false;
   };
 
-  Channels(Transport& transport, Options options);
+  Channels(const Roster& roster, Options options);
 
   void open(int peer);
+  /// Opens the receiver alone.
+  void expect(int peer);
   /// Opens the receiver for a peer that may never send, so no hole is punched for it.
   void listen(int peer);
   void send(int peer, Payload message);
@@ -42,11 +42,18 @@ class Channels {
   void commit(int peer);
 
   uint64_t messages_sent(int peer) const;
-  /// Whether the transport is done with the first `messages` that were sent to the peer.
-  bool delivered(int peer, uint64_t messages) const;
-  bool all_delivered(int peer) const { return delivered(peer, messages_sent(peer)); }
+  /// Whether the transport is done with the first `messages` that were sent to the peer. That holds for a closed link
+  /// too, so it does not prove that they arrived.
+  bool is_done_with(int peer, uint64_t messages) const;
+  bool is_done_with_all(int peer) const { return is_done_with(peer, messages_sent(peer)); }
   /// Whether all that was sent has been delivered, or never will be.
-  bool settled() const;
+  bool all_delivered() const {
+    return all_senders([](const SendStream&) { return false; });
+  }
+  /// The same, but for streams that are stalled.
+  bool settled() const {
+    return all_senders([](const SendStream& stream) { return stream.state() == StreamState::stalled; });
+  }
   /// The status of the stream to the peer, or of the one from it if that has failed.
   StreamStatus status(int peer);
 
@@ -58,13 +65,12 @@ class Channels {
 
   /// If another process has taken the peer's place, answers it from now on with this reason, and returns true.
   bool refuse_newcomer(int peer, std::string_view reason);
-  /// Closes the streams with a peer for good, and so lets go of all buffers.
+  /// Closes the streams with a peer for good, with the roster's farewell, and so lets go of all buffers.
   void close(int peer);
   /// Does the same for every peer whose acknowledgements have stopped coming.
   void close_stalled();
   void close_all();
-  /// Fails every stream, and gives its peer this reason.
-  void abort_all(std::string_view reason);
+  void close_receivers();
 
  private:
   struct Link {
@@ -73,6 +79,8 @@ class Channels {
     std::optional<Cursor> uncommitted;
     uint64_t sent = 0;  // It includes the messages that a failed stream did not take.
     bool closed = false;
+    std::string prefix;  // Of its streams' names. It is fixed when the first opens.
+    std::optional<Time> stalled_since;
 
     // The rest is used only until the two streams have opened.
     std::unique_ptr<SendStream> own_hole_punch;
@@ -85,18 +93,22 @@ class Channels {
   SendStream* sender(int peer);
   ReceiveStream* receiver(int peer);
   StreamOptions stream_options(int peer);
-  std::string stream_name(int from, int to) const;
+  std::string stream_name(Link& link, int from, int to) const;
+  void on_change(int peer);
+  /// Whether each stream has delivered all, has failed or is excused.
+  bool all_senders(bool (*is_excused)(const SendStream&)) const;
   void open_sender(int peer, const Address& address);
-  void check_openings();
+  void check_links();
   /// These two return whether to check again later.
   bool punch_hole(int peer, Link& link);
   bool follow_hole_punch(int peer, Link& link);
 
+  const Roster& roster_;
   Transport& transport_;
   Options options_;
   std::map<int, Link> links_;
   DeadlineTimer timer_;
-  bool closed_ = false;
+  bool closed_ = false;  // No more streams are opened.
 };
 
 }  // namespace taketurns::collective

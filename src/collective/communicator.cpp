@@ -10,7 +10,7 @@ namespace taketurns::collective {
 namespace {
 
 /// Closing drains for this long at most, and then waits as long again for its departure to be acknowledged.
-constexpr Duration kLinger = std::chrono::seconds(1);
+constexpr Duration kDrainTime = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -22,14 +22,14 @@ Communicator::Communicator(Environment& environment, const GroupOptions& options
                   {.on_failure = [this](const Error& error) { stop(error); },
                    .on_departure = [this](int rank, uint64_t collectives) { on_departure(rank, collectives); },
                    .on_death = [this](int rank, const Error& error) { on_death(rank, error); },
-                   .on_grace_period = [this] { on_grace_period(); },
+                   .on_grace_period = std::bind_front(&Communicator::on_grace_period, this),
                    .collectives_called = [this] { return scheduler_.submitted(); },
-                   .on_change = [this] { continue_closing(); }}),
-      point_to_point_(environment.transport, options, membership_, callbacks_.on_progress,
-                      [this] { continue_closing(); }),
-      scheduler_(environment, options, membership_, callbacks_.on_progress,
+                   .is_stuck = [this] { return point_to_point_.is_stuck(); },
+                   .on_change = [this] { membership_.has_joined() ? continue_closing() : scheduler_.resume(); }}),
+      point_to_point_(membership_, callbacks_.on_progress, [this] { continue_closing(); }),
+      scheduler_(environment, membership_, callbacks_.on_progress,
                  [this] {
-                   check_abandoned_receives();
+                   if (membership_.has_joined() && !stopped_) point_to_point_.on_joined();
                    check_held_calls();
                    continue_closing();
                  }),
@@ -38,9 +38,7 @@ Communicator::Communicator(Environment& environment, const GroupOptions& options
         check_held_calls();
         continue_closing();
       }) {
-  submit(Planner(rank_, options.members).join(), {options.timeout, [this](const std::optional<Error>& error, int) {
-                                                    if (!error) membership_.on_joined();
-                                                  }});
+  submit(Planner(rank_, options.members).join(), {options.timeout, [](const std::optional<Error>&, int) {}});
 }
 
 void Communicator::submit(Plan plan, Completion completion, CallOrder::Id place) {
@@ -62,7 +60,6 @@ void Communicator::send(Input data, int destination, int tag, ElementType type, 
 void Communicator::receive(Output data, int source, int tag, ElementType type, Completion completion) {
   if (stopped_) return completion.finish(stopped_, -1);
   point_to_point_.receive(data, source, tag, type, std::move(completion));
-  check_abandoned_receives();
 }
 
 void Communicator::abort(std::string_view reason) {
@@ -77,7 +74,6 @@ void Communicator::on_departure(int rank, uint64_t collectives) {
   callbacks_.on_departure(rank);
   scheduler_.on_departure(rank, collectives);
   point_to_point_.on_departure(rank);
-  check_abandoned_receives();
 }
 
 void Communicator::on_death(int rank, const Error& error) {
@@ -85,28 +81,19 @@ void Communicator::on_death(int rank, const Error& error) {
   if (stopped_) return;
   scheduler_.on_death(rank);
   point_to_point_.on_departure(rank);
-  check_abandoned_receives();
 }
 
-void Communicator::on_grace_period() {
-  if (stopped_) return;
+void Communicator::on_grace_period(std::optional<int> silent_rank, const Error& error) {
+  if (silent_rank) callbacks_.on_death(*silent_rank, error);
   scheduler_.release_stalled_peers();
   point_to_point_.release_received_sends();
-}
-
-// A receive from any source cannot be blamed on one rank. Collectives that the others had finished may end first.
-void Communicator::check_abandoned_receives() {
-  if (stopped_ || !scheduler_.is_empty() || !membership_.is_alone() || !point_to_point_.awaits_any_source()) return;
-  membership_.fail(
-      Error(ErrorCode::aborted,
-            fmt::format("{} waits for a message, but no other rank is left in the group", membership_.name(rank_))));
 }
 
 // The scheduler has no deadline for calls that it has not been given.
 void Communicator::check_held_calls() {
   const Completion* held = scheduler_.is_empty() ? order_.first_held() : nullptr;
   if (held == nullptr) return held_since_.reset();
-  const Time now = environment_.transport.now();
+  const Time now = environment_.transport.awake();
   if (!held_since_) held_since_ = now;
   if (now < *held_since_ + held->timeout) return timer_.fire_by(*held_since_ + held->timeout);
   membership_.fail(Error(ErrorCode::deadline,
@@ -123,16 +110,17 @@ void Communicator::stop(const Error& error) {
   order_.stop();
 }
 
-void Communicator::close(std::function<void()> on_closed) {
+void Communicator::close(std::function<void()> on_closed, std::function<void()> on_gone) {
+  on_gone_ = std::move(on_gone);
   phase_ = Phase::draining;
   on_closed_ = std::move(on_closed);
-  closing_since_ = environment_.transport.now();
+  closing_since_ = environment_.transport.awake();
   continue_closing();
 }
 
 void Communicator::continue_closing() {
   const auto waits_until = [this](Time limit) {
-    if (environment_.transport.now() >= limit) return false;
+    if (environment_.transport.awake() >= limit) return false;
     timer_.fire_by(limit);
     return true;
   };
@@ -140,15 +128,21 @@ void Communicator::continue_closing() {
     // The others need this rank to join even if it has nothing to do. And the notice of a departure travels by many
     // routes, so it could overtake the receipt for a message.
     const bool is_needed = scheduler_.succeeded() == 0 || !point_to_point_.settled();
-    if (!stopped_ && is_needed && waits_until(closing_since_ + kLinger)) return;
+    if (!stopped_ && is_needed && waits_until(closing_since_ + kDrainTime)) return;
     phase_ = Phase::leaving;
     membership_.leave(scheduler_.succeeded());
     stop(closed_error());
   }
-  if (phase_ != Phase::leaving) return;
-  if (!membership_.settled() && waits_until(closing_since_ + 2 * kLinger)) return;
-  phase_ = Phase::closed;
-  environment_.post(std::move(on_closed_));
+  if (phase_ == Phase::leaving) {
+    if (!membership_.settled() && waits_until(closing_since_ + 2 * kDrainTime)) return;
+    phase_ = Phase::lingering;
+    point_to_point_.close();
+    linger_ = membership_.linger();
+    environment_.post(std::move(on_closed_));
+  }
+  if (phase_ != Phase::lingering || (!membership_.has_told_all() && waits_until(closing_since_ + linger_))) return;
+  phase_ = Phase::gone;
+  environment_.post(std::move(on_gone_));
 }
 
 }  // namespace taketurns::collective

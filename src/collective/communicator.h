@@ -9,12 +9,12 @@
 namespace taketurns::collective {
 
 /// Joins the group, runs its collectives beside its sends and receives, and leaves it. It must not be destroyed before
-/// close() has reported. Completions and callbacks must not call back into it.
+/// close() has reported, and may be from then on. Completions and callbacks must not call back into it.
 class Communicator {
  public:
   struct Callbacks {
     std::function<void(const Error&)> on_failure;
-    std::function<void(int rank, const Error&)> on_death;
+    std::function<void(int rank, const Error&)> on_death;  // Also for a rank whose silence fails the group.
     std::function<void(int rank)> on_departure = [](int) {};
     std::function<void()> on_progress = [] {};  // Data has been written to an operation's buffer.
   };
@@ -37,20 +37,23 @@ class Communicator {
   void fail(const Error& error) { membership_.fail(error); }
   /// Fails the group on every rank, for a cause that lies in this process.
   void fail_locally(const Error& error);
-  void close(std::function<void()> on_closed);
+  void on_witness_change() { membership_.on_witness_change(); }
+  /// `on_closed` is posted within two seconds, when every operation has been finished. Neighbours that are cut off or
+  /// late may not have had the farewell by then. `on_gone` is posted once they have, or once it is too late.
+  void close(std::function<void()> on_closed, std::function<void()> on_gone);
 
  private:
   enum class Phase : uint8_t {
     open,
-    draining,  // close() was called, and the join or a receipt is still needed by other ranks.
-    leaving,   // The departure has been announced, and is still to be acknowledged.
-    closed,
+    draining,   // close() was called, and the join or a receipt is still needed by other ranks.
+    leaving,    // The departure has been announced, and is still to be acknowledged.
+    lingering,  // Only the farewell is still being delivered.
+    gone,
   };
 
   void on_departure(int rank, uint64_t collectives);
   void on_death(int rank, const Error& error);
-  void on_grace_period();
-  void check_abandoned_receives();
+  void on_grace_period(std::optional<int> silent_rank, const Error& error);
   void check_held_calls();
   void stop(const Error& error);
   void continue_closing();
@@ -68,7 +71,9 @@ class Communicator {
   std::optional<Error> stopped_;
   Phase phase_ = Phase::open;
   std::function<void()> on_closed_;
+  std::function<void()> on_gone_;
   Time closing_since_{};
+  Duration linger_{};
 };
 
 }  // namespace taketurns::collective

@@ -14,10 +14,11 @@ class DeadlineTimer {
   DeadlineTimer(Transport& transport, std::function<void()> action)
       : transport_(transport), state_(std::make_shared<State>(State{std::move(action)})) {}
 
+  /// The time is by Transport::awake(). If the process is frozen meanwhile, the timer fires before it.
   void fire_by(Time time) {
     if (time >= state_->due) return;
     state_->due = time;
-    transport_.call_at(time, [weak = std::weak_ptr(state_), time] {
+    transport_.call_at(time + (transport_.now() - transport_.awake()), [weak = std::weak_ptr(state_), time] {
       const auto state = weak.lock();
       if (!state || state->due != time) return;
       state->due = kNever;

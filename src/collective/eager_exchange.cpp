@@ -16,21 +16,12 @@ namespace {
 
 }  // namespace
 
-bool EagerExchange::Call::awaits(int peer) const {
-  const auto link = links_.find(peer);
-  return link != links_.end() && link->second.missing > 0;
-}
-
-EagerExchange::EagerExchange(Transport& transport, const GroupOptions& options, const Membership& membership,
-                             std::function<void()> on_progress, std::function<void(int peer)> on_change)
-    : ring_(options.rank, options.members),
+EagerExchange::EagerExchange(const Membership& membership, std::function<void()> on_progress,
+                             std::function<void(int peer)> on_change)
+    : ring_(membership.roster().rank, membership.roster().members),
       membership_(membership),
       on_progress_(std::move(on_progress)),
-      channels_(transport, {.name = options.name + "/eager",
-                            .rank = options.rank,
-                            .members = options.members,
-                            .urgent = true,
-                            .on_change = std::move(on_change)}) {}
+      channels_(membership.roster(), {.kind = "eager", .urgent = true, .on_change = std::move(on_change)}) {}
 
 void EagerExchange::open(Call& call, uint64_t sequence, const Plan& plan) {
   assert(sequence == opened_);
@@ -38,14 +29,19 @@ void EagerExchange::open(Call& call, uint64_t sequence, const Plan& plan) {
   call.sequence_ = sequence;
   call.plan_ = &plan;
   calls_.emplace(sequence, &call);
+  call.barrier_.emplace(ring_.rank(), ring_.size(), plan.call);
   if (ring_.size() == 1) return;
 
   const auto link_to = [&](int peer) -> Call::Link& {
     return call.links_.try_emplace(peer, Call::Link{plan.call}).first->second;
   };
-  // Ranks that disagree on the ring's order can only find that out from their neighbours by number.
-  for (const int distance : {1, ring_.size() - 1}) {
-    link_to(plan.call.kind == CallKind::join ? (ring_.rank() + distance) % ring_.size() : ring_.ahead(distance));
+  if (plan.call.kind == CallKind::join) {
+    // The ring's order is not agreed yet. These streams have no attempt in their names, so the join uses every one.
+    for (int distance = 1; distance < ring_.size(); distance *= 2) {
+      for (const int ahead : {distance, ring_.size() - distance}) link_to((ring_.rank() + ahead) % ring_.size());
+    }
+  } else {
+    for (const int distance : {1, -1}) link_to(ring_.ahead(distance));
   }
   plan.for_each_step([&](const Step& step) {
     if (step.kind == Step::Kind::send) link_to(step.peer).signature.sent += step.size;
@@ -61,15 +57,16 @@ void EagerExchange::open(Call& call, uint64_t sequence, const Plan& plan) {
   }
   while (!early_.empty() && early_.begin()->first == sequence) {
     auto [peer, message] = std::move(early_.extract(early_.begin()).mapped());
-    deliver(sequence, peer, std::move(message));
+    deliver(peer, std::move(message));
   }
 }
 
 void EagerExchange::read(int peer) {
   while (std::optional<Message> message = channels_.receive(peer)) {
-    const uint64_t sequence = take_header<Header>(message->payload.bytes).sequence;
+    Input bytes = message->payload.bytes;
+    const uint64_t sequence = take_header<Header>(bytes).sequence;
     if (sequence < opened_) {
-      deliver(sequence, peer, std::move(message->payload));
+      deliver(peer, std::move(message->payload));
     } else {
       early_.emplace(sequence, std::pair(peer, std::move(message->payload)));
     }
@@ -77,14 +74,29 @@ void EagerExchange::read(int peer) {
   channels_.commit(peer);
 }
 
-void EagerExchange::deliver(uint64_t sequence, int peer, Payload message) {
+void EagerExchange::deliver(int peer, Payload message) {
+  const auto [sequence, is_token] = take_header<Header>(message.bytes);
   const auto self = [this] { return membership_.name(ring_.rank()); };
   const auto entry = calls_.find(sequence);
   if (entry == calls_.end()) {
-    throw_mismatch(sequence, fmt::format("{} called {}, but {} has finished another call", membership_.name(peer),
-                                         describe(take_header<Signature>(message.bytes)), self()));
+    throw_mismatch(
+        sequence,
+        fmt::format("{} called {}, but {} has finished another call", membership_.name(peer),
+                    is_token != 0 ? "a collective" : describe(take_header<Signature>(message.bytes)), self()));
   }
   Call& call = *entry->second;
+  if (is_token != 0) {
+    const auto token = take_header<ClosingBarrier::Token>(message.bytes);
+    const ClosingBarrier::Token& known = call.barrier_->known();
+    if (!call.barrier_->take(peer, token)) {
+      throw_mismatch(sequence, known.element.goes_with(token.element)
+                                   ? fmt::format("{} and {} are not in the same group", self(), membership_.name(peer))
+                                   : fmt::format("in {}, {} has {}, but {} has {}", describe(call.plan_->call),
+                                                 membership_.name(known.stated_by), known.element.name(),
+                                                 membership_.name(token.stated_by), token.element.name()));
+    }
+    return;
+  }
   const auto found = call.links_.find(peer);
   const size_t size = message.bytes.size();
   if (found == call.links_.end() || !found->second.is_verified) {
@@ -139,19 +151,19 @@ void EagerExchange::flush(Call& call) {
   for (const int peer : call.unflushed_) {
     Call::Link& link = call.links_.at(peer);
     channels_.send(peer, owning_payload(std::exchange(link.outbound, {})));
-    link.messages_sent = channels_.messages_sent(peer);
-    call.unacknowledged_.push_back(peer);
   }
   call.unflushed_.clear();
 }
 
-bool EagerExchange::is_done(Call& call) const {
+bool EagerExchange::finish(Call& call) {
   assert(call.unflushed_.empty());
-  if (!call.is_verified() || call.next_step_ < call.plan_->eager.size()) return false;
-  std::vector<int>& peers = call.unacknowledged_;
-  while (!peers.empty() && channels_.delivered(peers.back(), call.links_.at(peers.back()).messages_sent))
-    peers.pop_back();
-  return peers.empty();
+  while (const std::optional<int> peer = call.barrier_->next_to_tell()) {
+    channels_.send(*peer, encode_message(Header{call.sequence_, 1}, bytes_of(call.barrier_->known())));
+    call.tokens_sent_.emplace_back(*peer, channels_.messages_sent(*peer));
+  }
+  return call.is_verified() && call.barrier_->is_passed() && std::ranges::all_of(call.tokens_sent_, [this](auto sent) {
+           return channels_.is_done_with(sent.first, sent.second);
+         });
 }
 
 }  // namespace taketurns::collective

@@ -1,9 +1,10 @@
-// The signatures and the small steps of a group's collectives.
+// The signatures, the small steps and the closing barriers of a group's collectives.
 #pragma once
 
 #include <map>
 
 #include "collective/channels.h"
+#include "collective/closing_barrier.h"
 #include "collective/membership.h"
 #include "collective/plan.h"
 #include "collective/ring.h"
@@ -22,8 +23,7 @@ class EagerExchange {
    public:
     /// Whether every peer that the plan involves has made the same call.
     bool is_verified() const { return unverified_ == 0; }
-    /// Whether a signature or small step from this peer has yet to arrive.
-    bool awaits(int peer) const;
+    const ClosingBarrier& barrier() const { return *barrier_; }
 
    private:
     friend class EagerExchange;
@@ -34,21 +34,21 @@ class EagerExchange {
       bool is_verified = false;
       std::vector<Payload> inbound;
       std::vector<std::byte> outbound;  // Steps to one peer that are ready together share a message.
-      uint64_t messages_sent = 0;       // The stream's count after this call's last message.
     };
 
     uint64_t sequence_ = 0;
     const Plan* plan_ = nullptr;
     std::map<int, Link> links_;
-    std::vector<int> unflushed_;       // Peers with outbound bytes.
-    std::vector<int> unacknowledged_;  // Peers that may not yet hold all that was sent.
+    std::vector<int> unflushed_;  // Peers with outbound bytes.
+    std::optional<ClosingBarrier> barrier_;
+    std::vector<std::pair<int, uint64_t>> tokens_sent_;  // Each peer, and its stream's count after the token.
     size_t unverified_ = 0;
     size_t next_step_ = 0;
   };
 
   /// `on_change` is called when a message or an acknowledgement has come from a peer. It should call read().
-  EagerExchange(Transport& transport, const GroupOptions& options, const Membership& membership,
-                std::function<void()> on_progress, std::function<void(int peer)> on_change);
+  EagerExchange(const Membership& membership, std::function<void()> on_progress,
+                std::function<void(int peer)> on_change);
 
   /// Calls must be opened in the order of their sequence numbers. The plan must outlive the call.
   void open(Call& call, uint64_t sequence, const Plan& plan);
@@ -59,18 +59,21 @@ class EagerExchange {
   void run_steps(Call& call);
   /// Sends the signatures and data that the call has queued.
   void flush(Call& call);
-  /// Whether the call is verified, its steps have run, and its peers hold all that it sent.
-  bool is_done(Call& call) const;
+  bool has_run_steps(const Call& call) const { return call.next_step_ == call.plan_->eager.size(); }
+  /// Takes a call that holds its whole result through its closing barrier, as far as it can go now. Returns whether
+  /// every rank holds its result, and this one's peers have its tokens, so that its process may end.
+  bool finish(Call& call);
 
   Channels& channels() { return channels_; }
 
  private:
   struct Header {
     uint64_t sequence;
+    uint64_t is_token = 0;
   };
 
   void queue(Call& call, int peer, Input bytes);
-  void deliver(uint64_t sequence, int peer, Payload message);
+  void deliver(int peer, Payload message);
   bool run_step(Call& call, const Step& step);
 
   const Ring ring_;

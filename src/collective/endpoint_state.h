@@ -36,7 +36,7 @@ class GroupEndpoint::State : public std::enable_shared_from_this<State> {
   void open(std::shared_ptr<collective::GroupState> group, const GroupOptions& options,
             collective::Communicator::Callbacks callbacks);
   /// Closes it, and returns once all the group's operations have ended.
-  void close(collective::GroupState& group) noexcept;
+  void close(const std::shared_ptr<collective::GroupState>& group) noexcept;
   /// Runs an action as a callback of the transport, in the order of these calls, unless the group has closed or the
   /// endpoint has stopped.
   void post(std::shared_ptr<collective::GroupState> group, std::function<void(collective::Communicator&)> action);
@@ -60,15 +60,17 @@ class GroupEndpoint::State : public std::enable_shared_from_this<State> {
   struct Member {
     Member(std::shared_ptr<collective::GroupState> shared, collective::Environment& environment,
            const GroupOptions& options, collective::Communicator::Callbacks callbacks)
-        : group(std::move(shared)), communicator(environment, options, std::move(callbacks)) {
+        : name(options.name), group(std::move(shared)), communicator(environment, options, std::move(callbacks)) {
       group->communicator = &communicator;
     }
     ~Member() { group->communicator = nullptr; }
 
+    std::string name;
     std::shared_ptr<collective::GroupState> group;
     collective::Communicator communicator;
   };
 
+  void start_witness();
   void record_refusal(const Address& peer);
   bool was_refused(const Address& peer, Time since) const;
   void fail(const std::function<void()>& serve) noexcept;
@@ -76,7 +78,8 @@ class GroupEndpoint::State : public std::enable_shared_from_this<State> {
   const Error out_of_memory_{ErrorCode::system, "the network thread ran out of memory"};  // Made while it can be.
   const Error withdrawn_{ErrorCode::cancelled, "the receive was withdrawn"};
   std::atomic<bool> has_failed_ = false;
-  std::optional<Error> failure_;  // It never changes once has_failed_ is set.
+  std::optional<Error> failure_;      // It never changes once has_failed_ is set.
+  std::unique_ptr<Witness> witness_;  // It goes last, so that the endpoint's last words arrive before its end shows.
   SharedReactor reactor_;
 
   // These are used only under an Access to the reactor.
@@ -87,7 +90,7 @@ class GroupEndpoint::State : public std::enable_shared_from_this<State> {
   /// Whether the last operation was waited for as soon as it had begun. The next one then probably will be too, and
   /// waking the background thread for it would only add two hand-overs.
   bool caller_waits_promptly_ = false;
-  std::list<Member> groups_;
+  std::list<Member> groups_;  // It includes closed ones that are still delivering their farewells.
 };
 
 }  // namespace taketurns

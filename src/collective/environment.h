@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "collective/chunk_pool.h"
+#include "runtime/witness.h"
 #include "taketurns/transport.h"
 
 namespace taketurns::collective {
@@ -13,8 +14,10 @@ struct Environment {
   void post(std::function<void()> action) const { transport.call_at(transport.now(), std::move(action)); }
 
   Transport& transport;
-  /// Returns whether the host at an address has reported, since the given time, that nothing listens there.
+  /// Returns whether the host at an address has reported, since the given time, that nothing listens there. A firewall
+  /// says the same, so it only helps to explain a failure.
   std::function<bool(const Address&, Time since)> was_refused;
+  Witness* witness = nullptr;
   ChunkPool chunks;
   /// Counts the events of large transfers within this host. The next one is never far off, so it is worth polling for.
   uint64_t local_events = 0;

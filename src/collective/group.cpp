@@ -100,7 +100,7 @@ class Group::Implementation {
 
   /// Callbacks may go on using the group until this returns. One that calls it cannot wait for those behind it.
   void close() noexcept {
-    state_.close(*group_);
+    state_.close(group_);
     if (Deliveries::in_callback()) return;
     while (const size_t left = group_->operations_not_done) group_->operations_not_done.wait(left);
   }
@@ -120,6 +120,7 @@ class Group::Implementation {
   }
 
   Operation submit(Plan plan, ElementType type = {}) {
+    plan.for_each_step([&](const collective::Step& step) { collective::check_whole_elements(step.size, type); });
     plan.call.element = type;
     return start(Kind::collective,
                  [shared = std::make_shared<Plan>(std::move(plan)), place = collective::Place::current(*group_)](
@@ -223,6 +224,7 @@ Operation Group::all_to_all(const std::vector<Input>& inputs, const std::vector<
 
 Operation Group::send(Input data, int destination, int tag, ElementType type) {
   implementation_->check_peer(destination, "destination");
+  collective::check_whole_elements(data.size(), type);
   return implementation_->start(Kind::send, [=](Communicator& communicator, Completion completion) {
     communicator.send(data, destination, tag, type, std::move(completion));
   });
@@ -230,6 +232,7 @@ Operation Group::send(Input data, int destination, int tag, ElementType type) {
 
 Operation Group::receive(Output data, int source, int tag, ElementType type) {
   if (source != kAnySource) implementation_->check_peer(source, "source");
+  collective::check_whole_elements(data.size(), type);
   return implementation_->start(Kind::receive, [=](Communicator& communicator, Completion completion) {
     communicator.receive(data, source, tag, type, std::move(completion));
   });

@@ -9,6 +9,9 @@ namespace taketurns::collective {
 /// Throws Error(invalid_argument) unless a group of `size` has this rank. `role` is what the error calls it.
 void check_rank(int rank, int size, std::string_view role);
 
+/// Throws Error(invalid_argument) if the type is a DataType, and so many bytes are no whole number of it.
+void check_whole_elements(size_t size, const ElementType& element);
+
 /// Plans one rank's part. The calls are Group's, and throw Error(invalid_argument) as those do.
 class Planner {
  public:

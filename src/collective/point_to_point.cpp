@@ -21,6 +21,9 @@ constexpr size_t kMaxPieceBytes = 64 << 20;
 /// How often an operation that is near its timeout, and that nobody waits for, is looked at.
 constexpr Duration kWaiterCheck = std::chrono::milliseconds(50);
 
+/// A message between two ranks that are both waiting for it arrives well within this time.
+constexpr Duration kTimeToBeStuck = std::chrono::milliseconds(500);
+
 template <class Buffer, class Action>
 void for_each_piece(Buffer buffer, Action action) {
   for (size_t start = 0; start < buffer.size(); start += kMaxPieceBytes)
@@ -40,33 +43,28 @@ void PointToPoint::guarded(Action action) {
   on_change_();
 }
 
-PointToPoint::PointToPoint(Transport& transport, const GroupOptions& options, Membership& membership,
-                           std::function<void()> on_progress, std::function<void()> on_change)
-    : transport_(transport),
-      rank_(options.rank),
-      size_(static_cast<int>(options.members.size())),
+PointToPoint::PointToPoint(Membership& membership, std::function<void()> on_progress, std::function<void()> on_change)
+    : transport_(membership.roster().transport),
+      rank_(membership.roster().rank),
+      size_(static_cast<int>(membership.roster().members.size())),
       membership_(membership),
       on_progress_(std::move(on_progress)),
       on_change_(std::move(on_change)),
-      control_(transport, {.name = options.name + "/p2p-control",
-                           .rank = rank_,
-                           .members = options.members,
-                           .urgent = true,
-                           .on_change = [this](int peer) { guarded([&] { read_control(peer); }); }}),
-      eager_(transport, {.name = options.name + "/p2p-eager",
-                         .rank = rank_,
-                         .members = options.members,
-                         .on_change = [this](int peer) { guarded([&] { read_eager(peer); }); }}),
-      rendezvous_(transport, {.name = options.name + "/p2p-bulk",
-                              .rank = rank_,
-                              .members = options.members,
-                              .window = Bytes(0),
-                              .on_change = [this](int peer) { guarded([&] { advance_rendezvous(peer); }); }}),
-      timer_(transport, [this] { guarded([&] { check_deadlines(); }); }) {}
+      control_(
+          membership.roster(),
+          {.kind = "p2p", .urgent = true, .on_change = [this](int peer) { guarded([&] { read_control(peer); }); }}),
+      eager_(membership.roster(),
+             {.kind = "p2p-eager", .on_change = [this](int peer) { guarded([&] { read_eager(peer); }); }}),
+      rendezvous_(membership.roster(), {.kind = "p2p-bulk",
+                                        .window = Bytes(0),
+                                        .on_change = [this](int peer) { guarded([&] { advance_rendezvous(peer); }); }}),
+      timer_(transport_, [this] { guarded([&] { check_deadlines(); }); }),
+      deadlock_timer_(transport_, [this] { check_for_deadlock(); }) {}
 
 PointToPoint::Pending PointToPoint::pending(int peer, int tag, ElementType type, Completion completion) {
-  timer_.fire_by(transport_.now() + completion.timeout - Membership::inquiry_lead(completion.timeout));
-  return {peer, tag, type, std::move(completion)};
+  timer_.fire_by(transport_.awake() + completion.timeout - Membership::inquiry_lead(completion.timeout));
+  last_event_ = transport_.awake();
+  return {peer, tag, type, std::move(completion), {}, {}, transport_.now() - transport_.awake()};
 }
 
 PointToPoint::Protocol PointToPoint::protocol_for(size_t size) const {
@@ -76,36 +74,51 @@ PointToPoint::Protocol PointToPoint::protocol_for(size_t size) const {
 }
 
 void PointToPoint::send(Input data, int destination, int tag, ElementType type, Completion completion) {
-  const Header request{Kind::request_to_send, tag, sends_made_++, data.size(), protocol_for(data.size()), type};
-  if (request.protocol == Protocol::eager) eager_bytes_ += data.size();
-  sends_.emplace(request.number, Send{pending(destination, tag, type, std::move(completion)), data, request.protocol});
-  guarded([&] {
-    check_present(destination, "send to");
-    control_.open(destination);
-    control_.send(destination, encode_message(request, request.protocol == Protocol::inlined ? data : Input()));
-    if (request.protocol == Protocol::eager) eager_.send(destination, Payload::copy_of(data));
-  });
+  if (const std::optional<Error> error = absence(destination, "send to")) return completion.finish(error, -1);
+  const Protocol protocol = protocol_for(data.size());
+  if (protocol == Protocol::eager) eager_bytes_ += data.size();
+  const auto send =
+      sends_.emplace(sends_made_++, Send{pending(destination, tag, type, std::move(completion)), data, protocol}).first;
+  if (has_joined_) guarded([&] { announce(send->first, send->second); });
+}
+
+void PointToPoint::announce(uint64_t number, const Send& send) {
+  const Header request{Kind::request_to_send, send.tag, number, send.data.size(), send.protocol, send.type};
+  control_.open(send.peer);
+  control_.send(send.peer, encode_message(request, send.protocol == Protocol::inlined ? send.data : Input()));
+  if (send.protocol == Protocol::eager) eager_.send(send.peer, Payload::copy_of(send.data));
 }
 
 void PointToPoint::receive(Output data, int source, int tag, ElementType type, Completion completion) {
+  if (const std::optional<Error> error = absence(source, "receive from")) return completion.finish(error, -1);
   const auto receive = receives_.insert(receives_.end(), {pending(source, tag, type, std::move(completion)), data});
+  if (!has_joined_) return;
   guarded([&] {
-    check_present(source, "receive from");
     const auto request = std::ranges::find_if(unmatched_, [&](const Request& made) {
       return made.header.tag == tag && (source == Group::kAnySource || made.peer == source);
     });
     if (request != unmatched_.end()) {
       match(receive, *request);
       unmatched_.erase(request);
-    } else if (source != Group::kAnySource) {
-      read_control(source);
-    } else {
-      for (int peer = 0; peer < size_; ++peer) {
-        if (peer == rank_) continue;
-        control_.listen(peer);
-        read_control(peer);
-      }
     }
+    listen_to(source);
+  });
+  check_for_deadlock();
+}
+
+void PointToPoint::listen_to(int source) {
+  if (source != Group::kAnySource) return control_.expect(source);
+  if (std::exchange(listens_to_all_, true)) return;
+  for (int peer = 0; peer < size_; ++peer) {
+    if (peer != rank_) control_.listen(peer);
+  }
+}
+
+void PointToPoint::on_joined() {
+  if (std::exchange(has_joined_, true)) return;
+  guarded([&] {
+    for (const auto& [number, send] : sends_) announce(number, send);
+    for (const Receive& receive : receives_) listen_to(receive.peer);
   });
 }
 
@@ -116,7 +129,7 @@ bool PointToPoint::withdraw(uint64_t id) {
 
 void PointToPoint::read_control(int peer) {
   while (std::optional<Message> message = control_.receive(peer)) {
-    membership_.expect(peer);
+    last_event_ = transport_.awake();
     const auto header = take_header<Header>(message->payload.bytes);
     if (header.kind == Kind::request_to_send) {
       peers_[peer].arriving.push_back({peer, header, std::move(message->payload)});
@@ -169,7 +182,7 @@ void PointToPoint::advance_rendezvous(int peer) {
   rendezvous_.commit(peer);
   for (auto& sends = peers_[peer].rendezvous_sends; !sends.empty(); sends.pop_front()) {
     Send& send = sends_.at(sends.front());
-    if (!rendezvous_.delivered(peer, send.messages_sent)) break;
+    if (!rendezvous_.is_done_with(peer, send.messages_sent)) break;
     send.messages_sent = 0;
     finish_send_if_done(sends.front());
   }
@@ -217,7 +230,7 @@ void PointToPoint::send_receipt(Receives::iterator receive) {
 
 void PointToPoint::finish_receives(int peer) {
   auto& receipts = peers_[peer].receipts;
-  for (; !receipts.empty() && control_.delivered(peer, receipts.front().messages_sent); receipts.pop_front())
+  for (; !receipts.empty() && control_.is_done_with(peer, receipts.front().messages_sent); receipts.pop_front())
     receipts.front().completion.finish(std::nullopt, peer);
 }
 
@@ -236,15 +249,53 @@ void PointToPoint::on_departure(int rank) {
     advance_rendezvous(rank);
     peers_.erase(rank);
     unmatched_.remove_if([&](const Request& request) { return request.peer == rank; });
-    for (const auto& [number, send] : sends_) {
-      if (!send.has_receipt) check_present(send.peer, "send to");
-    }
-    for (const Receive& receive : receives_) check_present(receive.peer, "receive from");
+    end_abandoned();
+  });
+  check_for_deadlock();
+}
+
+void PointToPoint::end_abandoned() {
+  std::erase_if(sends_, [this](const auto& entry) {
+    const Send& send = entry.second;
+    const std::optional<Error> error = absence(send.peer, "send to");
+    if (!error) return false;
+    if (send.protocol == Protocol::eager) eager_bytes_ -= send.data.size();
+    send.completion.finish(error, -1);
+    return true;
+  });
+  receives_.remove_if([this](const Receive& receive) {
+    const std::optional<Error> error = absence(receive.peer, "receive from");
+    if (error) receive.completion.finish(error, -1);
+    return error.has_value();
   });
 }
 
-bool PointToPoint::awaits_any_source() const {
-  return std::ranges::any_of(receives_, [](const Receive& receive) { return receive.peer == Group::kAnySource; });
+bool PointToPoint::is_stuck() const {
+  const auto is_watched = [](const Pending& operation) { return operation.completion.attention().is_watched; };
+  const auto is_moving = [](const auto& entry) {
+    return !entry.second.rendezvous_receives.empty() || !entry.second.rendezvous_sends.empty();
+  };
+  return transport_.awake() >= last_event_ + kTimeToBeStuck && std::ranges::none_of(peers_, is_moving) &&
+         (std::ranges::any_of(receives_, is_watched) ||
+          std::ranges::any_of(sends_, [&](const auto& entry) { return is_watched(entry.second); }));
+}
+
+// A rank that has died may have been killed, or may have finished and exited. So a receive from any source is known to
+// need it only once every rank that is left waits too.
+void PointToPoint::check_for_deadlock() {
+  const auto takes_any = [](const Receive& receive) { return receive.peer == Group::kAnySource; };
+  const std::optional<int> dead = membership_.first_dead();
+  if (!dead || std::ranges::none_of(receives_, takes_any)) return asked_at_.reset();
+  const Time now = transport_.awake();
+  deadlock_timer_.fire_by(now + kWaiterCheck);
+  const bool is_waited_for = std::ranges::any_of(receives_, [&](const Receive& receive) {
+    return takes_any(receive) && receive.completion.attention().is_watched;
+  });
+  if (!is_waited_for || !is_stuck()) return asked_at_.reset();
+  if (asked_at_ && membership_.all_others_are_stuck()) return membership_.fail(membership_.death_of(*dead));
+  if (asked_at_ && now < *asked_at_ + kTimeToBeStuck) return;
+  asked_at_ = now;
+  membership_.ask_who_is_stuck();
 }
 
 void PointToPoint::release_received_sends() {
@@ -258,12 +309,17 @@ void PointToPoint::release_received_sends() {
   }
 }
 
-void PointToPoint::check_present(int peer, std::string_view verb) const {
-  if (peer == Group::kAnySource) return;
-  if (membership_.has_died(peer)) throw membership_.death_of(peer);
-  if (!membership_.has_left(peer)) return;
-  throw Error(ErrorCode::aborted, fmt::format("{} has left the group, so {} cannot {} it", membership_.name(peer),
-                                              membership_.name(rank_), verb));
+std::optional<Error> PointToPoint::absence(int peer, std::string_view verb) const {
+  if (peer == Group::kAnySource) {
+    if (!membership_.is_alone()) return std::nullopt;
+    if (const std::optional<int> dead = membership_.first_dead()) return membership_.death_of(*dead);
+    return Error(ErrorCode::aborted, fmt::format("{} waits for a message, but no other rank is left in the group",
+                                                 membership_.name(rank_)));
+  }
+  if (membership_.has_died(peer)) return membership_.death_of(peer);
+  if (!membership_.has_left(peer)) return std::nullopt;
+  return Error(ErrorCode::aborted, fmt::format("{} has left the group, so {} cannot {} it", membership_.name(peer),
+                                               membership_.name(rank_), verb));
 }
 
 void PointToPoint::check_deadlines() {
@@ -272,14 +328,18 @@ void PointToPoint::check_deadlines() {
 }
 
 void PointToPoint::check_deadline(Pending& operation, std::string_view verb) {
-  const Duration before = std::exchange(operation.waited, operation.completion.attention().waited);
+  const Duration waited = operation.completion.attention().waited;
+  const Duration frozen = transport_.now() - transport_.awake();
+  const Duration more = waited - std::exchange(operation.waited_in_all, waited);
+  const Duration frozen_since = frozen - std::exchange(operation.process_frozen, frozen);
+  operation.waited += more - std::clamp(more, Duration(0), frozen_since);
   const Duration left = operation.completion.timeout - operation.waited;
   const Duration until_inquiry = left - Membership::inquiry_lead(operation.completion.timeout);
-  if (operation.waited == before) return timer_.fire_by(transport_.now() + std::max(until_inquiry, kWaiterCheck));
-  if (until_inquiry > Duration(0)) return timer_.fire_by(transport_.now() + until_inquiry);
+  if (more == Duration(0)) return timer_.fire_by(transport_.awake() + std::max(until_inquiry, kWaiterCheck));
+  if (until_inquiry > Duration(0)) return timer_.fire_by(transport_.awake() + until_inquiry);
   if (left > Duration(0)) {
     membership_.inquire(0);
-    return timer_.fire_by(transport_.now() + left);
+    return timer_.fire_by(transport_.awake() + left);
   }
   const std::string findings = membership_.findings(0);
   throw Error(ErrorCode::deadline,
@@ -289,9 +349,12 @@ void PointToPoint::check_deadline(Pending& operation, std::string_view verb) {
                           operation.tag, findings.empty() ? "" : ": ", findings));
 }
 
-// The control streams stay open, so that receipts which are on their way still arrive.
+void PointToPoint::close() { control_.close_all(); }
+
+// The control streams stay open until close(), so that receipts which are on their way still arrive.
 void PointToPoint::stop(const Error& error) {
   rendezvous_.close_all();
+  eager_.close_all();
   unmatched_.clear();
   for (const auto& [rank, peer] : std::exchange(peers_, {})) {
     for (const Receipt& receipt : peer.receipts) receipt.completion.finish(std::nullopt, rank);

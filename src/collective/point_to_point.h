@@ -11,22 +11,30 @@
 namespace taketurns::collective {
 
 /// A sender announces each message with a request to send, which the receiver matches against its posted receives, so
-/// tags can be taken in any order. How the data travels depends on its size; see Protocol.
+/// tags can be taken in any order. How the data travels depends on its size; see Protocol. Nothing is sent or taken
+/// before the join has succeeded.
+///
+/// An operation whose peer has gone ends with an error, but does not fail the group, since nobody may be waiting for
+/// it.
 class PointToPoint {
  public:
-  PointToPoint(Transport& transport, const GroupOptions& options, Membership& membership,
-               std::function<void()> on_progress, std::function<void()> on_change);
+  PointToPoint(Membership& membership, std::function<void()> on_progress, std::function<void()> on_change);
 
   void send(Input data, int destination, int tag, ElementType type, Completion completion);
   void receive(Output data, int source, int tag, ElementType type, Completion completion);
   bool withdraw(uint64_t id);
+  /// Starts the operations that were called before the join had succeeded.
+  void on_joined();
   /// The rank has left or died.
   void on_departure(int rank);
   /// For a group that is about to fail: sends whose receipts have come wait for no further acknowledgement.
   void release_received_sends();
   /// Ends every operation with the error.
   void stop(const Error& error);
-  bool awaits_any_source() const;
+  void close();
+  /// Whether the application waits for an operation that no peer has matched, and nothing else has happened for a
+  /// while.
+  bool is_stuck() const;
   bool settled() const { return control_.settled(); }
 
  private:
@@ -52,7 +60,10 @@ class PointToPoint {
     int tag;
     ElementType type;
     Completion completion;
-    Duration waited{};  // As of the last check of its deadline.
+    // These are as of the last check of its deadline.
+    Duration waited{};  // Without the time for which the process was frozen.
+    Duration waited_in_all{};
+    Duration process_frozen{};
   };
 
   struct Send : Pending {
@@ -94,6 +105,8 @@ class PointToPoint {
   void guarded(Action action);
   Pending pending(int peer, int tag, ElementType type, Completion completion);
   Protocol protocol_for(size_t size) const;
+  void announce(uint64_t number, const Send& send);
+  void listen_to(int source);
   void read_control(int peer);
   void read_eager(int peer);
   void advance_rendezvous(int peer);
@@ -105,7 +118,10 @@ class PointToPoint {
   void finish_send_if_done(uint64_t number);
   void check_deadlines();
   void check_deadline(Pending& operation, std::string_view verb);
-  void check_present(int peer, std::string_view verb) const;
+  /// Why no message can ever be exchanged with this rank, or with any, if that is so.
+  std::optional<Error> absence(int peer, std::string_view verb) const;
+  void end_abandoned();
+  void check_for_deadlock();
 
   Transport& transport_;
   int rank_;
@@ -117,6 +133,11 @@ class PointToPoint {
   Channels eager_;
   Channels rendezvous_;
   DeadlineTimer timer_;
+  DeadlineTimer deadlock_timer_;
+  bool has_joined_ = false;
+  bool listens_to_all_ = false;
+  Time last_event_{};
+  std::optional<Time> asked_at_;  // When the other ranks were asked whether they are stuck.
   uint64_t sends_made_ = 0;
   std::map<uint64_t, Send> sends_;
   Receives receives_;

@@ -75,43 +75,99 @@ class DefaultFloatingPointModes {
   std::fenv_t before_;
 };
 
-/// A partial average travels as a sum divided by at least its number of ranks, so it cannot overflow. The wide types
-/// divide by a power of two, which rounds as a plain sum does. The 16-bit types carry the mean itself, since a sum of
-/// a few hundred ranks would have too few digits to grow.
+/// A NaN's sign and payload would depend on the processor, and on the order that the compiler gave the operands.
 template <class T>
-struct Weights {
-  using Number = std::conditional_t<std::is_same_v<T, double>, double, float>;
+[[gnu::always_inline]] inline T with_one_nan(T value) {
+  return std::isnan(value) ? std::numeric_limits<T>::quiet_NaN() : value;
+}
 
-  explicit Weights(Operands operands) {
+/// A partial average of a 16-bit type travels as the mean itself, since a sum of a few hundred ranks would have too few
+/// digits to grow.
+struct MeanAverager {
+  explicit MeanAverager(Operands operands) {
     const auto ranks = static_cast<unsigned>(operands.left_ranks + operands.right_ranks);
-    const auto scaled = [&](unsigned count, bool is_mean) {
-      return static_cast<Number>(is_mean || sizeof(T) == 2 ? count : std::bit_ceil(count)) /
-             static_cast<Number>(std::bit_ceil(ranks));
-    };
-    left = scaled(operands.left_ranks, false);
-    right = scaled(operands.right_ranks, false);
-    divisor = scaled(ranks, operands.completes);
+    const auto scale = static_cast<float>(std::bit_ceil(ranks));
+    left_weight = static_cast<float>(operands.left_ranks) / scale;
+    right_weight = static_cast<float>(operands.right_ranks) / scale;
+    divisor = static_cast<float>(ranks) / scale;
   }
 
-  Number left;
-  Number right;
-  Number divisor;
+  [[gnu::always_inline]] float operator()(float left, float right) const {
+    return with_one_nan((left * left_weight + right * right_weight) / divisor);
+  }
+
+  float left_weight;
+  float right_weight;
+  float divisor;
+};
+
+/// A partial average of a wide type travels as its sum, divided by a power of two that is at least its number of ranks.
+/// That cannot overflow, and rounds as a plain sum does. But it would drop the low bits of a subnormal mean, so such a
+/// mean travels as the payload of a NaN. The least subnormal is then free, and stands for a NaN.
+template <class T>
+class SumAverager {
+ public:
+  explicit SumAverager(Operands operands)
+      : left_(operands.left_ranks),
+        right_(operands.right_ranks),
+        all_(operands.left_ranks + operands.right_ranks),
+        completes_(operands.completes) {}
+
+  [[gnu::always_inline]] T operator()(T left, T right) const {
+    const T sum = left_.sum_of(left, 1) + right_.sum_of(right, 1);
+    const T scaled = left_.sum_of(left, all_.inverse_scale) + right_.sum_of(right, all_.inverse_scale);
+    const bool fits = std::abs(sum) <= Limits::max();
+    const T mean = (fits ? sum : scaled) / (fits ? all_.ranks : all_.ranks * all_.inverse_scale);
+    const T in_nan = mean == 0 ? mean : std::bit_cast<T>(std::bit_cast<Bits>(mean) | kExponent);
+    const T partial = std::abs(mean) < Limits::min() ? in_nan : fits ? sum * all_.inverse_scale : scaled;
+    return completes_ ? with_one_nan(mean) : std::isnan(mean) ? Limits::denorm_min() : partial;
+  }
+
+ private:
+  using Limits = std::numeric_limits<T>;
+  using Bits = std::conditional_t<sizeof(T) == 4, uint32_t, uint64_t>;
+  static constexpr Bits kExponent = std::bit_cast<Bits>(Limits::infinity());
+
+  struct Part {
+    explicit Part(int count)
+        : ranks(static_cast<T>(count)),
+          scale(static_cast<T>(std::bit_ceil(static_cast<unsigned>(count)))),
+          inverse_scale(1 / scale),
+          exponent(count > 1 ? kExponent : 0),
+          nan_code(count > 1 ? Limits::denorm_min() : Limits::quiet_NaN()) {}
+
+    /// The sum that a value stands for, times `factor`. One rank's value is its own.
+    [[gnu::always_inline]] T sum_of(T value, T factor) const {
+      const bool is_mean = std::isnan(value);
+      const T number = is_mean ? std::bit_cast<T>(std::bit_cast<Bits>(value) & ~exponent) : value;
+      return (value == nan_code ? Limits::quiet_NaN() : number) * ((is_mean ? ranks : scale) * factor);
+    }
+
+    T ranks;
+    T scale;
+    T inverse_scale;
+    Bits exponent;
+    T nan_code;
+  };
+
+  Part left_;
+  Part right_;
+  Part all_;
+  bool completes_;
 };
 
 template <Reduction kHow, class T>
-[[gnu::always_inline]] inline T combine(T left, T right, const auto& weights) {
+[[gnu::always_inline]] inline T combine(T left, T right, const auto& average) {
   if constexpr (std::is_class_v<T>) {
-    return T::nearest(combine<kHow>(left.widened(), right.widened(), weights));
+    return T::nearest(combine<kHow>(left.widened(), right.widened(), average));
   } else if constexpr (kHow == Reduction::min || kHow == Reduction::max) {
     const bool takes_right = kHow == Reduction::min ? right < left : left < right;
     if constexpr (std::is_floating_point_v<T>) return takes_right || std::isnan(right) ? right : left;
     return takes_right ? right : left;
+  } else if constexpr (kHow == Reduction::average) {
+    return average(left, right);
   } else if constexpr (std::is_floating_point_v<T>) {
-    const T result = kHow == Reduction::average ? (left * weights.left + right * weights.right) / weights.divisor
-                     : kHow == Reduction::sum   ? left + right
-                                                : left * right;
-    // A NaN's sign and payload would depend on the processor, and on the order that the compiler gave the operands.
-    return std::isnan(result) ? std::numeric_limits<T>::quiet_NaN() : result;
+    return with_one_nan(kHow == Reduction::sum ? left + right : left * right);
   } else {
     // Unsigned arithmetic wraps where signed overflow would be undefined.
     using Wide = std::common_type_t<unsigned, std::make_unsigned_t<T>>;
@@ -129,7 +185,7 @@ template <Reduction kHow, class T>
 [[gnu::always_inline]] inline void reduce_portably(std::byte* out, const std::byte* left, const std::byte* right,
                                                    size_t size, Operands operands) {
   const DefaultFloatingPointModes modes;
-  const Weights<T> weights(operands);
+  const std::conditional_t<std::is_floating_point_v<T>, SumAverager<T>, MeanAverager> average(operands);
   using Bits = std::conditional_t<std::is_class_v<T>, uint16_t, T>;
 #pragma omp simd
   for (size_t index = 0; index < size / sizeof(T); ++index) {
@@ -137,7 +193,7 @@ template <Reduction kHow, class T>
     Bits b;
     std::memcpy(&a, left + index * sizeof(T), sizeof(T));
     std::memcpy(&b, right + index * sizeof(T), sizeof(T));
-    const T result = combine<kHow>(T{a}, T{b}, weights);
+    const T result = combine<kHow>(T{a}, T{b}, average);
     if constexpr (std::is_class_v<T>)
       a = result.bits;
     else

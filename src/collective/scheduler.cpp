@@ -38,13 +38,13 @@ void Scheduler::for_each_channels(Action action) {
   for (const SizeClass& size_class : size_classes_) action(size_class.runner->channels());
 }
 
-Scheduler::Scheduler(Environment& environment, const GroupOptions& options, Membership& membership,
-                     const std::function<void()>& on_progress, std::function<void()> on_change)
+Scheduler::Scheduler(Environment& environment, Membership& membership, const std::function<void()>& on_progress,
+                     std::function<void()> on_change)
     : transport_(environment.transport),
-      rank_(options.rank),
+      rank_(membership.roster().rank),
       membership_(membership),
       on_change_(std::move(on_change)),
-      eager_(transport_, options, membership, on_progress,
+      eager_(membership, on_progress,
              [this](int peer) {
                guarded([&] {
                  eager_.read(peer);
@@ -54,7 +54,7 @@ Scheduler::Scheduler(Environment& environment, const GroupOptions& options, Memb
       timer_(transport_, [this] { guarded([this] { check_oldest(); }); }) {
   for (size_t index = 0; index < kSizeClasses; ++index) {
     size_classes_[index].runner =
-        std::make_unique<BulkRunner>(environment, fmt::format("{}/bulk{}", options.name, index), options, on_progress,
+        std::make_unique<BulkRunner>(environment, membership.roster(), fmt::format("bulk{}", index), on_progress,
                                      [this, index] { on_bulk_change(index); });
   }
 }
@@ -65,6 +65,10 @@ void Scheduler::submit(Plan plan, Completion completion) {
   Collective& collective = queued_.emplace_back(Collective{submitted_++, std::move(plan), std::move(completion)});
   for (size_t index = 0; index < kSizeClasses; ++index)
     collective.bulk_left[index] = !collective.plan.bulk[index].empty();
+  guarded([this] { advance(); });
+}
+
+void Scheduler::resume() {
   guarded([this] { advance(); });
 }
 
@@ -126,12 +130,22 @@ bool Scheduler::advance(Collective& collective, const Earlier& earlier) {
   if (collective.state == State::running) eager_.run_steps(collective.eager);
   eager_.flush(collective.eager);
   if (collective.state == State::blocked) return false;
-  if (eager_.is_done(collective.eager)) collective.state = State::eager_done;
+  if (collective.state == State::running && eager_.has_run_steps(collective.eager))
+    collective.state = State::eager_done;
   for (size_t index = 0; index < kSizeClasses; ++index) {
     if (collective.bulk_left[index] && !earlier.bulk_left[index]) advance_bulk(collective, index);
   }
+  if (collective.state == State::eager_done && may_close(collective)) collective.state = State::closing;
   const bool is_abandoned = earliest_departure_ && earliest_departure_->collectives <= collective.sequence;
-  return collective.state == State::eager_done && collective.bulk_left.none() && !is_abandoned;
+  return collective.state == State::closing && eager_.finish(collective.eager) && !is_abandoned;
+}
+
+// A barrier need not wait for its signatures, since a rank that has made another call sends no token without them.
+bool Scheduler::may_close(const Collective& collective) const {
+  const CallKind kind = collective.plan.call.kind;
+  if (kind == CallKind::barrier) return true;
+  return collective.eager.is_verified() && collective.bulk_left.none() &&
+         (kind != CallKind::join || membership_.may_join());
 }
 
 void Scheduler::advance_bulk(Collective& collective, size_t size_class) {
@@ -157,32 +171,27 @@ void Scheduler::succeed_oldest() {
   for (Collective& later : active_) {
     if (later.prerequisite == &collective) later.prerequisite = nullptr;
   }
-  ++succeeded_;
+  if (succeeded_++ == 0) membership_.on_joined(collective.eager.barrier().known().attempt);
   collective.completion.finish(std::nullopt, -1);
-}
-
-bool Scheduler::awaits(const Collective& collective, int peer) const {
-  return collective.eager.awaits(peer) || std::ranges::any_of(size_classes_, [&](const SizeClass& size_class) {
-           return size_class.owner == &collective && size_class.runner->awaits(peer);
-         });
 }
 
 void Scheduler::check_oldest() {
   if (active_.empty()) return;
   const Collective& oldest = active_.front();
   if (earliest_departure_ && earliest_departure_->collectives <= oldest.sequence) {
+    if (membership_.has_died(earliest_departure_->rank)) throw membership_.death_of(earliest_departure_->rank);
     throw Error(ErrorCode::aborted,
                 fmt::format("{} left the group without finishing {}", membership_.name(earliest_departure_->rank),
                             describe(oldest.plan.call)));
   }
   for (const int rank : dead_) {
-    if (awaits(oldest, rank)) throw membership_.death_of(rank);
+    if (oldest.eager.barrier().awaits(rank)) throw membership_.death_of(rank);
   }
   check_deadline(oldest);
 }
 
 void Scheduler::check_deadline(const Collective& oldest) {
-  const Time now = transport_.now();
+  const Time now = transport_.awake();
   if (!oldest_since_) oldest_since_ = now;
   const Duration timeout = oldest.completion.timeout;
   const Time deadline = *oldest_since_ + timeout;
@@ -199,20 +208,27 @@ void Scheduler::check_deadline(const Collective& oldest) {
 }
 
 void Scheduler::on_departure(int rank, uint64_t collectives) {
-  if (!earliest_departure_ || collectives < earliest_departure_->collectives) earliest_departure_ = {rank, collectives};
-  for_each_channels([&](Channels& channels) { channels.close(rank); });
-  guarded([this] { advance(); });
+  finished_elsewhere_ = std::max(finished_elsewhere_, collectives);
+  on_loss(rank, collectives);
 }
 
+void Scheduler::on_loss(int rank, uint64_t collectives) {
+  if (!earliest_departure_ || collectives < earliest_departure_->collectives) earliest_departure_ = {rank, collectives};
+  for_each_channels([&](Channels& channels) { channels.close(rank); });
+  resume();
+}
+
+// It cannot have finished a collective whose closing barrier this rank has not entered.
 void Scheduler::on_death(int rank) {
   dead_.push_back(rank);
-  for_each_channels([&](Channels& channels) { channels.close(rank); });
-  guarded([this] { advance(); });
+  const auto open = std::ranges::find_if(
+      active_, [](const Collective& collective) { return collective.state != Collective::State::closing; });
+  on_loss(rank, open != active_.end() ? open->sequence : submitted_ - queued_.size());
 }
 
 void Scheduler::release_stalled_peers() {
   for_each_channels([](Channels& channels) { channels.close_stalled(); });
-  guarded([this] { advance(); });
+  resume();
 }
 
 void Scheduler::stop(const Error& error) {
@@ -220,7 +236,10 @@ void Scheduler::stop(const Error& error) {
   eager_.channels().close_all();
   for (const SizeClass& size_class : size_classes_) size_class.runner->stop();
   active_.splice(active_.end(), queued_);
-  for (const Collective& collective : std::exchange(active_, {})) collective.completion.finish(failure_, -1);
+  for (const Collective& collective : std::exchange(active_, {})) {
+    const bool is_whole = collective.state == Collective::State::closing && collective.sequence < finished_elsewhere_;
+    collective.completion.finish(is_whole ? std::nullopt : failure_, -1);
+  }
 }
 
 }  // namespace taketurns::collective

@@ -19,13 +19,15 @@ namespace taketurns::collective {
 /// Ranks need not agree on the first of these. A collective only ever waits for earlier ones, so the earliest one that
 /// is unfinished anywhere can always run on every rank.
 ///
+/// Each ends with a barrier, so it succeeds only once every rank holds its result.
+///
 /// Only the oldest collective can time out, or fail for lack of a rank. A rank may have gone after doing its part in
 /// that one, which must then be allowed to succeed.
 class Scheduler {
  public:
   /// `on_change` is called after collectives may have finished. Failures go to `membership`.
-  Scheduler(Environment& environment, const GroupOptions& options, Membership& membership,
-            const std::function<void()>& on_progress, std::function<void()> on_change);
+  Scheduler(Environment& environment, Membership& membership, const std::function<void()>& on_progress,
+            std::function<void()> on_change);
 
   /// The first must be the join, which runs alone.
   void submit(Plan plan, Completion completion);
@@ -33,13 +35,15 @@ class Scheduler {
   uint64_t succeeded() const { return succeeded_; }
   bool is_empty() const { return active_.empty() && queued_.empty(); }
 
+  /// Call it when the membership may allow the join.
+  void resume();
   /// The rank has left after doing its part in so many collectives.
   void on_departure(int rank, uint64_t collectives);
   /// The rank has died. It may have succeeded and exited, so its last acknowledgements are not waited for.
   void on_death(int rank);
   /// For a group that is about to fail: the acknowledgements of silent peers are no longer waited for.
   void release_stalled_peers();
-  /// Fails every collective with this error, now and in future.
+  /// Fails every collective with this error, now and in future, but for those that a rank had finished before it left.
   void stop(const Error& error);
 
  private:
@@ -48,6 +52,7 @@ class Scheduler {
       blocked,     // It waits for an earlier one, and has only exchanged signatures.
       running,     // Its small steps are under way, and perhaps its large ones.
       eager_done,  // Only large steps, if any, remain.
+      closing,     // It holds its result, and has entered its closing barrier.
     };
 
     const Footprint& footprint();
@@ -68,6 +73,7 @@ class Scheduler {
     const Collective* owner = nullptr;  // Whose steps the runner has.
   };
 
+  /// A rank that has left or died, and cannot have finished more collectives than this.
   struct Departure {
     int rank;
     uint64_t collectives;
@@ -90,7 +96,8 @@ class Scheduler {
   bool advance(Collective& collective, const Earlier& earlier);
   void advance_bulk(Collective& collective, size_t size_class);
   void succeed_oldest();
-  bool awaits(const Collective& collective, int peer) const;
+  void on_loss(int rank, uint64_t collectives);
+  bool may_close(const Collective& collective) const;
   void check_oldest();
   void check_deadline(const Collective& oldest);
 
@@ -108,6 +115,7 @@ class Scheduler {
   uint64_t succeeded_ = 0;
   std::optional<Time> oldest_since_;  // When the first active collective became the first.
   std::optional<Departure> earliest_departure_;
+  uint64_t finished_elsewhere_ = 0;  // Every rank holds the results of so many collectives.
   std::vector<int> dead_;
   std::optional<Error> failure_;
 };

@@ -29,6 +29,7 @@ class ApplicationTransport final : public Transport {
   void drop_callbacks() { callbacks_.clear(); }
 
   Time now() const override { return core_->now(); }
+  Time awake() const override { return core_->awake(); }
   void call_at(Time time, std::function<void()> action) override;
   int lanes() const override { return core_->lanes(); }
   TaskHandle start_task(std::function<void()> work, std::function<void()> done) override;

@@ -86,8 +86,13 @@ TEST_F(CCollectives, AnOperationOutlivesAWait) {
   OwnedOperation receiving;
   ASSERT_OK(taketurns_group_receive(groups_[0], &value, sizeof value, TAKETURNS_ANY_SOURCE, 3, &receiving));
   EXPECT_EQ(taketurns_operation_wait(receiving, 0.01), TAKETURNS_DEADLINE);
+  bool done = true;
+  ASSERT_OK(taketurns_operation_done(receiving, &done));
+  EXPECT_FALSE(done);
   ASSERT_OK(taketurns_group_send(groups_[1], &sent, sizeof sent, 0, 3, nullptr));
   ASSERT_OK(taketurns_operation_wait(receiving, INFINITY));
+  ASSERT_OK(taketurns_operation_done(receiving, &done));
+  EXPECT_TRUE(done);
   int source = 0;
   ASSERT_OK(taketurns_operation_source(receiving, &source));
   EXPECT_EQ(source, 1);

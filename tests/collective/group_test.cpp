@@ -209,6 +209,54 @@ TEST_P(Messages, FlowAfterAnotherRankHasLeft) {
   expect_all_fail({job.groups[0]->receive(bytes(got), 2)}, ErrorCode::aborted, "rank 2 has left");
 }
 
+TEST_P(Messages, ASpareReceiveFailsTheGroupOnlyOnceItIsWaitedFor) {
+  LocalJob job = joined_job(GetParam(), 3, 1);
+  const Operation spare = job.groups[0]->receive({}, 2);
+  job.groups[2].reset();
+  const Operation send = job.groups[0]->send({}, 1);
+  job.groups[1]->receive({}, 0).wait();
+  send.wait();
+  const Operation bystander = job.groups[1]->receive({}, 0);
+  expect_all_fail({spare, bystander}, ErrorCode::aborted, "rank 2 has left");
+}
+
+TEST_P(Messages, ABacklogFromOneRankStarvesNoOther) {
+  LocalJob job = joined_job(GetParam(), 3, 1);
+  job.groups[1]->send({}, 0);
+  job.groups[0]->receive({}, 1).wait();
+  job.groups[2]->send({}, 0);
+  int source = 1;
+  for (int round = 0; round < 2000 && source == 1; ++round) {
+    job.groups[1]->send({}, 0);
+    job.groups[1]->send({}, 0, 1);
+    job.groups[0]->receive({}, 1, 1).wait();
+    const Operation receive = job.groups[0]->receive({});
+    receive.wait();
+    source = receive.source();
+    std::this_thread::sleep_for(1ms);
+  }
+  EXPECT_EQ(source, 2);
+}
+
+TEST_P(Messages, OfAFailedGroupNeverReachALaterOneOfItsName) {
+  LocalJob job = joined_job(GetParam(), 2, 1);
+  Numbers old{111};
+  Numbers sent{222};
+  Numbers got{0};
+  const Operation failed = job.groups[0]->send(bytes(old), 1);
+  job.groups[1]->abort("once more");
+  expect_all_fail({failed}, ErrorCode::aborted, "once more");
+  job.groups[1].reset();
+  Group receiver(job.endpoints[1], {1, job.members});
+  const Operation receive = receiver.receive(bytes(got), 0);
+  if (!receive.wait_for(1500ms)) {
+    job.groups[0].reset();
+    Group(job.endpoints[0], {0, job.members}).send(bytes(sent), 1).wait();
+    receive.wait();
+  }
+  EXPECT_EQ(got, receive.error() ? Numbers{0} : sent);
+}
+
 TEST_P(Messages, AReceiveFromAnybodyFailsOnceAllHaveLeft) {
   LocalJob job(GetParam(), 3);
   const Operation waiting = job.groups[0]->receive({});
@@ -280,6 +328,17 @@ TEST_P(Mismatch, OfTypesThatAreOnlyMoved) {
   }
 }
 
+TEST_P(Mismatch, OfTypesShowsThroughRanksThatStateNone) {
+  for (const size_t count : {2, 200'000}) {
+    LocalJob job(GetParam(), 4);
+    std::vector<Numbers> data = job.patterns(count);
+    const std::array<ElementType, 4> types{DataType::float64, {}, DataType::int64, {}};
+    expect_all_fail(
+        job.start([&](Group& group, int rank) { return group.broadcast(bytes(data[rank]), 0, types[rank]); }),
+        ErrorCode::incompatible, "rank 2 has int64");
+  }
+}
+
 TEST_P(Mismatch, OfBlocks) {
   LocalJob job(GetParam(), 2);
   std::vector<Numbers> inputs = job.patterns(4);
@@ -304,6 +363,8 @@ TEST_P(Refusals, ChangeNothing) {
   EXPECT_THAT([&] { group.all_gather(all, {all}); }, refused("1 blocks for a group of 2"));
   EXPECT_THAT([&] { group.all_gather(all, {all, all}); }, refused("overlaps"));
   EXPECT_THAT([&] { group.all_to_all(split_evenly(Input(all), 2), split_evenly(all, 2)); }, refused("overlaps"));
+  EXPECT_THAT([&] { group.broadcast(all.first(6), 0, DataType::float32); }, refused("whole number of float32"));
+  EXPECT_THAT([&] { group.receive(all.first(6), 1, 0, DataType::float32); }, refused("whole number of float32"));
   EXPECT_THAT([&] { group.send(all, 0); }, refused("itself"));
   EXPECT_THAT([&] { split_evenly(all, 3); }, refused("do not divide"));
   EXPECT_THAT([&] { Group(job.endpoints[0], {2, job.members, "other"}); }, refused("the rank is 2"));
@@ -398,7 +459,7 @@ TEST_P(Joining, ASecondProcessThatClaimsARankIsTold) {
   expect_all_fail({job.groups[0]->barrier()}, ErrorCode::peer_restarted, "two processes claim");
   job.groups.clear();
   EXPECT_THAT([&] { refused.wait(30s); },
-              throws_error(ErrorCode::aborted, "rank 1 has restarted, or two processes claim"));
+              throws_error(ErrorCode::peer_restarted, "rank 1 has restarted, or two processes claim"));
 }
 
 using Closing = OnEachTransport;
@@ -427,6 +488,14 @@ TEST_P(Closing, RightAfterTheLastCallHarmsNobody) {
     }
     for (std::future<void>& rank : ranks) EXPECT_NO_THROW(rank.get());
   }
+}
+
+TEST_P(Closing, AnEndpointMayEndWhileItsGroupStillHasAFarewellToDeliver) {
+  LocalJob job(GetParam(), 2);
+  Group(job.endpoints[0], {0, job.members, "early"}).abort("no data");
+  Group(job.endpoints[0], {0, job.members, "never"}).abort("no data");
+  Group late(job.endpoints[1], {1, job.members, "early"});
+  expect_all_fail({late.barrier()}, ErrorCode::aborted, "no data");
 }
 
 // A stream that was offered before its receiver opened can still be opening when the group ends.

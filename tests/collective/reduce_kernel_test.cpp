@@ -78,6 +78,38 @@ TEST(ReduceKernel, A16BitAverageOfManyEqualValuesIsThatValue) {
   }
 }
 
+template <class T>
+void expect_exact_averages(DataType type) {
+  using Limits = std::numeric_limits<T>;
+  const auto average = [type](const std::vector<T>& values) {
+    T partial = values[0];
+    for (int ranks = 1; ranks < std::ssize(values); ++ranks)
+      partial = reduced(type, Reduction::average, partial, values[ranks], {ranks, 1, ranks + 1 == std::ssize(values)});
+    return partial;
+  };
+  for (const size_t ranks : {2, 3, 4, 7, 8, 33}) {
+    for (const T units : {0, 1, -1, 3, 99, 100'001}) {
+      const T value = units * Limits::denorm_min();
+      EXPECT_EQ(average(std::vector(ranks, value)), value) << ranks << " ranks, " << units << " units";
+    }
+    for (const T value : {Limits::min(), Limits::min() * 3 / 4, -Limits::infinity()})
+      EXPECT_EQ(average(std::vector(ranks, value)), value) << ranks;
+    EXPECT_NEAR(average(std::vector(ranks, Limits::max())) / Limits::max(), 1, 8 * Limits::epsilon()) << ranks;
+    for (size_t odd = 0; odd < ranks; ++odd) {
+      std::vector<T> values(ranks, Limits::denorm_min());
+      values[odd] = Limits::quiet_NaN();
+      EXPECT_TRUE(std::isnan(average(values))) << ranks;
+    }
+  }
+  EXPECT_EQ(average({1, 0, 0, -1}), 0);
+  EXPECT_EQ(average({Limits::max(), Limits::max(), -Limits::max(), -Limits::max()}), 0);
+}
+
+TEST(ReduceKernel, AveragesKeepSubnormalsAndNeverOverflow) {
+  expect_exact_averages<float>(DataType::float32);
+  expect_exact_averages<double>(DataType::float64);
+}
+
 TEST(ReduceKernel, ArithmeticGivesOneNan) {
   for (const Reduction reduction : {Reduction::sum, Reduction::product, Reduction::average}) {
     EXPECT_EQ(reduced<uint32_t>(DataType::float32, reduction, 0xffc0'0001, 0x7fc0'0002), 0x7fc0'0000);

@@ -1,0 +1,252 @@
+#include "runtime/witness.h"
+
+#include <poll.h>
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <list>
+#include <map>
+#include <mutex>
+#include <optional>
+
+#include "base/despite_exceptions.h"
+#include "runtime/background_thread.h"
+#include "runtime/descriptor.h"
+#include "runtime/socket_address.h"
+#include "runtime/system_crypto.h"
+
+namespace taketurns {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A dial that takes longer goes on, but TCP is then probably being dropped, so nobody should wait for it.
+constexpr Duration kConnectingTime = 250ms;
+/// The pause after a lack of descriptors or memory.
+constexpr Duration kRetryTime = 50ms;
+/// Strangers can hold no more connections than this.
+constexpr size_t kMaxUngreeted = 64;
+/// With more peers than this, those with no connection are forgotten.
+constexpr size_t kMaxPeers = 65'536;
+
+Time real_now() { return std::chrono::steady_clock::now(); }
+
+Descriptor open_socket(int family) {
+  return Descriptor::open_private([family] { return ::socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0); });
+}
+
+Descriptor listen_near(Address address) {
+  Descriptor socket = open_socket(SocketAddress(address).family());
+  checked(socket.get(), "cannot open a TCP socket");
+  const int on = 1;
+  const int off = 0;
+  ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  if (!address.is_ipv4()) ::setsockopt(socket.get(), IPPROTO_IPV6, IPV6_V6ONLY, &off, sizeof off);
+  const auto bind = [&] {
+    const SocketAddress own(address);
+    return ::bind(socket.get(), own.get(), own.length);
+  };
+  if (bind() != 0) {
+    address.port = 0;
+    checked(bind(), "cannot bind a TCP socket");
+  }
+  checked(::listen(socket.get(), SOMAXCONN), "cannot listen on a TCP socket");
+  return socket;
+}
+
+class TcpWitness : public Witness {
+ public:
+  TcpWitness(const Address& listen, std::function<void()> on_change)
+      : on_change_(std::move(on_change)),
+        listener_(listen_near(listen)),
+        wake_(checked(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "cannot make an eventfd")) {
+    make_system_crypto()->randomize(std::as_writable_bytes(std::span(&card_, 1)));
+    card_.id |= 1;
+    card_.port = local_address(listener_.get()).port;
+    thread_ = start_background_thread("taketurns-watch", [this] { serve(); });
+  }
+
+  ~TcpWitness() override { TcpWitness::stop(); }
+
+  Card card() const override { return card_; }
+
+  void watch(const Card& card, const Address& host) override {
+    if (card.id == 0) return;
+    const std::lock_guard lock(mutex_);
+    if (peers_.size() > kMaxPeers) std::erase_if(peers_, [](const auto& peer) { return peer.second.connections == 0; });
+    const auto [peer, is_new] = peers_.try_emplace(card.id);
+    if (is_new) dial(card, host, peer->second);
+  }
+
+  Sight sight_of(const Card& card) const override {
+    const std::lock_guard lock(mutex_);
+    const auto peer = peers_.find(card.id);
+    if (peer == peers_.end()) return Sight::none;
+    if (peer->second.connections > 0) return Sight::connected;
+    return peer->second.has_ended ? Sight::ended : peer->second.connecting_until ? Sight::connecting : Sight::none;
+  }
+
+  void acquit(const Card& card, const Address& host) override {
+    const std::lock_guard lock(mutex_);
+    const auto peer = peers_.find(card.id);
+    if (peer != peers_.end() && std::exchange(peer->second.has_ended, false)) dial(card, host, peer->second);
+  }
+
+  void stop() override {
+    is_stopping_ = true;
+    wake();
+    if (thread_.joinable()) thread_.join();
+  }
+
+ private:
+  struct Greeting {
+    uint64_t to;
+    uint64_t from;
+  };
+
+  struct Peer {
+    int connections = 0;  // Those that are established.
+    bool has_ended = false;
+    std::optional<Time> connecting_until;
+  };
+
+  struct Connection {
+    enum class Stage : uint8_t { dialling, awaits_proof, awaits_greeting, established, closed };
+
+    Descriptor socket;
+    Stage stage;
+    Card peer;
+  };
+  using Stage = Connection::Stage;
+
+  void wake() const { ::eventfd_write(wake_.get(), 1); }
+
+  void dial(const Card& card, Address host, Peer& peer) {
+    host.port = static_cast<uint16_t>(card.port);
+    const SocketAddress address(host);
+    Descriptor socket = open_socket(address.family());
+    if (!socket || (::connect(socket.get(), address.get(), address.length) != 0 && errno != EINPROGRESS)) return;
+    connections_.push_back({std::move(socket), Stage::dialling, card});
+    peer.connecting_until = real_now() + kConnectingTime;
+    wake();
+  }
+
+  void serve() {
+    while (!is_stopping_) {
+      const bool worked = despite_exceptions([this] {
+        if (wait_and_act()) on_change_();
+      });
+      if (!worked) std::this_thread::sleep_for(kRetryTime);
+    }
+  }
+
+  /// Returns whether a sight may have changed. Only this thread removes connections, and others only append them.
+  bool wait_and_act() {
+    std::unique_lock lock(mutex_);
+    const bool accepts = real_now() >= accept_from_;
+    Time until = accepts ? kNever : accept_from_;
+    std::vector<pollfd> polled{{wake_.get(), POLLIN}, {accepts ? listener_.get() : -1, POLLIN}};
+    for (const Connection& connection : connections_) {
+      polled.push_back(
+          {connection.socket.get(), static_cast<short>(connection.stage == Stage::dialling ? POLLOUT : POLLIN)});
+    }
+    for (const auto& [id, peer] : peers_) until = std::min(until, peer.connecting_until.value_or(kNever));
+    lock.unlock();
+    const auto timeout = until == kNever ? -1 : std::max<int64_t>(0, (until - real_now()) / 1ms + 1);
+    checked(::poll(polled.data(), polled.size(), static_cast<int>(timeout)), "cannot poll");
+    lock.lock();
+
+    eventfd_t count = 0;
+    ::eventfd_read(wake_.get(), &count);
+    auto connection = connections_.begin();
+    for (size_t index = 2; index < polled.size(); ++index, ++connection) {
+      if (polled[index].revents != 0) advance(*connection);
+    }
+    if (polled[1].revents != 0) accept();
+    connections_.remove_if([](const Connection& each) { return each.stage == Stage::closed; });
+    for (auto& [id, peer] : peers_) {
+      if (peer.connecting_until && real_now() >= *peer.connecting_until) {
+        peer.connecting_until.reset();
+        has_changed_ = true;
+      }
+    }
+    return std::exchange(has_changed_, false);
+  }
+
+  void accept() {
+    Descriptor socket = Descriptor::open_private(
+        [this] { return ::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC); });
+    if (!socket) {
+      if (errno != EAGAIN) accept_from_ = real_now() + kRetryTime;
+      return;
+    }
+    const auto is_ungreeted = [](const Connection& each) { return each.stage == Stage::awaits_greeting; };
+    if (static_cast<size_t>(std::ranges::count_if(connections_, is_ungreeted)) >= kMaxUngreeted)
+      std::ranges::find_if(connections_, is_ungreeted)->stage = Stage::closed;
+    connections_.push_back({std::move(socket), Stage::awaits_greeting});
+  }
+
+  // These few bytes travel in one segment, so a part of them means that the other end is no witness.
+  template <typename Value>
+  static bool write(const Connection& connection, const Value& value) {
+    return ::send(connection.socket.get(), &value, sizeof value, MSG_NOSIGNAL) == sizeof value;
+  }
+  template <typename Value>
+  static bool read(const Connection& connection, Value& value) {
+    return ::recv(connection.socket.get(), &value, sizeof value, 0) == sizeof value;
+  }
+
+  void advance(Connection& connection) {
+    if (connection.stage == Stage::dialling && write(connection, Greeting{connection.peer.id, card_.id})) {
+      connection.stage = Stage::awaits_proof;
+      return;
+    }
+    if (connection.stage == Stage::awaits_greeting) {
+      Greeting greeting{};
+      connection.stage = Stage::closed;
+      if (!read(connection, greeting) || greeting.to != card_.id) return;
+      connection.peer.id = greeting.from;
+      Peer& peer = peers_[greeting.from];
+      if (write(connection, card_.proof)) establish(connection, peer);
+      return;
+    }
+    Peer& peer = peers_[connection.peer.id];
+    has_changed_ = true;
+    if (connection.stage == Stage::established) {
+      peer.has_ended = --peer.connections == 0;
+    } else {
+      peer.connecting_until.reset();
+      uint64_t proof = 0;
+      if (connection.stage == Stage::awaits_proof && read(connection, proof) && proof == connection.peer.proof)
+        return establish(connection, peer);
+    }
+    connection.stage = Stage::closed;
+  }
+
+  void establish(Connection& connection, Peer& peer) {
+    connection.stage = Stage::established;
+    ++peer.connections;
+    peer.has_ended = false;
+    has_changed_ = true;
+  }
+
+  const std::function<void()> on_change_;
+  const Descriptor listener_;
+  const Descriptor wake_;
+  Card card_;
+  std::atomic<bool> is_stopping_ = false;
+  mutable std::mutex mutex_;  // It guards the next four.
+  std::list<Connection> connections_;
+  std::map<uint64_t, Peer> peers_;
+  Time accept_from_{};
+  bool has_changed_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace
+
+std::unique_ptr<Witness> make_witness(const Address& listen, std::function<void()> on_change) {
+  return std::make_unique<TcpWitness>(listen, std::move(on_change));
+}
+
+}  // namespace taketurns

@@ -1,0 +1,49 @@
+// Proof that a peer's process has ended.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "taketurns/address.h"
+
+namespace taketurns {
+
+/// Keeps an idle TCP connection with each peer. The kernel closes it when the process ends, and not when it is paused.
+/// It carries nothing after its greeting, so no firewall has a packet to reject. An ICMP error proves neither of these.
+///
+/// A box on the path can still close it, so a peer is dead only if it is silent too. Where TCP passes in neither
+/// direction, nothing is proved. Any thread may make any call, and none blocks.
+class Witness {
+ public:
+  /// What a peer needs to watch this process. It must reach the peer by an authenticated way.
+  struct Card {
+    uint64_t id = 0;     // Zero for a process that has no witness.
+    uint64_t proof = 0;  // The answer to a greeting, which tells this process from a stranger at its address.
+    uint64_t port = 0;
+  };
+
+  enum class Sight : uint8_t {
+    connecting,  // It lasts a fraction of a second at most. A process that ends meanwhile may go unseen.
+    none,
+    connected,
+    ended,
+  };
+
+  virtual ~Witness() = default;
+
+  virtual Card card() const = 0;
+  /// Connects to the card's port at this host, unless the two are connected. It is enough that either can dial the
+  /// other.
+  virtual void watch(const Card& peer, const Address& host) = 0;
+  virtual Sight sight_of(const Card& peer) const = 0;
+  /// The peer has been heard well after its connection ended. Forgets that end, and connects again.
+  virtual void acquit(const Card& peer, const Address& host) = 0;
+  /// Waits until `on_change` is not running, and never calls it again. The connections last until destruction.
+  virtual void stop() {}
+};
+
+/// Listens at the TCP port with the address's number if that is free, and otherwise at any. A thread of its own calls
+/// `on_change` after a sight has changed, with no lock held. Throws Error(system).
+std::unique_ptr<Witness> make_witness(const Address& listen, std::function<void()> on_change);
+
+}  // namespace taketurns

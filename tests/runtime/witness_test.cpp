@@ -1,0 +1,66 @@
+#include "runtime/witness.h"
+
+#include <gtest/gtest.h>
+
+#include <thread>
+
+namespace taketurns {
+namespace {
+
+using namespace std::chrono_literals;
+using Sight = Witness::Sight;
+
+const Address kLoopback = Address::ipv4(0x7f000001, 0);
+
+std::unique_ptr<Witness> make() {
+  return make_witness(kLoopback, [] {});
+}
+
+bool comes_to(const Witness& witness, const Witness::Card& peer, Sight sight) {
+  for (int look = 0; look < 20'000 && witness.sight_of(peer) != sight; ++look) std::this_thread::sleep_for(1ms);
+  return witness.sight_of(peer) == sight;
+}
+
+TEST(Witness, SeesAnEndWhicheverSideDialled) {
+  for (const bool dialler_ends : {false, true}) {
+    std::unique_ptr<Witness> ending = make();
+    const std::unique_ptr<Witness> staying = make();
+    const Witness::Card card = ending->card();
+    dialler_ends ? ending->watch(staying->card(), kLoopback) : staying->watch(card, kLoopback);
+    ASSERT_TRUE(comes_to(*staying, card, Sight::connected));
+    ending->stop();  // Like a pause.
+    std::this_thread::sleep_for(20ms);
+    EXPECT_EQ(staying->sight_of(card), Sight::connected);
+    ending.reset();
+    EXPECT_TRUE(comes_to(*staying, card, Sight::ended));
+    staying->acquit(card, kLoopback);
+    EXPECT_TRUE(comes_to(*staying, card, Sight::none));
+  }
+}
+
+TEST(Witness, TakesNeitherARefusalNorAStrangerForItsPeer) {
+  for (const int fault : {0, 1, 2}) {
+    const std::unique_ptr<Witness> own = make();
+    std::unique_ptr<Witness> other = make();
+    Witness::Card card = other->card();
+    if (fault == 0) other.reset();
+    if (fault == 1) card.id += 2;
+    if (fault == 2) card.proof += 1;
+    own->watch(card, kLoopback);
+    EXPECT_TRUE(comes_to(*own, card, Sight::none)) << fault;
+    other.reset();
+    std::this_thread::sleep_for(20ms);
+    EXPECT_EQ(own->sight_of(card), Sight::none) << fault;
+  }
+}
+
+TEST(Witness, TakesAnotherPortIfItsOwnIsInUse) {
+  const std::unique_ptr<Witness> first = make();
+  const std::unique_ptr<Witness> second =
+      make_witness(Address::ipv4(0x7f000001, static_cast<uint16_t>(first->card().port)), [] {});
+  first->watch(second->card(), kLoopback);
+  EXPECT_TRUE(comes_to(*first, second->card(), Sight::connected));
+}
+
+}  // namespace
+}  // namespace taketurns
