@@ -24,7 +24,7 @@ A resumed `recv` reads the delivered part from the disk, also if it was in the c
 
 ## Test
 
-`transfer.disk-error`, which needs root and failed before.
+`transfer.resume-after-a-disk-error-leaves-a-hole`, which needs root and failed before.
 
 ## Tried and failed
 

@@ -8,42 +8,29 @@ namespace taketurns::transfer {
 namespace {
 
 constexpr size_t kPostedPieces = 48;
-/// A receiver that had already finished in an earlier run waits this long, in case its sender has not finished.
-constexpr Duration kWaitForSender = std::chrono::seconds(1);
 
 class FileReceiver {
  public:
   explicit FileReceiver(const TransferOptions& options)
-      : end_(options), output_(options.file, options.endpoint.state_folder, options.on_warning) {
+      : end_(options, TransferEnd::Role::receiver),
+        output_(options.file, options.endpoint.state_folder, options.on_warning) {
     open_stream({});
+    if (stream_->committed().ended) end_.note_earlier_end();
     if (output_.size() < stream_->committed().bytes) {
       // The sender will send everything again, and what remains of the file is compared with that.
       output_.disown();
       open_stream(Cursor{});
     }
     stored_ = stream_->committed();
-    if (stream_->state() == StreamState::finished) {
-      // A finished stream cannot be aborted, so no sender may hear of it until the output has proved to be the file.
-      output_.resume_at(stored_, digest_kind());
-      begin(Phase::already_finished);
-    } else {
-      writer_.run([this, place = stored_, kind = digest_kind()] { output_.resume_at(place, kind); },
-                  [this] { begin(Phase::receiving); });
-    }
+    writer_.run([this, place = stored_, kind = digest_kind()] { output_.resume_at(place, kind); }, [this] { begin(); });
   }
 
   Outcome run(const DiskWatchdog& watchdog) {
     end_.run(watchdog, [this] { return stream_.get(); });
-    return stream_->status().peer ? Outcome::peer_heard : Outcome::no_peer_heard;
+    return stream_->peer_details().peer_heard ? Outcome::peer_heard : Outcome::no_peer_heard;
   }
 
  private:
-  enum class Phase : uint8_t {
-    verifying,  ///< The output file is being checked against the saved cursor.
-    receiving,
-    already_finished,  ///< An earlier run finished the transfer, and this one only answers a late sender.
-  };
-
   enum class Sync : uint8_t {
     idle,
     running,
@@ -54,16 +41,16 @@ class FileReceiver {
     ReceiverOptions options;
     end_.set_stream_options(options, [this] { advance(); });
     options.resume_from = resume_from;
+    options.checks_position = true;
     options.window = Bytes(0);
     stream_.reset();
     stream_ = end_.transport().open_receiver(kStreamName, std::move(options));
   }
 
-  void begin(Phase phase) {
-    phase_ = phase;
-    if (phase_ == Phase::already_finished) {
-      end_.transport().call_at(end_.transport().now() + kWaitForSender, [this] { end_.conclude(); });
-    }
+  /// The output has proved to hold what the stream's cursor says.
+  void begin() {
+    is_verified_ = true;
+    if (live()) stream_->confirm_position();
     for (size_t i = 0; i < kPostedPieces; ++i) post(pool_.take());
     advance();
   }
@@ -75,16 +62,24 @@ class FileReceiver {
   }
 
   void advance() {
-    if (phase_ == Phase::verifying || end_.concluded()) return;
+    if (end_.concluded()) return;
+    notice_old_state();
+    if (!is_verified_) return;
     const Cursor committed = stream_->committed();
     end_.report(*stream_, committed.bytes, committed.ended ? std::optional(committed.bytes) : std::nullopt);
-    if (phase_ == Phase::already_finished) return;
-    if (stream_->state() == StreamState::finished) return end_.conclude();
+    if (stream_->state() == StreamState::finished) return end_.conclude(*stream_);
     if (stream_->state() == StreamState::failed) {
       const std::optional<Error> error = stream_->status().error;
-      return end_.conclude(committed.ended && error->code() == ErrorCode::peer_silent ? std::nullopt : error);
+      return end_.conclude(*stream_, committed.ended && error->code() == ErrorCode::peer_silent ? std::nullopt : error);
     }
     while (std::optional<Message> message = stream_->receive()) store(*message);
+  }
+
+  /// If the sender knows of more than this state does, what follows the cursor is no remnant of a power cut.
+  void notice_old_state() {
+    if (has_disowned_ || stream_->peer_details().sender_acknowledged <= stream_->committed().bytes) return;
+    has_disowned_ = true;
+    writer_.run([this] { output_.disown(); }, [] {});
   }
 
   void store(const Message& message) {
@@ -131,7 +126,8 @@ class FileReceiver {
   FileThread writer_{end_.loop(), [this](const Error& error) { end_.abort(*stream_, error); }};
   FileThread syncer_{end_.loop(), [this](const Error& error) { end_.abort(*stream_, error); }};
 
-  Phase phase_ = Phase::verifying;
+  bool is_verified_ = false;
+  bool has_disowned_ = false;
   std::deque<PiecePool::Piece*> posted_;
   Cursor stored_;
   Sync sync_ = Sync::idle;

@@ -11,14 +11,20 @@ namespace {
 class FileSender {
  public:
   explicit FileSender(const SendOptions& options)
-      : options_(options), source_(options.file), end_(options), receivers_(options.endpoint.state_folder) {
+      : options_(options),
+        source_(options.file),
+        end_(options, TransferEnd::Role::sender),
+        receivers_(options.endpoint.state_folder) {
     open_stream({});
     const Cursor saved = stream_->queued();
-    if (!saved.ended) receivers_.reset_to(options.to);
     Cursor start = saved;
-    if (!receivers_.has(options.to)) {
-      // The saved end was reached with another receiver. Reopening from the start makes the stream ask this one.
+    if (saved.ended) {
+      was_delivered_ = stream_->acknowledged().ended || receivers_.has(options.to);
+      end_.note_earlier_end();
+      // From the start, the stream cannot confirm the end to the receiver before the source has been checked.
       open_stream(start = {});
+    } else {
+      receivers_.clear();
     }
     reader_.run([this, saved, kind = stream_->peer_details().digest_kind] { source_.confirm(saved, kind); },
                 [this, start] { continue_from(start); });
@@ -26,9 +32,8 @@ class FileSender {
 
   Outcome run(const DiskWatchdog& watchdog) {
     end_.run(watchdog, [this] { return stream_.get(); });
-    if (outcome_ == Outcome::peer_heard) receivers_.add(options_.to);
     source_.require_unchanged();  // The receiver's last check takes as long as reading the file.
-    return outcome_;
+    return stream_->state() == StreamState::finished ? Outcome::peer_heard : Outcome::no_peer_heard;
   }
 
  private:
@@ -36,6 +41,7 @@ class FileSender {
     verifying,  ///< The source file is being checked against the position to resume from.
     reading,
     end_queued,
+    ending,  ///< The stream is over, and the list of receivers is being saved.
   };
 
   void open_stream(const std::optional<Cursor>& resume_from) {
@@ -65,20 +71,29 @@ class FileSender {
 
   void advance() {
     const StreamState state = stream_->state();
-    if (state == StreamState::flowing || state == StreamState::stalled) outcome_ = Outcome::peer_heard;
-    if (phase_ == Phase::verifying || end_.concluded()) return;
+    if (end_.concluded() || phase_ == Phase::ending) return;
+    const bool is_heard = stream_->peer_details().peer_heard;
+    if (is_heard && !std::exchange(is_unlisted_, true)) lister_.run([this] { receivers_.remove(options_.to); }, [] {});
+    if (phase_ == Phase::verifying) return;
     if (stream_->seek_request()) return continue_from(*stream_->seek_request());
-    if (state == StreamState::failed) return end_.conclude(stream_->status().error);
+    if (state == StreamState::failed || state == StreamState::finished) return end(stream_->status().error, is_heard);
     end_.report(*stream_, acknowledged(), source_.size());
-    if (state == StreamState::finished) return end_.conclude();
     if (state != StreamState::opening) read_ahead();
+  }
+
+  /// What an earlier run delivered counts only if nobody has answered for the whole timeout.
+  void end(std::optional<Error> error, bool is_heard) {
+    phase_ = Phase::ending;
+    if (error && error->code() == ErrorCode::peer_silent && was_delivered_ && !is_heard) error.reset();
+    if (!error) end_.report(*stream_, source_.size(), source_.size());
+    lister_.run([this, error] { error ? receivers_.remove(options_.to) : receivers_.add(options_.to); },
+                [this, error] { end_.conclude(*stream_, error); });
   }
 
   /// Returns the bytes to report as acknowledged. It excludes what the receiver has or may have lost, until that is
   /// resent.
   uint64_t acknowledged() const {
     if (stream_->state() == StreamState::opening) return 0;
-    if (stream_->state() == StreamState::finished) return source_.size();
     const uint64_t released = stream_->queued().bytes - held_bytes_;
     return released == unproven_place_ ? 0 : std::min(stream_->acknowledged().bytes, released);
   }
@@ -144,8 +159,10 @@ class FileSender {
   ReceiverList receivers_;
   std::unique_ptr<SendStream> stream_;
   FileThread reader_{end_.loop(), [this](const Error& error) { end_.abort(*stream_, error); }};
+  FileThread lister_{end_.loop(), [this](const Error& error) { end_.abort(*stream_, error); }};
 
-  Outcome outcome_ = Outcome::no_peer_heard;
+  bool was_delivered_ = false;  // To the receiver at this address, in an earlier run.
+  bool is_unlisted_ = false;
   uint64_t unproven_place_ = 0;  // The position of a receiver that fell behind, which it may not have synced yet.
   Phase phase_ = Phase::verifying;
   uint64_t attempt_ = 0;  // This grows with each seek, so that reads from before the seek are discarded.

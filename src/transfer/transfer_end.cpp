@@ -1,11 +1,26 @@
 #include "transfer/transfer_end.h"
 
+#include <fmt/format.h>
+
 #include <utility>
+
+#include "transfer/file.h"
 
 namespace taketurns::transfer {
 namespace {
 
-constexpr Duration kLinger = std::chrono::milliseconds(20);
+using namespace std::chrono_literals;
+
+constexpr Duration kTellingCheckInterval = 5ms;
+constexpr Duration kBriefTelling = 1s;
+/// After its last words, an end stays for this long. A sender that has missed them asks again a few times meanwhile.
+constexpr Duration kSendersLinger = 20ms;
+constexpr Duration kReceiversLinger = 150ms;
+
+// A peer on an empty disk is known by its file's path, which is the same when its command is run again.
+uint64_t label_of(const std::filesystem::path& file) {
+  return checksum(std::filesystem::absolute(file).lexically_normal().native()) | 1;
+}
 
 EventLoop open_loop(const EndpointOptions& options) {
   const DiskCall call("open", options.state_folder.native());
@@ -14,11 +29,13 @@ EventLoop open_loop(const EndpointOptions& options) {
 
 }  // namespace
 
-TransferEnd::TransferEnd(const TransferOptions& options) : loop_(open_loop(options.endpoint)), options_(options) {}
+TransferEnd::TransferEnd(const TransferOptions& options, Role role)
+    : loop_(open_loop(options.endpoint)), options_(options), role_(role), label_(label_of(options.file)) {}
 
 void TransferEnd::set_stream_options(StreamOptions& stream, std::function<void()> on_change) const {
   stream.durable = true;
   stream.seekable = true;
+  stream.label = label_;
   stream.timeout = options_.timeout;
   stream.on_change = std::move(on_change);
 }
@@ -36,17 +53,34 @@ void TransferEnd::warn_if_it_lasts() {
   });
 }
 
-void TransferEnd::conclude(std::optional<Error> error) {
-  if (concluded_) return;
-  concluded_ = true;
+void TransferEnd::conclude(const Stream& stream, std::optional<Error> error) {
+  if (std::exchange(concluded_, true)) return;
   error_ = std::move(error);
-  transport().call_at(transport().now() + kLinger, [this] { loop_.stop(); });
+  stop_once_told(stream, transport().now());
+}
+
+// A peer that has never been heard will fail at its timeout in any case, unless it has an earlier end to rely on. A
+// sender leaves without a word once it has been told, so a receiver cannot wait for proof of that.
+void TransferEnd::stop_once_told(const Stream& stream, Time since) {
+  const Time now = transport().now();
+  const PeerDetails peer = stream.peer_details();
+  const bool is_brief = now < since + kBriefTelling;
+  const bool is_worth_waiting = peer.peer_heard ? role_ == Role::sender : has_earlier_end_;
+  if (!peer.is_telling_peer || !(is_brief || is_worth_waiting)) {
+    const Duration linger = role_ == Role::sender ? kSendersLinger : kReceiversLinger;
+    return transport().call_at(now + linger, [this] { loop_.stop(); });
+  }
+  if (error_ && !is_brief && !std::exchange(has_warned_of_telling_, true)) {
+    options_.on_warning(fmt::format("the transfer has failed, and this end waits up to {} to tell the other",
+                                    to_string(options_.timeout)));
+  }
+  transport().call_at(now + kTellingCheckInterval, [this, &stream, since] { stop_once_told(stream, since); });
 }
 
 void TransferEnd::abort(Stream& stream, const Error& error) {
   if (concluded_) return;
   if (stream.state() != StreamState::failed && stream.state() != StreamState::finished) stream.abort(error.what());
-  conclude(error);
+  conclude(stream, error);
 }
 
 void TransferEnd::pass_on_disk_wait(const DiskWatchdog& watchdog, const std::function<Stream*()>& stream) {

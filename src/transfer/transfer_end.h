@@ -14,7 +14,9 @@ inline constexpr char kStreamName[] = "file";
 
 class TransferEnd {
  public:
-  explicit TransferEnd(const TransferOptions& options);
+  enum class Role : uint8_t { sender, receiver };
+
+  TransferEnd(const TransferOptions& options, Role role);
 
   EventLoop& loop() { return loop_; }
   Transport& transport() { return loop_.transport(); }
@@ -24,8 +26,10 @@ class TransferEnd {
   void report(const Stream& stream, uint64_t acknowledged, std::optional<uint64_t> size);
   /// Passes on the host's warnings a second after the first call.
   void warn_if_it_lasts();
-  /// Ends run(), after a moment in which the last packets can leave. Only the first call counts.
-  void conclude(std::optional<Error> error = {});
+  /// Says that an earlier run had ended the stream, so the peer may rely on that unless it is told of a failure.
+  void note_earlier_end() { has_earlier_end_ = true; }
+  /// Ends run(), once the peer has been told. Only the first call counts.
+  void conclude(const Stream& stream, std::optional<Error> error = {});
   /// Concludes with a failure at this end, and tells the peer.
   void abort(Stream& stream, const Error& error);
   bool concluded() const { return concluded_; }
@@ -34,12 +38,17 @@ class TransferEnd {
   void run(const DiskWatchdog& watchdog, const std::function<Stream*()>& stream);
 
  private:
+  void stop_once_told(const Stream& stream, Time since);
   void pass_on_disk_wait(const DiskWatchdog& watchdog, const std::function<Stream*()>& stream);
 
   EventLoop loop_;
   const TransferOptions& options_;
+  const Role role_;
+  const uint64_t label_;
+  bool has_earlier_end_ = false;
   std::optional<std::tuple<uint64_t, StreamState, std::string>> reported_;
   bool will_warn_ = false;
+  bool has_warned_of_telling_ = false;
   bool concluded_ = false;
   std::optional<Error> error_;
 };

@@ -442,11 +442,41 @@ class ExistingOutput(TransferTest):
         self.receiver_refuses(f"diverged: .*it has {SIZE + 4} bytes")
 
 
+class Batches(TransferTest):
+    """Several transfers use one address in turn, each with its own files and state folders."""
+
+    def next_transfer(self):
+        other = Transfer(self.enterContext(tempfile.TemporaryDirectory()))
+        self.addCleanup(other.close)
+        other.key, other.listen = self.transfer.key, self.transfer.listen
+        other.fill(SIZE)  # Equal contents do not make it the same transfer.
+        return other
+
+    def refuses_the_next_transfers_ends(self):
+        other = self.next_transfer()
+        for sending, receiving in ((self.transfer, other), (other, self.transfer)):
+            receiver = receiving.recv("--timeout", "3s")
+            self.fails(sending.send("--timeout", "3s"), "diverged: .*another transfer")
+            self.fails(receiver, "diverged: .*another transfer")
+        self.assertEqual((other.out.read_bytes(), other.events()), (b"", []))
+        self.completes()
+        self.transfer = other
+        self.completes()
+
+    def test_finished_transfer(self):
+        self.completes()
+        self.refuses_the_next_transfers_ends()
+
+    def test_unfinished_transfer(self):
+        self.interrupt_at(1_000_000)
+        self.refuses_the_next_transfers_ends()
+
+
 class Closing(TransferTest):
     def test_finished_ends_need_no_peer(self):
         self.completes()
-        self.assertRegex(self.succeeds(self.transfer.send()), "no receiver was heard")
-        self.assertRegex(self.succeeds(self.transfer.recv()), "no sender was heard")
+        self.assertRegex(self.succeeds(self.transfer.send("--timeout", "1s")), "no receiver was heard")
+        self.assertRegex(self.succeeds(self.transfer.recv("--timeout", "1s")), "no sender was heard")
         self.completes()
 
     def test_finished_state_is_no_proof_for_another_receiver(self):
@@ -463,9 +493,9 @@ class Closing(TransferTest):
         self.succeeds(self.transfer.recv())
         self.assertNotIn("heard", self.succeeds(sender))
         self.transfer.check_complete()
-        self.assertRegex(self.succeeds(self.transfer.send("--timeout", "1500ms")), "no receiver was heard")
-        self.transfer.listen = first
-        self.fails(self.transfer.send("--timeout", "1500ms"), "peer_silent")
+        for address in (self.transfer.listen, first):
+            self.transfer.listen = address
+            self.assertRegex(self.succeeds(self.transfer.send("--timeout", "1500ms")), "no receiver was heard")
 
     def test_finished_state_is_no_proof_once_the_receiver_has_lost_the_file(self):
         self.completes()
@@ -475,12 +505,30 @@ class Closing(TransferTest):
         self.fails(self.transfer.send("--timeout", "1500ms"), "peer_silent")
         self.completes()
 
-    def test_finished_state_that_names_no_receiver_asks_it(self):
+    def test_finished_state_that_does_not_name_the_receiver_asks_it(self):
         self.completes()
-        (self.transfer.send_state / "finished.receivers").unlink()  # As release 0.1 left it.
+        first = self.transfer.listen
+        self.transfer.move_receiver()
+        self.completes()
+        self.transfer.listen = first
+        (self.transfer.send_state / "finished.receivers").unlink()
         self.fails(self.transfer.send("--timeout", "1500ms"), "peer_silent")
         self.completes()
-        self.succeeds(self.transfer.send())
+        self.succeeds(self.transfer.send("--timeout", "1500ms"))
+
+    def test_finished_state_is_no_proof_once_the_receiver_has_refused(self):
+        self.completes()
+        flip_byte(self.transfer.out, 5)
+        self.receiver_refuses("diverged: .*out holds other data")
+        self.fails(self.transfer.send("--timeout", "1500ms"), "peer_silent")
+
+    def test_finished_receiver_learns_that_the_source_has_changed(self):
+        self.completes()
+        self.transfer.fill(SIZE, seed=2)
+        sender = self.transfer.send()
+        time.sleep(1.5)
+        self.fails(self.transfer.recv(), "aborted: .*source is not the file")
+        self.fails(sender, "diverged")
 
     def test_finished_state_is_no_proof_for_another_file(self):
         self.completes()
@@ -499,9 +547,9 @@ class Closing(TransferTest):
         self.completes()
         flip_byte(self.transfer.out, 5)
         shutil.rmtree(self.transfer.send_state)
-        sender = self.transfer.send("--timeout", "2s")
+        sender = self.transfer.send()
         self.fails(self.transfer.recv(), "diverged: .*out holds other data")
-        self.fails(sender, "peer_silent")
+        self.fails(sender, "aborted: .*out holds other data")
 
     def test_cut_at_each_of_the_last_packets(self):
         """Each end either finishes or times out, and those that timed out finish when both are run again."""

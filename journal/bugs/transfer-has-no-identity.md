@@ -1,0 +1,40 @@
+# A file of a batch went into the next transfer's output
+
+## Found by
+
+The tester of the operator's tools.
+
+## How it showed
+
+With a loop of `send` beside a loop of `recv` on one port, one lost packet or a rerun put every later file into the
+wrong output, and every `recv` exited 0: `operator/lost-packet-sends-a-file-to-the-next-receiver`,
+`rerun-of-a-batch-puts-files-in-the-wrong-outputs` and `finished-recv-succeeds-for-another-file`.
+
+## Cause
+
+Every transfer's stream is named "file", so a sender took the next, empty `recv` for its own on an empty disk. A
+finished `recv` left after 1 s, and ignored its sender's refusal.
+
+## Fix
+
+Each end has its state's random identity, and a label, which is a checksum of its file's absolute path. The ends save
+each other's when they attach. A peer that differs in both is another transfer's, and is never attached. A replaced
+machine that runs the same command has the same label, so it catches up. Once the end has been acknowledged in a run,
+only the identity counts.
+
+A finished `recv` waits for its sender up to the timeout, leaves when that has confirmed, and fails if that refuses. Two
+ends that have never met, or whose state is of format 1, still cannot be told from each other's peers: that needs a name
+from the user.
+
+## Cost
+
+`recv` stays 150 ms after the end, instead of 20. A finished sender's state no longer serves a second output at the same
+address; it needs a new state folder.
+
+## Test
+
+`Batches` in `tests/transfer/test_commands.py`, which failed before.
+
+## Tried and failed
+
+Nothing.
