@@ -38,7 +38,7 @@ void add_job_settings(CLI::App& command, Settings& settings) {
   add_parsed(command, "--queue-budget", settings.queue_budget, parse_duration, "TIME", "(default 10ms)")->group(group);
   add_parsed(command, "--nic-rate", settings.nic_rate, parse_rate, "RATE", "(default: the driver's)")->group(group);
   add_parsed(command, "--mtu", settings.mtu, parse_bytes, "SIZE", "Such as 1500B (default: the route's)")->group(group);
-  command.add_option("--ack-dscp", settings.ack_dscp, "(default 48)")->group(group);
+  command.add_option("--ack-dscp", settings.ack_dscp, "(default 48)")->transform(decimal())->group(group);
   command.add_flag("!--no-gso", settings.gso, "Hand the kernel one datagram at a time")->group(group);
 }
 
