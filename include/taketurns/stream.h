@@ -181,6 +181,8 @@ class SendStream : public Stream {
   virtual Cursor queued() const = 0;
   /// How many messages the receiving application is known to have been handed, whether or not it has committed them.
   virtual uint64_t handed_over() const { return acknowledged().messages; }
+  /// How much of the queued payload has yet to reach the receiving host.
+  virtual Bytes unreceived() const { return {}; }
 
   /// Says whether the application is waiting for an acknowledgement, and queues nothing meanwhile. If none can come
   /// until more is queued, the stream then fails at its timeout. Otherwise it would only show as stalled.

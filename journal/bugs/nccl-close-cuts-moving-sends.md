@@ -15,7 +15,7 @@ The wait was renewed only when a whole slice was posted or done. It also counted
 
 ## Fix
 
-Deregistering, closing and exiting wait for as long as the stream flows and the peer has been heard within 2 s. The
+Deregistering, closing and exiting wait while any byte has arrived within 2 s, or the stream flows and the peer is heard. The
 receiver takes in slices without waiting for NCCL, and a stream whose data does not get through stalls, so a flowing
 stream's slices are on their way. That includes one that waits behind other connections. Time is summed over checks.
 
@@ -25,8 +25,9 @@ An abort on a slow link takes as long as its slices in flight.
 
 ## Test
 
-`Leaving.ASenderWaitsForASliceThatTakesLongButMoves`. `Faults.ClosingGivesUpOnAFrozenReceiver` checks that the wait ends.
+`Leaving.ASenderWaitsForASliceThatTakesLongButMoves` and `Faults.ClosingWaitsForASliceThatMovesWhileHeartbeatsAreLost`.
+`Faults.ClosingGivesUpOnAFrozenReceiver` checks that the wait ends.
 
 ## Tried and failed
 
-Nothing.
+Going by the heartbeats alone. A flow that floods a slow link loses them while its data moves, and the test failed now and then.

@@ -26,6 +26,7 @@ class Outbox final : public SendStream, public StreamEnd {
   void finish() override { enqueue({}, true); }
   Cursor queued() const override { return queue_.end(); }
   uint64_t handed_over() const override { return std::max(handed_over_, queue_.base().messages); }
+  Bytes unreceived() const override { return queue_.unreceived(); }
   void set_flushing(bool flushing) override { is_flushing_ = flushing; }
   Duration note_full_queue() override;
   std::optional<Cursor> seek_request() const override { return seek_request_; }

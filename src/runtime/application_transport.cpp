@@ -84,6 +84,7 @@ class ApplicationTransport::SendEnd final : public End<SendStream> {
   }
   Cursor queued() const override { return stream_->queued(); }
   uint64_t handed_over() const override { return stream_->handed_over(); }
+  Bytes unreceived() const override { return stream_->unreceived(); }
   void set_flushing(bool flushing) override {
     transport_.change([&] { stream_->set_flushing(flushing); });
   }

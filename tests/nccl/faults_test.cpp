@@ -257,6 +257,36 @@ TEST_P(Leaving, ASenderWaitsForASliceThatTakesLongButMoves) {
   if (!permitted) GTEST_SKIP() << "no network namespaces";
 }
 
+TEST_F(Faults, ClosingWaitsForASliceThatMovesWhileHeartbeatsAreLost) {
+  constexpr size_t kSize = 3 << 20;
+  set("TAKETURNS_MTU", "1500B");
+  set("TAKETURNS_NIC_RATE", "7Mbit");
+  const bool permitted = run_in_own_network([&] {
+    OtherRank other([](const Bootstrap& first) {
+      const Net net(NCCL_PLUGIN);
+      std::vector<std::byte> bytes(kSize);
+      void* sender = net.connect(first.receive());
+      first.receive();
+      net.isend(sender, bytes);
+      net.close_sender(sender);
+    });
+    const Net net(NCCL_PLUGIN);
+    HandleBytes handle;
+    void* listener = net.listen(handle);
+    other.bootstrap().send(handle);
+    void* receiver = net.accept(listener);
+    drop_packets(fmt::format("udp dport {} udp length 0-200", Handle::read(&handle).listener.port));
+    other.bootstrap().send();
+    std::vector<std::byte> buffer(kSize);
+    void* request = net.irecv(receiver, buffer);
+    shell("sleep 2.7; nft flush ruleset");
+    EXPECT_EQ(net.wait(request), kSize);
+    EXPECT_EQ(other.join(), 0);
+    net.close_receiver(receiver);
+  });
+  if (!permitted) GTEST_SKIP() << "no network namespaces";
+}
+
 TEST_F(Faults, ClosingGivesUpOnAFrozenReceiver) {
   const OtherRank other([](const Bootstrap& first) {
     const Net net(NCCL_PLUGIN);
