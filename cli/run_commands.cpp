@@ -56,7 +56,7 @@ void add_cluster_options(CLI::App& command, ClusterOptions& options) {
   group.add_option("--ports", options.ports, "The UDP ports that each host may take (default 7600-7999)")
       ->type_name("FIRST-LAST")
       ->needs(hosts);
-  group.add_option("--listen", options.listen, "The local address to bind; by default, all")
+  group.add_option("--listen", options.listen, "The local address to bind; by default, that of this machine's line")
       ->type_name("ADDRESS")
       ->needs(hosts);
   group

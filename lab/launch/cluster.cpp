@@ -10,6 +10,8 @@
 
 #include "base/text.h"
 #include "runtime/descriptor.h"
+#include "runtime/route.h"
+#include "runtime/socket_address.h"
 
 namespace taketurns {
 namespace {
@@ -80,6 +82,22 @@ void look_up(Cluster& cluster, uint16_t first_port, Duration wait_limit) {
   }
 }
 
+bool is_loopback(const Address& address) {
+  return address.is_ipv4() ? address.host[12] == 127 : address.host == Address::resolve("[::1]:1").host;
+}
+
+/// The address on this host's line, unless that is translated on the way, or is a name that means loopback only here.
+/// The others then see the address from which this host sends to them.
+Address own_address(const Cluster& cluster) {
+  const Address& own = cluster.hosts[cluster.index].address;
+  const auto remote = std::ranges::find_if(
+      cluster.hosts, [&](const Host& host) { return host.address.host != own.host && !is_loopback(host.address); });
+  if (remote == cluster.hosts.end() && is_loopback(own)) return own;
+  if (!is_loopback(own) && interface_at(own) != 0) return own;
+  const std::optional<HostRoute> route = find_route(remote != cluster.hosts.end() ? remote->address : own);
+  return route ? route->source : own;
+}
+
 }  // namespace
 
 Cluster Cluster::load(const ClusterOptions& options) {
@@ -99,10 +117,16 @@ Cluster Cluster::load(const ClusterOptions& options) {
     throw invalid(fmt::format("{} and {} are both at {}: list a machine once, or give each line its own port",
                               cluster.describe(earlier->second), cluster.describe(index), to_string(earlier->first)));
   }
-  const Address& own = cluster.hosts[cluster.index].address;
-  const std::string any = own.is_ipv4() ? "0.0.0.0" : "::";
-  cluster.listen = Address::resolve(with_port(options.listen.empty() ? any : options.listen, own.port));
+  const Address own = cluster.hosts[cluster.index].address;
+  cluster.listen =
+      options.listen.empty() ? own_address(cluster) : Address::resolve(with_port(options.listen, own.port));
   cluster.listen.port = own.port;
+  // Processes on this machine reach each other where they are bound, whatever its name means here.
+  const bool has_local_name = is_loopback(own) && !is_loopback(cluster.listen);
+  for (Host& host : cluster.hosts) {
+    const bool is_here = host.address == own || (has_local_name && host.address.host == own.host);
+    if (is_here && !is_wildcard(cluster.listen)) host.address = cluster.listen.with_port(host.address.port);
+  }
   if (!options.ports.empty()) {
     cluster.worker_ports = {own.port,
                             static_cast<uint16_t>(std::min<size_t>(own.port + cluster.ports - 1, UINT16_MAX))};

@@ -19,7 +19,7 @@ struct ClusterOptions {
   /// A host takes the first for the rendezvous and the next for its switch processes. Its line may move the first.
   /// Empty means 7600-7999.
   std::string ports;
-  std::string listen;  ///< The local address to bind. By default, all.
+  std::string listen;  ///< The local address to bind. By default, the one at which the others reach this host.
   Duration wait_limit = std::chrono::seconds(60);
 };
 

@@ -76,6 +76,7 @@ Time Rendezvous::serve() {
     std::memcpy(static_cast<void*>(&datagram), batch->datagrams.data(),
                 std::min(batch->stride, batch->datagrams.size()));
     if (datagram.magic != kMagic || datagram.from >= cluster_.hosts.size()) continue;
+    if (batch->from != cluster_.hosts[datagram.from].address) continue;
     if (datagram.is_answer == 0 && is_ancestor(cluster_.index, datagram.from)) take_report(datagram, *batch);
     if (datagram.is_answer != 0 && is_ancestor(datagram.from, cluster_.index)) take_answer(datagram, *batch);
   }
@@ -106,7 +107,6 @@ void Rendezvous::take_report(const Datagram& datagram, const ReceivedBatch& batc
 }
 
 void Rendezvous::take_answer(const Datagram& datagram, const ReceivedBatch& batch) {
-  if (batch.from != cluster_.hosts[datagram.from].address) return;
   const bool is_another_run = datagram.run != 0 && run_ != 0 && datagram.run != run_;
   if (datagram.fingerprint != fingerprint_ || is_another_run) {
     if (start() || datagram.start != Time{}) return;  // A run under way may be the one before, and about to end.

@@ -2,7 +2,7 @@
 //
 // The hosts form a tree under host 0. Each reports periodically to its parent, which answers with what it knows. A lost
 // datagram therefore does no harm, and no host's load grows with the cluster. A datagram carries only flags, times and
-// the set of hosts present, never a command.
+// the set of hosts present, never a command. It counts only if it comes from the address listed for its sender.
 #pragma once
 
 #include <bitset>

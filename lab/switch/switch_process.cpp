@@ -139,6 +139,7 @@ Headers SwitchProcess::headers_of(const ReceivedBatch& batch, PortSlot target) {
 }
 
 void SwitchProcess::take_bundle(const Address& from, ByteSpan bundle, Time arrived) {
+  if (!known_trunks_.contains(from)) return;
   const auto header = forwarder_.from_switch(bundle, arrived);
   if (!header) return;
   const Duration took = arrived - header->sent;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "runtime/transport_clock.h"
@@ -90,6 +91,7 @@ class SwitchProcess : ForwarderOutput {
   Duration quantum_;
   Forwarder forwarder_;
   std::vector<std::byte> buffer_;
+  const std::set<Address> known_trunks_{setup_.trunks.begin(), setup_.trunks.end()};
   /// By sender: the recent minimum transit time, clock offset included, and when it was last updated.
   std::map<Address, std::pair<Duration, Time>> min_transit_;
   std::vector<OutgoingBatch> outgoing_;

@@ -29,7 +29,7 @@ TEST(Cluster, ReadsAFileAsPeopleSaveIt) {
   addresses.reserve(cluster.hosts.size());
   for (const Host& host : cluster.hosts) addresses.push_back(to_string(host.address));
   EXPECT_THAT(addresses, testing::ElementsAre("127.0.0.2:5000", "127.0.0.3:9000", "[::1]:5000", "[::1]:9000"));
-  EXPECT_EQ(to_string(cluster.listen), "0.0.0.0:9000");
+  EXPECT_EQ(to_string(cluster.listen), "127.0.0.3:9000");
   EXPECT_EQ(cluster.ports, 10);
   EXPECT_EQ(to_string(load("127.0.0.2", {.listen = "127.0.0.2"}).listen), "127.0.0.2:7600");
 }
@@ -85,6 +85,12 @@ class Hosts {
         [&] { return std::all_of(calls.begin(), calls.end(), [&](auto& call) { return !call || holds(*call); }); });
   }
 
+  /// Starts a process that takes the host's part from an address that is not listed.
+  void start_elsewhere(size_t host) {
+    clusters_[host].listen = Address::ipv4(0x7f030001, reservation_.address().port);
+    start(host);
+  }
+
   std::vector<std::optional<Rendezvous>> calls;
 
  private:
@@ -130,6 +136,16 @@ TEST(Rendezvous, AHostThatPlaysSomethingElseIsToldAndNamed) {
   EXPECT_THAT([&] { hosts.serve_until_all(has_start); },
               throws_error(ErrorCode::incompatible, "host 0 (h0) has another"));
   EXPECT_THAT(hosts.calls[0]->describe_missing(), AllOf(HasSubstr("host 2 (h2) with another"), Not(HasSubstr("h0"))));
+}
+
+TEST(Rendezvous, AReportFromAnAddressThatIsNotListedCountsForNothing) {
+  Hosts hosts(2);
+  hosts.start(0);
+  hosts.start_elsewhere(1);
+  const Time later = std::chrono::steady_clock::now() + 1s;
+  hosts.serve_until([&] { return std::chrono::steady_clock::now() > later; });
+  EXPECT_EQ(hosts.calls[0]->run(), 0);
+  EXPECT_EQ(hosts.calls[1]->describe_missing(), "no word from host 0 (h0)");
 }
 
 TEST(Rendezvous, HostsThatBeginTheNextRunWaitForThoseThatLingerInTheLast) {

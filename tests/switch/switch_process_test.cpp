@@ -77,6 +77,46 @@ TEST_P(TwoSwitches, HoldALinksRateWithinOnePercentOnRealSockets) {
   EXPECT_GE(counters.delivered, kPackets);
 }
 
+TEST(SwitchProcess, TakesBundlesOnlyFromTheRunsOwnSwitches) {
+  const Scenario scenario = two_switches("10s", pair_jobs(1));
+  const UdpSocket reservation(kLoopback);
+  const uint16_t port = reservation.address().port;
+  UdpSocket sender(worker_address(0, port));
+  UdpSocket receiver(worker_address(1, port));
+  std::vector<PartId> owners;
+  for (const Link& link : scenario.links) owners.push_back(link.from.id);
+  const std::vector<PartId> parts{0, 1};
+  const std::array apart{LocalTrunks(scenario, owners, {&parts[0], 1}), LocalTrunks(scenario, owners, {&parts[1], 1})};
+  SwitchSockets listed(kLoopback);
+  SwitchSockets stranger(kLoopback);
+  SwitchSockets last(kLoopback);
+  const std::vector<Address> trunks{listed.trunk.address(), last.trunk.address()};
+  const auto setup = [&, origin = TransportClock(1).now()](PartId part) {
+    return SwitchSetup{.part = part,
+                       .owners = owners,
+                       .neighbours = apart[part].end_of(part),
+                       .trunks = trunks,
+                       .worker_port = port,
+                       .origin = origin};
+  };
+  SwitchCounters counters;
+  SwitchProcess target(scenario, setup(1), last, counters);
+
+  // The stranger's bundle is sent first, so it would arrive first.
+  for (const auto& [sockets, size] : {std::pair(&stranger, 100U), std::pair(&listed, 200U)}) {
+    SwitchProcess source(scenario, setup(0), *sockets, counters);
+    ASSERT_TRUE(sender.send(worker_address(1, sockets->edge.address().port), std::vector<std::byte>(size), size));
+    for (int round = 0; round < 50; ++round, std::this_thread::sleep_for(1ms)) {
+      source.serve();
+      target.serve();
+    }
+  }
+  std::vector<std::byte> buffer(UdpSocket::kReceiveBufferSize);
+  const auto arrival = receiver.receive(buffer);
+  ASSERT_TRUE(arrival);
+  EXPECT_EQ(arrival->datagrams.size(), 200U);
+}
+
 TEST(SwitchProcess, RepliesFindTheirPortsAndKeepTheirPlaceAmongData) {
   const Scenario scenario = two_switches("10s", R"(
 [[job]]
