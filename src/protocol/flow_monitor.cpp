@@ -6,6 +6,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kLookInterval = 20ms;
+constexpr Duration kLookIntervalForEachStream = 20us;
 constexpr Duration kLossReportInterval = 100ms;
 // A busy host makes any path look slow or silent for a moment.
 constexpr Duration kPathCheckInterval = 500ms;
@@ -39,6 +40,10 @@ void FlowMonitor::observe(const FlowStatistics& flow, bool has_backlog) {
   follow_activity(flow, has_backlog);
   last_ = flow;
   next_look_ = clock_.now() + kLookInterval;
+}
+
+void FlowMonitor::allow_for(size_t streams) {
+  next_look_ = std::max(next_look_, clock_.now() + kLookIntervalForEachStream * static_cast<int64_t>(streams));
 }
 
 void FlowMonitor::follow_activity(const FlowStatistics& flow, bool has_backlog) {

@@ -18,6 +18,8 @@ class FlowMonitor {
   bool is_due(std::string_view guard) const { return clock_.now() >= next_look_ || guard != last_.guard; }
   /// `has_backlog` says whether a flow that is stalled has messages to deliver.
   void observe(const FlowStatistics& flow, bool has_backlog);
+  /// Puts off the next observation, so that describing this many streams for it takes a small part of the time.
+  void allow_for(size_t streams);
   void on_new_session(const FlowStatistics& flow);
 
  private:

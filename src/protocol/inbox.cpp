@@ -290,6 +290,7 @@ void Inbox::on_progress(const Progress& progress) {
   fence_.adopt_epoch(progress.receiver_epoch);
   deaf_until_ = progress.hears_receiver ? Time() : context_.clock.now() + kStallAfter;
   progress.hears_receiver ? on_heartbeat(progress.waiting.read()) : on_deaf_heartbeat(progress.waiting.read());
+  follow_rest(progress);
   if (progress.acknowledged.messages > acknowledged_.messages &&
       progress.acknowledged.messages <= committed_.messages) {
     acknowledged_ = progress.acknowledged;
@@ -297,6 +298,22 @@ void Inbox::on_progress(const Progress& progress) {
   }
   save(committing_, acknowledged_.ended || (file_.wanted().finished && committing_.ended));
   if (acknowledged_.ended && file_.saved().finished) mark_finished();
+  owe_status({});
+}
+
+// A notice that is lost during a rest is made up for only at its end, so the rest is well within the timeout.
+void Inbox::follow_rest(const Progress& progress) {
+  SessionWatch& watch = session_->watch();
+  if (progress.hears_receiver) watch.on_heard();
+  if (progress.rest <= Duration{} || is_over() || waiting().what != Waiting::For::nothing) return end_rest();
+  progress.hears_receiver ? rest(watch, std::min(progress.rest, timeout_ / 2)) : watch.on_peer_deaf();
+}
+
+void Inbox::report_disk_wait(Duration time) {
+  note_disk_wait(time);
+  if (!is_resting() || time <= Duration{}) return;
+  last_arrival_ = context_.clock.awake() - silence();
+  end_rest();
   owe_status({});
 }
 
@@ -319,15 +336,17 @@ std::optional<Status> Inbox::take_status() {
          committing_.messages <= reassembly_.handed_over().messages);
   announced_ = reassembly_.credit();
   const bool is_replayed = replayed_ > 0 && replayed_ < committed_.messages;
+  const Duration unheard = context_.clock.awake() - last_arrival_;
   return Status{binding_,
                 committed_,
                 announced_,
                 state_ == StreamState::finished,
                 WaitReport::of(waiting()),
                 is_replayed ? file_.history().last_within(replayed_) : std::nullopt,
-                context_.clock.awake() - last_arrival_,
+                is_resting() ? std::min(unheard, silence()) : unheard,
                 wants_more(),
-                blocked_send()};
+                blocked_send(),
+                rest_left()};
 }
 
 bool Inbox::wants_more() const {
@@ -372,6 +391,7 @@ void Inbox::detach() {
 }
 
 void Inbox::on_detached() {
+  end_rest();
   reassembly_.cancel_reservations();
   last_peer_ = peer();
   session_ = nullptr;

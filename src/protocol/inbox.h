@@ -21,7 +21,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   Cursor acknowledged() const override { return state_ == StreamState::finished ? committed_ : acknowledged_; }
   void abort(std::string_view reason) override { fail(ErrorCode::aborted, reason); }
   bool sender_is_deaf() const override { return context_.clock.now() < deaf_until_; }
-  void report_disk_wait(Duration time) override { note_disk_wait(time); }
+  void report_disk_wait(Duration time) override;
   void post(std::span<std::byte> buffer) override;
   void withdraw() override { reassembly_.withdraw(); }
   std::optional<Message> receive() override;
@@ -66,6 +66,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   void send_keepalive();
   void send_failure(const Reset& failure);
   void detach();
+  void follow_rest(const Progress& progress);
   void owe_status(Duration within);
 
   Reassembly reassembly_;

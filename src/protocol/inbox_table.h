@@ -2,6 +2,7 @@
 
 #include "protocol/context.h"
 #include "protocol/frames.h"
+#include "protocol/session_watch.h"
 
 namespace taketurns {
 
@@ -13,6 +14,8 @@ class InboxTable {
   virtual ~InboxTable();
 
   const Address& peer() const { return peer_; }
+
+  SessionWatch& watch() { return watch_; }
 
   void attach(const Binding& binding, Inbox& inbox) { slots_[binding.slot].inbox = &inbox; }
   void detach(const Detached& detached);
@@ -61,6 +64,7 @@ class InboxTable {
 
   std::vector<uint16_t> slots_owing_;
   FrameWriter frames_;
+  SessionWatch watch_{context_.clock};
 };
 
 }  // namespace taketurns

@@ -25,7 +25,7 @@ Outbox::Outbox(Context& context, OutboundFlow& flow, std::string name, const Sen
       burst_(context.bursts, flow.burst_part()),
       acknowledged_(acknowledged_at_opening()),
       replayed_(kMaxReplayedEnds),
-      request_timer_(context.clock, [this] { send_request(); }),
+      request_timer_(context.clock, [this] { on_request_due(); }),
       early_request_timer_(context.clock, [this] { send_request(); }) {
   if (context.outboxes.contains(name_)) refuse("a sender of this name is already open");
   binding_ = flow.add(*this);
@@ -44,7 +44,8 @@ Outbox::~Outbox() {
   despite_exceptions([&] {
     const bool is_expected = peer_heard_ || is_over();
     if (!durable_ && !saved().ended) fail(ErrorCode::aborted, "it was closed before its end");
-    if (state_ == StreamState::failed || (saved().ended && has_answer())) send_request();
+    is_closing_ = true;
+    if (state_ == StreamState::failed || (saved().ended && has_answer()) || is_resting()) send_request();
     if (is_expected) words = last_words();
   });
   queue_.reset(queue_.base());
@@ -63,6 +64,11 @@ void Outbox::unregister(const FrameWriter& last_words) noexcept {
 void Outbox::set_blocked(bool blocked) {
   blocked_threads_ += blocked ? 1 : -1;
   context_.blocked_sends.threads += blocked ? 1 : -1;
+}
+
+void Outbox::report_disk_wait(Duration time) {
+  note_disk_wait(time);
+  if (is_resting() && time > Duration{}) request_soon();
 }
 
 bool Outbox::knows_receiver() const { return known_peer_.receiver_name == flow_.peer_name(); }
@@ -85,6 +91,7 @@ void Outbox::enqueue(Payload message, bool is_end) {
   if (handed_over() >= queue_.end().messages) unread_since_ = context_.clock.awake();
   if (heartbeat_slack_ > Duration{}) request_timer_.set_by(context_.clock.now() + kHeartbeat);
   queue_.push(std::move(message), is_end);
+  if (is_resting()) request_soon();
   if (is_replaying()) reconcile();
   if ((is_replaying() || queue_.is_held_back()) && !is_over()) {
     watch_wait();
@@ -120,6 +127,7 @@ void Outbox::on_new_session() {
 }
 
 void Outbox::rebind() {
+  if (is_resting()) request_soon();
   binding_ = flow_.rebind(binding_);
   attachment_ = Attachment::offered;
   verified_commit_ = reported_commit_ = {};
@@ -200,10 +208,8 @@ void Outbox::on_frame(const Status& status) {
   // A Status shows life only as far as heartbeats and data get through to the receiver.
   const Time now = context_.clock.awake();
   on_heartbeat(receiver, std::max(status.silence, now - queue_.blocked_since().value_or(now)));
-  if (std::exchange(awaits_status_, false)) {
-    const bool idle = status.committed.messages == queue_.end().messages;
-    request_timer_.set(flow_.next_heartbeat(idle ? kHeartbeat + heartbeat_slack_ : kHeartbeat));
-  }
+  flow_.watch().on_heard(status.silence);
+  await_next_heartbeat(status);
   follow_credit(status.credit);
   follow_commit(status.committed);
   if (status.replayed && is_replaying()) check_replay(*status.replayed);

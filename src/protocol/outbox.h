@@ -20,7 +20,7 @@ class Outbox final : public SendStream, public StreamEnd {
   PeerDetails peer_details() const override { return details(); }
   Cursor acknowledged() const override { return acknowledged_; }
   void abort(std::string_view reason) override { fail(ErrorCode::aborted, reason); }
-  void report_disk_wait(Duration time) override { note_disk_wait(time); }
+  void report_disk_wait(Duration time) override;
   void set_blocked(bool blocked) override;
   void send(Payload message) override { enqueue(std::move(message), false); }
   void finish() override { enqueue({}, true); }
@@ -106,7 +106,12 @@ class Outbox final : public SendStream, public StreamEnd {
   void diverge(const Cursor& place);
 
   // outbox_requests.cpp decides when to ask the receiver, and what to say.
+  void on_request_due();
+  void probe() override { send_request(); }
   void send_request();
+  void await_next_heartbeat(const Status& status);
+  /// How long this stream would like to go without a heartbeat, or zero if it cannot.
+  Duration wanted_rest() const;
   void request_soon();
   void request_early_if_blocked();
   void linger();
@@ -141,6 +146,7 @@ class Outbox final : public SendStream, public StreamEnd {
   Timer early_request_timer_;  // This sends a request early, unless a new commit is heard first.
   Duration retry_interval_{};
   bool awaits_status_ = false;
+  bool is_closing_ = false;
 
   // These times are measured by Clock::awake().
   Time last_queued_at_;

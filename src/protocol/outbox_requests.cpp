@@ -9,10 +9,18 @@ using namespace std::chrono_literals;
 
 constexpr Duration kMaxRetry = 50ms;
 constexpr size_t kManyStreams = 1000;
+// Idle streams rest once their endpoint has more than so many, and for this long for each of them.
+constexpr size_t kMaxStreamsWithoutRest = 2048;
+constexpr Duration kRestForEachStream = 400us;
+// Rests end at multiples of this, so that their heartbeats are spread out and still share packets.
+constexpr Duration kRestStep = 50ms;
 // How long a sender waits for the receiver to confirm that the end is acknowledged, before it shows as finished.
 constexpr Duration kLinger = 1s;
 // An application that has queued nothing for this long is taken to be waiting for the receiver.
 constexpr Duration kIdleAfter = 500ms;
+
+// The remainder of a rest is left for retries.
+Duration heartbeat_interval_in(Duration rest) { return rest * 3 / 4; }
 
 }  // namespace
 
@@ -25,7 +33,39 @@ void Outbox::request_early_if_blocked() {
   early_request_timer_.set_by(context_.clock.now() + retry_interval_);
 }
 
+Duration Outbox::wanted_rest() const {
+  if (context_.outboxes.size() <= kMaxStreamsWithoutRest || is_closing_ || !is_verified()) return {};
+  const Duration length = std::min(kRestForEachStream * std::ssize(context_.outboxes), timeout_ / 2);
+  if (heartbeat_interval_in(length) <= kHeartbeat + heartbeat_slack_) return {};
+  const bool is_idle = reported_commit_.messages == queue_.end().messages && !queue_.end().ended &&
+                       waiting().what == Waiting::For::nothing;
+  return is_idle ? length : Duration{};
+}
+
+void Outbox::await_next_heartbeat(const Status& status) {
+  const Duration granted = std::min(status.rest, wanted_rest());
+  if (granted <= Duration{} && is_resting()) return request_soon();
+  if (!std::exchange(awaits_status_, false)) return;
+  if (heartbeat_interval_in(granted) <= kHeartbeat) {
+    end_rest();
+    const bool idle = status.committed.messages == queue_.end().messages;
+    return request_timer_.set(flow_.next_heartbeat(idle ? kHeartbeat + heartbeat_slack_ : kHeartbeat));
+  }
+  rest(flow_.watch(), granted);
+  // Each stream keeps to a step of its own, so streams that began together do not stay together.
+  const int64_t steps = (heartbeat_interval_in(granted) + kRestStep / 2) / kRestStep;
+  const int64_t step = context_.clock.now().time_since_epoch() / kRestStep;
+  request_timer_.set(Time(kRestStep * (step + steps - (step + binding_.slot) % steps)));
+}
+
+// While the session is silent, its watch sends the heartbeats.
+void Outbox::on_request_due() {
+  if (!is_resting() || !flow_.watch().is_silent()) return send_request();
+  request_timer_.set(context_.clock.now() + heartbeat_interval_in(rest_length()));
+}
+
 void Outbox::request_soon() {
+  end_rest();
   retry_interval_ = {};
   awaits_status_ = false;
   request_timer_.set_now();
@@ -54,7 +94,8 @@ void Outbox::send_request() {
   retry_interval_ = std::min(std::max(2 * retry_interval_, flow_.reply_time()), kHeartbeat);
   // The retries of thousands of streams would themselves keep a busy peer from answering.
   const bool is_pressing = context_.outboxes.size() < kManyStreams && !is_over();
-  request_timer_.set(now + std::min(retry_interval_, is_pressing ? kMaxRetry : kHeartbeat));
+  const Duration retry = std::min(retry_interval_, is_pressing ? kMaxRetry : kHeartbeat);
+  request_timer_.set(now + std::max(retry, rest_length() / 16));
 }
 
 void Outbox::linger() {
@@ -96,7 +137,8 @@ Progress Outbox::progress() const {
           .waiting = WaitReport::of(waiting()),
           .replayed = is_replaying() ? queue_.end().messages : 0,
           .impasse = impasse(),
-          .age_at_answer = credit_.messages_below == 0 ? age_at_answer_ : Duration{}};
+          .age_at_answer = credit_.messages_below == 0 ? age_at_answer_ : Duration{},
+          .rest = wanted_rest()};
 }
 
 // What the flow goes on repeating once this stream is closed.

@@ -14,6 +14,7 @@ class Outbox;
 /// streams add no cost for each packet.
 class OutboxTable {
  public:
+  size_t size() const { return slots_.size() - free_.size(); }
   bool empty() const { return free_.size() == slots_.size(); }
   bool full() const { return free_.empty() && slots_.size() == kMaxStreamsPerPeer; }
   bool has_bulk_stream() const { return bulk_streams_ > 0; }

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cassert>
+
 #include "base/despite_exceptions.h"
 
 namespace taketurns {
@@ -92,6 +94,7 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
 }
 
 StreamEnd::~StreamEnd() {
+  if (rest_) rest_->session->remove(rest_->place);
   if (observer_) observer_();
 }
 
@@ -143,7 +146,7 @@ void StreamEnd::on_heartbeat(const Waiting& waiting, Duration unheard) {
   peer_deaf_since_.reset();
   last_heard_ -= unheard;
   const Duration time_left = kStallAfter + heartbeat_slack_ - unheard;
-  if (state_ == StreamState::flowing) watchdog_.set_by(context_.clock.now() + time_left);
+  if (state_ == StreamState::flowing && !rest_) watchdog_.set_by(context_.clock.now() + time_left);
   if (time_left <= Duration{}) return;
   if (state_ != StreamState::opening && (state_ != StreamState::stalled || is_obstructed())) return;
   enter(StreamState::flowing);
@@ -156,6 +159,36 @@ void StreamEnd::on_deaf_heartbeat(const Waiting& waiting) {
   if (!peer_deaf_since_) peer_deaf_since_ = context_.clock.awake();
   const bool lasting = context_.clock.awake() - *peer_deaf_since_ >= kStallAfter / 2;
   if (lasting && state_ == StreamState::flowing) enter(StreamState::stalled);
+}
+
+void StreamEnd::rest(SessionWatch& session, Duration length) {
+  assert(!rest_ || rest_->session == &session);
+  rest_ = {&session, rest_ ? rest_->place : session.add(*this), context_.clock.awake(), length};
+  watchdog_.set_by(context_.clock.now() + length);
+}
+
+void StreamEnd::end_rest() {
+  if (!rest_) return;
+  last_heard_ = std::max(last_heard_, last_vouched_for());
+  rest_->session->remove(rest_->place);
+  rest_.reset();
+  watchdog_.set_now();
+}
+
+Duration StreamEnd::rest_left() const {
+  return rest_ ? std::max(rest_->end() - context_.clock.awake(), Duration{}) : Duration{};
+}
+
+Time StreamEnd::last_vouched_for() const {
+  return rest_ ? std::min(rest_->session->last_heard(), rest_->end()) : last_heard_;
+}
+
+// Setting a timer for each of thousands of streams would take so long that the peer found this end silent in turn.
+void StreamEnd::on_session_changed() {
+  const Duration time_left = kStallAfter + heartbeat_slack_ - silence();
+  if (time_left <= Duration{}) return enter(StreamState::stalled);
+  if (rest_->session->is_silent()) return watchdog_.set_by(context_.clock.now() + time_left);
+  if (!is_obstructed()) enter(StreamState::flowing);
 }
 
 void StreamEnd::mark_finished() {
@@ -219,6 +252,7 @@ void StreamEnd::save(const Cursor& cursor, bool finished) {
 void StreamEnd::enter(StreamState state) {
   const StreamState earlier = std::exchange(state_, state);
   if (earlier == state) return;
+  if (is_over()) end_rest();
   record_change(earlier);
   notify();
 }
@@ -282,7 +316,13 @@ void StreamEnd::watch() {
   if (state_ == StreamState::flowing && (silent >= stall_after || obstructed)) enter(StreamState::stalled);
   const Duration next = state_ == StreamState::flowing ? std::min(stall_after, timeout_) : timeout_;
   // Waking often lets the clock measure a pause of this process closely.
-  watchdog_.set(context_.clock.now() + std::min({next - silent, stall_after, timeout_ / 4}));
+  Duration sleep = std::min({next - silent, stall_after, timeout_ / 4});
+  if (rest_ && !rest_->session->is_silent()) {
+    sleep = std::max(sleep, rest_left());
+  } else if (rest_ && state_ == StreamState::stalled) {
+    sleep = std::min(timeout_ - silent, rest_->length);
+  }
+  watchdog_.set(context_.clock.now() + sleep);
   if (obstructed || file_.is_writing() || impasse().time > Duration{}) watch_wait();
 }
 

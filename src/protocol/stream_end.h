@@ -4,6 +4,7 @@
 #include "protocol/cursor_file.h"
 #include "protocol/digest.h"
 #include "protocol/fence.h"
+#include "protocol/session_watch.h"
 
 namespace taketurns {
 
@@ -14,14 +15,14 @@ inline Duration timeout_of(const StreamOptions& options) {
 }
 
 /// What the two ends of a stream have in common: saved state, fencing, and the state that the application sees.
-class StreamEnd {
+class StreamEnd : private SessionWatch::Member {
  public:
   static constexpr Duration kHeartbeat = std::chrono::milliseconds(200);
   static constexpr Duration kStallAfter = std::chrono::milliseconds(800);
 
   StreamEnd(const StreamEnd&) = delete;
   StreamEnd& operator=(const StreamEnd&) = delete;
-  virtual ~StreamEnd();
+  ~StreamEnd() override;
 
   const std::string& name() const { return name_; }
   /// The library's own counterpart of `on_change`. It is also called when the endpoint stops and when this end is
@@ -58,7 +59,7 @@ class StreamEnd {
   const Waiting& peer_waiting() const { return peer_waiting_; }
   Duration own_disk_wait() const;
   bool is_over() const { return state_ == StreamState::finished || state_ == StreamState::failed; }
-  Duration silence() const { return context_.clock.awake() - last_heard_; }
+  Duration silence() const { return context_.clock.awake() - last_vouched_for(); }
   Digest digest_function() const { return {durable_ ? &context_.platform.crypto : nullptr, digest_kind_}; }
   /// Whether a failed stream's peer should still be told once the stream is closed.
   bool has_lasting_failure() const { return reason_for_peer_ && error_->code() != ErrorCode::peer_silent; }
@@ -78,6 +79,13 @@ class StreamEnd {
   void on_opening_heartbeat(const Waiting& waiting);
   /// The peer reports that it has not heard this end for half of kStallAfter. This does not end the silence.
   void on_deaf_heartbeat(const Waiting& waiting);
+  /// From now until `length` has passed, the session vouches for the peer.
+  void rest(SessionWatch& session, Duration length);
+  void end_rest();
+  bool is_resting() const { return rest_.has_value(); }
+  /// These two are zero unless it rests.
+  Duration rest_length() const { return rest_ ? rest_->length : Duration{}; }
+  Duration rest_left() const;
   void mark_finished();
   /// These two bracket the time in which a stream that is over repeats its last words.
   void start_telling(Duration limit);
@@ -111,6 +119,17 @@ class StreamEnd {
   std::optional<Error> refusal_;  // Why a peer was rejected during the current silence.
 
  private:
+  struct Rest {
+    SessionWatch* session;
+    SessionWatch::Place place;
+    Time began;
+    Duration length;
+
+    Time end() const { return std::max(began, session->last_trouble()) + length; }
+  };
+
+  Time last_vouched_for() const;
+  void on_session_changed() override;
   void enter(StreamState state);
   void record_change(StreamState earlier) const;
   void enter_failure(ErrorCode code, std::string_view cause);
@@ -125,6 +144,7 @@ class StreamEnd {
   std::optional<Error> error_;
   std::optional<std::string> reason_for_peer_;
   Time last_heard_;
+  std::optional<Rest> rest_;
   std::optional<Time> peer_deaf_since_;
   Time last_progress_;
   Time write_began_;

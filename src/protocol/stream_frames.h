@@ -131,10 +131,11 @@ struct Progress {
   uint64_t replayed = 0;  // The number of messages queued so far if the receiver already has more, and else zero.
   Impasse impasse;
   Duration age_at_answer{};  // This is zero once a Status has come.
+  Duration rest{};           // An idle stream may ask to go so long without a heartbeat. See SessionWatch.
 
   static void fields(auto& self, auto& codec) {
     codec(self.binding, self.receiver_epoch, self.acknowledged, self.hears_receiver, self.waiting, self.replayed,
-          self.impasse, self.age_at_answer);
+          self.impasse, self.age_at_answer, self.rest);
   }
 };
 
@@ -170,10 +171,11 @@ struct Status {
   Duration silence{};              // The time since anything came from the sender.
   bool wants_more = false;         // The application waits for a message, and will not commit before it has one.
   WaitToken blocked_send;
+  Duration rest{};  // What is left of the rest that the receiver has granted.
 
   static void fields(auto& self, auto& codec) {
     codec(self.binding, self.committed, self.credit, self.finished, self.waiting, self.replayed, self.silence,
-          self.wants_more, self.blocked_send);
+          self.wants_more, self.blocked_send, self.rest);
   }
 };
 

@@ -87,7 +87,7 @@ uint64_t Endpoint::extend_digest(uint64_t digest, std::span<const std::byte> byt
   return make_system_crypto()->extend_digest(digest, bytes);
 }
 
-Statistics Endpoint::statistics() const { return Access(reactor(), Access::read).transport().statistics(); }
+Statistics Endpoint::statistics() const { return Access(reactor(), Access::read).statistics(); }
 
 std::vector<LogEvent> Endpoint::events(uint64_t after) const {
   return Access(reactor(), Access::read).transport().events(after);
