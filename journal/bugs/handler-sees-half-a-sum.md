@@ -28,7 +28,8 @@ A handler can wait as long as a collective's data takes to move.
 ## Test
 
 `test_a_handler_does_not_see_a_sum_that_is_under_way`, in tests/python/test_signals.py and
-tests/torch/test_interrupts.py.
+tests/torch/test_interrupts.py. `test_a_handler_that_began_before_a_late_rank_came_sees_no_change` shows what is left, and
+is expected to fail.
 
 ## Tried and failed
 

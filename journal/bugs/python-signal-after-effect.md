@@ -21,12 +21,14 @@ A stream's call waits without taking anything, runs the handlers, and then takes
 comes during the effect is held until the caller is past the call. A blocking collective runs the handlers once more and
 aborts its group. In `aio`, no place at which Python runs handlers lies between the effect and the return.
 
-A signal in the few instructions after the last check still discards the result, as it would for any function of
-Python's own.
+That left the few instructions after the last check, in which a storm of signals still lost a result for 1 to 3% of them.
+So the methods are reached through a Python wrapper that gets its result by unpacking, after which Python runs no
+handler. Only a call through native code, such as `functools.partial`, keeps that window, as every function does.
 
 ## Cost
 
-A blocking call takes the endpoint's lock twice, and keeps the GIL for the second, which does not wait.
+A blocking call takes the endpoint's lock twice, and keeps the GIL for the second, which does not wait. The wrapper adds a Python
+call.
 
 ## Test
 

@@ -6,6 +6,7 @@ import signal
 import sys
 import threading
 import time
+import types
 
 import numpy as np
 import pytest
@@ -29,9 +30,13 @@ def signal_then(action, handler=interrupt):
     """Once the main thread is blocked in the body, signals it and at once does what ends its wait."""
     body = sys._getframe(2)
 
+    def is_in_a_call():
+        frame = sys._current_frames()[threading.main_thread().ident]
+        return frame is body or (frame.f_back is body and frame.f_globals["__name__"].startswith("taketurns"))
+
     def run():
         place = None
-        while place != (place := body.f_lasti) or sys._current_frames()[threading.main_thread().ident] is not body:
+        while place != (place := body.f_lasti) or not is_in_a_call():
             time.sleep(0.03)
         signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
         action()
@@ -78,6 +83,57 @@ def test_an_interrupted_send_queues_nothing(ends):
         assert sender.queued.messages == count
 
 
+@pytest.mark.parametrize("interface", ["blocking", "aio"])
+def test_a_storm_of_signals_loses_and_doubles_nothing(ends, interface):
+    sender, receiver = open_stream(ends)
+    count, state = 5000, types.SimpleNamespace(is_armed=False, raised=0, caught=0)
+
+    def ring(_, frame):
+        # Only within the task, since asyncio's own loop does not survive an exception.
+        is_in_the_task = (
+            state.is_armed
+            and frame.f_globals["__name__"].startswith((__name__, "taketurns"))
+            and asyncio.current_task()
+        )
+        if is_in_the_task and state.is_armed:
+            state.is_armed = False
+            state.raised += 1
+            raise InterruptError
+
+    async def repeat_until_it_returns(is_sending):
+        result = pending = object()
+        while result is pending:
+            try:
+                state.is_armed = True
+                if interface == "aio":
+                    result = await (aio.send(sender, b"x") if is_sending else aio.receive(receiver))
+                else:
+                    result = sender.send(b"x") if is_sending else receiver.receive(timeout=10)
+                for _ in range(2):  # An exception that was held back comes here.
+                    pass
+                state.is_armed = False
+            except InterruptError:
+                state.caught += 1
+        return result
+
+    async def main():
+        for _ in range(count):
+            await repeat_until_it_returns(is_sending=True)
+        sender.start_finish()
+        for number in range(1, count + 2):
+            message = await repeat_until_it_returns(is_sending=False)
+            assert (message.end.messages, message.ended) == (number, number > count)
+
+    before = signal.signal(signal.SIGALRM, ring)
+    signal.setitimer(signal.ITIMER_REAL, 1e-4, 1e-4)
+    try:
+        asyncio.run(main())
+    finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        signal.signal(signal.SIGALRM, before)
+    assert state.caught == state.raised > 0
+
+
 def test_a_collective_that_is_interrupted_as_it_ends_fails_the_group():
     for _ in range(TRIES):
         first, second = open_pair()
@@ -106,16 +162,31 @@ def test_a_handler_does_not_see_a_sum_that_is_under_way():
     assert seen == [{2}]
 
 
+@pytest.mark.xfail(strict=True, reason="nothing holds a collective still while a handler runs")
+def test_a_handler_that_began_before_a_late_rank_came_sees_no_change():
+    first, second = open_pair()
+    values, seen = np.ones(100_000), set()
+
+    def save(*_):
+        seen.add(values[0])
+        with contextlib.suppress(taketurns.DeadlineError):
+            second.all_reduce(np.ones(100_000), wait=False).wait(timeout=10)
+        seen.add(values[0])
+
+    with signal_then(lambda: None, save):
+        first.all_reduce(values)
+    assert seen == {1}
+
+
 @contextlib.contextmanager
 def raising_at(point):
     """Raises where a handler would for the `point`th time in the package's code: after a call, or as one begins."""
     points = iter(range(point, -1, -1))
 
-    def profile(frame, event, function):
+    def profile(frame, event, _):
         if event not in ("call", "c_return") or frame.f_globals["__name__"] != "taketurns.aio":
             return
-        # The native calls that take effect hold an exception back. A coroutine that resumes runs no handler.
-        is_exempt = frame.f_lasti > 16 if event == "call" else function.__name__.lstrip("_").startswith("try_")
+        is_exempt = event == "call" and frame.f_lasti > 16  # A coroutine that resumes runs no handler.
         if not is_exempt and next(points, None) == 0:
             raise InterruptError
 

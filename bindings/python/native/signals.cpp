@@ -7,15 +7,21 @@ namespace py = pybind11;
 namespace taketurns::python {
 namespace {
 
-/// The instruction that the interpreter is at.
-std::pair<const PyFrameObject*, int> current_instruction() {
-  PyFrameObject* const frame = PyEval_GetFrame();
-  return {frame, frame != nullptr ? PyFrame_GetLasti(frame) : -1};
+using Instruction = std::pair<const PyFrameObject*, int>;
+
+Instruction instruction_of(PyFrameObject* frame) { return {frame, frame != nullptr ? PyFrame_GetLasti(frame) : -1}; }
+
+/// The current frame is that of the method's wrapper.
+Instruction callers_instruction() {
+  PyFrameObject* const wrapper = PyEval_GetFrame();
+  PyFrameObject* const caller = wrapper != nullptr ? PyFrame_GetBack(wrapper) : nullptr;
+  const auto owner = py::reinterpret_steal<py::object>(reinterpret_cast<PyObject*>(caller));
+  return instruction_of(caller);
 }
 
 struct Postponed {
   py::error_already_set exception;
-  std::pair<const PyFrameObject*, int> call;
+  Instruction call;
   unsigned long thread;  // The main thread, since handlers run on no other.
 };
 
@@ -28,7 +34,8 @@ std::optional<Postponed>& postponed() {
 /// The interpreter calls this wherever it would run a signal handler.
 int raise_once_past_the_call(void* /*unused*/) {
   if (!postponed()) return 0;
-  if (postponed()->call == current_instruction() && Py_AddPendingCall(raise_once_past_the_call, nullptr) == 0) return 0;
+  const bool is_at_the_call = postponed()->call == instruction_of(PyEval_GetFrame());
+  if (is_at_the_call && Py_AddPendingCall(raise_once_past_the_call, nullptr) == 0) return 0;
   std::exchange(postponed(), std::nullopt)->exception.restore();
   return -1;
 }
@@ -46,7 +53,7 @@ void run_signal_handlers() {
 
 void postpone_signal_exception() {
   if (PyErr_CheckSignals() == 0) return;
-  postponed().emplace(Postponed{py::error_already_set(), current_instruction(), PyThread_get_thread_ident()});
+  postponed().emplace(Postponed{py::error_already_set(), callers_instruction(), PyThread_get_thread_ident()});
   // If Python's queue is full, the next call raises it.
   Py_AddPendingCall(raise_once_past_the_call, nullptr);
 }

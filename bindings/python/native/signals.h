@@ -8,8 +8,9 @@ namespace taketurns::python {
 /// Runs the handlers of the signals that have come, and throws if one raises. Call it just before taking effect.
 void run_signal_handlers();
 
-/// Runs the handlers of the signals that came while a call took effect. Python would run them as the call returns, and
-/// an exception would then discard its result. Here the exception is kept until the caller has gone on from the call.
+/// Runs the handlers of the signals that came while a call took effect, and keeps an exception until the caller has
+/// gone on from the call. _signals.py protects a plain call's result. This protects that of a call through native code,
+/// such as functools.partial, after which Python does run handlers.
 void postpone_signal_exception();
 
 /// Ends a call that has taken effect.

@@ -1,5 +1,6 @@
 """A transport that lets periodic training bursts on shared links fall into taking turns."""
 
+from . import _signals
 from ._native import Cancel, Endpoint, Group, GroupEndpoint, Key, Message, Operation, Receiver, Sender
 from ._native import __version__ as __version__
 from .errors import (
@@ -68,3 +69,5 @@ __all__ = [
     "SystemCallError",
     "Waiting",
 ]
+
+_signals.protect_results()

@@ -7,6 +7,7 @@ handlers only at calls and at the ends of loops. Keep both out of the path from 
 
 import asyncio
 import itertools
+import operator
 import time
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Awaitable, Callable
@@ -74,7 +75,8 @@ class _Watcher:
                 self.slice_ends = time.monotonic() + _TIME_SLICE
             while True:
                 _wake_second(line)  # It runs only after this attempt, and goes back to sleep if that fails.
-                if (result := attempt()) is not None and result is not False:
+                (result,) = map(operator.call, [attempt])  # See _signals.py.
+                if result is not None and result is not False:
                     return result
                 await wait()
         except BaseException:
