@@ -19,13 +19,13 @@ not pass `shutdown()` on.
 ## Fix
 
 The groups close after all exit handlers. Without an exception, the rank waits for its collectives and callbacks. Python
-does not tell the status of `sys.exit`, so collectives that have no future are waited for after it has ended, and only
+does not tell the status of `sys.exit`, so collectives that have no Python callback are waited for after it has ended, and only
 for 2 s if the status is an error. Groups share one grace period. `shutdown()` and `abort()` reach the backend past the
 old wrapper.
 
 ## Cost
 
-A rank that exits with an unfinished future, other than by an exception, waits for it for up to the timeout, as with
+A rank that exits with a callback on an unfinished collective, other than by an exception, waits for it for up to the timeout, as with
 Gloo.
 
 ## Test

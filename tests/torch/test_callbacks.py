@@ -146,14 +146,17 @@ def test_every_wait_outlasts_the_callbacks():
 
 
 def poll_a_barrier():
-    start()
+    rank = start()
     for _ in range(10):
-        tensors = [torch.ones(1500, 1500).t(), torch.ones(500, 500).t()]
+        # Rank 0 copies the second result back while the first call and the barrier end.
+        tensors = [torch.ones(size, size).t() if rank == 0 else torch.ones(size, size) for size in (3000, 2048)]
+        dist.barrier()
+        time.sleep(rank / 10)
         for tensor in tensors:
             dist.all_reduce(tensor, async_op=True)
         barrier = dist.barrier(async_op=True)
         while not barrier.is_completed():
-            pass
+            time.sleep(0.0005)
         assert [tensor[-1, -1].item() for tensor in tensors] == [2, 2]
 
 
@@ -177,6 +180,16 @@ def wait_under_autocast():
 
 def test_a_callback_does_not_run_on_the_waiting_thread():
     ranks.run(wait_under_autocast, 2)
+
+
+def read_the_signal_mask():
+    start()
+    _, mask = attach_in_time("attached", lambda _: signal.pthread_sigmask(signal.SIG_BLOCK, []))
+    assert mask.wait() == set()
+
+
+def test_a_process_that_a_callback_starts_can_be_signalled():
+    ranks.run(read_the_signal_mask, 2)
 
 
 def wait_for_later_things():

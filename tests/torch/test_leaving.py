@@ -40,25 +40,25 @@ def test_exit_waits_for_a_callback():
     assert "saved" in ranks.run(exit_during_a_callback, 2)[0]
 
 
-def exit_before_a_late_rank(with_future):
+def exit_before_a_late_rank(with_callback):
     dist.init_process_group("taketurns")
     if dist.get_rank() == 0:
         work = dist.broadcast(torch.from_numpy(torch.ones(300, 300).numpy()), 0, async_op=True)
-        return work.get_future() if with_future else None
+        return work.get_future().then(print) if with_callback else None
     time.sleep(6)
     dist.broadcast(values := torch.zeros(300, 300), 0)
     assert values.min() == 1
 
 
-@pytest.mark.parametrize("with_future", [False, True])
-def test_exit_waits_for_a_collective(with_future):
-    ranks.run(exit_before_a_late_rank, 2, with_future)
+@pytest.mark.parametrize("with_callback", [False, True])
+def test_exit_waits_for_a_collective(with_callback):
+    ranks.run(exit_before_a_late_rank, 2, with_callback)
 
 
 def fail_with_a_collective_under_way(way):
     dist.init_process_group("taketurns")
     if dist.get_rank() == 1:
-        dist.barrier(async_op=True)
+        dist.barrier(async_op=True).get_future()
         sys.exit(3) if way == "status" else 1 / 0
     with pytest.raises(dist.DistBackendError, match="rank 1 has left"):
         dist.recv(torch.ones(1), 1)

@@ -22,9 +22,7 @@ _sources: WeakKeyDictionary[Any, Any] = WeakKeyDictionary()
 
 
 def _source_of(future: Any) -> Any:
-    if (source := _sources.get(future)) is None and isinstance(future, torch.futures.Future):
-        return extension.load().Source()
-    return source
+    return extension.load().Source() if isinstance(future, torch.futures.Future) else _sources.get(future)
 
 
 def _noting_source(original: Callable[..., Any]) -> Callable[..., Any]:

@@ -1,6 +1,7 @@
 #include "completer.h"
 
 #include <condition_variable>
+#include <csignal>
 #include <deque>
 #include <map>
 #include <mutex>
@@ -30,6 +31,11 @@ class Pool {
     queues_[queue].actions.push_back(std::move(action));
     ++unfinished_;
     alert_a_thread();
+  }
+
+  void adopt_signal_mask() {
+    const std::lock_guard lock(mutex_);
+    pthread_sigmask(SIG_SETMASK, nullptr, &signal_mask_);
   }
 
   void make_way() {
@@ -78,6 +84,7 @@ class Pool {
   void serve() {
     pthread_setname_np(pthread_self(), "taketurns-done");
     std::unique_lock lock(mutex_);
+    pthread_sigmask(SIG_SETMASK, &signal_mask_, nullptr);
     while (true) {
       const auto next = soonest();
       const Time now = std::chrono::steady_clock::now();
@@ -113,12 +120,15 @@ class Pool {
   std::condition_variable changed_;
   std::condition_variable finished_;
   std::map<Completer::Queue, Waiting> queues_;
+  sigset_t signal_mask_{};
   uint64_t begun_ = 0;
   int unfinished_ = 0;
   int idle_threads_ = 0;
 };
 
 }  // namespace
+
+void Completer::adopt_signal_mask() { per_process<Pool>().adopt_signal_mask(); }
 
 void Completer::run(Queue queue, std::function<void()> action) { per_process<Pool>().add(queue, std::move(action)); }
 

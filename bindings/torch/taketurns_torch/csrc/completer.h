@@ -17,6 +17,9 @@ class Completer {
   /// Any address names a queue.
   using Queue = const void*;
 
+  /// Gives the threads this thread's signal mask, which the processes that callbacks start inherit. Without that, they
+  /// would have that of the library's threads, which block every signal.
+  static void adopt_signal_mask();
   static void run(Queue queue, std::function<void()> action);
   /// The queue of the action that this thread is running, or null.
   static Queue current_queue();

@@ -80,7 +80,7 @@ class Lingering {
   pid_t process_ = getpid();
 };
 
-bool has_futures(SharedGroup& group) { return std::ranges::any_of(group.backlog().tasks(), &Task::has_future); }
+bool needs_python(SharedGroup& group) { return std::ranges::any_of(group.backlog().tasks(), &Task::needs_python); }
 
 bool has_collectives_under_way(SharedGroup& group) {
   return std::ranges::any_of(group.backlog().tasks(),
@@ -89,7 +89,7 @@ bool has_collectives_under_way(SharedGroup& group) {
 
 void leave_after_success(const std::vector<std::shared_ptr<SharedGroup>>& groups) {
   // A callback may start a collective in any group.
-  while (std::ranges::any_of(groups, [](const auto& group) { return has_futures(*group) && drain(*group, {}); })) {
+  while (std::ranges::any_of(groups, [](const auto& group) { return needs_python(*group) && drain(*group, {}); })) {
   }
   for (const auto& group : groups) has_collectives_under_way(*group) ? Lingering::add(*group) : group->close();
 }

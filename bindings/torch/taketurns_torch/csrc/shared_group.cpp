@@ -17,6 +17,7 @@ struct Registry {
 
 std::shared_ptr<SharedGroup> SharedGroup::open(std::string id, std::shared_ptr<GroupEndpoint> endpoint,
                                                const GroupOptions& options) {
+  Completer::adopt_signal_mask();
   auto group = std::make_shared<SharedGroup>(std::move(id), std::move(endpoint), options);
   auto& registry = per_process<Registry>();
   const std::lock_guard lock(registry.mutex);

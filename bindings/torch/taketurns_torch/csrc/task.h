@@ -47,6 +47,9 @@ class Task : public std::enable_shared_from_this<Task> {
 
   c10::intrusive_ptr<c10::ivalue::Future> future();
   bool has_future() const;
+  /// Whether Python code is attached to its future, or to one that is derived from it.
+  bool needs_python() const { return needs_python_; }
+  void note_python_callback() { needs_python_ = true; }
   /// Its owner is letting go, so it must stay alive, and finish, by itself.
   void release();
   /// The Completer's queue for its future.
@@ -77,6 +80,7 @@ class Task : public std::enable_shared_from_this<Task> {
   const Buffers buffers_;
   const std::shared_ptr<SharedGroup> group_;
   std::once_flag written_back_;
+  std::atomic<bool> needs_python_ = false;
 
   mutable std::mutex mutex_;
   std::condition_variable finishing_;

@@ -38,6 +38,7 @@ std::shared_ptr<Turn::Line> Turn::line_of_this_thread() {
 }
 
 Turn::Turn(Source source) : source_(std::move(source)), stamp_(stamp_now()), line_(line_of_this_thread()) {
+  if (const std::shared_ptr<Task> task = source_.task.lock()) task->note_python_callback();
   const std::lock_guard lock(line_->mutex);
   place_ = line_->turns.insert(innermost != nullptr ? innermost->place_ : line_->turns.end(), this);
 }
