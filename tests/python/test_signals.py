@@ -89,13 +89,9 @@ def test_a_storm_of_signals_loses_and_doubles_nothing(ends, interface):
     count, state = 5000, types.SimpleNamespace(is_armed=False, raised=0, caught=0)
 
     def ring(_, frame):
-        # Only within the task, since asyncio's own loop does not survive an exception.
-        is_in_the_task = (
-            state.is_armed
-            and frame.f_globals["__name__"].startswith((__name__, "taketurns"))
-            and asyncio.current_task()
-        )
-        if is_in_the_task and state.is_armed:
+        # Only within the task, since asyncio's own loop does not survive an exception. A handler can interrupt itself.
+        module = frame.f_globals["__name__"] if frame.f_code is not ring.__code__ else ""
+        if state.is_armed and module.startswith((__name__, "taketurns")) and asyncio.current_task() and state.is_armed:
             state.is_armed = False
             state.raised += 1
             raise InterruptError

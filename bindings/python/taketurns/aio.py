@@ -30,6 +30,7 @@ _TIME_SLICE = 0.001
 _CLAIM_POLL = 0.001
 
 _Result = TypeVar("_Result")
+_call: Callable[[Callable[[], Any]], Any] = operator.call
 # The calls on one stream, in the order in which they began. Each sleeps on its event.
 _Line = OrderedDict[asyncio.Event, None]
 
@@ -75,7 +76,8 @@ class _Watcher:
                 self.slice_ends = time.monotonic() + _TIME_SLICE
             while True:
                 _wake_second(line)  # It runs only after this attempt, and goes back to sleep if that fails.
-                (result,) = map(operator.call, [attempt])  # See _signals.py.
+                result: _Result | Literal[False] | None
+                (result,) = map(_call, [attempt])  # See _signals.py.
                 if result is not None and result is not False:
                     return result
                 await wait()
