@@ -18,6 +18,7 @@ A name was resolved again only after a second of silence, and any reply ended th
 Endpoints have random identities. A stream makes no Offer until a lookup has confirmed the session's address, and that
 lookup must have begun after a new responder first answered. An unanswered stream has the name resolved each second. A name
 that no longer exists confirms nothing.
+While no stream has an Answer, the name's other addresses are tried, and the flow moves if another endpoint is there.
 
 ## Cost
 
@@ -26,7 +27,7 @@ down, that takes a quarter of the timeout, at most 8 s, after which the old addr
 
 ## Test
 
-`PeerIdentity.ANewSessionWaitsForTheNameEvenIfItsServerIsSlow` and the four tests after it.
+`PeerIdentity.ANewSessionWaitsForTheNameEvenIfItsServerIsSlow` and the five tests after it.
 
 ## Tried and failed
 

@@ -57,7 +57,7 @@ void Destination::on_challenged() { next_move_ = std::max(next_move_, clock_.now
 void Destination::on_answered(const Address& address) {
   if (!is_silent_ && answered_ == address) return;
   is_silent_ = false;
-  answered_ = address;
+  if (std::exchange(answered_, address) != address) tries_others_until_ = Time::min();
   if (!name_.empty() && !is_searching() && std::exchange(address_, address) != address) on_moved_();
 }
 
@@ -85,6 +85,17 @@ bool Destination::vouches(Time opened, Duration patience) {
   return lookup_ended_ >= opened || now - lookup_began_ >= std::min(patience, kPatienceWithKnownResponder);
 }
 
+void Destination::try_others(Duration time) {
+  if (candidates_.size() < 2) return;
+  tries_others_until_ = clock_.now() + time;
+  search_.set_now();
+}
+
+void Destination::stay() {
+  if (std::exchange(tries_others_until_, Time::min()) == Time::min() || is_searching()) return;
+  if (std::exchange(address_, answered_) != answered_) on_moved_();
+}
+
 std::optional<Address> Destination::fallback() const {
   return is_silent_ && address_ != answered_ && lists(answered_) ? answered_ : std::nullopt;
 }
@@ -101,7 +112,7 @@ bool Destination::lists(const std::optional<Address>& address) const {
 }
 
 bool Destination::is_searching() const {
-  return is_silent_ || (clock_.now() < stream_waits_until_ && !lists(answered_));
+  return is_silent_ || clock_.now() < (lists(answered_) ? tries_others_until_ : stream_waits_until_);
 }
 
 void Destination::search() {

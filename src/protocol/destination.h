@@ -30,7 +30,13 @@ class Destination {
   /// Whether a stream that was opened at `opened` may attach to the session, because the name still leads there. Ask
   /// again for as long as the stream is unanswered. An outage of the name server holds it up only for `patience`.
   bool vouches(Time opened, Duration patience);
-  /// Whether address() is tried although the session is answered, because the name has moved.
+  /// The session's endpoint answers none of the streams, so another of the name's addresses may be the peer's. They
+  /// are tried for `time`, or until stay().
+  void try_others(Duration time);
+  void stay();
+  /// Whether the session's address is still among the name's, and only try_others() has led away from it.
+  bool is_trying_others() const { return is_leaving() && lists(answered_); }
+  /// Whether address() is tried although the session is answered.
   bool is_leaving() const { return !is_silent_ && address_ != answered_; }
 
   /// The address that worked last, while the name's others are being tried.
@@ -53,6 +59,7 @@ class Destination {
   bool is_silent_ = false;
   Time responder_since_ = Time::min();  // Only a lookup that began since then speaks of the session's responder.
   Time stream_waits_until_ = Time::min();
+  Time tries_others_until_ = Time::min();
 
   std::vector<Address> candidates_;
   std::future<std::vector<Address>> lookup_;

@@ -34,6 +34,7 @@ class Outbox final : public SendStream, public StreamEnd {
 
   bool urgent() const { return urgent_; }
   const Binding& binding() const { return binding_; }
+  bool has_answer() const { return attachment_ != Attachment::offered; }
   void on_new_session();
   void on_frame(const Answer& answer);
   void on_frame(const Status& status);
@@ -74,7 +75,6 @@ class Outbox final : public SendStream, public StreamEnd {
   /// The position that this or an earlier incarnation saved as acknowledged. The queue may not have reached it yet, and
   /// may turn out to hold other bytes.
   const Cursor& saved() const { return file_.saved().cursor; }
-  bool has_answer() const { return attachment_ != Attachment::offered; }
   bool is_verified() const { return attachment_ == Attachment::verified; }
   bool is_replaying() const { return attachment_ == Attachment::answered && !seek_request_; }
   /// Whether the saved peer was reached by the name that this incarnation was opened with.

@@ -86,6 +86,16 @@ TEST_F(PeerIdentity, ALaterStreamOfTheFlowFollowsTheName) {
   EXPECT_THAT(wrong.messages, testing::IsEmpty());
 }
 
+TEST_F(PeerIdentity, ANamesOtherAddressesAreTriedOnlyWhileNoStreamIsAnswered) {
+  addresses_ = {b.host.address(), c_.host.address()};
+  const Sink& sink = c_.open_sink();
+  SendStream& sender = open_by_name({});
+  EXPECT_LT(time_to_deliver(sender, sink), 1500ms);
+  open_by_name({}, "absent");
+  bed.run_for(5s);
+  EXPECT_LT(time_to_deliver(sender, sink), 10ms);
+}
+
 TEST_F(PeerIdentity, SpareAddressesDoNotDelayTheEndOfALongCut) {
   addresses_ = {b.host.address(), c_.host.address().with_port(1), c_.host.address().with_port(2)};
   const Sink& sink = b.open_sink();
