@@ -36,7 +36,7 @@ struct Config {
   int local_processes = 1;
   /// How long a peer may be unreachable.
   Duration silence = std::chrono::seconds(60);
-  /// Whether a silent peer whose host says that its port is closed counts as dead at once.
+  /// Whether a silent peer whose witness has ended counts as dead at once.
   bool trust_closed_ports = true;
 };
 

@@ -14,8 +14,6 @@ namespace {
 
 using Access = SharedReactor::Access;
 
-constexpr size_t kMaxRefusals = 4096;
-
 // Stream events are skipped, because the plugin reports failures itself and even an orderly close logs as one.
 void log_event(const LogEvent& event) {
   if (event.kind != EventKind::stream) log(LogLevel::info, event.message.c_str());
@@ -39,14 +37,23 @@ Engine::Engine(const Config& config, const Device& device)
   log(LogLevel::info,
       fmt::format("listening at {} on {}, with {} lanes", to_string(address_), device.name, lanes).c_str());
   for (const std::string& warning : statistics_of(endpoint_).warnings) log(LogLevel::info, warning.c_str());
+  start_witness();
   with_transport([this](Transport& transport) {
     transport_ = &transport;
     check();
-    endpoint_.on_refusal([this](const Address& peer) {
-      if (refusals_.size() >= kMaxRefusals) refusals_.clear();
-      refusals_[peer] = transport_->now();
-    });
   });
+}
+
+// The job runs without a witness too, and a death then shows as a silence. check() polls it, so it need not call back.
+void Engine::start_witness() {
+  try {
+    if (config_.trust_closed_ports) witness_ = make_witness(address_, [] {});
+  } catch (const Error& error) {
+    log(LogLevel::warn, fmt::format("a death will show only after TAKETURNS_SILENCE: {}", error.what()).c_str());
+  }
+  Witness::Card card;
+  std::memcpy(&card.id, random_token().data(), sizeof card.id);
+  identity_ = Identity::of_this_process(address_, witness_ ? witness_->card() : card);
 }
 
 void Engine::with_transport(const std::function<void(Transport&)>& action) {
@@ -71,8 +78,7 @@ Engine::~Engine() {
 Handle Engine::make_handle() const {
   const bool uses_key_file = config_.shared_key.has_value();
   return {.uses_key_file = uses_key_file,
-          .listener = Identity::of_this_process(address_),
-          .endpoint = token_,
+          .listener = identity_,
           .stream = random_token(),
           .key = uses_key_file ? Key() : key_};
 }
@@ -88,15 +94,12 @@ void Engine::drain() {
   wait_while([this] { return std::ranges::any_of(connections_, &Connection::is_lingering); });
 }
 
-bool Engine::was_refused(const Address& peer, Time since) const {
-  const auto refusal = refusals_.find(peer);
-  return refusal != refusals_.end() && refusal->second >= since;
-}
-
 std::shared_ptr<PeerWatch> Engine::watch_for(const Handle& handle) {
-  const auto [first, end] = watches_.equal_range(handle.endpoint);
+  Token endpoint{};
+  std::ranges::copy(handle.listener.endpoint, endpoint.begin());
+  const auto [first, end] = watches_.equal_range(endpoint);
   if (first != end && std::prev(end)->second->is_new()) return std::prev(end)->second;
-  return watches_.emplace(handle.endpoint, std::make_shared<PeerWatch>(*this, handle))->second;
+  return watches_.emplace(endpoint, std::make_shared<PeerWatch>(*this, handle))->second;
 }
 
 std::shared_ptr<PeerWatch> Engine::watch_for(const Introduction& sender) {

@@ -22,6 +22,9 @@ class Engine {
 
   const Config& config() const { return config_; }
   const Address& address() const { return address_; }
+  const Identity& identity() const { return identity_; }
+  /// Null if deaths are to show only as silence. Any thread may use it.
+  Witness* witness() const { return witness_.get(); }
   /// Returns the handle for a new listener.
   Handle make_handle() const;
   /// Returns the key for connecting to the handle's listener.
@@ -38,8 +41,6 @@ class Engine {
 
   /// Use the calls below only inside with_transport() and the transport's callbacks.
   Transport& transport() { return *transport_; }
-  /// Whether the host at `peer` has said, since then, that nothing listens there.
-  bool was_refused(const Address& peer, Time since) const;
   /// Connections to one peer that open together share a watch, whose other end their receivers share.
   std::shared_ptr<PeerWatch> watch_for(const Handle& handle);
   std::shared_ptr<PeerWatch> watch_for(const Introduction& sender);
@@ -48,13 +49,14 @@ class Engine {
   void remove(const std::shared_ptr<Connection>& connection) { connections_.erase(connection); }
 
  private:
+  void start_witness();
   void check();
 
   const Config config_;
   const Key key_;
-  const Token token_ = random_token();
+  Identity identity_;
+  std::unique_ptr<Witness> witness_;  // It outlives the endpoint, whose last words so arrive before its end shows.
   Transport* transport_ = nullptr;
-  std::map<Address, Time> refusals_;
   std::set<std::shared_ptr<Connection>> connections_;
   // By the peer's endpoint for a sender, and by their own token for a receiver. The newest comes last.
   std::multimap<Token, std::shared_ptr<PeerWatch>> watches_;

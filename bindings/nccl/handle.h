@@ -4,10 +4,12 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <bit>
 #include <cstring>
 #include <type_traits>
 
 #include "nccl/nccl_net.h"
+#include "runtime/witness.h"
 #include "taketurns/address.h"
 #include "taketurns/error.h"
 #include "taketurns/key.h"
@@ -28,8 +30,16 @@ inline std::string stream_name(const Token& token) { return fmt::format("nccl/{:
 
 /// Which process is at one end of a connection. NCCL does not tell a plugin its ranks.
 struct Identity {
-  static Identity of_this_process(const Address& listening) {
-    Identity own{.host = listening.host, .port = listening.port, .process = static_cast<uint32_t>(getpid())};
+  using Word = std::array<uint8_t, 8>;  // A handle has no room for alignment.
+
+  /// Without a witness, the card has a port of zero and an id that is still random.
+  static Identity of_this_process(const Address& listening, const Witness::Card& card) {
+    Identity own{.host = listening.host,
+                 .port = listening.port,
+                 .witness_port = static_cast<uint16_t>(card.port),
+                 .process = static_cast<uint32_t>(getpid()),
+                 .endpoint = std::bit_cast<Word>(card.id),
+                 .witness_proof = std::bit_cast<Word>(card.proof)};
     gethostname(own.host_name.data(), own.host_name.size());  // A longer name is cut short.
     return own;
   }
@@ -39,6 +49,11 @@ struct Identity {
     return {host, port, host[0] == 0xfe && (host[1] & 0xc0) == 0x80 ? own.zone : 0};
   }
 
+  Witness::Card card() const {
+    if (witness_port == 0) return {};
+    return {std::bit_cast<uint64_t>(endpoint), std::bit_cast<uint64_t>(witness_proof), witness_port};
+  }
+
   std::string describe() const {
     const std::string_view name(host_name.data(), strnlen(host_name.data(), host_name.size()));
     return fmt::format("process {} on {} at {}", process, name, to_string(Address{host, port}));
@@ -46,8 +61,11 @@ struct Identity {
 
   std::array<uint8_t, 16> host{};
   uint16_t port = 0;
-  std::array<char, 38> host_name{};
+  uint16_t witness_port = 0;
+  std::array<char, 32> host_name{};
   uint32_t process = 0;
+  Word endpoint{};  ///< Tells the endpoint from an earlier one at its address.
+  Word witness_proof{};
 };
 
 struct Handle {
@@ -71,7 +89,6 @@ struct Handle {
   std::array<char, 10> format = kFormat;
   uint16_t uses_key_file = 0;
   Identity listener;
-  Token endpoint{};  ///< Tells the listener's endpoint from an earlier one at its address.
   Token stream{};
   Key key;  ///< The key of the listener's endpoint, or zeros if it uses a key file.
 };

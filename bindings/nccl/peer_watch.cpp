@@ -14,6 +14,8 @@ using namespace std::chrono_literals;
 // How long a stream's peer has been silent when the stream shows as stalled.
 constexpr Duration kSilenceBeforeStall = 800ms;
 constexpr Duration kSilenceBeforeWarning = 1500ms;
+// A peer whose stream still flows this long after its witness ended is alive.
+constexpr Duration kTimeToAcquit = 2s;
 // NCCL opens a communicator's connections to a peer together, so they still share one watch or a few.
 constexpr Duration kMaxSharingTime = 1s;
 
@@ -24,14 +26,35 @@ PeerWatch::PeerWatch(Engine& engine, const Handle& handle)
       peer_(handle.listener),
       token_(random_token()),
       sender_(engine.transport().open_sender(peer_.address(engine.address()), stream_name(token_),
-                                             {{.timeout = kForever}, true, engine.key_for(handle)})) {}
+                                             {{.timeout = kForever}, true, engine.key_for(handle)})) {
+  watch_process();
+}
 
 PeerWatch::PeerWatch(Engine& engine, const Introduction& introduction)
     : engine_(engine),
       peer_(introduction.sender),
       token_(introduction.watch),
       receiver_(engine.transport().open_receiver(stream_name(token_),
-                                                 {{.timeout = kForever, .on_change = [this] { read_receipts(); }}})) {}
+                                                 {{.timeout = kForever, .on_change = [this] { read_receipts(); }}})) {
+  watch_process();
+}
+
+void PeerWatch::watch_process() {
+  if (Witness* witness = engine_.witness()) witness->watch(peer_.card(), peer_.address(engine_.address()));
+}
+
+// A box on the path can close the witness's connection too, so a peer whose packets still arrive lives.
+bool PeerWatch::has_process_ended() {
+  Witness* const witness = engine_.witness();
+  if (witness == nullptr || witness->sight_of(peer_.card()) != Witness::Sight::ended) {
+    heard_since_its_end_ = {};
+    return false;
+  }
+  if (silence_ >= kSilenceBeforeStall && !(receiver_ && receiver_->sender_is_deaf())) return true;
+  heard_since_its_end_ += kCheckInterval;
+  if (heard_since_its_end_ >= kTimeToAcquit) witness->acquit(peer_.card(), peer_.address(engine_.address()));
+  return false;
+}
 
 // This clock runs on while the process is paused, as the peer's does.
 bool PeerWatch::is_new() const {
@@ -63,13 +86,10 @@ void PeerWatch::check(bool in_use) {
   if (state == StreamState::flowing) {
     if (std::exchange(has_warned_, false)) log(LogLevel::warn, (peer_.describe() + " answers again").c_str());
     silence_ = {};
-    return probe_.reset();
+  } else {
+    if (silence_ == Duration{} && state == StreamState::stalled) silence_ = kSilenceBeforeStall;
+    silence_ += kCheckInterval;
   }
-  if (silence_ == Duration{}) {
-    if (state == StreamState::stalled) silence_ = kSilenceBeforeStall;
-    silent_since_ = engine_.transport().now() - silence_ - kCheckInterval;
-  }
-  silence_ += kCheckInterval;
   judge_silence();
   if (verdict_ || !in_use || silence_ < kSilenceBeforeWarning || std::exchange(has_warned_, true)) return;
   log(LogLevel::warn, fmt::format("{} is silent. It may be paused or cut off, or its host may be dead. Requests fail "
@@ -81,19 +101,12 @@ void PeerWatch::check(bool in_use) {
 void PeerWatch::judge_silence() {
   const Config& config = engine_.config();
   if (silence_ >= config.silence) return give_up(silent_for(config.silence, has_answered_));
-  if (!config.trust_closed_ports || silence_ < kSilenceBeforeStall || (receiver_ && receiver_->sender_is_deaf()))
-    return;
-  const Address address = peer_.address(engine_.address());
-  if (engine_.was_refused(address, silent_since_))
-    return give_up({ErrorCode::peer_silent, "it is dead or cut off: it is silent, and its port is closed"});
-  // A receiver only sends replies, so it must open a stream of its own to learn that the peer's port is closed.
-  if (receiver_ && !probe_)
-    probe_ = engine_.transport().open_sender(address, stream_name(random_token()), {{.timeout = kForever}, true});
+  if (has_process_ended())
+    give_up({ErrorCode::peer_silent, "it is dead or cut off: it is silent, and its port is closed"});
 }
 
 void PeerWatch::give_up(const Error& error) {
   verdict_ = error;
-  probe_.reset();
   sender_.reset();
   receiver_.reset();
 }

@@ -53,6 +53,8 @@ class PeerWatch {
  private:
   const Stream& stream() const { return sender_ ? static_cast<const Stream&>(*sender_) : *receiver_; }
   void read_receipts();
+  void watch_process();
+  bool has_process_ended();
   void judge_silence();
   void give_up(const Error& error);
 
@@ -62,10 +64,9 @@ class PeerWatch {
   const Time opened_ = std::chrono::steady_clock::now();
   std::unique_ptr<SendStream> sender_;
   std::unique_ptr<ReceiveStream> receiver_;
-  std::unique_ptr<SendStream> probe_;
   std::map<Token, std::function<void(uint64_t)>> subscribers_;
   Duration silence_{};
-  Time silent_since_{};
+  Duration heard_since_its_end_{};
   bool has_answered_ = false;
   bool has_warned_ = false;
   std::optional<Error> verdict_;

@@ -81,6 +81,35 @@ TEST_P(OneEnd, CarriesSlicesAndNamesAKilledPeerOverSharedMemoryToo) {
   if (!permitted) GTEST_SKIP() << "no network namespaces";
 }
 
+TEST_P(OneEnd, NamesAKilledPeerWithoutIcmp) {
+  set("TAKETURNS_SILENCE", "10s");
+  const bool permitted = run_in_own_network([&] {
+    drop_packets("meta l4proto icmp");
+    start(100);
+    const Clock::time_point killed = Clock::now();
+    kill(other_->process(), SIGKILL);
+    EXPECT_THAT(error_of([&] { carry(channels_); }).what(), HasSubstr("its port is closed"));
+    EXPECT_LT(Clock::now() - killed, 2s);
+  });
+  if (!permitted) GTEST_SKIP() << "no network namespaces";
+}
+
+TEST_P(OneEnd, OutlastsAFirewallThatRejects) {
+  const bool permitted = run_in_own_network([&] {
+    start(3);
+    shell(
+        "nft 'add table ip wall; add chain ip wall in { type filter hook input priority 0; }; "
+        "add rule ip wall in meta l4proto udp reject'");
+    for (const auto until = Clock::now() + 2s; Clock::now() < until; std::this_thread::sleep_for(1ms))
+      progress(channels_);
+    shell("nft flush ruleset");
+    carry(channels_);
+    channels_.clear();
+    EXPECT_EQ(other_->join(), 0);
+  });
+  if (!permitted) GTEST_SKIP() << "no network namespaces";
+}
+
 TEST_P(OneEnd, NamesAFrozenPeerAfterTheSilence) {
   set("TAKETURNS_SILENCE", "1s");
   start(100);
