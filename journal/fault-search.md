@@ -86,3 +86,19 @@ It then found these faults.
 
 Two checks had to change with the meaning of `acknowledged()`. The saved cursor is now read by a separate opening, and an acknowledgement
 may go back, but only on a repairable stream whose receiver lost its place.
+
+## Kinds that it had missed
+
+Testers found losses where an end resumes, seeks back or meets another peer, and the search had no such faults or checks.
+It now also plays and judges these:
+
+| Kind | What must hold |
+| --- | --- |
+| A seek is answered while a flush waits | The flush returns false, and nothing that is lost shows as acknowledged. |
+| A sender is opened toward a second receiver, which is not up | Nothing is acknowledged, and it does not finish. |
+| Another worker takes the receiver's address | No sender that knows its receiver attaches there. |
+| A process is paused before it attaches, and wakes after its successor | The successor is not fenced. |
+| The source changes before a repair | The receiver is handed only the bytes that were acknowledged. |
+
+With these, one seed in 40,000 showed a wrong answer in the new code. A receiver with a copy of the same state but another
+history fell behind, and its commit showed as acknowledged. The sender now shows such a commit only if its own history has it.

@@ -192,7 +192,8 @@ class SendStream : public Stream {
   virtual Duration note_full_queue() { return {}; }
 
   /// On a seekable stream: where the receiver stands, if that is outside what was queued. The queue has then been
-  /// dropped, and send() and finish() throw Error(invalid_argument) until seek() is called.
+  /// dropped, and send() and finish() throw Error(invalid_argument) until seek() is called. During a long repair it may
+  /// also name the end of what was delivered, to check the source. Another request then follows.
   virtual std::optional<Cursor> seek_request() const = 0;
   /// Answers the request with the source's own cursor for that position. A different digest fails the stream as
   /// diverged.

@@ -19,10 +19,11 @@ only as it sent it, so `queued()` had no digest, and passed for the saved cursor
 The sender saves the ends of its last 8,192 messages. A message below the saved cursor is digested when it is queued,
 and sent only once it has matched a saved place.
 
-The history is bounded, so it can have gaps: before those 8,192 messages, where one save covered more than 144, and in a
-stream from state format 1. There the sender holds messages back for as long as the application keeps queueing. If the
-application flushes, or queues nothing for 0.5 s, they are sent unchecked, and a change shows only at the next saved
-place. That remains open.
+The history is bounded, so it can have gaps: before those 8,192 messages, and where one save covered more than 144.
+There the sender holds messages back for as long as the application keeps queueing. If the application flushes, or
+queues nothing for 0.5 s, it is asked to seek to the saved cursor, which proves its source, and then back again. A
+stream from state format 1 is spared that, since its program may not compute the old digest. Its messages are then sent
+unchecked.
 
 ## Cost
 

@@ -113,6 +113,7 @@ void Outbox::seek(const Cursor& place) {
   seek_request_.reset();
   queue_.reset(place);
   queue_.known_prefix().extend_to(start_, place);
+  is_source_proven_ |= !is_before(place, queue_.known_prefix().end());
   replayed_.clear();
   last_verified_commit_.reset();
   acknowledged_ = std::min(acknowledged_, place, is_before);
@@ -175,12 +176,9 @@ bool Outbox::admit(const Answer& answer) {
     case Fence::Verdict::admitted:
       if (offered_at_) fence_.note_holders_age(*offered_at_, answer.age_at_offer);
       return true;
-    case Fence::Verdict::peer_is_superseded: {
-      FrameWriter frames;
-      frames.add(Reset{binding_, static_cast<uint8_t>(ErrorCode::fenced), "a later receiver has taken over"});
-      flow_.request(frames);
+    case Fence::Verdict::peer_is_superseded:
+      send_reset(static_cast<uint8_t>(ErrorCode::fenced), "a later receiver has taken over");
       [[fallthrough]];
-    }
     case Fence::Verdict::peer_is_stale:
       rebind();
       break;
@@ -268,6 +266,7 @@ void Outbox::on_detached_when_over(const Detached& detached) {
 }
 
 void Outbox::on_frame(const Reset& reset) {
+  if (has_answer() && !is_over()) send_reset(reset.code, {});  // The receiver then knows that it was heard.
   // A Reset does not fail a finished transfer if the receiver has shown that it holds the end.
   if (has_delivered_end()) {
     mark_finished();

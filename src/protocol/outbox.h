@@ -96,6 +96,7 @@ class Outbox final : public SendStream, public StreamEnd {
   void take_position(bool is_same_receiver);
   void doubt_saved_end(const Cursor& committed);
   void align();
+  void request_seek(const Cursor& place);
   void reconcile();
   bool verify_position();
   void save_verified_commit();
@@ -112,10 +113,12 @@ class Outbox final : public SendStream, public StreamEnd {
   void await_next_heartbeat(const Status& status);
   /// How long this stream would like to go without a heartbeat, or zero if it cannot.
   Duration wanted_rest() const;
+  /// Sends it once, and leaves this end as it is.
+  void send_reset(uint8_t code, std::string_view reason);
   void request_soon();
   void request_early_if_blocked();
   void linger();
-  void skip_gap_if_idle();
+  void cross_gap_if_idle();
   void watch_for_impasse(const Status& status, uint64_t handed_over);
   Offer offer() const;
   Progress progress() const;
@@ -130,6 +133,7 @@ class Outbox final : public SendStream, public StreamEnd {
   Cursor acknowledged_;                         // This covers a queued message only if that very message was committed.
   CommitHistory replayed_;                      // The ends of messages that were let go before they could be verified.
   uint64_t handed_over_ = 0;
+  bool is_source_proven_ = false;  // The application has sought to the end of what was delivered.
 
   uint64_t responder_ = 0;  // The identity of the endpoint that answered last.
   Binding binding_;

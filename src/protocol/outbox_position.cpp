@@ -40,7 +40,8 @@ void Outbox::take_position(bool is_same_receiver) {
   if (has_lost_data) {
     attachment_ = Attachment::behind;
     last_verified_commit_.reset();
-    acknowledged_ = is_same_receiver ? std::min(acknowledged_, committed, is_before) : Cursor{};
+    const bool is_own = file_.history().last_within(committed.messages) == committed;
+    acknowledged_ = is_own ? std::min(acknowledged_, committed, is_before) : Cursor{};
     notify();
   }
   if (attachment_ != Attachment::behind || file_.saved().is_in_doubt) align();
@@ -74,15 +75,17 @@ void Outbox::align() {
   const bool is_queued = place.messages >= queue_.base().messages && place.messages <= queue_.end().messages &&
                          queue_.before(place.messages).bytes == place.bytes &&
                          queue_.before(place.messages).ended == place.ended;
-  if (seekable_ && !is_queued) {
-    seek_request_ = place;
-    queue_.reset(queue_.base());
-    return notify();
-  }
+  if (seekable_ && !is_queued) return request_seek(place);
   queue_.send_from(place.messages);
   if (std::exchange(handed_over_, answer_.handed_over) != handed_over_) notify();
   reconcile();
   flow_.on_data_ready(*this);
+}
+
+void Outbox::request_seek(const Cursor& place) {
+  seek_request_ = place;
+  queue_.reset(queue_.base());
+  notify();
 }
 
 // Verifies the receiver's cursors against the queue's digests as far as those reach, and saves the verified commit.
@@ -208,8 +211,8 @@ void Outbox::on_saved() {
 
 // Without a word from the receiver, a saved end counts only for the very same messages, toward the very same peer.
 bool Outbox::needs_no_peer() const {
-  return has_delivered_end() ||
-         (saved().ended && queue_.end() == saved() && knows_receiver() && !is_in_doubt_ && !refusal_ && !seek_request_);
+  return has_delivered_end() || (saved().ended && queue_.end() == saved() && knows_receiver() && !is_in_doubt_ &&
+                                 !(refusal_ && label_ != 0) && !seek_request_);
 }
 
 void Outbox::finish_alone() {

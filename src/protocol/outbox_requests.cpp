@@ -73,7 +73,7 @@ void Outbox::request_soon() {
 
 void Outbox::send_request() {
   early_request_timer_.cancel();
-  skip_gap_if_idle();
+  cross_gap_if_idle();
   report_to_burst();
   linger();
   if (is_over() && !telling_until_) return;
@@ -98,6 +98,12 @@ void Outbox::send_request() {
   request_timer_.set(now + std::max(retry, rest_length() / 16));
 }
 
+void Outbox::send_reset(uint8_t code, std::string_view reason) {
+  FrameWriter frames;
+  frames.add(Reset{binding_, code, reason});
+  flow_.request(frames);
+}
+
 void Outbox::linger() {
   if (is_over() || !has_delivered_end()) return;
   linger_until_ = linger_until_.value_or(context_.clock.awake() + kLinger);
@@ -106,10 +112,17 @@ void Outbox::linger() {
   start_telling(timeout_);
 }
 
-// The history keeps only the latest messages. Before those, an application that waits could never queue enough.
-void Outbox::skip_gap_if_idle() {
+// The history keeps only the latest messages. Before those, an application that waits could never queue enough to be
+// checked. So it is asked to seek to the end of what was delivered, which proves its source, and then back again.
+void Outbox::cross_gap_if_idle() {
   if (!is_verified() || !queue_.is_held_back() || queue_.known_prefix().knows_next_message()) return;
-  if (!is_flushing_ && context_.clock.awake() - last_queued_at_ < kIdleAfter) return;
+  // A program cannot be expected to compute the digest of a stream from state format 1.
+  const bool needs_proof = !is_source_proven_ && digest_kind_ == DigestKind::fingerprint;
+  if (!is_source_proven_ && !is_flushing_ && context_.clock.awake() - last_queued_at_ < kIdleAfter) return;
+  if (needs_proof) {
+    request_seek(queue_.known_prefix().end());
+    return rebind();
+  }
   queue_.known_prefix().skip_gap();
   flow_.on_data_ready(*this);
 }

@@ -25,7 +25,8 @@ TEST_P(FaultSearch, BreaksNoPromiseAndReachesTheRareCases) {
   for (const char* situation :
        {"sender failed: fenced", "sender resumed", "receiver resumed", "resumed after the end", "receiver repaired",
         "sender sought ahead", "stalled", "flushed", "flushed behind the receiver", "packet replayed",
-        "silent path set aside", "slow path set aside"}) {
+        "silent path set aside", "slow path set aside", "sought during a flush", "sleeper",
+        "stranger took an address"}) {
     EXPECT_GT(counts[situation], 0) << situation;
   }
 }

@@ -55,6 +55,13 @@ TEST_F(LabelledStream, ReceiverAnswersOnlyOnceItHasCheckedItsPosition) {
   EXPECT_EQ(receiver.state(), StreamState::finished);
 }
 
+TEST_F(LabelledStream, FailedReceiverLearnsThatItsSenderHasBeenTold) {
+  deliver_all(labelled(1));
+  sink->stream->abort("on purpose");
+  bed.run_for(10ms);
+  EXPECT_FALSE(sink->stream->peer_details().is_telling_peer);
+}
+
 TEST_F(LabelledStream, FailedEndSaysWhenItsPeerHasBeenTold) {
   sender = &a.open_sender(b, labelled(1));
   sender->abort("on purpose");

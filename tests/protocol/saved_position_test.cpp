@@ -177,14 +177,22 @@ TEST_F(SavedPosition, ChecksARepairThatIsLongerThanItsHistory) {
   }
 }
 
-TEST_F(SavedPosition, LetsASenderThatFlushesRepairMoreThanItsHistory) {
+TEST_F(SavedPosition, IsAskedOfASenderThatFlushesBeforeItsHistoryBegins) {
   b.open_sink(kSeekable);
   sender = &a.open_sender(b, kSeekable);
   for (int i = 0; i < 10'000; ++i) sender->send({messages[0]});
   bed.run_for(1s);
+  const Cursor delivered = sender->acknowledged();
   seek_back_to_the_start();
   sender->send({messages[0]});
   sender->set_flushing(true);
+  bed.run_for(50ms);
+  EXPECT_THAT(sink->messages, testing::IsEmpty());
+  ASSERT_EQ(sender->seek_request(), delivered);
+  sender->seek(delivered);
+  ASSERT_EQ(sender->seek_request(), Cursor{});
+  sender->seek({});
+  sender->send({messages[0]});
   bed.run_for(50ms);
   EXPECT_EQ(sender->acknowledged().messages, 1);
 }

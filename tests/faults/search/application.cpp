@@ -25,10 +25,15 @@ class SendingApplication final : public Application {
     if (options.resume_from && setup_.random.chance(0.3)) options.resume_from = Cursor{};
     // A sender that names no place to resume from shows what its disk holds.
     std::optional<Cursor> place = std::exchange(options.resume_from, std::nullopt);
-    stream_ = setup_.transport.open_sender(setup_.peer, facts().name, options);
+    incarnation_->seeks_absent_receiver = facts().durable && setup_.faults_are_on && setup_.random.chance(0.03);
+    const Address peer = incarnation_->seeks_absent_receiver ? setup_.absent_peer : setup_.peer;
+    stream_ = setup_.transport.open_sender(peer, facts().name, options);
     const Cursor saved = stream_->queued();
     const auto& [sender, receiver] = facts().ends;
-    const bool may_doubt = receiver.lost_state() || facts().may_have_diverged() || receiver.aborted;
+    const bool must_doubt = incarnation_->seeks_absent_receiver || sender.knows_of_loss;
+    setup_.findings.require(!must_doubt || stream_->acknowledged() == Cursor{}, facts().name,
+                            "nothing is acknowledged for a receiver that is not known to have it");
+    const bool may_doubt = must_doubt || receiver.lost_state() || facts().may_have_diverged() || receiver.aborted;
     setup_.findings.require(stream_->acknowledged() == saved || (may_doubt && stream_->acknowledged() == Cursor{}),
                             facts().name, "a sender shows what its disk holds, unless that is lost");
     // The transport can judge only the bytes that it is given.
@@ -36,7 +41,7 @@ class SendingApplication final : public Application {
     if (place) {
       options.resume_from = place;
       stream_.reset();
-      stream_ = setup_.transport.open_sender(setup_.peer, facts().name, options);
+      stream_ = setup_.transport.open_sender(peer, facts().name, options);
       const Cursor shown = stream_->acknowledged();
       setup_.findings.require(
           shown == *place || shown == saved || (shown == Cursor{} && (may_doubt || sender.lost_state())), facts().name,
@@ -57,6 +62,11 @@ class SendingApplication final : public Application {
 
   void work() override {
     if (facts().durable && setup_.random.chance(0.5)) setup_.saved_cursor = stream_->acknowledged();
+    // Another thread may answer a seek while this one flushes.
+    if (flush_ && stream_->seek_request() && setup_.random.chance(0.5)) {
+      setup_.findings.reach("sought during a flush");
+      seek(*stream_->seek_request());
+    }
     while (stream_->state() != StreamState::failed && !is_flushing() &&
            (stream_->seek_request() || !stream_->queued().ended) && is_ready()) {
       if (stream_->seek_request()) {
@@ -70,7 +80,7 @@ class SendingApplication final : public Application {
   /// Whether a flush still waits. What it reports is checked.
   bool is_flushing() {
     if (!flush_) return false;
-    const std::optional<bool> result = calls_->acknowledgement_of(flush_->place);
+    const std::optional<bool> result = calls_->acknowledgement_of(flush_->place, flush_->seeks);
     if (!result && setup_.transport.now() < flush_->deadline) return true;
     if (!result && flushes_without_deadline_ && stream_->status().waiting.what == Waiting::For::application) {
       setup_.findings.reach("flushed behind the receiver");
@@ -79,8 +89,9 @@ class SendingApplication final : public Application {
     }
     calls_->end_flush();
     if (result == true) setup_.stream.delivery.on_flushed(*incarnation_, flush_->place);
-    setup_.findings.require(result != false || stream_->seek_request(), incarnation_->label,
-                            "a flush returns false only for a seek");
+    const bool spans_a_seek = stream_->seek_request() || calls_->seeks() != flush_->seeks;
+    setup_.findings.require((result == false) == spans_a_seek, incarnation_->label,
+                            "a flush returns false just for a seek");
     flush_.reset();
     return false;
   }
@@ -88,7 +99,7 @@ class SendingApplication final : public Application {
   void start_flush() {
     // Once the faults are over, the application's own delays must not pass for a hang.
     const Duration limit = setup_.random.up_to(setup_.faults_are_on ? 100ms : 5ms);
-    flush_ = {calls_->last_queued(), setup_.transport.now() + limit};
+    flush_ = {calls_->last_queued(), calls_->seeks(), setup_.transport.now() + limit};
     calls_->begin_flush();
     wake_after(limit);
   }
@@ -97,6 +108,7 @@ class SendingApplication final : public Application {
     setup_.findings.trace("{} seeks to {}", incarnation_->label, describe(place));
     setup_.findings.require(*held_ == 0, incarnation_->label, "a seek lets go of the queue");
     setup_.findings.reach(place.bytes < stream_->queued().bytes ? "receiver repaired" : "sender sought ahead");
+    setup_.stream.delivery.on_seek_request(*incarnation_, place, stream_->acknowledged());
     next_.reset();
     if (source_->own_form_of(place) == place && !source_->passes_through(place, facts().varies_boundaries)) {
       return calls_->seek({.messages = UINT64_MAX});  // The same bytes, but in other messages.
@@ -151,6 +163,7 @@ class SendingApplication final : public Application {
   std::optional<ByteSpan> next_;  // Waits for room.
   struct Flush {
     Cursor place;
+    uint64_t seeks;
     Time deadline;
   };
   std::optional<Flush> flush_;

@@ -22,6 +22,7 @@ struct ApplicationSetup {
   Findings& findings;
   CheckedStream& stream;
   Address peer;
+  Address absent_peer;   ///< Nobody answers there.
   Cursor& saved_cursor;  ///< Part of the application's own durable state.
   const bool& is_superseded;
   const bool& faults_are_on;           ///< While true, it may reopen a failed stream.

@@ -48,7 +48,17 @@ void DeliveryChecker::on_opened(Incarnation& end, const Cursor& start) {
   }
 }
 
-void DeliveryChecker::on_first_flow(const Incarnation& end) {
+void DeliveryChecker::on_seek_request(const Incarnation& sender, const Cursor& place, const Cursor& acknowledged) {
+  findings_.require(acknowledged.bytes <= place.bytes, sender.label, "what is known to be lost is not acknowledged");
+  EndCase& end = stream_.ends[kSender];
+  const EndCase& receiver = stream_.ends[kReceiver];
+  // The request may be older than the receiver's present state.
+  end.knows_of_loss |= place.bytes < end.acknowledged.bytes && !end.lost_state() && !receiver.had_two_at_once &&
+                       receiver.incarnations.back().handed_over.bytes < end.acknowledged.bytes;
+}
+
+void DeliveryChecker::on_first_flow(Incarnation& end) {
+  end.first_flowed_at_byte = furthest_byte_asked_;
   for (Incarnation& earlier : stream_.ends[end.role].incarnations) {
     if (earlier.first_flowed < end.opened && !earlier.fenced_at_byte) earlier.fenced_at_byte = furthest_byte_asked_;
   }
@@ -65,6 +75,14 @@ void DeliveryChecker::on_received(Incarnation& receiver, const Message& message)
       "messages come in order");
   require(!is_remembered() || message.end.messages > receiver.acknowledged_before,
           "an acknowledged message is not handed over again");
+
+  const EndCase& sender = stream_.ends[kSender];
+  if (stream_.durable && !sender.lost_state() && before.bytes < sender.acknowledged.bytes &&
+      !stream_.ends[kReceiver].had_two_at_once) {
+    const ByteSpan earlier = sender.acknowledged_source->bytes().first(sender.acknowledged.bytes).subspan(before.bytes);
+    const size_t common = std::min(earlier.size(), bytes.size());
+    require(std::ranges::equal(earlier.first(common), bytes.first(common)), "a repair brings the acknowledged bytes");
+  }
 
   // A digest covers all earlier bytes. Without one, the checker must track which sources still match, message by
   // message.
@@ -88,6 +106,8 @@ void DeliveryChecker::on_commit_asked(const Cursor& place) {
 void DeliveryChecker::on_committed(const Incarnation& receiver, const Cursor& place) {
   findings_.require(commits_asked_.contains(key(place)), receiver.label, "only the application commits");
   if (reaches(place, committed_)) committed_ = place;
+  EndCase& sender = stream_.ends[kSender];
+  if (place.bytes >= sender.acknowledged.bytes) sender.knows_of_loss = false;
 }
 
 void DeliveryChecker::on_acknowledged(Incarnation& end, const Cursor& place) {
@@ -111,8 +131,12 @@ void DeliveryChecker::on_acknowledged(Incarnation& end, const Cursor& place) {
       require(delivered_.insert(message).second, "no two incarnations deliver one message");
     }
   }
-  Cursor& furthest = stream_.ends[end.role].acknowledged;
-  if (reaches(place, furthest)) furthest = place;
+  require(!end.seeks_absent_receiver, "only a stream's own receiver acknowledges");
+  if (end.first_flowed != kNever && place.bytes > end.first_flowed_at_byte) end.has_held_the_stream = true;
+  EndCase& own = stream_.ends[end.role];
+  if (!reaches(place, own.acknowledged)) return;
+  own.acknowledged = place;
+  own.acknowledged_source = end.source;
 }
 
 void DeliveryChecker::on_flushed(const Incarnation& sender, const Cursor& place) {

@@ -12,7 +12,8 @@ class DeliveryChecker {
 
   /// `start` is what a sender's disk holds, or a receiver's committed().
   void on_opened(Incarnation& end, const Cursor& start);
-  void on_first_flow(const Incarnation& end);
+  void on_first_flow(Incarnation& end);
+  void on_seek_request(const Incarnation& sender, const Cursor& place, const Cursor& acknowledged);
   void on_received(Incarnation& receiver, const Message& message);
   void on_commit_asked(const Cursor& place);
   void on_committed(const Incarnation& receiver, const Cursor& place);

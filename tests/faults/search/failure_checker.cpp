@@ -25,6 +25,10 @@ bool gave_up_a_flush(const StreamCase& stream, const Error& error) {
 
 void FailureChecker::on_finished(const Incarnation& end, const Cursor& queued) {
   findings_.require(end.acknowledged.ended, end.label, "a stream finishes only at its end");
+  if (end.role == kSender) {
+    findings_.require(!end.seeks_absent_receiver && !stream_.ends[kSender].knows_of_loss, end.label,
+                      "a sender does not finish toward a receiver that it cannot know to have the end");
+  }
   if (end.role == kSender && stream_.durable && queued.ended) {
     findings_.require(end.source->own_form_of(end.acknowledged) == end.acknowledged, end.label,
                       "a sender finishes only if its own bytes were delivered");
@@ -75,17 +79,22 @@ bool FailureChecker::really_happened(const Incarnation& end, ErrorCode cause) co
   }
 }
 
-// It opened after every other incarnation had first flowed, and the peer remembers them.
+// It opened after every other incarnation had first flowed, and the peer remembers them. It is enough to have opened
+// well after a rival, if the peer's present incarnation has served this one.
 bool FailureChecker::is_clear_successor(const Incarnation& end) const {
-  return !stream_.ends[other(end.role)].lost_state() &&
-         std::ranges::all_of(stream_.ends[end.role].incarnations, [&](const Incarnation& rival) {
-           return &rival == &end || rival.first_flowed < end.opened || rival.closed_at <= end.opened;
-         });
+  const EndCase& peer = stream_.ends[other(end.role)];
+  const bool peer_knows_its_age = end.has_held_the_stream && !stream_.ages_are_blurred && !peer.had_two_at_once &&
+                                  peer.incarnations.back().opened < end.first_flowed;
+  return !peer.lost_state() && std::ranges::all_of(stream_.ends[end.role].incarnations, [&](const Incarnation& rival) {
+    return &rival == &end || rival.first_flowed < end.opened || rival.closed_at <= end.opened ||
+           (peer_knows_its_age && rival.opened + std::chrono::milliseconds(50) < end.opened);
+  });
 }
 
 bool FailureChecker::may_hear_nothing(const Incarnation& end) const {
   if (end.superseded || (stream_.disturbed && !stream_.ends[end.role].outlasts_faults)) return true;
   if (!stream_.durable && seems_older_than_another(present(stream_.ends[kSender]), stream_.ends[kSender])) return true;
+  if (end.seeks_absent_receiver || present(stream_.ends[kSender]).seeks_absent_receiver) return true;
   const Incarnation& peer = present(stream_.ends[other(end.role)]);
   const bool still_answers = stream_.durable && peer.role == kReceiver && peer.state == StreamState::finished &&
                              !stream_.ends[kSender].has_two_histories() && !stream_.ends[kReceiver].had_two_at_once;

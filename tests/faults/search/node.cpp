@@ -65,6 +65,7 @@ std::shared_ptr<Node::Applications> Node::start_applications(Machine& machine, T
                                                .findings = world_.findings,
                                                .stream = stream,
                                                .peer = world_.addresses[stream.facts.ends[kReceiver].node],
+                                               .absent_peer = world_.unused_address,
                                                .saved_cursor = machine.cursors[stream.facts.name],
                                                .is_superseded = machine.is_superseded,
                                                .faults_are_on = world_.faults_are_on,
@@ -100,6 +101,7 @@ void Node::restore(const Image& image, bool with_application_state) {
   if (with_application_state) present().cursors = image.cursors;
   for_each_end([&](CheckedStream&, Role, EndCase& end) {
     ++end.states_lost;
+    end.knows_of_loss = false;
     end.lost_position |= with_application_state || !end.saves_cursor;
   });
 }

@@ -17,6 +17,7 @@ struct World {
   Findings findings;
   FaultyNetwork wire;
   std::vector<Address> addresses;
+  Address unused_address;  ///< That of a node that never starts.
   std::deque<CheckedStream> streams;
   bool faults_are_on = true;
   std::function<void(size_t node)> on_milestone;
@@ -30,6 +31,7 @@ class Node {
   /// Does nothing if its process is alive.
   void start();
   void kill() { present().host.kill(); }
+  size_t index() const { return index_; }
   sim::Host& host() { return present().host; }
   /// Resumes both machines, frees their disks, routes the node's address to the present one, and starts it.
   void heal();

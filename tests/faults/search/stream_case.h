@@ -21,8 +21,11 @@ struct Incarnation {
   const Source* source = nullptr;  ///< A sender's.
   StreamState state = StreamState::opening;
   Time first_flowed = kNever;
+  uint64_t first_flowed_at_byte = 0;  ///< The furthest commit that had been asked for by then.
+  bool has_held_the_stream = false;   ///< A later commit was acknowledged to it.
   Time closed_at = kNever;
-  bool superseded = false;  ///< Another machine has taken this one's place.
+  bool seeks_absent_receiver = false;  ///< A sender that was opened toward a second receiver, which is not up.
+  bool superseded = false;             ///< Another machine has taken this one's place.
   Cursor start;
   Cursor handed_over;
   Cursor acknowledged;
@@ -50,6 +53,8 @@ struct EndCase {
   bool aborted = false;
   bool flushed_behind = false;  ///< It waited, with no deadline, at a place that the receiver had passed.
   Cursor acknowledged;          ///< The furthest that any incarnation was shown.
+  const Source* acknowledged_source = nullptr;  ///< A sender's, at that time.
+  bool knows_of_loss = false;  ///< A sender was told that data is lost, and no receiver has had the end since.
   std::deque<Incarnation> incarnations;
 
   bool lost_state() const { return states_lost > 0; }
@@ -65,7 +70,8 @@ struct StreamCase {
   std::array<EndCase, 2> ends;
   /// The last is the present one. Each sender of an ephemeral stream has its own.
   std::deque<Source> sources;
-  bool disturbed = false;  ///< Any fault at all has struck.
+  bool disturbed = false;         ///< Any fault at all has struck.
+  bool ages_are_blurred = false;  ///< Packets have been delayed, or a clock has jumped.
 
   bool repairable() const { return ends[kSender].seekable && ends[kReceiver].seekable; }
   bool may_have_lost_history() const { return durable && ends[kReceiver].lost_position && !repairable(); }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "faults/search/node.h"
+#include "faults/search/stranger.h"
 
 namespace taketurns::faults {
 namespace {
@@ -18,6 +19,7 @@ class Trial {
       : random_(seed), fault_phase_(draw_fault_phase(random_)), world_(random_.branch("wire"), traced) {
     const size_t node_count = random_.chance(0.7) ? 2 : 3;
     for (size_t i = 0; i < node_count; ++i) world_.addresses.push_back(world_.wire.add_node());
+    world_.unused_address = world_.wire.add_node();
     for (size_t i = 0, count = 1 + random_.below(4); i < count; ++i) add_stream(fmt::format("s{}", i), node_count);
     for (size_t i = 0; i < node_count; ++i) nodes_.emplace_back(world_, i, random_.branch("node", i));
     // With only some kinds of fault in each trial, none is always masked by another.
@@ -64,8 +66,9 @@ class Trial {
     const char* name;
     double share_of_trials;
     void (*inject)(Trial&, Node&);
+    bool loses_state = false;
   };
-  static const std::array<Fault, 20> kFaults;
+  static const std::array<Fault, 22> kFaults;
 
   void add_stream(std::string name, size_t node_count) {
     StreamCase plan{.name = std::move(name), .durable = random_.chance(0.8)};
@@ -142,7 +145,12 @@ class Trial {
     if (times > 0) during_faults(interval, [this, &path, interval, times] { flap(path, interval, times - 1); });
   }
 
+  void blur_ages() {
+    for (CheckedStream& stream : world_.streams) stream.facts.ages_are_blurred = true;
+  }
+
   void change_packet_faults() {
+    blur_ages();
     const auto some = [&] { return random_.chance(0.5) ? 0 : 0.4 * random_.uniform(); };
     world_.wire.set_packet_faults({some(), some(), some(), some(), some() / 2, some(), random_delay()});
   }
@@ -154,6 +162,29 @@ class Trial {
     const Duration delay = random_delay();
     during_faults(delay, [&node] { node.route_address_to_predecessor(); });
     during_faults(delay + random_delay(), [&node] { node.route_address_back(); });
+  }
+
+  /// The node starts, and is paused before it can attach. It wakes after its successor has started.
+  void start_sleeper(Node& node) {
+    node.kill();
+    node.start();
+    sim::Host& sleeper = node.host();
+    sleeper.pause();
+    for (Node& each : nodes_) each.report_silences();
+    during_faults(random_delay(), [this, &node, &sleeper] {
+      node.move_to_other_machine();
+      during_faults(random_delay(), [&sleeper] { sleeper.resume(); });
+    });
+  }
+
+  /// For a while, the node's address leads to another worker, whose streams have the same names.
+  void lend_address(Node& node) {
+    if (!std::ranges::all_of(world_.streams, Stranger::can_be_told_apart) ||
+        std::ranges::any_of(faults_, &Fault::loses_state))
+      return;
+    if (!stranger_) stranger_.emplace(world_, random_.branch("stranger"));
+    stranger_->take_address_of(node.index());
+    during_faults(random_delay(), [&node] { node.route_address_back(); });
   }
 
   void run_for(Duration time) {
@@ -179,20 +210,22 @@ class Trial {
   Duration fault_phase_;
   World world_;
   std::deque<Node> nodes_;
+  std::optional<Stranger> stranger_;
   std::vector<const Fault*> faults_;
   int faults_left_ = 40;
 };
 
-const std::array<Trial::Fault, 20> Trial::kFaults = {{
+const std::array<Trial::Fault, 22> Trial::kFaults = {{
     {"kill", 0.6, [](Trial& trial, Node& node) { node.kill(), trial.restart_later(node); }},
     {"power cut", 0.6, [](Trial& trial, Node& node) { node.host().lose_power(), trial.restart_later(node); }},
-    {"wipe", 0.15, [](Trial& trial, Node& node) { node.wipe(), trial.restart_later(node); }},
+    {"wipe", 0.15, [](Trial& trial, Node& node) { node.wipe(), trial.restart_later(node); }, true},
     {"rollback", 0.2,
      [](Trial& trial, Node& node) {
        node.take_backup();
        trial.during_faults(trial.random_delay(), [&] { node.roll_back(), trial.restart_later(node); });
-     }},
-    {"damaged state", 0.15, [](Trial& trial, Node& node) { node.damage_state(), trial.restart_later(node); }},
+     },
+     true},
+    {"damaged state", 0.15, [](Trial& trial, Node& node) { node.damage_state(), trial.restart_later(node); }, true},
     {"changed source", 0.15,
      [](Trial& trial, Node& node) { node.kill(), node.change_a_source(), trial.restart_later(node); }},
     {"full disk", 0.25,
@@ -205,14 +238,17 @@ const std::array<Trial::Fault, 20> Trial::kFaults = {{
        node.hang_disk_until(std::min(trial.world_.queue.now() + 2 * trial.random_delay(), Time() + trial.fault_phase_));
      }},
     {"pause", 0.4, [](Trial& trial, Node& node) { trial.pause(node.host()); }},
-    {"successor", 0.25, [](Trial& trial, Node& node) { trial.start_successor(node); }},
+    {"successor", 0.25, [](Trial& trial, Node& node) { trial.start_successor(node); }, true},
+    {"sleeper", 0.15, [](Trial& trial, Node& node) { trial.start_sleeper(node); }, true},
+    {"reused address", 0.3, [](Trial& trial, Node& node) { trial.lend_address(node); }},
     {"stream reopened", 0.3, [](Trial&, Node& node) { node.reopen_a_stream(); }},
     {"stream aborted", 0.1, [](Trial&, Node& node) { node.abort_a_stream(); }},
-    {"clock jump", 0.25, [](Trial&, Node& node) { node.jump_clock(); }},
+    {"clock jump", 0.25, [](Trial& trial, Node& node) { trial.blur_ages(), node.jump_clock(); }},
     {"cut", 0.5, [](Trial& trial, Node&) { trial.cut_link(); }},
     {"path dies", 0.3, [](Trial& trial, Node&) { trial.any_path().is_dead = true; }},
     {"path flaps", 0.3, [](Trial& trial, Node&) { trial.flap(trial.any_path(), trial.random_delay() / 4, 21); }},
-    {"path lengthens", 0.3, [](Trial& trial, Node&) { trial.any_path().detour = trial.random_.up_to(30ms); }},
+    {"path lengthens", 0.3,
+     [](Trial& trial, Node&) { trial.blur_ages(), trial.any_path().detour = trial.random_.up_to(30ms); }},
     {"path narrows", 0.3, [](Trial& trial, Node&) { trial.any_path().mtu = 576 + trial.random_.below(1500); }},
     {"packet faults begin", 0.6, [](Trial& trial, Node&) { trial.change_packet_faults(); }},
     {"packet faults end", 0.2, [](Trial& trial, Node&) { trial.world_.wire.set_packet_faults({}); }},
