@@ -211,6 +211,11 @@ bool Channels::is_deaf(int peer) {
   return stream != nullptr && stream->sender_is_deaf();
 }
 
+bool Channels::hears(int peer) const {
+  const auto link = links_.find(peer);
+  return link != links_.end() && link->second.receiver && link->second.receiver->state() == StreamState::flowing;
+}
+
 bool Channels::refuse_newcomer(int peer, std::string_view reason) {
   std::unique_ptr<ReceiveStream>& stream = links_[peer].receiver;
   if (!stream || if_working(stream) || stream->status().error.value().code() != ErrorCode::peer_restarted) return false;

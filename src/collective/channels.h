@@ -62,6 +62,8 @@ class Channels {
 
   /// Whether the peer still sends, but hears nothing from here.
   bool is_deaf(int peer);
+  /// Whether the stream from the peer flows, whatever has become of the one to it.
+  bool hears(int peer) const;
 
   /// If another process has taken the peer's place, answers it from now on with this reason, and returns true.
   bool refuse_newcomer(int peer, std::string_view reason);

@@ -18,6 +18,9 @@ struct Environment {
   /// says the same, so it only helps to explain a failure.
   std::function<bool(const Address&, Time since)> was_refused;
   Witness* witness = nullptr;
+  /// Returns whether an address is this host's own, has refused a packet since the given time, and has a free port. No
+  /// firewall can make that so, and it needs no witness. It may be null.
+  std::function<bool(const Address&, Time since)> has_left_this_host;
   ChunkPool chunks;
   /// Counts the events of large transfers within this host. The next one is never far off, so it is worth polling for.
   uint64_t local_events = 0;

@@ -44,7 +44,7 @@ Membership::Membership(const Environment& environment, const GroupOptions& optio
                     slow_peers_.insert(peer);
                     slow_peers_timer_.fire_by(transport_.awake() + kSlowPeerCheck);
                   }},
-      neighbours_(roster_, options.trust_closed_ports ? environment.witness : nullptr,
+      neighbours_(roster_, options.trust_closed_ports ? &environment : nullptr,
                   {.on_notice =
                        [this](Input body) {
                          const auto header = take_header<Header>(body);

@@ -15,15 +15,17 @@ constexpr Duration kSilenceBeforeStall = 800ms;
 /// A neighbour whose stream still flows this long after its witness ended is alive.
 constexpr Duration kTimeToAcquit = 2s;
 constexpr Duration kWitnessCheck = 50ms;
+constexpr Duration kPortCheck = 200ms;
 /// At the end of a job all ranks leave within moments, so a gap is closed only after this time. A rank that has not
 /// answered across it by the same time again may have gone unnoticed, and the next one is adopted too.
 constexpr Duration kGapDelay = 250ms;
 
 }  // namespace
 
-Neighbours::Neighbours(const Roster& roster, Witness* witness, Callbacks callbacks)
+Neighbours::Neighbours(const Roster& roster, const Environment* proofs, Callbacks callbacks)
     : roster_(roster),
-      witness_(witness),
+      witness_(proofs != nullptr ? proofs->witness : nullptr),
+      has_left_this_host_(proofs != nullptr ? proofs->has_left_this_host : nullptr),
       callbacks_(std::move(callbacks)),
       channels_(roster, {.kind = "notices",
                          .urgent = true,
@@ -167,6 +169,7 @@ void Neighbours::check_all() {
   for (auto& [peer, neighbour] : neighbours_) {
     if (is_lingering_ || gone_.contains(peer)) continue;
     check_witness(peer, neighbour);
+    check_port(peer, neighbour);
     if (!neighbour.silent_since || gone_.contains(peer)) continue;
     const Time limit = *neighbour.silent_since + roster_.silence;
     roster_.transport.awake() < limit ? timer_.fire_by(limit) : callbacks_.on_silence(peer);
@@ -185,6 +188,22 @@ void Neighbours::check_witness(int peer, Neighbour& neighbour) {
   if (!is_heard || now < *neighbour.ended_since + kTimeToAcquit) return timer_.fire_by(now + kWitnessCheck);
   neighbour.ended_since.reset();
   witness_->acquit(*neighbour.card, roster_.members[peer]);
+}
+
+// A rank on this host may die before its witness has connected, or share only memory with this one.
+// One that is still heard is elsewhere, behind a NAT that has this host's address.
+void Neighbours::check_port(int peer, const Neighbour& neighbour) {
+  if (!has_left_this_host_ || !neighbour.silent_since || gone_.contains(peer)) return;
+  const Time now = roster_.transport.awake();
+  const Duration silence = now - *neighbour.silent_since;
+  const bool lives =
+      channels_.hears(peer) || channels_.is_deaf(peer) ||
+      (witness_ != nullptr && neighbour.card && witness_->sight_of(*neighbour.card) == Witness::Sight::connected);
+  if (!lives && silence >= kSilenceBeforeStall &&
+      has_left_this_host_(roster_.members[peer], roster_.transport.now() - silence)) {
+    return callbacks_.on_death(peer);
+  }
+  timer_.fire_by(now + kPortCheck);
 }
 
 void Neighbours::close_gaps() {

@@ -23,8 +23,8 @@ class Neighbours {
     std::function<void()> on_change;
   };
 
-  /// Without a witness, a death is only a silence.
-  Neighbours(const Roster& roster, Witness* witness, Callbacks callbacks);
+  /// Without the proofs of an environment, a death is only a silence.
+  Neighbours(const Roster& roster, const Environment* proofs, Callbacks callbacks);
 
   /// Makes a rank a neighbour, if it is none yet. It must do the same.
   void adopt(int peer);
@@ -71,11 +71,13 @@ class Neighbours {
   bool is_opening(int peer) { return channels_.status(peer).state == StreamState::opening; }
   void check_all();
   void check_witness(int peer, Neighbour& neighbour);
+  void check_port(int peer, const Neighbour& neighbour);
   void close_gaps();
   void close_gap(int direction);
 
   const Roster& roster_;
   Witness* witness_;
+  std::function<bool(const Address&, Time)> has_left_this_host_;
   Callbacks callbacks_;
   Channels channels_;
   DeadlineTimer timer_;
