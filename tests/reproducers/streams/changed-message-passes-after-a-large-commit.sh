@@ -2,7 +2,7 @@
 # S7: "After a seek back, each of the last 8,192 messages is checked before it is sent again." 1,000 messages are
 # committed at once. The receiver loses its state, and the restarted sender repeats them with a flush after each, but its
 # first message has changed. That one is handed over and acknowledged: a save keeps a sample of 144 places
-# (CursorFile::move_unwritten_to_page), and a flush skips the gaps. The control commits every 100 messages.
+# (CursorFile::move_unwritten_to_page), and a flush skipped the gaps. The control commits every 100 messages.
 # shellcheck source=tests/reproducers/streams/lib/common.sh
 . "$(dirname "$(realpath "$0")")/lib/common.sh"
 cat >sender.py <<'J'
@@ -21,6 +21,8 @@ try:
     verdict(True, "a changed message took the place of an acknowledged one, and its flush succeeded")
 except tt.DivergedError:
     verdict(False, "the changed message was refused")
+except tt.SeekRequestedError:
+    verdict(sender.seek_request.messages != 1000, f"the source must be proven at message {sender.seek_request.messages}")
 J
 cat >receiver.py <<'J'
 import sys, taketurns as tt
