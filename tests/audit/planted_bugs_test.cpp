@@ -216,7 +216,17 @@ burst = "100KB"
                                            "test.toml");
   taketurns::Run run = sim::play(scenario).run;
   EXPECT_THAT(audit_of(run).promises[1].breaches, testing::IsEmpty());
-  std::erase_if(run.logs[1], [](const LogEntry& entry) { return entry.kind == LogKind::sender_stalled; });
+  // The planted sender takes those answers for life, and never stalls again.
+  constexpr std::chrono::milliseconds kAfterThePause{1950};
+  WorkerLog& log = run.logs[1];
+  const auto stall = std::ranges::find(log, LogKind::sender_stalled, &LogEntry::kind);
+  ASSERT_NE(stall, log.end());
+  LogEntry flowing = *stall;
+  flowing.kind = LogKind::sender_flowing;
+  flowing.time = kAfterThePause;
+  log.insert(std::ranges::upper_bound(log, flowing.time, {}, &LogEntry::time), flowing);
+  std::erase_if(
+      log, [&](const LogEntry& entry) { return entry.kind == LogKind::sender_stalled && entry.time > kAfterThePause; });
   EXPECT_THAT(audit_of(run).promises[1].breaches, Contains(HasSubstr("flowing stream, 2.15s into a kill")));
 }
 

@@ -1,0 +1,37 @@
+# What the fixes of release 0.3 cost
+
+Release 0.2 (1d80f44) and 55fb92d ran in turn, three times each, on a quiet 32-core AMD EPYC virtual machine. Each cell lists the
+three runs in order. The fixes were timed together, so the causes in the last column come from reading the code. Later commits
+were not timed.
+
+| Measure | 0.2 | 0.3 | Likely cause |
+| --- | --- | --- | --- |
+| One stream, one lane, Gbit/s | 21.4, 17.4, 20.0 | 20.7, 19.2, 21.2 | No change |
+| One stream, 8 lanes, Gbit/s | 79.2, 80.5, 83.8 | 73.4, 71.5, 73.9 | Not found |
+| Round trip, event-driven, µs | 98, 125, 95 | 124, 106, 101 | No clear change |
+| Round trip, blocking, µs | 104, 136, 110 | 147, 137, 124 | Payloads are released on another thread |
+| The same, 99th percentile | 173, 208, 185 | 328, 312, 258 | The same |
+| `send` of 2 GiB on tmpfs, s | 2.22, 2.38, 2.03 | 2.49, 2.31, 2.37 | The digest, which runs at 11 GB/s where the CRC ran at 41 |
+| NCCL plugin, 4 KB, one lane, µs | 26, 27, 45 | 58, 44, 45 | A receive waits for its sender's confirmation |
+| The same, four lanes | 27, 28, 35 | 62, 46, 49 | The same |
+| NCCL plugin, 100 MB, one lane, Gbit/s | 13.5, 11.5, 11.3 | 5.2, 6.6, 4.8 | That, and every receive is copied once more |
+| The same, four lanes | 27.6, 23.3, 24.2 | 15.8, 12.8, 13.3 | The same |
+| NCCL plugin, 1 GB, one lane, Gbit/s | 13.5, 10.0, 9.9 | 4.6, 5.0, 4.4 | The same |
+| The same, four lanes | 25.0, 21.0, 24.5 | 13.9, 19.2, 9.3 | The same |
+| All-reduce between namespaces, 4 KB, ms | 0.29, 0.38, 0.26 | 0.36, 0.33, 0.39 | A collective ends only once it is delivered |
+| 1 MB | 2.2, 2.6, 2.2 | 2.4, 2.6, 2.9 | The same |
+| 25 MB | 28, 33, 28 | 31, 28, 34 | No clear change |
+| 100 MB | 110, 114, 93 | 115, 95, 120 | No clear change |
+| All-reduce on one host, 4 KB, ms | 0.069, 0.080, 0.068 | 0.102, 0.119, 0.097 | A collective ends only once it is delivered |
+| 1 MB | 0.45, 0.71, 0.54 | 0.74, 0.67, 0.73 | The same |
+| 25 MB | 11.8, 15.6, 9.6 | 12.3, 11.7, 12.3 | No clear change |
+| 100 MB | 39, 47, 38 | 38, 38, 41 | No change |
+| A small collective behind one of 200 MB, ms | 1.2, 1.2, 1.0 | 79, 86, 92 | Collectives end in the order of their calls |
+
+```sh
+taskset -c 0-15 build/bench/datapath/datapath_bench --mtu 9000 --rounds 3 --only lane throughput
+build/bench/datapath/datapath_bench --mtu 1500 --rounds 1 --only taketurns latency
+bench/nccl/compare.py build speed
+bench/collective/beside_gloo.py --rounds 1 --cores 2 --calls all_reduce      # and with --namespaces
+bench/collective/beside_gloo.py --rounds 1 --cores 2 --calls small_behind --sizes 2e8
+```
