@@ -15,6 +15,8 @@ No refusal counted as proof any more, although on one host the kernel can be ask
 ## Fix
 
 A silent neighbour at one of this host's addresses is dead if it has refused a packet and its UDP port can be bound.
+That also covers a rank that is adopted across a gap, because it went together with all those that watched it. On another
+host, such a rank still shows only after `silence`.
 
 ## Cost
 
@@ -22,7 +24,8 @@ The port is held for some microseconds, once. A rank that restarts in that momen
 
 ## Test
 
-`LocalJobs.NameARankThatIsKilledAtAnyMoment` and `LocalJobs.NameADeadRankWhereNoUdpGetsThrough`.
+`LocalJobs.NameARankThatIsKilledAtAnyMoment` and `LocalJobs.NameADeadRankWhereNoUdpGetsThrough`, and
+`LocalSetup.ARankThatDiesWithAllItsNeighboursIsNamed`.
 
 ## Tried and failed
 

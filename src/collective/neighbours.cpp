@@ -43,6 +43,7 @@ Neighbours::Neighbours(const Roster& roster, const Environment* proofs, Callback
 void Neighbours::greet(int peer) {
   neighbours_.emplace(peer, Neighbour{roster_.transport.awake()});
   channels_.open(peer);
+  if (roster_.attempt && has_left_this_host_) timer_.fire_by(roster_.transport.awake() + kSilenceBeforeStall);
   channels_.send(peer, encode_message(witness_ != nullptr ? witness_->card() : Witness::Card()));
   for (const Payload& notice : lasting_notices_) channels_.send(peer, notice);
 }
@@ -193,9 +194,12 @@ void Neighbours::check_witness(int peer, Neighbour& neighbour) {
 // A rank on this host may die before its witness has connected, or share only memory with this one.
 // One that is still heard is elsewhere, behind a NAT that has this host's address.
 void Neighbours::check_port(int peer, const Neighbour& neighbour) {
-  if (!has_left_this_host_ || !neighbour.silent_since || gone_.contains(peer)) return;
+  if (!has_left_this_host_ || gone_.contains(peer)) return;
+  // One that was adopted across a gap need not answer, but it had its port open when the group formed.
+  const bool is_sought = roster_.attempt && !neighbour.is_expected;
+  if (!neighbour.silent_since && !is_sought) return;
   const Time now = roster_.transport.awake();
-  const Duration silence = now - *neighbour.silent_since;
+  const Duration silence = now - neighbour.silent_since.value_or(neighbour.adopted);
   const bool lives =
       channels_.hears(peer) || channels_.is_deaf(peer) ||
       (witness_ != nullptr && neighbour.card && witness_->sight_of(*neighbour.card) == Witness::Sight::connected);

@@ -1,11 +1,13 @@
 // Links that are slow to form, never form, or are too small for all the frames of one moment.
 #include <fstream>
+#include <list>
 
 #include "processes.h"
 #include "runtime/test_bytes.h"
 #include "runtime/unix_socket.h"
 #include "support/temporary_folder.h"
 #include "taketurns/endpoint.h"
+#include "taketurns/group.h"
 
 namespace taketurns {
 namespace {
@@ -73,6 +75,29 @@ TEST_F(LocalSetup, FallsBackToUdpWithinASecondAndWarns) {
   from.wait_until([&] { return sender.status().state != StreamState::opening; }, 60s);
   EXPECT_EQ(sender.status().state, StreamState::flowing);
   EXPECT_THAT(from.statistics().warnings, testing::Contains(testing::HasSubstr("has not accepted")));
+}
+
+// Only the ranks a power of two away watch rank 3, and they die with it.
+TEST_F(LocalSetup, ARankThatDiesWithAllItsNeighboursIsNamed) {
+  constexpr int kRanks = 6;
+  std::vector<Address> members(kRanks);
+  for (int rank = 0; rank < kRanks; ++rank) members[rank] = loopback(kPort + rank);
+  const Inherited<std::atomic<int>> joined;
+  std::list<Process> ranks;
+  for (int rank = 0; rank < kRanks; ++rank) {
+    ranks.emplace_back([&] {
+      Group group(GroupEndpoint({options(members[rank])}), {.rank = rank, .members = members});
+      group.barrier().wait();
+      joined->fetch_add(1);
+      if (rank != 0) pause();
+      std::byte value[1];
+      const Operation receive = group.receive(value, 3);
+      _exit(receive.wait_for(20s) && receive.error().value().code() == ErrorCode::peer_silent ? 0 : 1);
+    });
+  }
+  ASSERT_TRUE(eventually([&] { return joined->load() == kRanks; }));
+  for (auto process = std::next(ranks.begin()); process != ranks.end(); ++process) process->signal(SIGKILL);
+  EXPECT_EQ(ranks.front().join(), 0);
 }
 
 // The clock all but stands still, so no frame is ever repeated.
