@@ -164,7 +164,7 @@ class Stream {
   /// which is zero once it has. Both ends then stall and fail as they would for the state folder.
   virtual void report_disk_wait(Duration /*time*/) {}
   /// Call this around each wait in which a thread blocks on the stream. If applications then wait for each other, the
-  /// stream stalls, and fails at its timeout.
+  /// stream shows as stalled.
   virtual void set_blocked(bool /*blocked*/) {}
 };
 
@@ -188,8 +188,9 @@ class SendStream : public Stream {
   /// until more is queued, the stream then fails at its timeout. Otherwise it would only show as stalled.
   virtual void set_flushing(bool /*flushing*/) {}
   /// Says that the application waits for handed_over() to grow before it queues more. Returns for how long the
-  /// receiving application has taken nothing, or zero if a disk or the network is to blame.
-  virtual Duration note_full_queue() { return {}; }
+  /// receiving application has taken nothing, or zero if a disk or the network is to blame. `has_grown` says that its
+  /// limit has been raised for such a wait already, so that a deadlock fails the stream.
+  virtual Duration note_full_queue(bool /*has_grown*/) { return {}; }
 
   /// On a seekable stream: where the receiver stands, if that is outside what was queued. The queue has then been
   /// dropped, and send() and finish() throw Error(invalid_argument) until seek() is called. During a long repair it may

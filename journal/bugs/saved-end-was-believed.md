@@ -23,8 +23,9 @@ timeout, toward the saved name, without the mark, and with the same count of mes
 
 ## Cost
 
-A rerun whose receiver is gone takes the whole timeout instead of 1 s. State format 1 names no receiver, so such a
-sender must hear its receiver once. Only the last receiver is remembered.
+A rerun whose receiver is gone takes the whole timeout instead of 1 s, or 10 s if the stream has no timeout. State
+format 1 names no receiver, so the first name that is used after the upgrade is taken for it. Only the last receiver is
+remembered.
 
 ## Test
 

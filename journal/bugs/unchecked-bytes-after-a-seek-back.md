@@ -19,16 +19,15 @@ only as it sent it, so `queued()` had no digest, and passed for the saved cursor
 The sender saves the ends of its last 8,192 messages. A message below the saved cursor is digested when it is queued,
 and sent only once it has matched a saved place.
 
-The history is bounded, so it can have gaps: before those 8,192 messages, and where one save covered more than 144.
-There the sender holds messages back for as long as the application keeps queueing. If the application flushes, or
-queues nothing for 0.5 s, it is asked to seek to the saved cursor, which proves its source, and then back again. A
-stream from state format 1 is spared that, since its program may not compute the old digest. Its messages are then sent
-unchecked.
+The next place may be far off: before those 8,192 messages, where one save covered more than 144, or if the bytes are
+now split differently. The sender then holds messages back for as long as the application keeps queueing. If the
+application flushes, or queues nothing for 0.5 s, it is asked to seek to the saved cursor, which proves its source, and
+then back again.
 
 ## Cost
 
-A save writes up to 4 KB instead of 128 bytes, and a state file grows to at most 1 MiB. A repair that splits the bytes
-differently cannot flush in the middle of an old message.
+A save writes up to 4 KB instead of 128 bytes, and a state file grows to at most 1 MiB. A long repair can cost one more
+pass over the source. The proof is only as good as the digest that the application passes to `seek()`.
 
 ## Test
 

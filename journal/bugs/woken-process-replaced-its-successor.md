@@ -21,8 +21,10 @@ newcomer that has been frozen wait 1 s for the holder.
 
 ## Cost
 
-A jump of the monotonic clock counts as a freeze. It can fence a newcomer that has an empty disk, which reopening
-clears. If the issuer restarts and the holder stays away for over 1 s, an older process can still take over.
+An older newcomer that has noticed no freeze may be a standby, so it is admitted once the holder has been silent for
+half the timeout. A freeze of under a second can go unnoticed. A jump of the monotonic clock counts as a freeze, and can
+fence a newcomer that has an empty disk, which reopening clears. If the issuer restarts and the holder stays away for
+over 1 s, an older process can still take over.
 
 ## Test
 

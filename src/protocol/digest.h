@@ -7,6 +7,9 @@
 
 namespace taketurns {
 
+/// Every fingerprint is below this, and only one CRC in 4,096 is. So a cursor nearly always shows which it holds.
+inline constexpr uint64_t kFingerprintLimit = uint64_t{1} << 52;
+
 /// Continues a CRC-64/XZ, which starts at zero.
 inline uint64_t extend_crc(uint64_t crc, ByteSpan bytes) {
   return crc64_ecma_refl(crc, reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size());

@@ -31,6 +31,7 @@ class Fence {
   bool is_foreign(const Credentials& peer) const;
   /// The admitted peer had this age when it got a frame that was first sent at `sent`.
   void note_holders_age(Time sent, Duration age);
+  void forget_holders_age() { holder_opened_.reset(); }
 
   /// Takes the epoch that the peer has issued to this incarnation.
   void adopt_epoch(uint64_t epoch);

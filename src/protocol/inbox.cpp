@@ -214,7 +214,7 @@ bool Inbox::admit(InboxTable& session, const Offer& offer) {
   // One new sender must get its Answer before another may replace it, or two would replace each other for ever.
   const bool answer_pending = session_ != nullptr && settled_epoch() != own.peer_epoch;
   if (answer_pending && offer.credentials.incarnation != own.peer_incarnation) return reject(not_now);
-  const Fence::Verdict verdict = fence_.admit(offer.credentials, durable_ ? 0 : ephemeral_epoch_);
+  const Fence::Verdict verdict = admit_peer(offer.credentials, durable_ ? 0 : ephemeral_epoch_);
   if (!durable_) ephemeral_epoch_ = std::max(ephemeral_epoch_, own.peer_epoch);
   if (verdict == Fence::Verdict::superseded) fail_as_superseded();
   if (verdict == Fence::Verdict::peer_is_superseded) return reset(ErrorCode::fenced, "a later sender has taken over");

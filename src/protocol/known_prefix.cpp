@@ -2,12 +2,6 @@
 
 namespace taketurns {
 
-bool KnownPrefix::knows_next_message() const {
-  const size_t next = history_->first_beyond(passed_);
-  const Ring<Cursor>& places = history_->places();
-  return next > 0 && next < places.size() && places[next].messages == places[next - 1].messages + 1;
-}
-
 void KnownPrefix::start_at(const Cursor& base) {
   passed_ = base.bytes;
   check_base(base);

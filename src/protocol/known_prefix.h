@@ -20,9 +20,6 @@ class KnownPrefix {
   bool must_check(uint64_t start) const { return holds_back_ && (start < end_.bytes || end_.ended); }
   /// Whether the bytes up to here may be sent.
   bool lets_pass(uint64_t bytes) const { return !holds_back_ || passed_ >= std::min(bytes, end_.bytes); }
-  /// Whether the next place to check at ends the very message that was being queued, when it was first sent. If not,
-  /// the history has a gap there, and the place may be any distance away.
-  bool knows_next_message() const;
 
   /// The queue now starts at `base`.
   void start_at(const Cursor& base);

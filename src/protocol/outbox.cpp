@@ -84,16 +84,17 @@ void Outbox::enqueue(Payload message, bool is_end) {
   }
   // An application that sends again after being idle may know that the peer is back, so reconnect at once.
   if (queue_.unreceived() == Bytes()) flow_.connect_soon();
-  if (!queue_.has_unsent() || queue_.is_held_back()) note_progress();
+  if (!queue_.has_unsent()) note_progress();
   last_queued_at_ = context_.clock.awake();
   mutual_wait_ = Impasse::Kind::none;
+  is_full_after_growing_ = false;
   sends_while_blocked_ |= blocked_threads_ > 0;
   if (handed_over() >= queue_.end().messages) unread_since_ = context_.clock.awake();
   if (heartbeat_slack_ > Duration{}) request_timer_.set_by(context_.clock.now() + kHeartbeat);
   queue_.push(std::move(message), is_end);
   if (is_resting()) request_soon();
   if (is_replaying()) reconcile();
-  if ((is_replaying() || queue_.is_held_back()) && !is_over()) {
+  if (is_replaying() && !is_over()) {
     watch_wait();
     request_soon();
   }
@@ -101,19 +102,21 @@ void Outbox::enqueue(Payload message, bool is_end) {
   flow_.on_data_ready(*this);
 }
 
-Duration Outbox::note_full_queue() {
+Duration Outbox::note_full_queue(bool has_grown) {
+  is_full_after_growing_ = has_grown;
   return state_ == StreamState::stalled || is_slow_save(peer_waiting()) ? Duration{}
                                                                         : context_.clock.awake() - unread_since_;
 }
 
-void Outbox::seek(const Cursor& place) {
+void Outbox::seek(const Cursor& given) {
   throw_if_failed();
   if (!seek_request_) refuse("no seek has been requested");
+  Cursor place = given;
+  if (digest_kind_ == DigestKind::crc64) place.digest = context_.crc_bridge->crc_for(given.digest);
   if (place != *seek_request_) return diverge(*seek_request_);
   seek_request_.reset();
   queue_.reset(place);
   queue_.known_prefix().extend_to(start_, place);
-  is_source_proven_ |= !is_before(place, queue_.known_prefix().end());
   replayed_.clear();
   last_verified_commit_.reset();
   acknowledged_ = std::min(acknowledged_, place, is_before);
@@ -172,7 +175,7 @@ void Outbox::on_frame(const Answer& answer) {
 }
 
 bool Outbox::admit(const Answer& answer) {
-  switch (fence_.admit(answer.credentials)) {
+  switch (admit_peer(answer.credentials)) {
     case Fence::Verdict::admitted:
       if (offered_at_) fence_.note_holders_age(*offered_at_, answer.age_at_offer);
       return true;

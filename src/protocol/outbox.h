@@ -28,9 +28,9 @@ class Outbox final : public SendStream, public StreamEnd {
   uint64_t handed_over() const override { return std::max(handed_over_, queue_.base().messages); }
   Bytes unreceived() const override { return queue_.unreceived(); }
   void set_flushing(bool flushing) override { is_flushing_ = flushing; }
-  Duration note_full_queue() override;
+  Duration note_full_queue(bool has_grown) override;
   std::optional<Cursor> seek_request() const override { return seek_request_; }
-  void seek(const Cursor& place) override;
+  void seek(const Cursor& given) override;
 
   bool urgent() const { return urgent_; }
   const Binding& binding() const { return binding_; }
@@ -71,6 +71,7 @@ class Outbox final : public SendStream, public StreamEnd {
   void finish_alone() override;
   bool is_blocked() const override { return queue_.blocked_since().has_value(); }
   Impasse impasse() const override;
+  bool is_hopeless(Impasse::Kind kind) const override;
 
   /// The position that this or an earlier incarnation saved as acknowledged. The queue may not have reached it yet, and
   /// may turn out to hold other bytes.
@@ -79,6 +80,8 @@ class Outbox final : public SendStream, public StreamEnd {
   bool is_replaying() const { return attachment_ == Attachment::answered && !seek_request_; }
   /// Whether the saved peer was reached by the name that this incarnation was opened with.
   bool knows_receiver() const;
+  /// State format 1 named no receiver, so the first that is named after it is taken for the same.
+  bool has_another_receiver() const { return known_peer_.receiver_name != 0 && !knows_receiver(); }
   /// Whether a receiver has acknowledged the end to this very incarnation.
   bool has_delivered_end() const { return saved().ended && last_verified_commit_ && last_verified_commit_->ended; }
 
@@ -118,7 +121,7 @@ class Outbox final : public SendStream, public StreamEnd {
   void request_soon();
   void request_early_if_blocked();
   void linger();
-  void cross_gap_if_idle();
+  void prove_source_if_idle();
   void watch_for_impasse(const Status& status, uint64_t handed_over);
   Offer offer() const;
   Progress progress() const;
@@ -133,7 +136,9 @@ class Outbox final : public SendStream, public StreamEnd {
   Cursor acknowledged_;                         // This covers a queued message only if that very message was committed.
   CommitHistory replayed_;                      // The ends of messages that were let go before they could be verified.
   uint64_t handed_over_ = 0;
-  bool is_source_proven_ = false;  // The application has sought to the end of what was delivered.
+  // For the present repair, the application has been asked to seek to the end of what was delivered. The stream cannot
+  // go on unless it does.
+  bool has_asked_for_proof_ = false;
 
   uint64_t responder_ = 0;  // The identity of the endpoint that answered last.
   Binding binding_;
@@ -159,6 +164,7 @@ class Outbox final : public SendStream, public StreamEnd {
   Impasse::Kind mutual_wait_ = Impasse::Kind::none;
   Time mutual_wait_began_;
   Time mutual_wait_expires_;
+  bool is_full_after_growing_ = false;
   bool sends_while_blocked_ = false;  // The application has another thread, which may end a wait for a commit.
 };
 

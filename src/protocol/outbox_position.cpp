@@ -19,8 +19,7 @@ bool falls_short_of(const Cursor& a, const Cursor& b) { return is_before(a, b) &
 }  // namespace
 
 Cursor Outbox::acknowledged_at_opening() const {
-  // State format 1 named no receiver.
-  if (is_in_doubt_ || (known_peer_.receiver_name != 0 && !knows_receiver())) return {};
+  if (is_in_doubt_ || has_another_receiver()) return {};
   if (!is_before(start_, saved())) return saved();
   const std::optional<Cursor> remembered = file_.history().last_within(start_.messages);
   return remembered.value_or(start_) == start_ ? start_ : Cursor{};
@@ -83,6 +82,7 @@ void Outbox::align() {
 }
 
 void Outbox::request_seek(const Cursor& place) {
+  show_digest(place);
   seek_request_ = place;
   queue_.reset(queue_.base());
   notify();
@@ -116,7 +116,7 @@ void Outbox::reconcile() {
   on_saved();
 }
 
-// Verifies the receiver's position if the queue reaches it. Returns false if the Answer is of no more use.
+// Verifies the receiver's position if the queue reaches it. Returns false if the stream has diverged.
 bool Outbox::verify_position() {
   const Cursor place = answer_.held;
   const bool is_reached = queue_.digested() >= place.messages;
@@ -125,14 +125,7 @@ bool Outbox::verify_position() {
     attachment_ = Attachment::verified;
     return true;
   }
-  if (is_reached && saved().bytes == 0 && queue_.matches_as_crc(place)) {
-    // Both ends resume from cursors of state format 1, without the folders that would say so. The next Offer says it.
-    digest_kind_ = DigestKind::crc64;
-    queue_.switch_to_crc();
-    on_new_session();
-  } else {
-    diverge(place);
-  }
+  diverge(place);
   return false;
 }
 
@@ -140,6 +133,7 @@ void Outbox::save_verified_commit() {
   const Cursor before = file_.wanted().cursor;
   if (falls_short_of(verified_commit_, before)) return;
   is_in_doubt_ = false;
+  if (!falls_short_of(verified_commit_, queue_.known_prefix().end())) has_asked_for_proof_ = false;
   // Each message can then be checked as soon as it is queued again.
   const auto remember = [&](const Cursor& place) {
     if (is_before(before, place) && is_before(place, verified_commit_)) file_.remember(place);
@@ -159,7 +153,8 @@ void Outbox::check_replay(const Cursor& commit) {
     return;
   if (commit.messages <= verified_commit_.messages) return;
   if (commit != *own) return diverge(commit);
-  last_verified_commit_ = verified_commit_ = commit;
+  verified_commit_ = commit;
+  last_verified_commit_ = std::max(last_verified_commit_.value_or(commit), commit, is_before);
   save_verified_commit();
   on_saved();
 }
@@ -211,7 +206,7 @@ void Outbox::on_saved() {
 
 // Without a word from the receiver, a saved end counts only for the very same messages, toward the very same peer.
 bool Outbox::needs_no_peer() const {
-  return has_delivered_end() || (saved().ended && queue_.end() == saved() && knows_receiver() && !is_in_doubt_ &&
+  return has_delivered_end() || (saved().ended && queue_.end() == saved() && !has_another_receiver() && !is_in_doubt_ &&
                                  !(refusal_ && label_ != 0) && !seek_request_);
 }
 
@@ -219,6 +214,8 @@ void Outbox::finish_alone() {
   if (!has_delivered_end()) {
     queue_.reset(saved());
     acknowledged_ = saved();
+    known_peer_.receiver_name = flow_.peer_name();
+    save(saved());
     context_.events.record(LogLevel::warning, EventKind::stream, peer(), [this] {
       return fmt::format("stream \"{}\" was delivered in an earlier run, but no receiver has confirmed it now", name_);
     });
@@ -227,11 +224,8 @@ void Outbox::finish_alone() {
 }
 
 void Outbox::diverge(const Cursor& place) {
-  const std::string_view hint = digest_kind_ == DigestKind::crc64
-                                    ? ". It began under an earlier release, so a digest for it must be a CRC-64/XZ"
-                                    : "";
   fail(ErrorCode::diverged,
-       fmt::format("the sender's first {} bytes are not the ones that the stream has carried{}", place.bytes, hint));
+       fmt::format("the sender's first {} bytes are not the ones that the stream has carried", place.bytes));
 }
 
 }  // namespace taketurns

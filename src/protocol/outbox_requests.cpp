@@ -73,7 +73,7 @@ void Outbox::request_soon() {
 
 void Outbox::send_request() {
   early_request_timer_.cancel();
-  cross_gap_if_idle();
+  prove_source_if_idle();
   report_to_burst();
   linger();
   if (is_over() && !telling_until_) return;
@@ -112,19 +112,19 @@ void Outbox::linger() {
   start_telling(timeout_);
 }
 
-// The history keeps only the latest messages. Before those, an application that waits could never queue enough to be
-// checked. So it is asked to seek to the end of what was delivered, which proves its source, and then back again.
-void Outbox::cross_gap_if_idle() {
-  if (!is_verified() || !queue_.is_held_back() || queue_.known_prefix().knows_next_message()) return;
-  // A program cannot be expected to compute the digest of a stream from state format 1.
-  const bool needs_proof = !is_source_proven_ && digest_kind_ == DigestKind::fingerprint;
-  if (!is_source_proven_ && !is_flushing_ && context_.clock.awake() - last_queued_at_ < kIdleAfter) return;
-  if (needs_proof) {
+// A message is held back until the queue reaches a place of the history. That is far off before the latest messages, or
+// if they are now split differently, and an application that waits would never get there. So it is asked to seek to the
+// end of what was delivered, which proves its source, and then back again.
+void Outbox::prove_source_if_idle() {
+  if (!is_verified() || !queue_.is_held_back()) return;
+  if (has_asked_for_proof_) {
+    queue_.known_prefix().skip_gap();
+    flow_.on_data_ready(*this);
+  } else if (is_flushing_ || context_.clock.awake() - last_queued_at_ >= kIdleAfter) {
+    has_asked_for_proof_ = true;
     request_seek(queue_.known_prefix().end());
-    return rebind();
+    rebind();
   }
-  queue_.known_prefix().skip_gap();
-  flow_.on_data_ready(*this);
 }
 
 Offer Outbox::offer() const {
@@ -170,7 +170,6 @@ FrameWriter Outbox::last_words() const {
 Waiting::For Outbox::obstacle() const {
   if (is_replaying() && queue_.end().messages > acknowledged_.messages) return Waiting::For::application;
   if (!is_verified()) return Waiting::For::nothing;
-  if (queue_.is_held_back() && queue_.known_prefix().knows_next_message()) return Waiting::For::application;
   return queue_.lacks_credit(credit_) ? Waiting::For::credit : Waiting::For::nothing;
 }
 
@@ -180,6 +179,12 @@ Impasse Outbox::impasse() const {
   const Time now = context_.clock.awake();
   if (mutual_wait_ == Impasse::Kind::none || now >= mutual_wait_expires_ || is_over()) return {};
   return {mutual_wait_, now - mutual_wait_began_};
+}
+
+// Another thread, or a deadline, may end any other wait of the applications for each other. So those only show.
+bool Outbox::is_hopeless(Impasse::Kind kind) const {
+  if (kind == Impasse::Kind::sender_is_behind) return is_flushing_;
+  return kind == Impasse::Kind::all_are_sending && is_full_after_growing_;
 }
 
 void Outbox::watch_for_impasse(const Status& status, uint64_t handed_over) {

@@ -33,23 +33,12 @@ void SendQueue::reset(const Cursor& start) {
   next_ = digested_ = {start.messages};
   digest_ = start.digest;
   unreceived_ = {};
-  base_as_crc_ = function_ && function_.kind != DigestKind::crc64 ? std::optional(start.digest) : std::nullopt;
   known_.start_at(start);
-}
-
-bool SendQueue::matches_as_crc(const Cursor& place) const {
-  if (!base_as_crc_) return false;
-  Cursor own = before(place.messages);
-  own.digest = *base_as_crc_;
-  for (uint64_t message = base_.messages; message < place.messages; ++message) {
-    own.digest = extend_crc(own.digest, bytes_of(message));
-  }
-  return own == place;
 }
 
 void SendQueue::switch_to_crc() {
   function_.kind = DigestKind::crc64;
-  digest_ = base_.digest = std::exchange(base_as_crc_, std::nullopt).value_or(base_.digest);
+  digest_ = base_.digest;
   digest_until(std::exchange(digested_, {base_.messages}));
 }
 
@@ -71,7 +60,6 @@ void SendQueue::release_before(uint64_t message) {
     pins_.wait_for(base_.messages, base_.messages + 1);
     const Queued released = messages_.pop_front();
     base_ = released.end;
-    if (base_as_crc_) base_as_crc_ = extend_crc(*base_as_crc_, released.payload.bytes);
     losses_in_a_row_ = 0;
     unreceived_ -= Bytes(released.unreceived);  // The commit has overtaken the Ack of these bytes.
     received_ += Bytes(released.unreceived);
@@ -97,7 +85,6 @@ void SendQueue::take(const Fragment& fragment) {
     if (lost.length == 0) lost_.pop_front();
     return;
   }
-  base_as_crc_.reset();
   // The digest runs ahead in steps that are long enough to be fast, and short enough to stay in the cache for the
   // cipher.
   constexpr uint64_t kDigestStep = 32 << 10;

@@ -40,8 +40,6 @@ class SendQueue {
 
   void push(Payload payload, bool is_end);
   void reset(const Cursor& start);
-  /// Whether the digest before `place`, a message that has been digested, would be that place's as a CRC.
-  bool matches_as_crc(const Cursor& place) const;
   /// Makes every digest a CRC. Nothing may have been sent.
   void switch_to_crc();
   /// Sends from `message` on, which may not have been queued yet. Earlier ones are only digested.
@@ -110,7 +108,6 @@ class SendQueue {
   uint64_t digest_ = 0;
   Bytes unreceived_;
   Bytes received_;
-  std::optional<uint64_t> base_as_crc_;  // The base's digest as a CRC. It is kept until something is sent.
   Pins pins_;  // This is destroyed first, so that it waits for tasks before the messages are freed.
 };
 

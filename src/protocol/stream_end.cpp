@@ -12,6 +12,8 @@ namespace {
 // How often a waiting end checks whether its wait has become a stall.
 constexpr Duration kWaitCheckInterval = std::chrono::milliseconds(100);
 
+constexpr Duration kLongestWaitAlone = std::chrono::seconds(10);
+
 // Checks the options, and returns the disk that they call for.
 Disk* disk_for(Context& context, const std::string& name, const StreamOptions& options) {
   const auto require = [&](bool condition, std::string_view cause) {
@@ -34,6 +36,12 @@ Cursor resume_position(const std::string& name, const std::optional<Cursor>& giv
               fmt::format("cannot open stream \"{}\": the cursor to resume from has no digest. Save one from "
                           "acknowledged(), from a received message, or from queued() after a flush",
                           name));
+}
+
+DigestKind digest_kind_at(const Cursor& start, const SavedState& saved) {
+  if (start.digest >= kFingerprintLimit) return DigestKind::crc64;
+  // A stream without bytes has no digest to keep.
+  return saved.cursor.bytes > 0 ? saved.digest_kind : DigestKind::fingerprint;
 }
 
 std::string_view cause_of(Impasse::Kind kind) {
@@ -78,8 +86,7 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
       start_(resume_position(name_, options.resume_from, file_.saved().cursor)),
       fence_(new_incarnation(context.platform.crypto, file_.saved(), durable_), context.clock),
       known_peer_(file_.saved().peer),
-      // A stream without bytes has no digest to keep.
-      digest_kind_(start_.bytes + file_.saved().cursor.bytes > 0 ? file_.saved().digest_kind : DigestKind::fingerprint),
+      digest_kind_(digest_kind_at(start_, file_.saved())),
       is_in_doubt_(file_.saved().is_in_doubt),
       peer_role_(role == "sender" ? "receiver" : "sender"),
       last_heard_(context.clock.awake()),
@@ -90,7 +97,12 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
         // The copy keeps the callback alive while it destroys this stream.
         if (has_callback_) context_.call_application(*std::shared_ptr(action));
       }) {
+  show_digest(start_);
   watchdog_.set_now();
+}
+
+void StreamEnd::show_digest(const Cursor& place) {
+  if (digest_kind_ == DigestKind::crc64) shown_digests_[place == start_] = context_.crc_bridge->show(place.digest);
 }
 
 StreamEnd::~StreamEnd() {
@@ -229,6 +241,14 @@ void StreamEnd::fail_with_endpoint(const Error& cause) noexcept {
   if (observer_) observer_();  // The observer is called directly, since timers may never run again.
 }
 
+Fence::Verdict StreamEnd::admit_peer(const Credentials& peer, uint64_t floor) {
+  if (!peer.was_frozen && fence_.is_superseded(peer)) {
+    if (silence() < timeout_ / 2) return Fence::Verdict::peer_is_stale;
+    fence_.forget_holders_age();
+  }
+  return fence_.admit(peer, floor);
+}
+
 void StreamEnd::fail_as_superseded() { fail(ErrorCode::fenced, "a later incarnation of this end has taken over"); }
 
 void StreamEnd::throw_if_failed() const {
@@ -327,10 +347,11 @@ void StreamEnd::watch() {
 }
 
 void StreamEnd::fail_at_timeout() {
-  // The sender fails both ends at an impasse. One that is behind may still catch up, unless it waits for the receiver.
-  const Impasse stuck = peer_role_ == "receiver" ? impasse() : Impasse{};
+  // A saved end is relied on at the timeout, so a stream that has none needs a limit of its own.
+  if (timeout_ >= kForever && !is_over() && silence() >= kLongestWaitAlone && needs_no_peer()) return finish_alone();
+  const Impasse stuck = impasse();
   const bool is_behind = stuck.kind == Impasse::Kind::sender_is_behind;
-  const Duration stuck_for = is_behind && !is_flushing_ ? Duration{} : stuck.time;
+  const Duration stuck_for = is_hopeless(stuck.kind) ? stuck.time : Duration{};
   if (is_over() || std::max({silence(), own_disk_wait(), peer_disk_wait(), stuck_for}) < timeout_) return;
   if (needs_no_peer()) return finish_alone();
   const std::string time = to_string(timeout_);

@@ -48,6 +48,8 @@ class StreamEnd : private SessionWatch::Member {
   /// Whether heartbeats pass, but data does not.
   virtual bool is_blocked() const { return false; }
   virtual Impasse impasse() const = 0;
+  /// Whether this end should fail the stream once such an impasse has lasted for the timeout.
+  virtual bool is_hopeless(Impasse::Kind /*kind*/) const { return false; }
   /// What blocks this end, apart from its disk.
   virtual Waiting::For obstacle() const = 0;
 
@@ -66,6 +68,8 @@ class StreamEnd : private SessionWatch::Member {
   /// The Reset that the peer should get, if it should get one.
   std::optional<Reset> reset_for(const Binding& binding) const;
 
+  /// The application may compare this cursor with a digest of its own. See CrcBridge.
+  void show_digest(const Cursor& place);
   void notify();
   /// Restarts the timing of a wait for the application or for credit.
   void note_progress() { last_progress_ = context_.clock.awake(); }
@@ -92,6 +96,8 @@ class StreamEnd : private SessionWatch::Member {
   void stop_telling();
   void fail(ErrorCode code, std::string_view cause);
   void fail(const Reset& reset);
+  /// As Fence::admit(), but an older peer that has never slept is a standby, which may take over from a silent holder.
+  Fence::Verdict admit_peer(const Credentials& peer, uint64_t floor = 0);
   void fail_as_superseded();
   void throw_if_failed() const;
   [[noreturn]] void refuse(std::string_view cause) const;
@@ -141,6 +147,7 @@ class StreamEnd : private SessionWatch::Member {
   void fail_at_timeout();
 
   const std::string_view peer_role_;
+  std::array<std::shared_ptr<const void>, 2> shown_digests_;  // The latest one, and the start's.
   std::optional<Error> error_;
   std::optional<std::string> reason_for_peer_;
   Time last_heard_;

@@ -88,7 +88,7 @@ class ApplicationTransport::SendEnd final : public End<SendStream> {
   void set_flushing(bool flushing) override {
     transport_.change([&] { stream_->set_flushing(flushing); });
   }
-  Duration note_full_queue() override { return stream_->note_full_queue(); }
+  Duration note_full_queue(bool has_grown) override { return stream_->note_full_queue(has_grown); }
   std::optional<Cursor> seek_request() const override { return stream_->seek_request(); }
   void seek(const Cursor& place) override {
     transport_.change([&] { stream_->seek(place); });

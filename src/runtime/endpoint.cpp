@@ -83,8 +83,8 @@ void Endpoint::declare_burst(Bytes size) {
 }
 
 uint64_t Endpoint::extend_digest(uint64_t digest, std::span<const std::byte> bytes) const {
-  Access(reactor(), Access::read).transport();  // Throws once closed.
-  return make_system_crypto()->extend_digest(digest, bytes);
+  const auto bridge = dynamic_cast<Core&>(Access(reactor(), Access::read).transport()).crc_bridge();
+  return bridge->extend(*make_system_crypto(), digest, bytes);
 }
 
 Statistics Endpoint::statistics() const { return Access(reactor(), Access::read).statistics(); }

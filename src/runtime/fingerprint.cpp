@@ -4,18 +4,20 @@
 
 #include <cstring>
 
+#include "protocol/digest.h"
+
 namespace taketurns {
 namespace {
 
-// These three were drawn at random, and saved cursors depend on them. GMP is three times as fast below 2^62.
-constexpr uint64_t kPrime = 0x3d3c'45fb'4491'648b;
-constexpr uint64_t kOffset = 0x090a'd592'9d42'971a;  // With this, zeros at the stream's start count too.
-constexpr uint64_t kScale = 0x0a0a'4a7e'674a'3a8a;   // With this, a fingerprint's own complement does not cancel it.
-constexpr uint64_t kInverseOf256 = 0x34dd'0869'ea31'83cc;
+// These three were drawn at random, and saved cursors depend on them.
+constexpr uint64_t kPrime = 0xe'b3b5'd686'fa23;
+constexpr uint64_t kOffset = 0xe'148f'e141'd15d;  // With this, zeros at the stream's start count too.
+constexpr uint64_t kScale = 0xa'dfff'9ee0'e79d;   // With this, a fingerprint's own complement does not cancel it.
+constexpr uint64_t kInverseOf256 = 0x6'b822'1b0b'b052;
 
 constexpr uint64_t multiply(uint64_t a, uint64_t b) { return static_cast<__uint128_t>(a) * b % kPrime; }
 static_assert(multiply(kInverseOf256, 256) == 1);
-static_assert(GMP_NUMB_BITS == 64);
+static_assert(GMP_NUMB_BITS == 64 && kPrime < kFingerprintLimit);
 
 // Appends `length` bytes, whose value as a little-endian number is `value`. Dividing by 256 for each byte gives later
 // bytes the higher places, without knowing how many came before.

@@ -45,9 +45,11 @@ bool SendCalls::is_ready_for(Bytes size) {
   while (costs_.size() > last_queued_.messages - handed_over) total_cost_ -= costs_.pop_front();
   const Bytes needed = total_cost_ + cost_of(size);
   if (stream_.seek_request() || costs_.empty() || needed <= queue_limit_) return true;
-  if (stream_.note_full_queue() >= kGrowAfter) queue_limit_ = grown_limit_;
-  // A stream that waits for old messages to check its queue against can send nothing until it has them.
-  return needed <= queue_limit_ || stream_.status().waiting.what == Waiting::For::application;
+  if (stream_.note_full_queue(has_grown_) >= kGrowAfter && queue_limit_ < grown_limit_) {
+    queue_limit_ = grown_limit_;
+    has_grown_ = true;
+  }
+  return needed <= queue_limit_;
 }
 
 bool SendCalls::send(Payload message) {

@@ -45,6 +45,7 @@ class SendCalls {
   SendStream& stream_;
   Bytes queue_limit_;
   Bytes grown_limit_;
+  bool has_grown_ = false;
   Cursor last_queued_;
   Ring<Bytes> costs_;  // The cost of each queued message that the receiving application has not been handed yet.
   Bytes total_cost_;

@@ -1,4 +1,4 @@
-// Applications that wait for each other go on, or stall and then fail with what they waited for.
+// Applications that wait for each other go on, or stall with what they wait for.
 #include "protocol/two_machines.h"
 #include "runtime/stream_calls.h"
 
@@ -53,14 +53,16 @@ class Flushing : public MutualWaits {
   Cursor first;
 };
 
-TEST_F(Flushing, AgainstAReceiverThatWaitsForMoreStallsAndFails) {
+TEST_F(Flushing, AgainstAReceiverThatWaitsForMoreStallsUntilItCommits) {
   receiver.set_blocked(true);
   bed.run_for(1300ms);
   EXPECT_EQ(sender.state(), StreamState::stalled);
   EXPECT_THAT(receiver.status().stall_cause, testing::HasSubstr("waits for a commit"));
-  bed.run_for(2s);
-  EXPECT_EQ(failure_of(sender), ErrorCode::aborted);
-  EXPECT_EQ(failure_of(receiver), ErrorCode::aborted);
+  bed.run_for(10s);
+  EXPECT_EQ(sender.state(), StreamState::stalled);
+  receiver.commit(first);
+  bed.run_for(1s);
+  EXPECT_EQ(sender.state(), StreamState::flowing);
 }
 
 TEST_F(Flushing, AgainstASlowReceiverFlows) {
@@ -94,11 +96,14 @@ class WorkerRing : public MutualWaits {
   std::vector<SendStream*> senders;
 };
 
-TEST_F(WorkerRing, InWhichAllAreBlockedStallsAndFails) {
+TEST_F(WorkerRing, InWhichAllAreBlockedStallsAndFailsOnlyAtTheGrownLimit) {
   for (SendStream* sender : senders) sender->set_blocked(true);
   bed.run_for(4s);
   EXPECT_EQ(count(StreamState::stalled), 3);
   bed.run_for(4s);
+  EXPECT_EQ(count(StreamState::stalled), 3);
+  for (SendStream* sender : senders) sender->note_full_queue(true);
+  bed.run_for(1s);
   ASSERT_EQ(count(StreamState::failed), 3);
   EXPECT_THAT(senders[0]->status().error->what(), testing::HasSubstr("none of them receives"));
 }

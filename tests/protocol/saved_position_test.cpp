@@ -27,6 +27,11 @@ TEST_F(SavedEnd, CountsOnlyAfterTheWholeTimeoutAndWithAWarning) {
   EXPECT_THAT(a.transport->events(0), testing::Contains(testing::Field(&LogEvent::level, LogLevel::warning)));
 }
 
+TEST_F(SavedEnd, CountsInTheEndIfThereIsNoTimeout) {
+  sender = &a.open_sender(b, {.durable = true, .timeout = kForever});
+  EXPECT_NEAR(to_seconds(bed.run_until([&] { return sender->state() == StreamState::finished; }, 20s)), 10.5, 0.5);
+}
+
 TEST_F(SavedEnd, IsNoProofForAnotherReceiver) {
   sender = &a.open_sender(bed.add_machine(), kHasty);
   EXPECT_EQ(sender->acknowledged(), Cursor{});
@@ -153,7 +158,9 @@ TEST_F(SavedPosition, KeepsOtherBytesFromAReceiverThatIsRepaired) {
     sender->set_flushing(true);
     bed.run_for(4s);
     EXPECT_EQ(sink->messages.size(), 2);
-    EXPECT_EQ(failure_of(*sender), size == messages[2].size() ? ErrorCode::diverged : ErrorCode::aborted);
+    // A shorter message cannot be checked, so the whole source is.
+    if (const auto place = sender->seek_request()) sender->seek({place->messages, place->bytes, place->digest ^ 1});
+    EXPECT_EQ(failure_of(*sender), ErrorCode::diverged);
   }
 }
 
@@ -195,6 +202,20 @@ TEST_F(SavedPosition, IsAskedOfASenderThatFlushesBeforeItsHistoryBegins) {
   sender->send({messages[0]});
   bed.run_for(50ms);
   EXPECT_EQ(sender->acknowledged().messages, 1);
+}
+
+TEST_F(SavedPosition, IsAskedForAlthoughTheSenderHasSoughtBefore) {
+  deliver_all(kSeekable);
+  wipe(a);
+  sender = &a.open_sender(b, kSeekable);
+  bed.run_for(100ms);
+  sender->seek(sender->seek_request().value());
+  for (int i = 0; i < 10'000; ++i) sender->send({messages[0]});
+  bed.run_for(1s);
+  seek_back_to_the_start();
+  sender->send(Payload::copy_of(std::array{~messages[0][0]}));
+  bed.run_for(1s);
+  EXPECT_THAT(sink->messages, testing::IsEmpty());
 }
 
 TEST_F(SavedPosition, OfAReceiverIncludesTheMessagesThatWaitThere) {

@@ -64,8 +64,9 @@ TEST_F(Succession, SenderThatWakesYieldsToTheHolderOfARestartedReceiver) {
 
 TEST_F(Succession, ReceiverThatWakesBeforeItsFirstOfferIsFenced) {
   const Sink& stale = b.open_sink(kSeekable);
+  bed.run_for(1ms);
   b.host.pause();
-  bed.run_for(100ms);
+  bed.run_for(1s);
   move_address_to_other();
   other.open_sink(kSeekable);
   sender = &a.open_sender(b, kSeekable);
@@ -77,6 +78,18 @@ TEST_F(Succession, ReceiverThatWakesBeforeItsFirstOfferIsFenced) {
   EXPECT_EQ(failure_of(*stale.stream), ErrorCode::fenced);
   EXPECT_EQ(sender->acknowledged().messages, messages.size());
   EXPECT_FALSE(sender->seek_request());
+}
+
+TEST_F(Succession, StandbyThatIsOlderTakesOverOnlyOnceTheHolderHasLongBeenSilent) {
+  b.open_sink(kSeekable);
+  bed.run_for(1s);
+  move_address_to_other();
+  other.open_sink(kSeekable);
+  sender = &a.open_sender(b, kSeekable);
+  send_all(*sender);
+  bed.run_for(100ms);
+  bed.filter = nullptr;
+  EXPECT_NEAR(to_seconds(bed.run_until([&] { return sender->seek_request().has_value(); }, 30s)), 15, 0.5);
 }
 
 TEST_F(Succession, StateFromAnotherHistoryFencesNobody) {

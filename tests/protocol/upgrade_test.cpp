@@ -92,6 +92,34 @@ TEST_P(Upgrade, ResumesWithOnlyTheApplicationsCursors) {
   expect_the_rest();
 }
 
+TEST_P(Upgrade, KeepsTheDigestOfCursorsThatAreEqual) {
+  open({.durable = true, .resume_from = old_commit()}, {.durable = true, .resume_from = old_commit()});
+  expect_the_rest();
+}
+
+TEST_P(Upgrade, LetsAProgramCheckItsSourceAndSeekAsBefore) {
+  restore(b, "receiver");
+  sink = &b.open_sink(kSeekable, "file");
+  sender = &a.open_sender(b, {.durable = true, .resume_from = old_cursor(1), .seekable = true}, "file");
+  const ByteSpan bytes(source);
+  EXPECT_EQ(a.transport->extend_digest(0, bytes.first(1000)), sender->queued().digest);
+  Cursor place = old_commit();
+  place.digest =
+      a.transport->extend_digest(a.transport->extend_digest(0, bytes.first(7)), bytes.first(place.bytes).subspan(7));
+  bed.run_for(100ms);
+  sender->seek(place);
+  send_rest();
+  expect_the_rest();
+}
+
+TEST_P(Upgrade, FinishesAloneOnlyIfItHadFinished) {
+  restore(a, "sender");
+  sender = &a.open_sender(b, {.durable = true, .timeout = 1s}, "file");
+  send_rest();
+  bed.run_for(2s);
+  EXPECT_EQ(sender->state(), had_finished() ? StreamState::finished : StreamState::failed);
+}
+
 TEST_P(Upgrade, RepairsAnEmptyReceiver) {
   restore(a, "sender");
   open(kSeekable, kSeekable);

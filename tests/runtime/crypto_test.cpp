@@ -119,8 +119,8 @@ TEST(SystemCrypto, DigestIsNotCancelledByAChecksumInTheData) {
 TEST(SystemCrypto, DigestIsTheSameWhereverTheBytesArePartedAt) {
   const auto crypto = make_system_crypto();
   // These were worked out with Python's integers.
-  EXPECT_EQ(crypto->extend_digest(0, to_vector("123456789")), 0x18d91aa260ef5986);
-  EXPECT_EQ(crypto->extend_digest(0, ByteVector(1000)), 0x202c58022ca50258);
+  EXPECT_EQ(crypto->extend_digest(0, to_vector("123456789")), 0x4be2675209938);
+  EXPECT_EQ(crypto->extend_digest(0, ByteVector(1000)), 0x4d504c0fa8671);
   const ByteVector bytes = random_bytes(3000);
   const ByteSpan all(bytes);
   for (size_t cut = 0; cut <= all.size(); ++cut) {
