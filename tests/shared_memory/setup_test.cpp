@@ -87,15 +87,17 @@ TEST_F(LocalSetup, ARankThatDiesWithAllItsNeighboursIsNamed) {
   for (int rank = 0; rank < kRanks; ++rank) {
     ranks.emplace_back([&] {
       Group group(GroupEndpoint({options(members[rank])}), {.rank = rank, .members = members});
-      group.barrier().wait();
+      std::byte value[1]{};
+      if (rank != 0) group.send(value, 0).wait();
+      for (int source = 1; source < kRanks && rank == 0; ++source) group.receive(value, source).wait();
       joined->fetch_add(1);
       if (rank != 0) pause();
-      std::byte value[1];
       const Operation receive = group.receive(value, 3);
       _exit(receive.wait_for(20s) && receive.error().value().code() == ErrorCode::peer_silent ? 0 : 1);
     });
   }
   ASSERT_TRUE(eventually([&] { return joined->load() == kRanks; }));
+  std::this_thread::sleep_for(1s);  // By then every stream has opened.
   for (auto process = std::next(ranks.begin()); process != ranks.end(); ++process) process->signal(SIGKILL);
   EXPECT_EQ(ranks.front().join(), 0);
 }
