@@ -40,5 +40,10 @@ another folder. All failed before.
 
 ## Tried and failed
 
+The first fix dropped the claim whenever the sender knew of more than the receiver's cursor, which also holds throughout a
+repair, so a power cut in one could not resume. The claim now records what the sender knew when it was made. The copy also
+filled a small state disk, and now goes beside the output then. The tester of this change found both:
+`tools/power-cut-during-a-repair-cannot-resume` and `small-state-disk-cannot-resume-after-garbage`, which run as tests.
+
 An extended attribute or a file beside the output would survive a restore of the state folder. Neither was built: not
 every file system has the first, and the second is lost when the output is moved.

@@ -37,4 +37,8 @@ address; it needs a new state folder.
 
 ## Tried and failed
 
-Nothing.
+The tester of this change showed what is left. If the receiving machine is replaced and starts later than the timeout, a finished
+`send` exits 0 alone, as the manual promises, and its loop's next file meets the first, empty `recv`
+(`tools/late-replacement-gets-the-wrong-file-of-a-batch`). A longer wait only moves that, and the wait itself can outlast the next
+receiver's (`tools/rerun-waits-until-the-next-receiver-gives-up`). Both are open. A name for the transfer, or another exit code
+for "none was heard", would cure the first.

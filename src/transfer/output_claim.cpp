@@ -20,7 +20,12 @@ std::vector<std::string> marks_of(const File& output, const std::filesystem::pat
 }  // namespace
 
 OutputClaim::OutputClaim(const File& output, const std::filesystem::path& state_folder)
-    : marks_(marks_of(output, state_folder)), file_(open(state_folder)), start_(start_in(file_)) {}
+    : marks_(marks_of(output, state_folder)), file_(open(state_folder)), start_(start_in(file_)) {
+  const uint64_t offset = (1 + marks_.size()) * sizeof(uint64_t);
+  if (start_ && file_.stamp().size == offset + sizeof acknowledged_) {
+    file_.read(offset, std::as_writable_bytes(std::span(&acknowledged_, 1)));
+  }
+}
 
 // Release 0.1 calls this file "output". It is renamed only if it holds a valid record, since it may be the user's.
 File OutputClaim::open(const std::filesystem::path& state_folder) const {
@@ -29,7 +34,7 @@ File OutputClaim::open(const std::filesystem::path& state_folder) const {
   const DiskCall call("examine", state_folder.native());
   std::error_code missing;
   if (!std::filesystem::exists(path, missing) &&
-      std::filesystem::file_size(older, missing) <= (1 + marks_.size()) * sizeof(uint64_t) &&
+      std::filesystem::file_size(older, missing) <= (2 + marks_.size()) * sizeof(uint64_t) &&
       start_in(File::open_to_read(older))) {
     std::filesystem::rename(older, path);
   }
@@ -54,10 +59,15 @@ std::optional<uint64_t> OutputClaim::start_in(const File& file) const {
 }
 
 void OutputClaim::save(uint64_t start) {
-  const Record record = record_for(start);
+  Record record = record_for(start);
+  record.push_back(acknowledged_);
   file_.write(0, std::as_bytes(std::span(record)));
   file_.sync();
   start_ = start;
+}
+
+void OutputClaim::note_acknowledged(uint64_t bytes) {
+  if (std::exchange(acknowledged_, bytes) < bytes) drop();
 }
 
 void OutputClaim::drop() {

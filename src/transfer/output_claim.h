@@ -17,10 +17,14 @@ class OutputClaim {
   std::optional<uint64_t> start() const { return start_; }
   void save(uint64_t start);
   void drop();
+  /// Takes the sender's word that more bytes were once acknowledged than the receiver's cursor says. Unless the claim
+  /// was made in that knowledge, as in a repair, it is from an old state and is dropped.
+  void note_acknowledged(uint64_t bytes);
 
  private:
   /// The offset, and then a checksum of it with each way of telling the output from other files. One match is enough,
-  /// so the output can be renamed, restored in place, or moved together with the state folder.
+  /// so the output can be renamed, restored in place, or moved together with the state folder. Last comes
+  /// `acknowledged_`.
   using Record = std::vector<uint64_t>;
 
   Record record_for(uint64_t start) const;
@@ -30,6 +34,7 @@ class OutputClaim {
   std::vector<std::string> marks_;
   File file_;
   std::optional<uint64_t> start_;
+  uint64_t acknowledged_ = 0;
 };
 
 }  // namespace taketurns::transfer

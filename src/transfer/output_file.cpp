@@ -76,18 +76,27 @@ void OutputFile::discard_from(uint64_t offset, std::string_view difference) {
   }
   if (std::ranges::any_of(remains, [](std::byte byte) { return byte != std::byte{0}; })) {
     if (!resumed_ && offset < kTellingPrefix) refuse(difference);
-    keep_copy(offset, remains);
+    try {
+      keep_copy((state_folder_ / "").string(), offset, remains);
+    } catch (const Error&) {  // The state folder may be on a small disk.
+      keep_copy(file_.name() + ".", offset, remains);
+    }
   }
   file_.truncate(offset);
   size_ = offset;
 }
 
-void OutputFile::keep_copy(uint64_t offset, ByteSpan bytes) const {
+void OutputFile::keep_copy(const std::string& prefix, uint64_t offset, ByteSpan bytes) const {
   for (int number = 1;; ++number) {
-    File copy = File::open_private(state_folder_ / fmt::format("replaced-{}-at-{}", number, offset));
+    File copy = File::open_private(fmt::format("{}replaced-{}-at-{}", prefix, number, offset));
     if (copy.stamp().size > 0) continue;
-    copy.write(0, bytes);
-    copy.sync();
+    try {
+      copy.write(0, bytes);
+      copy.sync();
+    } catch (const Error&) {
+      std::remove(copy.name().c_str());
+      throw;
+    }
     return warn_(fmt::format("{} held {} other bytes from byte {} on, as after a power cut. They are now in {}",
                              file_.name(), bytes.size(), offset, copy.name()));
   }

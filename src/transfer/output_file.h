@@ -19,6 +19,7 @@ class OutputFile {
   uint64_t size() const { return size_; }
   /// Treats all that the file holds now as the user's, whatever the state folder says.
   void disown() { claim_.drop(); }
+  void note_acknowledged(uint64_t bytes) { claim_.note_acknowledged(bytes); }
   /// Throws Error(diverged) unless the file holds what lies before `place`. Storing continues from there.
   void resume_at(const Cursor& place, DigestKind kind);
   /// Takes the stream's next message, or its end. Throws Error(diverged) or Error(storage).
@@ -31,7 +32,7 @@ class OutputFile {
  private:
   size_t length_already_held(uint64_t offset, ByteSpan bytes);
   void discard_from(uint64_t offset, std::string_view difference);
-  void keep_copy(uint64_t offset, ByteSpan bytes) const;
+  void keep_copy(const std::string& prefix, uint64_t offset, ByteSpan bytes) const;
   void finish(const Cursor& end, DigestKind kind);
   void require_digest(const Cursor& place, DigestKind kind) const;
   [[noreturn]] void refuse(std::string_view difference) const;

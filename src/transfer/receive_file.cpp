@@ -75,11 +75,11 @@ class FileReceiver {
     while (std::optional<Message> message = stream_->receive()) store(*message);
   }
 
-  /// If the sender knows of more than this state does, what follows the cursor is no remnant of a power cut.
   void notice_old_state() {
-    if (has_disowned_ || stream_->peer_details().sender_acknowledged <= stream_->committed().bytes) return;
-    has_disowned_ = true;
-    writer_.run([this] { output_.disown(); }, [] {});
+    const uint64_t acknowledged = stream_->peer_details().sender_acknowledged;
+    if (acknowledged <= std::max(noted_acknowledged_, stream_->committed().bytes)) return;
+    noted_acknowledged_ = acknowledged;
+    writer_.run([this, acknowledged] { output_.note_acknowledged(acknowledged); }, [] {});
   }
 
   void store(const Message& message) {
@@ -127,7 +127,7 @@ class FileReceiver {
   FileThread syncer_{end_.loop(), [this](const Error& error) { end_.abort(*stream_, error); }};
 
   bool is_verified_ = false;
-  bool has_disowned_ = false;
+  uint64_t noted_acknowledged_ = 0;
   std::deque<PiecePool::Piece*> posted_;
   Cursor stored_;
   Sync sync_ = Sync::idle;

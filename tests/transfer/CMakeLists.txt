@@ -15,6 +15,8 @@ foreach(script IN ITEMS
         source-replaced-by-rename-passes state-and-key-are-open-to-other-users unread-output-stops-the-transfer)
   taketurns_reproducer(transfer operator/${script}.py)
 endforeach()
+taketurns_reproducer(transfer tools/power-cut-during-a-repair-cannot-resume.py)
+taketurns_reproducer(transfer tools/small-state-disk-cannot-resume-after-garbage.py SKIP_RETURN_CODE 2)
 
 # This one needs root and a loop device, and is skipped without them.
 taketurns_reproducer(transfer tools/resume-after-a-disk-error-leaves-a-hole.py SKIP_RETURN_CODE 2)
