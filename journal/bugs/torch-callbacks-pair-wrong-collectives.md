@@ -21,13 +21,16 @@ go through a second group, in the order in which the callbacks were attached. Th
 if every future were done already.
 
 A callback whose future may never end (a message's, the program's own, or after 5 s another group's) is not waited for.
-If it then calls out of turn, the group fails with that cause.
+So each callback's collective also gathers a mark from every rank, and raises unless they agree. A mark has the
+callback's name and the number of callbacks that it overtook.
+
+A chain of callbacks in another group, each of which attaches the next, is waited for only once, for those 5 s.
 
 ## Cost
 
 A process group whose callbacks start collectives has twice the streams and heartbeats. PowerSGD's buckets compress one
 after another. A collective in a callback no longer pairs with one outside any callback on another rank. Callbacks that
-are attached in C++ are not seen, and are ordered as with Gloo.
+are attached in C++ are not seen, and are ordered as with Gloo. Each collective in a callback adds a small all-gather.
 
 ## Test
 
@@ -37,4 +40,5 @@ tests/torch/test_callbacks.py: `test_powersgd_*`, `test_callbacks_collectives_ar
 
 Keeping one sequence, as C++ groups do, holds the program's later collectives until each callback has returned. A Python
 callback may wait for one of those, which works with Gloo. Numbering by the completing thread misses callbacks that run
-at once.
+at once. At first only the overtaken callback raised. A later tester showed that a wrong sum had succeeded by then, and
+that ranks which overtook alike failed for nothing.

@@ -18,15 +18,15 @@ not pass `shutdown()` on.
 
 ## Fix
 
-The groups close after all exit handlers. Without an exception, the rank waits for its collectives and callbacks. Python
-does not tell the status of `sys.exit`, so collectives that have no Python callback are waited for after it has ended, and only
-for 2 s if the status is an error. Groups share one grace period. `shutdown()` and `abort()` reach the backend past the
-old wrapper.
+The groups close after all exit handlers. Without an exception, the rank waits for its collectives and callbacks. The
+backend wraps `sys.exit` to learn the status. That misses a bare `raise SystemExit`, so collectives that have no Python
+callback are waited for after it has ended, and only for 2 s if the status is an error. Groups share one grace period.
+`shutdown()` and `abort()` reach the backend past the old wrapper.
 
 ## Cost
 
-A rank that exits with a callback on an unfinished collective, other than by an exception, waits for it for up to the timeout, as with
-Gloo.
+A rank that ends by a bare `raise SystemExit(1)`, with a callback on an unfinished collective, waits for it for up to
+the timeout, as with Gloo.
 
 ## Test
 

@@ -15,9 +15,10 @@ A claim was a plain write, and only the loser heard of the conflict.
 
 ## Fix
 
-Claims are counted atomically, and a second one fails every rank that is joining. Ranks 0 and 1 look for later claims
-while the default group lives, and abort it. A process that returns to its own meeting, or succeeds a lost rank, is no
-second claimant. The job's key is not sent again in subgroups.
+Claims are counted atomically, and a process whose claim is displaced fails every rank that is joining. One that has
+died cannot, so its successor joins. Ranks 0 and 1 look for later claims while the default group lives, and abort it. A
+process that returns to its own meeting, or succeeds a lost rank, is no second claimant. The job's key is not sent again
+in subgroups.
 
 What is left cannot be fixed without a secret from outside. Without a key file, all that a rank knows is the store's
 address, its number and the job's size, and a stranger who can use the store knows those too. The stranger can therefore
@@ -37,4 +38,4 @@ tests/torch/test_joining.py, and `test_a_second_process_that_claims_a_rank_fails
 
 ## Tried and failed
 
-Nothing.
+Letting the second claimant raise the alarm failed a job whose rank was restarted while the others still waited.

@@ -1,5 +1,6 @@
 """Futures' callbacks: when and where they run, and how their own collectives are paired."""
 
+import itertools
 import os
 import random
 import signal
@@ -238,16 +239,71 @@ def test_a_failure_in_a_callback_fails_the_whole_group():
     ranks.run(differ_in_a_callback, 2)
 
 
-def be_overtaken():
-    start()
-    late = (own := torch.futures.Future()).then(lambda _: dist.barrier())
-    summed(1).then(lambda _: dist.barrier()).wait()
-    tell(f"done {dist.get_rank()}")
-    hear(f"done {1 - dist.get_rank()}")
-    own.set_result(None)
-    with pytest.raises(RuntimeError, match="attached later"):
-        late.wait()
+def complete_futures_in_reverse(reversing_ranks):
+    rank = start()
+    futures = [torch.futures.Future() for _ in range(2)]
+    sums = [future.then(lambda done: summed(done.value()).wait()[0].item()) for future in futures]
+    for index in [1, 0] if rank in reversing_ranks else [0, 1]:
+        futures[index].set_result(100**index)
+    if len(reversing_ranks) == 2:
+        assert [each.wait() for each in sums] == [2, 200]
+        return
+    for each in sums:
+        with pytest.raises(RuntimeError, match="in different orders"):
+            each.wait()
 
 
-def test_a_callback_that_has_lost_its_turn_fails_and_is_not_paired():
-    ranks.run(be_overtaken, 2)
+@pytest.mark.parametrize("reversing_ranks", [[0], [0, 1]], ids=["one rank", "all ranks"])
+def test_callbacks_that_run_out_of_turn_give_right_sums_or_errors(reversing_ranks):
+    ranks.run(complete_futures_in_reverse, 2, reversing_ranks)
+
+
+def differ_harmlessly():
+    rank = start()
+    callbacks = [
+        lambda _: summed(1).wait()[0],
+        lambda _: summed(2).wait()[0],
+    ]
+    assert summed(0).then(callbacks[rank]).wait() == 3
+    if rank == 0:
+        torch.futures.Future().then(print)
+    assert summed(0).then(lambda _: summed(1).wait()[0]).wait() == 2
+
+
+def test_ranks_may_differ_in_their_callbacks_code_or_have_callbacks_of_their_own():
+    ranks.run(differ_harmlessly, 2)
+
+
+def beat_on_a_side_group():
+    """Rank 1 answers each beat only once it is attached, so that rank 0's chain never runs at once."""
+    rank = start()
+    side, is_over = dist.new_group(), threading.Event()
+
+    def beat(number):
+        time.sleep(0.05)
+        is_last = is_over.is_set()
+        future = summed(is_last, side)
+        if not is_last:
+            future.add_done_callback(lambda _: beat(number + 1))
+        tell(f"beat {number}")
+
+    def answer():
+        for number in itertools.count():
+            hear(f"beat {number}")
+            dist.all_reduce(total := torch.zeros(1), group=side)
+            if total > 0:
+                return
+
+    if rank == 0:
+        (own := torch.futures.Future()).add_done_callback(lambda _: beat(0))
+        own.set_result(None)
+    else:
+        (own := torch.futures.Future()).set_result(None)
+        threading.Thread(target=own.add_done_callback, args=[lambda _: answer()]).start()
+    for _ in range(3):
+        assert summed(1).then(lambda _: summed(1).wait()[0]).wait() == 2
+    is_over.set()
+
+
+def test_an_endless_chain_of_callbacks_in_another_group_holds_nothing_up_for_long():
+    ranks.run(beat_on_a_side_group, 2)

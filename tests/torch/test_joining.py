@@ -14,6 +14,7 @@ import taketurns_torch
 import torch
 import torch.distributed as dist
 from taketurns_torch import Options, network
+from taketurns_torch.claims import Claims
 from taketurns_torch.keys import KeyAgreement
 from taketurns_torch.rendezvous import Rendezvous
 
@@ -54,6 +55,22 @@ def claim_a_rank_late(path, rank):
 @pytest.mark.parametrize("rank", [0, 1])
 def test_a_second_claim_fails_a_job_that_has_formed(tmp_path, rank):
     ranks.run(claim_a_rank_late, 3, str(tmp_path / "store"), rank, ends_badly=[2])
+
+
+def restart_while_joining(path):
+    store, process = dist.FileStore(path), int(os.environ["RANK"])
+    if process == 3:  # It is rank 1 at first, and dies once it has claimed that.
+        claim = Claims.claim
+        Claims.claim = lambda *arguments, **options: (claim(*arguments, **options), store.set("dead", ""), os._exit(1))
+    elif process != 0:
+        store.wait(["dead"])
+        time.sleep(process)
+    dist.init_process_group("taketurns", store=store, rank=1 if process == 3 else process, world_size=3)
+    dist.barrier()
+
+
+def test_a_rank_that_restarts_while_joining_is_no_second_claimant(tmp_path):
+    ranks.run(restart_while_joining, 4, str(tmp_path / "store"), ends_badly=[3])
 
 
 def start_again_on_one_store(path):

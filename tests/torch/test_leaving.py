@@ -58,13 +58,16 @@ def test_exit_waits_for_a_collective(with_callback):
 def fail_with_a_collective_under_way(way):
     dist.init_process_group("taketurns")
     if dist.get_rank() == 1:
-        dist.barrier(async_op=True).get_future()
+        future = dist.barrier(async_op=True).get_future()
+        if way == "raised status":
+            raise SystemExit(3)
+        future.then(print)
         sys.exit(3) if way == "status" else 1 / 0
     with pytest.raises(dist.DistBackendError, match="rank 1 has left"):
         dist.recv(torch.ones(1), 1)
 
 
-@pytest.mark.parametrize("way", ["status", "exception"])
+@pytest.mark.parametrize("way", ["status", "raised status", "exception"])
 def test_a_rank_that_fails_does_not_wait_for_its_collectives(way):
     ranks.run(fail_with_a_collective_under_way, 2, way, ends_badly=[1])
 

@@ -8,6 +8,7 @@ and of RPC are passed through untouched.
 from __future__ import annotations
 
 import functools
+import zlib
 from collections.abc import Callable
 from typing import Any
 from weakref import WeakKeyDictionary
@@ -23,6 +24,12 @@ _sources: WeakKeyDictionary[Any, Any] = WeakKeyDictionary()
 
 def _source_of(future: Any) -> Any:
     return extension.load().Source() if isinstance(future, torch.futures.Future) else _sources.get(future)
+
+
+def _code_of(callback: Any) -> int:
+    """A number that is the same in every process that runs this program."""
+    code = getattr(getattr(callback, "func", callback), "__code__", None)
+    return zlib.crc32(f"{code.co_qualname} {code.co_firstlineno}".encode()) if code else 0
 
 
 def _noting_source(original: Callable[..., Any]) -> Callable[..., Any]:
@@ -44,7 +51,7 @@ def _taking_a_turn(original: Callable[..., Any]) -> Callable[..., Any]:
     def attach(future: Any, callback: Callable[[Any], Any]) -> Any:
         if not callable(callback) or (source := _source_of(future)) is None:
             return original(future, callback)
-        turn = extension.load().Turn(source)
+        turn = extension.load().Turn(source, _code_of(callback))
 
         def run(_: Any) -> Any:
             with turn:

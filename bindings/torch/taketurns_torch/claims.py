@@ -23,17 +23,25 @@ class Claims:
         # PyTorch keeps this one for as long as the group exists.
         self._store = getattr(store, "underlying_store", store)
         self._size = size
+        self._number = 0
 
-    def claim(self, meeting: str, rank: int) -> bool:
-        """Returns whether the rank is this process's, and contests it otherwise.
+    def claim(self, meeting: str, rank: int, has_ended: bool) -> None:
+        """While a meeting is open, a later claim displaces an earlier one, whose process may have died.
 
-        A job of another size is another job, whose ranks take nothing from this one.
+        Once it has ended, the group itself knows whether that process lives. A job of another size is another job.
         """
-        if meeting in _attended or self._store.add(f"taketurns/{meeting}/claims/{rank} of {self._size}", 1) == 1:
-            _attended.add(meeting)
-            return True
-        self.contest(meeting, rank)
-        return False
+        self._number = self._store.add(self._key(meeting, rank), 1)
+        if has_ended and self._number > 1 and meeting not in _attended:
+            self.contest(meeting, rank)
+        _attended.add(meeting)
+
+    def defend(self, meeting: str, rank: int) -> None:
+        """Contests the rank if this process's last claim has been displaced."""
+        if self._store.add(self._key(meeting, rank), 0) != self._number:
+            self.contest(meeting, rank)
+
+    def _key(self, meeting: str, rank: int) -> str:
+        return f"taketurns/{meeting}/claims/{rank} of {self._size}"
 
     def contest(self, meeting: str, rank: int) -> None:
         self._store.set(_contest_key(meeting), str(rank))

@@ -15,9 +15,11 @@ import os
 import sys
 import sysconfig
 import tempfile
+import threading
 from collections.abc import Iterator
 from pathlib import Path
-from types import ModuleType
+from types import ModuleType, SimpleNamespace
+from typing import Any
 
 import torch
 
@@ -44,10 +46,24 @@ class _AfterExitHandlers:
 
     def __init__(self, native: ModuleType) -> None:
         self._native = native
+        self._status = SimpleNamespace(is_error=False)
+        sys.exit = _noting_errors(sys.exit, self._status)
 
     def __del__(self) -> None:
-        has_failed = hasattr(sys, "last_value")  # Python keeps the exception that ends it there.
-        self._native.leave_at_exit(has_failed)
+        # Python keeps the exception that ends it in sys.last_value.
+        self._native.leave_at_exit(self._status.is_error or hasattr(sys, "last_value"))
+
+
+def _noting_errors(original: Any, status: SimpleNamespace) -> Any:
+    """Exit handlers are not told the status, and launchers such as multiprocessing turn an exception into one."""
+
+    @functools.wraps(original)
+    def exit_with(code: object = None, /) -> None:
+        if threading.current_thread() is threading.main_thread():
+            status.is_error = code not in (None, 0)
+        original(code)
+
+    return exit_with
 
 
 def find_or_compile() -> Path:

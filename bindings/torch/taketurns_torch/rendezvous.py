@@ -40,10 +40,10 @@ class Rendezvous:
         self._pause = 0.0
         if rank == 0:
             earlier = self._current_meeting()
-            self.claims.claim(self.name, job_ranks[0])
+            self.claims.claim(self.name, job_ranks[0], has_ended=False)
             store.set(_MEETING, self.name)
             if earlier:
-                self.claims.claim(earlier, job_ranks[0])
+                self.claims.claim(earlier, job_ranks[0], has_ended=True)
 
     def exchange(self, value: Any, answer: Callable[[list[Any]], Any] = lambda _: None) -> tuple[list[Any], Any]:
         """Returns every rank's value, by rank, and what `answer` made of them on rank 0."""
@@ -89,10 +89,13 @@ class Rendezvous:
             meeting = self._current_meeting() if self._round == 1 else self.name
             if meeting and meeting != answered:
                 self.name = answered = meeting
-                if self._round > 1 or self.claims.claim(meeting, self._job_ranks[self._rank]):
-                    self._store.set(self._key(self._rank), entry)
-            if meeting not in (old_meeting, None) and self._store.check([self._key("all")]):
-                return self._accepted(json.loads(self._store.get(self._key("all"))))
+                if self._round == 1:
+                    self.claims.claim(meeting, self._job_ranks[self._rank], has_ended=meeting == old_meeting)
+                self._store.set(self._key(self._rank), entry)
+            if meeting not in (old_meeting, None):
+                self.claims.defend(self.name, self._job_ranks[self._rank])
+                if self._store.check([self._key("all")]):
+                    return self._accepted(json.loads(self._store.get(self._key("all"))))
             self._wait(after_old_meeting=self.name == old_meeting)
 
     def _accepted(self, result: dict[str, Any]) -> dict[str, Any]:

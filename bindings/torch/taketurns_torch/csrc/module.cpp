@@ -162,7 +162,7 @@ void bind_callbacks(py::module_& module) {
       .def_property_readonly("is_collective", [](const Turn::Source& self) { return self.group != nullptr; })
       .def("wait", await_source, py::call_guard<py::gil_scoped_release>());
   py::class_<Turn>(module, "Turn", py::module_local())
-      .def(py::init<Turn::Source>())
+      .def(py::init<Turn::Source, uint64_t>())
       .def("__enter__", &Turn::begin)
       .def("__exit__", [](Turn& self, const py::args&) { self.end(); });
   module.def("source_of_last_future", source_of_last_future);

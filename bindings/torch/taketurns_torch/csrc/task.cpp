@@ -5,7 +5,6 @@
 #include <thread>
 
 #include "completer.h"
-#include "turn.h"
 
 namespace taketurns::pytorch {
 namespace {
@@ -17,7 +16,8 @@ thread_local std::weak_ptr<Task> completing;
 
 }  // namespace
 
-Task::Task(Kind kind, Operations operations, Buffers buffers, std::shared_ptr<SharedGroup> group, Sequence sequence)
+Task::Task(Kind kind, Operations operations, Buffers buffers, std::vector<Turn::Mark> marks,
+           std::shared_ptr<SharedGroup> group, Sequence sequence)
     : kind_(kind),
       sequence_(sequence),
       is_from_callback_(Turn::current() != nullptr || !completing.expired()),
@@ -25,6 +25,7 @@ Task::Task(Kind kind, Operations operations, Buffers buffers, std::shared_ptr<Sh
       stamp_(Turn::stamp_now()),
       operations_(std::move(operations)),
       buffers_(std::move(buffers)),
+      marks_(std::move(marks)),
       group_(std::move(group)) {}
 
 bool Task::await_end(Duration limit, Operation::Counted counted) {
@@ -126,15 +127,26 @@ void Task::settle() {
   write_back();
 }
 
+void Task::check_success() const {
+  if (const std::optional<Error> error = operations_.error()) {
+    if (is_collective()) group_->spread_failure(*error);
+    // Programs look for the word "timeout", which PyTorch's own backends use.
+    const bool is_late = error->code() == ErrorCode::deadline;
+    const char* timeout = is_late ? " (the process group's timeout has passed)" : "";
+    const bool may_be_unpaired = is_late && sequence_ == Sequence::callbacks;
+    const char* pairing = may_be_unpaired ? ". Every rank must start this collective in a future's callback" : "";
+    C10_THROW_ERROR(DistBackendError, c10::str("taketurns: ", error->what(), timeout, pairing));
+  }
+  if (Turn::Mark::agree(marks_)) return;
+  const std::string cause = "the ranks' callbacks of futures started their collectives in different orders";
+  group_->abort(cause);
+  C10_THROW_ERROR(DistBackendError, "taketurns: " + cause);
+}
+
 void Task::write_back() {
   std::call_once(written_back_, [this] {
     try {
-      if (const std::optional<Error> error = operations_.error()) {
-        if (is_collective()) group_->spread_failure(*error);
-        // Programs look for the word "timeout", which PyTorch's own backends use.
-        const char* hint = error->code() == ErrorCode::deadline ? " (the process group's timeout has passed)" : "";
-        C10_THROW_ERROR(DistBackendError, c10::str("taketurns: ", error->what(), hint));
-      }
+      check_success();
       buffers_.write_back();
     } catch (const std::exception&) {
       const std::lock_guard lock(mutex_);

@@ -9,6 +9,7 @@
 #include "buffers.h"
 #include "operations.h"
 #include "shared_group.h"
+#include "turn.h"
 
 namespace taketurns::pytorch {
 
@@ -20,9 +21,10 @@ class Task : public std::enable_shared_from_this<Task> {
  public:
   enum class Kind : uint8_t { collective, barrier, message };
 
-  /// Construct it while no other call of the group can start.
-  Task(Kind kind, Operations operations, Buffers buffers, std::shared_ptr<SharedGroup> group,
-       SharedGroup::Sequence sequence);
+  /// Construct it while no other call of the group can start. For a callback's collective, the last operation gathers
+  /// every rank's `marks`.
+  Task(Kind kind, Operations operations, Buffers buffers, std::vector<Turn::Mark> marks,
+       std::shared_ptr<SharedGroup> group, SharedGroup::Sequence sequence);
 
   /// Both count the calls of the whole process. See Turn::stamp_now().
   uint64_t number() const { return number_; }
@@ -62,6 +64,7 @@ class Task : public std::enable_shared_from_this<Task> {
   /// Calls the method on a Completer once the task has ended.
   void after_end(const void* queue, void (Task::*method)());
   void settle();
+  void check_success() const;
   void write_back();
   /// Finishes a task that has ended, unless that needs a Completer.
   void advance();
@@ -78,6 +81,7 @@ class Task : public std::enable_shared_from_this<Task> {
   const uint64_t stamp_;
   const Operations operations_;
   const Buffers buffers_;
+  const std::vector<Turn::Mark> marks_;
   const std::shared_ptr<SharedGroup> group_;
   std::once_flag written_back_;
   std::atomic<bool> needs_python_ = false;

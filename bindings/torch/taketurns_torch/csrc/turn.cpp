@@ -13,7 +13,8 @@
 namespace taketurns::pytorch {
 namespace {
 
-/// A collective of an unrelated group may be meant to stay open, so its callback is waited for only this long.
+/// A collective of an unrelated group may be meant to stay open, or its callback to go on for ever, so that is waited
+/// for only this long.
 constexpr Duration kWaitForOtherGroups = std::chrono::seconds(5);
 /// Time is counted in these steps, which leaves out the time in which the process was frozen.
 constexpr Duration kStep = std::chrono::milliseconds(50);
@@ -25,7 +26,8 @@ thread_local Turn* innermost = nullptr;
 struct Turn::Line {
   std::mutex mutex;
   std::condition_variable changed;
-  std::list<Turn*> turns;  // Those that have not ended.
+  std::list<Turn*> turns;                    // Those that have not ended.
+  std::map<uint64_t, uint64_t> attachments;  // Outside any callback, by their code.
   uint64_t ended = 0;
   pid_t process = getpid();
 };
@@ -37,9 +39,20 @@ std::shared_ptr<Turn::Line> Turn::line_of_this_thread() {
   return own;
 }
 
-Turn::Turn(Source source) : source_(std::move(source)), stamp_(stamp_now()), line_(line_of_this_thread()) {
+bool Turn::Mark::agree(std::span<const Mark> marks) {
+  const auto is_common = [&](uint64_t Mark::*part) {
+    return std::ranges::all_of(marks, [&](const Mark& mark) { return mark.*part == marks[0].*part; });
+  };
+  return is_common(&Mark::name) || is_common(&Mark::overtaken);
+}
+
+Turn::Turn(Source source, uint64_t code)
+    : source_(std::move(source)), stamp_(stamp_now()), line_(line_of_this_thread()) {
   if (const std::shared_ptr<Task> task = source_.task.lock()) task->note_python_callback();
   const std::lock_guard lock(line_->mutex);
+  const uint64_t count = ++(innermost != nullptr ? innermost->attachments_ : line_->attachments)[code];
+  name_ = std::hash<std::string>()(c10::str(innermost != nullptr ? innermost->name_ : 0, ' ', code, ' ', count));
+  if (innermost != nullptr) overtaken_in_ = innermost->overtaken_in_;  // A chain of callbacks is waited for only once.
   place_ = line_->turns.insert(innermost != nullptr ? innermost->place_ : line_->turns.end(), this);
 }
 
@@ -77,15 +90,17 @@ uint64_t Turn::stamp_now() {
 }
 
 bool Turn::holds_up(const Turn& later, const SharedGroup& group, Duration waited) const {
-  if (state_ != State::attached) return state_ == State::running;
-  if (source_.group == nullptr || overtaken_in_.contains(&group)) return false;
-  if (Task::runs_callbacks_here(source_.task)) return false;  // It is queued behind the later one.
-  return source_.group == &group || source_.group == later.source_.group || waited < kWaitForOtherGroups;
+  if (state_ == State::suspended) return false;
+  if (source_.group == nullptr) return state_ == State::running;
+  if (state_ == State::attached && Task::runs_callbacks_here(source_.task)) return false;  // It is queued behind.
+  if (source_.group == &group || source_.group == later.source_.group) return true;
+  return !overtaken_in_.contains(&group) && waited < kWaitForOtherGroups;
 }
 
-Turn::Outcome Turn::wait(SharedGroup& group, Duration timeout) {
-  Outcome outcome = Outcome::ready;
+std::optional<Turn::Mark> Turn::wait(SharedGroup& group, Duration timeout) {
+  std::optional<Mark> outcome;
   Duration waited{};
+  Duration stuck{};  // Since a callback last returned.
   uint64_t ended = 0;
   const auto is_free = [&] {
     return std::none_of(line_->turns.begin(), place_, [&](Turn* turn) { return turn->holds_up(*this, group, waited); });
@@ -95,13 +110,15 @@ Turn::Outcome Turn::wait(SharedGroup& group, Duration timeout) {
     for (Duration left = limit; !is_free() && !group.has_failed(); left -= kStep) {
       if (left <= Duration(0)) return false;
       if (line_->changed.wait_for(lock, kStep, is_free)) break;
-      waited = std::exchange(ended, line_->ended) == line_->ended ? waited + kStep : Duration(0);
-      if (waited < timeout) continue;
-      outcome = Outcome::timed_out;
-      return true;
+      waited += kStep;
+      stuck = std::exchange(ended, line_->ended) == line_->ended ? stuck + kStep : Duration(0);
+      if (stuck >= timeout) return true;
     }
-    if (overtaken_in_.contains(&group)) outcome = Outcome::missed;
-    std::for_each(line_->turns.begin(), place_, [&](Turn* turn) { turn->overtaken_in_.insert(&group); });
+    outcome = Mark{name_};
+    std::for_each(line_->turns.begin(), place_, [&](Turn* turn) {
+      turn->overtaken_in_.insert(&group);
+      outcome->overtaken += turn->state_ != State::suspended ? 1 : 0;
+    });
     return true;
   };
   if (is_decided_within(Duration(0))) return outcome;

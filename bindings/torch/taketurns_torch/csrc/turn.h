@@ -4,8 +4,11 @@
 #include <taketurns/units.h>
 
 #include <list>
+#include <map>
 #include <memory>
+#include <optional>
 #include <set>
+#include <span>
 
 namespace taketurns::pytorch {
 
@@ -26,7 +29,18 @@ class Turn {
     std::weak_ptr<Task> task;
   };
 
-  explicit Turn(Source source);
+  /// What a callback tells the other ranks with each collective, so that they can check the pairing.
+  struct Mark {
+    uint64_t name = 0;       // From its code, and how often that has been attached.
+    uint64_t overtaken = 0;  // The callbacks that were attached earlier and have not returned.
+
+    /// Either part may differ in a right program, whose ranks run different code or have callbacks of their own. A
+    /// wrong pairing changes both.
+    static bool agree(std::span<const Mark> marks);
+  };
+
+  /// `code` stands for the callback's code, and is the same in every process.
+  Turn(Source source, uint64_t code);
   Turn(const Turn&) = delete;
   Turn& operator=(const Turn&) = delete;
   ~Turn();
@@ -40,13 +54,9 @@ class Turn {
   /// A number that grows with every call and attachment. Whatever a callback does has that of its attachment.
   static uint64_t stamp_now();
 
-  enum class Outcome : uint8_t {
-    ready,
-    timed_out,  // No earlier callback has returned for the whole timeout.
-    missed,     // A later callback has given up waiting for this one, and has started a collective in the group.
-  };
-  /// Waits until this callback may start a collective in `group`. It throws what SharedGroup::wait() does.
-  Outcome wait(SharedGroup& group, Duration timeout);
+  /// Waits until this callback may start a collective in `group`. Gives nothing if no earlier callback has returned
+  /// for the whole timeout. It throws what SharedGroup::wait() does.
+  std::optional<Mark> wait(SharedGroup& group, Duration timeout);
 
  private:
   struct Line;
@@ -63,6 +73,8 @@ class Turn {
 
   Source source_;
   uint64_t stamp_;
+  uint64_t name_ = 0;
+  std::map<uint64_t, uint64_t> attachments_;  // Within this callback, by their code.
   std::shared_ptr<Line> line_;
   std::list<Turn*>::iterator place_;
   Turn* outer_ = nullptr;  // The callback within which this one runs.
