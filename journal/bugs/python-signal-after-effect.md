@@ -17,13 +17,13 @@ also ran Python code between taking effect and returning.
 
 ## Fix
 
-A stream's call waits without taking anything, runs the handlers, and then takes effect. An exception from a signal that
-comes during the effect is held until the caller is past the call. A blocking collective runs the handlers once more and
-aborts its group. In `aio`, no place at which Python runs handlers lies between the effect and the return.
+A stream's call waits without taking anything, runs the handlers, and then takes effect. A blocking collective runs the
+handlers once more and aborts its group. In `aio`, no place at which Python runs handlers lies between the effect and
+the return.
 
-That left the few instructions after the last check, in which a storm of signals still lost a result for 1 to 3% of them.
-So the methods are reached through a Python wrapper that gets its result by unpacking, after which Python runs no
-handler. Only a call through native code, such as `functools.partial`, keeps that window, as every function does.
+That left the time after the last check, in which a storm of signals still lost a result. So the methods are reached
+through a Python wrapper that gets its result by unpacking, after which Python runs no handler. Only a call through
+native code, such as `functools.partial`, keeps that window, as every function does.
 
 ## Cost
 
@@ -37,4 +37,5 @@ tests/python/test_signals.py.
 ## Tried and failed
 
 Putting an undelivered message back was considered. A send cannot be undone in that way, and selectors would not see the
-message.
+message. Running a late signal's handler and raising its exception after the call let that exception escape the caller's
+`try`.

@@ -20,11 +20,11 @@ The backend wraps `Future.then` and `add_done_callback`, and so knows which call
 go through a second group, in the order in which the callbacks were attached. That is the order in which they would run
 if every future were done already.
 
-A callback whose future may never end (a message's, the program's own, or after 5 s another group's) is not waited for.
-So each callback's collective also gathers a mark from every rank, and raises unless they agree. A mark has the
+A callback whose future may never end (a message's, the program's own, or after a minute another group's) is not waited
+for. So each callback's collective also gathers a mark from every rank, and raises unless they agree. A mark has the
 callback's name and the number of callbacks that it overtook.
 
-A chain of callbacks in another group, each of which attaches the next, is waited for only once, for those 5 s.
+A chain of callbacks in another group, each of which attaches the next, is waited for only once, for 5 s.
 
 ## Cost
 

@@ -21,7 +21,7 @@ not pass `shutdown()` on.
 The groups close after all exit handlers. Without an exception, the rank waits for its collectives and callbacks. The
 backend wraps `sys.exit` to learn the status. That misses a bare `raise SystemExit`, so collectives that have no Python
 callback are waited for after it has ended, and only for 2 s if the status is an error. Groups share one grace period.
-`shutdown()` and `abort()` reach the backend past the old wrapper.
+`shutdown()` and `abort()` reach the backend past the old wrapper. A chain of callbacks is followed for 16 links.
 
 ## Cost
 

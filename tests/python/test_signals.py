@@ -105,7 +105,7 @@ def test_a_storm_of_signals_loses_and_doubles_nothing(ends, interface):
                     result = await (aio.send(sender, b"x") if is_sending else aio.receive(receiver))
                 else:
                     result = sender.send(b"x") if is_sending else receiver.receive(timeout=10)
-                for _ in range(2):  # An exception that was held back comes here.
+                for _ in range(2):  # A signal that came as the call took effect is handled here.
                     pass
                 state.is_armed = False
             except InterruptError:

@@ -72,6 +72,24 @@ def test_a_rank_that_fails_does_not_wait_for_its_collectives(way):
     ranks.run(fail_with_a_collective_under_way, 2, way, ends_badly=[1])
 
 
+def beat_for_ever(destroys):
+    dist.init_process_group("taketurns")
+
+    def beat(done):
+        done.value()
+        time.sleep(0.05)
+        dist.all_reduce(torch.ones(1_000_000), async_op=True).get_future().add_done_callback(beat)
+
+    dist.all_reduce(torch.ones(1_000_000), async_op=True).get_future().add_done_callback(beat)
+    if destroys:
+        dist.destroy_process_group()
+
+
+@pytest.mark.parametrize("destroys", [False, True])
+def test_an_endless_chain_of_callbacks_does_not_keep_a_rank(destroys):
+    ranks.run(beat_for_ever, 2, destroys)
+
+
 def destroy_at_once():
     dist.init_process_group("taketurns")
     dist.all_reduce(values := torch.ones(30_000_000), async_op=True)

@@ -108,7 +108,7 @@ class ClosableGroup {
   py::object run(bool wait, const Prepare& prepare, Pending::Kind kind = Pending::Kind::other) const {
     Borrower<Pending> pending = start(prepare, kind);
     if (wait) pending->wait_or_abort();
-    return deliver(std::move(pending));
+    return py::cast(std::move(pending));
   }
 
  private:
@@ -288,7 +288,6 @@ void bind_operation(py::module_& module) {
       .def(
           "wait",
           [](Pending& self, std::optional<double> timeout, const Cancel* cancel) {
-            run_signal_handlers();
             self.wait(Deadline(timeout, cancel));
           },
           py::kw_only(), "timeout"_a = py::none(), "cancel"_a = py::none(),

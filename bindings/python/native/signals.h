@@ -1,24 +1,13 @@
-// Keeps the exception of a signal handler from replacing the result of a call that has taken effect.
 #pragma once
 
 #include <pybind11/pybind11.h>
 
 namespace taketurns::python {
 
-/// Runs the handlers of the signals that have come, and throws if one raises. Call it just before taking effect.
-void run_signal_handlers();
-
-/// Runs the handlers of the signals that came while a call took effect, and keeps an exception until the caller has
-/// gone on from the call. _signals.py protects a plain call's result. This protects that of a call through native code,
-/// such as functools.partial, after which Python does run handlers.
-void postpone_signal_exception();
-
-/// Ends a call that has taken effect.
-template <typename Result>
-pybind11::object deliver(Result&& result) {
-  pybind11::object converted = pybind11::cast(std::forward<Result>(result));
-  postpone_signal_exception();
-  return converted;
+/// Runs the handlers of the signals that have come, and throws if one raises. Call it just before taking effect. A
+/// signal that comes later stays pending, and _signals.py carries the call's result past it.
+inline void run_signal_handlers() {
+  if (PyErr_CheckSignals() != 0) throw pybind11::error_already_set();
 }
 
 }  // namespace taketurns::python

@@ -77,7 +77,6 @@ void send(SharedSender& sender, py::handle data, bool copy, Timeout timeout, con
     } while (!queue(sender, payload, seeks));
     return true;
   });
-  postpone_signal_exception();
 }
 
 bool try_send(SharedSender& sender, py::handle data, bool copy, uint64_t seeks) {
@@ -88,10 +87,8 @@ bool try_send(SharedSender& sender, py::handle data, bool copy, uint64_t seeks) 
     loan->give_back();
     return false;
   }
-  const bool queued = lend_or_copy(loan, bytes, copy && !never_changes(data),
-                                   [&](const Payload& payload) { return queue(sender, payload, seeks); });
-  if (queued) postpone_signal_exception();
-  return queued;
+  return lend_or_copy(loan, bytes, copy && !never_changes(data),
+                      [&](const Payload& payload) { return queue(sender, payload, seeks); });
 }
 
 /// It keeps the GIL, as queue() does.
@@ -145,14 +142,14 @@ Borrower<Message> await_message(SharedReceiver& receiver, const Deadline& deadli
 }
 
 py::object receive(SharedReceiver& receiver, Timeout timeout, const Cancel* cancel) {
-  return deliver(await_message(receiver, Deadline(timeout, cancel), nullptr));
+  return py::cast(await_message(receiver, Deadline(timeout, cancel), nullptr));
 }
 
 py::object try_receive(SharedReceiver& receiver, SharedReceiver::Caller caller) {
   without_gil([] {});  // A loop of these must let other threads run.
   run_signal_handlers();
   Borrower<Message> message = receiver.take(caller);
-  return message ? deliver(std::move(message)) : py::none();
+  return message ? py::cast(std::move(message)) : py::none();
 }
 
 // The buffer stays posted from one slice of the wait to the next. Taking it back would copy all that has arrived.
@@ -162,7 +159,7 @@ py::object receive_into(SharedReceiver& receiver, py::handle buffer, Timeout tim
   receiver.wait_until_unclaimed(deadline);
   receiver.claim(caller, buffer);
   try {
-    return deliver(await_message(receiver, deadline, caller));
+    return py::cast(await_message(receiver, deadline, caller));
   } catch (const std::exception&) {
     receiver.give_up(caller);
     throw;

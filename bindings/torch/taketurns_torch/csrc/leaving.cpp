@@ -17,20 +17,25 @@ constexpr Duration kGraceAfterError = std::chrono::seconds(2);
 /// Leaving takes no longer than this if the other ranks answer.
 constexpr Duration kUsualGoodbye = std::chrono::milliseconds(100);
 
+/// Callbacks may start collectives whose callbacks start more, for ever. Leaving follows such a chain this far.
+constexpr int kMaxGenerations = 16;
+
 Duration time_until(Time end) { return std::max(end - Clock::now(), Duration(0)); }
 
-/// Waits for the group's collectives, and for what their callbacks start. Returns whether there were any.
+/// Waits for the group's collectives, and for what their callbacks start. Returns whether there were any, and all have
+/// finished.
 bool drain(SharedGroup& group, std::optional<Time> end) {
   const auto is_due = [](const std::shared_ptr<Task>& task) {
     return (task->is_collective() || task->has_ended()) && !task->is_finished();
   };
-  for (bool any = false;; any = true) {
+  for (int generation = 0; generation < kMaxGenerations; ++generation) {
     const Backlog::Tasks tasks = group.backlog().tasks();
-    if (std::ranges::none_of(tasks, is_due)) return any;
+    if (std::ranges::none_of(tasks, is_due)) return generation > 0;
     for (const auto& task : tasks) {
-      if (is_due(task) && !task->await_finished(end ? time_until(*end) : kForever)) return true;
+      if (is_due(task) && !task->await_finished(end ? time_until(*end) : kForever)) return false;
     }
   }
+  return false;
 }
 
 /// Closing waits for silent ranks, so groups that are in trouble do it side by side.
@@ -89,9 +94,13 @@ bool has_collectives_under_way(SharedGroup& group) {
 
 void leave_after_success(const std::vector<std::shared_ptr<SharedGroup>>& groups) {
   // A callback may start a collective in any group.
-  while (std::ranges::any_of(groups, [](const auto& group) { return needs_python(*group) && drain(*group, {}); })) {
+  bool has_drained = true;
+  for (int generation = 0; has_drained && generation < kMaxGenerations; ++generation) {
+    has_drained = false;
+    for (const auto& group : groups) has_drained |= needs_python(*group) && drain(*group, {});
   }
-  for (const auto& group : groups) has_collectives_under_way(*group) ? Lingering::add(*group) : group->close();
+  for (const auto& group : groups)
+    has_collectives_under_way(*group) && !needs_python(*group) ? Lingering::add(*group) : group->close();
 }
 
 }  // namespace

@@ -13,9 +13,11 @@
 namespace taketurns::pytorch {
 namespace {
 
-/// A collective of an unrelated group may be meant to stay open, or its callback to go on for ever, so that is waited
-/// for only this long.
-constexpr Duration kWaitForOtherGroups = std::chrono::seconds(5);
+/// A collective of an unrelated group may be meant to stay open, so its callback is waited for only this long, or for
+/// half the timeout.
+constexpr Duration kWaitForOtherGroups = std::chrono::seconds(60);
+/// One that was attached within a callback which has returned may be a link of a chain that never ends.
+constexpr Duration kWaitForChains = std::chrono::seconds(5);
 /// Time is counted in these steps, which leaves out the time in which the process was frozen.
 constexpr Duration kStep = std::chrono::milliseconds(50);
 
@@ -50,6 +52,7 @@ Turn::Turn(Source source, uint64_t code)
     : source_(std::move(source)), stamp_(stamp_now()), line_(line_of_this_thread()) {
   if (const std::shared_ptr<Task> task = source_.task.lock()) task->note_python_callback();
   const std::lock_guard lock(line_->mutex);
+  is_nested_ = innermost != nullptr;
   const uint64_t count = ++(innermost != nullptr ? innermost->attachments_ : line_->attachments)[code];
   name_ = std::hash<std::string>()(c10::str(innermost != nullptr ? innermost->name_ : 0, ' ', code, ' ', count));
   if (innermost != nullptr) overtaken_in_ = innermost->overtaken_in_;  // A chain of callbacks is waited for only once.
@@ -89,12 +92,13 @@ uint64_t Turn::stamp_now() {
   return innermost != nullptr ? innermost->stamp_ : ++clock;
 }
 
-bool Turn::holds_up(const Turn& later, const SharedGroup& group, Duration waited) const {
+bool Turn::holds_up(const Turn& later, const SharedGroup& group, Duration waited, Duration timeout) const {
   if (state_ == State::suspended) return false;
   if (source_.group == nullptr) return state_ == State::running;
   if (state_ == State::attached && Task::runs_callbacks_here(source_.task)) return false;  // It is queued behind.
   if (source_.group == &group || source_.group == later.source_.group) return true;
-  return !overtaken_in_.contains(&group) && waited < kWaitForOtherGroups;
+  return !overtaken_in_.contains(&group) &&
+         waited < (is_nested_ ? kWaitForChains : std::min(kWaitForOtherGroups, timeout / 2));
 }
 
 std::optional<Turn::Mark> Turn::wait(SharedGroup& group, Duration timeout) {
@@ -103,7 +107,8 @@ std::optional<Turn::Mark> Turn::wait(SharedGroup& group, Duration timeout) {
   Duration stuck{};  // Since a callback last returned.
   uint64_t ended = 0;
   const auto is_free = [&] {
-    return std::none_of(line_->turns.begin(), place_, [&](Turn* turn) { return turn->holds_up(*this, group, waited); });
+    return std::none_of(line_->turns.begin(), place_,
+                        [&](Turn* turn) { return turn->holds_up(*this, group, waited, timeout); });
   };
   const auto is_decided_within = [&](Duration limit) {
     std::unique_lock lock(line_->mutex);

@@ -68,12 +68,13 @@ class Turn {
   };
 
   static std::shared_ptr<Line> line_of_this_thread();
-  bool holds_up(const Turn& later, const SharedGroup& group, Duration waited) const;
+  bool holds_up(const Turn& later, const SharedGroup& group, Duration waited, Duration timeout) const;
   void set_state(State state);
 
   Source source_;
   uint64_t stamp_;
   uint64_t name_ = 0;
+  bool is_nested_ = false;
   std::map<uint64_t, uint64_t> attachments_;  // Within this callback, by their code.
   std::shared_ptr<Line> line_;
   std::list<Turn*>::iterator place_;
