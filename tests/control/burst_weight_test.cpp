@@ -10,7 +10,10 @@ using namespace std::chrono_literals;
 const Params kParams;
 
 /// Of a job's first burst.
-double weight_at(const BurstPosition& position) { return BurstWeight(kParams).spend(position, {}); }
+double weight_at(const BurstPosition& position) {
+  BurstWeight weight(kParams);
+  return std::max(weight.spend(position, {}), weight.floor(position.age, position.done + position.lead));
+}
 
 BurstPosition on_time(Seconds solo_time, double done) { return {.solo_time = solo_time, .done = done, .age = done}; }
 

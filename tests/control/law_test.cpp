@@ -50,6 +50,13 @@ BurstProgress at(double done) {
   return {.size = kSize, .delivered = kSize * done, .age = kSize * done / kNic, .slowest = done};
 }
 
+/// It has taken a solo time longer than it would have alone.
+BurstProgress overdue(double done) {
+  BurstProgress burst = at(done);
+  burst.age += burst.size / kNic;
+  return burst;
+}
+
 TEST(Law, GivesALoneFlowItsWholeRate) {
   const Allowance allowance = Flow(Policy::taketurns, at(0), 0us).allowance();
   EXPECT_EQ(allowance.rate, kNic);
@@ -124,6 +131,22 @@ TEST(Law, EndsASilenceThoughOnlyAnEmptyMessageWaits) {
   flow.sample.backlog = {};
   for (int trip = 0; trip < 5; ++trip) flow.meet(0us);
   EXPECT_GT(flow.allowance().window, Bytes());
+}
+
+TEST(Law, KeepsTheFloorOfAnOverdueFlowWhateverItsPeerReports) {
+  BurstProgress ahead = overdue(0.8);
+  ahead.slowest = 0;
+  EXPECT_GT(Flow(Policy::taketurns, ahead, 100us).law.weight(), 1);
+}
+
+TEST(Law, KeepsTheFloorOfAnOverdueFlowThroughLightLossBehindAQueue) {
+  Flow flow(Policy::taketurns, overdue(0.1), 100us);
+  const double floor = flow.law.weight();
+  for (int trip = 1; trip <= 300; ++trip) {
+    flow.meet(100us);
+    if (trip % 10 == 0) flow.law.on_lost(flow.sample.packet, flow.sample.path.sent, flow.sample.now);
+  }
+  EXPECT_GT(flow.law.weight(), 0.7 * floor);
 }
 
 }  // namespace
