@@ -36,6 +36,11 @@ struct Flow {
     sample.now += sample.path.round_trip;
     law.on_sample(sample);
   }
+  /// The same, in which the flow delivers at this rate.
+  void deliver(Rate rate, Duration queue) {
+    law.on_received(rate * (queue + kEmptyTrip), sample.now, sample.now);
+    meet(queue);
+  }
   Allowance allowance() const { return law.allowance(sample.now); }
 
   Law law;
@@ -147,6 +152,17 @@ TEST(Law, KeepsTheFloorOfAnOverdueFlowThroughLightLossBehindAQueue) {
     if (trip % 10 == 0) flow.law.on_lost(flow.sample.packet, flow.sample.path.sent, flow.sample.now);
   }
   EXPECT_GT(flow.law.weight(), 0.7 * floor);
+}
+
+TEST(Law, FindsABurstOverdueThoughAllItsBurstsHaveLost) {
+  Flow flow(Policy::taketurns, overdue(0.1), 100us);
+  const double floor = flow.law.weight();
+  for (int burst = 0; burst < 30; ++burst) {
+    ++flow.sample.burst_number;
+    flow.law.on_resume(flow.sample, 1s);
+    for (int trip = 0; trip < 20; ++trip) flow.deliver(kNic / 10, trip % 2 == 0 ? 100us : 200us);
+  }
+  EXPECT_GT(flow.law.weight(), 0.9 * floor);
 }
 
 }  // namespace
