@@ -18,10 +18,10 @@ double weight_at(const BurstPosition& position) {
 BurstPosition on_time(Seconds solo_time, double done) { return {.solo_time = solo_time, .done = done, .age = done}; }
 
 /// The mean weight over time of a job that sends bursts of 5 ms, with this pause after each.
-double mean_weight(Duration pause) {
+double mean_weight(Duration pause, int trunks = 1) {
   constexpr int kSteps = 100;
   constexpr Duration kSolo = 5ms;
-  BurstWeight weight(kParams);
+  BurstWeight weight(kParams, trunks);
   Time now;
   double sum = 0;
   for (int burst = 0; burst < 20; ++burst, now += kSolo + pause) {
@@ -67,6 +67,10 @@ TEST(BurstWeight, NeverPassesItsLimit) {
 TEST(BurstWeight, IsRestrainedToTheIncomeOfAJobThatNeverPauses) {
   EXPECT_LT(mean_weight(0ms), 1.05 * kParams.income);
   EXPECT_GT(mean_weight(1s), 2 * mean_weight(0ms));
+}
+
+TEST(BurstWeight, OfAJobThatNeverPausesIsAtMostDoubledByALongPath) {
+  EXPECT_LT(mean_weight(0ms, 4), 2.1 * kParams.income);
 }
 
 }  // namespace

@@ -165,5 +165,9 @@ TEST(Law, FindsABurstOverdueThoughAllItsBurstsHaveLost) {
   EXPECT_GT(flow.law.weight(), 0.9 * floor);
 }
 
+TEST(Law, GivesTrafficWithoutBurstsNoMoreOnALongerPath) {
+  EXPECT_EQ(Flow(Policy::taketurns, std::nullopt, 1ms, 5).law.weight(), 1);
+}
+
 }  // namespace
 }  // namespace taketurns
