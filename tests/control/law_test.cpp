@@ -169,5 +169,19 @@ TEST(Law, GivesTrafficWithoutBurstsNoMoreOnALongerPath) {
   EXPECT_EQ(Flow(Policy::taketurns, std::nullopt, 1ms, 5).law.weight(), 1);
 }
 
+TEST(Law, FindsABurstOverdueThatIsFarSmallerThanWasExpected) {
+  Flow flow(Policy::taketurns, at(0), 100us);
+  flow.sample.backlog = flow.sample.burst->size * 0.05;
+  flow.law.on_resume(flow.sample, 1s);
+  flow.meet(100us);
+  flow.sample.burst->age = flow.sample.backlog / kNic;
+  flow.meet(100us);
+  EXPECT_GT(flow.law.weight(), 1);
+
+  flow.sample.backlog = flow.sample.burst->size;
+  flow.meet(100us);
+  EXPECT_LT(flow.law.weight(), 0.5);
+}
+
 }  // namespace
 }  // namespace taketurns
