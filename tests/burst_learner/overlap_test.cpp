@@ -38,6 +38,13 @@ class TwoBuckets {
     return progress().overlapped;
   }
 
+  /// Queues the main bucket while the first is still waiting.
+  bool is_overlapped_with_main_queued() {
+    tracker.on_queued(part_, kMain, now_);
+    tracker.on_path_alive(now_ += 1ms);
+    return progress().overlapped;
+  }
+
   /// Starts the job between its two buckets.
   void start_with_main() { carry(kMain); }
 
@@ -111,6 +118,13 @@ TEST(Overlap, EndsInTimeForTheNextBucket) {
     job.play(15);
     EXPECT_EQ(job.is_overlapped_after(wait), wait == 40ms);
   }
+}
+
+TEST(Overlap, EndsWhenTheNextBucketComesSoonerThanLastTime) {
+  TwoBuckets job(80ms, /*waits_for_first=*/false, 1);
+  job.play(15);
+  ASSERT_TRUE(job.is_overlapped_after(10ms));
+  EXPECT_FALSE(job.is_overlapped_with_main_queued());
 }
 
 }  // namespace
