@@ -75,5 +75,12 @@ TEST_F(Peak, GrowsUntilShortMessagesFitOneRoundTrip) {
   EXPECT_EQ(peak.recent(), kMessage / kTrip);
 }
 
+TEST_F(Peak, IsKeptThroughBurstsThatAreTooShortToMeasureARate) {
+  PeakRate peak(params_, kGigabit * 400, false);
+  carry(peak, kGigabit, 50);
+  for (int message = 0; message < 30; ++message) carry(peak, kPacket / kTrip, 1);
+  EXPECT_GT(peak.recent(), kGigabit * 0.8);
+}
+
 }  // namespace
 }  // namespace taketurns
