@@ -91,5 +91,15 @@ TEST_F(Policed, HasItsRateBackSoonAfterLongAndHeavyLoss) {
   EXPECT_FALSE(limit_.limit());
 }
 
+TEST_F(Policed, ForgetsALimitThoughItsBurstsAreTooShortToRaiseIt) {
+  send(200ms, policer);
+  ASSERT_TRUE(limit_.limit());
+  for (int burst = 0; burst < 11; ++burst) {
+    limit_.on_resume(now_ += 200ms);
+    send(2ms, [](Rate) { return 0; });
+  }
+  EXPECT_FALSE(limit_.limit());
+}
+
 }  // namespace
 }  // namespace taketurns
