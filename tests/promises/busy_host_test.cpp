@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "judged_run.h"
+#include "support/scenarios.h"
 
 namespace taketurns {
 namespace {
@@ -23,16 +24,19 @@ std::string job(std::string_view name, int count, std::string_view compute, std:
                      name, count, compute, burst);
 }
 
-JudgedRun play_busy(const std::string& jobs, int seconds, uint64_t seed) {
-  const std::string text = fmt::format(R"(
+std::string link_for(int seconds) {
+  return fmt::format(R"(
     duration = "{}s"
     [fabric]
     nic = "200Mbit"
     links = [{{ between = ["a", "b"], rate = "200Mbit" }}]
-    longest_absence = "6ms"
   )",
-                                       seconds);
-  return JudgedRun(parse_scenario(text + jobs, "busy.toml", {.seed = seed}));
+                     seconds);
+}
+
+JudgedRun play_busy(const std::string& jobs, int seconds, uint64_t seed) {
+  return JudgedRun(
+      parse_scenario(link_for(seconds) + R"(longest_absence = "6ms")" + jobs, "busy.toml", {.seed = seed}));
 }
 
 double mean_slowdown(const std::string& jobs, int seconds) {
@@ -53,6 +57,19 @@ TEST(BusyHost, ShortBurstsKeepTheirBoundBesideOneThatIsSentAhead) {
     const JudgedRun run = play_busy(job("long", 1, "50ms", "10MB") + job("short", 1, "150ms", "750KB"), 4, seed);
     EXPECT_GT(run.figures.bounds.judged, 15U);
     EXPECT_EQ(run.figures.bounds.over_equal_share_bound, 0U) << "seed " << seed << "\n" << run.summary();
+  }
+}
+
+// The audit excuses these bursts, since their receiver is paused during them.
+TEST(BusyHost, AJobKeepsItsShareThoughItsReceiverSeldomRuns) {
+  std::string jobs = job("restless", 1, "0ms", "2MB") + job("periodic", 1, "200ms", "2MB");
+  for (int at = 100; at < 3000; at += 10) {
+    jobs += event("pause", R"(workers = ["periodic0/1"])", fmt::format("{}ms", at), "6ms");
+  }
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    const JudgedRun played(parse_scenario(link_for(3) + jobs, "busy.toml", {.seed = seed}));
+    EXPECT_GT(played.figures.bursts.size(), 20U);
+    EXPECT_EQ(std::ranges::count_if(played.figures.bursts, &BurstFigures::breaks_bound), 0) << "seed " << seed;
   }
 }
 
