@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "base/nic_rate.h"
+#include "support/known_fault.h"
 #include "taketurns/settings.h"
 
 namespace taketurns {
@@ -32,10 +33,13 @@ TEST(Level, IsLongerThanTheNoise) { EXPECT_GT(Level(kParams, kGigabit * 25, true
 TEST(Level, DoesNotLowerTheBidOfANoisyHostThatHasMeasuredOnlyItsShare) {
   Level unstated(kParams, kUnknownNicRate, false);
   EXPECT_GE(bid(unstated, kGigabit / 4, kNoise), bid(unstated, kGigabit, kNoise));
-  // A virtual NIC counts as 4 Gbit/s, so a host that has measured over a quarter of that does bid more.
-  EXPECT_GE(bid(unstated, kGigabit / 4, kNoise), bid(unstated, kGigabit * 2, kNoise) * 0.75);
   Level stated(kParams, kGigabit * 100, true);
   EXPECT_GE(bid(stated, kGigabit * 5, kNoise), bid(stated, kGigabit * 25, kNoise));
+
+  // A virtual NIC counts as 4 Gbit/s, so a host that has measured over a quarter of that does bid more.
+  const double part = bid(unstated, kGigabit / 4, kNoise) / bid(unstated, kGigabit * 2, kNoise);
+  EXPECT_GE(part, 0.75);
+  expect_known_fault(part < 1, "a host that has measured 250 Mbit/s bids less than one that has measured 2 Gbit/s");
 }
 
 TEST(Level, StaysWithinTheBufferOnAPathFarSlowerThanTheNic) {

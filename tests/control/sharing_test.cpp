@@ -3,12 +3,17 @@
 
 #include "promises/judged_run.h"
 #include "promises/seeds.h"
+#include "support/known_fault.h"
 #include "support/scenarios.h"
 
 namespace taketurns {
 namespace {
 
 using namespace std::chrono_literals;
+using testing::AllOf;
+using testing::DoubleNear;
+using testing::Each;
+using testing::SizeIs;
 
 /// Its burst takes 100 ms alone, without headers.
 std::string job(std::string_view name, std::string_view start, std::string_view compute = "100ms") {
@@ -50,20 +55,24 @@ std::vector<double> slowdowns_of_joiners(uint64_t seed, const std::string& event
 
 constexpr double kThirdOfTheLink = 3 * 1.045;
 
-auto three_within(double margin) {
-  return testing::AllOf(testing::SizeIs(3), testing::Each(testing::DoubleNear(kThirdOfTheLink, margin)));
+/// Shares are equal if each slowdown is within 0.1 of that. They are known to miss it, by up to `max_error`.
+void expect_equal_shares(const std::string& events, double max_error) {
+  double error = 0;
+  for (const uint64_t seed : seeds()) {
+    const std::vector<double> slowdowns = slowdowns_of_joiners(seed, events);
+    EXPECT_THAT(slowdowns, AllOf(SizeIs(3), Each(DoubleNear(kThirdOfTheLink, max_error)))) << seed;
+    for (const double slowdown : slowdowns) error = std::max(error, std::abs(slowdown - kThirdOfTheLink));
+  }
+  expect_known_fault(error > 0.1, fmt::format("a slowdown is off by {:.2f}", error));
 }
 
 // The queue is about 120 us here, so an error of one packet time in a floor moves a share by a sixth.
 TEST(Sharing, FairGivesEqualSharesIfTheLastJobJoinsInALull) {
-  const std::string lull = event("pause", R"(jobs = ["first", "second"])", "900ms", "300ms");
-  for (const uint64_t seed : seeds()) EXPECT_THAT(slowdowns_of_joiners(seed, lull), three_within(0.4)) << seed;
+  expect_equal_shares(event("pause", R"(jobs = ["first", "second"])", "900ms", "300ms"), 0.4);
 }
 
 // A latecomer may never find the queue empty. It then takes part of it for the path's delay, and gets a larger share.
-TEST(Sharing, FairGivesRoughlyEqualSharesOnALinkThatIsNeverIdle) {
-  for (const uint64_t seed : seeds()) EXPECT_THAT(slowdowns_of_joiners(seed), three_within(0.6)) << seed;
-}
+TEST(Sharing, FairGivesEqualSharesOnALinkThatIsNeverIdle) { expect_equal_shares("", 0.6); }
 
 TEST(Sharing, OneJobAloneLosesLittleButHeaders) {
   for (const LabPolicy policy : {LabPolicy::taketurns, LabPolicy::fair, LabPolicy::mltcp}) {

@@ -8,6 +8,7 @@
 
 #include "promises/judged_run.h"
 #include "promises/seeds.h"
+#include "support/known_fault.h"
 #include "support/scenarios.h"
 
 namespace taketurns {
@@ -167,7 +168,7 @@ struct Miss {
   double max_for_a_job;  // Of any job's bursts together on any seed, in equal-share times.
 };
 
-/// These are faults of the law. The limits only keep them from growing, and a case that is cured leaves the list.
+/// These are expected to fail. The limits only keep them from growing, and a case that is cured leaves the list.
 const std::map<std::string_view, Miss>& known_misses() {
   static const std::map<std::string_view, Miss> misses = {
       // A first burst can take too long to find out that the queue is TCP's.
@@ -224,7 +225,7 @@ INSTANTIATE_TEST_SUITE_P(, Bound, testing::ValuesIn(cases(false)), testing::Prin
 
 class MissedBound : public testing::TestWithParam<Case> {};
 
-TEST_P(MissedBound, IsMissedByNoMoreThanIsKnown) {
+TEST_P(MissedBound, HoldsForEveryBurst) {
   const Miss& miss = known_misses().at(GetParam().name);
   double over = 0;
   double judged = 0;
@@ -234,6 +235,7 @@ TEST_P(MissedBound, IsMissedByNoMoreThanIsKnown) {
     judged += static_cast<double>(played.figures.bounds.judged);
   });
   EXPECT_LE(over / judged, miss.max_part_over);
+  expect_known_fault(over > 0, fmt::format("{} of {} bursts are over the bound", over, judged));
 }
 
 INSTANTIATE_TEST_SUITE_P(, MissedBound, testing::ValuesIn(cases(true)), testing::PrintToStringParamName());

@@ -4,6 +4,7 @@
 
 #include "promises/judged_run.h"
 #include "promises/seeds.h"
+#include "support/known_fault.h"
 #include "support/scenarios.h"
 
 namespace taketurns {
@@ -33,8 +34,8 @@ std::ostream& operator<<(std::ostream& out, const Buffer& buffer) { return out <
 
 class NeighbourOnBuffer : public testing::TestWithParam<Buffer> {};
 
-// A burst can break the bound while it finds out that the queue is a neighbour's. That is a fault of the law,
-// which these limits only keep from growing.
+// A burst can break the bound while it finds out that the queue is a neighbour's. So this is expected to fail,
+// and the limits only keep the fault from growing.
 TEST_P(NeighbourOnBuffer, BothSidesKeepTheirShare) {
   size_t over = 0;
   size_t bursts = 0;
@@ -48,6 +49,7 @@ TEST_P(NeighbourOnBuffer, BothSidesKeepTheirShare) {
     }
   }
   EXPECT_LE(static_cast<double>(over) / static_cast<double>(bursts), GetParam().max_part_over);
+  expect_known_fault(over > 0, fmt::format("{} of {} bursts are over the bound", over, bursts));
 }
 
 INSTANTIATE_TEST_SUITE_P(, NeighbourOnBuffer,
