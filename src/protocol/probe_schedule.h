@@ -40,7 +40,7 @@ class ProbeSchedule {
   bool base_rtt_probe_is_large() const { return base_rtt_probes_ % 2 == 0; }
 
  private:
-  Duration last_reply_time() const;
+  Duration reply_time_behind(Duration queue) const;
   Duration backoff() const;
 
   const Clock& clock_;
