@@ -1,0 +1,100 @@
+// The third promise on random mixes of jobs, and on the scenarios of the faults that testers have found.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <functional>
+
+#include "promises/judged_run.h"
+#include "promises/random_jobs.h"
+#include "promises/seeds.h"
+#include "support/known_fault.h"
+
+namespace taketurns {
+namespace {
+
+struct Sample {
+  std::string name;
+  std::function<Scenario(uint64_t)> scenario;
+  size_t seeds;
+  /// Of the bursts of all seeds. A sample with more than zero is expected to fail, and this keeps its fault from
+  /// growing.
+  double max_part_over = 0;
+  bool judges_excused_bursts = false;
+};
+
+std::ostream& operator<<(std::ostream& out, const Sample& sample) {
+  for (const char letter : sample.name) out << (letter == '-' ? '_' : letter);
+  return out;
+}
+
+Scenario reproducer(const std::string& name, const Overrides& overrides) {
+  return load_scenario(fmt::format("{}/tests/reproducers/timing/scenarios/{}.toml", TAKETURNS_SOURCE_DIR, name),
+                       overrides);
+}
+
+Sample tuned(const std::string& name, double max_part_over = 0) {
+  return {name, [name](uint64_t seed) { return reproducer(name, {.seed = seed}); }, 5, max_part_over};
+}
+
+Sample untuned(const std::string& name, double max_part_over = 0) {
+  return {name, [name](uint64_t seed) { return reproducer(name, {.seed = seed, .untuned = true}); }, 5, max_part_over};
+}
+
+// The audit excuses all bursts on a link that loses this much.
+Sample lossy(Sample sample) {
+  sample.judges_excused_bursts = true;
+  return sample;
+}
+
+std::vector<Sample> samples() {
+  return {
+      {"jobs-on-a-chain", random_jobs_on_a_chain, 20, 0.005},
+      {"jobs-on-a-link", random_jobs_on_a_link, 60, 0.07},
+      tuned("cubic-on-a-shallow-buffer-starves-a-job", 0.3),
+      tuned("default-settings-take-a-neighbours-share", 0.2),
+      tuned("equal-jobs-never-take-turns-on-a-long-link"),
+      tuned("faster-nic-takes-a-neighbours-share", 0.02),
+      untuned("guard-competes-long-after-tcp-has-gone", 0.95),
+      tuned("guard-takes-a-crowd-on-fast-nics-for-tcp", 0.45),
+      untuned("guard-takes-default-jobs-for-tcp", 0.45),
+      lossy(tuned("heavy-random-loss-is-taken-for-a-policer", 0.04)),
+      tuned("light-loss-starves-a-job-beside-another"),
+      tuned("long-round-trip-starves-the-job-that-pauses", 0.06),
+      tuned("long-route-takes-a-short-routes-share", 0.02),
+      tuned("policer-limit-outlives-the-loss"),
+      tuned("route-change-beside-a-neighbour-starves", 0.15),
+      tuned("second-job-behind-a-policer-starves", 0.25),
+      untuned("slower-link-makes-the-guard-compete", 0.35),
+      tuned("small-burst-after-a-large-one-starves"),
+      untuned("small-messages-slow-a-lone-job"),
+  };
+}
+
+class Sampled : public testing::TestWithParam<Sample> {};
+
+TEST_P(Sampled, EveryBurstKeepsTheBound) {
+  const Sample& sample = GetParam();
+  double over = 0;
+  double judged = 0;
+  for (const uint64_t seed : seeds(sample.seeds)) {
+    const JudgedRun played(sample.scenario(seed));
+    EXPECT_TRUE(played.verdicts.delivery_kept()) << played.summary();
+    for (size_t row = 0; row < played.run.bursts.size(); ++row) {
+      const BurstFigures& burst = played.figures.bursts[row];
+      if (played.run.scenario.jobs[played.run.bursts[row].job].has_own_policy) continue;
+      if (burst.excused && !sample.judges_excused_bursts) continue;
+      ++judged;
+      over += burst.breaks_bound() ? 1 : 0;
+    }
+  }
+  const std::string evidence = fmt::format("{} of {} bursts are over the bound", over, judged);
+  ASSERT_GT(judged, 0);
+  ASSERT_LE(over / judged, sample.max_part_over) << evidence;
+  expect_known_fault(over > 0, evidence);
+}
+
+INSTANTIATE_TEST_SUITE_P(, Sampled, testing::ValuesIn(samples()), testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace taketurns
