@@ -7,8 +7,8 @@
 #include <map>
 
 #include "promises/judged_run.h"
+#include "promises/miss_count.h"
 #include "promises/seeds.h"
-#include "support/known_fault.h"
 #include "support/scenarios.h"
 
 namespace taketurns {
@@ -227,15 +227,13 @@ class MissedBound : public testing::TestWithParam<Case> {};
 
 TEST_P(MissedBound, HoldsForEveryBurst) {
   const Miss& miss = known_misses().at(GetParam().name);
-  double over = 0;
-  double judged = 0;
+  MissCount misses;
   for_each_seed(GetParam(), [&](const JudgedRun& played) {
     EXPECT_LE(played.worst_job_over_equal_share(), miss.max_for_a_job);
-    over += static_cast<double>(played.figures.bounds.over_equal_share_bound);
-    judged += static_cast<double>(played.figures.bounds.judged);
+    misses.add(played);
   });
-  EXPECT_LE(over / judged, miss.max_part_over);
-  expect_known_fault(over > 0, fmt::format("{} of {} bursts are over the bound", over, judged));
+  for (const uint64_t seed : further_seeds()) misses.add(JudgedRun(GetParam().scenario(seed)));
+  misses.expect_at_most(miss.max_part_over);
 }
 
 INSTANTIATE_TEST_SUITE_P(, MissedBound, testing::ValuesIn(cases(true)), testing::PrintToStringParamName());

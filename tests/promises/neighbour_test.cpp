@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "promises/judged_run.h"
+#include "promises/miss_count.h"
 #include "promises/seeds.h"
 #include "support/known_fault.h"
 #include "support/scenarios.h"
@@ -37,19 +38,18 @@ class NeighbourOnBuffer : public testing::TestWithParam<Buffer> {};
 // A burst can break the bound while it finds out that the queue is a neighbour's. So this is expected to fail,
 // and the limits only keep the fault from growing.
 TEST_P(NeighbourOnBuffer, BothSidesKeepTheirShare) {
-  size_t over = 0;
-  size_t bursts = 0;
+  MissCount misses;
   for (const int jobs : {1, 4}) {
+    const auto play = [&](uint64_t seed) { return JudgedRun(crowd(jobs, GetParam().size, seed, kNeighbour)); };
     for (const uint64_t seed : seeds()) {
-      const JudgedRun judged(crowd(jobs, GetParam().size, seed, kNeighbour));
+      const JudgedRun judged = play(seed);
       EXPECT_LE(judged.worst_job_over_equal_share(), kShareBound) << judged.summary();
       EXPECT_LT(judged.figures.bounds.own_policy_worst_over_equal_share, 2) << judged.summary();
-      over += judged.figures.bounds.over_equal_share_bound;
-      bursts += judged.figures.bounds.judged;
+      misses.add(judged);
     }
+    for (const uint64_t seed : further_seeds()) misses.add(play(seed));
   }
-  EXPECT_LE(static_cast<double>(over) / static_cast<double>(bursts), GetParam().max_part_over);
-  expect_known_fault(over > 0, fmt::format("{} of {} bursts are over the bound", over, bursts));
+  misses.expect_at_most(GetParam().max_part_over);
 }
 
 INSTANTIATE_TEST_SUITE_P(, NeighbourOnBuffer,

@@ -6,9 +6,9 @@
 #include <functional>
 
 #include "promises/judged_run.h"
+#include "promises/miss_count.h"
 #include "promises/random_jobs.h"
 #include "promises/seeds.h"
-#include "support/known_fault.h"
 
 namespace taketurns {
 namespace {
@@ -75,23 +75,13 @@ class Sampled : public testing::TestWithParam<Sample> {};
 
 TEST_P(Sampled, EveryBurstKeepsTheBound) {
   const Sample& sample = GetParam();
-  double over = 0;
-  double judged = 0;
+  MissCount misses;
   for (const uint64_t seed : seeds(sample.seeds)) {
     const JudgedRun played(sample.scenario(seed));
     EXPECT_TRUE(played.verdicts.delivery_kept()) << played.summary();
-    for (size_t row = 0; row < played.run.bursts.size(); ++row) {
-      const BurstFigures& burst = played.figures.bursts[row];
-      if (played.run.scenario.jobs[played.run.bursts[row].job].has_own_policy) continue;
-      if (burst.excused && !sample.judges_excused_bursts) continue;
-      ++judged;
-      over += burst.breaks_bound() ? 1 : 0;
-    }
+    misses.add(played, sample.judges_excused_bursts);
   }
-  const std::string evidence = fmt::format("{} of {} bursts are over the bound", over, judged);
-  ASSERT_GT(judged, 0);
-  ASSERT_LE(over / judged, sample.max_part_over) << evidence;
-  expect_known_fault(over > 0, evidence);
+  misses.expect_at_most(sample.max_part_over);
 }
 
 INSTANTIATE_TEST_SUITE_P(, Sampled, testing::ValuesIn(samples()), testing::PrintToStringParamName());

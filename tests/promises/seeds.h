@@ -16,4 +16,10 @@ inline std::vector<uint64_t> seeds(size_t count = 20) {
   return all;
 }
 
+/// The 80 seeds after the usual ones. On 20 alone, the count of a rare miss varies by as much as its limit leaves.
+inline std::vector<uint64_t> further_seeds() {
+  const std::vector<uint64_t> all = seeds(100);
+  return {all.begin() + std::ssize(seeds()), all.end()};
+}
+
 }  // namespace taketurns
