@@ -1,0 +1,31 @@
+# A long route took a short route's share
+
+## Found by
+
+The tester of timing.
+
+## How it showed
+
+Beside a job that crossed three more trunks, all empty, every burst took over twice its share
+(`timing/long-route-takes-a-short-routes-share`). Loaded chains of links broke the bound too.
+
+## Cause
+
+The path's factor of up to 6.5 multiplied the weight after the budget and the ceiling, also for traffic with no bursts.
+
+## Fix
+
+All but the square root of the number of trunks counts inside them. The floor takes the factor only as far as the flow
+has been held back. The scenario went from 37 bursts over the bound to 1.
+
+## Cost
+
+Traffic with no bursts gets no allowance for a long path, as under `fair`.
+
+## Test
+
+`Law.GivesTrafficWithoutBurstsNoMoreOnALongerPath` and `BurstWeight.OfAJobThatNeverPausesIsAtMostDoubledByALongPath`.
+
+## Tried and failed
+
+Nothing.
