@@ -54,7 +54,7 @@ std::vector<Sample> samples() {
       tuned("cubic-on-a-shallow-buffer-starves-a-job", 0.3),
       tuned("default-settings-take-a-neighbours-share", 0.2),
       tuned("equal-jobs-never-take-turns-on-a-long-link"),
-      tuned("faster-nic-takes-a-neighbours-share", 0.02),
+      tuned("faster-nic-takes-a-neighbours-share", 0.08),
       untuned("guard-competes-long-after-tcp-has-gone", 0.95),
       tuned("guard-takes-a-crowd-on-fast-nics-for-tcp", 0.45),
       untuned("guard-takes-default-jobs-for-tcp", 0.45),
