@@ -5,7 +5,7 @@ the attempts on them. Figures count simulated bursts over the bound.
 
 | Cases | Release 1d80f44 | With the fixes | The best trial guard |
 | --- | --- | --- | --- |
-| 24 loaded chains, of 6,000 | 21 | about 5 | 1 |
+| 24 loaded chains, of 6,000 | 21 | about 5, and 1 to 23 on samples of 20 others | 1 |
 | 80 sets of unlike jobs on one slow link, of 12,000 | 398 | 393 | 22 |
 | The 17 scenarios of the timing reproducers | 354 | 202 | not run |
 | 96 runs of the tests beside CUBIC and Reno | 10 | about 12 | 5 |

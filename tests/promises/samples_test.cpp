@@ -49,7 +49,7 @@ Sample lossy(Sample sample) {
 
 std::vector<Sample> samples() {
   return {
-      {"jobs-on-a-chain", random_jobs_on_a_chain, 20, 0.005},
+      {"jobs-on-a-chain", random_jobs_on_a_chain, 20, 0.015},
       {"jobs-on-a-link", random_jobs_on_a_link, 60, 0.07},
       tuned("cubic-on-a-shallow-buffer-starves-a-job", 0.3),
       tuned("default-settings-take-a-neighbours-share", 0.2),
