@@ -32,4 +32,6 @@ new probes' echoes used it up before the cut was due.
 
 ## Tried and failed
 
-Nothing.
+A round first waited only two of the small packets' round trips, so on a path of 5 Mbit/s the full packets filled the queue, and the
+doctor reported its own losses (`tools/doctor-blames-a-slow-path-for-its-own-losses`, from the tester of this change). The wait now
+follows the slowest answer.
