@@ -150,7 +150,10 @@ void Inbox::on_offer(InboxTable& session, const Offer& offer) {
   known_peer_ = {offer.credentials.identity, offer.label, offer.receiver_name};
   sender_acknowledged_ = offer.acknowledged_bytes;
   peer_heard_ = true;
-  if (offer.digest_kind == DigestKind::crc64) reassembly_.set_digest_kind(digest_kind_ = DigestKind::crc64);
+  // A digest that this end has saved keeps its kind. A cursor of the application's may hold a CRC that does not show.
+  const bool is_unsettled = offer.digest_kind == DigestKind::crc64 && file_.wanted().cursor.bytes == 0 &&
+                            reassembly_.whole().bytes == start_.bytes;
+  if (reassembly_.whole().bytes == 0 || is_unsettled) reassembly_.set_digest_kind(digest_kind_ = offer.digest_kind);
   reassembly_.forget_incomplete();
   answer_ = {.binding = binding_,
              .seekable = seekable_,

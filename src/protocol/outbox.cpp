@@ -164,7 +164,8 @@ void Outbox::on_frame(const Answer& answer) {
   on_heartbeat({});
   note_progress();
   watch_wait();
-  if (answer.digest_kind == DigestKind::crc64 && digest_kind_ != DigestKind::crc64) {
+  if (answer.digest_kind == DigestKind::crc64 && digest_kind_ != DigestKind::crc64 &&
+      file_.wanted().cursor.bytes == 0) {
     digest_kind_ = DigestKind::crc64;
     queue_.switch_to_crc();
   }

@@ -120,6 +120,23 @@ TEST_P(Upgrade, FinishesAloneOnlyIfItHadFinished) {
   EXPECT_EQ(sender->state(), had_finished() ? StreamState::finished : StreamState::failed);
 }
 
+TEST_P(Upgrade, OldStateAtOneEndDoesNotSpoilTheOthersNewState) {
+  for (Machine* restored : {&a, &b}) {
+    for (Machine* machine : {&a, &b}) machine->host.disk().replace({}), machine->restart();
+    open(kDurable, kDurable);
+    ASSERT_TRUE(finishes(*sender, *sink));
+    const sim::SimulatedDisk::Files own = restored->host.disk().files();
+    for (Machine* machine : {&a, &b}) machine->restart();
+    restore(*restored, restored == &a ? "sender" : "receiver");
+    open(kDurable, kDurable);
+    bed.run_for(100ms);
+    for (Machine* machine : {&a, &b}) machine->restart();
+    restored->host.disk().replace(own);
+    open({.durable = true, .resume_from = Cursor{}}, kDurable);
+    EXPECT_TRUE(finishes(*sender, *sink));
+  }
+}
+
 TEST_P(Upgrade, RepairsAnEmptyReceiver) {
   restore(a, "sender");
   open(kSeekable, kSeekable);
