@@ -3,20 +3,40 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "protocol/cursor_file.h"
+#include "protocol/digest.h"
+#include "protocol/packet.h"
 #include "protocol/state_copy.h"
 #include "protocol/testbed.h"
 
 namespace taketurns {
 namespace {
 
+constexpr size_t kHistorySize = 128;
+
+// A few places with a sound checksum, as they follow the record in format 2.
+void put_history(FuzzedDataProvider& input, std::span<std::byte> copy) {
+  const std::span body = copy.subspan(kStateCopySize + sizeof(uint64_t));
+  Encoder output(body);
+  const auto count = input.ConsumeIntegralInRange<uint8_t>(0, 4);
+  output(count);
+  for (uint8_t i = 0; i < count; ++i) {
+    const Cursor place{input.ConsumeIntegral<uint8_t>(), input.ConsumeIntegral<uint8_t>(),
+                       input.ConsumeIntegral<uint8_t>()};
+    output(place);
+  }
+  const uint64_t sum = extend_crc(read_header<uint64_t>(copy), body.first(output.size()));
+  std::memcpy(&copy[kStateCopySize], &sum, sizeof sum);
+}
+
 void put_state(FuzzedDataProvider& input, Machine& machine, std::string_view role) {
   const std::string name = CursorFile::name_for("s", role);
-  std::vector<std::byte> contents(CursorFile::kCopyStride + kStateCopySize);
+  std::vector<std::byte> contents(CursorFile::kCopyStride + kStateCopySize + kHistorySize);
   for (const size_t offset : {size_t{0}, CursorFile::kCopyStride}) {
     const std::span copy = std::span(contents).subspan(offset, kStateCopySize);
     input.ConsumeData(&copy[sizeof(uint64_t)], input.ConsumeIntegralInRange<size_t>(0, 64));
-    if (input.ConsumeBool()) copy[sizeof(uint64_t)] = std::byte{1};
+    if (input.ConsumeBool()) copy[sizeof(uint64_t)] = std::byte{input.ConsumeIntegralInRange<uint8_t>(1, 2)};
     if (input.ConsumeIntegral<uint8_t>() != 1) fix_checksum(name, copy);
+    put_history(input, std::span(contents).subspan(offset, kStateCopySize + kHistorySize));
   }
   if (input.ConsumeBool()) contents.resize(input.ConsumeIntegralInRange<size_t>(0, contents.size()));
   machine.host.disk().put(name, contents);
