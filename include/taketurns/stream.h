@@ -191,6 +191,8 @@ class SendStream : public Stream {
   /// receiving application has taken nothing, or zero if a disk or the network is to blame. `has_grown` says that its
   /// limit has been raised for such a wait already, so that a deadlock fails the stream.
   virtual Duration note_full_queue(bool /*has_grown*/) { return {}; }
+  /// Where Transport::invite() for this stream comes from, if another endpoint answers at the address that it dials.
+  virtual std::optional<Address> misdirection() const { return std::nullopt; }
 
   /// On a seekable stream: where the receiver stands, if that is outside what was queued. The queue has then been
   /// dropped, and send() and finish() throw Error(invalid_argument) until seek() is called. During a long repair it may

@@ -9,15 +9,11 @@ namespace taketurns::collective {
 namespace {
 
 /// This is far longer than a stream takes to open if both its ends are there.
-constexpr Duration kHolePunchDelay = std::chrono::milliseconds(200);
+constexpr Duration kInvitationInterval = std::chrono::milliseconds(200);
 
 bool is_opening(const Stream* stream) { return stream != nullptr && stream->state() == StreamState::opening; }
 
-bool has_never_answered(const Transport& transport, const Address& peer) {
-  return std::ranges::any_of(transport.statistics().flows, [&](const FlowStatistics& flow) {
-    return flow.peer == peer && flow.activity == FlowActivity::stalled && flow.round_trip == Duration(0);
-  });
-}
+bool is_stalled(const Stream* stream) { return stream != nullptr && stream->state() == StreamState::stalled; }
 
 template <class Kind>
 Kind* if_working(const std::unique_ptr<Kind>& stream) {
@@ -49,9 +45,11 @@ StreamOptions Channels::stream_options(int peer) {
 void Channels::on_change(int peer) {
   options_.on_change(peer);
   const auto entry = links_.find(peer);
-  if (options_.watches_peers || entry == links_.end()) return;
+  if (entry == links_.end()) return;
   Link& link = entry->second;
-  if (!link.sender || link.sender->state() != StreamState::stalled) {
+  if (is_stalled(link.receiver.get())) timer_.fire_by(transport_.awake() + kInvitationInterval);
+  if (options_.watches_peers) return;
+  if (!is_stalled(link.sender.get())) {
     link.stalled_since.reset();
   } else if (!link.stalled_since) {
     link.stalled_since = transport_.awake();
@@ -61,16 +59,17 @@ void Channels::on_change(int peer) {
     roster_.on_failed(peer, status(peer).error.value());
 }
 
-void Channels::open_sender(int peer, const Address& address) {
+void Channels::open_sender(int peer) {
   Link& link = links_[peer];
-  link.sender =
-      transport_.open_sender(address, stream_name(link, roster_.rank, peer), {stream_options(peer), options_.urgent});
-  timer_.fire_by(transport_.awake() + kHolePunchDelay);
+  link.dialled = roster_.addresses[peer];
+  link.sender = transport_.open_sender(link.dialled, stream_name(link, roster_.rank, peer),
+                                       {stream_options(peer), options_.urgent});
+  timer_.fire_by(transport_.awake() + kInvitationInterval);
 }
 
 SendStream* Channels::sender(int peer) {
   Link& link = links_[peer];
-  if (!link.sender && !link.closed && !closed_) open_sender(peer, roster_.members[peer]);
+  if (!link.sender && !link.closed && !closed_) open_sender(peer);
   return if_working(link.sender);
 }
 
@@ -82,23 +81,19 @@ ReceiveStream* Channels::receiver(int peer) {
     if (options_.shared_memory_window && transport_.shares_memory_with(roster_.members[peer]))
       options.window = *options_.shared_memory_window;
     link.receiver = transport_.open_receiver(stream_name(link, peer, roster_.rank), options);
-    timer_.fire_by(transport_.awake() + kHolePunchDelay);
+    timer_.fire_by(transport_.awake() + kInvitationInterval);
   }
   return if_working(link.receiver);
 }
 
 void Channels::open(int peer) {
-  expect(peer);
   sender(peer);
-}
-
-void Channels::expect(int peer) {
-  if (!std::exchange(links_[peer].may_punch_hole, true)) timer_.fire_by(transport_.awake() + kHolePunchDelay);
+  if (!std::exchange(links_[peer].is_awaited, true)) timer_.fire_by(transport_.awake() + kInvitationInterval);
   receiver(peer);
 }
 
 void Channels::listen(int peer) {
-  if (!links_[peer].receiver) links_[peer].may_punch_hole = false;
+  if (!links_[peer].receiver) links_[peer].is_awaited = false;
   receiver(peer);
 }
 
@@ -106,11 +101,9 @@ void Channels::check_links() {
   const Time now = transport_.awake();
   std::optional<int> stalled;
   for (auto& [peer, link] : links_) {
-    const bool punches = punch_hole(peer, link);
-    if (follow_hole_punch(peer, link) || punches) {
-      timer_.fire_by(now + kHolePunchDelay);
-      if (!options_.watches_peers) roster_.on_slow_to_open(peer);
-    }
+    const bool invites = invite(peer, link);
+    if (redirect(peer, link) || invites) timer_.fire_by(now + kInvitationInterval);
+    if (!options_.watches_peers && is_opening(link.sender.get())) roster_.on_slow_to_open(peer);
     if (!link.stalled_since) continue;
     const Time limit = *link.stalled_since + roster_.silence;
     now < limit ? timer_.fire_by(limit) : void(stalled = peer);
@@ -118,34 +111,23 @@ void Channels::check_links() {
   if (stalled) roster_.on_stalled(*stalled, status(*stalled).stall_cause);
 }
 
-bool Channels::punch_hole(int peer, Link& link) {
-  if (!is_opening(link.receiver.get())) {
-    link.own_hole_punch.reset();
-    return false;
-  }
-  if (link.may_punch_hole && !link.own_hole_punch) {
-    link.own_hole_punch = transport_.open_sender(roster_.members[peer], stream_name(link, peer, roster_.rank) + "?",
-                                                 {{.timeout = kForever}, true});
-  }
-  return link.may_punch_hole;
+// A stalled stream is not named, or a rank of an earlier attempt could draw a later one's stream to itself.
+bool Channels::invite(int peer, Link& link) {
+  const bool names_stream = link.is_awaited && is_opening(link.receiver.get());
+  if (!names_stream && !is_stalled(link.receiver.get())) return false;
+  transport_.invite(roster_.addresses[peer], names_stream ? stream_name(link, peer, roster_.rank) : "");
+  return true;
 }
 
-bool Channels::follow_hole_punch(int peer, Link& link) {
+bool Channels::redirect(int peer, Link& link) {
   if (!is_opening(link.sender.get())) {
-    link.peer_hole_punch.reset();
     link.unanswered = {};
     return false;
   }
-  if (!link.peer_hole_punch)
-    link.peer_hole_punch =
-        transport_.open_receiver(stream_name(link, roster_.rank, peer) + "?", {{.timeout = kForever}});
-  const Address& listed = roster_.members[peer];
-  const std::optional<Address> source = link.peer_hole_punch->status().peer;
-  // If the listed address had ever answered, the peer might know this stream, and take a new one for a restart.
-  if (!link.redirected_to && source && source->host != listed.host && has_never_answered(transport_, listed)) {
-    link.redirected_to = source;
+  if (const std::optional<Address> found = link.sender->misdirection(); found && *found != link.dialled) {
+    roster_.on_found(peer, *found);
     link.sender.reset();
-    open_sender(peer, *source);
+    open_sender(peer);
     for (const Payload& message : link.unanswered) link.sender->send(message);
   }
   return true;
@@ -233,7 +215,7 @@ void Channels::close(int peer) {
 
 void Channels::close_stalled() {
   for (const auto& [peer, link] : links_) {
-    if (link.sender && link.sender->state() == StreamState::stalled) close(peer);
+    if (is_stalled(link.sender.get())) close(peer);
   }
 }
 

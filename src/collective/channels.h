@@ -14,8 +14,8 @@ namespace taketurns::collective {
 
 /// Streams are opened at first use and never time out. One that fails or stays stalled is reported through the roster.
 ///
-/// A rank behind NAT or a stateful firewall can dial out but cannot be dialled. So a receiver that is slow to open
-/// punches a hole: it offers a spare stream to its sender. That opens the way back, and shows the sender where to dial.
+/// A rank behind NAT or a stateful firewall can dial out but cannot be dialled. So a receiver that is slow to open, or
+/// has stalled, invites its sender.
 class Channels {
  public:
   struct Options {
@@ -31,9 +31,7 @@ class Channels {
   Channels(const Roster& roster, Options options);
 
   void open(int peer);
-  /// Opens the receiver alone.
-  void expect(int peer);
-  /// Opens the receiver for a peer that may never send, so no hole is punched for it.
+  /// Opens the receiver for a peer that may never send, so it is not invited.
   void listen(int peer);
   void send(int peer, Payload message);
   void post(int peer, std::span<std::byte> buffer);
@@ -85,10 +83,8 @@ class Channels {
     std::optional<Time> stalled_since;
 
     // The rest is used only until the two streams have opened.
-    std::unique_ptr<SendStream> own_hole_punch;
-    std::unique_ptr<ReceiveStream> peer_hole_punch;
-    bool may_punch_hole = true;
-    std::optional<Address> redirected_to;
+    bool is_awaited = true;
+    Address dialled;
     std::vector<Payload> unanswered;  // What the sender holds, should it have to be opened again.
   };
 
@@ -99,11 +95,11 @@ class Channels {
   void on_change(int peer);
   /// Whether each stream has delivered all, has failed or is excused.
   bool all_senders(bool (*is_excused)(const SendStream&)) const;
-  void open_sender(int peer, const Address& address);
+  void open_sender(int peer);
   void check_links();
   /// These two return whether to check again later.
-  bool punch_hole(int peer, Link& link);
-  bool follow_hole_punch(int peer, Link& link);
+  bool invite(int peer, Link& link);
+  bool redirect(int peer, Link& link);
 
   const Roster& roster_;
   Transport& transport_;

@@ -37,6 +37,8 @@ Membership::Membership(const Environment& environment, const GroupOptions& optio
               .name = options.name,
               .rank = options.rank,
               .members = options.members,
+              .addresses = options.members,
+              .on_found = [this](int peer, const Address& address) { roster_.addresses[peer] = address; },
               .on_failed = std::bind_front(&Membership::on_data_failed, this),
               .on_stalled = std::bind_front(&Membership::on_data_stalled, this),
               .on_slow_to_open =
@@ -225,7 +227,7 @@ void Membership::check_slow_peers() {
     if (flow.activity == FlowActivity::stalled) silent.insert(flow.peer);
   }
   for (const int peer : std::exchange(slow_peers_, {})) {
-    if (!silent.contains(options_.members[peer])) continue;
+    if (!silent.contains(roster_.addresses[peer])) continue;
     on_notice({Notice::unreached, 0, peer, static_cast<uint64_t>(options_.rank)});
     neighbours_.adopt(peer);
     neighbours_.expect(peer);

@@ -107,7 +107,7 @@ void PointToPoint::receive(Output data, int source, int tag, ElementType type, C
 }
 
 void PointToPoint::listen_to(int source) {
-  if (source != Group::kAnySource) return control_.expect(source);
+  if (source != Group::kAnySource) return control_.open(source);
   if (std::exchange(listens_to_all_, true)) return;
   for (int peer = 0; peer < size_; ++peer) {
     if (peer != rank_) control_.listen(peer);

@@ -14,6 +14,8 @@ struct Roster {
   std::string name;
   int rank = 0;
   std::vector<Address> members;
+  /// Where each rank is dialled. It differs from `members` only if another endpoint answers at the listed address.
+  std::vector<Address> addresses;
   /// Drawn by rank 0, and known once the join has succeeded. It is in the name of every stream that opens from then on,
   /// so no rank of another group with this name can ever attach to one.
   std::optional<uint64_t> attempt;
@@ -21,6 +23,7 @@ struct Roster {
   std::string farewell = "the stream is no longer needed";
   Duration silence{};
 
+  std::function<void(int peer, const Address&)> on_found;
   // These report on the streams that carry data.
   std::function<void(int peer, const Error&)> on_failed;
   std::function<void(int peer, const std::string& cause)> on_stalled;  // It has been for `silence`.

@@ -22,13 +22,15 @@ constexpr std::pair<Duration, Duration> kAttemptTime{250ms, 1s};
 constexpr Duration kKeepAddressFor = 1s;
 // A responder that the name has already led to is doubted only for this long.
 constexpr Duration kPatienceWithKnownResponder = 1s;
+// A host may have several addresses, so the one in use gets this long to answer before an invitation is followed.
+constexpr Duration kInvitationDelay = 150ms;
 
 }  // namespace
 
 Destination::Destination(Clock& clock, Network& network, const Peer& peer, std::function<void()> on_moved)
     : clock_(clock), network_(network), on_moved_(std::move(on_moved)), search_(clock, [this] { search(); }) {
   if (const auto* address = std::get_if<Address>(&peer)) {
-    address_ = *address;
+    address_ = given_ = *address;
   } else {
     name_ = std::get<std::string>(peer);
   }
@@ -55,10 +57,11 @@ void Destination::on_unanswered() {
 void Destination::on_challenged() { next_move_ = std::max(next_move_, clock_.now() + kAttemptTime.second); }
 
 void Destination::on_answered(const Address& address) {
-  if (!is_silent_ && answered_ == address) return;
+  invited_to_.reset();
+  if (!is_silent_ && answered_ == address && (!given_ || address_ == address)) return;
   is_silent_ = false;
   if (std::exchange(answered_, address) != address) tries_others_until_ = Time::min();
-  if (!name_.empty() && !is_searching() && std::exchange(address_, address) != address) on_moved_();
+  if (!is_searching() && std::exchange(address_, address) != address) on_moved_();
 }
 
 // The flow's first lookup has only just ended, unless there was time for a second.
@@ -96,13 +99,23 @@ void Destination::stay() {
   if (std::exchange(address_, answered_) != answered_) on_moved_();
 }
 
+void Destination::on_invitation(const Address& from) {
+  if (!std::exchange(invited_to_, from)) invited_since_ = clock_.now();
+}
+
 std::optional<Address> Destination::fallback() const {
+  if (given_) {
+    const bool follows = invited_to_ && invited_to_ != address_ && clock_.now() >= invited_since_ + kInvitationDelay;
+    const std::optional<Address>& other = follows ? invited_to_ : given_;
+    return other != address_ && clock_.now() >= next_move_ ? other : std::nullopt;
+  }
   return is_silent_ && address_ != answered_ && lists(answered_) ? answered_ : std::nullopt;
 }
 
 void Destination::return_to_fallback() {
-  if (!fallback()) return;
-  address_ = answered_;
+  const std::optional<Address> other = fallback();
+  if (!other) return;
+  address_ = other;
   on_challenged();
   on_moved_();
 }

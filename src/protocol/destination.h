@@ -39,7 +39,11 @@ class Destination {
   /// Whether address() is tried although the session is answered.
   bool is_leaving() const { return !is_silent_ && address_ != answered_; }
 
-  /// The address that worked last, while the name's others are being tried.
+  /// The peer, which does not answer, has invited this endpoint from that address.
+  void on_invitation(const Address& from);
+
+  /// An address to greet as well. For a name, it is the one that worked last, while the others are being tried.
+  /// Otherwise it is the one that has invited this endpoint, or the given one once that has been left.
   std::optional<Address> fallback() const;
   void return_to_fallback();
 
@@ -55,6 +59,9 @@ class Destination {
   std::string name_;  // HOST:PORT. Empty if the peer was given by its address.
   std::optional<Address> address_;
   std::optional<Address> answered_;
+  std::optional<Address> given_;
+  std::optional<Address> invited_to_;
+  Time invited_since_;
   std::function<void()> on_moved_;
   bool is_silent_ = false;
   Time responder_since_ = Time::min();  // Only a lookup that began since then speaks of the session's responder.

@@ -108,6 +108,14 @@ Duration Outbox::note_full_queue(bool has_grown) {
                                                                         : context_.clock.awake() - unread_since_;
 }
 
+// One invitation proves nothing, since the session may be with a process that has only just been replaced.
+void Outbox::on_invitation(const Address& from, uint64_t identity) {
+  const bool is_elsewhere = flow_.is_answered() && flow_.responder() != identity;
+  const bool was_elsewhere = std::exchange(was_invited_elsewhere_, is_elsewhere);
+  misdirection_ = is_elsewhere && was_elsewhere ? std::optional(from) : std::nullopt;
+  flow_.on_invitation(from);
+}
+
 void Outbox::seek(const Cursor& given) {
   throw_if_failed();
   if (!seek_request_) refuse("no seek has been requested");

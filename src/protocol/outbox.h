@@ -29,6 +29,7 @@ class Outbox final : public SendStream, public StreamEnd {
   Bytes unreceived() const override { return queue_.unreceived(); }
   void set_flushing(bool flushing) override { is_flushing_ = flushing; }
   Duration note_full_queue(bool has_grown) override;
+  std::optional<Address> misdirection() const override { return misdirection_; }
   std::optional<Cursor> seek_request() const override { return seek_request_; }
   void seek(const Cursor& given) override;
 
@@ -36,6 +37,8 @@ class Outbox final : public SendStream, public StreamEnd {
   const Binding& binding() const { return binding_; }
   bool has_answer() const { return attachment_ != Attachment::offered; }
   void on_new_session();
+  /// The endpoint with this identity awaits the stream, which is opening.
+  void on_invitation(const Address& from, uint64_t identity);
   void on_frame(const Answer& answer);
   void on_frame(const Status& status);
   void on_frame(const Detached& detached);
@@ -141,6 +144,8 @@ class Outbox final : public SendStream, public StreamEnd {
   bool has_asked_for_proof_ = false;
 
   uint64_t responder_ = 0;  // The identity of the endpoint that answered last.
+  bool was_invited_elsewhere_ = false;
+  std::optional<Address> misdirection_;
   Binding binding_;
   Attachment attachment_ = Attachment::offered;
   Answer answer_;                  // This is valid once answered. Its `committed` follows each Status.

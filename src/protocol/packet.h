@@ -20,10 +20,11 @@ inline constexpr uint8_t kWelcome = 3;
 inline constexpr uint8_t kRequest = 4;  // Frames from the initiator, acknowledged at once. A probe has no frames.
 inline constexpr uint8_t kReply = 5;    // Frames from the responder.
 inline constexpr uint8_t kVersionRefusal = 6;
-inline constexpr uint8_t kData = 0x40;  // Any of the three flags below may be added to this.
-inline constexpr uint8_t kTimed = 1;    // The responder must report when this packet arrived.
-inline constexpr uint8_t kAckNow = 2;   // The responder must acknowledge this packet without delay.
-inline constexpr uint8_t kEnd = 4;      // This packet's message is the stream's end.
+inline constexpr uint8_t kInvitation = 7;  // It shows where its endpoint can be dialled, and opens the way there.
+inline constexpr uint8_t kData = 0x40;     // Any of the three flags below may be added to this.
+inline constexpr uint8_t kTimed = 1;       // The responder must report when this packet arrived.
+inline constexpr uint8_t kAckNow = 2;      // The responder must acknowledge this packet without delay.
+inline constexpr uint8_t kEnd = 4;         // This packet's message is the stream's end.
 constexpr bool is_data(uint8_t first_byte) { return (first_byte & ~(kTimed | kAckNow | kEnd)) == kData; }
 }  // namespace kind
 

@@ -89,6 +89,7 @@ class ApplicationTransport::SendEnd final : public End<SendStream> {
     transport_.change([&] { stream_->set_flushing(flushing); });
   }
   Duration note_full_queue(bool has_grown) override { return stream_->note_full_queue(has_grown); }
+  std::optional<Address> misdirection() const override { return stream_->misdirection(); }
   std::optional<Cursor> seek_request() const override { return stream_->seek_request(); }
   void seek(const Cursor& place) override {
     transport_.change([&] { stream_->seek(place); });

@@ -37,6 +37,7 @@ class ApplicationTransport final : public Transport {
   std::unique_ptr<ReceiveStream> open_receiver(std::string name, ReceiverOptions options) override;
   void declare_burst(Bytes size) override;
   uint64_t extend_digest(uint64_t digest, ByteSpan bytes) const override { return core_->extend_digest(digest, bytes); }
+  void invite(const Address& peer, std::string_view stream) override { core_->invite(peer, stream); }
   bool shares_memory_with(const Address& peer) const override { return core_->shares_memory_with(peer); }
   Statistics statistics() const override { return core_->statistics(); }
   std::vector<LogEvent> events(uint64_t after) const override { return core_->events(after); }

@@ -59,7 +59,7 @@ class SimulatedJob {
         fabric_(queue_, {.route = [](sim::HostId, sim::HostId to) { return std::vector<sim::PortId>{to}; },
                          .filter =
                              [this](const sim::Datagram& datagram) {
-                               return !random_.chance(loss) &&
+                               return !random_.chance(loss) && passes(datagram) &&
                                       !is_cut(static_cast<int>(datagram.from), static_cast<int>(datagram.to));
                              }}),
         ranks_(size) {
@@ -92,6 +92,9 @@ class SimulatedJob {
            return process;
          }});
   }
+
+  /// For the ranks that start from now on.
+  void list_at(int rank, const Address& address) { options_.members[rank] = address; }
 
   void all_reduce(int rank, size_t count) {
     data[rank] = pattern(rank, count);
@@ -216,6 +219,7 @@ class SimulatedJob {
 
   Transport* transport = nullptr;  // Of the rank that started last.
   double loss = 0;
+  std::function<bool(const sim::Datagram&)> passes = [](const sim::Datagram&) { return true; };
   std::function<bool(int from, int to)> is_cut = [](int, int) { return false; };
   /// Whether a host refuses packets. If its process has been killed, the witnesses see that too.
   std::function<bool(int rank)> refuses = [](int) { return false; };

@@ -1,0 +1,64 @@
+// A rank that can dial out but cannot be dialled, in virtual time.
+#include <set>
+
+#include "collective/simulated_job.h"
+
+namespace taketurns::collective {
+namespace {
+
+/// Rank 1 receives only on the pairs of ports that it has sent on. No rank is running yet.
+struct WalledJob : SimulatedJob {
+  explicit WalledJob(uint64_t seed) : SimulatedJob(2, seed, {.timeout = 30s, .silence = 20s}) {
+    for (sim::Host& host : hosts) host.kill();
+    passes = [this](const sim::Datagram& datagram) {
+      if (datagram.from == 1) flows.emplace(datagram.from_port, datagram.to_port);
+      return datagram.to != 1 || datagram.from == 1 || flows.contains({datagram.to_port, datagram.from_port});
+    };
+  }
+
+  void start_apart(int first, Duration lead) {
+    start(first);
+    pass(lead);
+    start(1 - first);
+  }
+
+  void expect_to_sum(size_t count) {
+    all_reduce_except(-1, count);
+    pass(3s);
+    expect_sums(count);
+  }
+
+  std::set<std::pair<uint16_t, uint16_t>> flows;
+};
+
+TEST(Firewalls, ARankJoinsWhereverItIsListedAndWheneverItStarts) {
+  for (uint64_t seed = 0; seed < 24; ++seed) {
+    SCOPED_TRACE(seed);
+    WalledJob job(seed);
+    Address other_port = job.hosts[1].address();
+    other_port.port = 9;
+    job.list_at(1, std::array{job.hosts[1].address(), other_port, job.hosts[0].address()}[seed % 3]);
+    job.start_apart(static_cast<int>(seed % 2), 800ms + static_cast<int>(seed) * 70ms);
+    job.expect_to_sum(100'000);
+  }
+}
+
+TEST(Firewalls, AGroupOutlivesOneThatForgetsItsFlows) {
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    SCOPED_TRACE(seed);
+    WalledJob job(seed);
+    job.start_apart(0, 100ms);
+    job.expect_to_sum(2'000'000);
+    if (seed % 2 == 0) {  // The sessions are forgotten too.
+      job.cut(0, 1);
+      job.pass(11s);
+      job.is_cut = [](int, int) { return false; };
+    }
+    job.flows.clear();
+    job.expect_to_sum(1);
+    job.expect_to_sum(100'000);
+  }
+}
+
+}  // namespace
+}  // namespace taketurns::collective
