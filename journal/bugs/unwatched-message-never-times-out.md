@@ -14,11 +14,12 @@ Only time inside `wait` counted toward the timeout.
 
 ## Fix
 
-`AttentionMeter` also counts all the time from `on_done`, and the time between polls while no other operation of the group ends.
+`AttentionMeter` also counts all the time from `on_done`, and the time between close polls while no other operation of the process
+ends.
 
 ## Cost
 
-A program that polls a spare receive for a whole timeout, and ends no other operation in that group meanwhile, now fails.
+A program that polls a spare receive four times a second for a whole timeout, and ends no other operation meanwhile, now fails.
 
 ## Test
 

@@ -23,9 +23,9 @@ class AttentionMeter {
     Operation::Counted counted_;
   };
 
-  void wait_from_now_on() { begin(Operation::Counted::yes); }
-  /// Polls count as a wait while the group's number of ended operations stays the same. A job that looks for a rare
-  /// message between its steps is not waiting for it.
+  void wait_from_now_on();
+  /// Polls count as a wait while they follow each other closely, and the number of ended operations stays the same. A
+  /// job that looks for a rare message between its steps is not waiting for it.
   void poll(uint64_t operations_ended);
   void extend(Duration more);
   Attention read() const;
@@ -35,7 +35,10 @@ class AttentionMeter {
   void end(Operation::Counted counted);
 
   mutable std::mutex mutex_;
+  bool has_callback_ = false;
   int waiters_ = 0;
+  bool has_waited_ = false;  // A wait ended at last_seen_, or just before.
+  Time blocked_since_;       // It spans waits that follow each other at once.
   int counted_waiters_ = 0;
   Time counted_since_;
   Duration waited_{};                     // In all the waits before counted_since_, less any extension.

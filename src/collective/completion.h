@@ -11,6 +11,7 @@ namespace taketurns::collective {
 struct Attention {
   Duration waited{};        // Only this time counts against a send's or receive's timeout.
   bool is_watched = false;  // Whether the application waits for the operation now, by any means.
+  bool is_blocked = false;  // Whether a thread has done nothing else for a while.
 };
 
 /// An operation's timeout, and the way to report its outcome.

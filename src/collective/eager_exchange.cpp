@@ -78,12 +78,9 @@ void EagerExchange::deliver(int peer, Payload message) {
   const auto [sequence, is_token] = take_header<Header>(message.bytes);
   const auto self = [this] { return membership_.name(ring_.rank()); };
   const auto entry = calls_.find(sequence);
-  if (entry == calls_.end()) {
-    throw_mismatch(
-        sequence,
-        fmt::format("{} called {}, but {} has finished another call", membership_.name(peer),
-                    is_token != 0 ? "a collective" : describe(take_header<Signature>(message.bytes)), self()));
-  }
+  // All ranks agreed on a call that has finished. Only a barrier finishes without its signatures, and this is one of
+  // them.
+  if (entry == calls_.end()) return;
   Call& call = *entry->second;
   if (is_token != 0) {
     const auto token = take_header<ClosingBarrier::Token>(message.bytes);
@@ -161,7 +158,7 @@ bool EagerExchange::finish(Call& call) {
     channels_.send(*peer, encode_message(Header{call.sequence_, 1}, bytes_of(call.barrier_->known())));
     call.tokens_sent_.emplace_back(*peer, channels_.messages_sent(*peer));
   }
-  return call.is_verified() && call.barrier_->is_passed() && std::ranges::all_of(call.tokens_sent_, [this](auto sent) {
+  return call.barrier_->is_passed() && std::ranges::all_of(call.tokens_sent_, [this](auto sent) {
            return channels_.is_done_with(sent.first, sent.second);
          });
 }

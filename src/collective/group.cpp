@@ -101,7 +101,7 @@ class Group::Implementation {
   /// Callbacks may go on using the group until this returns. One that calls it cannot wait for those behind it.
   void close() noexcept {
     state_.close(group_);
-    if (Deliveries::in_callback()) return;
+    if (Deliveries::is_callback_thread()) return;
     while (const size_t left = group_->operations_not_done) group_->operations_not_done.wait(left);
   }
 

@@ -14,6 +14,7 @@ using namespace std::chrono_literals;
 constexpr Duration kSilenceBeforeStall = 800ms;
 /// A neighbour whose stream still flows this long after its witness ended is alive.
 constexpr Duration kTimeToAcquit = 2s;
+constexpr Duration kRedialInterval = 5s;
 constexpr Duration kWitnessCheck = 50ms;
 constexpr Duration kPortCheck = 200ms;
 /// At the end of a job all ranks leave within moments, so a gap is closed only after this time. A rank that has not
@@ -145,6 +146,7 @@ void Neighbours::read(int peer, Neighbour& neighbour) {
       }
       neighbour.card = take_header<Witness::Card>(bytes);
       if (witness_ != nullptr) witness_->watch(*neighbour.card, roster_.members[peer]);
+      timer_.fire_by(roster_.transport.awake() + kRedialInterval);
     }
     channels_.commit(peer);
   } catch (const Error& error) {
@@ -180,9 +182,14 @@ void Neighbours::check_all() {
 
 // A rank whose packets still arrive lives, whatever has become of its witness.
 void Neighbours::check_witness(int peer, Neighbour& neighbour) {
-  if (witness_ == nullptr || !neighbour.card || witness_->sight_of(*neighbour.card) != Witness::Sight::ended)
-    return neighbour.ended_since.reset();
+  if (witness_ == nullptr || !neighbour.card || neighbour.card->id == 0) return;
   const Time now = roster_.transport.awake();
+  const Witness::Sight sight = witness_->sight_of(*neighbour.card);
+  if (sight == Witness::Sight::none) {
+    if (!neighbour.silent_since) witness_->watch(*neighbour.card, roster_.members[peer]);
+    timer_.fire_by(now + kRedialInterval);
+  }
+  if (sight != Witness::Sight::ended) return neighbour.ended_since.reset();
   if (!neighbour.ended_since) neighbour.ended_since = now;
   const bool is_heard = !neighbour.silent_since || channels_.is_deaf(peer);
   if (!is_heard && now >= *neighbour.silent_since + kSilenceBeforeStall) return callbacks_.on_death(peer);

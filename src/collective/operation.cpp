@@ -9,6 +9,12 @@
 
 namespace taketurns {
 
+namespace {
+
+std::atomic<uint64_t> operations_ended = 0;  // In all the groups of this process.
+
+}  // namespace
+
 Operation::State::State(std::shared_ptr<collective::GroupState> group, Kind kind)
     : group_(std::move(group)), kind_(kind), id_(group_->next_id()) {
   ++group_->operations_not_done;
@@ -22,7 +28,7 @@ void Operation::State::end(Deliveries& deliveries, const std::optional<Error>& e
   error_ = error;
   source_ = source;
   phase_ = Phase::ended;
-  ++group_->operations_ended;
+  ++operations_ended;
   if (kind_ == Kind::collective) {
     const Pointer previous = std::exchange(group_->last_ended_collective, weak_from_this()).lock();
     if (previous && previous->precede(shared_from_this())) return;
@@ -108,7 +114,7 @@ void Operation::extend_timeout(Duration more) const { state_->attention_.extend(
 
 bool Operation::done() const {
   if (state_->is_done()) return true;
-  if (state_->kind_ != State::Kind::collective) state_->attention_.poll(state_->group_->operations_ended);
+  if (state_->kind_ != State::Kind::collective) state_->attention_.poll(operations_ended);
   return false;
 }
 
@@ -136,9 +142,9 @@ void Operation::wait(Duration limit) const {
   if (const std::optional<Error> failure = error()) throw Error(*failure);
 }
 
-std::optional<Error> Operation::error() const { return state_->is_done() ? state_->error_ : std::nullopt; }
+std::optional<Error> Operation::error() const { return state_->has_ended() ? state_->error_ : std::nullopt; }
 
-int Operation::source() const { return state_->is_done() ? state_->source_ : -1; }
+int Operation::source() const { return state_->has_ended() ? state_->source_ : -1; }
 
 bool Operation::withdraw() const {
   const auto endpoint = state_->group_->endpoint.lock();

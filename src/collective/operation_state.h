@@ -21,6 +21,7 @@ class Operation::State : public std::enable_shared_from_this<State> {
   ~State();
 
   collective::CallOrder::Id id() const { return id_; }
+  bool has_ended() const { return phase_ != Phase::running; }
   /// It is true too while the calling thread runs the operation's callbacks.
   bool is_done() const { return phase_ == Phase::done || caller_ == std::this_thread::get_id(); }
   /// Call it with the endpoint locked, and for a group's collectives in their order.

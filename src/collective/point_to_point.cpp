@@ -270,14 +270,16 @@ void PointToPoint::end_abandoned() {
   });
 }
 
+bool PointToPoint::is_idle() const {
+  return transport_.awake() >= last_event_ + kTimeToBeStuck && std::ranges::all_of(peers_, [](const auto& entry) {
+           return entry.second.rendezvous_receives.empty() && entry.second.rendezvous_sends.empty();
+         });
+}
+
 bool PointToPoint::is_stuck() const {
-  const auto is_watched = [](const Pending& operation) { return operation.completion.attention().is_watched; };
-  const auto is_moving = [](const auto& entry) {
-    return !entry.second.rendezvous_receives.empty() || !entry.second.rendezvous_sends.empty();
-  };
-  return transport_.awake() >= last_event_ + kTimeToBeStuck && std::ranges::none_of(peers_, is_moving) &&
-         (std::ranges::any_of(receives_, is_watched) ||
-          std::ranges::any_of(sends_, [&](const auto& entry) { return is_watched(entry.second); }));
+  const auto blocks = [](const Pending& operation) { return operation.completion.attention().is_blocked; };
+  return is_idle() && (std::ranges::any_of(receives_, blocks) ||
+                       std::ranges::any_of(sends_, [&](const auto& entry) { return blocks(entry.second); }));
 }
 
 // A rank that has died may have been killed, or may have finished and exited. So a receive from any source is known to
@@ -291,7 +293,7 @@ void PointToPoint::check_for_deadlock() {
   const bool is_waited_for = std::ranges::any_of(receives_, [&](const Receive& receive) {
     return takes_any(receive) && receive.completion.attention().is_watched;
   });
-  if (!is_waited_for || !is_stuck()) return asked_at_.reset();
+  if (!is_waited_for || !is_idle()) return asked_at_.reset();
   if (asked_at_ && membership_.all_others_are_stuck()) return membership_.fail(membership_.death_of(*dead));
   if (asked_at_ && now < *asked_at_ + kTimeToBeStuck) return;
   asked_at_ = now;

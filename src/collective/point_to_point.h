@@ -32,7 +32,7 @@ class PointToPoint {
   /// Ends every operation with the error.
   void stop(const Error& error);
   void close();
-  /// Whether the application waits for an operation that no peer has matched, and nothing else has happened for a
+  /// Whether a thread is blocked on an operation that no peer has matched, and nothing else has happened for a
   /// while.
   bool is_stuck() const;
   bool settled() const { return control_.settled(); }
@@ -120,6 +120,7 @@ class PointToPoint {
   void check_deadline(Pending& operation, std::string_view verb);
   /// Why no message can ever be exchanged with this rank, or with any, if that is so.
   std::optional<Error> absence(int peer, std::string_view verb) const;
+  bool is_idle() const;
   void end_abandoned();
   void check_for_deadlock();
 

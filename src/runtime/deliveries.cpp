@@ -21,6 +21,8 @@ constexpr Duration kMaxReleaseWait = std::chrono::seconds(2);
 // A hook that is blocked must not make the endpoint use ever more memory.
 constexpr size_t kMaxListedNotices = 4096;
 
+thread_local bool serves_a_list = false;
+
 Time real_now() { return std::chrono::steady_clock::now(); }
 
 }  // namespace
@@ -125,6 +127,7 @@ class Deliveries::List : public std::enable_shared_from_this<List> {
   void serve() {
     [[maybe_unused]] thread_local const Departure departure;
     here_ = this;
+    serves_a_list = true;
     while (std::shared_ptr<Delivery> delivery = take()) {
       try {
         delivery->run();
@@ -191,6 +194,8 @@ class Deliveries::List : public std::enable_shared_from_this<List> {
 Deliveries::Deliveries(Observer observer) : list_(std::make_shared<List>(std::move(observer))) {}
 
 void Deliveries::start() { list_->start(); }
+
+bool Deliveries::is_callback_thread() { return serves_a_list; }
 
 bool Deliveries::in_callback() { return List::of_this_thread() != nullptr; }
 

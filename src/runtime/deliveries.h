@@ -27,6 +27,8 @@ class Deliveries {
 
   /// Whether this thread is running a delivery of any endpoint.
   static bool in_callback();
+  /// The same, but it stays true in the handlers of an exit() that a delivery has called.
+  static bool is_callback_thread();
 
   /// Starts the thread, unless it runs. Throws Error(system). add() tries to as well, but cannot report a failure, so
   /// call this on accepting a callback that must not be lost.

@@ -22,6 +22,7 @@ using namespace std::chrono_literals;
 
 /// A dial that takes longer goes on, but TCP is then probably being dropped, so nobody should wait for it.
 constexpr Duration kConnectingTime = 250ms;
+constexpr Duration kRedialTime = 1s;
 /// The pause after a lack of descriptors or memory.
 constexpr Duration kRetryTime = 50ms;
 /// Strangers can hold no more connections than this.
@@ -74,8 +75,9 @@ class TcpWitness : public Witness {
     if (card.id == 0) return;
     const std::lock_guard lock(mutex_);
     if (peers_.size() > kMaxPeers) std::erase_if(peers_, [](const auto& peer) { return peer.second.connections == 0; });
-    const auto [peer, is_new] = peers_.try_emplace(card.id);
-    if (is_new) dial(card, host, peer->second);
+    Peer& known = peers_[card.id];
+    if (known.connections == 0 && !known.has_ended && !known.is_dialled && real_now() >= known.next_dial)
+      dial(card, host, known);
   }
 
   Sight sight_of(const Card& card) const override {
@@ -107,7 +109,9 @@ class TcpWitness : public Witness {
   struct Peer {
     int connections = 0;  // Those that are established.
     bool has_ended = false;
+    bool is_dialled = false;
     std::optional<Time> connecting_until;
+    Time next_dial{};
   };
 
   struct Connection {
@@ -122,11 +126,13 @@ class TcpWitness : public Witness {
   void wake() const { ::eventfd_write(wake_.get(), 1); }
 
   void dial(const Card& card, Address host, Peer& peer) {
+    peer.next_dial = real_now() + kRedialTime;
     host.port = static_cast<uint16_t>(card.port);
     const SocketAddress address(host);
     Descriptor socket = open_socket(address.family());
     if (!socket || (::connect(socket.get(), address.get(), address.length) != 0 && errno != EINPROGRESS)) return;
     connections_.push_back({std::move(socket), Stage::dialling, card});
+    peer.is_dialled = true;
     peer.connecting_until = real_now() + kConnectingTime;
     wake();
   }
@@ -215,6 +221,7 @@ class TcpWitness : public Witness {
     if (connection.stage == Stage::established) {
       peer.has_ended = --peer.connections == 0;
     } else {
+      peer.is_dialled = false;
       peer.connecting_until.reset();
       uint64_t proof = 0;
       if (connection.stage == Stage::awaits_proof && read(connection, proof) && proof == connection.peer.proof)

@@ -34,6 +34,7 @@ class Witness {
   virtual Card card() const = 0;
   /// Connects to the card's port at this host, unless the two are connected. It is enough that either can dial the
   /// other.
+  /// Call it again now and then while the sight is none.
   virtual void watch(const Card& peer, const Address& host) = 0;
   virtual Sight sight_of(const Card& peer) const = 0;
   /// The peer has been heard well after its connection ended. Forgets that end, and connects again.
@@ -42,7 +43,7 @@ class Witness {
   virtual void stop() {}
 };
 
-/// Listens at the TCP port with the address's number if that is free, and otherwise at any. A thread of its own calls
+/// Listens at the address's TCP port if that is not zero and is free, and otherwise at any. A thread of its own calls
 /// `on_change` after a sight has changed, with no lock held. Throws Error(system).
 std::unique_ptr<Witness> make_witness(const Address& listen, std::function<void()> on_change);
 

@@ -162,6 +162,22 @@ TEST_P(Callbacks, DoNotHoldUpTheirEndpoint) {
   blocked.wait();
 }
 
+TEST_P(Callbacks, MayWakeAThreadThatReadsTheOutcome) {
+  LocalJob job(GetParam(), 2);
+  const Operation barrier = job.groups[0]->barrier();
+  std::promise<void> began;
+  std::promise<void> read;
+  barrier.on_done([&] {
+    began.set_value();
+    read.get_future().wait();
+  });
+  job.groups[1]->abort("bad input");
+  began.get_future().wait();
+  EXPECT_TRUE(barrier.error());
+  read.set_value();
+  EXPECT_TRUE(barrier.wait_for(kForever));
+}
+
 TEST_P(Callbacks, DoNotNest) {
   LocalJob job(GetParam(), 2);
   bool has_returned = false;
@@ -193,7 +209,7 @@ TEST_P(Callbacks, OrPollsCountAsWaitingForAMessage) {
     job.groups[0]->set_timeout(1s);
     const Operation receive = job.groups[0]->receive({}, 1);
     if (!polls) receive.on_done([] {});
-    for (int poll = 0; polls && poll < 2000 && !receive.done(); ++poll) std::this_thread::sleep_for(10ms);
+    for (int poll = 0; polls && poll < 6000 && !receive.done(); ++poll) std::this_thread::sleep_for(10ms);
     ASSERT_TRUE(receive.wait_for(polls ? 0s : 20s, Operation::Counted::no));
     EXPECT_EQ(receive.error().value().code(), ErrorCode::deadline);
   }

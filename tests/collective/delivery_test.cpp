@@ -64,6 +64,24 @@ TEST(Success, OfARankThatHasLeftIsSharedEvenIfTheGroupThenFails) {
   job.expect_sums(10);
 }
 
+// Rank 1 sends rank 0 a signature, but no token.
+TEST(Success, OfABarrierNeedsNoRankThatHasPassedIt) {
+  for (const bool exits : {false, true}) {
+    JoinedJob job(4);
+    job.exits_when_done = exits;
+    job.is_cut = [](int from, int to) { return from == 1 && to == 0; };
+    job.barrier();
+    job.pass(100ms);
+    job.is_cut = [](int, int) { return false; };
+    job.pass(exits ? kSilence : 1s);
+    for (int rank = 0; rank < job.size(); ++rank) EXPECT_TRUE(job.has_succeeded(rank)) << job.error_of(rank);
+    if (exits) continue;
+    job.all_reduce_except(-1, 10);
+    job.pass(1s);
+    job.expect_sums(10);
+  }
+}
+
 TEST(Attempts, MessagesWaitForALateRankToJoin) {
   SimulatedJob job(3);
   job.hosts[2].kill();

@@ -241,7 +241,7 @@ class SimulatedJob {
               if (closes_when_done) queue_.after(0s, [this, rank] { close(rank); });
             },
             [this, posted = now()] {
-              return Attention{now() - posted, true};
+              return Attention{now() - posted, true, true};
             }};
   }
 

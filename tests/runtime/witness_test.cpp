@@ -54,6 +54,16 @@ TEST(Witness, TakesNeitherARefusalNorAStrangerForItsPeer) {
   }
 }
 
+TEST(Witness, DialsAgainAfterARefusal) {
+  const std::unique_ptr<Witness> own = make();
+  const std::unique_ptr<Witness> other = make();
+  own->watch(other->card(), Address::ipv4(0x7f000002, 0));
+  ASSERT_TRUE(comes_to(*own, other->card(), Sight::none));
+  std::this_thread::sleep_for(1100ms);
+  own->watch(other->card(), kLoopback);
+  EXPECT_TRUE(comes_to(*own, other->card(), Sight::connected));
+}
+
 TEST(Witness, TakesAnotherPortIfItsOwnIsInUse) {
   const std::unique_ptr<Witness> first = make();
   const std::unique_ptr<Witness> second =
