@@ -59,12 +59,14 @@ bool run_on_two_hosts(const std::function<void(int host, const Bootstrap&)>& ran
       first.send();
       first.receive();
       rank(2, first);
+      first.receive();  // Its links, and their counters at host 1, go with this process.
     });
     other.bootstrap().receive();
     for (int nic = 0; nic < 2; ++nic)
       shell(fmt::format("ip link add nic{0} type veth peer name nic{0} netns {1}", nic, other.process()));
     other.bootstrap().send();
     rank(1, other.bootstrap());
+    other.bootstrap().send();
     EXPECT_EQ(other.join(), 0);
   });
 }
