@@ -43,7 +43,7 @@ To understand today's control law, read [why turns emerge](00-why-turns-emerge.m
 | Page | Decision | Status |
 | --- | --- | --- |
 | [own-udp-transport](own-udp-transport.md) | Build a transport on UDP, with one-way sessions and idempotent frames. | Stands |
-| [wire-version-2](wire-version-2.md) | Give frames a length and the handshake options, and refuse other versions explicitly. | Stands |
+| [wire-version-2](wire-version-2.md) | Give frames a length and the handshake options, and refuse other versions explicitly. | Stands in version 3 |
 | [delivery](delivery.md) | Acknowledge only what both ends have saved, and fence old incarnations. | Stands |
 | [waits-that-cannot-end](waits-that-cannot-end.md) | Have each heartbeat say what its end is waiting for. | Stands |
 | [many-paths](many-paths.md) | Spread each flow over 32 source ports, and measure each path's detour. | Stands |
@@ -73,7 +73,7 @@ To understand today's control law, read [why turns emerge](00-why-turns-emerge.m
 | --- | --- | --- |
 | [collectives](collectives.md) | Describe each algorithm as a plan of steps, and name the rank that failed. | Stands, except for its lanes |
 | [collectives-on-few-cores](collectives-on-few-cores.md) | Use one transport for all of a rank's lanes, served by the caller. | Stands |
-| [order-of-collectives](order-of-collectives.md) | Let collectives overlap unless they share memory or a size class. | Stands |
+| [order-of-collectives](order-of-collectives.md) | Let collectives overlap unless they share memory or a size class. | Narrowed: they now end in the order of their calls |
 | [groups-at-the-edges](groups-at-the-edges.md) | Average without overflow, and let a rank exit once it has done its part. | Stands |
 
 ## Interfaces
