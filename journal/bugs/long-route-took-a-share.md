@@ -28,4 +28,5 @@ Traffic with no bursts gets no allowance for a long path, as under `fair`.
 
 ## Tried and failed
 
-Nothing.
+At first the floor's factor grew only in proportion to the time lost. A job on three busy trunks then took 1.8 times its
+share in every burst, which the tester of this change found. It now grows as the cube, and `Sampled` has that case.

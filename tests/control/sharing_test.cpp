@@ -78,7 +78,8 @@ TEST(Sharing, FairGivesEqualSharesIfTheLastJobJoinsInALull) {
 // How large a part is a matter of chance, with a long tail.
 TEST(Sharing, FairGivesEqualSharesOnALinkThatIsNeverIdle) {
   const std::vector<double> errors = errors_of_joiners();
-  EXPECT_LE(errors[errors.size() * 3 / 4], 0.6);
+  EXPECT_LE(errors[errors.size() - 3], 0.6);
+  EXPECT_LE(errors.back(), 1.1);
   expect_known_fault(errors.back() > kEqualWithin, fmt::format("a slowdown is off by {:.2f}", errors.back()));
 }
 

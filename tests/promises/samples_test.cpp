@@ -41,6 +41,11 @@ Sample untuned(const std::string& name, double max_part_over = 0) {
   return {name, [name](uint64_t seed) { return reproducer(name, {.seed = seed, .untuned = true}); }, 5, max_part_over};
 }
 
+Scenario busy_trunks(uint64_t seed) {
+  return load_scenario(TAKETURNS_SOURCE_DIR "/tests/promises/scenarios/long-job-on-three-busy-trunks.toml",
+                       {.seed = seed});
+}
+
 // The audit excuses all bursts on a link that loses this much.
 Sample lossy(Sample sample) {
   sample.judges_excused_bursts = true;
@@ -51,6 +56,7 @@ std::vector<Sample> samples() {
   return {
       {"jobs-on-a-chain", random_jobs_on_a_chain, 20, 0.015},
       {"jobs-on-a-link", random_jobs_on_a_link, 60, 0.07},
+      {"long-job-on-three-busy-trunks", busy_trunks, 5},
       tuned("cubic-on-a-shallow-buffer-starves-a-job", 0.3),
       tuned("default-settings-take-a-neighbours-share", 0.2),
       tuned("equal-jobs-never-take-turns-on-a-long-link"),

@@ -49,9 +49,10 @@ TEST(Overload, LateStartersWaitTheirTurn) {
   for (const uint64_t seed : seeds(12)) {
     const JudgedRun played(shipped_scenario("overload", {.seed = seed, .random_starts = true}));
     EXPECT_EQ(played.verdicts.promises[2].outcome, Verdict::Outcome::kept) << played.summary();
+    EXPECT_LE(played.slowdown(), 2.2) << played.summary();
     disordered += played.slowdown() > 1.99 || played.figures.bounds.over_replay_bound > 0 ? 1 : 0;
   }
-  EXPECT_LE(disordered, 5);
+  EXPECT_LE(disordered, 4);
   expect_known_fault(disordered > 0, fmt::format("{} seeds are slow, or have late bursts", disordered));
 }
 
