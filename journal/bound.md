@@ -53,6 +53,7 @@ It is not merged, since it fails the limits beside paced Reno. It also made a la
 | The link's rate from how fast a claim lifts the queue | No better than the measured rate, and worse for four jobs beside TCP. |
 | Any drain to a tenth or a fifth of the peak counts as empty | Calm crowds, but 50 to 86 beside paced Reno, which a claim crushes. |
 | Searches over 60 to 80 constants, of 5,000 to 12,000 trials | Most constants only wandered. Reading traces gained more. |
+| Loss that stays at half the rate is a cable's, and only loss beyond it counts | It cured 25% random loss, and was undone. A neighbour that floods a policer looks the same, and one job then took 68 times its share. The figures above include it. |
 | A policer's limit of at least 45% of the best sustained rate | 77 against 68 on 16 sets behind a policer. |
 
 ## What to try next

@@ -19,7 +19,8 @@ none.
 
 ## Cost
 
-A job that pauses for over 2 s measures a real policer again in each burst.
+A job that pauses for over 2 s measures a real policer again in each burst. A lone real job then lost 16% of its packets,
+against 7%, in about the same time.
 
 ## Test
 

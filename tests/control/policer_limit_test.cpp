@@ -101,9 +101,5 @@ TEST_F(Policed, ForgetsALimitThoughItsBurstsAreTooShortToRaiseIt) {
   EXPECT_FALSE(limit_.limit());
 }
 
-TEST_F(Policed, TakesHeavyLossThatSlowingDownDoesNotCureForACables) {
-  EXPECT_GT(send(2s, [](Rate) { return 0.25; }).delivered, kNic * 0.75 * 0.9);
-}
-
 }  // namespace
 }  // namespace taketurns
