@@ -14,13 +14,12 @@ The limit grew only with the time spent sending in complete spans.
 
 ## Fix
 
-It ends at the first pause that comes 2 s after the last heavy loss. The scenario went from 19 bursts over the bound to
-none.
+It ends 2 s and eight pauses after the last heavy loss. The bursts of those 2 s are still slow, so the scenario still has about
+9 bursts over the bound, against 19.
 
 ## Cost
 
-A job that pauses for over 2 s measures a real policer again in each burst. A lone real job then lost 16% of its packets,
-against 7%, in about the same time.
+A job behind a real policer may measure it again after eight bursts.
 
 ## Test
 
@@ -28,4 +27,4 @@ against 7%, in about the same time.
 
 ## Tried and failed
 
-Nothing.
+Without the eight pauses, a job that computed for over 2 s flooded the policer in every burst.

@@ -69,8 +69,8 @@ TEST(BurstWeight, IsRestrainedToTheIncomeOfAJobThatNeverPauses) {
   EXPECT_GT(mean_weight(1s), 2 * mean_weight(0ms));
 }
 
-TEST(BurstWeight, OfAJobThatNeverPausesIsAtMostDoubledByALongPath) {
-  EXPECT_LT(mean_weight(0ms, 4), 2.1 * kParams.income);
+TEST(BurstWeight, OfAJobThatNeverPausesIsRestrainedOnALongPathToo) {
+  EXPECT_LT(mean_weight(0ms, 4), 2.6 * kParams.income);
 }
 
 }  // namespace

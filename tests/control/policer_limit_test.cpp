@@ -101,5 +101,11 @@ TEST_F(Policed, ForgetsALimitThoughItsBurstsAreTooShortToRaiseIt) {
   EXPECT_FALSE(limit_.limit());
 }
 
+TEST_F(Policed, KeepsALimitThroughOneLongPause) {
+  send(200ms, policer);
+  limit_.on_resume(now_ += 10s);
+  EXPECT_TRUE(limit_.limit());
+}
+
 }  // namespace
 }  // namespace taketurns

@@ -41,10 +41,11 @@ Sample untuned(const std::string& name, double max_part_over = 0) {
   return {name, [name](uint64_t seed) { return reproducer(name, {.seed = seed, .untuned = true}); }, 5, max_part_over};
 }
 
-Scenario busy_trunks(uint64_t seed) {
-  return load_scenario(TAKETURNS_SOURCE_DIR "/tests/promises/scenarios/long-job-on-three-busy-trunks.toml",
-                       {.seed = seed});
+Scenario own_scenario(std::string_view name, uint64_t seed) {
+  return load_scenario(fmt::format("{}/tests/promises/scenarios/{}.toml", TAKETURNS_SOURCE_DIR, name), {.seed = seed});
 }
+
+Scenario busy_trunks(uint64_t seed) { return own_scenario("long-job-on-three-busy-trunks", seed); }
 
 // The audit excuses all bursts on a link that loses this much.
 Sample lossy(Sample sample) {
@@ -68,7 +69,7 @@ std::vector<Sample> samples() {
       tuned("light-loss-starves-a-job-beside-another"),
       tuned("long-round-trip-starves-the-job-that-pauses", 0.06),
       tuned("long-route-takes-a-short-routes-share", 0.02),
-      tuned("policer-limit-outlives-the-loss"),
+      tuned("policer-limit-outlives-the-loss", 0.22),
       tuned("route-change-beside-a-neighbour-starves", 0.15),
       tuned("second-job-behind-a-policer-starves", 0.35),
       untuned("slower-link-makes-the-guard-compete", 0.35),
@@ -91,6 +92,16 @@ TEST_P(Sampled, EveryBurstKeepsTheBound) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, Sampled, testing::ValuesIn(samples()), testing::PrintToStringParamName());
+
+TEST(SharedPolicer, NeitherJobFloodsItForGood) {
+  MissCount misses;
+  for (const uint64_t seed : seeds(12)) {
+    const JudgedRun played(own_scenario("two-jobs-flood-a-policer", seed));
+    EXPECT_LT(played.figures.bounds.worst_over_equal_share, 10) << played.summary();
+    misses.add(played);
+  }
+  misses.expect_at_most(0.25);
+}
 
 }  // namespace
 }  // namespace taketurns
