@@ -14,6 +14,7 @@ To understand today's control law, read [why turns emerge](00-why-turns-emerge.m
 | [00-why-turns-emerge](00-why-turns-emerge.md) | Give a burst more weight as it progresses, so that any offset between jobs grows. | Stands |
 | [small-law](small-law.md) | Set the rate to a bid divided by a power of the queue, and give each job a budget of weight. | Stands |
 | [guard](guard.md) | Detect competing traffic by lifting the queue, falling silent, and seeing whether it drains. | Stands; its first design, a common pause, was replaced |
+| [bound](bound.md) | Apply the floor last, and keep the guard until a better one holds beside TCP. | Stands |
 | [delay-floor](delay-floor.md) | Correct the measured queue for packet size, the sender's own lead, clock drift and jitter. | Stands |
 | [busy-hosts](busy-hosts.md) | Keep the host's transmit queue filled, so that a descheduled sender does not idle the link. | Stands |
 | [job-progress](job-progress.md) | Report the progress of a job's slowest flow in its acks. | Stands |
@@ -113,3 +114,4 @@ To understand today's control law, read [why turns emerge](00-why-turns-emerge.m
 | [promises](promises.md) | List what release 0.2 promised, with the labels that the bugs and reproducers cite. | A record |
 | [bugs/](bugs) | Give each bug a page: how it showed, its cause, its fix, the cost and the test. | A record |
 | [cost-of-correctness](cost-of-correctness.md) | Keep the fixes of release 0.3, although some cost speed. | Stands |
+| [finds/](finds) | Keep the testers' reports on release 0.2, with the causes as they read them. | A record |
