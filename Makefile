@@ -8,7 +8,7 @@ PYTHON ?= python3
 export BUILD JOBS PYTHON
 
 # These play many seeds, which takes minutes under a sanitizer. Their neighbours run the same code.
-MANY_SEEDS = Sharing.FairGives(EqualSharesIfTheLast|RoughlyEqual)|NeighbourOnBuffer|SmallCollectives.*Three|Training.Styles
+MANY_SEEDS = Sharing.FairGivesEqualShares|NeighbourOnBuffer|SmallCollectives.*Three|Training.Styles
 
 OLDEST_TORCH = $(shell sed -n 's/^OLDEST = "\(.*\)"/\1/p' bindings/torch/taketurns_torch/compiler.py)
 NEWEST_TORCH = $(shell sed -n 's/^NEWEST = "\(.*\)"/\1/p' bindings/torch/taketurns_torch/compiler.py)

@@ -80,6 +80,7 @@ TEST(Sharing, FairGivesEqualSharesOnALinkThatIsNeverIdle) {
   const std::vector<double> errors = errors_of_joiners();
   EXPECT_LE(errors[errors.size() - 3], 0.6);
   EXPECT_LE(errors.back(), 1.1);
+  expect_known_fault(errors.back() > 0.6, "the worst seed is off by more than 0.6");
   expect_known_fault(errors.back() > kEqualWithin, fmt::format("a slowdown is off by {:.2f}", errors.back()));
 }
 

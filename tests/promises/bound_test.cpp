@@ -232,6 +232,7 @@ TEST_P(MissedBound, HoldsForEveryBurst) {
     EXPECT_LE(played.worst_job_over_equal_share(), miss.max_for_a_job);
     misses.add(played);
   });
+  misses.note_if_over(miss.max_part_over);
   for (const uint64_t seed : further_seeds()) misses.add(JudgedRun(GetParam().scenario(seed)));
   misses.expect_at_most(miss.max_part_over);
 }

@@ -21,6 +21,12 @@ class MissCount {
     }
   }
 
+  /// Is an expected failure if more than this part of the bursts so far is over. A few seeds can be by chance.
+  void note_if_over(double part) const {
+    expect_known_fault(over_ > part * judged_,
+                       fmt::format("{} of the first {} bursts are over the bound", over_, judged_));
+  }
+
   /// Ends the test. It fails if more than this part is over, and is an expected failure if any burst is.
   void expect_at_most(double part) const {
     const std::string evidence = fmt::format("{} of {} bursts are over the bound", over_, judged_);

@@ -39,15 +39,18 @@ class NeighbourOnBuffer : public testing::TestWithParam<Buffer> {};
 // and the limits only keep the fault from growing.
 TEST_P(NeighbourOnBuffer, BothSidesKeepTheirShare) {
   MissCount misses;
+  const auto play = [&](int jobs, uint64_t seed) { return JudgedRun(crowd(jobs, GetParam().size, seed, kNeighbour)); };
   for (const int jobs : {1, 4}) {
-    const auto play = [&](uint64_t seed) { return JudgedRun(crowd(jobs, GetParam().size, seed, kNeighbour)); };
     for (const uint64_t seed : seeds()) {
-      const JudgedRun judged = play(seed);
+      const JudgedRun judged = play(jobs, seed);
       EXPECT_LE(judged.worst_job_over_equal_share(), kShareBound) << judged.summary();
       EXPECT_LT(judged.figures.bounds.own_policy_worst_over_equal_share, 2) << judged.summary();
       misses.add(judged);
     }
-    for (const uint64_t seed : further_seeds()) misses.add(play(seed));
+  }
+  misses.note_if_over(GetParam().max_part_over);
+  for (const int jobs : {1, 4}) {
+    for (const uint64_t seed : further_seeds()) misses.add(play(jobs, seed));
   }
   misses.expect_at_most(GetParam().max_part_over);
 }

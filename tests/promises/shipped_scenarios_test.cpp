@@ -51,6 +51,7 @@ TEST(Overload, LateStartersWaitTheirTurn) {
     EXPECT_EQ(played.verdicts.promises[2].outcome, Verdict::Outcome::kept) << played.summary();
     EXPECT_LE(played.slowdown(), 2.2) << played.summary();
     disordered += played.slowdown() > 1.99 || played.figures.bounds.over_replay_bound > 0 ? 1 : 0;
+    if (seed == 1) expect_known_fault(disordered > 0, "the first seed is slow, or has late bursts");
   }
   EXPECT_LE(disordered, 4);
   expect_known_fault(disordered > 0, fmt::format("{} seeds are slow, or have late bursts", disordered));
