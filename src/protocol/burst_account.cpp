@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/despite_exceptions.h"
+
 namespace taketurns {
 namespace {
 
@@ -12,7 +14,21 @@ constexpr Duration kBackgroundAfter = std::chrono::seconds(1);
 
 }  // namespace
 
+// The tracker allocates. If that fails half way, the stream leaves the burst with exactly the bytes that were counted.
 void BurstAccount::update(const Reading& reading, Time now) {
+  const Bytes of_other_streams = part_.backlog - counted();
+  try {
+    follow(reading, now);
+  } catch (...) {
+    state_ = reading.backlog > Bytes() ? State::background : State::active;
+    backlog_ = reading.backlog;
+    const Bytes own = part_.backlog - of_other_streams;
+    if (own > Bytes()) despite_exceptions([&] { tracker_.on_discarded(part_, own, now); });
+    throw;
+  }
+}
+
+void BurstAccount::follow(const Reading& reading, Time now) {
   const Bytes change = reading.backlog - (backlog_ - reading.acknowledged);
   if (backlog_ == Bytes()) backlogged_since_ = now;
   if (last_blocked_) blocked_for_ += now - *last_blocked_;

@@ -29,6 +29,7 @@ class BurstAccount {
     background,  // The reader is slower than the job's bursts, so the stream counts toward none until it catches up.
   };
 
+  void follow(const Reading& reading, Time now);
   void report(Bytes acknowledged, Bytes change, Time now);
 
   BurstTracker& tracker_;

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/despite_exceptions.h"
+#include "protocol/burst_account.h"
 #include "runtime/endpoint_pair.h"
 #include "support/failing_allocations.h"
 #include "taketurns/selector.h"
@@ -239,6 +240,28 @@ TEST_P(FailedAllocation, LeavesAnEventLoopAbleToCarryNewStreams) {
 }
 
 INSTANTIATE_TEST_SUITE_P(OnceOrForGood, FailedAllocation, testing::Bool());
+
+// The tracker allocates only after a pause, so the tests above seldom meet this.
+TEST(BurstAccountWithoutMemory, CountsWhatTheTrackerCounts) {
+  is_test_thread = true;
+  BurstTracker tracker{Settings{}};
+  BurstPart part;
+  BurstAccount account(tracker, part);
+  int failures = 0;
+  Time now;
+  for (int burst = 0; burst < 50; ++burst) {
+    for (const BurstAccount::Reading reading : {BurstAccount::Reading{Bytes(1000)}, {Bytes(), Bytes(1000)}}) {
+      now += 100ms;
+      is_test_thread = false;
+      allocations_left = 0;
+      failures += despite_exceptions([&] { account.update(reading, now); }) ? 0 : 1;
+      allocations_left = -1;
+      is_test_thread = true;
+      ASSERT_EQ(part.backlog, account.counted());
+    }
+  }
+  EXPECT_GT(failures, 0);
+}
 
 }  // namespace
 }  // namespace taketurns
