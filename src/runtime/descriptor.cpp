@@ -35,6 +35,9 @@ PrivateDescriptors& private_descriptors() {
   return *all;
 }
 
+// The handlers are set up at loading, since a fork on another thread could pass them by while the first endpoint opens.
+[[maybe_unused]] const PrivateDescriptors& at_loading = private_descriptors();
+
 }  // namespace
 
 Descriptor Descriptor::open_private(const std::function<int()>& open) {
