@@ -6,28 +6,31 @@ The tester of the runtime.
 
 ## How it showed
 
-A receiver near its limit was aborted by a Hello. A Python process was ended by its network thread's first exception.
+A receiver near its limit was aborted by a Hello. A Python process was ended by its network thread's first exception. After a
+first fix, failing each `malloc` in turn still aborted the first use of Libgcrypt, and every key exchange.
 
 ## Cause
 
-Libgcrypt ends the process when an allocation fails in an HMAC or in its curve arithmetic. The C library does when it
+Libgcrypt ends the process when an allocation fails at its start, in an HMAC or in its curve arithmetic. The C library does when it
 cannot allocate a thread's variables in a library that was loaded with `dlopen`.
 
 ## Fix
 
-The HMAC is built from two plain hashes, which allocate nothing. An exchange first makes sure that 1 MiB can be
-allocated. Each thread uses its variables as it starts, with memory that its creator set aside. Another thread could
-still take the last memory in the milliseconds of an exchange. Only Libgcrypt's handler for exhausted memory would close
-that gap, and it belongs to the application and is ignored in FIPS mode.
+The HMAC is built from two plain hashes, which allocate nothing. Libgcrypt starts when the library is loaded. Mbed TLS does
+the curve arithmetic, and reports a failed allocation. Each thread uses its variables as it starts, with memory that its
+creator set aside. The digest's one call of GMP allocates nothing.
 
 ## Cost
 
-None that can be measured.
+One more library, which the wheel carries. Agreeing on a key takes about 0.8 ms in place of 0.5 ms, and drawing a secret
+0.8 ms in place of 3 ms. A program that forces Libgcrypt's FIPS mode by a call comes too late, and must use its
+environment variable.
 
 ## Test
 
-`LibgcryptDeathTest`, and the reproducer `out-of-memory-aborts-python.sh`.
+`WithoutMemory.*`, `LibgcryptDeathTest`, and the reproducer `out-of-memory-aborts-python.sh`.
 
 ## Tried and failed
 
-Nothing.
+Making sure of 1 MiB before each exchange left a gap, in which another thread could take it. Libgcrypt's handler for
+exhausted memory belongs to the application, and is ignored in FIPS mode. Nettle allocates through GMP, which aborts too.

@@ -1,79 +1,83 @@
+// Mbed TLS does the arithmetic, because it reports a failed allocation. Libgcrypt and Nettle would end the process.
 #include "taketurns/key_exchange.h"
 
+#include <fmt/format.h>
+#include <mbedtls/ecdh.h>
+
 #include <algorithm>
-#include <cstdlib>
 #include <vector>
 
-#include "runtime/libgcrypt.h"
+#include "base/despite_exceptions.h"
+#include "runtime/ocb_cipher.h"
 #include "runtime/system_crypto.h"
 
 namespace taketurns {
 namespace {
 
-using Expression = std::unique_ptr<gcry_sexp, decltype(&gcry_sexp_release)>;
-
 constexpr std::byte kUncompressed{4};
 
-// Libgcrypt ends the process if its arithmetic finds no memory. So this first makes sure of far more than that needs.
-void require_memory() {
-  constexpr size_t kAmple = 1 << 20;
-  void* volatile block = std::malloc(kAmple);
-  if (block == nullptr) throw std::bad_alloc();
-  std::free(block);
+template <typename Object, void (*kInit)(Object*), void (*kFree)(Object*)>
+struct Owned : Object {
+  Owned() { kInit(this); }
+  Owned(const Owned&) = delete;
+  Owned& operator=(const Owned&) = delete;
+  ~Owned() { kFree(this); }
+};
+using Number = Owned<mbedtls_mpi, mbedtls_mpi_init, mbedtls_mpi_free>;
+using Point = Owned<mbedtls_ecp_point, mbedtls_ecp_point_init, mbedtls_ecp_point_free>;
+using Curve = Owned<mbedtls_ecp_group, mbedtls_ecp_group_init, mbedtls_ecp_group_free>;
+
+Error refusal() { return {ErrorCode::invalid_argument, "the peer's key share is not a point of P-256"}; }
+
+void require_mbedtls(int failure) {
+  if (failure == MBEDTLS_ERR_MPI_ALLOC_FAILED || failure == MBEDTLS_ERR_ECP_ALLOC_FAILED) throw std::bad_alloc();
+  if (failure == MBEDTLS_ERR_ECP_INVALID_KEY) throw refusal();
+  if (failure == MBEDTLS_ERR_ECP_RANDOM_FAILED) throw Error(ErrorCode::system, "the system gave no random bytes");
+  if (failure != 0) throw Error(ErrorCode::system, fmt::format("Mbed TLS failed with error {:#x}", failure));
 }
 
-Expression own(gcry_sexp_t expression) { return {expression, gcry_sexp_release}; }
-
-Expression build(const char* format, auto... arguments) {
-  gcry_sexp_t built = nullptr;
-  require_libgcrypt(gcry_sexp_build(&built, nullptr, format, arguments...));
-  return own(built);
-}
-
-KeyExchange::Share point_in(const Expression& expression, const char* name) {
-  const Expression field = own(gcry_sexp_find_token(expression.get(), name, 0));
-  size_t size = 0;
-  const auto* data = reinterpret_cast<const std::byte*>(gcry_sexp_nth_data(field.get(), 1, &size));
-  KeyExchange::Share point;
-  if (size != point.size()) throw Error(ErrorCode::system, "Libgcrypt gave a point of an unexpected size");
-  std::copy_n(data, size, point.begin());
-  return point;
+int draw(void* crypto, unsigned char* bytes, size_t size) {
+  const auto randomize = [&] {
+    static_cast<Crypto*>(crypto)->randomize(std::as_writable_bytes(std::span(bytes, size)));
+  };
+  return despite_exceptions(randomize) ? 0 : MBEDTLS_ERR_ECP_RANDOM_FAILED;
 }
 
 }  // namespace
 
-struct KeyExchange::PrivateKey {
-  Expression pair;
-};
+struct KeyExchange::PrivateKey : Number {};
 
+// Each call has its own curve, since Mbed TLS caches tables there.
 KeyExchange::KeyExchange() {
-  require_memory();
-  start_libgcrypt();
-  gcry_sexp_t pair = nullptr;
-  require_libgcrypt(gcry_pk_genkey(&pair, build("(genkey (ecc (curve nistp256) (flags transient-key)))").get()));
-  private_key_ = std::make_shared<PrivateKey>(PrivateKey{own(pair)});
-  share_ = point_in(private_key_->pair, "q");
+  const auto secret = std::make_shared<PrivateKey>();
+  Curve curve;
+  Point point;
+  size_t size = 0;
+  require_mbedtls(mbedtls_ecp_group_load(&curve, MBEDTLS_ECP_DP_SECP256R1));
+  require_mbedtls(mbedtls_ecdh_gen_public(&curve, secret.get(), &point, draw, make_system_crypto().get()));
+  require_mbedtls(mbedtls_ecp_point_write_binary(&curve, &point, MBEDTLS_ECP_PF_UNCOMPRESSED, &size,
+                                                 octets(share_.data()), share_.size()));
+  private_key_ = secret;
 }
 
 Key KeyExchange::agree(std::span<const std::byte> peer_share) const {
-  const auto refusal = [] {
-    return Error(ErrorCode::invalid_argument, "the peer's key share is not a point of P-256");
-  };
   if (peer_share.size() != share_.size() || peer_share[0] != kUncompressed) throw refusal();
-  require_memory();
-  // Libgcrypt calls the multiplication "decrypting". It checks that the point lies on the curve.
-  const Expression request = build("(enc-val (ecdh (e %b)))", static_cast<int>(peer_share.size()), peer_share.data());
-  gcry_sexp_t product = nullptr;
-  if (gcry_pk_decrypt(&product, request.get(), private_key_->pair.get()) != 0) throw refusal();
-  const Share point = point_in(own(product), "value");
+  const std::unique_ptr<Crypto> crypto = make_system_crypto();
+  Curve curve;
+  Point theirs;
+  Number product;
+  require_mbedtls(mbedtls_ecp_group_load(&curve, MBEDTLS_ECP_DP_SECP256R1));
+  require_mbedtls(mbedtls_ecp_point_read_binary(&curve, &theirs, octets(peer_share.data()), peer_share.size()));
+  // This checks that the point lies on the curve.
+  require_mbedtls(mbedtls_ecdh_compute_shared(&curve, &product, &theirs, private_key_.get(), draw, crypto.get()));
 
   // The key is an HMAC of both shares, the lesser first, under the product's x coordinate.
   Secret x;
-  std::copy_n(point.begin() + 1, x.size(), x.begin());
+  require_mbedtls(mbedtls_mpi_write_binary(&product, octets(x.data()), x.size()));
   std::vector<std::byte> shares(share_.begin(), share_.end());
   const bool ours_first = std::ranges::lexicographical_compare(share_, peer_share);
   shares.insert(ours_first ? shares.end() : shares.begin(), peer_share.begin(), peer_share.end());
-  return {make_system_crypto()->authenticate(x, shares)};
+  return {crypto->authenticate(x, shares)};
 }
 
 }  // namespace taketurns

@@ -14,8 +14,8 @@
 namespace taketurns {
 namespace {
 
-/// Reuses one Diffie-Hellman secret for all of an endpoint's handshakes, and caches the result for each peer. Libgcrypt
-/// blocks the endpoint for 3 ms to draw a secret and 0.5 ms to agree on one. Sessions still differ by their nonces.
+/// Reuses one Diffie-Hellman secret for all of an endpoint's handshakes, and caches the result for each peer. Drawing
+/// a secret and agreeing on one each block the endpoint for about a millisecond. Sessions still differ by their nonces.
 class ReusedExchange {
  public:
   const KeyExchange::Share& share() const { return exchange_.share(); }
