@@ -1,20 +1,11 @@
 #include "runtime/home_process.h"
 
-#include <pthread.h>
-
+#include "base/per_process.h"
 #include "taketurns/error.h"
 
 namespace taketurns {
-namespace {
 
-// This needs no lock, because it changes only in a new child, which has one thread.
-uint64_t forks_so_far = 0;
-
-}  // namespace
-
-HomeProcess::HomeProcess() : forks_(forks_so_far) {
-  [[maybe_unused]] static const int kCounting = pthread_atfork(nullptr, nullptr, [] { ++forks_so_far; });
-}
+HomeProcess::HomeProcess() : forks_(forks_so_far) {}
 
 bool HomeProcess::is_current() const { return forks_ == forks_so_far; }
 

@@ -1,4 +1,5 @@
-// The C libraries behind the cryptography allocate with malloc, so this program replaces that, and fails each call in turn.
+// The C libraries behind the cryptography allocate with malloc, so this program replaces that, and fails each call in
+// turn.
 #include <gtest/gtest.h>
 #include <sys/wait.h>
 

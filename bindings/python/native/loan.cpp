@@ -1,9 +1,10 @@
 #include "loan.h"
 
 #include <fmt/core.h>
-#include <pthread.h>
 
 #include <mutex>
+
+#include "base/per_process.h"
 
 namespace py = pybind11;
 
@@ -15,14 +16,7 @@ struct Dropped {
   std::list<Loan::View> views;
 };
 
-// Never destroyed, since network threads may outlive the interpreter. A forked child starts afresh, since one of those
-// may have held the mutex.
-Dropped& dropped() {
-  static Dropped* instance = nullptr;
-  [[maybe_unused]] static const int once =
-      (instance = new Dropped, pthread_atfork(nullptr, nullptr, [] { instance = new Dropped; }));
-  return *instance;
-}
+Dropped& dropped() { return per_process<Dropped>(); }
 
 /// Without the mark of this machine's byte order.
 std::string_view format_of(const Py_buffer& view) {
@@ -96,6 +90,7 @@ Loan::~Loan() {
 }
 
 Output Loan::borrow(py::handle buffer, bool writable) {
+  dropped();  // The destructor must not be the one to allocate it.
   View view(new Py_buffer{});
   if (PyObject_GetBuffer(buffer.ptr(), view.get(), PyBUF_FULL_RO) != 0) {
     if (PyErr_ExceptionMatches(PyExc_ValueError) == 0) throw py::error_already_set();

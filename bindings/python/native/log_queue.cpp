@@ -1,9 +1,8 @@
 // Carries events from the network threads, which must never wait for the interpreter, to the thread in _log.py.
-#include <pthread.h>
-
 #include <condition_variable>
 
 #include "base/arguments.h"
+#include "base/per_process.h"
 #include "bindings.h"
 
 namespace py = pybind11;
@@ -22,14 +21,7 @@ struct LogQueue {
   std::atomic<LogLevel> level = LogLevel::warning;
 };
 
-// Never destroyed, since network threads may outlive the interpreter. A forked child starts afresh, since one of those
-// may have held the mutex.
-LogQueue& log_queue() {
-  static LogQueue* instance = nullptr;
-  [[maybe_unused]] static const int once =
-      (instance = new LogQueue, pthread_atfork(nullptr, nullptr, [] { instance = new LogQueue; }));
-  return *instance;
-}
+LogQueue& log_queue() { return per_process<LogQueue>(); }
 
 void enqueue(const LogEvent& event) {
   LogQueue& queue = log_queue();

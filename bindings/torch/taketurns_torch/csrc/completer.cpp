@@ -8,7 +8,7 @@
 #include <thread>
 #include <utility>
 
-#include "per_process.h"
+#include "base/per_process.h"
 
 namespace taketurns::pytorch {
 namespace {

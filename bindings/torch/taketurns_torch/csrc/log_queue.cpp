@@ -7,7 +7,7 @@
 #include <mutex>
 #include <thread>
 
-#include "per_process.h"
+#include "base/per_process.h"
 
 namespace taketurns::pytorch {
 namespace {

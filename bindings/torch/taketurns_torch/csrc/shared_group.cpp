@@ -2,8 +2,8 @@
 
 #include <numeric>
 
+#include "base/per_process.h"
 #include "completer.h"
-#include "per_process.h"
 
 namespace taketurns::pytorch {
 namespace {
