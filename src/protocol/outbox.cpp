@@ -26,7 +26,8 @@ Outbox::Outbox(Context& context, OutboundFlow& flow, std::string name, const Sen
       acknowledged_(acknowledged_at_opening()),
       replayed_(kMaxReplayedEnds),
       request_timer_(context.clock, [this] { on_request_due(); }),
-      early_request_timer_(context.clock, [this] { send_request(); }) {
+      early_request_timer_(context.clock, [this] { send_request(); }),
+      digest_timer_(context.clock, [this] { continue_digest(); }) {
   if (context.outboxes.contains(name_)) refuse("a sender of this name is already open");
   binding_ = flow.add(*this);
   try {
@@ -93,6 +94,21 @@ void Outbox::enqueue(Payload message, bool is_end) {
   if (heartbeat_slack_ > Duration{}) request_timer_.set_by(context_.clock.now() + kHeartbeat);
   queue_.push(std::move(message), is_end);
   if (is_resting()) request_soon();
+  on_more_queued();
+}
+
+// A message counts as queued anew until it is digested, so that nobody takes the application for idle.
+void Outbox::continue_digest() {
+  const uint64_t digested = queue_.digested();
+  context_.digest_allowance = queue_.digest_some(context_.digest_allowance);
+  note_progress();
+  last_queued_at_ = unread_since_ = context_.clock.awake();
+  if (queue_.digested() == digested) return on_queue_changed();
+  notify();
+  on_more_queued();
+}
+
+void Outbox::on_more_queued() {
   if (is_replaying()) reconcile();
   if (is_replaying() && !is_over()) {
     watch_wait();
@@ -100,6 +116,12 @@ void Outbox::enqueue(Payload message, bool is_end) {
   }
   on_queue_changed();
   flow_.on_data_ready(*this);
+}
+
+// Messages that wait for their digest are still held, so they must count toward the limit of the queue.
+uint64_t Outbox::handed_over() const {
+  const uint64_t known = std::max(handed_over_, queue_.base().messages);
+  return queue_.is_digesting() ? std::min(known, queue_.digested()) : known;
 }
 
 Duration Outbox::note_full_queue(bool has_grown) {
@@ -301,6 +323,7 @@ void Outbox::on_queue_changed() {
   // Queued messages are judged once there is a receiver to tell, or none is needed. A cursor is judged at once.
   const bool is_due = has_answer() || saved().ended || queue_.end() == queue_.base();
   if (is_due && queue_.contradicts_known_prefix()) diverge(queue_.known_prefix().end());
+  if (queue_.is_digesting()) digest_timer_.set_now();
   report_to_burst();
   request_early_if_blocked();
 }

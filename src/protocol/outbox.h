@@ -25,7 +25,7 @@ class Outbox final : public SendStream, public StreamEnd {
   void send(Payload message) override { enqueue(std::move(message), false); }
   void finish() override { enqueue({}, true); }
   Cursor queued() const override { return queue_.end(); }
-  uint64_t handed_over() const override { return std::max(handed_over_, queue_.base().messages); }
+  uint64_t handed_over() const override;
   Bytes unreceived() const override { return queue_.unreceived(); }
   void set_flushing(bool flushing) override { is_flushing_ = flushing; }
   Duration note_full_queue(bool has_grown) override;
@@ -72,6 +72,7 @@ class Outbox final : public SendStream, public StreamEnd {
   bool needs_no_peer() const override;
   Waiting::For obstacle() const override;
   void finish_alone() override;
+  bool may_soon_need_no_peer() const override { return saved().ended && queue_.is_digesting(); }
   bool is_blocked() const override { return queue_.blocked_since().has_value(); }
   Impasse impasse() const override;
   bool is_hopeless(Impasse::Kind kind) const override;
@@ -90,6 +91,8 @@ class Outbox final : public SendStream, public StreamEnd {
 
   void unregister(const FrameWriter& last_words) noexcept;
   void enqueue(Payload message, bool is_end);
+  void continue_digest();
+  void on_more_queued();
   void rebind();
   void prepare_to_finish_alone();
   bool admit(const Answer& answer);
@@ -158,6 +161,7 @@ class Outbox final : public SendStream, public StreamEnd {
 
   Timer request_timer_;
   Timer early_request_timer_;  // This sends a request early, unless a new commit is heard first.
+  Timer digest_timer_;
   Duration retry_interval_{};
   bool awaits_status_ = false;
   bool is_closing_ = false;

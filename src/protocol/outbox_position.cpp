@@ -120,7 +120,7 @@ void Outbox::reconcile() {
 bool Outbox::verify_position() {
   const Cursor place = answer_.held;
   const bool is_reached = queue_.digested() >= place.messages;
-  if (!is_reached && !queue_.end().ended) return true;
+  if (!is_reached && (!queue_.end().ended || queue_.is_digesting())) return true;
   if (is_reached && queue_.before(place.messages) == place) {
     attachment_ = Attachment::verified;
     return true;

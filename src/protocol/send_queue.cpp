@@ -21,7 +21,7 @@ void SendQueue::push(Payload payload, bool is_end) {
   const uint32_t unreceived = start.messages < next_.message ? 0 : length;
   messages_.push_back({std::move(payload), {start.messages + 1, start.bytes + length, 0, is_end}, unreceived});
   unreceived_ += Bytes(unreceived);
-  if (start.messages < next_.message || known_.must_check(start.bytes)) digest_until({start.messages + 1});
+  if (start.messages < next_.message || known_.must_check(start.bytes)) start_digest_until({start.messages + 1});
 }
 
 void SendQueue::reset(const Cursor& start) {
@@ -30,7 +30,7 @@ void SendQueue::reset(const Cursor& start) {
   lost_.clear();
   losses_in_a_row_ = arrived_ = 0;
   base_ = start;
-  next_ = digested_ = {start.messages};
+  next_ = digested_ = digest_due_ = {start.messages};
   digest_ = start.digest;
   unreceived_ = {};
   known_.start_at(start);
@@ -39,14 +39,15 @@ void SendQueue::reset(const Cursor& start) {
 void SendQueue::switch_to_crc() {
   function_.kind = DigestKind::crc64;
   digest_ = base_.digest;
-  digest_until(std::exchange(digested_, {base_.messages}));
+  for (size_t i = 0; i < messages_.size(); ++i) messages_[i].end.digest = 0;
+  start_digest_until(std::exchange(digested_, {base_.messages}));
 }
 
 void SendQueue::send_from(uint64_t message) {
   lost_.clear();
   losses_in_a_row_ = arrived_ = 0;
   next_ = {message};
-  digest_until({std::min(message, end().messages)});
+  start_digest_until({std::min(message, end().messages)});
   unreceived_ = {};
   for (size_t i = 0; i < messages_.size(); ++i) {
     Queued& queued = messages_[i];
@@ -72,7 +73,7 @@ std::optional<Fragment> SendQueue::peek(uint32_t max_length, const Credit& credi
     const Fragment& lost = lost_.front();
     return Fragment{lost.message, lost.offset, std::min(lost.length, max_length)};
   }
-  if (!has_unsent() || lacks_credit(credit) || is_held_back()) return std::nullopt;
+  if (!has_unsent() || lacks_credit(credit) || is_digesting() || is_held_back()) return std::nullopt;
   const auto left = static_cast<uint32_t>(bytes_of(next_.message).size()) - next_.offset;
   return Fragment{next_.message, next_.offset, std::min(left, max_length)};
 }
@@ -85,9 +86,6 @@ void SendQueue::take(const Fragment& fragment) {
     if (lost.length == 0) lost_.pop_front();
     return;
   }
-  // The digest runs ahead in steps that are long enough to be fast, and short enough to stay in the cache for the
-  // cipher.
-  constexpr uint64_t kDigestStep = 32 << 10;
   const size_t length = bytes_of(next_.message).size();
   assert(fragment.message == next_.message && fragment.offset == next_.offset &&
          fragment.length <= length - next_.offset);
@@ -138,6 +136,22 @@ void SendQueue::on_lost(const Fragment& fragment, Time sent) {
   } else {
     lost_.push_back(fragment);
   }
+}
+
+void SendQueue::start_digest_until(Position position) {
+  digest_due_ = std::max(digest_due_, position);
+  function_ ? void(digest_some(0)) : digest_until(digest_due_);
+}
+
+size_t SendQueue::digest_some(size_t allowance) {
+  size_t left = allowance + kDigestStep;
+  while (is_digesting() && left > 0) {
+    const size_t rest = bytes_of(digested_.message).size() - digested_.offset;
+    digest_until(rest <= left ? Position{digested_.message + 1}
+                              : Position{digested_.message, static_cast<uint32_t>(digested_.offset + left)});
+    left -= std::min(rest, left);
+  }
+  return std::min(left, allowance);
 }
 
 void SendQueue::digest_until(Position position) {

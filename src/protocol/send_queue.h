@@ -21,6 +21,8 @@ class SendQueue {
   Cursor end() const { return messages_.empty() ? base_ : messages_.back().end; }
   /// The number of messages whose end has its digest.
   uint64_t digested() const { return digested_.message; }
+  /// Whether bytes that must be digested ahead of sending still wait for digest_some(). Nothing new is sent meanwhile.
+  bool is_digesting() const { return digested_ < digest_due_; }
   /// The cursor before `message`, which must lie from base() to end().
   const Cursor& before(uint64_t message) const { return message == base_.messages ? base_ : at(message - 1).end; }
   /// Payload that the receiving host does not yet have.
@@ -34,7 +36,9 @@ class SendQueue {
   /// Whether the queued bytes differ from the known prefix.
   bool contradicts_known_prefix() const { return known_.is_contradicted(); }
   /// Whether the next message waits until enough is queued to check it against the known prefix.
-  bool is_held_back() const { return has_unsent() && !known_.lets_pass(at(next_.message).end.bytes); }
+  bool is_held_back() const {
+    return has_unsent() && !is_digesting() && !known_.lets_pass(at(next_.message).end.bytes);
+  }
   KnownPrefix& known_prefix() { return known_; }
   const KnownPrefix& known_prefix() const { return known_; }
 
@@ -45,6 +49,8 @@ class SendQueue {
   /// Sends from `message` on, which may not have been queued yet. Earlier ones are only digested.
   void send_from(uint64_t message);
   void release_before(uint64_t message);
+  /// Digests what is due, up to one step more than `allowance`, and returns how much of the allowance is left.
+  size_t digest_some(size_t allowance);
 
   /// Lost fragments come first.
   std::optional<Fragment> peek(uint32_t max_length, const Credit& credit);
@@ -76,6 +82,8 @@ class SendQueue {
 
  private:
   static constexpr uint64_t kBlockingLosses = 3;
+  // This is long enough to be fast, and short enough to stay in the cache for the cipher.
+  static constexpr size_t kDigestStep = 32 << 10;
 
   struct Queued {
     Payload payload;
@@ -93,6 +101,7 @@ class SendQueue {
   bool has_arrived(const Fragment& fragment) const { return fragment.message < std::max(arrived_, base_.messages); }
   void drop_needless_losses();
   void count_as_received(const Fragment& fragment);
+  void start_digest_until(Position position);
   void digest_until(Position position);
 
   Digest function_;
@@ -105,6 +114,7 @@ class SendQueue {
   uint64_t arrived_ = 0;  // The receiver is known to have this many messages.
   Position next_;
   Position digested_;
+  Position digest_due_;
   uint64_t digest_ = 0;
   Bytes unreceived_;
   Bytes received_;

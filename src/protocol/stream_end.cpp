@@ -347,6 +347,7 @@ void StreamEnd::watch() {
 }
 
 void StreamEnd::fail_at_timeout() {
+  if (may_soon_need_no_peer()) return;
   // A saved end is relied on at the timeout, so a stream that has none needs a limit of its own.
   if (timeout_ >= kForever && !is_over() && silence() >= kLongestWaitAlone && needs_no_peer()) return finish_alone();
   const Impasse stuck = impasse();

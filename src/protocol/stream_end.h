@@ -43,6 +43,8 @@ class StreamEnd : private SessionWatch::Member {
   virtual void on_saved() = 0;
   /// Whether the stream is done even if the peer never speaks again.
   virtual bool needs_no_peer() const { return false; }
+  /// Whether work that is under way at this end decides that. The timeout waits for it.
+  virtual bool may_soon_need_no_peer() const { return false; }
   /// The timeout has passed, and the stream needs no peer.
   virtual void finish_alone() { mark_finished(); }
   /// Whether heartbeats pass, but data does not.
