@@ -16,20 +16,24 @@ An incarnation without an epoch could quote any epoch that it heard of.
 ## Fix
 
 Each end states its age. The issuer keeps a lower bound on when its holder was opened, and refuses a newcomer that is
-older, unless that one had the latest epoch on its disk. An issuer that has restarted has no bound yet, so it makes a
-newcomer that has been frozen wait 1 s for the holder.
+older, unless that one had the latest epoch on its disk. The issuer saves that bound as a date of its own wall
+clock, so it outlasts a restart. The date is never held against the holder itself, or against a process that is younger than
+the issuer. Since the clock may have been stepped, a restarted issuer also makes a frozen newcomer wait 1 s for the holder.
+
+An end that has not attached yet wakes every 50 ms, so it notices any freeze of over 0.3 s.
 
 ## Cost
 
 An older newcomer that has noticed no freeze may be a standby, so it is admitted once the holder has been silent for
-half the timeout. A freeze of under a second can go unnoticed. A jump of the monotonic clock counts as a freeze, and can
-fence a newcomer that has an empty disk, which reopening clears. If the issuer restarts and the holder stays away for
-over 1 s, an older process can still take over.
+half the timeout. If the issuer has lost its state as well, nobody remembers the successor, and the sleeper holds the
+stream until the successor returns. A wall clock that is set back during the issuer's restart can fence a newcomer that has
+an empty disk and was frozen, which reopening clears.
 
 ## Test
 
-`Succession.SenderThatWakes*` and `Succession.ReceiverThatWakesBeforeItsFirstOfferIsFenced`.
+`Succession.SenderThatWakes*` and `Succession.ReceiverThatWakes*`.
 
 ## Tried and failed
 
-Nothing.
+At first the bound was kept only in memory. A sleeper then took over if the issuer restarted while the successor was away.
+Refusing every frozen newcomer after a restart needs no clock, but fences a true successor whose whole job was suspended.

@@ -27,6 +27,8 @@ class SimulatedDisk : public Disk, private Timer {
 
   std::vector<std::byte> read(const std::string& file, Duration timeout) override;
   void write(const std::string& file, size_t offset, std::vector<std::byte> bytes, Report report) override;
+  Duration calendar_time() const override { return queue_.now().time_since_epoch() + calendar_offset_; }
+  void step_calendar(Duration step) { calendar_offset_ += step; }
 
   /// The process died. Its first few unreported writes reach the page cache, unsynced, and none reports.
   void crash();
@@ -70,6 +72,7 @@ class SimulatedDisk : public Disk, private Timer {
   bool full_ = false;
   Time hung_until_;
   Duration time_each_{};
+  Duration calendar_offset_ = std::chrono::years(1);
   Files cached_;
   Files durable_;
   std::deque<PendingWrite> pending_;

@@ -14,6 +14,18 @@ struct KnownPeer {
   bool operator==(const KnownPeer&) const = default;
 };
 
+/// The last incarnation of the peer that held the stream, and whose age became known.
+struct DatedHolder {
+  uint64_t incarnation = 0;
+  uint64_t opened = 0;  // It was opened no earlier than this, in milliseconds of Disk::calendar_time().
+
+  bool operator==(const DatedHolder&) const = default;
+  static void fields(auto& self, auto& codec) {
+    codec(self.incarnation, self.opened);
+    codec.require(self.opened <= uint64_t{Duration::max() / std::chrono::milliseconds(1)});
+  }
+};
+
 /// The state that one end of a durable stream keeps on disk. Add fields only at the end: an older record reads as zeros
 /// there.
 struct SavedState {
@@ -25,11 +37,12 @@ struct SavedState {
   KnownPeer peer;
   DigestKind digest_kind = DigestKind::fingerprint;
   bool is_in_doubt = false;  // A sender sets this while its last receiver is not known to hold all up to `cursor`.
+  DatedHolder holder;
 
   bool operator==(const SavedState&) const = default;
   static void fields(auto& self, auto& codec) {
     codec(self.cursor, self.highest_epoch, self.peer_epoch, self.finished, self.identity, self.peer.identity,
-          self.peer.label, self.peer.receiver_name, self.digest_kind, self.is_in_doubt);
+          self.peer.label, self.peer.receiver_name, self.digest_kind, self.is_in_doubt, self.holder);
     codec.require(self.highest_epoch < kMaxCount && self.peer_epoch < kMaxCount);
   }
 };

@@ -50,8 +50,9 @@ Fence::Verdict Fence::admit(const Credentials& peer, uint64_t floor) {
 
 // An incarnation that found the latest epoch on its disk was opened after that epoch's holder had attached.
 bool Fence::may_be_older_than_holder(const Credentials& peer) const {
+  const bool is_holder = peer.incarnation == own_.peer_incarnation || peer.incarnation == recalled_holder_;
   const bool is_heir = peer.peer_identity == own_.identity && peer.epoch_on_disk >= own_.peer_epoch;
-  return peer.incarnation != own_.peer_incarnation && own_.peer_epoch != 0 && !is_heir;
+  return !is_holder && own_.peer_epoch != 0 && !is_heir;
 }
 
 // A packet's delay only makes its sender seem younger, so a true successor is never refused.
@@ -60,10 +61,11 @@ bool Fence::is_superseded(const Credentials& peer) const {
          peer.age - peer.age / kClockDriftDivisor > clock_.now() - *holder_opened_;
 }
 
-// After a restart this end does not know its holder's age, so a peer that has slept lets the holder come first.
+// The wall clock may have been stepped during a restart of this end, so a peer that has slept lets the holder come
+// first.
 bool Fence::must_wait_for_holder(const Credentials& peer) const {
-  return may_be_older_than_holder(peer) && !holder_opened_ && peer.was_frozen && peer.age > age() &&
-         clock_.awake() - opened_awake_ < kHolderReturnsWithin;
+  return may_be_older_than_holder(peer) && (!holder_opened_ || recalled_holder_ != 0) && peer.was_frozen &&
+         peer.age > age() && clock_.awake() - opened_awake_ < kHolderReturnsWithin;
 }
 
 bool Fence::is_foreign(const Credentials& peer) const {
@@ -71,8 +73,16 @@ bool Fence::is_foreign(const Credentials& peer) const {
          peer.peer_identity != own_.identity;
 }
 
-void Fence::note_holders_age(Time sent, Duration age) {
+Duration Fence::note_holders_age(Time sent, Duration age) {
+  if (std::exchange(recalled_holder_, 0) != 0) holder_opened_.reset();
   holder_opened_ = std::max(holder_opened_.value_or(Time::min()), sent - age - age / kClockDriftDivisor);
+  return clock_.now() - *holder_opened_;
+}
+
+void Fence::recall_holder(uint64_t incarnation, Duration age) {
+  recalled_holder_ = incarnation;
+  // An age below zero shows that the wall clock has been set back.
+  if (age >= Duration{}) holder_opened_ = opened_ - age - age / kClockDriftDivisor;
 }
 
 void Fence::adopt_epoch(uint64_t epoch) {

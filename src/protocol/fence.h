@@ -30,7 +30,10 @@ class Fence {
   /// Whether each end last dealt with another state than the other's, so that their epochs say nothing of each other.
   bool is_foreign(const Credentials& peer) const;
   /// The admitted peer had this age when it got a frame that was first sent at `sent`.
-  void note_holders_age(Time sent, Duration age);
+  /// Returns the most that its age can be now.
+  Duration note_holders_age(Time sent, Duration age);
+  /// An earlier incarnation of this end served that one, which is this old by the wall clock.
+  void recall_holder(uint64_t incarnation, Duration age);
   void forget_holders_age() { holder_opened_.reset(); }
 
   /// Takes the epoch that the peer has issued to this incarnation.
@@ -47,6 +50,7 @@ class Fence {
   const Time opened_awake_;
   Credentials own_;
   std::optional<Time> holder_opened_;  // An incarnation that has held the stream was opened no earlier than this.
+  uint64_t recalled_holder_ = 0;       // This is set while `holder_opened_` rests on the wall clock.
 };
 
 }  // namespace taketurns

@@ -281,8 +281,7 @@ void Inbox::on_progress(const Progress& progress) {
   last_arrival_ = context_.clock.awake();
   stop_telling();
   if (const std::optional<Reset> failure = reset_for(binding_)) return send_failure(*failure);
-  if (answered_at_ && progress.age_at_answer > Duration{})
-    fence_.note_holders_age(*answered_at_, progress.age_at_answer);
+  if (answered_at_ && progress.age_at_answer > Duration{}) note_holders_age(*answered_at_, progress.age_at_answer);
   if (progress.receiver_epoch == 0) {
     on_opening_heartbeat(progress.waiting.read());
     return send_keepalive();

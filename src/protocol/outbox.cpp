@@ -208,7 +208,7 @@ void Outbox::on_frame(const Answer& answer) {
 bool Outbox::admit(const Answer& answer) {
   switch (admit_peer(answer.credentials)) {
     case Fence::Verdict::admitted:
-      if (offered_at_) fence_.note_holders_age(*offered_at_, answer.age_at_offer);
+      if (offered_at_) note_holders_age(*offered_at_, answer.age_at_offer);
       return true;
     case Fence::Verdict::peer_is_superseded:
       send_reset(static_cast<uint8_t>(ErrorCode::fenced), "a later receiver has taken over");

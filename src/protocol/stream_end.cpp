@@ -97,6 +97,9 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
         // The copy keeps the callback alive while it destroys this stream.
         if (has_callback_) context_.call_application(*std::shared_ptr(action));
       }) {
+  if (holder_.incarnation != 0) {
+    fence_.recall_holder(holder_.incarnation, context.disk.calendar_time() - std::chrono::milliseconds(holder_.opened));
+  }
   show_digest(start_);
   watchdog_.set_now();
 }
@@ -249,6 +252,14 @@ Fence::Verdict StreamEnd::admit_peer(const Credentials& peer, uint64_t floor) {
   return fence_.admit(peer, floor);
 }
 
+void StreamEnd::note_holders_age(Time sent, Duration age) {
+  const Duration at_most = fence_.note_holders_age(sent, age);
+  const uint64_t incarnation = fence_.credentials().peer_incarnation;
+  if (!durable_ || incarnation == holder_.incarnation) return;
+  const Duration date = std::max(context_.disk.calendar_time() - at_most, Duration{});
+  holder_ = {incarnation, static_cast<uint64_t>(date / std::chrono::milliseconds(1))};
+}
+
 void StreamEnd::fail_as_superseded() { fail(ErrorCode::fenced, "a later incarnation of this end has taken over"); }
 
 void StreamEnd::throw_if_failed() const {
@@ -262,8 +273,8 @@ void StreamEnd::refuse(std::string_view cause) const {
 void StreamEnd::save(const Cursor& cursor, bool finished) {
   const bool was_writing = file_.is_writing();
   const Credentials& own = fence_.credentials();
-  file_.save(
-      {cursor, own.highest_epoch, own.peer_epoch, finished, own.identity, known_peer_, digest_kind_, is_in_doubt_});
+  file_.save({cursor, own.highest_epoch, own.peer_epoch, finished, own.identity, known_peer_, digest_kind_,
+              is_in_doubt_, holder_});
   if (was_writing || !file_.is_writing()) return;
   write_began_ = context_.clock.awake();
   watch_wait();
@@ -343,6 +354,8 @@ void StreamEnd::watch() {
     sleep = std::min(timeout_ - silent, rest_->length);
   }
   watchdog_.set(context_.clock.now() + sleep);
+  // Until it has an epoch, only its own report of a freeze keeps this end from taking a successor's place.
+  if (durable_ && state_ == StreamState::opening) context_.clock.notice_short_freezes_until(watchdog_.due());
   if (obstructed || file_.is_writing() || impasse().time > Duration{}) watch_wait();
 }
 

@@ -100,6 +100,8 @@ class StreamEnd : private SessionWatch::Member {
   void fail(const Reset& reset);
   /// As Fence::admit(), but an older peer that has never slept is a standby, which may take over from a silent holder.
   Fence::Verdict admit_peer(const Credentials& peer, uint64_t floor = 0);
+  /// As Fence::note_holders_age(). The next save keeps the result for later incarnations.
+  void note_holders_age(Time sent, Duration age);
   void fail_as_superseded();
   void throw_if_failed() const;
   [[noreturn]] void refuse(std::string_view cause) const;
@@ -150,6 +152,7 @@ class StreamEnd : private SessionWatch::Member {
 
   const std::string_view peer_role_;
   std::array<std::shared_ptr<const void>, 2> shown_digests_;  // The latest one, and the start's.
+  DatedHolder holder_ = file_.saved().holder;
   std::optional<Error> error_;
   std::optional<std::string> reason_for_peer_;
   Time last_heard_;

@@ -23,23 +23,6 @@ TEST_F(OpenBug, StreamFromStateFormat1IsBlindToARecordsOwnCrc) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_of(*sender), ErrorCode::diverged), "");
 }
 
-TEST_F(OpenBug, SleeperTakesOverFromASuccessorThatIsAwayWhenTheReceiverRestarts) {
-  const SendStream& sleeper = a.open_sender(b, kDurable);
-  bed.run_for(100ms);
-  a.host.pause();
-  bed.run_for(100ms);
-  b.open_sink(kDurable);
-  Machine& successor = bed.add_machine();
-  successor.open_sender(b, kDurable);
-  bed.run_for(1s);
-  successor.host.pause();
-  b.restart();
-  b.open_sink(kDurable);
-  a.host.resume();
-  bed.run_for(3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(sleeper.state(), StreamState::flowing), "");
-}
-
 TEST_F(OpenBug, ReceiverFailsIfItsSenderExitsDuringACutAtTheEnd) {
   ReceiveStream& receiver = b.open_receiver({kDurable});
   sender = &a.open_sender(b, kDurable);

@@ -62,6 +62,81 @@ TEST_F(Succession, SenderThatWakesYieldsToTheHolderOfARestartedReceiver) {
   expect_that_the_successor_finishes();
 }
 
+TEST_F(Succession, SenderThatWakesIsFencedThoughItsSuccessorIsAwayWhenTheReceiverRestarts) {
+  open_two_senders(kDurable);
+  other.host.pause();
+  b.restart();
+  sink = &b.open_sink(kDurable);
+  a.host.resume();
+  bed.run_for(20s);
+  EXPECT_EQ(failure_of(*sleeper), ErrorCode::fenced);
+  other.host.resume();
+  expect_that_the_successor_finishes();
+}
+
+TEST_F(Succession, SenderThatWakesYieldsToTheHolderThoughTheWallClockWasSetForward) {
+  open_two_senders(kDurable);
+  other.host.pause();
+  b.host.disk().step_calendar(1h);
+  b.restart();
+  sink = &b.open_sink(kDurable);
+  a.host.resume();
+  bed.run_for(700ms);
+  EXPECT_EQ(sleeper->state(), StreamState::opening);
+  other.host.resume();
+  expect_that_the_successor_finishes();
+}
+
+TEST_F(Succession, PausedSuccessorOnAnEmptyDiskIsAdmittedByARestartedReceiver) {
+  for (const Duration step : {0h, -1h, 1h}) {
+    deliver_all(kDurable);
+    b.host.kill();
+    wipe(a);
+    sender = &a.open_sender(b, kDurable);
+    bed.run_for(100ms);
+    a.host.pause();
+    bed.run_for(2s);
+    b.host.disk().step_calendar(step);
+    b.restart();
+    sink = &b.open_sink(kDurable);
+    a.host.resume();
+    bed.run_for(2s);
+    EXPECT_EQ(sender->state(), StreamState::flowing) << to_string(step);
+    wipe(a);
+    wipe(b);
+  }
+}
+
+TEST_F(Succession, HolderIsKnownToARestartedReceiverWhoseWallClockWasSetBack) {
+  deliver_all(kDurable);
+  a.host.pause();
+  bed.run_for(10s);
+  b.host.disk().step_calendar(-5s);
+  b.restart();
+  b.open_sink(kDurable);
+  a.host.resume();
+  bed.run_for(500ms);
+  EXPECT_EQ(sender->state(), StreamState::flowing);
+}
+
+TEST_F(Succession, ReceiverThatWakesFromAShortPauseIsFencedByARestartedSender) {
+  const Sink& stale = b.open_sink(kSeekable);
+  bed.run_for(10ms);
+  b.host.pause();
+  bed.run_for(100ms);
+  move_address_to_other();
+  other.open_sink(kSeekable);
+  send_all(a.open_sender(b, kSeekable));
+  bed.run_for(300ms);
+  bed.filter = nullptr;
+  b.host.resume();
+  a.restart();
+  sender = &a.open_sender(b, kSeekable);
+  bed.run_for(20s);
+  EXPECT_EQ(failure_of(*stale.stream), ErrorCode::fenced);
+  EXPECT_FALSE(sender->seek_request());
+}
+
 TEST_F(Succession, ReceiverThatWakesBeforeItsFirstOfferIsFenced) {
   const Sink& stale = b.open_sink(kSeekable);
   bed.run_for(1ms);
