@@ -109,7 +109,11 @@ void Inbox::commit(const Cursor& end) {
   if (count > uncommitted_.size() || uncommitted_[count - 1] != end) {
     refuse("only the end of a received message can be committed");
   }
-  for (uint64_t i = 0; i < count; ++i) uncommitted_.pop_front();
+  // A restarted sender may flush after any of the messages that it found waiting here.
+  for (uint64_t i = 0; i < count; ++i) {
+    const Cursor place = uncommitted_.pop_front();
+    if (place != end && place.messages < answer_.held.messages) file_.remember(place);
+  }
   note_progress();
   commits_while_waiting_ |= blocked_threads_ > 0;
   committing_ = end;

@@ -162,6 +162,10 @@ void Outbox::check_replay(const Cursor& commit) {
 void Outbox::follow_commit(const Cursor& committed) {
   assert(has_answer());
   if (committed.messages <= answer_.committed.messages) return;
+  if (is_replaying() && obstacle() == Waiting::For::nothing) {
+    note_progress();
+    watch_wait();
+  }
   answer_.committed = committed;
   early_request_timer_.cancel();
   if (!seek_request_) reconcile();

@@ -168,7 +168,11 @@ FrameWriter Outbox::last_words() const {
 }
 
 Waiting::For Outbox::obstacle() const {
-  if (is_replaying() && queue_.end().messages > acknowledged_.messages) return Waiting::For::application;
+  // Beyond the receiver's commit, it is the receiving application that has yet to act.
+  const uint64_t queued = queue_.end().messages;
+  if (is_replaying() && queued > acknowledged_.messages && queued <= answer_.committed.messages) {
+    return Waiting::For::application;
+  }
   if (!is_verified()) return Waiting::For::nothing;
   return queue_.lacks_credit(credit_) ? Waiting::For::credit : Waiting::For::nothing;
 }
@@ -197,7 +201,7 @@ void Outbox::watch_for_impasse(const Status& status, uint64_t handed_over) {
     mutual_wait_expires_ = expires;
     watch_wait();
   };
-  if (handed_over == queue_.end().messages) {
+  if (handed_over >= queue_.end().messages) {
     if (status.wants_more && is_flushing_ && !sends_while_blocked_) note(Impasse::Kind::no_commit, {});
   } else if (now - unread_since_ >= kStallAfter) {
     const WaitToken& heard = status.blocked_send;

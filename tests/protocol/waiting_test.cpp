@@ -175,6 +175,22 @@ TEST_F(Waits, BehindAReceiverThatHasForgottenTheStepStallAndFailOnlyAFlush) {
   EXPECT_THAT(error_of(*sink->stream), HasSubstr("queued again"));
 }
 
+TEST_F(Waits, OfARestartedSenderForASlowReceiverFlowAndEndAtEachStep) {
+  ReceiveStream& receiver = b.open_receiver({kHasty});
+  send_all(a.open_sender(b, kHasty));
+  bed.run_for(100ms);
+  a.restart();
+  sender = &a.open_sender(b, kHasty);
+  EXPECT_FALSE(flushes(messages[0]));
+  EXPECT_EQ(bed.run_until([&] { return sender->state() != StreamState::flowing; }), kForever);
+  Cursor end;
+  while (const std::optional<Message> message = receiver.receive()) end = message->end;
+  receiver.commit(end);
+  bed.run_for(500ms);
+  EXPECT_EQ(sender->acknowledged().messages, 1);
+  for (size_t i = 1; i < messages.size(); ++i) EXPECT_TRUE(flushes(messages[i]));
+}
+
 TEST_F(Waits, OfAReceiverThatRefusedItsSenderNameTheCause) {
   sink = &b.open_sink(kHasty);
   sender = &a.open_sender(b);

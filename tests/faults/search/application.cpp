@@ -232,7 +232,7 @@ class ReceivingApplication final : public Application {
     asked_ = incarnation_->handed_over;
     setup_.findings.trace("{} commits {}", incarnation_->label, describe(asked_));
     if (facts().durable) setup_.saved_cursor = asked_;
-    setup_.stream.delivery.on_commit_asked(asked_);
+    setup_.stream.delivery.on_commit_asked(*incarnation_, asked_);
     calls_->commit(asked_);
   }
 

@@ -36,7 +36,8 @@ void DeliveryChecker::on_opened(Incarnation& end, const Cursor& start) {
   end.start = end.handed_over = end.acknowledged = start;
   end.acknowledged_before = sender.acknowledged.messages;
   if (!stream_.durable) return require(start == Cursor{}, "an ephemeral stream starts at nothing");
-  require(commits_asked_.contains(key(start)), "a stream resumes at a place that was committed");
+  require((end.role == kSender ? committed_ends_ : commits_asked_).contains(key(start)),
+          "a stream resumes at a place that was committed");
   if (start.messages > 0) findings_.reach(end.role == kSender ? "sender resumed" : "receiver resumed");
   if (start.ended) findings_.reach("resumed after the end");
   if (end.role == kSender && !sender.lost_state()) {
@@ -70,6 +71,7 @@ void DeliveryChecker::on_received(Incarnation& receiver, const Message& message)
   };
   const Cursor before = std::exchange(receiver.handed_over, message.end);
   const ByteSpan bytes = message.payload.bytes;
+  uncommitted_ends_[&receiver].push_back(key(message.end));
   require(
       !before.ended && message.end.messages == before.messages + 1 && message.end.bytes == before.bytes + bytes.size(),
       "messages come in order");
@@ -98,7 +100,8 @@ void DeliveryChecker::on_received(Incarnation& receiver, const Message& message)
   require(!sources.empty(), "all that is received is the start of one source, intact");
 }
 
-void DeliveryChecker::on_commit_asked(const Cursor& place) {
+void DeliveryChecker::on_commit_asked(const Incarnation& receiver, const Cursor& place) {
+  for (const Place& end : std::exchange(uncommitted_ends_[&receiver], {})) committed_ends_.insert(end);
   commits_asked_.insert(key(place));
   furthest_byte_asked_ = std::max(furthest_byte_asked_, place.bytes);
 }
@@ -120,7 +123,7 @@ void DeliveryChecker::on_acknowledged(Incarnation& end, const Cursor& place) {
   require(reaches(place, before) || is_lost, "acknowledgements go back only for a receiver that lost them");
   // A seek goes back to what the receiver was handed, all of which an earlier commit covered.
   if (!reaches(place, before) && !commits_asked_.contains(key(place))) return on_flushed(end, place);
-  require(commits_asked_.contains(key(place)), "only what was committed is acknowledged");
+  require(committed_ends_.contains(key(place)), "only what was committed is acknowledged");
   if (stream_.durable && end.fenced_at_byte && !stream_.ends[other(end.role)].lost_state()) {
     require(place.bytes <= *end.fenced_at_byte, "an incarnation that was succeeded acknowledges nothing new");
   }

@@ -15,7 +15,7 @@ class DeliveryChecker {
   void on_first_flow(Incarnation& end);
   void on_seek_request(const Incarnation& sender, const Cursor& place, const Cursor& acknowledged);
   void on_received(Incarnation& receiver, const Message& message);
-  void on_commit_asked(const Cursor& place);
+  void on_commit_asked(const Incarnation& receiver, const Cursor& place);
   void on_committed(const Incarnation& receiver, const Cursor& place);
   void on_acknowledged(Incarnation& end, const Cursor& place);
   /// A sender's flush() or finish(), or a receiver's commit(), would return now.
@@ -34,6 +34,8 @@ class DeliveryChecker {
   StreamCase& stream_;
   Findings& findings_;
   std::set<Place> commits_asked_{key({})};
+  std::set<Place> committed_ends_{key({})};  // The end of every message that one of those commits covered.
+  std::map<const Incarnation*, std::vector<Place>> uncommitted_ends_;
   uint64_t furthest_byte_asked_ = 0;
   Cursor committed_;
   std::set<uint64_t> delivered_;
