@@ -23,7 +23,8 @@ While no stream has an Answer, the name's other addresses are tried, and the flo
 ## Cost
 
 A stream that is opened by name waits for one lookup, and so does one that resumes after a restart. If the name server is
-down, that takes a quarter of the timeout, at most 8 s, after which the old address is trusted.
+down, that takes a quarter of the timeout, at most 8 s, after which the old address is trusted,
+except [toward a new receiver](stale-name-led-to-a-new-receiver.md).
 
 ## Test
 

@@ -40,10 +40,14 @@ class Codec {
       self(field.messages, field.bytes, digest, field.ended);
       if constexpr (!std::is_const_v<Field>) field.digest = std::bit_cast<uint64_t>(digest);
       require(is_possible(field));
-    } else if constexpr (std::same_as<std::remove_const_t<Field>, std::optional<Cursor>>) {
+    } else if constexpr (std::same_as<std::remove_const_t<Field>, Address>) {
+      auto host = std::bit_cast<std::array<std::byte, sizeof field.host>>(field.host);
+      self(host, field.port);  // A zone means nothing to another host.
+      if constexpr (!std::is_const_v<Field>) field.host = std::bit_cast<decltype(field.host)>(host);
+    } else if constexpr (requires { field.has_value(); }) {
       bool present = field.has_value();
       self(present);
-      if constexpr (!std::is_const_v<Field>) field = present ? std::optional(Cursor{}) : std::nullopt;
+      if constexpr (!std::is_const_v<Field>) field = present ? Field(typename Field::value_type{}) : std::nullopt;
       if (field) self(*field);
     } else if constexpr (std::same_as<std::remove_const_t<Field>, Duration>) {
       auto microseconds = static_cast<uint64_t>(std::chrono::duration_cast<std::chrono::microseconds>(field).count());

@@ -10,6 +10,7 @@ struct KnownPeer {
   uint64_t identity = 0;
   uint64_t label = 0;
   uint64_t receiver_name = 0;  // A checksum of the name or address by which the sender reached the receiver.
+  uint32_t address = 0;        // At a sender, a checksum of the address that a name led to.
 
   bool operator==(const KnownPeer&) const = default;
 };
@@ -38,11 +39,13 @@ struct SavedState {
   DigestKind digest_kind = DigestKind::fingerprint;
   bool is_in_doubt = false;  // A sender sets this while its last receiver is not known to hold all up to `cursor`.
   DatedHolder holder;
+  std::optional<Address> first_address;  // Where a receiver first waited, until a sender has attached.
 
   bool operator==(const SavedState&) const = default;
   static void fields(auto& self, auto& codec) {
     codec(self.cursor, self.highest_epoch, self.peer_epoch, self.finished, self.identity, self.peer.identity,
-          self.peer.label, self.peer.receiver_name, self.digest_kind, self.is_in_doubt, self.holder);
+          self.peer.label, self.peer.receiver_name, self.digest_kind, self.is_in_doubt, self.holder, self.peer.address,
+          self.first_address);
     codec.require(self.highest_epoch < kMaxCount && self.peer_epoch < kMaxCount);
   }
 };

@@ -72,7 +72,6 @@ void Destination::on_new_responder() {
 bool Destination::vouches(Time opened, Duration patience) {
   if (name_.empty()) return true;
   const Time now = clock_.now();
-  const auto is_confirmed = [&] { return candidates_as_of_ >= responder_since_; };
   const Duration interval = is_confirmed() ? kLookupInterval.second : kLookupInterval.first;
   if (!lookup_.valid() &&
       (lookup_began_ < responder_since_ || lookup_ended_ < opened || lookup_ended_ <= now - interval)) {

@@ -30,6 +30,9 @@ class Destination {
   /// Whether a stream that was opened at `opened` may attach to the session, because the name still leads there. Ask
   /// again for as long as the stream is unanswered. An outage of the name server holds it up only for `patience`.
   bool vouches(Time opened, Duration patience);
+  bool has_name() const { return !name_.empty(); }
+  /// Whether a lookup has listed the session's address since its responder first answered, if there is a name.
+  bool is_confirmed() const { return candidates_as_of_ >= responder_since_ || !has_name(); }
   /// The session's endpoint answers none of the streams, so another of the name's addresses may be the peer's. They
   /// are tried for `time`, or until stay().
   void try_others(Duration time);

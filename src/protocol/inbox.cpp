@@ -12,6 +12,8 @@ namespace {
 
 // A commit of fewer bytes than this cannot be blocking the sender, so its Status is delayed and coalesced.
 constexpr uint64_t kSmallCommitBytes = 4096;
+// A sender that is up attaches within this time, and need not wait for an extra save.
+constexpr Duration kFirstWait = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -31,6 +33,8 @@ Inbox::Inbox(Context& context, std::string name, const ReceiverOptions& options,
   } else if (committed_.ended && file_.saved().finished && label_ == 0 && is_position_confirmed_) {
     mark_finished();
   }
+  if (durable_ && start_ == Cursor{} && file_.saved() == SavedState{})
+    first_wait_.set(context.clock.now() + kFirstWait);
   context.closed_receivers.forget(name_);
   context.inboxes.emplace(name_, this);
 }
@@ -57,6 +61,12 @@ Inbox::~Inbox() {
     });
   }
   context_.inboxes.erase(name_);
+}
+
+void Inbox::save_first_address() {
+  if (is_over()) return;
+  first_address_ = context_.platform.network.own_address();
+  if (first_address_) save(committing_);
 }
 
 void Inbox::confirm_position() {
@@ -152,6 +162,8 @@ void Inbox::on_offer(InboxTable& session, const Offer& offer) {
   binding_ = offer.binding;
   session.attach(binding_, *this);
   known_peer_ = {offer.credentials.identity, offer.label, offer.receiver_name};
+  first_wait_.cancel();
+  first_address_.reset();
   sender_acknowledged_ = offer.acknowledged_bytes;
   peer_heard_ = true;
   // A digest that this end has saved keeps its kind. A cursor of the application's may hold a CRC that does not show.
@@ -199,6 +211,9 @@ bool Inbox::admit(InboxTable& session, const Offer& offer) {
     }
     return reject(Detached{offer.binding, Detached::Cause::stranger});
   }
+  if (const std::string_view doubt = doubt_about_name(offer); !doubt.empty()) {
+    return reject(Detached{.binding = offer.binding, .cause = Detached::Cause::stranger, .reason = doubt});
+  }
   if (!durable_) {
     if (offer.credentials.epoch != 0 && offer.credentials.peer_incarnation != own.incarnation) {
       return reset(ErrorCode::peer_restarted, kEphemeralPeerRestarted);
@@ -238,6 +253,21 @@ bool Inbox::is_stranger(const Offer& offer) const {
   const bool awaits_another = has_labels && differ(known_peer_.identity, offer.credentials.identity) &&
                               (acknowledged_.ended || differ(known_peer_.label, offer.label));
   return seeks_another || awaits_another;
+}
+
+// Only the name says that a receiver which has never attached is the last one on an empty disk. So the name must have
+// been resolved, and a worker that has moved to the last one's address must wait until the name leads elsewhere.
+std::string_view Inbox::doubt_about_name(const Offer& offer) const {
+  const bool is_new = known_peer_.identity == 0 && start_ == Cursor{};
+  if (!is_new || !offer.knows_receiver || offer.credentials.peer_identity == fence_.credentials().identity) return {};
+  if (offer.name_is_unconfirmed) return "has another state than the last one, and the name server does not answer";
+  const Network& network = context_.platform.network;
+  const bool has_moved_in = first_address_ && offer.same_address && network.listens_at(*offer.same_address) &&
+                            !network.listens_at(first_address_->with_port(offer.same_address->port));
+  return has_moved_in
+             ? "has moved to the last one's address with another state, so the name may be out of date. If the "
+               "name is right, remove that receiver's state file"
+             : "";
 }
 
 Detached Inbox::detached(const Binding& binding, Detached::Cause cause) const {

@@ -55,6 +55,9 @@ class Inbox final : public ReceiveStream, public StreamEnd {
 
   bool admit(InboxTable& session, const Offer& offer);
   bool is_stranger(const Offer& offer) const;
+  /// Why this receiver may be another worker than the one that the sender's name stands for, or nothing.
+  std::string_view doubt_about_name(const Offer& offer) const;
+  void save_first_address();
   bool can_answer() const { return is_position_confirmed_ && settled_epoch() == fence_.credentials().peer_epoch; }
   bool wants_more() const;
   WaitToken blocked_send() const;
@@ -95,6 +98,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   bool status_owed_ = false;
   Credit announced_;
   uint64_t replayed_ = 0;  // The sender's latest Progress::replayed.
+  Timer first_wait_{context_.clock, [this] { save_first_address(); }};
 };
 
 }  // namespace taketurns

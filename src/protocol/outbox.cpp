@@ -74,6 +74,12 @@ void Outbox::report_disk_wait(Duration time) {
 
 bool Outbox::knows_receiver() const { return known_peer_.receiver_name == flow_.peer_name(); }
 
+uint32_t Outbox::address_checksum() const {
+  const std::optional<Address> address = peer();
+  if (!durable_ || !flow_.destination().has_name() || !address) return 0;
+  return static_cast<uint32_t>(extend_crc(0, std::as_bytes(std::span(address->host)))) | 1;
+}
+
 void Outbox::enqueue(Payload message, bool is_end) {
   throw_if_failed();
   if (seek_request_) refuse("the receiver stands elsewhere, so seek() must come first");
@@ -199,7 +205,8 @@ void Outbox::on_frame(const Answer& answer) {
     digest_kind_ = DigestKind::crc64;
     queue_.switch_to_crc();
   }
-  const KnownPeer before = std::exchange(known_peer_, {answer.credentials.identity, answer.label, flow_.peer_name()});
+  const KnownPeer before =
+      std::exchange(known_peer_, {answer.credentials.identity, answer.label, flow_.peer_name(), address_checksum()});
   take_position(before.identity == known_peer_.identity);
   on_queue_changed();
   request_soon();
@@ -273,7 +280,10 @@ void Outbox::on_frame(const Detached& detached) {
   if (!durable_ && !is_over() && responder_ != 0 && responder_ != flow_.responder()) {
     return on_frame(Reset{binding_, static_cast<uint8_t>(ErrorCode::peer_restarted), kEphemeralPeerRestarted});
   }
-  if (detached.cause == Cause::stranger) {
+  if (!detached.reason.empty()) {
+    doubt_saved_end({});  // It may be the right receiver after all.
+    refusal_.emplace(ErrorCode::peer_silent, fmt::format("the receiver there {}", detached.reason));
+  } else if (detached.cause == Cause::stranger) {
     refusal_.emplace(label_ != 0 ? ErrorCode::diverged : ErrorCode::peer_silent,
                      label_ != 0 ? "the receiver there belongs to another transfer"
                                  : "the receiver there is not this stream's, and is known by another name");

@@ -52,10 +52,13 @@ struct Offer {
   bool has_delivered_end = false;  // That peer has acknowledged the end to this incarnation.
   uint64_t acknowledged_bytes = 0;
   DigestKind digest_kind = DigestKind::fingerprint;
+  bool name_is_unconfirmed = false;     // The name server has not answered since this endpoint took the address.
+  std::optional<Address> same_address;  // The name leads here, as it did when the credentials' peer was reached.
 
   static void fields(auto& self, auto& codec) {
     codec(self.binding, self.name, self.durable, self.credentials, self.label, self.receiver_name, self.knows_receiver,
-          self.receiver_label, self.has_delivered_end, self.acknowledged_bytes, self.digest_kind);
+          self.receiver_label, self.has_delivered_end, self.acknowledged_bytes, self.digest_kind,
+          self.name_is_unconfirmed, self.same_address);
   }
 };
 
@@ -196,8 +199,11 @@ struct Detached {
   Cause cause = Cause::closed;
   uint64_t sender_epoch = 0;        // The latest epoch issued to a sender, if the stream is open here.
   std::optional<Cursor> committed;  // The receiver's last commit, in case its last Status was lost.
+  std::string_view reason;          // Why the receiver is a stranger.
 
-  static void fields(auto& self, auto& codec) { codec(self.binding, self.cause, self.sender_epoch, self.committed); }
+  static void fields(auto& self, auto& codec) {
+    codec(self.binding, self.cause, self.sender_epoch, self.committed, self.reason);
+  }
 };
 
 inline constexpr std::string_view kEphemeralPeerRestarted = "it has restarted, and the stream is ephemeral";

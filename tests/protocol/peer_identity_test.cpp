@@ -31,10 +31,10 @@ class PeerIdentity : public testing::Test, protected TwoMachines {
     EXPECT_NE(bed.run_until([&] { return sender.state() == StreamState::flowing; }), kForever);
     return sender;
   }
-  Duration time_to_deliver(SendStream& sender, const Sink& sink) {
+  Duration time_to_deliver(SendStream& sender, const Sink& sink, Duration limit = 10s) {
     const size_t before = sink.messages.size();
     sender.send({messages[0]});
-    return bed.run_until([&] { return sink.messages.size() > before; });
+    return bed.run_until([&] { return sink.messages.size() > before; }, limit);
   }
 
   Machine& c_ = bed.add_machine();
@@ -68,6 +68,71 @@ TEST_F(PeerIdentity, AStreamResumesThroughAnOutageOfTheNameServer) {
   lookup_time_ = 1h;
   b.restart();
   EXPECT_NE(time_to_deliver(sender, b.open_sink(kDurable)), kForever);
+}
+
+TEST_F(PeerIdentity, ANewReceiverIsServedOnlyOnceTheNameServerAnswers) {
+  SendStream& sender = attach();
+  lookup_time_ = 20s;
+  b.host.kill();
+  b.host.disk().replace({});
+  b.restart();
+  EXPECT_NEAR(to_seconds(time_to_deliver(sender, b.open_sink(kDurable), 30s)), 20, 1);
+}
+
+class MovedWorker : public PeerIdentity {
+ protected:
+  /// The worker on `c_` has waited there in vain for a sender. It now restarts with its state on `machine`.
+  const Sink& move_to(Machine& machine) {
+    c_.open_sink(kDurable);
+    bed.run_for(1s);
+    c_.host.kill();
+    b.host.kill();
+    machine.host.kill();
+    machine.host.disk().replace(sim::SimulatedDisk::Files(c_.host.disk().files()));
+    machine.restart();
+    return machine.open_sink(kDurable);
+  }
+};
+
+TEST_F(MovedWorker, IsRefusedAtTheOldAddressOfAStaleName) {
+  SendStream& sender = attach();
+  const Sink& wrong = move_to(b);
+  EXPECT_EQ(time_to_deliver(sender, wrong, 31s), kForever);
+  ASSERT_EQ(failure_of(sender), ErrorCode::peer_silent);
+  EXPECT_THAT(sender.status().error->what(), testing::HasSubstr("out of date"));
+  senders_.clear();
+  b.restart();
+  EXPECT_EQ(time_to_deliver(open_by_name(kDurable), b.open_sink(kDurable)), kForever);
+}
+
+TEST_F(MovedWorker, KeepsASenderThatHadFinishedFromFinishingAlone) {
+  attach().finish();
+  bed.run_for(1s);
+  senders_.clear();
+  move_to(b);
+  const SendStream& sender = open_by_name(kDurable);
+  bed.run_for(31s);
+  EXPECT_EQ(failure_of(sender), ErrorCode::peer_silent);
+}
+
+TEST_F(MovedWorker, IsServedWhereTheNameHasMovedTo) {
+  SendStream& sender = attach();
+  Machine& elsewhere = bed.add_machine();
+  addresses_ = {elsewhere.host.address()};
+  EXPECT_LT(time_to_deliver(sender, move_to(elsewhere)), 2s);
+}
+
+TEST_F(PeerIdentity, AWorkerOnAnEmptyDiskIsServedThoughItHasRestartedSince) {
+  SendStream& sender = attach();
+  cut_both_ways();
+  b.host.kill();
+  b.host.disk().replace({});
+  b.restart();
+  b.open_sink(kDurable);
+  bed.run_for(1s);
+  b.restart();
+  bed.filter = nullptr;
+  EXPECT_LT(time_to_deliver(sender, b.open_sink(kDurable)), 1s);
 }
 
 TEST_F(PeerIdentity, AnUnansweredStreamFollowsTheName) {

@@ -144,7 +144,7 @@ void DeliveryChecker::on_acknowledged(Incarnation& end, const Cursor& place) {
 
 void DeliveryChecker::on_flushed(const Incarnation& sender, const Cursor& place) {
   findings_.reach("flushed");
-  const bool committed = std::ranges::any_of(commits_asked_, [&](const Place& asked) {
+  const bool committed = std::ranges::any_of(committed_ends_, [&](const Place& asked) {
     const Cursor commit{get<0>(asked), get<1>(asked), get<2>(asked), get<3>(asked)};
     return commit.bytes >= place.bytes && (commit.ended || !place.ended) &&
            (stream_.varies_boundaries || commit.ended || commit.messages >= place.messages) && is_own(sender, commit);
