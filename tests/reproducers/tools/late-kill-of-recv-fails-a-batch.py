@@ -1,0 +1,28 @@
+#!/usr/bin/env -S python3 -B
+"""F2 and F4: in a batch on one address, `recv` is killed in the 150 ms for which it stays after a whole file, and is
+run again, as the manual says. The sender's loop has gone on to the next file. The finished `recv` waits its whole
+timeout, refuses that sender, and exits 1 with `diverged` although its output is whole and confirmed. The next `send`
+fails with `diverged` too. CONTROL=1 does not kill it."""
+
+import os
+from pathlib import Path
+
+from lib.rig import CONTROL, MB, cannot, play, recv, send
+
+
+def script():
+    for name in ("first", "second"):
+        Path(name).write_bytes(os.urandom(MB))
+    receiver, sender = recv(out="first.copy", state="recv-first"), send(file="first", state="send-first")
+    if sender.child.wait() != 0:
+        cannot("a plain transfer failed")
+    if not CONTROL:
+        receiver.kill()
+        receiver = recv(out="first.copy", state="recv-first")
+    sender = send(file="second", state="send-second")
+    first = receiver.wait()
+    codes = first, recv(out="second.copy", state="recv-second").wait(), sender.wait()
+    return any(codes), f"the first recv, the second recv and the second send exited {codes}: {receiver.err}"
+
+
+play(script)
