@@ -98,16 +98,17 @@ void CursorFile::load(ByteSpan contents) {
   // A file with no valid copy is treated as an empty disk. The peer's saved state will reveal what was lost.
   if (copies.empty()) return remember({});
   std::ranges::sort(copies, {}, [](const Copy& copy) { return copy.record.writes; });
+  const Copy& latest = copies.back();
   for (const Copy& copy : copies) {
     for (const Cursor& place : copy.places) history_.add(place);
-    history_.add(copy.record.state.cursor);
+    // Every page of a long save has the save's cursor, which lies beyond the places of the next page.
+    if (copy.places.empty() || &copy == &latest) history_.add(copy.record.state.cursor);
   }
-  const Copy& latest = copies.back();
   writes_ = latest.record.writes;
   saved_ = wanted_ = latest.record.state;
   page_ = latest.page;
   page_places_ = latest.places;
-  if (page_places_.empty()) unwritten_ = 1;
+  if (page_places_.empty() || page_places_.back() != saved_.cursor) unwritten_ = 1;
 }
 
 std::string CursorFile::name_for(std::string_view stream, std::string_view suffix) {
@@ -128,36 +129,44 @@ void CursorFile::remember(const Cursor& place) {
   unwritten_ = std::min(unwritten_ + 1, history_.places().size());
 }
 
-// If more places have come than a page holds, it gets an even sample of them.
-void CursorFile::move_unwritten_to_page() {
-  const size_t count = std::min(unwritten_, kPlacesInPage);
-  if (page_places_.size() + count > kPlacesInPage) {
-    page_ = (page_ + 1) % kPages;
-    page_places_.clear();
-  }
-  const Ring<Cursor>& places = history_.places();
-  for (size_t i = 1; i <= count; ++i) {
-    page_places_.push_back(places[places.size() - unwritten_ + i * unwritten_ / count - 1]);
-  }
-  unwritten_ = 0;
-}
-
+// Places that do not fit into the present page start a new one, so the page with the last save is not at risk.
 void CursorFile::start_write() {
   if (phase_ != Phase::idle || wanted_ == saved_) return;
   phase_ = Phase::writing;
-  move_unwritten_to_page();
-  disk_->write(file_, (2 * page_ + writes_ % 2) * kCopyStride,
-               write_copy(file_, {.writes = writes_ + 1, .state = wanted_}, page_places_),
+  const Ring<Cursor>& places = history_.places();
+  bool needs_page = page_places_.size() + unwritten_ > kPlacesInPage;
+  size_t offset = 0;
+  std::vector<std::byte> bytes;
+  do {
+    if (std::exchange(needs_page, true)) {
+      page_ = (page_ + 1) % kPages;
+      page_places_.clear();
+    }
+    for (; unwritten_ > 0 && page_places_.size() < kPlacesInPage; --unwritten_) {
+      page_places_.push_back(places[places.size() - unwritten_]);
+    }
+    if (page_ == 0 && !bytes.empty()) write(offset, std::exchange(bytes, {}));
+    const size_t position = (2 * page_ + writes_ % 2) * kCopyStride;
+    if (bytes.empty()) offset = position;
+    bytes.resize(position - offset);
+    std::ranges::copy(write_copy(file_, {.writes = ++writes_, .state = wanted_}, page_places_),
+                      std::back_inserter(bytes));
+  } while (unwritten_ > 0);
+  write(offset, std::move(bytes));
+}
+
+void CursorFile::write(size_t offset, std::vector<std::byte> bytes) {
+  disk_->write(file_, offset, std::move(bytes),
                [this, alive = std::weak_ptr(alive_), state = wanted_](const std::optional<Error>& error) {
-                 if (alive.expired()) return;
+                 if (alive.expired() || phase_ == Phase::failed || (--unreported_ > 0 && !error)) return;
                  phase_ = error ? Phase::failed : Phase::idle;
                  if (!error) {
-                   ++writes_;
                    saved_ = state;
                    start_write();
                  }
                  on_saved_(error);
                });
+  ++unreported_;
 }
 
 }  // namespace taketurns

@@ -80,8 +80,8 @@ class CursorFile {
   enum class Phase : uint8_t { idle, writing, failed };
 
   void load(ByteSpan contents);
-  void move_unwritten_to_page();
   void start_write();
+  void write(size_t offset, std::vector<std::byte> bytes);
 
   Disk* disk_;
   std::string file_;
@@ -92,7 +92,8 @@ class CursorFile {
   size_t unwritten_ = 0;  // This many places at the history's end are in no page yet.
   size_t page_ = 0;
   std::vector<Cursor> page_places_;
-  uint64_t writes_ = 0;
+  uint64_t writes_ = 0;  // The number of copies that have been written.
+  int unreported_ = 0;   // A save that passes the end of the ring takes two writes.
   Phase phase_ = Phase::idle;
   std::shared_ptr<CursorFile*> alive_;  // A write may report after this object is gone.
 };

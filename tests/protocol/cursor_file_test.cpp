@@ -105,6 +105,34 @@ TEST_F(CursorFileTest, KeepsTheLatestCommitsInBoundedSpace) {
   }
 }
 
+TEST_F(CursorFileTest, KeepsCommitsThatComeFasterThanItSaves) {
+  CursorFile file(&disk, kName, [](const std::optional<Error>&) {});
+  uint64_t count = 0;
+  for (const int batch : {5000, 20'000, 145, 7000, 1, 7000, 7000}) {
+    for (int i = 0; i < batch; ++i) file.save(state_at(++count));
+    queue.run_until(queue.now() + std::chrono::seconds(1));
+    const CursorFile reopened(&disk, kName, nullptr);
+    EXPECT_EQ(reopened.saved(), state_at(count));
+    for (uint64_t back = 0; back < std::min(count, CommitHistory::kMaxCommits); ++back) {
+      ASSERT_EQ(reopened.history().last_within(count - back), state_at(count - back).cursor) << batch;
+    }
+  }
+  EXPECT_LE(disk.files().at(kName).size(), 1 << 20);
+}
+
+TEST_F(CursorFileTest, PowerCutInASaveOfManyPagesLeavesOneOfTheTwoStates) {
+  for (uint64_t round = 0, saved = 0; round < 40; ++round) {
+    CursorFile file(&disk, kName, [](const std::optional<Error>&) {});
+    ASSERT_THAT(file.saved().cursor.messages, testing::AnyOf(saved, saved + 3000));
+    saved = file.saved().cursor.messages + 1;
+    file.save(state_at(saved));
+    queue.run_until(queue.now() + std::chrono::seconds(1));
+    for (uint64_t messages = saved + 1; messages < saved + 3000; ++messages) file.remember({state_at(messages).cursor});
+    file.save(state_at(saved + 3000));
+    disk.lose_power();
+  }
+}
+
 TEST_F(CursorFileTest, ForgetsTheCommitsThatAStreamHasGoneBackFrom) {
   for (const uint64_t messages : {1, 2, 3, 1, 4}) save(state_at(messages));
   EXPECT_EQ(CursorFile(&disk, kName, nullptr).history().last_within(3), state_at(1).cursor);
