@@ -144,6 +144,7 @@ class Endpoint {
   /// Sender::send() blocks while a message would exceed it, though a larger message may go alone. A durable stream also
   /// keeps what was received until it is committed. The default is kDefaultQueueLimit. It grows to kGrownQueueLimit
   /// once a receiver has taken nothing for a second, since that receiver may be sending a whole burst of its own first.
+  /// The limit may be given in `options` too.
   Sender open_sender(const Peer& peer, std::string name, SenderOptions options = {},
                      std::optional<Bytes> queue_limit = {});
   Receiver open_receiver(std::string name, const ReceiverOptions& options = {});
@@ -156,9 +157,10 @@ class Endpoint {
   std::vector<LogEvent> events(uint64_t after = 0) const;
 
   /// Runs `action` at once, with the transport to itself. So do the callbacks that it gives to the transport, which
-  /// must therefore be quick, take no lock that is held around a call of this endpoint, and not call close(). Streams
-  /// that it opens may be used and destroyed only in such actions and callbacks, and must be destroyed before close().
-  /// An exception from `action` passes through.
+  /// must therefore take no lock that is held around a call of this endpoint, and not call close(). If one lasts over
+  /// 0.1 s, the network is served between its calls, so streams may then change under it. Streams that it opens may be
+  /// used and destroyed only in such actions and callbacks, and must be destroyed before close(). An exception from
+  /// `action` passes through.
   void with_transport(const std::function<void(Transport&)>& action);
   /// Blocks until `done` returns true. It is called with the transport to itself, whenever that may have changed and
   /// after each callback.

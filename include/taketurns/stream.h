@@ -131,6 +131,10 @@ struct SenderOptions : StreamOptions {
   /// Says that the application has checked its source against the cursor that it resumes from. After a seek back, the
   /// stream then sends each message at once, and does not wait until it has matched a saved digest.
   bool checks_source = false;
+  /// Bounds the bytes that the stream owns and that the receiving application has yet to receive, though a larger
+  /// message may go alone. Beyond it SendStream::send() throws Error(invalid_argument), and its default there is
+  /// Transport::kDefaultQueueLimit. For a Sender, see Endpoint::open_sender().
+  std::optional<Bytes> queue_limit;
 };
 
 struct ReceiverOptions : StreamOptions {

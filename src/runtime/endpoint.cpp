@@ -58,12 +58,11 @@ Address Endpoint::address() const { return reactor().address(); }
 
 Sender Endpoint::open_sender(const Peer& peer, std::string name, SenderOptions options,
                              std::optional<Bytes> queue_limit) {
-  if (queue_limit && *queue_limit < Bytes(0))
-    throw Error(ErrorCode::invalid_argument, "a sender's queue limit cannot be negative");
+  if (queue_limit) options.queue_limit = queue_limit;
   return Sender(open_stream(reactor(), name, "sender", options, [&](Transport& transport, auto& calls) {
     std::unique_ptr<SendStream> stream = transport.open_sender(peer, std::move(name), options);
-    calls.template emplace<SendCalls>(*stream, queue_limit.value_or(kDefaultQueueLimit),
-                                      queue_limit.value_or(kGrownQueueLimit));
+    calls.template emplace<SendCalls>(*stream, options.queue_limit.value_or(kDefaultQueueLimit),
+                                      options.queue_limit.value_or(kGrownQueueLimit));
     return stream;
   }));
 }
@@ -95,7 +94,7 @@ std::vector<LogEvent> Endpoint::events(uint64_t after) const {
 
 void Endpoint::with_transport(const std::function<void(Transport&)>& action) {
   const std::shared_ptr<SharedReactor> kept = reactor_;  // The action may destroy the Endpoint.
-  action(Access(reactor(), Access::change).application_transport());
+  Access(reactor(), Access::change).act(action);
 }
 
 bool Endpoint::poll() { return reactor().poll(); }

@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kMaxThreads = 16;
 // How long closing waits for one write.
 constexpr Duration kClosingTimeout = std::chrono::seconds(3);
+// A read is waited for in steps. One that lasts far longer shows that the process was frozen, which does not count.
+constexpr Duration kWaitStep = std::chrono::milliseconds(100);
 
 Time real_now() { return std::chrono::steady_clock::now(); }
 
@@ -134,7 +136,7 @@ void FolderDisk::submit(const std::shared_ptr<Job>& job) {
 }
 
 std::shared_ptr<FolderDisk::Job> FolderDisk::finish_read(std::unique_lock<std::mutex>& lock, const std::string& file,
-                                                         Duration timeout) {
+                                                         Duration timeout, const Meanwhile& meanwhile) {
   if (queue_->closed) throw Error(ErrorCode::cancelled, "the endpoint was closed");
   std::shared_ptr<Job>& known = reads_[file];
   if (!known) {
@@ -143,7 +145,15 @@ std::shared_ptr<FolderDisk::Job> FolderDisk::finish_read(std::unique_lock<std::m
     known = std::move(fresh);
   }
   std::shared_ptr<Job> job = known;
-  queue_->job_ended.wait_for(lock, std::min(timeout, kForever), [&] { return job->done || queue_->closed; });
+  const auto has_ended = [&] { return job->done || queue_->closed; };
+  for (Duration left = timeout; !has_ended() && left > Duration{};) {
+    const Time began = real_now();
+    lock.unlock();
+    const Duration pause = meanwhile ? meanwhile() : kWaitStep;
+    lock.lock();
+    queue_->job_ended.wait_for(lock, std::min({pause, left, kWaitStep}), has_ended);
+    left -= std::min(real_now() - began, 2 * kWaitStep);
+  }
   if (job->done && !job->failure) return job;
   reads_.erase(file);
   if (job->done) throw Error(*storage_error(job->failure));
@@ -159,9 +169,9 @@ std::vector<std::byte> FolderDisk::read(const std::string& file, Duration timeou
   return job->bytes;
 }
 
-void FolderDisk::read_ahead(const std::string& file, Duration timeout) {
+void FolderDisk::read_ahead(const std::string& file, Duration timeout, const Meanwhile& meanwhile) {
   std::unique_lock lock(queue_->mutex);
-  finish_read(lock, file, timeout);
+  finish_read(lock, file, timeout, meanwhile);
 }
 
 void FolderDisk::write(const std::string& file, size_t offset, std::vector<std::byte> bytes, Report report) {

@@ -27,9 +27,11 @@ class FolderDisk final : public Disk {
   /// Calls the reports of the writes that have ended.
   void report_finished();
 
+  /// Other work for a thread that waits. It returns how soon it wants to be called again.
+  using Meanwhile = std::function<Duration()>;
   /// Performs the next read() of `file` ahead of time, so that it will not block. Any thread may call this, even after
-  /// close().
-  void read_ahead(const std::string& file, Duration timeout);
+  /// close(). `meanwhile` may be null.
+  void read_ahead(const std::string& file, Duration timeout, const Meanwhile& meanwhile = nullptr);
   /// Finishes the queued writes and unlocks the folder. Writes that hang are abandoned, as in a crash, and the folder
   /// then stays locked until they return.
   void close();
@@ -40,7 +42,8 @@ class FolderDisk final : public Disk {
 
   /// These two need the queue's lock.
   void submit(const std::shared_ptr<Job>& job);
-  std::shared_ptr<Job> finish_read(std::unique_lock<std::mutex>& lock, const std::string& file, Duration timeout);
+  std::shared_ptr<Job> finish_read(std::unique_lock<std::mutex>& lock, const std::string& file, Duration timeout,
+                                   const Meanwhile& meanwhile = nullptr);
 
   const std::shared_ptr<Queue> queue_;  // The threads share it, and may outlive this object.
   std::vector<std::jthread> threads_;

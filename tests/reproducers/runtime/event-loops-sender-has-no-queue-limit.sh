@@ -1,7 +1,7 @@
 #!/bin/bash
 # A sender on an EventLoop queues messages of 16 MiB for a receiver that takes none. Nothing refuses them, even far past
 # the 2 GiB at which an Endpoint's sender stops, so a slow receiver can use up the sender's memory. The messages share
-# one buffer here. CONTROL=1 bounds the queue by hand, with queued() and handed_over(), as the manual advises.
+# one owned buffer here. CONTROL=1 bounds the queue by hand, with queued() and handed_over(), as the manual advises.
 . "$(dirname "$0")/lib/common.sh"
 build <<'CPP'
 int main() {
@@ -14,7 +14,7 @@ int main() {
     EventLoop loop({.key = key});
     const auto out = loop.transport().open_sender(local(7000), "data", {});
     if (!await([&] { return loop.poll(), out->state() == StreamState::flowing; })) return 2;
-    const Payload message{pages(16 << 20)};
+    const Payload message = Payload::copy_of(pages(16 << 20));
     try {
       for (int step = 0; step < 512; ++step, loop.poll()) {
         if (!control || out->queued().messages - out->handed_over() < 16) out->send(message);
