@@ -214,6 +214,8 @@ class ReceiveStream : public Stream {
   virtual void post(std::span<std::byte> buffer) = 0;
   /// Takes all posted buffers back. What has arrived in them moves to the transport's own memory.
   virtual void withdraw() = 0;
+  /// How much has come of the messages that have not been received, whole or not.
+  virtual Bytes arrived() const { return {}; }
   /// Whether the next message is here whole.
   virtual bool has_message() const = 0;
   /// The next message, if it is here whole.

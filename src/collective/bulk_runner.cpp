@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cassert>
+#include <utility>
 
 namespace taketurns::collective {
 namespace {
@@ -138,6 +139,36 @@ bool BulkRunner::is_done() const {
   };
   return tasks_.empty() && copies_.is_drained() && std::ranges::all_of(inbound_, is_drained) &&
          std::ranges::all_of(outbound_, is_delivered);
+}
+
+bool BulkRunner::is_moving() {
+  bool has_grown = false;
+  for (auto& [peer, queue] : inbound_) {
+    const Bytes before = std::exchange(queue.arrived, queue.is_drained() ? Bytes() : channels_.arrived(peer));
+    has_grown |= queue.arrived > before;
+  }
+  return has_grown || !tasks_.empty();
+}
+
+// Withdrawing copies what has arrived, so it is left out where the caller's buffers can get nothing more.
+void BulkRunner::withdraw_buffers() {
+  for (auto& [peer, queue] : inbound_) {
+    const std::span posted = std::span(queue.chunks).subspan(queue.next, queue.posted - queue.next);
+    Bytes room;
+    for (const Chunk& chunk : posted) room += Bytes(static_cast<int64_t>(chunk.size));
+    if (posted.size() == queue.staged || queue.arrived == room) continue;
+    channels_.withdraw(peer);
+    for (Chunk& chunk : posted) chunk.staging = {};
+    queue.posted = queue.next;
+    queue.staged = 0;
+  }
+}
+
+bool BulkRunner::has_reduced() const {
+  for (size_t index = 0; index < steps_.size(); ++index) {
+    if (steps_[index].kind == Step::Kind::reduce && steps_[index].to != nullptr && produced_[index] > 0) return true;
+  }
+  return false;
 }
 
 void BulkRunner::stop() {

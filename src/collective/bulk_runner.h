@@ -33,6 +33,13 @@ class BulkRunner {
   /// Whether all that was due has arrived, and no buffer is in use.
   bool is_done() const;
 
+  /// Whether a task is running, or data has come since the last such call.
+  bool is_moving();
+  /// Nothing is written from now until the next advance(). The runner must not be moving.
+  void withdraw_buffers();
+  /// Whether a reduction has put results into the caller's buffer, which it does only once all ranks have called it.
+  bool has_reduced() const;
+
   /// Stops for good. No buffer is touched after this.
   void stop();
 
@@ -55,6 +62,7 @@ class BulkRunner {
     size_t next = 0;
     size_t posted = 0;  // An inbound queue has posted buffers for the chunks from `next` up to here.
     size_t staged = 0;  // So many of those are staging buffers.
+    Bytes arrived;      // At the last is_moving().
   };
 
   struct Task {

@@ -144,6 +144,15 @@ void Channels::post(int peer, std::span<std::byte> buffer) {
   if (ReceiveStream* stream = receiver(peer)) stream->post(buffer);
 }
 
+void Channels::withdraw(int peer) {
+  if (ReceiveStream* stream = receiver(peer)) stream->withdraw();
+}
+
+Bytes Channels::arrived(int peer) {
+  const ReceiveStream* stream = receiver(peer);
+  return stream ? stream->arrived() : Bytes();
+}
+
 std::optional<Message> Channels::receive(int peer) {
   ReceiveStream* stream = receiver(peer);
   std::optional<Message> message = stream ? stream->receive() : std::nullopt;

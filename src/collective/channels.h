@@ -35,6 +35,9 @@ class Channels {
   void listen(int peer);
   void send(int peer, Payload message);
   void post(int peer, std::span<std::byte> buffer);
+  /// These two are ReceiveStream's.
+  void withdraw(int peer);
+  Bytes arrived(int peer);
   std::optional<Message> receive(int peer);
   /// Acknowledges all that has been received from the peer.
   void commit(int peer);

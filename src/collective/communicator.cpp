@@ -11,6 +11,8 @@ namespace {
 
 /// Closing drains for this long at most, and then waits as long again for its departure to be acknowledged.
 constexpr Duration kDrainTime = std::chrono::seconds(1);
+/// This is well within the second after which a waiting rank takes its collective for stalled.
+constexpr Duration kHoldAnnouncementInterval = std::chrono::milliseconds(250);
 
 }  // namespace
 
@@ -25,8 +27,13 @@ Communicator::Communicator(Environment& environment, const GroupOptions& options
                    .on_grace_period = std::bind_front(&Communicator::on_grace_period, this),
                    .collectives_called = [this] { return scheduler_.submitted(); },
                    .is_stuck = [this] { return point_to_point_.is_stuck(); },
-                   .on_change = [this] { membership_.has_joined() ? continue_closing() : scheduler_.resume(); }}),
-      point_to_point_(membership_, callbacks_.on_progress, [this] { continue_closing(); }),
+                   .on_change = [this] { membership_.has_joined() ? continue_closing() : scheduler_.resume(); },
+                   .on_held_elsewhere =
+                       [this] {
+                         if (scheduler_.is_half_reduced()) callbacks_.on_progress();
+                       },
+                   .on_summons = callbacks_.on_summons}),
+      point_to_point_(membership_, [this] { continue_closing(); }),
       scheduler_(environment, membership_, callbacks_.on_progress,
                  [this] {
                    if (membership_.has_joined() && !stopped_) point_to_point_.on_joined();
@@ -34,14 +41,17 @@ Communicator::Communicator(Environment& environment, const GroupOptions& options
                    continue_closing();
                  }),
       order_(std::bind_front(&Scheduler::submit, &scheduler_)),
-      timer_(environment.transport, [this] {
-        check_held_calls();
-        continue_closing();
-      }) {
+      timer_(environment.transport,
+             [this] {
+               check_held_calls();
+               continue_closing();
+             }),
+      hold_timer_(environment.transport, [this] { announce_hold(); }) {
   submit(Planner(rank_, options.members).join(), {options.timeout, [](const std::optional<Error>&, int) {}});
 }
 
 void Communicator::submit(Plan plan, Completion completion, CallOrder::Id place) {
+  release();
   order_.add(place, std::move(plan), std::move(completion));
   check_held_calls();
 }
@@ -59,7 +69,31 @@ void Communicator::send(Input data, int destination, int tag, ElementType type, 
 
 void Communicator::receive(Output data, int source, int tag, ElementType type, Completion completion) {
   if (stopped_) return completion.finish(stopped_, -1);
+  point_to_point_.release();
   point_to_point_.receive(data, source, tag, type, std::move(completion));
+}
+
+bool Communicator::hold_collectives() {
+  if (!scheduler_.hold()) return false;
+  next_announcement_ = environment_.transport.awake() + kHoldAnnouncementInterval;
+  hold_timer_.fire_by(*next_announcement_);
+  return true;
+}
+
+void Communicator::release() {
+  next_announcement_.reset();
+  scheduler_.release();
+  point_to_point_.release();
+}
+
+// A hold can leave another rank with half of a sum. That rank must not take it for stalled, and let it be looked at.
+void Communicator::announce_hold() {
+  if (!next_announcement_ || stopped_) return;
+  if (const Time now = environment_.transport.awake(); now >= *next_announcement_) {
+    membership_.announce_hold();
+    next_announcement_ = now + kHoldAnnouncementInterval;
+  }
+  hold_timer_.fire_by(*next_announcement_);
 }
 
 void Communicator::abort(std::string_view reason) {

@@ -16,7 +16,8 @@ class Communicator {
     std::function<void(const Error&)> on_failure;
     std::function<void(int rank, const Error&)> on_death;  // Also for a rank whose silence fails the group.
     std::function<void(int rank)> on_departure = [](int) {};
-    std::function<void()> on_progress = [] {};  // Data has been written to an operation's buffer.
+    std::function<void()> on_progress = [] {};  // A collective has taken data.
+    std::function<void(uint64_t number)> on_summons = [](uint64_t) {};
   };
 
   Communicator(Environment& environment, const GroupOptions& options, Callbacks callbacks);
@@ -32,6 +33,11 @@ class Communicator {
   void receive(Output data, int source, int tag, ElementType type, Completion completion);
   /// Forgets a receive that has matched no message, without finishing it. Returns whether there was one.
   bool withdraw(uint64_t id) { return point_to_point_.withdraw(id); }
+  /// These three are behind Operation::hold() and release().
+  bool hold_collectives();
+  bool hold_receive(uint64_t id) { return point_to_point_.hold(id); }
+  void release();
+  void summon(uint64_t number) { membership_.summon(number); }
   void set_timeout(Duration timeout) { membership_.set_timeout(timeout); }
   void abort(std::string_view reason);
   void fail(const Error& error) { membership_.fail(error); }
@@ -55,6 +61,7 @@ class Communicator {
   void on_death(int rank, const Error& error);
   void on_grace_period(std::optional<int> silent_rank, const Error& error);
   void check_held_calls();
+  void announce_hold();
   void stop(const Error& error);
   void continue_closing();
 
@@ -66,8 +73,10 @@ class Communicator {
   Scheduler scheduler_;
   CallOrder order_;
   DeadlineTimer timer_;
+  DeadlineTimer hold_timer_;
 
-  std::optional<Time> held_since_;  // Since then, no collective has run although some are held.
+  std::optional<Time> next_announcement_;  // It is set while the collectives are held.
+  std::optional<Time> held_since_;         // Since then, no collective has run although some are held.
   std::optional<Error> stopped_;
   Phase phase_ = Phase::open;
   std::function<void()> on_closed_;

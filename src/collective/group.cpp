@@ -67,6 +67,14 @@ Communicator::Callbacks recording_in(const std::shared_ptr<GroupState>& group) {
           .on_progress = [group] { ++group->progress; }};
 }
 
+/// A stand-in for the core. The action is called and destroyed on the thread of the deliveries.
+std::function<void(uint64_t)> deferred(std::function<void(uint64_t)> action, Deliveries& deliveries) {
+  const auto original = std::make_shared<std::function<void(uint64_t)>>(std::move(action));
+  return [&deliveries, call = original.get(), kept = deliveries.defer_release(original)](uint64_t number) {
+    deliveries.post([call, number] { (*call)(number); });
+  };
+}
+
 template <class Block>
 std::vector<Block> split(Block buffer, int count) {
   if (count < 1 || buffer.size() % count != 0) {
@@ -87,7 +95,7 @@ std::vector<Output> split_evenly(Output buffer, int blocks) { return split(buffe
 /// Hands calls from any thread to the Communicator.
 class Group::Implementation {
  public:
-  Implementation(const GroupEndpoint& endpoint, const GroupOptions& options)
+  Implementation(const GroupEndpoint& endpoint, GroupOptions options)
       : endpoint(endpoint),
         rank(options.rank),
         size(static_cast<int>(options.members.size())),
@@ -95,7 +103,9 @@ class Group::Implementation {
         state_(*endpoint.state_),
         group_(std::make_shared<GroupState>(endpoint.state_)),
         timeout_(options.timeout) {
-    state_.open(group_, options, recording_in(group_));
+    Communicator::Callbacks callbacks = recording_in(group_);
+    if (options.on_summons) callbacks.on_summons = deferred(std::exchange(options.on_summons, {}), state_.deliveries());
+    state_.open(group_, options, std::move(callbacks));
   }
 
   /// Callbacks may go on using the group until this returns. One that calls it cannot wait for those behind it.
@@ -141,6 +151,10 @@ class Group::Implementation {
 
   void abort(std::string_view reason) {
     state_.post(group_, [reason = std::string(reason)](Communicator& communicator) { communicator.abort(reason); });
+  }
+
+  void summon(uint64_t number) {
+    state_.post(group_, [number](Communicator& communicator) { communicator.summon(number); });
   }
 
   std::optional<Error> error() const {
@@ -240,6 +254,7 @@ Operation Group::receive(Output data, int source, int tag, ElementType type) {
 
 void Group::set_timeout(Duration timeout) { implementation_->set_timeout(checked_timeout(timeout)); }
 void Group::abort(std::string_view reason) { implementation_->abort(reason); }
+void Group::summon(uint64_t number) { implementation_->summon(number); }
 std::optional<Error> Group::error() const { return implementation_->error(); }
 std::optional<Error> Group::death_of(int rank) const { return implementation_->death_of(rank); }
 bool Group::has_left(int rank) const { return implementation_->has_left(rank); }

@@ -277,6 +277,10 @@ void Membership::on_passing_notice(const Header& header) {
     on_notice({Notice::stuck, 0, options_.rank, header.number});
   } else if (header.notice == Notice::stuck && header.number == question_) {
     stuck_.insert(header.rank);
+  } else if (header.notice == Notice::held && header.rank != options_.rank) {
+    callbacks_.on_held_elsewhere();
+  } else if (header.notice == Notice::summons) {
+    callbacks_.on_summons(header.number);
   }
 }
 

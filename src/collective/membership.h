@@ -24,6 +24,8 @@ class Membership {
     /// Whether this rank does nothing but wait for another to make a call.
     std::function<bool()> is_stuck;
     std::function<void()> on_change;
+    std::function<void()> on_held_elsewhere;
+    std::function<void(uint64_t number)> on_summons;
   };
 
   Membership(const Environment& environment, const GroupOptions& options, Callbacks callbacks);
@@ -66,6 +68,10 @@ class Membership {
   /// How long before a deadline to inquire.
   static Duration inquiry_lead(Duration timeout);
 
+  /// Tells the other ranks that this one is holding its collectives back, and has not stalled.
+  void announce_hold() { on_notice({Notice::held, 0, options_.rank, ++holds_announced_}); }
+  void summon(uint64_t number) { on_notice({Notice::summons, 0, 0, number}); }
+
   void ask_who_is_stuck();
   /// Whether every other rank that is present has said so since the last question.
   bool all_others_are_stuck() const;
@@ -84,6 +90,8 @@ class Membership {
     unreached,     // Rank `number` cannot open a stream with `rank`, so the two should watch each other.
     who_is_stuck,  // A question, which `number` names.
     stuck,         // `rank` answers question `number`.
+    held,          // `rank` is holding its collectives back. `number` counts these notices.
+    summons,       // See Group::summon().
   };
 
   struct Header {
@@ -124,6 +132,7 @@ class Membership {
   std::set<int> slow_peers_;
   std::map<std::tuple<Notice, int, uint64_t>, Time> recent_notices_;
   uint64_t question_;
+  uint64_t holds_announced_ = 0;
   std::set<int> stuck_;
   Time refusing_until_{};  // By then, a second process that claims a rank has been told.
   Time inquiry_ends_{};

@@ -151,7 +151,32 @@ bool Operation::withdraw() const {
   return endpoint && state_->kind_ == State::Kind::receive && endpoint->withdraw(state_, *state_->group_);
 }
 
-uint64_t Operation::progress() const { return state_->group_->progress; }
+uint64_t Operation::progress() const {
+  const uint64_t own = state_->refused_holds_ + (state_->has_ended() ? 1 : 0);
+  return state_->kind_ == State::Kind::collective ? own + state_->group_->progress : own;
+}
+
+bool Operation::hold() const {
+  collective::GroupState& group = *state_->group_;
+  const auto endpoint = group.endpoint.lock();
+  if (!endpoint || state_->kind_ == State::Kind::send) return true;
+  const auto hold = [this](collective::Communicator& communicator) {
+    const bool is_receive = state_->kind_ == State::Kind::receive;
+    return is_receive ? communicator.hold_receive(state_->id_) : communicator.hold_collectives();
+  };
+  const bool is_held = endpoint->ask(group, hold).value_or(true);
+  if (!is_held) ++state_->refused_holds_;
+  return is_held;
+}
+
+void Operation::release() const {
+  if (const auto endpoint = state_->group_->endpoint.lock()) {
+    endpoint->ask(*state_->group_, [](collective::Communicator& communicator) {
+      communicator.release();
+      return true;
+    });
+  }
+}
 
 void Operation::on_done(std::function<void()> action) const {
   if (state_->kind_ != State::Kind::collective) {

@@ -60,6 +60,7 @@ class Operation::State : public std::enable_shared_from_this<State> {
   std::atomic<Phase> phase_ = Phase::running;  // Once it has ended, the next two never change.
   std::optional<Error> error_;
   int source_ = -1;
+  std::atomic<uint64_t> refused_holds_ = 0;
   std::list<std::function<void()>> callbacks_;
   std::atomic<std::thread::id> caller_;  // The thread that runs them.
   Pointer next_;                         // The collective that has ended after this one, and waits for it to be done.

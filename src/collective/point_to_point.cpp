@@ -43,12 +43,11 @@ void PointToPoint::guarded(Action action) {
   on_change_();
 }
 
-PointToPoint::PointToPoint(Membership& membership, std::function<void()> on_progress, std::function<void()> on_change)
+PointToPoint::PointToPoint(Membership& membership, std::function<void()> on_change)
     : transport_(membership.roster().transport),
       rank_(membership.roster().rank),
       size_(static_cast<int>(membership.roster().members.size())),
       membership_(membership),
-      on_progress_(std::move(on_progress)),
       on_change_(std::move(on_change)),
       control_(
           membership.roster(),
@@ -127,6 +126,30 @@ bool PointToPoint::withdraw(uint64_t id) {
          0;
 }
 
+bool PointToPoint::hold(uint64_t id) {
+  const auto receive = std::ranges::find(receives_, id, [](const Receive& each) { return each.completion.id; });
+  if (receive != receives_.end() && receive->number) {
+    const Bytes taken(static_cast<int64_t>(receive->data.size() - receive->missing));
+    const Bytes before = std::exchange(receive->arrived, taken + rendezvous_.arrived(receive->peer));
+    if (receive->arrived != before) return false;
+    rendezvous_.withdraw(receive->peer);
+    held_peer_ = receive->peer;
+  }
+  held_ = id;
+  return true;
+}
+
+void PointToPoint::release() {
+  if (!std::exchange(held_, std::nullopt)) return;
+  guarded([&] {
+    if (const std::optional<int> peer = std::exchange(held_peer_, std::nullopt); peer && peers_.contains(*peer)) {
+      for (const Receives::iterator receive : peers_[*peer].rendezvous_receives) post_missing(*receive);
+      advance_rendezvous(*peer);
+    }
+    for (Request& request : std::exchange(unmatched_, {})) on_request(std::move(request));
+  });
+}
+
 void PointToPoint::read_control(int peer) {
   while (std::optional<Message> message = control_.receive(peer)) {
     last_event_ = transport_.awake();
@@ -169,11 +192,10 @@ void PointToPoint::on_clear_to_send(uint64_t number, Send& send) {
 }
 
 void PointToPoint::advance_rendezvous(int peer) {
-  for (auto& receives = peers_[peer].rendezvous_receives; !receives.empty();) {
+  for (auto& receives = peers_[peer].rendezvous_receives; !receives.empty() && peer != held_peer_;) {
     const std::optional<Message> piece = rendezvous_.receive(peer);
     if (!piece) break;
     const Receives::iterator receive = receives.front();
-    on_progress_();
     receive->missing -= piece->payload.bytes.size();
     if (receive->missing > 0) continue;
     receives.pop_front();
@@ -193,7 +215,7 @@ void PointToPoint::on_request(Request request) {
     return !waiting.number && waiting.tag == request.header.tag &&
            (waiting.peer == Group::kAnySource || waiting.peer == request.peer);
   });
-  if (receive == receives_.end()) return unmatched_.push_back(std::move(request));
+  if (receive == receives_.end() || receive->completion.id == held_) return unmatched_.push_back(std::move(request));
   match(receive, request);
 }
 
@@ -209,7 +231,6 @@ void PointToPoint::match(Receives::iterator receive, const Request& request) {
         fmt::format("{} sent {} with tag {}, but {} expects {}", membership_.name(request.peer),
                     request.header.type.name(), request.header.tag, membership_.name(rank_), receive->type.name()));
   }
-  on_progress_();
   receive->peer = request.peer;
   receive->number = request.header.number;
   if (request.data.bytes.size() == request.header.size) {
@@ -217,9 +238,13 @@ void PointToPoint::match(Receives::iterator receive, const Request& request) {
     return send_receipt(receive);
   }
   receive->missing = receive->data.size();
-  for_each_piece(receive->data, [&](Output piece) { rendezvous_.post(request.peer, piece); });
+  if (request.peer != held_peer_) post_missing(*receive);
   peers_[request.peer].rendezvous_receives.push_back(receive);
   control_.send(request.peer, encode_message(Header{.kind = Kind::clear_to_send, .number = request.header.number}));
+}
+
+void PointToPoint::post_missing(const Receive& receive) {
+  for_each_piece(receive.data.last(receive.missing), [&](Output piece) { rendezvous_.post(receive.peer, piece); });
 }
 
 void PointToPoint::send_receipt(Receives::iterator receive) {

@@ -18,11 +18,14 @@ namespace taketurns::collective {
 /// it.
 class PointToPoint {
  public:
-  PointToPoint(Membership& membership, std::function<void()> on_progress, std::function<void()> on_change);
+  PointToPoint(Membership& membership, std::function<void()> on_change);
 
   void send(Input data, int destination, int tag, ElementType type, Completion completion);
   void receive(Output data, int source, int tag, ElementType type, Completion completion);
   bool withdraw(uint64_t id);
+  /// Writes nothing to this receive's buffer until release(). Returns false instead if its data is moving.
+  bool hold(uint64_t id);
+  void release();
   /// Starts the operations that were called before the join had succeeded.
   void on_joined();
   /// The rank has left or died.
@@ -77,6 +80,7 @@ class PointToPoint {
     Output data;
     std::optional<uint64_t> number;  // Of the send that it has matched.
     size_t missing = 0;              // Bytes of a rendezvous that have yet to arrive.
+    Bytes arrived;                   // At the last hold(). It includes what is ahead of it on the stream.
   };
 
   struct Request {
@@ -113,6 +117,7 @@ class PointToPoint {
   void on_clear_to_send(uint64_t number, Send& send);
   void on_request(Request request);
   void match(Receives::iterator receive, const Request& request);
+  void post_missing(const Receive& receive);
   void send_receipt(Receives::iterator receive);
   void finish_receives(int peer);
   void finish_send_if_done(uint64_t number);
@@ -128,7 +133,6 @@ class PointToPoint {
   int rank_;
   int size_;
   Membership& membership_;
-  std::function<void()> on_progress_;
   std::function<void()> on_change_;
   Channels control_;
   Channels eager_;
@@ -139,6 +143,8 @@ class PointToPoint {
   bool listens_to_all_ = false;
   Time last_event_{};
   std::optional<Time> asked_at_;  // When the other ranks were asked whether they are stuck.
+  std::optional<uint64_t> held_;  // The id of a receive.
+  std::optional<int> held_peer_;  // Its source, if it has matched. No buffer is then posted for that peer.
   uint64_t sends_made_ = 0;
   std::map<uint64_t, Send> sends_;
   Receives receives_;

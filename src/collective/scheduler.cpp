@@ -72,11 +72,31 @@ void Scheduler::resume() {
   guarded([this] { advance(); });
 }
 
+bool Scheduler::hold() {
+  const auto is_moving = [](const SizeClass& each) { return each.owner != nullptr && each.runner->is_moving(); };
+  if (failure_) return true;
+  if (std::ranges::count_if(size_classes_, is_moving) > 0) return false;
+  for (const auto& [runner, owner] : size_classes_) {
+    if (owner != nullptr) runner->withdraw_buffers();
+  }
+  return is_held_ = true;
+}
+
+void Scheduler::release() {
+  if (std::exchange(is_held_, false)) resume();
+}
+
+bool Scheduler::is_half_reduced() const {
+  return !failure_ && std::ranges::any_of(size_classes_, [](const SizeClass& each) {
+    return each.owner != nullptr && each.runner->has_reduced();
+  });
+}
+
 // This runs for every chunk, so it looks at the other collectives only when this one's steps are done.
 void Scheduler::on_bulk_change(size_t size_class) {
   guarded([&] {
     const auto& [runner, owner] = size_classes_[size_class];
-    if (owner == nullptr) return;
+    if (owner == nullptr || is_held_) return;
     runner->advance();
     if (runner->is_done()) advance();
   });
@@ -85,7 +105,7 @@ void Scheduler::on_bulk_change(size_t size_class) {
 // A collective depends only on earlier ones, so one pass in order does all that is possible.
 void Scheduler::advance() {
   Earlier earlier;
-  for (auto collective = active_.begin();;) {
+  for (auto collective = active_.begin(); !is_held_;) {
     if (collective == active_.end()) {
       if (!admit()) break;
       collective = std::prev(active_.end());

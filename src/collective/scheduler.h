@@ -37,6 +37,11 @@ class Scheduler {
 
   /// Call it when the membership may allow the join.
   void resume();
+  /// Writes to no buffer and lets no collective succeed, until release(). Returns false instead if data is moving.
+  bool hold();
+  void release();
+  /// Whether a caller's buffer holds part of a reduction's result.
+  bool is_half_reduced() const;
   /// The rank has left after doing its part in so many collectives.
   void on_departure(int rank, uint64_t collectives);
   /// The rank has died. It may have succeeded and exited, so its last acknowledgements are not waited for.
@@ -111,6 +116,7 @@ class Scheduler {
   std::array<SizeClass, kSizeClasses> size_classes_;
   DeadlineTimer timer_;
 
+  bool is_held_ = false;
   uint64_t submitted_ = 0;
   uint64_t succeeded_ = 0;
   std::optional<Time> oldest_since_;  // When the first active collective became the first.

@@ -24,6 +24,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   void report_disk_wait(Duration time) override;
   void post(std::span<std::byte> buffer) override;
   void withdraw() override { reassembly_.withdraw(); }
+  Bytes arrived() const override { return reassembly_.arrived(); }
   std::optional<Message> receive() override;
   bool has_message() const override { return reassembly_.has_message(); }
   void commit(const Cursor& end) override;

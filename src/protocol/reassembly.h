@@ -22,6 +22,7 @@ class Reassembly {
   void set_digest_kind(DigestKind kind) { function_.kind = kind; }
   Bytes window() const { return window_; }
   Credit credit() const;
+  Bytes arrived() const;
   bool has_message() const { return whole_.messages > handed_over_.messages; }
 
   /// Returns where a fragment can be decrypted in place, or null. The bytes there are still missing, so a forged packet

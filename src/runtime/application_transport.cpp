@@ -168,6 +168,7 @@ class ApplicationTransport::ReceiveEnd final : public End<ReceiveStream> {
     transport_.change([&] { stream_->commit(end); });
   }
   Cursor committed() const override { return stream()->committed(); }
+  Bytes arrived() const override { return stream()->arrived(); }
   bool sender_is_deaf() const override { return stream()->sender_is_deaf(); }
   void confirm_position() override {
     transport_.change([&] { stream_->confirm_position(); });

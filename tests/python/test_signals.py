@@ -55,11 +55,15 @@ def open_stream(ends, **options):
     return ends[0].open_sender(ends[1].address, "data", **options), ends[1].open_receiver("data")
 
 
-def open_pair(name="pair", **options):
+def open_pair(**options):
+    return open_ranks(2, **options)
+
+
+def open_ranks(size, **options):
     key = taketurns.Key.generate()
-    endpoints = [taketurns.GroupEndpoint(key, "127.0.0.1:0", lanes=1, **options) for _ in range(2)]
+    endpoints = [taketurns.GroupEndpoint(key, "127.0.0.1:0", lanes=1, **options) for _ in range(size)]
     members = [endpoint.address for endpoint in endpoints]
-    groups = [taketurns.Group(endpoint, rank, members, name=name) for rank, endpoint in enumerate(endpoints)]
+    groups = [taketurns.Group(endpoint, rank, members, timeout=PATIENCE) for rank, endpoint in enumerate(endpoints)]
     for barrier in [group.barrier(wait=False) for group in groups]:
         barrier.wait()
     return groups
@@ -139,8 +143,9 @@ def test_a_collective_that_is_interrupted_as_it_ends_fails_the_group():
         assert isinstance(first.error, taketurns.AbortedError)
 
 
-def test_a_handler_does_not_see_a_sum_that_is_under_way():
-    first, second = open_pair(nic_bits_per_second=100e6, shared_memory=False)
+@pytest.mark.parametrize("call", ["all_reduce", "receive"])
+def test_a_handler_does_not_see_a_sum_that_is_under_way(call):
+    first, second = open_pair(nic_bits_per_second=100e6 if call == "all_reduce" else 20e6, shared_memory=False)
     values, seen = np.ones(1_000_000), []
 
     def signal_once_it_has_begun():
@@ -150,15 +155,14 @@ def test_a_handler_does_not_see_a_sum_that_is_under_way():
 
     before = signal.signal(signal.SIGUSR1, lambda *_: seen.append(set(np.unique(values))))
     (thread := threading.Thread(target=signal_once_it_has_begun)).start()
-    other = second.all_reduce(np.ones(1_000_000), wait=False)
-    first.all_reduce(values)
+    other = start(call, second, np.full(1_000_000, 1.0 if call == "all_reduce" else 2.0))
+    getattr(first, call)(values)
     other.wait()
     thread.join()
     signal.signal(signal.SIGUSR1, before)
     assert seen == [{2}]
 
 
-@pytest.mark.xfail(strict=True, reason="nothing holds a collective still while a handler runs")
 def test_a_handler_that_began_before_a_late_rank_came_sees_no_change():
     first, second = open_pair()
     values, seen = np.ones(100_000), set()
@@ -172,6 +176,123 @@ def test_a_handler_that_began_before_a_late_rank_came_sees_no_change():
     with signal_then(lambda: None, save):
         first.all_reduce(values)
     assert seen == {1}
+
+
+def start(call, group, values):
+    if call == "receive":
+        return group.send(values, 0, wait=False) if group.rank else group.receive(values, wait=False)
+    roots = {"all_reduce": [], "reduce": [0], "broadcast": [3]}
+    return getattr(group, call)(values, *roots[call], wait=False)
+
+
+@pytest.mark.parametrize("shared_memory", [False, True])
+@pytest.mark.parametrize("size", [100, 300_000])
+@pytest.mark.parametrize("call", ["all_reduce", "reduce", "broadcast", "receive"])
+def test_a_late_rank_leaves_the_buffer_untouched_until_the_handler_returns(call, size, shared_memory):
+    groups = open_ranks(6, shared_memory=shared_memory)
+    values, seen = [np.full(size, rank + 1.0) for rank in range(6)], []
+    pending = [start(call, groups[rank], values[rank]) for rank in ([0] if call == "receive" else [0, 1, 2, 4, 5])]
+
+    def save(*_):
+        seen.append(set(np.unique(values[0])))
+        pending.append(start(call, groups[3], values[3]))
+        time.sleep(0.3)
+        seen.append(set(np.unique(values[0])))
+
+    with signal_then(lambda: None, save):
+        pending[0].wait()
+    for operation in pending:
+        operation.wait()
+    assert seen == [{1}, {1}]
+    assert set(np.unique(values[0])) == {21 if "reduce" in call else 4}
+
+
+@pytest.mark.parametrize("stalled", ["receive", "barrier"])
+def test_another_threads_traffic_keeps_no_handler_back(stalled):
+    first, second = open_pair()
+    is_over = threading.Event()
+
+    def chatter():
+        while not is_over.wait(0.01):
+            kinds = ["receive"] if stalled == "barrier" else ["receive", "all_reduce"]
+            for operation in [start(kind, group, np.ones(100)) for kind in kinds for group in (first, second)]:
+                operation.wait()
+
+    (thread := threading.Thread(target=chatter)).start()
+    operation = first.barrier(wait=False) if stalled == "barrier" else first.receive(np.ones(1), 1, 7, wait=False)
+    try:
+        began = time.monotonic()
+        with signal_then(lambda: None), pytest.raises(InterruptError):
+            operation.wait(timeout=30)
+        assert time.monotonic() - began < 29
+    finally:
+        is_over.set()
+        thread.join()
+
+
+def test_a_sum_that_another_ranks_handler_holds_up_does_not_count_as_stalled():
+    first, second = open_pair()
+    values, seen, nested = np.ones(100_000), [], []
+
+    def save(*_):
+        nested.append(second.all_reduce(values, wait=False))
+        signal.signal(signal.SIGALRM, lambda *_: seen.append(set(np.unique(values))))
+        while values.max() == 1:
+            time.sleep(0.001)
+        threading.Timer(3, first.barrier, kwargs={"wait": False}).start()  # This ends the hold.
+        signal.setitimer(signal.ITIMER_REAL, 0.5)
+        nested[0].wait(timeout=PATIENCE)
+
+    before = signal.getsignal(signal.SIGALRM)
+    with signal_then(lambda: None, save):
+        first.all_reduce(np.ones(100_000))
+    signal.signal(signal.SIGALRM, before)
+    assert seen == [{2}]
+
+
+@pytest.mark.parametrize("way", ["barrier", "wait", "poll", "thread", "other group"])
+def test_a_handler_may_wait_for_what_it_has_interrupted(way):
+    (first, second), (side, other_side) = open_pair(), open_pair()
+    values, seen = np.ones(100_000), []
+    summing = first.all_reduce(values, wait=False)
+
+    def come_late():
+        second.all_reduce(np.ones(100_000))
+        (other_side if way == "other group" else second).barrier(wait=False)
+
+    def poll():
+        while not summing.done:
+            time.sleep(0.001)
+
+    def call_on_a_thread():
+        (thread := threading.Thread(target=first.barrier)).start()
+        thread.join()
+
+    def save(*_):
+        threading.Thread(target=come_late).start()
+        ways = {"barrier": first.barrier, "wait": summing.wait, "poll": poll, "thread": call_on_a_thread}
+        ways.get(way, side.barrier)()
+        seen.append(set(np.unique(values)))
+
+    with signal_then(lambda: None, save):
+        summing.wait()
+    assert seen == [{2}]
+
+
+def test_a_handler_that_has_waited_long_for_another_group_still_sees_no_change():
+    (first, second), (side, other_side) = open_pair(), open_pair()
+    values, seen = np.ones(100_000), []
+
+    def save(*_):
+        threading.Timer(2, other_side.barrier).start()
+        side.barrier()
+        second.all_reduce(np.ones(100_000), wait=False)
+        time.sleep(0.3)
+        seen.append(set(np.unique(values)))
+
+    with signal_then(lambda: None, save):
+        first.all_reduce(values)
+    assert seen == [{1}]
 
 
 @contextlib.contextmanager

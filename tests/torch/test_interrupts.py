@@ -82,6 +82,35 @@ def test_a_handler_does_not_see_a_sum_that_is_under_way():
     ranks.run(save_a_checkpoint, 2, TAKETURNS_NIC_RATE="100Mbit", TAKETURNS_SHARED_MEMORY="0")
 
 
+def save_before_a_late_rank_comes(then_syncs):
+    dist.init_process_group("taketurns", timeout=timedelta(seconds=60))
+    weights, seen = torch.ones(100_000), []
+
+    def save(*_):
+        seen.append(weights.unique().tolist())
+        tell("saving")
+        hear("came")
+        dist.barrier() if then_syncs else time.sleep(0.5)
+        seen.append(weights.unique().tolist())
+
+    if dist.get_rank() == 0:
+        signal.signal(signal.SIGUSR1, save)
+        once_blocked(lambda: signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1))
+    elif dist.get_rank() == 2:
+        hear("saving")
+        tell("came")
+    dist.all_reduce(weights)
+    if then_syncs and dist.get_rank() != 0:
+        dist.barrier()
+    assert weights.unique().tolist() == [4]
+    assert dist.get_rank() != 0 or seen == [[1], [4 if then_syncs else 1]]
+
+
+@pytest.mark.parametrize("then_syncs", [False, True])
+def test_a_handler_that_began_before_a_late_rank_came_sees_whole_tensors(then_syncs):
+    ranks.run(save_before_a_late_rank_comes, 4, then_syncs)
+
+
 def catch_ctrl_c(call):
     rank, _ = start()
     model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(2, 2))

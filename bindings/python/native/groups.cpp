@@ -24,10 +24,14 @@ void abort_and_wait(const std::weak_ptr<Group>& group, const Operation& operatio
 /// An operation, with the buffers that it uses.
 class Pending {
  public:
-  enum class Kind : uint8_t { receive, other };
+  enum class Kind : uint8_t { collective, send, receive };
 
   Pending(Operation operation, Kind kind, std::shared_ptr<Loan> loan, std::weak_ptr<Group> group)
-      : operation_(std::move(operation)), kind_(kind), loan_(std::move(loan)), group_(std::move(group)) {}
+      : operation_(std::move(operation)),
+        kind_(kind),
+        line_{kind == Kind::send ? nullptr : group.lock().get(), kind == Kind::receive},
+        loan_(std::move(loan)),
+        group_(std::move(group)) {}
   Pending(const Pending&) = delete;
   Pending& operator=(const Pending&) = delete;
   ~Pending() {
@@ -36,12 +40,14 @@ class Pending {
 
   void wait(const Deadline& deadline) {
     is_overdue_ = true;
-    SignalGate gate(operation_.progress());
-    deadline.poll(
-        "the operation was under way", [&](Duration limit) { return operation_.wait_for(limit); },
-        [&] {
-          if (!gate.run_handlers(operation_.progress())) throw py::error_already_set();
-        });
+    const Awaited awaited{[this](Duration limit) { return operation_.wait_for(limit); },
+                          [this] { return operation_.progress(); }, [this] { return operation_.hold(); },
+                          [this] { operation_.release(); }, line_};
+    SignalGate gate(awaited, deadline.has_limit());
+    deadline.poll("the operation was under way", awaited.happens_within, [&] {
+      if (!gate.run_handlers()) throw py::error_already_set();
+    });
+    if (gate.has_borrowed()) without_gil([&] { gate.give_back(); });
     is_overdue_ = false;
     loan_->give_back();
     if (const auto error = operation_.error()) throw Error(*error);
@@ -61,6 +67,7 @@ class Pending {
   }
 
   bool done() {
+    SignalGate::let_go(line_);
     const bool is_done = operation_.done();
     is_overdue_ = is_overdue_ && !is_done;
     return is_done;
@@ -77,6 +84,7 @@ class Pending {
 
   Operation operation_;
   Kind kind_;
+  Awaited::Line line_;
   std::shared_ptr<Loan> loan_;
   std::weak_ptr<Group> group_;
   bool is_overdue_ = false;  // A wait has ended early, and the program has not seen the outcome since.
@@ -105,7 +113,7 @@ class ClosableGroup {
 
   /// `prepare` borrows the buffers, and returns what starts the operation.
   template <typename Prepare>
-  py::object run(bool wait, const Prepare& prepare, Pending::Kind kind = Pending::Kind::other) const {
+  py::object run(bool wait, const Prepare& prepare, Pending::Kind kind = Pending::Kind::collective) const {
     Borrower<Pending> pending = start(prepare, kind);
     if (wait) pending->wait_or_abort();
     return py::cast(std::move(pending));
@@ -250,11 +258,14 @@ py::object all_to_all(const ClosableGroup& self, py::handle inputs, py::handle o
 }
 
 py::object send(const ClosableGroup& self, py::handle data, int destination, int tag, bool wait) {
-  return self.run(wait, [&](Loan& loan) {
-    return [&, bytes = loan.input(data), type = loan.stated_type()](Group& group) {
-      return group.send(bytes, destination, tag, type);
-    };
-  });
+  return self.run(
+      wait,
+      [&](Loan& loan) {
+        return [&, bytes = loan.input(data), type = loan.stated_type()](Group& group) {
+          return group.send(bytes, destination, tag, type);
+        };
+      },
+      Pending::Kind::send);
 }
 
 py::object receive(const ClosableGroup& self, py::handle data, std::optional<int> source, int tag, bool wait) {

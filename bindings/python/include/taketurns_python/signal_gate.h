@@ -2,10 +2,13 @@
 #pragma once
 
 #include <Python.h>
+#include <unistd.h>
 
 #include <chrono>
 #include <csignal>
 #include <cstdint>
+#include <functional>
+#include <utility>
 
 namespace taketurns::python {
 
@@ -23,30 +26,113 @@ inline bool sigint_has_default_handler() {
   return is_default;
 }
 
+/// Something that a thread can wait for. None of these calls needs the GIL.
+struct Awaited {
+  /// Operations of one line may have to wait for each other: a group's collectives, or its receives.
+  struct Line {
+    bool operator==(const Line&) const = default;
+
+    const void* group = nullptr;
+    bool is_of_receives = false;
+  };
+
+  /// Waits this long at most, and returns whether it has happened.
+  std::function<bool(std::chrono::nanoseconds)> happens_within;
+  /// These three are as Operation's.
+  std::function<uint64_t()> progress = [] { return uint64_t{0}; };
+  std::function<bool()> hold = [] { return true; };
+  std::function<void()> release = [] {};
+  Line line;
+};
+
 /// A handler may read the operation's buffers, as one that saves a checkpoint does. So while data is moving, only
-/// Ctrl-C gets through. Other signals stay pending until the operation ends or stalls.
+/// Ctrl-C gets through, and other signals stay pending until the operation ends or stalls. A stalled one is held while
+/// the handlers run. To the other ranks, that is as if the signal had come just before the call.
 class SignalGate {
  public:
-  /// `progress` is Operation::progress().
-  explicit SignalGate(uint64_t progress) : progress_(progress) {}
+  SignalGate(const Awaited& awaited, bool has_limit)
+      : awaited_(awaited), has_limit_(has_limit), progress_(awaited.progress()) {
+    let_go(awaited.line);
+  }
+
+  /// Call it before a look at an operation. A handler that waits for what its own gate holds would wait for ever.
+  static void let_go(const Awaited::Line& line) {
+    for (SignalGate* gate = innermost; gate != nullptr && line.group != nullptr; gate = gate->outer_) {
+      if (gate->awaited_.line == line) gate->set(Hold::none);
+    }
+  }
 
   /// Call it after each slice, with the GIL. Returns false, with Python's exception set, if a handler raised.
-  [[nodiscard]] bool run_handlers(uint64_t progress) {
-    if (progress != progress_) closed_for_ = kStallSlices;
-    progress_ = progress;
-    if (closed_for_ == 0) return PyErr_CheckSignals() == 0;
-    --closed_for_;
-    if (!sigint_has_default_handler() || PyOS_InterruptOccurred() == 0) return true;
-    PyErr_SetNone(PyExc_KeyboardInterrupt);
-    return false;
+  [[nodiscard]] bool run_handlers() {
+    if (gettid() != getpid()) return PyErr_CheckSignals() == 0;
+    if (!has_limit_ && ++slices_ == kStallSlices) lend_outer_holds();
+    if (!try_to_hold()) {
+      if (!sigint_has_default_handler() || PyOS_InterruptOccurred() == 0) return true;
+      PyErr_SetNone(PyExc_KeyboardInterrupt);
+      return false;
+    }
+    innermost = this;
+    const bool has_raised = PyErr_CheckSignals() != 0;
+    innermost = outer_;
+    set(Hold::none);
+    return !has_raised;
+  }
+
+  bool has_borrowed() const { return outer_ != nullptr && !has_limit_ && slices_ >= kStallSlices; }
+
+  /// Call it without the GIL once the wait has ended, if it has borrowed. The handler that made the call goes on only
+  /// when the operation that it interrupted has ended, or has stalled again.
+  void give_back() const {
+    for (SignalGate* gate = outer_; gate != nullptr; gate = gate->outer_) {
+      while (gate->hold_ == Hold::lent && !gate->try_to_hold()) {
+        if (gate->awaited_.happens_within(kSlice)) gate->hold_ = Hold::none;
+      }
+    }
   }
 
  private:
+  enum class Hold : uint8_t { none, held, lent };
+
   /// A second, which outlasts retransmissions and a busy host's delays. Counting slices leaves out frozen time.
   static constexpr int kStallSlices = 20;
 
+  bool try_to_hold() {
+    if (!is_open() || !awaited_.hold()) return false;
+    if (is_open()) {
+      hold_ = Hold::held;
+      return true;
+    }
+    awaited_.release();  // Data has moved just before the hold.
+    return false;
+  }
+
+  bool is_open() {
+    const uint64_t progress = awaited_.progress();
+    if (std::exchange(progress_, progress) != progress) closed_for_ = kStallSlices + 1;
+    if (closed_for_ > 0) --closed_for_;
+    return closed_for_ == 0;
+  }
+
+  void set(Hold hold) {
+    if (std::exchange(hold_, hold) == Hold::held) awaited_.release();
+  }
+
+  /// This wait is a handler's, and its peers may be unable to come before they have what the handler holds back.
+  void lend_outer_holds() const {
+    for (SignalGate* gate = outer_; gate != nullptr; gate = gate->outer_) {
+      if (gate->hold_ == Hold::held) gate->set(Hold::lent);
+    }
+  }
+
+  static inline thread_local SignalGate* innermost = nullptr;  // Its handlers are running.
+
+  const Awaited& awaited_;
+  SignalGate* const outer_ = innermost;
+  const bool has_limit_;
   uint64_t progress_;
   int closed_for_ = 0;
+  int64_t slices_ = 0;
+  Hold hold_ = Hold::none;
 };
 
 }  // namespace taketurns::python

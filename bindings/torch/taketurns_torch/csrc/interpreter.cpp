@@ -1,6 +1,5 @@
 #include "interpreter.h"
 
-#include <taketurns_python/signal_gate.h>
 #include <torch/csrc/Exceptions.h>
 #include <unistd.h>
 
@@ -48,13 +47,15 @@ void wrap_pythons_handler() {
 
 bool wait_interruptibly(const Awaited& awaited, Duration limit) {
   if (!can_run_handlers()) return awaited.happens_within(limit);
-  python::SignalGate gate(awaited.progress());
+  python::SignalGate gate(awaited, limit < kForever / 2);
   for (Duration left = limit;; left -= python::kSlice) {
-    if (awaited.happens_within(std::min<Duration>(left, python::kSlice))) return true;
+    if (awaited.happens_within(std::min<Duration>(left, python::kSlice))) break;
     if (left <= python::kSlice) return false;
     const pybind11::gil_scoped_acquire gil;
-    if (!gate.run_handlers(awaited.progress())) throw_python_error();
+    if (!gate.run_handlers()) throw_python_error();
   }
+  gate.give_back();
+  return true;
 }
 
 bool interpreter_has_ended() { return Py_IsInitialized() == 0; }

@@ -2,18 +2,11 @@
 #pragma once
 
 #include <taketurns/units.h>
-
-#include <functional>
+#include <taketurns_python/signal_gate.h>
 
 namespace taketurns::pytorch {
 
-/// Something that a thread can wait for.
-struct Awaited {
-  /// Waits this long at most, and returns whether it has happened.
-  std::function<bool(Duration)> happens_within;
-  /// As Operation::progress().
-  std::function<uint64_t()> progress = [] { return uint64_t{0}; };
-};
+using python::Awaited;
 
 /// Returns whether it happened within the limit. Python's signal handlers run meanwhile, as far as a SignalGate lets
 /// them. If one raises, as that of Ctrl-C does, this throws python_error.

@@ -31,9 +31,12 @@ Task::Task(Kind kind, Operations operations, Buffers buffers, std::vector<Turn::
 bool Task::await_end(Duration limit, Operation::Counted counted) {
   if (has_ended()) return true;
   return group_->wait(
-      {[&](Duration slice) { return operation().wait_for(slice, counted); }, [&] { return operation().progress(); }},
+      {[&](Duration slice) { return operation().wait_for(slice, counted); }, [this] { return operation().progress(); },
+       [this] { return operation().hold(); }, [this] { operation().release(); }, line()},
       limit);
 }
+
+Awaited::Line Task::line() const { return {kind_ == Kind::send ? nullptr : group_.get(), kind_ == Kind::receive}; }
 
 void Task::note_wait() const {
   const std::optional<Error> error = operation().error();

@@ -19,7 +19,7 @@ namespace taketurns::pytorch {
 /// Whoever looks at a task settles it, which runs none of the caller's code. Only a Completer completes its future.
 class Task : public std::enable_shared_from_this<Task> {
  public:
-  enum class Kind : uint8_t { collective, barrier, message };
+  enum class Kind : uint8_t { collective, barrier, send, receive };
 
   /// Construct it while no other call of the group can start. For a callback's collective, the last operation gathers
   /// every rank's `marks`.
@@ -29,7 +29,8 @@ class Task : public std::enable_shared_from_this<Task> {
   /// Both count the calls of the whole process. See Turn::stamp_now().
   uint64_t number() const { return number_; }
   uint64_t stamp() const { return stamp_; }
-  bool is_collective() const { return kind_ != Kind::message; }
+  bool is_collective() const { return kind_ == Kind::collective || kind_ == Kind::barrier; }
+  Awaited::Line line() const;
   SharedGroup::Sequence sequence() const { return sequence_; }
   SharedGroup& group() const { return *group_; }
   const Operation& operation() const { return operations_.last(); }
