@@ -17,9 +17,15 @@ constexpr Duration kMaxWait = 300ms;
 constexpr Duration kMaxWaitWithSession = 80ms;
 constexpr Duration kFirstFreshPort = 500ms;
 constexpr Duration kMaxFreshPortWait = 4s;
+constexpr Duration kPreferenceTime = 500ms;
 constexpr uint32_t kAttemptsPerVersionProbe = 12;
 
 }  // namespace
+
+void HelloSchedule::prefer(PortIndex port, Time now) {
+  preferred_ = port;
+  preferred_until_ = now + kPreferenceTime;
+}
 
 HelloSchedule::Attempt HelloSchedule::next(Time now, bool has_session) {
   const uint32_t earlier = attempts_++;
@@ -37,6 +43,10 @@ HelloSchedule::Attempt HelloSchedule::next(Time now, bool has_session) {
   Attempt attempt{.uses_listening_port = earlier % 2 == 0 || others == 0,
                   .probes_version = attempts_ % kAttemptsPerVersionProbe == 0,
                   .wait = wait * 3 / 4 + random_.up_to(wait / 2)};
+  if (now < preferred_until_) {
+    attempt.other_port = preferred_;
+    return attempt;
+  }
   // At the longest wait, the listening port and the others take turns.
   if (earlier == 0 || others == 0 || (wait == kMaxWait && attempt.uses_listening_port)) return attempt;
   if (now >= next_fresh_port_) {

@@ -22,6 +22,8 @@ class HelloSchedule {
   bool is_under_way() const { return attempts_ > 0; }
   /// Whether the waits have grown so long that an extra Hello now would save time.
   bool has_backed_off() const { return attempts_ > 3; }
+  /// For a while, every attempt also uses this port.
+  void prefer(PortIndex port, Time now);
   /// `has_session` says that the responder has answered before, so the silence may be a brief link failure.
   Attempt next(Time now, bool has_session);
 
@@ -32,6 +34,8 @@ class HelloSchedule {
   uint32_t other_ports_tried_ = 0;
   Time began_;
   Time next_fresh_port_;
+  PortIndex preferred_ = kListeningPort;
+  Time preferred_until_ = Time::min();
 };
 
 }  // namespace taketurns

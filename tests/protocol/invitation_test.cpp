@@ -1,0 +1,98 @@
+// A machine whose firewall admits only the pairs of ports that it has sent on.
+#include <set>
+
+#include "protocol/packet.h"
+#include "protocol/two_machines.h"
+
+namespace taketurns {
+namespace {
+
+/// The parameter says whether the machine behind the firewall also has a flow of its own to its peer.
+class BehindAFirewall : public testing::TestWithParam<bool>, protected TwoMachines {
+ protected:
+  BehindAFirewall() {
+    bed.filter = [this](const sim::Datagram& packet) {
+      const bool is_outgoing = packet.from == b.host.id();
+      const auto pair =
+          is_outgoing ? std::pair(packet.from_port, packet.to_port) : std::pair(packet.to_port, packet.from_port);
+      if (is_outgoing) opened.insert(pair);
+      return opened.contains(pair) && !(listening_pair_is_dead && pair.first == pair.second);
+    };
+    if (!GetParam()) return;
+    a.open_sink({}, "back");
+    b.open_sender(a, {}, "back");
+  }
+
+  /// Invites as a group does, until a message has passed. Returns how long that took.
+  Duration pass_a_message() {
+    const Time began = bed.now();
+    const size_t before = sink.messages.size();
+    sender.send({messages[2]});
+    while (sink.messages.size() == before && bed.now() - began < 10s) {
+      const StreamState state = sink.stream->state();
+      if (state != StreamState::flowing)
+        b.transport->invite(a.host.address(), state == StreamState::opening ? "s" : "");
+      bed.run_for(200ms);
+    }
+    return bed.now() - began;
+  }
+
+  std::set<std::pair<uint16_t, uint16_t>> opened;
+  bool listening_pair_is_dead = false;
+  Sink& sink = b.open_sink();
+  SendStream& sender = a.open_sender(b);
+};
+
+TEST_P(BehindAFirewall, NeedsOnlyTheListeningPortsWhileTheirPathWorks) {
+  EXPECT_LE(pass_a_message(), 200ms);
+  EXPECT_EQ(opened.size(), 1);
+}
+
+TEST_P(BehindAFirewall, IsReachedAfterThatPathHasDied) {
+  pass_a_message();
+  listening_pair_is_dead = true;
+  EXPECT_LT(pass_a_message(), 2s);
+  bed.run_for(5s);
+  EXPECT_LE(pass_a_message(), 200ms);
+}
+
+TEST_P(BehindAFirewall, IsReachedIfThatPathNeverWorked) {
+  listening_pair_is_dead = true;
+  EXPECT_LT(pass_a_message(), 2s);
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutAFlowBack, BehindAFirewall, testing::Bool());
+
+class CountingCrypto : public Crypto {
+ public:
+  explicit CountingCrypto(size_t& hashes) : hashes_(hashes) {}
+
+  std::unique_ptr<Cipher> make_cipher(const Secret& key) override { return real_->make_cipher(key); }
+  Secret authenticate(const Secret& key, ByteSpan message) override {
+    ++hashes_;
+    return real_->authenticate(key, message);
+  }
+  void randomize(std::span<std::byte> bytes) override { real_->randomize(bytes); }
+  uint64_t extend_digest(uint64_t digest, ByteSpan bytes) override { return real_->extend_digest(digest, bytes); }
+
+ private:
+  size_t& hashes_;
+  const std::unique_ptr<Crypto> real_ = sim::make_seeded_crypto(Random(1));
+};
+
+TEST(Invitations, CostTheSameHoweverManyStreamsAreOpening) {
+  constexpr int kStreams = 500;
+  size_t hashes = 0;
+  Testbed bed(std::make_unique<CountingCrypto>(hashes));
+  Machine& a = bed.add_machine();
+  Machine& b = bed.add_machine();
+  for (int number = 0; number < kStreams; ++number) a.open_sender(b, {}, std::to_string(number));
+  bed.run_for(100ms);
+  hashes = 0;
+  for (int number = 0; number < kStreams; ++number) b.transport->invite(a.host.address(), std::to_string(number));
+  bed.run_for(100ms);
+  EXPECT_LT(hashes, 10 * kStreams);
+}
+
+}  // namespace
+}  // namespace taketurns
