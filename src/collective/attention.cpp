@@ -1,5 +1,7 @@
 #include "collective/attention.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -20,22 +22,25 @@ void AttentionMeter::wait_from_now_on() {
   if (!std::exchange(has_callback_, true) && counted_waiters_++ == 0) counted_since_ = real_now();
 }
 
-void AttentionMeter::begin(Operation::Counted counted) {
+void AttentionMeter::begin(Operation::Counted counted, Patience patience) {
   const std::lock_guard lock(mutex_);
   const Time now = real_now();
-  const bool goes_on = has_waited_ && now - *last_seen_ < kMaxGapBetweenSlices;
-  if (waiters_++ == 0 && !goes_on) blocked_since_ = now;
+  ++waiters_;
+  if (patience == Patience::endless && endless_waiters_++ == 0 && now - blocked_until_ >= kMaxGapBetweenSlices) {
+    blocked_since_ = now;
+    thread_ = ::gettid();
+  }
   if (counted == Operation::Counted::yes && counted_waiters_++ == 0) counted_since_ = now;
   polled_after_.reset();
   polled_ = {};
 }
 
-void AttentionMeter::end(Operation::Counted counted) {
+void AttentionMeter::end(Operation::Counted counted, Patience patience) {
   const std::lock_guard lock(mutex_);
   --waiters_;
-  has_waited_ = true;
-  last_seen_ = real_now();
-  if (counted == Operation::Counted::yes && --counted_waiters_ == 0) waited_ += *last_seen_ - counted_since_;
+  const Time now = real_now();
+  if (patience == Patience::endless && --endless_waiters_ == 0) blocked_until_ = now;
+  if (counted == Operation::Counted::yes && --counted_waiters_ == 0) waited_ += now - counted_since_;
 }
 
 void AttentionMeter::poll(uint64_t operations_ended) {
@@ -43,10 +48,9 @@ void AttentionMeter::poll(uint64_t operations_ended) {
   if (waiters_ > 0 || has_callback_) return;
   const Time now = real_now();
   const bool goes_on =
-      std::exchange(polled_after_, operations_ended) == operations_ended && now - *last_seen_ < kMaxGlanceAway;
-  has_waited_ = has_waited_ && now - *last_seen_ < kMaxGapBetweenSlices;
-  polled_ = goes_on ? polled_ + (now - *last_seen_) : Duration(0);
-  last_seen_ = now;
+      std::exchange(polled_after_, operations_ended) == operations_ended && now - last_poll_ < kMaxGlanceAway;
+  polled_ = goes_on ? polled_ + (now - last_poll_) : Duration(0);
+  last_poll_ = now;
 }
 
 void AttentionMeter::extend(Duration more) {
@@ -58,8 +62,9 @@ Attention AttentionMeter::read() const {
   const std::lock_guard lock(mutex_);
   const Time now = real_now();
   return {.waited = waited_ + polled_ + (counted_waiters_ > 0 ? now - counted_since_ : Duration(0)),
-          .is_watched = has_callback_ || waiters_ > 0 || (last_seen_ && now - *last_seen_ < kMaxGlanceAway),
-          .is_blocked = waiters_ > 0 && now - blocked_since_ >= kMaxGlanceAway};
+          .is_blocked = endless_waiters_ > 0 && now - blocked_since_ >= kMaxGlanceAway,
+          .has_callback = has_callback_,
+          .thread = thread_};
 }
 
 }  // namespace taketurns::collective

@@ -8,19 +8,26 @@
 
 namespace taketurns::collective {
 
+/// A thread whose wait has a limit of its own may go on to make other calls.
+enum class Patience : bool { limited, endless };
+
 /// Measures how an application waits for a send or receive, from any of its threads.
 class AttentionMeter {
  public:
   /// While it lives, the operation is waited for.
   class Wait {
    public:
-    Wait(AttentionMeter& meter, Operation::Counted counted) : meter_(meter), counted_(counted) { meter.begin(counted); }
+    Wait(AttentionMeter& meter, Operation::Counted counted, Patience patience)
+        : meter_(meter), counted_(counted), patience_(patience) {
+      meter.begin(counted, patience);
+    }
     Wait(const Wait&) = delete;
-    ~Wait() { meter_.end(counted_); }
+    ~Wait() { meter_.end(counted_, patience_); }
 
    private:
     AttentionMeter& meter_;
     Operation::Counted counted_;
+    Patience patience_;
   };
 
   void wait_from_now_on();
@@ -31,19 +38,21 @@ class AttentionMeter {
   Attention read() const;
 
  private:
-  void begin(Operation::Counted counted);
-  void end(Operation::Counted counted);
+  void begin(Operation::Counted counted, Patience patience);
+  void end(Operation::Counted counted, Patience patience);
 
   mutable std::mutex mutex_;
   bool has_callback_ = false;
   int waiters_ = 0;
-  bool has_waited_ = false;  // A wait ended at last_seen_, or just before.
-  Time blocked_since_;       // It spans waits that follow each other at once.
+  pid_t thread_ = 0;
+  int endless_waiters_ = 0;
+  Time blocked_since_;  // It spans endless waits that follow each other at once.
+  Time blocked_until_;  // When the last of those ended.
   int counted_waiters_ = 0;
   Time counted_since_;
-  Duration waited_{};                     // In all the waits before counted_since_, less any extension.
-  std::optional<Time> last_seen_;         // The latest poll, or end of a wait.
-  std::optional<uint64_t> polled_after_;  // If that was a poll: how many operations had ended.
+  Duration waited_{};  // In all the waits before counted_since_, less any extension.
+  Time last_poll_;
+  std::optional<uint64_t> polled_after_;  // How many operations had ended by then, unless a wait has begun since.
   Duration polled_{};
 };
 

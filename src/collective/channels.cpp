@@ -15,6 +15,11 @@ bool is_opening(const Stream* stream) { return stream != nullptr && stream->stat
 
 bool is_stalled(const Stream* stream) { return stream != nullptr && stream->state() == StreamState::stalled; }
 
+bool has_met_a_restart(const Stream* stream) {
+  return stream != nullptr && stream->state() == StreamState::failed &&
+         stream->status().error.value().code() == ErrorCode::peer_restarted;
+}
+
 template <class Kind>
 Kind* if_working(const std::unique_ptr<Kind>& stream) {
   return stream && stream->state() != StreamState::failed ? stream.get() : nullptr;
@@ -30,6 +35,7 @@ Channels::Channels(const Roster& roster, Options options)
 
 std::string Channels::stream_name(Link& link, int from, int to) const {
   if (link.prefix.empty()) {
+    link.is_from_the_join = !roster_.attempt;
     link.prefix = roster_.attempt ? fmt::format("{}/{:012x}/{}", roster_.name, *roster_.attempt, options_.kind)
                                   : fmt::format("{}/{}", roster_.name, options_.kind);
   }
@@ -48,15 +54,24 @@ void Channels::on_change(int peer) {
   if (entry == links_.end()) return;
   Link& link = entry->second;
   if (is_stalled(link.receiver.get())) timer_.fire_by(transport_.awake() + kInvitationInterval);
-  if (options_.watches_peers) return;
-  if (!is_stalled(link.sender.get())) {
+  if (options_.watches_peers || !is_stalled(link.sender.get())) {
     link.stalled_since.reset();
   } else if (!link.stalled_since) {
     link.stalled_since = transport_.awake();
     timer_.fire_by(*link.stalled_since + roster_.silence);
   }
   if ((link.sender && !if_working(link.sender)) || (link.receiver && !if_working(link.receiver)))
-    roster_.on_failed(peer, status(peer).error.value());
+    report_failure(peer, link);
+}
+
+// Each report may close the link.
+void Channels::report_failure(int peer, const Link& link) {
+  const bool is_replaced = has_met_a_restart(link.sender.get());
+  const bool is_claimed = has_met_a_restart(link.receiver.get());
+  const std::optional<Error> error = status(peer).error;
+  if (error && error->code() != ErrorCode::peer_restarted && !options_.watches_peers) roster_.on_failed(peer, *error);
+  if (is_replaced) roster_.on_replaced(peer);
+  if (is_claimed) roster_.on_claimed(peer);
 }
 
 void Channels::open_sender(int peer) {
@@ -64,24 +79,30 @@ void Channels::open_sender(int peer) {
   link.dialled = roster_.addresses[peer];
   link.sender = transport_.open_sender(link.dialled, stream_name(link, roster_.rank, peer),
                                        {stream_options(peer), options_.urgent});
-  timer_.fire_by(transport_.awake() + kInvitationInterval);
+  for (const Payload& message : link.unanswered) link.sender->send(message);
 }
 
 SendStream* Channels::sender(int peer) {
   Link& link = links_[peer];
-  if (!link.sender && !link.closed && !closed_) open_sender(peer);
+  if (!link.sender && !link.closed && !closed_) {
+    link.wants_sender = true;
+    if (!roster_.is_held()) open_sender(peer);
+    timer_.fire_by(transport_.awake() + kInvitationInterval);
+  }
   return if_working(link.sender);
 }
 
 ReceiveStream* Channels::receiver(int peer) {
   Link& link = links_[peer];
   if (!link.receiver && !link.closed && !closed_) {
+    link.wants_receiver = true;
+    timer_.fire_by(transport_.awake() + kInvitationInterval);
+    if (roster_.is_held()) return nullptr;
     ReceiverOptions options{stream_options(peer), options_.window};
     options.prompt_commits = true;
     if (options_.shared_memory_window && transport_.shares_memory_with(roster_.members[peer]))
       options.window = *options_.shared_memory_window;
     link.receiver = transport_.open_receiver(stream_name(link, peer, roster_.rank), options);
-    timer_.fire_by(transport_.awake() + kInvitationInterval);
   }
   return if_working(link.receiver);
 }
@@ -101,9 +122,11 @@ void Channels::check_links() {
   const Time now = transport_.awake();
   std::optional<int> stalled;
   for (auto& [peer, link] : links_) {
+    if (link.wants_sender) sender(peer);
+    if (link.wants_receiver) receiver(peer);
     const bool invites = invite(peer, link);
     if (redirect(peer, link) || invites) timer_.fire_by(now + kInvitationInterval);
-    if (!options_.watches_peers && is_opening(link.sender.get())) roster_.on_slow_to_open(peer);
+    if (is_opening(link.sender.get())) roster_.on_slow_to_open(peer);
     if (!link.stalled_since) continue;
     const Time limit = *link.stalled_since + roster_.silence;
     now < limit ? timer_.fire_by(limit) : void(stalled = peer);
@@ -121,22 +144,22 @@ bool Channels::invite(int peer, Link& link) {
 
 bool Channels::redirect(int peer, Link& link) {
   if (!is_opening(link.sender.get())) {
-    link.unanswered = {};
+    if (link.sender) link.unanswered = {};
     return false;
   }
   if (const std::optional<Address> found = link.sender->misdirection(); found && *found != link.dialled) {
     roster_.on_found(peer, *found);
     link.sender.reset();
     open_sender(peer);
-    for (const Payload& message : link.unanswered) link.sender->send(message);
   }
   return true;
 }
 
 void Channels::send(int peer, Payload message) {
-  ++links_[peer].sent;
   SendStream* stream = sender(peer);
-  if (is_opening(stream)) links_[peer].unanswered.push_back(message);
+  Link& link = links_[peer];
+  ++link.sent;
+  if (link.sender ? is_opening(stream) : link.wants_sender) link.unanswered.push_back(message);
   if (stream) stream->send(std::move(message));
 }
 
@@ -173,7 +196,8 @@ uint64_t Channels::messages_sent(int peer) const {
 
 bool Channels::is_done_with(int peer, uint64_t messages) const {
   const auto link = links_.find(peer);
-  if (link == links_.end() || !link->second.sender) return true;
+  if (link == links_.end()) return true;
+  if (!link->second.sender) return link->second.unanswered.empty();
   return link->second.sender->acknowledged().messages >= messages;
 }
 
@@ -188,7 +212,8 @@ bool Channels::all_senders(bool (*is_excused)(const SendStream&)) const {
 
 StreamStatus Channels::status(int peer) {
   const Link& link = links_[peer];
-  if (link.receiver && !if_working(link.receiver)) return link.receiver->status();
+  if (link.receiver && !if_working(link.receiver) && !has_met_a_restart(link.receiver.get()))
+    return link.receiver->status();
   return link.sender ? link.sender->status() : StreamStatus{};
 }
 
@@ -207,9 +232,14 @@ bool Channels::hears(int peer) const {
   return link != links_.end() && link->second.receiver && link->second.receiver->state() == StreamState::flowing;
 }
 
+bool Channels::is_from_the_join(int peer) const {
+  const auto link = links_.find(peer);
+  return link != links_.end() && link->second.is_from_the_join;
+}
+
 bool Channels::refuse_newcomer(int peer, std::string_view reason) {
   std::unique_ptr<ReceiveStream>& stream = links_[peer].receiver;
-  if (!stream || if_working(stream) || stream->status().error.value().code() != ErrorCode::peer_restarted) return false;
+  if (!has_met_a_restart(stream.get())) return false;
   stream.reset();  // The newcomer is kept waiting until the stream is opened afresh.
   receiver(peer)->abort(reason);
   return true;

@@ -55,7 +55,11 @@ class Channels {
   bool settled() const {
     return all_senders([](const SendStream& stream) { return stream.state() == StreamState::stalled; });
   }
-  /// The status of the stream to the peer, or of the one from it if that has failed.
+  /// Whether any peer that has a receiver open has yet to acknowledge a message.
+  bool has_messages_under_way() const {
+    return !all_senders([](const SendStream& stream) { return stream.state() == StreamState::opening; });
+  }
+  /// The status of the stream to the peer, or of the one from it if the peer has failed that.
   StreamStatus status(int peer);
 
   /// Where the stream from the peer comes from, once it has been offered.
@@ -66,7 +70,10 @@ class Channels {
   /// Whether the stream from the peer flows, whatever has become of the one to it.
   bool hears(int peer) const;
 
-  /// If another process has taken the peer's place, answers it from now on with this reason, and returns true.
+  /// Whether the streams with the peer belong to no attempt, so that a later group of this name would meet them.
+  bool is_from_the_join(int peer) const;
+
+  /// If another process has claimed the peer's place, answers it from now on with this reason, and returns true.
   bool refuse_newcomer(int peer, std::string_view reason);
   /// Closes the streams with a peer for good, with the roster's farewell, and so lets go of all buffers.
   void close(int peer);
@@ -83,9 +90,12 @@ class Channels {
     uint64_t sent = 0;  // It includes the messages that a failed stream did not take.
     bool closed = false;
     std::string prefix;  // Of its streams' names. It is fixed when the first opens.
+    bool is_from_the_join = false;
     std::optional<Time> stalled_since;
 
     // The rest is used only until the two streams have opened.
+    bool wants_sender = false;
+    bool wants_receiver = false;
     bool is_awaited = true;
     Address dialled;
     std::vector<Payload> unanswered;  // What the sender holds, should it have to be opened again.
@@ -96,6 +106,7 @@ class Channels {
   StreamOptions stream_options(int peer);
   std::string stream_name(Link& link, int from, int to) const;
   void on_change(int peer);
+  void report_failure(int peer, const Link& link);
   /// Whether each stream has delivered all, has failed or is excused.
   bool all_senders(bool (*is_excused)(const SendStream&)) const;
   void open_sender(int peer);

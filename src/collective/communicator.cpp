@@ -24,6 +24,8 @@ Communicator::Communicator(Environment& environment, const GroupOptions& options
                   {.on_failure = [this](const Error& error) { stop(error); },
                    .on_departure = [this](int rank, uint64_t collectives) { on_departure(rank, collectives); },
                    .on_death = [this](int rank, const Error& error) { on_death(rank, error); },
+                   .on_limit = [this](int rank, uint64_t collectives) { scheduler_.on_loss(rank, collectives); },
+                   .collectives_closing = [this] { return scheduler_.closing(); },
                    .on_grace_period = std::bind_front(&Communicator::on_grace_period, this),
                    .collectives_called = [this] { return scheduler_.submitted(); },
                    .is_stuck = [this] { return point_to_point_.is_stuck(); },
@@ -33,7 +35,7 @@ Communicator::Communicator(Environment& environment, const GroupOptions& options
                          if (scheduler_.is_half_reduced()) callbacks_.on_progress();
                        },
                    .on_summons = callbacks_.on_summons}),
-      point_to_point_(membership_, [this] { continue_closing(); }),
+      point_to_point_(environment, membership_, [this] { continue_closing(); }),
       scheduler_(environment, membership_, callbacks_.on_progress,
                  [this] {
                    if (membership_.has_joined() && !stopped_) point_to_point_.on_joined();
@@ -47,7 +49,8 @@ Communicator::Communicator(Environment& environment, const GroupOptions& options
                continue_closing();
              }),
       hold_timer_(environment.transport, [this] { announce_hold(); }) {
-  submit(Planner(rank_, options.members).join(), {options.timeout, [](const std::optional<Error>&, int) {}});
+  submit(Planner(rank_, options.members).join(membership_.cards()),
+         {options.timeout, [](const std::optional<Error>&, int) {}});
 }
 
 void Communicator::submit(Plan plan, Completion completion, CallOrder::Id place) {
@@ -150,6 +153,11 @@ void Communicator::close(std::function<void()> on_closed, std::function<void()> 
   on_closed_ = std::move(on_closed);
   closing_since_ = environment_.transport.awake();
   continue_closing();
+}
+
+bool Communicator::make_way_for(const GroupOptions& later) {
+  membership_.make_way_for(later);
+  return membership_.has_told_all();
 }
 
 void Communicator::continue_closing() {

@@ -43,10 +43,15 @@ class Communicator {
   void fail(const Error& error) { membership_.fail(error); }
   /// Fails the group on every rank, for a cause that lies in this process.
   void fail_locally(const Error& error);
+  void list_cards(std::set<uint64_t>& ids) { membership_.list_cards(ids); }
   void on_witness_change() { membership_.on_witness_change(); }
   /// `on_closed` is posted within two seconds, when every operation has been finished. Neighbours that are cut off or
   /// late may not have had the farewell by then. `on_gone` is posted once they have, or once it is too late.
   void close(std::function<void()> on_closed, std::function<void()> on_gone);
+  /// Call this on a closed group before another of its name is made. Returns whether it can be destroyed at once.
+  /// Otherwise a rank of both has yet to hear the farewell, and would take the new group for a restart. That group
+  /// then stays quiet until this one has been destroyed.
+  bool make_way_for(const GroupOptions& later);
 
  private:
   enum class Phase : uint8_t {

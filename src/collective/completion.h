@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <functional>
 #include <optional>
 
@@ -10,8 +12,9 @@ namespace taketurns::collective {
 
 struct Attention {
   Duration waited{};        // Only this time counts against a send's or receive's timeout.
-  bool is_watched = false;  // Whether the application waits for the operation now, by any means.
-  bool is_blocked = false;  // Whether a thread has done nothing else for a while.
+  bool is_blocked = false;  // Whether a thread waits with no limit, and has done nothing else for a while.
+  bool has_callback = false;
+  pid_t thread = 0;  // Which that is.
 };
 
 /// An operation's timeout, and the way to report its outcome.

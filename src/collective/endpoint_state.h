@@ -63,17 +63,25 @@ class GroupEndpoint::State : public std::enable_shared_from_this<State> {
   struct Member {
     Member(std::shared_ptr<collective::GroupState> shared, collective::Environment& environment,
            const GroupOptions& options, collective::Communicator::Callbacks callbacks)
-        : name(options.name), group(std::move(shared)), communicator(environment, options, std::move(callbacks)) {
+        : name(options.name),
+          rank(options.rank),
+          size(options.members.size()),
+          group(std::move(shared)),
+          communicator(environment, options, std::move(callbacks)) {
       group->communicator = &communicator;
     }
     ~Member() { group->communicator = nullptr; }
 
     std::string name;
+    int rank;
+    size_t size;
     std::shared_ptr<collective::GroupState> group;
     collective::Communicator communicator;
   };
 
   void start_witness();
+  /// The ids on the cards of the ranks of all open groups.
+  std::set<uint64_t> witnessed_peers();
   void record_refusal(const Address& peer);
   bool was_refused(const Address& peer, Time since) const;
   void fail(const std::function<void()>& serve) noexcept;

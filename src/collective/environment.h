@@ -1,8 +1,11 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <set>
 
 #include "collective/chunk_pool.h"
+#include "collective/silent_flows.h"
 #include "runtime/witness.h"
 #include "taketurns/transport.h"
 
@@ -21,6 +24,13 @@ struct Environment {
   /// Returns whether an address is this host's own, has refused a packet since the given time, and has a free port. No
   /// firewall can make that so, and it needs no witness. It may be null.
   std::function<bool(const Address&, Time since)> has_left_this_host;
+  /// Returns whether no thread of the application but these could start an operation. It may be null.
+  std::function<bool(std::span<const pid_t> waiting)> are_other_threads_idle;
+  /// The cards of the ranks of earlier groups, by their listed addresses.
+  std::map<Address, Witness::Card> known_cards;
+  /// The names of the closed groups that are still delivering their farewells.
+  std::multiset<std::string> lingering;
+  SilentFlows silent_flows;
   ChunkPool chunks;
   /// Counts the events of large transfers within this host. The next one is never far off, so it is worth polling for.
   uint64_t local_events = 0;

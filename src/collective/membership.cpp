@@ -28,9 +28,9 @@ constexpr size_t kMaxNamed = 8;
 
 }  // namespace
 
-Membership::Membership(const Environment& environment, const GroupOptions& options, Callbacks callbacks)
+Membership::Membership(Environment& environment, const GroupOptions& options, Callbacks callbacks)
     : transport_(environment.transport),
-      was_refused_(environment.was_refused),
+      environment_(environment),
       options_(options),
       callbacks_(std::move(callbacks)),
       roster_{.transport = transport_,
@@ -38,7 +38,12 @@ Membership::Membership(const Environment& environment, const GroupOptions& optio
               .rank = options.rank,
               .members = options.members,
               .addresses = options.members,
+              .is_held = [this] { return !has_joined() && environment_.lingering.contains(roster_.name); },
+              .is_silent =
+                  [this](int peer) { return environment_.silent_flows.include(transport_, roster_.addresses[peer]); },
               .on_found = [this](int peer, const Address& address) { roster_.addresses[peer] = address; },
+              .on_replaced = [this](int peer) { announce_death(peer, restart_of(peer)); },
+              .on_claimed = std::bind_front(&Membership::on_claimed, this),
               .on_failed = std::bind_front(&Membership::on_data_failed, this),
               .on_stalled = std::bind_front(&Membership::on_data_stalled, this),
               .on_slow_to_open =
@@ -60,8 +65,13 @@ Membership::Membership(const Environment& environment, const GroupOptions& optio
                    .on_silence = std::bind_front(&Membership::on_silence, this),
                    .on_death =
                        [this](int peer) {
-                         on_notice({Notice::death, 0, peer});
+                         announce_death(
+                             peer, {ErrorCode::peer_silent,
+                                    fmt::format("{} at {} is dead or cut off: it is silent, and its port is closed",
+                                                name(peer), to_string(options_.members[peer]))});
                        },
+                   .on_suspect = std::bind_front(&Membership::seek, this),
+                   .on_duplicate = [this](int peer) { fail(restart_of(peer)); },
                    .on_change = callbacks_.on_change}),
       timer_(transport_,
              [this] {
@@ -81,6 +91,7 @@ Membership::Membership(const Environment& environment, const GroupOptions& optio
 }
 
 Membership::~Membership() {
+  if (lingering_name_) environment_.lingering.erase(*lingering_name_);
   if (failure_ || has_left(options_.rank)) despite_exceptions([this] { neighbours_.channels().close_all(); });
 }
 
@@ -88,9 +99,30 @@ std::string Membership::name(int rank) const {
   return fmt::format("rank {}", options_.job_ranks.empty() ? rank : options_.job_ranks[rank]);
 }
 
-Error Membership::death_of(int rank) const {
-  return {ErrorCode::peer_silent, fmt::format("{} at {} is dead or cut off: it is silent, and its port is closed",
-                                              name(rank), to_string(options_.members[rank]))};
+std::string Membership::names(std::span<const int> ranks) const {
+  const size_t named = ranks.size() > kMaxNamed ? kMaxNamed - 1 : ranks.size();
+  std::vector<std::string> parts;
+  for (const int rank : ranks.first(named)) parts.push_back(name(rank));
+  if (named < ranks.size()) parts.push_back(fmt::format("{} more", ranks.size() - named));
+  return fmt::to_string(fmt::join(parts, ", "));
+}
+
+Error Membership::all_deaths() const {
+  Error first = death_of(dead_.front());
+  if (dead_.size() == 1) return first;
+  return {first.code(),
+          fmt::format("{}; {} ended without a goodbye too", first.what(), names(std::span(dead_).subspan(1)))};
+}
+
+bool Membership::is_any_rank_silent() const {
+  for (int rank = 0; rank < std::ssize(states_); ++rank) {
+    if (states_[rank] == RankState::present && rank != options_.rank && roster_.is_silent(rank)) return true;
+  }
+  return false;
+}
+
+Error Membership::restart_of(int rank) const {
+  return {ErrorCode::peer_restarted, fmt::format("{} has restarted, or two processes claim that rank", name(rank))};
 }
 
 Duration Membership::inquiry_lead(Duration timeout) { return std::min(timeout / 4, kMaxInquiryTime); }
@@ -109,6 +141,7 @@ void Membership::fail(const Error& error) {
   flood({Notice::failure, static_cast<uint16_t>(error.code())}, error.what());
   failure_ = error;
   roster_.farewell = to_reason(error);
+  refuse_newcomers();
   callbacks_.on_failure(error);
 }
 
@@ -121,6 +154,7 @@ void Membership::leave(uint64_t collectives) {
 // A rank that never came within the timeout, or was never reached, is not waited for again.
 Duration Membership::linger() {
   neighbours_.linger();
+  lingering_name_ = environment_.lingering.insert(roster_.name);
   if (has_joined()) return roster_.silence;
   const bool gave_up =
       failure_ && (failure_->code() == ErrorCode::deadline || failure_->code() == ErrorCode::peer_silent);
@@ -142,29 +176,25 @@ void Membership::inquire(uint64_t sequence) { on_notice({Notice::inquiry, 0, 0, 
 std::string Membership::findings(uint64_t sequence) {
   report_silence();
   for (const Notice notice : {Notice::silent, Notice::late}) {
-    std::vector<std::string> names;
+    std::vector<int> ranks;
     for (const auto& [about, time] : recent_notices_) {
       const auto [kind, rank, number] = about;
       const bool applies = kind == notice && (notice == Notice::silent || number == sequence);
-      if (applies && transport_.awake() - time <= kMaxInquiryTime + 2 * kDuplicateWindow) names.push_back(name(rank));
+      if (applies && transport_.awake() - time <= kMaxInquiryTime + 2 * kDuplicateWindow) ranks.push_back(rank);
     }
-    if (names.empty()) continue;
-    const bool one = names.size() == 1;
-    if (names.size() > kMaxNamed) {
-      names[kMaxNamed - 1] = fmt::format("{} more", names.size() - kMaxNamed + 1);
-      names.resize(kMaxNamed);
-    }
+    if (ranks.empty()) continue;
+    const bool one = ranks.size() == 1;
     if (notice == Notice::silent) {
       std::string unreached;
       for (const int neighbour : neighbours_.unanswering()) {
         if (unreached.empty()) unreached = describe_unreached(neighbour);
       }
-      return fmt::format("{} {} not answering{}{}", fmt::join(names, ", "), one ? "is" : "are",
-                         unreached.empty() ? "" : "; ", unreached);
+      return fmt::format("{} {} not answering{}{}", names(ranks), one ? "is" : "are", unreached.empty() ? "" : "; ",
+                         unreached);
     }
-    return fmt::format("{} {} not called it", fmt::join(names, ", "), one ? "has" : "have");
+    return fmt::format("{} {} not called it", names(ranks), one ? "has" : "have");
   }
-  return first_dead_ ? death_of(*first_dead_).what() : "";
+  return has_deaths() ? all_deaths().what() : "";
 }
 
 std::optional<Error> Membership::interpret(int peer, const Error& error) {
@@ -174,19 +204,56 @@ std::optional<Error> Membership::interpret(int peer, const Error& error) {
     on_notice({Notice::departure, 0, peer, std::get<uint64_t>(*farewell)});
     return std::nullopt;
   }
-  if (error.code() == ErrorCode::peer_restarted)
-    return Error(error.code(), fmt::format("{} has restarted, or two processes claim that rank", name(peer)));
   return Error(error.code(), fmt::format("{} lost {}: {}", name(options_.rank), name(peer), error.what()));
 }
 
-void Membership::on_notices_failed(int peer, const Error& error) {
-  const std::optional<Error> failure = interpret(peer, error);
-  if (!failure) return;
-  if (neighbours_.channels().refuse_newcomer(peer, to_reason(*failure))) {
+void Membership::announce_death(int rank, const Error& error) {
+  on_notice({Notice::death, static_cast<uint16_t>(error.code()), rank, UINT64_MAX}, error.what());
+  callbacks_.on_change();
+}
+
+// A rank cannot have finished a collective whose closing barrier another has not entered. Telling the others so spares
+// them the wait for a rank that is busy. A restart says more than a silence, so it replaces that as the cause.
+void Membership::record_death(const Header& header, std::string_view text) {
+  const int rank = header.rank;
+  const Error error(static_cast<ErrorCode>(header.code), std::string(text));
+  if (has_left(rank)) return;
+  if (rank == options_.rank) return fail(error);
+  const uint64_t limit = std::min(header.number, callbacks_.collectives_closing());
+  const auto [entry, is_new] = deaths_.try_emplace(rank, Death{error, limit});
+  Death& death = entry->second;
+  const bool is_restart = error.code() == ErrorCode::peer_restarted && death.error.code() != error.code();
+  if (!is_new && !is_restart && limit >= death.collectives) return;
+  death = {is_restart ? error : death.error, std::min(limit, death.collectives)};
+  flood({Notice::death, static_cast<uint16_t>(death.error.code()), rank, death.collectives}, death.error.what());
+  if (is_new) {
+    set_state(rank, RankState::dead);
+    neighbours_.on_death(rank);
+    callbacks_.on_death(rank, error);
+  }
+  callbacks_.on_limit(rank, death.collectives);
+}
+
+// The newcomer may be the next program of a rank that has finished, or the same process in its next group of this name.
+// It then has only to wait, so it is turned away only if the group fails for a restart.
+void Membership::on_claimed(int peer) {
+  if (has_left(peer) || has_left(options_.rank) || (failure_ && !has_died(peer) && !claimed_.contains(peer))) return;
+  claimed_.insert(peer);
+  has_died(peer) ? announce_death(peer, restart_of(peer)) : neighbours_.on_claimed(peer);
+  refuse_newcomers();
+}
+
+void Membership::refuse_newcomers() {
+  if (!failure_ || failure_->code() != ErrorCode::peer_restarted) return;
+  for (const int peer : claimed_) {
+    if (!neighbours_.channels().refuse_newcomer(peer, to_reason(restart_of(peer)))) continue;
     refusing_until_ = transport_.awake() + kTimeToRefuse;
     timer_.fire_by(refusing_until_);
   }
-  fail(*failure);
+}
+
+void Membership::on_notices_failed(int peer, const Error& error) {
+  if (const std::optional<Error> failure = interpret(peer, error)) fail(*failure);
 }
 
 // A notice tells the cause in full, where a stream's reason may be cut short, so it is given time to arrive.
@@ -198,40 +265,48 @@ void Membership::on_data_failed(int peer, const Error& error) {
 void Membership::on_silence(int neighbour) {
   const std::string silence = to_string(roster_.silence);
   if (const std::string unreached = describe_unreached(neighbour); !unreached.empty()) {
-    on_notice({Notice::timed_out, 0, neighbour, 1}, unreached);
+    on_lasting_silence(neighbour, neighbour, unreached);
   } else if (neighbours_.are_all_silent()) {
-    on_notice({Notice::timed_out, 0, options_.rank, 1},
-              fmt::format("{} is cut off: for {} it has heard neither {} nor any other", name(options_.rank), silence,
-                          name(neighbour)));
+    on_lasting_silence(neighbour, options_.rank,
+                       fmt::format("{} is cut off: for {} it has heard neither {} nor any other", name(options_.rank),
+                                   silence, name(neighbour)));
   } else {
-    on_notice({Notice::timed_out, 0, neighbour, 1},
-              fmt::format("{} at {} is dead or cut off: {} has not heard it for {}", name(neighbour),
-                          to_string(options_.members[neighbour]), name(options_.rank), silence));
+    on_lasting_silence(neighbour, neighbour,
+                       fmt::format("{} at {} is dead or cut off: {} has not heard it for {}", name(neighbour),
+                                   to_string(options_.members[neighbour]), name(options_.rank), silence));
   }
 }
 
 void Membership::on_data_stalled(int peer, const std::string& cause) {
-  on_notice({Notice::timed_out},
-            fmt::format("{} at {} is cut off from {}, whose data has not reached it for {}: {}", name(peer),
-                        to_string(options_.members[peer]), name(options_.rank), to_string(roster_.silence), cause));
+  on_lasting_silence(
+      peer, std::nullopt,
+      fmt::format("{} at {} is cut off from {}, whose data has not reached it for {}: {}", name(peer),
+                  to_string(options_.members[peer]), name(options_.rank), to_string(roster_.silence), cause));
   callbacks_.on_change();
+}
+
+// Without a witness, a rank that has finished and exited cannot be told from one that is frozen or cut off. If it is
+// one of those, it fails the group itself when it hears of its death.
+void Membership::on_lasting_silence(int peer, std::optional<int> culprit, const std::string& text) {
+  if (has_joined() && neighbours_.may_have_ended(peer)) return announce_death(peer, {ErrorCode::peer_silent, text});
+  on_notice({Notice::timed_out, 0, culprit.value_or(0), culprit ? 1U : 0U}, text);
 }
 
 // A stream also stays unopened while its peer has yet to make the call, but then the peer's endpoint answers. One
 // behind NAT does not, until it is told to dial out.
 void Membership::check_slow_peers() {
-  std::set<Address> silent;
   std::erase_if(slow_peers_, [this](int peer) { return neighbours_.is_expected(peer); });
   if (slow_peers_.empty() || !has_joined()) return slow_peers_.clear();
-  for (const FlowStatistics& flow : transport_.statistics().flows) {
-    if (flow.activity == FlowActivity::stalled) silent.insert(flow.peer);
-  }
   for (const int peer : std::exchange(slow_peers_, {})) {
-    if (!silent.contains(roster_.addresses[peer])) continue;
-    on_notice({Notice::unreached, 0, peer, static_cast<uint64_t>(options_.rank)});
-    neighbours_.adopt(peer);
-    neighbours_.expect(peer);
+    if (roster_.is_silent(peer)) seek(peer);
   }
+}
+
+void Membership::seek(int rank) {
+  if (states_[rank] != RankState::present || has_left(options_.rank)) return;
+  on_notice({Notice::unreached, 0, rank, static_cast<uint64_t>(options_.rank)});
+  neighbours_.adopt(rank);
+  neighbours_.expect(rank);
 }
 
 void Membership::on_notice(const Header& header, std::string_view text) {
@@ -253,12 +328,7 @@ void Membership::on_notice(const Header& header, std::string_view text) {
       flood(header);
       return callbacks_.on_departure(header.rank, header.number);
     case Notice::death:
-      if (states_[rank] != RankState::present) return;
-      if (header.rank == options_.rank) return fail(death_of(header.rank));
-      set_state(header.rank, RankState::dead);
-      neighbours_.on_death(header.rank);
-      flood(header);
-      return callbacks_.on_death(header.rank, death_of(header.rank));
+      return record_death(header, text);
     default:
       if (!is_fresh(header)) return;
       flood(header);
@@ -286,11 +356,7 @@ void Membership::on_passing_notice(const Header& header) {
 
 void Membership::set_state(int rank, RankState state) {
   if (std::exchange(states_[rank], state) == RankState::present) --others_present_;
-  if (state == RankState::dead && !first_dead_) first_dead_ = rank;
-  if (state == RankState::left && first_dead_ == rank) {
-    const auto dead = std::ranges::find(states_, RankState::dead);
-    first_dead_ = dead == states_.end() ? std::nullopt : std::optional(static_cast<int>(dead - states_.begin()));
-  }
+  state == RankState::dead ? dead_.push_back(rank) : void(std::erase(dead_, rank));
 }
 
 void Membership::fail_after_grace(const Error& error, std::optional<int> silent_rank) {
@@ -330,7 +396,7 @@ std::string Membership::describe_unreached(int neighbour) {
   const Address& peer = options_.members[neighbour];
   return fmt::format(
       "{} at {} has never answered {} at {}: {}", name(neighbour), to_string(peer), name(options_.rank), to_string(own),
-      likely_cause(own, peer, channels.heard_from(neighbour), was_refused_(peer, transport_.now() - 5s)));
+      likely_cause(own, peer, channels.heard_from(neighbour), environment_.was_refused(peer, transport_.now() - 5s)));
 }
 
 }  // namespace taketurns::collective

@@ -17,6 +17,10 @@ class Membership {
     std::function<void(int rank, uint64_t collectives)> on_departure;
     /// The rank's process has ended without leaving. It may have done its part, so only operations that need it fail.
     std::function<void(int rank, const Error&)> on_death;
+    /// A dead rank cannot have finished more collectives than this. It is called again if a rank knows a lower number.
+    std::function<void(int rank, uint64_t collectives)> on_limit;
+    /// How many collectives' closing barriers this rank has entered.
+    std::function<uint64_t()> collectives_closing;
     /// The group is about to fail, perhaps for the silence of one rank. An operation that lacks only acknowledgements
     /// may still succeed.
     std::function<void(std::optional<int> silent_rank, const Error&)> on_grace_period;
@@ -28,7 +32,7 @@ class Membership {
     std::function<void(uint64_t number)> on_summons;
   };
 
-  Membership(const Environment& environment, const GroupOptions& options, Callbacks callbacks);
+  Membership(Environment& environment, const GroupOptions& options, Callbacks callbacks);
   ~Membership();
 
   const Roster& roster() const { return roster_; }
@@ -37,17 +41,26 @@ class Membership {
   const std::optional<Error>& failure() const { return failure_; }
   bool is_about_to_fail() const { return pending_failure_.has_value(); }
   bool has_died(int rank) const { return states_[rank] == RankState::dead; }
-  Error death_of(int rank) const;
-  std::optional<int> first_dead() const { return first_dead_; }
+  Error death_of(int rank) const { return deaths_.at(rank).error; }
+  bool has_deaths() const { return !dead_.empty(); }
+  /// The first death, with the names of the other dead ranks. Some of them may have finished and exited.
+  Error all_deaths() const;
+  /// Whether a rank that is present has been dialled and does not answer.
+  bool is_any_rank_silent() const;
   bool has_left(int rank) const { return states_[rank] == RankState::left; }
   /// Whether every other rank has left or died.
   bool is_alone() const { return others_present_ == 0; }
 
   /// A rank that has joined may exit at once, so the join waits until that would be seen.
-  bool may_join() const { return neighbours_.are_witnessed(); }
+  bool may_join() { return neighbours_.are_witnessed(); }
+  /// What the join gathers; see Planner::join().
+  Output cards() { return std::as_writable_bytes(neighbours_.lookout().cards()); }
+  /// This rank exchanges messages with the other, so it should see that one's death itself.
+  void watch(int rank) { neighbours_.lookout().watch(rank); }
   bool has_joined() const { return roster_.attempt.has_value(); }
   /// Every rank has joined, so from now on the silence of any neighbour counts.
   void on_joined(uint64_t attempt);
+  void list_cards(std::set<uint64_t>& ids) { neighbours_.list_cards(ids); }
   void on_witness_change() { neighbours_.on_witness_change(); }
   void set_timeout(Duration timeout);
   /// Fails the group on every rank, unless it has failed already.
@@ -58,6 +71,7 @@ class Membership {
   bool settled() const { return neighbours_.settled() && transport_.awake() >= refusing_until_; }
   /// Goes on delivering the last notices after leaving, and returns for how long that is worth it.
   Duration linger();
+  void make_way_for(const GroupOptions& later) { neighbours_.make_way_for(later); }
   bool has_told_all() const { return neighbours_.have_received_all(); }
 
   /// A waiting rank knows only which peer it waits for, and that is seldom the cause. So shortly before a deadline
@@ -85,13 +99,18 @@ class Membership {
     inquiry,       // Some rank is close to the deadline of collective `number`, and asks for the next two notices.
     silent,        // `rank` does not answer.
     late,          // `rank` has not called collective `number`.
-    death,         // `rank` is silent, and its witness has ended.
+    death,         // `rank` has ended after at most `number` collectives. `code` and the text say how it showed.
     timed_out,     // A silence has lasted too long, so the group will soon fail. It was `rank`'s if `number` is 1.
     unreached,     // Rank `number` cannot open a stream with `rank`, so the two should watch each other.
     who_is_stuck,  // A question, which `number` names.
     stuck,         // `rank` answers question `number`.
     held,          // `rank` is holding its collectives back. `number` counts these notices.
     summons,       // See Group::summon().
+  };
+
+  struct Death {
+    Error error;
+    uint64_t collectives;
   };
 
   struct Header {
@@ -101,13 +120,24 @@ class Membership {
     uint64_t number = 0;
   };
 
+  /// Such as "rank 3, rank 5". A long list is cut short.
+  std::string names(std::span<const int> ranks) const;
+  Error restart_of(int rank) const;
+  void announce_death(int rank, const Error& error);
+  void record_death(const Header& header, std::string_view text);
+  void on_claimed(int peer);
+  void refuse_newcomers();
   void on_notices_failed(int peer, const Error& error);
   void on_data_failed(int peer, const Error& error);
   /// Acts on a stream's error if it shows a departure, and otherwise returns the group's failure.
   std::optional<Error> interpret(int peer, const Error& error);
   void on_silence(int neighbour);
   void on_data_stalled(int peer, const std::string& cause);
+  /// `culprit` is the rank that is most likely the cause, if there is one.
+  void on_lasting_silence(int peer, std::optional<int> culprit, const std::string& text);
   void check_slow_peers();
+  /// Makes a rank a neighbour that must answer, and asks it to do the same.
+  void seek(int rank);
   void on_notice(const Header& header, std::string_view text = {});
   void on_passing_notice(const Header& header);
   void set_state(int rank, RankState state);
@@ -119,7 +149,7 @@ class Membership {
   std::string describe_unreached(int neighbour);
 
   Transport& transport_;
-  std::function<bool(const Address&, Time)> was_refused_;
+  Environment& environment_;
   GroupOptions options_;
   Callbacks callbacks_;
   Roster roster_;
@@ -128,7 +158,10 @@ class Membership {
   DeadlineTimer slow_peers_timer_;
   std::vector<RankState> states_;
   size_t others_present_;
-  std::optional<int> first_dead_;
+  std::vector<int> dead_;  // In the order of their deaths.
+  std::map<int, Death> deaths_;
+  std::set<int> claimed_;  // Another process has sent as each of these ranks.
+  std::optional<std::multiset<std::string>::iterator> lingering_name_;
   std::set<int> slow_peers_;
   std::map<std::tuple<Notice, int, uint64_t>, Time> recent_notices_;
   uint64_t question_;

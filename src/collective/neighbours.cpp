@@ -14,24 +14,30 @@ using namespace std::chrono_literals;
 constexpr Duration kSilenceBeforeStall = 800ms;
 /// A neighbour whose stream still flows this long after its witness ended is alive.
 constexpr Duration kTimeToAcquit = 2s;
-constexpr Duration kRedialInterval = 5s;
+/// A process that has taken a neighbour's address answers for it within this time.
+constexpr Duration kTimeToBeReplaced = 1500ms;
 constexpr Duration kWitnessCheck = 50ms;
 constexpr Duration kPortCheck = 200ms;
 /// At the end of a job all ranks leave within moments, so a gap is closed only after this time. A rank that has not
 /// answered across it by the same time again may have gone unnoticed, and the next one is adopted too.
 constexpr Duration kGapDelay = 250ms;
+/// A rank that leaves after all its neighbours tells so many others on each side. Most of those have left as well, so
+/// it gives up soon.
+constexpr int kToldBeyond = 16;
+constexpr Duration kTimeToTellBeyond = 2s;
 
 }  // namespace
 
-Neighbours::Neighbours(const Roster& roster, const Environment* proofs, Callbacks callbacks)
+Neighbours::Neighbours(const Roster& roster, Environment* proofs, Callbacks callbacks)
     : roster_(roster),
+      proofs_(proofs),
       witness_(proofs != nullptr ? proofs->witness : nullptr),
-      has_left_this_host_(proofs != nullptr ? proofs->has_left_this_host : nullptr),
       callbacks_(std::move(callbacks)),
       channels_(roster, {.kind = "notices",
                          .urgent = true,
                          .on_change = [this](int peer) { on_change(peer); },
                          .watches_peers = true}),
+      lookout_(roster, witness_, callbacks_.on_suspect),
       timer_(roster.transport, [this] { check_all(); }),
       gap_timer_(roster.transport, [this] { close_gaps(); }) {
   const auto size = static_cast<int>(roster.members.size());
@@ -42,10 +48,15 @@ Neighbours::Neighbours(const Roster& roster, const Environment* proofs, Callback
 }
 
 void Neighbours::greet(int peer) {
-  neighbours_.emplace(peer, Neighbour{roster_.transport.awake()});
+  neighbours_.emplace(peer, Neighbour{.adopted = roster_.transport.awake(), .card = lookout_.card_of(peer)});
+  lookout_.forget(peer);
   channels_.open(peer);
-  if (roster_.attempt && has_left_this_host_) timer_.fire_by(roster_.transport.awake() + kSilenceBeforeStall);
-  channels_.send(peer, encode_message(witness_ != nullptr ? witness_->card() : Witness::Card()));
+  if (roster_.attempt) timer_.fire_by(roster_.transport.awake() + kSilenceBeforeStall);
+  introduce(peer);
+}
+
+void Neighbours::introduce(int peer) {
+  channels_.send(peer, encode_message(lookout_.card_of(roster_.rank)));
   for (const Payload& notice : lasting_notices_) channels_.send(peer, notice);
 }
 
@@ -60,7 +71,15 @@ void Neighbours::expect(int peer) {
 }
 
 void Neighbours::expect_all() {
-  for (const auto& [peer, neighbour] : neighbours_) expect(peer);
+  for (auto& [peer, neighbour] : neighbours_) {
+    // A card whose witness has ended already may be that of a process before the present one.
+    if (witness_ != nullptr && !neighbour.has_greeted) {
+      const auto known = proofs_->known_cards.find(roster_.members[peer]);
+      if (known != proofs_->known_cards.end() && sight_of(known->second) == Witness::Sight::connected)
+        neighbour.card = known->second;
+    }
+    expect(peer);
+  }
 }
 
 bool Neighbours::is_expected(int peer) const {
@@ -69,8 +88,11 @@ bool Neighbours::is_expected(int peer) const {
 }
 
 void Neighbours::on_joined() {
+  for (int rank = 0; witness_ != nullptr && rank < std::ssize(roster_.members); ++rank)
+    proofs_->known_cards[roster_.members[rank]] = lookout_.card_of(rank);
   expect_all();
   for (const int peer : std::exchange(wanted_, {})) adopt(peer);
+  lookout_.on_witness_change();
   if (!gone_.empty()) gap_timer_.fire_by(roster_.transport.awake() + kGapDelay);
 }
 
@@ -82,17 +104,45 @@ void Neighbours::on_departure(int rank) {
 // The streams stay open, since they show a process that takes its place.
 void Neighbours::on_death(int rank) {
   gone_.insert(rank);
+  lookout_.forget(rank);
   gap_timer_.fire_by(roster_.transport.awake() + kGapDelay);
 }
 
-void Neighbours::on_witness_change() { timer_.fire_by(roster_.transport.awake()); }
+void Neighbours::on_witness_change() {
+  if (is_lingering_) return;
+  timer_.fire_by(roster_.transport.awake());
+  lookout_.on_witness_change();
+}
 
-bool Neighbours::are_witnessed() const {
-  return std::ranges::all_of(neighbours_, [this](const auto& entry) {
-    const std::optional<Witness::Card>& card = entry.second.card;
-    return gone_.contains(entry.first) ||
-           (card && (witness_ == nullptr || witness_->sight_of(*card) != Witness::Sight::connecting));
-  });
+void Neighbours::list_cards(std::set<uint64_t>& ids) {
+  for (const Witness::Card& card : lookout_.cards()) ids.insert(card.id);
+  for (const auto& [peer, neighbour] : neighbours_) ids.insert(neighbour.card.id);
+}
+
+Witness::Sight Neighbours::sight_of(const Witness::Card& card) const {
+  return witness_ != nullptr && card.id != 0 ? witness_->sight_of(card) : Witness::Sight::none;
+}
+
+bool Neighbours::are_witnessed() {
+  return lookout_.is_ready() && std::ranges::all_of(neighbours_, [this](const auto& entry) {
+           const auto& [peer, neighbour] = entry;
+           return gone_.contains(peer) ||
+                  (neighbour.has_greeted && sight_of(neighbour.card) != Witness::Sight::connecting);
+         });
+}
+
+void Neighbours::on_claimed(int peer) {
+  const auto entry = neighbours_.find(peer);
+  if (entry == neighbours_.end() || entry->second.claim) return;
+  channels_.send(peer, {});
+  const Time now = roster_.transport.awake();
+  entry->second.claim = {channels_.messages_sent(peer), now + kTimeToBeReplaced};
+  timer_.fire_by(now);
+}
+
+bool Neighbours::may_have_ended(int rank) {
+  return sight_of(lookout_.card_of(rank)) != Witness::Sight::connected &&
+         !(neighbours_.contains(rank) && is_heard(rank));
 }
 
 void Neighbours::flood(const Payload& notice, bool lasts) {
@@ -104,7 +154,38 @@ void Neighbours::flood(const Payload& notice, bool lasts) {
 void Neighbours::linger() {
   is_lingering_ = true;
   for (const int rank : gone_) channels_.close(rank);
+  if (roster_.attempt) tell_beyond_neighbours();
   channels_.close_receivers();
+}
+
+// If no neighbour is left to pass the news on, the ranks across the gap listen for it.
+void Neighbours::tell_beyond_neighbours() {
+  bool is_any_silent = false;
+  for (const auto& [peer, neighbour] : neighbours_) {
+    if (gone_.contains(peer)) continue;
+    if (!neighbour.silent_since && !is_opening(peer)) return;
+    is_any_silent = true;
+  }
+  for (const int direction : {1, -1}) {
+    for (int distance = 1, told = 0; distance < std::ssize(roster_.members) && told < kToldBeyond; ++distance) {
+      const int peer = rank_at(direction * distance);
+      if (gone_.contains(peer) || neighbours_.contains(peer)) continue;
+      ++told;
+      if (told_beyond_.insert(peer).second) introduce(peer);
+    }
+  }
+  // The others may know of a silent neighbour's end only at the silence.
+  last_call_ = roster_.transport.awake() + (is_any_silent ? roster_.silence : kTimeToTellBeyond);
+  gap_timer_.fire_by(last_call_);
+}
+
+void Neighbours::make_way_for(const GroupOptions& later) {
+  for (const auto& [peer, neighbour] : neighbours_) {
+    const bool meets = roster_.attempt && channels_.is_from_the_join(peer) && later.rank == roster_.rank &&
+                       peer < std::ssize(later.members) && later.members[peer] == roster_.members[peer];
+    if (!meets) channels_.close(peer);
+  }
+  for (const int peer : told_beyond_) channels_.close(peer);
 }
 
 std::vector<int> Neighbours::unanswering() {
@@ -131,7 +212,9 @@ void Neighbours::on_change(int peer) {
   if (const auto entry = neighbours_.find(peer); entry != neighbours_.end() && !is_lingering_) {
     read(peer, entry->second);
     watch(peer, entry->second);
-    if (const std::optional<Error> error = channels_.status(peer).error) callbacks_.on_failed(peer, *error);
+    const std::optional<Error> error = channels_.status(peer).error;
+    if (error && error->code() != ErrorCode::peer_restarted) callbacks_.on_failed(peer, *error);
+    check_claim(peer, entry->second);
   }
   callbacks_.on_change();
 }
@@ -140,13 +223,14 @@ void Neighbours::read(int peer, Neighbour& neighbour) {
   try {
     while (const std::optional<Message> message = channels_.receive(peer)) {
       Input bytes = message->payload.bytes;
-      if (neighbour.card) {
-        callbacks_.on_notice(bytes);
+      if (std::exchange(neighbour.has_greeted, true)) {
+        if (!bytes.empty()) callbacks_.on_notice(bytes);
         continue;
       }
       neighbour.card = take_header<Witness::Card>(bytes);
-      if (witness_ != nullptr) witness_->watch(*neighbour.card, roster_.members[peer]);
-      timer_.fire_by(roster_.transport.awake() + kRedialInterval);
+      if (witness_ == nullptr) continue;
+      witness_->watch(neighbour.card, roster_.members[peer]);
+      timer_.fire_by(roster_.transport.awake() + Witness::kRedialInterval);
     }
     channels_.commit(peer);
   } catch (const Error& error) {
@@ -171,6 +255,7 @@ void Neighbours::watch(int peer, Neighbour& neighbour) {
 void Neighbours::check_all() {
   for (auto& [peer, neighbour] : neighbours_) {
     if (is_lingering_ || gone_.contains(peer)) continue;
+    check_claim(peer, neighbour);
     check_witness(peer, neighbour);
     check_port(peer, neighbour);
     if (!neighbour.silent_since || gone_.contains(peer)) continue;
@@ -180,57 +265,74 @@ void Neighbours::check_all() {
   callbacks_.on_change();
 }
 
+void Neighbours::check_claim(int peer, Neighbour& neighbour) {
+  if (!neighbour.claim || gone_.contains(peer) || channels_.status(peer).error) return;
+  if (sight_of(neighbour.card) == Witness::Sight::ended) return roster_.on_replaced(peer);
+  const auto [probe, deadline] = *neighbour.claim;
+  if (!channels_.is_done_with(peer, probe) && roster_.transport.awake() < deadline) return timer_.fire_by(deadline);
+  callbacks_.on_duplicate(peer);
+}
+
 // A rank whose packets still arrive lives, whatever has become of its witness.
 void Neighbours::check_witness(int peer, Neighbour& neighbour) {
-  if (witness_ == nullptr || !neighbour.card || neighbour.card->id == 0) return;
+  if (witness_ == nullptr || neighbour.card.id == 0 || gone_.contains(peer)) return;
   const Time now = roster_.transport.awake();
-  const Witness::Sight sight = witness_->sight_of(*neighbour.card);
+  const Witness::Sight sight = sight_of(neighbour.card);
   if (sight == Witness::Sight::none) {
-    if (!neighbour.silent_since) witness_->watch(*neighbour.card, roster_.members[peer]);
-    timer_.fire_by(now + kRedialInterval);
+    if (!neighbour.silent_since) witness_->watch(neighbour.card, roster_.members[peer]);
+    timer_.fire_by(now + Witness::kRedialInterval);
   }
   if (sight != Witness::Sight::ended) return neighbour.ended_since.reset();
   if (!neighbour.ended_since) neighbour.ended_since = now;
-  const bool is_heard = !neighbour.silent_since || channels_.is_deaf(peer);
-  if (!is_heard && now >= *neighbour.silent_since + kSilenceBeforeStall) return callbacks_.on_death(peer);
-  if (!is_heard || now < *neighbour.ended_since + kTimeToAcquit) return timer_.fire_by(now + kWitnessCheck);
+  const bool is_silent = neighbour.silent_since && !channels_.is_deaf(peer);
+  const bool is_due = is_silent && now >= *neighbour.silent_since + kSilenceBeforeStall;
+  // A rank that has yet to make the group answers no stream, but its endpoint answers the session.
+  if (is_due && (roster_.attempt || neighbour.has_greeted || roster_.is_silent(peer))) return callbacks_.on_death(peer);
+  if ((is_silent && !is_due) || now < *neighbour.ended_since + kTimeToAcquit)
+    return timer_.fire_by(now + kWitnessCheck);
   neighbour.ended_since.reset();
-  witness_->acquit(*neighbour.card, roster_.members[peer]);
+  witness_->acquit(neighbour.card, roster_.members[peer]);
 }
 
 // A rank on this host may die before its witness has connected, or share only memory with this one.
 // One that is still heard is elsewhere, behind a NAT that has this host's address.
 void Neighbours::check_port(int peer, const Neighbour& neighbour) {
-  if (!has_left_this_host_ || gone_.contains(peer)) return;
+  if (proofs_ == nullptr || !proofs_->has_left_this_host || gone_.contains(peer)) return;
   // One that was adopted across a gap need not answer, but it had its port open when the group formed.
   const bool is_sought = roster_.attempt && !neighbour.is_expected;
   if (!neighbour.silent_since && !is_sought) return;
   const Time now = roster_.transport.awake();
   const Duration silence = now - neighbour.silent_since.value_or(neighbour.adopted);
-  const bool lives =
-      channels_.hears(peer) || channels_.is_deaf(peer) ||
-      (witness_ != nullptr && neighbour.card && witness_->sight_of(*neighbour.card) == Witness::Sight::connected);
+  const bool lives = is_heard(peer) || sight_of(neighbour.card) == Witness::Sight::connected;
   if (!lives && silence >= kSilenceBeforeStall &&
-      has_left_this_host_(roster_.members[peer], roster_.transport.now() - silence)) {
+      proofs_->has_left_this_host(roster_.members[peer], roster_.transport.now() - silence)) {
     return callbacks_.on_death(peer);
   }
   timer_.fire_by(now + kPortCheck);
 }
 
+int Neighbours::rank_at(int offset) const {
+  const auto size = static_cast<int>(roster_.members.size());
+  return (roster_.rank + size + offset) % size;
+}
+
 void Neighbours::close_gaps() {
-  if (!roster_.attempt || is_lingering_) return;
+  if (is_lingering_) {
+    if (roster_.transport.awake() < last_call_) return gap_timer_.fire_by(last_call_);
+    for (const int peer : told_beyond_) channels_.close(peer);
+    return callbacks_.on_change();
+  }
+  if (!roster_.attempt) return;
   close_gap(1);
   close_gap(-1);
 }
 
 void Neighbours::close_gap(int direction) {
-  const auto size = static_cast<int>(roster_.members.size());
-  const auto at = [&](int distance) { return (roster_.rank + size + direction * distance) % size; };
-  if (!gone_.contains(at(1))) return;
+  if (!gone_.contains(rank_at(direction))) return;
   const Time now = roster_.transport.awake();
   bool seeks = true;
-  for (int distance = 2; distance < size; ++distance) {
-    const int peer = at(distance);
+  for (int distance = 2; distance < std::ssize(roster_.members); ++distance) {
+    const int peer = rank_at(direction * distance);
     if (gone_.contains(peer)) continue;
     channels_.listen(peer);  // Any rank may know of more departures than this one, and so look further.
     if (!seeks) continue;

@@ -6,6 +6,7 @@
 
 #include "collective/channels.h"
 #include "collective/environment.h"
+#include "collective/lookout.h"
 #include "taketurns/group.h"
 
 namespace taketurns::collective {
@@ -20,16 +21,19 @@ class Neighbours {
     std::function<void()> on_stall;
     std::function<void(int peer)> on_silence;  // It has lasted for the roster's `silence`.
     std::function<void(int peer)> on_death;
+    std::function<void(int rank)> on_suspect;    // It is no neighbour, and its witness has ended.
+    std::function<void(int peer)> on_duplicate;  // Its place is claimed, although its process has not ended.
     std::function<void()> on_change;
   };
 
   /// Without the proofs of an environment, a death is only a silence.
-  Neighbours(const Roster& roster, const Environment* proofs, Callbacks callbacks);
+  Neighbours(const Roster& roster, Environment* proofs, Callbacks callbacks);
 
   /// Makes a rank a neighbour, if it is none yet. It must do the same.
   void adopt(int peer);
   /// The neighbour is known to listen, so its silence counts even if it has never answered.
   void expect(int peer);
+  /// The same for all of them. One that had a witness in an earlier group need not make this one to be watched.
   void expect_all();
   bool is_expected(int peer) const;
   /// Once the roster has its attempt.
@@ -37,8 +41,14 @@ class Neighbours {
   void on_departure(int rank);
   void on_death(int rank);
   void on_witness_change();
-  /// Whether the witness has had its chance to connect with every neighbour.
-  bool are_witnessed() const;
+  /// Adds the ids on all the cards that are known.
+  void list_cards(std::set<uint64_t>& ids);
+  /// Whether the witness has had its chance to connect with every rank that it should. It needs the join's cards.
+  bool are_witnessed();
+  /// Finds out whether a neighbour whose place another process claims is still there.
+  void on_claimed(int peer);
+  /// Whether nothing shows that a silent rank's process still exists. It may then have finished and exited.
+  bool may_have_ended(int rank);
 
   /// Sends a notice to every neighbour. One that lasts is also sent to those that are adopted later.
   void flood(const Payload& notice, bool lasts);
@@ -46,6 +56,8 @@ class Neighbours {
   bool settled() const { return channels_.settled(); }
   /// From now on the notices are only delivered. Nothing is received or judged.
   void linger();
+  /// After linger(), gives up on the ranks that a later group with these options does not meet in its join.
+  void make_way_for(const GroupOptions& later);
   bool have_received_all() const { return channels_.all_delivered(); }
 
   /// Those that are present, and have stalled or never answered.
@@ -54,37 +66,55 @@ class Neighbours {
   bool are_all_silent() const;
 
   Channels& channels() { return channels_; }
+  Lookout& lookout() { return lookout_; }
 
  private:
+  struct Claim {
+    uint64_t probe;  // The stream's count after a message that only the neighbour's own process can acknowledge.
+    Time deadline;
+  };
+
   struct Neighbour {
     Time adopted;
     bool is_expected = false;
     std::optional<Time> silent_since;
-    std::optional<Witness::Card> card;  // It is the first message on its stream.
-    std::optional<Time> ended_since;    // When the witness was seen to have lost it.
+    bool has_greeted = false;  // Its card is the first message on its stream.
+    Witness::Card card;
+    std::optional<Time> ended_since;  // When the witness was seen to have lost it.
+    std::optional<Claim> claim;
   };
 
   void greet(int peer);
+  void introduce(int peer);
+  void tell_beyond_neighbours();
   void on_change(int peer);
   void read(int peer, Neighbour& neighbour);
   void watch(int peer, Neighbour& neighbour);
   bool is_opening(int peer) { return channels_.status(peer).state == StreamState::opening; }
+  Witness::Sight sight_of(const Witness::Card& card) const;
+  /// Whether packets still come from the peer.
+  bool is_heard(int peer) { return channels_.hears(peer) || channels_.is_deaf(peer); }
   void check_all();
+  void check_claim(int peer, Neighbour& neighbour);
   void check_witness(int peer, Neighbour& neighbour);
   void check_port(int peer, const Neighbour& neighbour);
+  int rank_at(int offset) const;
   void close_gaps();
   void close_gap(int direction);
 
   const Roster& roster_;
+  Environment* proofs_;
   Witness* witness_;
-  std::function<bool(const Address&, Time)> has_left_this_host_;
   Callbacks callbacks_;
   Channels channels_;
+  Lookout lookout_;
   DeadlineTimer timer_;
   DeadlineTimer gap_timer_;
   std::map<int, Neighbour> neighbours_;
   std::set<int> gone_;
-  std::set<int> wanted_;  // They are adopted once this rank has joined.
+  std::set<int> wanted_;       // They are adopted once this rank has joined.
+  std::set<int> told_beyond_;  // They are no neighbours, and are sent the last notices.
+  Time last_call_{};           // Until then.
   std::vector<Payload> lasting_notices_;
   bool is_lingering_ = false;
 };

@@ -112,24 +112,35 @@ void Operation::State::spread_failure() const {
 
 void Operation::extend_timeout(Duration more) const { state_->attention_.extend(more); }
 
-bool Operation::done() const {
-  if (state_->is_done()) return true;
-  if (state_->kind_ != State::Kind::collective) state_->attention_.poll(operations_ended);
+bool Operation::done() const { return state_->poll(); }
+
+bool Operation::State::poll() {
+  if (is_done()) return true;
+  if (kind_ != Kind::collective) attention_.poll(operations_ended);
   return false;
 }
 
 bool Operation::wait_for(Duration limit, Counted counted) const {
-  if (limit > Duration(0) && !state_->is_done()) state_->wait_for(std::min(limit, kForever), counted);
-  if (!(limit <= Duration(0) && counted == Counted::yes ? done() : state_->is_done())) return false;
-  if (limit > Duration(0) || counted == Counted::yes) state_->spread_failure();
+  return state_->wait_for(limit, counted,
+                          limit < kForever ? collective::Patience::limited : collective::Patience::endless);
+}
+
+bool Operation::wait_slice(Duration slice) const {
+  return state_->wait_for(slice, Counted::yes, collective::Patience::endless);
+}
+
+bool Operation::State::wait_for(Duration limit, Counted counted, collective::Patience patience) {
+  if (limit > Duration(0) && !is_done()) block(std::min(limit, kForever), counted, patience);
+  if (!(limit <= Duration(0) && counted == Counted::yes ? poll() : is_done())) return false;
+  if (limit > Duration(0) || counted == Counted::yes) spread_failure();
   return true;
 }
 
-void Operation::State::wait_for(Duration limit, Counted counted) {
+void Operation::State::block(Duration limit, Counted counted, collective::Patience patience) {
   const Time end = std::chrono::steady_clock::now() + limit;
   group_->home.require_current();
   if (Deliveries::in_callback()) throw Error(ErrorCode::invalid_argument, "a callback cannot wait for an operation");
-  const collective::AttentionMeter::Wait wait(attention_, counted);
+  const collective::AttentionMeter::Wait wait(attention_, counted, patience);
   if (const auto endpoint = group_->endpoint.lock()) endpoint->wait_for(*this, limit);
   // Callbacks may still be running after their endpoint has stopped.
   std::unique_lock lock(mutex_);

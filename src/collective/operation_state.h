@@ -47,7 +47,10 @@ class Operation::State : public std::enable_shared_from_this<State> {
   static void deliver(Pointer operation);
   /// Returns what a callback threw.
   std::exception_ptr run_callbacks();
-  void wait_for(Duration limit, Counted counted);
+  /// As Operation::wait_for().
+  bool wait_for(Duration limit, Counted counted, collective::Patience patience);
+  void block(Duration limit, Counted counted, collective::Patience patience);
+  bool poll();
   void list_on(Deliveries& deliveries) noexcept;
   /// A send or receive that lacks its peer ends alone, and fails the group once the application waits for it.
   void spread_failure() const;

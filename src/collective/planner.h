@@ -17,7 +17,8 @@ class Planner {
  public:
   Planner(int rank, const std::vector<Address>& members) : ring_(rank, members), rank_(rank), size_(ring_.size()) {}
 
-  Plan join() const;
+  /// Gathers an equal block from each rank. `blocks` holds this rank's first, and takes the others round by number.
+  Plan join(Output blocks) const;
   Plan barrier() const;
   Plan broadcast(Output data, int root) const;
   Plan all_reduce(Output data, DataType type, Reduction reduction) const;

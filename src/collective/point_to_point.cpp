@@ -23,6 +23,7 @@ constexpr Duration kWaiterCheck = std::chrono::milliseconds(50);
 
 /// A message between two ranks that are both waiting for it arrives well within this time.
 constexpr Duration kTimeToBeStuck = std::chrono::milliseconds(500);
+constexpr Duration kTimeBetweenQuestions = kTimeToBeStuck / 2;
 
 template <class Buffer, class Action>
 void for_each_piece(Buffer buffer, Action action) {
@@ -43,8 +44,9 @@ void PointToPoint::guarded(Action action) {
   on_change_();
 }
 
-PointToPoint::PointToPoint(Membership& membership, std::function<void()> on_change)
-    : transport_(membership.roster().transport),
+PointToPoint::PointToPoint(const Environment& environment, Membership& membership, std::function<void()> on_change)
+    : environment_(environment),
+      transport_(membership.roster().transport),
       rank_(membership.roster().rank),
       size_(static_cast<int>(membership.roster().members.size())),
       membership_(membership),
@@ -83,7 +85,7 @@ void PointToPoint::send(Input data, int destination, int tag, ElementType type, 
 
 void PointToPoint::announce(uint64_t number, const Send& send) {
   const Header request{Kind::request_to_send, send.tag, number, send.data.size(), send.protocol, send.type};
-  control_.open(send.peer);
+  open(send.peer);
   control_.send(send.peer, encode_message(request, send.protocol == Protocol::inlined ? send.data : Input()));
   if (send.protocol == Protocol::eager) eager_.send(send.peer, Payload::copy_of(send.data));
 }
@@ -105,8 +107,13 @@ void PointToPoint::receive(Output data, int source, int tag, ElementType type, C
   check_for_deadlock();
 }
 
+void PointToPoint::open(int peer) {
+  control_.open(peer);
+  membership_.watch(peer);
+}
+
 void PointToPoint::listen_to(int source) {
-  if (source != Group::kAnySource) return control_.open(source);
+  if (source != Group::kAnySource) return open(source);
   if (std::exchange(listens_to_all_, true)) return;
   for (int peer = 0; peer < size_; ++peer) {
     if (peer != rank_) control_.listen(peer);
@@ -276,6 +283,7 @@ void PointToPoint::on_departure(int rank) {
     unmatched_.remove_if([&](const Request& request) { return request.peer == rank; });
     end_abandoned();
   });
+  asked_at_.reset();  // Before it went, it may have set a rank going that has answered already.
   check_for_deadlock();
 }
 
@@ -296,31 +304,45 @@ void PointToPoint::end_abandoned() {
 }
 
 bool PointToPoint::is_idle() const {
-  return transport_.awake() >= last_event_ + kTimeToBeStuck && std::ranges::all_of(peers_, [](const auto& entry) {
+  return transport_.awake() >= last_event_ + kTimeToBeStuck && !control_.has_messages_under_way() &&
+         !eager_.has_messages_under_way() && std::ranges::all_of(peers_, [](const auto& entry) {
            return entry.second.rendezvous_receives.empty() && entry.second.rendezvous_sends.empty();
          });
 }
 
 bool PointToPoint::is_stuck() const {
-  const auto blocks = [](const Pending& operation) { return operation.completion.attention().is_blocked; };
-  return is_idle() && (std::ranges::any_of(receives_, blocks) ||
-                       std::ranges::any_of(sends_, [&](const auto& entry) { return blocks(entry.second); }));
+  if (!is_idle()) return false;
+  std::vector<pid_t> threads;
+  bool has_callback = false;
+  const auto note = [&](const Pending& operation) {
+    const Attention attention = operation.completion.attention();
+    if (attention.is_blocked) threads.push_back(attention.thread);
+    has_callback |= attention.has_callback;
+  };
+  std::ranges::for_each(receives_, note);
+  for (const auto& [number, send] : sends_) note(send);
+  if (threads.empty() && !has_callback) return false;
+  return (!environment_.are_other_threads_idle || environment_.are_other_threads_idle(threads)) &&
+         !membership_.is_any_rank_silent();
 }
 
 // A rank that has died may have been killed, or may have finished and exited. So a receive from any source is known to
-// need it only once every rank that is left waits too.
+// need it only once every rank that is left waits too. They must say so twice, since they answer at different moments.
 void PointToPoint::check_for_deadlock() {
   const auto takes_any = [](const Receive& receive) { return receive.peer == Group::kAnySource; };
-  const std::optional<int> dead = membership_.first_dead();
-  if (!dead || std::ranges::none_of(receives_, takes_any)) return asked_at_.reset();
+  if (!membership_.has_deaths() || std::ranges::none_of(receives_, takes_any)) return asked_at_.reset();
   const Time now = transport_.awake();
   deadlock_timer_.fire_by(now + kWaiterCheck);
   const bool is_waited_for = std::ranges::any_of(receives_, [&](const Receive& receive) {
-    return takes_any(receive) && receive.completion.attention().is_watched;
+    const Attention attention = receive.completion.attention();
+    return takes_any(receive) && (attention.is_blocked || attention.has_callback);
   });
-  if (!is_waited_for || !is_idle()) return asked_at_.reset();
-  if (asked_at_ && membership_.all_others_are_stuck()) return membership_.fail(membership_.death_of(*dead));
-  if (asked_at_ && now < *asked_at_ + kTimeToBeStuck) return;
+  const bool are_all_stuck = asked_at_ && membership_.all_others_are_stuck();
+  if (!is_waited_for) return asked_at_.reset();
+  if (asked_at_ && now < *asked_at_ + kTimeBetweenQuestions && !(are_all_stuck && were_all_stuck_)) return;
+  if (!is_stuck()) return asked_at_.reset();
+  if (are_all_stuck && were_all_stuck_) return membership_.fail(membership_.all_deaths());
+  were_all_stuck_ = are_all_stuck;
   asked_at_ = now;
   membership_.ask_who_is_stuck();
 }
@@ -339,7 +361,7 @@ void PointToPoint::release_received_sends() {
 std::optional<Error> PointToPoint::absence(int peer, std::string_view verb) const {
   if (peer == Group::kAnySource) {
     if (!membership_.is_alone()) return std::nullopt;
-    if (const std::optional<int> dead = membership_.first_dead()) return membership_.death_of(*dead);
+    if (membership_.has_deaths()) return membership_.all_deaths();
     return Error(ErrorCode::aborted, fmt::format("{} waits for a message, but no other rank is left in the group",
                                                  membership_.name(rank_)));
   }

@@ -18,7 +18,7 @@ namespace taketurns::collective {
 /// it.
 class PointToPoint {
  public:
-  PointToPoint(Membership& membership, std::function<void()> on_change);
+  PointToPoint(const Environment& environment, Membership& membership, std::function<void()> on_change);
 
   void send(Input data, int destination, int tag, ElementType type, Completion completion);
   void receive(Output data, int source, int tag, ElementType type, Completion completion);
@@ -35,8 +35,8 @@ class PointToPoint {
   /// Ends every operation with the error.
   void stop(const Error& error);
   void close();
-  /// Whether a thread is blocked on an operation that no peer has matched, and nothing else has happened for a
-  /// while.
+  /// Whether the application waits for operations that no peer has matched, none of its threads could make another
+  /// call, and nothing has happened for a while.
   bool is_stuck() const;
   bool settled() const { return control_.settled(); }
 
@@ -110,6 +110,7 @@ class PointToPoint {
   Pending pending(int peer, int tag, ElementType type, Completion completion);
   Protocol protocol_for(size_t size) const;
   void announce(uint64_t number, const Send& send);
+  void open(int peer);
   void listen_to(int source);
   void read_control(int peer);
   void read_eager(int peer);
@@ -129,6 +130,7 @@ class PointToPoint {
   void end_abandoned();
   void check_for_deadlock();
 
+  const Environment& environment_;
   Transport& transport_;
   int rank_;
   int size_;
@@ -143,6 +145,7 @@ class PointToPoint {
   bool listens_to_all_ = false;
   Time last_event_{};
   std::optional<Time> asked_at_;  // When the other ranks were asked whether they are stuck.
+  bool were_all_stuck_ = false;   // At the question before that.
   std::optional<uint64_t> held_;  // The id of a receive.
   std::optional<int> held_peer_;  // Its source, if it has matched. No buffer is then posted for that peer.
   uint64_t sends_made_ = 0;

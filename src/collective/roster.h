@@ -23,7 +23,15 @@ struct Roster {
   std::string farewell = "the stream is no longer needed";
   Duration silence{};
 
+  /// Whether no stream may open yet, since an earlier group of this name is still saying goodbye.
+  std::function<bool()> is_held;
+  /// Whether the rank's endpoint has been dialled, and does not answer.
+  std::function<bool(int peer)> is_silent;
   std::function<void(int peer, const Address&)> on_found;
+  /// Another process has the peer's address, so the peer's own has ended.
+  std::function<void(int peer)> on_replaced;
+  /// Another process sends as the peer, which may be alive too.
+  std::function<void(int peer)> on_claimed;
   // These report on the streams that carry data.
   std::function<void(int peer, const Error&)> on_failed;
   std::function<void(int peer, const std::string& cause)> on_stalled;  // It has been for `silence`.

@@ -238,12 +238,10 @@ void Scheduler::on_loss(int rank, uint64_t collectives) {
   resume();
 }
 
-// It cannot have finished a collective whose closing barrier this rank has not entered.
-void Scheduler::on_death(int rank) {
-  dead_.push_back(rank);
+uint64_t Scheduler::closing() const {
   const auto open = std::ranges::find_if(
       active_, [](const Collective& collective) { return collective.state != Collective::State::closing; });
-  on_loss(rank, open != active_.end() ? open->sequence : submitted_ - queued_.size());
+  return open != active_.end() ? open->sequence : submitted_ - queued_.size();
 }
 
 void Scheduler::release_stalled_peers() {

@@ -33,6 +33,8 @@ class Scheduler {
   void submit(Plan plan, Completion completion);
   uint64_t submitted() const { return submitted_; }
   uint64_t succeeded() const { return succeeded_; }
+  /// How many collectives from the first on have entered their closing barriers.
+  uint64_t closing() const;
   bool is_empty() const { return active_.empty() && queued_.empty(); }
 
   /// Call it when the membership may allow the join.
@@ -44,8 +46,10 @@ class Scheduler {
   bool is_half_reduced() const;
   /// The rank has left after doing its part in so many collectives.
   void on_departure(int rank, uint64_t collectives);
-  /// The rank has died. It may have succeeded and exited, so its last acknowledgements are not waited for.
-  void on_death(int rank);
+  /// Follow this with on_loss().
+  void on_death(int rank) { dead_.push_back(rank); }
+  /// The rank has gone after at most so many collectives. Its last acknowledgements are not waited for.
+  void on_loss(int rank, uint64_t collectives);
   /// For a group that is about to fail: the acknowledgements of silent peers are no longer waited for.
   void release_stalled_peers();
   /// Fails every collective with this error, now and in future, but for those that a rank had finished before it left.
@@ -101,7 +105,6 @@ class Scheduler {
   bool advance(Collective& collective, const Earlier& earlier);
   void advance_bulk(Collective& collective, size_t size_class);
   void succeed_oldest();
-  void on_loss(int rank, uint64_t collectives);
   bool may_close(const Collective& collective) const;
   void check_oldest();
   void check_deadline(const Collective& oldest);

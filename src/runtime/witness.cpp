@@ -1,7 +1,9 @@
 #include "runtime/witness.h"
 
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/eventfd.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <list>
@@ -25,6 +27,10 @@ constexpr Duration kConnectingTime = 250ms;
 constexpr Duration kRedialTime = 1s;
 /// The pause after a lack of descriptors or memory.
 constexpr Duration kRetryTime = 50ms;
+/// A firewall forgets an idle connection, and then drops its end. Probes keep it known, or make it known again.
+constexpr int kSecondsBetweenProbes = 1;
+/// After so many without an answer, the connection proves nothing any more. That is within the default silence.
+constexpr int kUnansweredProbes = 40;
 /// Strangers can hold no more connections than this.
 constexpr size_t kMaxUngreeted = 64;
 /// With more peers than this, those with no connection are forgotten.
@@ -32,8 +38,24 @@ constexpr size_t kMaxPeers = 65'536;
 
 Time real_now() { return std::chrono::steady_clock::now(); }
 
+size_t quarter_of_descriptors() {
+  rlimit limit{};
+  checked(::getrlimit(RLIMIT_NOFILE, &limit), "cannot read the limit on descriptors");
+  return limit.rlim_cur / 4;
+}
+
 Descriptor open_socket(int family) {
   return Descriptor::open_private([family] { return ::socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0); });
+}
+
+void keep_alive(const Descriptor& socket) {
+  const auto set = [&](int level, int option, int value) {
+    ::setsockopt(socket.get(), level, option, &value, sizeof value);
+  };
+  set(IPPROTO_TCP, TCP_KEEPIDLE, kSecondsBetweenProbes);
+  set(IPPROTO_TCP, TCP_KEEPINTVL, kSecondsBetweenProbes);
+  set(IPPROTO_TCP, TCP_KEEPCNT, kUnansweredProbes);
+  set(SOL_SOCKET, SO_KEEPALIVE, 1);
 }
 
 Descriptor listen_near(Address address) {
@@ -71,14 +93,8 @@ class TcpWitness : public Witness {
 
   Card card() const override { return card_; }
 
-  void watch(const Card& card, const Address& host) override {
-    if (card.id == 0) return;
-    const std::lock_guard lock(mutex_);
-    if (peers_.size() > kMaxPeers) std::erase_if(peers_, [](const auto& peer) { return peer.second.connections == 0; });
-    Peer& known = peers_[card.id];
-    if (known.connections == 0 && !known.has_ended && !known.is_dialled && real_now() >= known.next_dial)
-      dial(card, host, known);
-  }
+  void watch(const Card& card, const Address& host) override { dial_if_due(card, host, Need::vital); }
+  void watch_if_room(const Card& card, const Address& host) override { dial_if_due(card, host, Need::spare); }
 
   Sight sight_of(const Card& card) const override {
     const std::lock_guard lock(mutex_);
@@ -91,7 +107,22 @@ class TcpWitness : public Witness {
   void acquit(const Card& card, const Address& host) override {
     const std::lock_guard lock(mutex_);
     const auto peer = peers_.find(card.id);
-    if (peer != peers_.end() && std::exchange(peer->second.has_ended, false)) dial(card, host, peer->second);
+    if (peer != peers_.end() && std::exchange(peer->second.has_ended, false))
+      dial(card, host, peer->second, Need::vital);
+  }
+
+  void make_room(const std::function<std::set<uint64_t>()>& needed) override {
+    const std::lock_guard lock(mutex_);
+    if (connections_.size() < room_ / 2) return;
+    const std::set<uint64_t> ids = needed();
+    for (Connection& connection : connections_) {
+      if (connection.stage != Stage::established || ids.contains(connection.peer.id)) continue;
+      const linger at_once{.l_onoff = 1, .l_linger = 0};
+      if (::setsockopt(connection.socket.get(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once) != 0) continue;
+      connection.stage = Stage::closed;
+      peers_.erase(connection.peer.id);
+    }
+    wake();
   }
 
   void stop() override {
@@ -101,9 +132,12 @@ class TcpWitness : public Witness {
   }
 
  private:
+  enum class Need : uint64_t { vital, spare };
+
   struct Greeting {
     uint64_t to;
     uint64_t from;
+    Need need;
   };
 
   struct Peer {
@@ -120,18 +154,31 @@ class TcpWitness : public Witness {
     Descriptor socket;
     Stage stage;
     Card peer;
+    Need need = Need::vital;
   };
   using Stage = Connection::Stage;
 
   void wake() const { ::eventfd_write(wake_.get(), 1); }
 
-  void dial(const Card& card, Address host, Peer& peer) {
+  bool has_room_for(Need need) const { return need == Need::vital || connections_.size() < room_; }
+
+  void dial_if_due(const Card& card, const Address& host, Need need) {
+    if (card.id == 0) return;
+    const std::lock_guard lock(mutex_);
+    if (peers_.size() > kMaxPeers) std::erase_if(peers_, [](const auto& peer) { return peer.second.connections == 0; });
+    Peer& known = peers_[card.id];
+    const bool is_due =
+        known.connections == 0 && !known.has_ended && !known.is_dialled && real_now() >= known.next_dial;
+    if (is_due && has_room_for(need)) dial(card, host, known, need);
+  }
+
+  void dial(const Card& card, Address host, Peer& peer, Need need) {
     peer.next_dial = real_now() + kRedialTime;
     host.port = static_cast<uint16_t>(card.port);
     const SocketAddress address(host);
     Descriptor socket = open_socket(address.family());
     if (!socket || (::connect(socket.get(), address.get(), address.length) != 0 && errno != EINPROGRESS)) return;
-    connections_.push_back({std::move(socket), Stage::dialling, card});
+    connections_.push_back({std::move(socket), Stage::dialling, card, need});
     peer.is_dialled = true;
     peer.connecting_until = real_now() + kConnectingTime;
     wake();
@@ -166,7 +213,7 @@ class TcpWitness : public Witness {
     ::eventfd_read(wake_.get(), &count);
     auto connection = connections_.begin();
     for (size_t index = 2; index < polled.size(); ++index, ++connection) {
-      if (polled[index].revents != 0) advance(*connection);
+      if (polled[index].revents != 0 && connection->stage != Stage::closed) advance(*connection);
     }
     if (polled[1].revents != 0) accept();
     connections_.remove_if([](const Connection& each) { return each.stage == Stage::closed; });
@@ -203,14 +250,15 @@ class TcpWitness : public Witness {
   }
 
   void advance(Connection& connection) {
-    if (connection.stage == Stage::dialling && write(connection, Greeting{connection.peer.id, card_.id})) {
+    if (connection.stage == Stage::dialling &&
+        write(connection, Greeting{connection.peer.id, card_.id, connection.need})) {
       connection.stage = Stage::awaits_proof;
       return;
     }
     if (connection.stage == Stage::awaits_greeting) {
       Greeting greeting{};
       connection.stage = Stage::closed;
-      if (!read(connection, greeting) || greeting.to != card_.id) return;
+      if (!read(connection, greeting) || greeting.to != card_.id || !has_room_for(greeting.need)) return;
       connection.peer.id = greeting.from;
       Peer& peer = peers_[greeting.from];
       if (write(connection, card_.proof)) establish(connection, peer);
@@ -219,7 +267,10 @@ class TcpWitness : public Witness {
     Peer& peer = peers_[connection.peer.id];
     has_changed_ = true;
     if (connection.stage == Stage::established) {
-      peer.has_ended = --peer.connections == 0;
+      // A reset or a timeout may be a firewall's answer to a probe, but the kernel closes in order.
+      char byte = 0;
+      --peer.connections;
+      peer.has_ended |= ::recv(connection.socket.get(), &byte, 1, 0) == 0;
     } else {
       peer.is_dialled = false;
       peer.connecting_until.reset();
@@ -232,12 +283,14 @@ class TcpWitness : public Witness {
 
   void establish(Connection& connection, Peer& peer) {
     connection.stage = Stage::established;
+    keep_alive(connection.socket);
     ++peer.connections;
     peer.has_ended = false;
     has_changed_ = true;
   }
 
   const std::function<void()> on_change_;
+  const size_t room_ = quarter_of_descriptors();
   const Descriptor listener_;
   const Descriptor wake_;
   Card card_;

@@ -3,13 +3,15 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 
 #include "taketurns/address.h"
+#include "taketurns/units.h"
 
 namespace taketurns {
 
 /// Keeps an idle TCP connection with each peer. The kernel closes it when the process ends, and not when it is paused.
-/// It carries nothing after its greeting, so no firewall has a packet to reject. An ICMP error proves neither of these.
+/// An ICMP error proves neither of these, and nor does a reset, so a connection that fails is only dialled again.
 ///
 /// A box on the path can still close it, so a peer is dead only if it is silent too. Where TCP passes in neither
 /// direction, nothing is proved. Any thread may make any call, and none blocks.
@@ -29,16 +31,22 @@ class Witness {
     ended,
   };
 
+  static constexpr Duration kRedialInterval = std::chrono::seconds(5);
+
   virtual ~Witness() = default;
 
   virtual Card card() const = 0;
   /// Connects to the card's port at this host, unless the two are connected. It is enough that either can dial the
-  /// other.
-  /// Call it again now and then while the sight is none.
+  /// other. Call it again every kRedialInterval while the sight is none.
   virtual void watch(const Card& peer, const Address& host) = 0;
+  /// The same, unless the connections of either process take a quarter of its descriptors already.
+  virtual void watch_if_room(const Card& peer, const Address& host) { watch(peer, host); }
   virtual Sight sight_of(const Card& peer) const = 0;
   /// The peer has been heard well after its connection ended. Forgets that end, and connects again.
   virtual void acquit(const Card& peer, const Address& host) = 0;
+  /// If the connections take many descriptors, resets those with all but the cards whose ids `needed` returns. Their
+  /// peers do not take that for an end.
+  virtual void make_room(const std::function<std::set<uint64_t>()>& /*needed*/) {}
   /// Waits until `on_change` is not running, and never calls it again. The connections last until destruction.
   virtual void stop() {}
 };

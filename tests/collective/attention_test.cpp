@@ -22,9 +22,12 @@ TEST(Attention, OnlyAWaitBlocks) {
   meter.poll(0);
   meter.wait_from_now_on();
   std::this_thread::sleep_for(300ms);
-  EXPECT_TRUE(meter.read().is_watched);
+  EXPECT_TRUE(meter.read().has_callback);
   EXPECT_FALSE(meter.read().is_blocked);
-  const AttentionMeter::Wait wait(meter, Operation::Counted::no);
+  const AttentionMeter::Wait timed(meter, Operation::Counted::yes, Patience::limited);
+  std::this_thread::sleep_for(300ms);
+  EXPECT_FALSE(meter.read().is_blocked);
+  const AttentionMeter::Wait wait(meter, Operation::Counted::no, Patience::endless);
   std::this_thread::sleep_for(300ms);
   EXPECT_TRUE(meter.read().is_blocked);
 }

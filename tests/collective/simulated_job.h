@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include <deque>
+#include <list>
 
 #include "collective/communicator.h"
 #include "collective/local_job.h"
@@ -23,36 +24,66 @@ struct Outcome {
   std::optional<Error> error;
 };
 
-/// It sees the end of every rank for which `has_ended` is true.
+/// The idle TCP connections between a job's processes. A card's id numbers the process, and its port is the rank.
+struct SimulatedTcp {
+  bool passes = true;
+  std::function<bool(const Witness::Card&)> is_running;
+  std::function<bool(int watcher, const Witness::Card&)> has_ended;
+  std::set<std::pair<uint64_t, uint64_t>> connections;
+};
+
 class SimulatedWitness : public Witness {
  public:
-  SimulatedWitness(int rank, std::function<bool(int)> has_ended) : rank_(rank), has_ended_(std::move(has_ended)) {}
+  SimulatedWitness(SimulatedTcp& tcp, const Card& card) : tcp_(tcp), card_(card) {}
 
-  Card card() const override { return {.id = 1, .port = static_cast<uint64_t>(rank_)}; }
-  void watch(const Card&, const Address&) override {}
+  Card card() const override { return card_; }
+  void watch(const Card& peer, const Address&) override {
+    if (tcp_.passes && tcp_.is_running(peer)) tcp_.connections.insert(std::minmax(card_.id, peer.id));
+  }
   Sight sight_of(const Card& peer) const override {
-    return has_ended_(static_cast<int>(peer.port)) ? Sight::ended : Sight::connected;
+    if (!tcp_.connections.contains(std::minmax(card_.id, peer.id))) return Sight::none;
+    return tcp_.has_ended(static_cast<int>(card_.port), peer) ? Sight::ended : Sight::connected;
   }
   void acquit(const Card&, const Address&) override {}
 
  private:
-  int rank_;
-  std::function<bool(int)> has_ended_;
+  SimulatedTcp& tcp_;
+  Card card_;
 };
 
+/// As a GroupEndpoint, with one open group at a time.
 struct Process {
-  Process(Environment shared, const GroupOptions& options)
-      : environment(std::move(shared)),
-        communicator(std::in_place, environment, options,
-                     Communicator::Callbacks{[](const Error&) {}, [](int, const Error&) {}}) {}
+  Process(Environment shared, SimulatedTcp& tcp, const Witness::Card& card)
+      : witness(tcp, card), environment(std::move(shared)) {
+    environment.witness = &witness;
+  }
 
+  /// The last group must have closed.
+  void open(const GroupOptions& options) {
+    if (communicator) closed.emplace_back(name, std::move(communicator));
+    closed.remove_if([&](auto& group) { return group.first == options.name && group.second->make_way_for(options); });
+    name = options.name;
+    communicator = std::make_unique<Communicator>(
+        environment, options, Communicator::Callbacks{[](const Error&) {}, [](int, const Error&) {}});
+  }
+
+  void close(std::function<void()> on_closed) {
+    communicator->close(std::move(on_closed), [this, group = communicator.get()] {
+      closed.remove_if([group](const auto& entry) { return entry.second.get() == group; });
+    });
+  }
+
+  SimulatedWitness witness;
   Environment environment;
-  std::optional<Communicator> communicator;
+  std::list<std::pair<std::string, std::unique_ptr<Communicator>>> closed;
+  std::string name;
+  std::unique_ptr<Communicator> communicator;
 };
 
 class SimulatedJob {
  public:
-  explicit SimulatedJob(int size, uint64_t seed = 1, const GroupOptions& options = {.timeout = kTimeout})
+  explicit SimulatedJob(int size, uint64_t seed = 1, const GroupOptions& options = {.timeout = kTimeout},
+                        bool tcp_passes = true)
       : random_(seed),
         options_(options),
         crypto_(sim::make_seeded_crypto(random_.branch("crypto"))),
@@ -62,16 +93,22 @@ class SimulatedJob {
                                return !random_.chance(loss) && passes(datagram) &&
                                       !is_cut(static_cast<int>(datagram.from), static_cast<int>(datagram.to));
                              }}),
-        ranks_(size) {
+        ranks_(size),
+        process_ids_(size) {
     for (int rank = 0; rank < size; ++rank) {
       fabric_.add_port(Port(kNicRate, 10ms, 20us, random_.branch("port", rank)));
       options_.members.push_back(
           hosts.emplace_back(fabric_, *crypto_, sim::HostOptions(), random_.branch("host", rank)).address());
     }
-    for (int rank = 0; rank < size; ++rank) {
-      witnesses_.emplace_back(rank, [this](int peer) { return refuses(peer) && !hosts[peer].is_alive(); });
-      start(rank);
-    }
+    tcp.passes = tcp_passes;
+    tcp.is_running = [this](const Witness::Card& card) {
+      return process_ids_[card.port] == card.id && hosts[card.port].is_alive();
+    };
+    tcp.has_ended = [this](int watcher, const Witness::Card& card) {
+      const auto rank = static_cast<int>(card.port);
+      return !tcp.is_running(card) && refuses(rank) && !is_cut(rank, watcher);
+    };
+    for (int rank = 0; rank < size; ++rank) start(rank);
     data.resize(size);
     outcomes.resize(size);
   }
@@ -86,7 +123,10 @@ class SimulatedJob {
              const std::vector<Address>& all = options_.members;
              return since <= last_refusal && refuses(static_cast<int>(std::ranges::find(all, peer) - all.begin()));
            };
-           auto process = std::make_shared<Process>(Environment{transport, was_refused, &witnesses_[rank]}, options_);
+           process_ids_[rank] = ++processes_started_;
+           auto process = std::make_shared<Process>(Environment{transport, was_refused}, tcp,
+                                                    Witness::Card{process_ids_[rank], 0, static_cast<uint64_t>(rank)});
+           process->open(options_);
            ranks_[rank] = process.get();
            this->transport = &transport;
            return process;
@@ -95,6 +135,26 @@ class SimulatedJob {
 
   /// For the ranks that start from now on.
   void list_at(int rank, const Address& address) { options_.members[rank] = address; }
+  void name_groups(const std::string& name) { options_.name = name; }
+
+  /// Makes the rank's next group in the same process, once its last one has closed.
+  void regroup(int rank) {
+    options_.rank = rank;
+    hosts[rank].run([this, rank, options = options_] { ranks_[rank]->open(options); });
+  }
+
+  /// Use it only within Host::run().
+  Process& process(int rank) { return *ranks_[rank]; }
+  Planner planner(int rank) const { return {rank, options_.members}; }
+  void after(Duration time, std::function<void()> action) { queue_.after(time, std::move(action)); }
+
+  void wake_witnesses() {
+    for (int rank = 0; rank < size(); ++rank) {
+      hosts[rank].run([this, rank] {
+        if (ranks_[rank]->communicator) ranks_[rank]->communicator->on_witness_change();
+      });
+    }
+  }
 
   void all_reduce(int rank, size_t count) {
     data[rank] = pattern(rank, count);
@@ -166,6 +226,7 @@ class SimulatedJob {
   void kill_visibly(int rank) {
     hosts[rank].kill();
     refuses = [this](int each) { return !hosts[each].is_alive(); };
+    wake_witnesses();
   }
 
   void cut(int one, int other) {
@@ -186,12 +247,10 @@ class SimulatedJob {
   /// Closes the group and exits. With `destroys`, the group's streams are closed too, which tells their peers.
   void close(int rank) {
     hosts[rank].run([this, rank] {
-      ranks_[rank]->communicator->close(
-          [this, rank] {
-            if (destroys) ranks_[rank]->communicator.reset();
-            if (!lingers) queue_.after(0s, [this, rank] { hosts[rank].kill(); });
-          },
-          [] {});
+      ranks_[rank]->close([this, rank] {
+        if (destroys) ranks_[rank]->communicator.reset();
+        if (!lingers) queue_.after(0s, [this, rank] { hosts[rank].kill(); });
+      });
     });
   }
 
@@ -218,6 +277,7 @@ class SimulatedJob {
   }
 
   Transport* transport = nullptr;  // Of the rank that started last.
+  SimulatedTcp tcp;
   double loss = 0;
   std::function<bool(const sim::Datagram&)> passes = [](const sim::Datagram&) { return true; };
   std::function<bool(int from, int to)> is_cut = [](int, int) { return false; };
@@ -241,7 +301,7 @@ class SimulatedJob {
               if (closes_when_done) queue_.after(0s, [this, rank] { close(rank); });
             },
             [this, posted = now()] {
-              return Attention{now() - posted, true, true};
+              return Attention{now() - posted, true};
             }};
   }
 
@@ -252,7 +312,8 @@ class SimulatedJob {
   std::unique_ptr<Crypto> crypto_;
   sim::Fabric fabric_;
   std::vector<Process*> ranks_;
-  std::deque<SimulatedWitness> witnesses_;
+  std::vector<uint64_t> process_ids_;
+  uint64_t processes_started_ = 0;
 
  public:
   std::deque<sim::Host> hosts;  // Last, since their processes use all the rest.

@@ -1,6 +1,7 @@
 #include "runtime/witness.h"
 
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
 #include <thread>
 
@@ -62,6 +63,30 @@ TEST(Witness, DialsAgainAfterARefusal) {
   std::this_thread::sleep_for(1100ms);
   own->watch(other->card(), kLoopback);
   EXPECT_TRUE(comes_to(*own, other->card(), Sight::connected));
+}
+
+TEST(Witness, MakesRoomWithoutSeemingToEnd) {
+  rlimit before{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &before), 0);
+  const std::unique_ptr<Witness> needed = make();
+  const std::unique_ptr<Witness> other = make();
+  const rlimit low{128, before.rlim_max};  // A witness reads it once. It has room for 32, and makes room from 16.
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &low), 0);
+  const std::unique_ptr<Witness> own = make();
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &before), 0);
+  std::vector<std::unique_ptr<Witness>> crowd(32);
+  for (auto& each : crowd) each = make();
+  needed->watch(own->card(), kLoopback);
+  ASSERT_TRUE(comes_to(*own, needed->card(), Sight::connected));
+  for (auto& each : crowd) {
+    each->watch(own->card(), kLoopback);
+    ASSERT_TRUE(comes_to(*each, own->card(), Sight::connected));
+  }
+  other->watch_if_room(own->card(), kLoopback);
+  EXPECT_TRUE(comes_to(*other, own->card(), Sight::none));
+  own->make_room([&] { return std::set{needed->card().id}; });
+  for (auto& each : crowd) EXPECT_TRUE(comes_to(*each, own->card(), Sight::none));
+  EXPECT_EQ(needed->sight_of(own->card()), Sight::connected);
 }
 
 TEST(Witness, TakesAnotherPortIfItsOwnIsInUse) {

@@ -40,7 +40,9 @@ class Pending {
 
   void wait(const Deadline& deadline) {
     is_overdue_ = true;
-    const Awaited awaited{[this](Duration limit) { return operation_.wait_for(limit); },
+    const Awaited awaited{[&](Duration limit) {
+                            return deadline.is_endless() ? operation_.wait_slice(limit) : operation_.wait_for(limit);
+                          },
                           [this] { return operation_.progress(); }, [this] { return operation_.hold(); },
                           [this] { operation_.release(); }, line_};
     SignalGate gate(awaited, deadline.has_limit());

@@ -1,4 +1,6 @@
 // Carries events from the network threads, which must never wait for the interpreter, to the thread in _log.py.
+#include <pthread.h>
+
 #include <condition_variable>
 
 #include "base/arguments.h"
@@ -32,6 +34,7 @@ void enqueue(const LogEvent& event) {
 }
 
 void wait_for_events(double timeout) {
+  pthread_setname_np(pthread_self(), "taketurns-log");  // Groups tell the library's threads by their names.
   const Duration limit = seconds_argument(timeout, "timeout");
   without_gil([&] {
     LogQueue& queue = log_queue();

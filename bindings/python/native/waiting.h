@@ -109,6 +109,9 @@ class Deadline {
     retry(attempt, between);
   }
 
+  /// Whether only success, a failure or a signal ends a wait.
+  bool is_endless() const { return timeout_ >= kForever && !stop_.stop_possible(); }
+
  private:
   Duration time_left() const { return std::max(Duration(0), end_ - std::chrono::steady_clock::now()); }
   /// Rewrites the error's message, which names only the last slice, to name the whole timeout.

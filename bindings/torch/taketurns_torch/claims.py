@@ -8,6 +8,8 @@ import threading
 import weakref
 from typing import Any
 
+from .helper_threads import helper_thread
+
 _CHECK_EVERY = 1.0  # Seconds.
 
 # A process may come back to a meeting of its own, when it tries again or finds its last one still in the store.
@@ -52,8 +54,7 @@ class Claims:
     def guard(self, meeting: str, group: Any) -> None:
         """Aborts the group if a second process claims one of its ranks later, as the right one would after a fake."""
         stop = threading.Event()
-        arguments = [weakref.ref(self._store), meeting, group, self._size, stop]
-        thread = threading.Thread(target=_guard, args=arguments, name="taketurns-claims", daemon=True)
+        thread = helper_thread("claims", _guard, weakref.ref(self._store), meeting, group, self._size, stop)
 
         def end() -> None:  # A thread that comes back from the store while the interpreter ends would abort it.
             stop.set()

@@ -15,6 +15,7 @@ import time
 from types import FrameType
 
 from . import extension
+from .helper_threads import helper_thread
 
 GRACE = 1.0  # Seconds that a collective has to end by itself.
 _WAITING_MODULES = ("torch.", f"{__package__}.callbacks")
@@ -26,7 +27,7 @@ def watch() -> None:
     interrupts, announcements = os.pipe()
     os.set_blocking(announcements, False)
     extension.load().announce_interrupts_to(announcements)
-    threading.Thread(target=_serve, args=[interrupts], name="taketurns-interrupts", daemon=True).start()
+    helper_thread("interrupts", _serve, interrupts).start()
 
 
 def _serve(interrupts: int) -> None:

@@ -30,10 +30,12 @@ Task::Task(Kind kind, Operations operations, Buffers buffers, std::vector<Turn::
 
 bool Task::await_end(Duration limit, Operation::Counted counted) {
   if (has_ended()) return true;
-  return group_->wait(
-      {[&](Duration slice) { return operation().wait_for(slice, counted); }, [this] { return operation().progress(); },
-       [this] { return operation().hold(); }, [this] { operation().release(); }, line()},
-      limit);
+  const auto ends_within = [&](Duration slice) {
+    return limit == kForever ? operation().wait_slice(slice) : operation().wait_for(slice, counted);
+  };
+  return group_->wait({ends_within, [this] { return operation().progress(); }, [this] { return operation().hold(); },
+                       [this] { operation().release(); }, line()},
+                      limit);
 }
 
 Awaited::Line Task::line() const { return {kind_ == Kind::send ? nullptr : group_.get(), kind_ == Kind::receive}; }

@@ -1,0 +1,34 @@
+# A receive from any source failed although a rank could still send
+
+## Found by
+
+The tester of the core, a reading of the code, and the fault search. No release had it.
+
+## How it showed
+
+After a rank had finished without a goodbye, a healthy job failed with that rank's death.
+
+## Cause
+
+A rank counted as stuck if any thread was in any wait, even one with a limit, and whatever its other threads did. An answer also
+stayed valid after a message had set that rank going, and a message that a cut held up was not counted.
+
+## Fix
+
+A rank is stuck only in a wait with no limit or behind `on_done`, with its other threads idle as the kernel shows them, with no
+message under way and with no peer silent. That includes the asker. All ranks must say so twice, with no departure in between.
+The error names every dead rank, since some may have finished.
+
+## Cost
+
+After a real death, a receive from any source waits for its timeout if it is only polled, or if some rank has a thread that wakes by
+the clock. Otherwise it fails 0.25 s later than it did.
+
+## Test
+
+`FinishedRanks.FailNoReceiveFromAnybodyWhileAThreadCouldStillSend` in tests/collective/endings_test.cpp, `IdleThreads.*`,
+`Attention.OnlyAWaitBlocks`, `FaultSearch.HealthyJobsEndWell`, and tests/reproducers/ranks/finished-rank-fails-a-rank-with-two-threads.sh.
+
+## Tried and failed
+
+Counting only the threads that have used the group was dropped on paper, since a worker thread's first call may be the send.

@@ -1,0 +1,181 @@
+// Ranks that end without a goodbye, and the processes and groups that come after them, in virtual time.
+#include "collective/simulated_job.h"
+
+namespace taketurns::collective {
+namespace {
+
+constexpr Duration kSilence = 4s;
+
+struct EndingJob : SimulatedJob {
+  explicit EndingJob(int size, bool tcp_passes = true)
+      : SimulatedJob(size, 1, {.timeout = kTimeout, .silence = kSilence}, tcp_passes) {
+    barrier();
+    pass(1s);
+  }
+
+  void expect_a_message_to_pass() {
+    send(10);
+    pass(500ms);
+    EXPECT_TRUE(has_succeeded(0) && has_succeeded(1)) << error_of(0);
+  }
+
+  void expect_to_sum() {
+    all_reduce_except(-1, 10);
+    pass(1500ms);
+    expect_sums(10);
+  }
+
+  void kill_all_but(int survivor) {
+    for (int rank = 0; rank < size(); ++rank) {
+      if (rank != survivor) kill_visibly(rank);
+    }
+  }
+};
+
+TEST(FinishedRanks, MayRunTheirNextProgramOnTheSamePort) {
+  for (const bool tcp_passes : {true, false}) {
+    for (const std::string name : {"next", "world"}) {
+      SCOPED_TRACE(name + (tcp_passes ? "" : " without TCP"));
+      EndingJob job(3, tcp_passes);
+      job.name_groups(name);
+      job.kill_visibly(2);
+      job.start(2);
+      job.pass(kSilence + 1s);
+      job.expect_a_message_to_pass();
+      job.start(0);
+      job.start(1);
+      job.expect_to_sum();
+    }
+  }
+}
+
+TEST(FinishedRanks, ThatAreNeededAndHaveBeenReplacedAreNamedAsRestarted) {
+  for (const bool tcp_passes : {true, false}) {
+    EndingJob job(3, tcp_passes);
+    job.receive_from(0, 2);
+    job.start(2);
+    job.pass(600ms);
+    EXPECT_EQ(job.outcomes[0].error.value().code(), ErrorCode::peer_restarted);
+    job.barrier();
+    job.pass(600ms);
+    for (const Outcome& outcome : job.outcomes) EXPECT_EQ(outcome.error.value().code(), ErrorCode::peer_restarted);
+  }
+}
+
+TEST(FinishedRanks, FailOnlyWhatNeedsThemWhereNoTcpPasses) {
+  EndingJob job(8, false);
+  job.send_to(0, 3);  // This leaves an idle stream to a rank that is no neighbour.
+  job.receive_from(3, 0);
+  job.pass(1s);
+  for (int rank = 2; rank < job.size(); ++rank) job.hosts[rank].kill();
+  job.pass(4 * kSilence);
+  job.expect_a_message_to_pass();
+  job.receive_from(0, 3);
+  EXPECT_THAT(job.error_of(0), HasSubstr("rank 3 at"));
+}
+
+TEST(FrozenRanks, FailAnIdleGroupAtTheSilenceOrWithoutTcpWhenTheyWake) {
+  for (const bool tcp_passes : {true, false}) {
+    EndingJob job(3, tcp_passes);
+    job.hosts[2].pause();
+    job.pass(kSilence + 200ms);
+    if (!tcp_passes) job.hosts[2].resume();
+    job.pass(500ms);
+    job.send(10);
+    EXPECT_THAT(job.error_of(0), HasSubstr("rank 2 at"));
+  }
+}
+
+TEST(ReusedNames, WaitForAGoodbyeThatACutHasHeldUp) {
+  EndingJob job(3);
+  job.lingers = true;
+  job.is_cut = [](int from, int to) { return from == 2 || to == 2; };
+  job.close(2);
+  job.pass(2100ms);
+  job.regroup(2);
+  job.is_cut = [](int, int) { return false; };
+  job.pass(1s);
+  job.expect_a_message_to_pass();
+  for (const int rank : {0, 1}) job.close(rank);
+  job.pass(100ms);
+  for (const int rank : {0, 1}) job.regroup(rank);
+  job.expect_to_sum();
+}
+
+TEST(DeathsWithAllNeighbours, ShowInASmallGroupToARankThatNeverMetTheDeadOne) {
+  EndingJob job(8);
+  job.receive_from(0, 3);
+  job.kill_all_but(0);
+  job.pass(1500ms);
+  EXPECT_THAT(job.error_of(0), HasSubstr("rank 3 at"));
+}
+
+TEST(DeathsWithAllNeighbours, ShowInALargeGroupToARankThatWaitsForTheDeadOne) {
+  EndingJob job(70);
+  job.receive_from(0, 27);
+  job.pass(100ms);
+  job.kill_all_but(0);
+  job.pass(1500ms);
+  EXPECT_THAT(job.error_of(0), HasSubstr("rank 27 at"));
+}
+
+TEST(FinishedRanks, FailNoReceiveFromAnybodyWhileAThreadCouldStillSend) {
+  for (const int busy : {0, 1}) {
+    EndingJob job(3);
+    bool is_idle = false;
+    job.hosts[busy].run([&] { job.process(busy).environment.are_other_threads_idle = [&](auto) { return is_idle; }; });
+    job.kill_visibly(2);
+    job.receive_from_anybody(0);
+    job.receive_from(1, 0);
+    job.pass(2 * kSilence);
+    EXPECT_FALSE(job.outcomes[0].time) << job.error_of(0);
+    is_idle = true;
+    job.pass(1s);
+    EXPECT_THAT(job.error_of(0), HasSubstr("rank 2 at"));
+  }
+}
+
+TEST(Departures, OfARankThatLeavesJustAfterAllItsNeighboursAreHeard) {
+  EndingJob job(8);
+  job.lingers = true;
+  for (const int rank : {1, 2, 4, 5, 7}) job.close(rank);
+  job.pass(10ms);
+  job.close(3);
+  job.receive_from(0, 3);
+  job.pass(1s);
+  EXPECT_THAT(job.error_of(0), HasSubstr("rank 3 has left"));
+}
+
+TEST(Deaths, FailABarrierThatTheDeadRankHadCalledAndABusyOneHasNot) {
+  for (const int size : {3, 4, 11}) {
+    for (int busy = 1; busy < size; ++busy) {
+      EndingJob job(size);
+      for (int rank = 0; rank < size; ++rank) {
+        if (rank != busy) job.call(rank, [](const Planner& planner) { return planner.barrier(); });
+      }
+      job.pass(100ms);
+      job.kill_visibly(0);
+      job.pass(1s);
+      for (int rank = 1; rank < size; ++rank) EXPECT_TRUE(rank == busy || job.outcomes[rank].error) << rank;
+    }
+  }
+}
+
+TEST(DeathsBeforeAJoin, ShowIfAnEarlierGroupHadAWitnessAndAllListen) {
+  SimulatedJob job(3, 1, {.timeout = kTimeout, .silence = kSilence, .all_listening = true});
+  job.lingers = true;
+  job.pass(1s);
+  for (const int rank : {0, 1}) job.close(rank);
+  job.pass(100ms);
+  job.name_groups("next");
+  for (const int rank : {0, 1}) job.regroup(rank);
+  job.all_reduce_except(2, 10);
+  job.pass(1500ms);
+  EXPECT_FALSE(job.outcomes[0].time);
+  job.kill_visibly(2);
+  job.pass(1500ms);
+  job.expect_others_name(2, "at");
+}
+
+}  // namespace
+}  // namespace taketurns::collective

@@ -1,0 +1,216 @@
+// A job whose ranks run a random program, as applications would, in virtual time.
+#pragma once
+
+#include <fmt/format.h>
+
+#include "collective/simulated_job.h"
+
+namespace taketurns::collective {
+
+/// Each rank goes through the same list of stages. In each it makes a group, takes its part in the steps one after
+/// another, and ends in one of the ways that a program can. A rank whose operation fails closes its group and exits.
+class RandomJob : public SimulatedJob {
+ public:
+  static constexpr Duration kSilence = 4s;
+  static constexpr Duration kLongTimeout = 120s;
+
+  struct Step {
+    enum class Kind : uint8_t { barrier, all_reduce, broadcast, all_to_all, message, message_from_anybody };
+
+    bool is_collective() const { return kind < Kind::message; }
+    bool involves(int rank) const { return is_collective() || rank == from || rank == to; }
+
+    Kind kind;
+    int from;
+    int to;
+    size_t count;
+    std::vector<Duration> think;  // How long each rank computes before it.
+  };
+
+  enum class Ending : uint8_t { closes_and_stays, closes_and_exits, exits };
+
+  struct Stage {
+    std::string name;
+    std::vector<Step> steps;
+    std::vector<Ending> endings;
+  };
+
+  /// One operation of one rank.
+  struct Record {
+    int rank;
+    size_t stage;
+    size_t step;
+    Time began;
+    Outcome outcome;
+    std::vector<Numbers> inputs;
+    std::vector<Numbers> outputs;
+  };
+
+  RandomJob(uint64_t seed, int size, bool tcp_passes, size_t stage_count)
+      : SimulatedJob(size, seed, {.name = "world", .timeout = kLongTimeout, .silence = kSilence}, tcp_passes),
+        random(Random(seed).branch("program")),
+        is_over(size) {
+    refuses = [](int) { return true; };
+    for (size_t index = 0; index < stage_count; ++index) stages.push_back(draw_stage(index));
+    for (int rank = 0; rank < size; ++rank) continue_with(rank, 0, 0);
+  }
+
+  int any_rank() { return static_cast<int>(random.below(size())); }
+
+  /// Runs until every rank has ended its last stage or failed, or for `limit`.
+  void run(Duration limit) {
+    for (const Time end = now() + limit; now() < end && std::ranges::count(is_over, false) > 0;) pass(100ms);
+  }
+
+  void exit(int rank) {
+    hosts[rank].kill();
+    ++processes_ended_[rank];
+    wake_witnesses();
+  }
+
+  const Step& step_of(const Record& record) const { return stages[record.stage].steps[record.step]; }
+
+  /// Whether the buffers hold the step's result.
+  bool is_right(const Record& record) const {
+    const Step& step = step_of(record);
+    const auto input_of = [&](int rank, int block) { return input(record.stage, record.step, rank, block); };
+    std::vector<Numbers> all;
+    all.reserve(size());
+    const int block = step.kind == Step::Kind::all_to_all ? record.rank : 0;
+    for (int rank = 0; rank < size(); ++rank) all.push_back(input_of(rank, block));
+    if (step.kind == Step::Kind::all_to_all) return record.outputs == all;
+    return record.outputs[0] == (step.kind == Step::Kind::all_reduce ? sum_of(all) : all[step.from]);
+  }
+
+  std::string describe(const Record& record) const {
+    const Step& step = step_of(record);
+    const auto& [time, error] = record.outcome;
+    return fmt::format("rank {} of {}, stage {}, step {} (kind {}, {} > {}, {} numbers), from {} to {}: {}",
+                       record.rank, size(), record.stage, record.step, static_cast<int>(step.kind), step.from, step.to,
+                       step.count, to_string(record.began.time_since_epoch()),
+                       time ? to_string(time->time_since_epoch()) : "never", error ? error->what() : "");
+  }
+
+  std::string history() const {
+    std::string text = fmt::format("TCP {}, loss {}", tcp.passes ? "passes" : "is dropped", loss);
+    for (const Stage& stage : stages) {
+      text += fmt::format("\n{} ends with", stage.name);
+      for (const Ending ending : stage.endings) text += fmt::format(" {}", static_cast<int>(ending));
+    }
+    for (const Record& record : records) text += "\n" + describe(record);
+    return text;
+  }
+
+  Random random;
+  std::vector<Stage> stages;
+  std::deque<Record> records;
+  std::vector<bool> is_over;
+
+ private:
+  // Collectives come first, so that some ranks finish long before others.
+  Stage draw_stage(size_t index) {
+    Stage stage{index == 0 || random.chance(0.6) ? "world" : fmt::format("stage {}", index)};
+    const uint64_t collectives = 1 + random.below(3);
+    const uint64_t steps = collectives + random.below(6);
+    for (uint64_t number = 0; number < steps; ++number) {
+      const auto kind = static_cast<Step::Kind>(number < collectives ? random.below(4) : 4 + random.below(2));
+      const int from = any_rank();
+      const size_t count = kind == Step::Kind::barrier ? 0 : std::array{3, 3, 10'000, 70'000}[random.below(4)];
+      Step step{kind, from, (from + 1 + static_cast<int>(random.below(size() - 1))) % size(), count};
+      const Duration longest = std::array<Duration, 4>{0s, 1ms, 500ms, 2 * kSilence}[random.below(4)];
+      for (int rank = 0; rank < size(); ++rank) step.think.push_back(random.up_to(longest));
+      stage.steps.push_back(std::move(step));
+    }
+    const bool all_stay = random.chance(0.3);
+    for (int rank = 0; rank < size(); ++rank)
+      stage.endings.push_back(static_cast<Ending>(all_stay ? 0 : random.below(3)));
+    return stage;
+  }
+
+  Numbers input(size_t stage, size_t step, int rank, int block) const {
+    return pattern(static_cast<int>(((stage * 16 + step) * size() + rank) * size() + block),
+                   stages[stage].steps[step].count);
+  }
+
+  /// Runs an action outside the process, once that has been awake after `time`, unless it has ended by then.
+  void later(int rank, Duration time, const std::function<void()>& action) {
+    after(time, [this, rank, action, ended = processes_ended_[rank]] {
+      if (processes_ended_[rank] != ended) return;
+      hosts[rank].is_paused() ? later(rank, 1ms, action) : action();
+    });
+  }
+
+  void continue_with(int rank, size_t stage, size_t step) {
+    const std::vector<Step>& steps = stages[stage].steps;
+    while (step < steps.size() && !steps[step].involves(rank)) ++step;
+    if (step == steps.size()) return later(rank, 0s, [=, this] { end_stage(rank, stage); });
+    later(rank, steps[step].think[rank], [=, this] { hosts[rank].run([=, this] { call(rank, stage, step); }); });
+  }
+
+  void call(int rank, size_t stage, size_t number) {
+    Record& record = records.emplace_back(Record{rank, stage, number, now()});
+    const Step& step = step_of(record);
+    for (int block = 0; block < (step.kind == Step::Kind::all_to_all ? size() : 1); ++block)
+      record.inputs.push_back(input(stage, number, rank, block));
+    record.outputs = record.inputs;
+    const Completion completion{kLongTimeout,
+                                [this, &record](const std::optional<Error>& error, int) { on_done(record, error); },
+                                [this, &record] {
+                                  return Attention{now() - record.began, true};
+                                }};
+    Communicator& group = *process(rank).communicator;
+    const Output data = bytes(record.outputs[0]);
+    const auto tag = static_cast<int>(number);
+    switch (step.kind) {
+      case Step::Kind::barrier:
+        return group.submit(planner(rank).barrier(), completion);
+      case Step::Kind::all_reduce:
+        return group.submit(planner(rank).all_reduce(data, DataType::int32, Reduction::sum), completion);
+      case Step::Kind::broadcast:
+        return group.submit(planner(rank).broadcast(data, step.from), completion);
+      case Step::Kind::all_to_all:
+        return group.submit(planner(rank).all_to_all(blocks<Input>(record.inputs), blocks<Output>(record.outputs)),
+                            completion);
+      default:
+        if (rank == step.from) return group.send(data, step.to, tag, {}, completion);
+        return group.receive(data, step.kind == Step::Kind::message ? step.from : Group::kAnySource, tag, {},
+                             completion);
+    }
+  }
+
+  void on_done(Record& record, const std::optional<Error>& error) {
+    record.outcome = {now(), error};
+    const int rank = record.rank;
+    if (!error) return continue_with(rank, record.stage, record.step + 1);
+    later(rank, 0s, [=, this] {
+      hosts[rank].run([=, this] { process(rank).communicator->fail(*error); });  // As a wait does.
+      close_then(rank, [=, this] {
+        exit(rank);
+        is_over[rank] = true;
+      });
+    });
+  }
+
+  void close_then(int rank, const std::function<void()>& action) {
+    hosts[rank].run([=, this] { process(rank).close([=, this] { later(rank, 0s, action); }); });
+  }
+
+  void end_stage(int rank, size_t stage) {
+    const Ending ending = stages[stage].endings[rank];
+    const auto go_on = [=, this] {
+      if (ending != Ending::closes_and_stays) exit(rank);
+      is_over[rank] = stage + 1 == stages.size();
+      if (is_over[rank]) return;
+      later(rank, random.chance(0.5) ? 0s : random.up_to(1500ms), [=, this] {
+        name_groups(stages[stage + 1].name);
+        ending == Ending::closes_and_stays ? regroup(rank) : start(rank);
+        continue_with(rank, stage + 1, 0);
+      });
+    };
+    ending == Ending::exits ? go_on() : close_then(rank, go_on);
+  }
+
+  std::map<int, int> processes_ended_;
+};
+
+}  // namespace taketurns::collective
