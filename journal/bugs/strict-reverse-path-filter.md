@@ -17,16 +17,16 @@ replies, when the route to the other end leaves by another interface.
 ## Fix
 
 `Egress` reads the filter's setting. Toward a peer that it would drop, no interface is named, and the source ports are twins
-that are bound to no address.
+that are bound to no address. An endpoint with `paths` of 1 has a spare port for that, which its Hellos try after 0.1 s.
 
 ## Cost
 
-Such a flow connects from its second Hello on, and uses the route's NIC. With `paths` of 1 it still cannot connect. The
+Such a flow connects from its second Hello on, and uses the route's NIC. A range of `ports` must leave the endpoint a second one. The
 endpoint may hold twice as many source ports.
 
 ## Test
 
-`SocketNetwork.LetsTheRouteChooseTheSourceWhereAStrictFilterWouldDropReplies`.
+`SocketNetwork.LetsTheRouteChooseTheSourceWhereAStrictFilterWouldDropReplies`, and `TwoHosts.OnePathPassesAStrictReversePathFilter`.
 
 ## Tried and failed
 

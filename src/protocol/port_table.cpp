@@ -9,6 +9,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr int kUsualPorts = 32;
+constexpr PortIndex kSparePort = 1;
 // Each new port makes new entries in firewalls, which keep the old ones for a while.
 constexpr Duration kReplacementInterval = 1s;
 constexpr Duration kSweepInterval = 60s;
@@ -23,8 +24,14 @@ int wanted_ports(const Settings& settings) {
 PortTable::PortTable(Network& network, Clock& clock, const Settings& settings)
     : network_(network),
       clock_(clock),
-      ports_(std::clamp(network.port_limit(), 1, wanted_ports(settings))),
+      size_(std::clamp(network.port_limit(), 1, wanted_ports(settings))),
+      ports_(std::clamp(network.port_limit(), 1, std::max(size_, kSparePort + 1))),
       sweep_(clock, [this] { sweep(); }) {}
+
+std::optional<PortIndex> PortTable::spare_toward(const Address& peer) const {
+  const bool is_needed = size_ == 1 && includes(kSparePort) && network_.needs_other_port(peer);
+  return is_needed ? std::optional(kSparePort) : std::nullopt;
+}
 
 void PortTable::on_sent(PortIndex port) {
   ports_[port].was_used = true;

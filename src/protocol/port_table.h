@@ -18,8 +18,11 @@ class PortTable {
 
   PortTable(Network& network, Clock& clock, const Settings& settings);
 
-  /// Every PortIndex in use is below this.
-  int size() const { return static_cast<int>(ports_.size()); }
+  /// Every PortIndex in use is below this, but for spare_toward().
+  int size() const { return size_; }
+  bool includes(PortIndex port) const { return port < ports_.size(); }
+  /// An endpoint with one path uses this in the listening port's place, if the peer's replies may not reach that.
+  std::optional<PortIndex> spare_toward(const Address& peer) const;
   /// How many working ports one flow may use.
   int share() const { return std::min(size(), std::max(kPairBudget / std::max(flows_, 1), kMinPerFlow)); }
   /// The generation changes whenever the index is given another UDP port.
@@ -51,6 +54,7 @@ class PortTable {
 
   Network& network_;
   Clock& clock_;
+  const int size_;
   std::vector<Port> ports_;
   int flows_ = 0;
   uint64_t replaced_ = 0;

@@ -20,6 +20,12 @@ Egress::Egress(const Address& local) : local_(local) {
   own_ = interface_at(local);
 }
 
+void Egress::move_to(const Address& local) noexcept {
+  local_ = local;
+  own_ = local.zone;
+  peers_.clear();
+}
+
 Egress::Entry& Egress::entry_for(const Address& peer) {
   if (peers_.size() >= kMaxPeers) peers_.clear();
   return peers_[peer.with_port(0)];

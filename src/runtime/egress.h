@@ -15,6 +15,9 @@ class Egress {
   /// `local` is the address that the endpoint's sockets are bound to, and may be a wildcard.
   explicit Egress(const Address& local);
 
+  /// The sockets now have this link-local address, on another interface.
+  void move_to(const Address& local) noexcept;
+
   /// The interface that a send must name, or zero.
   InterfaceIndex interface_toward(const Address& peer, Time now);
   /// Whether the peer's replies could not reach the endpoint's own address. See is_filtered().
