@@ -10,7 +10,10 @@
 namespace taketurns {
 namespace {
 
-std::string busy_machine(const Run& run) {
+std::string disturbed_machine(const Run& run) {
+  for (const HostPart& part : run.parts) {
+    if (!part.lapses.empty()) return fmt::format("the run in {} {}", part.folder.string(), describe(part.lapses));
+  }
   const auto part = std::ranges::find(run.parts, false, &HostPart::is_trusted);
   return part == run.parts.end() ? "" : fmt::format("the machine of {} was too busy", part->folder.string());
 }
@@ -62,7 +65,7 @@ std::string lost_host(const Run& run) {
 
 std::vector<std::string> find_doubts(const Run& run) {
   if (run.parts.empty()) return {};
-  std::vector doubts{busy_machine(run), failed_disk(run), lost_host(run)};
+  std::vector doubts{disturbed_machine(run), failed_disk(run), lost_host(run)};
   std::erase(doubts, "");
   return doubts;
 }

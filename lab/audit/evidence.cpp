@@ -10,10 +10,10 @@ Duration last_hand_over(const Burst& burst) { return burst.end - std::min(kRound
 
 }  // namespace
 
-Evidence::Evidence(const Scenario& played, const Record& rows, const FlowRecord& flows)
+Evidence::Evidence(const Scenario& played, const Record& rows, const FlowRecord& flows, Bypass bypass)
     : scenario(played), record(rows), bursts(rows.size()) {
   IdealRouting routing(scenario);
-  for (const Job& job : scenario.jobs) outages.push_back(outages_of(scenario, routing, job));
+  for (const Job& job : scenario.jobs) outages.push_back(outages_of(scenario, routing, job, bypass));
   for (size_t row = 0; row < record.size(); ++row) {
     const Burst& burst = record[row];
     BurstEvidence& evidence = bursts[row];

@@ -17,7 +17,7 @@ struct BurstEvidence {
 
 struct Evidence {
   /// Without `flows`, all the flows of a burst are taken to start and end with it.
-  Evidence(const Scenario& played, const Record& rows, const FlowRecord& flows);
+  Evidence(const Scenario& played, const Record& rows, const FlowRecord& flows, Bypass bypass);
 
   /// `burst` must be a row of the record itself.
   const BurstEvidence& of(const Burst& burst) const { return bursts[&burst - record.data()]; }

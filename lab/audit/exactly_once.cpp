@@ -54,7 +54,7 @@ class StreamCheck {
     };
     const auto takes_disk = [&](const Event& event) {
       return (event.action == Action::wipe || event.action == Action::rollback) && hits_worker(event, worker) &&
-             overlaps(event.at, end_of(event));
+             overlaps(event.at, played_by(run_, worker, end_of(event)));
     };
     const auto restarts_without_disk = [&](const LogEntry& entry) {
       return entry.kind == LogKind::ephemeral && entry.life > 0 && overlaps(entry.time, entry.time);

@@ -115,15 +115,16 @@ std::string describe_left_out(const Scenario& scenario, const Figures& figures) 
 Figures compute_figures(const Run& run) {
   const FlowRecord flows = make_flow_record(run.scenario, run.logs, run.bursts);
   const std::optional<Duration> stop = run.stopped_at();
-  Figures figures = stop ? compute_figures(played_until(run.scenario, *stop), run.bursts, flows)
-                         : compute_figures(run.scenario, run.bursts, flows);
+  const Bypass bypass = run.mode == "kernel" ? Bypass::absent : Bypass::present;
+  Figures figures = stop ? compute_figures(played_until(run.scenario, *stop), run.bursts, flows, bypass)
+                         : compute_figures(run.scenario, run.bursts, flows, bypass);
   figures.stopped_at = stop;
   figures.doubts = find_doubts(run);
   return figures;
 }
 
-Figures compute_figures(const Scenario& scenario, const Record& record, const FlowRecord& flows) {
-  const Evidence evidence(scenario, record, flows);
+Figures compute_figures(const Scenario& scenario, const Record& record, const FlowRecord& flows, Bypass bypass) {
+  const Evidence evidence(scenario, record, flows, bypass);
   Figures figures{.bursts = measure_bursts(evidence), .rhythm = compute_steady_state(scenario, record)};
   for (const Job& job : scenario.jobs) figures.job_names.push_back(job.name);
   figures.whole_run = measure_whole_run(scenario, record, figures.bursts);

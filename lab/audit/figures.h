@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "audit/outages.h"
 #include "workload/record.h"
 
 namespace taketurns {
@@ -90,7 +91,8 @@ struct Figures {
 
 Figures compute_figures(const Run& run);
 /// Without `flows` the replay is coarser: all the flows of a burst start and end together.
-Figures compute_figures(const Scenario& scenario, const Record& record, const FlowRecord& flows = {});
+Figures compute_figures(const Scenario& scenario, const Record& record, const FlowRecord& flows = {},
+                        Bypass bypass = Bypass::present);
 /// Computes only the steady-state figures, which is quick.
 std::optional<SteadyState> compute_steady_state(const Scenario& scenario, const Record& record);
 

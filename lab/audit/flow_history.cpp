@@ -39,6 +39,15 @@ Duration clock_tolerance(const Run& run, WorkerId one, WorkerId other) {
   return first->clock_error.value_or(kUnknownError) + second->clock_error.value_or(kUnknownError);
 }
 
+Duration played_by(const Run& run, WorkerId worker, Duration time) {
+  const HostPart* part = run.part_of(worker);
+  if (part == nullptr) return time;
+  for (const Lapse& lapse : part->lapses) {
+    if (lapse.from <= time + kEventTolerance) time = std::max(time, lapse.until);
+  }
+  return time;
+}
+
 const LogEntry* restart_after(const WorkerLog& log, Duration time) {
   const auto next = std::find_if(log.begin(), log.end(), [&](const LogEntry& entry) { return entry.time > time; });
   return next != log.end() && next->kind == LogKind::started && next->life > 0 ? &*next : nullptr;

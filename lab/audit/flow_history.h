@@ -29,6 +29,9 @@ const LogEntry* restart_after(const WorkerLog& log, Duration time);
 /// How far the times in two workers' logs may disagree. Workers on one host, or in a simulation, have one clock.
 Duration clock_tolerance(const Run& run, WorkerId one, WorkerId other);
 
+/// When what the scenario lists for `time` had been done to the worker: then, or at the end of a lapse of its host.
+Duration played_by(const Run& run, WorkerId worker, Duration time);
+
 /// How far from its time in the scenario an event may hit a real process.
 inline constexpr Duration kEventTolerance = std::chrono::milliseconds(50);
 

@@ -85,9 +85,13 @@ class SilenceCheck {
   }
 
   /// When the worker's end need not show a stall, in order: while it is down itself, and after a pause. A switch or
-  /// peer then sends what it had held, which restarts the silence.
+  /// peer then sends what it had held, which restarts the silence. So does a lapse of any host, which also puts off the
+  /// events in it.
   std::vector<Stretch> excuses(const FlowHistory& history, WorkerId worker) const {
     std::vector<Stretch> stretches;
+    for (const HostPart& part : run_.parts) {
+      for (const Lapse& lapse : part.lapses) stretches.push_back({lapse.from, lapse.until + kStallDeadline});
+    }
     for (const Event& event : run_.scenario.events) {
       if (hits_worker(event, worker)) stretches.push_back({event.at - kEventTolerance, end_of(event)});
       const bool holds_packets =

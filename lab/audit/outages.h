@@ -38,13 +38,18 @@ bool is_killed_between(const Scenario& scenario, WorkerId worker, Duration from,
 struct Outage {
   const Event* event = nullptr;
   Duration until{};
-  bool cuts_off = false;  ///< With the others in force, it leaves one of the job's flows no path.
-  bool is_total = false;  ///< It does so by itself, for every packet and in both directions.
+  bool cuts_off = false;  ///< With the others in force, it leaves one of the job's flows, or its barrier, no path.
+  bool is_total = false;  ///< It cuts a flow off by itself, for every packet and in both directions.
 
   bool overlaps(const Burst& burst) const { return event->at <= burst.end && burst.compute_start < until + kRounding; }
 };
 
-/// In order of time: the outages of the job's own workers and fixed routes, and the onset of those on its other paths.
-std::vector<Outage> outages_of(const Scenario& scenario, IdealRouting& routing, const Job& job);
+/// Whether the fabric has the bypass of Scenario::route_or_bypass(), which serves only fixed routing.
+enum class Bypass : uint8_t { present, absent };
+
+/// In order of time: the outages of the job's own workers and fixed routes, those that leave its barrier no path, and
+/// the onset of those on the other paths of either.
+std::vector<Outage> outages_of(const Scenario& scenario, IdealRouting& routing, const Job& job,
+                               Bypass bypass = Bypass::present);
 
 }  // namespace taketurns

@@ -29,6 +29,8 @@ constexpr Tolerance kDeliveries{.share = 0.02, .buffers = 0.1};
 constexpr Tolerance kTimers{.share = 0.01, .buffers = 0.05};
 /// Batches lost in the kernel, for each packet delivered.
 constexpr double kMaxOverflow = 1e-4;
+/// Real processes get this long, on top of the promised second, to be stopped and to show a stall.
+constexpr Duration kMaxRound = std::chrono::milliseconds(250);
 
 /// Returns the idle time of each core that this process may use.
 std::vector<Duration> idle_times() {
@@ -66,6 +68,11 @@ double BusyMeter::share() const {
   return std::accumulate(each.begin(), each.end(), 0.0) / static_cast<double>(std::max<size_t>(each.size(), 1));
 }
 
+bool is_lapse(Duration round, double slow, bool played_events) {
+  // Restarting thousands of processes takes real time, which --slow makes up for. Nothing else in a round takes long.
+  return to_seconds(round) * (played_events ? 1 : slow) > to_seconds(kMaxRound);
+}
+
 std::optional<OverloadWarning> judge(const Health& health, Duration buffer) {
   std::vector<std::string> signs;
   double lateness = 0;
@@ -84,7 +91,13 @@ std::optional<OverloadWarning> judge(const Health& health, Duration buffer) {
                     "net.core.rmem_max would help)",
                     health.fabric.overflowed));
   }
-  if (signs.empty()) return std::nullopt;
+  if (signs.empty() && health.lapses.empty()) return std::nullopt;
+  const std::string lapsed = health.lapses.empty() ? "" : "it " + describe(health.lapses);
+  if (signs.empty()) {
+    return OverloadWarning{fmt::format("This run's times cannot be trusted: {}. Run it again.", lapsed),
+                           static_cast<int>(std::ceil(health.slow))};
+  }
+  if (!lapsed.empty()) signs.push_back(lapsed);
 
   // Lateness that the run caused falls steeply as its load does. What other programs cause only shrinks in proportion.
   const double own_share = (health.worker_cores + health.switch_cores) / health.cores;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "workload/fabric.h"
+#include "workload/host_part.h"
 
 namespace taketurns {
 
@@ -32,7 +33,11 @@ struct Health {
   Duration startup{};
   FabricCounters fabric;
   Lateness worker_timers;  ///< In scenario time.
+  std::vector<Lapse> lapses;
 };
+
+/// Whether one round of the launcher's loop, which took `round` of scenario time, is a lapse.
+bool is_lapse(Duration round, double slow, bool played_events);
 
 struct OverloadWarning {
   std::string warning;

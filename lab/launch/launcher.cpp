@@ -63,7 +63,9 @@ class Launcher {
     const Descriptor lock = lock_folder(options_.out);
     rejoins_ = join();
     const std::unique_ptr<Fabric> fabric = make_fabric();
-    const bool holds_other_run = rejoins_ && is_of_another_run(options_.out);
+    const std::optional<HostPart> earlier = rejoins_ ? earlier_part() : std::nullopt;
+    const bool holds_other_run = earlier && earlier->run != run_name();
+    if (earlier && !holds_other_run) lapses_ = earlier->lapses;
     const Disks disks(options_.state.empty() ? options_.out : options_.state, rejoins_ && !holds_other_run);
     RunOutcome outcome{.health = {.slow = options_.slow, .cores = machine_.cores}, .is_whole = hosts_ == 1};
     try {
@@ -128,12 +130,11 @@ class Launcher {
   /// The run's number, as host.json has it.
   std::string run_name() const { return fmt::format("{:016x}", Random(run_).next()); }
 
-  bool is_of_another_run(const std::filesystem::path& folder) const {
+  std::optional<HostPart> earlier_part() const {
     try {
-      const std::optional<HostPart> part = read_host_part(folder);
-      return part && part->run != run_name();
+      return read_host_part(options_.out);
     } catch (const Error&) {
-      return false;  // A power cut can leave the file empty, and the logs beside it must be kept.
+      return std::nullopt;  // A power cut can leave the file empty, and the logs beside it must be kept.
     }
   }
 
@@ -167,7 +168,10 @@ class Launcher {
     const Time origin = clock_.from_real(start);
     unix_start_ = std::chrono::system_clock::now().time_since_epoch() + (start - real_now());
     write_host_file(identity());
-    supervisor.begin(origin, clock_.now() - origin);
+    const Duration begun = clock_.now() - origin;
+    round_began_ = rejoins_ ? std::max(begun, Duration()) : Duration();
+    supervisor.begin(origin, begun);
+    round_played_events_ = rejoins_;
     start = std::max(start, real_now());
     outcome.health.startup = start - launched_;
     while (real_now() < start) wait(start);
@@ -178,7 +182,8 @@ class Launcher {
     } catch (const Interrupted& interruption) {
       outcome.interruption = interruption;
     }
-    played_ = clock_.now() - origin;
+    played_ = next_round(origin);
+    outcome.health.lapses = lapses_;
     outcome.health.machine_busy = busy.share();
     supervisor.end(real_now() - start, outcome.health);
     if (rendezvous_ && rendezvous_->is_over() && rendezvous_->has_followers()) {
@@ -189,13 +194,27 @@ class Launcher {
   void play_until_over(Supervisor& supervisor, Time origin) {
     ProgressLine progress(scenario_, supervisor.workers());
     const Duration deadline = scenario_.duration + kGracePeriod;
-    for (Duration now{}; (now = clock_.now() - origin) < deadline;) {
-      const Duration next = supervisor.play_events(now, [&](const Change& change) { progress.announce(change); });
+    for (Duration now{}; (now = next_round(origin)) < deadline;) {
+      const Duration next = supervisor.play_events(now, [&](const Change& change) {
+        round_played_events_ = true;
+        progress.announce(change);
+      });
       if (rendezvous_) rendezvous_->set_finished(supervisor.is_finished());
       if (rendezvous_ ? rendezvous_->is_over() : supervisor.is_finished()) return;
       progress.show(now);
       wait(std::min(clock_.to_real(origin + std::min(next, deadline)), real_now() + kPollPeriod));
     }
+  }
+
+  /// Returns the scenario time. A lapse is written down at once, since the host may yet be lost.
+  Duration next_round(Time origin) {
+    const Duration now = clock_.now() - origin;
+    const Duration began = std::exchange(round_began_, now);
+    if (is_lapse(now - began, options_.slow, std::exchange(round_played_events_, false))) {
+      lapses_.push_back({began, now});
+      write_host_file(identity());
+    }
+    return now;
   }
 
   void await_hosts(const std::function<bool()>& is_done) {
@@ -225,9 +244,16 @@ class Launcher {
 
   /// What host.json holds while the run plays, and so what a lost host leaves.
   nlohmann::ordered_json identity() const {
-    return {{"run", run_name()},     {"index", options_.cluster.index},       {"hosts", hosts_},
-            {"slow", options_.slow}, {"unix_start", to_seconds(unix_start_)}, {"complete", false},
-            {"ended", false}};
+    std::vector<std::pair<double, double>> lapses;
+    for (const Lapse& lapse : lapses_) lapses.emplace_back(to_seconds(lapse.from), to_seconds(lapse.until));
+    return {{"run", run_name()},
+            {"index", options_.cluster.index},
+            {"hosts", hosts_},
+            {"slow", options_.slow},
+            {"unix_start", to_seconds(unix_start_)},
+            {"complete", false},
+            {"ended", false},
+            {"lapses", lapses}};
   }
 
   nlohmann::ordered_json summary(const RunOutcome& outcome) const {
@@ -291,8 +317,11 @@ class Launcher {
   uint64_t run_ = draw_run_number();
   Children children_;
   std::optional<Rendezvous> rendezvous_;
-  Duration unix_start_{};  // When scenario time was zero, to line the record up with what happened outside it.
-  Duration played_{};      // In scenario time.
+  Duration unix_start_{};   // When scenario time was zero, to line the record up with what happened outside it.
+  Duration played_{};       // In scenario time.
+  Duration round_began_{};  // In scenario time.
+  bool round_played_events_ = false;
+  std::vector<Lapse> lapses_;
   bool rejoins_ = false;
   Time rendezvous_due_{};
   Rendezvous::Offset first_offset_;

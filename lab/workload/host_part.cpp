@@ -30,8 +30,20 @@ std::optional<HostPart> read_host_part(const std::filesystem::path& folder) {
     if (json.contains("clock_error_seconds") && !part.has_rejoined) {
       part.clock_error = from_seconds(number("clock_error_seconds", 0, 0, kMaxSeconds) / number("slow", 1, 1, 1e6));
     }
+    for (const auto& [from, until] : json.value("lapses", std::vector<std::pair<double, double>>())) {
+      if (from < 0 || until < from || until > kMaxSeconds) {
+        throw Error(ErrorCode::invalid_argument,
+                    fmt::format("{}: from {} s to {} s is no stretch of a run", file.string(), from, until));
+      }
+      part.lapses.push_back({from_seconds(from), from_seconds(until)});
+    }
     return part;
   });
+}
+
+std::string describe(const std::vector<Lapse>& lapses) {
+  return fmt::format("was suspended or held up from {:.3f} s to {:.3f} s{}", to_seconds(lapses.front().from),
+                     to_seconds(lapses.front().until), lapses.size() > 1 ? ", and again later" : "");
 }
 
 std::string describe_warning(const HostPart& part) {

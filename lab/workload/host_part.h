@@ -4,10 +4,18 @@
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "taketurns/units.h"
 
 namespace taketurns {
+
+/// A stretch of scenario time in which a launcher was suspended or held up. It played that stretch's events at the end,
+/// and the processes of its host may not have run either.
+struct Lapse {
+  Duration from{};
+  Duration until{};
+};
 
 struct HostPart {
   enum class Ending : uint8_t {
@@ -28,10 +36,14 @@ struct HostPart {
   double clock_drift = 0;
   /// How far the corrected times in its logs may be from the common clock, in scenario time, if that is known.
   std::optional<Duration> clock_error;
+  std::vector<Lapse> lapses;  ///< In order of time.
 };
 
 /// Returns nothing if the folder has no host.json. Throws Error(invalid_argument) or Error(storage).
 std::optional<HostPart> read_host_part(const std::filesystem::path& folder);
+
+/// "was suspended or held up from 2.500 s to 5.500 s". There must be a lapse.
+std::string describe(const std::vector<Lapse>& lapses);
 
 /// Why the part's figures may mislead, after the name of its folder. Empty if there is no reason.
 std::string describe_warning(const HostPart& part);

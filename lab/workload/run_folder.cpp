@@ -1,9 +1,9 @@
 // Writes and reads the files of a run's folder.
 #include <fmt/format.h>
-#include <isa-l/crc64.h>
 
 #include <set>
 
+#include "protocol/digest.h"
 #include "scenario/names.h"
 #include "util/csv.h"
 #include "workload/json_file.h"
@@ -76,9 +76,7 @@ void refuse_stray_entries(const std::filesystem::path& folder, const Scenario& s
   }
 }
 
-uint64_t checksum(std::string_view text) {
-  return crc64_ecma_refl(0, reinterpret_cast<const unsigned char*>(text.data()), text.size());
-}
+uint64_t checksum(std::string_view text) { return extend_crc(0, std::as_bytes(std::span(text))); }
 
 [[noreturn]] void refuse_to_overwrite(const std::filesystem::path& file) {
   throw Error(

@@ -80,6 +80,43 @@ TEST(Outages, ThatTogetherTakeEveryPathCutTheJobOff) {
               testing::AllOf(testing::SizeIs(2), testing::Each(testing::Field(&Outage::cuts_off, true))));
 }
 
+/// Each of the job's two flows stays within a rack.
+Scenario barrier_between_racks(const std::string& fabric, const std::string& events) {
+  return parse_scenario("duration = \"9s\"\n[fabric]\nnic = \"80Mbit\"\n" + fabric + R"(
+[[job]]
+name = "job0"
+pattern = "pairs"
+workers = ["rack0", "rack1", "rack0", "rack1"]
+compute = "90ms"
+burst = "100KB"
+)" + events,
+                        "test.toml");
+}
+
+constexpr const char* kSpines = R"(routing = "ecmp"
+leaf_spine = { racks = 2, spines = 2, uplink = "80Mbit" })";
+
+TEST(Outages, OfEveryPathOfTheBarrierExcuseTheJobWhileTheyLast) {
+  const std::string both = event("kill", R"(switches = ["spine0", "spine1"])", "2s", "3s");
+  const std::string one_by_one = event("kill", R"(switches = ["spine0"])", "500ms", "4500ms") +
+                                 event("cut", R"(link = ["spine1", "rack1"])", "2s", "6s");
+  for (const std::string& events : {both, one_by_one}) {
+    const taketurns::Run run = sim::play(barrier_between_racks(kSpines, events)).run;
+    EXPECT_THAT(audit_of(run).promises[2].breaches, IsEmpty()) << events;
+    IdealRouting routing(run.scenario);
+    EXPECT_EQ(outages_of(run.scenario, routing, run.scenario.jobs[0]).at(events == both ? 0 : 1).until, 5s);
+  }
+}
+
+TEST(Outages, OfTheBarriersFixedRouteCountOnlyWithoutABypass) {
+  const Scenario scenario = barrier_between_racks(R"(links = [{ between = ["rack0", "rack1"], rate = "80Mbit" }])",
+                                                  event("cut", R"(link = ["rack0", "rack1"])", "2s", "3s"));
+  IdealRouting routing(scenario);
+  EXPECT_THAT(outages_of(scenario, routing, scenario.jobs[0], Bypass::present), IsEmpty());
+  EXPECT_THAT(outages_of(scenario, routing, scenario.jobs[0], Bypass::absent),
+              testing::ElementsAre(testing::Field(&Outage::until, 5s)));
+}
+
 /// A sound simulation, which can pass for a real run with one worker on each of two hosts.
 class TwoHosts : public testing::Test {
  protected:
@@ -122,6 +159,29 @@ TEST_F(TwoHosts, TheEndOfALostHostsLogBreaksNoPromise) {
   make_real({.ending = HostPart::Ending::lost});
   EXPECT_TRUE(audit_of(run_).all_kept());
   EXPECT_EQ(outcome(3), Outcome::untested);
+}
+
+TEST_F(TwoHosts, ALapseExcusesALateStallOnlyUntilItIsDueAgain) {
+  run_ = sim::play(two_switches("9s", pair_jobs(1) + event("cut", R"(link = ["a", "b"])", "3s", "5s"))).run;
+  run_.scenario.events.front().at = 1s;  // So it was played 2 s late.
+  make_real();
+  EXPECT_EQ(outcome(2), Outcome::broken);
+  make_real({.lapses = {{500ms, 3s}}});
+  EXPECT_EQ(outcome(2), Outcome::kept);
+  EXPECT_THAT(compute_figures(run_).doubts, Contains(HasSubstr("suspended or held up from 0.500 s to 3.000 s")));
+  std::erase_if(run_.logs[0], is_stall);
+  EXPECT_EQ(outcome(2), Outcome::broken);
+}
+
+TEST_F(TwoHosts, AWipeThatALapsePutOffStillExplainsALostDisk) {
+  run_ = sim::play(two_switches("6s", pair_jobs(1) + event("wipe", R"(workers = ["job0/0"])", "3s", "100ms"))).run;
+  run_.scenario.events.front().at = 1s;
+  run_.scenario.events.front().until = 1100ms;
+  run_.parts = {{}};
+  run_.part_indices = {0, 0};
+  EXPECT_EQ(outcome(1), Outcome::broken);
+  run_.parts.front().lapses = {{500ms, 3s}};
+  EXPECT_EQ(outcome(1), Outcome::kept);
 }
 
 TEST_F(TwoHosts, ABusyMachineNeitherKeepsNorBreaksTheFourthPromise) {

@@ -59,5 +59,18 @@ TEST(Health, LateTimersOrKernelDropsAloneMakeARunUntrusted) {
   EXPECT_THAT(judge(health, kBuffer).value().warning, HasSubstr("timers"));
 }
 
+TEST(Health, ALapseAloneMakesARunUntrusted) {
+  Health health = with_late_deliveries(0, 1);
+  health.lapses = {{2s, 5s}};
+  EXPECT_THAT(judge(health, kBuffer).value().warning, HasSubstr("suspended or held up from 2.000 s to 5.000 s"));
+}
+
+TEST(Health, SlowMakesUpForLongEventsButHidesNoSuspension) {
+  EXPECT_FALSE(is_lapse(60ms, 1, false));
+  EXPECT_TRUE(is_lapse(300ms, 1, true));
+  EXPECT_FALSE(is_lapse(150ms, 20, true));
+  EXPECT_TRUE(is_lapse(150ms, 20, false));
+}
+
 }  // namespace
 }  // namespace taketurns
