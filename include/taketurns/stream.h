@@ -33,7 +33,7 @@ struct Cursor {
 /// The function behind Cursor::digest.
 enum class DigestKind : uint8_t {
   fingerprint,  ///< See Transport::extend_digest().
-  crc64,        ///< CRC-64/XZ. A stream that carried bytes under state format 1 keeps it.
+  crc64,        ///< CRC-64/XZ. The cursors of a stream that carried bytes under state format 1 keep it.
 };
 
 /// Bytes, and whatever keeps them alive. With no owner, the caller does.

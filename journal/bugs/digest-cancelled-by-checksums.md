@@ -25,8 +25,8 @@ a stream is open, `extend_digest` also follows the CRC, so a program checks its 
 
 ## Cost
 
-One core digests 11 GB/s instead of 41, in blocks of 32 KB. Only durable streams have a digest. A stream from format 1
-stays blind to its own CRC.
+One core digests 11 GB/s instead of 41, in blocks of 32 KB. Only durable streams have a digest. [A stream from format 1](upgraded-stream-kept-a-weak-digest.md)
+needs more.
 
 ## Test
 

@@ -2,8 +2,8 @@
 
 #include <tuple>
 
+#include "protocol/place.h"
 #include "protocol/ring.h"
-#include "taketurns/stream.h"
 
 namespace taketurns {
 
@@ -20,11 +20,11 @@ class CommitHistory {
 
   explicit CommitHistory(size_t capacity = kMaxCommits + 1) : capacity_(capacity) {}
 
-  const Ring<Cursor>& places() const { return places_; }
+  const Ring<Place>& places() const { return places_; }
   void clear() { places_ = {}; }
 
   /// If the stream has gone back, the places from this one on are forgotten.
-  void add(const Cursor& place) {
+  void add(const Place& place) {
     while (!places_.empty() && !(is_before(places_.back(), place) && places_.back().messages < place.messages)) {
       places_.pop_back();
     }
@@ -33,10 +33,14 @@ class CommitHistory {
   }
 
   /// The last place that has no more than this many messages before it.
-  std::optional<Cursor> last_within(uint64_t messages) const {
+  std::optional<Place> last_within(uint64_t messages) const {
     const size_t count = places_.partition_point([&](const Cursor& place) { return place.messages <= messages; });
     return count > 0 ? std::optional(places_[count - 1]) : std::nullopt;
   }
+
+  bool has(const Cursor& cursor) const { return last_within(cursor.messages) == cursor; }
+  /// The cursor with its tail, if that is remembered.
+  Place place_of(const Cursor& cursor) const { return has(cursor) ? *last_within(cursor.messages) : Place{cursor}; }
 
   /// The index of the first place that lies beyond this many bytes.
   size_t first_beyond(uint64_t bytes) const {
@@ -45,7 +49,7 @@ class CommitHistory {
 
  private:
   size_t capacity_;
-  Ring<Cursor> places_;
+  Ring<Place> places_;
 };
 
 }  // namespace taketurns

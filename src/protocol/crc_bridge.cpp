@@ -4,30 +4,54 @@ namespace taketurns {
 
 std::shared_ptr<const void> CrcBridge::show(uint64_t crc) {
   std::unique_lock lock(mutex_);
-  const auto entry = shown_.insert(crc);
+  const auto entry = known_.insert(crc);
+  ++handles_;
   lock.unlock();
   const auto hide = [this, entry](const void*) {
     const std::lock_guard guard(mutex_);
-    shown_.erase(entry);
+    known_.erase(entry);
+    if (--handles_ > 0) return;
+    known_.clear();
+    noted_.clear();
   };
   return {this, hide};
 }
 
-uint64_t CrcBridge::extend(Crypto& crypto, uint64_t digest, ByteSpan bytes) {
-  const uint64_t fingerprint = crypto.extend_digest(digest, bytes);
-  if (const std::lock_guard lock(mutex_); shown_.empty() || bytes.empty()) return fingerprint;
-  const uint64_t crc = extend_crc(crc_for(digest), bytes);
+void CrcBridge::note(uint64_t crc) {
   const std::lock_guard lock(mutex_);
-  if (shown_.contains(crc)) return crc;
-  if (crcs_.insert_or_assign(fingerprint, crc).second) results_.push_back(fingerprint);
-  if (results_.size() > kMaxResults) crcs_.erase(results_.pop_front());
-  return fingerprint;
+  noted_.push_back(known_.insert(crc));
+  if (noted_.size() > kMaxRemembered) known_.erase(noted_.pop_front());
 }
 
-uint64_t CrcBridge::crc_for(uint64_t digest) const {
+uint64_t CrcBridge::extend(Crypto& crypto, uint64_t digest, ByteSpan bytes) {
+  if (bytes.empty()) return digest;
+  std::unique_lock lock(mutex_);
+  const bool is_crc = digest >= kFingerprintLimit || (digest != 0 && known_.contains(digest));
+  const bool follows_crc = handles_ > 0;
+  const uint64_t crc_before = crc_beside(digest).value_or(digest);
+  lock.unlock();
+  if (is_crc) {
+    const uint64_t crc = extend_crc(digest, bytes);
+    if (crc < kFingerprintLimit) note(crc);
+    return crc;
+  }
+  const uint64_t fingerprint = crypto.extend_digest(digest, bytes);
+  if (!follows_crc) return fingerprint;
+  const uint64_t crc = extend_crc(crc_before, bytes);
+  lock.lock();
+  if (crcs_.insert_or_assign(fingerprint, crc).second) results_.push_back(fingerprint);
+  if (results_.size() > kMaxRemembered) crcs_.erase(results_.pop_front());
+  return known_.contains(crc) ? crc : fingerprint;
+}
+
+bool CrcBridge::are_of_same_bytes(uint64_t a, uint64_t b) const {
   const std::lock_guard lock(mutex_);
-  const auto found = crcs_.find(digest);
-  return found != crcs_.end() ? found->second : digest;
+  return a == b || crc_beside(a) == b || crc_beside(b) == a;
+}
+
+std::optional<uint64_t> CrcBridge::crc_beside(uint64_t fingerprint) const {
+  const auto found = crcs_.find(fingerprint);
+  return found != crcs_.end() ? std::optional(found->second) : std::nullopt;
 }
 
 }  // namespace taketurns

@@ -9,24 +9,31 @@
 
 namespace taketurns {
 
-/// Lets a program check its source against a stream whose digest is a CRC, with the same extend_digest() as for any
-/// other. While such a stream is open, each result is computed as a CRC too. If that is the digest of a cursor that the
-/// stream has shown, it is returned in the fingerprint's place. Any thread may call it.
+/// Lets a program check its bytes against a stream whose digest is a CRC, with the same extend_digest() as for any
+/// other. A CRC is continued as a CRC. While such a stream is open, each fingerprint is computed as a CRC too, and if
+/// the stream has had that digest, it is returned in the fingerprint's place. Any thread may call it.
 class CrcBridge {
  public:
   /// The digest is recognized for as long as the handle lives.
   [[nodiscard]] std::shared_ptr<const void> show(uint64_t crc);
+  /// The digest is recognized until many others have followed it.
+  void note(uint64_t crc);
   uint64_t extend(Crypto& crypto, uint64_t digest, ByteSpan bytes);
-  /// The CRC of the bytes that a recent result of extend() stands for, or else `digest` itself.
-  uint64_t crc_for(uint64_t digest) const;
+  /// Whether these are equal, or the fingerprint and the CRC of one recent result of extend().
+  bool are_of_same_bytes(uint64_t a, uint64_t b) const;
 
  private:
-  static constexpr size_t kMaxResults = 65'536;
+  static constexpr size_t kMaxRemembered = 65'536;
+
+  /// This needs the mutex.
+  std::optional<uint64_t> crc_beside(uint64_t fingerprint) const;
 
   mutable std::mutex mutex_;
-  std::multiset<uint64_t> shown_;
-  std::map<uint64_t, uint64_t> crcs_;  // By fingerprint.
-  Ring<uint64_t> results_;             // The same fingerprints, oldest first.
+  size_t handles_ = 0;
+  std::multiset<uint64_t> known_;
+  Ring<std::multiset<uint64_t>::iterator> noted_;  // Oldest first.
+  std::map<uint64_t, uint64_t> crcs_;              // By fingerprint.
+  Ring<uint64_t> results_;                         // The same fingerprints, oldest first.
 };
 
 }  // namespace taketurns

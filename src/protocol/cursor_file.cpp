@@ -22,15 +22,23 @@ struct Record {
 // After the record come another checksum, a count, and that many places of the history.
 constexpr size_t kRecordSize = 128;
 constexpr size_t kChecksumSize = sizeof(uint64_t);
-constexpr size_t kPlacesInPage = 144;  // This many of the longest cursors fit into a block.
-// Any two pages in a row hold more than one page's worth.
-constexpr size_t kPages = 128;
-static_assert(kPages / 2 * kPlacesInPage > CommitHistory::kMaxCommits + kPlacesInPage);
+constexpr uint16_t kHasTails = 256;  // This is added to the count if each cursor is followed by its tail.
+
+struct Layout {
+  size_t places_in_page;  // This many of the longest places fit into a block.
+  size_t pages;
+
+  // Any two pages in a row hold more than one page's worth.
+  constexpr bool holds_history() const { return (pages / 2 - 1) * places_in_page > CommitHistory::kMaxCommits; }
+};
+constexpr Layout kPlain{144, 128};
+constexpr Layout kWithTails{88, 192};
+static_assert(kPlain.holds_history() && kWithTails.holds_history());
 
 struct Copy {
   Record record;
   size_t page = 0;
-  std::vector<Cursor> places;
+  std::vector<Place> places;
 };
 
 // The record's checksum covers the file's name too, so that one stream's file is not accepted for another stream.
@@ -38,14 +46,14 @@ uint64_t record_checksum(std::string_view file, ByteSpan block) {
   return extend_crc(extend_crc(0, std::as_bytes(std::span(file))), block.first(kRecordSize).subspan(kChecksumSize));
 }
 
-std::optional<std::vector<Cursor>> read_places(ByteSpan block) {
+std::optional<std::vector<Place>> read_places(ByteSpan block) {
   if (block.size() < kRecordSize + kChecksumSize) return std::nullopt;
   const ByteSpan body = block.subspan(kRecordSize + kChecksumSize);
   Decoder input(body);
-  uint8_t count = 0;
+  uint16_t count = 0;
   input(count);
-  std::vector<Cursor> places(count);
-  for (Cursor& place : places) input(place);
+  std::vector<Place> places(count % kHasTails);
+  for (Place& place : places) count >= kHasTails ? input(place) : input(static_cast<Cursor&>(place));
   const uint64_t sum = extend_crc(read_header<uint64_t>(block), body.first(body.size() - input.rest().size()));
   const bool is_sound = input.ok() && sum == read_header<uint64_t>(block.subspan(kRecordSize));
   return is_sound ? std::optional(std::move(places)) : std::nullopt;
@@ -63,17 +71,18 @@ std::optional<Copy> read_copy(const std::string& file, ByteSpan block, size_t pa
   }
   if (!input.ok()) return std::nullopt;
   if (record.version == 1) record.state.digest_kind = DigestKind::crc64;
-  std::optional<std::vector<Cursor>> places = record.version == 1 ? std::vector<Cursor>() : read_places(block);
+  std::optional<std::vector<Place>> places = record.version == 1 ? std::vector<Place>() : read_places(block);
   return places ? std::optional(Copy{record, page, *std::move(places)}) : std::nullopt;
 }
 
-std::vector<std::byte> write_copy(const std::string& file, const Record& record, const std::vector<Cursor>& places) {
+std::vector<std::byte> write_copy(const std::string& file, const Record& record, const std::vector<Place>& places) {
   std::vector<std::byte> block(CursorFile::kCopyStride);
   Encoder(std::span(block).first(kRecordSize).subspan(kChecksumSize))(record);
   const std::span body = std::span(block).subspan(kRecordSize + kChecksumSize);
   Encoder output(body);
-  output(places.size());
-  for (const Cursor& place : places) output(place);
+  const bool has_tails = std::ranges::any_of(places, [](const Place& place) { return place.tail.length > 0; });
+  output(places.size() + (has_tails ? kHasTails : 0));
+  for (const Place& place : places) has_tails ? output(place) : output(static_cast<const Cursor&>(place));
   const uint64_t record_sum = record_checksum(file, block);
   const uint64_t places_sum = extend_crc(record_sum, body.first(output.size()));
   std::memcpy(block.data(), &record_sum, kChecksumSize);
@@ -91,7 +100,7 @@ CursorFile::CursorFile(Disk* disk, std::string file, Disk::Report on_saved, Dura
 
 void CursorFile::load(ByteSpan contents) {
   std::vector<Copy> copies;
-  for (size_t block = 0; block < 2 * kPages && block * kCopyStride < contents.size(); ++block) {
+  for (size_t block = 0; block < 2 * kWithTails.pages && block * kCopyStride < contents.size(); ++block) {
     if (auto copy = read_copy(file_, contents.subspan(block * kCopyStride), block / 2))
       copies.push_back(*std::move(copy));
   }
@@ -99,10 +108,12 @@ void CursorFile::load(ByteSpan contents) {
   if (copies.empty()) return remember({});
   std::ranges::sort(copies, {}, [](const Copy& copy) { return copy.record.writes; });
   const Copy& latest = copies.back();
+  DigestKind kind = DigestKind::fingerprint;
   for (const Copy& copy : copies) {
-    for (const Cursor& place : copy.places) history_.add(place);
+    if (std::exchange(kind, copy.record.state.digest_kind) != copy.record.state.digest_kind) history_.clear();
+    for (const Place& place : copy.places) history_.add(place);
     // Every page of a long save has the save's cursor, which lies beyond the places of the next page.
-    if (copy.places.empty() || &copy == &latest) history_.add(copy.record.state.cursor);
+    if (copy.places.empty() || &copy == &latest) history_.add(history_.place_of(copy.record.state.cursor));
   }
   writes_ = latest.record.writes;
   saved_ = wanted_ = latest.record.state;
@@ -116,14 +127,26 @@ std::string CursorFile::name_for(std::string_view stream, std::string_view suffi
                      fmt::join(std::span(reinterpret_cast<const uint8_t*>(stream.data()), stream.size()), ""), suffix);
 }
 
-void CursorFile::save(const SavedState& state) {
-  if (state.cursor != wanted_.cursor) remember(state.cursor);
+void CursorFile::save(const SavedState& state, const Tail& tail) {
+  if (state.cursor != wanted_.cursor) remember({state.cursor, tail});
   wanted_ = state;
   if (disk_ == nullptr) saved_ = state;
   start_write();
 }
 
-void CursorFile::remember(const Cursor& place) {
+void CursorFile::restate(const Cursor& cursor, DigestKind kind) {
+  ++restatements_;
+  history_.clear();
+  page_places_.clear();
+  unwritten_ = 0;
+  remember({cursor});
+  for (SavedState* state : {&saved_, &wanted_}) {
+    state->cursor = cursor;
+    state->digest_kind = kind;
+  }
+}
+
+void CursorFile::remember(const Place& place) {
   if (disk_ == nullptr) return;
   history_.add(place);
   unwritten_ = std::min(unwritten_ + 1, history_.places().size());
@@ -133,16 +156,17 @@ void CursorFile::remember(const Cursor& place) {
 void CursorFile::start_write() {
   if (phase_ != Phase::idle || wanted_ == saved_) return;
   phase_ = Phase::writing;
-  const Ring<Cursor>& places = history_.places();
-  bool needs_page = page_places_.size() + unwritten_ > kPlacesInPage;
+  const Ring<Place>& places = history_.places();
+  const Layout& layout = wanted_.digest_kind == DigestKind::crc64 ? kWithTails : kPlain;
+  bool needs_page = page_places_.size() + unwritten_ > layout.places_in_page;
   size_t offset = 0;
   std::vector<std::byte> bytes;
   do {
     if (std::exchange(needs_page, true)) {
-      page_ = (page_ + 1) % kPages;
+      page_ = (page_ + 1) % layout.pages;
       page_places_.clear();
     }
-    for (; unwritten_ > 0 && page_places_.size() < kPlacesInPage; --unwritten_) {
+    for (; unwritten_ > 0 && page_places_.size() < layout.places_in_page; --unwritten_) {
       page_places_.push_back(places[places.size() - unwritten_]);
     }
     if (page_ == 0 && !bytes.empty()) write(offset, std::exchange(bytes, {}));
@@ -157,11 +181,12 @@ void CursorFile::start_write() {
 
 void CursorFile::write(size_t offset, std::vector<std::byte> bytes) {
   disk_->write(file_, offset, std::move(bytes),
-               [this, alive = std::weak_ptr(alive_), state = wanted_](const std::optional<Error>& error) {
+               [this, alive = std::weak_ptr(alive_), state = wanted_,
+                restatements = restatements_](const std::optional<Error>& error) {
                  if (alive.expired() || phase_ == Phase::failed || (--unreported_ > 0 && !error)) return;
                  phase_ = error ? Phase::failed : Phase::idle;
                  if (!error) {
-                   saved_ = state;
+                   if (restatements == restatements_) saved_ = state;
                    start_write();
                  }
                  on_saved_(error);

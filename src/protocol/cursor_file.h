@@ -71,9 +71,11 @@ class CursorFile {
   bool is_writing() const { return phase_ == Phase::writing; }
   bool has_failed() const { return phase_ == Phase::failed; }
   /// States given while a write is under way are merged into one more write.
-  void save(const SavedState& state);
+  void save(const SavedState& state, const Tail& tail = {});
+  /// Behaves as if the file held this cursor and kind of digest, and no history. The next save makes that so.
+  void restate(const Cursor& cursor, DigestKind kind);
   /// Adds a place on the way to the next save's cursor to the history.
-  void remember(const Cursor& place);
+  void remember(const Place& place);
 
  private:
   /// After a failure nothing more is written, since the other copy is the only sound one.
@@ -91,9 +93,10 @@ class CursorFile {
   CommitHistory history_;
   size_t unwritten_ = 0;  // This many places at the history's end are in no page yet.
   size_t page_ = 0;
-  std::vector<Cursor> page_places_;
+  std::vector<Place> page_places_;
   uint64_t writes_ = 0;  // The number of copies that have been written.
   int unreported_ = 0;   // A save that passes the end of the ring takes two writes.
+  int restatements_ = 0;
   Phase phase_ = Phase::idle;
   std::shared_ptr<CursorFile*> alive_;  // A write may report after this object is gone.
 };

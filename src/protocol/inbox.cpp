@@ -19,7 +19,7 @@ constexpr Duration kFirstWait = std::chrono::milliseconds(100);
 
 Inbox::Inbox(Context& context, std::string name, const ReceiverOptions& options, uint64_t& ephemeral_epoch)
     : StreamEnd(context, std::move(name), options, "receiver"),
-      reassembly_(start_, options, digest_function()),
+      reassembly_(place_of(start_), options, digest_function()),
       committing_(reassembly_.handed_over()),
       committed_(committing_),
       prompt_commits_(options.prompt_commits),
@@ -92,7 +92,7 @@ std::optional<Message> Inbox::receive() {
   if (!reassembly_.has_message()) return std::nullopt;
   try {
     Message message = reassembly_.take();
-    uncommitted_.push_back(message.end);
+    uncommitted_.push_back(reassembly_.handed_over());
     context_.received += Bytes(message.payload.bytes.size());
     note_progress();
     receives_while_sending_ |= context_.blocked_sends.threads > 0;
@@ -119,18 +119,18 @@ void Inbox::commit(const Cursor& end) {
   if (count > uncommitted_.size() || uncommitted_[count - 1] != end) {
     refuse("only the end of a received message can be committed");
   }
+  committing_ = uncommitted_[count - 1];
   // A restarted sender may flush after any of the messages that it found waiting here.
   for (uint64_t i = 0; i < count; ++i) {
-    const Cursor place = uncommitted_.pop_front();
+    const Place place = uncommitted_.pop_front();
     if (place != end && place.messages < answer_.held.messages) file_.remember(place);
   }
   note_progress();
   commits_while_waiting_ |= blocked_threads_ > 0;
-  committing_ = end;
   save(committing_);
   if (durable_) return;
   const bool small = end.bytes - committed_.bytes < kSmallCommitBytes && !end.ended && !prompt_commits_;
-  committed_ = end;
+  committed_ = committing_;
   if (!end.ended) acknowledged_ = end;  // An ephemeral commit is final, since no later incarnation can resume.
   owe_status(small ? kMaxAckDelay : Duration{});
   notify();
@@ -139,7 +139,7 @@ void Inbox::commit(const Cursor& end) {
 void Inbox::on_saved() {
   const SavedState& saved = file_.saved();
   if (saved.cursor.messages > committed_.messages && saved.cursor.messages <= committing_.messages) {
-    committed_ = saved.cursor;
+    committed_ = place_of(saved.cursor);
   }
   if (saved.finished && acknowledged_.ended) mark_finished();
   answer_accepted_ ? owe_status({}) : answer();
@@ -169,7 +169,11 @@ void Inbox::on_offer(InboxTable& session, const Offer& offer) {
   // A digest that this end has saved keeps its kind. A cursor of the application's may hold a CRC that does not show.
   const bool is_unsettled = offer.digest_kind == DigestKind::crc64 && file_.wanted().cursor.bytes == 0 &&
                             reassembly_.whole().bytes == start_.bytes;
-  if (reassembly_.whole().bytes == 0 || is_unsettled) reassembly_.set_digest_kind(digest_kind_ = offer.digest_kind);
+  const Place& whole = reassembly_.whole();
+  if (whole.bytes == 0 || is_unsettled) set_digest_kind(offer.digest_kind);
+  const uint64_t tail_start =
+      offer.tail_start >= whole.bytes && whole.tail.length == 0 ? offer.tail_start : whole.tail_start();
+  reassembly_.set_digest(digest_function(tail_start));
   reassembly_.forget_incomplete();
   answer_ = {.binding = binding_,
              .seekable = seekable_,
@@ -178,7 +182,8 @@ void Inbox::on_offer(InboxTable& session, const Offer& offer) {
              .handed_over = reassembly_.handed_over().messages,
              .label = label_,
              .digest_kind = digest_kind_,
-             .age_at_offer = fence_.age()};
+             .age_at_offer = fence_.age(),
+             .tail_start = tail_start};
   answered_at_.reset();
   announced_ = {};
   save(committing_, file_.wanted().finished && committing_.ended);
@@ -273,7 +278,7 @@ std::string_view Inbox::doubt_about_name(const Offer& offer) const {
 Detached Inbox::detached(const Binding& binding, Detached::Cause cause) const {
   if (state_ == StreamState::finished && cause == Detached::Cause::closed) cause = Detached::Cause::finished;
   if (state_ == StreamState::failed && cause != Detached::Cause::foreign) cause = Detached::Cause::failed;
-  return {binding, cause, settled_epoch(), is_position_confirmed_ ? committed_ : Cursor{}};
+  return {binding, cause, settled_epoch(), is_position_confirmed_ ? committed_ : Place{}};
 }
 
 void Inbox::on_reset(const Reset& reset) {
@@ -300,7 +305,7 @@ void Inbox::answer() {
 
 void Inbox::send_keepalive() {
   session_->send(Status{.binding = binding_,
-                        .committed = is_position_confirmed_ ? committed_ : Cursor{},
+                        .committed = is_position_confirmed_ ? committed_ : Place{},
                         .waiting = WaitReport::of(waiting())});
 }
 

@@ -74,9 +74,9 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   void owe_status(Duration within);
 
   Reassembly reassembly_;
-  Ring<Cursor> uncommitted_;  // The ends of the messages handed over since the last commit.
-  Cursor committing_;
-  Cursor committed_;
+  Ring<Place> uncommitted_;  // The ends of the messages handed over since the last commit.
+  Place committing_;
+  Place committed_;
   Cursor acknowledged_;
   const bool prompt_commits_;
   uint64_t& ephemeral_epoch_;

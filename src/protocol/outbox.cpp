@@ -21,14 +21,16 @@ Outbox::Outbox(Context& context, OutboundFlow& flow, std::string name, const Sen
     : StreamEnd(context, std::move(name), options, "sender"),
       flow_(flow),
       urgent_(options.urgent),
-      queue_(start_, digest_function(), {saved(), file_.history(), !options.checks_source}),
+      queue_(place_of(start_), digest_function(), {place_of(saved()), file_.history(), !options.checks_source}),
       burst_(context.bursts, flow.burst_part()),
+      resumed_at_(queue_.base()),
       acknowledged_(acknowledged_at_opening()),
       replayed_(kMaxReplayedEnds),
       request_timer_(context.clock, [this] { on_request_due(); }),
       early_request_timer_(context.clock, [this] { send_request(); }),
       digest_timer_(context.clock, [this] { continue_digest(); }) {
   if (context.outboxes.contains(name_)) refuse("a sender of this name is already open");
+  if (has_another_receiver()) fence_.forget_holders_age();  // That one is no successor of this one.
   binding_ = flow.add(*this);
   try {
     context.outboxes.emplace(name_, this);
@@ -147,15 +149,15 @@ void Outbox::on_invitation(const Address& from, uint64_t identity) {
 void Outbox::seek(const Cursor& given) {
   throw_if_failed();
   if (!seek_request_) refuse("no seek has been requested");
-  Cursor place = given;
-  if (digest_kind_ == DigestKind::crc64) place.digest = context_.crc_bridge->crc_for(given.digest);
-  if (place != *seek_request_) return diverge(*seek_request_);
+  const Place place = *seek_request_;
+  const bool has_same_bytes = context_.crc_bridge->are_of_same_bytes(given.digest, place.digest);
+  if (!has_same_bytes || place != Cursor{given.messages, given.bytes, place.digest, given.ended}) return diverge(place);
   seek_request_.reset();
   queue_.reset(place);
-  queue_.known_prefix().extend_to(start_, place);
+  queue_.known_prefix().extend_to(resumed_at_, place);
   replayed_.clear();
   last_verified_commit_.reset();
-  acknowledged_ = std::min(acknowledged_, place, is_before);
+  acknowledged_ = std::min<Cursor>(acknowledged_, place, is_before);
   handed_over_ = 0;
   if (is_replaying()) align();  // The receiver may have moved again meanwhile.
   on_queue_changed();
@@ -170,7 +172,7 @@ void Outbox::rebind() {
   if (is_resting()) request_soon();
   binding_ = flow_.rebind(binding_);
   attachment_ = Attachment::offered;
-  verified_commit_ = reported_commit_ = {};
+  reported_commit_ = verified_commit_ = {};
   credit_ = {};
   offered_at_.reset();
   mutual_wait_ = Impasse::Kind::none;
@@ -200,11 +202,8 @@ void Outbox::on_frame(const Answer& answer) {
   on_heartbeat({});
   note_progress();
   watch_wait();
-  if (answer.digest_kind == DigestKind::crc64 && digest_kind_ != DigestKind::crc64 &&
-      file_.wanted().cursor.bytes == 0) {
-    digest_kind_ = DigestKind::crc64;
-    queue_.switch_to_crc();
-  }
+  adopt_digest();
+  if (state_ == StreamState::failed) return;
   const KnownPeer before =
       std::exchange(known_peer_, {answer.credentials.identity, answer.label, flow_.peer_name(), address_checksum()});
   take_position(before.identity == known_peer_.identity);
@@ -271,7 +270,7 @@ void Outbox::follow_credit(const Credit& credit) {
 void Outbox::on_frame(const Detached& detached) {
   using Cause = Detached::Cause;
   if (is_over()) return on_detached_when_over(detached);
-  if (!durable_ && has_answer() && detached.committed) follow_commit(*detached.committed);
+  if (!durable_ && has_answer() && detached.committed) follow_commit({*detached.committed});
   if (detached.committed) doubt_saved_end(*detached.committed);
   // The receiver has closed after committing everything, or another one has its address by now.
   if (has_delivered_end() && (!durable_ || detached.cause == Cause::finished || detached.cause == Cause::stranger)) {

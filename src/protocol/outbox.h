@@ -104,15 +104,16 @@ class Outbox final : public SendStream, public StreamEnd {
 
   // outbox_position.cpp compares the receiver's position with the sender's, and acknowledges.
   Cursor acknowledged_at_opening() const;
+  void adopt_digest();
   void take_position(bool is_same_receiver);
   void doubt_saved_end(const Cursor& committed);
   void align();
-  void request_seek(const Cursor& place);
+  void request_seek(const Place& place);
   void reconcile();
   bool verify_position();
   void save_verified_commit();
-  void check_replay(const Cursor& commit);
-  void follow_commit(const Cursor& committed);
+  void check_replay(const Place& commit);
+  void follow_commit(const Place& committed);
   void follow_acknowledgement();
   void follow_hand_over(uint64_t messages);
   void diverge(const Cursor& place);
@@ -139,7 +140,8 @@ class Outbox final : public SendStream, public StreamEnd {
   const bool urgent_;
   SendQueue queue_;
   BurstAccount burst_;
-  std::optional<Cursor> seek_request_;
+  Place resumed_at_;  // This is `start_`, unless that has another kind of digest than the receiver's.
+  std::optional<Place> seek_request_;
   std::optional<Cursor> last_verified_commit_;  // This keeps `verified_commit_` across changes of binding.
   Cursor acknowledged_;                         // This covers a queued message only if that very message was committed.
   CommitHistory replayed_;                      // The ends of messages that were let go before they could be verified.
@@ -155,7 +157,7 @@ class Outbox final : public SendStream, public StreamEnd {
   Attachment attachment_ = Attachment::offered;
   Answer answer_;                  // This is valid once answered. Its `committed` follows each Status.
   Cursor acknowledged_at_attach_;  // What had been acknowledged when the Answer arrived.
-  Cursor verified_commit_;         // The receiver's latest commit that is known to match this sender's bytes.
+  Place verified_commit_;          // The receiver's latest commit that is known to match this sender's bytes.
   Cursor reported_commit_;         // The latest verified commit that is saved here. Progress frames carry it.
   Credit credit_;
   std::optional<Time> offered_at_;

@@ -21,8 +21,36 @@ bool falls_short_of(const Cursor& a, const Cursor& b) { return is_before(a, b) &
 Cursor Outbox::acknowledged_at_opening() const {
   if (is_in_doubt_ || has_another_receiver()) return {};
   if (!is_before(start_, saved())) return saved();
-  const std::optional<Cursor> remembered = file_.history().last_within(start_.messages);
-  return remembered.value_or(start_) == start_ ? start_ : Cursor{};
+  return file_.history().has(start_) || !file_.history().last_within(start_.messages) ? start_ : Cursor{};
+}
+
+// A receiver with another kind of digest got its bytes before this end's state began, or has converted its cursor. The
+// saved places cannot be compared with it, so this end goes on as if its state were lost.
+void Outbox::adopt_digest() {
+  const DigestKind kind = answer_.digest_kind;
+  const bool lacks_data = answer_.committed.bytes < file_.wanted().cursor.bytes && !(seekable_ && answer_.seekable);
+  if (kind != digest_kind_ && !lacks_data) {
+    const auto is_own = [&](const Cursor& place) { return place.bytes > 0 && file_.history().has(place); };
+    const auto is_of_other_kind = [&](const Cursor& place) {
+      return is_own(place) || (place.bytes > 0 && (place.digest >= kFingerprintLimit) != (kind == DigestKind::crc64));
+    };
+    if (!seekable_ && is_own(queue_.base())) {
+      return fail(ErrorCode::diverged,
+                  "the receiver's digest is of another kind, since one end began under an earlier release. To compare "
+                  "them, open the sender at the stream's start, or as seekable");
+    }
+    if (seekable_ && (seek_request_ || is_of_other_kind(queue_.base()))) queue_.reset({});
+    if (is_of_other_kind(resumed_at_)) resumed_at_ = {};
+    file_.restate({}, kind);
+    set_digest_kind(kind);
+    queue_.known_prefix().forget();
+    replayed_.clear();
+    seek_request_.reset();
+    last_verified_commit_.reset();
+    acknowledged_ = {};
+    notify();
+  }
+  queue_.set_digest(digest_function(answer_.tail_start));
 }
 
 // Acts on a new Answer.
@@ -35,11 +63,11 @@ void Outbox::take_position(bool is_same_receiver) {
   } else if (has_lost_data || acknowledged_at_attach_.ended || !is_same_receiver) {
     is_in_doubt_ = acknowledged_at_attach_ != Cursor{};
   }
-  save(acknowledged_at_attach_);
+  save(place_of(acknowledged_at_attach_));
   if (has_lost_data) {
     attachment_ = Attachment::behind;
     last_verified_commit_.reset();
-    const bool is_own = file_.history().last_within(committed.messages) == committed;
+    const bool is_own = file_.history().has(committed);
     acknowledged_ = is_own ? std::min(acknowledged_, committed, is_before) : Cursor{};
     notify();
   }
@@ -50,14 +78,14 @@ void Outbox::take_position(bool is_same_receiver) {
 void Outbox::doubt_saved_end(const Cursor& committed) {
   if (!durable_ || !saved().ended || stands_at(committed, saved()) || is_in_doubt_) return;
   is_in_doubt_ = true;
-  save(file_.wanted().cursor);
+  save(place_of(file_.wanted().cursor));
 }
 
 // Moves the queue to the receiver's position, or asks the application to seek there.
 void Outbox::align() {
   assert(has_answer());
   attachment_ = Attachment::answered;
-  const Cursor place = answer_.held;
+  const Place place = answer_.held;
   const bool can_repair = seekable_ && answer_.seekable;
   if (!can_repair && is_before(answer_.committed, acknowledged_at_attach_)) {
     return fail(ErrorCode::history_lost,
@@ -69,7 +97,7 @@ void Outbox::align() {
     return fail(ErrorCode::history_lost, fmt::format("the receiver stands at byte {}, but the sender resumes at {}",
                                                      place.bytes, std::max(start_.bytes, queue_.base().bytes)));
   }
-  queue_.known_prefix().extend_to(acknowledged_at_attach_, queue_.base());
+  queue_.known_prefix().extend_to(place_of(acknowledged_at_attach_), queue_.base());
   if (seek_request_) return;
   const bool is_queued = place.messages >= queue_.base().messages && place.messages <= queue_.end().messages &&
                          queue_.before(place.messages).bytes == place.bytes &&
@@ -81,7 +109,7 @@ void Outbox::align() {
   flow_.on_data_ready(*this);
 }
 
-void Outbox::request_seek(const Cursor& place) {
+void Outbox::request_seek(const Place& place) {
   show_digest(place);
   seek_request_ = place;
   queue_.reset(queue_.base());
@@ -92,12 +120,12 @@ void Outbox::request_seek(const Cursor& place) {
 void Outbox::reconcile() {
   assert(has_answer());
   if (!is_verified() && !verify_position()) return;
-  const Cursor committed = answer_.committed;
+  const Place committed = answer_.committed;
   // A commit within the verified bytes is valid even if the queue splits them into other messages. An ephemeral stream
   // is never replayed, so all its commits are valid.
   bool checked = is_verified() && (committed.messages <= answer_.held.messages || !durable_);
   if (!checked && committed.messages >= queue_.base().messages && committed.messages <= queue_.digested()) {
-    if (queue_.before(committed.messages) != committed) return diverge(committed);
+    if (!queue_.before(committed.messages).matches(committed)) return diverge(committed);
     checked = true;
   }
   if (queue_.contradicts_known_prefix()) return;
@@ -118,10 +146,10 @@ void Outbox::reconcile() {
 
 // Verifies the receiver's position if the queue reaches it. Returns false if the stream has diverged.
 bool Outbox::verify_position() {
-  const Cursor place = answer_.held;
+  const Place place = answer_.held;
   const bool is_reached = queue_.digested() >= place.messages;
   if (!is_reached && (!queue_.end().ended || queue_.is_digesting())) return true;
-  if (is_reached && queue_.before(place.messages) == place) {
+  if (is_reached && queue_.before(place.messages).matches(place)) {
     attachment_ = Attachment::verified;
     return true;
   }
@@ -130,15 +158,15 @@ bool Outbox::verify_position() {
 }
 
 void Outbox::save_verified_commit() {
-  const Cursor before = file_.wanted().cursor;
+  const Place before = place_of(file_.wanted().cursor);
   if (falls_short_of(verified_commit_, before)) return;
   is_in_doubt_ = false;
   if (!falls_short_of(verified_commit_, queue_.known_prefix().end())) has_asked_for_proof_ = false;
   // Each message can then be checked as soon as it is queued again.
-  const auto remember = [&](const Cursor& place) {
+  const auto remember = [&](const Place& place) {
     if (is_before(before, place) && is_before(place, verified_commit_)) file_.remember(place);
   };
-  const Ring<Cursor>& replayed = replayed_.places();
+  const Ring<Place>& replayed = replayed_.places();
   for (size_t index = replayed_.first_beyond(before.bytes); index < replayed.size(); ++index) remember(replayed[index]);
   const uint64_t end = durable_ ? std::min(verified_commit_.messages, queue_.digested()) : 0;
   for (uint64_t message = queue_.base().messages + 1; message < end; ++message) remember(queue_.before(message));
@@ -146,20 +174,20 @@ void Outbox::save_verified_commit() {
 }
 
 // Verifies an old commit within the queued messages, while the receiver is further ahead than the queue.
-void Outbox::check_replay(const Cursor& commit) {
-  const std::optional<Cursor> own =
+void Outbox::check_replay(const Place& commit) {
+  const std::optional<Place> own =
       commit.messages == queue_.base().messages ? queue_.base() : replayed_.last_within(commit.messages);
   if (!own || own->messages != commit.messages || own->bytes != commit.bytes || queue_.contradicts_known_prefix())
     return;
   if (commit.messages <= verified_commit_.messages) return;
-  if (commit != *own) return diverge(commit);
+  if (!commit.matches(*own)) return diverge(commit);
   verified_commit_ = commit;
-  last_verified_commit_ = std::max(last_verified_commit_.value_or(commit), commit, is_before);
+  last_verified_commit_ = std::max<Cursor>(last_verified_commit_.value_or(commit), commit, is_before);
   save_verified_commit();
   on_saved();
 }
 
-void Outbox::follow_commit(const Cursor& committed) {
+void Outbox::follow_commit(const Place& committed) {
   assert(has_answer());
   if (committed.messages <= answer_.committed.messages) return;
   if (is_replaying() && obstacle() == Waiting::For::nothing) {
@@ -216,10 +244,10 @@ bool Outbox::needs_no_peer() const {
 
 void Outbox::finish_alone() {
   if (!has_delivered_end()) {
-    queue_.reset(saved());
+    queue_.reset(place_of(saved()));
     acknowledged_ = saved();
     known_peer_.receiver_name = flow_.peer_name();
-    save(saved());
+    save(queue_.base());
     context_.events.record(LogLevel::warning, EventKind::stream, peer(), [this] {
       return fmt::format("stream \"{}\" was delivered in an earlier run, but no receiver has confirmed it now", name_);
     });

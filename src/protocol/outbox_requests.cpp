@@ -128,20 +128,20 @@ void Outbox::prove_source_if_idle() {
 }
 
 Offer Outbox::offer() const {
-  return {
-      .binding = binding_,
-      .name = name_,
-      .durable = durable_,
-      .credentials = fence_.present(),
-      .label = label_,
-      .receiver_name = durable_ ? flow_.peer_name() : 0,
-      .knows_receiver = durable_ && knows_receiver(),
-      .receiver_label = known_peer_.label,
-      .has_delivered_end = has_delivered_end(),
-      .acknowledged_bytes = file_.wanted().cursor.bytes,
-      .digest_kind = digest_kind_,
-      .name_is_unconfirmed = !flow_.destination().is_confirmed(),
-      .same_address = known_peer_.address != 0 && known_peer_.address == address_checksum() ? peer() : std::nullopt};
+  return {.binding = binding_,
+          .name = name_,
+          .durable = durable_,
+          .credentials = fence_.present(),
+          .label = label_,
+          .receiver_name = durable_ ? flow_.peer_name() : 0,
+          .knows_receiver = durable_ && knows_receiver(),
+          .receiver_label = known_peer_.label,
+          .has_delivered_end = has_delivered_end(),
+          .acknowledged_bytes = file_.wanted().cursor.bytes,
+          .digest_kind = digest_kind_,
+          .name_is_unconfirmed = !flow_.destination().is_confirmed(),
+          .same_address = known_peer_.address != 0 && known_peer_.address == address_checksum() ? peer() : std::nullopt,
+          .tail_start = digest_kind_ == DigestKind::crc64 ? place_of(saved()).tail_start() : 0};
 }
 
 Progress Outbox::progress() const {

@@ -11,15 +11,15 @@ namespace taketurns {
 /// Puts a stream's fragments together into messages, in posted buffers or its own.
 class Reassembly {
  public:
-  Reassembly(const Cursor& start, const ReceiverOptions& options, Digest function)
+  Reassembly(const Place& start, const ReceiverOptions& options, Digest function)
       : handed_over_(start), window_(options.window), max_message_(options.max_message), function_(function) {
     forget_unreceived();
   }
 
-  const Cursor& handed_over() const { return handed_over_; }
+  const Place& handed_over() const { return handed_over_; }
   /// The end of the messages that are here whole.
-  const Cursor& whole() const { return whole_; }
-  void set_digest_kind(DigestKind kind) { function_.kind = kind; }
+  const Place& whole() const { return whole_; }
+  void set_digest(const Digest& function) { function_ = function; }
   Bytes window() const { return window_; }
   Credit credit() const;
   Bytes arrived() const;
@@ -70,7 +70,7 @@ class Reassembly {
     bool was_withdrawn = false;  // It stays in `storage` until it is taken, or each deadline would copy it twice.
     std::shared_ptr<std::byte[]> next_storage;  // The place that it is being withdrawn to.
     uint64_t copied = 0;                        // So much of the prefix is in its next place already.
-    Cursor end;                                 // This is set once the message and all earlier ones are complete.
+    Place end;                                  // This is set once the message and all earlier ones are complete.
   };
 
   void start(Partial& partial, size_t index, const DataHeader& header);
@@ -86,10 +86,10 @@ class Reassembly {
   Ring<std::span<std::byte>> posted_;
   size_t posted_in_a_row_ = 0;   // Bytes posted since a message was last taken.
   bool outgrows_cache_ = false;  // So much was posted at once that the application cannot read it from the cache.
-  Cursor handed_over_;
-  Cursor whole_;           // The end of the consecutive messages that are complete.
+  Place handed_over_;
+  Place whole_;            // The end of the consecutive messages that are complete.
   uint64_t digested_ = 0;  // How many bytes of the message after `whole_` have been digested.
-  uint64_t digest_ = 0;    // The digest up to that byte.
+  Place running_;          // This has the digest up to that byte.
   Bytes window_;
   Bytes max_message_;
   // The sender keeps its credit for buffers that were withdrawn, so it may still send messages that would have fitted.

@@ -19,26 +19,28 @@ void SendQueue::push(Payload payload, bool is_end) {
   const Cursor start = end();
   const auto length = static_cast<uint32_t>(payload.bytes.size());
   const uint32_t unreceived = start.messages < next_.message ? 0 : length;
-  messages_.push_back({std::move(payload), {start.messages + 1, start.bytes + length, 0, is_end}, unreceived});
+  messages_.push_back({std::move(payload), {{start.messages + 1, start.bytes + length, 0, is_end}}, unreceived});
   unreceived_ += Bytes(unreceived);
   if (start.messages < next_.message || known_.must_check(start.bytes)) start_digest_until({start.messages + 1});
 }
 
-void SendQueue::reset(const Cursor& start) {
+void SendQueue::reset(const Place& start) {
   pins_.revoke_all();
   messages_.clear();
   lost_.clear();
   losses_in_a_row_ = arrived_ = 0;
   base_ = start;
   next_ = digested_ = digest_due_ = {start.messages};
-  digest_ = start.digest;
+  running_ = start;
   unreceived_ = {};
   known_.start_at(start);
 }
 
-void SendQueue::switch_to_crc() {
-  function_.kind = DigestKind::crc64;
-  digest_ = base_.digest;
+void SendQueue::set_digest(const Digest& function) {
+  const Digest before = std::exchange(function_, function);
+  const bool moves_tails = function.tail_start != before.tail_start && function.tail_start >= base_.bytes;
+  if (function.kind == before.kind && !moves_tails) return;
+  running_ = base_;
   for (size_t i = 0; i < messages_.size(); ++i) messages_[i].end.digest = 0;
   start_digest_until(std::exchange(digested_, {base_.messages}));
 }
@@ -160,14 +162,14 @@ void SendQueue::digest_until(Position position) {
     const ByteSpan bytes = queued.payload.bytes;
     const size_t stop = digested_.message == position.message ? position.offset : bytes.size();
     if (function_) {
-      const uint64_t offset = before(digested_.message).bytes + digested_.offset;
-      digest_ = known_.digest(function_, digest_, bytes.first(stop).subspan(digested_.offset), offset);
+      known_.digest(function_, running_, bytes.first(stop).subspan(digested_.offset));
       if (queued.end.ended) known_.on_end(queued.end.bytes);
     }
     if (digested_.message == position.message) {
       digested_ = position;
     } else {
-      queued.end.digest = digest_;
+      queued.end.digest = running_.digest;
+      queued.end.tail = running_.tail;
       digested_ = {digested_.message + 1};
     }
   }

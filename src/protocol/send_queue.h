@@ -12,19 +12,19 @@ namespace taketurns {
 /// Holds a sender's messages until the receiver commits them. It chooses what to send next, and keeps their digest.
 class SendQueue {
  public:
-  SendQueue(const Cursor& start, Digest function, const KnownPrefix& known = {}) : function_(function), known_(known) {
+  SendQueue(const Place& start, Digest function, const KnownPrefix& known = {}) : function_(function), known_(known) {
     reset(start);
   }
 
   /// These are the cursors before the first message held and after the last. The digest of end() may still be zero.
-  const Cursor& base() const { return base_; }
-  Cursor end() const { return messages_.empty() ? base_ : messages_.back().end; }
+  const Place& base() const { return base_; }
+  Place end() const { return messages_.empty() ? base_ : messages_.back().end; }
   /// The number of messages whose end has its digest.
   uint64_t digested() const { return digested_.message; }
   /// Whether bytes that must be digested ahead of sending still wait for digest_some(). Nothing new is sent meanwhile.
   bool is_digesting() const { return digested_ < digest_due_; }
   /// The cursor before `message`, which must lie from base() to end().
-  const Cursor& before(uint64_t message) const { return message == base_.messages ? base_ : at(message - 1).end; }
+  const Place& before(uint64_t message) const { return message == base_.messages ? base_ : at(message - 1).end; }
   /// Payload that the receiving host does not yet have.
   Bytes unreceived() const { return unreceived_; }
   /// Recounts unreceived() from the messages, to check the running total.
@@ -43,9 +43,9 @@ class SendQueue {
   const KnownPrefix& known_prefix() const { return known_; }
 
   void push(Payload payload, bool is_end);
-  void reset(const Cursor& start);
-  /// Makes every digest a CRC. Nothing may have been sent.
-  void switch_to_crc();
+  void reset(const Place& start);
+  /// Digests the queue again if this differs from its function so far. Call send_from() or reset() next.
+  void set_digest(const Digest& function);
   /// Sends from `message` on, which may not have been queued yet. Earlier ones are only digested.
   void send_from(uint64_t message);
   void release_before(uint64_t message);
@@ -87,7 +87,7 @@ class SendQueue {
 
   struct Queued {
     Payload payload;
-    Cursor end;
+    Place end;
     uint32_t unreceived = 0;
   };
   struct Position {
@@ -106,7 +106,7 @@ class SendQueue {
 
   Digest function_;
   KnownPrefix known_;
-  Cursor base_;
+  Place base_;
   Ring<Queued> messages_;
   Ring<Fragment> lost_;
   uint64_t losses_in_a_row_ = 0;
@@ -115,7 +115,7 @@ class SendQueue {
   Position next_;
   Position digested_;
   Position digest_due_;
-  uint64_t digest_ = 0;
+  Place running_;  // This has the bytes and the digest at `digested_`.
   Bytes unreceived_;
   Bytes received_;
   Pins pins_;  // This is destroyed first, so that it waits for tasks before the messages are freed.

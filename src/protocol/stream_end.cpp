@@ -38,8 +38,16 @@ Cursor resume_position(const std::string& name, const std::optional<Cursor>& giv
                           name));
 }
 
+// An application that has all the bytes can give the saved place with their fingerprint, and so be rid of the CRC.
+bool is_converted(const Cursor& start, const SavedState& saved) {
+  const Cursor& old = saved.cursor;
+  return saved.digest_kind == DigestKind::crc64 && start.digest < kFingerprintLimit && start != old &&
+         old == Cursor{start.messages, start.bytes, old.digest, start.ended};
+}
+
 DigestKind digest_kind_at(const Cursor& start, const SavedState& saved) {
   if (start.digest >= kFingerprintLimit) return DigestKind::crc64;
+  if (is_converted(start, saved)) return DigestKind::fingerprint;
   // A stream without bytes has no digest to keep.
   return saved.cursor.bytes > 0 ? saved.digest_kind : DigestKind::fingerprint;
 }
@@ -100,12 +108,19 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
   if (holder_.incarnation != 0) {
     fence_.recall_holder(holder_.incarnation, context.disk.calendar_time() - std::chrono::milliseconds(holder_.opened));
   }
+  if (is_converted(start_, file_.saved())) file_.restate(start_, digest_kind_);
   show_digest(start_);
   watchdog_.set_now();
 }
 
 void StreamEnd::show_digest(const Cursor& place) {
   if (digest_kind_ == DigestKind::crc64) shown_digests_[place == start_] = context_.crc_bridge->show(place.digest);
+}
+
+void StreamEnd::set_digest_kind(DigestKind kind) {
+  if (std::exchange(digest_kind_, kind) == kind) return;
+  shown_digests_ = {};
+  show_digest(start_);
 }
 
 StreamEnd::~StreamEnd() {
@@ -246,7 +261,7 @@ void StreamEnd::fail_with_endpoint(const Error& cause) noexcept {
 
 Fence::Verdict StreamEnd::admit_peer(const Credentials& peer, uint64_t floor) {
   if (!peer.was_frozen && fence_.is_superseded(peer)) {
-    if (silence() < timeout_ / 2) return Fence::Verdict::peer_is_stale;
+    if (silence() < (timeout_ < kForever ? timeout_ / 2 : kLongestWaitAlone)) return Fence::Verdict::peer_is_stale;
     fence_.forget_holders_age();
   }
   return fence_.admit(peer, floor);
@@ -270,11 +285,12 @@ void StreamEnd::refuse(std::string_view cause) const {
   throw Error(ErrorCode::invalid_argument, fmt::format("stream \"{}\": {}", name_, cause));
 }
 
-void StreamEnd::save(const Cursor& cursor, bool finished) {
+void StreamEnd::save(const Place& place, bool finished) {
   const bool was_writing = file_.is_writing();
   const Credentials& own = fence_.credentials();
-  file_.save({cursor, own.highest_epoch, own.peer_epoch, finished, own.identity, known_peer_, digest_kind_,
-              is_in_doubt_, holder_, first_address_});
+  file_.save({place, own.highest_epoch, own.peer_epoch, finished, own.identity, known_peer_, digest_kind_, is_in_doubt_,
+              holder_, first_address_},
+             place.tail);
   if (was_writing || !file_.is_writing()) return;
   write_began_ = context_.clock.awake();
   watch_wait();

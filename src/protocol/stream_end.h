@@ -64,7 +64,11 @@ class StreamEnd : private SessionWatch::Member {
   Duration own_disk_wait() const;
   bool is_over() const { return state_ == StreamState::finished || state_ == StreamState::failed; }
   Duration silence() const { return context_.clock.awake() - last_vouched_for(); }
-  Digest digest_function() const { return {durable_ ? &context_.platform.crypto : nullptr, digest_kind_}; }
+  Digest digest_function(uint64_t tail_start = 0) const {
+    return {durable_ ? &context_.platform.crypto : nullptr, digest_kind_, context_.crc_bridge.get(),
+            digest_kind_ == DigestKind::crc64 ? tail_start : 0};
+  }
+  Place place_of(const Cursor& cursor) const { return file_.history().place_of(cursor); }
   /// Whether a failed stream's peer should still be told once the stream is closed.
   bool has_lasting_failure() const { return reason_for_peer_ && error_->code() != ErrorCode::peer_silent; }
   /// The Reset that the peer should get, if it should get one.
@@ -72,6 +76,7 @@ class StreamEnd : private SessionWatch::Member {
 
   /// The application may compare this cursor with a digest of its own. See CrcBridge.
   void show_digest(const Cursor& place);
+  void set_digest_kind(DigestKind kind);
   void notify();
   /// Restarts the timing of a wait for the application or for credit.
   void note_progress() { last_progress_ = context_.clock.awake(); }
@@ -106,7 +111,7 @@ class StreamEnd : private SessionWatch::Member {
   void throw_if_failed() const;
   [[noreturn]] void refuse(std::string_view cause) const;
   /// Saves the cursor together with the fence's epochs, and the rest of a SavedState.
-  void save(const Cursor& cursor, bool finished = false);
+  void save(const Place& place, bool finished = false);
 
   Context& context_;
   const std::string name_;

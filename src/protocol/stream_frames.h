@@ -3,6 +3,7 @@
 
 #include "protocol/codec.h"
 #include "protocol/packet.h"
+#include "protocol/place.h"
 
 namespace taketurns {
 
@@ -54,11 +55,12 @@ struct Offer {
   DigestKind digest_kind = DigestKind::fingerprint;
   bool name_is_unconfirmed = false;     // The name server has not answered since this endpoint took the address.
   std::optional<Address> same_address;  // The name leads here, as it did when the credentials' peer was reached.
+  uint64_t tail_start = 0;              // Where the tails of the sender's saved places start.
 
   static void fields(auto& self, auto& codec) {
     codec(self.binding, self.name, self.durable, self.credentials, self.label, self.receiver_name, self.knows_receiver,
           self.receiver_label, self.has_delivered_end, self.acknowledged_bytes, self.digest_kind,
-          self.name_is_unconfirmed, self.same_address);
+          self.name_is_unconfirmed, self.same_address, self.tail_start);
   }
 };
 
@@ -69,16 +71,17 @@ struct Answer {
   Binding binding;
   Credentials credentials;
   bool seekable = false;
-  Cursor committed;
-  Cursor held;  // The application may yet commit up to here, so the sender goes on from here.
+  Place committed;
+  Place held;  // The application may yet commit up to here, so the sender goes on from here.
   uint64_t handed_over = 0;
   uint64_t label = 0;
   DigestKind digest_kind = DigestKind::fingerprint;
   Duration age_at_offer{};
+  uint64_t tail_start = 0;  // Where the tails of the receiver's later places will start.
 
   static void fields(auto& self, auto& codec) {
     codec(self.binding, self.credentials, self.seekable, self.committed, self.held, self.handed_over, self.label,
-          self.digest_kind, self.age_at_offer);
+          self.digest_kind, self.age_at_offer, self.tail_start);
   }
 };
 
@@ -166,13 +169,13 @@ struct Status {
   static constexpr int kType = 19;
 
   Binding binding;
-  Cursor committed;
+  Place committed;
   Credit credit;
   bool finished = false;
   WaitReport waiting;
-  std::optional<Cursor> replayed;  // The last commit within Progress::replayed that is remembered.
-  Duration silence{};              // The time since anything came from the sender.
-  bool wants_more = false;         // The application waits for a message, and will not commit before it has one.
+  std::optional<Place> replayed;  // The last commit within Progress::replayed that is remembered.
+  Duration silence{};             // The time since anything came from the sender.
+  bool wants_more = false;        // The application waits for a message, and will not commit before it has one.
   WaitToken blocked_send;
   Duration rest{};  // What is left of the rest that the receiver has granted.
 

@@ -22,7 +22,8 @@ class FileReceiver {
       open_stream(Cursor{});
     }
     stored_ = stream_->committed();
-    writer_.run([this, place = stored_, kind = digest_kind()] { output_.resume_at(place, kind); }, [this] { begin(); });
+    writer_.run([this, place = stored_, kind = digest_kind()] { output_.resume_at(place, kind); },
+                [this] { stored_.bytes > 0 && digest_kind() == DigestKind::crc64 ? replace_crc() : begin(); });
   }
 
   Outcome run(const DiskWatchdog& watchdog) {
@@ -45,6 +46,16 @@ class FileReceiver {
     options.window = Bytes(0);
     stream_.reset();
     stream_ = end_.transport().open_receiver(kStreamName, std::move(options));
+  }
+
+  /// An earlier release's cursor gets the output's fingerprint, so that checksums in the file cannot hide a change.
+  void replace_crc() {
+    const auto place = std::make_shared<Cursor>(stored_);
+    writer_.run([this, place] { place->digest = output_.fingerprint(place->bytes); },
+                [this, place] {
+                  if (live()) open_stream(stored_ = *place);
+                  begin();
+                });
   }
 
   /// The output has proved to hold what the stream's cursor says.

@@ -26,8 +26,9 @@ class FileSender {
     } else {
       receivers_.clear();
     }
-    reader_.run([this, saved, kind = stream_->peer_details().digest_kind] { source_.confirm(saved, kind); },
-                [this, start] { continue_from(start); });
+    const DigestKind kind = stream_->peer_details().digest_kind;
+    reader_.run([this, saved, kind] { source_.confirm(saved, kind); },
+                [this, start, kind] { continue_from(start, kind); });
   }
 
   Outcome run(const DiskWatchdog& watchdog) {
@@ -54,12 +55,12 @@ class FileSender {
   }
 
   /// Nothing is sent until the source has proved to hold what was delivered, so two versions are never spliced.
-  void continue_from(const Cursor& place) {
+  void continue_from(const Cursor& place, DigestKind kind) {
     phase_ = Phase::verifying;
     ++attempt_;
     const bool sought = stream_->seek_request() == place;
     if (sought && place.bytes <= stream_->queued().bytes) unproven_place_ = place.bytes;
-    reader_.run([this, place, kind = stream_->peer_details().digest_kind] { source_.confirm(place, kind); },
+    reader_.run([this, place, kind] { source_.confirm(place, kind); },
                 [this, place] {
                   phase_ = place.ended ? Phase::end_queued : Phase::reading;
                   if (stream_->seek_request() == place) stream_->seek(place);
@@ -75,7 +76,7 @@ class FileSender {
     const bool is_heard = stream_->peer_details().peer_heard;
     if (is_heard && !std::exchange(is_unlisted_, true)) lister_.run([this] { receivers_.remove(options_.to); }, [] {});
     if (phase_ == Phase::verifying) return;
-    if (stream_->seek_request()) return continue_from(*stream_->seek_request());
+    if (stream_->seek_request()) return continue_from(*stream_->seek_request(), stream_->peer_details().digest_kind);
     if (state == StreamState::failed || state == StreamState::finished) return end(stream_->status().error, is_heard);
     end_.report(*stream_, acknowledged(), source_.size());
     if (state != StreamState::opening) read_ahead();

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <utility>
-
 namespace taketurns::transfer {
 
 SourceFile::SourceFile(const std::filesystem::path& path) : file_(File::open_to_read(path)), opened_as_(file_.stamp()) {
@@ -20,24 +18,25 @@ void SourceFile::confirm(const Cursor& place, DigestKind kind) {
   if (size() < place.bytes || (place.ended && size() != place.bytes)) {
     throw refuse(fmt::format("it has {} bytes, and {} were delivered", size(), place.bytes));
   }
-  if (std::exchange(digest_kind_, kind) != kind || place.bytes < place_.bytes) place_ = {};
-  const uint64_t digest = file_.digest_range(kind, place_.digest, place_.bytes, place.bytes);
+  if (place.bytes < place_.bytes) place_ = {};
+  place_.digest = file_.digest_range(DigestKind::fingerprint, place_.digest, place_.bytes, place.bytes);
+  place_.bytes = place.bytes;
+  const uint64_t digest = kind == DigestKind::fingerprint ? place_.digest : file_.digest_range(kind, 0, 0, place.bytes);
   require_unchanged();
   if (digest != place.digest) throw refuse(fmt::format("its first {} bytes differ from those delivered", place.bytes));
-  place_ = place;
 }
 
 void SourceFile::read(std::span<std::byte> bytes) {
   file_.read(place_.bytes, bytes);
   require_unchanged();
   place_.bytes += bytes.size();
-  place_.digest = extend_digest(digest_kind_, place_.digest, bytes);
+  place_.digest = extend_digest(DigestKind::fingerprint, place_.digest, bytes);
 }
 
 // No stamp shows every write, so the file is read again. If that gives the same digest, it held these bytes meanwhile.
 void SourceFile::confirm_end() const {
   const auto compare = [&] {
-    if (file_.digest_range(digest_kind_, 0, 0, size()) != place_.digest) fail_as_changed();
+    if (file_.digest_range(DigestKind::fingerprint, 0, 0, size()) != place_.digest) fail_as_changed();
   };
   if (!file_.read_at_rest(compare)) fail_as_changed();
   require_unchanged();

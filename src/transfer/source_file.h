@@ -26,8 +26,7 @@ class SourceFile {
 
   File file_;
   File::Stamp opened_as_;
-  DigestKind digest_kind_ = DigestKind::fingerprint;
-  Cursor place_;
+  Cursor place_;  // Its digest is a fingerprint, whatever the stream's is.
 };
 
 }  // namespace taketurns::transfer

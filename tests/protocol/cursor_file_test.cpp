@@ -90,7 +90,7 @@ TEST_F(CursorFileTest, KeepsTheLatestCommitsInBoundedSpace) {
     constexpr uint64_t kCount = 73 * 300;
     for (uint64_t messages = 1; messages <= kCount; ++messages) {
       if (messages % batch != 0) {
-        file.remember(state_at(messages).cursor);
+        file.remember({state_at(messages).cursor});
       } else {
         file.save(state_at(messages));
         queue.run_until(queue.now() + std::chrono::seconds(1));

@@ -2,26 +2,11 @@
 #include <gtest/gtest-spi.h>
 
 #include "protocol/delivered_stream.h"
-#include "protocol/digest.h"
 
 namespace taketurns {
 namespace {
 
 class OpenBug : public DeliveredStream {};
-
-TEST_F(OpenBug, StreamFromStateFormat1IsBlindToARecordsOwnCrc) {
-  const auto record = [](uint64_t seed) {
-    std::vector<std::byte> bytes = random_bytes(56, seed);
-    const uint64_t crc = extend_crc(0, bytes);
-    std::ranges::copy(std::as_bytes(std::span(&crc, 1)), std::back_inserter(bytes));
-    return bytes;
-  };
-  b.open_sink({.durable = true, .resume_from = Cursor{1, 64, extend_crc(0, record(1))}});
-  sender = &a.open_sender(b, kDurable);
-  sender->send(Payload::copy_of(record(2)));
-  bed.run_for(100ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_of(*sender), ErrorCode::diverged), "");
-}
 
 TEST_F(OpenBug, ReceiverFailsIfItsSenderExitsDuringACutAtTheEnd) {
   ReceiveStream& receiver = b.open_receiver({kDurable});

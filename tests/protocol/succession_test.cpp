@@ -167,6 +167,18 @@ TEST_F(Succession, StandbyThatIsOlderTakesOverOnlyOnceTheHolderHasLongBeenSilent
   EXPECT_NEAR(to_seconds(bed.run_until([&] { return sender->seek_request().has_value(); }, 30s)), 15, 0.5);
 }
 
+TEST_F(Succession, OlderReceiverUnderAnotherNameIsServedAtOnce) {
+  other.open_sink(kDurable);
+  bed.run_for(1s);
+  b.open_sink(kDurable);
+  a.open_sender(b, kDurable);
+  bed.run_for(100ms);
+  a.restart();
+  sender = &a.open_sender(other, kDurable);
+  bed.run_for(100ms);
+  EXPECT_EQ(sender->state(), StreamState::flowing);
+}
+
 TEST_F(Succession, StateFromAnotherHistoryFencesNobody) {
   for (Machine* restored : {&a, &b}) {
     for (int run = 0; run < 4; ++run) {

@@ -16,6 +16,7 @@ foreach(script IN ITEMS
   taketurns_reproducer(transfer operator/${script}.py)
 endforeach()
 taketurns_reproducer(transfer tools/power-cut-during-a-repair-cannot-resume.py)
+taketurns_reproducer(transfer tools/upgraded-file-with-own-checksums-passes.py)
 taketurns_reproducer(transfer tools/small-state-disk-cannot-resume-after-garbage.py SKIP_RETURN_CODE 2)
 
 # This one needs root and a loop device, and is skipped without them.

@@ -1,0 +1,194 @@
+// Streams whose digest is the CRC of state format 1, and which carry records that end in that same CRC.
+#include <gtest/gtest-spi.h>
+
+#include "protocol/delivered_stream.h"
+#include "protocol/digest.h"
+
+namespace taketurns {
+namespace {
+
+class UpgradedDigest : public DeliveredStream {
+ protected:
+  static constexpr size_t kRecordSize = 64;
+  static constexpr uint64_t kOld = 2;  // So many records were delivered before the upgrade.
+
+  static std::vector<std::byte> record(uint64_t seed) {
+    std::vector<std::byte> bytes = random_bytes(kRecordSize - sizeof(uint64_t), seed);
+    const uint64_t crc = extend_crc(0, bytes);
+    std::ranges::copy(std::as_bytes(std::span(&crc, 1)), std::back_inserter(bytes));
+    return bytes;
+  }
+  std::vector<std::byte> first(uint64_t count) const {
+    std::vector<std::byte> bytes;
+    for (uint64_t i = 0; i < count; ++i) std::ranges::copy(record(i == changed ? ~i : i), std::back_inserter(bytes));
+    return bytes;
+  }
+  Cursor crc_at(uint64_t count) const { return {count, count * kRecordSize, extend_crc(0, first(count))}; }
+  Cursor own_cursor(uint64_t count) const {
+    return {count, count * kRecordSize, a.transport->extend_digest(0, first(count))};
+  }
+
+  void reopen_sender(const Machine& peer, StreamOptions options, std::optional<Cursor> place) {
+    a.restart();
+    options.resume_from = place;
+    sender = &a.open_sender(peer, options);
+  }
+  void send_until(uint64_t count) {
+    bed.run_for(50ms);
+    if (sender->seek_request()) sender->seek(own_cursor(sender->seek_request()->messages));
+    const std::vector<std::byte> bytes = first(count);
+    while (sender->queued().messages < count && !failure_of(*sender)) {
+      sender->send(Payload::copy_of(ByteSpan(bytes).subspan(sender->queued().bytes, kRecordSize)));
+      bed.run_for(10ms);
+    }
+    bed.run_for(100ms);
+  }
+  void upgrade_and_deliver(uint64_t count, StreamOptions options = kDurable) {
+    options.resume_from = crc_at(kOld);
+    sink = &b.open_sink(options);
+    reopen_sender(b, options, crc_at(kOld));
+    send_until(count);
+    ASSERT_EQ(sender->acknowledged(), crc_at(count));
+  }
+  void restart_receiver(const StreamOptions& options = kDurable) {
+    b.restart();
+    sink = &b.open_sink(options);
+  }
+
+  uint64_t changed = UINT64_MAX;
+};
+
+TEST_F(UpgradedDigest, SenderThatRepeatsAChangedRecordDiverges) {
+  for (const uint64_t start : {0, 1, 2, 4}) {
+    changed = UINT64_MAX;
+    wipe(a);
+    wipe(b);
+    upgrade_and_deliver(8);
+    restart_receiver();
+    reopen_sender(b, kDurable, crc_at(start));
+    send_until(8);
+    ASSERT_EQ(sender->acknowledged(), crc_at(8));
+    changed = 5;
+    reopen_sender(b, kDurable, crc_at(start));
+    send_until(8);
+    EXPECT_EQ(failure_of(*sender), ErrorCode::diverged) << start;
+    EXPECT_LE(sender->acknowledged().messages, changed);
+  }
+}
+
+TEST_F(UpgradedDigest, ReceiverAloneKnowsOfAChangedRecord) {
+  upgrade_and_deliver(8);
+  restart_receiver();
+  wipe(a);
+  changed = kOld;
+  sender = &a.open_sender(b, kDurable);
+  send_until(kOld + 1);
+  EXPECT_EQ(failure_of(*sender), ErrorCode::diverged);
+}
+
+TEST_F(UpgradedDigest, SenderAloneKeepsAChangedRecordOutOfARepair) {
+  upgrade_and_deliver(8, kSeekable);
+  wipe(b);
+  sink = &b.open_sink(kSeekable);
+  changed = 5;
+  reopen_sender(b, kSeekable, std::nullopt);
+  bed.run_for(50ms);
+  sender->seek({});
+  const std::vector<std::byte> bytes = first(8);
+  for (size_t i = 0; i < 8 && !failure_of(*sender); ++i)
+    sender->send({ByteSpan(bytes).subspan(i * kRecordSize, kRecordSize)});
+  bed.run_for(100ms);
+  EXPECT_EQ(failure_of(*sender), ErrorCode::diverged);
+  EXPECT_LE(sink->messages.size(), changed);
+}
+
+TEST_F(UpgradedDigest, SameRecordsPassWhicheverStatesAreLost) {
+  uint64_t count = 4;
+  upgrade_and_deliver(count);
+  for (const int lost : {1, 2, 3, 0, 2, 1}) {
+    if (lost & 1) wipe(a);
+    if (lost & 2) wipe(b);
+    restart_receiver({.durable = true, .resume_from = crc_at(count)});
+    reopen_sender(b, kDurable, crc_at(lost));
+    send_until(count += 2);
+    ASSERT_EQ(sender->acknowledged(), crc_at(count)) << lost;
+  }
+}
+
+TEST_F(UpgradedDigest, ProgramFollowsEachCursor) {
+  constexpr uint64_t kCount = 20'000;  // Among so many, some CRCs are as small as a fingerprint.
+  ReceiveStream& receiver = b.open_receiver({{.durable = true, .resume_from = crc_at(kOld)}});
+  reopen_sender(b, kDurable, crc_at(kOld));
+  for (uint64_t i = 0; i < kCount; ++i) sender->send(Payload::copy_of(random_bytes(8, i)));
+  for (Cursor place = receiver.committed(); place.messages < kCount;) {
+    ASSERT_NE(bed.run_until([&] { return receiver.has_message(); }), kForever);
+    const Message message = receiver.receive().value();
+    ASSERT_EQ(b.transport->extend_digest(place.digest, message.payload.bytes), message.end.digest);
+    place = message.end;
+  }
+  bed.run_for(100ms);
+}
+
+TEST_F(UpgradedDigest, SenderServesReceiversOfBothKindsInTurn) {
+  Machine& other = bed.add_machine();
+  upgrade_and_deliver(4, kSeekable);
+  wipe(a);
+  uint64_t count = 4;
+  for (const std::optional<Cursor> start : {std::optional<Cursor>(), std::optional(Cursor{})}) {
+    for (Machine* receiver : {&other, &b}) {
+      receiver->restart();
+      receiver->open_sink(kSeekable);
+      reopen_sender(*receiver, kSeekable, start);
+      send_until(count += 2);
+      ASSERT_EQ(sender->acknowledged().messages, count);
+    }
+  }
+}
+
+TEST_F(UpgradedDigest, SenderThatCannotSeekIsToldToStartOver) {
+  Machine& other = bed.add_machine();
+  upgrade_and_deliver(4);
+  wipe(a);
+  other.open_sink(kDurable);
+  reopen_sender(other, kDurable, std::nullopt);
+  send_until(4);
+  reopen_sender(b, kDurable, std::nullopt);
+  bed.run_for(100ms);
+  ASSERT_EQ(failure_of(*sender), ErrorCode::diverged);
+  EXPECT_THAT(sender->status().error->what(), testing::HasSubstr("at the stream's start"));
+  restart_receiver();
+  reopen_sender(b, kDurable, Cursor{});
+  send_until(6);
+  EXPECT_EQ(sender->acknowledged(), crc_at(6));
+}
+
+TEST_F(UpgradedDigest, ReceiverThatConvertsItsCursorKnowsOfAChangeInTheOldRecords) {
+  for (const bool is_changed : {false, true}) {
+    changed = UINT64_MAX;
+    wipe(a);
+    wipe(b);
+    const Cursor converted = own_cursor(4);
+    upgrade_and_deliver(4);
+    restart_receiver({.durable = true, .resume_from = converted});
+    if (is_changed) changed = 0;
+    for (const uint64_t count : {6, 8}) {
+      reopen_sender(b, kDurable, Cursor{});
+      send_until(count);
+      EXPECT_EQ(failure_of(*sender), is_changed ? std::optional(ErrorCode::diverged) : std::nullopt);
+      EXPECT_EQ(sink->stream->committed().messages, is_changed ? 4 : count);
+      restart_receiver();
+    }
+  }
+}
+
+// All that is left of these records is their CRC.
+TEST_F(UpgradedDigest, OpenBugAChangeFromBeforeTheUpgradeIsUnseen) {
+  upgrade_and_deliver(4);
+  changed = 0;
+  reopen_sender(b, kDurable, Cursor{});
+  send_until(4);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_of(*sender), ErrorCode::diverged), "");
+}
+
+}  // namespace
+}  // namespace taketurns
