@@ -43,8 +43,6 @@ Task* recalled() {
   return marker;
 }
 
-Time real_now() { return std::chrono::steady_clock::now(); }
-
 void pause_briefly() {
 #if defined(__x86_64__)
   __builtin_ia32_pause();
@@ -55,8 +53,8 @@ void pause_briefly() {
 
 }  // namespace
 
-LanePool::LanePool(int count, std::function<void()> wake_server)
-    : count_(count), max_started_(count - 1), wake_server_(std::move(wake_server)), placement_(count) {
+LanePool::LanePool(int count, std::function<void()> wake_server, Time (*now)())
+    : now_(now), count_(count), max_started_(count - 1), wake_server_(std::move(wake_server)), placement_(count) {
   recalled();
   lanes_.reserve(max_started_);
 }
@@ -81,15 +79,15 @@ void LanePool::execute(Task& task, LaneIndex lane) noexcept {
 }
 
 void LanePool::work(Lane& lane, LaneIndex index) {
-  placement_.keep_apart(index, real_now());
+  placement_.keep_apart(index, now_());
   lane.state = Lane::awake;
   Duration earned{};
   for (size_t slot = 0; Task* task = await_task(lane, index, lane.mailbox[slot % Lane::kSlots], earned); ++slot) {
     if (task == recalled()) continue;
-    const Time began = real_now();
+    const Time began = now_();
     execute(*task, index);
     if (server_sleeps_ && server_sleeps_.exchange(false)) wake_server_();
-    const Time now = real_now();
+    const Time now = now_();
     earned = std::min(earned + (now - began), kMaxEarnedSpin);
     placement_.keep_apart(index, now);
   }
@@ -101,7 +99,7 @@ Task* LanePool::await_task(Lane& lane, LaneIndex index, std::atomic<Task*>& slot
   const Duration patience = kSpin + earned;
   for (Time idle_since = kNever; slot == nullptr;) {
     if (stopping_) return nullptr;
-    const Time now = real_now();
+    const Time now = now_();
     idle_since = std::min(idle_since, now);
     earned = std::clamp(patience - (now - idle_since), Duration{}, earned);
     if (now - idle_since < kSpin || earned > Duration{} || more_will_come_ || (is_eager(now) && core_is_spare())) {
@@ -111,7 +109,7 @@ Task* LanePool::await_task(Lane& lane, LaneIndex index, std::atomic<Task*>& slot
     placement_.on_sleep(index);
     lane.state = Lane::asleep;
     if (slot == nullptr && !stopping_) lane.state.wait(Lane::asleep);
-    placement_.keep_apart(index, real_now());
+    placement_.keep_apart(index, now_());
     lane.state = Lane::awake;
     idle_since = kNever;
   }
@@ -122,14 +120,14 @@ Task* LanePool::await_task(Lane& lane, LaneIndex index, std::atomic<Task*>& slot
 bool LanePool::wants(Bytes batch) {
   if (batch < kMinTask) return false;
   batches_in_a_row_ = batches_in_a_row_ % (1 << 30) + 1;
-  if (awake_count() > 0) return has_tasks() || batches_in_a_row_ > 1 || is_eager(real_now());
-  if (batches_in_a_row_ % kBatchesWorthALane == 0 || is_eager(real_now())) wake_another();
+  if (awake_count() > 0) return has_tasks() || batches_in_a_row_ > 1 || is_eager(now_());
+  if (batches_in_a_row_ % kBatchesWorthALane == 0 || is_eager(now_())) wake_another();
   return false;
 }
 
 void LanePool::submit(Task& task, LaneIndex near) {
   task.has_run_.store(false, std::memory_order_relaxed);
-  if (submitted_.empty()) last_change_ = real_now();
+  if (submitted_.empty()) last_change_ = now_();
   submitted_.push_back({.task = &task, .prefers_lane = near != kAnyLane});
   if (near == kServingLane) return execute(task, kServingLane);
   if (near != kAnyLane && lanes_[near - 1]->state == Lane::awake && give(task, *lanes_[near - 1])) return;
@@ -148,7 +146,7 @@ void LanePool::dispatch(bool core_is_idle) {
   distribute();
   if (backlog_.size() < 2) backlogged_since_ = kNever;
   // Rather than sleep, it takes any task that has not begun. Its lane has a long one, or has lost its core.
-  if (backlog_.empty() && real_now() - last_change_ >= kSpin) return steal(0);
+  if (backlog_.empty() && now_() - last_change_ >= kSpin) return steal(0);
   if (backlog_.empty() && core_is_idle && awake_count() < kManyLanes) return steal(kLongQueue);
   while (!backlog_.empty()) {
     run_oldest();
@@ -166,11 +164,11 @@ void LanePool::steal(int min_load) {
   }
 }
 
-void LanePool::expect_batches(Duration time) { eager_until_.store(real_now() + time, std::memory_order_relaxed); }
+void LanePool::expect_batches(Duration time) { eager_until_.store(now_() + time, std::memory_order_relaxed); }
 
 void LanePool::run_oldest() {
   if (backlog_.size() >= 2) {
-    const Time now = real_now();
+    const Time now = now_();
     backlogged_since_ = std::min(backlogged_since_, now);
     if (now - backlogged_since_ >= kBacklogWorthALane || awake_count() > 0 || is_eager(now)) wake_another();
   }
@@ -275,9 +273,9 @@ void LanePool::wait(Task& task) {
   if (task.has_run_) return;
   if (recall(task)) return execute(task, kServingLane);
   if (!home_.is_current()) task.has_run_ = true;  // A forked child has no thread that would finish it.
-  for (const Time began = real_now(); !task.has_run_;) {
+  for (const Time began = now_(); !task.has_run_;) {
     // A task that takes longer has probably lost its core, and may need this one.
-    real_now() - began < kSpin ? pause_briefly() : std::this_thread::sleep_for(kSpin);
+    now_() - began < kSpin ? pause_briefly() : std::this_thread::sleep_for(kSpin);
   }
 }
 
@@ -307,13 +305,13 @@ void LanePool::report_finished() {
     task.on_finished();
     if (failure) std::rethrow_exception(failure);
   }
-  if (has_reported) last_change_ = real_now();
+  if (has_reported) last_change_ = now_();
 }
 
 bool LanePool::busy() const {
   if (!backlog_.empty()) return true;
   const Duration patience = awake_count() > 1 ? kSpinInFastFlow : has_tasks() ? kSpin : Duration{};
-  return patience > Duration{} && real_now() - last_change_ < patience;
+  return patience > Duration{} && now_() - last_change_ < patience;
 }
 
 bool LanePool::may_sleep() {

@@ -23,8 +23,8 @@ class LanePool final : public Lanes {
   /// A smaller batch is not worth the cost of passing a task between cores.
   static constexpr Bytes kMinTask{16 << 10};
 
-  /// A lane calls `wake_server` when it finishes a task after may_sleep() has returned true.
-  LanePool(int count, std::function<void()> wake_server);
+  /// A lane calls `wake_server` when it finishes a task after may_sleep() has returned true. Tests replace `now`.
+  LanePool(int count, std::function<void()> wake_server, Time (*now)() = std::chrono::steady_clock::now);
   ~LanePool() override;
 
   int count() const override { return count_; }
@@ -47,6 +47,7 @@ class LanePool final : public Lanes {
   bool busy() const;
   /// Asks to be woken for the next report. Returns false if there is work already.
   bool may_sleep();
+  int awake_count() const;
 
  private:
   struct Lane {
@@ -79,13 +80,13 @@ class LanePool final : public Lanes {
   bool is_eager(Time now) const { return now < eager_until_.load(std::memory_order_relaxed); }
   void wake_another();
   static void wake(Lane& lane);
-  int awake_count() const;
   /// Takes a task back, unless it has started.
   bool recall(Task& task);
   std::vector<Submitted>::iterator find(const Task& task);
   static void unload(Submitted& submitted);
 
   const HomeProcess home_;
+  Time (*const now_)();
   const int count_;
   int max_started_;
   const std::function<void()> wake_server_;

@@ -1,7 +1,10 @@
+#include <algorithm>
 #include <atomic>
 #include <cmath>
 #include <future>
 #include <span>
+#include <thread>
+#include <vector>
 
 #include "capi/owned.h"
 #include "support/temporary_folder.h"
@@ -193,6 +196,25 @@ TEST_F(CStreams, AnAbortReachesThePeerAndItsStatistics) {
   EXPECT_STREQ(statistics->receivers[0].state, "failed");
   EXPECT_EQ(statistics->receivers[0].error, TAKETURNS_ABORTED);
   EXPECT_THAT(statistics->receivers[0].error_message, HasSubstr("out of data"));
+}
+
+// The sanitizers see any later use of the buffers.
+TEST_F(CStreams, AFailedStreamHasLetGoOfItsBuffers) {
+  for (int round = 0; round < 10; ++round) {
+    open();
+    deliver("hello");
+    auto lent = std::make_unique<std::vector<char>>(32 << 20, 'x');
+    std::vector<char> posted(lent->size());
+    ASSERT_OK(taketurns_receiver_post(receiver_, posted.data(), posted.size()));
+    ASSERT_OK(taketurns_sender_lend(sender_, lent->data(), lent->size(), nullptr, nullptr, kPatient));
+    std::this_thread::sleep_for(std::chrono::milliseconds(round));
+    ASSERT_OK(taketurns_receiver_abort(receiver_, "enough"));
+    std::ranges::fill(posted, 'y');
+    EXPECT_THAT(taketurns_sender_flush(sender_, kPatient), FailsWith(TAKETURNS_ABORTED, "enough"));
+    lent.reset();
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    EXPECT_EQ(std::ranges::count(posted, 'y'), posted.size());
+  }
 }
 
 TEST_F(CStreams, ADurableStreamResumesWithItsDigest) {
