@@ -20,25 +20,35 @@ The backend wraps `Future.then` and `add_done_callback`, and so knows which call
 go through a second group, in the order in which the callbacks were attached. That is the order in which they would run
 if every future were done already.
 
+Another rank may make the same call outside any callback. So a callback's collective is queued, with all later calls behind it,
+while the ranks gather where they stand (`Sequencer`). Each says how many of its calls are certain to precede its next callback's
+collective. If that is more than this rank has started, the counterpart is among them, and the collective goes through the
+program's group. A rank that has no such call is summoned to the gathering after 10 ms.
+
+PyTorch runs the callbacks of a future depth first, unless the future was done already. A callback that needs its turn
+therefore has the earlier ones that are stuck behind it run on another thread.
+
 A callback whose future may never end (a message's, the program's own, or after a minute another group's) is not waited
-for. So each callback's collective also gathers a mark from every rank, and raises unless they agree. A mark has the
-callback's name and the number of callbacks that it overtook.
+for. If the ranks then name different callbacks, each checks that it has passed none of those, before any data moves.
 
 A chain of callbacks in another group, each of which attaches the next, is waited for only once, for 5 s.
 
 ## Cost
 
 A process group whose callbacks start collectives has twice the streams and heartbeats. PowerSGD's buckets compress one
-after another. A collective in a callback no longer pairs with one outside any callback on another rank. Callbacks that
-are attached in C++ are not seen, and are ordered as with Gloo. Each collective in a callback adds a small all-gather.
+after another. Each collective in a callback first takes a small all-gather, or two if the ranks' code differs, and they move
+their data one at a time. An invalid call from a callback raises when it is waited for. Callbacks that are attached in C++ are
+not seen, and are ordered as with Gloo. So are those that run out of turn on ranks whose code differs.
 
 ## Test
 
-tests/torch/test_callbacks.py: `test_powersgd_*`, `test_callbacks_collectives_are_paired_alike` and the last three.
+tests/torch/test_callbacks.py and test_pairing.py. The latter has the later finds: `clients/torch-branching-callbacks-pair-wrongly`,
+`torch-collective-in-one-ranks-callback-times-out`, `torch-pending-callback-hides-a-wrong-pairing` and
+`torch-spare-receives-callback-fails-a-right-program`.
 
 ## Tried and failed
 
 Keeping one sequence, as C++ groups do, holds the program's later collectives until each callback has returned. A Python
 callback may wait for one of those, which works with Gloo. Numbering by the completing thread misses callbacks that run
-at once. At first only the overtaken callback raised. A later tester showed that a wrong sum had succeeded by then, and
-that ranks which overtook alike failed for nothing.
+at once. At first only the overtaken callback raised, by when a wrong sum had succeeded. Comparing how many callbacks each rank
+had passed both missed a wrong pairing and refused a right one. Two sequences that never meet failed programs that work with Gloo.

@@ -18,15 +18,16 @@ not pass `shutdown()` on.
 
 ## Fix
 
-The groups close after all exit handlers. Without an exception, the rank waits for its collectives and callbacks. The
-backend wraps `sys.exit` to learn the status. That misses a bare `raise SystemExit`, so collectives that have no Python
-callback are waited for after it has ended, and only for 2 s if the status is an error. Groups share one grace period.
+The groups close after all exit handlers. Without an exception, the rank waits for its collectives and callbacks. To learn the
+status, the backend notes when the interpreter reads the `code` of the `SystemExit` that ends it. Groups share one grace period.
 `shutdown()` and `abort()` reach the backend past the old wrapper. A chain of callbacks is followed for 16 links.
+
+Closing the groups woke daemon threads just as Python ended, which aborted the process
+(`clients/torch-exit-wakes-a-daemon-thread-and-aborts`). They now stay asleep.
 
 ## Cost
 
-A rank that ends by a bare `raise SystemExit(1)`, with a callback on an unfinished collective, waits for it for up to
-the timeout, as with Gloo.
+`SystemExit.code` becomes a property that wraps the original.
 
 ## Test
 
@@ -34,4 +35,5 @@ tests/torch/test_leaving.py.
 
 ## Tried and failed
 
-Nothing.
+Wrapping `sys.exit` missed a bare `raise SystemExit` (`clients/torch-system-exit-waits-for-the-timeout`), and counted one that
+was caught (`clients/torch-caught-exit-cuts-the-last-collective`).

@@ -268,6 +268,7 @@ def differ_harmlessly():
     if rank == 0:
         torch.futures.Future().then(print)
     assert summed(0).then(lambda _: summed(1).wait()[0]).wait() == 2
+    assert summed(0).then(callbacks[rank]).wait() == 3
 
 
 def test_ranks_may_differ_in_their_callbacks_code_or_have_callbacks_of_their_own():

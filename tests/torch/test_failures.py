@@ -10,6 +10,7 @@ from datetime import timedelta
 
 import pytest
 import ranks
+import taketurns_torch.extension
 import torch
 import torch.distributed as dist
 from taketurns_torch.compiler import NEWEST
@@ -116,6 +117,24 @@ def die_before_a_new_group(killed):
 @pytest.mark.parametrize("killed", [True, False])
 def test_a_death_ends_the_wait_for_a_new_group(killed):
     ranks.run(die_before_a_new_group, 3, killed, ends_badly=[2])
+
+
+def lose_a_rank_within_a_new_group(step):
+    dist.init_process_group("taketurns")
+    dist.barrier()
+    if dist.get_rank() == 0:  # It holds the store.
+        if step == "store":
+            os.kill(os.getpid(), signal.SIGSTOP)
+        taketurns_torch.extension.load().join = lambda *_: (time.sleep(1), os.kill(os.getpid(), signal.SIGKILL))
+    with pytest.raises(dist.DistBackendError, match="rank 0 .* is dead"):
+        dist.new_group()
+    os._exit(0)
+
+
+@pytest.mark.parametrize("step", ["store", "barrier"])
+def test_a_loss_ends_every_step_of_a_new_group(step):
+    silence = "3s" if step == "store" else "1000s"
+    ranks.run(lose_a_rank_within_a_new_group, 3, step, ends_badly=[0], TAKETURNS_SILENCE=silence)
 
 
 def press_ctrl_c(call):

@@ -149,11 +149,13 @@ def press_ctrl_c(where):
     once_blocked(lambda: os.kill(os.getpid(), signal.SIGINT))
     with pytest.raises(KeyboardInterrupt):
         try:
+            if where == "all futures":
+                torch.futures.wait_all([dist.irecv(torch.ones(1), 1).get_future() for _ in range(2)])
             loss.backward() if where == "backward" else dist.barrier(async_op=True).get_future().wait()
         finally:
             time.sleep(0)  # Older versions raise the group's error first.
 
 
-@pytest.mark.parametrize("where", ["backward", "future"])
+@pytest.mark.parametrize("where", ["backward", "future", "all futures"])
 def test_ctrl_c_ends_pytorch_s_own_waits_after_an_event_loop(where):
     ranks.run(press_ctrl_c, 2, where)

@@ -15,6 +15,7 @@ from ranks import hear, tell
 def sum_in_an_exit_handler():
     def report():
         dist.all_reduce(total := torch.ones(1))
+        dist.barrier(dist.new_group())
         print(f"total {total.item()}")
 
     atexit.register(report)
@@ -55,6 +56,38 @@ def test_exit_waits_for_a_collective(with_callback):
     ranks.run(exit_before_a_late_rank, 2, with_callback)
 
 
+def end_well_after_a_caught_exit(raises):
+    dist.init_process_group("taketurns")
+    with pytest.raises(SystemExit) as caught:
+        sys.exit(2)
+    assert caught.value.code == 2
+    if dist.get_rank() == 1:
+        time.sleep(5)
+        return dist.barrier()
+    dist.barrier(async_op=True).get_future().then(lambda done: (done.value(), print("saved")))
+    if raises:
+        raise SystemExit
+
+
+@pytest.mark.parametrize("raises", [False, True])
+def test_only_the_last_status_counts(raises):
+    assert "saved" in ranks.run(end_well_after_a_caught_exit, 2, raises)[0]
+
+
+def exit_beside_daemon_threads():
+    dist.init_process_group("taketurns")
+    for _ in range(8 if dist.get_rank() == 0 else 0):
+        threading.Thread(target=dist.recv, args=[torch.ones(1), 1], daemon=True).start()
+    time.sleep(1)
+    if dist.get_rank() == 1:
+        with pytest.raises(dist.DistBackendError, match="rank 0 has left"):
+            dist.recv(torch.ones(1), 0)
+
+
+def test_exit_wakes_no_daemon_thread():
+    assert "Traceback" not in ranks.run(exit_beside_daemon_threads, 2)[0]
+
+
 def fail_with_a_collective_under_way(way):
     dist.init_process_group("taketurns")
     if dist.get_rank() == 1:
@@ -62,12 +95,14 @@ def fail_with_a_collective_under_way(way):
         if way == "raised status":
             raise SystemExit(3)
         future.then(print)
+        if way == "raised status and callback":
+            raise type("Exit", (SystemExit,), {})("failed")
         sys.exit(3) if way == "status" else 1 / 0
     with pytest.raises(dist.DistBackendError, match="rank 1 has left"):
         dist.recv(torch.ones(1), 1)
 
 
-@pytest.mark.parametrize("way", ["status", "raised status", "exception"])
+@pytest.mark.parametrize("way", ["status", "raised status", "raised status and callback", "exception"])
 def test_a_rank_that_fails_does_not_wait_for_its_collectives(way):
     ranks.run(fail_with_a_collective_under_way, 2, way, ends_badly=[1])
 

@@ -7,7 +7,9 @@ and of RPC are passed through untouched.
 
 from __future__ import annotations
 
+import dataclasses
 import functools
+import threading
 import zlib
 from collections.abc import Callable
 from typing import Any
@@ -18,12 +20,26 @@ from torch._C._distributed_c10d import Work
 
 from . import extension
 
+
+@dataclasses.dataclass
+class _Origin:
+    """What a future waits for."""
+
+    source: Any
+    parts: tuple[Any, ...]  # The sources of all the futures that it needs.
+    is_of_a_work: bool = False
+    has_callbacks: bool = False  # It is not kept for a work's future, which may have several Python objects.
+
+
 # The futures of this backend's works, and those that are derived from them or from a program's own futures.
-_sources: WeakKeyDictionary[Any, Any] = WeakKeyDictionary()
+_origins: WeakKeyDictionary[Any, _Origin] = WeakKeyDictionary()
+_add_plain_callback = torch._C.Future.add_done_callback
 
 
-def _source_of(future: Any) -> Any:
-    return extension.load().Source() if isinstance(future, torch.futures.Future) else _sources.get(future)
+def _origin_of(future: Any) -> _Origin | None:
+    if isinstance(future, torch.futures.Future):
+        return _Origin(source := extension.load().Source(), (source,))
+    return _origins.get(future)
 
 
 def _code_of(callback: Any) -> int:
@@ -40,25 +56,46 @@ def _noting_source(original: Callable[..., Any]) -> Callable[..., Any]:
         native.source_of_last_future()
         future = original(self)
         if (source := native.source_of_last_future()) is not None:
-            _sources[future] = source
+            _origins[future] = _Origin(source, (source,), is_of_a_work=True)
         return future
 
     return get_future
 
 
+def _attach_through_a_gate(original: Callable[..., Any], future: Any, turn: Any, run: Callable[[Any], Any]) -> Any:
+    """Attaches a future's second or later callback so that it can be run ahead of PyTorch's own order."""
+    gate, lock = torch._C.Future([]), threading.RLock()
+
+    def open_gate(_: Any = None) -> None:
+        with lock:  # So the future's next callback begins only after this one, wherever that runs.
+            if future.done() and not gate.done():
+                gate.set_result(None)
+
+    derived = original(gate, run)
+    turn.allow_early_start(open_gate)
+    _add_plain_callback(future, open_gate)
+    return derived
+
+
 def _taking_a_turn(original: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(original)
     def attach(future: Any, callback: Callable[[Any], Any]) -> Any:
-        if not callable(callback) or (source := _source_of(future)) is None:
+        if not callable(callback) or (origin := _origin_of(future)) is None:
             return original(future, callback)
-        turn = extension.load().Turn(source, _code_of(callback))
+        is_later = origin.source.has_callbacks if origin.is_of_a_work else origin.has_callbacks
+        turn = extension.load().Turn(origin.source, _code_of(callback))
 
         def run(_: Any) -> Any:
             with turn:
                 return callback(future)
 
-        if (derived := original(future, run)) is not None:
-            _sources[derived] = source
+        if is_later and origin.source.is_collective and not future.done():
+            derived = _attach_through_a_gate(original, future, turn, run)
+        else:
+            derived = original(future, run)
+        origin.has_callbacks = True
+        if derived is not None:
+            _origins[derived] = _Origin(origin.source, origin.parts)
         return derived
 
     return attach
@@ -68,10 +105,10 @@ def _passing_source_on(original: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(original)
     def collect_all(futures: Any) -> Any:
         collected = original(futures)
-        sources = [_source_of(future) for future in futures]
-        if any(source is not None for source in sources):
-            is_bound_to_end = all(source is not None and source.is_collective for source in sources)
-            _sources[collected] = sources[-1] if is_bound_to_end else extension.load().Source()
+        if origins := [origin for origin in map(_origin_of, futures) if origin is not None]:
+            is_bound_to_end = len(origins) == len(futures) and all(each.source.is_collective for each in origins)
+            source = origins[-1].source.collected() if is_bound_to_end else extension.load().Source()
+            _origins[collected] = _Origin(source, tuple(dict.fromkeys(part for each in origins for part in each.parts)))
         return collected
 
     return collect_all
@@ -80,8 +117,9 @@ def _passing_source_on(original: Callable[..., Any]) -> Callable[..., Any]:
 def _awaiting_source(original: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(original)
     def wait(future: Any) -> Any:
-        if not future.done() and (source := _source_of(future)) is not None:
-            source.wait()
+        for part in origin.parts if (origin := _origin_of(future)) is not None else ():
+            if not future.done():
+                part.wait()
         return original(future)
 
     return wait

@@ -5,25 +5,21 @@ A wheel that was built beside this PyTorch holds it. Otherwise it is compiled on
 
 from __future__ import annotations
 
-import atexit
 import contextlib
 import fcntl
 import functools
 import hashlib
 import importlib.util
 import os
-import sys
 import sysconfig
 import tempfile
-import threading
 from collections.abc import Iterator
 from pathlib import Path
-from types import ModuleType, SimpleNamespace
-from typing import Any
+from types import ModuleType
 
 import torch
 
-from . import compiler
+from . import compiler, exiting
 
 MODULE = "taketurns_torch_native"
 PREBUILT = Path(__file__).parent / "prebuilt"
@@ -37,33 +33,8 @@ def load() -> ModuleType:
     assert spec and spec.loader
     module = importlib.util.module_from_spec(spec)
     spec.loader.exec_module(module)
-    atexit.register(lambda _: None, _AfterExitHandlers(module))
+    exiting.leave_at_exit(module)
     return module
-
-
-class _AfterExitHandlers:
-    """Any exit handler may need the groups. atexit lets go of its handlers' arguments once all of them have run."""
-
-    def __init__(self, native: ModuleType) -> None:
-        self._native = native
-        self._status = SimpleNamespace(is_error=False)
-        sys.exit = _noting_errors(sys.exit, self._status)
-
-    def __del__(self) -> None:
-        # Python keeps the exception that ends it in sys.last_value.
-        self._native.leave_at_exit(self._status.is_error or hasattr(sys, "last_value"))
-
-
-def _noting_errors(original: Any, status: SimpleNamespace) -> Any:
-    """Exit handlers are not told the status, and launchers such as multiprocessing turn an exception into one."""
-
-    @functools.wraps(original)
-    def exit_with(code: object = None, /) -> None:
-        if threading.current_thread() is threading.main_thread():
-            status.is_error = code not in (None, 0)
-        original(code)
-
-    return exit_with
 
 
 def find_or_compile() -> Path:

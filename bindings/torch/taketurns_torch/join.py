@@ -17,6 +17,7 @@ from .keys import KeyAgreement, KeyFile
 from .lookup import native_group
 from .options import Options
 from .rendezvous import Rendezvous
+from .watching import watched
 
 _GROUP_SETTINGS = ("silence", "trust_closed_ports")
 
@@ -101,9 +102,11 @@ def join(request: Any, options: Options | None) -> Any:
         request.group_id, endpoint, rendezvous.name, rank, members, job_ranks, timeout, group_settings
     )
     backend = _resolve_process_group(carrier.name)._get_backend(torch.device("cpu"))
-    backend.barrier().wait()
+    group = native.group_named(request.group_id)
+    # A new group cannot tell a dead rank from a firewall until it has joined, but the default group can.
+    watched(backend.barrier().wait, check_alive, lambda error: group.abort(str(error) or "it was interrupted"))
     if not is_subgroup and rank < 2:  # One of the two is right, unless both are claimed twice.
-        rendezvous.claims.guard(rendezvous.name, native.group_named(request.group_id))
+        rendezvous.claims.guard(rendezvous.name, group)
     is_first_on_machine = all(card["machine"] != machine for card in cards[:rank])
     if is_first_on_machine and host != network.LOOPBACK and not is_subgroup:
         for text in endpoint.statistics()["warnings"]:

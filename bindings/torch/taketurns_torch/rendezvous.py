@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import json
 import secrets
+import threading
 import time
 from collections.abc import Callable
 from typing import Any
@@ -11,6 +12,7 @@ from typing import Any
 from torch.distributed import DistStoreError
 
 from .claims import Claims, claimed_twice
+from .watching import CHECK_EVERY, Result, watched
 
 _MEETING = "taketurns/meeting"
 # A longer gap between two looks at the store means that the process was frozen, which does not count as waiting.
@@ -38,20 +40,34 @@ class Rendezvous:
         self._check = check
         self._round = 0
         self._pause = 0.0
+        self._unanswered = 0.0  # How long the store has kept this rank waiting.
+        self._given_up = threading.Event()
         if rank == 0:
-            earlier = self._current_meeting()
-            self.claims.claim(self.name, job_ranks[0], has_ended=False)
-            store.set(_MEETING, self.name)
-            if earlier:
-                self.claims.claim(earlier, job_ranks[0], has_ended=True)
+            self._watch(self._open_meeting)
 
     def exchange(self, value: Any, answer: Callable[[list[Any]], Any] = lambda _: None) -> tuple[list[Any], Any]:
         """Returns every rank's value, by rank, and what `answer` made of them on rank 0."""
         self._round += 1
         self._pause = 0.001
         entry = json.dumps([self._token, value])
-        result = self._collect(entry, answer) if self._rank == 0 else self._contribute(entry)
+        result = self._watch(lambda: self._collect(entry, answer) if self._rank == 0 else self._contribute(entry))
         return [value for _, value in result["entries"]], result["answer"]
+
+    def _watch(self, step: Callable[[], Result]) -> Result:
+        def check() -> None:
+            self._check()
+            self._unanswered += CHECK_EVERY
+            if self._unanswered > self._timeout + _MAX_GAP:
+                raise DistStoreError(f"taketurns: the store has not answered for {self._timeout:g} s")
+
+        return watched(step, check, lambda _: self._given_up.set())
+
+    def _open_meeting(self) -> None:
+        earlier = self._current_meeting()
+        self.claims.claim(self.name, self._job_ranks[0], has_ended=False)
+        self._store.set(_MEETING, self.name)
+        if earlier:
+            self.claims.claim(earlier, self._job_ranks[0], has_ended=True)
 
     def _key(self, part: int | str) -> str:
         return f"taketurns/{self.name}/{self._round}/{part}"
@@ -107,6 +123,9 @@ class Rendezvous:
 
     def _wait(self, after_old_meeting: bool = False) -> None:
         self._check()
+        if self._given_up.is_set():
+            raise DistStoreError("taketurns: the join was given up")
+        self._unanswered = 0.0
         now = time.monotonic()
         self._waited += min(now - self._last_look, _MAX_GAP)
         self._last_look = now

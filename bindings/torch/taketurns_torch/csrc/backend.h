@@ -55,13 +55,14 @@ class Backend final : public c10d::Backend {
   Result recvAnysource(Tensors& tensors, int tag) override { return recv(tensors, Group::kAnySource, tag); }
 
  private:
-  using Call = std::function<Operation(Group&)>;
+  using Call = Operations::Call;
   struct Label {
     c10d::OpType type;
     const char* title;  // For the profiler.
   };
 
-  Result start(Label label, Buffers& buffers, std::chrono::milliseconds timeout, const std::vector<Call>& calls);
+  /// The calls may be made later, on another thread, so they must own what they use, and no tensor.
+  Result start(Label label, Buffers& buffers, std::chrono::milliseconds timeout, std::vector<Call> calls);
   /// Waits for the earlier collectives that the group cannot order before one on these buffers.
   void await_prerequisites(const Buffers& buffers);
 

@@ -91,7 +91,7 @@ Backend::Result Backend::broadcast(Tensors& tensors, const c10d::BroadcastOption
   const auto root = static_cast<int>(options.rootRank);
   const Output data = rank_ == root ? buffers.shown(only(tensors)) : buffers.written(only(tensors));
   return start({OpType::BROADCAST, "taketurns:broadcast"}, buffers, options.timeout,
-               {[&](Group& group) { return group.broadcast(data, root, type_of(tensors[0])); }});
+               {[=, type = type_of(tensors[0])](Group& group) { return group.broadcast(data, root, type); }});
 }
 
 Backend::Result Backend::allreduce(Tensors& tensors, const c10d::AllreduceOptions& options) {
@@ -106,10 +106,11 @@ Backend::Result Backend::allreduce_coalesced(Tensors& tensors, const c10d::Allre
   const Output data = buffers.updated_together(tensors);
   const Reduction reduction = reduction_of(options.reduceOp);
   const DataType type = reduced_type(tensors[0], reduction);
-  std::vector<Call> calls{[&](Group& group) { return group.all_reduce(data, type, reduction); }};
+  std::vector<Call> calls{[=](Group& group) { return group.all_reduce(data, type, reduction); }};
   // The sum sees only the total size. An empty broadcast makes the ranks compare how they cut it.
-  if (tensors.size() > 1) calls.emplace_back([&](Group& group) { return group.broadcast({}, 0, sizes_of(tensors)); });
-  return start({OpType::ALLREDUCE, "taketurns:all_reduce"}, buffers, options.timeout, calls);
+  if (tensors.size() > 1)
+    calls.emplace_back([=, type = sizes_of(tensors)](Group& group) { return group.broadcast({}, 0, type); });
+  return start({OpType::ALLREDUCE, "taketurns:all_reduce"}, buffers, options.timeout, std::move(calls));
 }
 
 Backend::Result Backend::reduce(Tensors& tensors, const c10d::ReduceOptions& options) {
@@ -119,7 +120,7 @@ Backend::Result Backend::reduce(Tensors& tensors, const c10d::ReduceOptions& opt
   const Reduction reduction = reduction_of(options.reduceOp);
   const DataType type = reduced_type(tensors[0], reduction);
   return start({OpType::REDUCE, "taketurns:reduce"}, buffers, options.timeout,
-               {[&](Group& group) { return group.reduce(data, type, reduction, root); }});
+               {[=](Group& group) { return group.reduce(data, type, reduction, root); }});
 }
 
 Backend::Result Backend::allgather(TensorLists& outputs, Tensors& inputs, const c10d::AllgatherOptions& options) {
@@ -128,7 +129,7 @@ Backend::Result Backend::allgather(TensorLists& outputs, Tensors& inputs, const 
   const std::vector<Output> blocks = buffers.written(outputs[0]);
   const Input input = buffers.read(inputs[0]);
   return start({OpType::ALLGATHER, "taketurns:all_gather"}, buffers, options.timeout,
-               {[&](Group& group) { return group.all_gather(input, blocks, type_of(inputs[0])); }});
+               {[=, type = type_of(inputs[0])](Group& group) { return group.all_gather(input, blocks, type); }});
 }
 
 Backend::Result Backend::allgather_coalesced(TensorLists& outputs, Tensors& inputs,
@@ -145,7 +146,7 @@ Backend::Result Backend::allgather_coalesced(TensorLists& outputs, Tensors& inpu
       return group.all_gather(input, blocks, type);
     });
   }
-  return start({OpType::ALLGATHER_COALESCED, "taketurns:all_gather"}, buffers, options.timeout, calls);
+  return start({OpType::ALLGATHER_COALESCED, "taketurns:all_gather"}, buffers, options.timeout, std::move(calls));
 }
 
 Backend::Result Backend::_allgather_base(at::Tensor& output, at::Tensor& input, const c10d::AllgatherOptions& options) {
@@ -166,7 +167,7 @@ Backend::Result Backend::allgather_into_tensor_coalesced(Tensors& outputs, Tenso
     calls.emplace_back(
         [=, type = type_of(inputs[index])](Group& group) { return group.all_gather(input, blocks, type); });
   }
-  return start({OpType::_ALLGATHER_BASE, "taketurns:all_gather"}, buffers, options.timeout, calls);
+  return start({OpType::_ALLGATHER_BASE, "taketurns:all_gather"}, buffers, options.timeout, std::move(calls));
 }
 
 Backend::Result Backend::gather(TensorLists& outputs, Tensors& inputs, const c10d::GatherOptions& options) {
@@ -177,7 +178,7 @@ Backend::Result Backend::gather(TensorLists& outputs, Tensors& inputs, const c10
   const std::vector<Output> blocks = buffers.written(targets);
   const Input input = buffers.read(inputs[0]);
   return start({OpType::GATHER, "taketurns:gather"}, buffers, options.timeout,
-               {[&](Group& group) { return group.gather(input, blocks, root, type_of(inputs[0])); }});
+               {[=, type = type_of(inputs[0])](Group& group) { return group.gather(input, blocks, root, type); }});
 }
 
 Backend::Result Backend::scatter(Tensors& outputs, TensorLists& inputs, const c10d::ScatterOptions& options) {
@@ -188,7 +189,7 @@ Backend::Result Backend::scatter(Tensors& outputs, TensorLists& inputs, const c1
   const Output output = buffers.written(outputs[0]);
   const std::vector<Input> blocks = buffers.read(sources);
   return start({OpType::SCATTER, "taketurns:scatter"}, buffers, options.timeout,
-               {[&](Group& group) { return group.scatter(blocks, output, root, type_of(outputs[0])); }});
+               {[=, type = type_of(outputs[0])](Group& group) { return group.scatter(blocks, output, root, type); }});
 }
 
 Backend::Result Backend::reduce_scatter(Tensors& outputs, TensorLists& inputs,
@@ -200,7 +201,7 @@ Backend::Result Backend::reduce_scatter(Tensors& outputs, TensorLists& inputs,
   const Reduction reduction = reduction_of(options.reduceOp);
   const DataType type = reduced_type(outputs[0], reduction);
   return start({OpType::REDUCE_SCATTER, "taketurns:reduce_scatter"}, buffers, options.timeout,
-               {[&](Group& group) { return group.reduce_scatter(blocks, output, type, reduction); }});
+               {[=](Group& group) { return group.reduce_scatter(blocks, output, type, reduction); }});
 }
 
 Backend::Result Backend::_reduce_scatter_base(at::Tensor& output, at::Tensor& input,
@@ -225,7 +226,7 @@ Backend::Result Backend::reduce_scatter_tensor_coalesced(Tensors& outputs, Tenso
       return group.reduce_scatter(blocks, output, type, reduction);
     });
   }
-  return start({OpType::_REDUCE_SCATTER_BASE, "taketurns:reduce_scatter"}, buffers, options.timeout, calls);
+  return start({OpType::_REDUCE_SCATTER_BASE, "taketurns:reduce_scatter"}, buffers, options.timeout, std::move(calls));
 }
 
 Backend::Result Backend::alltoall_base(at::Tensor& output, at::Tensor& input, std::vector<int64_t>& output_rows,
@@ -235,7 +236,7 @@ Backend::Result Backend::alltoall_base(at::Tensor& output, at::Tensor& input, st
   const std::vector<Output> incoming = split_rows(buffers.written(output), output, output_rows, size_);
   const std::vector<Input> outgoing = split_rows(buffers.read(input), input, input_rows, size_);
   return start({OpType::ALLTOALL_BASE, "taketurns:all_to_all"}, buffers, options.timeout,
-               {[&](Group& group) { return group.all_to_all(outgoing, incoming, type_of(input)); }});
+               {[=, type = type_of(input)](Group& group) { return group.all_to_all(outgoing, incoming, type); }});
 }
 
 Backend::Result Backend::alltoall(Tensors& outputs, Tensors& inputs, const c10d::AllToAllOptions& options) {
@@ -248,14 +249,14 @@ Backend::Result Backend::alltoall(Tensors& outputs, Tensors& inputs, const c10d:
   const std::vector<Output> incoming = buffers.written(outputs);
   const std::vector<Input> outgoing = buffers.read(inputs);
   return start({OpType::ALLTOALL, "taketurns:all_to_all"}, buffers, options.timeout,
-               {[&](Group& group) { return group.all_to_all(outgoing, incoming, type_of(inputs[0])); }});
+               {[=, type = type_of(inputs[0])](Group& group) { return group.all_to_all(outgoing, incoming, type); }});
 }
 
 Backend::Result Backend::send(Tensors& tensors, int destination, int tag) {
   Buffers buffers;
   const Input data = buffers.shown(only(tensors));
   return start({OpType::SEND, "taketurns:send"}, buffers, c10d::kUnsetTimeout,
-               {[&](Group& group) { return group.send(data, destination, tag, type_of(tensors[0])); }});
+               {[=, type = type_of(tensors[0])](Group& group) { return group.send(data, destination, tag, type); }});
 }
 
 Backend::Result Backend::recv(Tensors& tensors, int source, int tag) {
@@ -263,7 +264,7 @@ Backend::Result Backend::recv(Tensors& tensors, int source, int tag) {
   const Output data = buffers.written(only(tensors));
   const OpType type = source == Group::kAnySource ? OpType::RECVANYSOURCE : OpType::RECV;
   return start({type, "taketurns:recv"}, buffers, c10d::kUnsetTimeout,
-               {[&](Group& group) { return group.receive(data, source, tag, type_of(tensors[0])); }});
+               {[=, type = type_of(tensors[0])](Group& group) { return group.receive(data, source, tag, type); }});
 }
 
 }  // namespace taketurns::pytorch

@@ -134,8 +134,10 @@ void Completer::run(Queue queue, std::function<void()> action) { per_process<Poo
 
 Completer::Queue Completer::current_queue() { return running.queue; }
 
+bool Completer::is_own_thread() { return running.number != 0; }
+
 void Completer::make_way() {
-  if (running.number != 0) per_process<Pool>().make_way();
+  if (is_own_thread()) per_process<Pool>().make_way();
 }
 
 bool Completer::is_idle_within(Duration limit) { return per_process<Pool>().is_idle_within(limit); }

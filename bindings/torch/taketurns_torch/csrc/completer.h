@@ -23,6 +23,7 @@ class Completer {
   static void run(Queue queue, std::function<void()> action);
   /// The queue of the action that this thread is running, or null.
   static Queue current_queue();
+  static bool is_own_thread();
   /// Lets the next action begin, if this thread is running one. Call it before waiting for what may need that.
   static void make_way();
   /// Wait for this before the interpreter ends, since a thread that takes the GIL after that is killed.

@@ -17,6 +17,7 @@ bool can_run_handlers() { return gettid() == getpid() && Py_IsInitialized() != 0
   throw std::move(raised);
 }
 
+std::atomic<pid_t> exiting_thread = 0;
 std::atomic<pid_t> announcing_process = 0;  // A forked child's signals are not its parent's.
 std::atomic<int> announcements = -1;
 std::atomic<bool> is_interrupted = false;
@@ -57,6 +58,10 @@ bool wait_interruptibly(const Awaited& awaited, Duration limit) {
   gate.give_back();
   return true;
 }
+
+void begin_exit() { exiting_thread = gettid(); }
+
+bool is_exiting_elsewhere() { return exiting_thread != 0 && exiting_thread != gettid(); }
 
 bool interpreter_has_ended() { return Py_IsInitialized() == 0; }
 

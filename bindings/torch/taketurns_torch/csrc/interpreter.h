@@ -12,6 +12,10 @@ using python::Awaited;
 /// them. If one raises, as that of Ctrl-C does, this throws python_error.
 bool wait_interruptibly(const Awaited& awaited, Duration limit);
 
+/// Says that this thread has begun to end the interpreter.
+void begin_exit();
+/// Whether another thread has.
+bool is_exiting_elsewhere();
 /// After that, a tensor must not be freed on another thread, nor a callback run.
 bool interpreter_has_ended();
 

@@ -56,8 +56,8 @@ void leave_after_error(const std::shared_ptr<SharedGroup>& group) {
   last_left = Clock::now();
 }
 
-/// Python does not tell its exit handlers whether sys.exit() reports success. So collectives that need no Python are
-/// waited for after it has ended, when the C library tells the status.
+/// A program that embeds Python may still choose its status. So collectives that need no Python are waited for after it
+/// has ended, when the C library tells the status.
 class Lingering {
  public:
   static void add(SharedGroup& group) {
@@ -67,7 +67,7 @@ class Lingering {
       return made;
     }();
     for (const auto& task : group.backlog().tasks()) {
-      if (task->is_collective()) instance->collectives_.push_back(task->operation());
+      if (task->is_collective()) instance->collectives_.push_back(task->operations());
     }
     instance->groups_.push_back(group.detach());
   }
@@ -76,11 +76,11 @@ class Lingering {
   void leave(int status) {
     if (getpid() != process_) return;
     const Time end = Clock::now() + (status == 0 ? kForever : kGraceAfterError);
-    for (const Operation& collective : collectives_) collective.wait_for(time_until(end));
+    for (const auto& collective : collectives_) collective->wait_for(time_until(end));
     groups_.clear();
   }
 
-  std::vector<Operation> collectives_;
+  std::vector<std::shared_ptr<Operations>> collectives_;
   std::vector<std::shared_ptr<void>> groups_;
   pid_t process_ = getpid();
 };
@@ -115,6 +115,7 @@ void leave(const std::shared_ptr<SharedGroup>& group) {
 
 void leave_at_exit(bool has_failed) {
   const std::vector<std::shared_ptr<SharedGroup>> groups = SharedGroup::all();
+  begin_exit();
   std::exception_ptr interruption;
   try {
     if (has_failed) {

@@ -131,8 +131,8 @@ std::vector<std::function<void()>> aborts_for_unfinished() {
   for (const auto& group : SharedGroup::all()) {
     for (const auto& task : group->backlog().tasks()) {
       if (!task->is_collective() || task->has_ended()) continue;
-      aborts.emplace_back([group, oldest = task->operation()] {
-        if (!oldest.done()) group->abort("it was interrupted");
+      aborts.emplace_back([group, oldest = task->operations()] {
+        if (!oldest->has_ended()) group->abort("it was interrupted");
       });
       break;
     }
@@ -159,10 +159,20 @@ void await_source(const Turn::Source& source) {
 void bind_callbacks(py::module_& module) {
   py::class_<Turn::Source>(module, "Source", py::module_local())
       .def(py::init())
+      .def_property_readonly("has_callbacks",
+                             [](const Turn::Source& self) {
+                               const std::shared_ptr<Task> task = self.task.lock();
+                               return task && task->needs_python();
+                             })
       .def_property_readonly("is_collective", [](const Turn::Source& self) { return self.group != nullptr; })
+      .def("collected",
+           [](const Turn::Source& self) {
+             return Turn::Source{self.group, self.task, true};
+           })
       .def("wait", await_source, py::call_guard<py::gil_scoped_release>());
   py::class_<Turn>(module, "Turn", py::module_local())
       .def(py::init<Turn::Source, uint64_t>())
+      .def("allow_early_start", &Turn::allow_early_start)
       .def("__enter__", &Turn::begin)
       .def("__exit__", [](Turn& self, const py::args&) { self.end(); });
   module.def("source_of_last_future", source_of_last_future);
@@ -224,6 +234,8 @@ PYBIND11_MODULE(taketurns_torch_native, module) {
   module.def("read_key", [](const std::string& path) { return Key::from_file(path).to_text(); });
   module.def("share_endpoint", share_endpoint);
   module.def("join", join, without_gil);
+  module.def("note_changed_type",
+             [](const py::type& type) { PyType_Modified(reinterpret_cast<PyTypeObject*>(type.ptr())); });
   module.def("leave_at_exit", leave_at_exit, without_gil);
 }
 

@@ -59,8 +59,8 @@ Backend::Result Backend::sum_sparse(const at::Tensor& tensor, const c10d::Allred
         .coalesce();
   });
   return start({c10d::OpType::_ALLREDUCE_SPARSE, "taketurns:sparse_all_reduce"}, buffers, options.timeout,
-               {[&](Group& group) { return group.all_gather(own_indices, all_indices); },
-                [&](Group& group) { return group.all_gather(own_values, all_values, type_of(own)); }});
+               {[=](Group& group) { return group.all_gather(own_indices, all_indices); },
+                [=, type = type_of(own)](Group& group) { return group.all_gather(own_values, all_values, type); }});
 }
 
 }  // namespace taketurns::pytorch

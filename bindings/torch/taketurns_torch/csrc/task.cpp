@@ -9,42 +9,52 @@
 namespace taketurns::pytorch {
 namespace {
 
-using Sequence = SharedGroup::Sequence;
-
 std::atomic<uint64_t> tasks_made = 0;
 thread_local std::weak_ptr<Task> completing;
 
+void run_callbacks(std::weak_ptr<Task> task, const std::function<void()>& callbacks) {
+  completing = std::move(task);
+  try {
+    callbacks();
+  } catch (const std::exception& error) {
+    LOG(ERROR) << "taketurns: a future's callback failed: " << error.what();
+  }
+  completing.reset();
+}
+
 }  // namespace
 
-Task::Task(Kind kind, Operations operations, Buffers buffers, std::vector<Turn::Mark> marks,
-           std::shared_ptr<SharedGroup> group, Sequence sequence)
+Task::Task(Kind kind, const Sequencer::Call& call, Buffers buffers, std::shared_ptr<SharedGroup> group)
     : kind_(kind),
-      sequence_(sequence),
+      sequence_(call.permit ? SharedGroup::Sequence::callbacks : SharedGroup::Sequence::program),
       is_from_callback_(Turn::current() != nullptr || !completing.expired()),
       number_(++tasks_made),
-      stamp_(Turn::stamp_now()),
-      operations_(std::move(operations)),
+      stamp_(call.stamp),
+      operations_(call.operations),
       buffers_(std::move(buffers)),
-      marks_(std::move(marks)),
       group_(std::move(group)) {}
 
 bool Task::await_end(Duration limit, Operation::Counted counted) {
   if (has_ended()) return true;
   const auto ends_within = [&](Duration slice) {
-    return limit == kForever ? operation().wait_slice(slice) : operation().wait_for(slice, counted);
+    return limit == kForever ? operations_->wait_slice(slice) : operations_->wait_for(slice, counted);
   };
-  return group_->wait({ends_within, [this] { return operation().progress(); }, [this] { return operation().hold(); },
-                       [this] { operation().release(); }, line()},
-                      limit);
+  const Awaited end{
+      .happens_within = ends_within,
+      .progress = [this] { return operations_->progress(); },
+      .hold = [this] { return is_collective() ? group_->sequencer().hold(*operations_) : message().hold(); },
+      .release = [this] { is_collective() ? group_->sequencer().release() : message().release(); },
+      .line = line()};
+  return group_->wait(end, limit);
 }
 
 Awaited::Line Task::line() const { return {kind_ == Kind::send ? nullptr : group_.get(), kind_ == Kind::receive}; }
 
 void Task::note_wait() const {
-  const std::optional<Error> error = operation().error();
+  const std::optional<Error> error = operations_->error();
   if (!error || is_collective()) return;
-  operation().wait_for(Duration(1));
-  group_->spread_failure(*error);
+  operations_->wait_for(Duration(1));
+  group_->sequencer().spread_failure(*error);
 }
 
 void Task::await_settled() {
@@ -109,9 +119,14 @@ bool Task::runs_callbacks_here(const std::weak_ptr<Task>& task) {
   return !completing.expired() && !completing.owner_before(task) && !task.owner_before(completing);
 }
 
+void Task::run_callback_elsewhere(std::shared_ptr<std::function<void()>> callback) {
+  const Completer::Queue queue = callback.get();
+  Completer::run(queue, [task = completing, callback = std::move(callback)] { run_callbacks(task, *callback); });
+}
+
 void Task::after_end(const void* queue, void (Task::*method)()) {
   // The library's thread must give its reference away, since freeing a tensor can need the GIL.
-  operation().notify([queue, method, kept = std::make_shared<std::shared_ptr<Task>>(shared_from_this())] {
+  operations_->notify([queue, method, kept = std::make_shared<std::shared_ptr<Task>>(shared_from_this())] {
     if (interpreter_has_ended()) {
       std::ignore = new std::shared_ptr(std::move(*kept));
       return;
@@ -133,19 +148,12 @@ void Task::settle() {
 }
 
 void Task::check_success() const {
-  if (const std::optional<Error> error = operations_.error()) {
-    if (is_collective()) group_->spread_failure(*error);
-    // Programs look for the word "timeout", which PyTorch's own backends use.
-    const bool is_late = error->code() == ErrorCode::deadline;
-    const char* timeout = is_late ? " (the process group's timeout has passed)" : "";
-    const bool may_be_unpaired = is_late && sequence_ == Sequence::callbacks;
-    const char* pairing = may_be_unpaired ? ". Every rank must start this collective in a future's callback" : "";
-    C10_THROW_ERROR(DistBackendError, c10::str("taketurns: ", error->what(), timeout, pairing));
-  }
-  if (Turn::Mark::agree(marks_)) return;
-  const std::string cause = "the ranks' callbacks of futures started their collectives in different orders";
-  group_->abort(cause);
-  C10_THROW_ERROR(DistBackendError, "taketurns: " + cause);
+  const std::optional<Error> error = operations_->error();
+  if (!error) return;
+  if (is_collective() && error->code() != ErrorCode::invalid_argument) group_->sequencer().spread_failure(*error);
+  // Programs look for the word "timeout", which PyTorch's own backends use.
+  const char* timeout = error->code() == ErrorCode::deadline ? " (the process group's timeout has passed)" : "";
+  C10_THROW_ERROR(DistBackendError, c10::str("taketurns: ", error->what(), timeout));
 }
 
 void Task::write_back() {
@@ -178,14 +186,10 @@ void Task::complete_future() {
   if (kind_ == Kind::barrier) {
     while (const std::shared_ptr<Task> earlier = obstacle()) earlier->await_finished();
   }
-  completing = weak_from_this();
-  try {
+  run_callbacks(weak_from_this(), [this] {
     const std::exception_ptr error = failure();
     error ? future_->setError(error) : future_->markCompleted(c10::IValue(buffers_.results()));
-  } catch (const std::exception& error) {
-    LOG(ERROR) << "taketurns: a future's callback failed: " << error.what();
-  }
-  completing.reset();
+  });
   std::unique_lock lock(mutex_);
   mark_finished();
 }

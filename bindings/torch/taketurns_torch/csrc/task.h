@@ -21,10 +21,8 @@ class Task : public std::enable_shared_from_this<Task> {
  public:
   enum class Kind : uint8_t { collective, barrier, send, receive };
 
-  /// Construct it while no other call of the group can start. For a callback's collective, the last operation gathers
-  /// every rank's `marks`.
-  Task(Kind kind, Operations operations, Buffers buffers, std::vector<Turn::Mark> marks,
-       std::shared_ptr<SharedGroup> group, SharedGroup::Sequence sequence);
+  /// Construct it while no other call of the group can start.
+  Task(Kind kind, const Sequencer::Call& call, Buffers buffers, std::shared_ptr<SharedGroup> group);
 
   /// Both count the calls of the whole process. See Turn::stamp_now().
   uint64_t number() const { return number_; }
@@ -33,11 +31,13 @@ class Task : public std::enable_shared_from_this<Task> {
   Awaited::Line line() const;
   SharedGroup::Sequence sequence() const { return sequence_; }
   SharedGroup& group() const { return *group_; }
-  const Operation& operation() const { return operations_.last(); }
+  const std::shared_ptr<Operations>& operations() const { return operations_; }
+  /// That of a send or receive.
+  Operation message() const { return operations_->last().value(); }
   const Buffers& buffers() const { return buffers_; }
 
   /// Looking does not count as waiting for a send or receive.
-  bool has_ended() const { return operation().wait_for(Duration(0), Operation::Counted::no); }
+  bool has_ended() const { return operations_->has_ended(); }
   /// Call it once the program itself has waited. Only then does a failed send or receive fail the group.
   void note_wait() const;
   /// These throw what SharedGroup::wait() does. A limit replaces the group's timeout for a send or receive.
@@ -59,6 +59,8 @@ class Task : public std::enable_shared_from_this<Task> {
   const void* queue() const { return group_->queue_of(sequence_); }
   /// Whether this thread is running that task's callbacks.
   static bool runs_callbacks_here(const std::weak_ptr<Task>& task);
+  /// Runs one of the task's callbacks on another Completer, since this thread is busy with another of them.
+  static void run_callback_elsewhere(std::shared_ptr<std::function<void()>> callback);
 
  private:
   bool await_end(Duration limit, Operation::Counted counted);
@@ -80,9 +82,8 @@ class Task : public std::enable_shared_from_this<Task> {
   const bool is_from_callback_;
   const uint64_t number_;
   const uint64_t stamp_;
-  const Operations operations_;
+  const std::shared_ptr<Operations> operations_;
   const Buffers buffers_;
-  const std::vector<Turn::Mark> marks_;
   const std::shared_ptr<SharedGroup> group_;
   std::once_flag written_back_;
   std::atomic<bool> needs_python_ = false;

@@ -6,6 +6,7 @@
 #include <condition_variable>
 #include <mutex>
 
+#include "base/per_process.h"
 #include "completer.h"
 #include "shared_group.h"
 #include "task.h"
@@ -22,6 +23,12 @@ constexpr Duration kWaitForChains = std::chrono::seconds(5);
 constexpr Duration kStep = std::chrono::milliseconds(50);
 
 thread_local Turn* innermost = nullptr;
+
+/// The turns of all threads that have not ended.
+struct Unended {
+  std::mutex mutex;
+  std::set<const Turn*> turns;
+};
 
 }  // namespace
 
@@ -41,34 +48,43 @@ std::shared_ptr<Turn::Line> Turn::line_of_this_thread() {
   return own;
 }
 
-bool Turn::Mark::agree(std::span<const Mark> marks) {
-  const auto is_common = [&](uint64_t Mark::*part) {
-    return std::ranges::all_of(marks, [&](const Mark& mark) { return mark.*part == marks[0].*part; });
-  };
-  return is_common(&Mark::name) || is_common(&Mark::overtaken);
-}
-
 Turn::Turn(Source source, uint64_t code)
     : source_(std::move(source)), stamp_(stamp_now()), line_(line_of_this_thread()) {
   if (const std::shared_ptr<Task> task = source_.task.lock()) task->note_python_callback();
   const std::lock_guard lock(line_->mutex);
   is_nested_ = innermost != nullptr;
   const uint64_t count = ++(innermost != nullptr ? innermost->attachments_ : line_->attachments)[code];
-  name_ = std::hash<std::string>()(c10::str(innermost != nullptr ? innermost->name_ : 0, ' ', code, ' ', count));
+  mark_.name = std::hash<std::string>()(c10::str(is_nested_ ? innermost->mark_.name : 0, ' ', code, ' ', count));
+  mark_.outermost_name = is_nested_ ? innermost->mark_.outermost_name : mark_.name;
+  mark_.code = is_nested_ ? innermost->mark_.code : code_bits(code);
   if (innermost != nullptr) overtaken_in_ = innermost->overtaken_in_;  // A chain of callbacks is waited for only once.
   place_ = line_->turns.insert(innermost != nullptr ? innermost->place_ : line_->turns.end(), this);
+  auto& unended = per_process<Unended>();
+  const std::lock_guard all_lock(unended.mutex);
+  unended.turns.insert(this);
 }
 
 Turn::~Turn() { set_state(State::ended); }
 
+void Turn::allow_early_start(std::function<void()> start) {
+  auto shared = std::make_shared<std::function<void()>>(std::move(start));
+  const std::lock_guard lock(line_->mutex);
+  if (state_ == State::attached) early_start_ = std::move(shared);
+}
+
 void Turn::set_state(State state) {
   if (line_->process != getpid()) return;
+  std::shared_ptr<std::function<void()>> early_start;  // It is freed after the lock.
   const std::lock_guard lock(line_->mutex);
   if (state_ == State::ended) return;
+  early_start = std::move(early_start_);
   state_ = state;
   if (state == State::ended) {
     line_->turns.erase(place_);
     ++line_->ended;
+    auto& unended = per_process<Unended>();
+    const std::lock_guard all_lock(unended.mutex);
+    unended.turns.erase(this);
   }
   line_->changed.notify_all();
 }
@@ -87,42 +103,66 @@ void Turn::end() {
 
 Turn* Turn::current() { return innermost; }
 
+Turn::Pending Turn::pending() {
+  Pending pending;
+  auto& unended = per_process<Unended>();
+  const std::lock_guard lock(unended.mutex);
+  for (const Turn* turn : unended.turns) {
+    pending.oldest = std::min(pending.oldest, turn->stamp_);
+    if (turn->source_.group != nullptr || turn->state_ != State::attached) {
+      pending.oldest_sure = std::min(pending.oldest_sure, turn->stamp_);
+    } else {
+      pending.unsure_codes |= turn->mark_.code;
+    }
+  }
+  return pending;
+}
+
 uint64_t Turn::stamp_now() {
   static std::atomic<uint64_t> clock = 0;
   return innermost != nullptr ? innermost->stamp_ : ++clock;
 }
 
-bool Turn::holds_up(const Turn& later, const SharedGroup& group, Duration waited, Duration timeout) const {
+bool Turn::is_queued_behind() const { return state_ == State::attached && Task::runs_callbacks_here(source_.task); }
+
+bool Turn::holds_up(const Turn& later, const SharedGroup& group, const Waited& waited) const {
   if (state_ == State::suspended) return false;
   if (source_.group == nullptr) return state_ == State::running;
-  if (state_ == State::attached && Task::runs_callbacks_here(source_.task)) return false;  // It is queued behind.
+  // A nested one may hang on the future of the very callback that waits.
+  if (is_queued_behind()) return !is_nested_ && !source_.is_collected && waited.stuck < kWaitForChains;
   if (source_.group == &group || source_.group == later.source_.group) return true;
   return !overtaken_in_.contains(&group) &&
-         waited < (is_nested_ ? kWaitForChains : std::min(kWaitForOtherGroups, timeout / 2));
+         waited.in_all < (is_nested_ ? kWaitForChains : std::min(kWaitForOtherGroups, waited.timeout / 2));
 }
 
-std::optional<Turn::Mark> Turn::wait(SharedGroup& group, Duration timeout) {
-  std::optional<Mark> outcome;
-  Duration waited{};
-  Duration stuck{};  // Since a callback last returned.
+std::optional<Permit> Turn::wait(SharedGroup& group, Duration timeout) {
+  std::optional<Permit> outcome;
+  Waited waited{timeout};
   uint64_t ended = 0;
+  const Turn* started = nullptr;
   const auto is_free = [&] {
-    return std::none_of(line_->turns.begin(), place_,
-                        [&](Turn* turn) { return turn->holds_up(*this, group, waited, timeout); });
+    if (std::exchange(ended, line_->ended) != line_->ended) waited.stuck = {};
+    const auto first = std::find_if(line_->turns.begin(), place_,
+                                    [&](const Turn* turn) { return turn->holds_up(*this, group, waited); });
+    if (first == place_) return true;
+    if ((*first)->is_queued_behind() && (*first)->early_start_ && std::exchange(started, *first) != *first)
+      Task::run_callback_elsewhere((*first)->early_start_);
+    return false;
   };
   const auto is_decided_within = [&](Duration limit) {
     std::unique_lock lock(line_->mutex);
     for (Duration left = limit; !is_free() && !group.has_failed(); left -= kStep) {
       if (left <= Duration(0)) return false;
       if (line_->changed.wait_for(lock, kStep, is_free)) break;
-      waited += kStep;
-      stuck = std::exchange(ended, line_->ended) == line_->ended ? stuck + kStep : Duration(0);
-      if (stuck >= timeout) return true;
+      started = nullptr;  // Its future may not have been done yet.
+      waited.in_all += kStep;
+      waited.stuck += kStep;
+      if (waited.stuck >= timeout) return true;
     }
-    outcome = Mark{name_};
+    outcome = Permit{mark_};
     std::for_each(line_->turns.begin(), place_, [&](Turn* turn) {
       turn->overtaken_in_.insert(&group);
-      outcome->overtaken += turn->state_ != State::suspended ? 1 : 0;
+      if (turn->state_ != State::suspended) outcome->overtaken.push_back(turn->mark_.name);
     });
     return true;
   };

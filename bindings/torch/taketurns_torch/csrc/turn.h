@@ -3,12 +3,15 @@
 
 #include <taketurns/units.h>
 
+#include <atomic>
+#include <functional>
 #include <list>
 #include <map>
 #include <memory>
 #include <optional>
 #include <set>
-#include <span>
+
+#include "pairing.h"
 
 namespace taketurns::pytorch {
 
@@ -27,16 +30,15 @@ class Turn {
   struct Source {
     const SharedGroup* group = nullptr;  // Null too for a send or receive, which may never end.
     std::weak_ptr<Task> task;
+    bool is_collected =
+        false;  // It comes from collect_all(), so it cannot end while that task's callbacks stand still.
   };
 
-  /// What a callback tells the other ranks with each collective, so that they can check the pairing.
-  struct Mark {
-    uint64_t name = 0;       // From its code, and how often that has been attached.
-    uint64_t overtaken = 0;  // The callbacks that were attached earlier and have not returned.
-
-    /// Either part may differ in a right program, whose ranks run different code or have callbacks of their own. A
-    /// wrong pairing changes both.
-    static bool agree(std::span<const Mark> marks);
+  /// The callbacks of this process that have not returned, by their stamps.
+  struct Pending {
+    uint64_t oldest = UINT64_MAX;
+    uint64_t oldest_sure = UINT64_MAX;  // Of those that are running, or that wait for a collective.
+    uint64_t unsure_codes = 0;          // See Mark::code.
   };
 
   /// `code` stands for the callback's code, and is the same in every process.
@@ -45,21 +47,30 @@ class Turn {
   Turn& operator=(const Turn&) = delete;
   ~Turn();
 
+  /// PyTorch runs a future's callbacks depth first, so a later one can come before this. `start` lets another thread
+  /// run it then. It must do nothing if the callback has run or its future is not done.
+  void allow_early_start(std::function<void()> start);
   /// Call these around the callback, on its thread.
   void begin();
   void end();
   /// That of the callback that this thread is running, or null.
   static Turn* current();
+  static Pending pending();
 
   /// A number that grows with every call and attachment. Whatever a callback does has that of its attachment.
   static uint64_t stamp_now();
 
   /// Waits until this callback may start a collective in `group`. Gives nothing if no earlier callback has returned
   /// for the whole timeout. It throws what SharedGroup::wait() does.
-  std::optional<Mark> wait(SharedGroup& group, Duration timeout);
+  std::optional<Permit> wait(SharedGroup& group, Duration timeout);
 
  private:
   struct Line;
+  struct Waited {
+    Duration timeout;
+    Duration in_all{};
+    Duration stuck{};  // Since a callback last returned.
+  };
   enum class State : uint8_t {
     attached,
     running,
@@ -68,19 +79,22 @@ class Turn {
   };
 
   static std::shared_ptr<Line> line_of_this_thread();
-  bool holds_up(const Turn& later, const SharedGroup& group, Duration waited, Duration timeout) const;
+  /// Whether it is due to run on this thread, after the callback that is running.
+  bool is_queued_behind() const;
+  bool holds_up(const Turn& later, const SharedGroup& group, const Waited& waited) const;
   void set_state(State state);
 
   Source source_;
   uint64_t stamp_;
-  uint64_t name_ = 0;
+  Mark mark_;
   bool is_nested_ = false;
   std::map<uint64_t, uint64_t> attachments_;  // Within this callback, by their code.
   std::shared_ptr<Line> line_;
   std::list<Turn*>::iterator place_;
   Turn* outer_ = nullptr;  // The callback within which this one runs.
-  // The line's mutex guards these two.
-  State state_ = State::attached;
+  // These change only under the line's mutex.
+  std::shared_ptr<std::function<void()>> early_start_;  // Copying the function itself needs the GIL.
+  std::atomic<State> state_ = State::attached;
   std::set<const SharedGroup*> overtaken_in_;
 };
 

@@ -1,0 +1,50 @@
+// What the ranks tell each other to find the counterpart of a collective that a callback has started.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+namespace taketurns::pytorch {
+
+/// Which callback has made a call. A name comes from a callback's code and how often that has been attached, so it is
+/// the same on ranks that run the same code.
+struct Mark {
+  uint64_t name = 0;
+  uint64_t outermost_name = 0;  // That of the callback within which it was attached, or its own.
+  uint64_t code = 0;            // As code_bits() of the outermost callback's code.
+};
+
+/// A callback's right to start a collective.
+struct Permit {
+  Mark mark;
+  std::vector<uint64_t> overtaken;  // The names of the callbacks that were attached earlier and have not returned.
+};
+
+/// Two of 64 bits, so that one word can stand for a set of codes.
+inline uint64_t code_bits(uint64_t code) { return uint64_t{1} << code % 64 | uint64_t{1} << code / 64 % 64; }
+
+/// Where one rank stands. Calls are counted in the program's Group.
+struct Standing {
+  bool has_call = false;    // A callback's collective is next, which `mark` describes.
+  bool is_overdue = false;  // That has waited for a second.
+  bool is_checked = false;  // It has overtaken none of the other ranks' calls.
+  Mark mark;
+  uint64_t started = 0;
+  /// So many calls precede any callback's collective that this rank has yet to start.
+  uint64_t ahead_of_callbacks = 0;
+  /// The same, but for callbacks whose futures may never end, such as a receive's. Their codes follow.
+  uint64_t ahead_of_sure_callbacks = 0;
+  uint64_t unsure_codes = 0;
+};
+
+/// Whether another rank has made this rank's next call outside any callback.
+bool is_made_outside(const Standing& own, std::span<const Standing> all);
+/// Whether every rank has a callback's collective, and none of those is made outside.
+bool all_are_in_callbacks(std::span<const Standing> all);
+/// Whether those calls are known to be each other's counterparts.
+bool are_matched(std::span<const Standing> all);
+/// Whether another rank runs a callback that this one has overtaken. Names alone may differ in a right program.
+bool has_overtaken_any(const Permit& permit, std::span<const Standing> all);
+
+}  // namespace taketurns::pytorch

@@ -1,0 +1,99 @@
+// Gives each collective of a process group the same place on every rank.
+#pragma once
+
+#include <deque>
+
+#include "operations.h"
+#include "pairing.h"
+
+namespace taketurns::pytorch {
+
+/// Collectives are paired by their order, but a program's calls and those of its futures' callbacks interleave
+/// differently on each rank. So a callback's collective waits, and with it all later calls, while the ranks compare
+/// where they stand. If all have made it in a callback, it goes through a second Group, and so does not compete with
+/// the program's calls. If some rank has made it outside any, it goes through the program's Group, as that rank's has.
+///
+/// The ranks compare in rounds, each an all-gather in the second Group. One that has no such call joins a round only
+/// when it is summoned. The two Groups fail together. Every call here is thread-safe, and none waits for another rank.
+class Sequencer : public std::enable_shared_from_this<Sequencer> {
+ public:
+  struct Call {
+    std::shared_ptr<Operations> operations;
+    bool is_collective = true;
+    std::optional<Permit> permit;  // For a callback's collective.
+    uint64_t stamp = 0;            // See Turn::stamp_now().
+    std::optional<Duration> timeout;
+  };
+
+  /// It must be closed before it is destroyed.
+  static std::shared_ptr<Sequencer> open(std::shared_ptr<GroupEndpoint> endpoint, GroupOptions options);
+  /// Leaves the Groups, and cancels what is not done. This waits for the other ranks for a while.
+  void close();
+
+  /// Calls `then` before any other call can be taken. Returns false instead if it is closed.
+  bool submit(const Call& call, const std::function<void()>& then);
+  /// As Operation::hold() and release(), for a collective that may not have begun.
+  bool hold(const Operations& operations);
+  void release();
+
+  /// Returns once no operation uses its buffers.
+  void abort(const std::string& reason);
+  /// After one Group has failed with this error.
+  void spread_failure(const Error& error);
+  bool has_failed() const;
+  Duration timeout() const;
+  void set_timeout(Duration timeout);
+  /// Null once it is closed.
+  std::shared_ptr<GroupEndpoint> endpoint() const;
+  /// Returns a message if one of these ranks has died or left.
+  std::optional<std::string> loss_among(const std::vector<int>& ranks) const;
+
+ private:
+  /// A call in the program's Group that may be unfinished.
+  struct Started {
+    uint64_t count;
+    uint64_t stamp;
+    Operation last;
+  };
+
+  void on_summons(uint64_t round);
+  void negotiate();
+  /// Returns why the group must fail, if it must. These two unlock the mutex while they wait.
+  std::optional<std::string> run_round(std::unique_lock<std::mutex>& lock);
+  std::optional<std::string> await(const Operation& round, std::unique_lock<std::mutex>& lock);
+
+  // These need the mutex.
+  void end_hold();
+  bool is_round_due() const { return program_ && (!waiting_.empty() || summoned_to_ > rounds_); }
+  void negotiate_if_due();
+  Standing standing() const;
+  std::optional<std::string> act_on(std::span<const Standing> all);
+  bool start(const Call& call, Group& group) const;
+  void start_in_program(const Call& call);
+  /// Takes the first waiting call, once it has started, and starts the program's calls behind it.
+  void move_on();
+  std::string rank_name(int rank) const;
+  std::optional<std::string> loss_of(int rank) const;
+
+  mutable std::mutex mutex_;
+  GroupOptions options_;
+  std::shared_ptr<GroupEndpoint> endpoint_;
+  std::unique_ptr<Group> program_;
+  std::unique_ptr<Group> callbacks_;  // Few programs need it, so the first round opens it.
+
+  std::deque<Call> waiting_;  // The first is a callback's.
+  Duration waited_{};         // By that one.
+  bool is_checked_ = false;   // See Standing.
+  uint64_t started_ = 0;
+  std::deque<Started> unfinished_;
+  /// The last of the callbacks' collectives that went through the program's Group. The other cannot order one after it.
+  std::shared_ptr<Operations> moved_;
+  uint64_t rounds_ = 0;
+  uint64_t summoned_to_ = 0;
+  bool is_negotiating_ = false;
+  bool is_held_ = false;
+  std::optional<Operation> held_;
+  std::condition_variable released_;
+};
+
+}  // namespace taketurns::pytorch
