@@ -40,6 +40,7 @@ PeerWatch::PeerWatch(Engine& engine, const Introduction& introduction)
 }
 
 void PeerWatch::watch_process() {
+  since_dialling_ = {};
   if (Witness* witness = engine_.witness()) witness->watch(peer_.card(), peer_.address(engine_.address()));
 }
 
@@ -86,6 +87,7 @@ void PeerWatch::check(bool in_use) {
   if (state == StreamState::flowing) {
     if (std::exchange(has_warned_, false)) log(LogLevel::warn, (peer_.describe() + " answers again").c_str());
     silence_ = {};
+    if ((since_dialling_ += kCheckInterval) >= Witness::kRedialInterval) watch_process();
   } else {
     if (silence_ == Duration{} && state == StreamState::stalled) silence_ = kSilenceBeforeStall;
     silence_ += kCheckInterval;

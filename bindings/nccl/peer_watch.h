@@ -67,6 +67,7 @@ class PeerWatch {
   std::map<Token, std::function<void(uint64_t)>> subscribers_;
   Duration silence_{};
   Duration heard_since_its_end_{};
+  Duration since_dialling_{};
   bool has_answered_ = false;
   bool has_warned_ = false;
   std::optional<Error> verdict_;

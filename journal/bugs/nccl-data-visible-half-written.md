@@ -24,6 +24,9 @@ The guess and the use of the hint are gone.
 
 One more copy of bulk data on the proxy's thread, and as much memory again as the receives in flight.
 
+At first a slice that came before its receive was copied twice, once byte by byte. Most slices do, since a receive is done a round
+trip after its send. That was a slip, and such a slice is now copied out from where it arrived.
+
 ## Test
 
 `Table.AGpuThatPollsForFlagsNeverSeesOneBeforeItsData`, with both orders of registration, and with and without the hint.

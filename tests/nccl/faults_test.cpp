@@ -94,6 +94,24 @@ TEST_P(OneEnd, NamesAKilledPeerWithoutIcmp) {
   if (!permitted) GTEST_SKIP() << "no network namespaces";
 }
 
+TEST_P(OneEnd, NamesAKilledPeerOnceAFirewallLetsTcpPass) {
+  set("TAKETURNS_SILENCE", "10s");
+  const bool permitted = run_in_own_network([&] {
+    shell(
+        "nft 'add table ip wall; add chain ip wall in { type filter hook input priority 0; }; "
+        "add rule ip wall in meta l4proto tcp reject'");
+    start(100);
+    std::this_thread::sleep_for(1s);
+    shell("nft flush ruleset");
+    for (int tries = 0; tries < 300 && output_of("ss -Htn state established").empty(); ++tries)
+      std::this_thread::sleep_for(100ms);
+    std::this_thread::sleep_for(1s);  // For the greeting.
+    kill(other_->process(), SIGKILL);
+    EXPECT_THAT(error_of([&] { carry(channels_); }).what(), HasSubstr("its port is closed"));
+  });
+  if (!permitted) GTEST_SKIP() << "no network namespaces";
+}
+
 TEST_P(OneEnd, OutlastsAFirewallThatRejects) {
   const bool permitted = run_in_own_network([&] {
     start(3);
