@@ -14,8 +14,8 @@ The limit grew only with the time spent sending in complete spans.
 
 ## Fix
 
-It ends 2 s and eight pauses after the last heavy loss. The bursts of those 2 s are still slow, so the scenario still has about
-9 bursts over the bound, against 19.
+It ends 2 s and eight pauses after the last heavy loss. The bursts of those 2 s were still slow until
+[a cable's loss set no limit](heavy-loss-was-taken-for-a-policer.md).
 
 ## Cost
 

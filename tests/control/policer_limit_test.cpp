@@ -84,8 +84,33 @@ TEST_F(Policed, DropsALimitIfSendingAboveItLosesNoMore) {
   EXPECT_GT(send(1s, [](Rate) { return 0.09; }).delivered, kNic * 0.85);
 }
 
+TEST_F(Policed, DoesNotSlowDownForHeavyLossThatSlowingDoesNotCure) {
+  for (const double loss : {0.15, 0.25, 0.4}) {
+    EXPECT_GT(send(5s, [&](Rate) { return loss; }).delivered, kNic * (0.9 * (1 - loss))) << loss;
+  }
+}
+
+TEST_F(Policed, FindsAPolicerThatFollowsABadCable) {
+  send(1s, [](Rate) { return 0.25; });
+  EXPECT_LT(send(3s, policer).loss, 0.1);
+}
+
+TEST_F(Policed, FollowsAPolicerWhoseRateFallsTenfold) {
+  send(1s, policer);
+  const auto slower = [](Rate rate) { return policer(rate * 10); };
+  send(2s, slower);
+  EXPECT_LT(send(5s, slower).loss, 0.15);
+}
+
 TEST_F(Policed, HasItsRateBackSoonAfterLongAndHeavyLoss) {
   send(20s, [](Rate) { return 0.5; });
+  send(5s, [](Rate) { return 0; });
+  EXPECT_FALSE(limit_.limit());
+}
+
+TEST_F(Policed, HasItsRateBackSoonAfterAPolicerHasGone) {
+  send(20s, policer);
+  ASSERT_TRUE(limit_.limit());
   ASSERT_LT(limit_.limit(), kNic / 10);
   send(5s, [](Rate) { return 0; });
   EXPECT_FALSE(limit_.limit());
@@ -95,7 +120,7 @@ TEST_F(Policed, ForgetsALimitThoughItsBurstsAreTooShortToRaiseIt) {
   send(200ms, policer);
   ASSERT_TRUE(limit_.limit());
   for (int burst = 0; burst < 11; ++burst) {
-    limit_.on_resume(now_ += 200ms);
+    limit_.on_resume(now_ += 200ms, true);
     send(2ms, [](Rate) { return 0; });
   }
   EXPECT_FALSE(limit_.limit());
@@ -103,7 +128,7 @@ TEST_F(Policed, ForgetsALimitThoughItsBurstsAreTooShortToRaiseIt) {
 
 TEST_F(Policed, KeepsALimitThroughOneLongPause) {
   send(200ms, policer);
-  limit_.on_resume(now_ += 10s);
+  limit_.on_resume(now_ += 10s, true);
   EXPECT_TRUE(limit_.limit());
 }
 

@@ -65,13 +65,13 @@ std::vector<Sample> samples() {
       untuned("guard-competes-long-after-tcp-has-gone", 0.95),
       tuned("guard-takes-a-crowd-on-fast-nics-for-tcp", 0.45),
       untuned("guard-takes-default-jobs-for-tcp", 0.45),
-      lossy(tuned("heavy-random-loss-is-taken-for-a-policer", 1)),
+      lossy(tuned("heavy-random-loss-is-taken-for-a-policer", 0.15)),
       tuned("light-loss-starves-a-job-beside-another"),
       tuned("long-round-trip-starves-the-job-that-pauses", 0.06),
       tuned("long-route-takes-a-short-routes-share", 0.02),
-      tuned("policer-limit-outlives-the-loss", 0.22),
+      tuned("policer-limit-outlives-the-loss"),
       tuned("route-change-beside-a-neighbour-starves", 0.15),
-      tuned("second-job-behind-a-policer-starves", 0.35),
+      tuned("second-job-behind-a-policer-starves", 0.1),
       untuned("slower-link-makes-the-guard-compete", 0.35),
       tuned("small-burst-after-a-large-one-starves"),
       untuned("small-messages-slow-a-lone-job"),
@@ -100,7 +100,7 @@ TEST(SharedPolicer, NeitherJobFloodsItForGood) {
     EXPECT_LT(played.figures.bounds.worst_over_equal_share, 10) << played.summary();
     misses.add(played);
   }
-  misses.expect_at_most(0.25);
+  misses.expect_at_most(0.08);
 }
 
 }  // namespace
