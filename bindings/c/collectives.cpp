@@ -63,7 +63,7 @@ taketurns_result taketurns_group_open_sized(size_t options_size, taketurns_group
     GroupOptions chosen{
         .rank = given.rank, .all_listening = given.all_listening, .trust_closed_ports = !given.ignore_closed_ports};
     for (int rank = 0; rank < given.size; ++rank) {
-      chosen.members.push_back(Address::resolve(required(required(given.members, "members")[rank], "a member")));
+      chosen.member_names.emplace_back(required(required(given.members, "members")[rank], "a member"));
     }
     if (given.name) chosen.name = given.name;
     if (given.timeout != 0) chosen.timeout = seconds_argument(given.timeout, "timeout");

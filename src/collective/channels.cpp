@@ -10,6 +10,10 @@ namespace {
 
 /// This is far longer than a stream takes to open if both its ends are there.
 constexpr Duration kInvitationInterval = std::chrono::milliseconds(200);
+/// A stream that cannot open yet is tried again after this time, which then doubles.
+constexpr Duration kFirstRetry = std::chrono::microseconds(250);
+/// The reason with which a sender is closed that is opened again toward another address.
+constexpr std::string_view kRedialling = "it dials another address";
 
 bool is_opening(const Stream* stream) { return stream != nullptr && stream->state() == StreamState::opening; }
 
@@ -31,7 +35,8 @@ Channels::Channels(const Roster& roster, Options options)
     : roster_(roster),
       transport_(roster.transport),
       options_(std::move(options)),
-      timer_(transport_, [this] { check_links(); }) {}
+      timer_(transport_, [this] { check_links(); }),
+      retry_timer_(transport_, [this] { open_deferred(); }) {}
 
 std::string Channels::stream_name(Link& link, int from, int to) const {
   if (link.prefix.empty()) {
@@ -49,6 +54,7 @@ StreamOptions Channels::stream_options(int peer) {
 
 // Either call may close the link, and destroy the stream that has changed.
 void Channels::on_change(int peer) {
+  if (const auto opened = links_.find(peer); opened != links_.end()) follow_opening(peer, opened->second);
   options_.on_change(peer);
   const auto entry = links_.find(peer);
   if (entry == links_.end()) return;
@@ -64,6 +70,22 @@ void Channels::on_change(int peer) {
     report_failure(peer, link);
 }
 
+// The abort of a sender that has been opened again can reach this rank too, if it answers at both addresses.
+void Channels::follow_opening(int peer, Link& link) {
+  if (link.sender && !is_opening(link.sender.get()) && !link.unanswered.empty()) {
+    link.unanswered = {};
+    roster_.directory.settle(peer);
+  }
+  if (!link.receiver || is_opening(link.receiver.get())) return;
+  const std::vector<std::span<std::byte>> posted = std::exchange(link.posted, {});
+  if (if_working(link.receiver) ||
+      !std::string_view(link.receiver->status().error.value().what()).ends_with(kRedialling))
+    return;
+  link.receiver.reset();
+  for (const std::span<std::byte> buffer : posted) post(peer, buffer);
+  receiver(peer);
+}
+
 // Each report may close the link.
 void Channels::report_failure(int peer, const Link& link) {
   const bool is_replaced = has_met_a_restart(link.sender.get());
@@ -74,9 +96,9 @@ void Channels::report_failure(int peer, const Link& link) {
   if (is_claimed) roster_.on_claimed(peer);
 }
 
-void Channels::open_sender(int peer) {
+void Channels::open_sender(int peer, const Address& address) {
   Link& link = links_[peer];
-  link.dialled = roster_.addresses[peer];
+  link.dialled = address;
   link.sender = transport_.open_sender(link.dialled, stream_name(link, roster_.rank, peer),
                                        {stream_options(peer), options_.urgent});
   for (const Payload& message : link.unanswered) link.sender->send(message);
@@ -86,7 +108,8 @@ SendStream* Channels::sender(int peer) {
   Link& link = links_[peer];
   if (!link.sender && !link.closed && !closed_) {
     link.wants_sender = true;
-    if (!roster_.is_held()) open_sender(peer);
+    const std::optional<Address> address = roster_.directory.dialled(peer);
+    address && !roster_.is_held() ? open_sender(peer, *address) : defer();
     timer_.fire_by(transport_.awake() + kInvitationInterval);
   }
   return if_working(link.sender);
@@ -97,14 +120,31 @@ ReceiveStream* Channels::receiver(int peer) {
   if (!link.receiver && !link.closed && !closed_) {
     link.wants_receiver = true;
     timer_.fire_by(transport_.awake() + kInvitationInterval);
-    if (roster_.is_held()) return nullptr;
+    if (roster_.is_held()) {
+      defer();
+      return nullptr;
+    }
     ReceiverOptions options{stream_options(peer), options_.window};
     options.prompt_commits = true;
-    if (options_.shared_memory_window && transport_.shares_memory_with(roster_.members[peer]))
+    const std::optional<Address> address = roster_.directory.listed(peer);
+    if (options_.shared_memory_window && address && transport_.shares_memory_with(*address))
       options.window = *options_.shared_memory_window;
     link.receiver = transport_.open_receiver(stream_name(link, peer, roster_.rank), options);
   }
   return if_working(link.receiver);
+}
+
+void Channels::defer() {
+  retry_interval_ = std::max(retry_interval_, kFirstRetry);
+  retry_timer_.fire_by(transport_.awake() + retry_interval_);
+}
+
+void Channels::open_deferred() {
+  retry_interval_ = std::min(2 * retry_interval_, kInvitationInterval);
+  for (const auto& [peer, link] : links_) {
+    if (link.wants_sender) sender(peer);
+    if (link.wants_receiver) receiver(peer);
+  }
 }
 
 void Channels::open(int peer) {
@@ -122,11 +162,11 @@ void Channels::check_links() {
   const Time now = transport_.awake();
   std::optional<int> stalled;
   for (auto& [peer, link] : links_) {
-    if (link.wants_sender) sender(peer);
-    if (link.wants_receiver) receiver(peer);
     const bool invites = invite(peer, link);
-    if (redirect(peer, link) || invites) timer_.fire_by(now + kInvitationInterval);
-    if (is_opening(link.sender.get())) roster_.on_slow_to_open(peer);
+    const bool is_slow = link.sender ? is_opening(link.sender.get()) : link.wants_sender;
+    if (is_slow || invites) timer_.fire_by(now + kInvitationInterval);
+    if (is_slow && link.sender) redirect(peer, link);
+    if (is_slow) roster_.on_slow_to_open(peer);
     if (!link.stalled_since) continue;
     const Time limit = *link.stalled_since + roster_.silence;
     now < limit ? timer_.fire_by(limit) : void(stalled = peer);
@@ -138,21 +178,20 @@ void Channels::check_links() {
 bool Channels::invite(int peer, Link& link) {
   const bool names_stream = link.is_awaited && is_opening(link.receiver.get());
   if (!names_stream && !is_stalled(link.receiver.get())) return false;
-  transport_.invite(roster_.addresses[peer], names_stream ? stream_name(link, peer, roster_.rank) : "");
+  if (const std::optional<Address> address = roster_.directory.dialled(peer))
+    transport_.invite(*address, names_stream ? stream_name(link, peer, roster_.rank) : "");
   return true;
 }
 
-bool Channels::redirect(int peer, Link& link) {
-  if (!is_opening(link.sender.get())) {
-    if (link.sender) link.unanswered = {};
-    return false;
-  }
-  if (const std::optional<Address> found = link.sender->misdirection(); found && *found != link.dialled) {
-    roster_.on_found(peer, *found);
-    link.sender.reset();
-    open_sender(peer);
-  }
-  return true;
+void Channels::redirect(int peer, Link& link) {
+  Directory& directory = roster_.directory;
+  if (const std::optional<Address> found = link.sender->misdirection()) directory.divert(peer, *found);
+  if (directory.is_named(peer)) directory.review(peer, roster_.is_silent(peer));
+  const Address address = directory.dialled(peer).value();
+  if (address == link.dialled) return;
+  link.sender->abort(kRedialling);
+  link.sender.reset();
+  open_sender(peer, address);
 }
 
 void Channels::send(int peer, Payload message) {
@@ -164,11 +203,14 @@ void Channels::send(int peer, Payload message) {
 }
 
 void Channels::post(int peer, std::span<std::byte> buffer) {
-  if (ReceiveStream* stream = receiver(peer)) stream->post(buffer);
+  ReceiveStream* stream = receiver(peer);
+  if (is_opening(stream)) links_[peer].posted.push_back(buffer);
+  if (stream) stream->post(buffer);
 }
 
 void Channels::withdraw(int peer) {
   if (ReceiveStream* stream = receiver(peer)) stream->withdraw();
+  links_[peer].posted.clear();
 }
 
 Bytes Channels::arrived(int peer) {

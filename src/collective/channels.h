@@ -98,7 +98,8 @@ class Channels {
     bool wants_receiver = false;
     bool is_awaited = true;
     Address dialled;
-    std::vector<Payload> unanswered;  // What the sender holds, should it have to be opened again.
+    std::vector<Payload> unanswered;           // What the sender holds, should it have to be opened again.
+    std::vector<std::span<std::byte>> posted;  // The same for the receiver.
   };
 
   SendStream* sender(int peer);
@@ -109,17 +110,22 @@ class Channels {
   void report_failure(int peer, const Link& link);
   /// Whether each stream has delivered all, has failed or is excused.
   bool all_senders(bool (*is_excused)(const SendStream&)) const;
-  void open_sender(int peer);
+  void open_sender(int peer, const Address& address);
+  void follow_opening(int peer, Link& link);
+  void defer();
+  void open_deferred();
   void check_links();
-  /// These two return whether to check again later.
+  /// Returns whether to check again later.
   bool invite(int peer, Link& link);
-  bool redirect(int peer, Link& link);
+  void redirect(int peer, Link& link);
 
   const Roster& roster_;
   Transport& transport_;
   Options options_;
   std::map<int, Link> links_;
   DeadlineTimer timer_;
+  DeadlineTimer retry_timer_;
+  Duration retry_interval_{};
   bool closed_ = false;  // No more streams are opened.
 };
 

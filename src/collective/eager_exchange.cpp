@@ -37,9 +37,7 @@ void EagerExchange::open(Call& call, uint64_t sequence, const Plan& plan) {
   };
   if (plan.call.kind == CallKind::join) {
     // The ring's order is not agreed yet. These streams have no attempt in their names, so the join uses every one.
-    for (int distance = 1; distance < ring_.size(); distance *= 2) {
-      for (const int ahead : {distance, ring_.size() - distance}) link_to((ring_.rank() + ahead) % ring_.size());
-    }
+    for (const int peer : first_neighbours(ring_.rank(), ring_.size())) link_to(peer);
   } else {
     for (const int distance : {1, -1}) link_to(ring_.ahead(distance));
   }

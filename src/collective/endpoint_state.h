@@ -7,6 +7,7 @@
 
 #include "collective/communicator.h"
 #include "collective/operation_state.h"
+#include "runtime/resolver.h"
 #include "runtime/shared_reactor.h"
 
 namespace taketurns {
@@ -95,6 +96,7 @@ class GroupEndpoint::State : public std::enable_shared_from_this<State> {
   SharedReactor reactor_;
 
   // These are used only under an Access to the reactor.
+  Resolver resolver_;
   collective::Environment environment_;
   std::map<Address, Time> refusals_;  // The latest for each address.
   std::set<OperationState, InOrderOfCalls> unfinished_;

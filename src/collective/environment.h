@@ -5,6 +5,7 @@
 #include <set>
 
 #include "collective/chunk_pool.h"
+#include "collective/directory.h"
 #include "collective/silent_flows.h"
 #include "runtime/witness.h"
 #include "taketurns/transport.h"
@@ -26,6 +27,7 @@ struct Environment {
   std::function<bool(const Address&, Time since)> has_left_this_host;
   /// Returns whether no thread of the application but these could start an operation. It may be null.
   std::function<bool(std::span<const pid_t> waiting)> are_other_threads_idle;
+  LookUp look_up;
   /// The cards of the ranks of earlier groups, by their listed addresses.
   std::map<Address, Witness::Card> known_cards;
   /// The names of the closed groups that are still delivering their farewells.

@@ -32,6 +32,8 @@ Duration checked_timeout(Duration timeout) {
 }
 
 GroupOptions checked(GroupOptions options, const Address& own) {
+  require(options.members.empty() || options.member_names.empty(), "give either members or member_names, but not both");
+  for (const std::string& member : options.member_names) options.members.push_back(collective::identity_of(member));
   require(!options.members.empty(), "a group needs at least one member");
   collective::check_rank(options.rank, static_cast<int>(options.members.size()), "rank");
   require(options.name.size() <= kMaxNameLength,
@@ -40,11 +42,7 @@ GroupOptions checked(GroupOptions options, const Address& own) {
           "job_ranks must have one number for each member");
   options.timeout = checked_timeout(options.timeout);
   options.silence = checked_timeout(options.silence);
-  // A link-local address means something only with this host's own interface on that link.
-  for (Address& member : options.members) {
-    const bool is_link_local = member.host[0] == 0xfe && (member.host[1] & 0xc0) == 0x80;
-    if (is_link_local && own.zone != 0) member.zone = own.zone;
-  }
+  for (Address& member : options.members) member = collective::in_zone_of(own, member);
   return options;
 }
 

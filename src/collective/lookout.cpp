@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "collective/ring.h"
+
 namespace taketurns::collective {
 namespace {
 
@@ -10,8 +12,10 @@ using namespace std::chrono_literals;
 
 /// In a larger group, a connection with every rank would take too many descriptors.
 constexpr int kMaxRanksToWatchAll = 64;
-/// A rank that has said goodbye and exited is known to have left by then.
-constexpr Duration kTimeForNews = 250ms;
+/// The goodbye of a rank that has left and exited has come by then.
+constexpr Duration kTimeForGoodbye = 250ms;
+/// So has the notice of its death, if one of its neighbours lives.
+constexpr Duration kTimeForNotice = 900ms;
 
 }  // namespace
 
@@ -30,7 +34,9 @@ bool Lookout::is_ready() {
   const auto size = static_cast<int>(cards_.size());
   if (!std::exchange(has_begun_, true) && witness_ != nullptr && size <= kMaxRanksToWatchAll) {
     for (int rank = 0; rank < size; ++rank) {
-      if (forgotten_.contains(rank) || roster_.members[rank].host == roster_.members[roster_.rank].host) continue;
+      // On this host, a free port shows a death.
+      const bool is_local = roster_.members[rank].host == roster_.members[roster_.rank].host;
+      if (forgotten_.contains(rank) || (is_local && !roster_.directory.is_named(rank))) continue;
       rank > roster_.rank ? watch(rank) : void(watched_.emplace(rank, std::nullopt));
     }
   }
@@ -41,13 +47,26 @@ bool Lookout::is_ready() {
 
 void Lookout::watch(int rank) {
   if (witness_ == nullptr || forgotten_.contains(rank) || !watched_.emplace(rank, std::nullopt).second) return;
-  witness_->watch_if_room(card_of(rank), roster_.members[rank]);
+  dial(rank);
   on_witness_change();
+}
+
+void Lookout::dial(int rank) {
+  if (const std::optional<Address> host = roster_.directory.listed(rank)) witness_->watch_if_room(card_of(rank), *host);
 }
 
 void Lookout::forget(int rank) {
   forgotten_.insert(rank);
   watched_.erase(rank);
+}
+
+bool Lookout::seems_unwatched(int rank) const {
+  const auto has_neighbour = [this](int of, Witness::Sight sight) {
+    return std::ranges::any_of(first_neighbours(of, static_cast<int>(cards_.size())),
+                               [&](int neighbour) { return witness_->sight_of(card_of(neighbour)) == sight; });
+  };
+  return !has_neighbour(rank, Witness::Sight::connected) &&
+         (has_neighbour(rank, Witness::Sight::ended) || has_neighbour(roster_.rank, Witness::Sight::ended));
 }
 
 void Lookout::check() {
@@ -57,12 +76,13 @@ void Lookout::check() {
   for (auto& [rank, ended_since] : watched_) {
     const Witness::Sight sight = witness_->sight_of(card_of(rank));
     if (sight == Witness::Sight::none && card_of(rank).id != 0) {
-      witness_->watch_if_room(card_of(rank), roster_.members[rank]);
+      dial(rank);
       timer_.fire_by(now + Witness::kRedialInterval);
     }
     ended_since = sight == Witness::Sight::ended ? std::optional(ended_since.value_or(now)) : std::nullopt;
     if (!ended_since) continue;
-    now < *ended_since + kTimeForNews ? timer_.fire_by(*ended_since + kTimeForNews) : suspects.push_back(rank);
+    const Time due = *ended_since + (seems_unwatched(rank) ? kTimeForGoodbye : kTimeForNotice);
+    now < due ? timer_.fire_by(due) : suspects.push_back(rank);
   }
   for (const int rank : suspects) {
     if (watched_.contains(rank)) on_suspect_(rank);

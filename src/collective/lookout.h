@@ -31,6 +31,9 @@ class Lookout {
   void on_witness_change() { timer_.fire_by(roster_.transport.awake()); }
 
  private:
+  void dial(int rank);
+  /// Whether other ranks have ended too, and none of that rank's neighbours is known to live.
+  bool seems_unwatched(int rank) const;
   void check();
 
   const Roster& roster_;

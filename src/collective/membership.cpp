@@ -17,9 +17,11 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kMaxInquiryTime = 2s;
-/// A notice that comes again within this time is a duplicate, and is not flooded again.
-constexpr Duration kDuplicateWindow = 1s;
 constexpr Duration kSlowPeerCheck = 1s;
+/// A rank behind NAT that is asked to dial out has answered within this time.
+constexpr Duration kTimeToDialOut = 1500ms;
+/// No further rank is sought while so many neighbours do not answer.
+constexpr size_t kMaxUnanswering = 32;
 /// A silent rank may have succeeded and exited. The others get this long to end the operation that it had finished.
 constexpr Duration kGracePeriod = 50ms;
 /// A second process that claims a rank retries several times within this, and so receives its refusal.
@@ -33,15 +35,18 @@ Membership::Membership(Environment& environment, const GroupOptions& options, Ca
       environment_(environment),
       options_(options),
       callbacks_(std::move(callbacks)),
+      directory_(transport_, options, environment.look_up),
       roster_{.transport = transport_,
               .name = options.name,
               .rank = options.rank,
               .members = options.members,
-              .addresses = options.members,
+              .directory = directory_,
               .is_held = [this] { return !has_joined() && environment_.lingering.contains(roster_.name); },
               .is_silent =
-                  [this](int peer) { return environment_.silent_flows.include(transport_, roster_.addresses[peer]); },
-              .on_found = [this](int peer, const Address& address) { roster_.addresses[peer] = address; },
+                  [this](int peer) {
+                    const std::optional<Address> address = directory_.dialled(peer);
+                    return !address || environment_.silent_flows.include(transport_, *address);
+                  },
               .on_replaced = [this](int peer) { announce_death(peer, restart_of(peer)); },
               .on_claimed = std::bind_front(&Membership::on_claimed, this),
               .on_failed = std::bind_front(&Membership::on_data_failed, this),
@@ -68,10 +73,11 @@ Membership::Membership(Environment& environment, const GroupOptions& options, Ca
                          announce_death(
                              peer, {ErrorCode::peer_silent,
                                     fmt::format("{} at {} is dead or cut off: it is silent, and its port is closed",
-                                                name(peer), to_string(options_.members[peer]))});
+                                                name(peer), directory_.describe(peer))});
                        },
-                   .on_suspect = std::bind_front(&Membership::seek, this),
+                   .on_suspect = [this](int rank) { seek(rank, transport_.awake()); },
                    .on_duplicate = [this](int peer) { fail(restart_of(peer)); },
+                   .on_stranger = std::bind_front(&Membership::on_stranger, this),
                    .on_change = callbacks_.on_change}),
       timer_(transport_,
              [this] {
@@ -85,7 +91,7 @@ Membership::Membership(Environment& environment, const GroupOptions& options, Ca
       slow_peers_timer_(transport_, [this] { check_slow_peers(); }),
       states_(options.members.size()),
       others_present_(states_.size() - 1),
-      question_(static_cast<uint64_t>(options.rank) << 32) {
+      stuck_poll_(states_.size()) {
   set_timeout(options.timeout);
   if (options.all_listening) neighbours_.expect_all();
 }
@@ -161,26 +167,17 @@ Duration Membership::linger() {
   return gave_up ? Duration(0) : options_.timeout;
 }
 
-void Membership::ask_who_is_stuck() {
-  stuck_.clear();
-  on_notice({Notice::who_is_stuck, 0, 0, ++question_});
-}
-
-bool Membership::all_others_are_stuck() const {
-  const auto counts = [this](int rank) { return rank != options_.rank && states_[rank] == RankState::present; };
-  return static_cast<size_t>(std::ranges::count_if(stuck_, counts)) == others_present_;
-}
-
 void Membership::inquire(uint64_t sequence) { on_notice({Notice::inquiry, 0, 0, sequence}); }
 
 std::string Membership::findings(uint64_t sequence) {
   report_silence();
   for (const Notice notice : {Notice::silent, Notice::late}) {
     std::vector<int> ranks;
-    for (const auto& [about, time] : recent_notices_) {
+    for (const auto& [about, seen] : recent_notices_.all()) {
       const auto [kind, rank, number] = about;
-      const bool applies = kind == notice && (notice == Notice::silent || number == sequence);
-      if (applies && transport_.awake() - time <= kMaxInquiryTime + 2 * kDuplicateWindow) ranks.push_back(rank);
+      const bool applies = kind == static_cast<uint16_t>(notice) && (notice == Notice::silent || number == sequence);
+      if (applies && transport_.awake() - seen.time <= kMaxInquiryTime + 2 * RecentNotices::kMinInterval)
+        ranks.push_back(rank);
     }
     if (ranks.empty()) continue;
     const bool one = ranks.size() == 1;
@@ -252,6 +249,14 @@ void Membership::refuse_newcomers() {
   }
 }
 
+void Membership::on_stranger(int peer) {
+  fail(Error(ErrorCode::incompatible,
+             fmt::format("{} lists {} at {}, but a process at {} with another list of members answers for it; it may "
+                         "be left over from an earlier launch",
+                         name(options_.rank), name(peer), directory_.describe(peer),
+                         to_string(neighbours_.channels().status(peer).peer.value_or(Address())))));
+}
+
 void Membership::on_notices_failed(int peer, const Error& error) {
   if (const std::optional<Error> failure = interpret(peer, error)) fail(*failure);
 }
@@ -273,15 +278,14 @@ void Membership::on_silence(int neighbour) {
   } else {
     on_lasting_silence(neighbour, neighbour,
                        fmt::format("{} at {} is dead or cut off: {} has not heard it for {}", name(neighbour),
-                                   to_string(options_.members[neighbour]), name(options_.rank), silence));
+                                   directory_.describe(neighbour), name(options_.rank), silence));
   }
 }
 
 void Membership::on_data_stalled(int peer, const std::string& cause) {
-  on_lasting_silence(
-      peer, std::nullopt,
-      fmt::format("{} at {} is cut off from {}, whose data has not reached it for {}: {}", name(peer),
-                  to_string(options_.members[peer]), name(options_.rank), to_string(roster_.silence), cause));
+  on_lasting_silence(peer, std::nullopt,
+                     fmt::format("{} at {} is cut off from {}, whose data has not reached it for {}: {}", name(peer),
+                                 directory_.describe(peer), name(options_.rank), to_string(roster_.silence), cause));
   callbacks_.on_change();
 }
 
@@ -294,19 +298,32 @@ void Membership::on_lasting_silence(int peer, std::optional<int> culprit, const 
 
 // A stream also stays unopened while its peer has yet to make the call, but then the peer's endpoint answers. One
 // behind NAT does not, until it is told to dial out.
+//
+// In a cut or an overload every pair is silent, and a notice and two neighbours for each would swamp the group. While
+// no rank has gone, each has neighbours that would see its death, and one unreachable rank is enough to fail the group.
+// So peers are then sought late, and one at a time.
 void Membership::check_slow_peers() {
-  std::erase_if(slow_peers_, [this](int peer) { return neighbours_.is_expected(peer); });
-  if (slow_peers_.empty() || !has_joined()) return slow_peers_.clear();
+  std::erase_if(slow_peers_, [this](int peer) {
+    return !has_joined() || neighbours_.is_expected(peer) || !roster_.is_silent(peer);
+  });
+  std::erase_if(silent_since_, [this](const auto& entry) { return !slow_peers_.contains(entry.first); });
+  const Time now = transport_.awake();
+  const bool is_whole = others_present_ + 1 == states_.size();
+  size_t unanswering = neighbours_.unanswering().size();
   for (const int peer : std::exchange(slow_peers_, {})) {
-    if (roster_.is_silent(peer)) seek(peer);
+    const Time since = silent_since_.try_emplace(peer, now - kSlowPeerCheck).first->second;
+    if (is_whole ? unanswering > 0 || now - since < roster_.silence / 2 : unanswering >= kMaxUnanswering) continue;
+    seek(peer, std::clamp(now + kTimeToDialOut - roster_.silence, since, now));
+    ++unanswering;
   }
+  if (!silent_since_.empty()) slow_peers_timer_.fire_by(now + kSlowPeerCheck);
 }
 
-void Membership::seek(int rank) {
+void Membership::seek(int rank, Time silent_since) {
   if (states_[rank] != RankState::present || has_left(options_.rank)) return;
   on_notice({Notice::unreached, 0, rank, static_cast<uint64_t>(options_.rank)});
   neighbours_.adopt(rank);
-  neighbours_.expect(rank);
+  neighbours_.expect(rank, silent_since);
 }
 
 void Membership::on_notice(const Header& header, std::string_view text) {
@@ -330,23 +347,26 @@ void Membership::on_notice(const Header& header, std::string_view text) {
     case Notice::death:
       return record_death(header, text);
     default:
-      if (!is_fresh(header)) return;
-      flood(header);
       return on_passing_notice(header);
   }
 }
 
 void Membership::on_passing_notice(const Header& header) {
+  const std::optional<uint16_t> round = recent_notices_.admit(
+      {static_cast<uint16_t>(header.notice), header.rank, header.number}, header.code, transport_.awake());
+  if (!round) return;
+  flood({header.notice, *round, header.rank, header.number});
   if (header.notice == Notice::inquiry) {
-    inquiry_ends_ = transport_.awake() + kMaxInquiryTime + kDuplicateWindow;
+    inquiry_ends_ = transport_.awake() + kMaxInquiryTime + RecentNotices::kMinInterval;
     report_silence();
     if (callbacks_.collectives_called() <= header.number) on_notice({Notice::late, 0, options_.rank, header.number});
   } else if (header.notice == Notice::unreached && header.rank == options_.rank) {
     neighbours_.adopt(static_cast<int>(header.number));
-  } else if (header.notice == Notice::who_is_stuck && callbacks_.is_stuck()) {
-    on_notice({Notice::stuck, 0, options_.rank, header.number});
-  } else if (header.notice == Notice::stuck && header.number == question_) {
-    stuck_.insert(header.rank);
+  } else if (header.notice == Notice::who_is_stuck) {
+    if (stuck_poll_.on_question(header.number, transport_.awake()) && callbacks_.is_stuck())
+      on_notice({Notice::stuck, 0, options_.rank, header.number});
+  } else if (header.notice == Notice::stuck) {
+    if (states_[header.rank] == RankState::present) stuck_poll_.on_answer(header.rank, header.number);
   } else if (header.notice == Notice::held && header.rank != options_.rank) {
     callbacks_.on_held_elsewhere();
   } else if (header.notice == Notice::summons) {
@@ -355,7 +375,10 @@ void Membership::on_passing_notice(const Header& header) {
 }
 
 void Membership::set_state(int rank, RankState state) {
-  if (std::exchange(states_[rank], state) == RankState::present) --others_present_;
+  if (std::exchange(states_[rank], state) == RankState::present) {
+    --others_present_;
+    stuck_poll_.on_rank_gone();
+  }
   state == RankState::dead ? dead_.push_back(rank) : void(std::erase(dead_, rank));
 }
 
@@ -374,16 +397,6 @@ void Membership::flood(const Header& header, std::string_view text) {
   neighbours_.flood(encode_message(header, std::as_bytes(std::span(text))), lasts);
 }
 
-bool Membership::is_fresh(const Header& header) {
-  const Time now = transport_.awake();
-  std::erase_if(recent_notices_,
-                [&](const auto& entry) { return now - entry.second > kMaxInquiryTime + 2 * kDuplicateWindow; });
-  const auto [entry, is_new] = recent_notices_.try_emplace({header.notice, header.rank, header.number}, now);
-  if (!is_new && now - entry->second < kDuplicateWindow) return false;
-  entry->second = now;
-  return true;
-}
-
 void Membership::report_silence() {
   if (neighbours_.are_all_silent()) return on_notice({Notice::silent, 0, options_.rank});
   for (const int neighbour : neighbours_.unanswering()) on_notice({Notice::silent, 0, neighbour});
@@ -392,11 +405,13 @@ void Membership::report_silence() {
 std::string Membership::describe_unreached(int neighbour) {
   Channels& channels = neighbours_.channels();
   if (channels.status(neighbour).state != StreamState::opening) return {};
-  const Address& own = options_.members[options_.rank];
-  const Address& peer = options_.members[neighbour];
-  return fmt::format(
-      "{} at {} has never answered {} at {}: {}", name(neighbour), to_string(peer), name(options_.rank), to_string(own),
-      likely_cause(own, peer, channels.heard_from(neighbour), environment_.was_refused(peer, transport_.now() - 5s)));
+  const std::optional<Address> peer = directory_.listed(neighbour);
+  const std::string cause =
+      peer ? likely_cause(directory_.listed(options_.rank).value_or(*peer), *peer, channels.heard_from(neighbour),
+                          environment_.was_refused(*peer, transport_.now() - 5s))
+           : directory_.failure_of(neighbour);
+  return fmt::format("{} at {} has never answered {} at {}: {}", name(neighbour), directory_.describe(neighbour),
+                     name(options_.rank), directory_.describe(options_.rank), cause);
 }
 
 }  // namespace taketurns::collective

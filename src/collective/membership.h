@@ -4,6 +4,8 @@
 #include <map>
 
 #include "collective/neighbours.h"
+#include "collective/recent_notices.h"
+#include "collective/stuck_poll.h"
 #include "taketurns/group.h"
 
 namespace taketurns::collective {
@@ -86,9 +88,8 @@ class Membership {
   void announce_hold() { on_notice({Notice::held, 0, options_.rank, ++holds_announced_}); }
   void summon(uint64_t number) { on_notice({Notice::summons, 0, 0, number}); }
 
-  void ask_who_is_stuck();
-  /// Whether every other rank that is present has said so since the last question.
-  bool all_others_are_stuck() const;
+  void ask_who_is_stuck() { on_notice({Notice::who_is_stuck, 0, 0, stuck_poll_.next_question()}); }
+  const StuckPoll& stuck_poll() const { return stuck_poll_; }
 
  private:
   enum class RankState : uint8_t { present, left, dead };
@@ -115,7 +116,7 @@ class Membership {
 
   struct Header {
     Notice notice;
-    uint16_t code = 0;
+    uint16_t code = 0;  // An ErrorCode, or the round of a notice that may be made again; see RecentNotices.
     int32_t rank = 0;
     uint64_t number = 0;
   };
@@ -127,6 +128,7 @@ class Membership {
   void record_death(const Header& header, std::string_view text);
   void on_claimed(int peer);
   void refuse_newcomers();
+  void on_stranger(int peer);
   void on_notices_failed(int peer, const Error& error);
   void on_data_failed(int peer, const Error& error);
   /// Acts on a stream's error if it shows a departure, and otherwise returns the group's failure.
@@ -137,13 +139,12 @@ class Membership {
   void on_lasting_silence(int peer, std::optional<int> culprit, const std::string& text);
   void check_slow_peers();
   /// Makes a rank a neighbour that must answer, and asks it to do the same.
-  void seek(int rank);
+  void seek(int rank, Time silent_since);
   void on_notice(const Header& header, std::string_view text = {});
   void on_passing_notice(const Header& header);
   void set_state(int rank, RankState state);
   void fail_after_grace(const Error& error, std::optional<int> silent_rank);
   void flood(const Header& header, std::string_view text = {});
-  bool is_fresh(const Header& header);
   void report_silence();
   /// Explains why a neighbour has never answered. It is empty if the neighbour has.
   std::string describe_unreached(int neighbour);
@@ -152,6 +153,7 @@ class Membership {
   Environment& environment_;
   GroupOptions options_;
   Callbacks callbacks_;
+  Directory directory_;
   Roster roster_;
   Neighbours neighbours_;
   DeadlineTimer timer_;
@@ -163,10 +165,10 @@ class Membership {
   std::set<int> claimed_;  // Another process has sent as each of these ranks.
   std::optional<std::multiset<std::string>::iterator> lingering_name_;
   std::set<int> slow_peers_;
-  std::map<std::tuple<Notice, int, uint64_t>, Time> recent_notices_;
-  uint64_t question_;
+  std::map<int, Time> silent_since_;  // For those of them whose endpoints do not answer.
+  RecentNotices recent_notices_;
+  StuckPoll stuck_poll_;
   uint64_t holds_announced_ = 0;
-  std::set<int> stuck_;
   Time refusing_until_{};  // By then, a second process that claims a rank has been told.
   Time inquiry_ends_{};
   std::optional<std::pair<Time, Error>> pending_failure_;

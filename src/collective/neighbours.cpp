@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "collective/control_message.h"
+#include "collective/ring.h"
 
 namespace taketurns::collective {
 namespace {
@@ -40,11 +41,7 @@ Neighbours::Neighbours(const Roster& roster, Environment* proofs, Callbacks call
       lookout_(roster, witness_, callbacks_.on_suspect),
       timer_(roster.transport, [this] { check_all(); }),
       gap_timer_(roster.transport, [this] { close_gaps(); }) {
-  const auto size = static_cast<int>(roster.members.size());
-  for (int distance = 1; distance < size; distance *= 2) {
-    wanted_.insert({(roster.rank + distance) % size, (roster.rank + size - distance) % size});
-  }
-  for (const int peer : std::exchange(wanted_, {})) greet(peer);
+  for (const int peer : first_neighbours(roster.rank, static_cast<int>(roster.members.size()))) greet(peer);
 }
 
 void Neighbours::greet(int peer) {
@@ -56,7 +53,8 @@ void Neighbours::greet(int peer) {
 }
 
 void Neighbours::introduce(int peer) {
-  channels_.send(peer, encode_message(lookout_.card_of(roster_.rank)));
+  const Address& own = roster_.members[roster_.rank];
+  channels_.send(peer, encode_message(Greeting{lookout_.card_of(roster_.rank), own.host, own.port}));
   for (const Payload& notice : lasting_notices_) channels_.send(peer, notice);
 }
 
@@ -65,9 +63,12 @@ void Neighbours::adopt(int peer) {
   roster_.attempt ? greet(peer) : void(wanted_.insert(peer));
 }
 
-void Neighbours::expect(int peer) {
+void Neighbours::expect(int peer, Time since) {
   const auto entry = neighbours_.find(peer);
-  if (entry != neighbours_.end() && !std::exchange(entry->second.is_expected, true)) watch(peer, entry->second);
+  if (entry == neighbours_.end() || std::exchange(entry->second.is_expected, true)) return;
+  Neighbour& neighbour = entry->second;
+  watch(peer, neighbour);
+  if (neighbour.silent_since) neighbour.silent_since = std::min(*neighbour.silent_since, since);
 }
 
 void Neighbours::expect_all() {
@@ -78,7 +79,7 @@ void Neighbours::expect_all() {
       if (known != proofs_->known_cards.end() && sight_of(known->second) == Witness::Sight::connected)
         neighbour.card = known->second;
     }
-    expect(peer);
+    expect(peer, roster_.transport.awake());
   }
 }
 
@@ -127,8 +128,20 @@ bool Neighbours::are_witnessed() {
   return lookout_.is_ready() && std::ranges::all_of(neighbours_, [this](const auto& entry) {
            const auto& [peer, neighbour] = entry;
            return gone_.contains(peer) ||
-                  (neighbour.has_greeted && sight_of(neighbour.card) != Witness::Sight::connecting);
+                  (neighbour.has_greeted && !is_opening(peer) && !is_stranger(peer, neighbour) &&
+                   sight_of(neighbour.card) != Witness::Sight::connecting);
          });
+}
+
+// A rank behind NAT invites from another address too, but it has the same list.
+bool Neighbours::is_stranger(int peer, const Neighbour& neighbour) {
+  if (roster_.attempt || !neighbour.lists_itself_elsewhere) return false;
+  const StreamStatus status = channels_.status(peer);
+  return status.state != StreamState::opening && status.peer != roster_.directory.listed(peer);
+}
+
+void Neighbours::dial_witness(int peer, const Neighbour& neighbour) {
+  if (const std::optional<Address> host = roster_.directory.listed(peer)) witness_->watch(neighbour.card, *host);
 }
 
 void Neighbours::on_claimed(int peer) {
@@ -214,6 +227,7 @@ void Neighbours::on_change(int peer) {
     watch(peer, entry->second);
     const std::optional<Error> error = channels_.status(peer).error;
     if (error && error->code() != ErrorCode::peer_restarted) callbacks_.on_failed(peer, *error);
+    if (is_stranger(peer, entry->second)) callbacks_.on_stranger(peer);
     check_claim(peer, entry->second);
   }
   callbacks_.on_change();
@@ -227,9 +241,11 @@ void Neighbours::read(int peer, Neighbour& neighbour) {
         if (!bytes.empty()) callbacks_.on_notice(bytes);
         continue;
       }
-      neighbour.card = take_header<Witness::Card>(bytes);
+      const auto [card, host, port] = take_header<Greeting>(bytes);
+      neighbour.card = card;
+      neighbour.lists_itself_elsewhere = host != roster_.members[peer].host || port != roster_.members[peer].port;
       if (witness_ == nullptr) continue;
-      witness_->watch(neighbour.card, roster_.members[peer]);
+      dial_witness(peer, neighbour);
       timer_.fire_by(roster_.transport.awake() + Witness::kRedialInterval);
     }
     channels_.commit(peer);
@@ -279,7 +295,7 @@ void Neighbours::check_witness(int peer, Neighbour& neighbour) {
   const Time now = roster_.transport.awake();
   const Witness::Sight sight = sight_of(neighbour.card);
   if (sight == Witness::Sight::none) {
-    if (!neighbour.silent_since) witness_->watch(neighbour.card, roster_.members[peer]);
+    if (!neighbour.silent_since) dial_witness(peer, neighbour);
     timer_.fire_by(now + Witness::kRedialInterval);
   }
   if (sight != Witness::Sight::ended) return neighbour.ended_since.reset();
@@ -291,7 +307,7 @@ void Neighbours::check_witness(int peer, Neighbour& neighbour) {
   if ((is_silent && !is_due) || now < *neighbour.ended_since + kTimeToAcquit)
     return timer_.fire_by(now + kWitnessCheck);
   neighbour.ended_since.reset();
-  witness_->acquit(neighbour.card, roster_.members[peer]);
+  if (const std::optional<Address> host = roster_.directory.listed(peer)) witness_->acquit(neighbour.card, *host);
 }
 
 // A rank on this host may die before its witness has connected, or share only memory with this one.
@@ -304,8 +320,9 @@ void Neighbours::check_port(int peer, const Neighbour& neighbour) {
   const Time now = roster_.transport.awake();
   const Duration silence = now - neighbour.silent_since.value_or(neighbour.adopted);
   const bool lives = is_heard(peer) || sight_of(neighbour.card) == Witness::Sight::connected;
-  if (!lives && silence >= kSilenceBeforeStall &&
-      proofs_->has_left_this_host(roster_.members[peer], roster_.transport.now() - silence)) {
+  const std::optional<Address> address = roster_.directory.certain(peer);
+  if (address && !lives && silence >= kSilenceBeforeStall &&
+      proofs_->has_left_this_host(*address, roster_.transport.now() - silence)) {
     return callbacks_.on_death(peer);
   }
   timer_.fire_by(now + kPortCheck);

@@ -23,6 +23,7 @@ class Neighbours {
     std::function<void(int peer)> on_death;
     std::function<void(int rank)> on_suspect;    // It is no neighbour, and its witness has ended.
     std::function<void(int peer)> on_duplicate;  // Its place is claimed, although its process has not ended.
+    std::function<void(int peer)> on_stranger;   // A process that is not listed answers for it.
     std::function<void()> on_change;
   };
 
@@ -32,7 +33,7 @@ class Neighbours {
   /// Makes a rank a neighbour, if it is none yet. It must do the same.
   void adopt(int peer);
   /// The neighbour is known to listen, so its silence counts even if it has never answered.
-  void expect(int peer);
+  void expect(int peer, Time since);
   /// The same for all of them. One that had a witness in an earlier group need not make this one to be watched.
   void expect_all();
   bool is_expected(int peer) const;
@@ -69,6 +70,13 @@ class Neighbours {
   Lookout& lookout() { return lookout_; }
 
  private:
+  /// The first message on each stream.
+  struct Greeting {
+    Witness::Card card;
+    decltype(Address::host) host;  // This and the port are the sender's entry in its own list of members.
+    uint64_t port;
+  };
+
   struct Claim {
     uint64_t probe;  // The stream's count after a message that only the neighbour's own process can acknowledge.
     Time deadline;
@@ -77,8 +85,9 @@ class Neighbours {
   struct Neighbour {
     Time adopted;
     bool is_expected = false;
+    bool lists_itself_elsewhere = false;
     std::optional<Time> silent_since;
-    bool has_greeted = false;  // Its card is the first message on its stream.
+    bool has_greeted = false;
     Witness::Card card;
     std::optional<Time> ended_since;  // When the witness was seen to have lost it.
     std::optional<Claim> claim;
@@ -91,6 +100,9 @@ class Neighbours {
   void read(int peer, Neighbour& neighbour);
   void watch(int peer, Neighbour& neighbour);
   bool is_opening(int peer) { return channels_.status(peer).state == StreamState::opening; }
+  /// Whether the process that answers for the peer was found only by its invitation, and has another list of members.
+  bool is_stranger(int peer, const Neighbour& neighbour);
+  void dial_witness(int peer, const Neighbour& neighbour);
   Witness::Sight sight_of(const Witness::Card& card) const;
   /// Whether packets still come from the peer.
   bool is_heard(int peer) { return channels_.hears(peer) || channels_.is_deaf(peer); }

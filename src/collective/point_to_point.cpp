@@ -23,7 +23,6 @@ constexpr Duration kWaiterCheck = std::chrono::milliseconds(50);
 
 /// A message between two ranks that are both waiting for it arrives well within this time.
 constexpr Duration kTimeToBeStuck = std::chrono::milliseconds(500);
-constexpr Duration kTimeBetweenQuestions = kTimeToBeStuck / 2;
 
 template <class Buffer, class Action>
 void for_each_piece(Buffer buffer, Action action) {
@@ -283,7 +282,6 @@ void PointToPoint::on_departure(int rank) {
     unmatched_.remove_if([&](const Request& request) { return request.peer == rank; });
     end_abandoned();
   });
-  asked_at_.reset();  // Before it went, it may have set a rank going that has answered already.
   check_for_deadlock();
 }
 
@@ -327,24 +325,21 @@ bool PointToPoint::is_stuck() const {
 }
 
 // A rank that has died may have been killed, or may have finished and exited. So a receive from any source is known to
-// need it only once every rank that is left waits too. They must say so twice, since they answer at different moments.
+// need it only once every rank that is left waits too.
 void PointToPoint::check_for_deadlock() {
   const auto takes_any = [](const Receive& receive) { return receive.peer == Group::kAnySource; };
-  if (!membership_.has_deaths() || std::ranges::none_of(receives_, takes_any)) return asked_at_.reset();
+  if (!membership_.has_deaths() || std::ranges::none_of(receives_, takes_any)) return;
   const Time now = transport_.awake();
   deadlock_timer_.fire_by(now + kWaiterCheck);
   const bool is_waited_for = std::ranges::any_of(receives_, [&](const Receive& receive) {
     const Attention attention = receive.completion.attention();
     return takes_any(receive) && (attention.is_blocked || attention.has_callback);
   });
-  const bool are_all_stuck = asked_at_ && membership_.all_others_are_stuck();
-  if (!is_waited_for) return asked_at_.reset();
-  if (asked_at_ && now < *asked_at_ + kTimeBetweenQuestions && !(are_all_stuck && were_all_stuck_)) return;
-  if (!is_stuck()) return asked_at_.reset();
-  if (are_all_stuck && were_all_stuck_) return membership_.fail(membership_.all_deaths());
-  were_all_stuck_ = are_all_stuck;
-  asked_at_ = now;
-  membership_.ask_who_is_stuck();
+  if (!is_waited_for) return;
+  const StuckPoll& poll = membership_.stuck_poll();
+  if (poll.are_all_stuck(now) && is_stuck()) return membership_.fail(membership_.all_deaths());
+  if (!poll.is_due(now) || now < next_look_) return;
+  is_stuck() ? membership_.ask_who_is_stuck() : void(next_look_ = now + poll.interval());
 }
 
 void PointToPoint::release_received_sends() {

@@ -144,8 +144,7 @@ class PointToPoint {
   bool has_joined_ = false;
   bool listens_to_all_ = false;
   Time last_event_{};
-  std::optional<Time> asked_at_;  // When the other ranks were asked whether they are stuck.
-  bool were_all_stuck_ = false;   // At the question before that.
+  Time next_look_{};              // At whether this rank is stuck, which is costly.
   std::optional<uint64_t> held_;  // The id of a receive.
   std::optional<int> held_peer_;  // Its source, if it has matched. No buffer is then posted for that peer.
   uint64_t sends_made_ = 0;

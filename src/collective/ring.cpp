@@ -7,6 +7,13 @@
 
 namespace taketurns::collective {
 
+std::set<int> first_neighbours(int rank, int size) {
+  std::set<int> ranks;
+  for (int distance = 1; distance < size; distance *= 2)
+    ranks.insert({(rank + distance) % size, (rank + size - distance) % size});
+  return ranks;
+}
+
 // Hosts are ordered by their lowest rank and not by address, since two ranks may know one host by different addresses.
 Ring::Ring(int rank, const std::vector<Address>& members) : order_(members.size()) {
   assert(rank >= 0 && rank < size());

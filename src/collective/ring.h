@@ -1,10 +1,14 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "taketurns/address.h"
 
 namespace taketurns::collective {
+
+/// The ranks whose numbers are a power of two away, in either direction round the group.
+std::set<int> first_neighbours(int rank, int size);
 
 /// The order in which a group's ranks pass data on, as one rank sees it. Ranks that listen on the same address are
 /// adjacent, so a ring leaves by each NIC only once, however the ranks are numbered.

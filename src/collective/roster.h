@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "taketurns/transport.h"
+#include "collective/directory.h"
 
 namespace taketurns::collective {
 
@@ -13,9 +13,9 @@ struct Roster {
   Transport& transport;
   std::string name;
   int rank = 0;
+  /// These tell ranks and hosts apart, but need not be addresses to dial; see identity_of().
   std::vector<Address> members;
-  /// Where each rank is dialled. It differs from `members` only if another endpoint answers at the listed address.
-  std::vector<Address> addresses;
+  Directory& directory;
   /// Drawn by rank 0, and known once the join has succeeded. It is in the name of every stream that opens from then on,
   /// so no rank of another group with this name can ever attach to one.
   std::optional<uint64_t> attempt;
@@ -25,9 +25,8 @@ struct Roster {
 
   /// Whether no stream may open yet, since an earlier group of this name is still saying goodbye.
   std::function<bool()> is_held;
-  /// Whether the rank's endpoint has been dialled, and does not answer.
+  /// Whether the rank's endpoint has been dialled and does not answer, or its name has no address.
   std::function<bool(int peer)> is_silent;
-  std::function<void(int peer, const Address&)> on_found;
   /// Another process has the peer's address, so the peer's own has ended.
   std::function<void(int peer)> on_replaced;
   /// Another process sends as the peer, which may be alive too.

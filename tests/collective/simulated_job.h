@@ -115,26 +115,34 @@ class SimulatedJob {
 
   void start(int rank) {
     options_.rank = rank;
-    hosts[rank].start(
-        {.key = key_,
-         .settings = {.nic_rate = kNicRate, .mtu = Bytes(9000)},
-         .make_application = [this, rank](Transport& transport) {
-           const auto was_refused = [this](const Address& peer, Time since) {
-             const std::vector<Address>& all = options_.members;
-             return since <= last_refusal && refuses(static_cast<int>(std::ranges::find(all, peer) - all.begin()));
-           };
-           process_ids_[rank] = ++processes_started_;
-           auto process = std::make_shared<Process>(Environment{transport, was_refused}, tcp,
-                                                    Witness::Card{process_ids_[rank], 0, static_cast<uint64_t>(rank)});
-           process->open(options_);
-           ranks_[rank] = process.get();
-           this->transport = &transport;
-           return process;
-         }});
+    hosts[rank].start({.key = key_,
+                       .settings = {.nic_rate = kNicRate, .mtu = Bytes(9000)},
+                       .make_application = [this, rank](Transport& transport) {
+                         const auto was_refused = [this](const Address& peer, Time since) {
+                           const std::vector<Address>& all = options_.members;
+                           const auto rank = static_cast<int>(std::ranges::find(all, peer) - all.begin());
+                           return since <= last_refusal && rank < size() && refuses(rank);
+                         };
+                         process_ids_[rank] = ++processes_started_;
+                         auto process = std::make_shared<Process>(
+                             Environment{transport, was_refused}, tcp,
+                             Witness::Card{process_ids_[rank], 0, static_cast<uint64_t>(rank)});
+                         process->environment.look_up = [this](const std::string& name) { return look_up(name); };
+                         process->open(options_);
+                         ranks_[rank] = process.get();
+                         this->transport = &transport;
+                         return process;
+                       }});
   }
 
   /// For the ranks that start from now on.
   void list_at(int rank, const Address& address) { options_.members[rank] = address; }
+  void list_by_name(int rank) {
+    for (size_t next = options_.member_names.size(); next < hosts.size(); ++next)
+      options_.member_names.push_back(to_string(options_.members[next]));
+    options_.member_names[rank] = "worker" + std::to_string(rank) + ":7000";
+    options_.members[rank] = identity_of(options_.member_names[rank]);
+  }
   void name_groups(const std::string& name) { options_.name = name; }
 
   /// Makes the rank's next group in the same process, once its last one has closed.
@@ -278,6 +286,7 @@ class SimulatedJob {
 
   Transport* transport = nullptr;  // Of the rank that started last.
   SimulatedTcp tcp;
+  std::map<std::string, std::vector<Address>> names;
   double loss = 0;
   std::function<bool(const sim::Datagram&)> passes = [](const sim::Datagram&) { return true; };
   std::function<bool(int from, int to)> is_cut = [](int, int) { return false; };
@@ -292,6 +301,15 @@ class SimulatedJob {
   std::vector<Outcome> outcomes;
 
  private:
+  std::future<std::vector<Address>> look_up(const std::string& name) {
+    std::packaged_task<std::vector<Address>()> lookup([&] {
+      if (!names.contains(name)) throw Error(ErrorCode::invalid_argument, "no such name");
+      return names.at(name);
+    });
+    lookup();
+    return lookup.get_future();
+  }
+
   Completion completion(int rank) {
     outcomes[rank] = {};
     return {kTimeout,

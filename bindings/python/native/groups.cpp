@@ -291,7 +291,7 @@ Holder<ClosableGroup> open_group(const GroupEndpoint& endpoint, int rank, const 
                          .silence = seconds_argument(silence, "silence")};
     options.all_listening = all_listening;
     options.trust_closed_ports = trust_closed_ports;
-    for (const std::string& member : members) options.members.push_back(Address::resolve(member));
+    options.member_names = members;
     return new ClosableGroup(endpoint, std::move(options));
   }));
 }
