@@ -28,7 +28,7 @@ line's is no longer heard.
 
 `Rendezvous.AReportFromAnAddressThatIsNotListedCountsForNothing` and `Cluster.ReadsAFileAsPeopleSaveIt` in
 tests/launch/cluster_test.cpp, and `SwitchProcess.TakesBundlesOnlyFromTheRunsOwnSwitches` in
-tests/switch/switch_process_test.cpp.
+tests/switch/switch_process_test.cpp. What is still open shows in tests/launch/test_keyless_hosts.py, which is expected to fail.
 
 ## Tried and failed
 
