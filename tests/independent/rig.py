@@ -45,7 +45,12 @@ class Rig:
         self.key.touch(0o600)
         self.key.write_bytes(subprocess.check_output([self.programs[-1], "keygen"]))
         self.key.chmod(0o600)
-        self.deadline = time.monotonic() + seconds
+        self.seconds = seconds
+
+    @functools.cached_property
+    def deadline(self) -> float:
+        """It counts from the first use, so that no slow preparation leaves a check with nothing done."""
+        return time.monotonic() + self.seconds
 
     def has_time(self) -> bool:
         return time.monotonic() < self.deadline

@@ -7,10 +7,11 @@ from typing import Any
 
 import content
 from relay import Relay
-from rig import Child, Event, Rig, events, free_address, freeze, kill, replace_folder, thaw, wait_for
-from streams import Pair, storm
+from rig import Child, Event, Rig, events, free_address, freeze, kill, replace_folder, thaw, wait_for, whole_lines
+from streams import ENDS, Pair, storm
 
 STREAMS, LARGEST, QUEUE_LIMIT = 4, 100_000, 200_000
+REMEMBERED_COMMITS = 8192
 
 
 def flushed(pair: Pair, stream: int, current: bool = False) -> list[Event]:
@@ -47,11 +48,62 @@ def passes(pair: Pair, steps: list[int]) -> bool:
     return pair.rig.expect(wait_for(has_passed, 60), f"steps stopped: {pair.log('send', 'failed', True)[:1]}")
 
 
+def expect_failure(pair: Pair, end: str, wanted: str) -> None:
+    def errors() -> list[str]:
+        return [each["error"] for each in pair.log(end, "failed", True) if each["stream"] == 0]
+
+    wait_for(errors, 30)
+    pair.rig.expect(errors() == [wanted], f"{end} gave {errors()} where {wanted} was due")
+
+
+def repeat_altered(pair: Pair) -> None:
+    step = rewind(pair, alter=True)
+    for end in ENDS:
+        expect_failure(pair, end, "DivergedError")
+    pair.rig.expect(newest_steps(pair, True)[0] <= step, f"step {step} differs, but was acknowledged")
+    reached = max(q["number"] for q in pair.log("send", "queued", True) if q["stream"] == 0)
+    pair.rig.expect(reached == step, f"step {step} differs, but step {reached} failed")
+
+
+def restart_receiver(pair: Pair) -> None:
+    for child in pair.ends.values():
+        kill(child)
+    pair.ends["recv"] = pair.start("recv")
+
+
+def repeat_after_both_restart(pair: Pair) -> None:
+    restart_receiver(pair)
+    before = newest_steps(pair)
+    rewind(pair)
+    passes(pair, before)
+
+
+def repeat_altered_after_both_restart(pair: Pair) -> None:
+    restart_receiver(pair)
+    repeat_altered(pair)
+
+
+def repeat_forgotten(pair: Pair) -> None:
+    """The sender first runs ahead without flushing, until the receiver remembers none of the steps so far."""
+    kill(pair.ends["send"])
+    checkpoint = flushed(pair, 0)[-1]["cursor"]
+    pair.only_for["send"] = {"step": 0, "streams": 1}
+    pair.ends["send"] = pair.start("send")
+    far_enough = checkpoint[0] + REMEMBERED_COMMITS + 500
+    pair.rig.expect(wait_for(lambda: len(whole_lines(pair.ledger(0))) > far_enough, 120), "the stream stopped")
+    kill(pair.ends["send"])
+    pair.only_for["send"] = {"checkpoints": {0: checkpoint}, "streams": 1}
+    pair.ends["send"] = pair.start("send")
+    expect_failure(pair, "send", "AbortedError")
+    pair.rig.expect(not flushed(pair, 0, True), "a step that nobody can check was acknowledged")
+
+
 def check_repeated(rig: Rig) -> None:
-    """Each repeated step is acknowledged, and one that differs fails. Behind a restarted receiver, the wait ends."""
+    """Each repeated step is acknowledged, and one that differs fails. Beyond the receiver's memory, the wait ends."""
     draw = rig.random
-    for ending in itertools.cycle(["altered", "forgotten"]):
-        if not rig.running():
+    endings = [repeat_altered, repeat_after_both_restart, repeat_altered_after_both_restart, repeat_forgotten]
+    for number, ending in enumerate(itertools.cycle(endings)):
+        if rig.faults or (number >= len(endings) and not rig.has_time()):
             return
         with Relay(free_address(), rig.seed, harm=0.002) as relay:
             pair = Pair(rig, relay, "cursor", STREAMS, LARGEST, step=1, timeout=8)
@@ -67,21 +119,8 @@ def check_repeated(rig: Rig) -> None:
                 if not passes(pair, before):
                     return
             rig.expect(not pair.log("send", "failed") + pair.log("recv", "failed"), "a stream failed")
-            if ending == "forgotten":
-                kill(pair.ends["send"])
-                kill(pair.ends["recv"])
-                pair.ends["recv"] = pair.start("recv")
-            step = rewind(pair, alter=ending == "altered")
-            for end in ["send", "recv"] if ending == "altered" else ["send"]:
-                wait_for(lambda p=pair, e=end: any(f["stream"] == 0 for f in p.log(e, "failed", True)), 30)  # type: ignore[misc]
-                errors = [f["error"] for f in pair.log(end, "failed", True) if f["stream"] == 0]
-                wanted = "DivergedError" if ending == "altered" else "AbortedError"
-                rig.expect(errors == [wanted], f"{ending} steps gave {errors} at {end}")
-            if ending == "altered":
-                rig.expect(newest_steps(pair, True)[0] <= step, f"step {step} differs, but was acknowledged")
-                reached = max(q["number"] for q in pair.log("send", "queued", True) if q["stream"] == 0)
-                rig.expect(reached == step, f"step {step} differs, but step {reached} failed")
-            rig.counts[ending] += 1
+            ending(pair)
+            rig.counts[ending.__name__.replace("_", " ")] += 1
             rig.counts["flushes"] += len(pair.log("send", "flushed"))
             pair.only_for["send"] = {"step": 0}
             pair.finish()
