@@ -18,7 +18,7 @@ CONFIGURE = cmake -S . -G Ninja --log-level=WARNING
 CTEST = ctest --output-on-failure --no-tests=error --progress -j $(TEST_JOBS)
 
 .PHONY: build demo everything package test test-asan test-tsan test-fuzz test-packages lint clean
-.PHONY: test-open-bugs test-torch test-torch-newest test-torch-oldest
+.PHONY: build-asan build-tsan test-independent test-open-bugs test-torch test-torch-newest test-torch-oldest
 .NOTPARALLEL:
 
 build:
@@ -43,12 +43,14 @@ everything:
 test: everything
 	$(CTEST) --test-dir $(BUILD)
 
-test-asan: SANITIZERS = address,undefined
-test-tsan: SANITIZERS = thread
-test-asan test-tsan: test-%:
+build-asan: SANITIZERS = address,undefined
+build-tsan: SANITIZERS = thread
+build-asan build-tsan: build-%:
 	@tools/install-packages build test
 	$(CONFIGURE) -B $(BUILD)-$* -DTAKETURNS_SANITIZE=$(SANITIZERS)
 	cmake --build $(BUILD)-$* -j $(JOBS) --target sanitized_tests
+
+test-asan test-tsan: test-%: build-%
 	$(CTEST) --test-dir $(BUILD)-$* -L gtest- -E '$(MANY_SEEDS)'
 
 test-packages: package
@@ -65,6 +67,10 @@ test-torch-newest test-torch-oldest:
 	@tools/install-packages build test package
 	tests/torch/run
 
+# Real processes under faults. Some of the checks need root, and say so without it.
+test-independent: everything
+	/usr/bin/python3 -B tests/independent/check.py --program $(BUILD)/taketurns --steady --seconds 20 --jobs $(TEST_JOBS)
+
 # The bugs in the README's known issues. Their scripts are expected to fail.
 test-open-bugs:
 	@test -x $(TORCH_PYTHON) || { echo "Run make test test-torch-newest first" >&2; exit 1; }
@@ -76,4 +82,4 @@ lint:
 	tools/lint --all
 
 clean:
-	rm -rf $(BUILD) $(BUILD)-asan $(BUILD)-tsan
+	rm -rf $(BUILD) $(BUILD)-asan $(BUILD)-tsan $(BUILD)-fuzz $(BUILD)-packages

@@ -92,6 +92,11 @@ AS_ROOT = ["hung-disks", "hung-files", "dying-paths", "routed-files", "routed-gr
 AS_ROOT += ["lanes-routed", "lanes-starved", "routed-flights", "routed-nccl", "nccl-exits"]
 THROUGH_C = ["saved-cursor", "own-cursor", "seekable", "ephemeral", "refusals", "timing", "collectives", "partitions"]
 NAMES = [*CHECKS, *(f"c-{name}" for name in THROUGH_C)]
+# These judge a delay to within a second or two, judge speed, or need a machine on which lanes start.
+TIMED = QUIET | {"simulated-churn", "closed-ports", "routed-groups", "nccl", "routed-nccl", "nccl-exits"}
+TIMED |= {"ephemeral", "lanes-ephemeral", "shared-ephemeral", "lanes-durable", "lanes-starved"}
+TIMED |= {"hung-disks", "hung-files"}
+STEADY = [name for name in NAMES if name.removeprefix("c-") not in TIMED]
 
 
 def run(name: str, tools: Tools, folder: Path, seed: int, seconds: float) -> bool:
@@ -99,6 +104,7 @@ def run(name: str, tools: Tools, folder: Path, seed: int, seconds: float) -> boo
     rig.through_c = name.startswith("c-")
     try:
         CHECKS[name.removeprefix("c-")](rig)
+        rig.expect(bool(rig.faults) or any(rig.counts.values()), "the check did nothing")
     except Exception:
         rig.faults.append(f"the check itself failed: {traceback.format_exc()}")
     finally:
@@ -123,6 +129,8 @@ def main() -> int:
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 2), help="checks at a time")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 30))
     parser.add_argument("--only", nargs="+", choices=NAMES, default=NAMES)
+    steady = "only the checks whose verdict does not rest on timing"
+    parser.add_argument("--steady", dest="only", action="store_const", const=STEADY, help=steady)
     parser.add_argument("--torch-python", type=Path, help="an interpreter that has PyTorch and this build's wheel")
     parser.add_argument("--sanitized", type=Path, help="a sanitized build with the Python module, for the clients")
     parser.add_argument("--judge", type=Path, help="run as JUDGE SCENARIO DIR, it prints figures in place of the run's")
@@ -137,19 +145,20 @@ def main() -> int:
     chosen = [name for name in arguments.only if name not in left_out]
     folder = Path(tempfile.mkdtemp(prefix="taketurns-independent-"))
     print(f"seed {arguments.seed}", flush=True)
-    passed = True
+    failures = 0
     for quiet in (True, False):
         with ProcessPoolExecutor(arguments.jobs) as pool:
             names = [name for name in chosen if (name.removeprefix("c-") in QUIET) == quiet]
             results = [pool.submit(run, name, tools, folder, arguments.seed, arguments.seconds) for name in names]
-            passed &= sum(not each.result() for each in results) == 0
+            failures += sum(not each.result() for each in results)
     for name in left_out:
         print(f"{name}: NOT RUN, since it needs {lacking[name]}")
-    if passed:
+    print(f"independent: {len(chosen) - failures} passed, {failures} failed, {len(left_out)} skipped")
+    if not failures:
         folder.rmdir()
     else:
         print(f"The logs are in {folder}")
-    return 0 if passed else 1
+    return 1 if failures else 0
 
 
 if __name__ == "__main__":
