@@ -118,7 +118,7 @@ struct StreamOptions {
   bool slow_heartbeat = false;
   /// Tells durable streams of one name apart, if both ends set it. An end then serves only a peer that has the state or
   /// the label of its last one, and otherwise fails with Error(diverged) at its timeout. A receiver that had finished
-  /// also waits for its sender again, until the timeout.
+  /// also waits for its sender again, until the timeout. If its lower 32 bits are zero, only the upper ones count.
   uint64_t label = 0;
 };
 

@@ -40,3 +40,6 @@ is expected to fail.
 
 A read lease would show a writer on tmpfs, but it is refused whenever anybody merely has the file open for writing, as a
 program that sends its own temporary file does, and only the owner may take one. It was not built.
+
+No order or number of reads can replace it. Each read sees one part at one moment, so a writer that undoes its change between
+reads leaves exactly the bytes and times that an unchanged file with the mixture would.

@@ -40,5 +40,12 @@ address; it needs a new state folder.
 The tester of this change showed what is left. If the receiving machine is replaced and starts later than the timeout, a finished
 `send` exits 0 alone, as the manual promises, and its loop's next file meets the first, empty `recv`
 (`tools/late-replacement-gets-the-wrong-file-of-a-batch`). A longer wait only moves that, and the wait itself can outlast the next
-receiver's (`tools/rerun-waits-until-the-next-receiver-gives-up`). Both are open. A name for the transfer, or another exit code
-for "none was heard", would cure the first.
+receiver's (`tools/rerun-waits-until-the-next-receiver-gives-up`). A `recv` that is killed just after its file, and run again, fails
+when it hears only the next sender (`tools/late-kill-of-recv-fails-a-batch`). All three are open, and none has a fix within the
+commands' present arguments:
+
+- In the first, the fresh `send` and the empty `recv` have exactly the arguments, state and packets of a user who means to send that
+  file to that output. Only a name for the transfer, or another exit code for "none was heard", can tell them apart.
+- The second is the price of waiting for a late receiver, without which `send` exits 0 for a receiver that lacks the file.
+- The third `recv` sees just what one sees whose state folder was reused for another file, and that one must not exit 0
+  (`operator/finished-recv-succeeds-for-another-file`).

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 
 #include "transfer/disk_watchdog.h"
 
@@ -22,9 +23,12 @@ std::vector<std::string> marks_of(const File& output, const std::filesystem::pat
 OutputClaim::OutputClaim(const File& output, const std::filesystem::path& state_folder)
     : marks_(marks_of(output, state_folder)), file_(open(state_folder)), start_(start_in(file_)) {
   const uint64_t offset = (1 + marks_.size()) * sizeof(uint64_t);
-  if (start_ && file_.stamp().size == offset + sizeof acknowledged_) {
-    file_.read(offset, std::as_writable_bytes(std::span(&acknowledged_, 1)));
-  }
+  if (!start_ || file_.stamp().size < offset + sizeof(uint64_t)) return;
+  std::array<uint64_t, 3> rest{};
+  const std::span bytes = std::as_writable_bytes(std::span(rest));
+  file_.read(offset, bytes.first(std::min<uint64_t>(bytes.size(), file_.stamp().size - offset)));
+  acknowledged_ = rest[0];
+  write_ = {rest[1], rest[2]};
 }
 
 // Release 0.1 calls this file "output". It is renamed only if it holds a valid record, since it may be the user's.
@@ -34,7 +38,7 @@ File OutputClaim::open(const std::filesystem::path& state_folder) const {
   const DiskCall call("examine", state_folder.native());
   std::error_code missing;
   if (!std::filesystem::exists(path, missing) &&
-      std::filesystem::file_size(older, missing) <= (2 + marks_.size()) * sizeof(uint64_t) &&
+      std::filesystem::file_size(older, missing) <= (4 + marks_.size()) * sizeof(uint64_t) &&
       start_in(File::open_to_read(older))) {
     std::filesystem::rename(older, path);
   }
@@ -58,20 +62,29 @@ std::optional<uint64_t> OutputClaim::start_in(const File& file) const {
   return std::nullopt;
 }
 
-void OutputClaim::save(uint64_t start) {
+void OutputClaim::save(uint64_t start, Write write) {
   Record record = record_for(start);
-  record.push_back(acknowledged_);
+  acknowledged_ = acknowledged_.value_or(0);
+  record.insert(record.end(), {*acknowledged_, write.begin, write.end});
   file_.write(0, std::as_bytes(std::span(record)));
   file_.sync();
   start_ = start;
+  write_ = write;
+  is_doubtful_ = false;
 }
 
 void OutputClaim::note_acknowledged(uint64_t bytes) {
-  if (std::exchange(acknowledged_, bytes) < bytes) drop();
+  const std::optional<uint64_t> known = std::exchange(acknowledged_, bytes);
+  if (!known && start_) {
+    is_doubtful_ = true;
+  } else if (known.value_or(0) < bytes) {
+    drop();
+  }
 }
 
 void OutputClaim::drop() {
   start_.reset();
+  write_ = {};
   if (file_.stamp().size == 0) return;
   file_.truncate(0);
   file_.sync();

@@ -11,11 +11,21 @@ namespace taketurns::transfer {
 /// which offset. It does not say that the output still holds what was written. Every change is synced.
 class OutputClaim {
  public:
+  struct Write {
+    uint64_t begin = 0;
+    uint64_t end = 0;
+  };
+
   OutputClaim(const File& output, const std::filesystem::path& state_folder);
 
   /// Nothing if there is no record, or if it is damaged or about another file.
   std::optional<uint64_t> start() const { return start_; }
-  void save(uint64_t start);
+  /// The record is an earlier release's, which does not say whether it is from an old state, and it may be.
+  bool is_doubtful() const { return is_doubtful_; }
+  /// Whether a write that was announced to save() began or ended at this size.
+  bool expects_size(uint64_t size) const { return size > 0 && (size == write_.begin || size == write_.end); }
+  bool announces_write() const { return write_.end > 0; }
+  void save(uint64_t start, Write write);
   void drop();
   /// Takes the sender's word that more bytes were once acknowledged than the receiver's cursor says. Unless the claim
   /// was made in that knowledge, as in a repair, it is from an old state and is dropped.
@@ -23,8 +33,8 @@ class OutputClaim {
 
  private:
   /// The offset, and then a checksum of it with each way of telling the output from other files. One match is enough,
-  /// so the output can be renamed, restored in place, or moved together with the state folder. Last comes
-  /// `acknowledged_`.
+  /// so the output can be renamed, restored in place, or moved together with the state folder. Last come
+  /// `acknowledged_` and `write_`, which older records lack.
   using Record = std::vector<uint64_t>;
 
   Record record_for(uint64_t start) const;
@@ -34,7 +44,9 @@ class OutputClaim {
   std::vector<std::string> marks_;
   File file_;
   std::optional<uint64_t> start_;
-  uint64_t acknowledged_ = 0;
+  std::optional<uint64_t> acknowledged_;
+  Write write_;
+  bool is_doubtful_ = false;
 };
 
 }  // namespace taketurns::transfer

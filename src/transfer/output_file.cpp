@@ -44,9 +44,22 @@ void OutputFile::store(const Message& message, DigestKind kind) {
   if (held == bytes.size()) return;
   const uint64_t offset = message.end.bytes - bytes.size() + held;
   if (offset < size()) discard_from(offset, fmt::format("byte {} differs from the sender's", offset));
-  if (!claim_.start()) claim_.save(offset);
+  claim_for({offset, message.end.bytes});
   file_.write(offset, bytes.subspan(held));
   size_ = message.end.bytes;
+}
+
+// Until some bytes are synced, only its size can tell a file that a power cut has spoiled whole from a user's.
+void OutputFile::claim_for(OutputClaim::Write write) {
+  const bool is_first = !resumed_ && !has_synced_;
+  const bool is_new = !claim_.start() || claim_.is_doubtful();
+  if (!is_new && !is_first && !claim_.announces_write()) return;
+  claim_.save(is_new ? write.begin : *claim_.start(), is_first ? write : OutputClaim::Write{});
+}
+
+void OutputFile::sync() {
+  file_.sync();
+  has_synced_ = true;
 }
 
 void OutputFile::require_in_place() const {
@@ -75,7 +88,8 @@ void OutputFile::discard_from(uint64_t offset, std::string_view difference) {
     file_.read(offset + done, std::span(remains).subspan(done, std::min(kPieceSize, remains.size() - done)));
   }
   if (std::ranges::any_of(remains, [](std::byte byte) { return byte != std::byte{0}; })) {
-    if (!resumed_ && offset < kTellingPrefix) refuse(difference);
+    const bool is_known = resumed_ || offset >= kTellingPrefix || claim_.expects_size(size());
+    if (!is_known || claim_.is_doubtful()) refuse(difference);
     try {
       keep_copy((state_folder_ / "").string(), offset, remains);
     } catch (const Error&) {  // The state folder may be on a small disk.

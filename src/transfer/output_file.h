@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <vector>
 
@@ -29,10 +30,11 @@ class OutputFile {
   /// Throws Error(diverged) if the file was resized, moved or removed.
   void require_in_place() const;
   /// This may run concurrently with the other calls.
-  void sync() { file_.sync(); }
+  void sync();
 
  private:
   size_t length_already_held(uint64_t offset, ByteSpan bytes);
+  void claim_for(OutputClaim::Write write);
   void discard_from(uint64_t offset, std::string_view difference);
   void keep_copy(const std::string& prefix, uint64_t offset, ByteSpan bytes) const;
   void finish(const Cursor& end, DigestKind kind);
@@ -45,6 +47,7 @@ class OutputFile {
   OutputClaim claim_;
   uint64_t size_;
   bool resumed_ = false;  // The file has matched a saved cursor that covers some bytes.
+  std::atomic<bool> has_synced_ = false;
   std::vector<std::byte> held_;
 };
 

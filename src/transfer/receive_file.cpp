@@ -20,6 +20,10 @@ class FileReceiver {
       // The sender will send everything again, and what remains of the file is compared with that.
       output_.disown();
       open_stream(Cursor{});
+    } else if (output_.size() > 0 && stream_->committed().bytes == 0) {
+      // The state may have been lost. The output's own bytes will show whether the sender is its own.
+      end_.match_any_state_folder();
+      open_stream({});
     }
     stored_ = stream_->committed();
     writer_.run([this, place = stored_, kind = digest_kind()] { output_.resume_at(place, kind); },

@@ -16,10 +16,18 @@ constexpr Duration kBriefTelling = 1s;
 /// After its last words, an end stays for this long. A sender that has missed them asks again a few times meanwhile.
 constexpr Duration kSendersLinger = 20ms;
 constexpr Duration kReceiversLinger = 150ms;
+constexpr uint64_t kFolderBits = UINT32_MAX;
 
-// A peer on an empty disk is known by its file's path, which is the same when its command is run again.
-uint64_t label_of(const std::filesystem::path& file) {
-  return checksum(std::filesystem::absolute(file).lexically_normal().native()) | 1;
+uint64_t checksum_of(const std::filesystem::path& path) {
+  return checksum(std::filesystem::absolute(path).lexically_normal().native()) | 1;
+}
+
+// A peer on an empty disk is known by its paths, which are the same when its command is run again. Receivers may take
+// turns at one output's path, and nothing checks an empty output, so their state folder counts too.
+uint64_t label_of(const TransferOptions& options, TransferEnd::Role role) {
+  const uint64_t file = checksum_of(options.file);
+  if (role == TransferEnd::Role::sender) return file;
+  return (file & ~kFolderBits) | (checksum_of(options.endpoint.state_folder / "") & kFolderBits);
 }
 
 EventLoop open_loop(const EndpointOptions& options) {
@@ -30,7 +38,9 @@ EventLoop open_loop(const EndpointOptions& options) {
 }  // namespace
 
 TransferEnd::TransferEnd(const TransferOptions& options, Role role)
-    : loop_(open_loop(options.endpoint)), options_(options), role_(role), label_(label_of(options.file)) {}
+    : loop_(open_loop(options.endpoint)), options_(options), role_(role), label_(label_of(options, role)) {}
+
+void TransferEnd::match_any_state_folder() { label_ &= ~kFolderBits; }
 
 void TransferEnd::set_stream_options(StreamOptions& stream, std::function<void()> on_change) const {
   stream.durable = true;

@@ -10,11 +10,13 @@ foreach(script IN ITEMS
         build-folder-loads-libraries-from-current-folder damaged-receiver-state-overwrites-another-file
         disk-that-hangs-at-the-start-never-shows early-kill-lets-recv-overwrite-another-file
         finished-recv-fails-a-sender-that-lost-its-state finished-send-ignores-a-late-receiver
-        full-log-aborts-the-command moved-output-cannot-resume old-receiver-state-overwrites-the-output
+        full-log-aborts-the-command garbage-before-the-first-sync-cannot-resume
+        moved-output-cannot-resume old-receiver-state-overwrites-the-output
         output-removed-during-last-check send-succeeds-before-output-is-checked source-changed-in-step-is-torn
         source-replaced-by-rename-passes state-and-key-are-open-to-other-users unread-output-stops-the-transfer)
   taketurns_reproducer(transfer operator/${script}.py)
 endforeach()
+taketurns_reproducer(transfer tools/batch-through-one-path-gets-the-wrong-file.py)
 taketurns_reproducer(transfer tools/power-cut-during-a-repair-cannot-resume.py)
 taketurns_reproducer(transfer tools/upgraded-file-with-own-checksums-passes.py)
 taketurns_reproducer(transfer tools/small-state-disk-cannot-resume-after-garbage.py SKIP_RETURN_CODE 2)

@@ -471,6 +471,20 @@ class Batches(TransferTest):
         self.interrupt_at(1_000_000)
         self.refuses_the_next_transfers_ends()
 
+    def test_next_receiver_at_the_same_path(self):
+        self.interrupt_at(1_000_000)
+        self.transfer.out.unlink()
+        self.transfer.recv_state = self.transfer.folder / "next-state"
+        receiver = self.transfer.recv("--timeout", "3s")
+        self.fails(self.transfer.send("--timeout", "3s"), "diverged: .*another transfer")
+        self.fails(receiver, "diverged: .*another transfer")
+        self.assertEqual(self.transfer.out.read_bytes(), b"")
+
+    def test_new_state_folder_for_the_same_output_resumes(self):
+        self.interrupt_at(1_000_000)
+        self.transfer.recv_state = self.transfer.folder / "new-state"
+        self.completes()
+
 
 class Closing(TransferTest):
     def test_finished_ends_need_no_peer(self):
