@@ -1,0 +1,30 @@
+#!/bin/bash
+# B2, P1: "A rank may also make such a collective outside any callback, at the same place in the order." Rank 0 makes two
+# sums in callbacks. Rank 1 makes the first directly and the second in a callback. Both also have a callback on a spare
+# receive, which makes no collective. All four sums are wrong, with no error.
+# Cause: Sequencer::standing() counts only the calls ahead of the oldest callback, which is the spare receive's.
+# The control has no spare receive.
+# shellcheck source=tests/reproducers/clients/lib/common.sh
+. "$(dirname "$(realpath "$0")")/../clients/lib/common.sh"
+PYTHONPATH=$(dirname "$SCRIPT")/../clients/lib
+cat >job.py <<'J'
+import os, torch, torch.distributed as dist
+from check import *
+dist.init_process_group(os.environ["BACKEND"])
+rank = dist.get_rank()
+if not CONTROL: stop = dist.irecv(torch.ones(1), 1 - rank).get_future().then(lambda _: None)
+def start(): return dist.all_reduce(torch.ones(1), async_op=True).get_future()
+small, large, works = torch.tensor([1]), torch.tensor([100]), []
+def sum_small(_): works.append(dist.all_reduce(small, async_op=True))
+def sum_large(_): works.append(dist.all_reduce(large, async_op=True))
+first, second = start(), start()
+if rank == 0: first.then(sum_small)
+else: sum_small(first.wait())
+second.then(sum_large).wait()
+for work in works: work.wait()
+verdict((small.item(), large.item()) != (2, 200), f"rank {rank}: 1 + 1 = {small.item()}, 100 + 100 = {large.item()}")
+if not CONTROL: dist.send(torch.ones(1), 1 - rank), stop.wait()
+dist.destroy_process_group()
+J
+local_ranks
+conclude
