@@ -13,7 +13,7 @@ for n in 1 2; do
 done
 echo "10.0.0.2 storage" >hosts
 mount --bind hosts /etc/hosts && chmod 600 key && head -c 3000000 /dev/urandom >source || exit 2
-send() { on h1 "$TAKETURNS" send --to storage:7000 --key key --state sender --timeout 4s "$@" source >/dev/null; }
+send() { on h1 "$TAKETURNS" send --to storage:7000 --key key --state sender --timeout 4s source >/dev/null; }
 recv() { on h2 "$TAKETURNS" recv --listen 0.0.0.0:7000 --key key --state receiver --timeout 4s --out copy; }
 recv 2>/dev/null &
 send 2>/dev/null && wait && rm -r receiver copy || exit 2
