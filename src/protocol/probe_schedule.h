@@ -14,14 +14,15 @@ class ProbeSchedule {
   void on_sent(Time sent, bool urgent);
   /// Call this after sending a base-RTT probe. It is never repeated, so its loss must not count as silence.
   void on_base_rtt_probe_sent() { unanswered_since_.reset(); }
-  void on_reply() {
+  /// Only an Ack ends a silence, since the responder also sends other frames of its own accord.
+  void on_ack() {
     unanswered_since_.reset();
     awaits_reply_ = false;
   }
 
   /// How long a reply should take.
   Duration reply_time() const;
-  /// The time since the first packet that was sent after the last reply. Base-RTT probes do not count.
+  /// The time since the first packet that was sent after the last Ack. Base-RTT probes do not count.
   Duration unanswered_for() const { return unanswered_since_ ? clock_.awake() - *unanswered_since_ : Duration{}; }
   bool awaits_reply() const { return awaits_reply_; }
   /// Whether the silence has outlasted the longest interval between probes.
