@@ -95,7 +95,7 @@ NAMES = [*CHECKS, *(f"c-{name}" for name in THROUGH_C)]
 # These judge a delay to within a second or two, judge speed, or need a machine on which lanes start.
 TIMED = QUIET | {"simulated-churn", "closed-ports", "routed-groups", "nccl", "routed-nccl", "nccl-exits"}
 TIMED |= {"ephemeral", "lanes-ephemeral", "shared-ephemeral", "lanes-durable", "lanes-starved"}
-TIMED |= {"hung-disks", "hung-files"}
+TIMED |= {"hung-disks", "hung-files", "files", "routed-files"}
 STEADY = [name for name in NAMES if name.removeprefix("c-") not in TIMED]
 
 
