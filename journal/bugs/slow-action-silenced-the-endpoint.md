@@ -29,3 +29,5 @@ Each call in an action takes the lock. Streams can change under an action that h
 ## Tried and failed
 
 Releasing the lock from the start was rejected: a stream could fail between any check and the call that relies on it.
+At first, threads that waited for an action's end kept no order, so a run of slow actions starved them
+(`streams/long-actions-starve-other-threads`).

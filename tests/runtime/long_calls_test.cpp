@@ -173,6 +173,20 @@ TEST_F(LongCalls, ASlowActionStillExcludesOtherActionsConditionsAndClosing) {
   });
 }
 
+TEST_F(LongCalls, SlowActionsTakeTurns) {
+  std::atomic<int> slow_ones = 0;
+  const std::jthread other([&](const std::stop_token& stop) {
+    while (!stop.stop_requested() && slow_ones < 100)
+      right_.with_transport([&](Transport&) { ++slow_ones, std::this_thread::sleep_for(2 * kMaxUnserved); });
+  });
+  for (int round = 0; round < 5; ++round) {
+    const int earlier = slow_ones;
+    ASSERT_TRUE(eventually([&] { return slow_ones > earlier; }));
+    const int before = slow_ones;
+    right_.with_transport([&](Transport&) { EXPECT_LE(slow_ones, before + 2); });
+  }
+}
+
 TEST_F(LongCalls, NothingChangesWithinAQuickAction) {
   const Time began = std::chrono::steady_clock::now();
   right_.with_transport([&](Transport& transport) {
