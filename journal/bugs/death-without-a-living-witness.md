@@ -17,7 +17,8 @@ Only neighbours had witnesses of each other, and only once they had met in that 
 
 The join gathers every rank's card. A `Lookout` keeps a witness of each peer of a send or receive and, in a group of up to 64, of
 every rank on another host. A rank whose witness ends becomes a neighbour, and is judged as one. With `all_listening`, a join also
-uses the witnesses of the endpoint's earlier groups.
+uses the witnesses of the endpoint's earlier groups. Without a witness, the nearest rank across a gap must answer within twice the
+silence, even if another process answers at its address.
 
 ## Cost
 

@@ -27,6 +27,8 @@ class ClosingBarrier {
   bool take(int peer, const Token& token);
   /// The next peer that must be sent known(), if there is one now.
   std::optional<int> next_to_tell();
+  /// The peer has passed the barrier, so every rank has entered it. Its token is no longer needed.
+  void excuse(int peer) { heard_ |= distance_from(peer); }
   bool is_passed() const { return told_ == all_ && heard_ == all_; }
   bool awaits(int peer) const { return (distance_from(peer) & ~heard_) != 0; }
 

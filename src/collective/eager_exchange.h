@@ -24,6 +24,7 @@ class EagerExchange {
     /// Whether every peer that the plan involves has made the same call.
     bool is_verified() const { return unverified_ == 0; }
     const ClosingBarrier& barrier() const { return *barrier_; }
+    ClosingBarrier& barrier() { return *barrier_; }
 
    private:
     friend class EagerExchange;

@@ -194,14 +194,27 @@ std::string Membership::findings(uint64_t sequence) {
   return has_deaths() ? all_deaths().what() : "";
 }
 
-std::optional<Error> Membership::interpret(int peer, const Error& error) {
+std::optional<Error> Membership::interpret(int peer, const Error& error, Source source) {
+  const std::optional<Farewell> farewell = find_farewell(error);
+  if (farewell && std::holds_alternative<uint64_t>(*farewell))
+    record_departure(peer, std::get<uint64_t>(*farewell), source);
   if (has_left(peer)) return std::nullopt;
-  if (const std::optional<Farewell> farewell = find_farewell(error)) {
-    if (const auto* failure = std::get_if<Error>(&*farewell)) return *failure;
-    on_notice({Notice::departure, 0, peer, std::get<uint64_t>(*farewell)});
-    return std::nullopt;
-  }
+  if (farewell) return std::get<Error>(*farewell);
   return Error(error.code(), fmt::format("{} lost {}: {}", name(options_.rank), name(peer), error.what()));
+}
+
+// The abort of a data stream can overtake the rank's last notices. So its streams of notices stay open, and the others
+// are not told, until the news comes by those too.
+void Membership::record_departure(int rank, uint64_t collectives, Source source) {
+  if (rank == options_.rank) return;
+  if (source == Source::notices && announced_departures_.insert(rank).second) {
+    neighbours_.channels().close(rank);
+    flood({Notice::departure, 0, rank, collectives});
+  }
+  if (has_left(rank)) return;
+  set_state(rank, RankState::left);
+  neighbours_.on_gone(rank);
+  callbacks_.on_departure(rank, collectives);
 }
 
 void Membership::announce_death(int rank, const Error& error) {
@@ -225,7 +238,7 @@ void Membership::record_death(const Header& header, std::string_view text) {
   flood({Notice::death, static_cast<uint16_t>(death.error.code()), rank, death.collectives}, death.error.what());
   if (is_new) {
     set_state(rank, RankState::dead);
-    neighbours_.on_death(rank);
+    neighbours_.on_gone(rank);
     callbacks_.on_death(rank, error);
   }
   callbacks_.on_limit(rank, death.collectives);
@@ -258,12 +271,13 @@ void Membership::on_stranger(int peer) {
 }
 
 void Membership::on_notices_failed(int peer, const Error& error) {
-  if (const std::optional<Error> failure = interpret(peer, error)) fail(*failure);
+  if (const std::optional<Error> failure = interpret(peer, error, Source::notices)) fail(*failure);
 }
 
 // A notice tells the cause in full, where a stream's reason may be cut short, so it is given time to arrive.
 void Membership::on_data_failed(int peer, const Error& error) {
-  if (const std::optional<Error> failure = interpret(peer, error)) fail_after_grace(*failure, std::nullopt);
+  if (const std::optional<Error> failure = interpret(peer, error, Source::data))
+    fail_after_grace(*failure, std::nullopt);
   callbacks_.on_change();
 }
 
@@ -339,11 +353,7 @@ void Membership::on_notice(const Header& header, std::string_view text) {
       return fail_after_grace(Error(ErrorCode::peer_silent, std::string(text)),
                               header.number == 1 ? std::optional(header.rank) : std::nullopt);
     case Notice::departure:
-      if (has_left(header.rank)) return;
-      set_state(header.rank, RankState::left);
-      neighbours_.on_departure(header.rank);
-      flood(header);
-      return callbacks_.on_departure(header.rank, header.number);
+      return record_departure(header.rank, header.number, Source::notices);
     case Notice::death:
       return record_death(header, text);
     default:

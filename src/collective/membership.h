@@ -109,6 +109,9 @@ class Membership {
     summons,       // See Group::summon().
   };
 
+  /// The kind of stream by which news has come.
+  enum class Source : bool { notices, data };
+
   struct Death {
     Error error;
     uint64_t collectives;
@@ -132,7 +135,8 @@ class Membership {
   void on_notices_failed(int peer, const Error& error);
   void on_data_failed(int peer, const Error& error);
   /// Acts on a stream's error if it shows a departure, and otherwise returns the group's failure.
-  std::optional<Error> interpret(int peer, const Error& error);
+  std::optional<Error> interpret(int peer, const Error& error, Source source);
+  void record_departure(int rank, uint64_t collectives, Source source);
   void on_silence(int neighbour);
   void on_data_stalled(int peer, const std::string& cause);
   /// `culprit` is the rank that is most likely the cause, if there is one.
@@ -162,6 +166,7 @@ class Membership {
   size_t others_present_;
   std::vector<int> dead_;  // In the order of their deaths.
   std::map<int, Death> deaths_;
+  std::set<int> announced_departures_;
   std::set<int> claimed_;  // Another process has sent as each of these ranks.
   std::optional<std::multiset<std::string>::iterator> lingering_name_;
   std::set<int> slow_peers_;

@@ -97,13 +97,7 @@ void Neighbours::on_joined() {
   if (!gone_.empty()) gap_timer_.fire_by(roster_.transport.awake() + kGapDelay);
 }
 
-void Neighbours::on_departure(int rank) {
-  channels_.close(rank);
-  on_death(rank);
-}
-
-// The streams stay open, since they show a process that takes its place.
-void Neighbours::on_death(int rank) {
+void Neighbours::on_gone(int rank) {
   gone_.insert(rank);
   lookout_.forget(rank);
   gap_timer_.fire_by(roster_.transport.awake() + kGapDelay);
@@ -154,8 +148,10 @@ void Neighbours::on_claimed(int peer) {
 }
 
 bool Neighbours::may_have_ended(int rank) {
-  return sight_of(lookout_.card_of(rank)) != Witness::Sight::connected &&
-         !(neighbours_.contains(rank) && is_heard(rank));
+  const bool is_neighbour = neighbours_.contains(rank);
+  if (is_neighbour && is_heard(rank)) return false;
+  const bool lacks_group = is_neighbour && is_opening(rank) && !roster_.is_silent(rank);
+  return lacks_group || sight_of(lookout_.card_of(rank)) != Witness::Sight::connected;
 }
 
 void Neighbours::flood(const Payload& notice, bool lasts) {
@@ -300,6 +296,7 @@ void Neighbours::check_witness(int peer, Neighbour& neighbour) {
   }
   if (sight != Witness::Sight::ended) return neighbour.ended_since.reset();
   if (!neighbour.ended_since) neighbour.ended_since = now;
+  if (roster_.attempt && !neighbour.is_expected) callbacks_.on_suspect(peer);
   const bool is_silent = neighbour.silent_since && !channels_.is_deaf(peer);
   const bool is_due = is_silent && now >= *neighbour.silent_since + kSilenceBeforeStall;
   // A rank that has yet to make the group answers no stream, but its endpoint answers the session.
@@ -348,6 +345,7 @@ void Neighbours::close_gap(int direction) {
   if (!gone_.contains(rank_at(direction))) return;
   const Time now = roster_.transport.awake();
   bool seeks = true;
+  bool is_nearest = true;
   for (int distance = 2; distance < std::ssize(roster_.members); ++distance) {
     const int peer = rank_at(direction * distance);
     if (gone_.contains(peer)) continue;
@@ -357,6 +355,10 @@ void Neighbours::close_gap(int direction) {
     const Neighbour& neighbour = neighbours_.at(peer);
     seeks = !neighbour.is_expected && now >= neighbour.adopted + kGapDelay;
     if (!neighbour.is_expected && !seeks) gap_timer_.fire_by(neighbour.adopted + kGapDelay);
+    // The nearest knows of the gap within the silence. If it does not listen then, another process answers for it.
+    if (!std::exchange(is_nearest, false) || neighbour.is_expected) continue;
+    const Time due = neighbour.adopted + roster_.silence;
+    now < due ? gap_timer_.fire_by(due) : callbacks_.on_suspect(peer);
   }
 }
 

@@ -21,7 +21,7 @@ class Neighbours {
     std::function<void()> on_stall;
     std::function<void(int peer)> on_silence;  // It has lasted for the roster's `silence`.
     std::function<void(int peer)> on_death;
-    std::function<void(int rank)> on_suspect;    // It is no neighbour, and its witness has ended.
+    std::function<void(int rank)> on_suspect;    // It is not expected to answer yet, but seems to have ended.
     std::function<void(int peer)> on_duplicate;  // Its place is claimed, although its process has not ended.
     std::function<void(int peer)> on_stranger;   // A process that is not listed answers for it.
     std::function<void()> on_change;
@@ -39,8 +39,8 @@ class Neighbours {
   bool is_expected(int peer) const;
   /// Once the roster has its attempt.
   void on_joined();
-  void on_departure(int rank);
-  void on_death(int rank);
+  /// The rank has left or died. Its streams stay open, since they show a process that takes its place.
+  void on_gone(int rank);
   void on_witness_change();
   /// Adds the ids on all the cards that are known.
   void list_cards(std::set<uint64_t>& ids);
@@ -48,7 +48,7 @@ class Neighbours {
   bool are_witnessed();
   /// Finds out whether a neighbour whose place another process claims is still there.
   void on_claimed(int peer);
-  /// Whether nothing shows that a silent rank's process still exists. It may then have finished and exited.
+  /// Whether nothing shows that a silent rank is still in the group. It may then have finished.
   bool may_have_ended(int rank);
 
   /// Sends a notice to every neighbour. One that lasts is also sent to those that are adopted later.

@@ -227,7 +227,12 @@ void Scheduler::check_deadline(const Collective& oldest) {
                           to_string(timeout), findings.empty() ? "" : ": ", findings));
 }
 
+// A rank that has taken this one for dead may have succeeded without delivering its token. The join's tokens carry the
+// attempt, so they are always needed.
 void Scheduler::on_departure(int rank, uint64_t collectives) {
+  for (Collective& collective : active_) {
+    if (collective.sequence > 0 && collective.sequence < collectives) collective.eager.barrier().excuse(rank);
+  }
   finished_elsewhere_ = std::max(finished_elsewhere_, collectives);
   on_loss(rank, collectives);
 }

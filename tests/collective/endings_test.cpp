@@ -146,6 +146,32 @@ TEST(Departures, OfARankThatLeavesJustAfterAllItsNeighboursAreHeard) {
   EXPECT_THAT(job.error_of(0), HasSubstr("rank 3 has left"));
 }
 
+TEST(Departures, LeaveNoRankWaitingForATokenThatACutHasHeldUp) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    SimulatedJob job(4, seed, {.timeout = kTimeout, .silence = kSilence}, false);
+    job.pass(1s);
+    job.closes_when_done = job.lingers = true;
+    job.cut(0, 1);
+    job.barrier();
+    job.pass(kSilence + 1s);
+    for (const Outcome& outcome : job.outcomes) EXPECT_TRUE(outcome.time) << seed;
+  }
+}
+
+TEST(DeathsWithAllNeighbours, ShowEvenIfAnotherProcessAnswersAtTheAddress) {
+  for (const bool tcp_passes : {true, false}) {
+    EndingJob job(8, tcp_passes);
+    for (const int rank : {1, 2, 4, 5, 7}) job.close(rank);
+    job.pass(100ms);
+    job.kill_visibly(3);
+    job.name_groups("next");
+    job.start(3);
+    job.receive_from(0, 3);
+    job.pass(tcp_passes ? Duration(2s) : 2 * kSilence + 1s);
+    EXPECT_THAT(job.error_of(0), HasSubstr("rank 3 at"));
+  }
+}
+
 TEST(Deaths, FailABarrierThatTheDeadRankHadCalledAndABusyOneHasNot) {
   for (const int size : {3, 4, 11}) {
     for (int busy = 1; busy < size; ++busy) {

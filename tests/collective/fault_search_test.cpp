@@ -28,7 +28,9 @@ class FaultSearch : public testing::TestWithParam<int> {
     }
   }
 
-  static int draw_size(Random& random) { return std::array{2, 3, 3, 4, 6, 8, 11}[random.below(7)]; }
+  static int draw_size(Random& random) {
+    return random.chance(0.02) ? 20 : std::array{2, 3, 3, 4, 6, 8, 11}[random.below(7)];
+  }
 };
 
 /// Cuts a rank off from one other or from all, in one direction or both.
@@ -41,6 +43,11 @@ void cut(RandomJob& job, int rank) {
   };
 }
 
+void repair(RandomJob& job) {
+  job.is_cut = [](int, int) { return false; };
+  job.wake_witnesses();
+}
+
 /// Pauses and cuts that are well within the silence, with time to recover between them.
 void disturb_now_and_then(RandomJob& job) {
   const Duration length = job.random.up_to(RandomJob::kSilence / 2);
@@ -48,8 +55,7 @@ void disturb_now_and_then(RandomJob& job) {
   job.random.chance(0.5) ? job.hosts[rank].pause() : cut(job, rank);
   job.after(length, [&job, rank] {
     job.hosts[rank].resume();
-    job.is_cut = [](int, int) { return false; };
-    job.wake_witnesses();
+    repair(job);
   });
   job.after(length + 1500ms + job.random.up_to(3s), [&job] { disturb_now_and_then(job); });
 }
@@ -66,6 +72,22 @@ void expect_right_results(const RandomJob& job) {
   }
 }
 
+void expect_collectives_to_end_in_order(const RandomJob& job) {
+  std::map<int, uint64_t> last;
+  for (const Record& record : job.records) {
+    if (!record.outcome.time || !job.step_of(record).is_collective()) continue;
+    EXPECT_LT(std::exchange(last[record.rank], record.ended_as), record.ended_as) << job.describe(record);
+  }
+}
+
+void expect_success_from_stage(const RandomJob& job, size_t first) {
+  expect_right_results(job);
+  expect_collectives_to_end_in_order(job);
+  for (const Record& record : job.records)
+    ASSERT_TRUE(record.stage < first || (record.outcome.time && !record.outcome.error)) << job.describe(record);
+  EXPECT_THAT(job.is_over, testing::Each(true));
+}
+
 TEST_P(FaultSearch, HealthyJobsEndWell) {
   for_each_seed([](uint64_t seed, Random& random) {
     const int size = draw_size(random);
@@ -74,75 +96,98 @@ TEST_P(FaultSearch, HealthyJobsEndWell) {
     job.loss = std::array{0.0, 0.02, 0.1}[random.below(3)];
     if (random.chance(0.6)) job.after(random.up_to(random.chance(0.5) ? 5ms : 2s), [&] { disturb_now_and_then(job); });
     job.run(5 * RandomJob::kLongTimeout);
-    expect_right_results(job);
-    for (const Record& record : job.records) ASSERT_TRUE(record.outcome.time && !record.outcome.error) << job.history();
-    EXPECT_THAT(job.is_over, testing::Each(true));
+    SCOPED_TRACE(job.history());
+    expect_success_from_stage(job, 0);
   });
 }
 
-enum class Fault : uint8_t { kill, kill_many, freeze, cut, abort, restart };
+enum class Fault : uint8_t { kill, kill_many, freeze, cut, abort, leave, restart };
 
-/// Returns the ranks that it strikes.
+/// Long enough for any fault to show.
+constexpr Duration kOutage = 5 * RandomJob::kSilence;
+
+/// Returns the ranks that it strikes. After the outage, they go on to the next stage.
 std::set<int> strike(RandomJob& job, Fault fault) {
   std::set<int> victims{job.any_rank()};
   for (int more = 0; fault == Fault::kill_many && more < job.size(); ++more) victims.insert(job.any_rank());
+  std::erase_if(victims, [&](int rank) { return job.stage_of(rank) > 0; });
   for (const int rank : victims) {
-    if (job.is_over[rank]) continue;
-    if (fault == Fault::abort) {
-      job.abort(rank, "enough");
-    } else if (fault == Fault::cut) {
-      cut(job, rank);
-    } else {
-      job.is_over[rank] = true;
-      fault == Fault::freeze ? job.hosts[rank].pause() : job.exit(rank);
-      if (fault == Fault::restart) job.start(rank);
+    switch (fault) {
+      case Fault::kill:
+      case Fault::kill_many:
+        job.exit(rank);
+        job.after(kOutage, [&job, rank] { job.replace(rank); });
+        break;
+      case Fault::freeze:
+        job.hosts[rank].pause();
+        job.after(kOutage, [&job, rank] { job.hosts[rank].resume(); });
+        break;
+      case Fault::cut:
+        cut(job, rank);
+        job.after(kOutage, [&job] { repair(job); });
+        break;
+      case Fault::abort:
+        job.abort(rank, "enough");
+        break;
+      case Fault::leave:
+        job.give_up(rank);
+        break;
+      case Fault::restart:
+        job.replace(rank);
     }
   }
   return victims;
 }
 
+Duration time_to_show(Fault fault, bool tcp_passes) {
+  const bool is_killed = fault == Fault::kill || fault == Fault::kill_many;
+  if (fault == Fault::restart && !tcp_passes) return 2500ms;  // The new process takes up to 1.5 s to start.
+  return fault == Fault::freeze || (is_killed && !tcp_passes) ? RandomJob::kSilence + 3s : 2s;
+}
+
+bool needs(const RandomJob& job, const Record& record, const std::set<int>& ranks) {
+  const Step& step = job.step_of(record);
+  if (step.is_collective() || record.rank == step.from) return step.is_collective() || ranks.contains(step.to);
+  return step.kind == Step::Kind::message && ranks.contains(step.from);
+}
+
+bool names_any(const Error& error, const std::set<int>& ranks) {
+  return std::ranges::any_of(ranks, [&](int rank) {
+    return testing::Value(error.what(), testing::ContainsRegex(fmt::format("rank {}[ ,]| more ended", rank)));
+  });
+}
+
 // A rank learns of a fault through others only once those make a call, so the bound holds for the operations that need
-// a victim themselves. All others must end long before their timeout.
+// a victim themselves. All others must end long before their timeout. The job then goes on in a group with a new name.
 TEST_P(FaultSearch, EveryFaultShowsInTimeAndNamesItsRank) {
   for_each_seed([](uint64_t seed, Random& random) {
     const int size = draw_size(random);
     const bool tcp_passes = random.chance(0.6);
-    RandomJob job(seed, size, tcp_passes, 1);
+    RandomJob job(seed, size, tcp_passes, 2);
+    job.stages[1].name = "again";
     job.loss = random.chance(0.5) ? 0 : 0.02;
-    const auto has_joined = [&] {
-      return std::ranges::any_of(job.records, [](const Record& each) { return each.outcome.time.has_value(); });
-    };
-    while (!has_joined()) job.pass(1ms);
+    const auto fault = static_cast<Fault>(random.below(7));
+    for (Step& step : job.stages[0].steps) {  // A receive from anybody does not need a rank that has said goodbye.
+      if (fault == Fault::leave && step.kind == Step::Kind::message_from_anybody) step.kind = Step::Kind::message;
+    }
+    while (std::ranges::none_of(job.records, [](const Record& each) { return each.ended_as > 0; })) job.pass(100us);
     job.pass(random.up_to(random.chance(0.5) ? 5ms : 3s));
-    const auto fault = static_cast<Fault>(random.below(6));
     const Time struck = job.now();
     const std::set<int> victims = strike(job, fault);
-    job.run(RandomJob::kLongTimeout * 2 / 3);
-    SCOPED_TRACE(fmt::format("fault {} of ranks {} at {}", static_cast<int>(fault), victims,
-                             to_string(struck.time_since_epoch())));
-    SCOPED_TRACE(job.history());
-    expect_right_results(job);
-    const bool is_prompt = fault == Fault::abort || fault == Fault::restart ||
-                           (tcp_passes && (fault == Fault::kill || fault == Fault::kill_many));
-    const Duration bound = is_prompt ? 2s : RandomJob::kSilence + 3s;
+    job.run(3 * RandomJob::kLongTimeout);
+    SCOPED_TRACE(fmt::format("fault {} of ranks {} at {}\n{}", static_cast<int>(fault), victims,
+                             to_string(struck.time_since_epoch()), job.history()));
+    expect_success_from_stage(job, fault == Fault::cut ? 2 : 1);  // The cut may outlast the first stage.
     for (const Record& record : job.records) {
-      if (victims.contains(record.rank) && fault != Fault::abort && fault != Fault::cut) continue;
+      if (record.stage > 0 || (victims.contains(record.rank) && fault != Fault::abort && fault != Fault::cut)) continue;
       const auto& [time, error] = record.outcome;
-      ASSERT_TRUE(time) << job.describe(record);
-      if (!error) continue;
-      if (fault == Fault::cut) continue;
-      const auto is_named = [&](int rank) {
-        return testing::Value(record.outcome.error->what(),
-                              testing::ContainsRegex(fmt::format("rank {}[ ,]| more ended", rank)));
-      };
+      ASSERT_TRUE(time && *time < struck + RandomJob::kLongTimeout) << job.describe(record);
+      if (!error || error->code() == ErrorCode::cancelled || fault == Fault::cut) continue;
       // Survivors that the deaths have parted find each other only after the silence, and one may have exited by then.
       const bool may_be_parted = fault == Fault::kill_many && !tcp_passes;
-      EXPECT_TRUE(may_be_parted || std::ranges::any_of(victims, is_named)) << job.describe(record);
-      const Step& step = job.step_of(record);
-      const bool needs_victim = step.is_collective() || victims.contains(record.rank == step.from           ? step.to
-                                                                         : step.kind == Step::Kind::message ? step.from
-                                                                                                            : -1);
-      EXPECT_TRUE(!needs_victim || *time - std::max(record.began, struck) <= bound) << job.describe(record);
+      EXPECT_TRUE(may_be_parted || names_any(*error, victims)) << job.describe(record);
+      const Duration waited = *time - std::max(record.began, struck);
+      EXPECT_TRUE(!needs(job, record, victims) || waited <= time_to_show(fault, tcp_passes)) << job.describe(record);
     }
   });
 }

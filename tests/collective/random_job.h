@@ -8,7 +8,8 @@
 namespace taketurns::collective {
 
 /// Each rank goes through the same list of stages. In each it makes a group, takes its part in the steps one after
-/// another, and ends in one of the ways that a program can. A rank whose operation fails closes its group and exits.
+/// another, and ends in one of the ways that a program can. A rank whose operation fails closes its group, and goes on
+/// to the next stage.
 class RandomJob : public SimulatedJob {
  public:
   static constexpr Duration kSilence = 4s;
@@ -24,6 +25,7 @@ class RandomJob : public SimulatedJob {
     int from;
     int to;
     size_t count;
+    bool is_awaited;              // Otherwise the next step starts beside it.
     std::vector<Duration> think;  // How long each rank computes before it.
   };
 
@@ -42,6 +44,7 @@ class RandomJob : public SimulatedJob {
     size_t step;
     Time began;
     Outcome outcome;
+    uint64_t ended_as = 0;  // It grows with each operation that ends.
     std::vector<Numbers> inputs;
     std::vector<Numbers> outputs;
   };
@@ -49,7 +52,8 @@ class RandomJob : public SimulatedJob {
   RandomJob(uint64_t seed, int size, bool tcp_passes, size_t stage_count)
       : SimulatedJob(size, seed, {.name = "world", .timeout = kLongTimeout, .silence = kSilence}, tcp_passes),
         random(Random(seed).branch("program")),
-        is_over(size) {
+        is_over(size),
+        progress_(size) {
     refuses = [](int) { return true; };
     for (size_t index = 0; index < stage_count; ++index) stages.push_back(draw_stage(index));
     for (int rank = 0; rank < size; ++rank) continue_with(rank, 0, 0);
@@ -64,9 +68,19 @@ class RandomJob : public SimulatedJob {
 
   void exit(int rank) {
     hosts[rank].kill();
-    ++processes_ended_[rank];
+    ++progress_[rank].turn;
     wake_witnesses();
   }
+
+  /// Closes the group at once, and goes on to the next stage.
+  void give_up(int rank) {
+    const Ending ending = stages[stage_of(rank)].endings[rank];
+    end_stage(rank, ending == Ending::exits ? Ending::closes_and_exits : ending);
+  }
+
+  /// Starts a new process for the next stage.
+  void replace(int rank) { end_stage(rank, Ending::exits); }
+  size_t stage_of(int rank) const { return progress_[rank].stage; }
 
   const Step& step_of(const Record& record) const { return stages[record.stage].steps[record.step]; }
 
@@ -107,16 +121,25 @@ class RandomJob : public SimulatedJob {
   std::vector<bool> is_over;
 
  private:
-  // Collectives come first, so that some ranks finish long before others.
+  struct Progress {
+    size_t stage = 0;
+    int turn = 0;  // It changes when the rank gives up its stage, which voids what it had planned.
+    int under_way = 0;
+    bool has_called_all = false;
+  };
+
+  // Collectives come early, so that some ranks finish long before others.
   Stage draw_stage(size_t index) {
     Stage stage{index == 0 || random.chance(0.6) ? "world" : fmt::format("stage {}", index)};
-    const uint64_t collectives = 1 + random.below(3);
+    const uint64_t collectives = 1 + random.below(4);
     const uint64_t steps = collectives + random.below(6);
     for (uint64_t number = 0; number < steps; ++number) {
-      const auto kind = static_cast<Step::Kind>(number < collectives ? random.below(4) : 4 + random.below(2));
+      const auto kind = static_cast<Step::Kind>(
+          number == 0 || (number < collectives && random.chance(0.7)) ? random.below(4) : 4 + random.below(2));
       const int from = any_rank();
       const size_t count = kind == Step::Kind::barrier ? 0 : std::array{3, 3, 10'000, 70'000}[random.below(4)];
-      Step step{kind, from, (from + 1 + static_cast<int>(random.below(size() - 1))) % size(), count};
+      Step step{kind, from, (from + 1 + static_cast<int>(random.below(size() - 1))) % size(), count,
+                random.chance(0.7)};
       const Duration longest = std::array<Duration, 4>{0s, 1ms, 500ms, 2 * kSilence}[random.below(4)];
       for (int rank = 0; rank < size(); ++rank) step.think.push_back(random.up_to(longest));
       stage.steps.push_back(std::move(step));
@@ -134,8 +157,8 @@ class RandomJob : public SimulatedJob {
 
   /// Runs an action outside the process, once that has been awake after `time`, unless it has ended by then.
   void later(int rank, Duration time, const std::function<void()>& action) {
-    after(time, [this, rank, action, ended = processes_ended_[rank]] {
-      if (processes_ended_[rank] != ended) return;
+    after(time, [this, rank, action, turn = progress_[rank].turn] {
+      if (progress_[rank].turn != turn) return;
       hosts[rank].is_paused() ? later(rank, 1ms, action) : action();
     });
   }
@@ -143,7 +166,8 @@ class RandomJob : public SimulatedJob {
   void continue_with(int rank, size_t stage, size_t step) {
     const std::vector<Step>& steps = stages[stage].steps;
     while (step < steps.size() && !steps[step].involves(rank)) ++step;
-    if (step == steps.size()) return later(rank, 0s, [=, this] { end_stage(rank, stage); });
+    progress_[rank].has_called_all = step == steps.size();
+    if (step == steps.size()) return end_if_done(rank);
     later(rank, steps[step].think[rank], [=, this] { hosts[rank].run([=, this] { call(rank, stage, step); }); });
   }
 
@@ -154,10 +178,14 @@ class RandomJob : public SimulatedJob {
       record.inputs.push_back(input(stage, number, rank, block));
     record.outputs = record.inputs;
     const Completion completion{kLongTimeout,
-                                [this, &record](const std::optional<Error>& error, int) { on_done(record, error); },
+                                [this, &record, turn = progress_[rank].turn](const std::optional<Error>& error, int) {
+                                  on_done(record, error, turn);
+                                },
                                 [this, &record] {
                                   return Attention{now() - record.began, true};
                                 }};
+    ++progress_[rank].under_way;
+    if (!step.is_awaited) later(rank, 0s, [=, this] { continue_with(rank, stage, number + 1); });
     Communicator& group = *process(rank).communicator;
     const Output data = bytes(record.outputs[0]);
     const auto tag = static_cast<int>(number);
@@ -178,39 +206,50 @@ class RandomJob : public SimulatedJob {
     }
   }
 
-  void on_done(Record& record, const std::optional<Error>& error) {
+  void on_done(Record& record, const std::optional<Error>& error, int turn) {
     record.outcome = {now(), error};
+    record.ended_as = ++operations_ended_;
     const int rank = record.rank;
-    if (!error) return continue_with(rank, record.stage, record.step + 1);
+    if (turn != progress_[rank].turn) return;
+    if (!error) {
+      --progress_[rank].under_way;
+      return step_of(record).is_awaited ? continue_with(rank, record.stage, record.step + 1) : end_if_done(rank);
+    }
     later(rank, 0s, [=, this] {
       hosts[rank].run([=, this] { process(rank).communicator->fail(*error); });  // As a wait does.
-      close_then(rank, [=, this] {
-        exit(rank);
-        is_over[rank] = true;
+      give_up(rank);
+    });
+  }
+
+  void end_if_done(int rank) {
+    if (!progress_[rank].has_called_all || progress_[rank].under_way > 0) return;
+    later(rank, 0s, [=, this] { end_stage(rank, stages[stage_of(rank)].endings[rank]); });
+  }
+
+  void end_stage(int rank, Ending ending) {
+    const size_t next = stage_of(rank) + 1;
+    progress_[rank] = {.stage = next, .turn = progress_[rank].turn + 1};
+    const auto go_on = [=, this] {
+      if (ending != Ending::closes_and_stays) exit(rank);
+      is_over[rank] = next == stages.size();
+      if (is_over[rank]) return;
+      later(rank, random.chance(0.5) ? 0s : random.up_to(1500ms), [=, this] {
+        name_groups(stages[next].name);
+        ending == Ending::closes_and_stays ? regroup(rank) : start(rank);
+        continue_with(rank, next, 0);
+      });
+    };
+    if (ending == Ending::exits) return go_on();
+    hosts[rank].run([=, this] {
+      process(rank).close([=, this, began = process(rank).environment.transport.awake()] {
+        EXPECT_LE(process(rank).environment.transport.awake() - began, 2s + 1ms);
+        later(rank, 0s, go_on);
       });
     });
   }
 
-  void close_then(int rank, const std::function<void()>& action) {
-    hosts[rank].run([=, this] { process(rank).close([=, this] { later(rank, 0s, action); }); });
-  }
-
-  void end_stage(int rank, size_t stage) {
-    const Ending ending = stages[stage].endings[rank];
-    const auto go_on = [=, this] {
-      if (ending != Ending::closes_and_stays) exit(rank);
-      is_over[rank] = stage + 1 == stages.size();
-      if (is_over[rank]) return;
-      later(rank, random.chance(0.5) ? 0s : random.up_to(1500ms), [=, this] {
-        name_groups(stages[stage + 1].name);
-        ending == Ending::closes_and_stays ? regroup(rank) : start(rank);
-        continue_with(rank, stage + 1, 0);
-      });
-    };
-    ending == Ending::exits ? go_on() : close_then(rank, go_on);
-  }
-
-  std::map<int, int> processes_ended_;
+  uint64_t operations_ended_ = 0;
+  std::vector<Progress> progress_;
 };
 
 }  // namespace taketurns::collective
