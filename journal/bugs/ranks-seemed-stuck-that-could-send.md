@@ -21,8 +21,8 @@ The error names every dead rank, since some may have finished.
 
 ## Cost
 
-After a real death, a receive from any source waits for its timeout if it is only polled, or if some rank has a thread that wakes by
-the clock. Otherwise it fails 0.25 s later than it did.
+After a real death, a receive from any source waits for its timeout if it is only polled, or if some rank has a thread that runs, sleeps
+or reads input. With a background thread in an event loop or a timed wait, it fails after the silence, but in PyTorch at once.
 
 ## Test
 
@@ -31,4 +31,6 @@ the clock. Otherwise it fails 0.25 s later than it did.
 
 ## Tried and failed
 
+Taking every timed wait for a thread that may send let a progress bar hide a death. Taking every event loop for idle failed a worker that
+uses asyncio. A kill cannot be told from `_exit`, so no rule is right for all programs.
 Counting only the threads that have used the group was dropped on paper, since a worker thread's first call may be the send.

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <utility>
 
 namespace taketurns::collective {
@@ -12,6 +13,8 @@ namespace {
 constexpr Duration kMaxGlanceAway = std::chrono::milliseconds(250);
 /// One that waits in slices, and does nothing else, is back within this.
 constexpr Duration kMaxGapBetweenSlices = std::chrono::milliseconds(10);
+
+std::atomic<size_t> waits = 0;
 
 Time real_now() { return std::chrono::steady_clock::now(); }
 
@@ -26,6 +29,7 @@ void AttentionMeter::begin(Operation::Counted counted, Patience patience) {
   const std::lock_guard lock(mutex_);
   const Time now = real_now();
   ++waiters_;
+  ++waits;
   if (patience == Patience::endless && endless_waiters_++ == 0 && now - blocked_until_ >= kMaxGapBetweenSlices) {
     blocked_since_ = now;
     thread_ = ::gettid();
@@ -38,6 +42,7 @@ void AttentionMeter::begin(Operation::Counted counted, Patience patience) {
 void AttentionMeter::end(Operation::Counted counted, Patience patience) {
   const std::lock_guard lock(mutex_);
   --waiters_;
+  --waits;
   const Time now = real_now();
   if (patience == Patience::endless && --endless_waiters_ == 0) blocked_until_ = now;
   if (counted == Operation::Counted::yes && --counted_waiters_ == 0) waited_ += now - counted_since_;
@@ -57,6 +62,8 @@ void AttentionMeter::extend(Duration more) {
   const std::lock_guard lock(mutex_);
   waited_ = std::max(waited_ - std::clamp(more, Duration(0), kForever), -kForever);
 }
+
+size_t AttentionMeter::waits_in_process() { return waits; }
 
 Attention AttentionMeter::read() const {
   const std::lock_guard lock(mutex_);

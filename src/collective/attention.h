@@ -36,6 +36,8 @@ class AttentionMeter {
   void poll(uint64_t operations_ended);
   void extend(Duration more);
   Attention read() const;
+  /// How many threads are in a wait for any operation.
+  static size_t waits_in_process();
 
  private:
   void begin(Operation::Counted counted, Patience patience);

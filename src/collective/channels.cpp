@@ -76,12 +76,10 @@ void Channels::follow_opening(int peer, Link& link) {
     link.unanswered = {};
     roster_.directory.settle(peer);
   }
-  if (!link.receiver || is_opening(link.receiver.get())) return;
-  const std::vector<std::span<std::byte>> posted = std::exchange(link.posted, {});
-  if (if_working(link.receiver) ||
-      !std::string_view(link.receiver->status().error.value().what()).ends_with(kRedialling))
-    return;
+  if (!link.receiver || if_working(link.receiver) || link.has_received) return;
+  if (!std::string_view(link.receiver->status().error.value().what()).ends_with(kRedialling)) return;
   link.receiver.reset();
+  const std::vector<std::span<std::byte>> posted = std::exchange(link.posted, {});
   for (const std::span<std::byte> buffer : posted) post(peer, buffer);
   receiver(peer);
 }
@@ -204,7 +202,7 @@ void Channels::send(int peer, Payload message) {
 
 void Channels::post(int peer, std::span<std::byte> buffer) {
   ReceiveStream* stream = receiver(peer);
-  if (is_opening(stream)) links_[peer].posted.push_back(buffer);
+  if (Link& link = links_[peer]; link.receiver && !link.has_received) link.posted.push_back(buffer);
   if (stream) stream->post(buffer);
 }
 
@@ -221,7 +219,10 @@ Bytes Channels::arrived(int peer) {
 std::optional<Message> Channels::receive(int peer) {
   ReceiveStream* stream = receiver(peer);
   std::optional<Message> message = stream ? stream->receive() : std::nullopt;
-  if (message) links_[peer].uncommitted = message->end;
+  if (!message) return message;
+  Link& link = links_[peer];
+  link.uncommitted = message->end;
+  if (!std::exchange(link.has_received, true)) link.posted = {};
   return message;
 }
 

@@ -93,7 +93,8 @@ class Channels {
     bool is_from_the_join = false;
     std::optional<Time> stalled_since;
 
-    // The rest is used only until the two streams have opened.
+    // The rest is used only until the sender has opened, and the receiver has given a message.
+    bool has_received = false;
     bool wants_sender = false;
     bool wants_receiver = false;
     bool is_awaited = true;

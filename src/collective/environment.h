@@ -7,6 +7,7 @@
 #include "collective/chunk_pool.h"
 #include "collective/directory.h"
 #include "collective/silent_flows.h"
+#include "runtime/idle_threads.h"
 #include "runtime/witness.h"
 #include "taketurns/transport.h"
 
@@ -25,8 +26,10 @@ struct Environment {
   /// Returns whether an address is this host's own, has refused a packet since the given time, and has a free port. No
   /// firewall can make that so, and it needs no witness. It may be null.
   std::function<bool(const Address&, Time since)> has_left_this_host;
-  /// Returns whether no thread of the application but these could start an operation. It may be null.
-  std::function<bool(std::span<const pid_t> waiting)> are_other_threads_idle;
+  /// Returns how able the application's threads, but for these, are to start an operation.
+  std::function<ThreadActivity(std::span<const pid_t> waiting)> other_threads = [](auto) {
+    return ThreadActivity::idle;
+  };
   LookUp look_up;
   /// The cards of the ranks of earlier groups, by their listed addresses.
   std::map<Address, Witness::Card> known_cards;

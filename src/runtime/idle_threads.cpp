@@ -38,28 +38,32 @@ bool is_in_shared_memory(uint64_t address) {
   return true;
 }
 
-bool is_idle(const std::filesystem::path& thread, pid_t id) {
+ThreadActivity activity_of(const std::filesystem::path& thread, pid_t id) {
   std::ifstream file(thread / "syscall");
   long call = 0;
   std::array<uint64_t, 4> arguments{};
   file >> call >> std::hex;
   for (uint64_t& argument : arguments) file >> argument;
-  if (!file) return false;
-  if (is_epoll_wait(call)) return static_cast<int>(arguments[3]) < 0 && id != ::getpid();
-  if (call != SYS_futex || arguments[3] != 0) return false;
-  return (arguments[1] & FUTEX_PRIVATE_FLAG) != 0 || !is_in_shared_memory(arguments[0]);
+  if (!file || (call != SYS_futex && !is_epoll_wait(call))) return ThreadActivity::active;
+  if (call == SYS_futex) {
+    if ((arguments[1] & FUTEX_PRIVATE_FLAG) == 0 && is_in_shared_memory(arguments[0])) return ThreadActivity::active;
+    if (arguments[3] == 0) return ThreadActivity::idle;
+  }
+  return id == ::getpid() ? ThreadActivity::active : ThreadActivity::dormant;
 }
 
 }  // namespace
 
-bool are_other_threads_idle(std::span<const pid_t> waiting) {
+ThreadActivity activity_of_other_threads(std::span<const pid_t> waiting) {
+  ThreadActivity most = ThreadActivity::idle;
   std::error_code error;
-  for (std::filesystem::directory_iterator thread("/proc/self/task", error); !error && thread != end(thread);
-       thread.increment(error)) {
+  for (std::filesystem::directory_iterator thread("/proc/self/task", error);
+       !error && thread != end(thread) && most != ThreadActivity::active; thread.increment(error)) {
     const pid_t id = std::stoi(thread->path().filename());
-    if (std::ranges::count(waiting, id) == 0 && !runs_only_the_library(*thread) && !is_idle(*thread, id)) return false;
+    if (std::ranges::count(waiting, id) == 0 && !runs_only_the_library(*thread))
+      most = std::max(most, activity_of(*thread, id));
   }
-  return !error;
+  return error ? ThreadActivity::active : most;
 }
 
 }  // namespace taketurns

@@ -3,13 +3,23 @@
 
 #include <sys/types.h>
 
+#include <cstdint>
 #include <span>
 
 namespace taketurns {
 
-/// Whether every thread of this process but the library's own and those in `waiting` sleeps until another wakes it: on
-/// a lock, a condition or a join with no time limit, or in a server's event loop with no timer. One that runs, sleeps
-/// for a time, reads input or cannot be inspected is not idle.
-bool are_other_threads_idle(std::span<const pid_t> waiting);
+/// From the least able to act to the most.
+enum class ThreadActivity : uint8_t {
+  idle,     // Only another thread can wake it: it is in a lock, a condition or a join with no time limit.
+  dormant,  // It is a background thread in such a wait with a time limit, or in an event loop, as housekeepers are.
+  active,   // It runs, sleeps, reads input or cannot be inspected.
+};
+
+/// The most active of this process's threads, but for the library's own and those in `waiting`.
+ThreadActivity activity_of_other_threads(std::span<const pid_t> waiting);
+
+inline bool are_other_threads_idle(std::span<const pid_t> waiting) {
+  return activity_of_other_threads(waiting) == ThreadActivity::idle;
+}
 
 }  // namespace taketurns

@@ -122,17 +122,29 @@ TEST(DeathsWithAllNeighbours, ShowInALargeGroupToARankThatWaitsForTheDeadOne) {
 TEST(FinishedRanks, FailNoReceiveFromAnybodyWhileAThreadCouldStillSend) {
   for (const int busy : {0, 1}) {
     EndingJob job(3);
-    bool is_idle = false;
-    job.hosts[busy].run([&] { job.process(busy).environment.are_other_threads_idle = [&](auto) { return is_idle; }; });
+    ThreadActivity activity = ThreadActivity::active;
+    job.hosts[busy].run([&] { job.process(busy).environment.other_threads = [&](auto) { return activity; }; });
     job.kill_visibly(2);
     job.receive_from_anybody(0);
     job.receive_from(1, 0);
     job.pass(2 * kSilence);
     EXPECT_FALSE(job.outcomes[0].time) << job.error_of(0);
-    is_idle = true;
+    activity = ThreadActivity::idle;
     job.pass(1s);
     EXPECT_THAT(job.error_of(0), HasSubstr("rank 2 at"));
   }
+}
+
+TEST(Deaths, FailAReceiveFromAnybodyAfterTheSilenceIfAThreadIsOnlyDormant) {
+  EndingJob job(3);
+  job.hosts[1].run([&] { job.process(1).environment.other_threads = [](auto) { return ThreadActivity::dormant; }; });
+  job.kill_visibly(2);
+  job.receive_from_anybody(0);
+  job.receive_from(1, 0);
+  job.pass(kSilence);
+  EXPECT_FALSE(job.outcomes[0].time);
+  job.pass(2s);
+  EXPECT_THAT(job.error_of(0), HasSubstr("rank 2 at"));
 }
 
 TEST(Departures, OfARankThatLeavesJustAfterAllItsNeighboursAreHeard) {
@@ -164,6 +176,7 @@ TEST(DeathsWithAllNeighbours, ShowEvenIfAnotherProcessAnswersAtTheAddress) {
     for (const int rank : {1, 2, 4, 5, 7}) job.close(rank);
     job.pass(100ms);
     job.kill_visibly(3);
+    job.refuses = [](int) { return true; };
     job.name_groups("next");
     job.start(3);
     job.receive_from(0, 3);

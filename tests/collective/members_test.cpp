@@ -65,6 +65,37 @@ TEST(MemberNames, HaveEachAddressTriedWheneverTheirRanksStart) {
   }
 }
 
+// Ranks 0 and 3 are no neighbours. Their first stream is cut just after its first answer, and so is dialled anew.
+TEST(MemberNames, LoseNoBlockIfAStreamIsDialledAnew) {
+  NamedJob job(6);
+  for (int rank = 0; rank < 6; ++rank) job.addresses_of(rank) = {job.hosts[rank].address()};
+  job.addresses_of(3).push_back(job.unused_address_of(3));
+  for (const int rank : {0, 1, 2, 4, 5, 3}) job.start(rank);
+  job.pass(2s);
+  const auto is_answered = [](const StreamStatus& stream) {
+    return stream.name.ends_with("bulk0/0>3") && stream.peer.has_value();
+  };
+  bool is_cut = false;
+  job.is_cut = [&](int from, int to) { return is_cut && from == 3 && to == 0; };
+  std::vector<Numbers> inputs(6, pattern(0, 100'000));
+  for (int rank = 0; rank < 6; ++rank) {
+    job.data[rank].resize(100'000);
+    job.call(rank, [&, rank](const Planner& planner) {
+      return planner.scatter(blocks<Input>(inputs), bytes(job.data[rank]), 0);
+    });
+  }
+  for (int look = 0; look < 100'000 && !is_cut; ++look) {
+    job.pass(1us);
+    is_cut = std::ranges::any_of(job.transport->statistics().receivers, is_answered);
+  }
+  ASSERT_TRUE(is_cut);
+  job.pass(1500ms);
+  is_cut = false;
+  job.pass(3s);
+  for (int rank = 0; rank < 6; ++rank)
+    EXPECT_TRUE(job.has_succeeded(rank) && job.data[rank] == inputs[rank]) << job.error_of(rank);
+}
+
 TEST(MemberNames, ThatNeverResolveFailTheJoinAtTheTimeout) {
   NamedJob job(2);
   job.start(0);

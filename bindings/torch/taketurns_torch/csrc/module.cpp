@@ -103,7 +103,8 @@ std::unique_ptr<Carrier> join(const std::string& id, std::shared_ptr<GroupEndpoi
   for (const std::string& member : members) options.members.push_back(Address::resolve(member));
   read_setting(texts, "silence", options.silence, parse_duration);
   read_setting(texts, "trust_closed_ports", options.trust_closed_ports, parse_switch);
-  options.all_listening = true;  // They have just told each other their ports.
+  options.all_listening = true;             // They have just told each other their ports.
+  options.background_threads_send = false;  // They are the store's, Gloo's, and those of progress bars.
   return std::make_unique<Carrier>("taketurns " + name, c10::make_intrusive<Backend>(id, std::move(endpoint), options));
 }
 
