@@ -21,8 +21,9 @@ The error names every dead rank, since some may have finished.
 
 ## Cost
 
-After a real death, a receive from any source waits for its timeout if it is only polled, or if some rank has a thread that runs, sleeps
-or reads input. With a background thread in an event loop or a timed wait, it fails after the silence, but in PyTorch at once.
+After a real death, a receive from any source waits for its timeout if it is only polled, or if some rank has a thread that could
+still wake. PyTorch disregards background threads that sit in an event loop or a timed wait, since its store has one. So there, such a
+thread that would send later can still lose its job to a rank that has finished with `_exit`.
 
 ## Test
 
@@ -31,6 +32,7 @@ or reads input. With a background thread in an event loop or a timed wait, it fa
 
 ## Tried and failed
 
-Taking every timed wait for a thread that may send let a progress bar hide a death. Taking every event loop for idle failed a worker that
+One look at each thread caught a thread pool's between its tasks, so a thread must also have used no CPU time since the last look.
+In PyTorch, taking every timed wait for a thread that may send let a progress bar hide a death. Taking every event loop for idle failed a worker that
 uses asyncio. A kill cannot be told from `_exit`, so no rule is right for all programs.
 Counting only the threads that have used the group was dropped on paper, since a worker thread's first call may be the send.

@@ -89,10 +89,7 @@ class Membership {
   void summon(uint64_t number) { on_notice({Notice::summons, 0, 0, number}); }
 
   void ask_who_is_stuck() { on_notice({Notice::who_is_stuck, 0, 0, stuck_poll_.next_question()}); }
-  /// For how long a dormant thread is expected to send yet.
-  Duration time_for_background_threads() const {
-    return options_.background_threads_send ? options_.silence : Duration(0);
-  }
+  bool background_threads_send() const { return options_.background_threads_send; }
   const StuckPoll& stuck_poll() const { return stuck_poll_; }
 
  private:

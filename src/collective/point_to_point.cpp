@@ -274,7 +274,6 @@ void PointToPoint::finish_send_if_done(uint64_t number) {
 }
 
 void PointToPoint::on_departure(int rank) {
-  last_departure_ = transport_.awake();
   guarded([&] {
     for (Channels* channels : {&control_, &eager_, &rendezvous_}) channels->close(rank);
     finish_receives(rank);
@@ -321,11 +320,8 @@ bool PointToPoint::is_stuck() const {
   std::ranges::for_each(receives_, note);
   for (const auto& [number, send] : sends_) note(send);
   if (threads.empty() && !has_callback) return false;
-  const ThreadActivity others = environment_.other_threads(threads);
-  const bool is_long_quiet =
-      transport_.awake() >= std::max(last_event_, last_departure_) + membership_.time_for_background_threads();
-  return (others == ThreadActivity::idle || (others == ThreadActivity::dormant && is_long_quiet)) &&
-         !membership_.is_any_rank_silent();
+  const ThreadActivity most = membership_.background_threads_send() ? ThreadActivity::idle : ThreadActivity::dormant;
+  return environment_.other_threads(threads) <= most && !membership_.is_any_rank_silent();
 }
 
 // A rank that has died may have been killed, or may have finished and exited. So a receive from any source is known to

@@ -6,12 +6,26 @@
 
 #include <algorithm>
 #include <array>
+#include <ctime>
 #include <filesystem>
 #include <fstream>
+#include <optional>
 #include <string>
 
 namespace taketurns {
 namespace {
+
+/// Dormant threads together use less than this part of a core.
+constexpr int kDormantShare = 20;
+/// That part is judged over at least this time, if looks follow each other closely.
+constexpr Duration kMinSpan = std::chrono::milliseconds(200);
+
+/// This is what pthread_getcpuclockid() computes. A thread that has ended has no clock.
+std::optional<Duration> cpu_time_of(pid_t id) {
+  timespec time{};
+  if (::clock_gettime(static_cast<clockid_t>(~static_cast<unsigned>(id) << 3 | 6), &time) != 0) return std::nullopt;
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
 
 bool runs_only_the_library(const std::filesystem::path& thread) {
   std::string name;
@@ -54,16 +68,30 @@ ThreadActivity activity_of(const std::filesystem::path& thread, pid_t id) {
 
 }  // namespace
 
-ThreadActivity activity_of_other_threads(std::span<const pid_t> waiting) {
+ThreadActivity ThreadWatch::look(std::span<const pid_t> waiting) {
   ThreadActivity most = ThreadActivity::idle;
+  std::map<pid_t, Duration> cpu_times;
+  Duration used{};
   std::error_code error;
-  for (std::filesystem::directory_iterator thread("/proc/self/task", error);
-       !error && thread != end(thread) && most != ThreadActivity::active; thread.increment(error)) {
+  for (std::filesystem::directory_iterator thread("/proc/self/task", error); !error && thread != end(thread);
+       thread.increment(error)) {
     const pid_t id = std::stoi(thread->path().filename());
-    if (std::ranges::count(waiting, id) == 0 && !runs_only_the_library(*thread))
-      most = std::max(most, activity_of(*thread, id));
+    if (std::ranges::count(waiting, id) > 0 || runs_only_the_library(*thread)) continue;
+    most = std::max(most, activity_of(*thread, id));
+    const std::optional<Duration> time = cpu_time_of(id);
+    const auto before = cpu_times_.find(id);
+    time&& before != cpu_times_.end() ? void(used += *time - before->second) : void(most = ThreadActivity::active);
+    cpu_times.emplace(id, time.value_or(Duration(0)));
   }
-  return error ? ThreadActivity::active : most;
+  const Time now = std::chrono::steady_clock::now();
+  if (used > Duration(0)) most = std::max(most, ThreadActivity::dormant);
+  if (error || cpu_times.size() != cpu_times_.size() || used > std::max(now - since_, kMinSpan) / kDormantShare)
+    most = ThreadActivity::active;
+  if (most == ThreadActivity::active || now >= since_ + kMinSpan) {
+    cpu_times_ = std::move(cpu_times);
+    since_ = now;
+  }
+  return most;
 }
 
 }  // namespace taketurns

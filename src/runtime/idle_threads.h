@@ -4,22 +4,33 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <map>
 #include <span>
+
+#include "taketurns/units.h"
 
 namespace taketurns {
 
 /// From the least able to act to the most.
 enum class ThreadActivity : uint8_t {
-  idle,     // Only another thread can wake it: it is in a lock, a condition or a join with no time limit.
-  dormant,  // It is a background thread in such a wait with a time limit, or in an event loop, as housekeepers are.
-  active,   // It runs, sleeps, reads input or cannot be inspected.
+  /// Only another thread can wake it: it is in a lock, a condition or a join with no time limit, and has not run.
+  idle,
+  /// It is a background thread in an event loop or a timed wait, and has hardly run. A housekeeper looks like this, but
+  /// so does a thread that waits for work.
+  dormant,
+  /// It runs, sleeps, reads input or cannot be inspected.
+  active,
 };
 
-/// The most active of this process's threads, but for the library's own and those in `waiting`.
-ThreadActivity activity_of_other_threads(std::span<const pid_t> waiting);
+/// Threads are inspected one after another, and each may wake the next. So only two looks can show that all are asleep.
+class ThreadWatch {
+ public:
+  /// The most active of this process's threads since an earlier look, but for the library's own and those in `waiting`.
+  ThreadActivity look(std::span<const pid_t> waiting);
 
-inline bool are_other_threads_idle(std::span<const pid_t> waiting) {
-  return activity_of_other_threads(waiting) == ThreadActivity::idle;
-}
+ private:
+  std::map<pid_t, Duration> cpu_times_;
+  Time since_;
+};
 
 }  // namespace taketurns

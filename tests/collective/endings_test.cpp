@@ -135,16 +135,19 @@ TEST(FinishedRanks, FailNoReceiveFromAnybodyWhileAThreadCouldStillSend) {
   }
 }
 
-TEST(Deaths, FailAReceiveFromAnybodyAfterTheSilenceIfAThreadIsOnlyDormant) {
-  EndingJob job(3);
-  job.hosts[1].run([&] { job.process(1).environment.other_threads = [](auto) { return ThreadActivity::dormant; }; });
-  job.kill_visibly(2);
-  job.receive_from_anybody(0);
-  job.receive_from(1, 0);
-  job.pass(kSilence);
-  EXPECT_FALSE(job.outcomes[0].time);
-  job.pass(2s);
-  EXPECT_THAT(job.error_of(0), HasSubstr("rank 2 at"));
+TEST(Deaths, FailAReceiveFromAnybodyBesideADormantThreadOnlyIfThatKeepsHouse) {
+  for (const bool sends : {true, false}) {
+    SimulatedJob job(3, 1, {.timeout = kTimeout, .silence = kSilence, .background_threads_send = sends});
+    job.pass(1s);
+    job.hosts[1].run([&] { job.process(1).environment.other_threads = [](auto) { return ThreadActivity::dormant; }; });
+    job.kill_visibly(2);
+    job.receive_from_anybody(0);
+    job.receive_from(1, 0);
+    job.pass(sends ? 2 * kSilence : 2s);
+    EXPECT_EQ(job.outcomes[0].time.has_value(), !sends);
+    job.pass(kTimeout);
+    EXPECT_THAT(job.error_of(0), HasSubstr("rank 2 at"));
+  }
 }
 
 TEST(Departures, OfARankThatLeavesJustAfterAllItsNeighboursAreHeard) {

@@ -3,7 +3,9 @@
 
 #include <unistd.h>
 
+#include <condition_variable>
 #include <future>
+#include <mutex>
 #include <thread>
 
 #include "collective/local_job.h"
@@ -15,8 +17,33 @@ using namespace std::chrono_literals;
 
 bool comes_to_be_idle(bool idle) {
   const std::array self{::gettid()};
-  for (int look = 0; look < 10'000 && are_other_threads_idle(self) != idle; ++look) std::this_thread::sleep_for(1ms);
-  return are_other_threads_idle(self) == idle;
+  ThreadWatch watch;
+  watch.look(self);
+  for (int look = 0; look < 10'000; ++look, std::this_thread::sleep_for(1ms)) {
+    if ((watch.look(self) == ThreadActivity::idle) == idle) return true;
+  }
+  return false;
+}
+
+TEST(IdleThreads, AreNotThoseThatWakeEachOther) {
+  std::mutex mutex;
+  std::condition_variable changed;
+  int turn = 0;
+  const auto take_turns = [&](int own) {
+    for (std::unique_lock lock(mutex); turn >= 0; changed.notify_one()) {
+      changed.wait(lock, [&] { return turn == own || turn < 0; });
+      if (turn == own) turn = 1 - own;
+    }
+  };
+  const std::jthread first(take_turns, 0);
+  const std::jthread second(take_turns, 1);
+  const std::array self{::gettid()};
+  ThreadWatch watch;
+  for (const Time end = std::chrono::steady_clock::now() + 1s; std::chrono::steady_clock::now() < end;)
+    EXPECT_NE(watch.look(self), ThreadActivity::idle);
+  const std::lock_guard lock(mutex);
+  turn = -1;
+  changed.notify_all();
 }
 
 TEST(IdleThreads, AreThoseThatOnlyAnotherThreadCanWake) {
