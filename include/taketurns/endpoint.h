@@ -25,6 +25,7 @@ struct Wait {
 
   Duration timeout;  ///< May be zero, or kForever.
   std::stop_token stop;
+  Duration rest{};  ///< If one wait is made of several calls: how long it goes on after this one's timeout.
 };
 
 /// What Sender and Receiver share; see Stream. A blocking call on a failed stream throws the stream's error.

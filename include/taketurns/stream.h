@@ -131,6 +131,9 @@ struct SenderOptions : StreamOptions {
   /// Says that the application has checked its source against the cursor that it resumes from. After a seek back, the
   /// stream then sends each message at once, and does not wait until it has matched a saved digest.
   bool checks_source = false;
+  /// A durable stream finishes once its receiver has heard that the end is acknowledged, or else at the timeout. Clear
+  /// this to wait only 1 s, if the receiving application succeeds without that news.
+  bool awaits_confirmation = true;
   /// Bounds the bytes that the stream owns and that the receiving application has yet to receive, though a larger
   /// message may go alone. Beyond it SendStream::send() throws Error(invalid_argument), and its default there is
   /// Transport::kDefaultQueueLimit. For a Sender, see Endpoint::open_sender().

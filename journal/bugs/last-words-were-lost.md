@@ -28,6 +28,4 @@ A closed sender keeps its slot and its flow meanwhile.
 
 ## Tried and failed
 
-`finish` still returns 1 s after the end is acknowledged. Waiting for the confirmation would cost the whole timeout
-whenever a receiver exits and its last packet is lost. So a sender's process that exits during the cut still leaves its
-receiver waiting.
+`finish` at first still returned after 1 s, which [failed the receiver of a sender that exits](sender-left-before-its-last-words.md).

@@ -21,6 +21,7 @@ Outbox::Outbox(Context& context, OutboundFlow& flow, std::string name, const Sen
     : StreamEnd(context, std::move(name), options, "sender"),
       flow_(flow),
       urgent_(options.urgent),
+      awaits_confirmation_(options.durable && options.awaits_confirmation),
       queue_(place_of(start_), digest_function(), {place_of(saved()), file_.history(), !options.checks_source}),
       burst_(context.bursts, flow.burst_part()),
       resumed_at_(queue_.base()),
@@ -199,6 +200,7 @@ void Outbox::on_frame(const Answer& answer) {
   responder_ = flow_.responder();
   age_at_answer_ = fence_.age();
   linger_until_.reset();
+  receiver_has_left_ = false;
   on_heartbeat({});
   note_progress();
   watch_wait();
@@ -272,6 +274,7 @@ void Outbox::on_frame(const Detached& detached) {
   if (is_over()) return on_detached_when_over(detached);
   if (!durable_ && has_answer() && detached.committed) follow_commit({*detached.committed});
   if (detached.committed) doubt_saved_end(*detached.committed);
+  receiver_has_left_ |= has_answer() && detached.committed;
   // The receiver has closed after committing everything, or another one has its address by now.
   if (has_delivered_end() && (!durable_ || detached.cause == Cause::finished || detached.cause == Cause::stranger)) {
     mark_finished();

@@ -33,6 +33,9 @@ class Outbox final : public SendStream, public StreamEnd {
   std::optional<Cursor> seek_request() const override { return seek_request_; }
   void seek(const Cursor& given) override;
 
+  /// Finishes without the receiver's confirmation, if the end was acknowledged a while ago. It is still asked for.
+  void stop_lingering();
+
   bool urgent() const { return urgent_; }
   const Binding& binding() const { return binding_; }
   bool has_answer() const { return attachment_ != Attachment::offered; }
@@ -89,7 +92,9 @@ class Outbox final : public SendStream, public StreamEnd {
   /// State format 1 named no receiver, so the first that is named after it is taken for the same.
   bool has_another_receiver() const { return known_peer_.receiver_name != 0 && !knows_receiver(); }
   /// Whether a receiver has acknowledged the end to this very incarnation.
-  bool has_delivered_end() const { return saved().ended && last_verified_commit_ && last_verified_commit_->ended; }
+  bool has_delivered_end() const {
+    return acknowledged_.ended && last_verified_commit_ && last_verified_commit_->ended;
+  }
 
   void unregister(const FrameWriter& last_words) noexcept;
   void enqueue(Payload message, bool is_end);
@@ -138,6 +143,7 @@ class Outbox final : public SendStream, public StreamEnd {
 
   OutboundFlow& flow_;
   const bool urgent_;
+  const bool awaits_confirmation_;
   SendQueue queue_;
   BurstAccount burst_;
   Place resumed_at_;  // This is `start_`, unless that has another kind of digest than the receiver's.
@@ -169,6 +175,7 @@ class Outbox final : public SendStream, public StreamEnd {
   Duration retry_interval_{};
   bool awaits_status_ = false;
   bool is_closing_ = false;
+  bool receiver_has_left_ = false;  // It has closed or failed since it last answered, and has said so.
 
   // These times are measured by Clock::awake().
   Time last_queued_at_;

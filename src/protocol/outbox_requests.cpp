@@ -14,7 +14,7 @@ constexpr size_t kMaxStreamsWithoutRest = 2048;
 constexpr Duration kRestForEachStream = 400us;
 // Rests end at multiples of this, so that their heartbeats are spread out and still share packets.
 constexpr Duration kRestStep = 50ms;
-// How long a sender waits for the receiver to confirm that the end is acknowledged, before it shows as finished.
+// A sender waits at least this long for the receiver to confirm that the end is acknowledged.
 constexpr Duration kLinger = 1s;
 // An application that has queued nothing for this long is taken to be waiting for the receiver.
 constexpr Duration kIdleAfter = 500ms;
@@ -104,10 +104,16 @@ void Outbox::send_reset(uint8_t code, std::string_view reason) {
   flow_.request(frames);
 }
 
+// A durable receiver fails without the news, and this process may exit once the stream has finished. So the wait lasts
+// until the timeout, unless the receiver has said that it is leaving.
 void Outbox::linger() {
   if (is_over() || !has_delivered_end()) return;
   linger_until_ = linger_until_.value_or(context_.clock.awake() + kLinger);
-  if (context_.clock.awake() < *linger_until_) return;
+  if (!awaits_confirmation_ || receiver_has_left_) stop_lingering();
+}
+
+void Outbox::stop_lingering() {
+  if (is_over() || !has_delivered_end() || !linger_until_ || context_.clock.awake() < *linger_until_) return;
   mark_finished();
   start_telling(timeout_);
 }

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "protocol/outbox.h"
 #include "runtime/stream_handle_state.h"
 
 namespace taketurns {
@@ -24,7 +25,13 @@ bool wait_for_acknowledgement(Access& access, State& state, const Cursor& place,
   std::optional<bool> result;
   const uint64_t seeks = state.sending().seeks();
   const auto settled = [&] { return (result = state.sending().acknowledgement_of(place, seeks)).has_value(); };
-  state.wait_until(access, settled, wait, access.deadline_of(wait), "waiting for an acknowledgement");
+  try {
+    state.wait_until(access, settled, wait, access.deadline_of(wait), "waiting for an acknowledgement");
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::deadline || !place.ended || wait.rest > Duration{}) throw;
+    state.open<Outbox>().stop_lingering();  // A stream that was delivered must not seem to have failed.
+    if (!settled()) throw;
+  }
   return *result;
 }
 

@@ -50,6 +50,7 @@ class FileSender {
     end_.set_stream_options(options, [this] { advance(); });
     options.resume_from = resume_from;
     options.checks_source = true;
+    options.awaits_confirmation = false;
     stream_.reset();
     stream_ = end_.transport().open_sender(options_.to, kStreamName, std::move(options));
   }

@@ -69,7 +69,8 @@ TEST_P(LastWords, OfAFinishedSenderOutlastACut) {
   bed.run_for(50ms);
   bed.filter = [&](const sim::Datagram& packet) { return packet.from != a.host.id(); };
   receiver->commit(receiver->receive().value().end);
-  ASSERT_NE(bed.run_until([&] { return sender->state() == StreamState::finished; }), kForever);
+  ASSERT_NE(bed.run_until([&] { return sender->acknowledged().ended; }), kForever);
+  bed.run_for(1s);
   if (GetParam()) sender.reset();
   repair_after(3s);
   EXPECT_EQ(receiver->state(), StreamState::finished);
@@ -92,18 +93,50 @@ TEST_P(LastWords, SpareTheNextStreamOfTheName) {
 
 INSTANTIATE_TEST_SUITE_P(Closed, LastWords, testing::Bool());
 
-TEST(FinishedSender, ConfirmsTheEndToAReceiverThatRestarts) {
-  TwoMachines two;
-  ReceiveStream& receiver = two.b.open_receiver({kDurable});
-  SendStream& sender = two.a.open_sender(two.b, kDurable);
-  sender.finish();
-  two.bed.run_for(50ms);
-  two.bed.filter = [&](const sim::Datagram& packet) { return packet.from != two.a.host.id(); };
-  receiver.commit(receiver.receive().value().end);
-  two.bed.run_for(3s);
-  two.bed.filter = nullptr;
-  two.b.restart();
-  EXPECT_TRUE(two.finishes(sender, two.b.open_sink(kDurable)));
+/// The receiver has committed the end, and the sender knows that. Nothing else gets through.
+class FinishedSender : public testing::Test, protected TwoMachines {
+ protected:
+  FinishedSender() {
+    sender.finish();
+    bed.run_for(50ms);
+    bed.filter = [this](const sim::Datagram& packet) { return packet.from != a.host.id(); };
+    receiver->commit(receiver->receive().value().end);
+    EXPECT_NE(bed.run_until([this] { return sender.acknowledged().ended; }), kForever);
+  }
+  Duration time_to_finish(Duration limit) {
+    return bed.run_until([this] { return sender.state() == StreamState::finished; }, limit);
+  }
+
+  std::unique_ptr<ReceiveStream> receiver = b.transport->open_receiver("s", {kDurable});
+  SendStream& sender = a.open_sender(b, kDurable);
+};
+
+TEST_F(FinishedSender, DoesNotLetItsProcessExitDuringACut) {
+  cut_both_ways();
+  EXPECT_EQ(time_to_finish(20s), kForever);
+  bed.filter = nullptr;
+  EXPECT_LT(time_to_finish(1s), 250ms);
+  a.host.kill();
+  EXPECT_EQ(receiver->state(), StreamState::finished);
+}
+
+TEST_F(FinishedSender, ConfirmsTheEndToAReceiverThatRestarts) {
+  cut_both_ways();
+  receiver.reset();
+  b.restart();
+  bed.filter = nullptr;
+  EXPECT_EQ(time_to_finish(3s), kForever);
+  EXPECT_TRUE(finishes(sender, b.open_sink(kDurable)));
+}
+
+TEST_F(FinishedSender, NeedsNoConfirmationAtTheTimeout) { EXPECT_LE(time_to_finish(40s), 30s); }
+
+TEST_F(FinishedSender, DoesNotWaitForAReceiverThatHasClosedButStillTellsItsSuccessor) {
+  receiver.reset();
+  EXPECT_LT(time_to_finish(2s), 1200ms);
+  bed.filter = nullptr;
+  b.restart();
+  EXPECT_TRUE(finishes(sender, b.open_sink(kDurable)));
 }
 
 }  // namespace

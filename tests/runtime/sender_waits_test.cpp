@@ -83,6 +83,20 @@ TEST_F(SenderWaits, FlushIgnoresLaterMessages) {
   EXPECT_TRUE(flushed.get());
 }
 
+TEST_F(SenderWaits, FinishSucceedsAtItsDeadlineWithoutAConfirmation) {
+  EventLoop loop(options_for("loop"));
+  Sender sender = left_.open_sender(loop.address(), "other", {{.durable = true, .timeout = 1h}});
+  const std::unique_ptr<ReceiveStream> receiver = loop.transport().open_receiver("other", {{.durable = true}});
+  sender.start_finish();
+  while (!receiver->has_message()) loop.poll();
+  receiver->commit(receiver->receive().value().end);
+  while (!receiver->committed().ended) loop.poll();
+  loop.poll();  // This is the receiver's last pass.
+  while (!sender.acknowledged().ended) std::this_thread::sleep_for(1ms);
+  EXPECT_TRUE(sender.finish(3s));
+  EXPECT_EQ(sender.status().state, StreamState::finished);
+}
+
 TEST_F(SenderWaits, ReadyWatchIsNoFlush) {
   receiver_ = right_.open_receiver("stream", {{.durable = true}});
   sender_ = left_.open_sender(address_, "stream", {{.durable = true}});

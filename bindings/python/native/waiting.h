@@ -78,7 +78,7 @@ class Deadline {
     while (true) {
       const Duration left = time_left();
       try {
-        return without_gil([&] { return attempt(Wait(std::min<Duration>(left, kSlice), stop_)); });
+        return without_gil([&] { return attempt(slice_of(left)); });
       } catch (const Error& error) {
         if (error.code() != ErrorCode::deadline) throw;
         if (left <= kSlice) throw with_whole_timeout(error, left);
@@ -92,7 +92,7 @@ class Deadline {
   void until(const Attempt& attempt) const {
     while (true) {
       const Duration left = time_left();
-      if (without_gil([&] { return attempt(Wait(std::min<Duration>(left, kSlice), stop_)); }) || left <= kSlice) return;
+      if (without_gil([&] { return attempt(slice_of(left)); }) || left <= kSlice) return;
       run_signal_handlers();
     }
   }
@@ -114,6 +114,11 @@ class Deadline {
 
  private:
   Duration time_left() const { return std::max(Duration(0), end_ - std::chrono::steady_clock::now()); }
+  Wait slice_of(Duration left) const {
+    Wait slice(std::min<Duration>(left, kSlice), stop_);
+    slice.rest = left - std::min<Duration>(left, kSlice);
+    return slice;
+  }
   /// Rewrites the error's message, which names only the last slice, to name the whole timeout.
   Error with_whole_timeout(const Error& error, Duration slice) const;
 
