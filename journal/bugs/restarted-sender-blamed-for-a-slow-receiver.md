@@ -23,12 +23,13 @@ waiting when its sender attached.
 
 ## Cost
 
-Those ends count toward the 8,192 places of the history.
+Up to 16,384 such ends are kept, in memory only.
 
 ## Test
 
-`Waits.OfARestartedSenderForASlowReceiverFlowAndEndAtEachStep`.
+`Waits.OfARestartedSenderForASlowReceiverFlowAndEndAtEachStep` and `Waits.ForAnOldCommit*`.
 
 ## Tried and failed
 
-Nothing.
+At first those ends went into the history of commits. The tester of this fix showed that they pushed the commits out
+(`streams/one-commit-pushes-the-others-out-of-the-history`).

@@ -123,7 +123,7 @@ void Inbox::commit(const Cursor& end) {
   // A restarted sender may flush after any of the messages that it found waiting here.
   for (uint64_t i = 0; i < count; ++i) {
     const Place place = uncommitted_.pop_front();
-    if (place != end && place.messages < answer_.held.messages) file_.remember(place);
+    if (place.messages < answer_.held.messages) found_waiting_.add(place);
   }
   note_progress();
   commits_while_waiting_ |= blocked_threads_ > 0;
@@ -342,7 +342,16 @@ void Inbox::on_progress(const Progress& progress) {
   }
   save(committing_, acknowledged_.ended || (file_.wanted().finished && committing_.ended));
   if (acknowledged_.ended && file_.saved().finished) mark_finished();
+  pass_on(progress.blocked);
   owe_status({});
+}
+
+// Only a wait for a message depends on the sending application. One for a commit's acknowledgement ends by itself.
+void Inbox::pass_on(WaitToken token) {
+  if (token.value == 0 || reassembly_.has_message() || committing_.messages > acknowledged_.messages) return;
+  token.passed_a_receive = true;
+  const Duration stuck = stuck_for();
+  if (stuck > Duration{}) context_.blocked_sends.pass_on(token, stuck, context_.clock.awake(), end_of_reported_wait());
 }
 
 // A notice that is lost during a rest is made up for only at its end, so the rest is well within the timeout.
@@ -379,18 +388,24 @@ std::optional<Status> Inbox::take_status() {
   assert(acknowledged_.messages <= committed_.messages && committed_.messages <= committing_.messages &&
          committing_.messages <= reassembly_.handed_over().messages);
   announced_ = reassembly_.credit();
-  const bool is_replayed = replayed_ > 0 && replayed_ < committed_.messages;
   const Duration unheard = context_.clock.awake() - last_arrival_;
   return Status{binding_,
                 committed_,
                 announced_,
                 state_ == StreamState::finished,
                 WaitReport::of(waiting()),
-                is_replayed ? file_.history().last_within(replayed_) : std::nullopt,
+                replayed_place(),
                 is_resting() ? std::min(unheard, silence()) : unheard,
                 wants_more(),
                 blocked_send(),
                 rest_left()};
+}
+
+std::optional<Place> Inbox::replayed_place() const {
+  if (replayed_ == 0 || replayed_ >= committed_.messages) return std::nullopt;
+  const std::optional<Place> commit = file_.history().last_within(replayed_);
+  const std::optional<Place> waiting = found_waiting_.last_within(replayed_);
+  return waiting && (!commit || commit->messages < waiting->messages) ? waiting : commit;
 }
 
 bool Inbox::wants_more() const {
@@ -400,8 +415,9 @@ bool Inbox::wants_more() const {
 WaitToken Inbox::blocked_send() const {
   const Cursor& next = reassembly_.handed_over();
   const bool holds_sender_up = reassembly_.has_message() || !announced_.covers(next.messages, next.bytes);
-  return holds_sender_up && !receives_while_sending_ ? context_.blocked_sends.token(context_.clock.awake())
-                                                     : WaitToken{};
+  const Time now = context_.clock.awake();
+  if (holds_sender_up && !receives_while_sending_) return context_.blocked_sends.token(now);
+  return holds_sender_up || !uncommitted_.empty() ? context_.blocked_sends.certain_token(now) : WaitToken{};
 }
 
 void Inbox::owe_status(Duration within) {

@@ -61,7 +61,10 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   void save_first_address();
   bool can_answer() const { return is_position_confirmed_ && settled_epoch() == fence_.credentials().peer_epoch; }
   bool wants_more() const;
+  /// The last remembered place within the messages that the sender has queued again, if it is behind the commit.
+  std::optional<Place> replayed_place() const;
   WaitToken blocked_send() const;
+  void pass_on(WaitToken token);
   /// `cause` is replaced if the stream is over.
   Detached detached(const Binding& binding, Detached::Cause cause) const;
   /// The latest sender epoch that is safe to reveal, which is normally the latest one on disk.
@@ -75,6 +78,9 @@ class Inbox final : public ReceiveStream, public StreamEnd {
 
   Reassembly reassembly_;
   Ring<Place> uncommitted_;  // The ends of the messages handed over since the last commit.
+  // The ends of committed messages that were waiting here when the sender attached. They are apart from the history, so
+  // that they push no commit out of it.
+  CommitHistory found_waiting_{Credit::kMaxMessagesAhead};
   Place committing_;
   Place committed_;
   Cursor acknowledged_;

@@ -135,8 +135,8 @@ uint64_t Outbox::handed_over() const {
 
 Duration Outbox::note_full_queue(bool has_grown) {
   is_full_after_growing_ = has_grown;
-  return state_ == StreamState::stalled || is_slow_save(peer_waiting()) ? Duration{}
-                                                                        : context_.clock.awake() - unread_since_;
+  const bool is_cut_off = state_ == StreamState::stalled && impasse().kind != Impasse::Kind::all_are_sending;
+  return is_cut_off || is_slow_save(peer_waiting()) ? Duration{} : context_.clock.awake() - unread_since_;
 }
 
 // One invitation proves nothing, since the session may be with a process that has only just been replaced.

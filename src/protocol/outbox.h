@@ -78,7 +78,7 @@ class Outbox final : public SendStream, public StreamEnd {
   bool may_soon_need_no_peer() const override { return saved().ended && queue_.is_digesting(); }
   bool is_blocked() const override { return queue_.blocked_since().has_value(); }
   Impasse impasse() const override;
-  bool is_hopeless(Impasse::Kind kind) const override;
+  Duration hopeless_for(const Impasse& impasse) const override;
 
   /// The position that this or an earlier incarnation saved as acknowledged. The queue may not have reached it yet, and
   /// may turn out to hold other bytes.
@@ -136,10 +136,14 @@ class Outbox final : public SendStream, public StreamEnd {
   void request_early_if_blocked();
   void linger();
   void prove_source_if_idle();
-  void watch_for_impasse(const Status& status, uint64_t handed_over);
   Offer offer() const;
   Progress progress() const;
   FrameWriter last_words() const;
+
+  // outbox_waits.cpp finds waits of the applications for each other.
+  void watch_for_impasse(const Status& status, uint64_t handed_over);
+  /// Notes whether the applications can certainly do nothing until this one's wait ends, and returns that.
+  bool note_certainty(const WaitToken& heard, Duration stuck);
 
   OutboundFlow& flow_;
   const bool urgent_;
@@ -184,6 +188,13 @@ class Outbox final : public SendStream, public StreamEnd {
   Impasse::Kind mutual_wait_ = Impasse::Kind::none;
   Time mutual_wait_began_;
   Time mutual_wait_expires_;
+  struct Certainty {
+    Time began;
+    Time deadline;  // That of the call which was waiting then.
+    Time expires;
+
+    bool holds(Time now) const { return now < std::min(deadline, expires); }
+  } certainty_;
   bool is_full_after_growing_ = false;
   bool sends_while_blocked_ = false;  // The application has another thread, which may end a wait for a commit.
 };

@@ -160,7 +160,10 @@ Progress Outbox::progress() const {
           .replayed = is_replaying() ? queue_.end().messages : 0,
           .impasse = impasse(),
           .age_at_answer = credit_.messages_below == 0 ? age_at_answer_ : Duration{},
-          .rest = wanted_rest()};
+          .rest = wanted_rest(),
+          .blocked = handed_over() >= queue_.end().messages && !queue_.end().ended
+                         ? context_.blocked_sends.certain_token(context_.clock.awake())
+                         : WaitToken{}};
 }
 
 // What the flow goes on repeating once this stream is closed.
@@ -174,52 +177,6 @@ FrameWriter Outbox::last_words() const {
     frames.add(progress());
   }
   return frames;
-}
-
-Waiting::For Outbox::obstacle() const {
-  // Beyond the receiver's commit, it is the receiving application that has yet to act.
-  const uint64_t queued = queue_.end().messages;
-  if (is_replaying() && queued > acknowledged_.messages && queued <= answer_.committed.messages) {
-    return Waiting::For::application;
-  }
-  if (!is_verified()) return Waiting::For::nothing;
-  return queue_.lacks_credit(credit_) ? Waiting::For::credit : Waiting::For::nothing;
-}
-
-Impasse Outbox::impasse() const {
-  const Waiting own = waiting();
-  if (own.what == Waiting::For::application) return {Impasse::Kind::sender_is_behind, own.time};
-  const Time now = context_.clock.awake();
-  if (mutual_wait_ == Impasse::Kind::none || now >= mutual_wait_expires_ || is_over()) return {};
-  return {mutual_wait_, now - mutual_wait_began_};
-}
-
-// Another thread, or a deadline, may end any other wait of the applications for each other. So those only show.
-bool Outbox::is_hopeless(Impasse::Kind kind) const {
-  if (kind == Impasse::Kind::sender_is_behind) return is_flushing_;
-  return kind == Impasse::Kind::all_are_sending && is_full_after_growing_;
-}
-
-void Outbox::watch_for_impasse(const Status& status, uint64_t handed_over) {
-  if (blocked_threads_ == 0) return;
-  const Time now = context_.clock.awake();
-  // A wait that is made in slices has gaps, so one Status that does not show it is not its end.
-  const Time expires = now + kHeartbeat * 5 / 2 + heartbeat_slack_;
-  const auto note = [&](Impasse::Kind kind, Duration lasted) {
-    if (std::exchange(mutual_wait_, kind) != kind || now >= mutual_wait_expires_) mutual_wait_began_ = now - lasted;
-    mutual_wait_expires_ = expires;
-    watch_wait();
-  };
-  if (handed_over >= queue_.end().messages) {
-    if (status.wants_more && is_flushing_ && !sends_while_blocked_) note(Impasse::Kind::no_commit, {});
-  } else if (now - unread_since_ >= kStallAfter) {
-    const WaitToken& heard = status.blocked_send;
-    const uint64_t own = fence_.credentials().incarnation;
-    const bool is_in_ring = heard.value == own || heard.ring_age > Duration{};
-    if (is_in_ring) note(Impasse::Kind::all_are_sending, std::min(heard.ring_age, now - unread_since_));
-    const Duration ring_age = heard.value == own ? now - mutual_wait_began_ : Duration{};
-    context_.blocked_sends.pass_on(heard.value > own ? heard : WaitToken{own, 0, ring_age}, now, expires);
-  }
 }
 
 }  // namespace taketurns

@@ -58,6 +58,10 @@ std::string_view cause_of(Impasse::Kind kind) {
       return "the sender waits for a commit, and the receiver waits for another message before it commits";
     case Impasse::Kind::all_are_sending:
       return "the applications wait for each other in a send or a flush, so none of them receives";
+    case Impasse::Kind::deadlock:
+      return "the sender waits for the receiver to receive or commit, but that is blocked on another stream, and in "
+             "the "
+             "end waits for this sender";
     default:
       return "the sender has yet to catch up with the receiver";
   }
@@ -111,6 +115,7 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
   if (is_converted(start_, file_.saved())) file_.restate(start_, digest_kind_);
   show_digest(start_);
   watchdog_.set_now();
+  context.blocked_sends.callbacks += has_callback_;
 }
 
 void StreamEnd::show_digest(const Cursor& place) {
@@ -124,6 +129,7 @@ void StreamEnd::set_digest_kind(DigestKind kind) {
 }
 
 StreamEnd::~StreamEnd() {
+  context_.blocked_sends.callbacks -= has_callback_;
   if (rest_) rest_->session->remove(rest_->place);
   if (observer_) observer_();
 }
@@ -333,6 +339,11 @@ Duration StreamEnd::own_disk_wait() const {
   return std::max(reported_disk_wait_, file_.is_writing() ? context_.disk.stuck_for(write_began_) : Duration{});
 }
 
+Duration StreamEnd::stuck_for() const {
+  const bool may_be_stuck = wait_probe_ && blocked_threads_ > 0 && context_.blocked_sends.callbacks == 0;
+  return may_be_stuck && !file_.is_writing() ? wait_probe_() : Duration{};
+}
+
 // A peer that times out on its disk stops reporting, so a wait that had become a stall is assumed to continue.
 Duration StreamEnd::peer_disk_wait() const {
   if (peer_waiting_.what != Waiting::For::disk || peer_waiting_.time < kStallAfter) return {};
@@ -381,8 +392,7 @@ void StreamEnd::fail_at_timeout() {
   if (timeout_ >= kForever && !is_over() && silence() >= kLongestWaitAlone && needs_no_peer()) return finish_alone();
   const Impasse stuck = impasse();
   const bool is_behind = stuck.kind == Impasse::Kind::sender_is_behind;
-  const Duration stuck_for = is_hopeless(stuck.kind) ? stuck.time : Duration{};
-  if (is_over() || std::max({silence(), own_disk_wait(), peer_disk_wait(), stuck_for}) < timeout_) return;
+  if (is_over() || std::max({silence(), own_disk_wait(), peer_disk_wait(), hopeless_for(stuck)}) < timeout_) return;
   if (needs_no_peer()) return finish_alone();
   const std::string time = to_string(timeout_);
   if (own_disk_wait() >= timeout_) {

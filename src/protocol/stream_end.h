@@ -28,6 +28,9 @@ class StreamEnd : private SessionWatch::Member {
   /// The library's own counterpart of `on_change`. It is also called when the endpoint stops and when this end is
   /// destroyed. It must not throw or change the stream.
   void set_observer(std::function<void()> observer) { observer_ = std::move(observer); }
+  /// `probe` says for how long the application can certainly do nothing but wait on this stream: kForever if the wait
+  /// has no deadline, and zero if anything else could happen.
+  void set_wait_probe(std::function<Duration()> probe) { wait_probe_ = std::move(probe); }
   /// Fails the stream because its endpoint has stopped. This works even if no memory can be allocated.
   void fail_with_endpoint(const Error& cause) noexcept;
 
@@ -50,8 +53,8 @@ class StreamEnd : private SessionWatch::Member {
   /// Whether heartbeats pass, but data does not.
   virtual bool is_blocked() const { return false; }
   virtual Impasse impasse() const = 0;
-  /// Whether this end should fail the stream once such an impasse has lasted for the timeout.
-  virtual bool is_hopeless(Impasse::Kind /*kind*/) const { return false; }
+  /// For how long the impasse has been one for which this end should fail the stream at the timeout.
+  virtual Duration hopeless_for(const Impasse& /*impasse*/) const { return {}; }
   /// What blocks this end, apart from its disk.
   virtual Waiting::For obstacle() const = 0;
 
@@ -62,6 +65,10 @@ class StreamEnd : private SessionWatch::Member {
   Waiting waiting() const;
   const Waiting& peer_waiting() const { return peer_waiting_; }
   Duration own_disk_wait() const;
+  /// See set_wait_probe().
+  Duration stuck_for() const;
+  /// A wait that is made in slices has gaps, so one heartbeat that does not show it is not its end.
+  Time end_of_reported_wait() const { return context_.clock.awake() + kHeartbeat * 5 / 2 + heartbeat_slack_; }
   bool is_over() const { return state_ == StreamState::finished || state_ == StreamState::failed; }
   Duration silence() const { return context_.clock.awake() - last_vouched_for(); }
   Digest digest_function(uint64_t tail_start = 0) const {
@@ -172,6 +179,7 @@ class StreamEnd : private SessionWatch::Member {
   bool was_obstructed_ = false;
   Timer watchdog_;
   std::function<void()> observer_;
+  std::function<Duration()> wait_probe_;
   bool has_callback_;
   Timer callback_;
 };

@@ -108,6 +108,7 @@ struct Impasse {
     sender_is_behind,  // Nothing can be checked until the sender's application queues more of its old messages.
     no_commit,         // The sender flushes, and the receiver waits for another message before it commits.
     all_are_sending,   // The receiver waits in a send or a flush, and in the end for this sender's application.
+    deadlock,          // Likewise, but it waits on any stream, and none of the processes has a thread that could act.
   };
 
   Kind kind = Kind::none;
@@ -120,9 +121,14 @@ struct Impasse {
 struct WaitToken {
   uint64_t value = 0;
   uint8_t hops = 0;
-  Duration ring_age{};  // The time since it first came back to its stream, or zero.
+  Duration ring_age{};     // The time since it first came back to its stream, or zero.
+  Duration certain_for{};  // Each process on its way can do nothing but wait, for at least this long.
+  bool passed_a_receive = false;
 
-  static void fields(auto& self, auto& codec) { codec(self.value, self.hops, self.ring_age); }
+  static void fields(auto& self, auto& codec) {
+    codec(self.value);
+    if (self.value != 0) codec(self.hops, self.ring_age, self.certain_for, self.passed_a_receive);
+  }
 };
 
 /// The sender's heartbeat. The reply is a Status, a Detached or a Reset.
@@ -138,10 +144,11 @@ struct Progress {
   Impasse impasse;
   Duration age_at_answer{};  // This is zero once a Status has come.
   Duration rest{};           // An idle stream may ask to go so long without a heartbeat. See SessionWatch.
+  WaitToken blocked;  // This is set if the receiver has all that is queued, and the application certainly cannot send.
 
   static void fields(auto& self, auto& codec) {
     codec(self.binding, self.receiver_epoch, self.acknowledged, self.hears_receiver, self.waiting, self.replayed,
-          self.impasse, self.age_at_answer, self.rest);
+          self.impasse, self.age_at_answer, self.rest, self.blocked);
   }
 };
 

@@ -65,7 +65,7 @@ StreamWatch::StreamWatch(StreamHandle::State& stream, const Call& call, ReadyLis
 
 StreamWatch::~StreamWatch() {
   if (entry_.empty()) list_.remove(place_, entry_);
-  set_flushing(false);
+  set_waiting(false);
   std::erase(stream_.watches, this);
   if (stream_.watches.empty()) observe(stream_, nullptr);
 }
@@ -75,9 +75,15 @@ bool StreamWatch::is_flush() const {
          std::holds_alternative<SendCalls>(stream_.calls);
 }
 
-void StreamWatch::set_flushing(bool flushing) {
-  if (!is_flush() || std::exchange(is_flushing_, flushing) == flushing) return;
-  flushing ? stream_.sending().begin_flush() : stream_.sending().end_flush();
+void StreamWatch::set_waiting(bool waiting) {
+  if (!stream_.is_open() || std::exchange(is_waiting_, waiting) == waiting) return;
+  if (is_flush()) waiting ? stream_.sending().begin_flush() : stream_.sending().end_flush();
+  if (is_flush() || !std::holds_alternative<Acknowledgement>(call_)) stream_.stream->set_blocked(waiting);
+}
+
+// An application that has taken its message is busy with it until it asks the selector again.
+void StreamWatch::follow_stream() noexcept {
+  if (!entry_.empty() || !std::holds_alternative<Receive>(call_)) update();
 }
 
 bool StreamWatch::update() noexcept {
@@ -88,7 +94,7 @@ bool StreamWatch::update() noexcept {
   } catch (const std::exception&) {
     ready = true;  // The call would throw at once.
   }
-  set_flushing(!ready);
+  set_waiting(!ready);
   if (ready && !entry_.empty()) place_ = list_.add(entry_);
   if (!ready && entry_.empty()) list_.remove(place_, entry_);
   return ready;
@@ -120,7 +126,7 @@ void StreamWatch::update_later() {
 }
 
 void update_watches(const StreamHandle::State& stream) noexcept {
-  for (StreamWatch* watch : stream.watches) watch->update();
+  for (StreamWatch* watch : stream.watches) watch->follow_stream();
 }
 
 }  // namespace taketurns

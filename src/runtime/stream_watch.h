@@ -49,20 +49,22 @@ class StreamWatch {
   StreamWatch& operator=(const StreamWatch&) = delete;
   ~StreamWatch();
 
-  /// Joins or leaves the list, and returns whether it is ready.
+  /// Joins or leaves the list, and returns whether it is ready. The application waits for it from then on if it is not.
   bool update() noexcept;
+  /// As update(), after a change to the stream.
+  void follow_stream() noexcept;
 
  private:
   bool is_ready() const;
   bool is_flush() const;
-  /// A watch for an acknowledgement counts as a flush while it is not ready.
-  void set_flushing(bool flushing);
+  /// A watch that is not ready counts as the call that it stands for.
+  void set_waiting(bool waiting);
   void update_later();
 
   StreamHandle::State& stream_;
   const Call call_;
   const uint64_t seeks_;  // SendCalls::seeks() when the watch was made.
-  bool is_flushing_ = false;
+  bool is_waiting_ = false;
   ReadyList& list_;
   ReadyList::Entry entry_;  // Empty while it is in the list.
   ReadyList::Entry::iterator place_;

@@ -191,6 +191,20 @@ TEST_F(Waits, OfARestartedSenderForASlowReceiverFlowAndEndAtEachStep) {
   for (size_t i = 1; i < messages.size(); ++i) EXPECT_TRUE(flushes(messages[i]));
 }
 
+TEST_F(Waits, ForAnOldCommitEndThoughManyMessagesWereFoundWaitingSince) {
+  ReceiveStream& receiver = b.open_receiver({kHasty});
+  sender = &a.open_sender(b, kHasty);
+  for (int i = 0; i < 10'000; ++i) sender->send({messages[0]});
+  bed.run_for(1s);
+  receiver.commit(receiver.receive().value().end);
+  restart_on_empty_disk();
+  bed.run_for(100ms);
+  Cursor end;
+  while (const std::optional<Message> message = receiver.receive()) end = message->end;
+  receiver.commit(end);
+  EXPECT_TRUE(flushes(messages[0]));
+}
+
 TEST_F(Waits, OfAReceiverThatRefusedItsSenderNameTheCause) {
   sink = &b.open_sink(kHasty);
   sender = &a.open_sender(b);

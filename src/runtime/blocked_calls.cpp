@@ -1,0 +1,35 @@
+#include "runtime/blocked_calls.h"
+
+#include <unistd.h>
+
+#include "protocol/stream_end.h"
+#include "runtime/idle_threads.h"
+
+namespace taketurns {
+
+void BlockedCalls::enter(Stream& stream, Time deadline) {
+  thread_local const pid_t thread = ::gettid();
+  if (!std::exchange(is_probed_, true)) dynamic_cast<StreamEnd&>(stream).set_wait_probe([this] { return stuck_for(); });
+  only_thread_ = count_++ == 0 ? thread : 0;
+  deadline_ = deadline;
+  stream.set_blocked(true);
+}
+
+void BlockedCalls::leave(Stream* stream) {
+  --count_;
+  only_thread_ = 0;
+  if (stream != nullptr) stream->set_blocked(false);
+}
+
+Duration BlockedCalls::stuck_for() {
+  const Time now = std::chrono::steady_clock::now();
+  if (only_thread_ == 0 || now >= deadline_) return {};
+  if (now >= next_look_) {
+    are_others_idle_ = are_other_threads_idle({&only_thread_, 1});
+    next_look_ = now + StreamEnd::kHeartbeat / 2;
+  }
+  if (!are_others_idle_) return {};
+  return deadline_ - now > kForever / 2 ? kForever : deadline_ - now;
+}
+
+}  // namespace taketurns

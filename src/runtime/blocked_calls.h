@@ -1,0 +1,29 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include "taketurns/stream.h"
+
+namespace taketurns {
+
+/// The calls that are blocked on one stream. It tells the stream if the whole process can do nothing but wait for it.
+/// Use it only while holding an Access.
+class BlockedCalls {
+ public:
+  /// A call begins to wait, and will return at `deadline` at the latest.
+  void enter(Stream& stream, Time deadline);
+  /// `stream` is null if it has been closed.
+  void leave(Stream* stream);
+
+ private:
+  Duration stuck_for();
+
+  bool is_probed_ = false;
+  int count_ = 0;
+  pid_t only_thread_ = 0;  // This is zero unless one call has been alone since it began.
+  Time deadline_;
+  Time next_look_;
+  bool are_others_idle_ = false;
+};
+
+}  // namespace taketurns
