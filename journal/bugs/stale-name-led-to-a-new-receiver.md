@@ -18,7 +18,7 @@ held even with no word from the name server.
 ## Fix
 
 While the name is unconfirmed, a sender that knows its receiver's identity is refused by a new one. And a receiver that
-waits for its first sender saves its own address. It refuses a sender that expects another identity if the name still
+waits for its first sender saves its own addresses. It refuses a sender that expects another identity if the name still
 leads to that one's address, and it has itself moved there since. A standby that the name or a floating address moves to
 is served as before.
 
@@ -38,6 +38,10 @@ returned to its old one. The error says to remove its state file, which holds no
 `MovedWorker.*` and `PeerIdentity.ANewReceiverIsServedOnlyOnceTheNameServerAnswers`.
 
 ## Tried and failed
+
+The first version saved one address, so a host seemed to have moved when another interface got a new one
+(`streams/receiver-that-never-moved-is-refused`). It also did not count the refusing receiver as heard, so a finished `send`
+exited with 0 (`streams/finished-send-ignores-a-refusal`). The tester of this fix showed both.
 
 Two other rules were worked through and dropped. Refusing any state that is older than the last contact refuses a standby
 that reopens its stream at each timeout. Making every new receiver wait for the name's lifetime delays each repair, and

@@ -2,6 +2,7 @@
 
 #include "protocol/codec.h"
 #include "protocol/commit_history.h"
+#include "protocol/host_set.h"
 
 namespace taketurns {
 
@@ -39,13 +40,13 @@ struct SavedState {
   DigestKind digest_kind = DigestKind::fingerprint;
   bool is_in_doubt = false;  // A sender sets this while its last receiver is not known to hold all up to `cursor`.
   DatedHolder holder;
-  std::optional<Address> first_address;  // Where a receiver first waited, until a sender has attached.
+  HostSet first_addresses;  // Where a receiver first waited, until a sender has attached.
 
   bool operator==(const SavedState&) const = default;
   static void fields(auto& self, auto& codec) {
     codec(self.cursor, self.highest_epoch, self.peer_epoch, self.finished, self.identity, self.peer.identity,
           self.peer.label, self.peer.receiver_name, self.digest_kind, self.is_in_doubt, self.holder, self.peer.address,
-          self.first_address);
+          self.first_addresses);
     codec.require(self.highest_epoch < kMaxCount && self.peer_epoch < kMaxCount);
   }
 };

@@ -63,10 +63,10 @@ Inbox::~Inbox() {
   context_.inboxes.erase(name_);
 }
 
-void Inbox::save_first_address() {
+void Inbox::save_first_addresses() {
   if (is_over()) return;
-  first_address_ = context_.platform.network.own_address();
-  if (first_address_) save(committing_);
+  first_addresses_ = HostSet::of(context_.platform.network.own_addresses());
+  save(committing_);
 }
 
 void Inbox::confirm_position() {
@@ -163,7 +163,7 @@ void Inbox::on_offer(InboxTable& session, const Offer& offer) {
   session.attach(binding_, *this);
   known_peer_ = {offer.credentials.identity, offer.label, offer.receiver_name};
   first_wait_.cancel();
-  first_address_.reset();
+  first_addresses_ = {};
   sender_acknowledged_ = offer.acknowledged_bytes;
   peer_heard_ = true;
   // A digest that this end has saved keeps its kind. A cursor of the application's may hold a CRC that does not show.
@@ -269,9 +269,11 @@ std::string_view Inbox::doubt_about_name(const Offer& offer) const {
   const bool is_new = known_peer_.identity == 0 && start_ == Cursor{};
   if (!is_new || !offer.knows_receiver || offer.credentials.peer_identity == fence_.credentials().identity) return {};
   if (offer.name_is_unconfirmed) return "has another state than the last one, and the name server does not answer";
-  const Network& network = context_.platform.network;
-  const bool has_moved_in = first_address_ && offer.same_address && network.listens_at(*offer.same_address) &&
-                            !network.listens_at(first_address_->with_port(offer.same_address->port));
+  if (!offer.same_address) return {};
+  const HostSet dialled = HostSet::of({&*offer.same_address, 1});
+  const HostSet present = HostSet::of(context_.platform.network.own_addresses());
+  const bool has_moved_in = context_.platform.network.listens_at(*offer.same_address) &&
+                            !first_addresses_.includes(dialled) && !present.includes(first_addresses_);
   return has_moved_in
              ? "has moved to the last one's address with another state, so the name may be out of date. If the "
                "name is right, remove that receiver's state file"

@@ -58,7 +58,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   bool is_stranger(const Offer& offer) const;
   /// Why this receiver may be another worker than the one that the sender's name stands for, or nothing.
   std::string_view doubt_about_name(const Offer& offer) const;
-  void save_first_address();
+  void save_first_addresses();
   bool can_answer() const { return is_position_confirmed_ && settled_epoch() == fence_.credentials().peer_epoch; }
   bool wants_more() const;
   /// The last remembered place within the messages that the sender has queued again, if it is behind the commit.
@@ -105,7 +105,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   bool status_owed_ = false;
   Credit announced_;
   uint64_t replayed_ = 0;  // The sender's latest Progress::replayed.
-  Timer first_wait_{context_.clock, [this] { save_first_address(); }};
+  Timer first_wait_{context_.clock, [this] { save_first_addresses(); }};
 };
 
 }  // namespace taketurns

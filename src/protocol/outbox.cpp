@@ -80,7 +80,7 @@ bool Outbox::knows_receiver() const { return known_peer_.receiver_name == flow_.
 uint32_t Outbox::address_checksum() const {
   const std::optional<Address> address = peer();
   if (!durable_ || !flow_.destination().has_name() || !address) return 0;
-  return static_cast<uint32_t>(extend_crc(0, std::as_bytes(std::span(address->host)))) | 1;
+  return static_cast<uint32_t>(checksum_of_host(*address)) | 1;
 }
 
 void Outbox::enqueue(Payload message, bool is_end) {
@@ -283,7 +283,9 @@ void Outbox::on_frame(const Detached& detached) {
     return on_frame(Reset{binding_, static_cast<uint8_t>(ErrorCode::peer_restarted), kEphemeralPeerRestarted});
   }
   if (!detached.reason.empty()) {
-    doubt_saved_end({});  // It may be the right receiver after all.
+    // It may be the right receiver after all.
+    peer_heard_ = true;
+    doubt_saved_end({});
     refusal_.emplace(ErrorCode::peer_silent, fmt::format("the receiver there {}", detached.reason));
   } else if (detached.cause == Cause::stranger) {
     refusal_.emplace(label_ != 0 ? ErrorCode::diverged : ErrorCode::peer_silent,

@@ -295,7 +295,7 @@ void StreamEnd::save(const Place& place, bool finished) {
   const bool was_writing = file_.is_writing();
   const Credentials& own = fence_.credentials();
   file_.save({place, own.highest_epoch, own.peer_epoch, finished, own.identity, known_peer_, digest_kind_, is_in_doubt_,
-              holder_, first_address_},
+              holder_, first_addresses_},
              place.tail);
   if (was_writing || !file_.is_writing()) return;
   write_began_ = context_.clock.awake();

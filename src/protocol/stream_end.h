@@ -133,7 +133,7 @@ class StreamEnd : private SessionWatch::Member {
   KnownPeer known_peer_;
   DigestKind digest_kind_;
   bool is_in_doubt_;  // See SavedState for these two.
-  std::optional<Address> first_address_ = file_.saved().first_address;
+  HostSet first_addresses_ = file_.saved().first_addresses;
   bool peer_heard_ = false;
   std::optional<Time> telling_until_;  // This is measured by Clock::awake().
   StreamState state_ = StreamState::opening;

@@ -113,6 +113,7 @@ TEST_F(MovedWorker, KeepsASenderThatHadFinishedFromFinishingAlone) {
   const SendStream& sender = open_by_name(kDurable);
   bed.run_for(31s);
   EXPECT_EQ(failure_of(sender), ErrorCode::peer_silent);
+  EXPECT_TRUE(sender.peer_details().peer_heard);
 }
 
 TEST_F(MovedWorker, IsServedWhereTheNameHasMovedTo) {
