@@ -112,10 +112,7 @@ class Polling(Blocking):
         self.selector.watch_receive(receiver)
         self.wait(receiver)
         message = receiver.try_receive()
-        if message is None:
-            assert durable, "a ready watch had no message"
-            tally["messages withdrawn after a ready watch"] += 1  # A sender that reopens sends them afresh.
-            raise TimeoutError
+        assert message is not None, "a ready watch had no message"
         return message
 
 

@@ -181,12 +181,7 @@ def storm(
                 pair.strike()
             pair.finish()
             for failure in pair.log("send", "failed") + pair.log("recv", "failed"):
-                # An end whose state has two histories may be fenced, and must resume when opened again.
-                excused = failure["error"] == "FencedError" and failure["pid"] not in [
-                    c.pid for c in pair.ends.values()
-                ]
-                rig.expect(excused, f"{kind}: {failure}")
-                rig.counts[failure["error"]] += 1
+                rig.expect(False, f"{kind}: {failure}")
             pair.judge(complete=True)
             rig.counts["streams"] += streams
             rig.counts.update(relay.seen)
