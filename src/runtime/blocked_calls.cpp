@@ -3,7 +3,6 @@
 #include <unistd.h>
 
 #include "protocol/stream_end.h"
-#include "runtime/idle_threads.h"
 
 namespace taketurns {
 
@@ -25,7 +24,7 @@ Duration BlockedCalls::stuck_for() {
   const Time now = std::chrono::steady_clock::now();
   if (only_thread_ == 0 || now >= deadline_) return {};
   if (now >= next_look_) {
-    are_others_idle_ = are_other_threads_idle({&only_thread_, 1});
+    are_others_idle_ = threads_.look({&only_thread_, 1}) == ThreadActivity::idle;
     next_look_ = now + StreamEnd::kHeartbeat / 2;
   }
   if (!are_others_idle_) return {};

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include "runtime/idle_threads.h"
 #include "taketurns/stream.h"
 
 namespace taketurns {
@@ -22,6 +23,7 @@ class BlockedCalls {
   int count_ = 0;
   pid_t only_thread_ = 0;  // This is zero unless one call has been alone since it began.
   Time deadline_;
+  ThreadWatch threads_;
   Time next_look_;
   bool are_others_idle_ = false;
 };
