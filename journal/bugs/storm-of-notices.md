@@ -15,13 +15,13 @@ came a second late was flooded again, and each copy swept the whole table of not
 
 ## Fix
 
-While no rank has gone, a rank seeks one peer at a time, after half the silence, and only if all its neighbours answer. The silence
-still counts from its start. A notice has a round number, so a late copy is known. All ranks that ask who is stuck share one series of
+While no rank has gone, a rank seeks one peer at a time, after a tenth of the silence, and only if all its neighbours answer.
+A notice has a round number, so a late copy is known. All ranks that ask who is stuck share one series of
 questions, and a rank whose witness has ended is sought only if its neighbours have ended too, or have not told of it.
 
 ## Cost
 
-A cut between two ranks that have never exchanged data is named at the silence as before, but one pair at a time.
+A cut between two ranks that have never exchanged data is named a tenth of the silence later.
 
 ## Test
 
@@ -29,4 +29,5 @@ A cut between two ranks that have never exchanged data is named at the silence a
 
 ## Tried and failed
 
-Nothing.
+Seeking after half the silence, and counting from the silence's start, failed a rank behind a firewall that was only paused. See
+`Firewalls.ABusyRankThatIsThenPausedHasTheWholeSilence`.

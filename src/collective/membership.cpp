@@ -18,8 +18,6 @@ using namespace std::chrono_literals;
 
 constexpr Duration kMaxInquiryTime = 2s;
 constexpr Duration kSlowPeerCheck = 1s;
-/// A rank behind NAT that is asked to dial out has answered within this time.
-constexpr Duration kTimeToDialOut = 1500ms;
 /// No further rank is sought while so many neighbours do not answer.
 constexpr size_t kMaxUnanswering = 32;
 /// A silent rank may have succeeded and exited. The others get this long to end the operation that it had finished.
@@ -75,7 +73,7 @@ Membership::Membership(Environment& environment, const GroupOptions& options, Ca
                                     fmt::format("{} at {} is dead or cut off: it is silent, and its port is closed",
                                                 name(peer), directory_.describe(peer))});
                        },
-                   .on_suspect = [this](int rank) { seek(rank, transport_.awake()); },
+                   .on_suspect = std::bind_front(&Membership::seek, this),
                    .on_duplicate = [this](int peer) { fail(restart_of(peer)); },
                    .on_stranger = std::bind_front(&Membership::on_stranger, this),
                    .on_change = callbacks_.on_change}),
@@ -326,18 +324,19 @@ void Membership::check_slow_peers() {
   size_t unanswering = neighbours_.unanswering().size();
   for (const int peer : std::exchange(slow_peers_, {})) {
     const Time since = silent_since_.try_emplace(peer, now - kSlowPeerCheck).first->second;
-    if (is_whole ? unanswering > 0 || now - since < roster_.silence / 2 : unanswering >= kMaxUnanswering) continue;
-    seek(peer, std::clamp(now + kTimeToDialOut - roster_.silence, since, now));
+    if (is_whole ? unanswering > 0 || now - since < roster_.silence / 10 : unanswering >= kMaxUnanswering) continue;
+    seek(peer);
     ++unanswering;
   }
   if (!silent_since_.empty()) slow_peers_timer_.fire_by(now + kSlowPeerCheck);
 }
 
-void Membership::seek(int rank, Time silent_since) {
+// A rank behind NAT has had no reason to answer so far, so its silence counts from now.
+void Membership::seek(int rank) {
   if (states_[rank] != RankState::present || has_left(options_.rank)) return;
   on_notice({Notice::unreached, 0, rank, static_cast<uint64_t>(options_.rank)});
   neighbours_.adopt(rank);
-  neighbours_.expect(rank, silent_since);
+  neighbours_.expect(rank);
 }
 
 void Membership::on_notice(const Header& header, std::string_view text) {

@@ -144,7 +144,7 @@ class Membership {
   void on_lasting_silence(int peer, std::optional<int> culprit, const std::string& text);
   void check_slow_peers();
   /// Makes a rank a neighbour that must answer, and asks it to do the same.
-  void seek(int rank, Time silent_since);
+  void seek(int rank);
   void on_notice(const Header& header, std::string_view text = {});
   void on_passing_notice(const Header& header);
   void set_state(int rank, RankState state);

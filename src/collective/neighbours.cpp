@@ -63,12 +63,9 @@ void Neighbours::adopt(int peer) {
   roster_.attempt ? greet(peer) : void(wanted_.insert(peer));
 }
 
-void Neighbours::expect(int peer, Time since) {
+void Neighbours::expect(int peer) {
   const auto entry = neighbours_.find(peer);
-  if (entry == neighbours_.end() || std::exchange(entry->second.is_expected, true)) return;
-  Neighbour& neighbour = entry->second;
-  watch(peer, neighbour);
-  if (neighbour.silent_since) neighbour.silent_since = std::min(*neighbour.silent_since, since);
+  if (entry != neighbours_.end() && !std::exchange(entry->second.is_expected, true)) watch(peer, entry->second);
 }
 
 void Neighbours::expect_all() {
@@ -79,7 +76,7 @@ void Neighbours::expect_all() {
       if (known != proofs_->known_cards.end() && sight_of(known->second) == Witness::Sight::connected)
         neighbour.card = known->second;
     }
-    expect(peer, roster_.transport.awake());
+    expect(peer);
   }
 }
 

@@ -33,7 +33,7 @@ class Neighbours {
   /// Makes a rank a neighbour, if it is none yet. It must do the same.
   void adopt(int peer);
   /// The neighbour is known to listen, so its silence counts even if it has never answered.
-  void expect(int peer, Time since);
+  void expect(int peer);
   /// The same for all of them. One that had a witness in an earlier group need not make this one to be watched.
   void expect_all();
   bool is_expected(int peer) const;

@@ -43,6 +43,25 @@ TEST(Firewalls, ARankJoinsWhereverItIsListedAndWheneverItStarts) {
   }
 }
 
+// Ranks 0 and 3 are no neighbours, and rank 3 dials out only once it is asked to or makes its call.
+TEST(Firewalls, ABusyRankThatIsThenPausedHasTheWholeSilence) {
+  SimulatedJob job(8, 1, {.timeout = 60s, .silence = 6s});
+  bool has_dialled = false;
+  job.passes = [&](const sim::Datagram& datagram) {
+    has_dialled |= datagram.from == 3 && datagram.to == 0;
+    return has_dialled || datagram.from != 0 || datagram.to != 3;
+  };
+  job.pass(1s);
+  job.send_to(0, 3);
+  job.pass(2s);
+  job.hosts[3].pause();
+  job.receive_from(3, 0);
+  job.pass(5s);
+  job.hosts[3].resume();
+  job.pass(2s);
+  EXPECT_TRUE(job.has_succeeded(0) && job.has_succeeded(3)) << job.error_of(0);
+}
+
 TEST(Firewalls, AGroupOutlivesOneThatForgetsItsFlows) {
   for (uint64_t seed = 0; seed < 12; ++seed) {
     SCOPED_TRACE(seed);
