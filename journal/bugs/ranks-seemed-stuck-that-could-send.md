@@ -22,8 +22,8 @@ The error names every dead rank, since some may have finished.
 ## Cost
 
 After a real death, a receive from any source waits for its timeout if it is only polled, or if some rank has a thread that could
-still wake. PyTorch disregards background threads that sit in an event loop or a timed wait, since its store has one. So there, such a
-thread that would send later can still lose its job to a rank that has finished with `_exit`.
+still wake. In PyTorch, whose timeout is long, background threads that sit in an event loop or a timed wait count only for the
+silence. The threads of its store and of Gloo never count.
 
 ## Test
 
@@ -33,6 +33,7 @@ thread that would send later can still lose its job to a rank that has finished 
 ## Tried and failed
 
 One look at each thread caught a thread pool's between its tasks, so a thread must also have used no CPU time since the last look.
-In PyTorch, taking every timed wait for a thread that may send let a progress bar hide a death. Taking every event loop for idle failed a worker that
+In PyTorch, disregarding every timed wait at once failed a worker with a timer. Heeding it lets a progress bar delay a death, which is
+still open. A goodbye from `multiprocessing`'s finalizers would tell its workers' exits from kills, and has not been tried. Taking every event loop for idle failed a worker that
 uses asyncio. A kill cannot be told from `_exit`, so no rule is right for all programs.
 Counting only the threads that have used the group was dropped on paper, since a worker thread's first call may be the send.

@@ -274,6 +274,7 @@ void PointToPoint::finish_send_if_done(uint64_t number) {
 }
 
 void PointToPoint::on_departure(int rank) {
+  last_departure_ = transport_.awake();
   guarded([&] {
     for (Channels* channels : {&control_, &eager_, &rendezvous_}) channels->close(rank);
     finish_receives(rank);
@@ -320,7 +321,10 @@ bool PointToPoint::is_stuck() const {
   std::ranges::for_each(receives_, note);
   for (const auto& [number, send] : sends_) note(send);
   if (threads.empty() && !has_callback) return false;
-  const ThreadActivity most = membership_.background_threads_send() ? ThreadActivity::idle : ThreadActivity::dormant;
+  const bool is_long_quiet =
+      transport_.awake() >= std::max(last_event_, last_departure_) + membership_.roster().silence;
+  const bool excuses_dormant = is_long_quiet && !membership_.background_threads_send();
+  const ThreadActivity most = excuses_dormant ? ThreadActivity::dormant : ThreadActivity::idle;
   return environment_.other_threads(threads) <= most && !membership_.is_any_rank_silent();
 }
 

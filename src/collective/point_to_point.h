@@ -144,6 +144,7 @@ class PointToPoint {
   bool has_joined_ = false;
   bool listens_to_all_ = false;
   Time last_event_{};
+  Time last_departure_{};
   Time next_look_{};              // At whether this rank is stuck, which is costly.
   std::optional<uint64_t> held_;  // The id of a receive.
   std::optional<int> held_peer_;  // Its source, if it has matched. No buffer is then posted for that peer.

@@ -27,9 +27,11 @@ std::optional<Duration> cpu_time_of(pid_t id) {
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
-bool runs_only_the_library(const std::filesystem::path& thread) {
+/// Besides this library's, those are the event loops of PyTorch's store and of Gloo.
+bool runs_no_application_code(const std::filesystem::path& thread) {
   std::string name;
   std::getline(std::ifstream(thread / "comm"), name);
+  if (name.starts_with("pt_tcpstore") || name == "gloo_tcp_loop") return true;
   return name.starts_with("taketurns-") && name != "taketurns-call" && name != "taketurns-done";
 }
 
@@ -76,7 +78,7 @@ ThreadActivity ThreadWatch::look(std::span<const pid_t> waiting) {
   for (std::filesystem::directory_iterator thread("/proc/self/task", error); !error && thread != end(thread);
        thread.increment(error)) {
     const pid_t id = std::stoi(thread->path().filename());
-    if (std::ranges::count(waiting, id) > 0 || runs_only_the_library(*thread)) continue;
+    if (std::ranges::count(waiting, id) > 0 || runs_no_application_code(*thread)) continue;
     most = std::max(most, activity_of(*thread, id));
     const std::optional<Duration> time = cpu_time_of(id);
     const auto before = cpu_times_.find(id);

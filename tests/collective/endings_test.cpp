@@ -143,7 +143,9 @@ TEST(Deaths, FailAReceiveFromAnybodyBesideADormantThreadOnlyIfThatKeepsHouse) {
     job.kill_visibly(2);
     job.receive_from_anybody(0);
     job.receive_from(1, 0);
-    job.pass(sends ? 2 * kSilence : 2s);
+    job.pass(kSilence);
+    EXPECT_FALSE(job.outcomes[0].time);
+    job.pass(2s);
     EXPECT_EQ(job.outcomes[0].time.has_value(), !sends);
     job.pass(kTimeout);
     EXPECT_THAT(job.error_of(0), HasSubstr("rank 2 at"));

@@ -104,7 +104,7 @@ std::unique_ptr<Carrier> join(const std::string& id, std::shared_ptr<GroupEndpoi
   read_setting(texts, "silence", options.silence, parse_duration);
   read_setting(texts, "trust_closed_ports", options.trust_closed_ports, parse_switch);
   options.all_listening = true;             // They have just told each other their ports.
-  options.background_threads_send = false;  // They are the store's, Gloo's, and those of progress bars.
+  options.background_threads_send = false;  // Most are those of progress bars and loggers.
   return std::make_unique<Carrier>("taketurns " + name, c10::make_intrusive<Backend>(id, std::move(endpoint), options));
 }
 
