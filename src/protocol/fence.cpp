@@ -48,10 +48,12 @@ Fence::Verdict Fence::admit(const Credentials& peer, uint64_t floor) {
   return Verdict::admitted;
 }
 
-// An incarnation that found the latest epoch on its disk was opened after that epoch's holder had attached.
+// An incarnation that found the latest epoch on its disk was opened after that epoch's holder had attached. If this
+// end restarted before it could date the holder, that is known only by having the epoch.
 bool Fence::may_be_older_than_holder(const Credentials& peer) const {
   const bool is_holder = peer.incarnation == own_.peer_incarnation || peer.incarnation == recalled_holder_;
-  const bool is_heir = peer.peer_identity == own_.identity && peer.epoch_on_disk >= own_.peer_epoch;
+  const uint64_t proven_epoch = std::max(peer.epoch_on_disk, own_.peer_incarnation == 0 ? peer.epoch : 0);
+  const bool is_heir = peer.peer_identity == own_.identity && proven_epoch >= own_.peer_epoch;
   return !is_holder && own_.peer_epoch != 0 && !is_heir;
 }
 

@@ -119,6 +119,21 @@ TEST_F(Succession, HolderIsKnownToARestartedReceiverWhoseWallClockWasSetBack) {
   EXPECT_EQ(sender->state(), StreamState::flowing);
 }
 
+TEST_F(Succession, HolderIsKnownByItsEpochToAReceiverThatRestartedBeforeDatingIt) {
+  deliver_all(kDurable);
+  wipe(a);
+  sender = &a.open_sender(b, kDurable);
+  bed.filter = [this](const sim::Datagram&) { return sender->state() == StreamState::opening; };
+  bed.run_for(100ms);
+  ASSERT_EQ(sender->state(), StreamState::flowing);
+  a.host.jump_clock(1h);
+  b.restart();
+  const Sink& restarted = b.open_sink(kDurable);
+  bed.filter = nullptr;
+  bed.run_for(2s);
+  EXPECT_EQ(restarted.stream->state(), StreamState::flowing);
+}
+
 TEST_F(Succession, ReceiverThatWakesFromAShortPauseIsFencedByARestartedSender) {
   const Sink& stale = b.open_sink(kSeekable);
   bed.run_for(10ms);

@@ -36,7 +36,9 @@ class Application {
 
   const Incarnation& incarnation() const { return *incarnation_; }
   CheckedStream& stream() { return setup_.stream; }
-  void note_clock_jump(Duration step) { incarnation_->clock_jumps += step; }
+  void note_clock_jump(Duration step) {
+    if (incarnation_->first_flowed == kNever) incarnation_->clock_jumps += step;
+  }
   void mark_superseded() { incarnation_->superseded = true; }
   /// Destroys the stream, if it is open, and opens it again.
   void open();

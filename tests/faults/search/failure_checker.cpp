@@ -12,7 +12,7 @@ const Incarnation& present(const EndCase& end) {
 
 bool seems_older_than_another(const Incarnation& end, const EndCase& own) {
   return end.clock_jumps > Duration{} && std::ranges::any_of(own.incarnations, [&](const Incarnation& rival) {
-           return &rival != &end && rival.opened > end.opened - end.clock_jumps;
+           return &rival != &end && rival.opened > end.opened - end.clock_jumps && rival.opened <= end.opened;
          });
 }
 
@@ -67,7 +67,7 @@ bool FailureChecker::really_happened(const Incarnation& end, ErrorCode cause) co
              (!stream_.durable && std::ranges::any_of(peer.incarnations, &Incarnation::is_over));
     case ErrorCode::fenced:
       return peer.has_two_histories() || (own.had_two_at_once && !is_clear_successor(end)) ||
-             seems_older_than_another(end, own);
+             (end.first_flowed == kNever && seems_older_than_another(end, own));
     case ErrorCode::history_lost:
       return stream_.may_have_lost_history();
     case ErrorCode::diverged:

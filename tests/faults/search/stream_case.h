@@ -17,7 +17,8 @@ struct Incarnation {
   Role role = kSender;
   std::string label;
   Time opened;
-  Duration clock_jumps{};  ///< By its own clock it was opened this much earlier, as if it had been frozen since.
+  /// Before it first flowed, its clock jumped by this much. To every host that is the same as a freeze of an older one.
+  Duration clock_jumps{};
   const Source* source = nullptr;  ///< A sender's.
   StreamState state = StreamState::opening;
   Time first_flowed = kNever;
