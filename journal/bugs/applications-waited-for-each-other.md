@@ -29,7 +29,7 @@ stream, so it also finds a receiver that waits on the wrong stream, and a reply 
 ## Cost
 
 A healthy program with a second thread or a deadline can show as stalled during such a wait. A program that would end
-a certain wait from a signal handler or a transport's timer, or after a deadline beyond the stream's timeout, now fails first.
+a certain wait from a signal handler, or after a deadline beyond the stream's timeout, now fails first.
 A sender that has been blocked for 0.4 s reads `/proc` up to ten times a second.
 
 A wait beside a thread that is awake, or in a selector, still only stalls: it is the same as a healthy one until the
@@ -40,6 +40,9 @@ program acts. An event loop makes no call that waits, so its program must declar
 `Flushing.*`, `WorkerRing.*`, `Deadlock.*`, `WatchedWaits.*` and `test_deadlock.py`.
 
 ## Tried and failed
+
+At first only the callbacks of the blocked stream's own endpoint counted. The tester of this fix failed a program that commits in
+another endpoint's (`streams/callback-of-a-second-endpoint-is-taken-for-a-deadlock`).
 
 Failing every such wait at the timeout failed healthy programs, as the tester of these changes showed: one with a slow
 worker thread, one that commits on a timer, and one that flushes in the background. Growing the queue without limit

@@ -3,12 +3,15 @@
 #include <unistd.h>
 
 #include "protocol/stream_end.h"
+#include "runtime/shared_reactor.h"
 
 namespace taketurns {
 
-void BlockedCalls::enter(Stream& stream, Time deadline) {
+void BlockedCalls::enter(const SharedReactor& endpoint, Stream& stream, Time deadline) {
   thread_local const pid_t thread = ::gettid();
-  if (!std::exchange(is_probed_, true)) dynamic_cast<StreamEnd&>(stream).set_wait_probe([this] { return stuck_for(); });
+  if (!std::exchange(is_probed_, true))
+    dynamic_cast<StreamEnd&>(stream).set_wait_probe(
+        [this, &endpoint] { return endpoint.may_have_other_callbacks() ? Duration{} : stuck_for(); });
   only_thread_ = count_++ == 0 ? thread : 0;
   deadline_ = deadline;
   stream.set_blocked(true);
@@ -25,7 +28,8 @@ Duration BlockedCalls::stuck_for() {
   if (only_thread_ == 0 || now >= deadline_) return {};
   if (now >= next_look_) {
     are_others_idle_ = threads_.look({&only_thread_, 1}) == ThreadActivity::idle;
-    next_look_ = now + StreamEnd::kHeartbeat / 2;
+    // A look at hundreds of threads takes milliseconds, for which the endpoint is held up.
+    next_look_ = now + std::max(StreamEnd::kHeartbeat / 2, 50 * (std::chrono::steady_clock::now() - now));
   }
   if (!are_others_idle_) return {};
   return deadline_ - now > kForever / 2 ? kForever : deadline_ - now;

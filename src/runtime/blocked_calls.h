@@ -7,12 +7,14 @@
 
 namespace taketurns {
 
+class SharedReactor;
+
 /// The calls that are blocked on one stream. It tells the stream if the whole process can do nothing but wait for it.
 /// Use it only while holding an Access.
 class BlockedCalls {
  public:
   /// A call begins to wait, and will return at `deadline` at the latest.
-  void enter(Stream& stream, Time deadline);
+  void enter(const SharedReactor& endpoint, Stream& stream, Time deadline);
   /// `stream` is null if it has been closed.
   void leave(Stream* stream);
 

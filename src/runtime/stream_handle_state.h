@@ -37,7 +37,7 @@ struct StreamHandle::State : std::enable_shared_from_this<State> {
     const auto unblock = [](const State* state) {
       state->blocked_calls.leave(state->is_open() ? state->stream : nullptr);
     };
-    blocked_calls.enter(open(), deadline + std::clamp(wait.rest, Duration{}, kForever));
+    blocked_calls.enter(*reactor, open(), deadline + std::clamp(wait.rest, Duration{}, kForever));
     const std::unique_ptr<const State, decltype(unblock)> blocked(this);
     if (!access.wait_for_core(std::cref(done), deadline, wait.stop)) throw cut_short(wait, describe(call));
   }

@@ -16,6 +16,8 @@ end = receiver.receive().end
 threading.Thread(target=threading.Event().wait, daemon=True).start()
 if sys.argv[2] == "timer":
     threading.Timer(7, receiver.commit, [end]).start()
+if sys.argv[2] == "endpoint":
+    other = taketurns.Endpoint(taketurns.Key.generate())
 receiver.receive()
 """
 
@@ -24,24 +26,27 @@ import sys, taketurns
 sender = taketurns.Endpoint(taketurns.Key.from_file(sys.argv[1])).open_sender(sys.argv[2], "s", timeout=4)
 sender.send(b"step")
 try:
-    sender.flush()
+    sender.flush(timeout=float(sys.argv[3]))
     print("flushed")
-except taketurns.AbortedError as error:
-    print(error)
+except taketurns.Error as error:
+    print(type(error).__name__, error)
 """
 
 
-@pytest.mark.parametrize(("other_thread", "outcome"), [("none", "waits for a commit"), ("timer", "flushed")])
-def test_a_flush_fails_only_if_nothing_could_end_it(tmp_path: Path, other_thread: str, outcome: str) -> None:
+@pytest.mark.parametrize(
+    ("beside", "limit", "outcome"),
+    [("nothing", "inf", "AbortedError"), ("timer", "inf", "flushed"), ("endpoint", "7", "DeadlineError")],
+)
+def test_a_flush_fails_only_if_nothing_could_end_it(tmp_path: Path, beside: str, limit: str, outcome: str) -> None:
     key = tmp_path / "key"
     key.touch(0o600)
     key.write_text(taketurns.Key.generate().to_text())
-    command = [sys.executable, "-c", RECEIVER, key, other_thread]
+    command = [sys.executable, "-c", RECEIVER, key, beside]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as receiver:
         try:
             address = receiver.stdout.readline().strip()
             assert outcome in subprocess.check_output(
-                [sys.executable, "-c", SENDER, key, address], text=True, timeout=60
+                [sys.executable, "-c", SENDER, key, address, limit], text=True, timeout=60
             )
         finally:
             receiver.kill()
