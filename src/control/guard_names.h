@@ -13,8 +13,6 @@ constexpr std::string_view to_string(Guard::State state) {
       return "yielding";
     case Guard::State::testing_route:
       return "testing_route";
-    case Guard::State::pushing:
-      return "pushing";
     case Guard::State::draining:
       return "draining";
     case Guard::State::competing:

@@ -7,21 +7,24 @@
 namespace taketurns {
 namespace {
 
-constexpr Rate kUnitRate = Rate::bits_per_second(100e6);      // At which Params::level is stated.
-constexpr Rate kTopRate = Rate::bits_per_second(100e9);       // Beyond it, even a noisy host's level falls.
-constexpr Rate kVirtualNicRate = Rate::bits_per_second(4e9);  // Stands in where no rate is stated.
+constexpr Rate kUnitRate = Rate::bits_per_second(100e6);  // At which Params::level is stated.
+constexpr Rate kTopRate = Rate::bits_per_second(100e9);   // Beyond it, even a noisy host's level falls.
+// Noisy hosts bid as if they had measured this, whatever their settings and NICs, so that slower ones bid alike. On the
+// slowest paths that would overflow the buffer, so it is at most so many times what they have measured.
+constexpr Rate kCommonRate = Rate::bits_per_second(1e9);
+constexpr double kMaxCommonLift = 30;
 
 }  // namespace
 
 Level::Level(const Params& params, Rate nic_rate, bool is_stated)
-    : params_(params),
-      common_rate_(std::min((is_stated ? nic_rate : kVirtualNicRate) * params.common_part, kTopRate)) {}
+    : params_(params), nic_part_(is_stated ? std::min(nic_rate * params.common_part, kTopRate) : Rate()) {}
 
 Seconds Level::at(Rate best, Seconds noise) {
   if (std::exchange(best_, best) != best) {
     const double power = (1 + params_.host_power) / params_.steepness;
     quiet_level_ = params_.level * std::pow(kUnitRate / best, power);
-    noise_scale_ = std::pow(std::min(std::clamp(best, common_rate_, kTopRate) / best, params_.max_crowd), power);
+    const double by_nic = std::min(std::clamp(best, nic_part_, kTopRate) / best, params_.max_crowd);
+    noise_scale_ = std::pow(std::max(by_nic, std::min(kCommonRate / best, kMaxCommonLift)), 1 / params_.steepness);
   }
   return std::max(quiet_level_, (params_.min_level + noise) * noise_scale_);
 }

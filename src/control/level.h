@@ -18,8 +18,8 @@ class Level {
 
  private:
   const Params& params_;
-  const Rate common_rate_;  // A flow that has measured less than this bids as if it had measured this.
-  Rate best_;               // This seldom changes, so the two values below are cached for it.
+  const Rate nic_part_;  // A flow that has measured less than this bids as if it had measured this.
+  Rate best_;            // This seldom changes, so the two values below are cached for it.
   Seconds quiet_level_{};
   double noise_scale_ = 1;
 };

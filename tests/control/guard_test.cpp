@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include <cmath>
 #include <functional>
 #include <span>
 
@@ -11,6 +10,7 @@ namespace {
 
 using namespace std::chrono_literals;
 using enum Guard::State;
+using testing::Contains;
 using testing::ElementsAre;
 
 constexpr Seconds kBuffer = 10ms;
@@ -27,7 +27,6 @@ class Guarded : public testing::Test {
   /// Plays a burst for that long, and returns the states that the guard enters.
   std::vector<Guard::State> play(Duration time, const Neighbour& neighbour, Seconds longer_route = {}) {
     guard_.on_resume();
-    guard_.on_burst();
     std::vector<Guard::State> states;
     const Time began = now_;
     first_step_ = kForever;
@@ -37,16 +36,18 @@ class Guarded : public testing::Test {
       const Seconds delay = queue + longer_route;
       // Sending at its NIC's rate, the flow builds no queue by itself.
       const Seconds seen = queue > own ? delay : longer_route;
-      share_ = std::min(1.0, guard_.claim() / std::max<Seconds>(delay, kStep));
+      const double share = std::min(1.0, guard_.claim() / std::max<Seconds>(delay, kStep));
       const Guard::State before = guard_.state();
-      has_new_route_ = guard_.on_sample({.sent = now_ - to_duration(seen),
-                                         .now = now_,
-                                         .elapsed = kStep,
-                                         .served = share_ * kStep,
-                                         .queue = seen,
-                                         .rest = kStep,
-                                         .level = kLevel,
-                                         .solo_time = kSoloTime});
+      const Guard::Finding finding = guard_.on_sample({.sent = now_ - to_duration(seen),
+                                                       .now = now_,
+                                                       .elapsed = kStep,
+                                                       .served = share * kStep,
+                                                       .queue = seen,
+                                                       .rest = kStep,
+                                                       .level = kLevel,
+                                                       .solo_time = kSoloTime,
+                                                       .measured = measured_});
+      has_new_route_ = finding == Guard::Finding::longer_route;
       if (guard_.state() == before) continue;
       states.push_back(guard_.state());
       first_step_ = std::min(first_step_, now_ - began);
@@ -55,24 +56,21 @@ class Guarded : public testing::Test {
   }
 
   static Seconds fixed_window(Seconds /*queue*/) { return 2ms; }
-  /// Taketurns flows, which hold a high queue. They cut their windows when it grows, and take a while to recover.
-  static Neighbour crowd() {
-    return [window = Seconds(2ms)](Seconds queue) mutable {
-      return window *= std::pow(2ms / std::max(queue, kLevel), queue > 2ms ? 0.05 : 0.005);
-    };
+  /// Taketurns flows, which hold a high queue, and have the same rhythm of drains as this flow.
+  Neighbour crowd(Seconds height = 2ms) {
+    return [this, height](Seconds) { return guard_.drains().is_draining() ? Seconds{} : height; };
   }
 
   const Params params_{};
   Guard guard_{params_, kBuffer, 1, true};
   Time now_;
+  double measured_ = 1;
   Duration first_step_{};  // Into the latest burst, when the guard first left a state.
-  double share_ = 0;
   bool has_new_route_ = false;
 };
 
-TEST_F(Guarded, LetsAFlowWaitBehindTheQueueOfOneBurstAfterAnother) {
-  const auto bursts = [&](Seconds) { return 5 * kLevel * (now_.time_since_epoch() % 60ms / kSoloTime); };
-  EXPECT_THAT(play(2s, bursts), ElementsAre());
+TEST_F(Guarded, LetsAFlowWaitBehindAQueueThatEmptiesInEachDrainHoweverHigh) {
+  for (const Seconds height : {5 * kLevel, Seconds(2ms), kBuffer}) EXPECT_THAT(play(2s, crowd(height)), ElementsAre());
 }
 
 TEST_F(Guarded, LetsAFlowWaitBehindAHighQueueThatKeepsDipping) {
@@ -80,49 +78,68 @@ TEST_F(Guarded, LetsAFlowWaitBehindAHighQueueThatKeepsDipping) {
   EXPECT_THAT(play(2s, dipping), ElementsAre());
 }
 
-TEST_F(Guarded, CompetesWithTrafficThatHoldsTheQueueThroughAProbe) {
+TEST_F(Guarded, LetsAFlowWaitInACrowdThoughTwoDrainsInARowFail) {
+  play(200ms, crowd());
+  EXPECT_THAT(play(32ms, fixed_window), ElementsAre());
+  EXPECT_FALSE(guard_.suspicion().is_slight());
+}
+
+TEST_F(Guarded, CompetesWithTrafficThatHoldsTheQueueThroughItsDrains) {
   const auto states = play(100ms, fixed_window);
   ASSERT_GE(states.size(), 4);
-  EXPECT_THAT(std::span(states).first(4), ElementsAre(testing_route, pushing, draining, competing));
+  EXPECT_THAT(std::span(states).first(4), ElementsAre(testing_route, competing, draining, competing));
   EXPECT_LT(first_step_, kSoloTime);
-  EXPECT_TRUE(guard_.suspects_competitor());
+  EXPECT_TRUE(guard_.suspicion().is_confirmed());
+}
+
+TEST_F(Guarded, CompetesWithTrafficThatArrivesInACrowd) {
+  play(2s, crowd());
+  EXPECT_THAT(play(100ms, fixed_window), Contains(competing));
+}
+
+TEST_F(Guarded, CompetesWithASmallWindowWhoseQueueDipsALittle) {
+  const auto small = [&](Seconds) { return (now_.time_since_epoch() % 4ms < 1ms ? 5 : 6) * kLevel; };
+  EXPECT_THAT(play(100ms, small), Contains(competing));
 }
 
 TEST_F(Guarded, DoesNotCompeteForAQueueThatIsHeldButNotHigh) {
-  const auto states = play(200ms, [](Seconds) { return 6 * kLevel; });
-  EXPECT_THAT(states, testing::Contains(draining));
-  EXPECT_THAT(states, testing::Not(testing::Contains(competing)));
+  EXPECT_THAT(play(200ms, [](Seconds) { return kLevel; }), testing::Not(Contains(competing)));
 }
 
-TEST_F(Guarded, ActsSoonerInTheNextBurst) {
+TEST_F(Guarded, CompetesAtOnceInTheNextBurst) {
   play(200ms, fixed_window);
-  const Duration first = first_step_;
-  play(200ms, fixed_window);
-  EXPECT_LT(first_step_, first * 3 / 4);
-}
-
-TEST_F(Guarded, CompetesWithoutAProbeOnceThreeHaveFoundTheQueueHeld) {
-  for (int burst = 0; burst < 3; ++burst) play(200ms, fixed_window);
   const auto states = play(200ms, fixed_window);
   ASSERT_FALSE(states.empty());
   EXPECT_EQ(states.front(), competing);
+  EXPECT_LT(first_step_, 1ms);
+}
+
+TEST_F(Guarded, StopsCompetingOnceTheQueueEmptiesAgain) {
+  play(2s, fixed_window);
+  play(300ms, crowd());
+  EXPECT_THAT(play(2s, crowd()), ElementsAre());
+}
+
+TEST_F(Guarded, StopsCompetingThoughEachBurstIsShorterThanAClaim) {
+  play(2s, fixed_window);
+  for (int burst = 0; burst < 40; ++burst) play(15ms, crowd());
+  EXPECT_THAT(play(2s, crowd()), ElementsAre());
 }
 
 TEST_F(Guarded, ShrinksItsClaimByWhatWasLost) {
   play(100ms, fixed_window);
   ASSERT_EQ(guard_.state(), competing);
   const Seconds claim = guard_.claim();
-  for (int packet = 0; packet < 100; ++packet) guard_.on_lost(claim / 100);
+  for (int packet = 0; packet < 100; ++packet) guard_.on_lost(claim / 100, now_);
   EXPECT_LT(guard_.claim(), claim / 2);
   EXPECT_GT(guard_.claim(), Seconds{});
 }
 
-TEST_F(Guarded, YieldsAgainAndGrowsPatientIfTheQueueDrains) {
-  const auto states = play(100ms, crowd());
-  ASSERT_GE(states.size(), 4);
-  EXPECT_THAT(std::span(states).first(4), ElementsAre(testing_route, pushing, draining, yielding));
-  EXPECT_THAT(states, testing::Not(testing::Contains(competing)));
-  EXPECT_FALSE(guard_.suspects_competitor());
+TEST_F(Guarded, SizesItsClaimByTheLinkThatItHasMeasured) {
+  measured_ = 0.1;
+  play(200ms, crowd());
+  while (guard_.state() != competing) play(100ms, fixed_window);
+  EXPECT_LT(guard_.claim(), fixed_window({}) / 2);
 }
 
 TEST_F(Guarded, TakesADelayThatItsOwnSendingDoesNotMoveForTheRoute) {
@@ -132,18 +149,18 @@ TEST_F(Guarded, TakesADelayThatItsOwnSendingDoesNotMoveForTheRoute) {
   EXPECT_TRUE(has_new_route_);
 }
 
-TEST_F(Guarded, IsNotSilentForLongAfterAWildSample) {
+TEST_F(Guarded, DoesNotDrainForLongAfterAWildSample) {
   GuardSample sample{.elapsed = kStep, .queue = 2ms, .rest = kStep, .level = kLevel, .solo_time = kSoloTime};
   const auto step = [&](Duration time) {
     sample.sent = sample.now += time;
     guard_.on_sample(sample);
   };
-  for (int steps = 0; steps < 1000 && guard_.state() != pushing; ++steps) step(kStep);
+  for (int steps = 0; steps < 1000 && !guard_.drains().is_draining(); ++steps) step(kStep);
   sample.queue = sample.elapsed = 100s;
   step(kStep);
-  EXPECT_TRUE(guard_.is_silent());
+  EXPECT_TRUE(guard_.drains().is_draining());
   step(1s);
-  EXPECT_FALSE(guard_.is_silent());
+  EXPECT_FALSE(guard_.drains().is_draining());
 }
 
 }  // namespace

@@ -129,13 +129,13 @@ TEST(Law, KeepsItsRateThroughALossThatNoQueueExplains) {
   EXPECT_EQ(flow.allowance().rate, kNic);
 }
 
-TEST(Law, EndsASilenceThoughOnlyAnEmptyMessageWaits) {
+TEST(Law, EndsADrainThoughOnlyAnEmptyMessageWaits) {
   Flow flow(Policy::fair, std::nullopt, 9ms);
-  for (int trip = 0; trip < 100 && flow.allowance().window > Bytes(); ++trip) flow.meet(9ms);
-  ASSERT_EQ(flow.allowance().window, Bytes());
+  for (int trip = 0; trip < 100 && !flow.allowance().is_draining; ++trip) flow.meet(9ms);
+  ASSERT_TRUE(flow.allowance().is_draining);
   flow.sample.backlog = {};
-  for (int trip = 0; trip < 5; ++trip) flow.meet(0us);
-  EXPECT_GT(flow.allowance().window, Bytes());
+  for (int trip = 0; trip < 50; ++trip) flow.meet(0us);
+  EXPECT_FALSE(flow.allowance().is_draining);
 }
 
 TEST(Law, KeepsTheFloorOfAnOverdueFlowWhateverItsPeerReports) {

@@ -46,5 +46,14 @@ TEST(Level, StaysWithinTheBufferOnAPathFarSlowerThanTheNic) {
   EXPECT_LT(Level(kParams, kGigabit * 100, true).at(kGigabit / 10, kNoise), Settings().queue_budget / 3);
 }
 
+TEST(Level, GivesSlowNoisyHostsOneBidWhateverTheyState) {
+  Level unstated(kParams, kUnknownNicRate, false);
+  const Rate common = bid(unstated, kGigabit / 5, kNoise);
+  for (const Rate nic : {kGigabit / 5, kGigabit, kGigabit * 25}) {
+    Level stated(kParams, nic, true);
+    EXPECT_NEAR(bid(stated, kGigabit / 5, kNoise) / common, 1, 0.01);
+  }
+}
+
 }  // namespace
 }  // namespace taketurns

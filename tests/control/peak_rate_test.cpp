@@ -13,15 +13,17 @@ constexpr Duration kTrip = 1ms;
 
 class Peak : public testing::Test {
  protected:
-  /// A burst of so many round trips, at the lower of the flow's ceiling and `path`.
-  void carry(PeakRate& peak, Rate path, int trips, bool path_is_idle = true) {
+  /// A burst of so many round trips, at the lower of the flow's ceiling and `path`. If that `is_shared`, the flow's
+  /// part of it grows with its weight.
+  void carry(PeakRate& peak, Rate path, int trips, bool is_shared = false) {
     now_ += 1s;
     peak.on_resume(kPacket, kTrip);
-    peak.on_burst(path_is_idle);
+    peak.on_burst();
     for (int trip = 0; trip < trips; ++trip, now_ += kTrip) {
       if (peak.ceiling() > path) peak.on_queue();
-      peak.on_sample(now_ - kTrip, now_, kTrip, kPacket);
-      peak.on_received(std::min(path, peak.ceiling()) * kTrip);
+      peak.on_sample(now_ - kTrip, now_, kTrip, kPacket, peak.ceiling() > path);
+      const double part = is_shared ? std::min(1.0, 2.0 * (trip + 1) / trips) : 1;
+      peak.on_received(std::min(path * part, peak.ceiling()) * kTrip);
     }
   }
 
@@ -35,7 +37,7 @@ TEST_F(Peak, IsNotFooledByAShapersBucketOnAShortPath) {
   PeakRate peak(params_, kGigabit * 400, false);
   for (int burst = 0; burst < 3; ++burst, now_ += 1s) {
     peak.on_resume(kJumbo, kShortTrip, 150us);
-    peak.on_burst(true);
+    peak.on_burst();
     for (int trip = 0; trip < 3000; ++trip, now_ += kShortTrip) {
       peak.on_sample(now_ - kShortTrip, now_, kShortTrip, kJumbo * 4);
       peak.on_received(trip < 3 ? Bytes(43'000) : kGigabit * kShortTrip);
@@ -60,7 +62,7 @@ TEST_F(Peak, FindsAPathThatIsSlowerThanTheStatedNic) {
 
 TEST_F(Peak, DoesNotTakeACrowdForASlowerPath) {
   PeakRate peak(params_, kGigabit, true);
-  for (int burst = 0; burst < 30; ++burst) carry(peak, kGigabit / 10, 20, false);
+  for (int burst = 0; burst < 30; ++burst) carry(peak, kGigabit / 10, 20, true);
   EXPECT_EQ(peak.best(), kGigabit);
   EXPECT_NEAR(peak.recent() / kGigabit, 0.1, 0.01);
 }
@@ -80,6 +82,19 @@ TEST_F(Peak, IsKeptThroughBurstsThatAreTooShortToMeasureARate) {
   carry(peak, kGigabit, 50);
   for (int message = 0; message < 30; ++message) carry(peak, kPacket / kTrip, 1);
   EXPECT_GT(peak.recent(), kGigabit * 0.8);
+}
+
+TEST_F(Peak, FindsASlowerPathThoughTheFlowNeverPauses) {
+  PeakRate peak(params_, kGigabit * 20, true);
+  carry(peak, kGigabit, 300);
+  EXPECT_NEAR(peak.best() / kGigabit, 1, 0.01);
+}
+
+TEST_F(Peak, KeepsOnlyAFewTimesItsShareOnceItsGuessIsInDoubt) {
+  PeakRate peak(params_, kGigabit * 100, true);
+  carry(peak, kGigabit, 40, true);
+  for (int drain = 0; drain < 10; ++drain) peak.doubt_guess(4);
+  EXPECT_EQ(peak.best(), peak.best_measured() * 4);
 }
 
 }  // namespace

@@ -1,0 +1,131 @@
+#include "control/drain_cycle.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace taketurns {
+namespace {
+
+// One sample that was delayed by an outage must not hold a flow back for as long again.
+constexpr Duration kMaxDrain = std::chrono::milliseconds(200);
+// The other times are in round trips. The flow's own packets leave in one, and the others begin a little later.
+constexpr double kTripsToLeave = 1.3;
+// Flows that join in at a fall need a round trip to see it, and up to one more to leave.
+constexpr double kTripsToFollow = 2;
+constexpr double kTripsToFollowAClaim = 1.2;  // That wait costs a flow beside TCP its share.
+constexpr double kTripsToRefill = 0.4;
+// A queue that falls to this part in a drain was not one other sender's alone.
+constexpr double kThinnedPart = 0.6;
+
+}  // namespace
+
+void DrainCycle::on_resume() {
+  stage_ = Stage::standing;
+  phase_ = 0;
+  mean_queue_ = peak_ = {};
+}
+
+DrainCycle::Outcome DrainCycle::on_sample(const GuardSample& sample, bool is_claiming) {
+  const Params& p = params_;
+  mean_queue_ += std::min(1.0, 2 * sample.trips()) * (sample.queue - mean_queue_);
+  peak_ = std::max(peak_, mean_queue_);
+  // Flows on a link agree on its queue, but not on the rest of their round trips. So the rest counts only if it is
+  // long.
+  period_ = p.drain_time + std::max(p.drain_queues * sample.queue, p.drain_trips * sample.rest);
+  if (is_claiming) {
+    claim_phase_ += sample.elapsed / (p.claim_time + p.claim_trips * sample.round_trip());
+  } else {
+    phase_ = counts_as_empty(sample, false) ? 0 : phase_ + sample.elapsed / period_;
+  }
+
+  switch (stage_) {
+    case Stage::standing:
+      stand(sample, is_claiming);
+      break;
+    case Stage::falling:
+      return fall(sample, is_claiming);
+    case Stage::empty:
+      if (sample.now - entered_ >= p.empty_time * entry_queue_) refill(sample);
+      break;
+    case Stage::refilling:
+      peak_ = {};
+      if (sample.sent - entered_ > kTripsToRefill * sample.round_trip()) stage_ = Stage::standing;
+      break;
+  }
+  return Outcome::none;
+}
+
+void DrainCycle::on_flood(const GuardSample& sample) {
+  begin(sample);
+  follows_flood_ = true;
+}
+
+void DrainCycle::refill(const GuardSample& sample) {
+  enter(Stage::refilling, sample);
+  peak_ = {};
+}
+
+void DrainCycle::enter(Stage stage, const GuardSample& sample) {
+  stage_ = stage;
+  entered_ = sample.now;
+}
+
+void DrainCycle::begin(const GuardSample& sample) {
+  enter(Stage::falling, sample);
+  entry_queue_ = std::max(mean_queue_, sample.queue);
+  least_queue_ = fallen_to_ = sample.queue;
+  fell_ = Time::min();
+  is_due_ = follows_flood_ = false;
+}
+
+// A deep fall is enough, since TCP backs off by at most a half. It is not after a claim, which was most of the queue
+// itself. The links of a long path may drain one at a time.
+bool DrainCycle::counts_as_empty(const GuardSample& sample, bool is_claiming) const {
+  const double fall = (1 - params_.drained_part) / (stage_ == Stage::falling ? trunks_ : 1);
+  return sample.queue < sample.noise + params_.empty_queue * sample.level ||
+         (!is_claiming && sample.queue < (1 - fall) * peak_);
+}
+
+void DrainCycle::stand(const GuardSample& sample, bool is_claiming) {
+  if (!is_claiming && counts_as_empty(sample, false)) {
+    peak_ = mean_queue_ = std::min(mean_queue_, sample.queue);
+  } else if ((is_claiming ? claim_phase_ : phase_) >= 1 ||
+             mean_queue_ < (is_claiming ? params_.claim_fall : params_.drain_fall) * peak_ - sample.noise) {
+    begin(sample);
+  }
+}
+
+// A drain that fails leaves the rhythm as it is, so that flows which have begun since then can fall in with it.
+DrainCycle::Outcome DrainCycle::fall(const GuardSample& sample, bool is_claiming) {
+  least_queue_ = std::min(least_queue_, sample.queue);
+  if (counts_as_empty(sample, is_claiming)) {
+    phase_ = claim_phase_ = 0;
+    enter(Stage::empty, sample);
+    return Outcome::emptied;
+  }
+  is_due_ |= phase_ >= 1;
+  phase_ -= std::floor(phase_);
+  if (sample.queue < params_.drain_fall * fallen_to_) {
+    fallen_to_ = sample.queue;
+    fell_ = sample.sent;
+  }
+  if (!has_waited(sample, is_claiming) && sample.now - entered_ < kMaxDrain) return Outcome::none;
+  refill(sample);
+  if (is_claiming) {
+    phase_ = claim_phase_ = 0;
+    return Outcome::held;
+  }
+  if (!is_due_) return Outcome::none;
+  return least_queue_ < kThinnedPart * entry_queue_ ? Outcome::thinned : Outcome::held;
+}
+
+bool DrainCycle::has_waited(const GuardSample& sample, bool is_claiming) const {
+  const Seconds waited = sample.sent - entered_;
+  const Seconds trip = sample.round_trip();
+  const bool is_full = follows_flood_ && fell_ == Time::min() && waited < params_.flood_trips * trip;
+  const bool is_falling =
+      sample.sent - to_duration((is_claiming ? kTripsToFollowAClaim : kTripsToFollow) * trip) <= fell_;
+  return waited > kTripsToLeave * (entry_queue_ + sample.rest) && !is_full && !is_falling;
+}
+
+}  // namespace taketurns

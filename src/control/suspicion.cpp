@@ -1,0 +1,35 @@
+#include "control/suspicion.h"
+
+#include <algorithm>
+
+namespace taketurns {
+namespace {
+
+// This bounds how many drains it takes to forget a competitor that has gone.
+constexpr double kMaxEvidence = 3;
+constexpr double kPeriodsToFade = 2;
+constexpr double kCrowdingGain = 0.22;  // The weight of each drain.
+
+}  // namespace
+
+// In a crowd, bursts that begin just then spoil a drain now and then, and seldom several in a row.
+void Suspicion::on_held(double weight) {
+  evidence_ =
+      std::min(evidence_ + weight * params_.held_evidence / (1 + params_.crowd_trust * crowding_), kMaxEvidence);
+  crowding_ *= 1 - kCrowdingGain;
+}
+
+void Suspicion::on_emptied(bool is_shared) {
+  evidence_ *= params_.kept_evidence;
+  if (is_shared) crowding_ += kCrowdingGain * (1 - crowding_);
+}
+
+void Suspicion::on_overflow() {
+  if (!is_strong()) evidence_ += params_.overflow_evidence;
+}
+
+void Suspicion::on_short_queue(double periods) {
+  evidence_ = evidence_ > 1e-3 ? evidence_ * std::max(0.0, 1 - periods / kPeriodsToFade) : 0;
+}
+
+}  // namespace taketurns
