@@ -16,6 +16,10 @@ constexpr double kTripsToFollowAClaim = 1.2;  // That wait costs a flow beside T
 constexpr double kTripsToRefill = 0.4;
 // A queue that falls to this part in a drain was not one other sender's alone.
 constexpr double kThinnedPart = 0.6;
+// Successive packets that meet one queue differ in delay by less than this part of it.
+constexpr double kMaxScatter = 0.1;
+constexpr double kScatterGain = 1.0 / 16;
+constexpr double kUsualLevelsPerTrunk = 8;
 
 }  // namespace
 
@@ -29,6 +33,9 @@ DrainCycle::Outcome DrainCycle::on_sample(const GuardSample& sample, bool is_cla
   const Params& p = params_;
   mean_queue_ += std::min(1.0, 2 * sample.trips()) * (sample.queue - mean_queue_);
   peak_ = std::max(peak_, mean_queue_);
+  if (stage_ == Stage::standing)
+    scatter_ += kScatterGain * (std::max(abs(sample.queue - last_queue_), Seconds(1e-9)) - scatter_);
+  last_queue_ = sample.queue;
   // Flows on a link agree on its queue, but not on the rest of their round trips. So the rest counts only if it is
   // long.
   period_ = p.drain_time + std::max(p.drain_queues * sample.queue, p.drain_trips * sample.rest);
@@ -86,9 +93,18 @@ bool DrainCycle::counts_as_empty(const GuardSample& sample, bool is_claiming) co
          (!is_claiming && sample.queue < (1 - fall) * peak_);
 }
 
+// A flow that is spread over many paths meets many queues, which never empty together. Its drains would only cost it
+// share, so it saves them for a queue that Taketurns flows seldom hold.
+bool DrainCycle::is_futile(const GuardSample& sample) const {
+  return trunks_ > 1 && scatter_ > kMaxScatter * mean_queue_ &&
+         mean_queue_ < sample.noise + kUsualLevelsPerTrunk * (trunks_ - 1) * sample.level;
+}
+
 void DrainCycle::stand(const GuardSample& sample, bool is_claiming) {
   if (!is_claiming && counts_as_empty(sample, false)) {
     peak_ = mean_queue_ = std::min(mean_queue_, sample.queue);
+  } else if (!is_claiming && is_futile(sample)) {
+    phase_ -= std::floor(phase_);
   } else if ((is_claiming ? claim_phase_ : phase_) >= 1 ||
              mean_queue_ < (is_claiming ? params_.claim_fall : params_.drain_fall) * peak_ - sample.noise) {
     begin(sample);

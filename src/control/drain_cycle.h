@@ -52,6 +52,7 @@ class DrainCycle {
   void enter(Stage stage, const GuardSample& sample);
   void begin(const GuardSample& sample);
   bool counts_as_empty(const GuardSample& sample, bool is_claiming) const;
+  bool is_futile(const GuardSample& sample) const;
   void stand(const GuardSample& sample, bool is_claiming);
   Outcome fall(const GuardSample& sample, bool is_claiming);
   bool has_waited(const GuardSample& sample, bool is_claiming) const;
@@ -64,7 +65,9 @@ class DrainCycle {
   double phase_ = 0;        // In periods, since the queue was empty or a drain was due.
   double claim_phase_ = 0;  // The same while claiming. It lasts through pauses, or short bursts would never drain.
   Seconds mean_queue_{};
-  Seconds peak_{};  // Of that mean, since the last drain.
+  Seconds last_queue_{};
+  Seconds scatter_{};  // The mean difference between successive samples.
+  Seconds peak_{};     // Of that mean, since the last drain.
 
   // Of the latest drain.
   Seconds entry_queue_{};

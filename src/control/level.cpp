@@ -8,11 +8,8 @@ namespace taketurns {
 namespace {
 
 constexpr Rate kUnitRate = Rate::bits_per_second(100e6);  // At which Params::level is stated.
-constexpr Rate kTopRate = Rate::bits_per_second(100e9);   // Beyond it, even a noisy host's level falls.
-// Noisy hosts bid as if they had measured this, whatever their settings and NICs, so that slower ones bid alike. On the
-// slowest paths that would overflow the buffer, so it is at most so many times what they have measured.
-constexpr Rate kCommonRate = Rate::bits_per_second(1e9);
-constexpr double kMaxCommonLift = 30;
+constexpr Rate kGigabit = Rate::bits_per_second(1e9);
+constexpr Rate kTopRate = Rate::bits_per_second(100e9);  // Beyond it, even a noisy host's level falls.
 
 }  // namespace
 
@@ -24,7 +21,8 @@ Seconds Level::at(Rate best, Seconds noise) {
     const double power = (1 + params_.host_power) / params_.steepness;
     quiet_level_ = params_.level * std::pow(kUnitRate / best, power);
     const double by_nic = std::min(std::clamp(best, nic_part_, kTopRate) / best, params_.max_crowd);
-    noise_scale_ = std::pow(std::max(by_nic, std::min(kCommonRate / best, kMaxCommonLift)), 1 / params_.steepness);
+    noise_scale_ = std::pow(std::max(by_nic, std::min(kGigabit * params_.common_gbits / best, params_.max_common_lift)),
+                            1 / params_.steepness);
   }
   return std::max(quiet_level_, (params_.min_level + noise) * noise_scale_);
 }

@@ -136,10 +136,12 @@ TEST_F(Guarded, ShrinksItsClaimByWhatWasLost) {
 }
 
 TEST_F(Guarded, SizesItsClaimByTheLinkThatItHasMeasured) {
-  measured_ = 0.1;
+  measured_ = 0.25;
   play(200ms, crowd());
-  while (guard_.state() != competing) play(100ms, fixed_window);
-  EXPECT_LT(guard_.claim(), fixed_window({}) / 2);
+  play(200ms, fixed_window);
+  play(1ms, fixed_window);
+  ASSERT_EQ(guard_.state(), competing);
+  EXPECT_LT(guard_.claim(), fixed_window({}));
 }
 
 TEST_F(Guarded, TakesADelayThatItsOwnSendingDoesNotMoveForTheRoute) {

@@ -16,6 +16,7 @@ using namespace std::chrono_literals;
 const Params kParams;
 constexpr Rate kGigabit = Rate::bits_per_second(1e9);
 constexpr Seconds kNoise = 150us;
+constexpr double kRounding = 1 - 1e-9;  // For bids that are equal.
 
 /// The rate that a flow of weight 1 takes behind a queue of 1 ms.
 Rate bid(Level& level, Rate best, Seconds noise) {
@@ -32,13 +33,13 @@ TEST(Level, IsLongerThanTheNoise) { EXPECT_GT(Level(kParams, kGigabit * 25, true
 
 TEST(Level, DoesNotLowerTheBidOfANoisyHostThatHasMeasuredOnlyItsShare) {
   Level unstated(kParams, kUnknownNicRate, false);
-  EXPECT_GE(bid(unstated, kGigabit / 4, kNoise), bid(unstated, kGigabit, kNoise));
+  EXPECT_GE(bid(unstated, kGigabit / 4, kNoise), bid(unstated, kGigabit, kNoise) * kRounding);
   Level stated(kParams, kGigabit * 100, true);
-  EXPECT_GE(bid(stated, kGigabit * 5, kNoise), bid(stated, kGigabit * 25, kNoise));
+  EXPECT_GE(bid(stated, kGigabit * 5, kNoise), bid(stated, kGigabit * 25, kNoise) * kRounding);
 
-  // A virtual NIC counts as 4 Gbit/s, so a host that has measured over a quarter of that does bid more.
+  // A host that has measured more than the common rate does bid more.
   const double part = bid(unstated, kGigabit / 4, kNoise) / bid(unstated, kGigabit * 2, kNoise);
-  EXPECT_GE(part, 0.75);
+  EXPECT_GE(part, 0.75 * kRounding);
   expect_known_fault(part < 1, "a host that has measured 250 Mbit/s bids less than one that has measured 2 Gbit/s");
 }
 

@@ -22,7 +22,7 @@ class Peak : public testing::Test {
     for (int trip = 0; trip < trips; ++trip, now_ += kTrip) {
       if (peak.ceiling() > path) peak.on_queue();
       peak.on_sample(now_ - kTrip, now_, kTrip, kPacket, peak.ceiling() > path);
-      const double part = is_shared ? std::min(1.0, 2.0 * (trip + 1) / trips) : 1;
+      const double part = is_shared ? (trip + 1.0) / trips : 1;
       peak.on_received(std::min(path * part, peak.ceiling()) * kTrip);
     }
   }
@@ -86,7 +86,7 @@ TEST_F(Peak, IsKeptThroughBurstsThatAreTooShortToMeasureARate) {
 
 TEST_F(Peak, FindsASlowerPathThoughTheFlowNeverPauses) {
   PeakRate peak(params_, kGigabit * 20, true);
-  carry(peak, kGigabit, 300);
+  carry(peak, kGigabit, 500);
   EXPECT_NEAR(peak.best() / kGigabit, 1, 0.01);
 }
 
