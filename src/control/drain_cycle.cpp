@@ -16,9 +16,11 @@ constexpr double kTripsToFollowAClaim = 1.2;  // That wait costs a flow beside T
 constexpr double kTripsToRefill = 0.4;
 // A queue that falls to this part in a drain was not one other sender's alone.
 constexpr double kThinnedPart = 0.6;
+// A queue swings as it refills. A flow that has just seen it empty ignores falls for this part of a period.
+constexpr double kSettlingPart = 0.75;
 // Successive packets that meet one queue differ in delay by less than this part of it.
-constexpr double kMaxScatter = 0.1;
-constexpr double kScatterGain = 1.0 / 16;
+constexpr double kMaxScatter = 0.07;
+constexpr double kScatterGain = 0.01;
 constexpr double kUsualLevelsPerTrunk = 8;
 
 }  // namespace
@@ -26,6 +28,7 @@ constexpr double kUsualLevelsPerTrunk = 8;
 void DrainCycle::on_resume() {
   stage_ = Stage::standing;
   phase_ = 0;
+  is_in_rhythm_ = false;
   mean_queue_ = peak_ = {};
 }
 
@@ -100,13 +103,19 @@ bool DrainCycle::is_futile(const GuardSample& sample) const {
          mean_queue_ < sample.noise + kUsualLevelsPerTrunk * (trunks_ - 1) * sample.level;
 }
 
+bool DrainCycle::has_fallen(const GuardSample& sample, bool is_claiming) const {
+  return mean_queue_ < (is_claiming ? params_.claim_fall : params_.drain_fall) * peak_ - sample.noise;
+}
+
 void DrainCycle::stand(const GuardSample& sample, bool is_claiming) {
   if (!is_claiming && counts_as_empty(sample, false)) {
     peak_ = mean_queue_ = std::min(mean_queue_, sample.queue);
+    is_in_rhythm_ = true;
   } else if (!is_claiming && is_futile(sample)) {
     phase_ -= std::floor(phase_);
-  } else if ((is_claiming ? claim_phase_ : phase_) >= 1 ||
-             mean_queue_ < (is_claiming ? params_.claim_fall : params_.drain_fall) * peak_ - sample.noise) {
+  } else if (!is_claiming && is_in_rhythm_ && phase_ < kSettlingPart) {
+    peak_ = mean_queue_;
+  } else if ((is_claiming ? claim_phase_ : phase_) >= 1 || has_fallen(sample, is_claiming)) {
     begin(sample);
   }
 }
@@ -114,7 +123,8 @@ void DrainCycle::stand(const GuardSample& sample, bool is_claiming) {
 // A drain that fails leaves the rhythm as it is, so that flows which have begun since then can fall in with it.
 DrainCycle::Outcome DrainCycle::fall(const GuardSample& sample, bool is_claiming) {
   least_queue_ = std::min(least_queue_, sample.queue);
-  if (counts_as_empty(sample, is_claiming)) {
+  is_in_rhythm_ = counts_as_empty(sample, is_claiming);
+  if (is_in_rhythm_) {
     phase_ = claim_phase_ = 0;
     enter(Stage::empty, sample);
     return Outcome::emptied;

@@ -53,6 +53,7 @@ class DrainCycle {
   void begin(const GuardSample& sample);
   bool counts_as_empty(const GuardSample& sample, bool is_claiming) const;
   bool is_futile(const GuardSample& sample) const;
+  bool has_fallen(const GuardSample& sample, bool is_claiming) const;
   void stand(const GuardSample& sample, bool is_claiming);
   Outcome fall(const GuardSample& sample, bool is_claiming);
   bool has_waited(const GuardSample& sample, bool is_claiming) const;
@@ -62,8 +63,9 @@ class DrainCycle {
   Stage stage_ = Stage::standing;
   Time entered_;
   Seconds period_{};
-  double phase_ = 0;        // In periods, since the queue was empty or a drain was due.
-  double claim_phase_ = 0;  // The same while claiming. It lasts through pauses, or short bursts would never drain.
+  double phase_ = 0;           // In periods, since the queue was empty or a drain was due.
+  double claim_phase_ = 0;     // The same while claiming. It lasts through pauses, or short bursts would never drain.
+  bool is_in_rhythm_ = false;  // The phase counts from an empty queue.
   Seconds mean_queue_{};
   Seconds last_queue_{};
   Seconds scatter_{};  // The mean difference between successive samples.

@@ -22,7 +22,7 @@ class Peak : public testing::Test {
     for (int trip = 0; trip < trips; ++trip, now_ += kTrip) {
       if (peak.ceiling() > path) peak.on_queue();
       peak.on_sample(now_ - kTrip, now_, kTrip, kPacket, peak.ceiling() > path);
-      const double part = is_shared ? (trip + 1.0) / trips : 1;
+      const double part = is_shared ? std::min(1.0, (trip + 5.0) / trips) : 1;
       peak.on_received(std::min(path * part, peak.ceiling()) * kTrip);
     }
   }
