@@ -1,0 +1,35 @@
+# The guard took Taketurns's own flows for TCP, and latched
+
+## Found by
+
+The tester of timing.
+
+## How it showed
+
+With no other traffic, unlike jobs missed the bound by up to 15 times (`timing/guard-takes-default-jobs-for-tcp`,
+`timing/guard-takes-a-crowd-on-fast-nics-for-tcp`, `timing/slower-link-makes-the-guard-compete`). After TCP had gone, flows kept
+competing for good (`timing/guard-competes-long-after-tcp-has-gone`).
+
+## Cause
+
+A flow judged by the queue's height and by its own probe. A crowd holds as high a queue as TCP, and hardly gives way to a probe.
+Flows that competed drained at different times, so each found the queue held by the others.
+
+## Fix
+
+The flows on a link empty its queue together every few milliseconds, and only a queue that outlasts several such drains counts as
+other traffic. Flows that compete also drain together, and each empty queue takes evidence away. The same drains show a fixed window
+(`timing/tcp-with-a-small-window-starves-a-job`) and a longer route beside a neighbour (`timing/route-change-beside-a-neighbour-starves`),
+and give a latecomer the path's true delay.
+
+## Cost
+
+Up to 2% on meshes, about 1% for a lone job on a long link, and some of the jobs' speed beside TCP. [The bound](../bound.md) has the figures.
+
+## Test
+
+`Guarded.*`, those scenarios and `jobs-on-a-link` in `Sampled`, `Overload.LateStarters*` and `Sharing.FairGivesEqualSharesOnALinkThatIsNeverIdle`.
+
+## Tried and failed
+
+See [the bound](../bound.md).
