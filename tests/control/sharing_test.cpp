@@ -74,15 +74,8 @@ TEST(Sharing, FairGivesEqualSharesIfTheLastJobJoinsInALull) {
   expect_known_fault(worst > kEqualWithin, fmt::format("a slowdown is off by {:.2f}", worst));
 }
 
-// A latecomer may never find the queue empty. It then takes part of it for the path's delay, and gets a larger share.
-// How large a part is a matter of chance, with a long tail.
-TEST(Sharing, FairGivesEqualSharesOnALinkThatIsNeverIdle) {
-  const std::vector<double> errors = errors_of_joiners();
-  EXPECT_LE(errors[errors.size() - 3], 0.6);
-  EXPECT_LE(errors.back(), 1.1);
-  expect_known_fault(errors.back() > 0.6, "the worst seed is off by more than 0.6");
-  expect_known_fault(errors.back() > kEqualWithin, fmt::format("a slowdown is off by {:.2f}", errors.back()));
-}
+// Only the drains show a latecomer the empty queue. Without them it takes part of the queue for the path's delay.
+TEST(Sharing, FairGivesEqualSharesOnALinkThatIsNeverIdle) { EXPECT_LE(errors_of_joiners().back(), kEqualWithin); }
 
 TEST(Sharing, OneJobAloneLosesLittleButHeaders) {
   for (const LabPolicy policy : {LabPolicy::taketurns, LabPolicy::fair, LabPolicy::mltcp}) {

@@ -180,10 +180,7 @@ const std::map<std::string_view, Miss>& known_misses() {
       {"FourJobsBesideRenoOn4ms", {0.002, kShareBound}},
       {"FourJobsBesideCUBICOn16ms", {0.025, 2}},
       {"FourJobsBesideRenoOn16ms", {0.025, 2}},
-      // The guard can take a crowd of Taketurns flows for competing traffic.
-      {"Overload", {0.001, kShareBound}},
-      {"NicsFasterThanTheLink", {0.002, kShareBound}},
-      {"UntunedInOverload", {0.005, kShareBound}},
+      // Overflows among Taketurns flows look like those of competing traffic.
       {"UntunedOnAShallowBuffer", {0.002, kShareBound}},
   };
   return misses;
@@ -232,7 +229,7 @@ TEST_P(MissedBound, HoldsForEveryBurst) {
     EXPECT_LE(played.worst_job_over_equal_share(), miss.max_for_a_job);
     misses.add(played);
   });
-  misses.note_if_over(miss.max_part_over);
+  misses.check(miss.max_part_over);
   for (const uint64_t seed : further_seeds()) misses.add(JudgedRun(GetParam().scenario(seed)));
   misses.expect_at_most(miss.max_part_over);
 }

@@ -21,21 +21,21 @@ class MissCount {
     }
   }
 
-  /// Is an expected failure if more than this part of the bursts so far is over. A few seeds can be by chance.
-  void note_if_over(double part) const {
-    expect_known_fault(over_ > part * judged_,
-                       fmt::format("{} of the first {} bursts are over the bound", over_, judged_));
+  /// Fails if more than this part of the bursts so far is over.
+  void check(double part) const {
+    ASSERT_GT(judged_, 0);
+    EXPECT_LE(over_ / judged_, part) << evidence();
   }
 
   /// Ends the test. It fails if more than this part is over, and is an expected failure if any burst is.
   void expect_at_most(double part) const {
-    const std::string evidence = fmt::format("{} of {} bursts are over the bound", over_, judged_);
-    ASSERT_GT(judged_, 0);
-    ASSERT_LE(over_ / judged_, part) << evidence;
-    expect_known_fault(over_ > 0, evidence);
+    check(part);
+    expect_known_fault(over_ > 0, evidence());
   }
 
  private:
+  std::string evidence() const { return fmt::format("{} of {} bursts are over the bound", over_, judged_); }
+
   double over_ = 0;
   double judged_ = 0;
 };

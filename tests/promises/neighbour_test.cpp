@@ -48,7 +48,7 @@ TEST_P(NeighbourOnBuffer, BothSidesKeepTheirShare) {
       misses.add(judged);
     }
   }
-  misses.note_if_over(GetParam().max_part_over);
+  misses.check(GetParam().max_part_over);
   for (const int jobs : {1, 4}) {
     for (const uint64_t seed : further_seeds()) misses.add(play(jobs, seed));
   }

@@ -3,7 +3,6 @@
 
 #include "judged_run.h"
 #include "seeds.h"
-#include "support/known_fault.h"
 #include "support/scenarios.h"
 
 namespace taketurns {
@@ -43,18 +42,13 @@ INSTANTIATE_TEST_SUITE_P(, ShippedScenario,
                                          Case{"rack-scale", 1.04}),
                          testing::PrintToStringParamName());
 
-// On about one seed in eight, the guard takes the crowd for other traffic.
 TEST(Overload, LateStartersWaitTheirTurn) {
-  int disordered = 0;
   for (const uint64_t seed : seeds(12)) {
     const JudgedRun played(shipped_scenario("overload", {.seed = seed, .random_starts = true}));
+    EXPECT_LE(played.slowdown(), 1.99) << played.summary();
     EXPECT_EQ(played.verdicts.promises[2].outcome, Verdict::Outcome::kept) << played.summary();
-    EXPECT_LE(played.slowdown(), 2.2) << played.summary();
-    disordered += played.slowdown() > 1.99 || played.figures.bounds.over_replay_bound > 0 ? 1 : 0;
-    if (seed == 1) expect_known_fault(disordered > 0, "the first seed is slow, or has late bursts");
+    EXPECT_EQ(played.figures.bounds.over_replay_bound, 0U) << played.summary();
   }
-  EXPECT_LE(disordered, 4);
-  expect_known_fault(disordered > 0, fmt::format("{} seeds are slow, or have late bursts", disordered));
 }
 
 TEST(LongPath, AJobOnThreeBusyLinksFallsInFromAnyStartWithinTheBound) {
