@@ -13,8 +13,8 @@ To understand today's control law, read [why turns emerge](00-why-turns-emerge.m
 | --- | --- | --- |
 | [00-why-turns-emerge](00-why-turns-emerge.md) | Give a burst more weight as it progresses, so that any offset between jobs grows. | Stands |
 | [small-law](small-law.md) | Set the rate to a bid divided by a power of the queue, and give each job a budget of weight. | Stands |
-| [guard](guard.md) | Detect competing traffic by lifting the queue, falling silent, and seeing whether it drains. | Stands; its first design, a common pause, was replaced |
-| [bound](bound.md) | Apply the floor last, and keep the guard until a better one holds beside TCP. | Stands |
+| [guard](guard.md) | Detect competing traffic by lifting the queue, falling silent, and seeing whether it drains. | Replaced by bound |
+| [bound](bound.md) | Apply the floor last, and detect competing traffic by drains that all flows make together. | Stands |
 | [delay-floor](delay-floor.md) | Correct the measured queue for packet size, the sender's own lead, clock drift and jitter. | Stands |
 | [busy-hosts](busy-hosts.md) | Keep the host's transmit queue filled, so that a descheduled sender does not idle the link. | Stands |
 | [job-progress](job-progress.md) | Report the progress of a job's slowest flow in its acks. | Stands |

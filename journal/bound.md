@@ -1,68 +1,67 @@
 # Keeping the bound among Taketurns' own jobs
 
-The floor's faults are fixed, and each has a page in [bugs](bugs). The guard's false verdicts are not. This page records
-the attempts on them. Figures count simulated bursts over the bound.
+The floor's faults, the guard's false verdicts and most unequal bids are fixed, and each has a page in [bugs](bugs). Figures count
+simulated bursts over the bound.
 
-| Cases | Release 1d80f44 | With the fixes | The best trial guard |
-| --- | --- | --- | --- |
-| 24 loaded chains, of 6,000 | 21 | about 5, and 1 to 23 on samples of 20 others | 1 |
-| 80 sets of unlike jobs on one slow link, of 12,000 | 398 | 393 | 22 |
-| The 17 scenarios of the timing reproducers | 354 | 202 | not run |
-| 96 runs of the tests beside CUBIC and Reno | 10 | about 12 | 5 |
-| 48 runs of the tests beside paced Reno | 9 | about 9 | **23**, of which 12 on 4 ms |
-| 40 random sets beside TCP, half of them untuned, of 1,700 | 78 | about 87 | 43 |
-| 40 incasts from 100 workers | 0 | 0 | **5**, before the tail probe's fix |
-| The worst loss among eight jobs, on 10 seeds | 0.1% | 0.1% | 0.0% |
+| Cases | Before the drains | With them |
+| --- | --- | --- |
+| 80 unseen sets of unlike jobs on one slow link, of about 12,000 | 452, by up to 9.3 times | 12, by up to 1.8 |
+| The share of packets that those sets lose | 9.1% | 0.2% |
+| 24 unseen loaded chains | 2 on other seeds | 0 |
+| 12 unseen chains with guests on `fair` | 23 on other seeds | 14 |
+| 40 unseen sets beside TCP that pauses, of about 1,700 | 82 | 49 |
+| `Sampled`'s 60 sets, and its 20 chains | | 23 of 9,456, and 5 of 5,251 |
+| Paced Reno on 1, 4 and 16 ms, of about 6,400 each | | 1, 23 and 74 |
 
-Figures with "about" come from a build just before the last changes. The fixes were measured together, and each on its own
-scenario, but not each alone on the random cases. Counts vary by up to half between like builds.
+## The design
 
-## What is known
+The old guard asked whether a queue looked like TCP's, and no answer held: a crowd is almost a fixed window, and as high as TCP on a
+slow link. Now the crowd proves itself. Its flows empty the queue together every few milliseconds, with no signal but the last empty
+queue, as BBR's flows do for their minimum round trip. [The manual](../docs/how-it-works.md#the-guard) describes it.
 
-- **With no guard at all and equal bids, the sets have 5 misses.** The guard is nearly the whole of what is left.
-- **A crowd is almost a fixed window.** A flow's window falls only as the queue to the power -0.35, so a lone probe cannot tell
-  the two apart. Only a queue that empties proves that there is no other traffic.
-- **Equal bids need a low common level.** Counting every NIC as at least 4 Gbit/s gave 71 misses with no guard, since the
-  queues grew long and `max_crowd` made bids unequal again. Without the host's power in the noise's scale, and with a
-  `max_crowd` of 30, it gave 5. With today's guard that change does not help the sets, and is no better beside TCP.
-- A claim that is sized for a rate above the link's causes the worst misses, and one that is sized below it starves beside TCP.
+The first prototype already had 67 on the sets. Each of these then came from reading a trace:
 
-## The trial guard
+| Part | Without it |
+| --- | --- |
+| A drain that shuts the window sends one more packet, which asks for an Ack | A flow waits 1 ms for a delayed Ack, and misses the empty queue. |
+| Evidence counts failed drains, and not time | One new burst spoils a drain, and the verdict comes just before the next succeeds. |
+| A failed drain keeps the rhythm | The end of a burst leaves flows out of step. |
+| A flow that has just seen the queue empty ignores falls | The refill's swing starts the next drain, every 1.7 ms, which costs 5% of the link. |
+| A claim's period lasts through pauses | Short bursts never drain, and latch. |
+| A claim follows the others' growth | 23 first bursts of 40 miss beside Reno's slow start on 16 ms, against 10. |
+| A claim is paced, with a larger window | A full buffer takes the whole window, and the flow waits for timeouts. |
+| A first claim is short, and a flood's drain waits for the queue to fall | In 3 runs of 90, one false claim makes eight jobs compete, and lose up to a tenth of their packets. |
 
-[It](alternatives/guard-that-claims-by-result.patch) claims when a burst is behind, and only briefly. Its constants came from
-a search on other seeds than those above, but its design was changed while watching them. Three parts together keep eight jobs
-calm. Without any one of them, the worst loss in an earlier form was about 20%, against 0.6%:
+Of 19 trial removals, most changed nothing, and a dozen constants went. One search of 2,600 trials moved none by more than a factor of 1.7.
 
-- A flow does not begin a first claim while the queue is rising, since that is probably another's claim.
-- When a high queue falls, flows keep their pace until it is empty. So a crowd's queue empties whenever a burst ends.
-- A flow trusts a queue that it has seen empty by itself.
+## What it costs
 
-A queue that rises over three times as fast as the clock shows several claims at once. Flows then drain together, and
-only they accept a drain that is merely deep.
-
-It is not merged, since it fails the limits beside paced Reno. It also made a latecomer's share under `fair` less equal, has about
-80 constants, and has not run on real processes.
+- The eight small shipped scenarios and rack-ecmp are within 0.002 of the release, but for overload: 1.942 against 1.926.
+- Ten seconds of mesh-200 with ECMP run at about 1.21 against 1.19, with 0 to 4 bursts late by the replay against 0 or 1. Its test allows
+  one, so **any change can tip it**. Flows on one path drain in vain beside flows on many.
+- A lone job on a long link loses about 1%.
+- Jobs beside TCP are slower while within the bound: 1.24 against 1.20 beside CUBIC and Reno, and 1.29 against 1.18 beside paced Reno.
+  Paced Reno on 4 ms is at 0.36% against a limit of 0.4%.
 
 ## What failed
 
 | Attempt | Outcome |
 | --- | --- |
-| Today's guard, but only above 4 or 6 levels | 104 and 95 on the sets, but 203 and 254 on the random sets beside TCP. |
-| No guard, and a floor that rises by up to 3 or 6 times with lateness | 26 and 63 on the sets, and still starved beside TCP. |
-| A claim of a rate, which each flow cuts at a flood and learns | 311 on the sets. The flows learn different rates. |
-| The link's rate from how fast a claim lifts the queue | No better than the measured rate, and worse for four jobs beside TCP. |
-| Any drain to a tenth or a fifth of the peak counts as empty | Calm crowds, but 50 to 86 beside paced Reno, which a claim crushes. |
-| Searches over 60 to 80 constants, of 5,000 to 12,000 trials | Most constants only wandered. Reading traces gained more. |
-| Loss that stays at half the rate is a cable's, and only loss beyond it counts | It cured 25% random loss, and was undone. A neighbour that floods a policer looks the same, and one job then took 68 times its share. The figures above include it. |
-| A policer's limit of at least 45% of the best sustained rate | 77 against 68 on 16 sets behind a policer. |
+| Judging by the queue's height, with any threshold | 95 to 104 on the sets, but over 200 beside TCP. |
+| [A guard that claims by the result](alternatives/guard-that-claims-by-result.patch), with no drains | 22 on the sets, but it failed beside paced Reno, and had 80 constants. |
+| A claim of a rate, which each flow cuts at a flood | 311 on the sets. The flows learn different rates. |
+| No drains on long paths below 4 to 8 levels for each trunk | It cures the mesh, but a short route's drains then fail: 44 to 85 misses beside a long route, against 6. |
+| A floor that rises further with lateness | No better, and longer queues. |
+| Moving the rate at once when the weight changes, on long round trips | Equal jobs gained 1%, and unlike ones missed more. |
+| Forgetting all evidence at one empty queue | Over 100 misses beside TCP on 1 ms, which a claim crushes. |
 
 ## What to try next
 
-1. Start from the trial. Its trust may reach half of the buffer, which is probably what fails on 4 ms. Try a quarter, and no trust
-   for a second after the buffer has been full.
-2. Remove its constants that do nothing, one at a time, and run it on real processes. It should also help beside a fixed window,
-   where earlier forms had 7 to 35 misses against 36.
-3. TCP that pauses empties the queue, and so earns trust that it should not have. That is the trial's worst case, at 9.5 times.
-4. A flow on `fair` has no allowance for a long path, which probably causes the misses of guests on chains.
-5. The rates of misses beside TCP are close to the tests' limits: about 0.3% against 0.4% on 4 ms, and 3% against 4% for one job
-   beside Reno on 16 ms. Most are first bursts.
+1. The common rate is 1.5 Gbit/s only so that a host which has measured 250 Mbit/s keeps 75% of the bid of one with 2 Gbit/s. With
+   1 Gbit/s, a build with few other differences had 4 misses on `Sampled`'s sets, and 5 against 32 on the halved link. Lift slow flows less.
+2. TCP that often leaves the queue empty loses its evidence: on a 1 ms buffer with busy hosts, or when it pauses. Overflows help, and at
+   twice their weight halve those misses, but crowds on small buffers then claim.
+3. A flow that never has the link alone takes its share for the link, and is overdue too late. That is most of what is left on the sets, and
+   probably the fault of ranks behind one NIC.
+4. On a long round trip, one noisy first sample cuts the rate, and it takes many trips to recover.
+5. A flow on `fair` has no allowance for a long path, which probably causes the misses of guests on chains.
