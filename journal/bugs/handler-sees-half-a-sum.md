@@ -21,20 +21,27 @@ caller's buffer.
 
 Both bindings wait through one `SignalGate`. While data moves, and for a second after, only Ctrl-C with the default handler
 gets through. A stalled operation is held while handlers run: its buffers are withdrawn from the streams, and the scheduler
-stands still. Partial sums stay in the library's memory. A hold can leave a peer with half of a sum, so the held rank says so
-four times a second, and that peer's gate stays shut.
+stands still. Partial sums stay in the library's memory. A hold that lasts 0.2 s is *diverted*: the operation goes on in a copy of
+its buffers, and its results are copied back after the handler. A handler that makes a collective call in the same group, or waits
+for the held operation, ends the hold.
 
-A handler that calls or waits for the same group ends the hold. One that waits for another group, with no limit and for more than
-a second, lends it, and goes on only once the operation has ended or has stalled again.
+PyTorch's blocking calls return to Python before they wait, and a handler could run there
+(`clients/torch-signal-just-after-the-call-tears-a-checkpoint`). The backend now waits before it returns. Within `backward()` it
+does not, since it would need the GIL for every bucket to find out.
 
 Progress was at first counted for the whole group, so another thread's traffic kept a stalled receive's handlers back for ever
-(`clients/python-other-threads-traffic-holds-signals-back`). A receive now counts only its own, and a collective no message's.
+(`clients/python-other-threads-traffic-holds-signals-back`). Counting only the
+awaited operation let a handler in a send's wait see half a message (`ranks/torch-handler-in-a-send-sees-half-a-message`). So what
+counts is the data of the waiting thread's own operations in that group.
+
+That script still fails when the send ends a moment before the receive: the handler then runs between the two waits, as it does with
+Gloo. The send's wait would have to outlast the receive whenever a signal is pending, and Python cannot say whether one is.
 
 A rank that freezes in the middle of a transfer still leaves part of a result, since a job must be able to stop then.
 
 ## Cost
 
-A handler can wait as long as a collective's data takes to move, and the other ranks wait for a handler as for a slow rank. A
+A handler can wait as long as a collective's data takes to move. A long one costs a copy of the buffers, and their memory. A
 stalled wait on the main thread takes the endpoint's lock twice more every 50 ms. Python cannot say whether a signal is pending,
 so every such slice takes a hold.
 
@@ -44,5 +51,7 @@ The tests with `handler` in their names, in tests/python/test_signals.py and tes
 
 ## Tried and failed
 
-Working on a copy would need no hold, but nearly every PyTorch job has a handler (for `SIGCHLD`), and would pay two copies for
+Keeping the operation still for the whole handler hung jobs whose handler waits for a late rank by another thread or a store
+(`clients/torch-handler-that-joins-a-thread-hangs-the-job`), and any thread's call ended a receive's hold
+(`clients/torch-other-threads-call-ends-a-handlers-hold`). Always working on a copy would need no hold, but nearly every PyTorch job has a handler (for `SIGCHLD`), and would pay two copies for
 each collective.

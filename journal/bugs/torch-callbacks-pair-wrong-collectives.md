@@ -52,3 +52,7 @@ Keeping one sequence, as C++ groups do, holds the program's later collectives un
 callback may wait for one of those, which works with Gloo. Numbering by the completing thread misses callbacks that run
 at once. At first only the overtaken callback raised, by when a wrong sum had succeeded. Comparing how many callbacks each rank
 had passed both missed a wrong pairing and refused a right one. Two sequences that never meet failed programs that work with Gloo.
+Ruling a rank's pending callback out after a second paired a plain call with a late one's collective
+(`ranks/torch-late-callback-is-paired-with-a-plain-call`), so only its code and its kind of future count. A spare callback also hid the
+plain calls ahead of another one (`ranks/torch-spare-callback-hides-a-plain-call`). Always keeping later calls
+behind a callback's collective hung ranks that need them to reach theirs (`ranks/torch-early-callback-blocks-later-collectives`).

@@ -164,13 +164,6 @@ void BulkRunner::withdraw_buffers() {
   }
 }
 
-bool BulkRunner::has_reduced() const {
-  for (size_t index = 0; index < steps_.size(); ++index) {
-    if (steps_[index].kind == Step::Kind::reduce && steps_[index].to != nullptr && produced_[index] > 0) return true;
-  }
-  return false;
-}
-
 void BulkRunner::stop() {
   channels_.close_all();
   tasks_.clear();

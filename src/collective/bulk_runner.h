@@ -37,8 +37,6 @@ class BulkRunner {
   bool is_moving();
   /// Nothing is written from now until the next advance(). The runner must not be moving.
   void withdraw_buffers();
-  /// Whether a reduction has put results into the caller's buffer, which it does only once all ranks have called it.
-  bool has_reduced() const;
 
   /// Stops for good. No buffer is touched after this.
   void stop();

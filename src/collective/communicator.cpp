@@ -11,8 +11,6 @@ namespace {
 
 /// Closing drains for this long at most, and then waits as long again for its departure to be acknowledged.
 constexpr Duration kDrainTime = std::chrono::seconds(1);
-/// This is well within the second after which a waiting rank takes its collective for stalled.
-constexpr Duration kHoldAnnouncementInterval = std::chrono::milliseconds(250);
 
 }  // namespace
 
@@ -30,10 +28,6 @@ Communicator::Communicator(Environment& environment, const GroupOptions& options
                    .collectives_called = [this] { return scheduler_.submitted(); },
                    .is_stuck = [this] { return point_to_point_.is_stuck(); },
                    .on_change = [this] { membership_.has_joined() ? continue_closing() : scheduler_.resume(); },
-                   .on_held_elsewhere =
-                       [this] {
-                         if (scheduler_.is_half_reduced()) callbacks_.on_progress();
-                       },
                    .on_summons = callbacks_.on_summons}),
       point_to_point_(environment, membership_, [this] { continue_closing(); }),
       scheduler_(environment, membership_, callbacks_.on_progress,
@@ -48,19 +42,20 @@ Communicator::Communicator(Environment& environment, const GroupOptions& options
                check_held_calls();
                continue_closing();
              }),
-      hold_timer_(environment.transport, [this] { announce_hold(); }) {
+      holds_(environment.transport, scheduler_, point_to_point_) {
   submit(Planner(rank_, options.members).join(membership_.cards()),
          {options.timeout, [](const std::optional<Error>&, int) {}});
 }
 
 void Communicator::submit(Plan plan, Completion completion, CallOrder::Id place) {
-  release();
+  holds_.release(Holds::kCollectives);
   order_.add(place, std::move(plan), std::move(completion));
   check_held_calls();
 }
 
 void Communicator::give_up_place(CallOrder::Id place) {
   held_since_.reset();
+  holds_.release(Holds::kCollectives);
   order_.give_up(place);
   check_held_calls();
 }
@@ -72,31 +67,7 @@ void Communicator::send(Input data, int destination, int tag, ElementType type, 
 
 void Communicator::receive(Output data, int source, int tag, ElementType type, Completion completion) {
   if (stopped_) return completion.finish(stopped_, -1);
-  point_to_point_.release();
   point_to_point_.receive(data, source, tag, type, std::move(completion));
-}
-
-bool Communicator::hold_collectives() {
-  if (!scheduler_.hold()) return false;
-  next_announcement_ = environment_.transport.awake() + kHoldAnnouncementInterval;
-  hold_timer_.fire_by(*next_announcement_);
-  return true;
-}
-
-void Communicator::release() {
-  next_announcement_.reset();
-  scheduler_.release();
-  point_to_point_.release();
-}
-
-// A hold can leave another rank with half of a sum. That rank must not take it for stalled, and let it be looked at.
-void Communicator::announce_hold() {
-  if (!next_announcement_ || stopped_) return;
-  if (const Time now = environment_.transport.awake(); now >= *next_announcement_) {
-    membership_.announce_hold();
-    next_announcement_ = now + kHoldAnnouncementInterval;
-  }
-  hold_timer_.fire_by(*next_announcement_);
 }
 
 void Communicator::abort(std::string_view reason) {
@@ -149,6 +120,7 @@ void Communicator::stop(const Error& error) {
 
 void Communicator::close(std::function<void()> on_closed, std::function<void()> on_gone) {
   on_gone_ = std::move(on_gone);
+  holds_.release_all();
   phase_ = Phase::draining;
   on_closed_ = std::move(on_closed);
   closing_since_ = environment_.transport.awake();

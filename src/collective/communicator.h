@@ -33,10 +33,8 @@ class Communicator {
   void receive(Output data, int source, int tag, ElementType type, Completion completion);
   /// Forgets a receive that has matched no message, without finishing it. Returns whether there was one.
   bool withdraw(uint64_t id) { return point_to_point_.withdraw(id); }
-  /// These three are behind Operation::hold() and release().
-  bool hold_collectives();
-  bool hold_receive(uint64_t id) { return point_to_point_.hold(id); }
-  void release();
+  Bytes arriving_for(std::thread::id caller) { return point_to_point_.arriving_for(caller); }
+  Holds& holds() { return holds_; }
   void summon(uint64_t number) { membership_.summon(number); }
   void set_timeout(Duration timeout) { membership_.set_timeout(timeout); }
   void abort(std::string_view reason);
@@ -66,7 +64,6 @@ class Communicator {
   void on_death(int rank, const Error& error);
   void on_grace_period(std::optional<int> silent_rank, const Error& error);
   void check_held_calls();
-  void announce_hold();
   void stop(const Error& error);
   void continue_closing();
 
@@ -78,10 +75,9 @@ class Communicator {
   Scheduler scheduler_;
   CallOrder order_;
   DeadlineTimer timer_;
-  DeadlineTimer hold_timer_;
+  Holds holds_;
 
-  std::optional<Time> next_announcement_;  // It is set while the collectives are held.
-  std::optional<Time> held_since_;         // Since then, no collective has run although some are held.
+  std::optional<Time> held_since_;  // Since then, no collective has run although some are held.
   std::optional<Error> stopped_;
   Phase phase_ = Phase::open;
   std::function<void()> on_closed_;

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <optional>
+#include <thread>
 
 #include "taketurns/error.h"
 #include "taketurns/units.h"
@@ -25,6 +26,7 @@ struct Completion {
   std::function<Attention()> attention;
   /// Tells the operation from the others of its group.
   uint64_t id = 0;
+  std::thread::id caller;
 };
 
 }  // namespace taketurns::collective

@@ -122,8 +122,8 @@ class Group::Implementation {
           const auto finish = [&state, operation](const std::optional<Error>& error, int source) {
             state.finish(operation, error, source);
           };
-          action(*group->communicator,
-                 Completion{timeout, finish, [operation] { return operation->attention(); }, operation->id()});
+          action(*group->communicator, Completion{timeout, finish, [operation] { return operation->attention(); },
+                                                  operation->id(), operation->caller});
         });
   }
 

@@ -376,8 +376,6 @@ void Membership::on_passing_notice(const Header& header) {
       on_notice({Notice::stuck, 0, options_.rank, header.number});
   } else if (header.notice == Notice::stuck) {
     if (states_[header.rank] == RankState::present) stuck_poll_.on_answer(header.rank, header.number);
-  } else if (header.notice == Notice::held && header.rank != options_.rank) {
-    callbacks_.on_held_elsewhere();
   } else if (header.notice == Notice::summons) {
     callbacks_.on_summons(header.number);
   }

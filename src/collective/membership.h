@@ -30,7 +30,6 @@ class Membership {
     /// Whether this rank does nothing but wait for another to make a call.
     std::function<bool()> is_stuck;
     std::function<void()> on_change;
-    std::function<void()> on_held_elsewhere;
     std::function<void(uint64_t number)> on_summons;
   };
 
@@ -84,8 +83,6 @@ class Membership {
   /// How long before a deadline to inquire.
   static Duration inquiry_lead(Duration timeout);
 
-  /// Tells the other ranks that this one is holding its collectives back, and has not stalled.
-  void announce_hold() { on_notice({Notice::held, 0, options_.rank, ++holds_announced_}); }
   void summon(uint64_t number) { on_notice({Notice::summons, 0, 0, number}); }
 
   void ask_who_is_stuck() { on_notice({Notice::who_is_stuck, 0, 0, stuck_poll_.next_question()}); }
@@ -106,7 +103,6 @@ class Membership {
     unreached,     // Rank `number` cannot open a stream with `rank`, so the two should watch each other.
     who_is_stuck,  // A question, which `number` names.
     stuck,         // `rank` answers question `number`.
-    held,          // `rank` is holding its collectives back. `number` counts these notices.
     summons,       // See Group::summon().
   };
 
@@ -174,7 +170,6 @@ class Membership {
   std::map<int, Time> silent_since_;  // For those of them whose endpoints do not answer.
   RecentNotices recent_notices_;
   StuckPoll stuck_poll_;
-  uint64_t holds_announced_ = 0;
   Time refusing_until_{};  // By then, a second process that claims a rank has been told.
   Time inquiry_ends_{};
   std::optional<std::pair<Time, Error>> pending_failure_;

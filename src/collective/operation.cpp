@@ -18,6 +18,7 @@ std::atomic<uint64_t> operations_ended = 0;  // In all the groups of this proces
 Operation::State::State(std::shared_ptr<collective::GroupState> group, Kind kind)
     : group_(std::move(group)), kind_(kind), id_(group_->next_id()) {
   ++group_->operations_not_done;
+  if (kind == Kind::collective) group_->last_collectives_caller = caller;
 }
 
 Operation::State::~State() {
@@ -164,16 +165,21 @@ bool Operation::withdraw() const {
 
 uint64_t Operation::progress() const {
   const uint64_t own = state_->refused_holds_ + (state_->has_ended() ? 1 : 0);
-  return state_->kind_ == State::Kind::collective ? own + state_->group_->progress : own;
+  const collective::GroupState& group = *state_->group_;
+  const bool counts_collectives =
+      state_->kind_ == State::Kind::collective || group.last_collectives_caller == state_->caller;
+  return counts_collectives ? own + group.progress : own;
 }
 
 bool Operation::hold() const {
   collective::GroupState& group = *state_->group_;
   const auto endpoint = group.endpoint.lock();
-  if (!endpoint || state_->kind_ == State::Kind::send) return true;
+  if (!endpoint) return true;
   const auto hold = [this](collective::Communicator& communicator) {
-    const bool is_receive = state_->kind_ == State::Kind::receive;
-    return is_receive ? communicator.hold_receive(state_->id_) : communicator.hold_collectives();
+    const Bytes arriving = communicator.arriving_for(std::this_thread::get_id());
+    if (std::exchange(state_->arriving_, arriving) != arriving && arriving > Bytes()) return false;
+    if (state_->kind_ == State::Kind::send) return true;
+    return (state_->has_begun || state_->has_ended()) && communicator.holds().hold(state_->hold_key());
   };
   const bool is_held = endpoint->ask(group, hold).value_or(true);
   if (!is_held) ++state_->refused_holds_;
@@ -182,8 +188,8 @@ bool Operation::hold() const {
 
 void Operation::release() const {
   if (const auto endpoint = state_->group_->endpoint.lock()) {
-    endpoint->ask(*state_->group_, [](collective::Communicator& communicator) {
-      communicator.release();
+    endpoint->ask(*state_->group_, [this](collective::Communicator& communicator) {
+      communicator.holds().release(state_->hold_key());
       return true;
     });
   }

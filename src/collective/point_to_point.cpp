@@ -30,6 +30,10 @@ void for_each_piece(Buffer buffer, Action action) {
     action(buffer.subspan(start, std::min(kMaxPieceBytes, buffer.size() - start)));
 }
 
+auto find(auto& receives, uint64_t id) {
+  return std::ranges::find(receives, id, [](const auto& receive) { return receive.completion.id; });
+}
+
 }  // namespace
 
 /// A failure empties the lists of operations, so it is raised only after the stack has unwound.
@@ -95,7 +99,8 @@ void PointToPoint::receive(Output data, int source, int tag, ElementType type, C
   if (!has_joined_) return;
   guarded([&] {
     const auto request = std::ranges::find_if(unmatched_, [&](const Request& made) {
-      return made.header.tag == tag && (source == Group::kAnySource || made.peer == source);
+      const bool fits = made.header.tag == tag && (source == Group::kAnySource || made.peer == source);
+      return fits && (held_.empty() || receive_for(made) == receive);
     });
     if (request != unmatched_.end()) {
       match(receive, *request);
@@ -132,28 +137,63 @@ bool PointToPoint::withdraw(uint64_t id) {
          0;
 }
 
+Bytes PointToPoint::arriving_for(std::thread::id caller) {
+  Bytes total;
+  for (const auto& [rank, peer] : peers_) {
+    if (peer.rendezvous_receives.empty()) continue;
+    const Receive& first = *peer.rendezvous_receives.front();
+    if (first.completion.caller == caller) total += arrived_for(first);
+  }
+  return total;
+}
+
+Bytes PointToPoint::arrived_for(const Receive& receive) {
+  return Bytes(static_cast<int64_t>(receive.data.size() - receive.missing)) + rendezvous_.arrived(receive.peer);
+}
+
+bool PointToPoint::is_held(int peer) const {
+  return std::ranges::any_of(held_, [peer](const auto& entry) { return entry.second == peer; });
+}
+
 bool PointToPoint::hold(uint64_t id) {
-  const auto receive = std::ranges::find(receives_, id, [](const Receive& each) { return each.completion.id; });
-  if (receive != receives_.end() && receive->number) {
-    const Bytes taken(static_cast<int64_t>(receive->data.size() - receive->missing));
-    const Bytes before = std::exchange(receive->arrived, taken + rendezvous_.arrived(receive->peer));
+  const auto receive = find(receives_, id);
+  if (receive == receives_.end() || receive->is_diverted) return true;
+  if (receive->number) {
+    const Bytes before = std::exchange(receive->arrived, arrived_for(*receive));
     if (receive->arrived != before) return false;
     rendezvous_.withdraw(receive->peer);
-    held_peer_ = receive->peer;
   }
-  held_ = id;
+  held_[id] = receive->number ? std::optional(receive->peer) : std::nullopt;
   return true;
 }
 
-void PointToPoint::release() {
-  if (!std::exchange(held_, std::nullopt)) return;
+void PointToPoint::release(uint64_t id) {
+  const auto held = held_.extract(id);
+  if (held.empty()) return;
   guarded([&] {
-    if (const std::optional<int> peer = std::exchange(held_peer_, std::nullopt); peer && peers_.contains(*peer)) {
+    if (const std::optional<int> peer = held.mapped(); peer && !is_held(*peer) && peers_.contains(*peer)) {
       for (const Receives::iterator receive : peers_[*peer].rendezvous_receives) post_missing(*receive);
       advance_rendezvous(*peer);
     }
     for (Request& request : std::exchange(unmatched_, {})) on_request(std::move(request));
   });
+}
+
+bool PointToPoint::has_held(uint64_t id) const { return held_.contains(id) && find(receives_, id) != receives_.end(); }
+
+std::vector<Input> PointToPoint::memory_of(uint64_t id) const {
+  const Input data = find(receives_, id)->data;
+  return data.empty() ? std::vector<Input>() : std::vector{data};
+}
+
+void PointToPoint::divert(uint64_t id, const Shadow& shadow, const Holds::Redirect& redirect) {
+  Receive& receive = *find(receives_, id);
+  std::vector<Output> written;
+  if (!receive.data.empty())
+    receive.data = {shadow.place_of(written.emplace_back(receive.data).data()), receive.data.size()};
+  receive.is_diverted = true;
+  redirect(receive.completion, std::move(written), nullptr);
+  release(id);
 }
 
 void PointToPoint::read_control(int peer) {
@@ -198,7 +238,7 @@ void PointToPoint::on_clear_to_send(uint64_t number, Send& send) {
 }
 
 void PointToPoint::advance_rendezvous(int peer) {
-  for (auto& receives = peers_[peer].rendezvous_receives; !receives.empty() && peer != held_peer_;) {
+  for (auto& receives = peers_[peer].rendezvous_receives; !receives.empty() && !is_held(peer);) {
     const std::optional<Message> piece = rendezvous_.receive(peer);
     if (!piece) break;
     const Receives::iterator receive = receives.front();
@@ -216,12 +256,17 @@ void PointToPoint::advance_rendezvous(int peer) {
   }
 }
 
-void PointToPoint::on_request(Request request) {
-  const auto receive = std::ranges::find_if(receives_, [&](const Receive& waiting) {
+PointToPoint::Receives::iterator PointToPoint::receive_for(const Request& request) {
+  return std::ranges::find_if(receives_, [&](const Receive& waiting) {
     return !waiting.number && waiting.tag == request.header.tag &&
            (waiting.peer == Group::kAnySource || waiting.peer == request.peer);
   });
-  if (receive == receives_.end() || receive->completion.id == held_) return unmatched_.push_back(std::move(request));
+}
+
+void PointToPoint::on_request(Request request) {
+  const auto receive = receive_for(request);
+  if (receive == receives_.end() || held_.contains(receive->completion.id))
+    return unmatched_.push_back(std::move(request));
   match(receive, request);
 }
 
@@ -244,7 +289,7 @@ void PointToPoint::match(Receives::iterator receive, const Request& request) {
     return send_receipt(receive);
   }
   receive->missing = receive->data.size();
-  if (request.peer != held_peer_) post_missing(*receive);
+  if (!is_held(request.peer)) post_missing(*receive);
   peers_[request.peer].rendezvous_receives.push_back(receive);
   control_.send(request.peer, encode_message(Header{.kind = Kind::clear_to_send, .number = request.header.number}));
 }

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "collective/completion.h"
+#include "collective/holds.h"
 #include "collective/membership.h"
 
 namespace taketurns::collective {
@@ -16,16 +17,15 @@ namespace taketurns::collective {
 ///
 /// An operation whose peer has gone ends with an error, but does not fail the group, since nobody may be waiting for
 /// it.
-class PointToPoint {
+class PointToPoint final : public Holds::Runner {
  public:
   PointToPoint(const Environment& environment, Membership& membership, std::function<void()> on_change);
 
   void send(Input data, int destination, int tag, ElementType type, Completion completion);
   void receive(Output data, int source, int tag, ElementType type, Completion completion);
   bool withdraw(uint64_t id);
-  /// Writes nothing to this receive's buffer until release(). Returns false instead if its data is moving.
-  bool hold(uint64_t id);
-  void release();
+  /// How much has come of the large messages that this thread's receives are in the middle of.
+  Bytes arriving_for(std::thread::id caller);
   /// Starts the operations that were called before the join had succeeded.
   void on_joined();
   /// The rank has left or died.
@@ -39,6 +39,12 @@ class PointToPoint {
   /// call, and nothing has happened for a while.
   bool is_stuck() const;
   bool settled() const { return control_.settled(); }
+
+  bool hold(uint64_t id) override;
+  void release(uint64_t id) override;
+  std::vector<Input> memory_of(uint64_t id) const override;
+  void divert(uint64_t id, const Shadow& shadow, const Holds::Redirect& redirect) override;
+  bool has_held(uint64_t id) const override;
 
  private:
   enum class Kind : int32_t { request_to_send, clear_to_send, receipt };
@@ -81,6 +87,7 @@ class PointToPoint {
     std::optional<uint64_t> number;  // Of the send that it has matched.
     size_t missing = 0;              // Bytes of a rendezvous that have yet to arrive.
     Bytes arrived;                   // At the last hold(). It includes what is ahead of it on the stream.
+    bool is_diverted = false;
   };
 
   struct Request {
@@ -118,6 +125,11 @@ class PointToPoint {
   void on_clear_to_send(uint64_t number, Send& send);
   void on_request(Request request);
   void match(Receives::iterator receive, const Request& request);
+  /// The first receive that has matched nothing and fits the request.
+  Receives::iterator receive_for(const Request& request);
+  /// No buffer is posted for a peer while a held receive waits for its data.
+  bool is_held(int peer) const;
+  Bytes arrived_for(const Receive& receive);
   void post_missing(const Receive& receive);
   void send_receipt(Receives::iterator receive);
   void finish_receives(int peer);
@@ -145,9 +157,8 @@ class PointToPoint {
   bool listens_to_all_ = false;
   Time last_event_{};
   Time last_departure_{};
-  Time next_look_{};              // At whether this rank is stuck, which is costly.
-  std::optional<uint64_t> held_;  // The id of a receive.
-  std::optional<int> held_peer_;  // Its source, if it has matched. No buffer is then posted for that peer.
+  Time next_look_{};                             // At whether this rank is stuck, which is costly.
+  std::map<uint64_t, std::optional<int>> held_;  // The ids of receives, and their sources if they have matched.
   uint64_t sends_made_ = 0;
   std::map<uint64_t, Send> sends_;
   Receives receives_;

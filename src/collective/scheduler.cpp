@@ -72,31 +72,58 @@ void Scheduler::resume() {
   guarded([this] { advance(); });
 }
 
-bool Scheduler::hold() {
-  const auto is_moving = [](const SizeClass& each) { return each.owner != nullptr && each.runner->is_moving(); };
+bool Scheduler::hold(uint64_t /*key*/) {
   if (failure_) return true;
-  if (std::ranges::count_if(size_classes_, is_moving) > 0) return false;
+  std::vector<BulkRunner*> runners;
   for (const auto& [runner, owner] : size_classes_) {
-    if (owner != nullptr) runner->withdraw_buffers();
+    if (owner != nullptr && owner->is_holdable) runners.push_back(runner.get());
   }
+  if (std::ranges::count_if(runners, &BulkRunner::is_moving) > 0) return false;
+  std::ranges::for_each(runners, &BulkRunner::withdraw_buffers);
   return is_held_ = true;
 }
 
-void Scheduler::release() {
+void Scheduler::release(uint64_t /*key*/) {
   if (std::exchange(is_held_, false)) resume();
 }
 
-bool Scheduler::is_half_reduced() const {
-  return !failure_ && std::ranges::any_of(size_classes_, [](const SizeClass& each) {
-    return each.owner != nullptr && each.runner->has_reduced();
-  });
+bool Scheduler::has_held(uint64_t /*key*/) const {
+  const Collectives& last = queued_.empty() ? active_ : queued_;
+  return !last.empty() && is_held(last.back());
+}
+
+std::vector<Input> Scheduler::memory_of(uint64_t /*key*/) const {
+  std::vector<Input> parts;
+  for (const Collectives* list : {&active_, &queued_}) {
+    for (const Collective& collective : *list) {
+      collective.plan.for_each_step([&](const Step& step) {
+        for (const std::byte* start : {step.from, static_cast<const std::byte*>(step.to)}) {
+          if (collective.is_holdable && start != nullptr && step.size > 0) parts.emplace_back(start, step.size);
+        }
+      });
+    }
+  }
+  return parts;
+}
+
+void Scheduler::divert(uint64_t /*key*/, const Shadow& shadow, const Holds::Redirect& redirect) {
+  for (Collectives* list : {&active_, &queued_}) {
+    for (Collective& collective : *list) {
+      if (!std::exchange(collective.is_holdable, false)) continue;
+      collective.footprint();  // Later calls are ordered by the caller's addresses.
+      std::vector<Output> written = collective.plan.relocate(std::bind_front(&Shadow::place_of, &shadow));
+      redirect(collective.completion, std::move(written),
+               std::shared_ptr<std::byte[]>(std::move(collective.plan.scratch)));
+    }
+  }
+  resume();
 }
 
 // This runs for every chunk, so it looks at the other collectives only when this one's steps are done.
 void Scheduler::on_bulk_change(size_t size_class) {
   guarded([&] {
     const auto& [runner, owner] = size_classes_[size_class];
-    if (owner == nullptr || is_held_) return;
+    if (owner == nullptr || is_held(*owner)) return;
     runner->advance();
     if (runner->is_done()) advance();
   });
@@ -105,11 +132,12 @@ void Scheduler::on_bulk_change(size_t size_class) {
 // A collective depends only on earlier ones, so one pass in order does all that is possible.
 void Scheduler::advance() {
   Earlier earlier;
-  for (auto collective = active_.begin(); !is_held_;) {
+  for (auto collective = active_.begin();;) {
     if (collective == active_.end()) {
       if (!admit()) break;
       collective = std::prev(active_.end());
     }
+    if (is_held(*collective)) break;
     if (advance(*collective, earlier) && collective == active_.begin()) {
       succeed_oldest();
       collective = active_.begin();

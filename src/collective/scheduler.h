@@ -9,6 +9,7 @@
 #include "collective/deadline_timer.h"
 #include "collective/eager_exchange.h"
 #include "collective/footprint.h"
+#include "collective/holds.h"
 
 namespace taketurns::collective {
 
@@ -23,7 +24,7 @@ namespace taketurns::collective {
 ///
 /// Only the oldest collective can time out, or fail for lack of a rank. A rank may have gone after doing its part in
 /// that one, which must then be allowed to succeed.
-class Scheduler {
+class Scheduler final : public Holds::Runner {
  public:
   /// `on_change` is called after collectives may have finished. Failures go to `membership`.
   Scheduler(Environment& environment, Membership& membership, const std::function<void()>& on_progress,
@@ -39,11 +40,13 @@ class Scheduler {
 
   /// Call it when the membership may allow the join.
   void resume();
-  /// Writes to no buffer and lets no collective succeed, until release(). Returns false instead if data is moving.
-  bool hold();
-  void release();
-  /// Whether a caller's buffer holds part of a reduction's result.
-  bool is_half_reduced() const;
+
+  bool hold(uint64_t key) override;
+  void release(uint64_t key) override;
+  std::vector<Input> memory_of(uint64_t key) const override;
+  void divert(uint64_t key, const Shadow& shadow, const Holds::Redirect& redirect) override;
+  bool has_held(uint64_t key) const override;
+
   /// The rank has left after doing its part in so many collectives.
   void on_departure(int rank, uint64_t collectives);
   /// Follow this with on_loss().
@@ -69,6 +72,7 @@ class Scheduler {
     uint64_t sequence;
     Plan plan;
     Completion completion;
+    bool is_holdable = sequence > 0;  // The join and a diverted one use none of the caller's memory.
     State state = State::blocked;
     std::bitset<kSizeClasses> bulk_left;
     EagerExchange::Call eager;
@@ -98,6 +102,7 @@ class Scheduler {
   void guarded(Action action);
   template <class Action>
   void for_each_channels(Action action);
+  bool is_held(const Collective& collective) const { return is_held_ && collective.is_holdable; }
   void on_bulk_change(size_t size_class);
   void advance();
   bool admit();

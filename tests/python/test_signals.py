@@ -143,8 +143,9 @@ def test_a_collective_that_is_interrupted_as_it_ends_fails_the_group():
         assert isinstance(first.error, taketurns.AbortedError)
 
 
+@pytest.mark.parametrize("waits_for_a_send", [False, True])
 @pytest.mark.parametrize("call", ["all_reduce", "receive"])
-def test_a_handler_does_not_see_a_sum_that_is_under_way(call):
+def test_a_handler_does_not_see_a_sum_that_is_under_way(call, waits_for_a_send):
     first, second = open_pair(nic_bits_per_second=100e6 if call == "all_reduce" else 20e6, shared_memory=False)
     values, seen = np.ones(1_000_000), []
 
@@ -156,7 +157,12 @@ def test_a_handler_does_not_see_a_sum_that_is_under_way(call):
     before = signal.signal(signal.SIGUSR1, lambda *_: seen.append(set(np.unique(values))))
     (thread := threading.Thread(target=signal_once_it_has_begun)).start()
     other = start(call, second, np.full(1_000_000, 1.0 if call == "all_reduce" else 2.0))
-    getattr(first, call)(values)
+    if waits_for_a_send:
+        own = start(call, first, values)
+        threading.Thread(target=lambda: (own.wait(), second.receive(np.ones(1), 0, 7))).start()
+        first.send(np.ones(1), 1, 7)
+    else:
+        getattr(first, call)(values)
     other.wait()
     thread.join()
     signal.signal(signal.SIGUSR1, before)
@@ -230,35 +236,60 @@ def test_another_threads_traffic_keeps_no_handler_back(stalled):
         thread.join()
 
 
-def test_a_sum_that_another_ranks_handler_holds_up_does_not_count_as_stalled():
-    first, second = open_pair()
-    values, seen, nested = np.ones(100_000), [], []
+@pytest.mark.parametrize("shared_memory", [False, True])
+@pytest.mark.parametrize("size", [100, 2_000_000])
+@pytest.mark.parametrize("call", ["all_reduce", "reduce", "broadcast", "receive"])
+def test_a_handler_may_wait_for_the_other_ranks_to_finish(call, size, shared_memory):
+    groups = open_ranks(4, shared_memory=shared_memory)
+    values, seen = [np.arange(size) * (rank + 1.0) for rank in range(4)], []
+    repeats = 2 if call == "all_reduce" else 1
+
+    def start_on(*ranks):
+        return [start(call, groups[rank], values[rank]) for rank in ranks for _ in range(repeats)]
+
+    own = start_on(0)
+    others = start_on() if call == "receive" else start_on(1, 2)
 
     def save(*_):
-        nested.append(second.all_reduce(values, wait=False))
-        signal.signal(signal.SIGALRM, lambda *_: seen.append(set(np.unique(values))))
-        while values.max() == 1:
-            time.sleep(0.001)
-        threading.Timer(3, first.barrier, kwargs={"wait": False}).start()  # This ends the hold.
-        signal.setitimer(signal.ITIMER_REAL, 0.5)
-        nested[0].wait(timeout=PATIENCE)
+        for operation in start_on(3) + others:
+            operation.wait()
+        groups[3].close()
+        seen.append(values[0].copy())
 
-    before = signal.getsignal(signal.SIGALRM)
     with signal_then(lambda: None, save):
-        first.all_reduce(np.ones(100_000))
-    signal.signal(signal.SIGALRM, before)
-    assert seen == [{2}]
+        own[0].wait()
+    own[-1].wait()
+    np.testing.assert_array_equal(seen, [np.arange(size)])
+    np.testing.assert_array_equal(values[0], np.arange(size) * {"all_reduce": 40, "reduce": 10}.get(call, 4))
 
 
-@pytest.mark.parametrize("way", ["barrier", "wait", "poll", "thread", "other group"])
+def test_a_handlers_own_calls_leave_an_interrupted_receive_alone():
+    first, second = open_pair()
+    values, later, seen = np.zeros(100_000), np.zeros(100_000), []
+
+    def save(*_):
+        sends = [second.send(np.full(100_000, value), 0, wait=False) for value in (1.0, 2.0)]
+        second.barrier(wait=False)
+        first.barrier()
+        first.receive(later)
+        for send in sends:
+            send.wait()
+        seen.append(set(np.unique(values)))
+
+    with signal_then(lambda: None, save):
+        first.receive(values)
+    assert (seen, set(np.unique(values)), set(np.unique(later))) == ([{0}], {1}, {2})
+
+
+@pytest.mark.parametrize("way", ["barrier", "wait", "poll", "thread"])
 def test_a_handler_may_wait_for_what_it_has_interrupted(way):
-    (first, second), (side, other_side) = open_pair(), open_pair()
+    first, second = open_pair()
     values, seen = np.ones(100_000), []
     summing = first.all_reduce(values, wait=False)
 
     def come_late():
         second.all_reduce(np.ones(100_000))
-        (other_side if way == "other group" else second).barrier(wait=False)
+        second.barrier(wait=False)
 
     def poll():
         while not summing.done:
@@ -271,28 +302,12 @@ def test_a_handler_may_wait_for_what_it_has_interrupted(way):
     def save(*_):
         threading.Thread(target=come_late).start()
         ways = {"barrier": first.barrier, "wait": summing.wait, "poll": poll, "thread": call_on_a_thread}
-        ways.get(way, side.barrier)()
+        ways[way]()
         seen.append(set(np.unique(values)))
 
     with signal_then(lambda: None, save):
         summing.wait()
     assert seen == [{2}]
-
-
-def test_a_handler_that_has_waited_long_for_another_group_still_sees_no_change():
-    (first, second), (side, other_side) = open_pair(), open_pair()
-    values, seen = np.ones(100_000), []
-
-    def save(*_):
-        threading.Timer(2, other_side.barrier).start()
-        side.barrier()
-        second.all_reduce(np.ones(100_000), wait=False)
-        time.sleep(0.3)
-        seen.append(set(np.unique(values)))
-
-    with signal_then(lambda: None, save):
-        first.all_reduce(values)
-    assert seen == [{1}]
 
 
 @contextlib.contextmanager

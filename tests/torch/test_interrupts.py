@@ -111,6 +111,28 @@ def test_a_handler_that_began_before_a_late_rank_came_sees_whole_tensors(then_sy
     ranks.run(save_before_a_late_rank_comes, 4, then_syncs)
 
 
+def signal_as_a_call_begins():
+    rank, _ = start()
+    seen = []
+
+    def save(*_):
+        first = weights[0].item()
+        time.sleep(0.1)
+        seen.append(weights[-1].item() == first)
+
+    signal.signal(signal.SIGALRM, save)
+    for step in range(40):
+        weights = torch.full([100_000], rank + 1.0)
+        dist.barrier()
+        signal.setitimer(signal.ITIMER_REAL, (step + 1) * 5e-6) if rank == 0 else time.sleep(0.05)
+        dist.all_reduce(weights) if step % 2 else (dist.recv, dist.send)[rank](weights, 1 - rank)
+    assert all(seen)
+
+
+def test_no_handler_runs_between_a_blocking_call_and_its_wait():
+    ranks.run(signal_as_a_call_begins, 2)
+
+
 def catch_ctrl_c(call):
     rank, _ = start()
     model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(2, 2))

@@ -1,6 +1,7 @@
 """A collective finds its counterpart, whichever ranks start it in a callback and whenever their callbacks run."""
 
 import random
+import threading
 import time
 from datetime import timedelta
 
@@ -36,19 +37,25 @@ def test_a_callbacks_collective_pairs_with_one_outside_any(backend):
     ranks.run(mix_callbacks_and_plain_calls, 3, backend)
 
 
-def sum_one_tensor_twice():
+def sum_one_tensor_twice(has_spare):
     """The first sum has its counterpart outside a callback, and the second in one."""
     rank, values = start(), torch.ones(4_000_000)
-    add = lambda _=None: dist.all_reduce(values, async_op=True)  # noqa: E731
+    if has_spare:
+        dist.irecv(torch.ones(1), 1 - rank).get_future().then(lambda _: None)
+
+    def add(count):
+        dist.all_reduce(values[:count], async_op=True)
+
     (done := summed(0)).wait()
-    done.then(add) if rank == 0 else add()
-    done.then(add)
+    done.then(lambda _: add(3_999_999)) if rank == 0 else add(3_999_999)
+    done.then(lambda _: add(4_000_000))
     dist.barrier()
-    assert values.unique().tolist() == [4]
+    assert (values[:-1].unique().tolist(), values[-1]) == ([4], 2)
 
 
-def test_such_collectives_take_effect_in_order():
-    ranks.run(sum_one_tensor_twice, 2)
+@pytest.mark.parametrize("has_spare", [False, True])
+def test_such_collectives_take_effect_in_order(has_spare):
+    ranks.run(sum_one_tensor_twice, 2, has_spare)
 
 
 def keep_a_spare_receive():
@@ -62,6 +69,28 @@ def keep_a_spare_receive():
 
 def test_a_callback_that_may_never_run_does_not_prevent_that():
     ranks.run(keep_a_spare_receive, 2)
+
+
+def run_a_callback_late(has_same_code):
+    """It runs in step 1 on rank 0. Rank 1's runs in step 3, or else after a while."""
+    rank, ready = start(), torch.futures.Future()
+    callbacks = [
+        lambda _: summed(1),
+        lambda _: summed(1),
+    ]
+    total = ready.then(callbacks[0 if has_same_code else rank])
+    if rank == 1 and not has_same_code:
+        threading.Timer(3, ready.set_result, [None]).start()
+    for step in range(5):
+        if step == 1 + 2 * rank and (rank == 0 or has_same_code):
+            ready.set_result(None)
+        assert summed(100).wait()[0] == 200
+    assert total.wait().wait()[0] == 2
+
+
+@pytest.mark.parametrize("has_same_code", [False, True])
+def test_a_callback_that_runs_late_on_one_rank_is_paired_with_no_plain_call(has_same_code):
+    ranks.run(run_a_callback_late, 2, has_same_code)
 
 
 def exit_before_the_callback_runs():

@@ -29,7 +29,7 @@ class Pending {
   Pending(Operation operation, Kind kind, std::shared_ptr<Loan> loan, std::weak_ptr<Group> group)
       : operation_(std::move(operation)),
         kind_(kind),
-        line_{kind == Kind::send ? nullptr : group.lock().get(), kind == Kind::receive},
+        line_(kind == Kind::collective ? static_cast<const void*>(group.lock().get()) : this),
         loan_(std::move(loan)),
         group_(std::move(group)) {}
   Pending(const Pending&) = delete;
@@ -45,11 +45,10 @@ class Pending {
                           },
                           [this] { return operation_.progress(); }, [this] { return operation_.hold(); },
                           [this] { operation_.release(); }, line_};
-    SignalGate gate(awaited, deadline.has_limit());
+    SignalGate gate(awaited);
     deadline.poll("the operation was under way", awaited.happens_within, [&] {
       if (!gate.run_handlers()) throw py::error_already_set();
     });
-    if (gate.has_borrowed()) without_gil([&] { gate.give_back(); });
     is_overdue_ = false;
     loan_->give_back();
     if (const auto error = operation_.error()) throw Error(*error);
@@ -86,7 +85,7 @@ class Pending {
 
   Operation operation_;
   Kind kind_;
-  Awaited::Line line_;
+  const void* line_;
   std::shared_ptr<Loan> loan_;
   std::weak_ptr<Group> group_;
   bool is_overdue_ = false;  // A wait has ended early, and the program has not seen the outcome since.

@@ -28,44 +28,35 @@ inline bool sigint_has_default_handler() {
 
 /// Something that a thread can wait for. None of these calls needs the GIL.
 struct Awaited {
-  /// Operations of one line may have to wait for each other: a group's collectives, or its receives.
-  struct Line {
-    bool operator==(const Line&) const = default;
-
-    const void* group = nullptr;
-    bool is_of_receives = false;
-  };
-
   /// Waits this long at most, and returns whether it has happened.
   std::function<bool(std::chrono::nanoseconds)> happens_within;
   /// These three are as Operation's.
   std::function<uint64_t()> progress = [] { return uint64_t{0}; };
   std::function<bool()> hold = [] { return true; };
   std::function<void()> release = [] {};
-  Line line;
+  /// Stands for what hold() holds: a receive, or a group's collectives.
+  const void* line = nullptr;
 };
 
 /// A handler may read the operation's buffers, as one that saves a checkpoint does. So while data is moving, only
 /// Ctrl-C gets through, and other signals stay pending until the operation ends or stalls. A stalled one is held while
-/// the handlers run. To the other ranks, that is as if the signal had come just before the call.
+/// the handlers run.
 class SignalGate {
  public:
-  SignalGate(const Awaited& awaited, bool has_limit)
-      : awaited_(awaited), has_limit_(has_limit), progress_(awaited.progress()) {
+  explicit SignalGate(const Awaited& awaited) : awaited_(awaited), progress_(awaited.progress()) {
     let_go(awaited.line);
   }
 
   /// Call it before a look at an operation. A handler that waits for what its own gate holds would wait for ever.
-  static void let_go(const Awaited::Line& line) {
-    for (SignalGate* gate = innermost; gate != nullptr && line.group != nullptr; gate = gate->outer_) {
-      if (gate->awaited_.line == line) gate->set(Hold::none);
+  static void let_go(const void* line) {
+    for (SignalGate* gate = innermost; gate != nullptr && line != nullptr; gate = gate->outer_) {
+      if (gate->awaited_.line == line) gate->release();
     }
   }
 
   /// Call it after each slice, with the GIL. Returns false, with Python's exception set, if a handler raised.
   [[nodiscard]] bool run_handlers() {
     if (gettid() != getpid()) return PyErr_CheckSignals() == 0;
-    if (!has_limit_ && ++slices_ == kStallSlices) lend_outer_holds();
     if (!try_to_hold()) {
       if (!sigint_has_default_handler() || PyOS_InterruptOccurred() == 0) return true;
       PyErr_SetNone(PyExc_KeyboardInterrupt);
@@ -74,36 +65,19 @@ class SignalGate {
     innermost = this;
     const bool has_raised = PyErr_CheckSignals() != 0;
     innermost = outer_;
-    set(Hold::none);
+    release();
     return !has_raised;
   }
 
-  bool has_borrowed() const { return outer_ != nullptr && !has_limit_ && slices_ >= kStallSlices; }
-
-  /// Call it without the GIL once the wait has ended, if it has borrowed. The handler that made the call goes on only
-  /// when the operation that it interrupted has ended, or has stalled again.
-  void give_back() const {
-    for (SignalGate* gate = outer_; gate != nullptr; gate = gate->outer_) {
-      while (gate->hold_ == Hold::lent && !gate->try_to_hold()) {
-        if (gate->awaited_.happens_within(kSlice)) gate->hold_ = Hold::none;
-      }
-    }
-  }
-
  private:
-  enum class Hold : uint8_t { none, held, lent };
-
   /// A second, which outlasts retransmissions and a busy host's delays. Counting slices leaves out frozen time.
   static constexpr int kStallSlices = 20;
 
   bool try_to_hold() {
     if (!is_open() || !awaited_.hold()) return false;
-    if (is_open()) {
-      hold_ = Hold::held;
-      return true;
-    }
-    awaited_.release();  // Data has moved just before the hold.
-    return false;
+    is_holding_ = true;
+    if (!is_open()) release();  // Data has moved just before the hold.
+    return is_holding_;
   }
 
   bool is_open() {
@@ -113,26 +87,17 @@ class SignalGate {
     return closed_for_ == 0;
   }
 
-  void set(Hold hold) {
-    if (std::exchange(hold_, hold) == Hold::held) awaited_.release();
-  }
-
-  /// This wait is a handler's, and its peers may be unable to come before they have what the handler holds back.
-  void lend_outer_holds() const {
-    for (SignalGate* gate = outer_; gate != nullptr; gate = gate->outer_) {
-      if (gate->hold_ == Hold::held) gate->set(Hold::lent);
-    }
+  void release() {
+    if (std::exchange(is_holding_, false)) awaited_.release();
   }
 
   static inline thread_local SignalGate* innermost = nullptr;  // Its handlers are running.
 
   const Awaited& awaited_;
   SignalGate* const outer_ = innermost;
-  const bool has_limit_;
   uint64_t progress_;
   int closed_for_ = 0;
-  int64_t slices_ = 0;
-  Hold hold_ = Hold::none;
+  bool is_holding_ = false;
 };
 
 }  // namespace taketurns::python

@@ -48,15 +48,13 @@ void wrap_pythons_handler() {
 
 bool wait_interruptibly(const Awaited& awaited, Duration limit) {
   if (!can_run_handlers()) return awaited.happens_within(limit);
-  python::SignalGate gate(awaited, limit < kForever / 2);
+  python::SignalGate gate(awaited);
   for (Duration left = limit;; left -= python::kSlice) {
-    if (awaited.happens_within(std::min<Duration>(left, python::kSlice))) break;
+    if (awaited.happens_within(std::min<Duration>(left, python::kSlice))) return true;
     if (left <= python::kSlice) return false;
     const pybind11::gil_scoped_acquire gil;
     if (!gate.run_handlers()) throw_python_error();
   }
-  gate.give_back();
-  return true;
 }
 
 void begin_exit() { exiting_thread = gettid(); }
@@ -64,6 +62,21 @@ void begin_exit() { exiting_thread = gettid(); }
 bool is_exiting_elsewhere() { return exiting_thread != 0 && exiting_thread != gettid(); }
 
 bool interpreter_has_ended() { return Py_IsInitialized() == 0; }
+
+// Only some of PyTorch's calls, in some versions, tell the backend. So this reads the caller's frame.
+bool is_in_blocking_call() {
+  if (!can_run_handlers()) return false;
+  const pybind11::gil_scoped_acquire gil;
+  const auto is_pytorchs = [](const pybind11::handle& frame) {
+    return frame && !frame.is_none() &&
+           frame.attr("f_globals").attr("get")("__name__").equal(pybind11::str("torch.distributed.distributed_c10d"));
+  };
+  const pybind11::handle frame(reinterpret_cast<PyObject*>(PyEval_GetFrame()));
+  if (!is_pytorchs(frame)) return false;
+  const pybind11::object outer = frame.attr("f_back");
+  if (is_pytorchs(outer) && outer.attr("f_code").attr("co_name").cast<std::string>() == "recv") return true;
+  return frame.attr("f_locals").attr("get")("async_op").is(pybind11::bool_(false));
+}
 
 void run_signal_handlers() {
   if (!can_run_handlers()) return;

@@ -19,6 +19,10 @@ bool is_exiting_elsewhere();
 /// After that, a tensor must not be freed on another thread, nor a callback run.
 bool interpreter_has_ended();
 
+/// Whether this thread runs signal handlers, and is in one of torch.distributed's functions that is about to wait for
+/// the call that it is making.
+bool is_in_blocking_call();
+
 /// Runs the handlers of the signals that have come, and throws python_error if one raises.
 void run_signal_handlers();
 

@@ -13,6 +13,7 @@ struct Mark {
   uint64_t name = 0;
   uint64_t outermost_name = 0;  // That of the callback within which it was attached, or its own.
   uint64_t code = 0;            // As code_bits() of the outermost callback's code.
+  bool is_sure = false;         // The outermost one was attached to a collective's future.
 };
 
 /// A callback's right to start a collective.
@@ -27,10 +28,10 @@ inline uint64_t code_bits(uint64_t code) { return uint64_t{1} << code % 64 | uin
 /// Where one rank stands. Calls are counted in the program's Group.
 struct Standing {
   bool has_call = false;    // A callback's collective is next, which `mark` describes.
-  bool is_overdue = false;  // That has waited for a second.
   bool is_checked = false;  // It has overtaken none of the other ranks' calls.
   Mark mark;
   uint64_t started = 0;
+  uint64_t ahead_of_call = 0;  // So many had been made when that callback was attached.
   /// So many calls precede any callback's collective that this rank has yet to start.
   uint64_t ahead_of_callbacks = 0;
   /// The same, but for callbacks whose futures may never end, such as a receive's. Their codes follow.
@@ -39,8 +40,12 @@ struct Standing {
 };
 
 /// Whether another rank has made this rank's next call outside any callback.
-bool is_made_outside(const Standing& own, std::span<const Standing> all);
-/// Whether every rank has a callback's collective, and none of those is made outside.
+bool is_made_outside(const Mark& mark, uint64_t started, std::span<const Standing> all);
+/// Whether every rank has such a call, or else has the same callback on a future that may end much later.
+bool has_twins(const Mark& mark, std::span<const Standing> all);
+/// Whether another rank's callback was attached after calls that this rank has yet to make, and so is a later one.
+bool is_behind(const Standing& own, std::span<const Standing> all);
+/// Whether every rank has a callback's collective, and none is behind.
 bool all_are_in_callbacks(std::span<const Standing> all);
 /// Whether those calls are known to be each other's counterparts.
 bool are_matched(std::span<const Standing> all);

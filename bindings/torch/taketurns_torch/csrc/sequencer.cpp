@@ -13,9 +13,11 @@ namespace {
 constexpr Duration kRoundStep = std::chrono::milliseconds(10);
 /// The other ranks are summoned after one step, and then at most this far apart.
 constexpr Duration kMaxSummonsInterval = std::chrono::milliseconds(250);
-constexpr Duration kOverdue = std::chrono::seconds(1);
 /// A rank may have done its part in a round, and then exited.
 constexpr Duration kLastMessages = std::chrono::milliseconds(500);
+
+constexpr const char* kDifferentOrders =
+    "the ranks' callbacks of futures started their collectives in different orders";
 
 }  // namespace
 
@@ -51,6 +53,7 @@ bool Sequencer::submit(const Call& call, const std::function<void()>& then) {
     start_in_program(call);
   } else {
     waiting_.push_back(call);
+    start_unobstructed();
     negotiate_if_due();
   }
   if (call.is_collective && !call.permit) end_hold();
@@ -75,8 +78,19 @@ void Sequencer::start_in_program(const Call& call) {
 void Sequencer::move_on() {
   waited_ = {};
   is_checked_ = false;
-  for (waiting_.pop_front(); !waiting_.empty() && !waiting_.front().permit; waiting_.pop_front())
-    start_in_program(waiting_.front());
+  waiting_.pop_front();
+  start_unobstructed();
+}
+
+void Sequencer::start_unobstructed() {
+  for (auto call = waiting_.begin(); call != waiting_.end();) {
+    if (!call->permit) {
+      start_in_program(*call);
+      call = waiting_.erase(call);
+    } else if ((call++)->permit->mark.outermost_name != passed_) {
+      return;
+    }
+  }
 }
 
 bool Sequencer::hold(const Operations& operations) {
@@ -190,12 +204,12 @@ Standing Sequencer::standing() const {
   };
   const bool has_call = !waiting_.empty() && (!moved_ || moved_->has_ended());
   return {.has_call = has_call,
-          .is_overdue = waited_ >= kOverdue,
           .is_checked = is_checked_,
           .mark = has_call ? waiting_.front().permit->mark : Mark(),
           .started = started_,
+          .ahead_of_call = has_call ? calls_before(waiting_.front().stamp) : 0,
           .ahead_of_callbacks = calls_before(pending.oldest),
-          .ahead_of_sure_callbacks = calls_before(has_call ? pending.oldest : pending.oldest_sure),
+          .ahead_of_sure_callbacks = calls_before(pending.oldest_sure),
           .unsure_codes = pending.unsure_codes};
 }
 
@@ -205,21 +219,28 @@ std::optional<std::string> Sequencer::act_on(std::span<const Standing> all) {
       start(waiting_.front(), *callbacks_);
       move_on();
     } else if (has_overtaken_any(*waiting_.front().permit, all)) {
-      return "the ranks' callbacks of futures started their collectives in different orders";
+      return kDifferentOrders;
     } else {
       is_checked_ = true;
     }
     return std::nullopt;
   }
-  const auto next_is_made_outside = [&] {
-    const Standing own{.is_overdue = waited_ >= kOverdue, .mark = waiting_.front().permit->mark, .started = started_};
-    return is_made_outside(own, all);
-  };
-  for (; !waiting_.empty() && next_is_made_outside(); move_on()) {
+  if (std::ranges::all_of(all, &Standing::has_call) && is_behind(all[options_.rank], all) &&
+      !is_made_outside(waiting_.front().permit->mark, started_, all))
+    return kDifferentOrders;
+  for (; !waiting_.empty() && is_made_outside(waiting_.front().permit->mark, started_, all); move_on()) {
+    if (waiting_.front().permit->mark.outermost_name == passed_) return kDifferentOrders;
     moved_ = waiting_.front().operations;
     start_in_program(waiting_.front());
   }
   if (waiting_.empty()) return std::nullopt;
+  // The other ranks may need the program's later calls before their callbacks can run.
+  const Mark mark = waiting_.front().permit->mark;
+  if (std::ranges::any_of(waiting_, [](const Call& call) { return !call.permit; }) && has_twins(mark, all) &&
+      std::ranges::any_of(all, [&](const Standing& each) { return !each.has_call && each.started > started_; })) {
+    passed_ = mark.outermost_name;
+    start_unobstructed();
+  }
   const Duration timeout = waiting_.front().timeout.value_or(options_.timeout);
   const auto late = std::ranges::find(all, false, &Standing::has_call);
   if (waited_ < timeout || late == all.end()) return std::nullopt;

@@ -72,6 +72,7 @@ class Sequencer : public std::enable_shared_from_this<Sequencer> {
   void start_in_program(const Call& call);
   /// Takes the first waiting call, once it has started, and starts the program's calls behind it.
   void move_on();
+  void start_unobstructed();
   std::string rank_name(int rank) const;
   std::optional<std::string> loss_of(int rank) const;
 
@@ -81,9 +82,10 @@ class Sequencer : public std::enable_shared_from_this<Sequencer> {
   std::unique_ptr<Group> program_;
   std::unique_ptr<Group> callbacks_;  // Few programs need it, so the first round opens it.
 
-  std::deque<Call> waiting_;  // The first is a callback's.
-  Duration waited_{};         // By that one.
-  bool is_checked_ = false;   // See Standing.
+  std::deque<Call> waiting_;        // The first is a callback's.
+  Duration waited_{};               // By that one.
+  bool is_checked_ = false;         // See Standing.
+  std::optional<uint64_t> passed_;  // The name of a callback whose collectives the program's calls may pass.
   uint64_t started_ = 0;
   std::deque<Started> unfinished_;
   /// The last of the callbacks' collectives that went through the program's Group. The other cannot order one after it.

@@ -48,8 +48,6 @@ bool Task::await_end(Duration limit, Operation::Counted counted) {
   return group_->wait(end, limit);
 }
 
-Awaited::Line Task::line() const { return {kind_ == Kind::send ? nullptr : group_.get(), kind_ == Kind::receive}; }
-
 void Task::note_wait() const {
   const std::optional<Error> error = operations_->error();
   if (!error || is_collective()) return;

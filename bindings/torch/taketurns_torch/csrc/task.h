@@ -28,7 +28,8 @@ class Task : public std::enable_shared_from_this<Task> {
   uint64_t number() const { return number_; }
   uint64_t stamp() const { return stamp_; }
   bool is_collective() const { return kind_ == Kind::collective || kind_ == Kind::barrier; }
-  Awaited::Line line() const;
+  /// See Awaited.
+  const void* line() const { return is_collective() ? static_cast<const void*>(group_.get()) : this; }
   SharedGroup::Sequence sequence() const { return sequence_; }
   SharedGroup& group() const { return *group_; }
   const std::shared_ptr<Operations>& operations() const { return operations_; }

@@ -56,6 +56,7 @@ Turn::Turn(Source source, uint64_t code)
   const uint64_t count = ++(innermost != nullptr ? innermost->attachments_ : line_->attachments)[code];
   mark_.name = std::hash<std::string>()(c10::str(is_nested_ ? innermost->mark_.name : 0, ' ', code, ' ', count));
   mark_.outermost_name = is_nested_ ? innermost->mark_.outermost_name : mark_.name;
+  mark_.is_sure = is_nested_ ? innermost->mark_.is_sure : source_.group != nullptr;
   mark_.code = is_nested_ ? innermost->mark_.code : code_bits(code);
   if (innermost != nullptr) overtaken_in_ = innermost->overtaken_in_;  // A chain of callbacks is waited for only once.
   place_ = line_->turns.insert(innermost != nullptr ? innermost->place_ : line_->turns.end(), this);

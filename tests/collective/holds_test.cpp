@@ -1,0 +1,81 @@
+#include <thread>
+
+#include "collective/local_job.h"
+
+namespace taketurns {
+namespace {
+
+using namespace std::chrono_literals;
+
+using Holding = OnEachTransport;
+INSTANTIATE_ON_EACH_TRANSPORT(Holding);
+
+void hold(const Operation& operation) {
+  while (!operation.hold()) std::this_thread::sleep_for(10ms);
+}
+
+TEST_P(Holding, KeepsTheBuffersWhileTheOtherRanksFinish) {
+  LocalJob job(GetParam(), 3);
+  for (const size_t count : {10, 1'500'000}) {  // The first is called before the join has ended.
+    std::vector<Numbers> values = job.patterns(count);
+    std::vector<Numbers> gathered(9, Numbers(count));
+    const Numbers sum = sum_of(values);
+    const auto start = [&](int rank) {
+      job.groups[rank]->all_reduce(bytes(values[rank]), DataType::int32);
+      std::vector<Output> outputs(3);
+      for (int block = 0; block < 3; ++block) outputs[block] = bytes(gathered[3 * rank + block]);
+      return job.groups[rank]->all_gather(bytes(values[rank]), outputs);
+    };
+    const Operation held = start(0);
+    const Operation punctual = start(1);
+    hold(held);
+    start(2).wait();
+    punctual.wait();
+    EXPECT_FALSE(held.done());
+    EXPECT_TRUE(values[0] == pattern(0, count));
+    EXPECT_TRUE(gathered[0] == Numbers(count));
+    held.release();
+    held.wait();
+    for (const Numbers& block : gathered) EXPECT_TRUE(block == sum);
+    EXPECT_TRUE(values[0] == sum);
+  }
+}
+
+TEST_P(Holding, AReleaseAtAnyMomentLeavesTheRightResults) {
+  LocalJob job(GetParam(), 3, 2);
+  for (const Duration time : {0ms, 100ms, 200ms, 205ms, 215ms, 300ms}) {
+    std::vector<Numbers> values = job.patterns(3'000'000);
+    const Numbers sent = pattern(7, 3'000'000);
+    Numbers received(sent.size());
+    const Numbers sum = sum_of(values);
+    std::vector<Operation> operations =
+        job.start([&](Group& group, int rank) { return group.all_reduce(bytes(values[rank]), DataType::int32); });
+    operations.push_back(job.groups[1]->send(std::as_bytes(std::span(sent)), 0));
+    operations.push_back(job.groups[0]->receive(bytes(received), 1));
+    for (int again = 0; again < 2; ++again) {
+      for (const Operation& held : {operations.front(), operations.back()}) hold(held);
+      const std::pair before(values[0], received);
+      std::this_thread::sleep_for(time);
+      EXPECT_TRUE(values[0] == before.first && received == before.second);
+      for (const Operation& held : {operations.front(), operations.back()}) held.release();
+    }
+    for (const Operation& operation : operations) operation.wait();
+    EXPECT_TRUE(values == std::vector(3, sum));
+    EXPECT_TRUE(received == sent);
+  }
+}
+
+TEST_P(Holding, EndsWhenTheGroupIsClosed) {
+  LocalJob job(GetParam(), 2);
+  std::vector<Numbers> values = job.patterns(100'000);
+  const Numbers sum = sum_of(values);
+  const Operation held = job.groups[0]->all_reduce(bytes(values[0]), DataType::int32);
+  hold(held);
+  job.groups[1]->all_reduce(bytes(values[1]), DataType::int32).wait();
+  job.groups[0].reset();
+  EXPECT_TRUE(held.done());
+  EXPECT_TRUE(held.error() || values[0] == sum);
+}
+
+}  // namespace
+}  // namespace taketurns
