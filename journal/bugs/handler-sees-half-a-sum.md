@@ -37,6 +37,9 @@ counts is the data of the waiting thread's own operations in that group.
 That script still fails when the send ends a moment before the receive: the handler then runs between the two waits, as it does with
 Gloo. The send's wait would have to outlast the receive whenever a signal is pending, and Python cannot say whether one is.
 
+No hold may hang a job. One that cannot be diverted, for lack of memory or because an earlier copy is in use, ends after 0.2 s.
+In PyTorch, a call that is queued behind a callback's collective is kept from starting for 5 s at most.
+
 A rank that freezes in the middle of a transfer still leaves part of a result, since a job must be able to stop then.
 
 ## Cost

@@ -20,10 +20,10 @@ The backend wraps `Future.then` and `add_done_callback`, and so knows which call
 go through a second group, in the order in which the callbacks were attached. That is the order in which they would run
 if every future were done already.
 
-Another rank may make the same call outside any callback. So a callback's collective is queued, with all later calls behind it,
-while the ranks gather where they stand (`Sequencer`). Each says how many of its calls are certain to precede its next callback's
-collective. If that is more than this rank has started, the counterpart is among them, and the collective goes through the
-program's group. A rank that has no such call is summoned to the gathering after 10 ms.
+Another rank may make the same call outside any callback, and this rank's next call would be paired with it. So a callback's
+collective is queued, with the program's later calls behind it, while the ranks gather where they stand (`Sequencer`). Such a
+program then fails, and gets no wrong sum. A rank that has no such call is summoned to the gathering after 10 ms. Later calls pass
+if the other ranks may need them to reach the same callback, or if another thread attached it.
 
 PyTorch runs the callbacks of a future depth first, unless the future was done already. A callback that needs its turn
 therefore has the earlier ones that are stuck behind it run on another thread.
@@ -37,13 +37,14 @@ A chain of callbacks in another group, each of which attaches the next, is waite
 
 A process group whose callbacks start collectives has twice the streams and heartbeats. PowerSGD's buckets compress one
 after another. Each collective in a callback first takes a small all-gather, or two if the ranks' code differs, and they move
-their data one at a time. An invalid call from a callback raises when it is waited for. Callbacks that are attached in C++ are
+their data one at a time. A collective in a callback no longer pairs with one outside any
+(`clients/torch-collective-in-one-ranks-callback-times-out`). An invalid call from a callback raises when it is waited for. Callbacks that are attached in C++ are
 not seen, and are ordered as with Gloo. So are those that run out of turn on ranks whose code differs.
 
 ## Test
 
 tests/torch/test_callbacks.py and test_pairing.py. The latter has the later finds: `clients/torch-branching-callbacks-pair-wrongly`,
-`torch-collective-in-one-ranks-callback-times-out`, `torch-pending-callback-hides-a-wrong-pairing` and
+`torch-pending-callback-hides-a-wrong-pairing` and
 `torch-spare-receives-callback-fails-a-right-program`.
 
 ## Tried and failed
@@ -51,8 +52,13 @@ tests/torch/test_callbacks.py and test_pairing.py. The latter has the later find
 Keeping one sequence, as C++ groups do, holds the program's later collectives until each callback has returned. A Python
 callback may wait for one of those, which works with Gloo. Numbering by the completing thread misses callbacks that run
 at once. At first only the overtaken callback raised, by when a wrong sum had succeeded. Comparing how many callbacks each rank
-had passed both missed a wrong pairing and refused a right one. Two sequences that never meet failed programs that work with Gloo.
-Ruling a rank's pending callback out after a second paired a plain call with a late one's collective
-(`ranks/torch-late-callback-is-paired-with-a-plain-call`), so only its code and its kind of future count. A spare callback also hid the
-plain calls ahead of another one (`ranks/torch-spare-callback-hides-a-plain-call`). Always keeping later calls
-behind a callback's collective hung ranks that need them to reach theirs (`ranks/torch-early-callback-blocks-later-collectives`).
+had passed both missed a wrong pairing and refused a right one.
+
+Moving a callback's collective to the program's group, once another rank was seen to have made a further call with no callback
+pending, made the programs work that mix the two. But a rank cannot tell that call from one that its peer makes before a late callback.
+It gave wrong sums in `ranks/torch-late-callback-is-paired-with-a-plain-call`, `torch-spare-callback-hides-a-plain-call` and
+`torch-threads-callback-is-paired-with-a-plain-call`. Rules on a callback's code, future and thread answer those, but not a rank that
+attaches just after a call which its peer makes just after attaching. So it was taken out.
+
+Always keeping later calls behind a callback's collective hung ranks that need them to reach theirs
+(`ranks/torch-early-callback-blocks-later-collectives`).

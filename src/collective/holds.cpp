@@ -39,16 +39,16 @@ void Holds::release_all() {
   for (const auto& [key, hold] : holds_) release(key);
 }
 
-// A second shadow would lack the results that are still in the first.
+// A second shadow would lack the results that are still in the first. A hold that gets none must not hang the job.
 void Holds::check(uint64_t key, Hold& hold) {
-  if (!hold.is_in_force || !hold.in_use.expired() || !runner_of(key).has_held(key)) return;
+  if (!hold.is_in_force || !runner_of(key).has_held(key)) return;
   if (transport_.awake() < hold.diversion_due) return timer_.fire_by(hold.diversion_due);
+  if (!hold.in_use.expired()) return release(key);
   try {
     if (!hold.filling) hold.filling = std::make_shared<Shadow>(runner_of(key).memory_of(key));
     if (!hold.filling->fill()) return timer_.fire_by(transport_.awake());
-  } catch (const std::bad_alloc&) {  // The operations then stand still for the whole hold.
-    hold.diversion_due = kNever;
-    return hold.filling.reset();
+  } catch (const std::bad_alloc&) {
+    return release(key);
   }
   divert(key, hold);
 }

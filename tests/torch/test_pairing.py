@@ -1,9 +1,8 @@
-"""A collective finds its counterpart, whichever ranks start it in a callback and whenever their callbacks run."""
+"""A callback's collective finds its counterpart whenever the ranks' callbacks run, or else fails."""
 
 import random
 import threading
 import time
-from datetime import timedelta
 
 import pytest
 import ranks
@@ -13,62 +12,21 @@ from ranks import hear, tell
 from test_callbacks import start, summed
 
 
-def mix_callbacks_and_plain_calls(backend):
-    """Each rank makes the same calls in the same order, and draws lots for where it makes them."""
-    dist.init_process_group(backend, timeout=timedelta(seconds=60))
-    chance, total = random.Random(dist.get_rank()), torch.zeros(100_000, dtype=torch.float64)
-    for step in range(40):
-        futures = []
-
-        def call(_=None, step=step, futures=futures):
-            futures.extend(summed(1000 * step + index) for index in range(2))
-            time.sleep(chance.choice([0, 0, 0.03]))
-
-        first = summed(-1)
-        first.then(lambda _: time.sleep(chance.choice([0, 0.02])))
-        first.then(call).wait() if chance.random() < 0.6 else call()
-        dist.all_reduce(total.fill_(step))
-        assert [future.wait()[0].item() for future in futures] == [3000 * step, 3000 * step + 3]
-        assert total.unique().tolist() == [3 * step]
+def call_outside_a_callback(next_is_in_a_callback):
+    """Only rank 0 makes the first sum in a callback. Rank 1's must not be paired with the second."""
+    rank, group = start(), ranks.world_with_timeout(3)
+    dist.irecv(torch.ones(1), 1 - rank).get_future().then(lambda _: None)
+    (done := summed(0, group)).wait()
+    first = done.then(lambda _: summed(1, group)).wait() if rank == 0 else summed(1, group)
+    second = done.then(lambda _: summed(100, group)).wait() if next_is_in_a_callback else summed(100, group)
+    for future in (first, second):
+        with pytest.raises(RuntimeError, match="different orders|timeout"):
+            future.wait()
 
 
-@pytest.mark.parametrize("backend", ["gloo", "taketurns"])
-def test_a_callbacks_collective_pairs_with_one_outside_any(backend):
-    ranks.run(mix_callbacks_and_plain_calls, 3, backend)
-
-
-def sum_one_tensor_twice(has_spare):
-    """The first sum has its counterpart outside a callback, and the second in one."""
-    rank, values = start(), torch.ones(4_000_000)
-    if has_spare:
-        dist.irecv(torch.ones(1), 1 - rank).get_future().then(lambda _: None)
-
-    def add(count):
-        dist.all_reduce(values[:count], async_op=True)
-
-    (done := summed(0)).wait()
-    done.then(lambda _: add(3_999_999)) if rank == 0 else add(3_999_999)
-    done.then(lambda _: add(4_000_000))
-    dist.barrier()
-    assert (values[:-1].unique().tolist(), values[-1]) == ([4], 2)
-
-
-@pytest.mark.parametrize("has_spare", [False, True])
-def test_such_collectives_take_effect_in_order(has_spare):
-    ranks.run(sum_one_tensor_twice, 2, has_spare)
-
-
-def keep_a_spare_receive():
-    if start() == 0:
-        assert summed(0).then(lambda _: summed(1).wait()[0]).wait() == 2
-    else:
-        dist.irecv(torch.ones(1), 0).get_future().then(lambda _: None)
-        summed(0).wait()
-        assert summed(1).wait()[0] == 2
-
-
-def test_a_callback_that_may_never_run_does_not_prevent_that():
-    ranks.run(keep_a_spare_receive, 2)
+@pytest.mark.parametrize("next_is_in_a_callback", [False, True])
+def test_a_call_that_only_one_rank_makes_in_a_callback_gives_no_wrong_sum(next_is_in_a_callback):
+    ranks.run(call_outside_a_callback, 2, next_is_in_a_callback)
 
 
 def run_a_callback_late(has_same_code):
@@ -93,18 +51,24 @@ def test_a_callback_that_runs_late_on_one_rank_is_paired_with_no_plain_call(has_
     ranks.run(run_a_callback_late, 2, has_same_code)
 
 
-def exit_before_the_callback_runs():
-    if start() == 1:
-        dist.all_reduce(torch.ones(1))
-        dist.all_reduce(torch.ones(1), async_op=True)
-        return
-    (done := summed(0)).wait()
-    time.sleep(3)
-    assert done.then(lambda _: summed(1).wait()[0]).wait() == 2
+def attach_on_another_thread():
+    rank, totals = start(), []
+
+    def report():
+        time.sleep(0.3 + 0.7 * rank)
+        (ready := torch.futures.Future()).set_result(None)
+        totals.append(ready.then(lambda _: summed(1).wait()[0]).wait())
+
+    (thread := threading.Thread(target=report)).start()
+    for _ in range(40):
+        assert summed(100).wait()[0] == 200
+        time.sleep(0.05)
+    thread.join()
+    assert totals == [2]
 
 
-def test_a_rank_that_is_exiting_still_pairs():
-    ranks.run(exit_before_the_callback_runs, 2)
+def test_another_threads_callback_is_paired_with_no_plain_call():
+    ranks.run(attach_on_another_thread, 2)
 
 
 def never_call():

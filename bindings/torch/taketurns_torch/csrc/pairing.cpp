@@ -4,32 +4,14 @@
 
 namespace taketurns::pytorch {
 
-namespace {
-
-bool has_unsure_twin(const Standing& other, const Mark& mark) { return (other.unsure_codes & mark.code) == mark.code; }
-
-}  // namespace
-
-// A callback with other code, on another kind of future, is no counterpart. A spare receive's is the usual one.
-bool is_made_outside(const Mark& mark, uint64_t started, std::span<const Standing> all) {
-  return std::ranges::any_of(all, [&](const Standing& other) {
-    const bool counts_all = !mark.is_sure || has_unsure_twin(other, mark);
-    return started < (counts_all ? other.ahead_of_callbacks : other.ahead_of_sure_callbacks);
-  });
-}
-
 bool has_twins(const Mark& mark, std::span<const Standing> all) {
-  return std::ranges::all_of(all,
-                             [&](const Standing& other) { return other.has_call || has_unsure_twin(other, mark); });
+  return std::ranges::all_of(
+      all, [&](const Standing& other) { return other.has_call || (other.unsure_codes & mark.code) == mark.code; });
 }
 
-bool is_behind(const Standing& own, std::span<const Standing> all) {
-  return std::ranges::any_of(all, [&](const Standing& other) { return own.started < other.ahead_of_call; });
-}
-
-bool all_are_in_callbacks(std::span<const Standing> all) {
-  return std::ranges::all_of(all, &Standing::has_call) &&
-         !is_behind(*std::ranges::min_element(all, {}, &Standing::started), all);
+bool is_any_behind(std::span<const Standing> all) {
+  return std::ranges::min(all, {}, &Standing::started).started <
+         std::ranges::max(all, {}, &Standing::ahead_of_call).ahead_of_call;
 }
 
 bool are_matched(std::span<const Standing> all) {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <span>
+#include <thread>
 #include <vector>
 
 namespace taketurns::pytorch {
@@ -13,12 +14,12 @@ struct Mark {
   uint64_t name = 0;
   uint64_t outermost_name = 0;  // That of the callback within which it was attached, or its own.
   uint64_t code = 0;            // As code_bits() of the outermost callback's code.
-  bool is_sure = false;         // The outermost one was attached to a collective's future.
 };
 
 /// A callback's right to start a collective.
 struct Permit {
   Mark mark;
+  std::thread::id attacher;         // The thread that attached the outermost callback.
   std::vector<uint64_t> overtaken;  // The names of the callbacks that were attached earlier and have not returned.
 };
 
@@ -30,24 +31,17 @@ struct Standing {
   bool has_call = false;    // A callback's collective is next, which `mark` describes.
   bool is_checked = false;  // It has overtaken none of the other ranks' calls.
   Mark mark;
-  uint64_t started = 0;
+  uint64_t started = 0;        // It is at its highest if that call has no place among the program's.
   uint64_t ahead_of_call = 0;  // So many had been made when that callback was attached.
-  /// So many calls precede any callback's collective that this rank has yet to start.
-  uint64_t ahead_of_callbacks = 0;
-  /// The same, but for callbacks whose futures may never end, such as a receive's. Their codes follow.
-  uint64_t ahead_of_sure_callbacks = 0;
-  uint64_t unsure_codes = 0;
+  uint64_t unsure_codes = 0;   // See Turn::unsure_codes().
 };
 
-/// Whether another rank has made this rank's next call outside any callback.
-bool is_made_outside(const Mark& mark, uint64_t started, std::span<const Standing> all);
 /// Whether every rank has such a call, or else has the same callback on a future that may end much later.
 bool has_twins(const Mark& mark, std::span<const Standing> all);
-/// Whether another rank's callback was attached after calls that this rank has yet to make, and so is a later one.
-bool is_behind(const Standing& own, std::span<const Standing> all);
-/// Whether every rank has a callback's collective, and none is behind.
-bool all_are_in_callbacks(std::span<const Standing> all);
-/// Whether those calls are known to be each other's counterparts.
+/// Whether some rank has yet to make a call that another made before it attached its callback. That may be the call
+/// that the first is making in a callback.
+bool is_any_behind(std::span<const Standing> all);
+/// Whether the ranks' calls are known to be each other's counterparts.
 bool are_matched(std::span<const Standing> all);
 /// Whether another rank runs a callback that this one has overtaken. Names alone may differ in a right program.
 bool has_overtaken_any(const Permit& permit, std::span<const Standing> all);

@@ -13,11 +13,10 @@ namespace {
 constexpr Duration kRoundStep = std::chrono::milliseconds(10);
 /// The other ranks are summoned after one step, and then at most this far apart.
 constexpr Duration kMaxSummonsInterval = std::chrono::milliseconds(250);
+/// A signal's handler keeps calls from starting for this long at most, since it may be waiting for the other ranks.
+constexpr Duration kMaxPause = std::chrono::seconds(5);
 /// A rank may have done its part in a round, and then exited.
 constexpr Duration kLastMessages = std::chrono::milliseconds(500);
-
-constexpr const char* kDifferentOrders =
-    "the ranks' callbacks of futures started their collectives in different orders";
 
 }  // namespace
 
@@ -52,11 +51,14 @@ bool Sequencer::submit(const Call& call, const std::function<void()>& then) {
   } else if (waiting_.empty() && (!call.permit || program_->error())) {
     start_in_program(call);
   } else {
-    waiting_.push_back(call);
+    waiting_.emplace_back(call).is_aside = call.permit && call.permit->attacher != last_caller_;
     start_unobstructed();
     negotiate_if_due();
   }
-  if (call.is_collective && !call.permit) end_hold();
+  if (call.is_collective && !call.permit) {
+    last_caller_ = std::this_thread::get_id();
+    end_hold();
+  }
   then();
   return true;
 }
@@ -71,8 +73,7 @@ bool Sequencer::start(const Call& call, Group& group) const {
 
 void Sequencer::start_in_program(const Call& call) {
   while (!unfinished_.empty() && unfinished_.front().last.done()) unfinished_.pop_front();
-  if (start(call, *program_))
-    unfinished_.push_back({++started_, call.permit ? 0 : call.stamp, *call.operations->last()});
+  if (start(call, *program_)) unfinished_.push_back({++started_, call.stamp, *call.operations->last()});
 }
 
 void Sequencer::move_on() {
@@ -87,7 +88,9 @@ void Sequencer::start_unobstructed() {
     if (!call->permit) {
       start_in_program(*call);
       call = waiting_.erase(call);
-    } else if ((call++)->permit->mark.outermost_name != passed_) {
+    } else if (call->is_aside || call->permit->mark.outermost_name == passed_) {
+      ++call;
+    } else {
       return;
     }
   }
@@ -98,6 +101,7 @@ bool Sequencer::hold(const Operations& operations) {
   const std::optional<Operation> last = operations.last();
   if (last && !last->hold()) return false;
   held_ = last;
+  held_since_ = std::chrono::steady_clock::now();
   return is_held_ = true;
 }
 
@@ -143,14 +147,9 @@ void Sequencer::negotiate() {
 
 std::optional<std::string> Sequencer::run_round(std::unique_lock<std::mutex>& lock) {
   const auto is_open_once_released = [&] {
-    released_.wait(lock, [this] { return !is_held_; });
+    released_.wait_until(lock, held_since_ + kMaxPause, [this] { return !is_held_; });
     return program_ != nullptr;
   };
-  if (const std::shared_ptr<Operations> moved = moved_; moved && !moved->has_ended()) {
-    lock.unlock();
-    moved->wait_for(kRoundStep);  // Otherwise fruitless rounds would follow each other at full speed.
-    lock.lock();
-  }
   if (!is_open_once_released()) return std::nullopt;
   ++rounds_;
   if (!callbacks_) {
@@ -192,48 +191,31 @@ std::optional<std::string> Sequencer::await(const Operation& round, std::unique_
 }
 
 Standing Sequencer::standing() const {
-  Turn::Pending pending = Turn::pending();
-  for (const Call& call : waiting_) {
-    if (call.permit) pending.oldest_sure = std::min(pending.oldest_sure, call.stamp);
+  Standing own{.started = started_, .unsure_codes = Turn::unsure_codes()};
+  if (waiting_.empty()) return own;
+  const Call& next = waiting_.front();
+  own.has_call = true;
+  own.is_checked = is_checked_;
+  own.mark = next.permit->mark;
+  if (next.is_aside) own.started = UINT64_MAX;
+  for (const Started& call : unfinished_) {  // Every rank has started the others.
+    if (!next.is_aside && call.stamp < next.stamp) own.ahead_of_call = call.count;
   }
-  pending.oldest = std::min(pending.oldest, pending.oldest_sure);
-  const auto calls_before = [this](uint64_t stamp) {
-    uint64_t count = 0;
-    for (auto call = unfinished_.begin(); call != unfinished_.end() && call->stamp < stamp; ++call) count = call->count;
-    return count;
-  };
-  const bool has_call = !waiting_.empty() && (!moved_ || moved_->has_ended());
-  return {.has_call = has_call,
-          .is_checked = is_checked_,
-          .mark = has_call ? waiting_.front().permit->mark : Mark(),
-          .started = started_,
-          .ahead_of_call = has_call ? calls_before(waiting_.front().stamp) : 0,
-          .ahead_of_callbacks = calls_before(pending.oldest),
-          .ahead_of_sure_callbacks = calls_before(pending.oldest_sure),
-          .unsure_codes = pending.unsure_codes};
+  return own;
 }
 
 std::optional<std::string> Sequencer::act_on(std::span<const Standing> all) {
-  if (all_are_in_callbacks(all)) {
+  const auto late = std::ranges::find(all, false, &Standing::has_call);
+  if (late == all.end()) {
+    if (is_any_behind(all) || (!are_matched(all) && has_overtaken_any(*waiting_.front().permit, all)))
+      return "the ranks' callbacks of futures started their collectives in different orders";
+    is_checked_ = true;
     if (are_matched(all)) {
       start(waiting_.front(), *callbacks_);
       move_on();
-    } else if (has_overtaken_any(*waiting_.front().permit, all)) {
-      return kDifferentOrders;
-    } else {
-      is_checked_ = true;
     }
     return std::nullopt;
   }
-  if (std::ranges::all_of(all, &Standing::has_call) && is_behind(all[options_.rank], all) &&
-      !is_made_outside(waiting_.front().permit->mark, started_, all))
-    return kDifferentOrders;
-  for (; !waiting_.empty() && is_made_outside(waiting_.front().permit->mark, started_, all); move_on()) {
-    if (waiting_.front().permit->mark.outermost_name == passed_) return kDifferentOrders;
-    moved_ = waiting_.front().operations;
-    start_in_program(waiting_.front());
-  }
-  if (waiting_.empty()) return std::nullopt;
   // The other ranks may need the program's later calls before their callbacks can run.
   const Mark mark = waiting_.front().permit->mark;
   if (std::ranges::any_of(waiting_, [](const Call& call) { return !call.permit; }) && has_twins(mark, all) &&
@@ -242,10 +224,9 @@ std::optional<std::string> Sequencer::act_on(std::span<const Standing> all) {
     start_unobstructed();
   }
   const Duration timeout = waiting_.front().timeout.value_or(options_.timeout);
-  const auto late = std::ranges::find(all, false, &Standing::has_call);
-  if (waited_ < timeout || late == all.end()) return std::nullopt;
+  if (waited_ < timeout) return std::nullopt;
   return "a collective in a future's callback has passed its timeout of " + to_string(timeout) + ": " +
-         rank_name(static_cast<int>(late - all.begin())) + " has not called it";
+         rank_name(static_cast<int>(late - all.begin())) + " has not called it. Every rank must start it in a callback";
 }
 
 void Sequencer::abort(const std::string& reason) {

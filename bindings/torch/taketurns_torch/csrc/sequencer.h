@@ -9,9 +9,9 @@
 namespace taketurns::pytorch {
 
 /// Collectives are paired by their order, but a program's calls and those of its futures' callbacks interleave
-/// differently on each rank. So a callback's collective waits, and with it all later calls, while the ranks compare
-/// where they stand. If all have made it in a callback, it goes through a second Group, and so does not compete with
-/// the program's calls. If some rank has made it outside any, it goes through the program's Group, as that rank's has.
+/// differently on each rank, so each kind has a Group of its own. A callback's collective waits while the ranks compare
+/// where they stand. So do the program's later calls: if another rank has made that collective outside any callback,
+/// the next of them would be paired with it.
 ///
 /// The ranks compare in rounds, each an all-gather in the second Group. One that has no such call joins a round only
 /// when it is summoned. The two Groups fail together. Every call here is thread-safe, and none waits for another rank.
@@ -23,6 +23,8 @@ class Sequencer : public std::enable_shared_from_this<Sequencer> {
     std::optional<Permit> permit;  // For a callback's collective.
     uint64_t stamp = 0;            // See Turn::stamp_now().
     std::optional<Duration> timeout;
+    /// Its callback was attached by another thread than makes the program's calls, so it has no place among those.
+    bool is_aside = false;
   };
 
   /// It must be closed before it is destroyed.
@@ -86,14 +88,14 @@ class Sequencer : public std::enable_shared_from_this<Sequencer> {
   Duration waited_{};               // By that one.
   bool is_checked_ = false;         // See Standing.
   std::optional<uint64_t> passed_;  // The name of a callback whose collectives the program's calls may pass.
+  std::thread::id last_caller_;     // Of the program's collectives.
   uint64_t started_ = 0;
   std::deque<Started> unfinished_;
-  /// The last of the callbacks' collectives that went through the program's Group. The other cannot order one after it.
-  std::shared_ptr<Operations> moved_;
   uint64_t rounds_ = 0;
   uint64_t summoned_to_ = 0;
   bool is_negotiating_ = false;
   bool is_held_ = false;
+  Time held_since_;
   std::optional<Operation> held_;
   std::condition_variable released_;
 };

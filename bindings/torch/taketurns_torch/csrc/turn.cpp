@@ -39,6 +39,7 @@ struct Turn::Line {
   std::map<uint64_t, uint64_t> attachments;  // Outside any callback, by their code.
   uint64_t ended = 0;
   pid_t process = getpid();
+  std::thread::id thread = std::this_thread::get_id();
 };
 
 std::shared_ptr<Turn::Line> Turn::line_of_this_thread() {
@@ -56,7 +57,6 @@ Turn::Turn(Source source, uint64_t code)
   const uint64_t count = ++(innermost != nullptr ? innermost->attachments_ : line_->attachments)[code];
   mark_.name = std::hash<std::string>()(c10::str(is_nested_ ? innermost->mark_.name : 0, ' ', code, ' ', count));
   mark_.outermost_name = is_nested_ ? innermost->mark_.outermost_name : mark_.name;
-  mark_.is_sure = is_nested_ ? innermost->mark_.is_sure : source_.group != nullptr;
   mark_.code = is_nested_ ? innermost->mark_.code : code_bits(code);
   if (innermost != nullptr) overtaken_in_ = innermost->overtaken_in_;  // A chain of callbacks is waited for only once.
   place_ = line_->turns.insert(innermost != nullptr ? innermost->place_ : line_->turns.end(), this);
@@ -104,19 +104,14 @@ void Turn::end() {
 
 Turn* Turn::current() { return innermost; }
 
-Turn::Pending Turn::pending() {
-  Pending pending;
+uint64_t Turn::unsure_codes() {
+  uint64_t codes = 0;
   auto& unended = per_process<Unended>();
   const std::lock_guard lock(unended.mutex);
   for (const Turn* turn : unended.turns) {
-    pending.oldest = std::min(pending.oldest, turn->stamp_);
-    if (turn->source_.group != nullptr || turn->state_ != State::attached) {
-      pending.oldest_sure = std::min(pending.oldest_sure, turn->stamp_);
-    } else {
-      pending.unsure_codes |= turn->mark_.code;
-    }
+    if (turn->source_.group == nullptr && turn->state_ == State::attached) codes |= turn->mark_.code;
   }
-  return pending;
+  return codes;
 }
 
 uint64_t Turn::stamp_now() {
@@ -160,7 +155,7 @@ std::optional<Permit> Turn::wait(SharedGroup& group, Duration timeout) {
       waited.stuck += kStep;
       if (waited.stuck >= timeout) return true;
     }
-    outcome = Permit{mark_};
+    outcome = Permit{mark_, line_->thread};
     std::for_each(line_->turns.begin(), place_, [&](Turn* turn) {
       turn->overtaken_in_.insert(&group);
       if (turn->state_ != State::suspended) outcome->overtaken.push_back(turn->mark_.name);

@@ -34,13 +34,6 @@ class Turn {
         false;  // It comes from collect_all(), so it cannot end while that task's callbacks stand still.
   };
 
-  /// The callbacks of this process that have not returned, by their stamps.
-  struct Pending {
-    uint64_t oldest = UINT64_MAX;
-    uint64_t oldest_sure = UINT64_MAX;  // Of those that are running, or that wait for a collective.
-    uint64_t unsure_codes = 0;          // See Mark::code.
-  };
-
   /// `code` stands for the callback's code, and is the same in every process.
   Turn(Source source, uint64_t code);
   Turn(const Turn&) = delete;
@@ -55,7 +48,8 @@ class Turn {
   void end();
   /// That of the callback that this thread is running, or null.
   static Turn* current();
-  static Pending pending();
+  /// The codes of this process's callbacks whose futures may never end, such as a receive's. See Mark::code.
+  static uint64_t unsure_codes();
 
   /// A number that grows with every call and attachment. Whatever a callback does has that of its attachment.
   static uint64_t stamp_now();
