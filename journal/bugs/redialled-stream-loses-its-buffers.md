@@ -1,17 +1,17 @@
-# A stream that was dialled anew lost its posted buffers
+# A stream that was dialled anew could lose its posted buffers
 
 ## Found by
 
-The checker of the groups' fixes. No release had it.
+The checker of the groups' fixes, by reading the code. No release had it.
 
 ## How it showed
 
-With a member's name that had two addresses, a scatter during a cut succeeded and left one rank's output unwritten.
+It was not reproduced. A large collective could have succeeded with an output unwritten, if a member's name had two addresses.
 
 ## Cause
 
-A receiver that is opened again must be given its buffers again. They were remembered only while it was opening, although a sender that
-has not heard from it may still give up after that.
+A receiver that is opened again must be given its buffers again. Those that were posted after it had left the opening state, or had
+failed, were not remembered.
 
 ## Fix
 
@@ -23,9 +23,9 @@ None.
 
 ## Test
 
-`MemberNames.LoseNoBlockIfAStreamIsDialledAnew` in tests/collective/members_test.cpp, and
-tests/reproducers/ranks/redialled-name-loses-a-block.sh.
+`MemberNames.LoseNoBlockIfAStreamIsDialledAnew` in tests/collective/members_test.cpp. It fails if the buffers are not posted again, but
+passes on the code before this fix.
 
 ## Tried and failed
 
-Nothing.
+No cut in the simulator left a receiver flowing while its sender was still opening.

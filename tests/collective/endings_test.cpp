@@ -119,6 +119,17 @@ TEST(DeathsWithAllNeighbours, ShowInALargeGroupToARankThatWaitsForTheDeadOne) {
   EXPECT_THAT(job.error_of(0), HasSubstr("rank 27 at"));
 }
 
+// Once this is fixed, the error must come within 2 s.
+TEST(OpenBug, ADeathWithAllNeighboursShowsLateToAStrangerInALargeGroup) {
+  EndingJob job(70);
+  job.kill_all_but(0);
+  job.receive_from(0, 27);
+  job.pass(2s);
+  EXPECT_FALSE(job.outcomes[0].time);
+  job.pass(kTimeout);
+  EXPECT_THAT(job.error_of(0), HasSubstr("rank 27"));
+}
+
 TEST(FinishedRanks, FailNoReceiveFromAnybodyWhileAThreadCouldStillSend) {
   for (const int busy : {0, 1}) {
     EndingJob job(3);

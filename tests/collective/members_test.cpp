@@ -65,35 +65,30 @@ TEST(MemberNames, HaveEachAddressTriedWheneverTheirRanksStart) {
   }
 }
 
-// Ranks 0 and 3 are no neighbours. Their first stream is cut just after its first answer, and so is dialled anew.
+// Ranks 0 and 3 are no neighbours. A cut after a few of rank 3's packets has their first streams dialled anew.
 TEST(MemberNames, LoseNoBlockIfAStreamIsDialledAnew) {
-  NamedJob job(6);
-  for (int rank = 0; rank < 6; ++rank) job.addresses_of(rank) = {job.hosts[rank].address()};
-  job.addresses_of(3).push_back(job.unused_address_of(3));
-  for (const int rank : {0, 1, 2, 4, 5, 3}) job.start(rank);
-  job.pass(2s);
-  const auto is_answered = [](const StreamStatus& stream) {
-    return stream.name.ends_with("bulk0/0>3") && stream.peer.has_value();
-  };
-  bool is_cut = false;
-  job.is_cut = [&](int from, int to) { return is_cut && from == 3 && to == 0; };
-  std::vector<Numbers> inputs(6, pattern(0, 100'000));
-  for (int rank = 0; rank < 6; ++rank) {
-    job.data[rank].resize(100'000);
-    job.call(rank, [&, rank](const Planner& planner) {
-      return planner.scatter(blocks<Input>(inputs), bytes(job.data[rank]), 0);
-    });
+  for (int packets = 0; packets < 12; ++packets) {
+    SCOPED_TRACE(packets);
+    NamedJob job(6);
+    for (int rank = 0; rank < 6; ++rank) job.addresses_of(rank) = {job.hosts[rank].address()};
+    job.addresses_of(3).push_back(job.unused_address_of(3));
+    job.start_all();
+    job.pass(2s);
+    int left = packets;
+    job.passes = [&](const sim::Datagram& datagram) { return datagram.from != 3 || datagram.to != 0 || left-- > 0; };
+    std::vector<Numbers> inputs(6, pattern(0, 100'000));
+    for (int rank = 0; rank < 6; ++rank) {
+      job.data[rank].resize(100'000);
+      job.call(rank, [&, rank](const Planner& planner) {
+        return planner.scatter(blocks<Input>(inputs), bytes(job.data[rank]), 0);
+      });
+    }
+    job.pass(1500ms);
+    job.passes = [](const sim::Datagram&) { return true; };
+    job.pass(3s);
+    for (int rank = 0; rank < 6; ++rank)
+      EXPECT_TRUE(job.has_succeeded(rank) && job.data[rank] == inputs[rank]) << job.error_of(rank);
   }
-  for (int look = 0; look < 100'000 && !is_cut; ++look) {
-    job.pass(1us);
-    is_cut = std::ranges::any_of(job.transport->statistics().receivers, is_answered);
-  }
-  ASSERT_TRUE(is_cut);
-  job.pass(1500ms);
-  is_cut = false;
-  job.pass(3s);
-  for (int rank = 0; rank < 6; ++rank)
-    EXPECT_TRUE(job.has_succeeded(rank) && job.data[rank] == inputs[rank]) << job.error_of(rank);
 }
 
 TEST(MemberNames, ThatNeverResolveFailTheJoinAtTheTimeout) {
