@@ -118,7 +118,7 @@ struct StreamOptions {
   bool slow_heartbeat = false;
   /// Tells durable streams of one name apart, if both ends set it. An end then serves only a peer that has the state or
   /// the label of its last one, and otherwise fails with Error(diverged) at its timeout. A receiver that had finished
-  /// also waits for its sender again, until the timeout. If its lower 32 bits are zero, only the upper ones count.
+  /// also waits for its sender again, until the timeout.
   uint64_t label = 0;
 };
 
@@ -151,6 +151,8 @@ struct ReceiverOptions : StreamOptions {
   bool prompt_commits = false;
   /// The sender is kept waiting until ReceiveStream::confirm_position(), while the application checks what it holds.
   bool checks_position = false;
+  /// This end stands in for a sender's last receiver even if these bits of their labels differ.
+  uint64_t ignored_label_bits = 0;
 };
 
 /// Destroying an unfinished durable stream is like a crash, so it can be opened again. An ephemeral one is aborted.

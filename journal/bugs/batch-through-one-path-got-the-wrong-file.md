@@ -16,7 +16,7 @@ A receiver's label was only its output's path, so the next receiver looked like 
 ## Fix
 
 Half of a receiver's label is now its state folder's path. A receiver with no state and an output that holds bytes
-leaves that half out, since the bytes are compared anyway. So a lost state may still come back under another name.
+ignores that half, since the bytes are compared anyway. So a lost state may still come back under another name.
 
 ## Cost
 
@@ -31,3 +31,6 @@ That script, and `Batches.test_next_receiver_at_the_same_path`. Both failed befo
 
 A loop that also reuses one state folder's name, and removes it after each file, is exactly a replaced machine, which
 must catch up.
+
+The first fix left that half out of the label itself, and the sender remembered it so. The tester of the change got the wrong file
+again after one lost state (`streams/resumed-batch-through-one-path-gets-the-wrong-file`, which runs as a test).

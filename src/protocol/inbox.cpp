@@ -23,6 +23,7 @@ Inbox::Inbox(Context& context, std::string name, const ReceiverOptions& options,
       committing_(reassembly_.handed_over()),
       committed_(committing_),
       prompt_commits_(options.prompt_commits),
+      ignored_label_bits_(options.ignored_label_bits),
       ephemeral_epoch_(ephemeral_epoch),
       is_position_confirmed_(!options.checks_position) {
   if (options.window < Bytes(0) || options.max_message < Bytes(0)) refuse("a size is negative");
@@ -251,15 +252,13 @@ bool Inbox::admit(InboxTable& session, const Offer& offer) {
 // A peer with another state is taken for the last one on an empty disk, unless its label or its name differs too.
 bool Inbox::is_stranger(const Offer& offer) const {
   const auto differ = [](uint64_t a, uint64_t b) { return a != 0 && b != 0 && a != b; };
-  const auto labels_differ = [&](uint64_t a, uint64_t b) {
-    return differ(a, b) && (a >> 32 != b >> 32 || differ(a & UINT32_MAX, b & UINT32_MAX));
-  };
+  const bool has_another_label = differ(offer.receiver_label & ~ignored_label_bits_, label_ & ~ignored_label_bits_);
   const bool has_labels = label_ != 0 && offer.label != 0;
   const bool seeks_another = offer.knows_receiver && offer.credentials.peer_identity != fence_.credentials().identity &&
                              (differ(known_peer_.receiver_name, offer.receiver_name) ||
-                              (has_labels && (offer.has_delivered_end || labels_differ(offer.receiver_label, label_))));
+                              (has_labels && (offer.has_delivered_end || has_another_label)));
   const bool awaits_another = has_labels && differ(known_peer_.identity, offer.credentials.identity) &&
-                              (acknowledged_.ended || labels_differ(known_peer_.label, offer.label));
+                              (acknowledged_.ended || differ(known_peer_.label, offer.label));
   return seeks_another || awaits_another;
 }
 

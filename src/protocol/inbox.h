@@ -85,6 +85,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   Place committed_;
   Cursor acknowledged_;
   const bool prompt_commits_;
+  const uint64_t ignored_label_bits_;
   uint64_t& ephemeral_epoch_;
   Time deaf_until_{};
   bool is_position_confirmed_;

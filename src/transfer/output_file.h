@@ -18,6 +18,7 @@ class OutputFile {
              std::function<void(const std::string&)> warn);
 
   uint64_t size() const { return size_; }
+  bool is_claimed() const { return claim_.start().has_value(); }
   /// Treats all that the file holds now as the user's, whatever the state folder says.
   void disown() { claim_.drop(); }
   void note_acknowledged(uint64_t bytes) { claim_.note_acknowledged(bytes); }

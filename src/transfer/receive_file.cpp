@@ -20,10 +20,6 @@ class FileReceiver {
       // The sender will send everything again, and what remains of the file is compared with that.
       output_.disown();
       open_stream(Cursor{});
-    } else if (output_.size() > 0 && stream_->committed().bytes == 0) {
-      // The state may have been lost. The output's own bytes will show whether the sender is its own.
-      end_.match_any_state_folder();
-      open_stream({});
     }
     stored_ = stream_->committed();
     writer_.run([this, place = stored_, kind = digest_kind()] { output_.resume_at(place, kind); },
@@ -47,6 +43,8 @@ class FileReceiver {
     end_.set_stream_options(options, [this] { advance(); });
     options.resume_from = resume_from;
     options.checks_position = true;
+    // Its state may be lost. Unclaimed bytes are never replaced, so they show whether the sender is its own.
+    if (output_.size() > 0 && !output_.is_claimed()) options.ignored_label_bits = kFolderBits;
     options.window = Bytes(0);
     stream_.reset();
     stream_ = end_.transport().open_receiver(kStreamName, std::move(options));

@@ -16,7 +16,6 @@ constexpr Duration kBriefTelling = 1s;
 /// After its last words, an end stays for this long. A sender that has missed them asks again a few times meanwhile.
 constexpr Duration kSendersLinger = 20ms;
 constexpr Duration kReceiversLinger = 150ms;
-constexpr uint64_t kFolderBits = UINT32_MAX;
 
 uint64_t checksum_of(const std::filesystem::path& path) {
   return checksum(std::filesystem::absolute(path).lexically_normal().native()) | 1;
@@ -39,8 +38,6 @@ EventLoop open_loop(const EndpointOptions& options) {
 
 TransferEnd::TransferEnd(const TransferOptions& options, Role role)
     : loop_(open_loop(options.endpoint)), options_(options), role_(role), label_(label_of(options, role)) {}
-
-void TransferEnd::match_any_state_folder() { label_ &= ~kFolderBits; }
 
 void TransferEnd::set_stream_options(StreamOptions& stream, std::function<void()> on_change) const {
   stream.durable = true;

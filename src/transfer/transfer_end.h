@@ -11,6 +11,8 @@
 namespace taketurns::transfer {
 
 inline constexpr char kStreamName[] = "file";
+/// The part of a receiver's label that stands for its state folder.
+inline constexpr uint64_t kFolderBits = UINT32_MAX;
 
 class TransferEnd {
  public:
@@ -21,8 +23,6 @@ class TransferEnd {
   EventLoop& loop() { return loop_; }
   Transport& transport() { return loop_.transport(); }
   void set_stream_options(StreamOptions& stream, std::function<void()> on_change) const;
-  /// Streams that are opened from now on stand in for any earlier receiver with this output's path.
-  void match_any_state_folder();
 
   /// Calls `on_progress` if the count or the stream's state has changed.
   void report(const Stream& stream, uint64_t acknowledged, std::optional<uint64_t> size);
@@ -46,7 +46,7 @@ class TransferEnd {
   EventLoop loop_;
   const TransferOptions& options_;
   const Role role_;
-  uint64_t label_;
+  const uint64_t label_;
   bool has_earlier_end_ = false;
   std::optional<std::tuple<uint64_t, StreamState, std::string>> reported_;
   bool will_warn_ = false;
