@@ -13,6 +13,10 @@ simulated bursts over the bound.
 | `Sampled`'s 60 sets, and its 20 chains | | 23 of 9,456, and 5 of 5,251 |
 | Paced Reno on 1, 4 and 16 ms, of about 6,400 each | | 1, 23 and 74 |
 
+On real processes and a busy machine, 16 of 20 timing scripts passed in one run each. `slower-link-makes-the-guard-compete` had 4 of 11 bursts
+late, by up to 1.6 times, though it had passed with a common rate of 1 Gbit/s. `long-round-trip-starves-the-job-that-pauses` had 12 of 17,
+`bbr-starves-a-job` 3 of 19, and `cubic-on-a-shallow-buffer-starves-a-job` 7 of 32. `ranks-behind-one-nic-miss-the-bound` failed on a prototype.
+
 ## The design
 
 The old guard asked whether a queue looked like TCP's, and no answer held: a crowd is almost a fixed window, and as high as TCP on a
