@@ -17,7 +17,7 @@ Applications have saved its cursors, and must be able to resume from any of them
 
 The cursors stay as they are. Beside each, the state files and the frames hold a tail: the fingerprint of the bytes since the
 upgrade, and their count. Every comparison of two places takes in their tails, if those cover the same bytes. So no lost state
-can cause a false `diverged`. At worst a tail starts again.
+can cause a false `diverged`. A sender without state takes its tail from the receiver's history. At worst a tail starts again.
 
 A receiver that has all its bytes can give its saved place with their fingerprint, which converts its state. `recv` does so
 whenever it resumes, so a file is wholly compared by fingerprint.
@@ -26,7 +26,9 @@ whenever it resumes, so a file is wholly compared by fingerprint.
 
 Such a stream computes both digests, and its state file can grow to 1.5 MiB. Each Status is 2 bytes longer.
 
-The bytes from before the upgrade have only their CRC, since nobody need still have them. A program's own check with
+The bytes from before the upgrade have only their CRC, since nobody need still have them. So do those before a cursor
+that an application resumes from and no state file holds, as when a receiver is killed between saving a cursor and committing it
+(`streams/upgraded-stream-loses-its-fingerprint`). Closing that gap would take a sync before each message is handed over. A program's own check with
 `extend_digest`, and its `seek()`, also go by the CRC.
 
 ## Test

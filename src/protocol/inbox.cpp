@@ -184,7 +184,9 @@ void Inbox::on_offer(InboxTable& session, const Offer& offer) {
              .label = label_,
              .digest_kind = digest_kind_,
              .age_at_offer = fence_.age(),
-             .tail_start = tail_start};
+             .tail_start = tail_start,
+             .before_first_message =
+                 offer.first_message > 0 ? file_.history().last_within(offer.first_message) : std::nullopt};
   answered_at_.reset();
   announced_ = {};
   save(committing_, file_.wanted().finished && committing_.ended);

@@ -50,7 +50,7 @@ void Outbox::adopt_digest() {
     acknowledged_ = {};
     notify();
   }
-  queue_.set_digest(digest_function(answer_.tail_start));
+  queue_.set_digest(digest_function(answer_.tail_start), answer_.before_first_message);
 }
 
 // Acts on a new Answer.

@@ -147,7 +147,8 @@ Offer Outbox::offer() const {
           .digest_kind = digest_kind_,
           .name_is_unconfirmed = !flow_.destination().is_confirmed(),
           .same_address = known_peer_.address != 0 && known_peer_.address == address_checksum() ? peer() : std::nullopt,
-          .tail_start = digest_kind_ == DigestKind::crc64 ? place_of(saved()).tail_start() : 0};
+          .tail_start = digest_kind_ == DigestKind::crc64 ? place_of(saved()).tail_start() : 0,
+          .first_message = digest_kind_ == DigestKind::crc64 ? queue_.base().messages : 0};
 }
 
 Progress Outbox::progress() const {

@@ -36,10 +36,12 @@ void SendQueue::reset(const Place& start) {
   known_.start_at(start);
 }
 
-void SendQueue::set_digest(const Digest& function) {
+void SendQueue::set_digest(const Digest& function, const std::optional<Place>& peers) {
   const Digest before = std::exchange(function_, function);
   const bool moves_tails = function.tail_start != before.tail_start && function.tail_start >= base_.bytes;
-  if (function.kind == before.kind && !moves_tails) return;
+  const bool gains_tail = peers && *peers == base_ && base_.tail.length == 0 && peers->tail.length > 0;
+  if (gains_tail) base_.tail = peers->tail;
+  if (function.kind == before.kind && !moves_tails && !gains_tail) return;
   running_ = base_;
   for (size_t i = 0; i < messages_.size(); ++i) messages_[i].end.digest = 0;
   start_digest_until(std::exchange(digested_, {base_.messages}));

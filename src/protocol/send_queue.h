@@ -45,7 +45,8 @@ class SendQueue {
   void push(Payload payload, bool is_end);
   void reset(const Place& start);
   /// Digests the queue again if this differs from its function so far. Call send_from() or reset() next.
-  void set_digest(const Digest& function);
+  /// If base() has no tail and is the `peers` place, it takes that one's.
+  void set_digest(const Digest& function, const std::optional<Place>& peers);
   /// Sends from `message` on, which may not have been queued yet. Earlier ones are only digested.
   void send_from(uint64_t message);
   void release_before(uint64_t message);

@@ -56,11 +56,12 @@ struct Offer {
   bool name_is_unconfirmed = false;     // The name server has not answered since this endpoint took the address.
   std::optional<Address> same_address;  // The name leads here, as it did when the credentials' peer was reached.
   uint64_t tail_start = 0;              // Where the tails of the sender's saved places start.
+  uint64_t first_message = 0;           // That of the sender's queue, if its digest is a CRC.
 
   static void fields(auto& self, auto& codec) {
     codec(self.binding, self.name, self.durable, self.credentials, self.label, self.receiver_name, self.knows_receiver,
           self.receiver_label, self.has_delivered_end, self.acknowledged_bytes, self.digest_kind,
-          self.name_is_unconfirmed, self.same_address, self.tail_start);
+          self.name_is_unconfirmed, self.same_address, self.tail_start, self.first_message);
   }
 };
 
@@ -77,11 +78,12 @@ struct Answer {
   uint64_t label = 0;
   DigestKind digest_kind = DigestKind::fingerprint;
   Duration age_at_offer{};
-  uint64_t tail_start = 0;  // Where the tails of the receiver's later places will start.
+  uint64_t tail_start = 0;                    // Where the tails of the receiver's later places will start.
+  std::optional<Place> before_first_message;  // This gives a sender that has lost its state the tail to go on from.
 
   static void fields(auto& self, auto& codec) {
     codec(self.binding, self.credentials, self.seekable, self.committed, self.held, self.handed_over, self.label,
-          self.digest_kind, self.age_at_offer, self.tail_start);
+          self.digest_kind, self.age_at_offer, self.tail_start, self.before_first_message);
   }
 };
 

@@ -86,6 +86,17 @@ TEST_F(UpgradedDigest, ReceiverAloneKnowsOfAChangedRecord) {
   EXPECT_EQ(failure_of(*sender), ErrorCode::diverged);
 }
 
+TEST_F(UpgradedDigest, SenderOnAnEmptyDiskIsCheckedFromItsCheckpoint) {
+  upgrade_and_deliver(8);
+  for (const bool is_changed : {false, true}) {
+    wipe(a);
+    if (is_changed) changed = 7;
+    reopen_sender(b, kDurable, crc_at(5));
+    send_until(8);
+    EXPECT_EQ(failure_of(*sender), is_changed ? std::optional(ErrorCode::diverged) : std::nullopt);
+  }
+}
+
 TEST_F(UpgradedDigest, SenderAloneKeepsAChangedRecordOutOfARepair) {
   upgrade_and_deliver(8, kSeekable);
   wipe(b);
