@@ -1,5 +1,6 @@
 // Ranks that end without a goodbye, and the processes and groups that come after them, in virtual time.
 #include "collective/simulated_job.h"
+#include "support/known_fault.h"
 
 namespace taketurns::collective {
 namespace {
@@ -128,6 +129,20 @@ TEST(OpenBug, ADeathWithAllNeighboursShowsLateToAStrangerInALargeGroup) {
   EXPECT_FALSE(job.outcomes[0].time);
   job.pass(kTimeout);
   EXPECT_THAT(job.error_of(0), HasSubstr("rank 27"));
+}
+
+TEST(OpenBug, WithoutTcpAnAbortIsNotHeardOnceAllNeighboursHaveExited) {
+  EndingJob job(8, false);
+  for (const int rank : {0, 2, 4, 5, 7}) job.hosts[rank].kill();
+  job.abort(6, "enough");
+  job.pass(100ms);
+  job.hosts[6].kill();
+  job.receive_from(1, 6);
+  job.pass(2s);
+  const bool is_heard = job.outcomes[1].time.has_value();
+  job.pass(kTimeout);
+  ASSERT_THAT(job.error_of(1), HasSubstr("rank 6"));
+  expect_known_fault(!is_heard, job.error_of(1));
 }
 
 TEST(FinishedRanks, FailNoReceiveFromAnybodyWhileAThreadCouldStillSend) {
