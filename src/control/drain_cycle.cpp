@@ -18,10 +18,10 @@ constexpr double kTripsToRefill = 0.4;
 constexpr double kThinnedPart = 0.6;
 // A queue swings as it refills. A flow that has just seen it empty ignores falls for this part of a period.
 constexpr double kSettlingPart = 0.75;
-// Successive packets that meet one queue differ in delay by less than this part of it.
-constexpr double kMaxScatter = 0.07;
+// Successive packets that meet one queue differ in delay by less than the noise, on average over many.
 constexpr double kScatterGain = 0.01;
-constexpr double kUsualLevelsPerTrunk = 8;
+constexpr double kUsualLevelsPerTrunk = 13;
+constexpr Duration kOverflowMemory = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -99,7 +99,7 @@ bool DrainCycle::counts_as_empty(const GuardSample& sample, bool is_claiming) co
 // A flow that is spread over many paths meets many queues, which never empty together. Its drains would only cost it
 // share, so it saves them for a queue that Taketurns flows seldom hold.
 bool DrainCycle::is_futile(const GuardSample& sample) const {
-  return trunks_ > 1 && scatter_ > kMaxScatter * mean_queue_ &&
+  return trunks_ > 1 && overflowed_ < sample.now - kOverflowMemory && scatter_ > sample.noise &&
          mean_queue_ < sample.noise + kUsualLevelsPerTrunk * (trunks_ - 1) * sample.level;
 }
 

@@ -41,6 +41,8 @@ class DrainCycle {
   Outcome on_sample(const GuardSample& sample, bool is_claiming);
   /// Begins a drain after heavy loss. Claims that flood a buffer together then drain it together.
   void on_flood(const GuardSample& sample);
+  /// For any overflow. Taketurns flows seldom cause one, so drains are worth their cost for a while.
+  void on_overflow(Time now) { overflowed_ = now; }
   /// The flow is about to lift the queue, which ends any drain.
   void refill(const GuardSample& sample);
   /// The next drain of a claim comes after at most this part of the usual time.
@@ -62,6 +64,7 @@ class DrainCycle {
   const int trunks_;
   Stage stage_ = Stage::standing;
   Time entered_;
+  Time overflowed_ = Time::min();
   Seconds period_{};
   double phase_ = 0;           // In periods, since the queue was empty or a drain was due.
   double claim_phase_ = 0;     // The same while claiming. It lasts through pauses, or short bursts would never drain.
