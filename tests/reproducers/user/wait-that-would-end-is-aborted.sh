@@ -27,7 +27,7 @@ with taketurns.Endpoint(taketurns.Key.from_file("key"), f"127.0.0.1:{7000 + rank
     except taketurns.Error as error:
         verdict(True, f"{way}: {error}")
 J
-export PYTHONPATH=$PYTHONPATH:$(dirname "$SCRIPT")/../connectors/lib
+PYTHONPATH=$PYTHONPATH:$(dirname "$SCRIPT")/../connectors/lib
 local_ranks deadline
 local_ranks handler
 conclude
