@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace taketurns {
 namespace {
@@ -22,8 +23,11 @@ constexpr double kSettlingPart = 0.75;
 constexpr double kScatterGain = 0.01;
 constexpr double kUsualLevelsPerTrunk = 13;
 constexpr Duration kOverflowMemory = std::chrono::seconds(1);
+constexpr double kUsualOverflows = 3;  // Bursts that open together cause one now and then.
 
 }  // namespace
+
+int DrainCycle::queues(Time now) const { return overflowed_ < now - kOverflowMemory ? trunks_ : 1; }
 
 void DrainCycle::on_resume() {
   stage_ = Stage::standing;
@@ -65,6 +69,12 @@ DrainCycle::Outcome DrainCycle::on_sample(const GuardSample& sample, bool is_cla
   return Outcome::none;
 }
 
+void DrainCycle::on_overflow(Time now) {
+  const Seconds passed = abs(now - std::exchange(last_overflow_, now));
+  overflows_ = overflows_ * std::exp(-passed / kOverflowMemory) + 1;
+  if (overflows_ > kUsualOverflows) overflowed_ = now;
+}
+
 void DrainCycle::on_flood(const GuardSample& sample) {
   begin(sample);
   follows_flood_ = true;
@@ -91,7 +101,7 @@ void DrainCycle::begin(const GuardSample& sample) {
 // A deep fall is enough, since TCP backs off by at most a half. It is not after a claim, which was most of the queue
 // itself. The links of a long path may drain one at a time.
 bool DrainCycle::counts_as_empty(const GuardSample& sample, bool is_claiming) const {
-  const double fall = (1 - params_.drained_part) / (stage_ == Stage::falling ? trunks_ : 1);
+  const double fall = (1 - params_.drained_part) / (stage_ == Stage::falling ? queues(sample.now) : 1);
   return sample.queue < sample.noise + params_.empty_queue * sample.level ||
          (!is_claiming && sample.queue < (1 - fall) * peak_);
 }
@@ -99,7 +109,7 @@ bool DrainCycle::counts_as_empty(const GuardSample& sample, bool is_claiming) co
 // A flow that is spread over many paths meets many queues, which never empty together. Its drains would only cost it
 // share, so it saves them for a queue that Taketurns flows seldom hold.
 bool DrainCycle::is_futile(const GuardSample& sample) const {
-  return trunks_ > 1 && overflowed_ < sample.now - kOverflowMemory && scatter_ > sample.noise &&
+  return queues(sample.now) > 1 && scatter_ > sample.noise &&
          mean_queue_ < sample.noise + kUsualLevelsPerTrunk * (trunks_ - 1) * sample.level;
 }
 

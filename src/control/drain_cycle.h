@@ -30,6 +30,8 @@ class DrainCycle {
   bool distorts_queue() const { return stage_ != Stage::standing; }
   /// The time between drains, of a flow that has no claim.
   Seconds period() const { return period_; }
+  /// How many queues the flow may be meeting. One that keeps overflowing outweighs the rest.
+  int queues(Time now) const;
   /// The mean over about half a round trip.
   Seconds mean_queue() const { return mean_queue_; }
   /// These two are of the latest drain.
@@ -41,8 +43,8 @@ class DrainCycle {
   Outcome on_sample(const GuardSample& sample, bool is_claiming);
   /// Begins a drain after heavy loss. Claims that flood a buffer together then drain it together.
   void on_flood(const GuardSample& sample);
-  /// For any overflow. Taketurns flows seldom cause one, so drains are worth their cost for a while.
-  void on_overflow(Time now) { overflowed_ = now; }
+  /// For an overflow, at most once in a period.
+  void on_overflow(Time now);
   /// The flow is about to lift the queue, which ends any drain.
   void refill(const GuardSample& sample);
   /// The next drain of a claim comes after at most this part of the usual time.
@@ -64,7 +66,9 @@ class DrainCycle {
   const int trunks_;
   Stage stage_ = Stage::standing;
   Time entered_;
-  Time overflowed_ = Time::min();
+  double overflows_ = 0;  // Their count, which fades.
+  Time last_overflow_;
+  Time overflowed_ = Time::min();  // When that count was last high.
   Seconds period_{};
   double phase_ = 0;           // In periods, since the queue was empty or a drain was due.
   double claim_phase_ = 0;     // The same while claiming. It lasts through pauses, or short bursts would never drain.
