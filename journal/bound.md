@@ -35,14 +35,16 @@ The first prototype already had 67 on the sets. Each of these then came from rea
 | A claim follows the others' growth | 23 first bursts of 40 miss beside Reno's slow start on 16 ms, against 10. |
 | A claim is paced, with a larger window | A full buffer takes the whole window, and the flow waits for timeouts. |
 | A first claim is short, and a flood's drain waits for the queue to fall | In 3 runs of 90, one false claim makes eight jobs compete, and lose up to a tenth of their packets. |
+| A long path that keeps overflowing counts as one queue | TCP's sawtooth passes for one link's drain: 38 misses of about 290 on two trunks, against 2. |
 
 Of 19 trial removals, most changed nothing, and a dozen constants went. One search of 2,600 trials moved none by more than a factor of 1.7.
 
 ## What it costs
 
 - The eight small shipped scenarios and rack-ecmp are within 0.002 of the release, but for overload: 1.942 against 1.926.
-- Ten seconds of mesh-200 with ECMP run at about 1.21 against 1.19, with 0 to 4 bursts late by the replay against 0 or 1. Its test allows
-  one, so **any change can tip it**. Flows on one path drain in vain beside flows on many.
+- Ten seconds of mesh-200 with ECMP run at 1.19 to 1.20 against 1.19, with 0 or 1 bursts late by the replay. Its test allows one, so
+  **a change can tip it**. With more drains on long paths it ran at 1.21, with up to 5.
+- At 50 Mbit/s, two equal jobs that start together separate about four iterations later. The cause was not traced.
 - A lone job on a long link loses about 1%.
 - Jobs beside TCP are slower while within the bound: 1.24 against 1.20 beside CUBIC and Reno, and 1.29 against 1.18 beside paced Reno.
   Paced Reno on 4 ms is at 0.36% against a limit of 0.4%.

@@ -24,7 +24,7 @@ and give a latecomer the path's true delay. On the halved link, bursts are still
 
 ## Cost
 
-Up to 2% on meshes, about 1% for a lone job on a long link, and some of the jobs' speed beside TCP. [The bound](../bound.md) has the figures.
+Up to 1% on meshes, about 1% for a lone job on a long link, and some of the jobs' speed beside TCP. [The bound](../bound.md) has the figures.
 
 ## Test
 

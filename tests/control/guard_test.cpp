@@ -165,5 +165,21 @@ TEST_F(Guarded, DoesNotDrainForLongAfterAWildSample) {
   EXPECT_FALSE(guard_.drains().is_draining());
 }
 
+TEST(DrainCycle, TakesADipOnALongPathForOneLinksDrainUnlessThePathKeepsOverflowing) {
+  const Params params;
+  for (const int overflows : {1, 5}) {
+    DrainCycle drains(params, 2);
+    GuardSample sample{.elapsed = kStep, .queue = 2ms, .rest = kStep, .level = kLevel};
+    const auto step = [&] {
+      sample.sent = sample.now += kStep;
+      return drains.on_sample(sample, false);
+    };
+    for (int overflow = 0; overflow < overflows; ++overflow) drains.on_overflow(sample.now);
+    for (int steps = 0; steps < 1000 && !drains.is_draining(); ++steps) step();
+    sample.queue /= 2;
+    EXPECT_EQ(step() == DrainCycle::Outcome::emptied, overflows == 1);
+  }
+}
+
 }  // namespace
 }  // namespace taketurns

@@ -84,8 +84,9 @@ def test_the_search_finds_a_minimum_through_noise_and_keeps_to_limits(seed):
 
 
 def test_the_command_prints_a_law_that_the_simulator_takes(tmp_path):
+    case = "two-jobs:6:x4000"  # Long enough for the jobs to separate at this low rate.
     plan = tmp_path / "plan.toml"
-    plan.write_text(f'constants.law.steepness = 0.1\n[[group]]\nname = "a"\ncases = ["{SMALL}"]\nplays = 1\nspeed = 1')
+    plan.write_text(f'constants.law.steepness = 0.1\n[[group]]\nname = "a"\ncases = ["{case}"]\nplays = 1\nspeed = 1')
     options = ["--program", PROGRAM, "--steps", "1", "--trials", "2", "--jobs", "1"]
     said = subprocess.check_output([sys.executable, ROOT / "lab/tune/tune.py", plan, *options], text=True)
-    assert play(PROGRAM, SMALL, said.split("LAW ")[1].strip()).slowdown < 1.5
+    assert play(PROGRAM, case, said.split("LAW ")[1].strip()).slowdown < 1.5
