@@ -1,8 +1,7 @@
 # What the fixes of release 0.3 cost
 
 Release 0.2 (1d80f44) and 55fb92d ran in turn, three times each, on a quiet 32-core AMD EPYC virtual machine. Each cell lists the
-three runs in order. The fixes were timed together, so the causes in the last column come from reading the code. Later commits
-were not timed.
+three runs in order. The fixes were timed together, so the causes in the last column come from reading the code.
 
 | Measure | 0.2 | 0.3 | Likely cause |
 | --- | --- | --- | --- |
@@ -27,6 +26,22 @@ were not timed.
 | 25 MB | 11.8, 15.6, 9.6 | 12.3, 11.7, 12.3 | No clear change |
 | 100 MB | 39, 47, 38 | 38, 38, 41 | No change |
 | A small collective behind one of 200 MB, ms | 1.2, 1.2, 1.0 | 79, 86, 92 | Collectives end in the order of their calls |
+
+After the later fixes, 0.2 and bcdd8ed ran in the same way. The plugin had also copied early slices twice, which was a slip.
+
+| Measure | 0.2 | 0.3 |
+| --- | --- | --- |
+| One stream, one lane, Gbit/s | 20.3, 21.0, 20.0 | 18.5, 17.6, 20.6 |
+| One stream, 8 lanes, Gbit/s | 78.7, 77.3, 77.4 | 74.4, 78.0, 73.5 |
+| Round trip, event-driven, µs | 100, 89, 102 | 92, 111, 108 |
+| Round trip, blocking, µs | 114, 99, 112 | 109, 128, 112 |
+| The same, 99th percentile | 193, 157, 183 | 232, 283, 274 |
+| NCCL plugin, 4 KB, one lane, µs | 26, 30, 26 | 42, 70, 45 |
+| The same, four lanes | 28, 31, 29 | 41, 63, 43 |
+| NCCL plugin, 100 MB, one lane, Gbit/s | 14.2, 13.9, 12.4 | 9.8, 6.8, 8.6 |
+| The same, four lanes | 26.7, 26.6, 27.7 | 19.6, 11.6, 12.9 |
+| NCCL plugin, 1 GB, one lane, Gbit/s | 12.5, 13.1, 12.0 | 10.1, 9.1, 8.3 |
+| The same, four lanes | 24.7, 23.8, 27.1 | 18.4, 17.2, 14.0 |
 
 ```sh
 taskset -c 0-15 build/bench/datapath/datapath_bench --mtu 9000 --rounds 3 --only lane throughput

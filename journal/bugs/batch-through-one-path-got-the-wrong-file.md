@@ -33,4 +33,5 @@ A loop that also reuses one state folder's name, and removes it after each file,
 must catch up.
 
 The first fix left that half out of the label itself, and the sender remembered it so. The tester of the change got the wrong file
-again after one lost state (`streams/resumed-batch-through-one-path-gets-the-wrong-file`, which runs as a test).
+again after one lost state (`streams/resumed-batch-through-one-path-gets-the-wrong-file`, and
+`Batches.test_new_state_folder_for_the_same_output_resumes`).

@@ -17,7 +17,6 @@ foreach(script IN ITEMS
   taketurns_reproducer(transfer operator/${script}.py)
 endforeach()
 taketurns_reproducer(transfer tools/batch-through-one-path-gets-the-wrong-file.py)
-taketurns_reproducer(transfer streams/resumed-batch-through-one-path-gets-the-wrong-file.sh)
 taketurns_reproducer(transfer tools/power-cut-during-a-repair-cannot-resume.py)
 taketurns_reproducer(transfer tools/upgraded-file-with-own-checksums-passes.py)
 taketurns_reproducer(transfer tools/small-state-disk-cannot-resume-after-garbage.py SKIP_RETURN_CODE 2)

@@ -473,6 +473,9 @@ class Batches(TransferTest):
 
     def test_next_receiver_at_the_same_path(self):
         self.interrupt_at(1_000_000)
+        self.refuses_the_next_receiver_at_its_path()
+
+    def refuses_the_next_receiver_at_its_path(self):
         self.transfer.out.unlink()
         self.transfer.recv_state = self.transfer.folder / "next-state"
         receiver = self.transfer.recv("--timeout", "3s")
@@ -484,6 +487,7 @@ class Batches(TransferTest):
         self.interrupt_at(1_000_000)
         self.transfer.recv_state = self.transfer.folder / "new-state"
         self.completes()
+        self.refuses_the_next_receiver_at_its_path()
 
 
 class Closing(TransferTest):
