@@ -47,7 +47,11 @@ Of 19 trial removals, most changed nothing, and a dozen constants went. One sear
 - At 50 Mbit/s, two equal jobs that start together separate about four iterations later. The cause was not traced.
 - A lone job on a long link loses about 1%.
 - Jobs beside TCP are slower while within the bound: 1.24 against 1.20 beside CUBIC and Reno, and 1.29 against 1.18 beside paced Reno.
-  Paced Reno on 4 ms is at 0.36% against a limit of 0.4%.
+  Those figures, and the tables', predate a last small change to the claims' lengths.
+- On real processes, jobs that state a NIC ten times as fast as the link are worse off beside TCP at a round trip of 3 ms or more: 50% to 85% of
+  their bursts are late, against up to 35%. The old guard's oversized claim hid that a flow has measured only its share.
+- In about one simulated run in 100, TCP takes every place in a full buffer for seconds, and four jobs beside it starve. Like builds differ in
+  which seeds show it, so **a change can tip the tests on 4 ms**. An earlier drain at a flood made it rarer.
 
 ## What failed
 

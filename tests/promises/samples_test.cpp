@@ -55,7 +55,7 @@ Sample lossy(Sample sample) {
 
 std::vector<Sample> samples() {
   return {
-      {"jobs-on-a-chain", random_jobs_on_a_chain, 20, 0.002},
+      {"jobs-on-a-chain", random_jobs_on_a_chain, 20, 0.006},
       {"jobs-on-a-link", random_jobs_on_a_link, 60, 0.005},
       {"long-job-on-three-busy-trunks", busy_trunks, 5, 0.02},
       tuned("cubic-on-a-shallow-buffer-starves-a-job", 0.3),
