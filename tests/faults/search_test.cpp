@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "faults/search/trial.h"
+#include "support/known_fault.h"
 
 namespace taketurns::faults {
 namespace {
@@ -32,6 +33,11 @@ TEST_P(FaultSearch, BreaksNoPromiseAndReachesTheRareCases) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FaultSearch, testing::Range<uint64_t>(0, 2000, FaultSearch::kSeedsEach));
+
+TEST(FaultSearchSeed, OpenBugAMisroutedHelloIsTakenForARestart) {
+  const std::string violation = run_trial(17595).violation;
+  expect_known_fault(!violation.empty(), violation);
+}
 
 TEST(FaultSearchSeed, ReplaysExactly) {
   const auto trace = [] {
