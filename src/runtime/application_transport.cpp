@@ -259,7 +259,8 @@ std::unique_ptr<ReceiveStream> ApplicationTransport::open_receiver(std::string n
 
 // This needs no lock.
 uint64_t ApplicationTransport::extend_digest(uint64_t digest, ByteSpan bytes) const {
-  for (; host_.serve_meanwhile && bytes.size() > kDigestedPerPass; bytes = bytes.subspan(kDigestedPerPass)) {
+  const bool serves = host_.serve_meanwhile && home_.is_current();  // A forked child has no loop of its own.
+  for (; serves && bytes.size() > kDigestedPerPass; bytes = bytes.subspan(kDigestedPerPass)) {
     digest = core_->extend_digest(digest, bytes.first(kDigestedPerPass));
     host_.serve_meanwhile();
   }
