@@ -78,3 +78,6 @@ Of 19 trial removals, most changed nothing, and a dozen constants went. One sear
    probably the fault of ranks behind one NIC.
 4. On a long round trip, one noisy first sample cuts the rate, and it takes many trips to recover.
 5. A flow on `fair` has no allowance for a long path, which probably causes the misses of guests on chains.
+
+The new guard or the new bids made a simulated incast from 1,000 workers late: 2 of 6 bursts, by up to 1.84 times, where the
+worst had been 1.25 (`timing/large-incast-misses-the-bound`). The cause is not traced.
