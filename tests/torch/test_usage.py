@@ -4,7 +4,9 @@ import os
 import re
 import socket
 import sys
+from contextlib import suppress
 from datetime import timedelta
+from pathlib import Path
 
 import pytest
 import ranks
@@ -14,7 +16,13 @@ import torch.distributed as dist
 
 
 def threads_named(name):
-    return sum(open(f"/proc/self/task/{task}/comm").read().strip() == name for task in os.listdir("/proc/self/task"))  # noqa: SIM115
+    """A thread that has been joined can stay listed for a moment, flagged as exiting, or go while it is read."""
+    exiting, count = 4, 0
+    for task in Path("/proc/self/task").iterdir():
+        with suppress(FileNotFoundError, ProcessLookupError):
+            head, _, fields = (task / "stat").read_text().rpartition(") ")
+            count += head.endswith(f" ({name}") and not int(fields.split()[6]) & exiting
+    return count
 
 
 def sum_of_ranks(group=None):
