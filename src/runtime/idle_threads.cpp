@@ -19,6 +19,8 @@ namespace {
 constexpr int kDormantShare = 20;
 /// That part is judged over at least this time, if looks follow each other closely.
 constexpr Duration kMinSpan = std::chrono::milliseconds(200);
+/// A thread that has been woken shows as asleep until its core takes it, which can take milliseconds.
+constexpr Duration kMinIdle = std::chrono::milliseconds(80);
 
 /// This is what pthread_getcpuclockid() computes. A thread that has ended has no clock.
 std::optional<Duration> cpu_time_of(pid_t id) {
@@ -93,7 +95,8 @@ ThreadActivity ThreadWatch::look(std::span<const pid_t> waiting) {
     cpu_times_ = std::move(cpu_times);
     since_ = now;
   }
-  return most;
+  if (most != ThreadActivity::idle) last_stirred_ = now;
+  return now < last_stirred_ + kMinIdle ? std::max(most, ThreadActivity::dormant) : most;
 }
 
 }  // namespace taketurns

@@ -31,6 +31,7 @@ class ThreadWatch {
  private:
   std::map<pid_t, Duration> cpu_times_;
   Time since_;
+  Time last_stirred_;  // The last look that did not find them idle.
 };
 
 }  // namespace taketurns
