@@ -1,8 +1,9 @@
 #!/bin/bash
 # B1, S2, S4: a durable stream that began under release 0.2 is upgraded, and delivers 14,000 more messages. Both ends are
 # killed and restarted on their own, sound disks. Thousands of acknowledged messages are then handed over again, with no
-# error. Such a stream's state file is a ring of 1.5 MiB, but StateFolder::read stops at 1 MiB, so for a third of the
-# time the latest saves are not read. The control begins the stream on this build.
+# error, or else the stream fails with `history_lost`. Such a stream's state file is a ring of 1.5 MiB, but
+# StateFolder::read stops at 1 MiB, so for a third of the time the latest saves are not read. The control begins the
+# stream on this build.
 [ -x "${OLD_TAKETURNS:-}" ] || { echo "set OLD_TAKETURNS to the program in a build folder of release 0.2"; exit 2; }
 LIB=$(dirname "$(realpath "$0")")/lib OLD_BUILD=$(dirname "$(realpath "$OLD_TAKETURNS")") exec "$(dirname "$0")/lib/run" <<'END'
 new, old = os.environ["WORKER"], os.path.abspath("old-worker")
@@ -27,6 +28,9 @@ def run(program, count):
 
 run(new if CONTROL else old, 10)
 _, acknowledged = run(new, 14_000)
-first, _ = run(new, 10)
+try:
+    first, _ = run(new, 10)
+except Failure as failure:
+    verdict(True, f"with sound disks: {failure}")
 verdict(first <= acknowledged, f"{acknowledged} messages were acknowledged, and the restarted receiver was handed number {first}")
 END
