@@ -1,17 +1,8 @@
 #include "doctor/load_meter.h"
 
-#include <linux/sock_diag.h>
-
 #include "doctor/percentile.h"
 
 namespace taketurns::doctor {
-
-uint32_t LoadMeter::socket_drops() const {
-  std::array<uint32_t, SK_MEMINFO_VARS> memory{};
-  socklen_t length = sizeof memory;
-  getsockopt(socket_.descriptor(), SOL_SOCKET, SO_MEMINFO, memory.data(), &length);
-  return memory[SK_MEMINFO_DROPS];
-}
 
 void LoadMeter::add(const Filler& filler, const Incoming& incoming) {
   if (filler.spell < spell_) return;

@@ -11,8 +11,7 @@ class LoadMeter {
 
   void add(const Filler& filler, const Incoming& incoming);
   Tally tally(uint32_t spell) const;
-  /// How many batches the socket has had no room for since it was opened.
-  uint32_t socket_drops() const;
+  uint32_t socket_drops() const { return socket_.overflows(); }
 
  private:
   struct Read {

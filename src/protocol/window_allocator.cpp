@@ -66,6 +66,7 @@ void WindowAllocator::count(int64_t& counted_in) {
     batches_before_ = period == period_ + 1 ? batches_ : 0;
     counted_ = batches_ = 0;
     period_ = period;
+    overflows_ = network_.overflows();
   }
   if (std::exchange(counted_in, period_) != period_) ++counted_;
   ++batches_;

@@ -27,6 +27,8 @@ class WindowAllocator {
     void on_batch(Time arrived);
     /// A window of zero pauses the sender.
     Bytes window() const;
+    /// The socket's count, as of the first batch of the latest period.
+    uint32_t overflows() const { return allocator_.overflows_; }
 
    private:
     friend class WindowAllocator;
@@ -59,6 +61,7 @@ class WindowAllocator {
   int counted_before_ = 0;
   int batches_ = 0;         // Batches that arrived in the current period.
   int batches_before_ = 0;  // Batches that arrived in the previous period.
+  uint32_t overflows_ = 0;
 
   std::list<Share*> queue_;
   std::list<Share*> spare_entries_;  // List nodes are reused, so that joining the queue does not allocate.
