@@ -11,7 +11,10 @@ using namespace std::chrono_literals;
 
 constexpr int kProbesPerPort = 64;
 constexpr int kJitterSpans = 5;
-constexpr Duration kProbeInterval = 200us;
+constexpr Duration kMinInterval = 200us;
+constexpr Duration kMaxInterval = 10ms;
+/// Probes that wait this many intervals in a queue may have built it themselves.
+constexpr int kQueuedProbes = 4;
 constexpr Duration kFirstAnswerTimeout = 2s;
 constexpr Duration kLastAnswerTimeout = 200ms;
 constexpr Duration kPause = 200ms;
@@ -20,11 +23,28 @@ constexpr int kMaxSurveys = 2;
 class Survey {
  public:
   /// `counts` holds what the peer has counted so far, and is brought up to date.
-  Survey(Conversation& conversation, Direction& direction, ProbeCounts& counts)
-      : conversation_(conversation), link_(conversation.link()), direction_(direction), counts_(counts) {}
+  Survey(Conversation& conversation, Direction& direction, ProbeCounts& counts, Duration interval)
+      : conversation_(conversation),
+        link_(conversation.link()),
+        direction_(direction),
+        counts_(counts),
+        interval_(interval) {}
 
   /// Whether the peer seems to have been paused, which makes ports look dead or slow.
   bool was_disturbed() const { return was_disturbed_; }
+
+  /// If the last quarter of the answers stood in a queue, the interval at which probes would come half as fast as
+  /// those.
+  std::optional<Duration> gentler_interval(size_t working_ports) const {
+    const size_t count = answered_.size() / 4;
+    if (count == 0) return std::nullopt;
+    const std::vector last_trips(round_trips_.end() - static_cast<ptrdiff_t>(count), round_trips_.end());
+    if (percentile(last_trips, 50) - direction_.round_trip < kQueuedProbes * interval_) return std::nullopt;
+    const Duration span = answered_.back().heard - answered_[answered_.size() - 1 - count].heard;
+    const auto interval = from_seconds(2 * to_seconds(span) * static_cast<double>(working_ports) /
+                                       static_cast<double>(count * port_count_));
+    return std::clamp(interval, interval_, kMaxInterval);
+  }
 
   std::vector<WorkingPort> run() {
     while (port_count_ < link_.port_count()) {
@@ -55,6 +75,7 @@ class Survey {
   struct Answered {
     Sent probe;
     Duration delay;
+    Time heard;
   };
 
   void send_probes() {
@@ -63,7 +84,7 @@ class Survey {
         const PacketNumber number = link_.send(Probe{index}, {.port = index});
         unanswered_[number] = {index, round, link_.last_sent()};
         ++direction_.ports[index].sent;
-        wait(kProbeInterval, [] { return false; });
+        wait(interval_, [] { return false; });
       }
     }
   }
@@ -79,7 +100,7 @@ class Survey {
     const auto probe = unanswered_.find(incoming.envelope.request);
     if (echo == nullptr || probe == unanswered_.end()) return false;
     const auto [index, round, sent] = probe->second;
-    answered_.push_back({probe->second, from_wire(echo->arrived) - sent.time_since_epoch()});
+    answered_.push_back({probe->second, from_wire(echo->arrived) - sent.time_since_epoch(), incoming.arrived});
     unanswered_.erase(probe);
     ++direction_.ports[index].answered;
     direction_.ports[index].routers = echo->routers;
@@ -109,7 +130,7 @@ class Survey {
   // One stall of a host delays a whole run of probes, so this takes the median over several spans of time.
   Duration jitter() const {
     std::array<std::vector<Duration>, kJitterSpans> spans;
-    for (const auto& [probe, delay] : answered_) {
+    for (const auto& [probe, delay, heard] : answered_) {
       spans[probe.round * kJitterSpans / kProbesPerPort].push_back(delay - least_delays_[probe.port]);
     }
     std::vector<Duration> jitters(spans.size());
@@ -121,6 +142,7 @@ class Survey {
   Link& link_;
   Direction& direction_;
   ProbeCounts& counts_;
+  const Duration interval_;
   bool was_disturbed_ = false;
   PortIndex port_count_ = 0;
   std::map<PacketNumber, Sent> unanswered_;
@@ -133,11 +155,14 @@ class Survey {
 
 std::vector<WorkingPort> survey_paths(Conversation& conversation, Direction& direction) {
   ProbeCounts counts;
+  Duration interval = kMinInterval;
   for (int surveys = 1;; ++surveys) {
     direction = {};
-    Survey survey(conversation, direction, counts);
+    Survey survey(conversation, direction, counts, interval);
     std::vector<WorkingPort> working = survey.run();
-    if (!survey.was_disturbed() || surveys == kMaxSurveys) return working;
+    const std::optional<Duration> gentler = survey.gentler_interval(working.size());
+    if (!(gentler || survey.was_disturbed()) || surveys == kMaxSurveys) return working;
+    interval = gentler.value_or(interval);
   }
 }
 
