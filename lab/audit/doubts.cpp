@@ -18,6 +18,12 @@ std::string disturbed_machine(const Run& run) {
   return part == run.parts.end() ? "" : fmt::format("the machine of {} was too busy", part->folder.string());
 }
 
+std::string unmeasured_machine(const Run& run) {
+  const auto part = std::ranges::find(run.parts, HostPart::Ending::lost, &HostPart::ending);
+  if (part == run.parts.end()) return {};
+  return fmt::format("the run in {} never said whether its machine kept up", part->folder.string());
+}
+
 std::string failed_disk(const Run& run) {
   const auto is_disk_failure = [](const LogEntry& entry) {
     return (entry.kind == LogKind::sender_failed || entry.kind == LogKind::receiver_failed) &&
@@ -65,7 +71,7 @@ std::string lost_host(const Run& run) {
 
 std::vector<std::string> find_doubts(const Run& run) {
   if (run.parts.empty()) return {};
-  std::vector doubts{disturbed_machine(run), failed_disk(run), lost_host(run)};
+  std::vector doubts{disturbed_machine(run), failed_disk(run), lost_host(run), unmeasured_machine(run)};
   std::erase(doubts, "");
   return doubts;
 }

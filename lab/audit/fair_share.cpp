@@ -22,6 +22,12 @@ EventList events_that(const Scenario& scenario, Filter counts) {
 /// A degraded cable that still carries something.
 bool reduces_rate(const Event& event) { return event.action == Action::degrade && loss_share(event) < 1; }
 
+EventList degrades_during(const Evidence& evidence, const Burst& burst) {
+  return events_that(evidence.scenario, [&](const Event& event) {
+    return reduces_rate(event) && event.at < burst.end && evidence.of(burst).first_start < end_of(event);
+  });
+}
+
 /// The link's lowest rate under any of `degrades`. Both directions of a cable count as reduced.
 Rate reduced_rate(const Scenario& scenario, LinkId link, const EventList& degrades) {
   const Rate own = scenario.links[link].rate;
@@ -96,9 +102,7 @@ std::vector<Duration> equal_share_times(const Evidence& evidence) {
   for (const Burst& burst : evidence.record) {
     const Job& job = scenario.jobs[burst.job];
     const EventList avoided = detours(scenario, burst);
-    const EventList degrades = events_that(scenario, [&](const Event& event) {
-      return reduces_rate(event) && event.at < burst.end && evidence.of(burst).first_start < end_of(event);
-    });
+    const EventList degrades = degrades_during(evidence, burst);
     if (avoided.empty() && degrades.empty()) {
       times.push_back(job.steps[burst.step].equal_share);
       continue;
@@ -111,6 +115,23 @@ std::vector<Duration> equal_share_times(const Evidence& evidence) {
     times.push_back(job.steps[burst.step].burst / pace->second);
   }
   return times;
+}
+
+Duration with_route_costs(const Evidence& evidence, const Burst& burst, Duration equal_share) {
+  const Scenario& scenario = evidence.scenario;
+  const EventList degrades = degrades_during(evidence, burst);
+  Duration longest{};
+  for (const Flow& flow : scenario.jobs[burst.job].flows) {
+    Duration delay = scenario.delay * std::ssize(flow.route);
+    double copies = 1;
+    for (const Event* event : degrades) {
+      if (std::ranges::find_first_of(flow.route, event->links) == flow.route.end()) continue;
+      delay += event->impairment.delay;
+      copies *= 1 + event->impairment.duplicate;
+    }
+    longest = std::max(longest, delay + from_seconds(copies * to_seconds(equal_share)));
+  }
+  return longest;
 }
 
 std::vector<Duration> fair_share_ends(const Evidence& evidence, std::span<const Duration> equal_share) {

@@ -32,12 +32,16 @@ std::vector<BurstFigures> measure_bursts(const Evidence& evidence) {
     const Duration first_start = evidence.bursts[row].first_start;
     const Duration start = std::min(burst.start, due_time(scenario, burst, first_start));
     const Duration head_start = std::max(start - first_start, Duration());
-    figures.push_back({.excused = evidence.bursts[row].is_excused,
-                       .slowdown = slowdown_of(scenario.jobs[burst.job], {&burst, 1}),
-                       .took = burst.end - start - scenario.buffer,
-                       .head_start = head_start,
-                       .equal_share = equal_share[row],
-                       .replay = head_start + fair_ends[row] - burst.start});
+    BurstFigures& measured =
+        figures.emplace_back(BurstFigures{.excused = evidence.bursts[row].is_excused,
+                                          .slowdown = slowdown_of(scenario.jobs[burst.job], {&burst, 1}),
+                                          .took = burst.end - start - scenario.buffer,
+                                          .head_start = head_start,
+                                          .equal_share = equal_share[row],
+                                          .replay = head_start + fair_ends[row] - burst.start});
+    measured.has_unreachable_bound =
+        measured.breaks_bound() &&
+        with_route_costs(evidence, burst, equal_share[row]) - scenario.buffer > kShareBound * equal_share[row];
   }
   return figures;
 }

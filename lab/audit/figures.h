@@ -21,6 +21,8 @@ struct BurstFigures {
   Duration head_start{};  ///< How much earlier its first hand-over was. Only the replay counts this.
   Duration equal_share{};
   Duration replay{};
+  /// It is over the bound, as even a burst at its equal share would be after its routes' delay and duplicates.
+  bool has_unreachable_bound = false;
 
   double over_equal_share() const { return to_seconds(took) / to_seconds(std::max(equal_share, Duration(1))); }
   double over_replay() const { return to_seconds(head_start + took) / to_seconds(std::max(replay, Duration(1))); }

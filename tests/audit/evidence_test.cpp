@@ -117,6 +117,43 @@ TEST(Outages, OfTheBarriersFixedRouteCountOnlyWithoutABypass) {
               testing::ElementsAre(testing::Field(&Outage::until, 5s)));
 }
 
+TEST(PathDelay, IsNotBlamedOnTheTransportButExcusesNothingElse) {
+  const std::string job = R"([[job]]
+name = "small"
+pattern = "pairs"
+workers = ["a", "b"]
+compute = "90ms"
+burst = "1KB"
+)";
+  const std::string keys = "link = [\"a\", \"b\"]\none_way = true\ndelay = \"30ms\"";
+  taketurns::Run run = sim::play(two_switches("4s", job + event("degrade", keys, "1s", "2s"))).run;
+  EXPECT_GT(compute_figures(run).bounds.over_equal_share_bound, 10U);
+  EXPECT_THAT(audit_of(run).promises[2].breaches, IsEmpty());
+  EXPECT_EQ(audit_of(run).promises[2].outcome, Outcome::untested);
+
+  Event& degrade = run.scenario.events.front();
+  degrade.links.front() ^= 1;
+  EXPECT_EQ(audit_of(run).promises[2].outcome, Outcome::broken);
+  degrade.links.front() ^= 1;
+  degrade.impairment.delay = run.scenario.buffer / 2;
+  EXPECT_EQ(audit_of(run).promises[2].outcome, Outcome::broken);
+}
+
+TEST(Duplicates, ThatHalveALinkAreNotBlamedOnTheTransport) {
+  const std::string job = R"([[job]]
+name = "large"
+pattern = "pairs"
+workers = ["a", "b"]
+compute = "90ms"
+burst = "2MB"
+)";
+  taketurns::Run run =
+      sim::play(two_switches("4s", job + event("degrade", "link = [\"a\", \"b\"]\nduplicate = 1", "1s", "2s"))).run;
+  EXPECT_EQ(audit_of(run).promises[2].outcome, Outcome::untested);
+  run.scenario.events.front().impairment.duplicate = 0.2;
+  EXPECT_EQ(audit_of(run).promises[2].outcome, Outcome::broken);
+}
+
 /// A sound simulation, which can pass for a real run with one worker on each of two hosts.
 class TwoHosts : public testing::Test {
  protected:
@@ -158,6 +195,16 @@ TEST_F(TwoHosts, TheEndOfALostHostsLogBreaksNoPromise) {
   EXPECT_THAT((std::array{outcome(1), outcome(2), outcome(3)}), testing::Each(Outcome::broken));
   make_real({.ending = HostPart::Ending::lost});
   EXPECT_TRUE(audit_of(run_).all_kept());
+  EXPECT_EQ(outcome(3), Outcome::untested);
+}
+
+TEST_F(TwoHosts, AKilledRunsLateBurstsAreInDoubt) {
+  run_.scenario.jobs[0].steps[0].equal_share = 1us;
+  run_.scenario.buffer = run_.scenario.delay = {};
+  run_.part_indices = {0, 0};
+  run_.parts = {{.ending = HostPart::Ending::stopped, .until = 2s}};
+  EXPECT_EQ(outcome(3), Outcome::broken);
+  run_.parts.front().ending = HostPart::Ending::lost;
   EXPECT_EQ(outcome(3), Outcome::untested);
 }
 
