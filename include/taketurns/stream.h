@@ -96,6 +96,8 @@ struct PeerDetails {
   uint64_t sender_acknowledged = 0;
   /// It can change when the peer attaches, if this end's state folder did not know the stream.
   DigestKind digest_kind = DigestKind::fingerprint;
+  /// At a durable sender: its state is about the receiver that it dials. Releases before 0.3 saved no such name.
+  bool knows_receiver = false;
 };
 
 struct StreamOptions {

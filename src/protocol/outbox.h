@@ -17,7 +17,7 @@ class Outbox final : public SendStream, public StreamEnd {
 
   StreamState state() const override { return state_; }
   StreamStatus status() const override { return describe(); }
-  PeerDetails peer_details() const override { return details(); }
+  PeerDetails peer_details() const override { return details(0, knows_receiver()); }
   Cursor acknowledged() const override { return acknowledged_; }
   void abort(std::string_view reason) override { fail(ErrorCode::aborted, reason); }
   void report_disk_wait(Duration time) override;

@@ -59,8 +59,8 @@ class StreamEnd : private SessionWatch::Member {
   virtual Waiting::For obstacle() const = 0;
 
   StreamStatus describe() const;
-  PeerDetails details(uint64_t sender_acknowledged = 0) const {
-    return {peer_heard_, telling_until_.has_value(), sender_acknowledged, digest_kind_};
+  PeerDetails details(uint64_t sender_acknowledged, bool knows_receiver) const {
+    return {peer_heard_, telling_until_.has_value(), sender_acknowledged, digest_kind_, knows_receiver};
   }
   Waiting waiting() const;
   const Waiting& peer_waiting() const { return peer_waiting_; }

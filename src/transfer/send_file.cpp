@@ -19,7 +19,8 @@ class FileSender {
     const Cursor saved = stream_->queued();
     Cursor start = saved;
     if (saved.ended) {
-      was_delivered_ = stream_->acknowledged().ended || receivers_.has(options.to);
+      was_delivered_ =
+          (stream_->acknowledged().ended && stream_->peer_details().knows_receiver) || receivers_.has(options.to);
       end_.note_earlier_end();
       // From the start, the stream cannot confirm the end to the receiver before the source has been checked.
       open_stream(start = {});

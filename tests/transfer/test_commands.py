@@ -534,6 +534,19 @@ class Closing(TransferTest):
         self.completes()
         self.succeeds(self.transfer.send("--timeout", "1500ms"))
 
+    def test_earlier_releases_finished_state_counts_only_for_a_listed_receiver(self):
+        self.transfer.source.write_bytes(bytes(index * 7 % 251 for index in range(3000)))
+        self.transfer.send_state.mkdir()
+        old = Path(__file__).parents[1] / "protocol/old-state/1d80f44-finished.sender"
+        shutil.copy(old, self.transfer.send_state / f"{b'file'.hex()}.sender")
+        listed = self.transfer.listen
+        (self.transfer.send_state / "finished.receivers").write_text("{}:{}\n".format(*listed))
+        self.transfer.move_receiver()
+        self.fails(self.transfer.send("--timeout", "1s"), "peer_silent")
+        self.assertEqual(self.transfer.events(), [])
+        self.transfer.listen = listed
+        self.assertRegex(self.succeeds(self.transfer.send("--timeout", "1s")), "no receiver was heard")
+
     def test_finished_state_is_no_proof_once_the_receiver_has_refused(self):
         self.completes()
         flip_byte(self.transfer.out, 5)
