@@ -35,9 +35,13 @@ awaited operation let a handler in a send's wait see half a message (`ranks/torc
 counts is the data of the waiting thread's own operations in that group.
 
 That script still fails when the send ends a moment before the receive: the handler then runs between the two waits, as it does with
-Gloo. The send's wait would have to outlast the receive whenever a signal is pending, and Python cannot say whether one is.
+Gloo. No wait can cure that. A signal may come at any instruction between them, where none of the library's code runs, and the program
+may rightly compute there while the receive goes on. Only receiving every asynchronous message into private memory, and copying it in
+`wait()`, would hide it. That doubles the memory and adds a copy for all programs, for a buffer that the program has lent out.
 
-No hold may hang a job. One that cannot be diverted, for lack of memory or because an earlier copy is in use, ends after 0.2 s.
+A hold that could not be diverted at first ended after 0.2 s, and the handler then saw the buffer change. Now one that finds an earlier
+copy in use waits for that copy's operations, which cannot depend on later ones, and starts its own copy from their results. One that finds
+no memory stands still and tries again, until the operation's timeout. [A handler may wait for a thread](handler-waits-for-a-thread.md).
 In PyTorch, a call that is queued behind a callback's collective is kept from starting for 5 s at most.
 
 A rank that freezes in the middle of a transfer still leaves part of a result, since a job must be able to stop then.
@@ -50,7 +54,8 @@ so every such slice takes a hold.
 
 ## Test
 
-The tests with `handler` in their names, in tests/python/test_signals.py and tests/torch/test_interrupts.py.
+The tests with `handler` in their names, in tests/python/test_signals.py and tests/torch/test_interrupts.py, and
+`Holding.KeepsTheBuffersAlsoWhileAnEarlierCopyIsInUse`. The lack of memory has no test.
 
 ## Tried and failed
 

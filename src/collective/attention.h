@@ -11,7 +11,7 @@ namespace taketurns::collective {
 /// A thread whose wait has a limit of its own may go on to make other calls.
 enum class Patience : bool { limited, endless };
 
-/// Measures how an application waits for a send or receive, from any of its threads.
+/// Measures how an application waits for an operation, from any of its threads.
 class AttentionMeter {
  public:
   /// While it lives, the operation is waited for.
@@ -31,6 +31,7 @@ class AttentionMeter {
   };
 
   void wait_from_now_on();
+  void look();
   /// Polls count as a wait while they follow each other closely, and the number of ended operations stays the same. A
   /// job that looks for a rare message between its steps is not waiting for it.
   void poll(uint64_t operations_ended);
@@ -45,6 +46,8 @@ class AttentionMeter {
 
   mutable std::mutex mutex_;
   bool has_callback_ = false;
+  uint64_t looks_ = 0;
+  std::thread::id looker_;
   int waiters_ = 0;
   pid_t thread_ = 0;
   int endless_waiters_ = 0;

@@ -42,7 +42,7 @@ Communicator::Communicator(Environment& environment, const GroupOptions& options
                check_held_calls();
                continue_closing();
              }),
-      holds_(environment.transport, scheduler_, point_to_point_) {
+      holds_(environment.transport, scheduler_, point_to_point_, std::bind_front(&Communicator::fail_locally, this)) {
   submit(Planner(rank_, options.members).join(membership_.cards()),
          {options.timeout, [](const std::optional<Error>&, int) {}});
 }
@@ -68,6 +68,12 @@ void Communicator::send(Input data, int destination, int tag, ElementType type, 
 void Communicator::receive(Output data, int source, int tag, ElementType type, Completion completion) {
   if (stopped_) return completion.finish(stopped_, -1);
   point_to_point_.receive(data, source, tag, type, std::move(completion));
+}
+
+bool Communicator::withdraw(uint64_t id) {
+  if (!point_to_point_.withdraw(id)) return false;
+  holds_.forget(id);
+  return true;
 }
 
 void Communicator::abort(std::string_view reason) {

@@ -32,7 +32,7 @@ class Communicator {
   void send(Input data, int destination, int tag, ElementType type, Completion completion);
   void receive(Output data, int source, int tag, ElementType type, Completion completion);
   /// Forgets a receive that has matched no message, without finishing it. Returns whether there was one.
-  bool withdraw(uint64_t id) { return point_to_point_.withdraw(id); }
+  bool withdraw(uint64_t id);
   Bytes arriving_for(std::thread::id caller) { return point_to_point_.arriving_for(caller); }
   Holds& holds() { return holds_; }
   void summon(uint64_t number) { membership_.summon(number); }

@@ -16,6 +16,9 @@ struct Attention {
   bool is_blocked = false;  // Whether a thread waits with no limit, and has done nothing else for a while.
   bool has_callback = false;
   pid_t thread = 0;  // Which that is.
+  bool has_waiter = false;
+  uint64_t looks = 0;      // How often a thread has polled or begun to wait,
+  std::thread::id looker;  // and which did so last.
 };
 
 /// An operation's timeout, and the way to report its outcome.

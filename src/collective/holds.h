@@ -1,6 +1,7 @@
 // Keeps operations' buffers as they are while the application reads them.
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "collective/completion.h"
@@ -11,7 +12,7 @@ namespace taketurns::collective {
 
 /// A held operation first stands still, which costs nothing. But the application may be waiting for other ranks, and
 /// they for this operation. So one that stays held is *diverted*: it goes on in a Shadow, and its results are copied
-/// back and reported once it has both ended and been released.
+/// back and reported once it has ended, and has been released or another thread has asked for it.
 class Holds {
  public:
   /// Stands for all of a group's collectives. Any other key is the id of a receive.
@@ -37,28 +38,49 @@ class Holds {
     ~Runner() = default;
   };
 
-  Holds(Transport& transport, Runner& collectives, Runner& receives);
+  /// `fail` must fail the group.
+  Holds(Transport& transport, Runner& collectives, Runner& receives, std::function<void(const Error&)> fail);
 
-  bool hold(uint64_t key);
+  /// As Operation::hold().
+  bool hold(uint64_t key, Duration limit);
   void release(uint64_t key);
   void release_all();
+  /// The receive has been withdrawn, so it will never end.
+  void forget(uint64_t key);
 
  private:
+  struct Diverted {
+    Completion completion;
+    std::shared_ptr<Shadow> shadow;
+    std::vector<Output> written;
+    std::shared_ptr<void> owner;
+    // These are set when it ends.
+    std::optional<Error> error;
+    int source = -1;
+    Time ended_at;
+    uint64_t looks = 0;  // See Attention.
+  };
+
   struct Hold {
     bool is_in_force = false;
+    std::thread::id holder;
+    Duration limit{};
     Time diversion_due = kNever;
     std::shared_ptr<Shadow> filling;
-    std::weak_ptr<Shadow> in_use;
-    std::vector<std::function<void()>> ended;  // These report the diverted operations that have ended under it.
+    size_t running = 0;          // Diverted operations, which may be those of an earlier hold.
+    std::deque<Diverted> ended;  // Those that have ended under it.
   };
 
   Runner& runner_of(uint64_t key) const { return key == kCollectives ? collectives_ : receives_; }
-  void check(uint64_t key, Hold& hold);
+  void check_ended(Hold& hold);
+  static void report_first(Hold& hold);
+  void check_standing(uint64_t key, Hold& hold);
   void divert(uint64_t key, Hold& hold);
 
   Transport& transport_;
   Runner& collectives_;
   Runner& receives_;
+  std::function<void(const Error&)> fail_;
   std::map<uint64_t, Hold> holds_;
   DeadlineTimer timer_;
 };

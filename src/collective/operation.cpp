@@ -117,6 +117,7 @@ bool Operation::done() const { return state_->poll(); }
 
 bool Operation::State::poll() {
   if (is_done()) return true;
+  attention_.look();
   if (kind_ != Kind::collective) attention_.poll(operations_ended);
   return false;
 }
@@ -171,15 +172,17 @@ uint64_t Operation::progress() const {
   return counts_collectives ? own + group.progress : own;
 }
 
-bool Operation::hold() const {
+void Operation::ask_for() const { state_->attention_.look(); }
+
+bool Operation::hold(Duration limit) const {
   collective::GroupState& group = *state_->group_;
   const auto endpoint = group.endpoint.lock();
   if (!endpoint) return true;
-  const auto hold = [this](collective::Communicator& communicator) {
+  const auto hold = [this, limit](collective::Communicator& communicator) {
     const Bytes arriving = communicator.arriving_for(std::this_thread::get_id());
     if (std::exchange(state_->arriving_, arriving) != arriving && arriving > Bytes()) return false;
     if (state_->kind_ == State::Kind::send) return true;
-    return (state_->has_begun || state_->has_ended()) && communicator.holds().hold(state_->hold_key());
+    return (state_->has_begun || state_->has_ended()) && communicator.holds().hold(state_->hold_key(), limit);
   };
   const bool is_held = endpoint->ask(group, hold).value_or(true);
   if (!is_held) ++state_->refused_holds_;

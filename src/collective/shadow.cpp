@@ -39,4 +39,8 @@ std::byte* Shadow::place_of(const std::byte* original) const {
 
 void Shadow::copy_back(Output part) const { std::memcpy(part.data(), place_of(part.data()), part.size()); }
 
+void Shadow::copy_from(const Shadow& other, Input part) const {
+  std::memcpy(place_of(part.data()), other.place_of(part.data()), part.size());
+}
+
 }  // namespace taketurns::collective

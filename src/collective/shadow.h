@@ -18,6 +18,8 @@ class Shadow {
   /// Where the copy of a byte of one of the parts lies.
   std::byte* place_of(const std::byte* original) const;
   void copy_back(Output part) const;
+  /// Takes the contents of a part that both have.
+  void copy_from(const Shadow& other, Input part) const;
 
  private:
   Footprint::Ranges ranges_;

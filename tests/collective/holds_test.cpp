@@ -10,8 +10,8 @@ using namespace std::chrono_literals;
 using Holding = OnEachTransport;
 INSTANTIATE_ON_EACH_TRANSPORT(Holding);
 
-void hold(const Operation& operation) {
-  while (!operation.hold()) std::this_thread::sleep_for(10ms);
+void hold(const Operation& operation, Duration limit = kForever) {
+  while (!operation.hold(limit)) std::this_thread::sleep_for(10ms);
 }
 
 TEST_P(Holding, KeepsTheBuffersWhileTheOtherRanksFinish) {
@@ -63,6 +63,59 @@ TEST_P(Holding, AReleaseAtAnyMomentLeavesTheRightResults) {
     EXPECT_TRUE(values == std::vector(3, sum));
     EXPECT_TRUE(received == sent);
   }
+}
+
+TEST_P(Holding, LetsThroughOnlyWhatAnotherThreadAsksFor) {
+  LocalJob job(GetParam(), 2);
+  for (const bool polls : {false, true}) {
+    std::vector<Numbers> early = job.patterns(100'000);
+    std::vector<Numbers> late = job.patterns(100'000);
+    const Numbers sum = sum_of(early);
+    const Operation asked = job.groups[0]->all_reduce(bytes(early[0]), DataType::int32);
+    const Operation held = job.groups[0]->all_reduce(bytes(late[0]), DataType::int32);
+    hold(held);
+    job.groups[1]->all_reduce(bytes(early[1]), DataType::int32);
+    job.groups[1]->all_reduce(bytes(late[1]), DataType::int32).wait();
+    std::jthread([&] {
+      for (int step = 0; step < 2000 && !(polls ? asked.done() : asked.wait_for(5ms)); ++step)
+        std::this_thread::sleep_for(5ms);
+    }).join();
+    EXPECT_TRUE(asked.done() && early[0] == sum);
+    EXPECT_TRUE(late[0] == pattern(0, 100'000));
+    held.release();
+    held.wait();
+    EXPECT_TRUE(late[0] == sum);
+  }
+}
+
+TEST_P(Holding, KeepsTheBuffersAlsoWhileAnEarlierCopyIsInUse) {
+  LocalJob job(GetParam(), 2);
+  std::vector<Numbers> values = job.patterns(100'000);
+  const Numbers twice = sum_of(std::vector(2, sum_of(values)));
+  const auto start = [&](int rank) { return job.groups[rank]->all_reduce(bytes(values[rank]), DataType::int32); };
+  std::optional<Operation> held;
+  for (int call = 0; call < 2; ++call) {  // The second call ends the first hold.
+    hold(held.emplace(start(0)));
+    std::this_thread::sleep_for(500ms);
+  }
+  start(1);
+  start(1).wait();
+  EXPECT_TRUE(values[0] == pattern(0, 100'000));
+  held->release();
+  held->wait();
+  EXPECT_TRUE(values == std::vector(2, twice));
+}
+
+TEST_P(Holding, FailsTheGroupAtItsLimitAndLeavesTheBuffer) {
+  LocalJob job(GetParam(), 2);
+  std::vector<Numbers> values = job.patterns(100'000);
+  const Operation held = job.groups[0]->all_reduce(bytes(values[0]), DataType::int32);
+  hold(held, 300ms);
+  job.groups[1]->all_reduce(bytes(values[1]), DataType::int32);
+  for (int step = 0; step < 2000 && !held.done(); ++step) std::this_thread::sleep_for(5ms);
+  EXPECT_EQ(held.error().value().code(), ErrorCode::deadline);
+  EXPECT_TRUE(job.groups[0]->error());
+  EXPECT_TRUE(values[0] == pattern(0, 100'000));
 }
 
 TEST_P(Holding, EndsWhenTheGroupIsClosed) {

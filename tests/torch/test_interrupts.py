@@ -1,6 +1,7 @@
 """Signals are never lost, never acted on twice, and show no half-reduced tensors."""
 
 import asyncio
+import contextlib
 import os
 import signal
 import sys
@@ -109,6 +110,51 @@ def save_before_a_late_rank_comes(then_syncs):
 @pytest.mark.parametrize("then_syncs", [False, True])
 def test_a_handler_that_began_before_a_late_rank_came_sees_whole_tensors(then_syncs):
     ranks.run(save_before_a_late_rank_comes, 4, then_syncs)
+
+
+def wait_in_a_handler(way):
+    """The handler waits for an earlier sum, which rank 1 joins only then."""
+    rank, _ = start()
+    group = ranks.world_with_timeout(5 if way == "callback" else 60)
+    (finished := dist.barrier(group, async_op=True)).wait()
+    total, weights, is_summed, seen = torch.ones(4), torch.ones(100_000), threading.Event(), []
+    if rank == 1:
+        hear("handling")
+    work = dist.all_reduce(total, group=group, async_op=True)
+
+    def follow():
+        while way == "poll" and not work.is_completed():
+            time.sleep(0.01)
+        work.get_future().wait() if way == "future" else work.wait()
+        is_summed.set()
+
+    def handle(*_):
+        assert finished.is_completed()
+        tell("handling")
+        seen.append(is_summed.wait(30))
+        time.sleep(0.3)
+        seen.extend([total.unique().item(), weights.unique().item()])
+
+    if way == "callback":
+        work.get_future().then(lambda _: is_summed.set())
+    else:
+        threading.Thread(target=follow, daemon=True).start()
+    if rank == 1:
+        dist.all_reduce(weights, group=group)
+        return hear("handled")
+    signal.signal(signal.SIGUSR1, handle)
+    once_blocked(lambda: signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1))
+    try:
+        with pytest.raises(RuntimeError, match="signal handler") if way == "callback" else contextlib.nullcontext():
+            dist.all_reduce(weights, group=group)
+    finally:
+        tell("handled")
+    assert seen == [True, 1 if way == "callback" else 2, 1]
+
+
+@pytest.mark.parametrize("way", ["wait", "poll", "future", "callback"])
+def test_a_handler_that_waits_for_a_thread_or_a_callback_does_not_hang(way):
+    ranks.run(wait_in_a_handler, 2, way)
 
 
 def signal_as_a_call_begins():

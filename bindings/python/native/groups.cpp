@@ -68,8 +68,8 @@ class Pending {
   }
 
   bool done() {
-    SignalGate::let_go(line_);
     const bool is_done = operation_.done();
+    if (!is_done) SignalGate::let_go(line_);
     is_overdue_ = is_overdue_ && !is_done;
     return is_done;
   }

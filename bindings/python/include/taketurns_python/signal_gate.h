@@ -44,10 +44,10 @@ struct Awaited {
 class SignalGate {
  public:
   explicit SignalGate(const Awaited& awaited) : awaited_(awaited), progress_(awaited.progress()) {
-    let_go(awaited.line);
+    if (innermost != nullptr && !awaited.happens_within({})) let_go(awaited.line);
   }
 
-  /// Call it before a look at an operation. A handler that waits for what its own gate holds would wait for ever.
+  /// Call it on finding an operation unfinished, since a handler may be waiting for what its own gate holds.
   static void let_go(const void* line) {
     for (SignalGate* gate = innermost; gate != nullptr && line != nullptr; gate = gate->outer_) {
       if (gate->awaited_.line == line) gate->release();

@@ -96,10 +96,10 @@ void Sequencer::start_unobstructed() {
   }
 }
 
-bool Sequencer::hold(const Operations& operations) {
+bool Sequencer::hold(const Operations& operations, Duration limit) {
   const std::lock_guard lock(mutex_);
   const std::optional<Operation> last = operations.last();
-  if (last && !last->hold()) return false;
+  if (last && !last->hold(limit)) return false;
   held_ = last;
   held_since_ = std::chrono::steady_clock::now();
   return is_held_ = true;

@@ -35,7 +35,7 @@ class Sequencer : public std::enable_shared_from_this<Sequencer> {
   /// Calls `then` before any other call can be taken. Returns false instead if it is closed.
   bool submit(const Call& call, const std::function<void()>& then);
   /// As Operation::hold() and release(), for a collective that may not have begun.
-  bool hold(const Operations& operations);
+  bool hold(const Operations& operations, Duration limit);
   void release();
 
   /// Returns once no operation uses its buffers.

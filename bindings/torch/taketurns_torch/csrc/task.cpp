@@ -2,6 +2,7 @@
 
 #include <ATen/core/jit_type.h>
 
+#include <algorithm>
 #include <thread>
 
 #include "completer.h"
@@ -34,17 +35,37 @@ Task::Task(Kind kind, const Sequencer::Call& call, Buffers buffers, std::shared_
       buffers_(std::move(buffers)),
       group_(std::move(group)) {}
 
+// A handler may wait for a callback, which nothing shows, so the hold of one needs a limit.
+bool Task::hold() const {
+  Sequencer& sequencer = group_->sequencer();
+  if (!is_collective()) return message().hold(needs_python() ? sequencer.timeout() : kForever);
+  const bool holds_callback = std::ranges::any_of(group_->backlog().tasks(), [](const std::shared_ptr<Task>& task) {
+    return task->is_collective() && task->needs_python() && !task->has_ended();
+  });
+  return sequencer.hold(*operations_, holds_callback ? sequencer.timeout() : kForever);
+}
+
+void Task::ask_for() const {
+  if (has_ended()) return;
+  python::SignalGate::let_go(line());
+  if (const std::optional<Operation> last = operations_->last()) last->ask_for();
+}
+
+void Task::note_python_callback() {
+  needs_python_ = true;
+  ask_for();
+}
+
 bool Task::await_end(Duration limit, Operation::Counted counted) {
   if (has_ended()) return true;
   const auto ends_within = [&](Duration slice) {
     return limit == kForever ? operations_->wait_slice(slice) : operations_->wait_for(slice, counted);
   };
-  const Awaited end{
-      .happens_within = ends_within,
-      .progress = [this] { return operations_->progress(); },
-      .hold = [this] { return is_collective() ? group_->sequencer().hold(*operations_) : message().hold(); },
-      .release = [this] { is_collective() ? group_->sequencer().release() : message().release(); },
-      .line = line()};
+  const Awaited end{.happens_within = ends_within,
+                    .progress = [this] { return operations_->progress(); },
+                    .hold = [this] { return hold(); },
+                    .release = [this] { is_collective() ? group_->sequencer().release() : message().release(); },
+                    .line = line()};
   return group_->wait(end, limit);
 }
 

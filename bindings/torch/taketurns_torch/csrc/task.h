@@ -28,8 +28,6 @@ class Task : public std::enable_shared_from_this<Task> {
   uint64_t number() const { return number_; }
   uint64_t stamp() const { return stamp_; }
   bool is_collective() const { return kind_ == Kind::collective || kind_ == Kind::barrier; }
-  /// See Awaited.
-  const void* line() const { return is_collective() ? static_cast<const void*>(group_.get()) : this; }
   SharedGroup::Sequence sequence() const { return sequence_; }
   SharedGroup& group() const { return *group_; }
   const std::shared_ptr<Operations>& operations() const { return operations_; }
@@ -39,6 +37,8 @@ class Task : public std::enable_shared_from_this<Task> {
 
   /// Looking does not count as waiting for a send or receive.
   bool has_ended() const { return operations_->has_ended(); }
+  /// Call it when the program polls the task or attaches a callback, so that no signal handler's hold keeps it back.
+  void ask_for() const;
   /// Call it once the program itself has waited. Only then does a failed send or receive fail the group.
   void note_wait() const;
   /// These throw what SharedGroup::wait() does. A limit replaces the group's timeout for a send or receive.
@@ -53,7 +53,7 @@ class Task : public std::enable_shared_from_this<Task> {
   bool has_future() const;
   /// Whether Python code is attached to its future, or to one that is derived from it.
   bool needs_python() const { return needs_python_; }
-  void note_python_callback() { needs_python_ = true; }
+  void note_python_callback();
   /// Its owner is letting go, so it must stay alive, and finish, by itself.
   void release();
   /// The Completer's queue for its future.
@@ -64,6 +64,9 @@ class Task : public std::enable_shared_from_this<Task> {
   static void run_callback_elsewhere(std::shared_ptr<std::function<void()>> callback);
 
  private:
+  /// See Awaited.
+  const void* line() const { return is_collective() ? static_cast<const void*>(group_.get()) : this; }
+  bool hold() const;
   bool await_end(Duration limit, Operation::Counted counted);
   /// Calls the method on a Completer once the task has ended.
   void after_end(const void* queue, void (Task::*method)());
