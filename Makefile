@@ -67,9 +67,10 @@ test-torch-newest test-torch-oldest:
 	@tools/install-packages build test package
 	tests/torch/run
 
-# Real processes under faults. Some of the checks need root, and say so without it.
+# Real processes under faults. Some of the checks need root or the PyTorch of test-torch-newest, and say so without it.
 test-independent: everything
-	/usr/bin/python3 -B tests/independent/check.py --program $(BUILD)/taketurns --steady --seconds 20 --jobs $(TEST_JOBS)
+	/usr/bin/python3 -B tests/independent/check.py --program $(BUILD)/taketurns --steady --seconds 20 --jobs $(TEST_JOBS) \
+	  $(addprefix --torch-python ,$(abspath $(wildcard $(TORCH_PYTHON))))
 
 # The bugs in the README's known issues. Their scripts are expected to fail.
 test-open-bugs:

@@ -92,11 +92,9 @@ AS_ROOT = ["hung-disks", "hung-files", "dying-paths", "routed-files", "routed-gr
 AS_ROOT += ["lanes-routed", "lanes-starved", "routed-flights", "routed-nccl", "nccl-exits"]
 THROUGH_C = ["saved-cursor", "own-cursor", "seekable", "ephemeral", "refusals", "timing", "collectives", "partitions"]
 NAMES = [*CHECKS, *(f"c-{name}" for name in THROUGH_C)]
-# These judge a delay to within a second or two, judge speed, or need a machine on which lanes start.
-TIMED = QUIET | {"simulated-churn", "closed-ports", "routed-groups", "nccl", "routed-nccl", "nccl-exits"}
-TIMED |= {"ephemeral", "lanes-ephemeral", "shared-ephemeral", "lanes-durable", "lanes-starved"}
-TIMED |= {"hung-disks", "hung-files", "files", "routed-files"}
-STEADY = [name for name in NAMES if name.removeprefix("c-") not in TIMED]
+# These hold every burst to the replay bound, which is not promised, and which a few bursts in a thousand miss.
+UNSTEADY = {"simulated-churn", "real-churn", "outages.toml", "overlapping-faults.toml"}
+STEADY = [name for name in NAMES if name not in UNSTEADY]
 
 
 def run(name: str, tools: Tools, folder: Path, seed: int, seconds: float) -> bool:
@@ -129,7 +127,7 @@ def main() -> int:
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 2), help="checks at a time")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 30))
     parser.add_argument("--only", nargs="+", choices=NAMES, default=NAMES)
-    steady = "only the checks whose verdict does not rest on timing"
+    steady = "all but the checks that fail now and then on a quiet machine"
     parser.add_argument("--steady", dest="only", action="store_const", const=STEADY, help=steady)
     parser.add_argument("--torch-python", type=Path, help="an interpreter that has PyTorch and this build's wheel")
     parser.add_argument("--sanitized", type=Path, help="a sanitized build with the Python module, for the clients")
@@ -139,6 +137,8 @@ def main() -> int:
     sanitized = arguments.sanitized and arguments.sanitized.resolve()
     tools = Tools(programs, arguments.judge, arguments.torch_python, sanitized)
     lacking = {"pytorch": not tools.torch_python and "--torch-python", "syncs": not shutil.which("strace") and "strace"}
+    if not Path("/dev/loop-control").exists():
+        lacking |= dict.fromkeys(["hung-disks", "hung-files"], "a loop device")
     if not network.is_possible():
         lacking |= dict.fromkeys(AS_ROOT, "root, nft and tc")
     left_out = [name for name in arguments.only if lacking.get(name)]
