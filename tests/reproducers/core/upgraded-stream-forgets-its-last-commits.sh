@@ -1,6 +1,6 @@
 #!/bin/bash
-# B1, S2, S4: a durable stream that began under release 0.2 is upgraded, and delivers 14,000 more messages. Both ends are
-# killed and restarted on their own, sound disks. Thousands of acknowledged messages are then handed over again, with no
+# B1, S2, S4: a durable stream that began under release 0.2 is upgraded, and delivers 20,000 more messages. Both ends are
+# often restarted on their own, sound disks. Thousands of acknowledged messages are then handed over again, with no
 # error, or else the stream fails with `history_lost`. Such a stream's state file is a ring of 1.5 MiB, but
 # StateFolder::read stops at 1 MiB, so for a third of the time the latest saves are not read. The control begins the
 # stream on this build.
@@ -27,10 +27,14 @@ def run(program, count):
 
 
 run(new if CONTROL else old, 10)
-_, acknowledged = run(new, 14_000)
-try:
-    first, _ = run(new, 10)
-except Failure as failure:
-    verdict(True, f"with sound disks: {failure}")
-verdict(first <= acknowledged, f"{acknowledged} messages were acknowledged, and the restarted receiver was handed number {first}")
+_, acknowledged = run(new, 8000)
+for _ in range(6):  # How fast the ring turns depends on the disk.
+    try:
+        first, last = run(new, 2000)
+    except Failure as failure:
+        verdict(True, f"with sound disks: {failure}")
+    if first <= acknowledged:
+        verdict(True, f"{acknowledged} messages were acknowledged, and the restarted receiver was handed number {first}")
+    acknowledged = last
+verdict(False, f"each of {acknowledged} messages was handed over once")
 END
