@@ -24,6 +24,7 @@ Inbox::Inbox(Context& context, std::string name, const ReceiverOptions& options,
       committed_(committing_),
       prompt_commits_(options.prompt_commits),
       ignored_label_bits_(options.ignored_label_bits),
+      ignored_sender_label_bits_(options.ignored_sender_label_bits),
       ephemeral_epoch_(ephemeral_epoch),
       is_position_confirmed_(!options.checks_position) {
   if (options.window < Bytes(0) || options.max_message < Bytes(0)) refuse("a size is negative");
@@ -259,8 +260,10 @@ bool Inbox::is_stranger(const Offer& offer) const {
   const bool seeks_another = offer.knows_receiver && offer.credentials.peer_identity != fence_.credentials().identity &&
                              (differ(known_peer_.receiver_name, offer.receiver_name) ||
                               (has_labels && (offer.has_delivered_end || has_another_label)));
-  const bool awaits_another = has_labels && differ(known_peer_.identity, offer.credentials.identity) &&
-                              (acknowledged_.ended || differ(known_peer_.label, offer.label));
+  const uint64_t telling_bits = committed_.ended ? UINT64_MAX : ~ignored_sender_label_bits_;
+  const bool awaits_another =
+      has_labels && differ(known_peer_.identity, offer.credentials.identity) &&
+      (acknowledged_.ended || differ(known_peer_.label & telling_bits, offer.label & telling_bits));
   return seeks_another || awaits_another;
 }
 

@@ -86,6 +86,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   Cursor acknowledged_;
   const bool prompt_commits_;
   const uint64_t ignored_label_bits_;
+  const uint64_t ignored_sender_label_bits_;
   uint64_t& ephemeral_epoch_;
   Time deaf_until_{};
   bool is_position_confirmed_;

@@ -21,12 +21,10 @@ uint64_t checksum_of(const std::filesystem::path& path) {
   return checksum(std::filesystem::absolute(path).lexically_normal().native()) | 1;
 }
 
-// A peer on an empty disk is known by its paths, which are the same when its command is run again. Receivers may take
-// turns at one output's path, and nothing checks an empty output, so their state folder counts too.
-uint64_t label_of(const TransferOptions& options, TransferEnd::Role role) {
-  const uint64_t file = checksum_of(options.file);
-  if (role == TransferEnd::Role::sender) return file;
-  return (file & ~kFolderBits) | (checksum_of(options.endpoint.state_folder / "") & kFolderBits);
+// A peer on an empty disk is known by its paths, which are the same when its command is run again. Transfers may take
+// turns at one file's path, with equal or no contents, so the state folder counts too.
+uint64_t label_of(const TransferOptions& options) {
+  return (checksum_of(options.file) & ~kFolderBits) | (checksum_of(options.endpoint.state_folder / "") & kFolderBits);
 }
 
 EventLoop open_loop(const EndpointOptions& options) {
@@ -37,7 +35,7 @@ EventLoop open_loop(const EndpointOptions& options) {
 }  // namespace
 
 TransferEnd::TransferEnd(const TransferOptions& options, Role role)
-    : loop_(open_loop(options.endpoint)), options_(options), role_(role), label_(label_of(options, role)) {}
+    : loop_(open_loop(options.endpoint)), options_(options), role_(role), label_(label_of(options)) {}
 
 void TransferEnd::set_stream_options(StreamOptions& stream, std::function<void()> on_change) const {
   stream.durable = true;

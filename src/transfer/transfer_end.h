@@ -11,7 +11,7 @@
 namespace taketurns::transfer {
 
 inline constexpr char kStreamName[] = "file";
-/// The part of a receiver's label that stands for its state folder.
+/// The part of a label that stands for its state folder.
 inline constexpr uint64_t kFolderBits = UINT32_MAX;
 
 class TransferEnd {

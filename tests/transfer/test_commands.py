@@ -483,6 +483,21 @@ class Batches(TransferTest):
         self.fails(receiver, "diverged: .*another transfer")
         self.assertEqual(self.transfer.out.read_bytes(), b"")
 
+    def test_next_sender_of_an_equal_file_at_the_same_path(self):
+        self.completes()
+        first, self.transfer.send_state = self.transfer.send_state, self.transfer.folder / "next-state"
+        receiver = self.transfer.recv("--timeout", "3s")
+        self.fails(self.transfer.send("--timeout", "3s"), "diverged: .*another transfer")
+        self.fails(receiver, "diverged: .*another transfer")
+        shutil.rmtree(first)
+        self.transfer.send_state = first
+        self.completes()
+
+    def test_new_state_folder_for_the_same_source_resumes(self):
+        self.interrupt_at(1_000_000)
+        self.transfer.send_state = self.transfer.folder / "new-state"
+        self.completes()
+
     def test_new_state_folder_for_the_same_output_resumes(self):
         self.interrupt_at(1_000_000)
         self.transfer.recv_state = self.transfer.folder / "new-state"
