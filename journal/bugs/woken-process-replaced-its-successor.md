@@ -26,9 +26,8 @@ An end that has not attached yet wakes every 50 ms, so it notices any freeze of 
 
 An older newcomer that has noticed no freeze may be a standby, so it is admitted once the holder has been silent for
 half the timeout. If the issuer has lost its state as well, nobody remembers the successor, and the sleeper holds the
-stream until the successor returns. A wall clock that is set back during the issuer's restart can fence a newcomer that has
-an empty disk and was frozen, which reopening clears (`streams/clock-set-back-fences-the-successor`). So can a jump of the
-newcomer's own clock before it attaches: Linux derives both clocks from one counter, so no host can tell that from a freeze.
+stream until the successor returns. So it does if the issuer [cannot trust its date](clock-set-back-fenced-a-successor.md). A newcomer
+that has an empty disk can be fenced by a jump of its own clock before it attaches, which reopening clears: Linux derives both clocks from one counter, so no host can tell that from a freeze.
 The fault search allows for just that case. It had allowed any fencing after a jump, which hid that a holder could be fenced by an
 issuer that restarted before dating it.
 

@@ -28,6 +28,7 @@ class SimulatedDisk : public Disk, private Timer {
   std::vector<std::byte> read(const std::string& file, Duration timeout) override;
   void write(const std::string& file, size_t offset, std::vector<std::byte> bytes, Report report) override;
   Duration calendar_time() const override { return queue_.now().time_since_epoch() + calendar_offset_; }
+  Duration boot_date() const override { return calendar_offset_; }
   void step_calendar(Duration step) { calendar_offset_ += step; }
 
   /// The process died. Its first few unreported writes reach the page cache, unsynced, and none reports.

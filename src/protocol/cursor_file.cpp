@@ -32,8 +32,8 @@ struct Layout {
   constexpr bool holds_history() const { return (pages / 2 - 1) * places_in_page > CommitHistory::kMaxCommits; }
 };
 constexpr Layout kPlain{144, 128};
-constexpr Layout kWithTails{88, 192};
-static_assert(kPlain.holds_history() && kWithTails.holds_history());
+constexpr Layout kWithTails{88, CursorFile::kMaxSize / (2 * CursorFile::kCopyStride)};
+static_assert(kPlain.holds_history() && kWithTails.holds_history() && kPlain.pages <= kWithTails.pages);
 
 struct Copy {
   Record record;
@@ -100,7 +100,7 @@ CursorFile::CursorFile(Disk* disk, std::string file, Disk::Report on_saved, Dura
 
 void CursorFile::load(ByteSpan contents) {
   std::vector<Copy> copies;
-  for (size_t block = 0; block < 2 * kWithTails.pages && block * kCopyStride < contents.size(); ++block) {
+  for (size_t block = 0; block * kCopyStride < std::min(contents.size(), kMaxSize); ++block) {
     if (auto copy = read_copy(file_, contents.subspan(block * kCopyStride), block / 2))
       copies.push_back(*std::move(copy));
   }

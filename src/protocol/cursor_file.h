@@ -19,13 +19,10 @@ struct KnownPeer {
 /// The last incarnation of the peer that held the stream, and whose age became known.
 struct DatedHolder {
   uint64_t incarnation = 0;
-  uint64_t opened = 0;  // It was opened no earlier than this, in milliseconds of Disk::calendar_time().
+  uint64_t opened = 0;     // It was opened no earlier than this, in milliseconds of Disk::calendar_time().
+  uint32_t boot_date = 0;  // The low bits of Disk::boot_date() at that time, also in milliseconds.
 
   bool operator==(const DatedHolder&) const = default;
-  static void fields(auto& self, auto& codec) {
-    codec(self.incarnation, self.opened);
-    codec.require(self.opened <= uint64_t{Duration::max() / std::chrono::milliseconds(1)});
-  }
 };
 
 /// The state that one end of a durable stream keeps on disk. Add fields only at the end: an older record reads as zeros
@@ -45,8 +42,9 @@ struct SavedState {
   bool operator==(const SavedState&) const = default;
   static void fields(auto& self, auto& codec) {
     codec(self.cursor, self.highest_epoch, self.peer_epoch, self.finished, self.identity, self.peer.identity,
-          self.peer.label, self.peer.receiver_name, self.digest_kind, self.is_in_doubt, self.holder, self.peer.address,
-          self.first_addresses);
+          self.peer.label, self.peer.receiver_name, self.digest_kind, self.is_in_doubt, self.holder.incarnation,
+          self.holder.opened, self.peer.address, self.first_addresses, self.holder.boot_date);
+    codec.require(self.holder.opened <= uint64_t{Duration::max() / std::chrono::milliseconds(1)});
     codec.require(self.highest_epoch < kMaxCount && self.peer_epoch < kMaxCount);
   }
 };
@@ -58,6 +56,7 @@ class CursorFile {
  public:
   static constexpr uint64_t kVersion = 2;
   static constexpr size_t kCopyStride = 4096;
+  static constexpr size_t kMaxSize = kCopyStride * 2 * 192;
 
   /// Reads the file. Throws Error(storage). `on_saved` is called when a write ends, with its error if it failed.
   CursorFile(Disk* disk, std::string file, Disk::Report on_saved, Duration read_timeout = kForever);

@@ -63,8 +63,8 @@ bool Fence::is_superseded(const Credentials& peer) const {
          peer.age - peer.age / kClockDriftDivisor > clock_.now() - *holder_opened_;
 }
 
-// The wall clock may have been stepped during a restart of this end, so a peer that has slept lets the holder come
-// first.
+// After a restart, this end may have no date for its holder, or an old one's. So a peer that has slept lets the holder
+// come first.
 bool Fence::must_wait_for_holder(const Credentials& peer) const {
   return may_be_older_than_holder(peer) && (!holder_opened_ || recalled_holder_ != 0) && peer.was_frozen &&
          peer.age > age() && clock_.awake() - opened_awake_ < kHolderReturnsWithin;
@@ -81,10 +81,9 @@ Duration Fence::note_holders_age(Time sent, Duration age) {
   return clock_.now() - *holder_opened_;
 }
 
-void Fence::recall_holder(uint64_t incarnation, Duration age) {
+void Fence::recall_holder(uint64_t incarnation, std::optional<Duration> age) {
   recalled_holder_ = incarnation;
-  // An age below zero shows that the wall clock has been set back.
-  if (age >= Duration{}) holder_opened_ = opened_ - age - age / kClockDriftDivisor;
+  if (age) holder_opened_ = opened_ - *age - *age / kClockDriftDivisor;
 }
 
 void Fence::adopt_epoch(uint64_t epoch) {

@@ -32,8 +32,8 @@ class Fence {
   /// The admitted peer had this age when it got a frame that was first sent at `sent`.
   /// Returns the most that its age can be now.
   Duration note_holders_age(Time sent, Duration age);
-  /// An earlier incarnation of this end served that one, which is this old by the wall clock.
-  void recall_holder(uint64_t incarnation, Duration age);
+  /// An earlier incarnation of this end served that one, which is at most this old.
+  void recall_holder(uint64_t incarnation, std::optional<Duration> age);
   void forget_holders_age() { holder_opened_.reset(); }
 
   /// Takes the epoch that the peer has issued to this incarnation.
@@ -50,7 +50,7 @@ class Fence {
   const Time opened_awake_;
   Credentials own_;
   std::optional<Time> holder_opened_;  // An incarnation that has held the stream was opened no earlier than this.
-  uint64_t recalled_holder_ = 0;       // This is set while `holder_opened_` rests on the wall clock.
+  uint64_t recalled_holder_ = 0;       // This is set until a holder has been dated afresh.
 };
 
 }  // namespace taketurns

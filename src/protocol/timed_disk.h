@@ -25,6 +25,7 @@ class TimedDisk final : public Disk {
   }
 
   Duration calendar_time() const override { return disk_->calendar_time(); }
+  Duration boot_date() const override { return disk_->boot_date(); }
 
   /// How long a write has waited without the disk completing the oldest one. `began` is measured by Clock::awake().
   Duration stuck_for(Time began) const { return clock_.awake() - std::max(began, oldest_reported_at_); }

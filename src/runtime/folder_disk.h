@@ -24,6 +24,7 @@ class FolderDisk final : public Disk {
   std::vector<std::byte> read(const std::string& file, Duration timeout) override;
   void write(const std::string& file, size_t offset, std::vector<std::byte> bytes, Report report) override;
   Duration calendar_time() const override { return std::chrono::system_clock::now().time_since_epoch(); }
+  Duration boot_date() const override;
   /// Calls the reports of the writes that have ended.
   void report_finished();
 

@@ -7,14 +7,13 @@
 
 #include <thread>
 
-#include "taketurns/units.h"
+#include "protocol/cursor_file.h"
 
 namespace taketurns {
 namespace {
 
 constexpr const char* kLockFile = ".lock";
 constexpr mode_t kPrivateFile = S_IRUSR | S_IWUSR;
-constexpr Bytes kMaxStateFile{1 << 20};  // Whatever lies beyond this is damage.
 
 Descriptor open_folder(const std::filesystem::path& path) {
   return Descriptor::open_private_file([&] { return open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC); });
@@ -99,7 +98,7 @@ std::vector<std::byte> StateFolder::read(const std::string& file) {
   while (const ssize_t length = TEMP_FAILURE_RETRY(::read(source.get(), block, sizeof block))) {
     require(length > 0, "read", file);
     contents.insert(contents.end(), block, block + length);
-    if (Bytes(contents.size()) >= kMaxStateFile) break;
+    if (contents.size() >= CursorFile::kMaxSize) break;  // Whatever lies beyond is damage.
   }
   return contents;
 }

@@ -107,6 +107,23 @@ TEST_F(Succession, PausedSuccessorOnAnEmptyDiskIsAdmittedByARestartedReceiver) {
   }
 }
 
+TEST_F(Succession, PausedSuccessorIsAdmittedThoughTheWallClockWasSetBackByTheTimeAway) {
+  deliver_all(kDurable);
+  b.host.kill();
+  wipe(a);
+  sender = &a.open_sender(b, kDurable);
+  bed.run_for(100ms);
+  a.host.pause();
+  bed.run_for(1s);
+  a.host.resume();
+  bed.run_for(4s);
+  b.host.disk().step_calendar(-5s);
+  b.restart();
+  b.open_sink(kDurable);
+  bed.run_for(2s);
+  EXPECT_EQ(sender->state(), StreamState::flowing);
+}
+
 TEST_F(Succession, HolderIsKnownToARestartedReceiverWhoseWallClockWasSetBack) {
   deliver_all(kDurable);
   a.host.pause();

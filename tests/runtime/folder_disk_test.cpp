@@ -5,6 +5,7 @@
 #include <fstream>
 #include <thread>
 
+#include "protocol/cursor_file.h"
 #include "support/temporary_folder.h"
 #include "support/throws_error.h"
 #include "test_bytes.h"
@@ -35,6 +36,20 @@ TEST(FolderDisk, ReadsSeeEarlierWritesInOrder) {
   disk.write("cursor", 2, to_vector("bbbb"), expect_success);
   disk.write("cursor", 3, to_vector("c"), expect_success);
   EXPECT_EQ(disk.read("cursor", kForever), to_vector("aabcbb"));
+}
+
+TEST(FolderDisk, ReadsEveryPageOfAStateFile) {
+  for (const DigestKind kind : {DigestKind::fingerprint, DigestKind::crc64}) {
+    const TemporaryFolder folder;
+    FolderDisk disk(folder.path(), wake_nobody);
+    Cursor saved;
+    for (int save = 0; save < 8; ++save) {
+      CursorFile file(&disk, "cursor", expect_success);
+      ASSERT_EQ(file.saved().cursor, saved) << save;
+      for (int place = 0; place < 3000; ++place) file.remember({saved = {saved.messages + 1, saved.bytes + 1}});
+      file.save({.cursor = saved, .digest_kind = kind});
+    }
+  }
 }
 
 TEST(FolderDisk, FinishesItsWritesBeforeItGoes) {
@@ -119,7 +134,7 @@ TEST(FolderDisk, NamesWhatItCannotUse) {
   std::filesystem::create_directory(folder / "folder");
   EXPECT_THAT([&] { FolderDisk(folder / "file", wake_nobody); }, throws_error(ErrorCode::storage, folder / "file"));
   FolderDisk disk(folder.path(), wake_nobody);
-  EXPECT_EQ(disk.read("file", kForever).size(), 1 << 20);  // No record lies beyond.
+  EXPECT_EQ(disk.read("file", kForever).size(), CursorFile::kMaxSize);  // No record lies beyond.
   EXPECT_THAT([&] { disk.read("folder", kForever); }, throws_error(ErrorCode::storage, "Is a directory"));
 }
 
