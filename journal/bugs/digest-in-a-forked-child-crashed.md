@@ -24,7 +24,7 @@ None.
 
 ## Test
 
-That script, which failed before.
+`ForkedChild.ServesNoLoopWhileItDigests`, and that script.
 
 ## Tried and failed
 

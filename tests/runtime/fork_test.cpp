@@ -107,5 +107,19 @@ TEST(ForkedChild, SendsNothingForItsParentsEventLoop) {
   EXPECT_EQ(peer.transport().statistics().packets_rejected, 0);
 }
 
+TEST(ForkedChild, ServesNoLoopWhileItDigests) {
+  EventLoop loop({.listen = loopback(), .key = Key::generate(), .lanes = 1});
+  Transport& transport = loop.transport();
+  const std::vector<std::byte> bytes(16 << 20);
+  const uint64_t expected = transport.extend_digest(0, bytes);
+  const Time before = transport.now();
+  std::this_thread::sleep_for(200ms);  // A pass is now overdue, and would advance the clock.
+  const pid_t child = fork();
+  if (child == 0) _exit(transport.extend_digest(0, bytes) == expected && transport.now() == before ? 0 : 1);
+  int status = -1;
+  waitpid(child, &status, 0);
+  EXPECT_EQ(status, 0);
+}
+
 }  // namespace
 }  // namespace taketurns
