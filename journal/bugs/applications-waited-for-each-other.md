@@ -23,17 +23,16 @@ during such a wait is left alone.
 That left most such waits stalled for ever, and those in a selector flowing (`clients/flush-against-whole-bursts-never-fails`,
 `clients/aio-flush-against-whole-bursts-shows-flowing`). A watch that is not ready now counts as a blocked call. A blocked call
 also looks at the process's other threads in `/proc`, and the token carries for how long every process on its way is sure to do
-nothing. A wait that is certain throughout the timeout fails. Since such a token is never wrong, it may pass through any blocked
+nothing. A wait that nothing can end fails at the timeout. Since such a token is never wrong, it may pass through any blocked
 stream, so it also finds a receiver that waits on the wrong stream, and a reply that is flushed before its request is committed.
 
 ## Cost
 
-A healthy program with a second thread or a deadline can show as stalled during such a wait. A program that would end
-a certain wait from a signal handler, or after a deadline beyond the stream's timeout, now fails first.
+A healthy program with a second thread or a deadline can show as stalled during such a wait.
 A sender that has been blocked for 0.4 s reads `/proc` up to ten times a second.
 
 A wait beside a thread that is awake, or in a selector, still only stalls: it is the same as a healthy one until the
-program acts. An event loop makes no call that waits, so its program must declare its waits.
+program acts. An event loop makes no call that waits, so its program must declare most waits.
 
 ## Test
 

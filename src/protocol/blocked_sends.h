@@ -12,7 +12,7 @@ namespace taketurns {
 /// sender to the next.
 class BlockedSends {
  public:
-  /// How many threads are blocked on this endpoint's senders.
+  /// How many blocked threads and flushes this endpoint's senders have.
   int threads = 0;
   /// How many of its streams have a callback, which could end any wait.
   int callbacks = 0;

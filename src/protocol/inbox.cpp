@@ -415,7 +415,12 @@ std::optional<Place> Inbox::replayed_place() const {
 }
 
 bool Inbox::wants_more() const {
-  return blocked_threads_ > 0 && !commits_while_waiting_ && !uncommitted_.empty() && !file_.is_writing();
+  if (commits_while_waiting_ || uncommitted_.empty() || file_.is_writing()) return false;
+  if (blocked_threads_ > 0) return true;
+  // An event loop waits for a message too, if nothing else can wake it before the timeout.
+  const Duration waited = waiting().time;
+  return waited >= kHeartbeat / 2 && !reassembly_.has_message() && context_.sleeps_until &&
+         context_.sleeps_until(context_.clock.now() + (timeout_ - waited));
 }
 
 WaitToken Inbox::blocked_send() const {

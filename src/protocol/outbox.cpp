@@ -54,7 +54,7 @@ Outbox::~Outbox() {
   });
   queue_.reset(queue_.base());
   despite_exceptions([this] { report_to_burst(); });
-  context_.blocked_sends.threads -= blocked_threads_;
+  context_.blocked_sends.threads -= blocked_threads_ + int{is_flushing_};
   unregister(words);
 }
 
@@ -68,6 +68,11 @@ void Outbox::unregister(const FrameWriter& last_words) noexcept {
 void Outbox::set_blocked(bool blocked) {
   blocked_threads_ += blocked ? 1 : -1;
   context_.blocked_sends.threads += blocked ? 1 : -1;
+}
+
+// An event loop may declare only its flush.
+void Outbox::set_flushing(bool flushing) {
+  if (std::exchange(is_flushing_, flushing) != flushing) context_.blocked_sends.threads += flushing ? 1 : -1;
 }
 
 void Outbox::report_disk_wait(Duration time) {

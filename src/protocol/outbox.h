@@ -27,7 +27,7 @@ class Outbox final : public SendStream, public StreamEnd {
   Cursor queued() const override { return queue_.end(); }
   uint64_t handed_over() const override;
   Bytes unreceived() const override { return queue_.unreceived(); }
-  void set_flushing(bool flushing) override { is_flushing_ = flushing; }
+  void set_flushing(bool flushing) override;
   Duration note_full_queue(bool has_grown) override;
   std::optional<Address> misdirection() const override { return misdirection_; }
   std::optional<Cursor> seek_request() const override { return seek_request_; }
@@ -142,7 +142,7 @@ class Outbox final : public SendStream, public StreamEnd {
 
   // outbox_waits.cpp finds waits of the applications for each other.
   void watch_for_impasse(const Status& status, uint64_t handed_over);
-  /// Notes whether the applications can certainly do nothing until this one's wait ends, and returns that.
+  /// Returns whether no call of the other applications ends before this one's, and notes whether none ever ends.
   bool note_certainty(const WaitToken& heard, Duration stuck);
 
   OutboundFlow& flow_;
@@ -188,13 +188,8 @@ class Outbox final : public SendStream, public StreamEnd {
   Impasse::Kind mutual_wait_ = Impasse::Kind::none;
   Time mutual_wait_began_;
   Time mutual_wait_expires_;
-  struct Certainty {
-    Time began;
-    Time deadline;  // That of the call which was waiting then.
-    Time expires;
-
-    bool holds(Time now) const { return now < std::min(deadline, expires); }
-  } certainty_;
+  Time endless_since_;  // Between these two, nothing at all could end the mutual wait.
+  Time endless_until_ = Time::min();
   bool is_full_after_growing_ = false;
   bool sends_while_blocked_ = false;  // The application has another thread, which may end a wait for a commit.
 };

@@ -21,20 +21,20 @@ Impasse Outbox::impasse() const {
   return {mutual_wait_, now - mutual_wait_began_};
 }
 
-// Another thread, or a deadline, may end any other wait of the applications for each other. So those only show.
+// Another thread, a signal or a deadline may end any other wait of the applications for each other. So those only show.
 Duration Outbox::hopeless_for(const Impasse& impasse) const {
   using Kind = Impasse::Kind;
   if (impasse.kind == Kind::sender_is_behind) return is_flushing_ ? impasse.time : Duration{};
   if (impasse.kind == Kind::all_are_sending && is_full_after_growing_) return impasse.time;
   const Time now = context_.clock.awake();
-  return impasse.kind != Kind::none && certainty_.holds(now) ? now - certainty_.began : Duration{};
+  return impasse.kind != Kind::none && now < endless_until_ ? now - endless_since_ : Duration{};
 }
 
 void Outbox::watch_for_impasse(const Status& status, uint64_t handed_over) {
   using Kind = Impasse::Kind;
-  if (blocked_threads_ == 0) return;
+  if (blocked_threads_ == 0 && !is_flushing_) return;
   const Time now = context_.clock.awake();
-  if (mutual_wait_ == Kind::none) certainty_ = {};
+  if (mutual_wait_ == Kind::none) endless_until_ = Time::min();
   const auto note = [&](Kind kind, Duration lasted) {
     const bool is_new = std::exchange(mutual_wait_, kind) == Kind::none || now >= mutual_wait_expires_;
     if (is_new) mutual_wait_began_ = now - lasted;
@@ -68,13 +68,13 @@ void Outbox::watch_for_impasse(const Status& status, uint64_t handed_over) {
 // The token has passed through this process too, so it can only be certain for as long as this one's own wait.
 bool Outbox::note_certainty(const WaitToken& heard, Duration stuck) {
   const Time now = context_.clock.awake();
-  if (stuck == Duration{} || heard.certain_for < kStallAfter || heard.certain_for < stuck - kHeartbeat) {
-    certainty_ = {};
-    return false;
+  if (std::min(stuck, heard.certain_for) < kForever) {
+    endless_until_ = Time::min();
+  } else if (std::exchange(endless_until_, end_of_reported_wait()) <= now) {
+    endless_since_ = now;
   }
-  if (!certainty_.holds(now)) certainty_ = {now, now + stuck};
-  certainty_.expires = end_of_reported_wait();
-  return true;
+  const Duration own_wait = std::min(stuck, WaitToken::kUntilASignal / 2);
+  return stuck > Duration{} && heard.certain_for >= std::max(kStallAfter, own_wait - kHeartbeat);
 }
 
 }  // namespace taketurns

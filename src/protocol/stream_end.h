@@ -28,8 +28,8 @@ class StreamEnd : private SessionWatch::Member {
   /// The library's own counterpart of `on_change`. It is also called when the endpoint stops and when this end is
   /// destroyed. It must not throw or change the stream.
   void set_observer(std::function<void()> observer) { observer_ = std::move(observer); }
-  /// `probe` says for how long the application can certainly do nothing but wait on this stream: kForever if the wait
-  /// has no deadline, and zero if anything else could happen.
+  /// `probe` says for how long the application can certainly do nothing but wait on this stream: kForever if nothing
+  /// can end the wait, and zero if another thread or a callback could act.
   void set_wait_probe(std::function<Duration()> probe) { wait_probe_ = std::move(probe); }
   /// Fails the stream because its endpoint has stopped. This works even if no memory can be allocated.
   void fail_with_endpoint(const Error& cause) noexcept;

@@ -121,6 +121,9 @@ struct Impasse {
 
 /// See BlockedSends. Counting the hops makes a token die out once its stream no longer waits.
 struct WaitToken {
+  /// The length of a wait that has no deadline, but that a signal handler may end.
+  static constexpr Duration kUntilASignal = kForever / 2;
+
   uint64_t value = 0;
   uint8_t hops = 0;
   Duration ring_age{};     // The time since it first came back to its stream, or zero.

@@ -2,10 +2,35 @@
 
 #include <unistd.h>
 
+#include <csignal>
+
 #include "protocol/stream_end.h"
 #include "runtime/shared_reactor.h"
 
 namespace taketurns {
+namespace {
+
+// A sleeping process causes no faults. Python always handles SIGINT, by which a user gives up.
+bool has_signal_handler() {
+  constexpr std::array kExempt{SIGINT, SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGSYS, SIGABRT};
+  for (int number = 1; number < NSIG; ++number) {
+    struct sigaction action {};
+    if (std::ranges::count(kExempt, number) > 0 || ::sigaction(number, nullptr, &action) != 0) continue;
+    if (action.sa_handler != SIG_DFL && action.sa_handler != SIG_IGN) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+bool OtherThreads::are_idle(pid_t own) {
+  const Time now = std::chrono::steady_clock::now();
+  if (now < next_look_) return are_idle_;
+  are_idle_ = watch_.look({&own, 1}) == ThreadActivity::idle;
+  // A look at hundreds of threads takes milliseconds, for which the endpoint is held up.
+  next_look_ = now + std::max(StreamEnd::kHeartbeat / 2, 50 * (std::chrono::steady_clock::now() - now));
+  return are_idle_;
+}
 
 void BlockedCalls::enter(const SharedReactor& endpoint, Stream& stream, Time deadline) {
   thread_local const pid_t thread = ::gettid();
@@ -25,14 +50,9 @@ void BlockedCalls::leave(Stream* stream) {
 
 Duration BlockedCalls::stuck_for() {
   const Time now = std::chrono::steady_clock::now();
-  if (only_thread_ == 0 || now >= deadline_) return {};
-  if (now >= next_look_) {
-    are_others_idle_ = threads_.look({&only_thread_, 1}) == ThreadActivity::idle;
-    // A look at hundreds of threads takes milliseconds, for which the endpoint is held up.
-    next_look_ = now + std::max(StreamEnd::kHeartbeat / 2, 50 * (std::chrono::steady_clock::now() - now));
-  }
-  if (!are_others_idle_) return {};
-  return deadline_ - now > kForever / 2 ? kForever : deadline_ - now;
+  if (only_thread_ == 0 || now >= deadline_ || !other_threads_.are_idle(only_thread_)) return {};
+  if (deadline_ - now < WaitToken::kUntilASignal) return deadline_ - now;
+  return has_signal_handler() ? WaitToken::kUntilASignal : kForever;
 }
 
 }  // namespace taketurns

@@ -9,6 +9,17 @@ namespace taketurns {
 
 class SharedReactor;
 
+/// A ThreadWatch that may be asked often.
+class OtherThreads {
+ public:
+  bool are_idle(pid_t own);
+
+ private:
+  ThreadWatch watch_;
+  Time next_look_;
+  bool are_idle_ = false;
+};
+
 /// The calls that are blocked on one stream. It tells the stream if the whole process can do nothing but wait for it.
 /// Use it only while holding an Access.
 class BlockedCalls {
@@ -25,9 +36,7 @@ class BlockedCalls {
   int count_ = 0;
   pid_t only_thread_ = 0;  // This is zero unless one call has been alone since it began.
   Time deadline_;
-  ThreadWatch threads_;
-  Time next_look_;
-  bool are_others_idle_ = false;
+  OtherThreads other_threads_;
 };
 
 }  // namespace taketurns

@@ -11,7 +11,7 @@ class EndpointCount {
   EndpointCount(const EndpointCount&) = delete;
   ~EndpointCount() { --count_; }
 
-  static bool is_one() { return count_ == 1; }
+  static int now() { return count_; }
 
  private:
   static inline std::atomic<int> count_ = 0;

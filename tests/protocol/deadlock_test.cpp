@@ -38,6 +38,12 @@ class Deadlock : public testing::Test, protected TwoMachines {
     ASSERT_EQ(failure_of(sender), ErrorCode::aborted);
     EXPECT_THAT(sender.status().error->what(), HasSubstr(cause));
   }
+  void expect_only_a_stall(const char* cause) {
+    bed.run_for(1s);
+    EXPECT_EQ(sender.state(), StreamState::stalled);
+    EXPECT_THAT(sender.status().stall_cause, HasSubstr(cause));
+    EXPECT_FALSE(is_ever(StreamState::failed));
+  }
   bool is_ever(StreamState state) {
     return bed.run_until([&] { return sender.state() == state; }, 30s) != kForever;
   }
@@ -53,11 +59,25 @@ TEST_F(Deadlock, OfAFlushAndAReceiveFails) {
   expect_a_stall_and_a_failure("waits for a commit");
 }
 
-TEST_F(Deadlock, FailsIfTheFlushMustEndFirst) {
+TEST_F(Deadlock, OnlyStallsIfTheFlushHasADeadline) {
   receiver.receive();
   flush(sender, 7s);
-  block(receiver, 20s);
-  expect_a_stall_and_a_failure("waits for a commit");
+  block(receiver);
+  expect_only_a_stall("waits for a commit");
+}
+
+TEST_F(Deadlock, OnlyStallsIfTheReceiverHasASignalHandler) {
+  a.open_sender(b, {}, "other");
+  flush(sender);
+  block(b.open_receiver({}, "other"), WaitToken::kUntilASignal);
+  expect_only_a_stall("blocked on another stream");
+}
+
+TEST_F(Deadlock, ShowsIfAnEventLoopDeclaresOnlyItsFlush) {
+  receiver.receive();
+  sender.set_flushing(true);
+  block(receiver);
+  expect_only_a_stall("waits for a commit");
 }
 
 TEST_F(Deadlock, IsNoneIfTheReceiveEndsFirst) {

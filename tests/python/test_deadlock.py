@@ -8,7 +8,7 @@ import pytest
 import taketurns
 
 RECEIVER = """
-import sys, threading, taketurns
+import signal, sys, threading, taketurns
 endpoint = taketurns.Endpoint(taketurns.Key.from_file(sys.argv[1]), "127.0.0.1:0")
 receiver = endpoint.open_receiver("s", timeout=60)
 print(endpoint.address, flush=True)
@@ -16,6 +16,9 @@ end = receiver.receive().end
 threading.Thread(target=threading.Event().wait, daemon=True).start()
 if sys.argv[2] == "timer":
     threading.Timer(7, receiver.commit, [end]).start()
+if sys.argv[2] == "handler":
+    signal.signal(signal.SIGALRM, lambda *_: receiver.start_commit(end))
+    signal.alarm(7)
 if sys.argv[2] == "endpoint":
     other = taketurns.Endpoint(taketurns.Key.generate())
 receiver.receive()
@@ -35,7 +38,13 @@ except taketurns.Error as error:
 
 @pytest.mark.parametrize(
     ("beside", "limit", "outcome"),
-    [("nothing", "inf", "AbortedError"), ("timer", "inf", "flushed"), ("endpoint", "7", "DeadlineError")],
+    [
+        ("nothing", "inf", "AbortedError"),
+        ("nothing", "7", "DeadlineError"),
+        ("timer", "inf", "flushed"),
+        ("handler", "inf", "flushed"),
+        ("endpoint", "7", "DeadlineError"),
+    ],
 )
 def test_a_flush_fails_only_if_nothing_could_end_it(tmp_path: Path, beside: str, limit: str, outcome: str) -> None:
     key = tmp_path / "key"
