@@ -18,15 +18,17 @@ replies, when the route to the other end leaves by another interface.
 
 `Egress` reads the filter's setting. Toward a peer that it would drop, no interface is named, and the source ports are twins
 that are bound to no address. An endpoint with `paths` of 1 has a spare port for that, which its Hellos try after 0.1 s.
+If `ports` leaves it no second number, its twins are bound to the routes' addresses, with the listening port's number
+(`runtime/one-port-cannot-pass-a-strict-reverse-path-filter`).
 
 ## Cost
 
-Such a flow connects from its second Hello on, and uses the route's NIC. A range of `ports` must leave the endpoint a second one. The
-endpoint may hold twice as many source ports.
+Such a flow connects from its second Hello on, and uses the route's NIC. The endpoint may hold twice as many source ports.
+One with a single port needs its number to be free on that NIC, and keeps other programs from it there.
 
 ## Test
 
-`SocketNetwork.LetsTheRouteChooseTheSourceWhereAStrictFilterWouldDropReplies`, and `TwoHosts.OnePathPassesAStrictReversePathFilter`.
+`SocketNetwork.LetsTheRouteChooseTheSourceWhereAStrictFilterWouldDropReplies`, and `TwoHosts.One*PassesAStrictReversePathFilter`.
 
 ## Tried and failed
 

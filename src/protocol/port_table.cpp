@@ -25,11 +25,11 @@ PortTable::PortTable(Network& network, Clock& clock, const Settings& settings)
     : network_(network),
       clock_(clock),
       size_(std::clamp(network.port_limit(), 1, wanted_ports(settings))),
-      ports_(std::clamp(network.port_limit(), 1, std::max(size_, kSparePort + 1))),
+      ports_(std::max(size_, kSparePort + 1)),
       sweep_(clock, [this] { sweep(); }) {}
 
 std::optional<PortIndex> PortTable::spare_toward(const Address& peer) const {
-  const bool is_needed = size_ == 1 && includes(kSparePort) && network_.needs_other_port(peer);
+  const bool is_needed = size_ == 1 && network_.needs_other_port(peer);
   return is_needed ? std::optional(kSparePort) : std::nullopt;
 }
 
@@ -43,6 +43,17 @@ void PortTable::on_reply(PortIndex port) { ports_[port].last_reply = clock_.now(
 
 void PortTable::replace_if_useless(PortIndex port) {
   if (ports_[port].last_reply < clock_.now() - kReplacementInterval) replace(port, next_replacement_);
+}
+
+void PortTable::replace_in_silence(PortIndex port) {
+  const Time now = clock_.now();
+  const bool serves_others = ports_[port].last_reply >= now - kReplacementInterval && flows_ > 1;
+  if (!ports_[port].is_open || (serves_others && port != size_ - 1)) return;
+  const Time repaid_at = std::max(searches_repaid_at_, now) + kReplacementInterval;
+  if (repaid_at > now + (kUsualPorts - size_) * kReplacementInterval) return;
+  searches_repaid_at_ = repaid_at;
+  ++replaced_;
+  close(port);
 }
 
 PortIndex PortTable::fresh_port() {

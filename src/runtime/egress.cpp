@@ -40,14 +40,15 @@ InterfaceIndex Egress::interface_toward(const Address& peer, Time now) {
   Entry& known = entry_for(peer);
   if (now >= known.ask_interface_again) {
     known.interface = must_name_interface(peer, local_, own_) ? own_ : 0;
-    known.needs_routed_source = is_filtered(peer, local_, own_);
+    const std::optional<HostRoute> route = is_filtered(peer, local_, own_) ? find_route(peer) : std::nullopt;
+    known.routed_source = route ? std::optional(route->source) : std::nullopt;
     known.ask_interface_again = now + kInterfaceMemory;
   }
   return known.interface;
 }
 
-bool Egress::needs_routed_source(const Address& peer, Time now) {
-  return interface_toward(peer, now) == 0 && own_ != 0 && entry_for(peer).needs_routed_source;
+std::optional<Address> Egress::routed_source(const Address& peer, Time now) {
+  return interface_toward(peer, now) == 0 && own_ != 0 ? entry_for(peer).routed_source : std::nullopt;
 }
 
 bool Egress::admits(UdpSocket& socket, const Address& peer, Time now) {

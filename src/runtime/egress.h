@@ -20,8 +20,8 @@ class Egress {
 
   /// The interface that a send must name, or zero.
   InterfaceIndex interface_toward(const Address& peer, Time now);
-  /// Whether the peer's replies could not reach the endpoint's own address. See is_filtered().
-  bool needs_routed_source(const Address& peer, Time now);
+  /// The route's source address, if the peer's replies could not reach the endpoint's own. See is_filtered().
+  std::optional<Address> routed_source(const Address& peer, Time now);
   /// Returns whether a packet may be sent. One for an unreachable host waits seconds for ARP and holds send buffer
   /// space meanwhile, so a few such hosts could block all others. Those packets are refused once the buffer begins to
   /// fill.
@@ -30,7 +30,7 @@ class Egress {
  private:
   struct Entry {
     InterfaceIndex interface = 0;
-    bool needs_routed_source = false;
+    std::optional<Address> routed_source;
     Time ask_interface_again{};
     Time ask_next_hop_again{};
   };

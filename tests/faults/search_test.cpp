@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "faults/search/trial.h"
-#include "support/known_fault.h"
 
 namespace taketurns::faults {
 namespace {
@@ -33,11 +32,6 @@ TEST_P(FaultSearch, BreaksNoPromiseAndReachesTheRareCases) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FaultSearch, testing::Range<uint64_t>(0, 2000, FaultSearch::kSeedsEach));
-
-TEST(FaultSearchSeed, OpenBugAMisroutedHelloIsTakenForARestart) {
-  const std::string violation = run_trial(17595).violation;
-  expect_known_fault(!violation.empty(), violation);
-}
 
 TEST(FaultSearchSeed, ReplaysExactly) {
   const auto trace = [] {

@@ -94,6 +94,36 @@ TEST_P(Paths, DeadOnesShowAndTheirPortsAreReplaced) {
   EXPECT_LT(link.from.flow().silent_paths, silent);
 }
 
+TEST_P(Paths, AFlowWhoseFewPortsAreAllDeadSoonFindsAnother) {
+  for (const int paths : {2, 4, 8}) {
+    SpineRig few(std::vector<Spine>(2), kGigabit, GetParam());
+    const SpineRig::Link link = few.connect_new_pair(paths);
+    std::set<uint16_t> dead;
+    bool is_cut = false;
+    // The ports in use die, and so do the next twelve.
+    few.filter = [&](const sim::Datagram& packet) {
+      if (packet.from != 0) return true;
+      if (!is_cut || std::ssize(dead) < paths + 12) dead.insert(packet.from_port);
+      return !is_cut || !dead.contains(packet.from_port);
+    };
+    few.deliver(link, 20);
+    is_cut = true;
+    EXPECT_LT(few.deliver(link, 1), 2s) << paths;
+  }
+}
+
+TEST_P(Paths, AFlowWithFewPortsOpensNoMoreThanUsualForADeadPeer) {
+  const SpineRig::Link link = rig.connect_new_pair(4);
+  rig.deliver(link, 20);
+  std::set<uint16_t> ports;
+  rig.filter = [&](const sim::Datagram& packet) {
+    if (packet.from == 0) ports.insert(packet.from_port);
+    return false;
+  };
+  EXPECT_EQ(rig.deliver(link, 1), kForever);
+  EXPECT_LE(ports.size(), 32 + 2 * 10) << "two kinds of replacement each take one a second";
+}
+
 TEST_P(Paths, OneWithASmallerMtuIsLeftOut) {
   const SpineRig::Link link = rig.connect_new_pair();
   const Duration sound = rig.deliver(link, 100);

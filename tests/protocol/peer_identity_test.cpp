@@ -199,6 +199,25 @@ TEST_F(PeerIdentity, AnEchoIsNoPeer) {
   EXPECT_EQ(bed.run_until(echo), kForever);
 }
 
+TEST_F(PeerIdentity, AHelloThatIsMisroutedToItsOwnEndpointOpensNoSession) {
+  std::vector<std::pair<sim::Datagram, std::vector<std::byte>>> misrouted;
+  bed.filter = [&](const sim::Datagram& packet) {
+    // A NAT on the way changes the source port, and changes it back in the replies.
+    sim::Datagram back{packet.from, packet.from, packet.from_port, packet.to_port};
+    back.to_port = a.host.address().port;
+    if (packet.to != a.host.id()) ++back.from_port;
+    misrouted.emplace_back(back, std::vector(packet.bytes.begin(), packet.bytes.end()));
+    return false;
+  };
+  const Sink& own = a.open_sink();
+  a.open_sender(b).send({messages[0]});
+  const auto misroute = [&] {
+    for (const auto& [envelope, bytes] : std::exchange(misrouted, {})) bed.inject(envelope, bytes);
+    return !own.messages.empty();
+  };
+  EXPECT_EQ(bed.run_until(misroute), kForever);
+}
+
 TEST_F(PeerIdentity, AnEndpointReachesItselfAtItsOwnAddress) {
   EXPECT_LT(time_to_deliver(a.open_sender(a), a.open_sink()), 5ms);
 }

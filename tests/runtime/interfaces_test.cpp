@@ -73,6 +73,14 @@ TEST_F(TwoHosts, OnePathPassesAStrictReversePathFilter) {
   EXPECT_EQ(on(near_, [&] { return source_->statistics(); }).flows.at(0).paths, 1);
 }
 
+TEST_F(TwoHosts, OnePortPassesAStrictReversePathFilter) {
+  link("eth0", "10.0.0.1/24", "10.0.0.2/24");
+  link("eth1", "10.0.1.1/24", "10.0.1.2/24");
+  for (const Descriptor* host : {&near_, &far_}) run(*host, "echo 1 > /proc/sys/net/ipv4/conf/all/rp_filter");
+  open_stream("10.0.0.1:7000", "10.0.1.2:7000", "10.0.1.2:7000", {.ports = {7000, 7000}});
+  expect_delivery();
+}
+
 /// The parameter says whether the endpoints listen on their link-local addresses, or on all.
 class LinkLocal : public TwoHosts, public testing::WithParamInterface<bool> {};
 
