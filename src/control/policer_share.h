@@ -17,6 +17,8 @@ class PolicerShare {
 
   /// A flow goes no lower, however much it loses.
   Rate floor() const { return top_ / 4; }
+  /// The policer is known to allow this much.
+  void on_allowed(Rate rate) { top_ = std::max(top_, rate); }
   /// Returns the limit for a new burst.
   Rate on_burst(Rate limit, Time now);
   /// Returns the next limit after a span that was sent under `limit`.

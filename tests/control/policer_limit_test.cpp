@@ -69,6 +69,15 @@ TEST_F(Policed, LeavesAShareToASenderThatShowsOnlyAfterEachTimeout) {
   EXPECT_GT(outcome.delivered, kNic / 20 * 0.45);
 }
 
+// Its NIC is no faster than the policer, so it loses nothing until a neighbour comes.
+TEST_F(Policed, DoesNotTakeWhatANeighbourLeftForThePolicersRate) {
+  send(500ms, [](Rate) { return 0; });
+  send(50ms, [](Rate rate) { return std::max(0.0, 1 - kNic / 3 / rate); });
+  ASSERT_TRUE(limit_.limit());
+  limit_.on_resume(now_ += 100ms, true);
+  EXPECT_GT(send(20ms, [](Rate) { return 0; }).delivered, kNic / 1.5);
+}
+
 TEST_F(Policed, ForgetsALimitWhenTheLossTurnsOutToBeAnOverflow) {
   send(100ms, [](Rate) { return 0.9; });
   ASSERT_TRUE(limit_.limit());
@@ -104,7 +113,9 @@ TEST_F(Policed, FollowsAPolicerWhoseRateFallsTenfold) {
 
 TEST_F(Policed, HasItsRateBackSoonAfterLongAndHeavyLoss) {
   send(20s, [](Rate) { return 0.5; });
-  send(5s, [](Rate) { return 0; });
+  send(1s, [](Rate) { return 0; });
+  EXPECT_GT(send(1s, [](Rate) { return 0; }).delivered, kNic * 0.95);
+  send(3s, [](Rate) { return 0; });
   EXPECT_FALSE(limit_.limit());
 }
 
