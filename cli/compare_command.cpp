@@ -74,6 +74,7 @@ void run_compare(const CompareOptions& options) {
     throw CLI::ValidationError("--policy", "it names what the jobs adopt in place of fair");
   }
   const Scenario everybody = options.load();
+  sim::check_playable(everybody);
   Overrides fair = options.overrides;
   fair.policy = LabPolicy::fair;
   const std::set<JobId> adopters =
@@ -81,7 +82,7 @@ void run_compare(const CompareOptions& options) {
 
   std::vector<std::pair<std::string_view, Scenario>> cases{{"everybody", everybody}};
   if (!adopters.empty()) cases.emplace_back("some", with_adopters(everybody, adopters));
-  cases.emplace_back("nobody", load_scenario(options.file, fair));
+  cases.emplace_back("nobody", parse_scenario(everybody.text, options.file, fair));
   ReportOptions report;
   std::vector<Descriptor> locks;
   for (const auto& [name, scenario] : cases) {

@@ -11,9 +11,9 @@ import pytest
 SCENARIO = Path(__file__).parents[2] / "scenarios/two-jobs.toml"
 
 
-def run(*arguments, stdout=subprocess.PIPE):
+def run(*arguments, stdout=subprocess.PIPE, stdin_text=None):
     command = [os.environ["TAKETURNS_PROGRAM"], *arguments]
-    return subprocess.run(command, stdout=stdout, stderr=subprocess.PIPE, text=True, timeout=120)
+    return subprocess.run(command, input=stdin_text, stdout=stdout, stderr=subprocess.PIPE, text=True, timeout=120)
 
 
 @pytest.mark.parametrize("arguments", [[], ["simulate"]])
@@ -54,6 +54,16 @@ def test_compare_lets_no_more_than_half_the_workers_adopt_first(tmp_path, widths
     assert run("compare", tmp_path / "jobs.toml", "--out", tmp_path).returncode == 0
     rows = (tmp_path / "some/bounds.csv").read_text().splitlines()
     assert {row.split(",")[0] for row in rows if ",judged," in row} == adopters
+
+
+def test_compare_refuses_before_it_erases_and_reads_a_pipe(tmp_path):
+    text = 'duration = "1s"\n[fabric]\nnic = "100Mbit"\n[[job]]\nname = "j"\ncount = 2\nworkers = ["a", "a"]\n'
+    text += 'pattern = "ring"\ncompute = "200ms"\nburst = "200KB"\n'
+    assert run("compare", "/dev/stdin", "--out", tmp_path, stdin_text=text).returncode == 0
+    (tmp_path / "jobs.toml").write_text(text)
+    refused = run("compare", tmp_path / "jobs.toml", "--out", tmp_path, "--policy", "tcp-bbr")
+    assert refused.returncode == 1 and "tcp-bbr" in refused.stderr
+    assert all((tmp_path / name / "bursts.csv").exists() for name in ("everybody", "some", "nobody"))
 
 
 @pytest.mark.parametrize("arguments", [["check", SCENARIO], ["--version"], ["--help"]])
