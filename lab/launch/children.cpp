@@ -95,14 +95,19 @@ void Children::wait(Time until, int descriptor) {
   ::ppoll(inputs.data(), inputs.size(), &timeout, nullptr);
   for (signalfd_siginfo signal{}; ::read(signals_.get(), &signal, sizeof signal) > 0;) {
     if (signal.ssi_signo != SIGCHLD) throw Interrupted(static_cast<int>(signal.ssi_signo));
-    report_deaths();
+    check_children();
   }
 }
 
-void Children::report_deaths() {
+void Children::check_children() {
   for (Child& child : children_) {
     int status = 0;
-    if (child.pid == 0 || ::waitpid(child.pid, &status, WNOHANG) <= 0) continue;
+    if (child.pid == 0 || ::waitpid(child.pid, &status, WNOHANG | WCONTINUED) <= 0) continue;
+    if (WIFCONTINUED(status)) {
+      // Whoever resumes a suspended run, as by `fg`, also wakes the children that the scenario has paused.
+      if (child.paused) ::kill(child.pid, SIGSTOP);
+      continue;
+    }
     child.pid = 0;
     if (failure_.front().written) throw Error(ErrorCode::system, failure_.front().text.data());
     throw Error(ErrorCode::system, WIFSIGNALED(status)

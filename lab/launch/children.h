@@ -71,7 +71,7 @@ class Children {
   };
 
   [[noreturn]] void run_child(const Child& child, pid_t parent);
-  void report_deaths();
+  void check_children();
 
   std::vector<Child> children_;
   SharedArray<Failure> failure_{1};
