@@ -2,7 +2,7 @@
 
 ## Found by
 
-A tester of the operator's tools, as a lead.
+The tester of the operator's tools: `tools/killed-run-on-a-busy-machine-is-trusted` and `listed-kill-hides-a-lost-host`.
 
 ## How it showed
 
@@ -11,18 +11,19 @@ A run that was killed on a busy machine had its late bursts called a broken prom
 ## Cause
 
 A launcher measures its machine when it ends. A killed one leaves a `host.json` with no `trusted`, which was read as true.
+One that rejoins measures only its last life. Its loss raised a doubt only through its workers' restart, which any listed kill explained.
 
 ## Fix
 
-A host that never ended puts the times in doubt, like one that was too busy.
+A host that never ended, or that rejoined, puts the times in doubt, like one that was too busy.
 
 ## Cost
 
-A real miss in a run that lost a host for good is `untested`, with the late bursts as notes.
+A real miss in a run that lost a host is `untested`, with the late bursts as notes.
 
 ## Test
 
-`TwoHosts.AKilledRunsLateBurstsAreInDoubt`.
+`TwoHosts.AKilledRunsLateBurstsAreInDoubt`, which failed before.
 
 ## Tried and failed
 

@@ -19,9 +19,11 @@ std::string disturbed_machine(const Run& run) {
 }
 
 std::string unmeasured_machine(const Run& run) {
-  const auto part = std::ranges::find(run.parts, HostPart::Ending::lost, &HostPart::ending);
+  const auto part = std::ranges::find_if(
+      run.parts, [](const HostPart& one) { return one.ending == HostPart::Ending::lost || one.has_rejoined; });
   if (part == run.parts.end()) return {};
-  return fmt::format("the run in {} never said whether its machine kept up", part->folder.string());
+  return fmt::format("the run in {} was cut short, and nothing says whether its machine kept up until then",
+                     part->folder.string());
 }
 
 std::string failed_disk(const Run& run) {

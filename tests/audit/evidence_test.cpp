@@ -206,6 +206,8 @@ TEST_F(TwoHosts, AKilledRunsLateBurstsAreInDoubt) {
   EXPECT_EQ(outcome(3), Outcome::broken);
   run_.parts.front().ending = HostPart::Ending::lost;
   EXPECT_EQ(outcome(3), Outcome::untested);
+  run_.parts = {{.has_rejoined = true}};
+  EXPECT_EQ(outcome(3), Outcome::untested);
 }
 
 TEST_F(TwoHosts, ALapseExcusesALateStallOnlyUntilItIsDueAgain) {

@@ -24,7 +24,7 @@ def script():
         cannot(f"a host failed: {hosts[0].err} {hosts[1].err}")
     audit = taketurns("audit", "host0", "host1")
     verdict = next((" ".join(line.split()) for line in audit.out.splitlines() if line.startswith("3. ")), audit.err)
-    return "does not list" not in audit.out, f"audit exited {audit.wait()}: {verdict}"
+    return "The times are in doubt" not in audit.out or "BROKEN" in verdict, f"audit exited {audit.wait()}: {verdict}"
 
 
 play(script)
