@@ -101,3 +101,9 @@ TOML is equal once `count` is spelt out and policies are removed, which also cov
 
 The first page listed all jobs in a scrolling box, best first. On three-tier-churn that showed ten gains under a headline that reported a
 loss. It now shows both ends of the list.
+
+## An excuse that hides a slow failover
+
+Under ECMP a burst is excused for the whole of an outage on any of its flows' fixed routes, and a wide ring nearly always has such a flow. A
+tester showed jobs that stalled for 8 s beside a live spine: killing one spine gave `BROKEN`, and killing the other gave `kept`. That is the
+definition that outside judges of a run use too, so it stays, and the manual now says to read `flows.csv` for such stalls.
