@@ -213,6 +213,28 @@ def test_callbacks_begin_in_order_and_may_wait_for_later_ones():
     ranks.run(wait_for_later_things, 2)
 
 
+def wait_for_each_other(way):
+    rank, group = start(), ranks.world_with_timeout(3)
+    if rank == 1:
+        hear("attached")
+    works = [dist.all_reduce(torch.ones(1), group=group, async_op=True) for _ in range(2)]
+    if rank == 1:
+        return hear("over")
+    derived = []
+    awaited = works if way == "works" else derived
+    for index, work in enumerate(works):
+        derived.append(work.get_future().then(lambda _, other=1 - index: awaited[other].wait()))
+    tell("attached")
+    with pytest.raises(RuntimeError, match="may be waiting for each other"):
+        torch.futures.wait_all(derived)
+    tell("over")
+
+
+@pytest.mark.parametrize("way", ["works", "futures"])
+def test_callbacks_that_wait_for_each_other_fail_at_the_timeout(way):
+    ranks.run(wait_for_each_other, 2, way)
+
+
 def die_before_a_callbacks_collective():
     dist.init_process_group("taketurns")
     (future := summed(1)).wait()

@@ -20,6 +20,9 @@ from torch._C._distributed_c10d import Work
 
 from . import extension
 
+_MAX_TURNS = 64  # A chain of futures may grow without end.
+_STEP = 0.05  # Seconds. Counting them leaves out the time in which the process was frozen.
+
 
 @dataclasses.dataclass
 class _Origin:
@@ -27,6 +30,7 @@ class _Origin:
 
     source: Any
     parts: tuple[Any, ...]  # The sources of all the futures that it needs.
+    turns: tuple[int, ...] = ()  # The last few callbacks that must return before it is done.
     is_of_a_work: bool = False
     has_callbacks: bool = False  # It is not kept for a work's future, which may have several Python objects.
 
@@ -95,7 +99,7 @@ def _taking_a_turn(original: Callable[..., Any]) -> Callable[..., Any]:
             derived = original(future, run)
         origin.has_callbacks = True
         if derived is not None:
-            _origins[derived] = _Origin(origin.source, origin.parts)
+            _origins[derived] = _Origin(origin.source, origin.parts, (*origin.turns[-_MAX_TURNS:], turn.id))
         return derived
 
     return attach
@@ -108,10 +112,22 @@ def _passing_source_on(original: Callable[..., Any]) -> Callable[..., Any]:
         if origins := [origin for origin in map(_origin_of, futures) if origin is not None]:
             is_bound_to_end = len(origins) == len(futures) and all(each.source.is_collective for each in origins)
             source = origins[-1].source.collected() if is_bound_to_end else extension.load().Source()
-            _origins[collected] = _Origin(source, tuple(dict.fromkeys(part for each in origins for part in each.parts)))
+            parts = tuple(dict.fromkeys(part for each in origins for part in each.parts))
+            _origins[collected] = _Origin(source, parts, tuple({turn for each in origins for turn in each.turns}))
         return collected
 
     return collect_all
+
+
+def _await_in_callback(future: Any, origin: _Origin) -> None:
+    """Callbacks may wait for each other, so this one waits only for the group's timeout."""
+    is_done, waited = threading.Event(), 0.0
+    _add_plain_callback(future, lambda _: is_done.set())
+    while not is_done.wait(_STEP) and not future.done():
+        waited += _STEP
+        for part in origin.parts:
+            if waited > part.timeout > 0:
+                part.give_up_on_callbacks()
 
 
 def _awaiting_source(original: Callable[..., Any]) -> Callable[..., Any]:
@@ -120,7 +136,13 @@ def _awaiting_source(original: Callable[..., Any]) -> Callable[..., Any]:
         for part in origin.parts if (origin := _origin_of(future)) is not None else ():
             if not future.done():
                 part.wait()
-        return original(future)
+        if origin is None or not origin.turns or future.done():
+            return original(future)
+        if origin.source.is_collective and extension.load().is_in_callback():
+            _await_in_callback(future, origin)
+        if threading.get_ident() != threading.main_thread().ident:
+            return original(future)
+        return extension.load().await_turns(origin.turns, lambda: original(future))
 
     return wait
 

@@ -23,6 +23,9 @@ bool interpreter_has_ended();
 /// the call that it is making.
 bool is_in_blocking_call();
 
+/// Whether this is the main thread, and Python has started no other that still runs, but for the backend's helpers.
+bool is_only_thread_of_program();
+
 /// Runs the handlers of the signals that have come, and throws python_error if one raises.
 void run_signal_handlers();
 

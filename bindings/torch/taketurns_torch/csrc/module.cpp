@@ -10,6 +10,7 @@
 #include <charconv>
 
 #include "backend.h"
+#include "blocked.h"
 #include "completer.h"
 #include "host.h"
 #include "leaving.h"
@@ -170,12 +171,30 @@ void bind_callbacks(py::module_& module) {
            [](const Turn::Source& self) {
              return Turn::Source{self.group, self.task, true};
            })
+      .def_property_readonly("timeout",
+                             [](const Turn::Source& self) {
+                               const std::shared_ptr<Task> task = self.task.lock();
+                               return task ? std::chrono::duration<double>(task->group().timeout()).count() : 0;
+                             })
+      .def(
+          "give_up_on_callbacks",
+          [](const Turn::Source& self) {
+            if (const std::shared_ptr<Task> task = self.task.lock()) task->give_up_on_callbacks();
+          },
+          py::call_guard<py::gil_scoped_release>())
       .def("wait", await_source, py::call_guard<py::gil_scoped_release>());
   py::class_<Turn>(module, "Turn", py::module_local())
       .def(py::init<Turn::Source, uint64_t>())
+      .def_property_readonly("id", &Turn::id)
       .def("allow_early_start", &Turn::allow_early_start)
       .def("__enter__", &Turn::begin)
       .def("__exit__", [](Turn& self, const py::args&) { self.end(); });
+  module.def("is_in_callback", [] { return Turn::current() != nullptr; });
+  module.def("await_turns", [](std::vector<uint64_t> turns, const py::function& wait) {
+    Blocked blocked(Blocked::UntilReturned{std::move(turns)});
+    blocked.count_threads();
+    return wait();
+  });
   module.def("source_of_last_future", source_of_last_future);
 }
 

@@ -14,6 +14,13 @@ bool is_any_behind(std::span<const Standing> all) {
          std::ranges::max(all, {}, &Standing::ahead_of_call).ahead_of_call;
 }
 
+bool is_deadlocked(std::span<const Standing> all) {
+  const uint64_t common = std::ranges::min(all, {}, &Standing::started).started;
+  return std::ranges::all_of(all, [&](const Standing& each) {
+    return each.stuck_until > common && (!each.has_call || each.started == common);
+  });
+}
+
 bool are_matched(std::span<const Standing> all) {
   return std::ranges::all_of(all, [&](const Standing& each) { return each.mark.name == all[0].mark.name; }) ||
          std::ranges::all_of(all, &Standing::is_checked);

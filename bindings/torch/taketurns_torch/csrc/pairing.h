@@ -34,6 +34,10 @@ struct Standing {
   uint64_t started = 0;        // It is at its highest if that call has no place among the program's.
   uint64_t ahead_of_call = 0;  // So many had been made when that callback was attached.
   uint64_t unsure_codes = 0;   // See Turn::unsure_codes().
+  /// The program can make no further call before the one with this count has ended. It is zero if it can, and at its
+  /// highest if the program waits for a call that has not started.
+  uint64_t stuck_until = 0;
+  bool is_next_in_program = false;  // No call or unfinished callback can come between its earlier calls and this one.
 };
 
 /// Whether every rank has such a call, or else has the same callback on a future that may end much later.
@@ -41,6 +45,8 @@ bool has_twins(const Mark& mark, std::span<const Standing> all);
 /// Whether some rank has yet to make a call that another made before it attached its callback. That may be the call
 /// that the first is making in a callback.
 bool is_any_behind(std::span<const Standing> all);
+/// Whether the ranks with a callback's collective wait for that, and all others for a call that those have not made.
+bool is_deadlocked(std::span<const Standing> all);
 /// Whether the ranks' calls are known to be each other's counterparts.
 bool are_matched(std::span<const Standing> all);
 /// Whether another rank runs a callback that this one has overtaken. Names alone may differ in a right program.

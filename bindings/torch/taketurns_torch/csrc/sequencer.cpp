@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "blocked.h"
 #include "completer.h"
 #include "turn.h"
 
@@ -57,6 +58,7 @@ bool Sequencer::submit(const Call& call, const std::function<void()>& then) {
   }
   if (call.is_collective && !call.permit) {
     last_caller_ = std::this_thread::get_id();
+    last_stamp_ = std::max(last_stamp_, call.stamp);
     end_hold();
   }
   then();
@@ -72,8 +74,8 @@ bool Sequencer::start(const Call& call, Group& group) const {
 }
 
 void Sequencer::start_in_program(const Call& call) {
-  while (!unfinished_.empty() && unfinished_.front().last.done()) unfinished_.pop_front();
-  if (start(call, *program_)) unfinished_.push_back({++started_, call.stamp, *call.operations->last()});
+  while (!unfinished_.empty() && unfinished_.front().operations->has_ended()) unfinished_.pop_front();
+  if (start(call, *program_)) unfinished_.push_back({++started_, call.stamp, call.operations});
 }
 
 void Sequencer::move_on() {
@@ -190,13 +192,26 @@ std::optional<std::string> Sequencer::await(const Operation& round, std::unique_
   return error ? std::optional<std::string>(error->what()) : std::nullopt;
 }
 
+uint64_t Sequencer::stuck_until() const {
+  const std::shared_ptr<Operations> awaited = Blocked::program_on();
+  // A call that moved to the program's Group would not wait for one in the other that uses its memory.
+  if (!awaited || (last_of_callbacks_ && !last_of_callbacks_->has_ended())) return 0;
+  if (!waiting_.empty()) {
+    const bool is_blocked = std::ranges::count(waiting_, awaited, &Call::operations) > 0;
+    return is_blocked && waiting_.front().permit->mark.outermost_name != passed_ ? UINT64_MAX : 0;
+  }
+  const auto call = std::ranges::find(unfinished_, awaited, &Started::operations);
+  return call != unfinished_.end() && Turn::all_follow(*awaited) ? call->count : 0;
+}
+
 Standing Sequencer::standing() const {
-  Standing own{.started = started_, .unsure_codes = Turn::unsure_codes()};
+  Standing own{.started = started_, .unsure_codes = Turn::unsure_codes(), .stuck_until = stuck_until()};
   if (waiting_.empty()) return own;
   const Call& next = waiting_.front();
   own.has_call = true;
   own.is_checked = is_checked_;
   own.mark = next.permit->mark;
+  own.is_next_in_program = next.stamp > last_stamp_ && next.permit->overtaken.empty();
   if (next.is_aside) own.started = UINT64_MAX;
   for (const Started& call : unfinished_) {  // Every rank has started the others.
     if (!next.is_aside && call.stamp < next.stamp) own.ahead_of_call = call.count;
@@ -211,9 +226,19 @@ std::optional<std::string> Sequencer::act_on(std::span<const Standing> all) {
       return "the ranks' callbacks of futures started their collectives in different orders";
     is_checked_ = true;
     if (are_matched(all)) {
-      start(waiting_.front(), *callbacks_);
+      if (start(waiting_.front(), *callbacks_)) last_of_callbacks_ = waiting_.front().operations;
       move_on();
     }
+    return std::nullopt;
+  }
+  const std::string absent = rank_name(static_cast<int>(late - all.begin()));
+  if (is_deadlocked(all)) {
+    if (std::ranges::any_of(all, [](const Standing& each) { return each.has_call && !each.is_next_in_program; })) {
+      return "a collective in a future's callback would wait until its timeout, since " + absent +
+             " waits for one outside any. Start it in a callback on every rank, or wait for that before the next call";
+    }
+    start_in_program(waiting_.front());
+    move_on();
     return std::nullopt;
   }
   // The other ranks may need the program's later calls before their callbacks can run.
@@ -225,8 +250,8 @@ std::optional<std::string> Sequencer::act_on(std::span<const Standing> all) {
   }
   const Duration timeout = waiting_.front().timeout.value_or(options_.timeout);
   if (waited_ < timeout) return std::nullopt;
-  return "a collective in a future's callback has passed its timeout of " + to_string(timeout) + ": " +
-         rank_name(static_cast<int>(late - all.begin())) + " has not called it. Every rank must start it in a callback";
+  return "a collective in a future's callback has passed its timeout of " + to_string(timeout) + ": " + absent +
+         " has not called it. Every rank must start it in a callback";
 }
 
 void Sequencer::abort(const std::string& reason) {

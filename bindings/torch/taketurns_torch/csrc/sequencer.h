@@ -11,7 +11,7 @@ namespace taketurns::pytorch {
 /// Collectives are paired by their order, but a program's calls and those of its futures' callbacks interleave
 /// differently on each rank, so each kind has a Group of its own. A callback's collective waits while the ranks compare
 /// where they stand. So do the program's later calls: if another rank has made that collective outside any callback,
-/// the next of them would be paired with it.
+/// the next of them would be paired with it. The two kinds are paired only once no rank can make another call.
 ///
 /// The ranks compare in rounds, each an all-gather in the second Group. One that has no such call joins a round only
 /// when it is summoned. The two Groups fail together. Every call here is thread-safe, and none waits for another rank.
@@ -55,7 +55,7 @@ class Sequencer : public std::enable_shared_from_this<Sequencer> {
   struct Started {
     uint64_t count;
     uint64_t stamp;
-    Operation last;
+    std::shared_ptr<Operations> operations;
   };
 
   void on_summons(uint64_t round);
@@ -68,6 +68,7 @@ class Sequencer : public std::enable_shared_from_this<Sequencer> {
   void end_hold();
   bool is_round_due() const { return program_ && (!waiting_.empty() || summoned_to_ > rounds_); }
   void negotiate_if_due();
+  uint64_t stuck_until() const;
   Standing standing() const;
   std::optional<std::string> act_on(std::span<const Standing> all);
   bool start(const Call& call, Group& group) const;
@@ -88,7 +89,9 @@ class Sequencer : public std::enable_shared_from_this<Sequencer> {
   Duration waited_{};               // By that one.
   bool is_checked_ = false;         // See Standing.
   std::optional<uint64_t> passed_;  // The name of a callback whose collectives the program's calls may pass.
-  std::thread::id last_caller_;     // Of the program's collectives.
+  std::thread::id last_caller_;     // Of the program's collectives,
+  uint64_t last_stamp_ = 0;         // and the last one's stamp.
+  std::shared_ptr<Operations> last_of_callbacks_;  // The last call to have begun in the second Group.
   uint64_t started_ = 0;
   std::deque<Started> unfinished_;
   uint64_t rounds_ = 0;

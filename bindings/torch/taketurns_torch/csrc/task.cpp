@@ -5,10 +5,14 @@
 #include <algorithm>
 #include <thread>
 
+#include "blocked.h"
 #include "completer.h"
 
 namespace taketurns::pytorch {
 namespace {
+
+/// A callback waits for others in these steps. Counting them leaves out the time in which the process was frozen.
+constexpr Duration kCallbackStep = std::chrono::seconds(2);
 
 std::atomic<uint64_t> tasks_made = 0;
 thread_local std::weak_ptr<Task> completing;
@@ -58,8 +62,13 @@ void Task::note_python_callback() {
 
 bool Task::await_end(Duration limit, Operation::Counted counted) {
   if (has_ended()) return true;
+  std::optional<Blocked> blocked;
+  if (limit == kForever) blocked.emplace(Blocked::UntilEnded{operations_});
   const auto ends_within = [&](Duration slice) {
-    return limit == kForever ? operations_->wait_slice(slice) : operations_->wait_for(slice, counted);
+    if (!blocked) return operations_->wait_for(slice, counted);
+    if (operations_->wait_slice(slice)) return true;
+    blocked->count_threads();
+    return false;
   };
   const Awaited end{.happens_within = ends_within,
                     .progress = [this] { return operations_->progress(); },
@@ -86,14 +95,31 @@ bool Task::await_finished(Duration limit) {
   if (!await_end(limit, limit == kForever ? Operation::Counted::yes : Operation::Counted::no)) return false;
   if (is_finished()) return true;
   if (Completer::current_queue() == queue()) Completer::make_way();
-  const auto finishes_within = [this](Duration slice) {
+  std::optional<Blocked> blocked;
+  if (limit == kForever) blocked.emplace(Blocked::UntilCallbacksRan{operations_});
+  const auto finishes_within = [&](Duration slice) {
     std::unique_lock lock(mutex_);
-    return finishing_.wait_for(lock, slice, [this] { return is_finished_; });
+    if (finishing_.wait_for(lock, slice, [this] { return is_finished_; })) return true;
+    lock.unlock();
+    if (blocked) blocked->count_threads();
+    return false;
   };
   // Callbacks may be changing the tensors, so their first moments count as progress.
   const Awaited callbacks{finishes_within,
                           [readings = uint64_t{0}]() mutable { return std::min<uint64_t>(++readings, 2); }};
-  return group_->wait(callbacks, std::max(limit - (std::chrono::steady_clock::now() - start), Duration(0)));
+  if (limit != kForever || Turn::current() == nullptr)
+    return group_->wait(callbacks, std::max(limit - (std::chrono::steady_clock::now() - start), Duration(0)));
+  for (Duration waited{}; waited < group_->timeout(); waited += kCallbackStep) {
+    if (group_->wait(callbacks, kCallbackStep)) return true;
+  }
+  give_up_on_callbacks();
+}
+
+void Task::give_up_on_callbacks() const {
+  const std::string cause = "a future's callback has waited for another beyond the timeout of " +
+                            to_string(group_->timeout()) + ". They may be waiting for each other";
+  group_->abort(cause);
+  C10_THROW_ERROR(DistBackendError, "taketurns: " + cause);
 }
 
 bool Task::is_finished() {

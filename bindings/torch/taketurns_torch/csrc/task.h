@@ -44,6 +44,8 @@ class Task : public std::enable_shared_from_this<Task> {
   /// These throw what SharedGroup::wait() does. A limit replaces the group's timeout for a send or receive.
   void await_settled();
   bool await_finished(Duration limit = kForever);
+  /// Fails the group and throws, since a callback has waited the whole timeout for this task's.
+  [[noreturn]] void give_up_on_callbacks() const;
   /// It counts as finished within its own callbacks.
   bool is_finished();
   /// Null unless it is settled and has failed.

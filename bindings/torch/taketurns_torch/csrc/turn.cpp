@@ -23,6 +23,7 @@ constexpr Duration kWaitForChains = std::chrono::seconds(5);
 constexpr Duration kStep = std::chrono::milliseconds(50);
 
 thread_local Turn* innermost = nullptr;
+std::atomic<uint64_t> turns_made = 0;
 
 /// The turns of all threads that have not ended.
 struct Unended {
@@ -50,8 +51,11 @@ std::shared_ptr<Turn::Line> Turn::line_of_this_thread() {
 }
 
 Turn::Turn(Source source, uint64_t code)
-    : source_(std::move(source)), stamp_(stamp_now()), line_(line_of_this_thread()) {
-  if (const std::shared_ptr<Task> task = source_.task.lock()) task->note_python_callback();
+    : source_(std::move(source)), id_(++turns_made), stamp_(stamp_now()), line_(line_of_this_thread()) {
+  if (const std::shared_ptr<Task> task = source_.task.lock()) {
+    task->note_python_callback();
+    source_call_ = task->operations();
+  }
   const std::lock_guard lock(line_->mutex);
   is_nested_ = innermost != nullptr;
   const uint64_t count = ++(innermost != nullptr ? innermost->attachments_ : line_->attachments)[code];
@@ -112,6 +116,12 @@ uint64_t Turn::unsure_codes() {
     if (turn->source_.group == nullptr && turn->state_ == State::attached) codes |= turn->mark_.code;
   }
   return codes;
+}
+
+bool Turn::all_follow(const Operations& call) {
+  auto& unended = per_process<Unended>();
+  const std::lock_guard lock(unended.mutex);
+  return std::ranges::all_of(unended.turns, [&](const Turn* turn) { return turn->source_call_.get() == &call; });
 }
 
 uint64_t Turn::stamp_now() {

@@ -15,6 +15,7 @@
 
 namespace taketurns::pytorch {
 
+class Operations;
 class SharedGroup;
 class Task;
 
@@ -46,6 +47,12 @@ class Turn {
   /// Call these around the callback, on its thread.
   void begin();
   void end();
+  /// It is not zero, and no other turn of this process has it.
+  uint64_t id() const { return id_; }
+  /// The call that its future waits for. It may be null.
+  const std::shared_ptr<Operations>& source_call() const { return source_call_; }
+  /// Whether every callback of this process that has yet to return hangs on this call's future.
+  static bool all_follow(const Operations& call);
   /// That of the callback that this thread is running, or null.
   static Turn* current();
   /// The codes of this process's callbacks whose futures may never end, such as a receive's. See Mark::code.
@@ -79,6 +86,8 @@ class Turn {
   void set_state(State state);
 
   Source source_;
+  std::shared_ptr<Operations> source_call_;
+  uint64_t id_;
   uint64_t stamp_;
   Mark mark_;
   bool is_nested_ = false;
