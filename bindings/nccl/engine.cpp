@@ -47,7 +47,7 @@ Engine::Engine(const Config& config, const Device& device)
 // The job runs without a witness too, and a death then shows as a silence. check() polls it, so it need not call back.
 void Engine::start_witness() {
   try {
-    if (config_.trust_closed_ports) witness_ = make_witness(address_, [] {});
+    if (config_.trust_closed_ports) witness_ = make_witness(address_, config_.settings.ports, [] {});
   } catch (const Error& error) {
     log(LogLevel::warn, fmt::format("a death will show only after TAKETURNS_SILENCE: {}", error.what()).c_str());
   }

@@ -91,7 +91,7 @@ class GroupEndpoint::State : public std::enable_shared_from_this<State> {
   const Error withdrawn_{ErrorCode::cancelled, "the receive was withdrawn"};
   std::atomic<bool> has_failed_ = false;
   std::optional<Error> failure_;  // It never changes once has_failed_ is set.
-  const bool has_port_range_;
+  const PortRange ports_;
   std::unique_ptr<Witness> witness_;  // It goes last, so that the endpoint's last words arrive before its end shows.
   SharedReactor reactor_;
 

@@ -31,6 +31,7 @@ constexpr Duration kRetryTime = 50ms;
 constexpr int kSecondsBetweenProbes = 1;
 /// After so many without an answer, the connection proves nothing any more. That is within the default silence.
 constexpr int kUnansweredProbes = 40;
+constexpr int kMaxSourcePortTries = 16;
 /// Strangers can hold no more connections than this.
 constexpr size_t kMaxUngreeted = 64;
 /// With more peers than this, those with no connection are forgotten.
@@ -48,42 +49,46 @@ Descriptor open_socket(int family) {
   return Descriptor::open_private([family] { return ::socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0); });
 }
 
-void keep_alive(const Descriptor& socket) {
-  const auto set = [&](int level, int option, int value) {
-    ::setsockopt(socket.get(), level, option, &value, sizeof value);
-  };
-  set(IPPROTO_TCP, TCP_KEEPIDLE, kSecondsBetweenProbes);
-  set(IPPROTO_TCP, TCP_KEEPINTVL, kSecondsBetweenProbes);
-  set(IPPROTO_TCP, TCP_KEEPCNT, kUnansweredProbes);
-  set(SOL_SOCKET, SO_KEEPALIVE, 1);
+void set_option(const Descriptor& socket, int level, int option, int value) {
+  ::setsockopt(socket.get(), level, option, &value, sizeof value);
 }
 
-Descriptor listen_near(Address address) {
+void keep_alive(const Descriptor& socket) {
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kSecondsBetweenProbes);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kSecondsBetweenProbes);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, kUnansweredProbes);
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+}
+
+bool bind_to(const Descriptor& socket, Address address, int port) {
+  address.port = static_cast<uint16_t>(port);
+  const SocketAddress own(address);
+  return ::bind(socket.get(), own.get(), own.length) == 0;
+}
+
+Descriptor listen_near(const Address& address, const PortRange& ports) {
   Descriptor socket = open_socket(SocketAddress(address).family());
   checked(socket.get(), "cannot open a TCP socket");
-  const int on = 1;
-  const int off = 0;
-  ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
-  if (!address.is_ipv4()) ::setsockopt(socket.get(), IPPROTO_IPV6, IPV6_V6ONLY, &off, sizeof off);
-  const auto bind = [&] {
-    const SocketAddress own(address);
-    return ::bind(socket.get(), own.get(), own.length);
-  };
-  if (bind() != 0) {
-    address.port = 0;
-    checked(bind(), "cannot bind a TCP socket");
-  }
+  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  if (!address.is_ipv4()) set_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  bool is_bound = bind_to(socket, address, address.port);
+  for (int port = ports.first; !is_bound && port <= ports.last; ++port) is_bound = bind_to(socket, address, port);
+  checked(is_bound ? 0 : -1, "cannot bind a TCP socket");
   checked(::listen(socket.get(), SOMAXCONN), "cannot listen on a TCP socket");
+  // It is set only now, so that dials may share the port but another witness may not.
+  if (ports.first != 0) set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1);
   return socket;
 }
 
 class TcpWitness : public Witness {
  public:
-  TcpWitness(const Address& listen, std::function<void()> on_change)
+  TcpWitness(const Address& listen, const PortRange& ports, std::function<void()> on_change)
       : on_change_(std::move(on_change)),
-        listener_(listen_near(listen)),
+        ports_(ports),
+        listener_(listen_near(listen, ports)),
         wake_(checked(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "cannot make an eventfd")) {
     make_system_crypto()->randomize(std::as_writable_bytes(std::span(&card_, 1)));
+    next_source_port_ = card_.id >> 32;
     card_.id |= 1;
     card_.port = local_address(listener_.get()).port;
     thread_ = start_background_thread("taketurns-watch", [this] { serve(); });
@@ -175,13 +180,32 @@ class TcpWitness : public Witness {
   void dial(const Card& card, Address host, Peer& peer, Need need) {
     peer.next_dial = real_now() + kRedialTime;
     host.port = static_cast<uint16_t>(card.port);
-    const SocketAddress address(host);
-    Descriptor socket = open_socket(address.family());
-    if (!socket || (::connect(socket.get(), address.get(), address.length) != 0 && errno != EINPROGRESS)) return;
+    Descriptor socket = connect_to(host);
+    if (!socket) return;
     connections_.push_back({std::move(socket), Stage::dialling, card, need});
     peer.is_dialled = true;
     peer.connecting_until = real_now() + kConnectingTime;
     wake();
+  }
+
+  // A source port serves any number of peers, but not two connections to one. The listener's own is the last resort.
+  Descriptor connect_to(const Address& peer) {
+    const SocketAddress address(peer);
+    const Address any = peer.is_ipv4() ? Address::ipv4(0, 0) : Address();
+    const int size = ports_.first != 0 ? ports_.last - ports_.first + 1 : 0;
+    for (int left = std::min(size, kMaxSourcePortTries); left >= 0; --left) {
+      Descriptor socket = open_socket(address.family());
+      if (!socket) break;
+      if (size > 0) {
+        set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+        set_option(socket, SOL_SOCKET, SO_REUSEPORT, left == 0 ? 1 : 0);
+        const uint64_t port = left == 0 ? card_.port : ports_.first + next_source_port_++ % size;
+        if (!bind_to(socket, any, static_cast<int>(port))) continue;
+      }
+      if (::connect(socket.get(), address.get(), address.length) == 0 || errno == EINPROGRESS) return socket;
+      if (errno != EADDRNOTAVAIL) break;
+    }
+    return {};
   }
 
   void serve() {
@@ -245,14 +269,19 @@ class TcpWitness : public Witness {
     return ::send(connection.socket.get(), &value, sizeof value, MSG_NOSIGNAL) == sizeof value;
   }
   template <typename Value>
-  static bool read(const Connection& connection, Value& value) {
-    return ::recv(connection.socket.get(), &value, sizeof value, 0) == sizeof value;
+  static bool read(const Connection& connection, Value& value, int flags = 0) {
+    return ::recv(connection.socket.get(), &value, sizeof value, flags) == sizeof value;
   }
 
   void advance(Connection& connection) {
     if (connection.stage == Stage::dialling &&
         write(connection, Greeting{connection.peer.id, card_.id, connection.need})) {
       connection.stage = Stage::awaits_proof;
+      return;
+    }
+    // Two that dial from their listening ports at once get one connection, on which both greet.
+    if (Greeting greeting{}; connection.stage == Stage::awaits_proof && read(connection, greeting, MSG_PEEK) &&
+                             greeting.to == card_.id && read(connection, greeting) && write(connection, card_.proof)) {
       return;
     }
     if (connection.stage == Stage::awaits_greeting) {
@@ -291,22 +320,24 @@ class TcpWitness : public Witness {
 
   const std::function<void()> on_change_;
   const size_t room_ = quarter_of_descriptors();
+  const PortRange ports_;
   const Descriptor listener_;
   const Descriptor wake_;
   Card card_;
   std::atomic<bool> is_stopping_ = false;
-  mutable std::mutex mutex_;  // It guards the next four.
+  mutable std::mutex mutex_;  // It guards the next five.
   std::list<Connection> connections_;
   std::map<uint64_t, Peer> peers_;
   Time accept_from_{};
+  uint64_t next_source_port_ = 0;
   bool has_changed_ = false;
   std::jthread thread_;
 };
 
 }  // namespace
 
-std::unique_ptr<Witness> make_witness(const Address& listen, std::function<void()> on_change) {
-  return std::make_unique<TcpWitness>(listen, std::move(on_change));
+std::unique_ptr<Witness> make_witness(const Address& listen, const PortRange& ports, std::function<void()> on_change) {
+  return std::make_unique<TcpWitness>(listen, ports, std::move(on_change));
 }
 
 }  // namespace taketurns

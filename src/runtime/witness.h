@@ -6,6 +6,7 @@
 #include <set>
 
 #include "taketurns/address.h"
+#include "taketurns/settings.h"
 #include "taketurns/units.h"
 
 namespace taketurns {
@@ -51,8 +52,8 @@ class Witness {
   virtual void stop() {}
 };
 
-/// Listens at the address's TCP port if that is not zero and is free, and otherwise at any. A thread of its own calls
-/// `on_change` after a sight has changed, with no lock held. Throws Error(system).
-std::unique_ptr<Witness> make_witness(const Address& listen, std::function<void()> on_change);
+/// Listens at the address's TCP port if that is not zero and is free, and takes all others from `ports`. A thread of
+/// its own calls `on_change` after a sight has changed, with no lock held. Throws Error(system).
+std::unique_ptr<Witness> make_witness(const Address& listen, const PortRange& ports, std::function<void()> on_change);
 
 }  // namespace taketurns

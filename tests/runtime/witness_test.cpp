@@ -5,6 +5,9 @@
 
 #include <thread>
 
+#include "runtime/descriptor.h"
+#include "runtime/socket_address.h"
+
 namespace taketurns {
 namespace {
 
@@ -14,7 +17,7 @@ using Sight = Witness::Sight;
 const Address kLoopback = Address::ipv4(0x7f000001, 0);
 
 std::unique_ptr<Witness> make() {
-  return make_witness(kLoopback, [] {});
+  return make_witness(kLoopback, {}, [] {});
 }
 
 bool comes_to(const Witness& witness, const Witness::Card& peer, Sight sight) {
@@ -89,10 +92,54 @@ TEST(Witness, MakesRoomWithoutSeemingToEnd) {
   EXPECT_EQ(needed->sight_of(own->card()), Sight::connected);
 }
 
+/// The local ports of this process's TCP sockets.
+std::set<uint16_t> tcp_ports() {
+  std::set<uint16_t> ports;
+  for (int descriptor = 3; descriptor < 1024; ++descriptor) {
+    int protocol = 0;
+    socklen_t length = sizeof protocol;
+    if (getsockopt(descriptor, SOL_SOCKET, SO_PROTOCOL, &protocol, &length) == 0 && protocol == IPPROTO_TCP)
+      ports.insert(local_address(descriptor).port);
+  }
+  return ports;
+}
+
+TEST(Witness, ListensAndDialsWithinItsRange) {
+  const PortRange range{25'900, 25'907};
+  const std::set<uint16_t> inherited = tcp_ports();
+  std::vector<std::unique_ptr<Witness>> all(4);
+  for (auto& each : all) each = make_witness(Address::ipv4(0x7f000001, range.first), range, [] {});
+  for (size_t one = 0; one < all.size(); ++one) {
+    for (size_t other = 0; other < one; ++other) {
+      all[one]->watch(all[other]->card(), kLoopback);
+      EXPECT_TRUE(comes_to(*all[one], all[other]->card(), Sight::connected));
+    }
+  }
+  for (const uint16_t port : tcp_ports())
+    EXPECT_TRUE(inherited.contains(port) || (port >= range.first && port <= range.last)) << port;
+}
+
+TEST(Witness, NeedsOnlyOnePortEvenIfBothDial) {
+  for (int attempt = 0; attempt < 20; ++attempt) {
+    const std::set<uint16_t> inherited = tcp_ports();
+    std::array<std::unique_ptr<Witness>, 2> pair;
+    for (const uint16_t side : {0, 1}) {
+      const auto port = static_cast<uint16_t>(25'910 + side);
+      pair[side] = make_witness(Address::ipv4(0x7f000001, port), {port, port}, [] {});
+    }
+    const Witness::Card card = pair[attempt % 2]->card();
+    for (const int side : {0, 1}) pair[side]->watch(pair[1 - side]->card(), kLoopback);
+    for (const int side : {0, 1}) ASSERT_TRUE(comes_to(*pair[side], pair[1 - side]->card(), Sight::connected));
+    EXPECT_EQ(tcp_ports().size(), inherited.size() + 2);
+    pair[attempt % 2].reset();
+    EXPECT_TRUE(comes_to(*pair[1 - attempt % 2], card, Sight::ended));
+  }
+}
+
 TEST(Witness, TakesAnotherPortIfItsOwnIsInUse) {
   const std::unique_ptr<Witness> first = make();
   const std::unique_ptr<Witness> second =
-      make_witness(Address::ipv4(0x7f000001, static_cast<uint16_t>(first->card().port)), [] {});
+      make_witness(Address::ipv4(0x7f000001, static_cast<uint16_t>(first->card().port)), {}, [] {});
   first->watch(second->card(), kLoopback);
   EXPECT_TRUE(comes_to(*first, second->card(), Sight::connected));
 }
