@@ -37,8 +37,8 @@ A chain of callbacks in another group, each of which attaches the next, is waite
 
 A process group whose callbacks start collectives has twice the streams and heartbeats. PowerSGD's buckets compress one
 after another. Each collective in a callback first takes a small all-gather, or two if the ranks' code differs, and they move
-their data one at a time. A collective in a callback no longer pairs with one outside any
-(`clients/torch-collective-in-one-ranks-callback-times-out`). An invalid call from a callback raises when it is waited for. Callbacks that are attached in C++ are
+their data one at a time. A collective in a callback pairs with one outside any
+[only in simple programs](torch-callback-on-one-rank.md). An invalid call from a callback raises when it is waited for. Callbacks that are attached in C++ are
 not seen, and are ordered as with Gloo. So are those that run out of turn on ranks whose code differs.
 
 ## Test
