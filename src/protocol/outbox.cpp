@@ -105,7 +105,7 @@ void Outbox::enqueue(Payload message, bool is_end) {
   is_full_after_growing_ = false;
   sends_while_blocked_ |= blocked_threads_ > 0;
   if (handed_over() >= queue_.end().messages) unread_since_ = context_.clock.awake();
-  if (heartbeat_slack_ > Duration{}) request_timer_.set_by(context_.clock.now() + kHeartbeat);
+  if (heartbeat_slack_ > Duration{} || !has_answer()) request_timer_.set_by(context_.clock.now() + kHeartbeat);
   queue_.push(std::move(message), is_end);
   if (is_resting()) request_soon();
   on_more_queued();

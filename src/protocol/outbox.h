@@ -130,6 +130,8 @@ class Outbox final : public SendStream, public StreamEnd {
   void await_next_heartbeat(const Status& status);
   /// How long this stream would like to go without a heartbeat, or zero if it cannot.
   Duration wanted_rest() const;
+  Time next_idle_offer() const;
+  Time own_step_within(Duration interval) const;
   /// Sends it once, and leaves this end as it is.
   void send_reset(uint8_t code, std::string_view reason);
   void request_soon();

@@ -12,6 +12,7 @@ constexpr size_t kManyStreams = 1000;
 // Idle streams rest once their endpoint has more than so many, and for this long for each of them.
 constexpr size_t kMaxStreamsWithoutRest = 2048;
 constexpr Duration kRestForEachStream = 400us;
+constexpr Duration kOfferRoundForEachStream = 50us;
 // Rests end at multiples of this, so that their heartbeats are spread out and still share packets.
 constexpr Duration kRestStep = 50ms;
 // A sender waits at least this long for the receiver to confirm that the end is acknowledged.
@@ -52,10 +53,7 @@ void Outbox::await_next_heartbeat(const Status& status) {
     return request_timer_.set(flow_.next_heartbeat(idle ? kHeartbeat + heartbeat_slack_ : kHeartbeat));
   }
   rest(flow_.watch(), granted);
-  // Each stream keeps to a step of its own, so streams that began together do not stay together.
-  const int64_t steps = (heartbeat_interval_in(granted) + kRestStep / 2) / kRestStep;
-  const int64_t step = context_.clock.now().time_since_epoch() / kRestStep;
-  request_timer_.set(Time(kRestStep * (step + steps - (step + binding_.slot) % steps)));
+  request_timer_.set(own_step_within(heartbeat_interval_in(granted)));
 }
 
 // While the session is silent, its watch sends the heartbeats.
@@ -95,7 +93,22 @@ void Outbox::send_request() {
   // The retries of thousands of streams would themselves keep a busy peer from answering.
   const bool is_pressing = context_.outboxes.size() < kManyStreams && !is_over();
   const Duration retry = std::min(retry_interval_, is_pressing ? kMaxRetry : kHeartbeat);
-  request_timer_.set(now + std::max(retry, rest_length() / 16));
+  request_timer_.set(std::max(now + std::max(retry, rest_length() / 16), next_idle_offer()));
+}
+
+// Thousands of Offers at each heartbeat would keep a receiver that is starting from answering any. So streams with
+// nothing to send take turns.
+Time Outbox::next_idle_offer() const {
+  const Duration round = std::min(kOfferRoundForEachStream * std::ssize(context_.outboxes), timeout_ / 8);
+  if (round <= kHeartbeat || has_answer() || is_over() || queue_.end() != queue_.base()) return Time::min();
+  return own_step_within(round);
+}
+
+// Each stream keeps to a step of its own, so streams that began together do not stay together.
+Time Outbox::own_step_within(Duration interval) const {
+  const int64_t steps = (interval + kRestStep / 2) / kRestStep;
+  const int64_t step = context_.clock.now().time_since_epoch() / kRestStep;
+  return Time(kRestStep * (step + steps - (step + binding_.slot) % steps));
 }
 
 void Outbox::send_reset(uint8_t code, std::string_view reason) {

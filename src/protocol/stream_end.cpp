@@ -202,6 +202,7 @@ void StreamEnd::on_heartbeat(const Waiting& waiting, Duration unheard) {
 // This end noticed the silence later than the peer did, so it stalls after half the usual time, together with the peer.
 void StreamEnd::on_deaf_heartbeat(const Waiting& waiting) {
   note_peer_waiting(waiting);
+  if (rest_) return;  // Its session is judged instead, and nothing would end this stream's own stall.
   if (!peer_deaf_since_) peer_deaf_since_ = context_.clock.awake();
   const bool lasting = context_.clock.awake() - *peer_deaf_since_ >= kStallAfter / 2;
   if (lasting && state_ == StreamState::flowing) enter(StreamState::stalled);

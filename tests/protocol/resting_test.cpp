@@ -62,6 +62,42 @@ TEST_F(Resting, StreamsShowACutInEitherDirectionAndItsRepair) {
   }
 }
 
+// Heartbeats that waited in a queue still say that the sender is deaf.
+TEST_F(Resting, StreamsKeepFlowingIfHeartbeatsFromACutArriveAfterItsRepair) {
+  std::vector<std::pair<sim::Datagram, std::vector<std::byte>>> late;
+  const Time late_from = bed.now() + 600ms;
+  bed.filter = [&](const sim::Datagram& packet) {
+    if (packet.from != a.host.id()) return false;
+    if (bed.now() >= late_from) late.emplace_back(packet, std::vector(packet.bytes.begin(), packet.bytes.end()));
+    return bed.now() < late_from;
+  };
+  bed.run_for(1s);
+  bed.filter = nullptr;
+  bed.run_for(250ms);
+  for (const auto& [packet, bytes] : late) bed.inject(packet, bytes);
+  bed.run_for(250ms);
+  expect_flowing_for(4s);
+}
+
+TEST_F(Resting, StreamsOfferThemselvesSparinglyToAReceiverThatHasYetToOpenThem) {
+  std::vector<SendStream*> early;
+  early.reserve(kStreams);
+  while (early.size() < kStreams) early.push_back(&a.open_sender(b, {}, "early " + std::to_string(early.size())));
+  bed.run_for(2s);
+  size_t bytes = 0;
+  bed.filter = [&](const sim::Datagram& packet) { return bytes += packet.bytes.size(), true; };
+  bed.run_for(5s);
+  // An Offer and its refusal take about 80 bytes, and five a second would come to 2,000.
+  EXPECT_LT(bytes / kStreams, 1000);
+
+  const Sink& sink = b.open_sink({}, "early 7");
+  send_all(*early[7]);
+  EXPECT_LT(bed.run_until([&] { return sink.messages == messages; }), 250ms);
+  for (size_t index = 8; index < kStreams; ++index) b.open_sink({}, "early " + std::to_string(index));
+  bed.run_for(1500ms);
+  EXPECT_EQ(std::ranges::count(early, StreamState::flowing, &Stream::state), kStreams - 7);
+}
+
 TEST_F(Resting, StreamsFailAtTheirTimeout) {
   cut_both_ways();
   bed.run_for(29s);

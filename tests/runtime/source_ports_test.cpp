@@ -91,6 +91,26 @@ TEST(SourcePorts, AClosedPortComesBackWithAnotherNumber) {
   });
 }
 
+TEST(SourcePorts, RepliesThatKeepComingDoNotStarveTheListeningPort) {
+  SourcePorts ports(loopback(), {});
+  UdpSocket peer(loopback());
+  std::vector<std::byte> buffer(kMaxReceivedBytes);
+  const std::array<std::byte, 1> datagram{};
+  const auto send_to = [&](PortIndex port) { ASSERT_TRUE(peer.send(ports.find(port)->address(), datagram, 1)); };
+  for (PortIndex port = 0; port < 8; ++port) {
+    for (int count = 0; count < 4; ++count) send_to(port);
+  }
+  int at_listening_port = 0;
+  for (int reads = 0; reads < 2000; ++reads) {
+    const std::optional<ReceivedBatch> batch = ports.receive(buffer);
+    if (!batch) continue;
+    at_listening_port += batch->port == kListeningPort;
+    send_to(batch->port);
+  }
+  EXPECT_GT(at_listening_port, 600);
+  EXPECT_LT(at_listening_port, 1400);
+}
+
 TEST(SocketNetwork, NeverFragmentsFromAnyPort) {
   alone(
       [] {
