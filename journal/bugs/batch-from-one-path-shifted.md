@@ -17,12 +17,12 @@ mirror of [the receivers' fault](batch-through-one-path-got-the-wrong-file.md).
 
 ## Fix
 
-Half of a sender's label is now its state folder's path too. A receiver ignores that half until it has committed the
-end, since no loop can have gone on before that.
+Half of a sender's label is now its state folder's path too. A receiver ignores that half only while its
+output is partly written, since no loop can have gone on then.
 
 ## Cost
 
-A sender that has lost its state must name its folder as before if its receiver has finished. Otherwise both fail with
+A sender that has lost its state must name its folder as before unless the output is partly written. Otherwise both fail with
 `diverged` until the receiver's state folder is removed.
 
 ## Test
@@ -33,3 +33,7 @@ A sender that has lost its state must name its folder as before if its receiver 
 
 A loop that removes and reuses one state folder is exactly a replaced machine, which must catch up. That stays part of
 the known issue of transfers that cannot be told apart.
+
+The first fix ignored that half until the end was committed. A finished `recv` whose output had been taken away starts
+again from nothing, and took the next file (`tools/rerun-recv-without-its-output-takes-the-next-file`, and
+`Batches.test_next_sender_at_the_same_path_once_the_output_was_taken_away`, which failed before).

@@ -493,6 +493,17 @@ class Batches(TransferTest):
         self.transfer.send_state = first
         self.completes()
 
+    def test_next_sender_at_the_same_path_once_the_output_was_taken_away(self):
+        self.completes()
+        self.transfer.out.unlink()
+        self.transfer.fill(SIZE, seed=2)
+        self.transfer.send_state = self.transfer.folder / "next-state"
+        for _ in range(2):  # The first attempt must not have made it forget its sender.
+            receiver = self.transfer.recv("--timeout", "3s")
+            self.fails(self.transfer.send("--timeout", "3s"), "diverged: .*another transfer")
+            self.fails(receiver, "diverged: .*another transfer")
+        self.assertEqual(self.transfer.out.read_bytes(), b"")
+
     def test_new_state_folder_for_the_same_source_resumes(self):
         self.interrupt_at(1_000_000)
         self.transfer.send_state = self.transfer.folder / "new-state"
