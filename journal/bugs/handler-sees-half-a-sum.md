@@ -42,7 +42,8 @@ may rightly compute there while the receive goes on. Only receiving every asynch
 A hold that could not be diverted at first ended after 0.2 s, and the handler then saw the buffer change. Now one that finds an earlier
 copy in use waits for that copy's operations, which cannot depend on later ones, and starts its own copy from their results. One that finds
 no memory stands still and tries again, until the operation's timeout. [A handler may wait for a thread](handler-waits-for-a-thread.md).
-In PyTorch, a call that is queued behind a callback's collective is kept from starting for 5 s at most.
+In PyTorch, a call that is queued behind a callback's collective is kept from starting. That ended after 5 s, and tore a longer checkpoint
+(`clients/torch-long-handler-sees-a-callbacks-sum`). It now lasts as long as the handler, and the group fails if that is its whole timeout.
 
 A rank that freezes in the middle of a transfer still leaves part of a result, since a job must be able to stop then.
 

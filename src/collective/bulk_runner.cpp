@@ -150,13 +150,12 @@ bool BulkRunner::is_moving() {
   return has_grown || !tasks_.empty();
 }
 
-// Withdrawing copies what has arrived, so it is left out where the caller's buffers can get nothing more.
+// Withdrawing copies what has arrived, so it is left out where only staging buffers are posted. Even a message that has
+// arrived whole may not be in its buffer yet.
 void BulkRunner::withdraw_buffers() {
   for (auto& [peer, queue] : inbound_) {
     const std::span posted = std::span(queue.chunks).subspan(queue.next, queue.posted - queue.next);
-    Bytes room;
-    for (const Chunk& chunk : posted) room += Bytes(static_cast<int64_t>(chunk.size));
-    if (posted.size() == queue.staged || queue.arrived == room) continue;
+    if (posted.size() == queue.staged) continue;
     channels_.withdraw(peer);
     for (Chunk& chunk : posted) chunk.staging = {};
     queue.posted = queue.next;

@@ -65,6 +65,40 @@ TEST_P(Holding, AReleaseAtAnyMomentLeavesTheRightResults) {
   }
 }
 
+TEST_P(Holding, LosesNoBlockThatHadArrivedBeforeTheCall) {
+  using Call = std::function<Operation(Group&, Numbers & own, std::vector<Numbers> & all)>;
+  const std::vector<Call> calls{
+      [](Group& group, auto& own, auto& all) { return group.all_gather(bytes(own), blocks<Output>(all)); },
+      [](Group& group, auto& own, auto& all) {
+        return group.gather(bytes(own), group.rank() == 1 ? blocks<Output>(all) : std::vector<Output>(), 1);
+      },
+      [](Group& group, auto& own, auto& all) {
+        return group.all_to_all(std::vector<Input>(3, bytes(own)), blocks<Output>(all));
+      },
+      [](Group& group, auto& own, auto& all) {
+        return group.scatter(std::vector<Input>(group.rank() == 0 ? 3 : 0, bytes(own)), bytes(all[0]), 0);
+      },
+      [](Group& group, auto& own, auto& all) { return group.broadcast(bytes(group.rank() == 0 ? own : all[0]), 0); }};
+  LocalJob job(GetParam(), 3);
+  std::vector<Numbers> inputs = job.patterns(20'000);
+  for (const Call& call : calls) {
+    std::vector expected(3, std::vector(3, Numbers(20'000)));
+    std::vector results = expected;
+    job.run([&](Group& group, int rank) { return call(group, inputs[rank], expected[rank]); });
+    const auto start = [&](int rank) { return call(*job.groups[rank], inputs[rank], results[rank]); };
+    const Operation early = start(0);
+    std::this_thread::sleep_for(100ms);
+    const Operation held = start(1);
+    hold(held);
+    std::this_thread::sleep_for(300ms);
+    start(2).wait();
+    early.wait();
+    held.release();
+    held.wait();
+    EXPECT_TRUE(results == expected) << &call - calls.data();
+  }
+}
+
 TEST_P(Holding, LetsThroughOnlyWhatAnotherThreadAsksFor) {
   LocalJob job(GetParam(), 2);
   for (const bool polls : {false, true}) {

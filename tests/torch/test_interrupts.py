@@ -157,6 +157,30 @@ def test_a_handler_that_waits_for_a_thread_or_a_callback_does_not_hang(way):
     ranks.run(wait_in_a_handler, 2, way)
 
 
+def save_slowly_behind_a_callback():
+    rank, _ = start()
+    weights, seen = torch.ones(100_000), []
+
+    def save(*_):
+        tell("saving")
+        time.sleep(6)
+        seen.append(weights.unique().tolist())
+
+    first = dist.all_reduce(torch.ones(1), async_op=True)
+    if rank == 1:
+        hear("saving")
+    first.get_future().then(lambda _: dist.all_reduce(torch.ones(1), async_op=True)).wait()
+    if rank == 0:
+        signal.signal(signal.SIGUSR1, save)
+        once_blocked(lambda: signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1))
+    dist.all_reduce(weights)
+    assert weights.unique() == 2 and (rank == 1 or seen == [[1]])
+
+
+def test_a_slow_handler_keeps_back_a_call_that_is_queued_behind_a_callback():
+    ranks.run(save_slowly_behind_a_callback, 2)
+
+
 def signal_as_a_call_begins():
     rank, _ = start()
     seen = []

@@ -14,8 +14,6 @@ namespace {
 constexpr Duration kRoundStep = std::chrono::milliseconds(10);
 /// The other ranks are summoned after one step, and then at most this far apart.
 constexpr Duration kMaxSummonsInterval = std::chrono::milliseconds(250);
-/// A signal's handler keeps calls from starting for this long at most, since it may be waiting for the other ranks.
-constexpr Duration kMaxPause = std::chrono::seconds(5);
 /// A rank may have done its part in a round, and then exited.
 constexpr Duration kLastMessages = std::chrono::milliseconds(500);
 
@@ -103,7 +101,6 @@ bool Sequencer::hold(const Operations& operations, Duration limit) {
   const std::optional<Operation> last = operations.last();
   if (last && !last->hold(limit)) return false;
   held_ = last;
-  held_since_ = std::chrono::steady_clock::now();
   return is_held_ = true;
 }
 
@@ -148,11 +145,7 @@ void Sequencer::negotiate() {
 }
 
 std::optional<std::string> Sequencer::run_round(std::unique_lock<std::mutex>& lock) {
-  const auto is_open_once_released = [&] {
-    released_.wait_until(lock, held_since_ + kMaxPause, [this] { return !is_held_; });
-    return program_ != nullptr;
-  };
-  if (!is_open_once_released()) return std::nullopt;
+  if (std::optional<std::string> failure = await_release(lock); failure || !program_) return failure;
   ++rounds_;
   if (!callbacks_) {
     GroupOptions options = options_;
@@ -165,7 +158,18 @@ std::optional<std::string> Sequencer::run_round(std::unique_lock<std::mutex>& lo
   const Operation round = callbacks_->all_gather(blocks[options_.rank], blocks);
   round.notify([all] {});
   if (std::optional<std::string> failure = await(round, lock)) return failure;
-  return is_open_once_released() && !waiting_.empty() ? act_on(*all) : std::nullopt;
+  if (waiting_.empty()) return std::nullopt;
+  if (std::optional<std::string> failure = await_release(lock)) return failure;
+  return waiting_.empty() ? std::nullopt : act_on(*all);
+}
+
+// A call that started now would change its tensors under the signal's handler.
+std::optional<std::string> Sequencer::await_release(std::unique_lock<std::mutex>& lock) {
+  for (Duration waited{}; !released_.wait_for(lock, kRoundStep, [this] { return !is_held_; }); waited += kRoundStep) {
+    if (waited >= options_.timeout)
+      return "a signal handler has held back a callback's collective for the timeout of " + to_string(options_.timeout);
+  }
+  return std::nullopt;
 }
 
 // A Group cannot tell a lost rank from a late one until it has joined, but the program's Group can.

@@ -60,8 +60,9 @@ class Sequencer : public std::enable_shared_from_this<Sequencer> {
 
   void on_summons(uint64_t round);
   void negotiate();
-  /// Returns why the group must fail, if it must. These two unlock the mutex while they wait.
+  /// Returns why the group must fail, if it must. These three unlock the mutex while they wait.
   std::optional<std::string> run_round(std::unique_lock<std::mutex>& lock);
+  std::optional<std::string> await_release(std::unique_lock<std::mutex>& lock);
   std::optional<std::string> await(const Operation& round, std::unique_lock<std::mutex>& lock);
 
   // These need the mutex.
@@ -98,7 +99,6 @@ class Sequencer : public std::enable_shared_from_this<Sequencer> {
   uint64_t summoned_to_ = 0;
   bool is_negotiating_ = false;
   bool is_held_ = false;
-  Time held_since_;
   std::optional<Operation> held_;
   std::condition_variable released_;
 };
