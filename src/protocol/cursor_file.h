@@ -37,13 +37,14 @@ struct SavedState {
   DigestKind digest_kind = DigestKind::fingerprint;
   bool is_in_doubt = false;  // A sender sets this while its last receiver is not known to hold all up to `cursor`.
   DatedHolder holder;
-  HostSet first_addresses;  // Where a receiver first waited, until a sender has attached.
+  HostSet first_addresses;    // Where a receiver first waited, until a sender has attached.
+  uint64_t former_bytes = 0;  // A sender had so many acknowledged before its digest changed kind.
 
   bool operator==(const SavedState&) const = default;
   static void fields(auto& self, auto& codec) {
     codec(self.cursor, self.highest_epoch, self.peer_epoch, self.finished, self.identity, self.peer.identity,
           self.peer.label, self.peer.receiver_name, self.digest_kind, self.is_in_doubt, self.holder.incarnation,
-          self.holder.opened, self.peer.address, self.first_addresses, self.holder.boot_date);
+          self.holder.opened, self.peer.address, self.first_addresses, self.holder.boot_date, self.former_bytes);
     codec.require(self.holder.opened <= uint64_t{Duration::max() / std::chrono::milliseconds(1)});
     codec.require(self.highest_epoch < kMaxCount && self.peer_epoch < kMaxCount);
   }

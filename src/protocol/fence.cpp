@@ -57,10 +57,15 @@ bool Fence::may_be_older_than_holder(const Credentials& peer) const {
   return !is_holder && own_.peer_epoch != 0 && !is_heir;
 }
 
-// A packet's delay only makes its sender seem younger, so a true successor is never refused.
-bool Fence::is_superseded(const Credentials& peer) const {
-  return may_be_older_than_holder(peer) && holder_opened_ &&
-         peer.age - peer.age / kClockDriftDivisor > clock_.now() - *holder_opened_;
+// A packet's delay only makes its sender seem younger, so a true successor is never refused. Of several packets, the
+// least delayed one counts.
+bool Fence::is_superseded(const Credentials& peer) {
+  if (!may_be_older_than_holder(peer) || !holder_opened_) return false;
+  const Time opened = clock_.now() - (peer.age - peer.age / kClockDriftDivisor);
+  if (peer.incarnation == elder_.incarnation && elder_.opened <= opened) return elder_.opened < *holder_opened_;
+  if (opened >= *holder_opened_) return false;
+  elder_ = {peer.incarnation, opened};
+  return true;
 }
 
 // After a restart, this end may have no date for its holder, or an old one's. So a peer that has slept lets the holder

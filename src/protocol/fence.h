@@ -26,7 +26,7 @@ class Fence {
   /// Checks the peer's credentials. A new incarnation is issued an epoch above `floor`.
   Verdict admit(const Credentials& peer, uint64_t floor = 0);
   /// Whether admit() would give Verdict::peer_is_superseded.
-  bool is_superseded(const Credentials& peer) const;
+  bool is_superseded(const Credentials& peer);
   /// Whether each end last dealt with another state than the other's, so that their epochs say nothing of each other.
   bool is_foreign(const Credentials& peer) const;
   /// The admitted peer had this age when it got a frame that was first sent at `sent`.
@@ -51,6 +51,10 @@ class Fence {
   Credentials own_;
   std::optional<Time> holder_opened_;  // An incarnation that has held the stream was opened no earlier than this.
   uint64_t recalled_holder_ = 0;       // This is set until a holder has been dated afresh.
+  struct {
+    uint64_t incarnation = 0;
+    Time opened;  // It was opened no later than this.
+  } elder_;       // The last peer that was found older than the holder.
 };
 
 }  // namespace taketurns

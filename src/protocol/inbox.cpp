@@ -37,7 +37,7 @@ Inbox::Inbox(Context& context, std::string name, const ReceiverOptions& options,
   }
   if (durable_ && start_ == Cursor{} && file_.saved() == SavedState{})
     first_wait_.set(context.clock.now() + kFirstWait);
-  context.closed_receivers.forget(name_);
+  predecessor_ = context.closed_receivers.take(name_);
   context.inboxes.emplace(name_, this);
 }
 
@@ -71,6 +71,19 @@ void Inbox::save_first_addresses() {
   save(committing_);
 }
 
+void Inbox::follow_arrivals() {
+  if (!arrivals_ || digest_kind_ != DigestKind::crc64) return reassembly_.hold_from(UINT64_MAX);
+  const SavedState& saved = arrivals_->saved();
+  reassembly_.hold_from(saved.identity == fence_.credentials().incarnation ? saved.cursor.messages : 0);
+  // The other half of the history is for messages that have been handed over.
+  const uint64_t end =
+      std::min(reassembly_.whole().messages, reassembly_.handed_over().messages + CommitHistory::kMaxCommits / 2);
+  next_arrival_ = std::max(next_arrival_, reassembly_.handed_over().messages);
+  if (end <= next_arrival_) return;
+  while (next_arrival_ < end) arrivals_->remember(reassembly_.end_of(next_arrival_++));
+  save_arrival(reassembly_.end_of(end - 1));
+}
+
 void Inbox::confirm_position() {
   if (!std::exchange(is_position_confirmed_, true)) answer();
 }
@@ -97,6 +110,7 @@ std::optional<Message> Inbox::receive() {
     uncommitted_.push_back(reassembly_.handed_over());
     context_.received += Bytes(message.payload.bytes.size());
     note_progress();
+    follow_arrivals();
     receives_while_sending_ |= context_.blocked_sends.threads > 0;
     if (message.end.ended) reassembly_.withdraw();  // Unused buffers return to the caller.
     const Credit credit = reassembly_.credit();
@@ -139,6 +153,7 @@ void Inbox::commit(const Cursor& end) {
 }
 
 void Inbox::on_saved() {
+  follow_arrivals();
   const SavedState& saved = file_.saved();
   if (saved.cursor.messages > committed_.messages && saved.cursor.messages <= committing_.messages) {
     committed_ = place_of(saved.cursor);
@@ -225,6 +240,8 @@ bool Inbox::admit(InboxTable& session, const Offer& offer) {
   }
   if (!durable_) {
     if (offer.credentials.epoch != 0 && offer.credentials.peer_incarnation != own.incarnation) {
+      if (predecessor_ && predecessor_->sender == offer.credentials.incarnation)
+        return reject(Reset{offer.binding, predecessor_->code, predecessor_->reason});
       return reset(ErrorCode::peer_restarted, kEphemeralPeerRestarted);
     }
     if (own.epoch != 0 && offer.credentials.incarnation != own.peer_incarnation) {
@@ -382,6 +399,7 @@ void Inbox::on_fragment(uint64_t message, const DataHeader& header, ByteSpan byt
   try {
     if (obstacle() == Waiting::For::nothing) note_progress();
     reassembly_.add(message, header, bytes);
+    follow_arrivals();
     if (reassembly_.has_message()) notify();
   } catch (const Error& error) {
     fail(error.code(), error.what());
@@ -415,7 +433,7 @@ std::optional<Place> Inbox::replayed_place() const {
 }
 
 bool Inbox::wants_more() const {
-  if (commits_while_waiting_ || uncommitted_.empty() || file_.is_writing()) return false;
+  if (commits_while_waiting_ || uncommitted_.empty() || is_writing()) return false;
   if (blocked_threads_ > 0) return true;
   // An event loop waits for a message too, if nothing else can wake it before the timeout.
   const Duration waited = waiting().time;

@@ -59,6 +59,8 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   /// Why this receiver may be another worker than the one that the sender's name stands for, or nothing.
   std::string_view doubt_about_name(const Offer& offer) const;
   void save_first_addresses();
+  /// See StreamEnd::arrivals_.
+  void follow_arrivals();
   bool can_answer() const { return is_position_confirmed_ && settled_epoch() == fence_.credentials().peer_epoch; }
   bool wants_more() const;
   /// The last remembered place within the messages that the sender has queued again, if it is behind the commit.
@@ -106,7 +108,9 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   bool caller_continues_posts_ = false;
   bool status_owed_ = false;
   Credit announced_;
-  uint64_t replayed_ = 0;  // The sender's latest Progress::replayed.
+  uint64_t next_arrival_ = 0;                              // The first message that `arrivals_` has not been given.
+  std::unique_ptr<ClosedReceivers::Failure> predecessor_;  // That of the last receiver of this name.
+  uint64_t replayed_ = 0;                                  // The sender's latest Progress::replayed.
   Timer first_wait_{context_.clock, [this] { save_first_addresses(); }};
 };
 

@@ -7,9 +7,11 @@ constexpr Duration kRepeatInterval = std::chrono::milliseconds(200);
 
 }  // namespace
 
-void ClosedSenders::add(const std::string& name, const Binding& binding, const FrameWriter& request, Time until) {
+void ClosedSenders::add(const std::string& name, const Binding& binding, const FrameWriter& request, Time until,
+                        bool addressed) {
+  forget(name);
   timer_.set_by(clock_.now() + kRepeatInterval);
-  Senders added{{binding.slot, {name, binding, request, until}}};
+  Senders added{{binding.slot, {name, binding, request, until, addressed}}};
   slots_.emplace(name, binding.slot);
   senders_.merge(added);  // This needs no memory, so the two maps always agree.
 }
@@ -19,8 +21,14 @@ void ClosedSenders::on_reply(const Binding& binding) {
   if (sender != senders_.end() && sender->second.binding == binding) remove(sender);
 }
 
-void ClosedSenders::forget(std::string_view name) {
-  if (const auto slot = slots_.find(name); slot != slots_.end()) remove(senders_.find(slot->second));
+void ClosedSenders::forget(std::string_view name, bool keeps_addressed) {
+  const auto slot = slots_.find(name);
+  if (slot == slots_.end()) return;
+  if (const auto sender = senders_.find(slot->second); !keeps_addressed || !sender->second.is_addressed) remove(sender);
+}
+
+void ClosedSenders::repeat(std::string_view name) {
+  if (const auto slot = slots_.find(name); slot != slots_.end()) hooks_.send(senders_.at(slot->second).request);
 }
 
 void ClosedSenders::forget_one() {
@@ -54,6 +62,11 @@ void ClosedReceivers::add(const std::string& name, Failure failure) {
     size_after_sweep_ = failures_.size();
   }
   failures_.insert_or_assign(name, std::move(failure));
+}
+
+std::unique_ptr<ClosedReceivers::Failure> ClosedReceivers::take(const std::string& name) {
+  const auto entry = failures_.extract(name);
+  return entry ? std::make_unique<Failure>(std::move(entry.mapped())) : nullptr;
 }
 
 std::optional<Reset> ClosedReceivers::reply_to(const Offer& offer, Time now) const {

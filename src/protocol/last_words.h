@@ -23,11 +23,13 @@ class ClosedSenders {
   ClosedSenders(Clock& clock, Hooks hooks)
       : clock_(clock), hooks_(std::move(hooks)), timer_(clock, [this] { repeat(); }) {}
 
-  /// `until` is measured by Clock::awake().
-  void add(const std::string& name, const Binding& binding, const FrameWriter& request, Time until);
+  /// `until` is measured by Clock::awake(). Words that are `addressed` can affect only the receiver that they are for.
+  void add(const std::string& name, const Binding& binding, const FrameWriter& request, Time until, bool addressed);
   void on_reply(const Binding& binding);
-  /// Gives up on this stream, if it is here. Its words must not reach a later stream of the same name.
-  void forget(std::string_view name);
+  /// Gives up on this stream, if it is here, so that its words do not reach a later stream of the same name.
+  void forget(std::string_view name, bool keeps_addressed = false);
+  /// Repeats this stream's words, if it is here.
+  void repeat(std::string_view name);
   /// Gives up on one stream, if there is any.
   void forget_one();
   void repeat_soon();
@@ -38,6 +40,7 @@ class ClosedSenders {
     Binding binding;
     FrameWriter request;
     Time until;
+    bool is_addressed;
   };
   using Senders = std::map<uint16_t, Sender>;
 
@@ -63,7 +66,8 @@ class ClosedReceivers {
   };
 
   void add(const std::string& name, Failure failure);
-  void forget(const std::string& name) { failures_.erase(name); }
+  /// Forgets the failure, and returns it if there was one.
+  std::unique_ptr<Failure> take(const std::string& name);
   std::optional<Reset> reply_to(const Offer& offer, Time now) const;
 
  private:

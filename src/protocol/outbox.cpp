@@ -129,6 +129,7 @@ void Outbox::on_more_queued() {
     request_soon();
   }
   on_queue_changed();
+  if (is_alone_ && !is_over() && may_rely_on_saved_end()) needs_no_peer() ? finish_alone() : void(acknowledge_alone());
   flow_.on_data_ready(*this);
 }
 
@@ -205,7 +206,7 @@ void Outbox::on_frame(const Answer& answer) {
   responder_ = flow_.responder();
   age_at_answer_ = fence_.age();
   linger_until_.reset();
-  receiver_has_left_ = false;
+  receiver_has_left_ = is_alone_ = false;
   on_heartbeat({});
   note_progress();
   watch_wait();
@@ -248,6 +249,7 @@ void Outbox::on_frame(const Status& status) {
     return on_opening_heartbeat(receiver);
   }
   if (!has_answer() || attachment_ == Attachment::behind) return;
+  is_alone_ = false;
   const uint64_t handed_over = status.credit.messages_below - Credit::kMaxMessagesAhead;
   queue_.on_handed_over(handed_over);
   // A Status shows life only as far as heartbeats and data get through to the receiver.

@@ -37,6 +37,9 @@ class Outbox final : public SendStream, public StreamEnd {
   void stop_lingering();
 
   bool urgent() const { return urgent_; }
+  bool is_durable() const { return durable_; }
+  /// Whether every other receiver than the one that it has met would refuse it.
+  bool is_tied_to_its_receiver() const { return !durable_ && fence_.credentials().epoch != 0; }
   const Binding& binding() const { return binding_; }
   bool has_answer() const { return attachment_ != Attachment::offered; }
   void on_new_session();
@@ -75,6 +78,7 @@ class Outbox final : public SendStream, public StreamEnd {
   bool needs_no_peer() const override;
   Waiting::For obstacle() const override;
   void finish_alone() override;
+  std::optional<Time> go_on_alone() override;
   bool may_soon_need_no_peer() const override { return saved().ended && queue_.is_digesting(); }
   bool is_blocked() const override { return queue_.blocked_since().has_value(); }
   Impasse impasse() const override;
@@ -83,6 +87,7 @@ class Outbox final : public SendStream, public StreamEnd {
   /// The position that this or an earlier incarnation saved as acknowledged. The queue may not have reached it yet, and
   /// may turn out to hold other bytes.
   const Cursor& saved() const { return file_.saved().cursor; }
+  uint64_t bytes_ever_acknowledged() const { return std::max(file_.wanted().cursor.bytes, former_bytes_); }
   bool is_verified() const { return attachment_ == Attachment::verified; }
   bool is_replaying() const { return attachment_ == Attachment::answered && !seek_request_; }
   /// Whether the saved peer was reached by the name that this incarnation was opened with.
@@ -121,6 +126,11 @@ class Outbox final : public SendStream, public StreamEnd {
   void follow_commit(const Place& committed);
   void follow_acknowledgement();
   void follow_hand_over(uint64_t messages);
+  bool may_rely_on_saved_end() const;
+  /// Acknowledges the queued messages as far as the history shows that they were delivered, and returns whether all
+  /// are.
+  bool acknowledge_alone();
+  void warn_of_no_receiver();
   void diverge(const Cursor& place);
 
   // outbox_requests.cpp decides when to ask the receiver, and what to say.
@@ -161,6 +171,7 @@ class Outbox final : public SendStream, public StreamEnd {
   // For the present repair, the application has been asked to seek to the end of what was delivered. The stream cannot
   // go on unless it does.
   bool has_asked_for_proof_ = false;
+  bool is_alone_ = false;  // It has waited out its timeout, and relies on its saved end for each message.
 
   uint64_t responder_ = 0;  // The identity of the endpoint that answered last.
   bool was_invited_elsewhere_ = false;

@@ -25,10 +25,10 @@ Cursor Outbox::acknowledged_at_opening() const {
 }
 
 // A receiver with another kind of digest got its bytes before this end's state began, or has converted its cursor. The
-// saved places cannot be compared with it, so this end goes on as if its state were lost.
+// saved places cannot be compared with it, so this end keeps only their count of bytes, to detect a loss.
 void Outbox::adopt_digest() {
   const DigestKind kind = answer_.digest_kind;
-  const bool lacks_data = answer_.committed.bytes < file_.wanted().cursor.bytes && !(seekable_ && answer_.seekable);
+  const bool lacks_data = answer_.committed.bytes < bytes_ever_acknowledged() && !(seekable_ && answer_.seekable);
   if (kind != digest_kind_ && !lacks_data) {
     const auto is_own = [&](const Cursor& place) { return place.bytes > 0 && file_.history().has(place); };
     const auto is_of_other_kind = [&](const Cursor& place) {
@@ -41,6 +41,7 @@ void Outbox::adopt_digest() {
     }
     if (seekable_ && (seek_request_ || is_of_other_kind(queue_.base()))) queue_.reset({});
     if (is_of_other_kind(resumed_at_)) resumed_at_ = {};
+    former_bytes_ = bytes_ever_acknowledged();
     file_.restate({}, kind);
     set_digest_kind(kind);
     queue_.known_prefix().forget();
@@ -92,6 +93,10 @@ void Outbox::align() {
                 fmt::format("the receiver holds {} bytes in {} messages, but had acknowledged {} in {}",
                             answer_.committed.bytes, answer_.committed.messages, acknowledged_at_attach_.bytes,
                             acknowledged_at_attach_.messages));
+  }
+  if (!can_repair && answer_.committed.bytes < former_bytes_) {
+    return fail(ErrorCode::history_lost, fmt::format("the receiver holds {} bytes, but had acknowledged {}",
+                                                     answer_.committed.bytes, former_bytes_));
   }
   if (seekable_ ? !can_repair && is_before(place, start_) : place.messages < queue_.base().messages) {
     return fail(ErrorCode::history_lost, fmt::format("the receiver stands at byte {}, but the sender resumes at {}",
@@ -237,22 +242,52 @@ void Outbox::on_saved() {
 }
 
 // Without a word from the receiver, a saved end counts only for the very same messages, toward the very same peer.
+bool Outbox::may_rely_on_saved_end() const {
+  return saved().ended && !has_another_receiver() && !is_in_doubt_ && !(refusal_ && label_ != 0) && !seek_request_;
+}
+
 bool Outbox::needs_no_peer() const {
-  return has_delivered_end() || (saved().ended && queue_.end() == saved() && !has_another_receiver() && !is_in_doubt_ &&
-                                 !(refusal_ && label_ != 0) && !seek_request_);
+  return has_delivered_end() || (may_rely_on_saved_end() && queue_.end() == saved());
+}
+
+// A receiver that has finished exits at once, while its sender may have all its steps to repeat, and flush each.
+std::optional<Time> Outbox::go_on_alone() {
+  if (!may_rely_on_saved_end() || queue_.end().messages == start_.messages) return std::nullopt;
+  if (!acknowledge_alone()) return is_alone_ ? std::optional(last_queued_at_) : std::nullopt;
+  if (!std::exchange(is_alone_, true)) warn_of_no_receiver();
+  return context_.clock.awake();
+}
+
+bool Outbox::acknowledge_alone() {
+  const std::optional<Place> place = file_.history().last_within(queue_.digested());
+  if (!place || place->ended || place->messages < queue_.base().messages || queue_.contradicts_known_prefix() ||
+      !queue_.before(place->messages).matches(*place)) {
+    return false;
+  }
+  if (is_before(acknowledged_, *place)) {
+    last_verified_commit_ = acknowledged_ = *place;
+    queue_.release_before(place->messages);
+    notify();
+  }
+  return place->messages == queue_.end().messages;
 }
 
 void Outbox::finish_alone() {
   if (!has_delivered_end()) {
     queue_.reset(place_of(saved()));
     acknowledged_ = saved();
+    last_verified_commit_.reset();
     known_peer_.receiver_name = flow_.peer_name();
     save(queue_.base());
-    context_.events.record(LogLevel::warning, EventKind::stream, peer(), [this] {
-      return fmt::format("stream \"{}\" was delivered in an earlier run, but no receiver has confirmed it now", name_);
-    });
+    if (!is_alone_) warn_of_no_receiver();
   }
   mark_finished();
+}
+
+void Outbox::warn_of_no_receiver() {
+  context_.events.record(LogLevel::warning, EventKind::stream, peer(), [this] {
+    return fmt::format("stream \"{}\" was delivered in an earlier run, but no receiver has confirmed it now", name_);
+  });
 }
 
 void Outbox::diverge(const Cursor& place) {

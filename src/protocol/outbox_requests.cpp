@@ -79,6 +79,7 @@ void Outbox::send_request() {
   const bool may_ask = has_answer() || flow_.may_offer(fence_.age(), timeout_ / 4);
   FrameWriter frames;
   if (may_ask && !has_answer()) {
+    flow_.repeat_last_words(name_);  // Without them, the receiver would take this Offer for a restart.
     frames.add(offer());
     offered_at_ = offered_at_.value_or(now);
   }
@@ -156,7 +157,7 @@ Offer Outbox::offer() const {
           .knows_receiver = durable_ && knows_receiver(),
           .receiver_label = known_peer_.label,
           .has_delivered_end = has_delivered_end(),
-          .acknowledged_bytes = file_.wanted().cursor.bytes,
+          .acknowledged_bytes = bytes_ever_acknowledged(),
           .digest_kind = digest_kind_,
           .name_is_unconfirmed = !flow_.destination().is_confirmed(),
           .same_address = known_peer_.address != 0 && known_peer_.address == address_checksum() ? peer() : std::nullopt,

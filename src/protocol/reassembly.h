@@ -23,7 +23,11 @@ class Reassembly {
   Bytes window() const { return window_; }
   Credit credit() const;
   Bytes arrived() const;
-  bool has_message() const { return whole_.messages > handed_over_.messages; }
+  bool has_message() const { return std::min(whole_.messages, held_from_) > handed_over_.messages; }
+  /// No message from this one on is handed over.
+  void hold_from(uint64_t message) { held_from_ = message; }
+  /// The end of a message that is here whole.
+  const Place& end_of(uint64_t message) const { return partials_[message - handed_over_.messages].end; }
 
   /// Returns where a fragment can be decrypted in place, or null. The bytes there are still missing, so a forged packet
   /// does no harm: the genuine one will overwrite it.
@@ -90,6 +94,7 @@ class Reassembly {
   Place whole_;            // The end of the consecutive messages that are complete.
   uint64_t digested_ = 0;  // How many bytes of the message after `whole_` have been digested.
   Place running_;          // This has the digest up to that byte.
+  uint64_t held_from_ = UINT64_MAX;
   Bytes window_;
   Bytes max_message_;
   // The sender keeps its credit for buffers that were withdrawn, so it may still send messages that would have fitted.

@@ -100,13 +100,8 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
       heartbeat_slack_(std::chrono::milliseconds(options.slow_heartbeat ? 1400 : 0)),
       file_(
           disk_for(context, name_, options), CursorFile::name_for(name_, role),
-          [this](const std::optional<Error>& error) {
-            if (error) return fail(ErrorCode::storage, error->what());
-            write_began_ = context_.clock.awake();  // This times the next write, if one was queued.
-            if (state_ != StreamState::failed) on_saved();
-            notify();
-          },
-          timeout_of(options)),
+          [this](const std::optional<Error>& error) { on_written(error); }, timeout_),
+      arrivals_(open_arrivals(options, role)),
       start_(resume_position(name_, options.resume_from, file_.saved().cursor)),
       fence_(new_incarnation(context.platform.crypto, file_.saved(), durable_), context.clock),
       known_peer_(file_.saved().peer),
@@ -126,6 +121,17 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
   show_digest(start_);
   watchdog_.set_now();
   context.blocked_sends.callbacks += has_callback_;
+}
+
+std::unique_ptr<CursorFile> StreamEnd::open_arrivals(const StreamOptions& options, std::string_view role) {
+  if (!reads_arrivals(options, role)) return nullptr;
+  return std::make_unique<CursorFile>(
+      &context_.disk, CursorFile::name_for(name_, kArrivalsSuffix),
+      [this](const std::optional<Error>& error) { on_written(error); }, timeout_);
+}
+
+Place StreamEnd::place_of(const Cursor& cursor) const {
+  return (arrivals_ && !file_.history().has(cursor) ? *arrivals_ : file_).history().place_of(cursor);
 }
 
 void StreamEnd::show_digest(const Cursor& place) {
@@ -162,7 +168,7 @@ StreamStatus StreamEnd::describe() const {
 
 Waiting StreamEnd::waiting() const {
   if (is_over()) return {};
-  if (file_.is_writing() || reported_disk_wait_ > Duration{}) return {Waiting::For::disk, own_disk_wait()};
+  if (is_writing() || reported_disk_wait_ > Duration{}) return {Waiting::For::disk, own_disk_wait()};
   const Waiting::For what = obstacle();
   return {what, what == Waiting::For::nothing ? Duration{} : context_.clock.awake() - last_progress_};
 }
@@ -303,14 +309,32 @@ void StreamEnd::refuse(std::string_view cause) const {
 }
 
 void StreamEnd::save(const Place& place, bool finished) {
-  const bool was_writing = file_.is_writing();
   const Credentials& own = fence_.credentials();
-  file_.save({place, own.highest_epoch, own.peer_epoch, finished, own.identity, known_peer_, digest_kind_, is_in_doubt_,
-              holder_, first_addresses_},
-             place.tail);
-  if (was_writing || !file_.is_writing()) return;
+  save_to(file_,
+          {place, own.highest_epoch, own.peer_epoch, finished, own.identity, known_peer_, digest_kind_, is_in_doubt_,
+           holder_, first_addresses_, place.bytes < former_bytes_ ? former_bytes_ : 0},
+          place.tail);
+}
+
+// The identity tells this incarnation's saves from those of earlier ones, which may have been of other bytes.
+void StreamEnd::save_arrival(const Place& place) {
+  save_to(*arrivals_, {.cursor = place, .identity = fence_.credentials().incarnation, .digest_kind = digest_kind_},
+          place.tail);
+}
+
+void StreamEnd::save_to(CursorFile& file, const SavedState& state, const Tail& tail) {
+  const bool was_writing = is_writing();
+  file.save(state, tail);
+  if (was_writing || !is_writing()) return;
   write_began_ = context_.clock.awake();
   watch_wait();
+}
+
+void StreamEnd::on_written(const std::optional<Error>& error) {
+  if (error) return fail(ErrorCode::storage, error->what());
+  write_began_ = context_.clock.awake();  // This times the next write, if one was queued.
+  if (state_ != StreamState::failed) on_saved();
+  notify();
 }
 
 void StreamEnd::enter(StreamState state) {
@@ -347,12 +371,12 @@ void StreamEnd::enter_failure(ErrorCode code, std::string_view cause) {
 }
 
 Duration StreamEnd::own_disk_wait() const {
-  return std::max(reported_disk_wait_, file_.is_writing() ? context_.disk.stuck_for(write_began_) : Duration{});
+  return std::max(reported_disk_wait_, is_writing() ? context_.disk.stuck_for(write_began_) : Duration{});
 }
 
 Duration StreamEnd::stuck_for() const {
   const bool may_be_stuck = wait_probe_ && blocked_threads_ > 0 && context_.blocked_sends.callbacks == 0;
-  return may_be_stuck && !file_.is_writing() ? wait_probe_() : Duration{};
+  return may_be_stuck && !is_writing() ? wait_probe_() : Duration{};
 }
 
 // A peer that times out on its disk stops reporting, so a wait that had become a stall is assumed to continue.
@@ -394,13 +418,16 @@ void StreamEnd::watch() {
   watchdog_.set(context_.clock.now() + sleep);
   // Until it has an epoch, only its own report of a freeze keeps this end from taking a successor's place.
   if (durable_ && state_ == StreamState::opening) context_.clock.notice_short_freezes_until(watchdog_.due());
-  if (obstructed || file_.is_writing() || impasse().time > Duration{}) watch_wait();
+  if (obstructed || is_writing() || impasse().time > Duration{}) watch_wait();
 }
 
 void StreamEnd::fail_at_timeout() {
   if (may_soon_need_no_peer()) return;
   // A saved end is relied on at the timeout, so a stream that has none needs a limit of its own.
-  if (timeout_ >= kForever && !is_over() && silence() >= kLongestWaitAlone && needs_no_peer()) return finish_alone();
+  if (!is_over() && silence() >= (timeout_ < kForever ? timeout_ : kLongestWaitAlone)) {
+    if (needs_no_peer()) return finish_alone();
+    last_heard_ = std::max(last_heard_, go_on_alone().value_or(last_heard_));
+  }
   const Impasse stuck = impasse();
   const bool is_behind = stuck.kind == Impasse::Kind::sender_is_behind;
   if (is_over() || std::max({silence(), own_disk_wait(), peer_disk_wait(), hopeless_for(stuck)}) < timeout_) return;

@@ -14,6 +14,12 @@ inline Duration timeout_of(const StreamOptions& options) {
                               kForever);
 }
 
+inline constexpr std::string_view kArrivalsSuffix = "arrivals";
+/// Whether this end has a second state file, with that suffix.
+inline bool reads_arrivals(const StreamOptions& options, std::string_view role) {
+  return options.resume_from && role == "receiver";
+}
+
 /// What the two ends of a stream have in common: saved state, fencing, and the state that the application sees.
 class StreamEnd : private SessionWatch::Member {
  public:
@@ -50,6 +56,8 @@ class StreamEnd : private SessionWatch::Member {
   virtual bool may_soon_need_no_peer() const { return false; }
   /// The timeout has passed, and the stream needs no peer.
   virtual void finish_alone() { mark_finished(); }
+  /// The timeout has passed in silence. If the stream goes on without its peer, returns when the next one begins.
+  virtual std::optional<Time> go_on_alone() { return std::nullopt; }
   /// Whether heartbeats pass, but data does not.
   virtual bool is_blocked() const { return false; }
   virtual Impasse impasse() const = 0;
@@ -75,7 +83,8 @@ class StreamEnd : private SessionWatch::Member {
     return {durable_ ? &context_.platform.crypto : nullptr, digest_kind_, context_.crc_bridge.get(),
             digest_kind_ == DigestKind::crc64 ? tail_start : 0};
   }
-  Place place_of(const Cursor& cursor) const { return file_.history().place_of(cursor); }
+  Place place_of(const Cursor& cursor) const;
+  bool is_writing() const { return file_.is_writing() || (arrivals_ && arrivals_->is_writing()); }
   /// Whether a failed stream's peer should still be told once the stream is closed.
   bool has_lasting_failure() const { return reason_for_peer_ && error_->code() != ErrorCode::peer_silent; }
   /// The Reset that the peer should get, if it should get one.
@@ -119,6 +128,8 @@ class StreamEnd : private SessionWatch::Member {
   [[noreturn]] void refuse(std::string_view cause) const;
   /// Saves the cursor together with the fence's epochs, and the rest of a SavedState.
   void save(const Place& place, bool finished = false);
+  /// Saves this place to `arrivals_`, after those that it has been told to remember.
+  void save_arrival(const Place& place);
 
   Context& context_;
   const std::string name_;
@@ -128,11 +139,15 @@ class StreamEnd : private SessionWatch::Member {
   const Duration timeout_;
   const Duration heartbeat_slack_;  // How much further apart than usual an idle stream's heartbeats are.
   CursorFile file_;
+  // An application may resume from any message that it was handed, and a CRC's tail is not in its cursor. So a receiver
+  // with a CRC saves each place here before the hand-over. This is null unless it was opened with a cursor.
+  const std::unique_ptr<CursorFile> arrivals_;
   const Cursor start_;  // The position from which this incarnation resumed.
   Fence fence_;
   KnownPeer known_peer_;
   DigestKind digest_kind_;
-  bool is_in_doubt_;  // See SavedState for these two.
+  bool is_in_doubt_;  // See SavedState for these three.
+  uint64_t former_bytes_ = file_.saved().former_bytes;
   HostSet first_addresses_ = file_.saved().first_addresses;
   bool peer_heard_ = false;
   std::optional<Time> telling_until_;  // This is measured by Clock::awake().
@@ -151,6 +166,9 @@ class StreamEnd : private SessionWatch::Member {
     Time end() const { return std::max(began, session->last_trouble()) + length; }
   };
 
+  std::unique_ptr<CursorFile> open_arrivals(const StreamOptions& options, std::string_view role);
+  void save_to(CursorFile& file, const SavedState& state, const Tail& tail);
+  void on_written(const std::optional<Error>& error);
   Time last_vouched_for() const;
   void on_session_changed() override;
   void enter(StreamState state);

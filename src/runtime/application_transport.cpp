@@ -19,6 +19,8 @@ void read_state_ahead(FolderDisk* disk, std::string_view stream, std::string_vie
                       const FolderDisk::Meanwhile& meanwhile) {
   if (disk == nullptr || !options.durable || stream.size() > kMaxStreamNameLength) return;
   disk->read_ahead(CursorFile::name_for(stream, role), timeout_of(options), meanwhile);
+  if (reads_arrivals(options, role))
+    disk->read_ahead(CursorFile::name_for(stream, kArrivalsSuffix), timeout_of(options), meanwhile);
 }
 
 template <typename Work>

@@ -27,6 +27,41 @@ TEST_F(SavedEnd, CountsOnlyAfterTheWholeTimeoutAndWithAWarning) {
   EXPECT_THAT(a.transport->events(0), testing::Contains(testing::Field(&LogEvent::level, LogLevel::warning)));
 }
 
+TEST_F(SavedEnd, AcknowledgesEachStepThatIsRepeatedHoweverSlowly) {
+  sender = &a.open_sender(b, kFromTheStart);
+  for (const std::vector<std::byte>& message : messages) {
+    const bool is_first = sender->queued() == Cursor{};
+    sender->send({message});
+    EXPECT_NEAR(to_seconds(bed.run_until([&] { return sender->acknowledged() == sender->queued(); })), is_first ? 3 : 0,
+                0.01);
+    bed.run_for(10s);
+  }
+  sender->finish();
+  EXPECT_LT(bed.run_until([&] { return sender->state() == StreamState::finished; }), 10ms);
+  bed.run_for(1s);
+  EXPECT_TRUE(sender->acknowledged().ended);
+}
+
+TEST_F(SavedEnd, AcknowledgesNoStepThatDiffers) {
+  sender = &a.open_sender(b, kFromTheStart);
+  sender->send({messages[0]});
+  bed.run_for(4s);
+  sender->send({messages[3]});
+  bed.run_for(10s);
+  EXPECT_EQ(sender->state(), StreamState::failed);
+  EXPECT_EQ(sender->acknowledged().messages, 1);
+}
+
+TEST_F(SavedEnd, AcknowledgesNoMoreStepsOnceAReceiverHasLostThem) {
+  sender = &a.open_sender(b, kFromTheStart);
+  sender->send({messages[0]});
+  bed.run_for(4s);
+  b.open_sink(kDurable);
+  bed.run_for(1s);
+  EXPECT_EQ(failure_of(*sender), ErrorCode::history_lost);
+  EXPECT_EQ(sender->acknowledged(), Cursor{});
+}
+
 TEST_F(SavedEnd, CountsInTheEndIfThereIsNoTimeout) {
   sender = &a.open_sender(b, {.durable = true, .timeout = kForever});
   EXPECT_NEAR(to_seconds(bed.run_until([&] { return sender->state() == StreamState::finished; }, 20s)), 10.5, 0.5);

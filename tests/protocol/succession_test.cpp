@@ -199,6 +199,21 @@ TEST_F(Succession, StandbyThatIsOlderTakesOverOnlyOnceTheHolderHasLongBeenSilent
   EXPECT_NEAR(to_seconds(bed.run_until([&] { return sender->seek_request().has_value(); }, 30s)), 15, 0.5);
 }
 
+TEST_F(Succession, StandbyDoesNotSeemYoungerForAnOfferThatWaitedAtAPausedReceiver) {
+  sleeper = &a.open_sender(b, kDurable);
+  bed.filter = [this](const sim::Datagram& packet) { return packet.from != a.host.id(); };
+  bed.run_for(100ms);
+  sink = &b.open_sink(kDurable);
+  sender = &other.open_sender(b, kDurable);
+  bed.run_for(100ms);
+  bed.filter = nullptr;
+  bed.run_for(1s);
+  b.host.pause();
+  bed.run_for(500ms);
+  b.host.resume();
+  expect_that_the_successor_finishes();
+}
+
 TEST_F(Succession, OlderReceiverUnderAnotherNameIsServedAtOnce) {
   other.open_sink(kDurable);
   bed.run_for(1s);

@@ -97,6 +97,58 @@ TEST_F(UpgradedDigest, SenderOnAnEmptyDiskIsCheckedFromItsCheckpoint) {
   }
 }
 
+TEST_F(UpgradedDigest, ReceiverThatResumesBeyondItsCommitKnowsOfAChangedRecord) {
+  for (const bool is_changed : {false, true}) {
+    changed = UINT64_MAX;
+    wipe(a);
+    wipe(b);
+    upgrade_and_deliver(4);
+    b.restart();
+    ReceiveStream& receiver = b.open_receiver({{.durable = true, .resume_from = crc_at(4)}});
+    const std::vector<std::byte> bytes = first(7);
+    for (size_t i = 4; i < 7; ++i)
+      sender->send(Payload::copy_of(ByteSpan(bytes).subspan(i * kRecordSize, kRecordSize)));
+    for (int taken = 0; taken < 2; ++taken) {
+      ASSERT_NE(bed.run_until([&] { return receiver.receive().has_value(); }), kForever);
+    }
+    b.host.kill();
+    b.host.disk().lose_power();
+    if (is_changed) changed = 4;
+    reopen_sender(b, kDurable, crc_at(4));
+    restart_receiver({.durable = true, .resume_from = crc_at(6)});
+    send_until(8);
+    EXPECT_EQ(failure_of(*sender), is_changed ? std::optional(ErrorCode::diverged) : std::nullopt);
+    EXPECT_EQ(sender->acknowledged(), crc_at(is_changed ? 4 : 8));
+  }
+}
+
+TEST_F(UpgradedDigest, ReceiverWhoseDiskHangsBeforeAHandOverFails) {
+  upgrade_and_deliver(4);
+  b.host.disk().hang_until(bed.now() + 1h);
+  send_until(5);
+  bed.run_for(1s);
+  EXPECT_THAT(sender->status().stall_cause, testing::HasSubstr("disk"));
+  bed.run_for(30s);
+  EXPECT_EQ(failure_of(*sink->stream), ErrorCode::storage);
+}
+
+TEST_F(UpgradedDigest, SenderThatChangesItsKindOfDigestStillDetectsALoss) {
+  for (const bool restarts : {false, true}) {
+    wipe(a);
+    wipe(b);
+    const Cursor converted = own_cursor(4);
+    upgrade_and_deliver(4);
+    restart_receiver({.durable = true, .resume_from = converted});
+    reopen_sender(b, kDurable, Cursor{});
+    bed.run_for(100ms);
+    wipe(b);
+    if (restarts) reopen_sender(b, kDurable, Cursor{});
+    b.open_sink(kDurable);
+    bed.run_for(1s);
+    EXPECT_EQ(failure_of(*sender), ErrorCode::history_lost) << restarts;
+  }
+}
+
 TEST_F(UpgradedDigest, SenderAloneKeepsAChangedRecordOutOfARepair) {
   upgrade_and_deliver(8, kSeekable);
   wipe(b);

@@ -325,6 +325,7 @@ void Application::observe() {
       acknowledged != seen.acknowledged && (acknowledged != Cursor{} || role_ == kSender)) {
     setup_.findings.trace("{} has {} acknowledged", seen.label, describe(acknowledged));
     setup_.stream.delivery.on_acknowledged(seen, acknowledged);
+    seen.acknowledged_at = setup_.queue.now();
     setup_.on_milestone();
   }
   if (status.state == seen.state) return;

@@ -101,10 +101,15 @@ bool FailureChecker::may_hear_nothing(const Incarnation& end) const {
   return peer.is_closed() || (peer.is_over() && !still_answers);
 }
 
-void FailureChecker::on_silence(const Incarnation& end, Duration silence) {
+void FailureChecker::on_silence(const Incarnation& end, Time since, Time now) {
+  const Duration silence = now - since;
   if (end.is_over() || silence <= std::chrono::seconds(1)) return;
   findings_.require(end.state != StreamState::flowing, end.label, "a stall shows within a second");
-  findings_.require(silence <= stream_.ends[end.role].timeout + std::chrono::milliseconds(10), end.label,
+  const EndCase& own = stream_.ends[end.role];
+  // A sender whose end was delivered earlier relies on that from the timeout on, for each message that it repeats.
+  const bool goes_on_alone = end.role == kSender && own.acknowledged.ended && end.acknowledged_at > since &&
+                             end.acknowledged_at - end.opened >= own.timeout - std::chrono::milliseconds(10);
+  findings_.require(goes_on_alone || silence <= own.timeout + std::chrono::milliseconds(10), end.label,
                     "a stream fails at its timeout");
 }
 

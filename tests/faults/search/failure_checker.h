@@ -16,8 +16,8 @@ class FailureChecker {
   /// A call that waited for the acknowledgement of `place` threw `thrown`.
   void on_call_failed(const Incarnation& end, const std::optional<Error>& shown, const Error& thrown,
                       const Cursor& place);
-  /// Nothing from the peer's node has reached `end` for this long, while it ran.
-  void on_silence(const Incarnation& end, Duration silence);
+  /// Nothing from the peer's node has reached `end` since then, while it ran.
+  void on_silence(const Incarnation& end, Time since, Time now);
   /// Call this long after the faults have ended.
   void require_over();
   /// Call this long after both ends were then restarted.

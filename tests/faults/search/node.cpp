@@ -202,7 +202,7 @@ void Node::report_silences() {
       const Incarnation& end = application->incarnation();
       CheckedStream& stream = application->stream();
       const Time heard = world_.wire.last_arrival(stream.facts.ends[other(end.role)].node, machine.host.id());
-      stream.failure.on_silence(end, now - std::max({heard, end.opened, machine.last_seen_paused}));
+      stream.failure.on_silence(end, std::max({heard, end.opened, machine.last_seen_paused}), now);
     }
   }
 }

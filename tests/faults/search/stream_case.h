@@ -30,6 +30,7 @@ struct Incarnation {
   Cursor start;
   Cursor handed_over;
   Cursor acknowledged;
+  Time acknowledged_at;
   /// The messages that had been acknowledged to the sender when it opened.
   uint64_t acknowledged_before = 0;
   /// Once a successor has flowed: the furthest commit that had been asked for by then.
