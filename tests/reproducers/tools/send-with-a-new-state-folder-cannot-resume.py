@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """F6 and O9: `send` is killed when the receiver holds part of the file, and comes back with an empty state folder of
-another name, as from `mktemp -d`. The manual lets it, but `recv` decides whether to ignore the sender's folder only when
-it opens its stream (FileReceiver::open_stream), and its output was empty then. Both ends fail at the timeout.
+another name, as from `mktemp -d`. The manual lets it, but `recv` decides whether to ignore the sender's folder only
+when it opens its stream (FileReceiver::open_stream), and its output was empty then. Both ends fail at the timeout.
 CONTROL=1 restarts `recv` too."""
 
 import os
