@@ -155,7 +155,7 @@ struct ReceiverOptions : StreamOptions {
   bool checks_position = false;
   /// This end stands in for a sender's last receiver even if these bits of their labels differ.
   uint64_t ignored_label_bits = 0;
-  /// A sender stands in for the last one even if these bits of their labels differ.
+  /// While the stream is under way, a sender stands in for the last one even if these bits of their labels differ.
   uint64_t ignored_sender_label_bits = 0;
 };
 

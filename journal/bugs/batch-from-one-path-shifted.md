@@ -17,12 +17,12 @@ mirror of [the receivers' fault](batch-through-one-path-got-the-wrong-file.md).
 
 ## Fix
 
-Half of a sender's label is now its state folder's path too. A receiver ignores that half only while its
-output is partly written, since no loop can have gone on then.
+Half of a sender's label is now its state folder's path too. A receiver ignores that half only while the
+transfer is under way (it has part of the file, or has attached, and has not ended), since no loop can have gone on then.
 
 ## Cost
 
-A sender that has lost its state must name its folder as before unless the output is partly written. Otherwise both fail with
+A sender that has lost its state must name its folder as before unless the transfer is under way. Otherwise both fail with
 `diverged` until the receiver's state folder is removed.
 
 ## Test
@@ -37,3 +37,7 @@ the known issue of transfers that cannot be told apart.
 The first fix ignored that half until the end was committed. A finished `recv` whose output had been taken away starts
 again from nothing, and took the next file (`tools/rerun-recv-without-its-output-takes-the-next-file`, and
 `Batches.test_next_sender_at_the_same_path_once_the_output_was_taken_away`, which failed before).
+
+The second decided when the stream was opened, so a `recv` that had been running since then refused a sender that came back
+with a new folder (`tools/send-with-a-new-state-folder-cannot-resume`, and
+`Batches.test_sender_returns_with_a_new_state_folder_to_a_running_receiver`, which failed before).

@@ -277,7 +277,8 @@ bool Inbox::is_stranger(const Offer& offer) const {
   const bool seeks_another = offer.knows_receiver && offer.credentials.peer_identity != fence_.credentials().identity &&
                              (differ(known_peer_.receiver_name, offer.receiver_name) ||
                               (has_labels && (offer.has_delivered_end || has_another_label)));
-  const uint64_t telling_bits = ~ignored_sender_label_bits_;
+  const bool is_under_way = !committed_.ended && (peer_heard_ || committed_.bytes > 0);
+  const uint64_t telling_bits = is_under_way ? ~ignored_sender_label_bits_ : UINT64_MAX;
   const bool awaits_another =
       has_labels && differ(known_peer_.identity, offer.credentials.identity) &&
       (acknowledged_.ended || differ(known_peer_.label & telling_bits, offer.label & telling_bits));

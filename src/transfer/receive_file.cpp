@@ -45,8 +45,8 @@ class FileReceiver {
     options.checks_position = true;
     // Its state may be lost. Unclaimed bytes are never replaced, so they show whether the sender is its own.
     if (output_.size() > 0 && !output_.is_claimed()) options.ignored_label_bits = kFolderBits;
-    // So may the sender's. While part of the file is here, that checks the sender, and no loop has gone on to the next.
-    if (output_.size() > 0 && output_.is_claimed()) options.ignored_sender_label_bits = kFolderBits;
+    // While this file is under way, a loop of senders cannot have gone on to the next.
+    options.ignored_sender_label_bits = kFolderBits;
     options.window = Bytes(0);
     stream_.reset();
     stream_ = end_.transport().open_receiver(kStreamName, std::move(options));

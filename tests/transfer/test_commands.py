@@ -504,6 +504,16 @@ class Batches(TransferTest):
             self.fails(receiver, "diverged: .*another transfer")
         self.assertEqual(self.transfer.out.read_bytes(), b"")
 
+    def test_sender_returns_with_a_new_state_folder_to_a_running_receiver(self):
+        receiver = self.transfer.recv("--timeout", "10s")
+        sender = self.transfer.send("--burst", "1MB", "--every", "1000s")
+        self.wait_for_ack(1_000_000)
+        kill(sender)
+        self.transfer.send_state = self.transfer.folder / "new-state"
+        self.succeeds(self.transfer.send("--timeout", "10s"))
+        self.succeeds(receiver)
+        self.transfer.check_complete()
+
     def test_new_state_folder_for_the_same_source_resumes(self):
         self.interrupt_at(1_000_000)
         self.transfer.send_state = self.transfer.folder / "new-state"
