@@ -63,7 +63,12 @@ def test_ctrl_c_at_the_end_of_a_wait_raises_and_aborts():
     ranks.run(interrupt_as_it_ends, 2)
 
 
-def save_a_checkpoint():
+def sum_and_wait(tensor, async_op):
+    if (work := dist.all_reduce(tensor, async_op=async_op)) is not None:
+        work.wait()
+
+
+def save_a_checkpoint(async_op):
     start()
     weights, seen = torch.ones(2_000_000), []
 
@@ -74,16 +79,17 @@ def save_a_checkpoint():
 
     signal.signal(signal.SIGUSR1, lambda *_: seen.append(weights.unique().tolist()))
     (thread := threading.Thread(target=signal_once_it_has_begun)).start()
-    dist.all_reduce(weights)
+    sum_and_wait(weights, async_op)
     thread.join()
     assert seen == [[2]]
 
 
-def test_a_handler_does_not_see_a_sum_that_is_under_way():
-    ranks.run(save_a_checkpoint, 2, TAKETURNS_NIC_RATE="100Mbit", TAKETURNS_SHARED_MEMORY="0")
+@pytest.mark.parametrize("async_op", [False, True])
+def test_a_handler_does_not_see_a_sum_that_is_under_way(async_op):
+    ranks.run(save_a_checkpoint, 2, async_op, TAKETURNS_NIC_RATE="100Mbit", TAKETURNS_SHARED_MEMORY="0")
 
 
-def save_before_a_late_rank_comes(then_syncs):
+def save_before_a_late_rank_comes(then_syncs, async_op):
     dist.init_process_group("taketurns", timeout=timedelta(seconds=60))
     weights, seen = torch.ones(100_000), []
 
@@ -100,7 +106,7 @@ def save_before_a_late_rank_comes(then_syncs):
     elif dist.get_rank() == 2:
         hear("saving")
         tell("came")
-    dist.all_reduce(weights)
+    sum_and_wait(weights, async_op)
     if then_syncs and dist.get_rank() != 0:
         dist.barrier()
     assert weights.unique().tolist() == [4]
@@ -108,8 +114,9 @@ def save_before_a_late_rank_comes(then_syncs):
 
 
 @pytest.mark.parametrize("then_syncs", [False, True])
-def test_a_handler_that_began_before_a_late_rank_came_sees_whole_tensors(then_syncs):
-    ranks.run(save_before_a_late_rank_comes, 4, then_syncs)
+@pytest.mark.parametrize("async_op", [False, True])
+def test_a_handler_that_began_before_a_late_rank_came_sees_whole_tensors(then_syncs, async_op):
+    ranks.run(save_before_a_late_rank_comes, 4, then_syncs, async_op)
 
 
 def wait_in_a_handler(way):
@@ -146,7 +153,7 @@ def wait_in_a_handler(way):
     once_blocked(lambda: signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1))
     try:
         with pytest.raises(RuntimeError, match="signal handler") if way == "callback" else contextlib.nullcontext():
-            dist.all_reduce(weights, group=group)
+            dist.all_reduce(weights, group=group, async_op=True).wait()
     finally:
         tell("handled")
     assert seen == [True, 1 if way == "callback" else 2, 1]
@@ -173,12 +180,65 @@ def save_slowly_behind_a_callback():
     if rank == 0:
         signal.signal(signal.SIGUSR1, save)
         once_blocked(lambda: signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1))
-    dist.all_reduce(weights)
+    sum_and_wait(weights, async_op=True)
     assert weights.unique() == 2 and (rank == 1 or seen == [[1]])
 
 
 def test_a_slow_handler_keeps_back_a_call_that_is_queued_behind_a_callback():
     ranks.run(save_slowly_behind_a_callback, 2)
+
+
+def swap_weights_in_a_handler():
+    rank, _ = start()
+    calls = {
+        "all_reduce": (lambda: dist.all_reduce(weights), 3),
+        "broadcast": (lambda: dist.broadcast(weights, 0), 1),
+        "send": (lambda: (dist.send, dist.recv)[rank](weights, 1 - rank), 1),
+    }
+
+    def save(*_):
+        kept = weights.clone()
+        weights.fill_(7)
+        tell(name)
+        time.sleep(0.7)
+        weights.copy_(kept)
+
+    signal.signal(signal.SIGUSR1, save)
+    for name, (call, result) in calls.items():
+        weights = torch.full([4_000_000], rank + 1.0)
+        if rank == 0:
+            once_blocked(lambda: signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1))
+        else:
+            hear(name)
+        call()
+        assert weights.unique().tolist() == [result], name
+
+
+def test_a_handler_may_change_and_restore_the_tensors_of_a_blocking_call():
+    ranks.run(swap_weights_in_a_handler, 2)
+
+
+def fork_in_a_handler():
+    rank, _ = start()
+    statuses = []
+
+    def fork(*_):
+        if (child := os.fork()) == 0:
+            sys.exit(0)
+        statuses.append(os.waitpid(child, 0)[1])
+        tell("forked")
+
+    if rank == 0:
+        signal.signal(signal.SIGUSR1, fork)
+        once_blocked(lambda: signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1))
+    else:
+        hear("forked")
+    dist.all_reduce(total := torch.ones(1))
+    assert total == 2 and not any(statuses)
+
+
+def test_a_child_that_a_handler_forks_can_exit():
+    ranks.run(fork_in_a_handler, 2)
 
 
 def signal_as_a_call_begins():

@@ -62,10 +62,11 @@ class SignalGate {
       PyErr_SetNone(PyExc_KeyboardInterrupt);
       return false;
     }
+    const pid_t process = getpid();
     innermost = this;
     const bool has_raised = PyErr_CheckSignals() != 0;
     innermost = outer_;
-    release();
+    if (getpid() == process) release();  // A handler may have forked, and the hold is the parent's.
     return !has_raised;
   }
 

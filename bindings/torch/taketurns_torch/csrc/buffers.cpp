@@ -3,6 +3,8 @@
 #include <ATen/core/LegacyTypeDispatch.h>
 #include <ATen/ops/empty.h>
 
+#include "interpreter.h"
+
 namespace taketurns::pytorch {
 namespace {
 
@@ -13,8 +15,6 @@ void check_supported(const at::Tensor& tensor) {
               tensor.layout(), "; use to_dense()");
   TORCH_CHECK(!tensor.is_quantized(), "taketurns does not support quantized tensors");
 }
-
-bool is_plain(const at::Tensor& tensor) { return tensor.is_contiguous() && !tensor.is_conj() && !tensor.is_neg(); }
 
 /// As with the built-in backends, a collective is hidden from autograd and allowed on inference tensors.
 void copy_quietly(const at::Tensor& from, const at::Tensor& to) {
@@ -38,6 +38,16 @@ bool overlaps(const std::map<const std::byte*, const std::byte*>& extents, Input
 
 }  // namespace
 
+Buffers::Caller Buffers::caller() {
+  if (caller_) return *caller_;
+  if (!is_in_blocking_call()) return caller_.emplace(Caller::goes_on);
+  return caller_.emplace(has_own_signal_handler() ? Caller::waits_with_handlers : Caller::waits);
+}
+
+bool Buffers::is_usable_in_place(const at::Tensor& tensor) {
+  return tensor.is_contiguous() && !tensor.is_conj() && !tensor.is_neg() && caller() != Caller::waits_with_handlers;
+}
+
 const at::Tensor& Buffers::use(const at::Tensor& tensor, Access access, at::Tensor staging) {
   has_staging_ |= staging.defined();
   uses_.push_back({tensor, std::move(staging), Footprint(tensor), access});
@@ -51,7 +61,7 @@ Output Buffers::target(const at::Tensor& tensor, Access access) {
                 "taketurns cannot write to an expanded tensor, whose elements share memory; use clone()");
   }
   results_.push_back(tensor);
-  if (!is_plain(tensor) || overlaps(targets_, mutable_bytes_of(tensor))) {
+  if (!is_usable_in_place(tensor) || overlaps(targets_, mutable_bytes_of(tensor))) {
     return mutable_bytes_of(use(tensor, access, plain_like(tensor)));
   }
   const Output bytes = mutable_bytes_of(use(tensor, access));
@@ -90,8 +100,8 @@ Output Buffers::shown(const at::Tensor& tensor) {
 
 Input Buffers::read(const at::Tensor& tensor, const std::byte* in_place, size_t offset) {
   check_supported(tensor);
-  const bool usable =
-      is_plain(tensor) && (bytes_of(tensor).data() + offset == in_place || !overlaps(targets_, bytes_of(tensor)));
+  const bool usable = is_usable_in_place(tensor) &&
+                      (bytes_of(tensor).data() + offset == in_place || !overlaps(targets_, bytes_of(tensor)));
   return bytes_of(use(tensor, Access::read, usable ? at::Tensor() : plain_like(tensor)));
 }
 

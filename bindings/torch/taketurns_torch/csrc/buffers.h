@@ -7,6 +7,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "footprint.h"
@@ -15,8 +16,9 @@ namespace taketurns::pytorch {
 
 using Tensors = std::vector<at::Tensor>;
 
-/// Contiguous tensors are used where they lie, and others through a copy. It keeps them all alive. Its calls throw
-/// c10::Error for a tensor that is not supported.
+/// Contiguous tensors are used where they lie, and others through a copy. So are all those of a blocking call, if a
+/// signal's handler could change them while it waits. It keeps them all alive. Its calls throw c10::Error for a tensor
+/// that is not supported.
 class Buffers {
  public:
   Output updated(const at::Tensor& tensor) { return target(tensor, Access::update); }
@@ -42,12 +44,17 @@ class Buffers {
   void copy_in() const;
   /// Moves the results from the copies to the caller's tensors.
   void write_back() const;
+  bool is_for_blocking_call() { return caller() != Caller::goes_on; }
   bool has_staging() const { return has_staging_; }
   const Tensors& results() const { return results_; }
 
  private:
   enum class Access : uint8_t { read, write, update, replace };
 
+  enum class Caller : uint8_t { goes_on, waits, waits_with_handlers };
+
+  Caller caller();
+  bool is_usable_in_place(const at::Tensor& tensor);
   Output target(const at::Tensor& tensor, Access access);
   /// Returns the tensor whose memory the group is to use.
   const at::Tensor& use(const at::Tensor& tensor, Access access, at::Tensor staging = {});
@@ -64,6 +71,7 @@ class Buffers {
   std::function<at::Tensor()> compute_result_;
   std::vector<Use> uses_;
   bool has_staging_ = false;
+  std::optional<Caller> caller_;
   std::map<const std::byte*, const std::byte*> targets_;  // Maps the start of each output to its end.
 };
 

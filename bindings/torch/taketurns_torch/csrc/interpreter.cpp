@@ -1,6 +1,7 @@
 #include "interpreter.h"
 
 #include <torch/csrc/Exceptions.h>
+#include <torch/csrc/autograd/graph_task.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -65,7 +66,7 @@ bool interpreter_has_ended() { return Py_IsInitialized() == 0; }
 
 // Only some of PyTorch's calls, in some versions, tell the backend. So this reads the caller's frame.
 bool is_in_blocking_call() {
-  if (!can_run_handlers()) return false;
+  if (!can_run_handlers() || torch::autograd::get_current_graph_task_id() >= 0) return false;
   const pybind11::gil_scoped_acquire gil;
   const auto is_pytorchs = [](const pybind11::handle& frame) {
     return frame && !frame.is_none() &&
@@ -74,8 +75,22 @@ bool is_in_blocking_call() {
   const pybind11::handle frame(reinterpret_cast<PyObject*>(PyEval_GetFrame()));
   if (!is_pytorchs(frame)) return false;
   const pybind11::object outer = frame.attr("f_back");
-  if (is_pytorchs(outer) && outer.attr("f_code").attr("co_name").cast<std::string>() == "recv") return true;
+  const std::string caller = is_pytorchs(outer) ? outer.attr("f_code").attr("co_name").cast<std::string>() : "";
+  if (caller == "send" || caller == "recv") return true;
   return frame.attr("f_locals").attr("get")("async_op").is(pybind11::bool_(false));
+}
+
+bool has_own_signal_handler() {
+  const pybind11::gil_scoped_acquire gil;
+  const pybind11::handle signals = PyDict_GetItemString(PyImport_GetModuleDict(), "_signal");
+  if (!signals) return false;
+  const pybind11::object handler_of = signals.attr("getsignal");
+  const pybind11::object default_handler = signals.attr("default_int_handler");
+  for (int number = 1; number < NSIG; ++number) {
+    const pybind11::object handler = handler_of(number);
+    if (number != SIGCHLD && PyCallable_Check(handler.ptr()) != 0 && !handler.is(default_handler)) return true;
+  }
+  return false;
 }
 
 // It must run no Python code, since that would run signal handlers.

@@ -20,8 +20,10 @@ bool is_exiting_elsewhere();
 bool interpreter_has_ended();
 
 /// Whether this thread runs signal handlers, and is in one of torch.distributed's functions that is about to wait for
-/// the call that it is making.
+/// the call that it is making. It is false under backward(), where DDP must not be kept waiting for the GIL.
 bool is_in_blocking_call();
+/// Whether the program has a signal handler of its own. That for SIGCHLD, which every DataLoader sets, does not count.
+bool has_own_signal_handler();
 
 /// Whether this is the main thread, and Python has started no other that still runs, but for the backend's helpers.
 bool is_only_thread_of_program();

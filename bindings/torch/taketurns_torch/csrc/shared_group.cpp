@@ -71,7 +71,7 @@ bool SharedGroup::is_open() const {
 }
 
 void SharedGroup::abort(const std::string& reason) {
-  if (is_open()) sequencer_->abort(reason);
+  if (is_open() && !is_inherited()) sequencer_->abort(reason);
 }
 
 void SharedGroup::close() { detach(); }
