@@ -73,6 +73,20 @@ def test_a_rank_that_restarts_while_joining_is_no_second_claimant(tmp_path):
     ranks.run(restart_while_joining, 4, str(tmp_path / "store"), ends_badly=[3])
 
 
+def restart_after_the_first_round(path):
+    store, process = dist.FileStore(path), int(os.environ["RANK"])
+    if process == 1:
+        KeyAgreement.conclude = lambda *_: (store.set("dead", ""), os._exit(1))
+    elif process == 2:
+        store.wait(["dead"])
+    with pytest.raises(dist.DistStoreError, match="rank 1 has restarted, or two processes claim"):
+        dist.init_process_group("taketurns", store=store, rank=min(process, 1), world_size=2)
+
+
+def test_a_rank_that_restarts_too_late_to_join_is_named_as_restarted(tmp_path):
+    ranks.run(restart_after_the_first_round, 3, str(tmp_path / "store"), ends_badly=[1, 2])
+
+
 def start_again_on_one_store(path):
     store, rank = dist.FileStore(path), int(os.environ["RANK"])
     for _ in range(2):

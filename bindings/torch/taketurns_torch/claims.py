@@ -17,7 +17,7 @@ _attended: set[str] = set()
 
 
 def claimed_twice(rank: int) -> str:
-    return f"two processes claim rank {rank}. Is one of them left over from an earlier start?"
+    return f"rank {rank} has restarted, or two processes claim rank {rank}. Is one left over from an earlier start?"
 
 
 class Claims:
