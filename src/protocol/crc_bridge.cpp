@@ -1,14 +1,26 @@
 #include "protocol/crc_bridge.h"
 
+#include <pthread.h>
+
+#include <mutex>
+
 namespace taketurns {
+namespace {
+
+// All bridges share it, so that each fork can wait for it. A forked child may still compute digests.
+constinit std::mutex mutex;
+[[maybe_unused]] const int kAtLoading =
+    pthread_atfork([] { mutex.lock(); }, [] { mutex.unlock(); }, [] { mutex.unlock(); });
+
+}  // namespace
 
 std::shared_ptr<const void> CrcBridge::show(uint64_t crc) {
-  std::unique_lock lock(mutex_);
+  std::unique_lock lock(mutex);
   const auto entry = known_.insert(crc);
   ++handles_;
   lock.unlock();
   const auto hide = [this, entry](const void*) {
-    const std::lock_guard guard(mutex_);
+    const std::lock_guard guard(mutex);
     known_.erase(entry);
     if (--handles_ > 0) return;
     known_.clear();
@@ -18,14 +30,14 @@ std::shared_ptr<const void> CrcBridge::show(uint64_t crc) {
 }
 
 void CrcBridge::note(uint64_t crc) {
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(mutex);
   noted_.push_back(known_.insert(crc));
   if (noted_.size() > kMaxRemembered) known_.erase(noted_.pop_front());
 }
 
 uint64_t CrcBridge::extend(Crypto& crypto, uint64_t digest, ByteSpan bytes) {
   if (bytes.empty()) return digest;
-  std::unique_lock lock(mutex_);
+  std::unique_lock lock(mutex);
   const bool is_crc = digest >= kFingerprintLimit || (digest != 0 && known_.contains(digest));
   const bool follows_crc = handles_ > 0;
   const uint64_t crc_before = crc_beside(digest).value_or(digest);
@@ -45,7 +57,7 @@ uint64_t CrcBridge::extend(Crypto& crypto, uint64_t digest, ByteSpan bytes) {
 }
 
 bool CrcBridge::are_of_same_bytes(uint64_t a, uint64_t b) const {
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(mutex);
   return a == b || crc_beside(a) == b || crc_beside(b) == a;
 }
 

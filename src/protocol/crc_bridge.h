@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <mutex>
 #include <set>
 
 #include "protocol/digest.h"
@@ -25,10 +24,9 @@ class CrcBridge {
  private:
   static constexpr size_t kMaxRemembered = 65'536;
 
-  /// This needs the mutex.
+  /// This needs the lock.
   std::optional<uint64_t> crc_beside(uint64_t fingerprint) const;
 
-  mutable std::mutex mutex_;
   size_t handles_ = 0;
   std::multiset<uint64_t> known_;
   Ring<std::multiset<uint64_t>::iterator> noted_;  // Oldest first.

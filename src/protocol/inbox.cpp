@@ -183,11 +183,8 @@ void Inbox::on_offer(InboxTable& session, const Offer& offer) {
   first_addresses_ = {};
   sender_acknowledged_ = offer.acknowledged_bytes;
   peer_heard_ = true;
-  // A digest that this end has saved keeps its kind. A cursor of the application's may hold a CRC that does not show.
-  const bool is_unsettled = offer.digest_kind == DigestKind::crc64 && file_.wanted().cursor.bytes == 0 &&
-                            reassembly_.whole().bytes == start_.bytes;
+  follow_digest_kind(offer.digest_kind);
   const Place& whole = reassembly_.whole();
-  if (whole.bytes == 0 || is_unsettled) set_digest_kind(offer.digest_kind);
   const uint64_t tail_start =
       offer.tail_start >= whole.bytes && whole.tail.length == 0 ? offer.tail_start : whole.tail_start();
   reassembly_.set_digest(digest_function(tail_start));
@@ -207,6 +204,19 @@ void Inbox::on_offer(InboxTable& session, const Offer& offer) {
   announced_ = {};
   save(committing_, file_.wanted().finished && committing_.ended);
   on_offer_repeated();
+}
+
+// A digest that this end has saved keeps its kind. A small one that only the application has saved may be of either.
+void Inbox::follow_digest_kind(DigestKind kind) {
+  const Place& whole = reassembly_.whole();
+  if (whole.bytes == 0) return set_digest_kind(kind);
+  if (kind == digest_kind_ || whole.bytes != start_.bytes) return;
+  if (kind == DigestKind::crc64) {
+    if (file_.wanted().cursor.bytes == 0) set_digest_kind(kind);
+  } else if (start_.digest < kFingerprintLimit && whole.tail.length == 0 && !file_.history().has(start_)) {
+    file_.restate(start_, kind);
+    set_digest_kind(kind);
+  }
 }
 
 // Returns whether the Offer is admitted, and sends the rejection if it is not.

@@ -244,6 +244,26 @@ TEST_F(UpgradedDigest, ReceiverThatConvertsItsCursorKnowsOfAChangeInTheOldRecord
   }
 }
 
+TEST_F(UpgradedDigest, ConvertedReceiverResumesOnAStateFromBeforeItsConversion) {
+  const Cursor converted = own_cursor(4);
+  const Cursor later = own_cursor(6);
+  const Cursor last = own_cursor(8);
+  upgrade_and_deliver(4);
+  const sim::SimulatedDisk::Files backup = b.host.disk().files();
+  restart_receiver({.durable = true, .resume_from = converted});
+  reopen_sender(b, kDurable, Cursor{});
+  send_until(6);
+  replace_disk(b, backup);
+  restart_receiver({.durable = true, .resume_from = later});
+  bed.run_for(1s);
+  send_until(8);
+  EXPECT_EQ(sender->acknowledged(), last);
+  restart_receiver();
+  reopen_sender(b, kDurable, Cursor{});
+  send_until(10);
+  EXPECT_EQ(sender->acknowledged().messages, 10);
+}
+
 // All that is left of these records is their CRC.
 TEST_F(UpgradedDigest, OpenBugAChangeFromBeforeTheUpgradeIsUnseen) {
   upgrade_and_deliver(4);

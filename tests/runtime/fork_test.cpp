@@ -107,6 +107,25 @@ TEST(ForkedChild, SendsNothingForItsParentsEventLoop) {
   EXPECT_EQ(peer.transport().statistics().packets_rejected, 0);
 }
 
+TEST(ForkedChild, CanDigestThoughAnotherThreadWasDigesting) {
+  EventLoop loop({.listen = loopback(), .key = Key::generate(), .lanes = 1});
+  const Transport& transport = loop.transport();
+  const std::array bytes{std::byte{1}};
+  const std::jthread digester([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) transport.extend_digest(UINT64_MAX, bytes);
+  });
+  for (int round = 0; round < 100; ++round) {
+    const pid_t child = fork();
+    if (child == 0) {
+      alarm(20);
+      _exit(transport.extend_digest(0, bytes) == 0);
+    }
+    int status = -1;
+    waitpid(child, &status, 0);
+    ASSERT_EQ(status, 0) << round;
+  }
+}
+
 TEST(ForkedChild, ServesNoLoopWhileItDigests) {
   EventLoop loop({.listen = loopback(), .key = Key::generate(), .lanes = 1});
   Transport& transport = loop.transport();

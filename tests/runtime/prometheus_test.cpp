@@ -25,6 +25,22 @@ TEST(Prometheus, GivesBaseUnitsAndOneHeaderForEachName) {
   EXPECT_THAT(text, testing::EndsWith("\n"));
 }
 
+TEST(Prometheus, TellsApartFlowsToOneAddress) {
+  Statistics statistics;
+  statistics.flows = {{.peer = loopback(1), .sent = Bytes(5)}, {.peer = loopback(1), .sent = Bytes(7)}};
+  EXPECT_THAT(to_prometheus(statistics), HasSubstr("taketurns_flow_sent_bytes_total{peer=\"127.0.0.1:1\"} 5\n"
+                                                   "taketurns_flow_sent_bytes_total{peer=\"127.0.0.1:1#2\"} 7\n"));
+}
+
+TEST(Prometheus, EscapesBytesThatAreNoText) {
+  Statistics statistics;
+  statistics.senders = {{.name = "\xff\u00e9\u20ac\U0001f600\xed\xa0\x80\xc0\xaf\xe2\x82"}};
+  EXPECT_THAT(to_prometheus(statistics), HasSubstr("stream=\""
+                                                   R"(\\xff)"
+                                                   "\u00e9\u20ac\U0001f600"
+                                                   R"(\\xed\\xa0\\x80\\xc0\\xaf\\xe2\\x82")"));
+}
+
 TEST(Prometheus, GivesTheSettingsTheGuardAndWhatStreamsWaitFor) {
   Statistics statistics{.settings = {.policy = Policy::fair, .queue_budget = std::chrono::milliseconds(40)},
                         .received = Bytes(77)};
