@@ -10,22 +10,23 @@ The tester of the changes to streams.
 
 ## Cause
 
-Libgcrypt was started at loading, since it aborts if its start finds no memory. It takes that setting only before its start.
+Libgcrypt is started at loading, since it aborts if its start finds no memory. It takes that setting only before its start.
 
 ## Fix
 
-If the program, or a library that is loaded with it, imports `gcry_control`, Libgcrypt starts at its first use, as in release 0.2.
-A lock keeps other threads and forks out meanwhile.
+None. The host's setting and `LIBGCRYPT_FORCE_FIPS_MODE=1` work.
 
 ## Cost
 
-Such a program is aborted by Libgcrypt if it has not started it, and has no memory at its first endpoint. One that looks `gcry_control`
-up later, with `dlsym`, still comes too late.
+None.
 
 ## Test
 
-`Fips.CanBeForcedByACall`.
+That script, which is expected to fail.
 
 ## Tried and failed
 
-Always starting late brings the abort back for every program.
+Starting at the first use, as release 0.2 did, brings the abort back for every program.
+
+Starting late only if a loaded object imports `gcry_control` passed the script, and was undone. It read the objects' dynamic sections before
+`main`, and crashed beside one that was loaded below its link address (`streams/loading-crashes-beside-a-library-at-a-high-address`).

@@ -1,13 +1,6 @@
 #include "runtime/libgcrypt.h"
 
-#include <link.h>
-#include <pthread.h>
-
 #include <array>
-#include <bit>
-#include <mutex>
-#include <optional>
-#include <span>
 #include <string>
 
 #include "taketurns/error.h"
@@ -27,47 +20,13 @@ gcry_error_t use_first() noexcept {
   return failure;
 }
 
-constinit std::mutex starting;  // A fork waits for this, so that no child finds Libgcrypt half started.
-
 gcry_error_t failure_at_start() noexcept {
-  static constinit std::optional<gcry_error_t> failure;
-  const std::lock_guard lock(starting);
-  if (!failure) failure = use_first();
-  return *failure;
+  static const gcry_error_t kFailure = use_first();
+  return kFailure;
 }
 
-/// The names that a loaded program or library imports and exports, each between zero bytes.
-std::string_view names_in(const dl_phdr_info& object) {
-  uintptr_t address = 0;
-  size_t size = 0;
-  for (const ElfW(Phdr) & segment : std::span(object.dlpi_phdr, object.dlpi_phnum)) {
-    if (segment.p_type != PT_DYNAMIC) continue;
-    for (auto* entry = std::bit_cast<const ElfW(Dyn)*>(object.dlpi_addr + segment.p_vaddr); entry->d_tag != DT_NULL;
-         ++entry) {
-      if (entry->d_tag == DT_STRTAB) address = entry->d_un.d_ptr;
-      if (entry->d_tag == DT_STRSZ) size = entry->d_un.d_val;
-    }
-  }
-  if (address < object.dlpi_addr) address += object.dlpi_addr;  // The loader leaves a read-only entry as it is.
-  return {std::bit_cast<const char*>(address), size};
-}
-
-// Libgcrypt takes its settings, such as FIPS mode, from gcry_control(), and some of them only before its first use.
-bool may_be_set_up_by_application() {
-  const auto calls_control = [](dl_phdr_info* object, size_t /*size*/, void* /*unused*/) -> int {
-    constexpr std::string_view kControl("gcry_control", sizeof "gcry_control");
-    const bool is_libgcrypt = std::string_view(object->dlpi_name).find("/libgcrypt") != std::string_view::npos;
-    return !is_libgcrypt && names_in(*object).find(kControl) != std::string_view::npos;
-  };
-  return ::dl_iterate_phdr(calls_control, nullptr) != 0;
-}
-
-// It starts at once if it may, since memory may have run out later.
-[[maybe_unused]] const bool kIsStartedAtLoading = []() noexcept {
-  const auto unlock = [] { starting.unlock(); };
-  ::pthread_atfork([] { starting.lock(); }, unlock, unlock);
-  return !may_be_set_up_by_application() && failure_at_start() == 0;
-}();
+// Later, memory may have run out, or another thread may fork in the midst of it.
+[[maybe_unused]] const gcry_error_t kAtLoading = failure_at_start();
 
 }  // namespace
 
