@@ -244,13 +244,24 @@ bool Channels::is_done_with(int peer, uint64_t messages) const {
   return link->second.sender->acknowledged().messages >= messages;
 }
 
+// A peer closes both streams together, but cannot abort one that is still opening.
+bool Channels::has_nothing_to_deliver(int peer, const Link& link) const {
+  return !if_working(link.sender) || (link.receiver && !if_working(link.receiver)) || is_done_with_all(peer);
+}
+
 bool Channels::all_senders(bool (*is_excused)(const SendStream&)) const {
-  return std::all_of(links_.begin(), links_.end(), [&](const auto& entry) {
-    const SendStream* stream = if_working(entry.second.sender);
-    // A peer closes both streams together, but cannot abort one that is still opening.
-    const bool peer_closed = entry.second.receiver && !if_working(entry.second.receiver);
-    return !stream || peer_closed || is_excused(*stream) || is_done_with_all(entry.first);
+  return std::ranges::all_of(links_, [&](const auto& entry) {
+    return has_nothing_to_deliver(entry.first, entry.second) || is_excused(*entry.second.sender);
   });
+}
+
+bool Channels::settled() const {
+  return std::ranges::all_of(links_, [this](const auto& entry) { return is_settled(entry.first); });
+}
+
+bool Channels::is_settled(int peer) const {
+  const auto link = links_.find(peer);
+  return link == links_.end() || has_nothing_to_deliver(peer, link->second) || is_stalled(link->second.sender.get());
 }
 
 StreamStatus Channels::status(int peer) {

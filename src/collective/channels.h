@@ -52,9 +52,8 @@ class Channels {
     return all_senders([](const SendStream&) { return false; });
   }
   /// The same, but for streams that are stalled.
-  bool settled() const {
-    return all_senders([](const SendStream& stream) { return stream.state() == StreamState::stalled; });
-  }
+  bool settled() const;
+  bool is_settled(int peer) const;
   /// Whether any peer that has a receiver open has yet to acknowledge a message.
   bool has_messages_under_way() const {
     return !all_senders([](const SendStream& stream) { return stream.state() == StreamState::opening; });
@@ -111,6 +110,7 @@ class Channels {
   void report_failure(int peer, const Link& link);
   /// Whether each stream has delivered all, has failed or is excused.
   bool all_senders(bool (*is_excused)(const SendStream&)) const;
+  bool has_nothing_to_deliver(int peer, const Link& link) const;
   void open_sender(int peer, const Address& address);
   void follow_opening(int peer, Link& link);
   void defer();

@@ -154,7 +154,7 @@ void Communicator::continue_closing() {
     stop(closed_error());
   }
   if (phase_ == Phase::leaving) {
-    if (!membership_.settled() && waits_until(closing_since_ + 2 * kDrainTime)) return;
+    if (!membership_.deliver_last_notices() && waits_until(closing_since_ + 2 * kDrainTime)) return;
     phase_ = Phase::lingering;
     point_to_point_.close();
     linger_ = membership_.linger();

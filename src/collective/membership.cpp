@@ -143,6 +143,8 @@ void Membership::set_timeout(Duration timeout) {
 void Membership::fail(const Error& error) {
   if (failure_ || has_left(options_.rank)) return;
   flood({Notice::failure, static_cast<uint16_t>(error.code())}, error.what());
+  // The others see a silence for themselves, and in a wide cut every rank would dial every other.
+  if (error.code() != ErrorCode::peer_silent) neighbours_.spread_failure();
   failure_ = error;
   roster_.farewell = to_reason(error);
   refuse_newcomers();
@@ -153,6 +155,7 @@ void Membership::leave(uint64_t collectives) {
   states_[options_.rank] = RankState::left;
   if (!failure_) roster_.farewell = to_reason(collectives);
   flood({Notice::departure, 0, options_.rank, collectives});
+  if (!failure_) neighbours_.seek_heir();
 }
 
 // A rank that never came within the timeout, or was never reached, is not waited for again.
@@ -205,9 +208,9 @@ std::optional<Error> Membership::interpret(int peer, const Error& error, Source 
 // are not told, until the news comes by those too.
 void Membership::record_departure(int rank, uint64_t collectives, Source source) {
   if (rank == options_.rank) return;
-  if (source == Source::notices && announced_departures_.insert(rank).second) {
-    neighbours_.channels().close(rank);
-    flood({Notice::departure, 0, rank, collectives});
+  if (source == Source::notices) {
+    neighbours_.on_goodbye(rank);
+    if (announced_departures_.insert(rank).second) flood({Notice::departure, 0, rank, collectives});
   }
   if (has_left(rank)) return;
   set_state(rank, RankState::left);
@@ -268,7 +271,10 @@ void Membership::on_stranger(int peer) {
                          to_string(neighbours_.channels().status(peer).peer.value_or(Address())))));
 }
 
+// A rank that is leaving too closes its streams with its goodbye. Any other reason is that of a member.
 void Membership::on_notices_failed(int peer, const Error& error) {
+  const std::optional<Farewell> farewell = find_farewell(error);
+  if (!farewell || std::holds_alternative<Error>(*farewell)) neighbours_.on_heir();
   if (const std::optional<Error> failure = interpret(peer, error, Source::notices)) fail(*failure);
 }
 

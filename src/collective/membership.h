@@ -68,8 +68,8 @@ class Membership {
   void fail(const Error& error);
   /// Tells every rank that this one has done its part of so many collectives, and will do no more.
   void leave(uint64_t collectives);
-  /// Whether every neighbour that still answers has received every notice.
-  bool settled() const { return neighbours_.settled() && transport_.awake() >= refusing_until_; }
+  /// See Neighbours.
+  bool deliver_last_notices() { return neighbours_.deliver_last_notices() && transport_.awake() >= refusing_until_; }
   /// Goes on delivering the last notices after leaving, and returns for how long that is worth it.
   Duration linger();
   void make_way_for(const GroupOptions& later) { neighbours_.make_way_for(later); }

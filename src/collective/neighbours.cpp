@@ -20,12 +20,16 @@ constexpr Duration kTimeToBeReplaced = 1500ms;
 constexpr Duration kWitnessCheck = 50ms;
 constexpr Duration kPortCheck = 200ms;
 /// At the end of a job all ranks leave within moments, so a gap is closed only after this time. A rank that has not
-/// answered across it by the same time again may have gone unnoticed, and the next one is adopted too.
+/// answered across it by the same time again may have gone unnoticed, and so many more are adopted for each such rank.
 constexpr Duration kGapDelay = 250ms;
-/// A rank that leaves after all its neighbours tells so many others on each side. Most of those have left as well, so
-/// it gives up soon.
-constexpr int kToldBeyond = 16;
+constexpr int kSoughtPerMissing = 8;
+/// A rank that leaves after all its neighbours tells at first so many others on each side, and then ever more. Most of
+/// those have left as well, so it gives up soon.
+constexpr size_t kToldBeyond = 16;
+constexpr Duration kTimeToAnswerBeyond = 1s;
 constexpr Duration kTimeToTellBeyond = 2s;
+/// Before each such step it waits this long, for each rank of the group, for goodbyes that are on their way.
+constexpr Duration kLullPerRank = 100us;
 
 }  // namespace
 
@@ -91,13 +95,20 @@ void Neighbours::on_joined() {
   expect_all();
   for (const int peer : std::exchange(wanted_, {})) adopt(peer);
   lookout_.on_witness_change();
+  for (const int rank : gone_) listen_across_gap(rank);
   if (!gone_.empty()) gap_timer_.fire_by(roster_.transport.awake() + kGapDelay);
 }
 
 void Neighbours::on_gone(int rank) {
   gone_.insert(rank);
   lookout_.forget(rank);
-  gap_timer_.fire_by(roster_.transport.awake() + kGapDelay);
+  listen_across_gap(rank);
+  last_gone_ = roster_.transport.awake();
+  gap_timer_.fire_by(last_gone_ + kGapDelay);
+}
+
+void Neighbours::on_goodbye(int rank) {
+  if (heir_ != Heir::sought || !channels_.heard_from(rank) || channels_.status(rank).error) channels_.close(rank);
 }
 
 void Neighbours::on_witness_change() {
@@ -156,33 +167,88 @@ void Neighbours::flood(const Payload& notice, bool lasts) {
   for (const auto& [peer, neighbour] : neighbours_) channels_.send(peer, notice);
 }
 
-// A receiver would turn away a process that has restarted, and is joining a later group of this name.
-void Neighbours::linger() {
-  is_lingering_ = true;
-  for (const int rank : gone_) channels_.close(rank);
-  if (roster_.attempt) tell_beyond_neighbours();
-  channels_.close_receivers();
+void Neighbours::seek_heir() {
+  if (roster_.attempt) heir_ = Heir::sought;
 }
 
-// If no neighbour is left to pass the news on, the ranks across the gap listen for it.
-void Neighbours::tell_beyond_neighbours() {
-  bool is_any_silent = false;
-  for (const auto& [peer, neighbour] : neighbours_) {
-    if (gone_.contains(peer)) continue;
-    if (!neighbour.silent_since && !is_opening(peer)) return;
-    is_any_silent = true;
-  }
+void Neighbours::on_heir() {
+  if (heir_ != Heir::sought) return;
+  heir_ = Heir::found;
+  for (const int rank : gone_) channels_.close(rank);
+}
+
+bool Neighbours::deliver_last_notices() {
+  if (look_beyond() || (heir_ == Heir::sought && has_answering_neighbour())) return false;
+  return std::ranges::all_of(neighbours_, [this](const auto& entry) {
+    return channels_.is_settled(entry.first) || !is_worth_waiting_for(entry.first, entry.second);
+  });
+}
+
+void Neighbours::spread_failure() {
+  spreads_failure_ = true;
+  timer_.fire_by(roster_.transport.awake());
+}
+
+bool Neighbours::look_beyond() {
+  if (!roster_.attempt || heir_ == Heir::found || has_answering_neighbour()) return false;
+  const std::set<int> next = next_beyond_neighbours();
+  if (next.empty()) return false;
+  const Duration lull = kLullPerRank * std::ssize(roster_.members);
+  if (roster_.transport.awake() >= std::max(last_gone_, last_told_) + lull) tell(next);
+  timer_.fire_by(std::max(last_gone_, last_told_) + lull);
+  return true;
+}
+
+bool Neighbours::has_answering_neighbour() {
+  return std::ranges::any_of(neighbours_, [this](const auto& entry) {
+    return !gone_.contains(entry.first) && !entry.second.silent_since && !is_opening(entry.first);
+  });
+}
+
+bool Neighbours::has_ended(int rank) const {
+  return gone_.contains(rank) || sight_of(lookout_.card_of(rank)) == Witness::Sight::ended;
+}
+
+std::set<int> Neighbours::next_beyond_neighbours() const {
+  std::set<int> ranks;
   for (const int direction : {1, -1}) {
-    for (int distance = 1, told = 0; distance < std::ssize(roster_.members) && told < kToldBeyond; ++distance) {
+    size_t wanted = std::max(kToldBeyond, told_beyond_.size() / 2);
+    for (int distance = 1; distance < std::ssize(roster_.members) && wanted > 0; ++distance) {
       const int peer = rank_at(direction * distance);
-      if (gone_.contains(peer) || neighbours_.contains(peer)) continue;
-      ++told;
-      if (told_beyond_.insert(peer).second) introduce(peer);
+      if (!neighbours_.contains(peer) && !has_ended(peer) && ranks.insert(peer).second) --wanted;
     }
   }
-  // The others may know of a silent neighbour's end only at the silence.
-  last_call_ = roster_.transport.awake() + (is_any_silent ? roster_.silence : kTimeToTellBeyond);
+  return ranks;
+}
+
+void Neighbours::tell(const std::set<int>& ranks) {
+  for (const int peer : ranks) greet(peer);
+  told_beyond_.insert(ranks.begin(), ranks.end());
+  last_told_ = roster_.transport.awake();
+}
+
+bool Neighbours::is_worth_waiting_for(int peer, const Neighbour& neighbour) {
+  if (!roster_.attempt || !is_opening(peer) || channels_.heard_from(peer)) return true;
+  if (has_ended(peer) || (heir_ == Heir::found && !neighbour.is_expected)) return false;
+  if (!told_beyond_.contains(peer)) return true;
+  const Time limit = neighbour.adopted + kTimeToAnswerBeyond;
+  if (roster_.transport.awake() >= limit) return false;
+  timer_.fire_by(limit);
+  return true;
+}
+
+// A receiver would turn away a process that has restarted, and is joining a later group of this name.
+void Neighbours::linger() {
+  last_call_ = roster_.transport.awake();
+  if (roster_.attempt && heir_ != Heir::found) {
+    if (!has_answering_neighbour()) tell(next_beyond_neighbours());
+    // The others may know of a silent neighbour's end only at the silence.
+    last_call_ += unanswering().empty() ? kTimeToTellBeyond : roster_.silence;
+  }
   gap_timer_.fire_by(last_call_);
+  is_lingering_ = true;
+  for (const int rank : gone_) channels_.close(rank);
+  channels_.close_receivers();
 }
 
 void Neighbours::make_way_for(const GroupOptions& later) {
@@ -214,7 +280,8 @@ bool Neighbours::are_all_silent() const {
 }
 
 void Neighbours::on_change(int peer) {
-  if (channels_.heard_from(peer)) adopt(peer);
+  // A rank whose departure a data stream has shown may still have notices to hand over.
+  if (channels_.heard_from(peer) && !neighbours_.contains(peer) && !is_lingering_) greet(peer);
   if (const auto entry = neighbours_.find(peer); entry != neighbours_.end() && !is_lingering_) {
     read(peer, entry->second);
     watch(peer, entry->second);
@@ -257,6 +324,8 @@ void Neighbours::watch(int peer, Neighbour& neighbour) {
     const Time now = roster_.transport.awake();
     neighbour.silent_since = now - (stalled ? kSilenceBeforeStall : 0s);
     timer_.fire_by(now);
+    if (!gone_.empty()) gap_timer_.fire_by(now + kGapDelay);
+    listen_across_gap(peer);
     callbacks_.on_stall();
   }
 }
@@ -271,6 +340,7 @@ void Neighbours::check_all() {
     const Time limit = *neighbour.silent_since + roster_.silence;
     roster_.transport.awake() < limit ? timer_.fire_by(limit) : callbacks_.on_silence(peer);
   }
+  if (spreads_failure_ && !is_lingering_) look_beyond();
   callbacks_.on_change();
 }
 
@@ -327,6 +397,12 @@ int Neighbours::rank_at(int offset) const {
   return (roster_.rank + size + offset) % size;
 }
 
+// Any rank may know of more departures than this one, and so look further.
+void Neighbours::listen_across_gap(int missing) {
+  if (!roster_.attempt || (missing != rank_at(1) && missing != rank_at(-1))) return;
+  for (int distance = 1; distance < std::ssize(roster_.members); ++distance) channels_.listen(rank_at(distance));
+}
+
 void Neighbours::close_gaps() {
   if (is_lingering_) {
     if (roster_.transport.awake() < last_call_) return gap_timer_.fire_by(last_call_);
@@ -341,17 +417,17 @@ void Neighbours::close_gaps() {
 void Neighbours::close_gap(int direction) {
   if (!gone_.contains(rank_at(direction))) return;
   const Time now = roster_.transport.awake();
-  bool seeks = true;
+  int wanted = 1;
   bool is_nearest = true;
-  for (int distance = 2; distance < std::ssize(roster_.members); ++distance) {
+  for (int distance = 2; distance < std::ssize(roster_.members) && wanted > 0; ++distance) {
     const int peer = rank_at(direction * distance);
     if (gone_.contains(peer)) continue;
-    channels_.listen(peer);  // Any rank may know of more departures than this one, and so look further.
-    if (!seeks) continue;
     adopt(peer);
     const Neighbour& neighbour = neighbours_.at(peer);
-    seeks = !neighbour.is_expected && now >= neighbour.adopted + kGapDelay;
-    if (!neighbour.is_expected && !seeks) gap_timer_.fire_by(neighbour.adopted + kGapDelay);
+    if (neighbour.is_expected && !neighbour.silent_since) return;
+    --wanted;
+    const Time overdue = neighbour.adopted + kGapDelay;
+    now < overdue ? gap_timer_.fire_by(overdue) : void(wanted += kSoughtPerMissing);
     // The nearest knows of the gap within the silence. If it does not listen then, another process answers for it.
     if (!std::exchange(is_nearest, false) || neighbour.is_expected) continue;
     const Time due = neighbour.adopted + roster_.silence;

@@ -13,6 +13,10 @@ namespace taketurns::collective {
 
 /// At first these are the ranks whose numbers are a power of two away, so a notice reaches every rank in a few hops.
 /// When ranks go, those on either side of the gap become neighbours, so it still does however few are left.
+///
+/// A rank that leaves may be the only one to know of earlier departures. So it looks for an heir: a rank that reads its
+/// goodbye, and thus all it knew before, while still a member. An heir says so by closing their streams. Ranks that are
+/// both leaving keep theirs open, and so find out quickly if all have left.
 class Neighbours {
  public:
   struct Callbacks {
@@ -41,6 +45,8 @@ class Neighbours {
   void on_joined();
   /// The rank has left or died. Its streams stay open, since they show a process that takes its place.
   void on_gone(int rank);
+  /// The rank's departure has come as a notice, so it has no more to tell a member.
+  void on_goodbye(int rank);
   void on_witness_change();
   /// Adds the ids on all the cards that are known.
   void list_cards(std::set<uint64_t>& ids);
@@ -53,8 +59,14 @@ class Neighbours {
 
   /// Sends a notice to every neighbour. One that lasts is also sent to those that are adopted later.
   void flood(const Payload& notice, bool lasts);
-  /// Whether every neighbour that still answers has received every notice.
-  bool settled() const { return channels_.settled(); }
+  /// A failure has been flooded. If no neighbour is left to pass it on, other ranks are told.
+  void spread_failure();
+  /// Call it once this rank's goodbye has been flooded.
+  void seek_heir();
+  void on_heir();
+  /// Call it again and again after leaving. Returns whether every rank that needs the last notices from this one, and
+  /// still answers, has them. If no neighbour is left, it turns to other ranks.
+  bool deliver_last_notices();
   /// From now on the notices are only delivered. Nothing is received or judged.
   void linger();
   /// After linger(), gives up on the ranks that a later group with these options does not meet in its join.
@@ -70,6 +82,8 @@ class Neighbours {
   Lookout& lookout() { return lookout_; }
 
  private:
+  enum class Heir : uint8_t { not_needed, sought, found };
+
   /// The first message on each stream.
   struct Greeting {
     Witness::Card card;
@@ -95,7 +109,15 @@ class Neighbours {
 
   void greet(int peer);
   void introduce(int peer);
-  void tell_beyond_neighbours();
+  /// If no neighbour is left, adopts other ranks step by step. Returns whether it may have more steps to take.
+  bool look_beyond();
+  bool has_answering_neighbour();
+  bool has_ended(int rank) const;
+  /// The nearest ranks on each side that are no neighbours, and may still be in the group.
+  std::set<int> next_beyond_neighbours() const;
+  void tell(const std::set<int>& ranks);
+  bool is_worth_waiting_for(int peer, const Neighbour& neighbour);
+  void listen_across_gap(int missing);
   void on_change(int peer);
   void read(int peer, Neighbour& neighbour);
   void watch(int peer, Neighbour& neighbour);
@@ -125,9 +147,13 @@ class Neighbours {
   std::map<int, Neighbour> neighbours_;
   std::set<int> gone_;
   std::set<int> wanted_;       // They are adopted once this rank has joined.
-  std::set<int> told_beyond_;  // They are no neighbours, and are sent the last notices.
+  std::set<int> told_beyond_;  // They were adopted only to be sent the last notices.
   Time last_call_{};           // Until then.
+  Time last_told_{};
+  Time last_gone_{};
+  Heir heir_ = Heir::not_needed;
   std::vector<Payload> lasting_notices_;
+  bool spreads_failure_ = false;
   bool is_lingering_ = false;
 };
 

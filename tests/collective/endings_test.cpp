@@ -26,6 +26,15 @@ struct EndingJob : SimulatedJob {
     expect_sums(10);
   }
 
+  /// The ranks close and exit in a scattered order.
+  void close_all_but(const std::set<int>& survivors, Duration spread) {
+    for (int rank = 0; rank < size(); ++rank) {
+      if (!survivors.contains(rank)) after(spread * (rank * rank * 37 % 101) / 101, [this, rank] { close(rank); });
+    }
+  }
+
+  int64_t running() const { return std::ranges::count_if(hosts, &sim::Host::is_alive); }
+
   void kill_all_but(int survivor) {
     for (int rank = 0; rank < size(); ++rank) {
       if (rank != survivor) kill_visibly(rank);
@@ -187,6 +196,67 @@ TEST(Departures, OfARankThatLeavesJustAfterAllItsNeighboursAreHeard) {
   job.receive_from(0, 3);
   job.pass(1s);
   EXPECT_THAT(job.error_of(0), HasSubstr("rank 3 has left"));
+}
+
+TEST(Departures, OfMostRanksTogetherAreAllHeard) {
+  for (const int size : {24, 70}) {
+    for (const Duration spread : {0ms, 1ms, 50ms}) {
+      SCOPED_TRACE(std::to_string(size) + " ranks within " + to_string(spread));
+      EndingJob job(size, false);
+      job.close_all_but({0}, spread);
+      job.receive_from_anybody(0);
+      job.pass(spread + 100ms);
+      EXPECT_THAT(job.error_of(0), HasSubstr("no other rank is left"));
+      EXPECT_EQ(job.running(), 1);
+    }
+  }
+}
+
+TEST(Departures, OfAllRanksTogetherKeepNoneWaiting) {
+  for (const int size : {8, 24, 70}) {
+    for (const Duration spread : {0ms, 1ms, 50ms}) {
+      EndingJob job(size, false);
+      job.close_all_but({}, spread);
+      job.pass(spread + 100ms);
+      EXPECT_EQ(job.running(), 0) << size << " ranks within " << to_string(spread);
+    }
+  }
+}
+
+TEST(Departures, OfMostRanksLetTheLastTwoSeeEachOthersDeath) {
+  EndingJob job(70);
+  job.close_all_but({0, 27}, 1ms);
+  job.pass(1s);
+  job.receive_from_anybody(0);
+  job.kill_visibly(27);
+  job.pass(2s);
+  EXPECT_THAT(job.error_of(0), HasSubstr("rank 27 at"));
+}
+
+TEST(Aborts, CrossAWideGapOfRanksThatEndedUnseen) {
+  for (const bool exits : {false, true}) {
+    EndingJob job(70);
+    for (int rank = 1; rank < job.size(); ++rank) {
+      if (rank != 27) job.kill_visibly(rank);
+    }
+    job.receive_from_anybody(0);
+    job.abort(27, "enough");
+    if (exits) job.close(27);
+    job.pass(2s);
+    EXPECT_THAT(job.error_of(0), HasSubstr("enough")) << exits;
+  }
+}
+
+TEST(Aborts, AreHeardWithoutTcpOnceAllNeighboursHaveExited) {
+  for (const bool exits : {false, true}) {
+    EndingJob job(8, false);
+    for (const int rank : {0, 2, 4, 5, 7}) job.hosts[rank].kill();
+    job.abort(6, "enough");
+    if (exits) job.close(6);
+    job.receive_from(1, 6);
+    job.pass(2s);
+    EXPECT_THAT(job.error_of(1), HasSubstr("enough")) << exits;
+  }
 }
 
 TEST(Departures, LeaveNoRankWaitingForATokenThatACutHasHeldUp) {
