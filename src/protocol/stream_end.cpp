@@ -196,7 +196,7 @@ void StreamEnd::on_opening_heartbeat(const Waiting& waiting) {
 void StreamEnd::on_heartbeat(const Waiting& waiting, Duration unheard) {
   on_opening_heartbeat(waiting);
   peer_deaf_since_.reset();
-  last_heard_ -= unheard;
+  last_served_ = last_heard_ -= unheard;
   const Duration time_left = kStallAfter + heartbeat_slack_ - unheard;
   if (state_ == StreamState::flowing && !rest_) watchdog_.set_by(context_.clock.now() + time_left);
   if (time_left <= Duration{}) return;
@@ -222,7 +222,7 @@ void StreamEnd::rest(SessionWatch& session, Duration length) {
 
 void StreamEnd::end_rest() {
   if (!rest_) return;
-  last_heard_ = std::max(last_heard_, last_vouched_for());
+  last_served_ = last_heard_ = std::max(last_heard_, last_vouched_for());
   rest_->session->remove(rest_->place);
   rest_.reset();
   watchdog_.set_now();
@@ -284,7 +284,8 @@ void StreamEnd::fail_with_endpoint(const Error& cause) noexcept {
 
 Fence::Verdict StreamEnd::admit_peer(const Credentials& peer, uint64_t floor) {
   if (!peer.was_frozen && fence_.is_superseded(peer)) {
-    if (silence() < (timeout_ < kForever ? timeout_ / 2 : kLongestWaitAlone)) return Fence::Verdict::peer_is_stale;
+    const Duration unserved = rest_ ? silence() : context_.clock.awake() - last_served_;
+    if (unserved < (timeout_ < kForever ? timeout_ / 2 : kLongestWaitAlone)) return Fence::Verdict::peer_is_stale;
     fence_.forget_holders_age();
   }
   return fence_.admit(peer, floor);

@@ -187,6 +187,7 @@ class StreamEnd : private SessionWatch::Member {
   std::optional<Error> error_;
   std::optional<std::string> reason_for_peer_;
   Time last_heard_;
+  Time last_served_ = last_heard_;  // This leaves out opening heartbeats, which may be a standby's own.
   std::optional<Rest> rest_;
   std::optional<Time> peer_deaf_since_;
   Time last_progress_;

@@ -199,6 +199,20 @@ TEST_F(Succession, StandbyThatIsOlderTakesOverOnlyOnceTheHolderHasLongBeenSilent
   EXPECT_NEAR(to_seconds(bed.run_until([&] { return sender->seek_request().has_value(); }, 30s)), 15, 0.5);
 }
 
+TEST_F(Succession, StandbyTakesOverThoughTwoSendersKeepItBusy) {
+  b.open_sink(kSeekable);
+  bed.run_for(1s);
+  move_address_to_other();
+  other.open_sink(kSeekable);
+  send_all(a.open_sender(b, kSeekable));
+  bed.run_for(100ms);
+  bed.filter = nullptr;
+  a.restart();
+  const std::array senders{&a.open_sender(b, kSeekable), &clone(a).open_sender(b, kSeekable)};
+  const auto has_answer = [](const SendStream* each) { return each->seek_request().has_value(); };
+  EXPECT_LT(bed.run_until([&] { return std::ranges::any_of(senders, has_answer); }, 60s), 16s);
+}
+
 TEST_F(Succession, StandbyDoesNotSeemYoungerForAnOfferThatWaitedAtAPausedReceiver) {
   sleeper = &a.open_sender(b, kDurable);
   bed.filter = [this](const sim::Datagram& packet) { return packet.from != a.host.id(); };
