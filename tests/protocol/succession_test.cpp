@@ -1,4 +1,6 @@
 // Which of several processes and states may hold an end of a stream.
+#include <gtest/gtest-spi.h>
+
 #include "protocol/delivered_stream.h"
 
 namespace taketurns {
@@ -85,6 +87,18 @@ TEST_F(Succession, SenderThatWakesYieldsToTheHolderThoughTheWallClockWasSetForwa
   EXPECT_EQ(sleeper->state(), StreamState::opening);
   other.host.resume();
   expect_that_the_successor_finishes();
+}
+
+// No clock that the receiver can trust spans a step or a reboot.
+TEST_F(Succession, OpenBugASleeperReplacesASuccessorThatIsAwayAfterAStepOfTheClock) {
+  open_two_senders(kDurable);
+  other.host.pause();
+  b.host.disk().step_calendar(1h);
+  b.restart();
+  b.open_sink(kDurable);
+  a.host.resume();
+  bed.run_for(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_of(*sleeper), ErrorCode::fenced), "");
 }
 
 TEST_F(Succession, PausedSuccessorOnAnEmptyDiskIsAdmittedByARestartedReceiver) {
