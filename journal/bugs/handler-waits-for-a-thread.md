@@ -22,7 +22,9 @@ ones stay held, so the interrupted call's tensors still do not change.
 Nothing shows that a handler waits for a callback, by an event that the callback sets, say. So in PyTorch a hold that keeps a Python
 callback back for the group's timeout fails the group, and leaves the tensors as they are.
 
-A handler's look at a work that had finished also ended its hold. It no longer does.
+A handler's own look at any operation of the group also ended its hold, and tore its checkpoint
+(`clients/torch-handler-that-checks-a-finished-work-tears-a-checkpoint`). One at a finished or earlier operation no longer does. In PyTorch
+it still does if that is unfinished and is a barrier, has a future or has not started, since it may need calls that the hold keeps back.
 
 ## Cost
 
@@ -32,7 +34,8 @@ if a held call has a callback.
 ## Test
 
 `Holding.LetsThroughOnlyWhatAnotherThreadAsksFor` and `FailsTheGroupAtItsLimitAndLeavesTheBuffer`, and
-`test_a_handler_that_waits_for_a_thread_or_a_callback_does_not_hang` in tests/torch/test_interrupts.py.
+`test_a_handler_that_waits_for_a_thread_or_a_callback_does_not_hang` in tests/torch/test_interrupts.py, and
+`test_a_handler_that_waits_for_an_earlier_sum_leaves_the_interrupted_one_alone` in tests/python/test_signals.py.
 
 ## Tried and failed
 

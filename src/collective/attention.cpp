@@ -25,10 +25,10 @@ void AttentionMeter::wait_from_now_on() {
   if (!std::exchange(has_callback_, true) && counted_waiters_++ == 0) counted_since_ = real_now();
 }
 
-void AttentionMeter::look() {
+void AttentionMeter::look(std::thread::id looker) {
   const std::lock_guard lock(mutex_);
   ++looks_;
-  looker_ = std::this_thread::get_id();
+  looker_ = looker;
 }
 
 void AttentionMeter::begin(Operation::Counted counted, Patience patience) {

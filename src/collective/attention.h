@@ -31,7 +31,7 @@ class AttentionMeter {
   };
 
   void wait_from_now_on();
-  void look();
+  void look(std::thread::id looker = std::this_thread::get_id());
   /// Polls count as a wait while they follow each other closely, and the number of ended operations stays the same. A
   /// job that looks for a rare message between its steps is not waiting for it.
   void poll(uint64_t operations_ended);

@@ -172,7 +172,7 @@ uint64_t Operation::progress() const {
   return counts_collectives ? own + group.progress : own;
 }
 
-void Operation::ask_for() const { state_->attention_.look(); }
+void Operation::ask_for() const { state_->attention_.look(std::thread::id()); }
 
 bool Operation::hold(Duration limit) const {
   collective::GroupState& group = *state_->group_;

@@ -281,6 +281,32 @@ def test_a_handlers_own_calls_leave_an_interrupted_receive_alone():
     assert (seen, set(np.unique(values)), set(np.unique(later))) == ([{0}], {1}, {2})
 
 
+@pytest.mark.parametrize("way", ["wait", "poll", "thread", "finished"])
+def test_a_handler_that_waits_for_an_earlier_sum_leaves_the_interrupted_one_alone(way):
+    first, second = open_pair()
+    finished = first.barrier(wait=False)
+    second.barrier()
+    finished.wait()
+    early, late, seen = np.ones(100_000), np.ones(100_000), []
+    earlier = first.all_reduce(early, wait=False)
+
+    def save(*_):
+        others = [second.all_reduce(np.ones(100_000), wait=False) for _ in range(2)]
+        while way == "poll" and not earlier.done:
+            time.sleep(0.001)
+        if way == "thread":
+            (thread := threading.Thread(target=earlier.wait, kwargs={"timeout": 20})).start()
+            thread.join()
+        (finished if way == "finished" else earlier).wait()
+        others[1].wait()
+        seen.extend([set(np.unique(early)), set(np.unique(late))])
+
+    with signal_then(lambda: None, save):
+        first.all_reduce(late)
+    assert seen == [{1 if way == "finished" else 2}, {1}]
+    assert set(np.unique(late)) == {2}
+
+
 @pytest.mark.parametrize("way", ["barrier", "wait", "poll", "thread"])
 def test_a_handler_may_wait_for_what_it_has_interrupted(way):
     first, second = open_pair()

@@ -130,7 +130,7 @@ def wait_in_a_handler(way):
     work = dist.all_reduce(total, group=group, async_op=True)
 
     def follow():
-        while way == "poll" and not work.is_completed():
+        while way.endswith("poll") and not work.is_completed():
             time.sleep(0.01)
         work.get_future().wait() if way == "future" else work.wait()
         is_summed.set()
@@ -138,13 +138,15 @@ def wait_in_a_handler(way):
     def handle(*_):
         assert finished.is_completed()
         tell("handling")
+        if way.startswith("own"):
+            follow()
         seen.append(is_summed.wait(30))
         time.sleep(0.3)
         seen.extend([total.unique().item(), weights.unique().item()])
 
     if way == "callback":
         work.get_future().then(lambda _: is_summed.set())
-    else:
+    elif not way.startswith("own"):
         threading.Thread(target=follow, daemon=True).start()
     if rank == 1:
         dist.all_reduce(weights, group=group)
@@ -159,7 +161,7 @@ def wait_in_a_handler(way):
     assert seen == [True, 1 if way == "callback" else 2, 1]
 
 
-@pytest.mark.parametrize("way", ["wait", "poll", "future", "callback"])
+@pytest.mark.parametrize("way", ["wait", "poll", "future", "callback", "own wait", "own poll"])
 def test_a_handler_that_waits_for_a_thread_or_a_callback_does_not_hang(way):
     ranks.run(wait_in_a_handler, 2, way)
 

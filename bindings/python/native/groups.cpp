@@ -43,8 +43,11 @@ class Pending {
     const Awaited awaited{[&](Duration limit) {
                             return deadline.is_endless() ? operation_.wait_slice(limit) : operation_.wait_for(limit);
                           },
-                          [this] { return operation_.progress(); }, [this] { return operation_.hold(); },
-                          [this] { operation_.release(); }, line_};
+                          [this] { return operation_.progress(); },
+                          [this] { return operation_.hold(); },
+                          [this] { operation_.release(); },
+                          line_,
+                          number_};
     SignalGate gate(awaited);
     deadline.poll("the operation was under way", awaited.happens_within, [&] {
       if (!gate.run_handlers()) throw py::error_already_set();
@@ -71,7 +74,10 @@ class Pending {
 
   bool done() {
     const bool is_done = operation_.done();
-    if (!is_done) SignalGate::let_go(line_);
+    if (!is_done) {
+      operation_.ask_for();
+      SignalGate::let_go(line_, number_);
+    }
     is_overdue_ = is_overdue_ && !is_done;
     return is_done;
   }
@@ -85,6 +91,9 @@ class Pending {
       abort_and_wait(group_, operation_, "a receive that was given up has taken a message");
   }
 
+  static inline uint64_t made = 0;  // The GIL guards it.
+
+  const uint64_t number_ = ++made;
   Operation operation_;
   Kind kind_;
   const void* line_;

@@ -36,6 +36,8 @@ struct Awaited {
   std::function<void()> release = [] {};
   /// Stands for what hold() holds: a receive, or a group's collectives.
   const void* line = nullptr;
+  /// Its place in that line. One with a lower number can end while this one stays held.
+  uint64_t number = UINT64_MAX;
 };
 
 /// A handler may read the operation's buffers, as one that saves a checkpoint does. So while data is moving, only
@@ -44,13 +46,13 @@ struct Awaited {
 class SignalGate {
  public:
   explicit SignalGate(const Awaited& awaited) : awaited_(awaited), progress_(awaited.progress()) {
-    if (innermost != nullptr && !awaited.happens_within({})) let_go(awaited.line);
+    if (innermost != nullptr && !awaited.happens_within({})) let_go(awaited.line, awaited.number);
   }
 
   /// Call it on finding an operation unfinished, since a handler may be waiting for what its own gate holds.
-  static void let_go(const void* line) {
+  static void let_go(const void* line, uint64_t number) {
     for (SignalGate* gate = innermost; gate != nullptr && line != nullptr; gate = gate->outer_) {
-      if (gate->awaited_.line == line) gate->release();
+      if (gate->awaited_.line == line && gate->awaited_.number <= number) gate->release();
     }
   }
 
@@ -75,6 +77,9 @@ class SignalGate {
   static constexpr int kStallSlices = 20;
 
   bool try_to_hold() {
+    for (const SignalGate* gate = outer_; gate != nullptr; gate = gate->outer_) {
+      if (gate->is_holding_ && gate->awaited_.line == awaited_.line) return is_open();
+    }
     if (!is_open() || !awaited_.hold()) return false;
     is_holding_ = true;
     if (!is_open()) release();  // Data has moved just before the hold.

@@ -39,6 +39,11 @@ Task::Task(Kind kind, const Sequencer::Call& call, Buffers buffers, std::shared_
       buffers_(std::move(buffers)),
       group_(std::move(group)) {}
 
+// A hold also keeps calls from starting, so one that has not, or that may need callbacks, cannot end under it.
+uint64_t Task::place_in_line() const {
+  return operations_->last() && !has_future() && kind_ != Kind::barrier ? number_ : UINT64_MAX;
+}
+
 // A handler may wait for a callback, which nothing shows, so the hold of one needs a limit.
 bool Task::hold() const {
   Sequencer& sequencer = group_->sequencer();
@@ -51,7 +56,7 @@ bool Task::hold() const {
 
 void Task::ask_for() const {
   if (has_ended()) return;
-  python::SignalGate::let_go(line());
+  python::SignalGate::let_go(line(), place_in_line());
   if (const std::optional<Operation> last = operations_->last()) last->ask_for();
 }
 
@@ -74,7 +79,8 @@ bool Task::await_end(Duration limit, Operation::Counted counted) {
                     .progress = [this] { return operations_->progress(); },
                     .hold = [this] { return hold(); },
                     .release = [this] { is_collective() ? group_->sequencer().release() : message().release(); },
-                    .line = line()};
+                    .line = line(),
+                    .number = place_in_line()};
   return group_->wait(end, limit);
 }
 

@@ -68,6 +68,7 @@ class Task : public std::enable_shared_from_this<Task> {
  private:
   /// See Awaited.
   const void* line() const { return is_collective() ? static_cast<const void*>(group_.get()) : this; }
+  uint64_t place_in_line() const;
   bool hold() const;
   bool await_end(Duration limit, Operation::Counted counted);
   /// Calls the method on a Completer once the task has ended.
