@@ -24,6 +24,11 @@ Key own_key(Crypto& crypto, const Key& key) {
 
 Error silent(const std::string& cause) { return {ErrorCode::peer_silent, cause}; }
 
+Error other_release(const Address& peer) {
+  return {ErrorCode::incompatible,
+          fmt::format("the doctor at {} is of another release; run one release on both hosts", to_string(peer))};
+}
+
 }  // namespace
 
 Link::Link(const Address& local, const PortRange& ports, const Key& key)
@@ -59,9 +64,7 @@ void Link::connect(const Address& to, Duration timeout) {
     while (const std::optional<ByteSpan> packet = next_datagram(repeat)) {
       const std::optional<HandshakePacket> reply = handshake_.read(*packet);
       if (!reply || reply->header.initiator_nonce != hello.header.initiator_nonce) continue;
-      if (reply->header.kind == kind::kVersionRefusal) {
-        throw Error(ErrorCode::incompatible, "the other doctor is of another release; run one release on both hosts");
-      }
+      if (reply->header.kind == kind::kVersionRefusal) throw other_release(to);
       if (reply->header.kind == kind::kWelcome) {
         first_port_ = batch_.port;
         return start_session(handshake_.session_secret(Handshake::encode(hello), Handshake::without_tag(*packet)),
@@ -102,6 +105,7 @@ Incoming Link::accept(Duration timeout, const Warn& warn) {
                     "blocked or has no route in that direction",
                     to_string(*callers.with_key)));
   }
+  if (callers.with_other_release) throw other_release(*callers.with_other_release);
   if (callers.with_other_key) {
     throw silent(fmt::format("packets came from {}, but with another key, or from another command than `doctor`",
                              to_string(*callers.with_other_key)));
@@ -122,7 +126,7 @@ void Link::answer_hello(ByteSpan packet, Callers& callers, const Warn& warn) {
     }
     return;
   }
-  callers.with_key = from;
+  (hello->header.version == kWireVersion ? callers.with_key : callers.with_other_release) = from;
   std::erase_if(callers.answered, [second_ago = now() - 1s](Time time) { return time < second_ago; });
   if (std::ssize(callers.answered) == kMaxAnswersPerSecond) return;
   callers.answered.push_back(now());

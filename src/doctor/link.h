@@ -77,6 +77,7 @@ class Link {
   /// What accept() has seen and sent.
   struct Callers {
     std::optional<Address> with_other_key;
+    std::optional<Address> with_other_release;
     std::optional<Address> with_key;
     std::optional<HandshakePacket> welcome;
     std::deque<Time> answered;  // In the last second.

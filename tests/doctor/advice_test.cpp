@@ -84,6 +84,15 @@ TEST_F(Advice, BuffersMustHoldWhatThePeerHasInFlight) {
   EXPECT_THAT(on("buffers"), says(Verdict::change, "213KB to send from", "net.core.wmem_max=33554432"));
 }
 
+TEST_F(Advice, SilentPortsBesideHeavyLossAreNotBlamedOnAPathOrAFirewall) {
+  kill_ports({3, 9, 20});
+  EXPECT_THAT(on("ports"), says(Verdict::change, "ECMP"));
+  for (Port& port : way.ports) port.arrived = port.answered = std::min(port.answered, 2);
+  EXPECT_THAT(on("ports"), says(Verdict::change, "3 of 32 source ports get no answer", "rate limit"));
+  for (size_t index = 1; index < way.ports.size(); ++index) way.ports[index].answered = 0;
+  EXPECT_THAT(on("ports"), says(Verdict::change, "31 of 32 source ports get no answer", "rate limit"));
+}
+
 TEST_F(Advice, Gso) {
   host.udp_segmentation = false;
   EXPECT_THAT(on("GSO"), says(Verdict::note, "kernel splits", "ethtool -K eth0 tx-udp-segmentation on"));

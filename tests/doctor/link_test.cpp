@@ -5,6 +5,8 @@
 
 #include <future>
 
+#include "runtime/system_crypto.h"
+
 namespace taketurns::doctor {
 namespace {
 
@@ -85,6 +87,25 @@ TEST_F(DoctorLink, AnotherKeyGetsNoAnswer) {
   EXPECT_THROW(listener.accept(100ms, [&](const std::string&) { ++warnings; }), Error);
   EXPECT_EQ(warnings, 1);
   while (relay.receive()) EXPECT_NE(relay.last_sender, listening());
+}
+
+TEST_F(DoctorLink, AnotherReleaseIsNotTakenForBlockedUdp) {
+  const std::unique_ptr<Crypto> crypto = make_system_crypto();
+  const auto derive = [&](const Key& from, std::string_view purpose) {
+    return Key{crypto->authenticate(from.bytes, std::as_bytes(std::span(purpose)))};
+  };
+  Packet hello = record_hello(connector);
+  hello[offsetof(HandshakeHeader, version)] = std::byte{kWireVersion - 1};
+  const Key tag_key = derive(derive(key, "taketurns doctor"), "taketurns greeting");
+  const Secret tag = crypto->authenticate(tag_key.bytes, Handshake::without_tag(hello));
+  std::copy_n(tag.begin(), sizeof(Nonce), hello.end() - sizeof(Nonce));
+  relay.send(listening(), hello);
+  try {
+    listener.accept(100ms, {});
+    ADD_FAILURE();
+  } catch (const Error& error) {
+    EXPECT_EQ(error.code(), ErrorCode::incompatible) << error.what();
+  }
 }
 
 TEST_F(DoctorLink, RepeatsOfOneHelloDrawFewAndShorterAnswers) {
