@@ -9,6 +9,9 @@ using namespace std::chrono_literals;
 
 // Many stalled streams may each ask for the same Invitation.
 constexpr Duration kMinUnnamedInterval = 100ms;
+// Each opening stream asks once in a round. Naming thousands would leave neither end the time to open them.
+constexpr Duration kRound = 200ms;
+constexpr double kNamedPerRound = 256;
 // Another pair of ports is tried once a peer has been invited for this long.
 constexpr Duration kQueryAfter = 300ms;
 constexpr Duration kForgetAfter = 1s;
@@ -28,15 +31,26 @@ void Invitations::invite(const Address& peer, std::string_view stream, OutboundF
   auto& [to, invited] = *entry;
   if (is_old(*entry)) invited.since = now;
   invited.last = now;
-  if (stream.empty()) {
-    if (invited.last_unnamed > now - kMinUnnamedInterval) return;
-    invited.last_unnamed = now;
-  }
+  if (!has_turn(invited, !stream.empty(), now)) return;
   const Nonce token = stream.empty() ? Nonce{} : context_.handshake.token_for(stream);
   send(kind::kInvitation, kListeningPort, to, token);
   if (now - invited.since < kQueryAfter) return;
   const PortIndex working = (flow != nullptr ? flow->working_port() : other_port()).value_or(kListeningPort);
   if (working != kListeningPort) send(kind::kPortQuery, working, to, token);
+}
+
+// Streams ask in the same order in every round, so those that are named are drawn by lot.
+bool Invitations::has_turn(Invited& invited, bool names_stream, Time now) {
+  if (!names_stream) {
+    if (invited.last_unnamed > now - kMinUnnamedInterval) return false;
+    invited.last_unnamed = now;
+    return true;
+  }
+  if (invited.round_began <= now - kRound) {
+    invited.round_began = now;
+    invited.named_before = std::exchange(invited.named, 0);
+  }
+  return random_.chance(kNamedPerRound / std::max(++invited.named, invited.named_before));
 }
 
 void Invitations::on_sender_opened(const std::string& name, const OutboundFlow& flow) {

@@ -2,6 +2,7 @@
 
 #include <unordered_map>
 
+#include "base/random.h"
 #include "protocol/outbound_flow.h"
 
 namespace taketurns {
@@ -26,12 +27,16 @@ class Invitations {
     Time since;
     Time last = Time::min();
     Time last_unnamed = Time::min();
+    Time round_began = Time::min();
+    double named = 0;         // The streams that have asked in this round,
+    double named_before = 0;  // and in the last.
   };
   struct Sender {
     std::string name;
     const OutboundFlow* flow;  // This is valid while a sender of that name is open.
   };
 
+  bool has_turn(Invited& invited, bool names_stream, Time now);
   void send(uint8_t kind, PortIndex from, const Address& to, const Nonce& token, uint16_t offered_port = 0);
   /// One of a few source ports, and another each second in case its path is dead too.
   std::optional<PortIndex> other_port() const;
@@ -46,6 +51,7 @@ class Invitations {
   Flows& flows_;
   std::map<Address, Invited> invited_;
   Time next_sweep_ = Time::min();
+  Random random_{0};
   std::map<Nonce, Sender> senders_;  // By token. It may still hold some that have been closed.
 };
 

@@ -94,5 +94,30 @@ TEST(Invitations, CostTheSameHoweverManyStreamsAreOpening) {
   EXPECT_LT(hashes, 10 * kStreams);
 }
 
+TEST(Invitations, ForThousandsOfStreamsAreFewAndNameEachInTheEnd) {
+  constexpr size_t kStreams = 3000;
+  Testbed bed;
+  const Machine& a = bed.add_machine();
+  Machine& b = bed.add_machine();
+  size_t invitations = 0;
+  bed.filter = [&](const sim::Datagram& packet) {
+    if (packet.bytes[0] == std::byte{kind::kInvitation}) ++invitations;
+    return true;
+  };
+  std::set<size_t> unnamed;
+  for (size_t number = 0; number < kStreams; ++number) unnamed.insert(number);
+  for (int round = 0; round < 300; ++round) {
+    const size_t before = invitations;
+    for (size_t number = 0; number < kStreams; ++number) {
+      const size_t sent = invitations;
+      b.transport->invite(a.host.address(), std::to_string(number));
+      if (invitations > sent) unnamed.erase(number);
+    }
+    bed.run_for(200ms);
+    ASSERT_LT(invitations - before, round == 0 ? kStreams / 2 : kStreams / 8);
+  }
+  EXPECT_TRUE(unnamed.empty());
+}
+
 }  // namespace
 }  // namespace taketurns
