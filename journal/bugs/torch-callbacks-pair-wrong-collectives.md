@@ -23,7 +23,7 @@ if every future were done already.
 Another rank may make the same call outside any callback, and this rank's next call would be paired with it. So a callback's
 collective is queued, with the program's later calls behind it, while the ranks gather where they stand (`Sequencer`). Such a
 program then fails, and gets no wrong sum. A rank that has no such call is summoned to the gathering after 10 ms. Later calls pass
-if the other ranks may need them to reach the same callback, or if another thread attached it.
+if the other ranks may need them to reach [the same callback](torch-callbacks-swap-sums.md).
 
 PyTorch runs the callbacks of a future depth first, unless the future was done already. A callback that needs its turn
 therefore has the earlier ones that are stuck behind it run on another thread.
@@ -37,8 +37,8 @@ A chain of callbacks in another group, each of which attaches the next, is waite
 
 A process group whose callbacks start collectives has twice the streams and heartbeats. PowerSGD's buckets compress one
 after another. Each collective in a callback first takes a small all-gather, or two if the ranks' code differs, and they move
-their data one at a time. A collective in a callback pairs with one outside any
-[only in simple programs](torch-callback-on-one-rank.md). An invalid call from a callback raises when it is waited for. Callbacks that are attached in C++ are
+their data one at a time. A collective in a callback is [never paired with one outside any](torch-callback-on-one-rank.md).
+An invalid call from a callback raises when it is waited for. Callbacks that are attached in C++ are
 not seen, and are ordered as with Gloo. So are those that run out of turn on ranks whose code differs.
 
 ## Test

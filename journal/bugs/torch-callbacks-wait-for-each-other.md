@@ -14,16 +14,19 @@ Both collectives had ended, so no timeout ran. A wait for callbacks had none of 
 
 ## Fix
 
-A callback waits for another for the group's timeout at most. Then it raises, and the group fails.
+A callback that waits for another raises once no callback of the process has been active for the group's timeout, and the group fails.
+One is active unless it is in such a wait.
 
 ## Cost
 
-A callback that rightly waits that long for a slow one fails too. Waits outside callbacks, and for a program's own futures, have no limit.
+A callback that never returns hides a cycle among others. Waits outside callbacks, and for a program's own futures, have no limit.
 
 ## Test
 
-`test_callbacks_that_wait_for_each_other_fail_at_the_timeout` in tests/torch/test_callbacks.py.
+`test_callbacks_that_wait_for_each_other_fail_at_the_timeout` and `test_a_callback_may_wait_for_a_slow_one_beyond_the_timeout`
+in tests/torch/test_callbacks.py.
 
 ## Tried and failed
 
-Nothing.
+A plain deadline failed healthy jobs whose callback waited for a slow upload
+(`clients/torch-callback-that-awaits-a-slow-one-fails-the-group`).

@@ -235,6 +235,23 @@ def test_callbacks_that_wait_for_each_other_fail_at_the_timeout(way):
     ranks.run(wait_for_each_other, 2, way)
 
 
+def wait_for_a_slow_callback(way):
+    rank, group = start(), ranks.world_with_timeout(3)
+    if rank == 1:
+        hear("attached")
+    work = dist.all_reduce(torch.ones(1), group=group, async_op=True)
+    upload = work.get_future().then(lambda _: time.sleep(7))
+    report = summed(1, group).then(lambda _: (work if way == "work" else upload).wait())
+    tell("attached")
+    report.wait()
+    dist.barrier(group)
+
+
+@pytest.mark.parametrize("way", ["work", "future"])
+def test_a_callback_may_wait_for_a_slow_one_beyond_the_timeout(way):
+    ranks.run(wait_for_a_slow_callback, 2, way)
+
+
 def die_before_a_callbacks_collective():
     dist.init_process_group("taketurns")
     (future := summed(1)).wait()

@@ -29,65 +29,6 @@ def test_a_call_that_only_one_rank_makes_in_a_callback_gives_no_wrong_sum(next_i
     ranks.run(call_outside_a_callback, 2, next_is_in_a_callback)
 
 
-def call_in_one_ranks_callback(way):
-    """Each step has three sums. One rank after another makes the second in a callback, and waits for that."""
-    rank, group = start(), ranks.world_with_timeout(20)
-    for step in range(6):
-        second = torch.full([3, 3], 10.0).t()
-
-        def add(_, second=second):
-            return dist.all_reduce(second, group=group, async_op=way == "its work")
-
-        time.sleep(0.1 * ((rank + step // 3) % 2))  # So its future is done already in some steps.
-        work = dist.all_reduce(torch.ones(1), group=group, async_op=True)
-        if rank != step % 3:
-            work.wait()
-            dist.all_reduce(second, group=group)
-        else:
-            if way == "at once":
-                work.wait()
-            derived = work.get_future().then(add)
-            if way == "its work":
-                derived.wait().wait()
-            work.wait() if way == "first work" else derived.then(lambda _: None).wait()
-        assert second.unique() == 30 and summed(100, group).wait()[0] == 300
-
-
-@pytest.mark.parametrize("way", ["future", "at once", "first work", "its work"])
-def test_a_call_in_one_ranks_callback_is_paired_if_that_rank_waits_for_it(way):
-    ranks.run(call_in_one_ranks_callback, 3, way)
-
-
-def attach_before_or_after_a_call():
-    """Rank 0 attaches just before a call, and rank 1 would just after it. The two must not be swapped."""
-    rank = start()
-    (done := summed(0)).wait()
-    if rank == 0:
-        done.then(lambda _: summed(1))
-    with pytest.raises(RuntimeError, match="would wait until its timeout, since rank 1 waits for one outside any"):
-        dist.all_reduce(torch.ones(1))
-
-
-def test_a_callbacks_call_that_has_no_certain_place_fails_at_once():
-    ranks.run(attach_before_or_after_a_call, 2)
-
-
-def attach_late_on_a_thread():
-    """Rank 1's plain call comes first, and its callback is still to be attached."""
-    rank, totals = start(), []
-    (done := summed(0)).wait()
-    thread = threading.Timer(2, lambda: totals.append(done.then(lambda _: summed(1).wait()[0]).wait()))
-    thread.start() if rank == 1 else thread.function()
-    assert summed(100).wait()[0] == 200
-    if rank == 1:
-        thread.join()
-    assert totals == [2]
-
-
-def test_a_callbacks_call_waits_for_a_thread_that_may_attach_its_counterpart():
-    ranks.run(attach_late_on_a_thread, 2)
-
-
 def run_a_callback_late(has_same_code):
     """It runs in step 1 on rank 0. Rank 1's runs in step 3, or else after a while."""
     rank, ready = start(), torch.futures.Future()
@@ -101,7 +42,11 @@ def run_a_callback_late(has_same_code):
     for step in range(5):
         if step == 1 + 2 * rank and (rank == 0 or has_same_code):
             ready.set_result(None)
-        assert summed(100).wait()[0] == 200
+        if has_same_code:
+            assert summed(100).wait()[0] == 200
+        else:  # An asynchronous call could be what lets the callback run, and so be meant to come first.
+            dist.all_reduce(plain := torch.tensor([100.0]))
+            assert plain == 200
     assert total.wait().wait()[0] == 2
 
 

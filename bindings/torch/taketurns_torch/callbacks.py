@@ -9,9 +9,11 @@ from __future__ import annotations
 
 import dataclasses
 import functools
+import sys
 import threading
 import zlib
 from collections.abc import Callable
+from types import FrameType
 from typing import Any
 from weakref import WeakKeyDictionary
 
@@ -20,7 +22,6 @@ from torch._C._distributed_c10d import Work
 
 from . import extension
 
-_MAX_TURNS = 64  # A chain of futures may grow without end.
 _STEP = 0.05  # Seconds. Counting them leaves out the time in which the process was frozen.
 
 
@@ -30,7 +31,7 @@ class _Origin:
 
     source: Any
     parts: tuple[Any, ...]  # The sources of all the futures that it needs.
-    turns: tuple[int, ...] = ()  # The last few callbacks that must return before it is done.
+    is_derived: bool = False  # A callback must return before it is done.
     is_of_a_work: bool = False
     has_callbacks: bool = False  # It is not kept for a work's future, which may have several Python objects.
 
@@ -50,6 +51,19 @@ def _code_of(callback: Any) -> int:
     """A number that is the same in every process that runs this program."""
     code = getattr(getattr(callback, "func", callback), "__code__", None)
     return zlib.crc32(f"{code.co_qualname} {code.co_firstlineno}".encode()) if code else 0
+
+
+def _site_of(frame: FrameType | None) -> int:
+    """Stands for the program's lines that led here, since PyTorch called its hook or its callback began."""
+    lines = []
+    while frame is not None:
+        module = str(frame.f_globals.get("__name__"))
+        if module != "torch.futures":
+            if module.startswith("torch.") or module == __name__:
+                break
+            lines.append((frame.f_code.co_qualname, frame.f_lineno))
+        frame = frame.f_back
+    return zlib.crc32(repr(lines).encode())
 
 
 def _noting_source(original: Callable[..., Any]) -> Callable[..., Any]:
@@ -87,7 +101,7 @@ def _taking_a_turn(original: Callable[..., Any]) -> Callable[..., Any]:
         if not callable(callback) or (origin := _origin_of(future)) is None:
             return original(future, callback)
         is_later = origin.source.has_callbacks if origin.is_of_a_work else origin.has_callbacks
-        turn = extension.load().Turn(origin.source, _code_of(callback))
+        turn = extension.load().Turn(origin.source, _code_of(callback), _site_of(sys._getframe().f_back))
 
         def run(_: Any) -> Any:
             with turn:
@@ -99,7 +113,7 @@ def _taking_a_turn(original: Callable[..., Any]) -> Callable[..., Any]:
             derived = original(future, run)
         origin.has_callbacks = True
         if derived is not None:
-            _origins[derived] = _Origin(origin.source, origin.parts, (*origin.turns[-_MAX_TURNS:], turn.id))
+            _origins[derived] = _Origin(origin.source, origin.parts, is_derived=True)
         return derived
 
     return attach
@@ -113,20 +127,20 @@ def _passing_source_on(original: Callable[..., Any]) -> Callable[..., Any]:
             is_bound_to_end = len(origins) == len(futures) and all(each.source.is_collective for each in origins)
             source = origins[-1].source.collected() if is_bound_to_end else extension.load().Source()
             parts = tuple(dict.fromkeys(part for each in origins for part in each.parts))
-            _origins[collected] = _Origin(source, parts, tuple({turn for each in origins for turn in each.turns}))
+            _origins[collected] = _Origin(source, parts, any(each.is_derived for each in origins))
         return collected
 
     return collect_all
 
 
 def _await_in_callback(future: Any, origin: _Origin) -> None:
-    """Callbacks may wait for each other, so this one waits only for the group's timeout."""
-    is_done, waited = threading.Event(), 0.0
+    """Callbacks may wait for each other, so this gives up once none has been active for the group's timeout."""
+    is_done, stuck = threading.Event(), 0.0
     _add_plain_callback(future, lambda _: is_done.set())
     while not is_done.wait(_STEP) and not future.done():
-        waited += _STEP
+        stuck = 0 if extension.load().is_any_callback_active() else stuck + _STEP
         for part in origin.parts:
-            if waited > part.timeout > 0:
+            if stuck > part.timeout > 0:
                 part.give_up_on_callbacks()
 
 
@@ -136,13 +150,10 @@ def _awaiting_source(original: Callable[..., Any]) -> Callable[..., Any]:
         for part in origin.parts if (origin := _origin_of(future)) is not None else ():
             if not future.done():
                 part.wait()
-        if origin is None or not origin.turns or future.done():
-            return original(future)
-        if origin.source.is_collective and extension.load().is_in_callback():
-            _await_in_callback(future, origin)
-        if threading.get_ident() != threading.main_thread().ident:
-            return original(future)
-        return extension.load().await_turns(origin.turns, lambda: original(future))
+        needs_callbacks = origin is not None and origin.is_derived and origin.source.is_collective
+        if needs_callbacks and not future.done() and extension.load().is_in_callback():
+            extension.load().call_inactive(functools.partial(_await_in_callback, future, origin))
+        return original(future)
 
     return wait
 

@@ -93,16 +93,6 @@ bool has_own_signal_handler() {
   return false;
 }
 
-// It must run no Python code, since that would run signal handlers.
-bool is_only_thread_of_program() {
-  if (!can_run_handlers()) return false;
-  const pybind11::gil_scoped_acquire gil;
-  const pybind11::handle threads = PyDict_GetItemString(PyImport_GetModuleDict(), "_thread");
-  const pybind11::handle helpers = PyDict_GetItemString(PyImport_GetModuleDict(), "taketurns_torch.helper_threads");
-  return threads && helpers && pybind11::hasattr(threads, "_count") &&
-         threads.attr("_count")().cast<size_t>() == pybind11::len(helpers.attr("running"));
-}
-
 void run_signal_handlers() {
   if (!can_run_handlers()) return;
   const pybind11::gil_scoped_acquire gil;

@@ -25,9 +25,6 @@ bool is_in_blocking_call();
 /// Whether the program has a signal handler of its own. That for SIGCHLD, which every DataLoader sets, does not count.
 bool has_own_signal_handler();
 
-/// Whether this is the main thread, and Python has started no other that still runs, but for the backend's helpers.
-bool is_only_thread_of_program();
-
 /// Runs the handlers of the signals that have come, and throws python_error if one raises.
 void run_signal_handlers();
 

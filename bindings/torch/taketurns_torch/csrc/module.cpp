@@ -9,8 +9,8 @@
 
 #include <charconv>
 
+#include "activity.h"
 #include "backend.h"
-#include "blocked.h"
 #include "completer.h"
 #include "host.h"
 #include "leaving.h"
@@ -184,16 +184,15 @@ void bind_callbacks(py::module_& module) {
           py::call_guard<py::gil_scoped_release>())
       .def("wait", await_source, py::call_guard<py::gil_scoped_release>());
   py::class_<Turn>(module, "Turn", py::module_local())
-      .def(py::init<Turn::Source, uint64_t>())
-      .def_property_readonly("id", &Turn::id)
+      .def(py::init<Turn::Source, uint64_t, uint64_t>())
       .def("allow_early_start", &Turn::allow_early_start)
       .def("__enter__", &Turn::begin)
       .def("__exit__", [](Turn& self, const py::args&) { self.end(); });
   module.def("is_in_callback", [] { return Turn::current() != nullptr; });
-  module.def("await_turns", [](std::vector<uint64_t> turns, const py::function& wait) {
-    Blocked blocked(Blocked::UntilReturned{std::move(turns)});
-    blocked.count_threads();
-    return wait();
+  module.def("is_any_callback_active", Activity::is_any);
+  module.def("call_inactive", [](const py::function& wait) {
+    const Activity::Pause pause;
+    wait();
   });
   module.def("source_of_last_future", source_of_last_future);
 }

@@ -4,20 +4,24 @@
 
 namespace taketurns::pytorch {
 
-bool has_twins(const Mark& mark, std::span<const Standing> all) {
+bool has_twins(const Attachment& attachment, std::span<const Standing> all) {
   return std::ranges::all_of(
-      all, [&](const Standing& other) { return other.has_call || (other.unsure_codes & mark.code) == mark.code; });
+      all, [&](const Standing& each) { return (each.has_call || each.has_twin) && each.attachment == attachment; });
 }
 
-bool is_any_behind(std::span<const Standing> all) {
-  return std::ranges::min(all, {}, &Standing::started).started <
-         std::ranges::max(all, {}, &Standing::ahead_of_call).ahead_of_call;
-}
-
-bool is_deadlocked(std::span<const Standing> all) {
-  const uint64_t common = std::ranges::min(all, {}, &Standing::started).started;
+bool are_same_callback(std::span<const Standing> all) {
   return std::ranges::all_of(all, [&](const Standing& each) {
-    return each.stuck_until > common && (!each.has_call || each.started == common);
+    return each.mark.site == all[0].mark.site && each.attachment == all[0].attachment;
+  });
+}
+
+bool are_in_same_position(std::span<const Standing> all) {
+  const auto calls_before = [](const Standing& each) { return each.position.calls_before; };
+  const Standing earliest = std::ranges::min(all, {}, calls_before);
+  return std::ranges::all_of(all, [&](const Standing& each) {
+    const uint64_t lag = calls_before(each) - calls_before(earliest);
+    const bool was_attached_alike = each.attachment.calls_before == earliest.attachment.calls_before;
+    return !each.position.is_reordered && (lag == 0 || (lag == 1 && each.position.is_racing && was_attached_alike));
   });
 }
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "blocked.h"
 #include "completer.h"
 #include "turn.h"
 
@@ -45,22 +44,32 @@ void Sequencer::close() {
 bool Sequencer::submit(const Call& call, const std::function<void()>& then) {
   const std::lock_guard lock(mutex_);
   if (!program_) return false;
+  if (call.is_collective && !call.permit) note_call_of_program(call);
   if (!call.is_collective) {
     start(call, *program_);
   } else if (waiting_.empty() && (!call.permit || program_->error())) {
     start_in_program(call);
   } else {
-    waiting_.emplace_back(call).is_aside = call.permit && call.permit->attacher != last_caller_;
+    Position& position = waiting_.emplace_back(call).position;
+    position.calls_before = called_;
+    position.is_racing = blocking_ && !blocking_->has_ended() && last_caller_ != std::this_thread::get_id();
     start_unobstructed();
     negotiate_if_due();
   }
-  if (call.is_collective && !call.permit) {
-    last_caller_ = std::this_thread::get_id();
-    last_stamp_ = std::max(last_stamp_, call.stamp);
-    end_hold();
-  }
+  if (call.is_collective && !call.permit) end_hold();
   then();
   return true;
+}
+
+void Sequencer::note_call_of_program(const Call& call) {
+  ++called_;
+  last_caller_ = std::this_thread::get_id();
+  blocking_ = call.is_blocking ? call.operations : nullptr;
+}
+
+uint64_t Sequencer::calls_before_attachment() const {
+  const std::thread::id caller = last_caller_;
+  return caller == std::thread::id() || caller == std::this_thread::get_id() ? called_.load() : UINT64_MAX;
 }
 
 bool Sequencer::start(const Call& call, Group& group) const {
@@ -72,8 +81,11 @@ bool Sequencer::start(const Call& call, Group& group) const {
 }
 
 void Sequencer::start_in_program(const Call& call) {
-  while (!unfinished_.empty() && unfinished_.front().operations->has_ended()) unfinished_.pop_front();
-  if (start(call, *program_)) unfinished_.push_back({++started_, call.stamp, call.operations});
+  if (start(call, *program_)) {
+    ++started_;
+  } else if (!call.permit) {
+    --called_;
+  }
 }
 
 void Sequencer::move_on() {
@@ -88,7 +100,7 @@ void Sequencer::start_unobstructed() {
     if (!call->permit) {
       start_in_program(*call);
       call = waiting_.erase(call);
-    } else if (call->is_aside || call->permit->mark.outermost_name == passed_) {
+    } else if (call->permit->mark.outermost_name == passed_) {
       ++call;
     } else {
       return;
@@ -158,6 +170,8 @@ std::optional<std::string> Sequencer::run_round(std::unique_lock<std::mutex>& lo
   const Operation round = callbacks_->all_gather(blocks[options_.rank], blocks);
   round.notify([all] {});
   if (std::optional<std::string> failure = await(round, lock)) return failure;
+  const auto caller = std::ranges::find(*all, true, &Standing::has_call);
+  sought_ = caller != all->end() ? std::optional(caller->attachment) : std::nullopt;
   if (waiting_.empty()) return std::nullopt;
   if (std::optional<std::string> failure = await_release(lock)) return failure;
   return waiting_.empty() ? std::nullopt : act_on(*all);
@@ -196,66 +210,44 @@ std::optional<std::string> Sequencer::await(const Operation& round, std::unique_
   return error ? std::optional<std::string>(error->what()) : std::nullopt;
 }
 
-uint64_t Sequencer::stuck_until() const {
-  const std::shared_ptr<Operations> awaited = Blocked::program_on();
-  // A call that moved to the program's Group would not wait for one in the other that uses its memory.
-  if (!awaited || (last_of_callbacks_ && !last_of_callbacks_->has_ended())) return 0;
-  if (!waiting_.empty()) {
-    const bool is_blocked = std::ranges::count(waiting_, awaited, &Call::operations) > 0;
-    return is_blocked && waiting_.front().permit->mark.outermost_name != passed_ ? UINT64_MAX : 0;
-  }
-  const auto call = std::ranges::find(unfinished_, awaited, &Started::operations);
-  return call != unfinished_.end() && Turn::all_follow(*awaited) ? call->count : 0;
-}
-
 Standing Sequencer::standing() const {
-  Standing own{.started = started_, .unsure_codes = Turn::unsure_codes(), .stuck_until = stuck_until()};
-  if (waiting_.empty()) return own;
-  const Call& next = waiting_.front();
-  own.has_call = true;
-  own.is_checked = is_checked_;
-  own.mark = next.permit->mark;
-  own.is_next_in_program = next.stamp > last_stamp_ && next.permit->overtaken.empty();
-  if (next.is_aside) own.started = UINT64_MAX;
-  for (const Started& call : unfinished_) {  // Every rank has started the others.
-    if (!next.is_aside && call.stamp < next.stamp) own.ahead_of_call = call.count;
+  if (waiting_.empty()) {
+    return {.attachment = sought_.value_or(Attachment()),
+            .started = started_,
+            .has_twin = sought_ && Turn::may_run_much_later(*sought_, *this)};
   }
-  return own;
+  const Call& next = waiting_.front();
+  return {true, next.permit->mark, next.permit->attachment, next.position, is_checked_, started_};
 }
 
 std::optional<std::string> Sequencer::act_on(std::span<const Standing> all) {
   const auto late = std::ranges::find(all, false, &Standing::has_call);
   if (late == all.end()) {
-    if (is_any_behind(all) || (!are_matched(all) && has_overtaken_any(*waiting_.front().permit, all)))
+    if (!are_same_callback(all) && !are_in_same_position(all)) {
+      return "the ranks made their collectives in different orders, some in callbacks of futures. Attach the same "
+             "callback at the same place on every rank, or wait for it before the next call";
+    }
+    if (!are_matched(all) && has_overtaken_any(*waiting_.front().permit, all))
       return "the ranks' callbacks of futures started their collectives in different orders";
     is_checked_ = true;
     if (are_matched(all)) {
-      if (start(waiting_.front(), *callbacks_)) last_of_callbacks_ = waiting_.front().operations;
+      start(waiting_.front(), *callbacks_);
       move_on();
     }
     return std::nullopt;
   }
-  const std::string absent = rank_name(static_cast<int>(late - all.begin()));
-  if (is_deadlocked(all)) {
-    if (std::ranges::any_of(all, [](const Standing& each) { return each.has_call && !each.is_next_in_program; })) {
-      return "a collective in a future's callback would wait until its timeout, since " + absent +
-             " waits for one outside any. Start it in a callback on every rank, or wait for that before the next call";
-    }
-    start_in_program(waiting_.front());
-    move_on();
-    return std::nullopt;
-  }
   // The other ranks may need the program's later calls before their callbacks can run.
-  const Mark mark = waiting_.front().permit->mark;
-  if (std::ranges::any_of(waiting_, [](const Call& call) { return !call.permit; }) && has_twins(mark, all) &&
+  const Permit& permit = *waiting_.front().permit;
+  if (std::ranges::any_of(waiting_, [](const Call& call) { return !call.permit; }) &&
+      has_twins(permit.attachment, all) &&
       std::ranges::any_of(all, [&](const Standing& each) { return !each.has_call && each.started > started_; })) {
-    passed_ = mark.outermost_name;
+    passed_ = permit.mark.outermost_name;
     start_unobstructed();
   }
   const Duration timeout = waiting_.front().timeout.value_or(options_.timeout);
   if (waited_ < timeout) return std::nullopt;
-  return "a collective in a future's callback has passed its timeout of " + to_string(timeout) + ": " + absent +
-         " has not called it. Every rank must start it in a callback";
+  return "a collective in a future's callback has passed its timeout of " + to_string(timeout) + ": " +
+         rank_name(static_cast<int>(late - all.begin())) + " has not called it. Every rank must start it in a callback";
 }
 
 void Sequencer::abort(const std::string& reason) {

@@ -1,7 +1,9 @@
 // Gives each collective of a process group the same place on every rank.
 #pragma once
 
+#include <atomic>
 #include <deque>
+#include <thread>
 
 #include "operations.h"
 #include "pairing.h"
@@ -10,8 +12,9 @@ namespace taketurns::pytorch {
 
 /// Collectives are paired by their order, but a program's calls and those of its futures' callbacks interleave
 /// differently on each rank, so each kind has a Group of its own. A callback's collective waits while the ranks compare
-/// where they stand. So do the program's later calls: if another rank has made that collective outside any callback,
-/// the next of them would be paired with it. The two kinds are paired only once no rank can make another call.
+/// where they stand. It starts only if all run the same callback, or have made their calls in the same order. The
+/// program's later calls wait too: if another rank has made that collective outside any callback, the next of them
+/// would be paired with it.
 ///
 /// The ranks compare in rounds, each an all-gather in the second Group. One that has no such call joins a round only
 /// when it is summoned. The two Groups fail together. Every call here is thread-safe, and none waits for another rank.
@@ -23,8 +26,8 @@ class Sequencer : public std::enable_shared_from_this<Sequencer> {
     std::optional<Permit> permit;  // For a callback's collective.
     uint64_t stamp = 0;            // See Turn::stamp_now().
     std::optional<Duration> timeout;
-    /// Its callback was attached by another thread than makes the program's calls, so it has no place among those.
-    bool is_aside = false;
+    bool is_blocking = false;  // It does not return to the program before it has ended.
+    Position position;         // For a callback's collective. The caller gives only `is_reordered`.
   };
 
   /// It must be closed before it is destroyed.
@@ -34,6 +37,9 @@ class Sequencer : public std::enable_shared_from_this<Sequencer> {
 
   /// Calls `then` before any other call can be taken. Returns false instead if it is closed.
   bool submit(const Call& call, const std::function<void()>& then);
+  /// How many collectives the program has called. It is at its highest if another thread than this one makes them,
+  /// since what this one attaches then has no place among them. It takes no lock.
+  uint64_t calls_before_attachment() const;
   /// As Operation::hold() and release(), for a collective that may not have begun.
   bool hold(const Operations& operations, Duration limit);
   void release();
@@ -51,13 +57,6 @@ class Sequencer : public std::enable_shared_from_this<Sequencer> {
   std::optional<std::string> loss_among(const std::vector<int>& ranks) const;
 
  private:
-  /// A call in the program's Group that may be unfinished.
-  struct Started {
-    uint64_t count;
-    uint64_t stamp;
-    std::shared_ptr<Operations> operations;
-  };
-
   void on_summons(uint64_t round);
   void negotiate();
   /// Returns why the group must fail, if it must. These three unlock the mutex while they wait.
@@ -69,9 +68,9 @@ class Sequencer : public std::enable_shared_from_this<Sequencer> {
   void end_hold();
   bool is_round_due() const { return program_ && (!waiting_.empty() || summoned_to_ > rounds_); }
   void negotiate_if_due();
-  uint64_t stuck_until() const;
   Standing standing() const;
   std::optional<std::string> act_on(std::span<const Standing> all);
+  void note_call_of_program(const Call& call);
   bool start(const Call& call, Group& group) const;
   void start_in_program(const Call& call);
   /// Takes the first waiting call, once it has started, and starts the program's calls behind it.
@@ -86,15 +85,15 @@ class Sequencer : public std::enable_shared_from_this<Sequencer> {
   std::unique_ptr<Group> program_;
   std::unique_ptr<Group> callbacks_;  // Few programs need it, so the first round opens it.
 
-  std::deque<Call> waiting_;        // The first is a callback's.
-  Duration waited_{};               // By that one.
-  bool is_checked_ = false;         // See Standing.
-  std::optional<uint64_t> passed_;  // The name of a callback whose collectives the program's calls may pass.
-  std::thread::id last_caller_;     // Of the program's collectives,
-  uint64_t last_stamp_ = 0;         // and the last one's stamp.
-  std::shared_ptr<Operations> last_of_callbacks_;  // The last call to have begun in the second Group.
+  std::deque<Call> waiting_;          // The first is a callback's.
+  Duration waited_{};                 // By that one.
+  bool is_checked_ = false;           // See Standing.
+  std::optional<uint64_t> passed_;    // The name of a callback whose collectives the program's calls may pass.
+  std::optional<Attachment> sought_;  // That of a call in the last round.
+  std::atomic<uint64_t> called_ = 0;  // The program's collectives, but for those that were refused.
   uint64_t started_ = 0;
-  std::deque<Started> unfinished_;
+  std::atomic<std::thread::id> last_caller_;
+  std::shared_ptr<Operations> blocking_;  // The last of them, if it is a blocking call.
   uint64_t rounds_ = 0;
   uint64_t summoned_to_ = 0;
   bool is_negotiating_ = false;

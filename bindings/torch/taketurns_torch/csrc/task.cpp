@@ -5,7 +5,8 @@
 #include <algorithm>
 #include <thread>
 
-#include "blocked.h"
+#include "activity.h"
+#include "base/per_process.h"
 #include "completer.h"
 
 namespace taketurns::pytorch {
@@ -17,13 +18,30 @@ constexpr Duration kCallbackStep = std::chrono::seconds(2);
 std::atomic<uint64_t> tasks_made = 0;
 thread_local std::weak_ptr<Task> completing;
 
+/// The tasks of which a callback has been started ahead of PyTorch's order, each with the thread that runs the rest.
+struct Reordered {
+  std::mutex mutex;
+  std::map<std::weak_ptr<Task>, std::thread::id, std::owner_less<>> tasks;
+  std::atomic<bool> has_any = false;
+};
+
+void forget_reordering(const std::weak_ptr<Task>& task) {
+  auto& reordered = per_process<Reordered>();
+  if (!reordered.has_any) return;
+  const std::lock_guard lock(reordered.mutex);
+  reordered.tasks.erase(task);
+  reordered.has_any = !reordered.tasks.empty();
+}
+
 void run_callbacks(std::weak_ptr<Task> task, const std::function<void()>& callbacks) {
   completing = std::move(task);
+  Activity::begin();
   try {
     callbacks();
   } catch (const std::exception& error) {
     LOG(ERROR) << "taketurns: a future's callback failed: " << error.what();
   }
+  Activity::end();
   completing.reset();
 }
 
@@ -67,13 +85,8 @@ void Task::note_python_callback() {
 
 bool Task::await_end(Duration limit, Operation::Counted counted) {
   if (has_ended()) return true;
-  std::optional<Blocked> blocked;
-  if (limit == kForever) blocked.emplace(Blocked::UntilEnded{operations_});
   const auto ends_within = [&](Duration slice) {
-    if (!blocked) return operations_->wait_for(slice, counted);
-    if (operations_->wait_slice(slice)) return true;
-    blocked->count_threads();
-    return false;
+    return limit == kForever ? operations_->wait_slice(slice) : operations_->wait_for(slice, counted);
   };
   const Awaited end{.happens_within = ends_within,
                     .progress = [this] { return operations_->progress(); },
@@ -101,21 +114,17 @@ bool Task::await_finished(Duration limit) {
   if (!await_end(limit, limit == kForever ? Operation::Counted::yes : Operation::Counted::no)) return false;
   if (is_finished()) return true;
   if (Completer::current_queue() == queue()) Completer::make_way();
-  std::optional<Blocked> blocked;
-  if (limit == kForever) blocked.emplace(Blocked::UntilCallbacksRan{operations_});
-  const auto finishes_within = [&](Duration slice) {
+  const auto finishes_within = [this](Duration slice) {
     std::unique_lock lock(mutex_);
-    if (finishing_.wait_for(lock, slice, [this] { return is_finished_; })) return true;
-    lock.unlock();
-    if (blocked) blocked->count_threads();
-    return false;
+    return finishing_.wait_for(lock, slice, [this] { return is_finished_; });
   };
   // Callbacks may be changing the tensors, so their first moments count as progress.
   const Awaited callbacks{finishes_within,
                           [readings = uint64_t{0}]() mutable { return std::min<uint64_t>(++readings, 2); }};
   if (limit != kForever || Turn::current() == nullptr)
     return group_->wait(callbacks, std::max(limit - (std::chrono::steady_clock::now() - start), Duration(0)));
-  for (Duration waited{}; waited < group_->timeout(); waited += kCallbackStep) {
+  const Activity::Pause pause;
+  for (Duration stuck{}; stuck < group_->timeout(); stuck = Activity::is_any() ? Duration(0) : stuck + kCallbackStep) {
     if (group_->wait(callbacks, kCallbackStep)) return true;
   }
   give_up_on_callbacks();
@@ -171,8 +180,25 @@ bool Task::runs_callbacks_here(const std::weak_ptr<Task>& task) {
 }
 
 void Task::run_callback_elsewhere(std::shared_ptr<std::function<void()>> callback) {
+  auto& reordered = per_process<Reordered>();
+  std::unique_lock lock(reordered.mutex);
+  reordered.tasks.emplace(completing, std::this_thread::get_id());
+  reordered.has_any = true;
+  lock.unlock();
   const Completer::Queue queue = callback.get();
   Completer::run(queue, [task = completing, callback = std::move(callback)] { run_callbacks(task, *callback); });
+}
+
+std::vector<std::shared_ptr<Task>> Task::reordered_elsewhere() {
+  std::vector<std::shared_ptr<Task>> found;
+  auto& reordered = per_process<Reordered>();
+  if (!reordered.has_any) return found;
+  const std::lock_guard lock(reordered.mutex);
+  for (const auto& [entry, thread] : reordered.tasks) {
+    if (thread != std::this_thread::get_id()) found.push_back(entry.lock());
+  }
+  std::erase(found, nullptr);
+  return found;
 }
 
 void Task::after_end(const void* queue, void (Task::*method)()) {
@@ -241,6 +267,7 @@ void Task::complete_future() {
     const std::exception_ptr error = failure();
     error ? future_->setError(error) : future_->markCompleted(c10::IValue(buffers_.results()));
   });
+  forget_reordering(weak_from_this());
   std::unique_lock lock(mutex_);
   mark_finished();
 }

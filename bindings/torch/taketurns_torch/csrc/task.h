@@ -64,6 +64,9 @@ class Task : public std::enable_shared_from_this<Task> {
   static bool runs_callbacks_here(const std::weak_ptr<Task>& task);
   /// Runs one of the task's callbacks on another Completer, since this thread is busy with another of them.
   static void run_callback_elsewhere(std::shared_ptr<std::function<void()>> callback);
+  /// The tasks for which another thread has called that, and is still running callbacks. A call that this thread makes
+  /// now might have come after those of the callbacks, had PyTorch's order been kept.
+  static std::vector<std::shared_ptr<Task>> reordered_elsewhere();
 
  private:
   /// See Awaited.

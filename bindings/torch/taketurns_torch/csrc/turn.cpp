@@ -6,6 +6,7 @@
 #include <condition_variable>
 #include <mutex>
 
+#include "activity.h"
 #include "base/per_process.h"
 #include "completer.h"
 #include "shared_group.h"
@@ -23,7 +24,6 @@ constexpr Duration kWaitForChains = std::chrono::seconds(5);
 constexpr Duration kStep = std::chrono::milliseconds(50);
 
 thread_local Turn* innermost = nullptr;
-std::atomic<uint64_t> turns_made = 0;
 
 /// The turns of all threads that have not ended.
 struct Unended {
@@ -40,7 +40,25 @@ struct Turn::Line {
   std::map<uint64_t, uint64_t> attachments;  // Outside any callback, by their code.
   uint64_t ended = 0;
   pid_t process = getpid();
-  std::thread::id thread = std::this_thread::get_id();
+};
+
+/// Where a callback was attached outside any other.
+struct Turn::Outermost {
+  explicit Outermost(uint64_t own_site) : site(own_site) {
+    for (const auto& group : SharedGroup::all())
+      calls_before.emplace_back(group->sequencer().weak_from_this(), group->sequencer().calls_before_attachment());
+  }
+
+  Attachment attachment_in(const Sequencer& sequencer) const {
+    const auto group = sequencer.weak_from_this();
+    for (const auto& [each, calls] : calls_before) {
+      if (!each.owner_before(group) && !group.owner_before(each)) return {site, calls};
+    }
+    return {site, 0};
+  }
+
+  uint64_t site;
+  std::vector<std::pair<std::weak_ptr<const Sequencer>, uint64_t>> calls_before;
 };
 
 std::shared_ptr<Turn::Line> Turn::line_of_this_thread() {
@@ -50,18 +68,16 @@ std::shared_ptr<Turn::Line> Turn::line_of_this_thread() {
   return own;
 }
 
-Turn::Turn(Source source, uint64_t code)
-    : source_(std::move(source)), id_(++turns_made), stamp_(stamp_now()), line_(line_of_this_thread()) {
-  if (const std::shared_ptr<Task> task = source_.task.lock()) {
-    task->note_python_callback();
-    source_call_ = task->operations();
-  }
-  const std::lock_guard lock(line_->mutex);
+Turn::Turn(Source source, uint64_t code, uint64_t site)
+    : source_(std::move(source)), stamp_(stamp_now()), line_(line_of_this_thread()) {
+  if (const std::shared_ptr<Task> task = source_.task.lock()) task->note_python_callback();
   is_nested_ = innermost != nullptr;
+  mark_.site = std::hash<std::string>()(c10::str(is_nested_ ? innermost->mark_.site : 0, ' ', code, ' ', site));
+  outermost_ = is_nested_ ? innermost->outermost_ : std::make_shared<Outermost>(mark_.site);
+  const std::lock_guard lock(line_->mutex);
   const uint64_t count = ++(innermost != nullptr ? innermost->attachments_ : line_->attachments)[code];
   mark_.name = std::hash<std::string>()(c10::str(is_nested_ ? innermost->mark_.name : 0, ' ', code, ' ', count));
   mark_.outermost_name = is_nested_ ? innermost->mark_.outermost_name : mark_.name;
-  mark_.code = is_nested_ ? innermost->mark_.code : code_bits(code);
   if (innermost != nullptr) overtaken_in_ = innermost->overtaken_in_;  // A chain of callbacks is waited for only once.
   place_ = line_->turns.insert(innermost != nullptr ? innermost->place_ : line_->turns.end(), this);
   auto& unended = per_process<Unended>();
@@ -95,6 +111,7 @@ void Turn::set_state(State state) {
 }
 
 void Turn::begin() {
+  Activity::begin();
   set_state(State::running);
   outer_ = std::exchange(innermost, this);
   if (outer_ != nullptr && outer_->line_ == line_) outer_->set_state(State::suspended);
@@ -104,24 +121,18 @@ void Turn::end() {
   innermost = outer_;
   if (outer_ != nullptr) outer_->set_state(State::running);
   set_state(State::ended);
+  Activity::end();
 }
 
 Turn* Turn::current() { return innermost; }
 
-uint64_t Turn::unsure_codes() {
-  uint64_t codes = 0;
+bool Turn::may_run_much_later(const Attachment& attachment, const Sequencer& sequencer) {
   auto& unended = per_process<Unended>();
   const std::lock_guard lock(unended.mutex);
-  for (const Turn* turn : unended.turns) {
-    if (turn->source_.group == nullptr && turn->state_ == State::attached) codes |= turn->mark_.code;
-  }
-  return codes;
-}
-
-bool Turn::all_follow(const Operations& call) {
-  auto& unended = per_process<Unended>();
-  const std::lock_guard lock(unended.mutex);
-  return std::ranges::all_of(unended.turns, [&](const Turn* turn) { return turn->source_call_.get() == &call; });
+  return std::ranges::any_of(unended.turns, [&](const Turn* turn) {
+    return turn->source_.group == nullptr && turn->state_ == State::attached &&
+           turn->outermost_->attachment_in(sequencer) == attachment;
+  });
 }
 
 uint64_t Turn::stamp_now() {
@@ -165,7 +176,7 @@ std::optional<Permit> Turn::wait(SharedGroup& group, Duration timeout) {
       waited.stuck += kStep;
       if (waited.stuck >= timeout) return true;
     }
-    outcome = Permit{mark_, line_->thread};
+    outcome = Permit{mark_, outermost_->attachment_in(group.sequencer())};
     std::for_each(line_->turns.begin(), place_, [&](Turn* turn) {
       turn->overtaken_in_.insert(&group);
       if (turn->state_ != State::suspended) outcome->overtaken.push_back(turn->mark_.name);

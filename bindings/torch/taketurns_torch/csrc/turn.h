@@ -15,7 +15,7 @@
 
 namespace taketurns::pytorch {
 
-class Operations;
+class Sequencer;
 class SharedGroup;
 class Task;
 
@@ -35,8 +35,9 @@ class Turn {
         false;  // It comes from collect_all(), so it cannot end while that task's callbacks stand still.
   };
 
-  /// `code` stands for the callback's code, and is the same in every process.
-  Turn(Source source, uint64_t code);
+  /// `code` stands for the callback's code, and `site` for the lines that attach it. Both are the same in every
+  /// process.
+  Turn(Source source, uint64_t code, uint64_t site);
   Turn(const Turn&) = delete;
   Turn& operator=(const Turn&) = delete;
   ~Turn();
@@ -47,16 +48,10 @@ class Turn {
   /// Call these around the callback, on its thread.
   void begin();
   void end();
-  /// It is not zero, and no other turn of this process has it.
-  uint64_t id() const { return id_; }
-  /// The call that its future waits for. It may be null.
-  const std::shared_ptr<Operations>& source_call() const { return source_call_; }
-  /// Whether every callback of this process that has yet to return hangs on this call's future.
-  static bool all_follow(const Operations& call);
   /// That of the callback that this thread is running, or null.
   static Turn* current();
-  /// The codes of this process's callbacks whose futures may never end, such as a receive's. See Mark::code.
-  static uint64_t unsure_codes();
+  /// Whether a callback with this attachment waits for a future that may never end, such as a receive's.
+  static bool may_run_much_later(const Attachment& attachment, const Sequencer& sequencer);
 
   /// A number that grows with every call and attachment. Whatever a callback does has that of its attachment.
   static uint64_t stamp_now();
@@ -67,6 +62,7 @@ class Turn {
 
  private:
   struct Line;
+  struct Outermost;
   struct Waited {
     Duration timeout;
     Duration in_all{};
@@ -86,10 +82,9 @@ class Turn {
   void set_state(State state);
 
   Source source_;
-  std::shared_ptr<Operations> source_call_;
-  uint64_t id_;
   uint64_t stamp_;
   Mark mark_;
+  std::shared_ptr<const Outermost> outermost_;
   bool is_nested_ = false;
   std::map<uint64_t, uint64_t> attachments_;  // Within this callback, by their code.
   std::shared_ptr<Line> line_;

@@ -1,0 +1,44 @@
+# Sums took each other's data when the ranks' callbacks differed
+
+## Found by
+
+The tester of the clients, and then a generator of random programs.
+
+## How it showed
+
+Both ranks made two sums in the same order. Rank 0 made the first in a callback, and rank 1 the second. All four results were wrong, with
+no error (`clients/torch-callback-behind-a-plain-call-swaps-sums`). Gloo and release 0.2 run this rightly. The fault came with the
+[callbacks' own sequence](torch-callbacks-pair-wrong-collectives.md).
+
+## Cause
+
+The backend paired any two callbacks that were next in turn, also against the order of the calls. The program's calls passed a callback's
+on weak evidence: that another thread had attached it, that the group was new, or that two bits of a hash matched.
+
+## Fix
+
+The backend departs from the order of the calls only for what is the *same callback* on all ranks: one function, attached through the
+same lines of the program, after equally many of the group's calls. Any other pair must have equally many plain calls before it, which
+makes it the pair that Gloo would form. Otherwise the group fails before data moves. Plain calls pass a callback's only if every other rank
+has the same callback pending.
+
+Waiting for earlier callbacks gives an order that Gloo could have had with other timing. Starting one ahead of PyTorch's depth-first order does
+not. So such a call must be of the same callback, and plain calls wait until that future's callbacks have returned. A blocking call that has not
+returned may count as before or after another thread's callback, since only timing decides that.
+
+One case is left. If the ranks attach the same callback at the same place, but mean it for different collectives and force different
+orders, they get each other's data. The backend sees exactly what it sees of PowerSGD on one fast and one slow rank, where that pairing is the right one.
+
+## Cost
+
+Ranks with different callbacks that race with asynchronous calls now fail when the order differs. With Gloo they get wrong sums then. Each
+attachment reads the caller's frames and a counter of each group.
+
+## Test
+
+tests/torch/test_random_programs.py, which also runs its programs on Gloo.
+
+## Tried and failed
+
+Dropped on paper: telling callbacks apart by how often each has been attached. A rank that is also in another group has other counts, and
+PowerSGD would fail there.
