@@ -30,4 +30,5 @@ just one port, and simulated stalls still reached 6 s.
 
 ## Tried and failed
 
-Nothing.
+At first the last port was taken even if it was the only one that worked, so a paused peer kept a live one's stream stalled
+(`streams/paused-peer-takes-a-live-flows-port`).

@@ -16,7 +16,7 @@ flow took that for a new receiver.
 ## Fix
 
 A flow ignores an answer that has its own endpoint's identity and comes straight from its own listening address, unless it dialled
-that. An answer through a forwarded port comes back from that port.
+that, or the wildcard address. An answer through a forwarded port comes back from that port.
 
 ## Cost
 

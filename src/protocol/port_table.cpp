@@ -12,6 +12,7 @@ constexpr int kUsualPorts = 32;
 constexpr PortIndex kSparePort = 1;
 // Each new port makes new entries in firewalls, which keep the old ones for a while.
 constexpr Duration kReplacementInterval = 1s;
+constexpr Duration kBetweenHeartbeats = 250ms;
 constexpr Duration kSweepInterval = 60s;
 
 int wanted_ports(const Settings& settings) {
@@ -47,8 +48,10 @@ void PortTable::replace_if_useless(PortIndex port) {
 
 void PortTable::replace_in_silence(PortIndex port) {
   const Time now = clock_.now();
-  const bool serves_others = ports_[port].last_reply >= now - kReplacementInterval && flows_ > 1;
-  if (!ports_[port].is_open || (serves_others && port != size_ - 1)) return;
+  const auto works_now = [&](const Port& each) { return each.last_reply >= now - kBetweenHeartbeats; };
+  const bool serves_others = flows_ > 1 && ports_[port].last_reply >= now - kReplacementInterval;
+  const bool can_be_spared = port == size_ - 1 && std::any_of(ports_.begin(), ports_.begin() + port, works_now);
+  if (!ports_[port].is_open || (serves_others && !can_be_spared)) return;
   const Time repaid_at = std::max(searches_repaid_at_, now) + kReplacementInterval;
   if (repaid_at > now + (kUsualPorts - size_) * kReplacementInterval) return;
   searches_repaid_at_ = repaid_at;

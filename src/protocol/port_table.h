@@ -37,7 +37,7 @@ class PortTable {
   /// Replaces a port that one flow has long found silent, unless another flow has lately had a reply there.
   void replace_if_useless(PortIndex port);
   /// Replaces a port of a flow to which none gets through. An endpoint with few ports may thus try as many at once as
-  /// it would usually have. Other flows keep their ports, but for the last.
+  /// it would usually have. Other flows keep their ports, but for the last, if another one works.
   void replace_in_silence(PortIndex port);
   /// Reopens the last port under a new number, at most once a second, and returns it. This gets past a NAT whose
   /// entries for the other ports still lead to a peer's old address.

@@ -5,6 +5,7 @@
 
 #include <utility>
 
+#include "base/wildcard.h"
 #include "taketurns/address.h"
 
 namespace taketurns {
@@ -23,11 +24,6 @@ struct SocketAddress {
   sockaddr_in6 storage{};
   socklen_t length = sizeof storage;
 };
-
-/// 0.0.0.0 or [::], with any port.
-inline bool is_wildcard(const Address& address) {
-  return address.host == Address().host || address.host == Address::ipv4(0, 0).host;
-}
 
 /// `address` is of AF_INET or AF_INET6.
 Address to_address(const sockaddr* address);

@@ -112,6 +112,22 @@ TEST_P(Paths, AFlowWhoseFewPortsAreAllDeadSoonFindsAnother) {
   }
 }
 
+TEST_P(Paths, ASilentPeerDoesNotKeepTakingAnotherFlowsOnlyPort) {
+  SpineRig::Process& from = rig.add_process(2);
+  const SpineRig::Link live = rig.connect(from, rig.add_process());
+  const SpineRig::Link silent = rig.connect(from, rig.add_process());
+  rig.deliver(live, 20);
+  rig.deliver(silent, 1, 100);
+  std::set<uint16_t> ports;
+  rig.filter = [&](const sim::Datagram& packet) {
+    if (packet.from == 0) ports.insert(packet.from_port);
+    return packet.to != 2 && !(packet.from == 0 && packet.from_port == from.host.address().port);
+  };
+  SpineRig::queue(silent, 1, 100);
+  for (const Time end = rig.now() + 3s; rig.now() < end; rig.run_for(10ms)) rig.deliver(live, 1, 100);
+  EXPECT_LE(ports.size(), 8) << "its Hellos still take a fresh one now and then";
+}
+
 TEST_P(Paths, AFlowWithFewPortsOpensNoMoreThanUsualForADeadPeer) {
   const SpineRig::Link link = rig.connect_new_pair(4);
   rig.deliver(link, 20);

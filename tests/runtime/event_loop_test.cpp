@@ -32,6 +32,16 @@ TEST(EventLoop, RunsWhatOtherThreadsPostInOrder) {
   EXPECT_EQ(count, 10'000);
 }
 
+TEST(EventLoop, ReachesItselfAtTheWildcardAddress) {
+  EventLoop loop(local_options());
+  Transport& transport = loop.transport();
+  const std::unique_ptr<ReceiveStream> receiver = transport.open_receiver("s", {});
+  const std::unique_ptr<SendStream> sender =
+      transport.open_sender(Address::ipv4(0, loop.address().port), "s", {{.timeout = 10s}});
+  while (sender->state() == StreamState::opening) run_for(loop, 10ms);
+  EXPECT_EQ(sender->state(), StreamState::flowing);
+}
+
 TEST(EventLoop, KeepsAStopThatComesBeforeTheRunAndCanRunAgain) {
   EventLoop loop(local_options());
   loop.stop();
