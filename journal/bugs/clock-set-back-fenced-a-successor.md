@@ -15,18 +15,20 @@ The holder's age was computed from a saved date, whatever had happened to the cl
 
 ## Fix
 
-The date of the host's start is saved too. That is the wall clock minus the time since boot, so it changes with every step and every
-reboot. If it has changed, the holder's date is ignored.
+The holder's opening is also saved as a time since boot, with a hash of the boot's ID. That clock cannot be stepped, and it
+is used unless the host has rebooted. Then the wall clock is used, as before.
 
 ## Cost
 
-Five bytes of the state file. After a reboot of the issuer, a sleeper takes over unless its successor returns within 1 s, as it always
-did in release 0.2. No clock that can be trusted spans a reboot. A jump of the newcomer's own monotonic clock still looks like a freeze.
+Ten bytes of the state file. A host that reboots with a wrong clock still misjudges its holder's age, since no other clock
+spans a reboot. A jump of the newcomer's own monotonic clock still looks like a freeze.
 
 ## Test
 
-`Succession.PausedSuccessorIsAdmittedThoughTheWallClockWasSetBackByTheTimeAway`.
+`Succession.PausedSuccessorIsAdmittedThough*` and `Succession.SenderThatWakesIsFencedThough*`.
 
 ## Tried and failed
 
-Making the newcomer wait for half the timeout on a doubtful date was dropped, since its own timeout can pass meanwhile.
+At first the date was ignored after a step or a reboot. After a plain reboot, a sleeper then replaced a successor that was cut
+off for 3 s, and delivered a stale message, as the tester of this fix showed (`core/woken-sender-delivers-after-a-reboot`).
+Making the sleeper wait for half the timeout only put that off.

@@ -58,8 +58,20 @@ void SimulatedDisk::forget_writes() {
   queue_.cancel(*this);
 }
 
+HostTime SimulatedDisk::host_time() const {
+  const Duration now = queue_.now().time_since_epoch();
+  return {now + calendar_offset_, now + uptime_offset_, boot_};
+}
+
+void SimulatedDisk::skip_time(Duration step) {
+  calendar_offset_ += step;
+  uptime_offset_ += step;
+}
+
 void SimulatedDisk::lose_power() {
   crash();
+  ++boot_;
+  uptime_offset_ = -queue_.now().time_since_epoch();
   for (const auto& [file, written] : cached_) {
     const uint64_t fate = random_.below(3);
     if (fate == 0) durable_[file] = written;

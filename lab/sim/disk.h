@@ -27,15 +27,16 @@ class SimulatedDisk : public Disk, private Timer {
 
   std::vector<std::byte> read(const std::string& file, Duration timeout) override;
   void write(const std::string& file, size_t offset, std::vector<std::byte> bytes, Report report) override;
-  Duration calendar_time() const override { return queue_.now().time_since_epoch() + calendar_offset_; }
-  Duration boot_date() const override { return calendar_offset_; }
+  HostTime host_time() const override;
   void step_calendar(Duration step) { calendar_offset_ += step; }
+  /// All of the host's clocks jump.
+  void skip_time(Duration step);
 
   /// The process died. Its first few unreported writes reach the page cache, unsynced, and none reports.
   void crash();
   /// None of the unreported writes goes any further.
   void forget_writes();
-  /// As crash(), and then each file's unsynced change is kept, lost or torn.
+  /// As crash(), and then each file's unsynced change is kept, lost or torn. The host boots anew.
   void lose_power();
   /// While it is full, a write fails, and may have changed any first part of its bytes.
   void set_full(bool full) { full_ = full; }
@@ -74,6 +75,8 @@ class SimulatedDisk : public Disk, private Timer {
   Time hung_until_;
   Duration time_each_{};
   Duration calendar_offset_ = std::chrono::years(1);
+  Duration uptime_offset_{};
+  uint32_t boot_ = 1;
   Files cached_;
   Files durable_;
   std::deque<PendingWrite> pending_;

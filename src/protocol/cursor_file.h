@@ -2,6 +2,7 @@
 
 #include "protocol/codec.h"
 #include "protocol/commit_history.h"
+#include "protocol/dated_holder.h"
 #include "protocol/host_set.h"
 
 namespace taketurns {
@@ -14,15 +15,6 @@ struct KnownPeer {
   uint32_t address = 0;        // At a sender, a checksum of the address that a name led to.
 
   bool operator==(const KnownPeer&) const = default;
-};
-
-/// The last incarnation of the peer that held the stream, and whose age became known.
-struct DatedHolder {
-  uint64_t incarnation = 0;
-  uint64_t opened = 0;     // It was opened no earlier than this, in milliseconds of Disk::calendar_time().
-  uint32_t boot_date = 0;  // The low bits of Disk::boot_date() at that time, also in milliseconds.
-
-  bool operator==(const DatedHolder&) const = default;
 };
 
 /// The state that one end of a durable stream keeps on disk. Add fields only at the end: an older record reads as zeros
@@ -44,8 +36,9 @@ struct SavedState {
   static void fields(auto& self, auto& codec) {
     codec(self.cursor, self.highest_epoch, self.peer_epoch, self.finished, self.identity, self.peer.identity,
           self.peer.label, self.peer.receiver_name, self.digest_kind, self.is_in_doubt, self.holder.incarnation,
-          self.holder.opened, self.peer.address, self.first_addresses, self.holder.boot_date, self.former_bytes);
-    codec.require(self.holder.opened <= uint64_t{Duration::max() / std::chrono::milliseconds(1)});
+          self.holder.opened, self.peer.address, self.first_addresses, self.holder.boot_date, self.former_bytes,
+          self.holder.boot);
+    codec.require(self.holder.is_possible());
     codec.require(self.highest_epoch < kMaxCount && self.peer_epoch < kMaxCount);
   }
 };

@@ -67,18 +67,6 @@ std::string_view cause_of(Impasse::Kind kind) {
   }
 }
 
-uint32_t short_boot_date(const Disk& disk) {
-  return static_cast<uint32_t>(disk.boot_date() / std::chrono::milliseconds(1));
-}
-
-// A date says nothing once the clock has been stepped, or the host has restarted with a clock that may be wrong.
-std::optional<Duration> age_of(const DatedHolder& holder, const Disk& disk) {
-  constexpr std::chrono::milliseconds kReadingError(10);
-  const std::chrono::milliseconds step(static_cast<int32_t>(short_boot_date(disk) - holder.boot_date));
-  const Duration age = disk.calendar_time() - std::chrono::milliseconds(holder.opened) + kReadingError;
-  return std::chrono::abs(step) < kReadingError && age >= Duration{} ? std::optional(age) : std::nullopt;
-}
-
 Credentials new_incarnation(Crypto& crypto, const SavedState& saved, bool durable) {
   Credentials own{.highest_epoch = saved.highest_epoch, .peer_epoch = saved.peer_epoch};
   crypto.randomize(std::as_writable_bytes(std::span(&own.incarnation, 1)));
@@ -116,7 +104,7 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
         // The copy keeps the callback alive while it destroys this stream.
         if (has_callback_) context_.call_application(*std::shared_ptr(action));
       }) {
-  if (holder_.incarnation != 0) fence_.recall_holder(holder_.incarnation, age_of(holder_, context.disk));
+  if (holder_.incarnation != 0) fence_.recall_holder(holder_.incarnation, holder_.age_at(context.disk.host_time()));
   if (is_converted(start_, file_.saved())) file_.restate(start_, digest_kind_);
   show_digest(start_);
   watchdog_.set_now();
@@ -294,9 +282,10 @@ Fence::Verdict StreamEnd::admit_peer(const Credentials& peer, uint64_t floor) {
 void StreamEnd::note_holders_age(Time sent, Duration age) {
   const Duration at_most = fence_.note_holders_age(sent, age);
   const uint64_t incarnation = fence_.credentials().peer_incarnation;
-  if (!durable_ || (incarnation == holder_.incarnation && age_of(holder_, context_.disk))) return;
-  const Duration date = std::max(context_.disk.calendar_time() - at_most, Duration{});
-  holder_ = {incarnation, static_cast<uint64_t>(date / std::chrono::milliseconds(1)), short_boot_date(context_.disk)};
+  if (!durable_) return;
+  const HostTime now = context_.disk.host_time();
+  if (incarnation != holder_.incarnation || holder_.is_out_of_date(now))
+    holder_ = DatedHolder::of(incarnation, at_most, now);
 }
 
 void StreamEnd::fail_as_superseded() { fail(ErrorCode::fenced, "a later incarnation of this end has taken over"); }

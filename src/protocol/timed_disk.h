@@ -24,8 +24,7 @@ class TimedDisk final : public Disk {
     unreported_->insert(number);
   }
 
-  Duration calendar_time() const override { return disk_->calendar_time(); }
-  Duration boot_date() const override { return disk_->boot_date(); }
+  HostTime host_time() const override { return disk_->host_time(); }
 
   /// How long a write has waited without the disk completing the oldest one. `began` is measured by Clock::awake().
   Duration stuck_for(Time began) const { return clock_.awake() - std::max(began, oldest_reported_at_); }

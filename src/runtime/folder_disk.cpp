@@ -196,10 +196,4 @@ void FolderDisk::report_finished() {
   }
 }
 
-Duration FolderDisk::boot_date() const {
-  timespec up{};
-  ::clock_gettime(CLOCK_BOOTTIME, &up);
-  return calendar_time() - std::chrono::seconds(up.tv_sec) - std::chrono::nanoseconds(up.tv_nsec);
-}
-
 }  // namespace taketurns

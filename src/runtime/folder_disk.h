@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "protocol/platform.h"
+#include "runtime/host_time.h"
 #include "runtime/state_folder.h"
 
 namespace taketurns {
@@ -23,8 +24,7 @@ class FolderDisk final : public Disk {
 
   std::vector<std::byte> read(const std::string& file, Duration timeout) override;
   void write(const std::string& file, size_t offset, std::vector<std::byte> bytes, Report report) override;
-  Duration calendar_time() const override { return std::chrono::system_clock::now().time_since_epoch(); }
-  Duration boot_date() const override;
+  HostTime host_time() const override { return read_host_time(boot_); }
   /// Calls the reports of the writes that have ended.
   void report_finished();
 
@@ -46,6 +46,7 @@ class FolderDisk final : public Disk {
   std::shared_ptr<Job> finish_read(std::unique_lock<std::mutex>& lock, const std::string& file, Duration timeout,
                                    const Meanwhile& meanwhile = nullptr);
 
+  const uint32_t boot_ = read_boot();
   const std::shared_ptr<Queue> queue_;  // The threads share it, and may outlive this object.
   std::vector<std::jthread> threads_;
   std::map<std::string, std::shared_ptr<Job>> reads_;  // Reads that read() has not collected and no write has outdated.

@@ -55,6 +55,22 @@ TEST_F(CursorFileTest, WritesVersion2) {
   EXPECT_EQ(disk.files().at(kName), golden());
 }
 
+// A receiver has its first addresses only until it has a peer.
+TEST_F(CursorFileTest, HasRoomForTheStateOfALongLife) {
+  constexpr uint64_t kRandom = UINT64_MAX;
+  constexpr uint64_t kBytes = (uint64_t{1} << 56) - 1;
+  constexpr uint64_t kDate = (uint64_t{1} << 42) - 1;
+  const SavedState state{.cursor = {uint64_t{1} << 48, kBytes, kRandom},
+                         .highest_epoch = 1 << 27,
+                         .peer_epoch = 1 << 27,
+                         .identity = kRandom,
+                         .peer = {kRandom, kRandom, kRandom, UINT32_MAX},
+                         .holder = {kRandom, kDate, kDate, HostTime::kMaxBoot},
+                         .former_bytes = kBytes};
+  save(state);
+  EXPECT_EQ(load(disk.files().at(kName)), state);
+}
+
 TEST_F(CursorFileTest, DamageToAnyByteLeavesTheOtherCopy) {
   save(kOlder);
   const size_t first_copy_size = disk.files().at(kName).size();

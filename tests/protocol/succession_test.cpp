@@ -25,6 +25,18 @@ class Succession : public DeliveredStream {
     EXPECT_TRUE(finishes(*sender, *sink));
     EXPECT_EQ(sink->messages, messages);
   }
+  void expect_that_the_sleeper_is_fenced_while_its_successor_is_away() {
+    sink = &b.open_sink(kDurable);
+    a.host.resume();
+    bed.run_for(20s);
+    EXPECT_EQ(failure_of(*sleeper), ErrorCode::fenced);
+    other.host.resume();
+    expect_that_the_successor_finishes();
+  }
+  static void reboot(Machine& machine) {
+    machine.host.disk().lose_power();
+    machine.restart();
+  }
   /// From now on, what is sent to `b` reaches `other`.
   void move_address_to_other() {
     bed.filter = [this](const sim::Datagram& packet) {
@@ -68,19 +80,14 @@ TEST_F(Succession, SenderThatWakesIsFencedThoughItsSuccessorIsAwayWhenTheReceive
   open_two_senders(kDurable);
   other.host.pause();
   b.restart();
-  sink = &b.open_sink(kDurable);
-  a.host.resume();
-  bed.run_for(20s);
-  EXPECT_EQ(failure_of(*sleeper), ErrorCode::fenced);
-  other.host.resume();
-  expect_that_the_successor_finishes();
+  expect_that_the_sleeper_is_fenced_while_its_successor_is_away();
 }
 
-TEST_F(Succession, SenderThatWakesYieldsToTheHolderThoughTheWallClockWasSetForward) {
+TEST_F(Succession, SenderThatWakesYieldsToTheHolderThoughTheWallClockWasSetForwardAtAReboot) {
   open_two_senders(kDurable);
   other.host.pause();
   b.host.disk().step_calendar(1h);
-  b.restart();
+  reboot(b);
   sink = &b.open_sink(kDurable);
   a.host.resume();
   bed.run_for(700ms);
@@ -89,12 +96,27 @@ TEST_F(Succession, SenderThatWakesYieldsToTheHolderThoughTheWallClockWasSetForwa
   expect_that_the_successor_finishes();
 }
 
-// No clock that the receiver can trust spans a step or a reboot.
-TEST_F(Succession, OpenBugASleeperReplacesASuccessorThatIsAwayAfterAStepOfTheClock) {
+TEST_F(Succession, SenderThatWakesIsFencedThoughItsSuccessorIsAwayWhenTheReceiversHostReboots) {
+  open_two_senders(kDurable);
+  other.host.pause();
+  reboot(b);
+  expect_that_the_sleeper_is_fenced_while_its_successor_is_away();
+}
+
+TEST_F(Succession, SenderThatWakesIsFencedThoughItsSuccessorIsAwayAfterAStepOfTheClock) {
+  open_two_senders(kDurable);
+  other.host.pause();
+  b.host.disk().step_calendar(std::chrono::years(1));
+  b.restart();
+  expect_that_the_sleeper_is_fenced_while_its_successor_is_away();
+}
+
+// Only the wall clock spans a reboot.
+TEST_F(Succession, OpenBugASleeperReplacesASuccessorThatIsAwayAfterARebootWithAWrongClock) {
   open_two_senders(kDurable);
   other.host.pause();
   b.host.disk().step_calendar(1h);
-  b.restart();
+  reboot(b);
   b.open_sink(kDurable);
   a.host.resume();
   bed.run_for(5s);
