@@ -14,6 +14,8 @@ namespace {
 constexpr uint64_t kSmallCommitBytes = 4096;
 // A sender that is up attaches within this time, and need not wait for an extra save.
 constexpr Duration kFirstWait = std::chrono::milliseconds(100);
+// A receiver asks for its Offer once it has fewer of a sender's rounds left than this, since Offers can be lost.
+constexpr int kRoundsToSpare = 4;
 
 }  // namespace
 
@@ -166,6 +168,13 @@ void Inbox::on_saved() {
 // and so is one that an earlier run finished, unless only another stream's sender has come.
 bool Inbox::needs_no_peer() const {
   return committed_.ended && (!durable_ || (file_.saved().finished && is_position_confirmed_ && !refusal_));
+}
+
+void Inbox::on_watched(Duration time_left) {
+  if (answer_accepted_) return;
+  for (const auto& [session, round] : context_.offer_rounds) {
+    if (time_left / kRoundsToSpare < round) session->send(Awaited{name_});
+  }
 }
 
 Waiting::For Inbox::obstacle() const {

@@ -51,6 +51,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   void on_failed() override;
   void on_saved() override;
   bool needs_no_peer() const override;
+  void on_watched(Duration time_left) override;
   Waiting::For obstacle() const override;
   Impasse impasse() const override { return impasse_; }
 

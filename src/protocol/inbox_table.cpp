@@ -5,6 +5,7 @@
 namespace taketurns {
 
 InboxTable::~InboxTable() {
+  context_.offer_rounds.erase(this);
   for (const Slot& slot : slots_) {
     if (slot.inbox != nullptr) slot.inbox->on_detached();
   }
@@ -23,6 +24,7 @@ void InboxTable::on_stream_frame(const Frame& frame) {
 }
 
 void InboxTable::on_offer(const Offer& offer) {
+  if (offer.round > Duration{}) context_.offer_rounds[this] = std::max(context_.offer_rounds[this], offer.round);
   if (Inbox* inbox = attached(offer.binding)) return inbox->on_offer_repeated();
   if (offer.binding.slot >= slots_.size()) slots_.resize(offer.binding.slot + size_t{1});
   Slot& slot = slots_[offer.binding.slot];

@@ -171,6 +171,7 @@ void Outbox::seek(const Cursor& given) {
 }
 
 void Outbox::on_new_session() {
+  was_refused_ = false;
   rebind();
   request_soon();
 }
@@ -299,6 +300,7 @@ void Outbox::on_frame(const Detached& detached) {
                      label_ != 0 ? "the receiver there belongs to another transfer"
                                  : "the receiver there is not this stream's, and is known by another name");
   }
+  was_refused_ |= !has_answer();
   const bool news = has_answer() || detached.sender_epoch > fence_.credentials().highest_epoch;
   // An ephemeral sender is not fenced, because the receiver decides which sender it accepts.
   if (fence_.observe_epoch(detached.sender_epoch) && durable_ && detached.cause != Cause::foreign) {

@@ -45,6 +45,7 @@ class Outbox final : public SendStream, public StreamEnd {
   void on_new_session();
   /// The endpoint with this identity awaits the stream, which is opening.
   void on_invitation(const Address& from, uint64_t identity);
+  void on_awaited_by(const OutboundFlow& flow);
   void on_frame(const Answer& answer);
   void on_frame(const Status& status);
   void on_frame(const Detached& detached);
@@ -140,6 +141,8 @@ class Outbox final : public SendStream, public StreamEnd {
   void await_next_heartbeat(const Status& status);
   /// How long this stream would like to go without a heartbeat, or zero if it cannot.
   Duration wanted_rest() const;
+  /// See Offer::round. It is zero if the stream does not take turns.
+  Duration offer_round() const;
   Time next_idle_offer() const;
   Time own_step_within(Duration interval) const;
   /// Sends it once, and leaves this end as it is.
@@ -191,6 +194,7 @@ class Outbox final : public SendStream, public StreamEnd {
   Timer digest_timer_;
   Duration retry_interval_{};
   bool awaits_status_ = false;
+  bool was_refused_ = false;  // The present session has turned down one of its Offers.
   bool is_closing_ = false;
   bool receiver_has_left_ = false;  // It has closed or failed since it last answered, and has said so.
 

@@ -99,10 +99,19 @@ void Outbox::send_request() {
 
 // Thousands of Offers at each heartbeat would keep a receiver that is starting from answering any. So streams with
 // nothing to send take turns.
-Time Outbox::next_idle_offer() const {
+Duration Outbox::offer_round() const {
   const Duration round = std::min(kOfferRoundForEachStream * std::ssize(context_.outboxes), timeout_ / 8);
-  if (round <= kHeartbeat || has_answer() || is_over() || queue_.end() != queue_.base()) return Time::min();
-  return own_step_within(round);
+  return round <= kHeartbeat || has_answer() || is_over() || queue_.end() != queue_.base() ? Duration{} : round;
+}
+
+// A receiver can ask for its Offer only once its session has had one with a round.
+Time Outbox::next_idle_offer() const {
+  const bool peer_can_ask = was_refused_ || flow_.stream_count() >= kManyStreams;
+  return peer_can_ask && offer_round() > Duration{} ? own_step_within(offer_round()) : Time::min();
+}
+
+void Outbox::on_awaited_by(const OutboundFlow& flow) {
+  if (&flow == &flow_ && offer_round() > Duration{}) request_timer_.set_now();
 }
 
 // Each stream keeps to a step of its own, so streams that began together do not stay together.
@@ -162,7 +171,8 @@ Offer Outbox::offer() const {
           .name_is_unconfirmed = !flow_.destination().is_confirmed(),
           .same_address = known_peer_.address != 0 && known_peer_.address == address_checksum() ? peer() : std::nullopt,
           .tail_start = digest_kind_ == DigestKind::crc64 ? place_of(saved()).tail_start() : 0,
-          .first_message = digest_kind_ == DigestKind::crc64 ? queue_.base().messages : 0};
+          .first_message = digest_kind_ == DigestKind::crc64 ? queue_.base().messages : 0,
+          .round = offer_round()};
 }
 
 Progress Outbox::progress() const {

@@ -393,6 +393,7 @@ void StreamEnd::watch() {
   if (telling_until_) watchdog_.set(context_.clock.now() + (*telling_until_ - context_.clock.awake()));
   if (is_over()) return;
   const Duration silent = silence();
+  on_watched(timeout_ - silent);
   const bool obstructed = is_obstructed();
   if (std::exchange(was_obstructed_, obstructed) != obstructed) notify();
   const Duration stall_after = kStallAfter + heartbeat_slack_;

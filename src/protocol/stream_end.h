@@ -58,6 +58,8 @@ class StreamEnd : private SessionWatch::Member {
   virtual void finish_alone() { mark_finished(); }
   /// The timeout has passed in silence. If the stream goes on without its peer, returns when the next one begins.
   virtual std::optional<Time> go_on_alone() { return std::nullopt; }
+  /// This is called several times within a timeout. The stream fails if its peer stays silent for `time_left`.
+  virtual void on_watched(Duration /*time_left*/) {}
   /// Whether heartbeats pass, but data does not.
   virtual bool is_blocked() const { return false; }
   virtual Impasse impasse() const = 0;

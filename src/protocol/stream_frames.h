@@ -57,12 +57,22 @@ struct Offer {
   std::optional<Address> same_address;  // The name leads here, as it did when the credentials' peer was reached.
   uint64_t tail_start = 0;              // Where the tails of the sender's saved places start.
   uint64_t first_message = 0;           // That of the sender's queue, if its digest is a CRC.
+  Duration round{};                     // It may be repeated as rarely as this, unless it is Awaited.
 
   static void fields(auto& self, auto& codec) {
     codec(self.binding, self.name, self.durable, self.credentials, self.label, self.receiver_name, self.knows_receiver,
           self.receiver_label, self.has_delivered_end, self.acknowledged_bytes, self.digest_kind,
-          self.name_is_unconfirmed, self.same_address, self.tail_start, self.first_message);
+          self.name_is_unconfirmed, self.same_address, self.tail_start, self.first_message, self.round);
   }
+};
+
+/// A receiver that cannot wait for several of a peer's rounds of Offers asks for that of its own stream.
+struct Awaited {
+  static constexpr int kType = 22;
+
+  std::string_view name;
+
+  static void fields(auto& self, auto& codec) { codec(self.name); }
 };
 
 /// The receiver has attached the stream, and gives its position.

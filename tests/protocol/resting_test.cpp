@@ -98,6 +98,20 @@ TEST_F(Resting, StreamsOfferThemselvesSparinglyToAReceiverThatHasYetToOpenThem) 
   EXPECT_EQ(std::ranges::count(early, StreamState::flowing, &Stream::state), kStreams - 7);
 }
 
+TEST_F(Resting, StreamsAreFoundByLateReceiversWhoseTimeoutIsShorterThanTheRoundOfOffers) {
+  for (size_t index = 0; index < kStreams; ++index) a.open_sender(b, {}, "early " + std::to_string(index));
+  bed.run_for(2s);
+  bed.filter = [](const sim::Datagram&) { return false; };  // The first requests are lost, and some Answers.
+  std::vector<const Stream*> late;
+  late.reserve(100);
+  while (late.size() < 100)
+    late.push_back(&*b.open_sink({.timeout = 500ms}, "early " + std::to_string(late.size())).stream);
+  bed.run_for(50ms);
+  bed.filter = nullptr;
+  bed.run_for(2s);
+  EXPECT_EQ(std::ranges::count(late, StreamState::flowing, &Stream::state), late.size());
+}
+
 TEST_F(Resting, StreamsFailAtTheirTimeout) {
   cut_both_ways();
   bed.run_for(29s);
