@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import os
 import signal
 import sys
@@ -9,6 +10,7 @@ import threading
 import time
 from datetime import timedelta
 
+import numpy
 import pytest
 import ranks
 import torch
@@ -110,7 +112,7 @@ def save_before_a_late_rank_comes(then_syncs, async_op):
     if then_syncs and dist.get_rank() != 0:
         dist.barrier()
     assert weights.unique().tolist() == [4]
-    assert dist.get_rank() != 0 or seen == [[1], [4 if then_syncs else 1]]
+    assert dist.get_rank() != 0 or seen == [[1], [4 if then_syncs and async_op else 1]]
 
 
 @pytest.mark.parametrize("then_syncs", [False, True])
@@ -218,6 +220,73 @@ def swap_weights_in_a_handler():
 
 def test_a_handler_may_change_and_restore_the_tensors_of_a_blocking_call():
     ranks.run(swap_weights_in_a_handler, 2)
+
+
+def call_a_collective_in_a_handler(way):
+    """Rank 0's handler interrupts a sum. Rank 1's runs after it, as both would with Gloo."""
+    rank, _ = start()
+    weights, seen = torch.full([1000], 100.0**rank), []
+
+    def save(*_):
+        kept = weights.clone()
+        if way in ("swap", "swap and gather"):
+            weights.fill_(7)
+        tell("saving")
+        dist.barrier()
+        if way != "swap":
+            dist.all_gather(blocks := [torch.empty(1000), torch.empty(1000)], weights)
+        seen.extend((weights if way == "swap" else torch.cat(blocks)).unique().tolist())
+        if way != "gather":
+            weights.copy_(kept)
+
+    signal.signal(signal.SIGUSR1, save)
+    if rank == 0:
+        once_blocked(lambda: signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1))
+    else:
+        hear("saving")
+    is_refused = " and " in way
+    with pytest.raises(RuntimeError, match="Give the collective a copy") if is_refused else contextlib.nullcontext():
+        dist.all_reduce(weights)
+        if rank == 1:
+            save()
+        dist.barrier()
+    assert is_refused or (weights.unique().tolist() == [101] and seen == [7 if way == "swap" else 101])
+
+
+@pytest.mark.parametrize("way", ["swap", "gather", "swap and gather", "gather and restore"])
+def test_a_handlers_own_collective_does_not_undo_a_blocking_sum(way):
+    ranks.run(call_a_collective_in_a_handler, 2, way)
+
+
+def move_every_type(has_handler):
+    rank, _ = start()
+    if has_handler:
+        signal.signal(signal.SIGTERM, print)
+    layouts = [lambda x: x, lambda x: x.t(), lambda x: x[1:, ::2], lambda x: x[1, 1], lambda x: x[:0]]
+    types = {each for each in vars(torch).values() if isinstance(each, torch.dtype) and "torch.q" not in str(each)}
+    for dtype, layout in itertools.product(sorted(types, key=str), layouts):
+        # The bytes are compared through an array, since PyTorch can do next to nothing with some types.
+        size = dtype.itemsize
+        values = [
+            numpy.random.default_rng(seed).integers(2 if dtype == torch.bool else 256, size=(4, 4, size), dtype="u1")
+            for seed in (0, 1)
+        ]
+        places = layout(torch.arange(16).view(4, 4)).flatten().numpy()
+        calls = [
+            lambda x: dist.broadcast(x, 0),
+            lambda x: (dist.send, dist.recv)[rank](x, 1 - rank),
+            lambda x: dist.scatter(x, None if rank else [x, x], 0),
+        ]
+        for call in calls:
+            own, expected = values[rank].copy(), values[rank].copy()
+            expected.reshape(16, size)[places] = values[0].reshape(16, size)[places]
+            call(layout(torch.from_numpy(own).view(4, -1).view(dtype)))
+            assert (own == expected).all(), dtype
+
+
+@pytest.mark.parametrize("has_handler", [False, True])
+def test_copies_keep_every_type_and_layout(has_handler):
+    ranks.run(move_every_type, 2, has_handler)
 
 
 def fork_in_a_handler():

@@ -2,6 +2,9 @@
 
 #include <ATen/core/LegacyTypeDispatch.h>
 #include <ATen/ops/empty.h>
+#include <ATen/ops/from_blob.h>
+
+#include <algorithm>
 
 #include "interpreter.h"
 
@@ -16,11 +19,24 @@ void check_supported(const at::Tensor& tensor) {
   TORCH_CHECK(!tensor.is_quantized(), "taketurns does not support quantized tensors");
 }
 
+/// PyTorch cannot copy some types, such as packed integers, so their elements are passed off as integers.
+at::Tensor copyable(const at::Tensor& tensor) {
+  const at::ScalarType type = tensor.scalar_type();
+  const bool is_number = c10::isIntegralType(type, true) || c10::isComplexType(type) ||
+                         (c10::isFloatingType(type) && tensor.element_size() > 1);
+  if (is_number || tensor.element_size() > 2 || tensor.layout() != at::kStrided) return tensor;
+  return at::from_blob(tensor.data_ptr(), tensor.sizes(), tensor.strides(),
+                       tensor.element_size() == 1 ? at::kByte : at::kShort);
+}
+
 /// As with the built-in backends, a collective is hidden from autograd and allowed on inference tensors.
 void copy_quietly(const at::Tensor& from, const at::Tensor& to) {
   const at::AutoDispatchBelowADInplaceOrView hidden;
-  to.copy_(from);
+  copyable(to).copy_(copyable(from));
 }
+
+/// It grows with each change in place, unless that is made through `.data` or to an inference tensor.
+int64_t version_of(const at::Tensor& tensor) { return tensor.is_inference() ? 0 : tensor._version(); }
 
 at::Tensor plain_like(const at::Tensor& tensor) { return at::empty(tensor.sizes(), tensor.options()); }
 
@@ -50,7 +66,7 @@ bool Buffers::is_usable_in_place(const at::Tensor& tensor) {
 
 const at::Tensor& Buffers::use(const at::Tensor& tensor, Access access, at::Tensor staging) {
   has_staging_ |= staging.defined();
-  uses_.push_back({tensor, std::move(staging), Footprint(tensor), access});
+  uses_.push_back({tensor, std::move(staging), Footprint(tensor), access, version_of(tensor)});
   return uses_.back().staging.defined() ? uses_.back().staging : tensor;
 }
 
@@ -116,7 +132,7 @@ void Buffers::derive_result(const at::Tensor& tensor, std::function<at::Tensor()
   // The tensor's current entries are replaced outside the group's order, so they are treated as staged.
   has_staging_ = true;
   for (const at::Tensor& part : {tensor._indices(), tensor._values()})
-    uses_.push_back({part, part, Footprint(part), Access::replace});
+    uses_.push_back({part, part, Footprint(part), Access::replace, version_of(part)});
   results_ = {tensor};
   compute_result_ = std::move(compute);
 }
@@ -133,6 +149,11 @@ bool Buffers::must_follow(const Buffers& earlier, bool is_same_group) const {
     }
   }
   return false;
+}
+
+bool Buffers::have_outputs_been_changed() const {
+  return std::ranges::any_of(
+      uses_, [](const Use& use) { return use.access != Access::read && version_of(use.tensor) != use.version; });
 }
 
 void Buffers::copy_in() const {

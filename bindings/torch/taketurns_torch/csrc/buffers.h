@@ -45,6 +45,9 @@ class Buffers {
   /// Moves the results from the copies to the caller's tensors.
   void write_back() const;
   bool is_for_blocking_call() { return caller() != Caller::goes_on; }
+  bool is_open_to_handlers() const { return caller_ == Caller::waits_with_handlers; }
+  /// Whether the program is known to have changed a tensor since the call, which the call is to write.
+  bool have_outputs_been_changed() const;
   bool has_staging() const { return has_staging_; }
   const Tensors& results() const { return results_; }
 
@@ -65,6 +68,7 @@ class Buffers {
     at::Tensor staging;  // This is undefined if the tensor is used in place.
     Footprint footprint;
     Access access;
+    int64_t version;
   };
 
   Tensors results_;

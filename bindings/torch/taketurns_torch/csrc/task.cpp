@@ -51,6 +51,7 @@ Task::Task(Kind kind, const Sequencer::Call& call, Buffers buffers, std::shared_
     : kind_(kind),
       sequence_(call.permit ? SharedGroup::Sequence::callbacks : SharedGroup::Sequence::program),
       is_from_callback_(Turn::current() != nullptr || !completing.expired()),
+      needs_delivery_(call.is_blocking && buffers.is_open_to_handlers()),
       number_(++tasks_made),
       stamp_(call.stamp),
       operations_(call.operations),
@@ -142,6 +143,10 @@ bool Task::is_finished() {
   advance();
   const std::lock_guard lock(mutex_);
   return is_finished_ || runs_callbacks_here(weak_from_this());
+}
+
+void Task::deliver() {
+  if (needs_delivery_ && !failure() && !is_delivered_.exchange(true)) buffers_.write_back();
 }
 
 std::exception_ptr Task::failure() const {
@@ -237,7 +242,7 @@ void Task::write_back() {
   std::call_once(written_back_, [this] {
     try {
       check_success();
-      buffers_.write_back();
+      if (!needs_delivery_) buffers_.write_back();
     } catch (const std::exception&) {
       const std::lock_guard lock(mutex_);
       failure_ = std::current_exception();

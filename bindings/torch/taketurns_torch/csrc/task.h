@@ -48,6 +48,10 @@ class Task : public std::enable_shared_from_this<Task> {
   [[noreturn]] void give_up_on_callbacks() const;
   /// It counts as finished within its own callbacks.
   bool is_finished();
+  /// A signal's handler may change the tensors of a blocking call and put them back. So settling such a call leaves its
+  /// results in their copies, and only this moves them. It does nothing for other calls.
+  void deliver();
+  bool is_delivered() const { return is_delivered_; }
   /// Null unless it is settled and has failed.
   std::exception_ptr failure() const;
 
@@ -90,12 +94,14 @@ class Task : public std::enable_shared_from_this<Task> {
   const Kind kind_;
   const SharedGroup::Sequence sequence_;
   const bool is_from_callback_;
+  const bool needs_delivery_;
   const uint64_t number_;
   const uint64_t stamp_;
   const std::shared_ptr<Operations> operations_;
   const Buffers buffers_;
   const std::shared_ptr<SharedGroup> group_;
   std::once_flag written_back_;
+  std::atomic<bool> is_delivered_ = false;
   std::atomic<bool> needs_python_ = false;
 
   mutable std::mutex mutex_;
