@@ -25,12 +25,15 @@ using namespace std::chrono_literals;
 /// A dial that takes longer goes on, but TCP is then probably being dropped, so nobody should wait for it.
 constexpr Duration kConnectingTime = 250ms;
 constexpr Duration kRedialTime = 1s;
-/// The pause after a lack of descriptors or memory.
+/// The pause after a lack of descriptors, memory or source ports.
 constexpr Duration kRetryTime = 50ms;
 /// A firewall forgets an idle connection, and then drops its end. Probes keep it known, or make it known again.
 constexpr int kSecondsBetweenProbes = 1;
-/// After so many without an answer, the connection proves nothing any more. That is within the default silence.
-constexpr int kUnansweredProbes = 40;
+/// After this long without an answer, the connection proves nothing any more. That is within the default silence.
+constexpr Duration kMaxUnanswered = 40s;
+/// TCP_RTO_MAX_MS, which Linux has from 6.15 on, and its least value.
+constexpr int kMaxRetransmissionTimeOption = 44;
+constexpr Duration kMaxRetransmissionTime = 1s;
 constexpr int kMaxSourcePortTries = 16;
 /// Strangers can hold no more connections than this.
 constexpr size_t kMaxUngreeted = 64;
@@ -53,10 +56,16 @@ void set_option(const Descriptor& socket, int level, int option, int value) {
   ::setsockopt(socket.get(), level, option, &value, sizeof value);
 }
 
+// Backing off, the kernel would send a dial or a process's end only long after a cut is mended. Until then the old
+// connection would also keep its two ports from the job's next launch.
+void limit_backoff(const Descriptor& socket) {
+  set_option(socket, IPPROTO_TCP, kMaxRetransmissionTimeOption, kMaxRetransmissionTime / 1ms);
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kMaxUnanswered / 1ms);
+}
+
 void keep_alive(const Descriptor& socket) {
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kSecondsBetweenProbes);
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kSecondsBetweenProbes);
-  set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, kUnansweredProbes);
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
 }
 
@@ -145,12 +154,21 @@ class TcpWitness : public Witness {
     Need need;
   };
 
+  /// A dial that waits for a source port.
+  struct PendingDial {
+    Card card;
+    Address host;
+    Need need;
+    Time given_up;
+  };
+
   struct Peer {
     int connections = 0;  // Those that are established.
     bool has_ended = false;
     bool is_dialled = false;
     std::optional<Time> connecting_until;
     Time next_dial{};
+    std::optional<PendingDial> pending;
   };
 
   struct Connection {
@@ -180,22 +198,32 @@ class TcpWitness : public Witness {
   void dial(const Card& card, Address host, Peer& peer, Need need) {
     peer.next_dial = real_now() + kRedialTime;
     host.port = static_cast<uint16_t>(card.port);
-    Descriptor socket = connect_to(host);
-    if (!socket) return;
-    connections_.push_back({std::move(socket), Stage::dialling, card, need});
-    peer.is_dialled = true;
-    peer.connecting_until = real_now() + kConnectingTime;
+    peer.pending = {card, host, need, real_now() + 2 * kRedialInterval};
+    try_pending_dial(peer);
     wake();
   }
 
+  void try_pending_dial(Peer& peer) {
+    const auto [card, host, need, given_up] = *std::exchange(peer.pending, std::nullopt);
+    if (peer.connections > 0 || peer.has_ended || real_now() >= given_up) return;
+    std::optional<Descriptor> socket = connect_to(host);
+    if (!socket) peer.pending = {card, host, need, given_up};
+    if (!socket || !*socket) return;
+    connections_.push_back({std::move(*socket), Stage::dialling, card, need});
+    peer.is_dialled = true;
+    peer.connecting_until = real_now() + kConnectingTime;
+  }
+
   // A source port serves any number of peers, but not two connections to one. The listener's own is the last resort.
-  Descriptor connect_to(const Address& peer) {
+  // Returns nothing if all are taken, and an empty descriptor after any other failure.
+  std::optional<Descriptor> connect_to(const Address& peer) {
     const SocketAddress address(peer);
     const Address any = peer.is_ipv4() ? Address::ipv4(0, 0) : Address();
     const int size = ports_.first != 0 ? ports_.last - ports_.first + 1 : 0;
     for (int left = std::min(size, kMaxSourcePortTries); left >= 0; --left) {
       Descriptor socket = open_socket(address.family());
-      if (!socket) break;
+      if (!socket) return Descriptor();
+      limit_backoff(socket);
       if (size > 0) {
         set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
         set_option(socket, SOL_SOCKET, SO_REUSEPORT, left == 0 ? 1 : 0);
@@ -203,9 +231,9 @@ class TcpWitness : public Witness {
         if (!bind_to(socket, any, static_cast<int>(port))) continue;
       }
       if (::connect(socket.get(), address.get(), address.length) == 0 || errno == EINPROGRESS) return socket;
-      if (errno != EADDRNOTAVAIL) break;
+      if (errno != EADDRNOTAVAIL) return Descriptor();
     }
-    return {};
+    return std::nullopt;
   }
 
   void serve() {
@@ -227,7 +255,8 @@ class TcpWitness : public Witness {
       polled.push_back(
           {connection.socket.get(), static_cast<short>(connection.stage == Stage::dialling ? POLLOUT : POLLIN)});
     }
-    for (const auto& [id, peer] : peers_) until = std::min(until, peer.connecting_until.value_or(kNever));
+    for (const auto& [id, peer] : peers_)
+      until = std::min({until, peer.connecting_until.value_or(kNever), peer.pending ? next_retry_ : kNever});
     lock.unlock();
     const auto timeout = until == kNever ? -1 : std::max<int64_t>(0, (until - real_now()) / 1ms + 1);
     checked(::poll(polled.data(), polled.size(), static_cast<int>(timeout)), "cannot poll");
@@ -241,7 +270,10 @@ class TcpWitness : public Witness {
     }
     if (polled[1].revents != 0) accept();
     connections_.remove_if([](const Connection& each) { return each.stage == Stage::closed; });
+    const bool retries = real_now() >= next_retry_;
+    if (retries) next_retry_ = real_now() + kRetryTime;
     for (auto& [id, peer] : peers_) {
+      if (retries && peer.pending) try_pending_dial(peer);
       if (peer.connecting_until && real_now() >= *peer.connecting_until) {
         peer.connecting_until.reset();
         has_changed_ = true;
@@ -260,6 +292,7 @@ class TcpWitness : public Witness {
     const auto is_ungreeted = [](const Connection& each) { return each.stage == Stage::awaits_greeting; };
     if (static_cast<size_t>(std::ranges::count_if(connections_, is_ungreeted)) >= kMaxUngreeted)
       std::ranges::find_if(connections_, is_ungreeted)->stage = Stage::closed;
+    limit_backoff(socket);
     connections_.push_back({std::move(socket), Stage::awaits_greeting});
   }
 
@@ -325,10 +358,11 @@ class TcpWitness : public Witness {
   const Descriptor wake_;
   Card card_;
   std::atomic<bool> is_stopping_ = false;
-  mutable std::mutex mutex_;  // It guards the next five.
+  mutable std::mutex mutex_;  // It guards the next six.
   std::list<Connection> connections_;
   std::map<uint64_t, Peer> peers_;
   Time accept_from_{};
+  Time next_retry_{};
   uint64_t next_source_port_ = 0;
   bool has_changed_ = false;
   std::jthread thread_;

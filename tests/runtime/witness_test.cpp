@@ -1,8 +1,10 @@
 #include "runtime/witness.h"
 
 #include <gtest/gtest.h>
+#include <linux/filter.h>
 #include <sys/resource.h>
 
+#include <filesystem>
 #include <thread>
 
 #include "runtime/descriptor.h"
@@ -92,15 +94,21 @@ TEST(Witness, MakesRoomWithoutSeemingToEnd) {
   EXPECT_EQ(needed->sight_of(own->card()), Sight::connected);
 }
 
-/// The local ports of this process's TCP sockets.
-std::set<uint16_t> tcp_ports() {
-  std::set<uint16_t> ports;
+std::vector<int> tcp_sockets() {
+  std::vector<int> sockets;
   for (int descriptor = 3; descriptor < 1024; ++descriptor) {
     int protocol = 0;
     socklen_t length = sizeof protocol;
     if (getsockopt(descriptor, SOL_SOCKET, SO_PROTOCOL, &protocol, &length) == 0 && protocol == IPPROTO_TCP)
-      ports.insert(local_address(descriptor).port);
+      sockets.push_back(descriptor);
   }
+  return sockets;
+}
+
+/// The local ports of this process's TCP sockets.
+std::set<uint16_t> tcp_ports() {
+  std::set<uint16_t> ports;
+  for (const int socket : tcp_sockets()) ports.insert(local_address(socket).port);
   return ports;
 }
 
@@ -134,6 +142,54 @@ TEST(Witness, NeedsOnlyOnePortEvenIfBothDial) {
     pair[attempt % 2].reset();
     EXPECT_TRUE(comes_to(*pair[1 - attempt % 2], card, Sight::ended));
   }
+}
+
+TEST(Witness, DialsOnceAnOldConnectionHasLetGoOfItsOnlyPort) {
+  const SocketAddress port(Address::ipv4(0x7f000001, 25'912));
+  const std::unique_ptr<Witness> own = make_witness(Address::ipv4(0x7f000001, 25'912), {25'912, 25'912}, [] {});
+  const std::unique_ptr<Witness> other = make();
+  const SocketAddress listener(Address::ipv4(0x7f000001, static_cast<uint16_t>(other->card().port)));
+  {
+    const Descriptor old(socket(AF_INET, SOCK_STREAM, 0));
+    const int on = 1;
+    const linger at_once{.l_onoff = 1, .l_linger = 0};
+    ASSERT_EQ(setsockopt(old.get(), SOL_SOCKET, SO_REUSEPORT, &on, sizeof on), 0);
+    ASSERT_EQ(setsockopt(old.get(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once), 0);
+    ASSERT_EQ(bind(old.get(), port.get(), port.length), 0);
+    ASSERT_EQ(connect(old.get(), listener.get(), listener.length), 0);
+    own->watch(other->card(), kLoopback);
+    std::this_thread::sleep_for(200ms);
+    ASSERT_EQ(own->sight_of(other->card()), Sight::none);
+  }
+  EXPECT_TRUE(comes_to(*own, other->card(), Sight::connected));
+}
+
+/// Drops all that comes to the sockets on a TCP port, or stops doing so.
+void set_cut(uint64_t port, bool is_cut) {
+  sock_filter drop = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog filter{1, &drop};
+  for (const int socket : tcp_sockets()) {
+    if (local_address(socket).port != port) continue;
+    ASSERT_EQ(setsockopt(socket, SOL_SOCKET, is_cut ? SO_ATTACH_FILTER : SO_DETACH_FILTER, &filter, sizeof filter), 0);
+  }
+}
+
+// With its usual backoff, the kernel would send the end after 6.4 s and then after 13 s.
+TEST(Witness, SeesAnEndSoonAfterACutIsMended) {
+  if (!std::filesystem::exists("/proc/sys/net/ipv4/tcp_rto_max_ms")) GTEST_SKIP() << "it needs Linux 6.15";
+  std::unique_ptr<Witness> ending = make();
+  const std::unique_ptr<Witness> staying = make();
+  const Witness::Card card = ending->card();
+  ending->watch(staying->card(), kLoopback);
+  ASSERT_TRUE(comes_to(*ending, staying->card(), Sight::connected));
+  set_cut(staying->card().port, true);
+  ending.reset();
+  std::this_thread::sleep_for(7500ms);
+  ASSERT_EQ(staying->sight_of(card), Sight::connected);
+  set_cut(staying->card().port, false);
+  const Time mended = std::chrono::steady_clock::now();
+  EXPECT_TRUE(comes_to(*staying, card, Sight::ended));
+  EXPECT_LT(std::chrono::steady_clock::now() - mended, 3s);
 }
 
 TEST(Witness, TakesAnotherPortIfItsOwnIsInUse) {
