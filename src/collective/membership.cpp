@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "base/despite_exceptions.h"
@@ -18,8 +19,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kMaxInquiryTime = 2s;
 constexpr Duration kSlowPeerCheck = 1s;
-/// No further rank is sought while so many neighbours do not answer.
-constexpr size_t kMaxUnanswering = 32;
+/// No further rank is sought while so many neighbours outside the gap do not answer.
+constexpr int kMaxUnanswering = 32;
 /// A silent rank may have succeeded and exited. The others get this long to end the operation that it had finished.
 constexpr Duration kGracePeriod = 50ms;
 /// A second process that claims a rank retries several times within this, and so receives its refusal.
@@ -319,7 +320,7 @@ void Membership::on_lasting_silence(int peer, std::optional<int> culprit, const 
 //
 // In a cut or an overload every pair is silent, and a notice and two neighbours for each would swamp the group. While
 // no rank has gone, each has neighbours that would see its death, and one unreachable rank is enough to fail the group.
-// So peers are then sought late, and one at a time.
+// So peers are then sought late, and one at a time. Those in a gap are neighbours already, and one notice serves them all.
 void Membership::check_slow_peers() {
   std::erase_if(slow_peers_, [this](int peer) {
     return !has_joined() || neighbours_.is_expected(peer) || !roster_.is_silent(peer);
@@ -327,8 +328,8 @@ void Membership::check_slow_peers() {
   std::erase_if(silent_since_, [this](const auto& entry) { return !slow_peers_.contains(entry.first); });
   const Time now = transport_.awake();
   const bool is_whole = others_present_ + 1 == states_.size();
-  size_t unanswering = neighbours_.unanswering().size();
-  for (const int peer : std::exchange(slow_peers_, {})) {
+  auto unanswering = std::ranges::count_if(neighbours_.unanswering(), [this](int peer) { return !is_in_gap(peer); });
+  for (const int peer : seek_in_gap(std::exchange(slow_peers_, {}))) {
     const Time since = silent_since_.try_emplace(peer, now - kSlowPeerCheck).first->second;
     if (is_whole ? unanswering > 0 || now - since < roster_.silence / 10 : unanswering >= kMaxUnanswering) continue;
     seek(peer);
@@ -343,6 +344,24 @@ void Membership::seek(int rank) {
   on_notice({Notice::unreached, 0, rank, static_cast<uint64_t>(options_.rank)});
   neighbours_.adopt(rank);
   neighbours_.expect(rank);
+}
+
+std::set<int> Membership::seek_in_gap(std::set<int> ranks) {
+  if (has_left(options_.rank)) return ranks;
+  std::vector<int> sought;
+  for (const int rank : ranks) {
+    if (is_in_gap(rank) && states_[rank] == RankState::present) sought.push_back(rank);
+  }
+  if (!sought.empty()) on_notice({Notice::gap, 0, options_.rank, std::bit_cast<uint64_t>(neighbours_.gap())});
+  for (const int rank : sought) {
+    ranks.erase(rank);
+    neighbours_.expect(rank);
+  }
+  return ranks;
+}
+
+bool Membership::is_in_gap(int rank) const {
+  return neighbours_.gap().holds(rank, options_.rank, static_cast<int>(states_.size()));
 }
 
 void Membership::on_notice(const Header& header, std::string_view text) {
@@ -377,6 +396,9 @@ void Membership::on_passing_notice(const Header& header) {
     if (callbacks_.collectives_called() <= header.number) on_notice({Notice::late, 0, options_.rank, header.number});
   } else if (header.notice == Notice::unreached && header.rank == options_.rank) {
     neighbours_.adopt(static_cast<int>(header.number));
+  } else if (header.notice == Notice::gap) {
+    const auto gap = std::bit_cast<Neighbours::Gap>(header.number);
+    if (gap.holds(options_.rank, header.rank, static_cast<int>(states_.size()))) neighbours_.adopt(header.rank);
   } else if (header.notice == Notice::who_is_stuck) {
     if (stuck_poll_.on_question(header.number, transport_.awake()) && callbacks_.is_stuck())
       on_notice({Notice::stuck, 0, options_.rank, header.number});

@@ -104,6 +104,7 @@ class Membership {
     who_is_stuck,  // A question, which `number` names.
     stuck,         // `rank` answers question `number`.
     summons,       // See Group::summon().
+    gap,           // As `unreached`, from `rank` to all ranks in its gap. `number` holds that.
   };
 
   /// The kind of stream by which news has come.
@@ -141,6 +142,9 @@ class Membership {
   void check_slow_peers();
   /// Makes a rank a neighbour that must answer, and asks it to do the same.
   void seek(int rank);
+  /// The same for those of the ranks that are in this rank's gap. Returns the others.
+  std::set<int> seek_in_gap(std::set<int> ranks);
+  bool is_in_gap(int rank) const;
   void on_notice(const Header& header, std::string_view text = {});
   void on_passing_notice(const Header& header);
   void set_state(int rank, RankState state);

@@ -425,6 +425,8 @@ void Neighbours::close_gap(int direction) {
     adopt(peer);
     const Neighbour& neighbour = neighbours_.at(peer);
     if (neighbour.is_expected && !neighbour.silent_since) return;
+    uint32_t& reach = direction > 0 ? gap_.above : gap_.below;
+    reach = std::max<uint32_t>(reach, distance);
     --wanted;
     const Time overdue = neighbour.adopted + kGapDelay;
     now < overdue ? gap_timer_.fire_by(overdue) : void(wanted += kSoughtPerMissing);

@@ -19,6 +19,17 @@ namespace taketurns::collective {
 /// both leaving keep theirs open, and so find out quickly if all have left.
 class Neighbours {
  public:
+  /// How many places a rank has searched on each side, for the next rank that answers.
+  struct Gap {
+    uint32_t above = 0;
+    uint32_t below = 0;
+
+    bool holds(int rank, int searcher, int size) const {
+      const auto distance = static_cast<uint32_t>((rank - searcher + size) % size);
+      return distance != 0 && (distance <= above || size - distance <= below);
+    }
+  };
+
   struct Callbacks {
     std::function<void(Input notice)> on_notice;  // It may throw an Error, which goes to on_failed.
     std::function<void(int peer, const Error&)> on_failed;
@@ -41,6 +52,8 @@ class Neighbours {
   /// The same for all of them. One that had a witness in an earlier group need not make this one to be watched.
   void expect_all();
   bool is_expected(int peer) const;
+  /// Every rank within it is a neighbour or has gone.
+  const Gap& gap() const { return gap_; }
   /// Once the roster has its attempt.
   void on_joined();
   /// The rank has left or died. Its streams stay open, since they show a process that takes its place.
@@ -146,6 +159,7 @@ class Neighbours {
   DeadlineTimer gap_timer_;
   std::map<int, Neighbour> neighbours_;
   std::set<int> gone_;
+  Gap gap_;
   std::set<int> wanted_;       // They are adopted once this rank has joined.
   std::set<int> told_beyond_;  // They were adopted only to be sent the last notices.
   Time last_call_{};           // Until then.

@@ -140,6 +140,17 @@ TEST(OpenBug, ADeathWithAllNeighboursShowsLateToAStrangerInALargeGroup) {
   EXPECT_THAT(job.error_of(0), HasSubstr("rank 27"));
 }
 
+TEST(DeathsWithAllNeighbours, ShowAfterOneSilenceHoweverManyWentUnseen) {
+  for (const int source : {Group::kAnySource, 75}) {
+    EndingJob job(90);
+    job.kill_all_but(0);
+    job.pass(1s);
+    job.receive_from(0, source);
+    job.pass(kSilence + 2500ms);
+    EXPECT_THAT(job.error_of(0), HasSubstr(source == 75 ? "rank 75 at" : "ended without a goodbye")) << source;
+  }
+}
+
 TEST(OpenBug, WithoutTcpAnAbortIsNotHeardOnceAllNeighboursHaveExited) {
   EndingJob job(8, false);
   for (const int rank : {0, 2, 4, 5, 7}) job.hosts[rank].kill();
@@ -298,6 +309,21 @@ TEST(Deaths, FailABarrierThatTheDeadRankHadCalledAndABusyOneHasNot) {
       job.pass(1s);
       for (int rank = 1; rank < size; ++rank) EXPECT_TRUE(rank == busy || job.outcomes[rank].error) << rank;
     }
+  }
+}
+
+// Until the new process starts, the others see just what they would if it never came.
+TEST(DeathsBeforeAJoin, LeaveTheWholeTimeoutForAnotherProcessToTakeThePlace) {
+  for (const bool dies_first : {true, false}) {
+    EndingJob job(3);
+    if (dies_first) job.kill_visibly(2);
+    job.pass(1500ms);
+    job.name_groups("next");
+    for (const int rank : {0, 1}) job.regroup(rank);
+    job.kill_visibly(2);
+    job.pass(kTimeout - 3s);
+    job.start(2);
+    job.expect_to_sum();
   }
 }
 

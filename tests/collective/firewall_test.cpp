@@ -62,6 +62,26 @@ TEST(Firewalls, ABusyRankThatIsThenPausedHasTheWholeSilence) {
   EXPECT_TRUE(job.has_succeeded(0) && job.has_succeeded(3)) << job.error_of(0);
 }
 
+// Rank 0 searches past rank 5, which is paused, and so dials rank 6, which knows of no gap beside itself.
+TEST(Firewalls, ARankThatIsSoughtAcrossAGapIsAskedToDialOut) {
+  SimulatedJob job(24, 1, {.timeout = 60s, .silence = 6s});
+  bool has_dialled = false;
+  job.passes = [&](const sim::Datagram& datagram) {
+    has_dialled |= datagram.from == 6 && datagram.to == 0;
+    return has_dialled || datagram.from != 0 || datagram.to != 6;
+  };
+  job.pass(1s);
+  job.hosts[5].pause();
+  for (const int rank : {1, 2, 3, 4}) job.close(rank);
+  job.pass(5s);
+  job.hosts[5].resume();
+  job.pass(10s);
+  job.send_to(6, 7);
+  job.receive_from(7, 6);
+  job.pass(1s);
+  EXPECT_TRUE(job.has_succeeded(6) && job.has_succeeded(7)) << job.error_of(6);
+}
+
 TEST(Firewalls, AGroupOutlivesOneThatForgetsItsFlows) {
   for (uint64_t seed = 0; seed < 12; ++seed) {
     SCOPED_TRACE(seed);
