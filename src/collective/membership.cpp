@@ -320,7 +320,7 @@ void Membership::on_lasting_silence(int peer, std::optional<int> culprit, const 
 //
 // In a cut or an overload every pair is silent, and a notice and two neighbours for each would swamp the group. While
 // no rank has gone, each has neighbours that would see its death, and one unreachable rank is enough to fail the group.
-// So peers are then sought late, and one at a time. Those in a gap are neighbours already, and one notice serves them all.
+// So peers are then sought late, and one at a time. Those in a gap are neighbours already, and share one notice.
 void Membership::check_slow_peers() {
   std::erase_if(slow_peers_, [this](int peer) {
     return !has_joined() || neighbours_.is_expected(peer) || !roster_.is_silent(peer);
