@@ -91,6 +91,7 @@ void PeerWatch::check(bool in_use) {
   } else {
     if (silence_ == Duration{} && state == StreamState::stalled) silence_ = kSilenceBeforeStall;
     silence_ += kCheckInterval;
+    since_dialling_ = Witness::kRedialInterval;  // A cut may have broken the witness's connection too.
   }
   judge_silence();
   if (verdict_ || !in_use || silence_ < kSilenceBeforeWarning || std::exchange(has_warned_, true)) return;

@@ -112,6 +112,23 @@ TEST_P(OneEnd, NamesAKilledPeerOnceAFirewallLetsTcpPass) {
   if (!permitted) GTEST_SKIP() << "no network namespaces";
 }
 
+TEST_P(OneEnd, NamesAPeerThatIsKilledSoonAfterACutHasResetItsConnection) {
+  set("TAKETURNS_SILENCE", "10s");
+  const bool permitted = run_in_own_network([&] {
+    start(100);
+    shell(
+        "nft 'add table ip wall; add chain ip wall in { type filter hook input priority 0; }; "
+        "add rule ip wall in meta l4proto udp drop; add rule ip wall in tcp flags & rst == 0 reject with tcp reset'");
+    std::this_thread::sleep_for(2500ms);
+    ASSERT_EQ(output_of("ss -Htn state established"), "");
+    shell("nft flush ruleset");
+    std::this_thread::sleep_for(1500ms);
+    kill(other_->process(), SIGKILL);
+    EXPECT_THAT(error_of([&] { carry(channels_); }).what(), HasSubstr("its port is closed"));
+  });
+  if (!permitted) GTEST_SKIP() << "no network namespaces";
+}
+
 TEST_P(OneEnd, OutlastsAFirewallThatRejects) {
   const bool permitted = run_in_own_network([&] {
     start(3);
