@@ -28,4 +28,5 @@ None.
 
 ## Tried and failed
 
-Nothing.
+At first a name kept one set of words, so a second attempt that gave up before it met the peer still hid the first abort
+(`core/abort-is-lost-at-a-second-reopening`). Now it keeps the latest that have an addressee, and the latest that have none.

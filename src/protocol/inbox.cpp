@@ -55,16 +55,19 @@ Inbox::~Inbox() {
       session.flush();
     });
   }
-  if (has_lasting_failure()) {
-    despite_exceptions([this] {
-      const Time now = context_.clock.now();
-      const Reset failure = reset_for({}).value();
-      context_.closed_receivers.add(
-          name_, {failure.code, std::string(failure.reason), fence_.credentials().peer_incarnation, now,
-                  now + std::min(timeout_, kMaxLastWordsTime)});
-    });
-  }
+  despite_exceptions([this] { leave_last_words(); });
   context_.inboxes.erase(name_);
+}
+
+void Inbox::leave_last_words() {
+  const Time now = context_.clock.now();
+  const uint64_t sender = fence_.credentials().peer_incarnation;
+  if (predecessor_ && !durable_ && sender == 0) context_.closed_receivers.add(name_, std::move(*predecessor_), now);
+  if (!has_lasting_failure()) return;
+  const Reset failure = reset_for({}).value();
+  context_.closed_receivers.add(
+      name_, {failure.code, std::string(failure.reason), sender, now, now + std::min(timeout_, kMaxLastWordsTime)},
+      now);
 }
 
 void Inbox::save_first_addresses() {

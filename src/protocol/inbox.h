@@ -60,6 +60,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   bool is_stranger(const Offer& offer) const;
   /// Why this receiver may be another worker than the one that the sender's name stands for, or nothing.
   std::string_view doubt_about_name(const Offer& offer) const;
+  void leave_last_words();
   void save_first_addresses();
   /// See StreamEnd::arrivals_.
   void follow_arrivals();
@@ -111,7 +112,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   bool status_owed_ = false;
   Credit announced_;
   uint64_t next_arrival_ = 0;                              // The first message that `arrivals_` has not been given.
-  std::unique_ptr<ClosedReceivers::Failure> predecessor_;  // That of the last receiver of this name.
+  std::unique_ptr<ClosedReceivers::Failure> predecessor_;  // That of the last of this name to have a sender.
   uint64_t replayed_ = 0;                                  // The sender's latest Progress::replayed.
   Timer first_wait_{context_.clock, [this] { save_first_addresses(); }};
 };

@@ -9,10 +9,10 @@ constexpr Duration kRepeatInterval = std::chrono::milliseconds(200);
 
 void ClosedSenders::add(const std::string& name, const Binding& binding, const FrameWriter& request, Time until,
                         bool addressed) {
-  forget(name);
+  forget(name, !addressed);
   timer_.set_by(clock_.now() + kRepeatInterval);
   Senders added{{binding.slot, {name, binding, request, until, addressed}}};
-  slots_.emplace(name, binding.slot);
+  slots_[addressed].emplace(name, binding.slot);
   senders_.merge(added);  // This needs no memory, so the two maps always agree.
 }
 
@@ -22,13 +22,14 @@ void ClosedSenders::on_reply(const Binding& binding) {
 }
 
 void ClosedSenders::forget(std::string_view name, bool keeps_addressed) {
-  const auto slot = slots_.find(name);
-  if (slot == slots_.end()) return;
-  if (const auto sender = senders_.find(slot->second); !keeps_addressed || !sender->second.is_addressed) remove(sender);
+  for (const auto& slots : std::span(slots_).first(keeps_addressed ? 1 : 2)) {
+    if (const auto slot = slots.find(name); slot != slots.end()) remove(senders_.find(slot->second));
+  }
 }
 
 void ClosedSenders::repeat(std::string_view name) {
-  if (const auto slot = slots_.find(name); slot != slots_.end()) hooks_.send(senders_.at(slot->second).request);
+  const auto& slots = slots_[1];
+  if (const auto slot = slots.find(name); slot != slots.end()) hooks_.send(senders_.at(slot->second).request);
 }
 
 void ClosedSenders::forget_one() {
@@ -52,30 +53,36 @@ void ClosedSenders::repeat() {
 
 ClosedSenders::Senders::iterator ClosedSenders::remove(Senders::iterator sender) {
   hooks_.free_slot(sender->first);
-  slots_.erase(sender->second.name);
+  slots_[sender->second.is_addressed].erase(sender->second.name);
   return senders_.erase(sender);
 }
 
-void ClosedReceivers::add(const std::string& name, Failure failure) {
-  if (failures_.size() > 2 * size_after_sweep_) {
-    std::erase_if(failures_, [&](const auto& entry) { return entry.second.until <= failure.closed; });
-    size_after_sweep_ = failures_.size();
+void ClosedReceivers::add(const std::string& name, Failure failure, Time now) {
+  const auto size = [this] { return failures_[0].size() + failures_[1].size(); };
+  if (size() > 2 * size_after_sweep_) {
+    for (auto& failures : failures_)
+      std::erase_if(failures, [&](const auto& entry) { return entry.second.until <= now; });
+    size_after_sweep_ = size();
   }
-  failures_.insert_or_assign(name, std::move(failure));
+  auto& failures = failures_[failure.sender != 0];
+  failures.insert_or_assign(name, std::move(failure));
 }
 
 std::unique_ptr<ClosedReceivers::Failure> ClosedReceivers::take(const std::string& name) {
-  const auto entry = failures_.extract(name);
+  failures_[0].erase(name);
+  const auto entry = failures_[1].extract(name);
   return entry ? std::make_unique<Failure>(std::move(entry.mapped())) : nullptr;
 }
 
 std::optional<Reset> ClosedReceivers::reply_to(const Offer& offer, Time now) const {
-  const auto found = failures_.find(offer.name);
-  if (found == failures_.end() || now >= found->second.until) return std::nullopt;
-  const Failure& failure = found->second;
-  const bool is_its_sender = failure.sender != 0 ? offer.credentials.incarnation == failure.sender
-                                                 : offer.credentials.age >= now - failure.closed;
-  return is_its_sender ? std::optional(Reset{offer.binding, failure.code, failure.reason}) : std::nullopt;
+  for (const bool has_sender : {true, false}) {
+    const auto found = failures_[has_sender].find(offer.name);
+    if (found == failures_[has_sender].end() || now >= found->second.until) continue;
+    const Failure& failure = found->second;
+    if (has_sender ? offer.credentials.incarnation == failure.sender : offer.credentials.age >= now - failure.closed)
+      return Reset{offer.binding, failure.code, failure.reason};
+  }
+  return std::nullopt;
 }
 
 }  // namespace taketurns

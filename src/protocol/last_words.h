@@ -1,6 +1,7 @@
 // What a closed stream still has to tell its peer: that it failed, or that its end was acknowledged.
 #pragma once
 
+#include <array>
 #include <map>
 
 #include "protocol/frames.h"
@@ -24,11 +25,12 @@ class ClosedSenders {
       : clock_(clock), hooks_(std::move(hooks)), timer_(clock, [this] { repeat(); }) {}
 
   /// `until` is measured by Clock::awake(). Words that are `addressed` can affect only the receiver that they are for.
+  /// A name keeps its latest words of each kind, so an attempt that met no receiver hides none.
   void add(const std::string& name, const Binding& binding, const FrameWriter& request, Time until, bool addressed);
   void on_reply(const Binding& binding);
   /// Gives up on this stream, if it is here, so that its words do not reach a later stream of the same name.
   void forget(std::string_view name, bool keeps_addressed = false);
-  /// Repeats this stream's words, if it is here.
+  /// Repeats this stream's addressed words, if it has any. Opening its name again has dropped the others.
   void repeat(std::string_view name);
   /// Gives up on one stream, if there is any.
   void forget_one();
@@ -49,8 +51,8 @@ class ClosedSenders {
 
   Clock& clock_;
   Hooks hooks_;
-  Senders senders_;  // By slot.
-  std::map<std::string, uint16_t, std::less<>> slots_;
+  Senders senders_;                                                    // By slot.
+  std::array<std::map<std::string, uint16_t, std::less<>>, 2> slots_;  // Index 1 has the addressed words.
   Timer timer_;
 };
 
@@ -65,13 +67,14 @@ class ClosedReceivers {
     Time until;
   };
 
-  void add(const std::string& name, Failure failure);
-  /// Forgets the failure, and returns it if there was one.
+  /// A name keeps its latest failure that has a sender, and its latest that has none.
+  void add(const std::string& name, Failure failure, Time now);
+  /// Forgets the name's failures, and returns the one that has a sender, if any.
   std::unique_ptr<Failure> take(const std::string& name);
   std::optional<Reset> reply_to(const Offer& offer, Time now) const;
 
  private:
-  std::map<std::string, Failure, std::less<>> failures_;
+  std::array<std::map<std::string, Failure, std::less<>>, 2> failures_;  // Index 1 has those with a sender.
   size_t size_after_sweep_ = 0;
 };
 

@@ -57,6 +57,26 @@ TEST_F(ReopenedName, OfAReceiverHidesNoAbort) {
   expect_the_next_attempt_to_flow();
 }
 
+TEST_F(ReopenedName, OfASenderHidesNoAbortThoughLaterAttemptsGiveUpToo) {
+  for (const char* reason : {"the reason", "another", "a third"}) {
+    sender->abort(reason);
+    reopen_sender();
+  }
+  expect_the_abort_after_a_repair(*receiver);
+  reopen_receiver();
+  expect_the_next_attempt_to_flow();
+}
+
+TEST_F(ReopenedName, OfAReceiverHidesNoAbortThoughLaterAttemptsGiveUpToo) {
+  for (const char* reason : {"the reason", "another", "a third"}) {
+    receiver->abort(reason);
+    reopen_receiver();
+  }
+  expect_the_abort_after_a_repair(*sender);
+  reopen_sender();
+  expect_the_next_attempt_to_flow();
+}
+
 TEST_F(ReopenedName, OfBothIsNotHitByTheOldAborts) {
   sender->abort("the reason");
   receiver->abort("the reason");
