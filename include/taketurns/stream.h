@@ -98,6 +98,8 @@ struct PeerDetails {
   DigestKind digest_kind = DigestKind::fingerprint;
   /// At a durable sender: its state is about the receiver that it dials. Releases before 0.3 saved no such name.
   bool knows_receiver = false;
+  /// The label of the last peer that attached, also in an earlier run, or zero.
+  uint64_t last_label = 0;
 };
 
 struct StreamOptions {
@@ -155,8 +157,10 @@ struct ReceiverOptions : StreamOptions {
   bool checks_position = false;
   /// This end stands in for a sender's last receiver even if these bits of their labels differ.
   uint64_t ignored_label_bits = 0;
-  /// While the stream is under way, a sender stands in for the last one even if these bits of their labels differ.
+  /// A sender stands in for the last one even if these bits of their labels differ.
   uint64_t ignored_sender_label_bits = 0;
+  /// The same, but only while the stream is under way.
+  uint64_t sender_label_bits_ignored_under_way = 0;
 };
 
 /// Destroying an unfinished durable stream is like a crash, so it can be opened again. An ephemeral one is aborted.

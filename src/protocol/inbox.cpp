@@ -27,6 +27,7 @@ Inbox::Inbox(Context& context, std::string name, const ReceiverOptions& options,
       prompt_commits_(options.prompt_commits),
       ignored_label_bits_(options.ignored_label_bits),
       ignored_sender_label_bits_(options.ignored_sender_label_bits),
+      sender_label_bits_ignored_under_way_(options.sender_label_bits_ignored_under_way),
       ephemeral_epoch_(ephemeral_epoch),
       is_position_confirmed_(!options.checks_position) {
   if (options.window < Bytes(0) || options.max_message < Bytes(0)) refuse("a size is negative");
@@ -300,7 +301,8 @@ bool Inbox::is_stranger(const Offer& offer) const {
                              (differ(known_peer_.receiver_name, offer.receiver_name) ||
                               (has_labels && (offer.has_delivered_end || has_another_label)));
   const bool is_under_way = !committed_.ended && (peer_heard_ || committed_.bytes > 0);
-  const uint64_t telling_bits = is_under_way ? ~ignored_sender_label_bits_ : UINT64_MAX;
+  const uint64_t telling_bits =
+      ~ignored_sender_label_bits_ & ~(is_under_way ? sender_label_bits_ignored_under_way_ : 0);
   const bool awaits_another =
       has_labels && differ(known_peer_.identity, offer.credentials.identity) &&
       (acknowledged_.ended || differ(known_peer_.label & telling_bits, offer.label & telling_bits));

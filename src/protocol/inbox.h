@@ -92,6 +92,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   const bool prompt_commits_;
   const uint64_t ignored_label_bits_;
   const uint64_t ignored_sender_label_bits_;
+  const uint64_t sender_label_bits_ignored_under_way_;
   uint64_t& ephemeral_epoch_;
   Time deaf_until_{};
   bool is_position_confirmed_;

@@ -70,7 +70,8 @@ class StreamEnd : private SessionWatch::Member {
 
   StreamStatus describe() const;
   PeerDetails details(uint64_t sender_acknowledged, bool knows_receiver) const {
-    return {peer_heard_, telling_until_.has_value(), sender_acknowledged, digest_kind_, knows_receiver};
+    return {peer_heard_,    telling_until_.has_value(), sender_acknowledged, digest_kind_,
+            knows_receiver, known_peer_.label};
   }
   Waiting waiting() const;
   const Waiting& peer_waiting() const { return peer_waiting_; }

@@ -16,10 +16,13 @@ class FileReceiver {
         output_(options.file, options.endpoint.state_folder, options.on_warning) {
     open_stream({});
     if (stream_->committed().ended) end_.note_earlier_end();
+    may_be_whole_ = output_.size() > 0 && has_size(stream_->peer_details().last_label, output_.size());
     if (output_.size() < stream_->committed().bytes) {
       // The sender will send everything again, and what remains of the file is compared with that.
       output_.disown();
       open_stream(Cursor{});
+    } else if (may_be_whole_ && !stream_->committed().ended) {
+      open_stream({});
     }
     stored_ = stream_->committed();
     writer_.run([this, place = stored_, kind = digest_kind()] { output_.resume_at(place, kind); },
@@ -45,8 +48,10 @@ class FileReceiver {
     options.checks_position = true;
     // Its state may be lost. Unclaimed bytes are never replaced, so they show whether the sender is its own.
     if (output_.size() > 0 && !output_.is_claimed()) options.ignored_label_bits = kFolderBits;
-    // While this file is under way, a loop of senders cannot have gone on to the next.
-    options.ignored_sender_label_bits = kFolderBits;
+    options.ignored_sender_label_bits = kSizeBits;
+    // A loop of senders cannot have gone on to the next file before this one is whole. The state may be older than
+    // that.
+    if (!may_be_whole_) options.sender_label_bits_ignored_under_way = kFolderBits;
     options.window = Bytes(0);
     stream_.reset();
     stream_ = end_.transport().open_receiver(kStreamName, std::move(options));
@@ -141,6 +146,7 @@ class FileReceiver {
   FileThread writer_{end_.loop(), [this](const Error& error) { end_.abort(*stream_, error); }};
   FileThread syncer_{end_.loop(), [this](const Error& error) { end_.abort(*stream_, error); }};
 
+  bool may_be_whole_ = false;  // The output had the size of the last sender's file at the start.
   bool is_verified_ = false;
   uint64_t noted_acknowledged_ = 0;
   std::deque<PiecePool::Piece*> posted_;

@@ -13,7 +13,7 @@ class FileSender {
   explicit FileSender(const SendOptions& options)
       : options_(options),
         source_(options.file),
-        end_(options, TransferEnd::Role::sender),
+        end_(options, TransferEnd::Role::sender, source_.size()),
         receivers_(options.endpoint.state_folder) {
     open_stream({});
     const Cursor saved = stream_->queued();

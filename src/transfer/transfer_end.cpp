@@ -17,16 +17,6 @@ constexpr Duration kBriefTelling = 1s;
 constexpr Duration kSendersLinger = 20ms;
 constexpr Duration kReceiversLinger = 150ms;
 
-uint64_t checksum_of(const std::filesystem::path& path) {
-  return checksum(std::filesystem::absolute(path).lexically_normal().native()) | 1;
-}
-
-// A peer on an empty disk is known by its paths, which are the same when its command is run again. Transfers may take
-// turns at one file's path, with equal or no contents, so the state folder counts too.
-uint64_t label_of(const TransferOptions& options) {
-  return (checksum_of(options.file) & ~kFolderBits) | (checksum_of(options.endpoint.state_folder / "") & kFolderBits);
-}
-
 EventLoop open_loop(const EndpointOptions& options) {
   const DiskCall call("open", options.state_folder.native());
   return EventLoop(options);
@@ -34,8 +24,8 @@ EventLoop open_loop(const EndpointOptions& options) {
 
 }  // namespace
 
-TransferEnd::TransferEnd(const TransferOptions& options, Role role)
-    : loop_(open_loop(options.endpoint)), options_(options), role_(role), label_(label_of(options)) {}
+TransferEnd::TransferEnd(const TransferOptions& options, Role role, uint64_t size)
+    : loop_(open_loop(options.endpoint)), options_(options), role_(role), label_(label_of(options, size)) {}
 
 void TransferEnd::set_stream_options(StreamOptions& stream, std::function<void()> on_change) const {
   stream.durable = true;

@@ -5,20 +5,20 @@
 #include <tuple>
 
 #include "transfer/disk_watchdog.h"
+#include "transfer/label.h"
 #include "transfer/pieces.h"
 #include "transfer/transfer.h"
 
 namespace taketurns::transfer {
 
 inline constexpr char kStreamName[] = "file";
-/// The part of a label that stands for its state folder.
-inline constexpr uint64_t kFolderBits = UINT32_MAX;
 
 class TransferEnd {
  public:
   enum class Role : uint8_t { sender, receiver };
 
-  TransferEnd(const TransferOptions& options, Role role);
+  /// `size` is that of a sender's file.
+  TransferEnd(const TransferOptions& options, Role role, uint64_t size = 0);
 
   EventLoop& loop() { return loop_; }
   Transport& transport() { return loop_.transport(); }

@@ -514,6 +514,20 @@ class Batches(TransferTest):
         self.succeeds(receiver)
         self.transfer.check_complete()
 
+    def test_next_sender_at_the_same_path_once_the_receivers_state_was_restored(self):
+        self.interrupt_at(1_000_000)
+        backup = shutil.copytree(self.transfer.recv_state, self.transfer.folder / "backup")
+        self.completes()
+        shutil.rmtree(self.transfer.recv_state)
+        backup.rename(self.transfer.recv_state)
+        with self.transfer.source.open("ab") as source:
+            source.write(b"a later line")
+        self.transfer.send_state = self.transfer.folder / "next-state"
+        receiver = self.transfer.recv("--timeout", "3s")
+        self.fails(self.transfer.send("--timeout", "3s"), "diverged: .*another transfer")
+        self.fails(receiver, "diverged: .*another transfer")
+        self.assertEqual(self.transfer.out.stat().st_size, SIZE)
+
     def test_new_state_folder_for_the_same_source_resumes(self):
         self.interrupt_at(1_000_000)
         self.transfer.send_state = self.transfer.folder / "new-state"
