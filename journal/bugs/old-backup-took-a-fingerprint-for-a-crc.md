@@ -19,7 +19,7 @@ If such a cursor is small enough to be a fingerprint, and the sender's digest is
 
 ## Cost
 
-One CRC in 4,096 is that small, and would diverge beside a sender that has also lost its state. If the sender's state is restored too, both
+One CRC in 4,096 is that small, which [a later fix](small-crc-was-taken-for-a-fingerprint.md) allows for. If the sender's state is restored too, both
 ends continue the fingerprint as a CRC. They agree with each other, but not with `extend_digest`.
 
 ## Test

@@ -196,7 +196,7 @@ void Inbox::on_offer(InboxTable& session, const Offer& offer) {
   first_addresses_ = {};
   sender_acknowledged_ = offer.acknowledged_bytes;
   peer_heard_ = true;
-  follow_digest_kind(offer.digest_kind);
+  follow_digest_kind(offer);
   const Place& whole = reassembly_.whole();
   const uint64_t tail_start =
       offer.tail_start >= whole.bytes && whole.tail.length == 0 ? offer.tail_start : whole.tail_start();
@@ -220,13 +220,16 @@ void Inbox::on_offer(InboxTable& session, const Offer& offer) {
 }
 
 // A digest that this end has saved keeps its kind. A small one that only the application has saved may be of either.
-void Inbox::follow_digest_kind(DigestKind kind) {
+// A sender without bytes names the fingerprint only by default, so it shows nothing.
+void Inbox::follow_digest_kind(const Offer& offer) {
+  const DigestKind kind = offer.digest_kind;
   const Place& whole = reassembly_.whole();
   if (whole.bytes == 0) return set_digest_kind(kind);
   if (kind == digest_kind_ || whole.bytes != start_.bytes) return;
   if (kind == DigestKind::crc64) {
     if (file_.wanted().cursor.bytes == 0) set_digest_kind(kind);
-  } else if (start_.digest < kFingerprintLimit && whole.tail.length == 0 && !file_.history().has(start_)) {
+  } else if (offer.acknowledged_bytes > 0 && start_.digest < kFingerprintLimit && whole.tail.length == 0 &&
+             !file_.history().has(start_)) {
     file_.restate(start_, kind);
     set_digest_kind(kind);
   }

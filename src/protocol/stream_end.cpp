@@ -49,7 +49,7 @@ DigestKind digest_kind_at(const Cursor& start, const SavedState& saved) {
   if (start.digest >= kFingerprintLimit) return DigestKind::crc64;
   if (is_converted(start, saved)) return DigestKind::fingerprint;
   // A stream without bytes has no digest to keep.
-  return saved.cursor.bytes > 0 ? saved.digest_kind : DigestKind::fingerprint;
+  return saved.cursor.bytes > 0 || start.bytes > 0 ? saved.digest_kind : DigestKind::fingerprint;
 }
 
 std::string_view cause_of(Impasse::Kind kind) {

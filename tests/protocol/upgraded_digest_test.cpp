@@ -1,6 +1,7 @@
 // Streams whose digest is the CRC of state format 1, and which carry records that end in that same CRC.
 #include <gtest/gtest-spi.h>
 
+#include "protocol/cursor_file.h"
 #include "protocol/delivered_stream.h"
 #include "protocol/digest.h"
 
@@ -53,6 +54,18 @@ class UpgradedDigest : public DeliveredStream {
   void restart_receiver(const StreamOptions& options = kDurable) {
     b.restart();
     sink = &b.open_sink(options);
+  }
+  bool resumes_at_a_small_crc() {
+    Cursor small;
+    while (small.messages <= kOld || small.digest >= kFingerprintLimit)
+      small = {small.messages + 1, small.bytes + kRecordSize, extend_crc(small.digest, record(small.messages))};
+    const std::vector<std::byte> bytes = first(small.messages + 1);
+    sink = &b.open_sink({.durable = true, .resume_from = small}, "s");
+    sender = &a.open_sender(b, kDurable, "s");
+    for (size_t at = 0; at < bytes.size(); at += kRecordSize)
+      sender->send(Payload::copy_of(ByteSpan(bytes).subspan(at, kRecordSize)));
+    bed.run_for(1s);
+    return sender->acknowledged() == crc_at(small.messages + 1);
   }
 
   uint64_t changed = UINT64_MAX;
@@ -262,6 +275,22 @@ TEST_F(UpgradedDigest, ConvertedReceiverResumesOnAStateFromBeforeItsConversion) 
   reopen_sender(b, kDurable, Cursor{});
   send_until(10);
   EXPECT_EQ(sender->acknowledged().messages, 10);
+}
+
+TEST_F(UpgradedDigest, SmallCrcBeyondTheCommitResumesThoughTheSenderHasNoBytes) {
+  for (const uint64_t committed : {uint64_t{0}, kOld}) {
+    wipe(a);
+    wipe(b);
+    CursorFile file(&b.host.disk(), CursorFile::name_for("s", "receiver"), [](const std::optional<Error>&) {});
+    file.save({.cursor = crc_at(committed), .digest_kind = DigestKind::crc64});
+    bed.run_for(1s);
+    EXPECT_TRUE(resumes_at_a_small_crc()) << committed;
+  }
+}
+
+// Nothing then tells the cursor from a fingerprint.
+TEST_F(UpgradedDigest, OpenBugASmallCrcDivergesIfBothStatesAreLost) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(resumes_at_a_small_crc()), "");
 }
 
 // All that is left of these records is their CRC.
