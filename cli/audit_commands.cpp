@@ -6,6 +6,7 @@
 #include "base/diagnostics.h"
 #include "cli/commands.h"
 #include "cli/scenario_options.h"
+#include "cli/standard_output.h"
 #include "scenario/adoption.h"
 
 namespace taketurns {
@@ -40,6 +41,7 @@ ExitCode run_audit(const AuditOptions& options) try {
   const std::optional<Figures> fair = fair_figures(run, options.against);
   const Audit verdicts = audit(run, figures, fair ? &*fair : nullptr);
   fmt::print("{}", options.json ? to_json(figures) : summarize(run, figures, verdicts));
+  flush_standard_output();
   for (const HostPart& part : run.parts) warn(describe_warning(part));
   warn(describe_altered_record(options.folders.front(), run));
   warn(describe_coarse_scale(run.scenario));

@@ -2,7 +2,7 @@
 
 #include "base/diagnostics.h"
 #include "cli/commands.h"
-#include "runtime/descriptor.h"
+#include "cli/standard_output.h"
 
 namespace {
 
@@ -35,9 +35,7 @@ int main(int argc, char** argv) {
   taketurns::add_doctor_command(program);
   try {
     const int code = run_command(program, argc, argv);
-    if (code == 0 && (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)) {
-      throw taketurns::errno_error("cannot write to standard output");
-    }
+    if (code == 0) taketurns::flush_standard_output();
     return code;
   } catch (const std::bad_alloc&) {
     taketurns::print_diagnostic("taketurns: out of memory\n");

@@ -159,6 +159,11 @@ struct Direction {
     for (const Port& port : ports) sent += port.answered > 0 ? port.sent : 0;
     return sent;
   }
+  int probes_answered() const {
+    int answered = 0;
+    for (const Port& port : ports) answered += port.answered;
+    return answered;
+  }
   int probes_lost() const {
     int lost = -dropped_by_socket;
     for (const Port& port : ports) lost += port.answered > 0 ? port.sent - port.arrived : 0;

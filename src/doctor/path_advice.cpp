@@ -51,9 +51,9 @@ Finding judge_ports(const Direction& direction) {
             "No source port gets an answer, so this host cannot send data. Nothing else was measured this way.",
             open_ports};
   }
-  if (2 * direction.probes_lost() > direction.probes_sent()) {
+  if (2 * direction.probes_answered() < direction.probes_sent()) {
     return {"ports", Verdict::change,
-            fmt::format("{} of {} source ports get no answer. The others lose most of their probes too, so the cause "
+            fmt::format("{} of {} source ports get no answer. The others lose most probes or answers too, so the cause "
                         "need not lie with those ports.",
                         dead.size(), total),
             "Remove the loss, which may be a rate limit on UDP, and run the doctor again."};

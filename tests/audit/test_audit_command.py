@@ -45,6 +45,14 @@ def test_a_broken_delivery_promise_exits_1(ours):
     assert "gpt0/0>1" in result.stdout
 
 
+def test_a_verdict_that_cannot_be_written_exits_3(ours):
+    with open("/dev/full", "w") as full:
+        command = [os.environ["TAKETURNS_PROGRAM"], "audit", ours]
+        result = subprocess.run(command, stdout=full, stderr=subprocess.PIPE, text=True, check=False)
+    assert result.returncode == 3
+    assert "cannot write to standard output" in result.stderr
+
+
 def test_a_broken_timing_promise_exits_2(tmp_path):
     fair = simulate(tmp_path / "fair", "--policy", "fair")
     result = taketurns("audit", fair, "--against", fair)

@@ -93,6 +93,12 @@ TEST_F(Advice, SilentPortsBesideHeavyLossAreNotBlamedOnAPathOrAFirewall) {
   EXPECT_THAT(on("ports"), says(Verdict::change, "31 of 32 source ports get no answer", "rate limit"));
 }
 
+TEST_F(Advice, SilentPortsBesideHeavyLossOfAnswersAreNotBlamedOnAPath) {
+  kill_ports({3, 9, 20});
+  for (Port& port : way.ports) port.answered = std::min(port.answered, 2);
+  EXPECT_THAT(on("ports"), says(Verdict::change, "3 of 32 source ports get no answer", "rate limit"));
+}
+
 TEST_F(Advice, Gso) {
   host.udp_segmentation = false;
   EXPECT_THAT(on("GSO"), says(Verdict::note, "kernel splits", "ethtool -K eth0 tx-udp-segmentation on"));
