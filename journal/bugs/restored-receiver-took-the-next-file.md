@@ -15,12 +15,12 @@ A receiver [admits a sender with another state folder](batch-from-one-path-shift
 
 ## Fix
 
-A sender's label also stands for its file's size. A receiver whose output has that size does not count as under way, whatever its state says.
+A sender's label also stands for its file's size. A receiver whose output is as long does not count as under way, whatever its state says.
 
 ## Cost
 
-A sender that has lost its state must name its folder as before once the whole file is written, and not only once it is committed. One
-partial output in 65,521 is taken for whole in the same way. Both fail with `diverged`, and say what to do.
+A sender that has lost its state must name its folder as before once the whole file is written, and not only once it is committed. An
+output that lacks under 0.4% can count as whole. Both ends then fail with `diverged`, and say what to do.
 
 ## Test
 
@@ -28,5 +28,6 @@ partial output in 65,521 is taken for whole in the same way. Both fail with `div
 
 ## Tried and failed
 
-Admitting such a sender only to a process that had heard the last one would refuse it after a plain kill of both ends. If the output is restored with
+A hash of the size missed a source that had grown since the backup (`tools/restored-recv-takes-the-next-file-after-the-source-grew`, which
+runs in CI). Admitting such a sender only to a process that had heard the last one would refuse it after a plain kill of both ends. If the output is restored with
 its state, nothing is left to tell by, which is the known issue of transfers that cannot be told apart.

@@ -8,6 +8,7 @@
 #include <queue>
 #include <set>
 
+#include "audit/fair_share.h"
 #include "audit/figures.h"
 
 namespace taketurns {
@@ -34,17 +35,24 @@ Duration earliest_start(const Scenario& scenario, const Burst& burst) {
   return burst.compute_start + compute - drift_over(scenario, compute);
 }
 
-void check_timeline(const Evidence& evidence, JobId id, Faults& faults) {
+/// How much longer than usual the burst may take, at the rates and over the routes that it met.
+Duration extra_time(const Evidence& evidence, const Burst& burst, std::span<const Duration> equal_share) {
+  const Duration share = with_route_costs(evidence, burst, equal_share[&burst - evidence.record.data()]);
+  const Duration usual = evidence.scenario.jobs[burst.job].steps[burst.step].equal_share;
+  return from_seconds(kShareBound * to_seconds(std::max(share - usual, Duration())));
+}
+
+void check_timeline(const Evidence& evidence, JobId id, std::span<const Duration> equal_share, Faults& faults) {
   const Scenario& scenario = evidence.scenario;
   const Job& job = scenario.jobs[id];
   const std::vector<Outage>& outages = evidence.outages[id];
   const Duration longest = longest_iteration(scenario, job);
   // Outages that follow each other closely, each with its time to recover, may account for one long stretch.
-  const auto is_accounted_for = [&](Duration from, Duration to) {
+  const auto is_accounted_for = [&](Duration from, Duration to, Duration extra = {}) {
     for (const Outage& outage : outages) {
-      if (outage.event->at <= from + longest) from = std::max(from, outage.until + kRecoveryTime);
+      if (outage.event->at <= from + longest + extra) from = std::max(from, outage.until + kRecoveryTime);
     }
-    return to <= from;
+    return to <= from + extra;
   };
   const auto check_hole = [&](Duration from, Duration to) {
     if (is_accounted_for(from, to)) return;
@@ -55,7 +63,8 @@ void check_timeline(const Evidence& evidence, JobId id, Faults& faults) {
   for (const Burst& burst : bursts_of(evidence.record, id)) {
     check_hole(previous ? previous->end + kRounding : job.start + longest, burst.compute_start);
     if (previous && burst.compute_start < previous->end - kRounding) faults.push_back(job.name + ": rows overlap");
-    if (evidence.of(burst).is_excused && !is_accounted_for(burst.compute_start, burst.end - longest)) {
+    if (evidence.of(burst).is_excused &&
+        !is_accounted_for(burst.compute_start, burst.end - longest, extra_time(evidence, burst, equal_share))) {
       faults.push_back(fmt::format("{}: slow to recover, at {:.3f} s", job.name, to_seconds(burst.end)));
     }
     const auto lies_within = [&](const Outage& outage) {
@@ -212,8 +221,9 @@ void check_links(const Evidence& evidence, Faults& faults) {
 Faults find_record_faults(const Evidence& evidence) {
   Faults faults;
   check_links(evidence, faults);
+  const std::vector<Duration> equal_share = equal_share_times(evidence);
   for (JobId id = 0; id < evidence.scenario.jobs.size(); ++id) {
-    check_timeline(evidence, id, faults);
+    check_timeline(evidence, id, equal_share, faults);
     check_compute(evidence, id, faults);
     check_flows(evidence, id, faults);
   }

@@ -7,14 +7,14 @@
 namespace taketurns::transfer {
 namespace {
 
-// A prime, so that round sizes differ.
-constexpr uint64_t kSizeModulus = 65521;
-
 uint64_t checksum_of(const std::filesystem::path& path) {
   return checksum(std::filesystem::absolute(path).lexically_normal().native()) | 1;
 }
 
-uint64_t bits_of(uint64_t size) { return size % kSizeModulus << std::countr_zero(kSizeBits); }
+// The leading bits of a float keep the order of sizes, and tell those apart that differ by 0.4%.
+uint64_t bits_of(uint64_t size) {
+  return uint64_t{std::bit_cast<uint32_t>(static_cast<float>(size)) >> 15} << std::countr_zero(kSizeBits);
+}
 
 }  // namespace
 
@@ -23,6 +23,6 @@ uint64_t label_of(const TransferOptions& options, uint64_t size) {
          (checksum_of(options.endpoint.state_folder / "") & kFolderBits);
 }
 
-bool has_size(uint64_t label, uint64_t size) { return (label & kSizeBits) == bits_of(size); }
+bool may_be_whole(uint64_t label, uint64_t size) { return label != 0 && bits_of(size) >= (label & kSizeBits); }
 
 }  // namespace taketurns::transfer

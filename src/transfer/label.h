@@ -15,7 +15,7 @@ inline constexpr uint64_t kSizeBits = 0xff'ff00'0000;
 
 /// It is the same when the command is run again. A receiver gives no size.
 uint64_t label_of(const TransferOptions& options, uint64_t size);
-/// Whether a sender's label may stand for a file of this size.
-bool has_size(uint64_t label, uint64_t size);
+/// Whether this many bytes may be all of the file that a sender's label stands for, or more.
+bool may_be_whole(uint64_t label, uint64_t size);
 
 }  // namespace taketurns::transfer

@@ -16,7 +16,7 @@ class FileReceiver {
         output_(options.file, options.endpoint.state_folder, options.on_warning) {
     open_stream({});
     if (stream_->committed().ended) end_.note_earlier_end();
-    may_be_whole_ = output_.size() > 0 && has_size(stream_->peer_details().last_label, output_.size());
+    may_be_whole_ = may_be_whole(stream_->peer_details().last_label, output_.size());
     if (output_.size() < stream_->committed().bytes) {
       // The sender will send everything again, and what remains of the file is compared with that.
       output_.disown();
@@ -146,7 +146,7 @@ class FileReceiver {
   FileThread writer_{end_.loop(), [this](const Error& error) { end_.abort(*stream_, error); }};
   FileThread syncer_{end_.loop(), [this](const Error& error) { end_.abort(*stream_, error); }};
 
-  bool may_be_whole_ = false;  // The output had the size of the last sender's file at the start.
+  bool may_be_whole_ = false;  // The output was as long as the last sender's file at the start.
   bool is_verified_ = false;
   uint64_t noted_acknowledged_ = 0;
   std::deque<PiecePool::Piece*> posted_;
