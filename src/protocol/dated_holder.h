@@ -4,8 +4,9 @@
 
 namespace taketurns {
 
-/// The last incarnation of the peer that held the stream, and whose age became known. Its opening is dated by two
-/// clocks: the time since boot cannot be stepped, and only the wall clock outlasts a reboot.
+/// The last incarnation of the peer that held the stream. Its opening is dated by two clocks: the time since boot
+/// cannot be stepped, and only the wall clock outlasts a reboot. Until its age is known, the dates are its
+/// predecessor's.
 struct DatedHolder {
   uint64_t incarnation = 0;
   uint64_t opened = 0;     // It was opened no earlier than this, in milliseconds of the wall clock.
@@ -25,19 +26,10 @@ struct DatedHolder {
     return age >= Duration{} ? std::optional(age) : std::nullopt;
   }
 
-  /// Whether the host has restarted since, or its wall clock has been stepped.
-  bool is_out_of_date(const HostTime& now) const {
-    constexpr std::chrono::milliseconds kReadingError(10);
-    const Duration step = now.calendar - now.uptime - std::chrono::milliseconds(boot_date);
-    return boot != now.boot || std::chrono::abs(step) >= kReadingError;
-  }
-
+  bool is_of_boot(const HostTime& now) const { return boot != 0 && boot == now.boot; }
   /// Larger dates would overflow a Duration.
   bool is_possible() const { return std::max(opened, boot_date) <= uint64_t{1} << 42; }
   bool operator==(const DatedHolder&) const = default;
-
- private:
-  bool is_of_boot(const HostTime& now) const { return boot != 0 && boot == now.boot; }
 };
 
 }  // namespace taketurns

@@ -48,19 +48,25 @@ Fence::Verdict Fence::admit(const Credentials& peer, uint64_t floor) {
   return Verdict::admitted;
 }
 
-// An incarnation that found the latest epoch on its disk was opened after that epoch's holder had attached. If this
-// end restarted before it could date the holder, that is known only by having the epoch.
-bool Fence::may_be_older_than_holder(const Credentials& peer) const {
-  const bool is_holder = peer.incarnation == own_.peer_incarnation || peer.incarnation == recalled_holder_;
+// A state of format 1 names no holder, which is then known only by having the epoch.
+bool Fence::would_replace_holder(const Credentials& peer) const {
+  const bool has_name = own_.peer_incarnation != 0 || recalled_holder_ != 0;
+  const bool is_holder = has_name ? peer.incarnation == own_.peer_incarnation || peer.incarnation == recalled_holder_
+                                  : peer.epoch >= own_.peer_epoch;
+  return !is_holder && own_.peer_epoch != 0;
+}
+
+// An incarnation that found the latest epoch on its disk was opened after that epoch's holder had attached, unless a
+// restore has made this end issue the epoch again. So that counts only against a date that may be wrong.
+bool Fence::is_heir(const Credentials& peer) const {
   const uint64_t proven_epoch = std::max(peer.epoch_on_disk, own_.peer_incarnation == 0 ? peer.epoch : 0);
-  const bool is_heir = peer.peer_identity == own_.identity && proven_epoch >= own_.peer_epoch;
-  return !is_holder && own_.peer_epoch != 0 && !is_heir;
+  return peer.peer_identity == own_.identity && proven_epoch >= own_.peer_epoch;
 }
 
 // A packet's delay only makes its sender seem younger, so a true successor is never refused. Of several packets, the
 // least delayed one counts.
 bool Fence::is_superseded(const Credentials& peer) {
-  if (!may_be_older_than_holder(peer) || !holder_opened_) return false;
+  if (!would_replace_holder(peer) || !holder_opened_ || (is_dated_by_wall_clock_ && is_heir(peer))) return false;
   const Time opened = clock_.now() - (peer.age - peer.age / kClockDriftDivisor);
   if (peer.incarnation == elder_.incarnation && elder_.opened <= opened) return elder_.opened < *holder_opened_;
   if (opened >= *holder_opened_) return false;
@@ -71,7 +77,7 @@ bool Fence::is_superseded(const Credentials& peer) {
 // After a restart, this end may have no date for its holder, or an old one's. So a peer that has slept lets the holder
 // come first.
 bool Fence::must_wait_for_holder(const Credentials& peer) const {
-  return may_be_older_than_holder(peer) && (!holder_opened_ || recalled_holder_ != 0) && peer.was_frozen &&
+  return would_replace_holder(peer) && (!holder_opened_ || recalled_holder_ != 0) && peer.was_frozen &&
          peer.age > age() && clock_.awake() - opened_awake_ < kHolderReturnsWithin;
 }
 
@@ -81,13 +87,16 @@ bool Fence::is_foreign(const Credentials& peer) const {
 }
 
 Duration Fence::note_holders_age(Time sent, Duration age) {
+  is_dated_by_wall_clock_ = false;
   if (std::exchange(recalled_holder_, 0) != 0) holder_opened_.reset();
   holder_opened_ = std::max(holder_opened_.value_or(Time::min()), sent - age - age / kClockDriftDivisor);
   return clock_.now() - *holder_opened_;
 }
 
-void Fence::recall_holder(uint64_t incarnation, std::optional<Duration> age) {
-  recalled_holder_ = incarnation;
+void Fence::recall_holder(const DatedHolder& holder, const HostTime& now) {
+  recalled_holder_ = holder.incarnation;
+  is_dated_by_wall_clock_ = !holder.is_of_boot(now);
+  const std::optional<Duration> age = holder.age_at(now);
   if (age) holder_opened_ = opened_ - *age - *age / kClockDriftDivisor;
 }
 

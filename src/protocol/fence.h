@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/dated_holder.h"
 #include "protocol/frames.h"
 #include "protocol/timer.h"
 
@@ -32,8 +33,8 @@ class Fence {
   /// The admitted peer had this age when it got a frame that was first sent at `sent`.
   /// Returns the most that its age can be now.
   Duration note_holders_age(Time sent, Duration age);
-  /// An earlier incarnation of this end served that one, which is at most this old.
-  void recall_holder(uint64_t incarnation, std::optional<Duration> age);
+  /// An earlier incarnation of this end served that one.
+  void recall_holder(const DatedHolder& holder, const HostTime& now);
   void forget_holders_age() { holder_opened_.reset(); }
 
   /// Takes the epoch that the peer has issued to this incarnation.
@@ -42,7 +43,8 @@ class Fence {
   bool observe_epoch(uint64_t epoch);
 
  private:
-  bool may_be_older_than_holder(const Credentials& peer) const;
+  bool would_replace_holder(const Credentials& peer) const;
+  bool is_heir(const Credentials& peer) const;
   bool must_wait_for_holder(const Credentials& peer) const;
 
   const Clock& clock_;
@@ -51,6 +53,7 @@ class Fence {
   Credentials own_;
   std::optional<Time> holder_opened_;  // An incarnation that has held the stream was opened no earlier than this.
   uint64_t recalled_holder_ = 0;       // This is set until a holder has been dated afresh.
+  bool is_dated_by_wall_clock_ = false;
   struct {
     uint64_t incarnation = 0;
     Time opened;  // It was opened no later than this.

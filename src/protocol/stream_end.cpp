@@ -104,7 +104,7 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
         // The copy keeps the callback alive while it destroys this stream.
         if (has_callback_) context_.call_application(*std::shared_ptr(action));
       }) {
-  if (holder_.incarnation != 0) fence_.recall_holder(holder_.incarnation, holder_.age_at(context.disk.host_time()));
+  if (holder_.incarnation != 0) fence_.recall_holder(holder_, context.disk.host_time());
   if (is_converted(start_, file_.saved())) file_.restate(start_, digest_kind_);
   show_digest(start_);
   watchdog_.set_now();
@@ -276,16 +276,15 @@ Fence::Verdict StreamEnd::admit_peer(const Credentials& peer, uint64_t floor) {
     if (unserved < (timeout_ < kForever ? timeout_ / 2 : kLongestWaitAlone)) return Fence::Verdict::peer_is_stale;
     fence_.forget_holders_age();
   }
-  return fence_.admit(peer, floor);
+  const Fence::Verdict verdict = fence_.admit(peer, floor);
+  if (durable_ && verdict == Fence::Verdict::admitted) holder_.incarnation = peer.incarnation;
+  return verdict;
 }
 
 void StreamEnd::note_holders_age(Time sent, Duration age) {
   const Duration at_most = fence_.note_holders_age(sent, age);
-  const uint64_t incarnation = fence_.credentials().peer_incarnation;
-  if (!durable_) return;
-  const HostTime now = context_.disk.host_time();
-  if (incarnation != holder_.incarnation || holder_.is_out_of_date(now))
-    holder_ = DatedHolder::of(incarnation, at_most, now);
+  if (durable_ && std::exchange(dated_holder_, holder_.incarnation) != holder_.incarnation)
+    holder_ = DatedHolder::of(holder_.incarnation, at_most, context_.disk.host_time());
 }
 
 void StreamEnd::fail_as_superseded() { fail(ErrorCode::fenced, "a later incarnation of this end has taken over"); }

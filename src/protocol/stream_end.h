@@ -187,6 +187,7 @@ class StreamEnd : private SessionWatch::Member {
   const std::string_view peer_role_;
   std::array<std::shared_ptr<const void>, 2> shown_digests_;  // The latest one, and the start's.
   DatedHolder holder_ = file_.saved().holder;
+  uint64_t dated_holder_ = 0;  // The incarnation that this one has last dated.
   std::optional<Error> error_;
   std::optional<std::string> reason_for_peer_;
   Time last_heard_;

@@ -33,6 +33,9 @@ class Succession : public DeliveredStream {
     other.host.resume();
     expect_that_the_successor_finishes();
   }
+  void cut_off(const Machine& machine) {
+    bed.filter = [id = machine.host.id()](const sim::Datagram& packet) { return packet.from != id && packet.to != id; };
+  }
   static void reboot(Machine& machine) {
     machine.host.disk().lose_power();
     machine.restart();
@@ -111,12 +114,96 @@ TEST_F(Succession, SenderThatWakesIsFencedThoughItsSuccessorIsAwayAfterAStepOfTh
   expect_that_the_sleeper_is_fenced_while_its_successor_is_away();
 }
 
+// The restored receiver issues the same epochs again, so the old sender's prove nothing.
+TEST_F(Succession, SenderFromBeforeARestoreDoesNotReplaceItsSuccessor) {
+  for (const int restarts : {1, 2, 3}) {
+    for (const bool is_frozen : {true, false}) {
+      for (const bool receiver_restarts : {false, true}) {
+        SCOPED_TRACE(testing::Message() << restarts << is_frozen << receiver_restarts);
+        for (Machine* machine : {&a, &b, &other}) wipe(*machine);
+        deliver_all(kDurable);
+        const std::array checkpoint{a.host.disk().files(), b.host.disk().files()};
+        for (int run = 0; run < restarts; ++run) {
+          a.restart();
+          sleeper = &a.open_sender(b, kDurable);
+          bed.run_for(100ms);
+        }
+        is_frozen ? a.host.pause() : cut_off(a);
+        replace_disk(other, checkpoint[0]);
+        replace_disk(b, checkpoint[1]);
+        b.open_sink(kDurable);
+        sender = &other.open_sender(b, kDurable);
+        bed.run_for(2s);
+        cut_off(other);
+        if (receiver_restarts) b.restart(), b.open_sink(kDurable);
+        a.host.resume();
+        bed.run_for(3s);
+        EXPECT_NE(sleeper->state(), StreamState::flowing);
+        bed.filter = nullptr;
+        bed.run_for(1s);
+        EXPECT_EQ(sender->state(), StreamState::flowing);
+      }
+    }
+  }
+}
+
+TEST_F(Succession, SenderThatWakesYieldsToAHolderThatARestoredReceiverHasForgotten) {
+  deliver_all(kDurable);
+  const sim::SimulatedDisk::Files backup = b.host.disk().files();
+  replace_disk(other, a.host.disk().files());
+  a.restart();
+  cut_off(a);
+  sleeper = &a.open_sender(b, kDurable);
+  bed.run_for(100ms);
+  a.host.pause();
+  sender = &other.open_sender(b, kDurable);
+  bed.run_for(1s);
+  cut_off(other);
+  replace_disk(b, backup);
+  b.open_sink(kDurable);
+  a.host.resume();
+  bed.run_for(500ms);
+  EXPECT_EQ(sleeper->state(), StreamState::opening);
+  bed.filter = nullptr;
+  bed.run_for(2s);
+  EXPECT_EQ(sender->state(), StreamState::flowing);
+  EXPECT_EQ(failure_of(*sleeper), ErrorCode::fenced);
+}
+
+TEST_F(Succession, PausedSuccessorWithTheLatestEpochIsAdmittedAfterARebootWithAWrongClock) {
+  deliver_all(kDurable);
+  b.host.kill();
+  a.restart();
+  sender = &a.open_sender(b, kDurable);
+  bed.run_for(100ms);
+  a.host.pause();
+  bed.run_for(5s);
+  a.host.resume();
+  b.host.disk().step_calendar(-5s);
+  reboot(b);
+  b.open_sink(kDurable);
+  bed.run_for(2s);
+  EXPECT_EQ(sender->state(), StreamState::flowing);
+}
+
 // Only the wall clock spans a reboot.
 TEST_F(Succession, OpenBugASleeperReplacesASuccessorThatIsAwayAfterARebootWithAWrongClock) {
   open_two_senders(kDurable);
   other.host.pause();
   b.host.disk().step_calendar(1h);
   reboot(b);
+  b.open_sink(kDurable);
+  a.host.resume();
+  bed.run_for(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_of(*sleeper), ErrorCode::fenced), "");
+}
+
+// Nothing that the receiver has tells it of the successor.
+TEST_F(Succession, OpenBugASleeperReplacesASuccessorThatIsAwayAfterARestore) {
+  const sim::SimulatedDisk::Files backup = b.host.disk().files();
+  open_two_senders(kDurable);
+  other.host.pause();
+  replace_disk(b, backup);
   b.open_sink(kDurable);
   a.host.resume();
   bed.run_for(5s);

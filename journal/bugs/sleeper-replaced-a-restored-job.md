@@ -1,0 +1,34 @@
+# A sender from before a restore replaced its successor
+
+## Found by
+
+The tester of the core.
+
+## How it showed
+
+A sender restarted after a checkpoint, and hung. Both state folders were restored, and the job went on. The old sender woke, fenced its
+live successor and delivered a stale message (`core/woken-sender-replaces-a-restored-job`).
+
+## Cause
+
+A peer whose disk had the latest epoch was taken for the holder's heir, and its age was never compared. But a restored end issues
+the same epochs again.
+
+## Fix
+
+Ages are always compared. The epoch on a disk overrules only a date by the wall clock, which is used after a reboot. A new holder's
+incarnation is saved with its epoch, so it need not be known by that. After a restart, every peer that has slept lets the holder come first for 1 s.
+
+## Cost
+
+That second, for a successor that was paused while its peer was down. One whose monotonic clock jumps forward before it attaches is fenced.
+
+A restored end cannot protect a holder that it has not met since, beyond that second. Nor can it after a reboot that follows the restore.
+
+## Test
+
+`Succession.SenderFromBeforeARestore*` and `Succession.SenderThatWakesYieldsToAHolderThatARestored*`.
+
+## Tried and failed
+
+Nothing.
