@@ -25,9 +25,12 @@ status, the backend notes when the interpreter reads the `code` of the `SystemEx
 Closing the groups woke daemon threads just as Python ended, which aborted the process
 (`clients/torch-exit-wakes-a-daemon-thread-and-aborts`). They now stay asleep.
 
+A collective in a `__del__` method at exit found its group closed, though it works with Gloo. After a success, a group with no pending future now
+stays open to the exiting thread until the C library's `exit()`. Futures raise there, since their threads could no longer take the GIL.
+
 ## Cost
 
-`SystemExit.code` becomes a property that wraps the original.
+`SystemExit.code` becomes a property that wraps the original. The other ranks hear of an exit only once Python has finalized its objects.
 
 ## Test
 

@@ -40,6 +40,69 @@ def test_a_subgroup_s_options_override_only_what_they_name(tmp_path):
     ranks.run(give_a_subgroup_one_option, 2, str(tmp_path))
 
 
+class PlainStore(dist.Store):
+    """It has only what Gloo needs."""
+
+    def __init__(self, path):
+        super().__init__()
+        self._inner = dist.FileStore(path)
+
+    def set(self, key, value):
+        self._inner.set(key, value)
+
+    def get(self, key):
+        return self._inner.get(key)
+
+    def add(self, key, amount):
+        return self._inner.add(key, amount)
+
+    def wait(self, *arguments):
+        self._inner.wait(*arguments)
+
+
+def join_through_a_plain_store(path):
+    store, rank = PlainStore(path), int(os.environ["RANK"])
+    time.sleep(rank % 2)
+    dist.init_process_group("taketurns", store=store, rank=rank, world_size=3)
+    dist.all_reduce(total := torch.ones(1), group=dist.new_group())
+    assert total == 3
+
+
+def test_a_store_needs_no_check_method(tmp_path):
+    ranks.run(join_through_a_plain_store, 3, str(tmp_path / "store"))
+
+
+def split_groups():
+    dist.init_process_group("taketurns")
+    rank, world = dist.get_rank(), dist.group.WORLD
+
+    def sum_in(group):
+        group.allreduce([total := torch.tensor([10**rank])]).wait()
+        return total.item()
+
+    halves = [world.split_group([1, 3] if rank % 2 else [0, 2]) for _ in range(2)]
+    assert [(half.rank(), sum_in(half)) for half in halves] == [(rank // 2, 1010 if rank % 2 else 101)] * 2
+    if (most := world.split_group([1, 2, 3], group_name="most")) is not None:
+        last = most.split_group([1, 2], group_name="last")
+        assert sum_in(most) == 1110 and (last is None if rank == 1 else sum_in(last) == 1100)
+    assert (most is None) == (rank == 0)
+    dist.barrier()
+    if rank == 3:
+        time.sleep(1)
+        os.kill(os.getpid(), signal.SIGKILL)
+    if rank == 2:
+        with pytest.raises(RuntimeError, match="rank 3 .* dead"):
+            world.split_group([2, 3])
+        ranks.tell("over")
+    if rank == 0:  # It holds the store.
+        ranks.hear("over")
+
+
+@pytest.mark.skipif(not hasattr(dist.ProcessGroup, "split_group"), reason="this PyTorch cannot split a backend")
+def test_a_group_can_be_split():
+    ranks.run(split_groups, 4, ends_badly=[3])
+
+
 def claim_a_rank_late(path, rank):
     store, process = dist.FileStore(path), int(os.environ["RANK"])
     if process == 2:

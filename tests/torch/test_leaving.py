@@ -26,6 +26,29 @@ def test_an_earlier_exit_handler_finds_the_group_open():
     assert all("total 2.0" in output for output in ranks.run(sum_in_an_exit_handler, 2))
 
 
+class Reporter:
+    def __del__(self):
+        time.sleep(dist.get_rank())
+        dist.barrier(async_op=True)
+        dist.all_reduce(total := torch.ones(2))
+        dist.barrier()
+        try:
+            dist.barrier(async_op=True).get_future()
+        except RuntimeError:
+            dist.destroy_process_group()
+            print(f"total {total.min().item()}")
+
+
+def sum_in_a_finalizer():
+    dist.init_process_group("taketurns")
+    threading.Thread(target=dist.recv, args=[torch.ones(1), 1 - dist.get_rank()], daemon=True).start()
+    sys.modules["__main__"].reporter = Reporter()
+
+
+def test_a_finalizer_at_exit_finds_the_group_open():
+    assert all("total 2.0" in output for output in ranks.run(sum_in_a_finalizer, 2))
+
+
 def exit_during_a_callback():
     dist.init_process_group("taketurns")
     if dist.get_rank() == 1:

@@ -9,6 +9,7 @@ import weakref
 from typing import Any
 
 from .helper_threads import helper_thread
+from .notes import Notes
 
 _CHECK_EVERY = 1.0  # Seconds.
 
@@ -46,7 +47,7 @@ class Claims:
         return f"taketurns/{meeting}/claims/{rank} of {self._size}"
 
     def contest(self, meeting: str, rank: int) -> None:
-        self._store.set(_contest_key(meeting), str(rank))
+        Notes(self._store).set(_contest_key(meeting), str(rank))
 
     def contested_rank(self, meeting: str) -> int | None:
         return _contested_rank(self._store, meeting)
@@ -69,8 +70,8 @@ def _contest_key(meeting: str) -> str:
 
 
 def _contested_rank(store: Any, meeting: str) -> int | None:
-    key = _contest_key(meeting)
-    return int(store.get(key)) if store is not None and store.check([key]) else None
+    rank = Notes(store).find(_contest_key(meeting)) if store is not None else None
+    return None if rank is None else int(rank)
 
 
 def _guard(store: weakref.ref[Any], meeting: str, group: Any, size: int, stop: threading.Event) -> None:

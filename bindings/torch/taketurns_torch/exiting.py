@@ -24,7 +24,9 @@ class _AfterExitHandlers:
 
     def __del__(self) -> None:
         # Python keeps any other exception that ends it in sys.last_value.
-        self._native.leave_at_exit(self._status.is_error or hasattr(sys, "last_value"))
+        has_failed = self._status.is_error or hasattr(sys, "last_value")
+        # A forked process of `multiprocessing` runs the exit handlers itself, and then ends at once.
+        self._native.leave_at_exit(has_failed, sys._getframe().f_back is None)
 
 
 def _note_exit_status(native: ModuleType, status: SimpleNamespace) -> None:

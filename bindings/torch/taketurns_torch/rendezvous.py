@@ -12,6 +12,7 @@ from typing import Any
 from torch.distributed import DistStoreError
 
 from .claims import Claims, claimed_twice
+from .notes import Notes
 from .watching import CHECK_EVERY, Result, watched
 
 _MEETING = "taketurns/meeting"
@@ -32,6 +33,7 @@ class Rendezvous:
         self.claims = Claims(store, len(job_ranks))
         self._token = self.name
         self._store = store
+        self._notes = Notes(store)
         self._rank = rank
         self._job_ranks = job_ranks
         self._timeout = timeout
@@ -65,7 +67,7 @@ class Rendezvous:
     def _open_meeting(self) -> None:
         earlier = self._current_meeting()
         self.claims.claim(self.name, self._job_ranks[0], has_ended=False)
-        self._store.set(_MEETING, self.name)
+        self._notes.set(_MEETING, self.name)
         if earlier:
             self.claims.claim(earlier, self._job_ranks[0], has_ended=True)
 
@@ -73,18 +75,18 @@ class Rendezvous:
         return f"taketurns/{self.name}/{self._round}/{part}"
 
     def _current_meeting(self) -> str | None:
-        return str(self._store.get(_MEETING).decode()) if self._store.check([_MEETING]) else None
+        return self._notes.find(_MEETING)
 
     def _collect(self, entry: str, answer: Callable[[list[Any]], Any]) -> dict[str, Any]:
         keys = [self._key(rank) for rank in range(len(self._job_ranks))]
-        self._store.set(keys[0], entry)
-        while not self._store.check(keys):
+        self._notes.set(keys[0], entry)
+        while not self._notes.has(*keys):
             self._check_claims()
             self._wait()
         entries = [json.loads(text) for text in self._store.multi_get(keys)]
         self._check_claims()
         result = {"entries": entries, "answer": answer([value for _, value in entries])}
-        self._store.set(self._key("all"), json.dumps(result))
+        self._notes.set(self._key("all"), json.dumps(result))
         return result
 
     def _check_claims(self) -> None:
@@ -93,12 +95,12 @@ class Rendezvous:
         if self._round == 1 and (current := self._current_meeting()) not in (self.name, None):
             self.claims.contest(str(current), rank := self._job_ranks[0])
         if rank is not None:
-            self._store.set(self._key("all"), json.dumps({"contested": rank}))
+            self._notes.set(self._key("all"), json.dumps({"contested": rank}))
             raise DistStoreError(f"taketurns: {claimed_twice(rank)}")
 
     def _contribute(self, entry: str) -> dict[str, Any]:
         old_meeting = self._current_meeting() if self._round == 1 else None  # One that had ended before this came.
-        if old_meeting and not self._store.check([f"taketurns/{old_meeting}/1/all"]):
+        if old_meeting and not self._notes.has(f"taketurns/{old_meeting}/1/all"):
             old_meeting = None
         answered = None
         while True:
@@ -107,10 +109,10 @@ class Rendezvous:
                 self.name = answered = meeting
                 if self._round == 1:
                     self.claims.claim(meeting, self._job_ranks[self._rank], has_ended=meeting == old_meeting)
-                self._store.set(self._key(self._rank), entry)
+                self._notes.set(self._key(self._rank), entry)
             if meeting not in (old_meeting, None):
                 self.claims.defend(self.name, self._job_ranks[self._rank])
-                if self._store.check([self._key("all")]):
+                if self._notes.has(self._key("all")):
                     return self._accepted(json.loads(self._store.get(self._key("all"))))
             self._wait(after_old_meeting=self.name == old_meeting)
 
@@ -130,7 +132,7 @@ class Rendezvous:
         self._waited += min(now - self._last_look, _MAX_GAP)
         self._last_look = now
         if self._waited > self._timeout:
-            absent = [job for rank, job in enumerate(self._job_ranks) if not self._store.check([self._key(rank)])]
+            absent = [job for rank, job in enumerate(self._job_ranks) if not self._notes.has(self._key(rank))]
             names = ", ".join(f"rank {rank}" for rank in (absent or self._job_ranks[:1])[:16])
             taken = f", or is in one with another process as rank {self._job_ranks[self._rank]}" * after_old_meeting
             raise DistStoreError(f"taketurns: {names} did not join the group within {self._timeout:g} s{taken}")

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <torch/csrc/distributed/c10d/Backend.hpp>
+#include <torch/version.h>
 
 #include "work.h"
 
@@ -22,6 +23,14 @@ class Backend final : public c10d::Backend {
   c10::intrusive_ptr<Options> getBackendOptions();
   void setTimeout(std::chrono::milliseconds timeout) { group_->set_timeout(duration_of(timeout)); }
   // NOLINTEND(modernize-use-override)
+#if TORCH_VERSION_MAJOR > 2 || TORCH_VERSION_MINOR >= 9
+  /// Gives null on a rank that is not among these.
+  // NOLINTNEXTLINE(modernize-use-override): its parameters have changed between versions.
+  c10::intrusive_ptr<c10d::Backend> split(const c10::intrusive_ptr<c10d::Store>&, const std::vector<int>& ranks,
+                                          const c10::intrusive_ptr<Options>& options) {
+    return subgroup(options->group_name, ranks, duration_of(options->timeout));
+  }
+#endif
   void setSequenceNumberForGroup() override {}
   uint64_t getSequenceNumberForGroup() override { return collectives_; }
   void abort() override;
@@ -66,12 +75,17 @@ class Backend final : public c10d::Backend {
   /// Waits for the earlier collectives that the group cannot order before one on these buffers.
   void await_prerequisites(const Buffers& buffers);
 
+  /// It shares this group's endpoint and addresses, so it needs no store. Returns once all its ranks have joined.
+  c10::intrusive_ptr<Backend> subgroup(const std::string& id, const std::vector<int>& ranks, Duration timeout);
+
   Result sum_sparse(const at::Tensor& tensor, const c10d::AllreduceOptions& options);
   std::vector<int64_t> count_entries(const at::Tensor& tensor, const c10d::AllreduceOptions& options);
 
   std::shared_ptr<SharedGroup> group_;
   c10::intrusive_ptr<Options> options_;
   std::atomic<uint64_t> collectives_ = 0;
+  std::mutex splits_mutex_;
+  std::map<std::string, uint64_t> splits_;  // How often each subgroup has been made.
 };
 
 }  // namespace taketurns::pytorch

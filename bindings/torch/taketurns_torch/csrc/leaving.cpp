@@ -57,19 +57,21 @@ void leave_after_error(const std::shared_ptr<SharedGroup>& group) {
 }
 
 /// A program that embeds Python may still choose its status. So collectives that need no Python are waited for after it
-/// has ended, when the C library tells the status.
+/// has ended, when the C library tells the status. A group that needs none of the Completer's threads stays open until
+/// then, since Python has yet to run the `__del__` methods of the program's objects.
 class Lingering {
  public:
-  static void add(SharedGroup& group) {
+  static void add(const std::shared_ptr<SharedGroup>& group, bool stays_open) {
     static auto* const instance = [] {
       auto* const made = new Lingering;
       on_exit([](int status, void* self) { static_cast<Lingering*>(self)->leave(status); }, made);
       return made;
     }();
-    for (const auto& task : group.backlog().tasks()) {
+    for (const auto& task : group->backlog().tasks()) {
       if (task->is_collective()) instance->collectives_.push_back(task->operations());
     }
-    instance->groups_.push_back(group.detach());
+    instance->groups_.push_back(group);
+    instance->memberships_.push_back(stays_open ? group->keep_for_finalizers() : group->detach());
   }
 
  private:
@@ -77,11 +79,13 @@ class Lingering {
     if (getpid() != process_) return;
     const Time end = Clock::now() + (status == 0 ? kForever : kGraceAfterError);
     for (const auto& collective : collectives_) collective->wait_for(time_until(end));
-    groups_.clear();
+    for (const auto& group : groups_) group->close();
+    memberships_.clear();
   }
 
   std::vector<std::shared_ptr<Operations>> collectives_;
-  std::vector<std::shared_ptr<void>> groups_;
+  std::vector<std::shared_ptr<SharedGroup>> groups_;
+  std::vector<std::shared_ptr<void>> memberships_;
   pid_t process_ = getpid();
 };
 
@@ -92,15 +96,19 @@ bool has_collectives_under_way(SharedGroup& group) {
                              [](const auto& task) { return task->is_collective() && !task->is_finished(); });
 }
 
-void leave_after_success(const std::vector<std::shared_ptr<SharedGroup>>& groups) {
+void leave_after_success(const std::vector<std::shared_ptr<SharedGroup>>& groups, bool will_finalize) {
   // A callback may start a collective in any group.
   bool has_drained = true;
   for (int generation = 0; has_drained && generation < kMaxGenerations; ++generation) {
     has_drained = false;
     for (const auto& group : groups) has_drained |= needs_python(*group) && drain(*group, {});
   }
-  for (const auto& group : groups)
-    has_collectives_under_way(*group) && !needs_python(*group) ? Lingering::add(*group) : group->close();
+  for (const auto& group : groups) {
+    const bool stays_open =
+        will_finalize && !group->has_failed() && std::ranges::none_of(group->backlog().tasks(), &Task::has_future);
+    const bool lingers = (stays_open || has_collectives_under_way(*group)) && !needs_python(*group);
+    lingers ? Lingering::add(group, stays_open) : group->close();
+  }
 }
 
 }  // namespace
@@ -113,7 +121,7 @@ void leave(const std::shared_ptr<SharedGroup>& group) {
   drain(*group, {});  // Closing fails the sends and receives that are left, which may have callbacks.
 }
 
-void leave_at_exit(bool has_failed) {
+void leave_at_exit(bool has_failed, bool will_finalize) {
   const std::vector<std::shared_ptr<SharedGroup>> groups = SharedGroup::all();
   begin_exit();
   std::exception_ptr interruption;
@@ -122,13 +130,13 @@ void leave_at_exit(bool has_failed) {
       const Time end = Clock::now() + kGraceAfterError;
       for (const auto& group : groups) drain(*group, end);
     } else {
-      leave_after_success(groups);
+      leave_after_success(groups, will_finalize);
     }
   } catch (const std::exception&) {
     interruption = std::current_exception();
   }
   for (const auto& group : groups) {
-    if (group->endpoint()) close_in_background(group);
+    if (group->endpoint() && !group->is_for_finalizers()) close_in_background(group);
   }
   wait_interruptibly({&Completer::is_idle_within}, kForever);
   flush_log(kUsualGoodbye);

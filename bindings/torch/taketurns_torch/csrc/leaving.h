@@ -8,6 +8,7 @@ namespace taketurns::pytorch {
 /// For destroy_process_group(): waits for the group's collectives and callbacks, and leaves it.
 void leave(const std::shared_ptr<SharedGroup>& group);
 /// The same for all groups, as the interpreter ends. `has_failed` says that an exception ends it.
-void leave_at_exit(bool has_failed);
+/// `will_finalize` says that Python goes on to finalize its objects, and then calls the C library's exit().
+void leave_at_exit(bool has_failed, bool will_finalize);
 
 }  // namespace taketurns::pytorch

@@ -277,6 +277,11 @@ bool Sequencer::has_failed() const {
   return !program_ || program_->error() || (callbacks_ && callbacks_->error());
 }
 
+GroupOptions Sequencer::options() const {
+  const std::lock_guard lock(mutex_);
+  return options_;
+}
+
 Duration Sequencer::timeout() const {
   const std::lock_guard lock(mutex_);
   return options_.timeout;

@@ -49,6 +49,7 @@ class Sequencer : public std::enable_shared_from_this<Sequencer> {
   /// After one Group has failed with this error.
   void spread_failure(const Error& error);
   bool has_failed() const;
+  GroupOptions options() const;
   Duration timeout() const;
   void set_timeout(Duration timeout);
   /// Null once it is closed.

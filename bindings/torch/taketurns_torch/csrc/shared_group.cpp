@@ -61,7 +61,7 @@ bool SharedGroup::wait(const Awaited& awaited, Duration limit) {
 // Python ends a daemon thread that wants the GIL during its shutdown by unwinding it, which PyTorch's bindings turn
 // into an abort. So closing the group must not wake one.
 void SharedGroup::stay_out_of_the_way() const {
-  if (!is_exiting_elsewhere() || is_open() || Completer::is_own_thread()) return;
+  if (!is_exiting_elsewhere() || (is_open() && !is_for_finalizers_) || Completer::is_own_thread()) return;
   while (true) pause();
 }
 
@@ -80,6 +80,12 @@ std::shared_ptr<void> SharedGroup::detach() {
   if (is_inherited()) return nullptr;  // The group is still the parent's.
   const std::lock_guard lock(mutex_);
   return std::move(membership_);
+}
+
+std::shared_ptr<void> SharedGroup::keep_for_finalizers() {
+  is_for_finalizers_ = true;
+  const std::lock_guard lock(mutex_);
+  return membership_;
 }
 
 std::optional<std::string> SharedGroup::loss_among(const std::vector<int>& ranks) const {

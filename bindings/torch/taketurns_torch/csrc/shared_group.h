@@ -41,10 +41,13 @@ class SharedGroup {
   void close();
   /// Refuses further calls, but stays in the group until the result is destroyed.
   std::shared_ptr<void> detach();
+  /// Like that, but the thread that ends the interpreter may make further calls.
+  std::shared_ptr<void> keep_for_finalizers();
 
-  /// Stops the calling thread for good if the group is closed and the interpreter is about to end.
+  /// Stops the calling thread for good if the group is closed to it and the interpreter is about to end.
   void stay_out_of_the_way() const;
   bool is_open() const;
+  bool is_for_finalizers() const { return is_for_finalizers_; }
 
   Duration timeout() const { return sequencer_->timeout(); }
   void set_timeout(Duration timeout) const { sequencer_->set_timeout(timeout); }
@@ -59,6 +62,7 @@ class SharedGroup {
   const std::array<char, 2> queue_names_{};
   Backlog backlog_;
   const std::shared_ptr<Sequencer> sequencer_;
+  std::atomic<bool> is_for_finalizers_ = false;
   mutable std::mutex mutex_;
   std::shared_ptr<void> membership_;  // Destroying it closes the Sequencer.
 };

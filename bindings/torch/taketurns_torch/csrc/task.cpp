@@ -258,6 +258,9 @@ void Task::advance() {
   lock.unlock();
   settle();
   if (kind_ != Kind::barrier) return;
+  if (interpreter_has_ended()) {  // No Completer runs any more.
+    while (const std::shared_ptr<Task> earlier = obstacle()) earlier->await_finished();
+  }
   if (obstacle()) future();  // Its Completer then waits.
   lock.lock();
   if (!future_) mark_finished();

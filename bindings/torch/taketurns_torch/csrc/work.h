@@ -41,6 +41,8 @@ class Work final : public c10d::Work {
   c10::intrusive_ptr<c10::ivalue::Future> getFuture() override;
   uint64_t getSequencenumber() const override { return sequence_; }
 
+  Task& task() const { return *task_; }
+
   /// The task whose future this thread has asked for since the last call, if any. Python's bindings for a work are
   /// PyTorch's, so this is how the backend's own Python code learns whose future it has.
   static std::shared_ptr<Task> take_last_asked();

@@ -1,0 +1,31 @@
+# PyTorch could not split a group
+
+## Found by
+
+The tester of the clients.
+
+## How it showed
+
+`ProcessGroup.split_group` raised "missing implementation of split" (`clients/torch-group-cannot-be-split`). `init_device_mesh` ends there in a job
+that is bound to a GPU, as one with `"cpu:taketurns,cuda:nccl"` often is.
+
+## Cause
+
+PyTorch splits every backend of the parent, and this one had no `split()`.
+
+## Fix
+
+The subgroup takes its parent's endpoint and addresses, and a name that comes from the parent's, so it needs no store. While it joins, it
+asks the parent for dead ranks.
+
+## Cost
+
+None.
+
+## Test
+
+`test_a_group_can_be_split` in tests/torch/test_joining.py. `init_device_mesh` itself was not run that way, since it needs an accelerator.
+
+## Tried and failed
+
+Nothing.
