@@ -24,7 +24,8 @@ callback back for the group's timeout fails the group, and leaves the tensors as
 
 A handler's own look at any operation of the group also ended its hold, and tore its checkpoint
 (`clients/torch-handler-that-checks-a-finished-work-tears-a-checkpoint`). One at a finished or earlier operation no longer does. In PyTorch
-it still does if that is unfinished and is a barrier, has a future or has not started, since it may need calls that the hold keeps back.
+it still does if that has not started. If it has a future, the hold ends only once a callback starts a collective in the group, which the hold would keep
+back (`clients/torch-handler-that-awaits-an-earlier-future-tears-a-checkpoint`).
 
 ## Cost
 

@@ -23,7 +23,8 @@ nothing tells which values are meant to stay, and the group fails.
 ## Cost
 
 A handler that only makes a barrier now sees the old values after it. One that reduces the interrupted tensor and then scales it gets an error.
-That check reads PyTorch's version counter, so it misses changes through `.data` or NumPy, and to inference tensors.
+A call that stalls hashes its tensors once, since PyTorch's version counter misses changes through `.data` or NumPy
+(`clients/torch-handler-that-swaps-and-gathers-undoes-a-sum`).
 
 ## Test
 

@@ -168,6 +168,35 @@ def test_a_handler_that_waits_for_a_thread_or_a_callback_does_not_hang(way):
     ranks.run(wait_in_a_handler, 2, way)
 
 
+def await_an_earlier_future_in_a_handler(way):
+    rank, _ = start()
+    weights, seen = torch.ones(100_000), []
+    if rank == 1:
+        hear("handling")
+    work = dist.barrier(async_op=True) if way == "barrier" else dist.all_reduce(torch.ones(1), async_op=True)
+    future = work.get_future()
+    if way in ("callback", "collective"):
+        future = future.then(lambda _: dist.all_reduce(torch.ones(1)) if way == "collective" else None)
+
+    def handle(*_):
+        tell("handling")
+        work.wait() if way == "barrier" else future.wait()
+        time.sleep(0.5)
+        seen.append(weights.unique().tolist())
+
+    if rank == 0:
+        signal.signal(signal.SIGUSR1, handle)
+        once_blocked(lambda: signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1))
+    sum_and_wait(weights, async_op=True)
+    future.wait()
+    assert weights.unique() == 2 and (rank == 1 or seen == [[2 if way == "collective" else 1]])
+
+
+@pytest.mark.parametrize("way", ["future", "barrier", "callback", "collective"])
+def test_a_handlers_wait_for_an_earlier_future_ends_its_hold_only_if_a_callback_needs_that(way):
+    ranks.run(await_an_earlier_future_in_a_handler, 2, way)
+
+
 def save_slowly_behind_a_callback():
     rank, _ = start()
     weights, seen = torch.ones(100_000), []
@@ -222,7 +251,7 @@ def test_a_handler_may_change_and_restore_the_tensors_of_a_blocking_call():
     ranks.run(swap_weights_in_a_handler, 2)
 
 
-def call_a_collective_in_a_handler(way):
+def call_a_collective_in_a_handler(way, through_data):
     """Rank 0's handler interrupts a sum. Rank 1's runs after it, as both would with Gloo."""
     rank, _ = start()
     weights, seen = torch.full([1000], 100.0**rank), []
@@ -246,7 +275,7 @@ def call_a_collective_in_a_handler(way):
         hear("saving")
     is_refused = " and " in way
     with pytest.raises(RuntimeError, match="Give the collective a copy") if is_refused else contextlib.nullcontext():
-        dist.all_reduce(weights)
+        dist.all_reduce(weights.data if through_data else weights)
         if rank == 1:
             save()
         dist.barrier()
@@ -254,8 +283,9 @@ def call_a_collective_in_a_handler(way):
 
 
 @pytest.mark.parametrize("way", ["swap", "gather", "swap and gather", "gather and restore"])
-def test_a_handlers_own_collective_does_not_undo_a_blocking_sum(way):
-    ranks.run(call_a_collective_in_a_handler, 2, way)
+@pytest.mark.parametrize("through_data", [False, True])
+def test_a_handlers_own_collective_does_not_undo_a_blocking_sum(way, through_data):
+    ranks.run(call_a_collective_in_a_handler, 2, way, through_data)
 
 
 def move_every_type(has_handler):

@@ -7,15 +7,20 @@ namespace {
 
 struct Wait {
   Task* task;
-  bool is_delivered_early = false;
+  std::optional<uint64_t> early_results;  // Their digest, if a handler has needed them.
 };
 
 /// From the outermost to the innermost. There are several if a handler makes blocking calls.
 thread_local std::vector<Wait> waits;
 
+/// Whether the tensors hold what they did before any handler ran, if that is known.
+std::optional<bool> has_old_values(const Task& task) {
+  const std::optional<uint64_t> before = task.digest_before_handlers();
+  return before ? std::optional(*before == task.buffers().digest_of_outputs()) : std::nullopt;
+}
+
 // Nothing tells whether the handler's values or the results are meant to stay.
-void check_unchanged(const Task& task) {
-  if (!task.buffers().have_outputs_been_changed()) return;
+[[noreturn]] void refuse_change(const Task& task) {
   const std::string cause =
       "a signal handler has both changed the tensor of the call that it interrupted, and passed it to a collective. "
       "Give the collective a copy";
@@ -33,7 +38,10 @@ void await_blocking_call(Task& task, c10d::Work& work) {
   waits.push_back({&task});
   const auto guard = c10::make_scope_exit([] { waits.pop_back(); });
   work.wait();
-  if (waits.back().is_delivered_early) check_unchanged(task);
+  const std::optional<uint64_t> results = waits.back().early_results;
+  if (!results) return;
+  const bool is_undone = results != task.digest_before_handlers() && has_old_values(task) == true;
+  if (is_undone || task.buffers().have_outputs_been_changed()) refuse_change(task);
 }
 
 void follow_interrupted_calls(const SharedGroup& group, const Buffers& buffers) {
@@ -42,9 +50,9 @@ void follow_interrupted_calls(const SharedGroup& group, const Buffers& buffers) 
     const bool is_pending = task.is_collective() && &task.group() == &group && !task.is_delivered();
     if (!is_pending || !buffers.must_follow(task.buffers(), true)) continue;
     task.await_settled();
-    check_unchanged(task);
+    if (has_old_values(task) == false || task.buffers().have_outputs_been_changed()) refuse_change(task);
     task.deliver();
-    waits[index].is_delivered_early = true;
+    waits[index].early_results = task.buffers().digest_of_outputs();
   }
 }
 

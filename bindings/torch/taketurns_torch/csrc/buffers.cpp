@@ -3,6 +3,7 @@
 #include <ATen/core/LegacyTypeDispatch.h>
 #include <ATen/ops/empty.h>
 #include <ATen/ops/from_blob.h>
+#include <c10/util/hash.h>
 
 #include <algorithm>
 
@@ -154,6 +155,18 @@ bool Buffers::must_follow(const Buffers& earlier, bool is_same_group) const {
 bool Buffers::have_outputs_been_changed() const {
   return std::ranges::any_of(
       uses_, [](const Use& use) { return use.access != Access::read && version_of(use.tensor) != use.version; });
+}
+
+uint64_t Buffers::digest_of_outputs() const {
+  uint64_t digest = 0;
+  for (const Use& use : uses_) {
+    if (use.access == Access::read) continue;
+    const at::Tensor plain = use.tensor.is_contiguous() ? use.tensor : plain_like(use.tensor);
+    if (!plain.is_same(use.tensor)) copy_quietly(use.tensor, plain);
+    const std::string_view bytes(static_cast<const char*>(plain.const_data_ptr()), plain.nbytes());
+    digest = c10::hash_combine(digest, std::hash<std::string_view>()(bytes));
+  }
+  return digest;
 }
 
 void Buffers::copy_in() const {

@@ -46,8 +46,10 @@ class Buffers {
   void write_back() const;
   bool is_for_blocking_call() { return caller() != Caller::goes_on; }
   bool is_open_to_handlers() const { return caller_ == Caller::waits_with_handlers; }
-  /// Whether the program is known to have changed a tensor since the call, which the call is to write.
+  /// Whether PyTorch has counted a change since the call, to a tensor that the call is to write.
   bool have_outputs_been_changed() const;
+  /// Stands for what those tensors hold now.
+  uint64_t digest_of_outputs() const;
   bool has_staging() const { return has_staging_; }
   const Tensors& results() const { return results_; }
 

@@ -113,6 +113,7 @@ bool Sequencer::hold(const Operations& operations, Duration limit) {
   const std::optional<Operation> last = operations.last();
   if (last && !last->hold(limit)) return false;
   held_ = last;
+  holder_ = std::this_thread::get_id();
   return is_held_ = true;
 }
 
@@ -121,8 +122,16 @@ void Sequencer::release() {
   end_hold();
 }
 
+void Sequencer::yield_hold_to_callbacks() {
+  if (holder_ != std::this_thread::get_id()) return;
+  const std::lock_guard lock(mutex_);
+  hold_yields_ = is_held_;
+}
+
 void Sequencer::end_hold() {
   if (!std::exchange(is_held_, false)) return;
+  hold_yields_ = false;
+  holder_ = std::thread::id();
   if (const std::optional<Operation> held = std::exchange(held_, std::nullopt)) held->release();
   released_.notify_all();
 }
@@ -180,6 +189,7 @@ std::optional<std::string> Sequencer::run_round(std::unique_lock<std::mutex>& lo
 // A call that started now would change its tensors under the signal's handler.
 std::optional<std::string> Sequencer::await_release(std::unique_lock<std::mutex>& lock) {
   for (Duration waited{}; !released_.wait_for(lock, kRoundStep, [this] { return !is_held_; }); waited += kRoundStep) {
+    if (hold_yields_) end_hold();
     if (waited >= options_.timeout)
       return "a signal handler has held back a callback's collective for the timeout of " + to_string(options_.timeout);
   }

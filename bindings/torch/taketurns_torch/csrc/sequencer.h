@@ -43,6 +43,9 @@ class Sequencer : public std::enable_shared_from_this<Sequencer> {
   /// As Operation::hold() and release(), for a collective that may not have begun.
   bool hold(const Operations& operations, Duration limit);
   void release();
+  /// If this thread has the hold, a callback's collective ends it from now on, since its handler may be waiting for
+  /// that.
+  void yield_hold_to_callbacks();
 
   /// Returns once no operation uses its buffers.
   void abort(const std::string& reason);
@@ -99,6 +102,8 @@ class Sequencer : public std::enable_shared_from_this<Sequencer> {
   uint64_t summoned_to_ = 0;
   bool is_negotiating_ = false;
   bool is_held_ = false;
+  bool hold_yields_ = false;
+  std::atomic<std::thread::id> holder_;
   std::optional<Operation> held_;
   std::condition_variable released_;
 };

@@ -58,15 +58,21 @@ Task::Task(Kind kind, const Sequencer::Call& call, Buffers buffers, std::shared_
       buffers_(std::move(buffers)),
       group_(std::move(group)) {}
 
-// A hold also keeps calls from starting, so one that has not, or that may need callbacks, cannot end under it.
-uint64_t Task::place_in_line() const {
-  return operations_->last() && !has_future() && kind_ != Kind::barrier ? number_ : UINT64_MAX;
+// A hold also keeps calls from starting, so one that has not cannot end under it.
+uint64_t Task::place_in_line() const { return operations_->last() ? number_ : UINT64_MAX; }
+
+void Task::expect_callbacks() const {
+  std::unique_lock lock(mutex_);
+  if (is_finished_ || !is_collective() || (!future_ && kind_ != Kind::barrier)) return;
+  lock.unlock();
+  group_->sequencer().yield_hold_to_callbacks();
 }
 
 // A handler may wait for a callback, which nothing shows, so the hold of one needs a limit.
-bool Task::hold() const {
+bool Task::hold() {
   Sequencer& sequencer = group_->sequencer();
   if (!is_collective()) return message().hold(needs_python() ? sequencer.timeout() : kForever);
+  if (needs_delivery_ && !digest_before_handlers_) digest_before_handlers_ = buffers_.digest_of_outputs();
   const bool holds_callback = std::ranges::any_of(group_->backlog().tasks(), [](const std::shared_ptr<Task>& task) {
     return task->is_collective() && task->needs_python() && !task->has_ended();
   });
@@ -74,6 +80,7 @@ bool Task::hold() const {
 }
 
 void Task::ask_for() const {
+  expect_callbacks();
   if (has_ended()) return;
   python::SignalGate::let_go(line(), place_in_line());
   if (const std::optional<Operation> last = operations_->last()) last->ask_for();
@@ -85,6 +92,7 @@ void Task::note_python_callback() {
 }
 
 bool Task::await_end(Duration limit, Operation::Counted counted) {
+  expect_callbacks();
   if (has_ended()) return true;
   const auto ends_within = [&](Duration slice) {
     return limit == kForever ? operations_->wait_slice(slice) : operations_->wait_for(slice, counted);

@@ -51,6 +51,8 @@ class Task : public std::enable_shared_from_this<Task> {
   /// A signal's handler may change the tensors of a blocking call and put them back. So settling such a call leaves its
   /// results in their copies, and only this moves them. It does nothing for other calls.
   void deliver();
+  /// Such a call's Buffers::digest_of_outputs(), from just before handlers could first run.
+  std::optional<uint64_t> digest_before_handlers() const { return digest_before_handlers_; }
   bool is_delivered() const { return is_delivered_; }
   /// Null unless it is settled and has failed.
   std::exception_ptr failure() const;
@@ -76,7 +78,9 @@ class Task : public std::enable_shared_from_this<Task> {
   /// See Awaited.
   const void* line() const { return is_collective() ? static_cast<const void*>(group_.get()) : this; }
   uint64_t place_in_line() const;
-  bool hold() const;
+  bool hold();
+  /// Call it before waiting or polling.
+  void expect_callbacks() const;
   bool await_end(Duration limit, Operation::Counted counted);
   /// Calls the method on a Completer once the task has ended.
   void after_end(const void* queue, void (Task::*method)());
@@ -101,6 +105,7 @@ class Task : public std::enable_shared_from_this<Task> {
   const Buffers buffers_;
   const std::shared_ptr<SharedGroup> group_;
   std::once_flag written_back_;
+  std::optional<uint64_t> digest_before_handlers_;  // Only the main thread uses it.
   std::atomic<bool> is_delivered_ = false;
   std::atomic<bool> needs_python_ = false;
 
