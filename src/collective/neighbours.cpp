@@ -178,6 +178,7 @@ void Neighbours::on_heir() {
 }
 
 bool Neighbours::deliver_last_notices() {
+  if (spreads_failure_) close_gaps();
   if (look_beyond() || (heir_ == Heir::sought && has_answering_neighbour())) return false;
   return std::ranges::all_of(neighbours_, [this](const auto& entry) {
     return channels_.is_settled(entry.first) || !is_worth_waiting_for(entry.first, entry.second);
@@ -187,6 +188,7 @@ bool Neighbours::deliver_last_notices() {
 void Neighbours::spread_failure() {
   spreads_failure_ = true;
   timer_.fire_by(roster_.transport.awake());
+  gap_timer_.fire_by(roster_.transport.awake());
 }
 
 bool Neighbours::look_beyond() {
@@ -324,7 +326,7 @@ void Neighbours::watch(int peer, Neighbour& neighbour) {
     const Time now = roster_.transport.awake();
     neighbour.silent_since = now - (stalled ? kSilenceBeforeStall : 0s);
     timer_.fire_by(now);
-    if (!gone_.empty()) gap_timer_.fire_by(now + kGapDelay);
+    if (!gone_.empty() || spreads_failure_) gap_timer_.fire_by(now + kGapDelay);
     listen_across_gap(peer);
     callbacks_.on_stall();
   }
@@ -414,8 +416,14 @@ void Neighbours::close_gaps() {
   close_gap(-1);
 }
 
+// A silent rank may be cut off for a moment, or may have ended unseen. A failure cannot wait to find out.
+bool Neighbours::opens_gap(int rank) const {
+  const auto entry = neighbours_.find(rank);
+  return gone_.contains(rank) || (spreads_failure_ && entry != neighbours_.end() && entry->second.silent_since);
+}
+
 void Neighbours::close_gap(int direction) {
-  if (!gone_.contains(rank_at(direction))) return;
+  if (!opens_gap(rank_at(direction))) return;
   const Time now = roster_.transport.awake();
   int wanted = 1;
   bool is_nearest = true;

@@ -72,7 +72,7 @@ class Neighbours {
 
   /// Sends a notice to every neighbour. One that lasts is also sent to those that are adopted later.
   void flood(const Payload& notice, bool lasts);
-  /// A failure has been flooded. If no neighbour is left to pass it on, other ranks are told.
+  /// A failure has been flooded. Where neighbours are gone or silent, the ranks beyond them are told.
   void spread_failure();
   /// Call it once this rank's goodbye has been flooded.
   void seek_heir();
@@ -147,6 +147,7 @@ class Neighbours {
   void check_port(int peer, const Neighbour& neighbour);
   int rank_at(int offset) const;
   void close_gaps();
+  bool opens_gap(int rank) const;
   void close_gap(int direction);
 
   const Roster& roster_;

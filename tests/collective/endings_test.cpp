@@ -270,6 +270,24 @@ TEST(Aborts, AreHeardWithoutTcpOnceAllNeighboursHaveExited) {
   }
 }
 
+// Each pair hears itself, and has no neighbour in the other.
+TEST(Aborts, ReachRanksBeyondThoseThatEndedUnseenWithoutTcp) {
+  for (const Duration since_their_end : {0s, 2s}) {
+    for (const bool exits : {false, true}) {
+      EndingJob job(16, false);
+      for (int rank = 2; rank < job.size(); ++rank) {
+        if (rank != 6 && rank != 7) job.hosts[rank].kill();
+      }
+      job.pass(since_their_end);
+      job.receive_from(0, 1);
+      job.abort(6, "enough");
+      if (exits) job.close(6), job.close(7);
+      job.pass(1500ms);
+      EXPECT_THAT(job.error_of(0), HasSubstr("enough")) << to_string(since_their_end) << exits;
+    }
+  }
+}
+
 TEST(Departures, LeaveNoRankWaitingForATokenThatACutHasHeldUp) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
     SimulatedJob job(4, seed, {.timeout = kTimeout, .silence = kSilence}, false);
