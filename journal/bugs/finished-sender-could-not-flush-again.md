@@ -30,3 +30,6 @@ silent stream fails at its timeout now exempts such a sender.
 ## Tried and failed
 
 At first an unmatched message could take two timeouts to fail, which the fault search showed.
+
+Then a long stream that was repeated slowly, with no flush, failed at the timeout before it had reached those places
+(`streams/slow-rerun-of-a-finished-sender-fails`). The timeout now counts from its last message there too (`LongSavedEnd.*`).

@@ -1,4 +1,5 @@
 // What a sender may conclude from its saved cursor, and what it must check before it sends again.
+#include "protocol/commit_history.h"
 #include "protocol/delivered_stream.h"
 
 namespace taketurns {
@@ -120,6 +121,40 @@ TEST_F(SavedEnd, AcknowledgesNoBufferThatMayYetBeSent) {
   bed.run_for(2s);
   EXPECT_TRUE(sender->acknowledged().ended);
   EXPECT_EQ(owner.use_count(), 1);
+}
+
+class LongSavedEnd : public DeliveredStream {
+ protected:
+  static constexpr size_t kCount = 2 * CommitHistory::kMaxCommits;
+  static constexpr std::array kRecord{std::byte{1}};
+
+  LongSavedEnd() {
+    sink = &b.open_sink(kHasty);
+    sender = &a.open_sender(b, kHasty);
+    while (sender->queued().messages < kCount) sender->send({kRecord});
+    sender->finish();
+    EXPECT_TRUE(finishes(*sender, *sink));
+    a.restart();
+    wipe(b);
+    sender = &a.open_sender(b, kFromTheStart);
+  }
+};
+
+TEST_F(LongSavedEnd, CountsThoughTheSenderIsSlowToReachItsHistory) {
+  for (size_t index = 0; index < kCount && !failure_of(*sender); ++index) {
+    sender->send({kRecord});
+    if (index < 10) bed.run_for(1s);
+  }
+  ASSERT_EQ(failure_of(*sender), std::nullopt);
+  sender->finish();
+  bed.run_for(4s);
+  EXPECT_EQ(sender->state(), StreamState::finished);
+}
+
+TEST_F(LongSavedEnd, DoesNotKeepASenderThatStopsShortOfItsHistoryFromFailing) {
+  bed.run_for(1s);
+  sender->send({kRecord});
+  EXPECT_LT(bed.run_until([&] { return failure_of(*sender) == ErrorCode::peer_silent; }), 3100ms);
 }
 
 class SavedPosition : public DeliveredStream {
