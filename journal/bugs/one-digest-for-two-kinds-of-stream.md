@@ -7,8 +7,8 @@ The tester of the tools.
 ## How it showed
 
 One endpoint sent the same log to two replicas, of which only the first began under release 0.2. At a restart, the check of the unchanged
-source failed for the second (`tools/upgraded-stream-spoils-its-neighbours-digest`). The same happens if the second is further on, and the
-source is digested in pieces of which one ends where the first stands.
+source failed for the second (`tools/upgraded-stream-spoils-its-neighbours-digest`). The tester of the core showed the same for
+two streams that only shared their first record (`streams/shared-header-spoils-a-neighbours-seek`).
 
 ## Cause
 
@@ -16,7 +16,9 @@ source is digested in pieces of which one ends where the first stands.
 
 ## Fix
 
-None is possible with that call. No number equals both, so one of the cursors would have to change. The old one can become a fingerprint
+A digest that has turned into a CRC now keeps its fingerprint beside it, which is returned where a new stream began or is asked to seek.
+
+For two streams at the very same bytes, no fix is possible with that call. No number equals both, so one of the cursors would have to change. The old one can become a fingerprint
 only by the conversion in [the manual](../../docs/promises.md#streams-from-earlier-releases), since the library does not have its bytes.
 That conversion ends the trouble, and so does an endpoint for each kind.
 
@@ -26,7 +28,7 @@ The check fails for an unchanged source. It never passes for more changes than t
 
 ## Test
 
-That script, which is expected to fail.
+`UpgradedDigest.NewStreamThatBeginsLike*`, and the first script, which is expected to fail.
 
 ## Tried and failed
 

@@ -16,12 +16,13 @@ The state's kind of digest was ignored if the state had no bytes, even beside a 
 
 ## Fix
 
-The state's kind holds for any cursor with bytes. Only a sender that has had bytes acknowledged can overrule it.
+The state's kind holds for any cursor with bytes. Only a sender that has had bytes acknowledged can overrule it, or one that has lost its
+state if the receiver's has no bytes either.
 
 ## Cost
 
-Two cases still diverge, since neither end knows the kind: such a CRC after both states are lost, and a converted receiver on a backup from before
-the upgrade whose sender has lost its state too.
+Where no state shows the kind, the likelier is taken, and the other fails with `diverged`. That needs such a CRC and a lost state, or a backup from
+before the upgrade beside a sender that has no bytes.
 
 ## Test
 
@@ -29,4 +30,6 @@ the upgrade whose sender has lost its state too.
 
 ## Tried and failed
 
-Nothing. A sender could settle those cases by computing both digests until it reaches the receiver, which was not built.
+At first an old state without bytes always meant a CRC, which failed a restore of one (`core/empty-backup-from-before-an-upgrade-diverges`).
+
+A sender could settle those cases by computing both digests until it reaches the receiver, which was not built.

@@ -220,15 +220,19 @@ void Inbox::on_offer(InboxTable& session, const Offer& offer) {
 }
 
 // A digest that this end has saved keeps its kind. A small one that only the application has saved may be of either.
-// A sender without bytes names the fingerprint only by default, so it shows nothing.
+// A sender without bytes names the fingerprint only by default. That counts only if neither state knows of a CRC: this
+// one has no bytes, and the sender's is lost.
 void Inbox::follow_digest_kind(const Offer& offer) {
   const DigestKind kind = offer.digest_kind;
   const Place& whole = reassembly_.whole();
   if (whole.bytes == 0) return set_digest_kind(kind);
   if (kind == digest_kind_ || whole.bytes != start_.bytes) return;
+  const bool has_saved_bytes = file_.wanted().cursor.bytes > 0;
+  const bool sender_decides =
+      offer.acknowledged_bytes > 0 || (!has_saved_bytes && offer.credentials.epoch_on_disk == 0);
   if (kind == DigestKind::crc64) {
-    if (file_.wanted().cursor.bytes == 0) set_digest_kind(kind);
-  } else if (offer.acknowledged_bytes > 0 && start_.digest < kFingerprintLimit && whole.tail.length == 0 &&
+    if (!has_saved_bytes) set_digest_kind(kind);
+  } else if (sender_decides && start_.digest < kFingerprintLimit && whole.tail.length == 0 &&
              !file_.history().has(start_)) {
     file_.restate(start_, kind);
     set_digest_kind(kind);

@@ -123,7 +123,12 @@ Place StreamEnd::place_of(const Cursor& cursor) const {
 }
 
 void StreamEnd::show_digest(const Cursor& place) {
-  if (digest_kind_ == DigestKind::crc64) shown_digests_[place == start_] = context_.crc_bridge->show(place.digest);
+  CrcBridge& bridge = *context_.crc_bridge;
+  if (digest_kind_ == DigestKind::crc64) {
+    shown_digests_[place == start_] = bridge.show(place.digest);
+  } else if (place.digest != 0) {
+    shown_digests_[place == start_] = bridge.show_fingerprint(place.digest);
+  }
 }
 
 void StreamEnd::set_digest_kind(DigestKind kind) {

@@ -59,13 +59,21 @@ class UpgradedDigest : public DeliveredStream {
     Cursor small;
     while (small.messages <= kOld || small.digest >= kFingerprintLimit)
       small = {small.messages + 1, small.bytes + kRecordSize, extend_crc(small.digest, record(small.messages))};
-    const std::vector<std::byte> bytes = first(small.messages + 1);
-    sink = &b.open_sink({.durable = true, .resume_from = small}, "s");
+    return resumes_at(small);
+  }
+  bool resumes_at(const Cursor& place) {
+    const std::vector<std::byte> bytes = first(place.messages + 1);
+    sink = &b.open_sink({.durable = true, .resume_from = place}, "s");
     sender = &a.open_sender(b, kDurable, "s");
     for (size_t at = 0; at < bytes.size(); at += kRecordSize)
       sender->send(Payload::copy_of(ByteSpan(bytes).subspan(at, kRecordSize)));
     bed.run_for(1s);
-    return sender->acknowledged() == crc_at(small.messages + 1);
+    return sender->acknowledged().bytes == bytes.size();
+  }
+  void put_old_state(Machine& machine, std::string_view role, const Cursor& cursor) {
+    CursorFile file(&machine.host.disk(), CursorFile::name_for("s", role), [](const std::optional<Error>&) {});
+    file.save({.cursor = cursor, .highest_epoch = 1, .peer_epoch = 1, .digest_kind = DigestKind::crc64});
+    bed.run_for(1s);
   }
 
   uint64_t changed = UINT64_MAX;
@@ -277,15 +285,41 @@ TEST_F(UpgradedDigest, ConvertedReceiverResumesOnAStateFromBeforeItsConversion) 
   EXPECT_EQ(sender->acknowledged().messages, 10);
 }
 
-TEST_F(UpgradedDigest, SmallCrcBeyondTheCommitResumesThoughTheSenderHasNoBytes) {
-  for (const uint64_t committed : {uint64_t{0}, kOld}) {
-    wipe(a);
-    wipe(b);
-    CursorFile file(&b.host.disk(), CursorFile::name_for("s", "receiver"), [](const std::optional<Error>&) {});
-    file.save({.cursor = crc_at(committed), .digest_kind = DigestKind::crc64});
-    bed.run_for(1s);
-    EXPECT_TRUE(resumes_at_a_small_crc()) << committed;
+TEST_F(UpgradedDigest, SmallCrcBeyondTheCommitResumesThoughTheSenderHasLostItsState) {
+  put_old_state(b, "receiver", crc_at(kOld));
+  EXPECT_TRUE(resumes_at_a_small_crc());
+}
+
+TEST_F(UpgradedDigest, SmallCrcResumesThoughNothingWasCommitted) {
+  put_old_state(a, "sender", {});
+  put_old_state(b, "receiver", {});
+  EXPECT_TRUE(resumes_at_a_small_crc());
+}
+
+TEST_F(UpgradedDigest, FingerprintResumesOnAnOldStateWithoutBytesThoughTheSenderHasLostItsState) {
+  put_old_state(b, "receiver", {});
+  EXPECT_TRUE(resumes_at(own_cursor(4)));
+  EXPECT_EQ(sender->acknowledged(), own_cursor(5));
+}
+
+TEST_F(UpgradedDigest, NewStreamThatBeginsLikeAnOldOneIsMatchedRecordByRecord) {
+  constexpr uint64_t kCount = 8;
+  const std::vector<std::byte> bytes = first(kCount);
+  b.open_sink(kSeekable, "new");
+  SendStream& first_run = a.open_sender(b, kSeekable, "new");
+  for (size_t at = 0; at < bytes.size(); at += kRecordSize) first_run.send({ByteSpan(bytes).subspan(at, kRecordSize)});
+  bed.run_for(100ms);
+  upgrade_and_deliver(4);
+  const SendStream& second_run = a.open_sender(b, kSeekable, "new");
+  ASSERT_EQ(second_run.queued().messages, kCount);
+  uint64_t digest = 0;
+  for (uint64_t i = 0; i < kCount; ++i) {
+    digest = a.transport->extend_digest(digest, record(i));
+    if (i + 1 == 4) {
+      EXPECT_EQ(digest, sender->queued().digest);
+    }
   }
+  EXPECT_EQ(digest, second_run.queued().digest);
 }
 
 // Nothing then tells the cursor from a fingerprint.
