@@ -296,3 +296,31 @@ def use_debug_wrapper():
 
 def test_debug_wrapper_and_profiler():
     ranks.run(use_debug_wrapper, 2, TORCH_DISTRIBUTED_DEBUG="DETAIL")
+
+
+def average_integers():
+    dist.init_process_group("taketurns")
+    rank, average = dist.get_rank(), dist.ReduceOp.AVG
+    for dtype in (torch.int8, torch.int32, torch.int64):
+        own, expected = torch.tensor([4 + rank, -4 - rank, 127, 0], dtype=dtype), [4, -4, 127, 0]
+        dist.all_reduce(whole := own.clone(), average)
+        dist.reduce(at_root := own.clone(), 0, average)
+        dist.reduce_scatter(listed := own[:2].clone(), list(own.chunk(2)), average)
+        with dist._coalescing_manager():
+            dist.reduce_scatter_tensor(part := own[:2].clone(), own, average)
+            dist.reduce_scatter_tensor(exact := torch.zeros(2), own.float(), average)
+        dist.group.WORLD.allreduce_coalesced(pair := [own.clone(), own.clone()], coalesced(average)).wait()
+        assert [each.tolist() for each in (whole, *pair)] == [expected] * 3
+        assert at_root.tolist() == (own.tolist() if rank else expected)
+        assert listed.tolist() == part.tolist() == expected[2 * rank :][:2]
+        assert exact.tolist() == [[4.5, -4.5], [127, 0]][rank]
+
+
+def coalesced(operation):
+    options = dist.AllreduceCoalescedOptions()
+    options.reduceOp = operation
+    return options
+
+
+def test_integers_are_averaged_as_lightning_expects():
+    ranks.run(average_integers, 2)

@@ -53,7 +53,79 @@ bool overlaps(const std::map<const std::byte*, const std::byte*>& extents, Input
   return !bytes.empty() && beyond != extents.begin() && std::prev(beyond)->second > bytes.data();
 }
 
+DataType reduced_type(const at::Tensor& tensor, Reduction reduction) {
+  TORCH_CHECK(!tensor.is_complex() || reduction == Reduction::sum || reduction == Reduction::average,
+              "taketurns cannot reduce complex numbers by ", to_string(reduction));
+  switch (c10::toRealValueType(tensor.scalar_type())) {
+    case at::kBool:
+      return DataType::boolean;
+    case at::kChar:
+      return DataType::int8;
+    case at::kByte:
+      return DataType::uint8;
+    case at::kShort:
+      return DataType::int16;
+    case at::kUInt16:
+      return DataType::uint16;
+    case at::kInt:
+      return DataType::int32;
+    case at::kUInt32:
+      return DataType::uint32;
+    case at::kLong:
+      return DataType::int64;
+    case at::kUInt64:
+      return DataType::uint64;
+    case at::kHalf:
+      return DataType::float16;
+    case at::kBFloat16:
+      return DataType::bfloat16;
+    case at::kFloat:
+      return DataType::float32;
+    case at::kDouble:
+      return DataType::float64;
+    default:
+      TORCH_CHECK(false, "taketurns cannot reduce tensors of type ", tensor.scalar_type());
+  }
+}
+
+Reduction reduction_of(const c10d::ReduceOp& operation) {
+  switch (operation.op_) {
+    case c10d::ReduceOp::SUM:
+      return Reduction::sum;
+    case c10d::ReduceOp::AVG:
+      return Reduction::average;
+    case c10d::ReduceOp::PRODUCT:
+      return Reduction::product;
+    case c10d::ReduceOp::MIN:
+      return Reduction::min;
+    case c10d::ReduceOp::MAX:
+      return Reduction::max;
+    case c10d::ReduceOp::BAND:
+      return Reduction::bit_and;
+    case c10d::ReduceOp::BOR:
+      return Reduction::bit_or;
+    case c10d::ReduceOp::BXOR:
+      return Reduction::bit_xor;
+    default:
+      TORCH_CHECK(false, "taketurns does not support ReduceOp.PREMUL_SUM; scale the tensor and use SUM");
+  }
+}
+
 }  // namespace
+
+Buffers::Arithmetic Buffers::reduce_by(const c10d::ReduceOp& operation, const at::Tensor& tensor, int ranks) {
+  const Reduction reduction = reduction_of(operation);
+  const DataType type = reduced_type(tensor, reduction);
+  const bool fits_int64 = c10::isIntegralType(tensor.scalar_type(), false) && type != DataType::uint64;
+  divisor_.reset();
+  if (reduction != Reduction::average || !fits_int64) return {type, reduction};
+  divisor_ = ranks;
+  return {DataType::int64, Reduction::sum};
+}
+
+at::Tensor Buffers::staging_for(const at::Tensor& tensor, at::IntArrayRef sizes) const {
+  return at::empty(sizes, divisor_ ? tensor.options().dtype(at::kLong) : tensor.options());
+}
 
 Buffers::Caller Buffers::caller() {
   if (caller_) return *caller_;
@@ -62,12 +134,13 @@ Buffers::Caller Buffers::caller() {
 }
 
 bool Buffers::is_usable_in_place(const at::Tensor& tensor) {
-  return tensor.is_contiguous() && !tensor.is_conj() && !tensor.is_neg() && caller() != Caller::waits_with_handlers;
+  return tensor.is_contiguous() && !tensor.is_conj() && !tensor.is_neg() && !divisor_ &&
+         caller() != Caller::waits_with_handlers;
 }
 
 const at::Tensor& Buffers::use(const at::Tensor& tensor, Access access, at::Tensor staging) {
   has_staging_ |= staging.defined();
-  uses_.push_back({tensor, std::move(staging), Footprint(tensor), access, version_of(tensor)});
+  uses_.push_back({tensor, std::move(staging), Footprint(tensor), access, version_of(tensor), divisor_});
   return uses_.back().staging.defined() ? uses_.back().staging : tensor;
 }
 
@@ -79,7 +152,7 @@ Output Buffers::target(const at::Tensor& tensor, Access access) {
   }
   results_.push_back(tensor);
   if (!is_usable_in_place(tensor) || overlaps(targets_, mutable_bytes_of(tensor))) {
-    return mutable_bytes_of(use(tensor, access, plain_like(tensor)));
+    return mutable_bytes_of(use(tensor, access, staging_for(tensor, tensor.sizes())));
   }
   const Output bytes = mutable_bytes_of(use(tensor, access));
   if (!bytes.empty()) targets_[bytes.data()] = bytes.data() + bytes.size();
@@ -100,7 +173,7 @@ Output Buffers::updated_together(const Tensors& tensors) {
     check_supported(tensor);
     count += tensor.numel();
   }
-  const at::Tensor all = at::empty({count}, tensors[0].options());
+  const at::Tensor all = staging_for(tensors[0], {count});
   int64_t start = 0;
   for (const at::Tensor& tensor : tensors) {
     results_.push_back(tensor);
@@ -119,7 +192,7 @@ Input Buffers::read(const at::Tensor& tensor, const std::byte* in_place, size_t 
   check_supported(tensor);
   const bool usable = is_usable_in_place(tensor) &&
                       (bytes_of(tensor).data() + offset == in_place || !overlaps(targets_, bytes_of(tensor)));
-  return bytes_of(use(tensor, Access::read, usable ? at::Tensor() : plain_like(tensor)));
+  return bytes_of(use(tensor, Access::read, usable ? at::Tensor() : staging_for(tensor, tensor.sizes())));
 }
 
 std::vector<Input> Buffers::read(const Tensors& tensors) {
@@ -182,68 +255,10 @@ void Buffers::write_back() const {
   const c10::impl::ForceDispatchKeyGuard no_modes(c10::default_included_set, c10::default_excluded_set);
   const at::AutoDispatchBelowADInplaceOrView hidden;
   for (const Use& use : uses_) {
-    if (use.staging.defined() && (use.access == Access::write || use.access == Access::update))
-      copy_quietly(use.staging, use.tensor);
+    if (!use.staging.defined() || (use.access != Access::write && use.access != Access::update)) continue;
+    copy_quietly(use.divisor ? use.staging.div(*use.divisor, "trunc") : use.staging, use.tensor);
   }
   if (compute_result_) copy_quietly(compute_result_(), results_[0]);
-}
-
-DataType reduced_type(const at::Tensor& tensor, Reduction reduction) {
-  TORCH_CHECK(!tensor.is_complex() || reduction == Reduction::sum || reduction == Reduction::average,
-              "taketurns cannot reduce complex numbers by ", to_string(reduction));
-  switch (c10::toRealValueType(tensor.scalar_type())) {
-    case at::kBool:
-      return DataType::boolean;
-    case at::kChar:
-      return DataType::int8;
-    case at::kByte:
-      return DataType::uint8;
-    case at::kShort:
-      return DataType::int16;
-    case at::kUInt16:
-      return DataType::uint16;
-    case at::kInt:
-      return DataType::int32;
-    case at::kUInt32:
-      return DataType::uint32;
-    case at::kLong:
-      return DataType::int64;
-    case at::kUInt64:
-      return DataType::uint64;
-    case at::kHalf:
-      return DataType::float16;
-    case at::kBFloat16:
-      return DataType::bfloat16;
-    case at::kFloat:
-      return DataType::float32;
-    case at::kDouble:
-      return DataType::float64;
-    default:
-      TORCH_CHECK(false, "taketurns cannot reduce tensors of type ", tensor.scalar_type());
-  }
-}
-
-Reduction reduction_of(const c10d::ReduceOp& operation) {
-  switch (operation.op_) {
-    case c10d::ReduceOp::SUM:
-      return Reduction::sum;
-    case c10d::ReduceOp::AVG:
-      return Reduction::average;
-    case c10d::ReduceOp::PRODUCT:
-      return Reduction::product;
-    case c10d::ReduceOp::MIN:
-      return Reduction::min;
-    case c10d::ReduceOp::MAX:
-      return Reduction::max;
-    case c10d::ReduceOp::BAND:
-      return Reduction::bit_and;
-    case c10d::ReduceOp::BOR:
-      return Reduction::bit_or;
-    case c10d::ReduceOp::BXOR:
-      return Reduction::bit_xor;
-    default:
-      TORCH_CHECK(false, "taketurns does not support ReduceOp.PREMUL_SUM; scale the tensor and use SUM");
-  }
 }
 
 }  // namespace taketurns::pytorch

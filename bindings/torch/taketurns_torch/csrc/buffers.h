@@ -21,6 +21,15 @@ using Tensors = std::vector<at::Tensor>;
 /// that is not supported.
 class Buffers {
  public:
+  /// What a Group is to compute.
+  struct Arithmetic {
+    DataType type;
+    Reduction reduction;
+  };
+  /// Call it before taking the tensors of a reduction, which are like this one. Integers are averaged by a sum in 64
+  /// bits, which write_back() divides, rounding toward zero. A complex number is reduced as two real numbers.
+  Arithmetic reduce_by(const c10d::ReduceOp& operation, const at::Tensor& tensor, int ranks);
+
   Output updated(const at::Tensor& tensor) { return target(tensor, Access::update); }
   Output written(const at::Tensor& tensor) { return target(tensor, Access::write); }
   std::vector<Output> written(const Tensors& tensors);
@@ -60,6 +69,7 @@ class Buffers {
 
   Caller caller();
   bool is_usable_in_place(const at::Tensor& tensor);
+  at::Tensor staging_for(const at::Tensor& tensor, at::IntArrayRef sizes) const;
   Output target(const at::Tensor& tensor, Access access);
   /// Returns the tensor whose memory the group is to use.
   const at::Tensor& use(const at::Tensor& tensor, Access access, at::Tensor staging = {});
@@ -71,12 +81,14 @@ class Buffers {
     Footprint footprint;
     Access access;
     int64_t version;
+    std::optional<int> divisor{};
   };
 
   Tensors results_;
   std::function<at::Tensor()> compute_result_;
   std::vector<Use> uses_;
   bool has_staging_ = false;
+  std::optional<int> divisor_;  // For an average of integers.
   std::optional<Caller> caller_;
   std::map<const std::byte*, const std::byte*> targets_;  // Maps the start of each output to its end.
 };
@@ -84,8 +96,5 @@ class Buffers {
 inline ElementType type_of(const at::Tensor& tensor) {
   return ElementType(c10::getDtypeNames(tensor.scalar_type()).first);
 }
-/// A complex number is reduced as two real numbers, which is valid only for a sum or an average.
-DataType reduced_type(const at::Tensor& tensor, Reduction reduction);
-Reduction reduction_of(const c10d::ReduceOp& operation);
 
 }  // namespace taketurns::pytorch

@@ -103,10 +103,9 @@ Backend::Result Backend::allreduce_coalesced(Tensors& tensors, const c10d::Allre
   TORCH_CHECK(!tensors.empty(), "taketurns:all_reduce needs at least one tensor");
   check_same_type(tensors[0], tensors);
   Buffers buffers;
+  const Buffers::Arithmetic by = buffers.reduce_by(options.reduceOp, tensors[0], size_);
   const Output data = buffers.updated_together(tensors);
-  const Reduction reduction = reduction_of(options.reduceOp);
-  const DataType type = reduced_type(tensors[0], reduction);
-  std::vector<Call> calls{[=](Group& group) { return group.all_reduce(data, type, reduction); }};
+  std::vector<Call> calls{[=](Group& group) { return group.all_reduce(data, by.type, by.reduction); }};
   // The sum sees only the total size. An empty broadcast makes the ranks compare how they cut it.
   if (tensors.size() > 1)
     calls.emplace_back([=, type = sizes_of(tensors)](Group& group) { return group.broadcast({}, 0, type); });
@@ -115,12 +114,11 @@ Backend::Result Backend::allreduce_coalesced(Tensors& tensors, const c10d::Allre
 
 Backend::Result Backend::reduce(Tensors& tensors, const c10d::ReduceOptions& options) {
   Buffers buffers;
+  const Buffers::Arithmetic by = buffers.reduce_by(options.reduceOp, only(tensors), size_);
   const auto root = static_cast<int>(options.rootRank);
   const Output data = rank_ == root ? buffers.updated(only(tensors)) : buffers.shown(only(tensors));
-  const Reduction reduction = reduction_of(options.reduceOp);
-  const DataType type = reduced_type(tensors[0], reduction);
   return start({OpType::REDUCE, "taketurns:reduce"}, buffers, options.timeout,
-               {[=](Group& group) { return group.reduce(data, type, reduction, root); }});
+               {[=](Group& group) { return group.reduce(data, by.type, by.reduction, root); }});
 }
 
 Backend::Result Backend::allgather(TensorLists& outputs, Tensors& inputs, const c10d::AllgatherOptions& options) {
@@ -196,12 +194,11 @@ Backend::Result Backend::reduce_scatter(Tensors& outputs, TensorLists& inputs,
                                         const c10d::ReduceScatterOptions& options) {
   check_same_shape(only(outputs), only(inputs));
   Buffers buffers;
+  const Buffers::Arithmetic by = buffers.reduce_by(options.reduceOp, only(outputs), size_);
   const Output output = buffers.written(outputs[0]);
   const std::vector<Input> blocks = buffers.read(inputs[0]);
-  const Reduction reduction = reduction_of(options.reduceOp);
-  const DataType type = reduced_type(outputs[0], reduction);
   return start({OpType::REDUCE_SCATTER, "taketurns:reduce_scatter"}, buffers, options.timeout,
-               {[=](Group& group) { return group.reduce_scatter(blocks, output, type, reduction); }});
+               {[=](Group& group) { return group.reduce_scatter(blocks, output, by.type, by.reduction); }});
 }
 
 Backend::Result Backend::_reduce_scatter_base(at::Tensor& output, at::Tensor& input,
@@ -214,16 +211,15 @@ Backend::Result Backend::_reduce_scatter_base(at::Tensor& output, at::Tensor& in
 Backend::Result Backend::reduce_scatter_tensor_coalesced(Tensors& outputs, Tensors& inputs,
                                                          const c10d::ReduceScatterOptions& options) {
   check_pairs(outputs, inputs);
-  const Reduction reduction = reduction_of(options.reduceOp);
   Buffers buffers;
   std::vector<Call> calls;
   for (size_t index = 0; index < inputs.size(); ++index) {
     check_one_block_each(inputs[index], outputs[index], size_);
+    const Buffers::Arithmetic by = buffers.reduce_by(options.reduceOp, outputs[index], size_);
     const Output output = buffers.written(outputs[index]);
     const Input input = buffers.read(inputs[index], output.data(), rank_ * output.size());
-    const DataType type = reduced_type(outputs[index], reduction);
     calls.emplace_back([=, blocks = split_evenly(input, size_)](Group& group) {
-      return group.reduce_scatter(blocks, output, type, reduction);
+      return group.reduce_scatter(blocks, output, by.type, by.reduction);
     });
   }
   return start({OpType::_REDUCE_SCATTER_BASE, "taketurns:reduce_scatter"}, buffers, options.timeout, std::move(calls));
