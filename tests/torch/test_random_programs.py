@@ -142,3 +142,24 @@ def branch_on_one_rank(way):
 @pytest.mark.parametrize("way", ["plain", "callbacks", "plain after"])
 def test_callbacks_that_the_backend_reorders_give_right_sums_or_errors(way):
     ranks.run(branch_on_one_rank, 2, way)
+
+
+def mean_one_callback_for_different_sums():
+    dist.init_process_group("taketurns", timeout=timedelta(seconds=60))
+    rank, ready = dist.get_rank(), torch.futures.Future()
+
+    def program(add):
+        later = ready.then(lambda _: add(rank))
+        if rank == 1:
+            add(0)
+        ready.set_result(None)
+        later.wait()
+        if rank == 0:
+            add(1)
+
+    check_sums(*fresh_job(2, 10), program, "one callback")
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: to the backend, this looks like a race that PowerSGD has")
+def test_one_callback_at_one_place_may_stand_for_different_sums():
+    ranks.run(mean_one_callback_for_different_sums, 2)
