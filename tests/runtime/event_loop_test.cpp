@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "runtime/udp_socket.h"
 #include "test_bytes.h"
 
 namespace taketurns {
@@ -40,6 +41,21 @@ TEST(EventLoop, ReachesItselfAtTheWildcardAddress) {
       transport.open_sender(Address::ipv4(0, loop.address().port), "s", {{.timeout = 10s}});
   while (sender->state() == StreamState::opening) run_for(loop, 10ms);
   EXPECT_EQ(sender->state(), StreamState::flowing);
+}
+
+TEST(EventLoop, ReadsAnOverdueBacklogBeforeItsTimersRetry) {
+  constexpr uint64_t kDatagrams = 200;
+  EventLoop loop(local_options());
+  Transport& transport = loop.transport();
+  run_for(loop, 50ms);  // The kernel begins to stamp packets a moment after it is asked to.
+  UdpSocket peer(loopback());
+  for (uint64_t sent = 0; sent < kDatagrams; ++sent) peer.send(loop.address(), ByteVector(100), 100);
+  std::this_thread::sleep_for(30ms);
+  transport.call_at(transport.now(), [&] {
+    EXPECT_EQ(transport.statistics().packets_rejected, kDatagrams);
+    loop.stop();
+  });
+  loop.run();
 }
 
 TEST(EventLoop, KeepsAStopThatComesBeforeTheRunAndCanRunAgain) {
