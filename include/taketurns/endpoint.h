@@ -86,6 +86,7 @@ class Sender : public StreamHandle {
   std::optional<Cursor> start_finish();
 
   Cursor queued() const;
+  /// Once a call has reported a request, it stays until it is answered. If the stream fails meanwhile, seek() throws.
   std::optional<Cursor> seek_request() const;
   void seek(const Cursor& place);
 

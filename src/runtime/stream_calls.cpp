@@ -53,7 +53,7 @@ bool SendCalls::is_ready_for(Bytes size) {
 }
 
 bool SendCalls::send(Payload message) {
-  if (stream_.seek_request()) return false;
+  if (is_seek_requested()) return false;
   const Cursor start = stream_.queued();
   const Cursor end{start.messages + 1, start.bytes + message.bytes.size()};
   const Bytes cost = cost_of(owned_size(message));
@@ -66,7 +66,7 @@ bool SendCalls::send(Payload message) {
 
 bool SendCalls::finish() {
   require_working(stream_);
-  if (stream_.seek_request()) return false;
+  if (is_seek_requested()) return false;
   if (!stream_.queued().ended) stream_.finish();
   last_queued_.ended = true;
   return true;
@@ -76,9 +76,20 @@ void SendCalls::seek(const Cursor& place) {
   stream_.seek(place);
   if (stream_.state() == StreamState::failed) return;  // A wait must throw, and not take the queue for empty.
   ++seeks_;
+  reported_request_.reset();
   last_queued_ = place;
   costs_.clear();
   total_cost_ = {};
+}
+
+bool SendCalls::is_seek_requested() const {
+  const std::optional<Cursor> request = stream_.seek_request();
+  if (request) reported_request_ = request;
+  return request.has_value();
+}
+
+std::optional<Cursor> SendCalls::seek_request() const {
+  return is_seek_requested() || stream_.state() == StreamState::failed ? reported_request_ : std::nullopt;
 }
 
 Cursor SendCalls::queued() const {
@@ -87,7 +98,7 @@ Cursor SendCalls::queued() const {
 }
 
 std::optional<bool> SendCalls::acknowledgement_of(const Cursor& place) const {
-  if (stream_.seek_request()) return false;
+  if (is_seek_requested()) return false;
   return has_reached(stream_, place) ? std::optional(true) : std::nullopt;
 }
 

@@ -22,6 +22,10 @@ class SendCalls {
   bool send(Payload message);
   bool finish();
   void seek(const Cursor& place);
+  /// Also notes the request, for seek_request().
+  bool is_seek_requested() const;
+  /// A request that the application has been told of outlasts a failure of the stream, which seek() then throws.
+  std::optional<Cursor> seek_request() const;
 
   /// How many seeks have been answered. Each drops the queue, so a call that waits across one must return false.
   uint64_t seeks() const { return seeks_; }
@@ -51,6 +55,7 @@ class SendCalls {
   Bytes total_cost_;
   int flushes_ = 0;
   uint64_t seeks_ = 0;
+  mutable std::optional<Cursor> reported_request_;
 };
 
 class ReceiveCalls {

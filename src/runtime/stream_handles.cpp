@@ -73,7 +73,7 @@ bool send_to(State& state, Payload message, Owner owner, const Wait& wait) {
 SendResult try_send_to(State& state, Payload message, Owner owner) {
   return state.reactor->change(Access::read, [&](Access& access) {
     if (!state.sending().is_ready_for(message)) return SendResult::would_block;
-    if (state.open<SendStream>().seek_request()) return SendResult::seek_requested;
+    if (state.sending().is_seek_requested()) return SendResult::seek_requested;
     return queue(access, state, message, owner) ? SendResult::queued : SendResult::seek_requested;
   });
 }
@@ -201,7 +201,7 @@ Cursor Sender::queued() const {
 
 std::optional<Cursor> Sender::seek_request() const {
   const Query query(state());
-  return state().open<SendStream>().seek_request();
+  return state().sending().seek_request();
 }
 
 void Sender::seek(const Cursor& place) {

@@ -269,6 +269,24 @@ TEST_F(StreamHandles, SeekToAReceiverThatLostItsDisk) {
   expect_message(random_bytes(1000, 0));
 }
 
+TEST_F(StreamHandles, KeepAReportedSeekRequestThroughAFailure) {
+  const StreamOptions options{.durable = true, .seekable = true};
+  open(options);
+  sender_->send(random_bytes(1000, 0), kPatient);
+  receiver_->commit(expect_message(random_bytes(1000, 0)), kPatient);
+  sender_->close();
+  sender_ =
+      left_.open_sender(right_.address(), "stream", {{.durable = true, .resume_from = Cursor{}, .seekable = true}});
+  sender_->send(random_bytes(10, 1), kPatient);
+  ASSERT_FALSE(sender_->flush(kPatient));
+
+  sender_->abort("the reason");
+  const std::optional<Cursor> request = sender_->seek_request();
+  ASSERT_TRUE(request);
+  EXPECT_THAT([&] { sender_->seek(request.value()); }, throws_error(ErrorCode::aborted, "the reason"));
+  EXPECT_THAT([&] { sender_->flush(kPatient); }, throws_error(ErrorCode::aborted, "the reason"));
+}
+
 TEST_F(StreamHandles, EndTheirCallsWhenClosed) {
   open();
   const std::jthread waiting(
