@@ -198,6 +198,22 @@ TEST_F(Succession, OpenBugASleeperReplacesASuccessorThatIsAwayAfterARebootWithAW
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_of(*sleeper), ErrorCode::fenced), "");
 }
 
+TEST_F(Succession, OpenBugAPausedSuccessorOnAnEmptyDiskIsFencedAfterARebootWithAWrongClock) {
+  deliver_all(kDurable);
+  b.host.kill();
+  wipe(a);
+  sender = &a.open_sender(b, kDurable);
+  bed.run_for(100ms);
+  a.host.pause();
+  bed.run_for(5s);
+  a.host.resume();
+  b.host.disk().step_calendar(-5s);
+  reboot(b);
+  b.open_sink(kDurable);
+  bed.run_for(2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sender->state(), StreamState::flowing), "");
+}
+
 // Nothing that the receiver has tells it of the successor.
 TEST_F(Succession, OpenBugASleeperReplacesASuccessorThatIsAwayAfterARestore) {
   const sim::SimulatedDisk::Files backup = b.host.disk().files();
