@@ -43,6 +43,20 @@ After the later fixes, 0.2 and bcdd8ed ran in the same way. The plugin had also 
 | NCCL plugin, 1 GB, one lane, Gbit/s | 12.5, 13.1, 12.0 | 10.1, 9.1, 8.3 |
 | The same, four lanes | 24.7, 23.8, 27.1 | 18.4, 17.2, 14.0 |
 
+Then 8b59706 and 3643fcf ran in the same way. The all-reduces are blocking, in PyTorch, between two ranks on one host, and each figure is a
+run's median.
+
+| Measure | 8b59706 | 3643fcf | Cause |
+| --- | --- | --- | --- |
+| One stream, one lane, Gbit/s | 19.3, 19.3, 22.7 | 20.7, 18.4, 21.1 | No change |
+| One stream, 8 lanes, Gbit/s | 72.2, 73.7, 70.8 | 67.5, 64.3, 77.9 | No clear change |
+| Round trip, event-driven, µs | 106, 97, 103 | 94, 101, 98 | No change |
+| Round trip, blocking, µs | 113, 132, 109 | 112, 120, 119 | No change |
+| All-reduce, 4 KB, ms | 0.082, 0.069, 0.076 | 0.061, 0.068, 0.057 | No clear change |
+| 16 MB | 4.3, 3.6, 3.6 | 4.2, 3.3, 3.1 | No change |
+| The same with a signal handler, 4 KB | 0.075, 0.048, 0.049 | 0.095, 0.086, 0.062 | [The call works on copies](bugs/handler-changes-a-blocking-calls-tensors.md) |
+| 16 MB | 3.8, 3.4, 3.8 | 9.9, 9.1, 8.4 | The same |
+
 ```sh
 taskset -c 0-15 build/bench/datapath/datapath_bench --mtu 9000 --rounds 3 --only lane throughput
 build/bench/datapath/datapath_bench --mtu 1500 --rounds 1 --only taketurns latency
