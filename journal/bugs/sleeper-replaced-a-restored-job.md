@@ -17,13 +17,14 @@ the same epochs again.
 ## Fix
 
 Ages are always compared. The epoch on a disk overrules only a date by the wall clock, which is used after a reboot. A new holder's
-incarnation is saved with its epoch, so it need not be known by that. After a restart, every peer that has slept lets the holder come first for 1 s.
+incarnation is saved with its epoch, so it need not be known by that. After a restart, a peer that has slept lets the holder
+come first for 0.3 s even if its disk has that epoch.
 
 ## Cost
 
-That second, for a successor that was paused while its peer was down. One whose monotonic clock jumps forward before it attaches is fenced.
+That wait, for a successor that was paused while its peer was down. One whose monotonic clock jumps forward before it attaches is fenced.
 
-A restored end cannot protect a holder that it has not met since, beyond that second. Nor can it after a reboot that follows the restore.
+A restored end cannot protect a holder that it has not met since, beyond that wait. Nor can it after a reboot that follows the restore.
 
 ## Test
 
@@ -31,4 +32,5 @@ A restored end cannot protect a holder that it has not met since, beyond that se
 
 ## Tried and failed
 
-Nothing.
+A wait of 1 s outlasted short timeouts (`core/paused-successor-outwaits-a-short-timeout`, `Succession.PausedSuccessorIsAdmittedWithin*`). It is now
+limited by the timeout too.

@@ -19,17 +19,18 @@ The state's kind of digest was ignored if the state had no bytes, even beside a 
 The state's kind holds for any cursor with bytes. Only a sender that has had bytes acknowledged can overrule it, or one that has lost its
 state if the receiver's has no bytes either.
 
+That made a saved fingerprint on a backup from before the upgrade pass for a CRC. So the sender now checks: the tail of a CRC that covers all the bytes is
+their fingerprint, and so is what `extend_digest` gave for a seek. If the receiver's cursor holds that, the next Offer makes it convert its state.
+
 ## Cost
 
-Where no state shows the kind, the likelier is taken, and the other fails with `diverged`. That needs such a CRC and a lost state, or a backup from
-before the upgrade beside a sender that has no bytes.
+A new field of the Offer. Such a small CRC still diverges if no state shows its kind: the sender's is lost, and the receiver's is lost or has no bytes.
 
 ## Test
 
-`UpgradedDigest.SmallCrc*`, and `UpgradedDigest.OpenBugASmallCrc*` for what is left.
+`UpgradedDigest.SmallCrc*`, `FingerprintResumesOn*` and `SeekShows*`, and `OpenBugASmallCrc*` for what is left.
 
 ## Tried and failed
 
-At first an old state without bytes always meant a CRC, which failed a restore of one (`core/empty-backup-from-before-an-upgrade-diverges`).
-
-A sender could settle those cases by computing both digests until it reaches the receiver, which was not built.
+At first only the likelier kind was chosen, without that check. Testers showed restores that had worked before and then failed
+(`core/empty-backup-from-before-an-upgrade-diverges`, `core/both-backups-from-before-an-upgrade-diverge`).

@@ -76,6 +76,11 @@ bool CrcBridge::are_of_same_bytes(uint64_t a, uint64_t b) const {
   return a == b || beside(crcs_, a) == b || beside(crcs_, b) == a;
 }
 
+bool CrcBridge::is_fingerprint(uint64_t digest) const {
+  const std::lock_guard lock(mutex);
+  return crcs_.contains(digest);
+}
+
 void CrcBridge::remember(uint64_t fingerprint, uint64_t crc) {
   if (crcs_.insert_or_assign(fingerprint, crc).second) results_.push_back({fingerprint, crc});
   fingerprints_.insert_or_assign(crc, fingerprint);

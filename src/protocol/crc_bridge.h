@@ -22,6 +22,8 @@ class CrcBridge {
   uint64_t extend(Crypto& crypto, uint64_t digest, ByteSpan bytes);
   /// Whether these are equal, or the fingerprint and the CRC of one recent result of extend().
   bool are_of_same_bytes(uint64_t a, uint64_t b) const;
+  /// Whether extend() has lately computed it as a fingerprint.
+  bool is_fingerprint(uint64_t digest) const;
 
  private:
   static constexpr size_t kMaxRemembered = 65'536;

@@ -7,14 +7,16 @@ namespace {
 
 // A live holder finds a restarted peer within this time.
 constexpr Duration kHolderReturnsWithin = std::chrono::seconds(1);
+// Within this time it usually has. An heir is nearly always the true successor, and may have a short timeout.
+constexpr Duration kHeirsWait = std::chrono::milliseconds(300);
 
 // Two hosts' clocks may run at rates that differ by up to this part.
 constexpr int kClockDriftDivisor = 1000;
 
 }  // namespace
 
-Fence::Fence(const Credentials& own, const Clock& clock)
-    : clock_(clock), opened_(clock.now()), opened_awake_(clock.awake()), own_(own) {
+Fence::Fence(const Credentials& own, const Clock& clock, Duration timeout)
+    : clock_(clock), timeout_(timeout), opened_(clock.now()), opened_awake_(clock.awake()), own_(own) {
   own_.epoch_on_disk = own.highest_epoch;
 }
 
@@ -77,8 +79,10 @@ bool Fence::is_superseded(const Credentials& peer) {
 // After a restart, this end may have no date for its holder, or an old one's. So a peer that has slept lets the holder
 // come first.
 bool Fence::must_wait_for_holder(const Credentials& peer) const {
+  const Duration wait =
+      is_heir(peer) ? std::min(kHeirsWait, timeout_ / 4) : std::min(kHolderReturnsWithin, timeout_ / 2);
   return would_replace_holder(peer) && (!holder_opened_ || recalled_holder_ != 0) && peer.was_frozen &&
-         peer.age > age() && clock_.awake() - opened_awake_ < kHolderReturnsWithin;
+         peer.age > age() && clock_.awake() - opened_awake_ < wait;
 }
 
 bool Fence::is_foreign(const Credentials& peer) const {

@@ -17,7 +17,8 @@ class Fence {
     superseded,          // A later incarnation of this end has taken over.
   };
 
-  Fence(const Credentials& own, const Clock& clock);
+  /// `timeout` is the stream's.
+  Fence(const Credentials& own, const Clock& clock, Duration timeout);
 
   const Credentials& credentials() const { return own_; }
   /// The credentials with this incarnation's present age, for the peer.
@@ -48,6 +49,7 @@ class Fence {
   bool must_wait_for_holder(const Credentials& peer) const;
 
   const Clock& clock_;
+  const Duration timeout_;
   const Time opened_;
   const Time opened_awake_;
   Credentials own_;

@@ -223,8 +223,12 @@ void Inbox::on_offer(InboxTable& session, const Offer& offer) {
 // A sender without bytes names the fingerprint only by default. That counts only if neither state knows of a CRC: this
 // one has no bytes, and the sender's is lost.
 void Inbox::follow_digest_kind(const Offer& offer) {
-  const DigestKind kind = offer.digest_kind;
   const Place& whole = reassembly_.whole();
+  if (offer.fingerprinted == start_ && whole == start_) {
+    if (digest_kind_ == DigestKind::crc64) file_.restate(start_, DigestKind::fingerprint);
+    return set_digest_kind(DigestKind::fingerprint);
+  }
+  const DigestKind kind = offer.digest_kind;
   if (whole.bytes == 0) return set_digest_kind(kind);
   if (kind == digest_kind_ || whole.bytes != start_.bytes) return;
   const bool has_saved_bytes = file_.wanted().cursor.bytes > 0;

@@ -166,6 +166,7 @@ void Outbox::seek(const Cursor& given) {
   last_verified_commit_.reset();
   acknowledged_ = std::min<Cursor>(acknowledged_, place, is_before);
   handed_over_ = 0;
+  if (digest_kind_ == DigestKind::crc64 && context_.crc_bridge->is_fingerprint(place.digest)) report_fingerprint(place);
   if (is_replaying()) align();  // The receiver may have moved again meanwhile.
   on_queue_changed();
 }

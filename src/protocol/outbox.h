@@ -122,6 +122,8 @@ class Outbox final : public SendStream, public StreamEnd {
   void request_seek(const Place& place);
   void reconcile();
   bool verify_position();
+  bool has_fingerprint(const Place& place) const;
+  void report_fingerprint(const Cursor& place);
   void save_verified_commit();
   void check_replay(const Place& commit);
   void follow_commit(const Place& committed);
@@ -170,6 +172,7 @@ class Outbox final : public SendStream, public StreamEnd {
   std::optional<Cursor> last_verified_commit_;  // This keeps `verified_commit_` across changes of binding.
   Cursor acknowledged_;                         // This covers a queued message only if that very message was committed.
   CommitHistory replayed_;                      // The ends of messages that were let go before they could be verified.
+  std::optional<Cursor> fingerprinted_;         // See Offer.
   uint64_t handed_over_ = 0;
   // For the present repair, the application has been asked to seek to the end of what was delivered. The stream cannot
   // go on unless it does.

@@ -149,7 +149,7 @@ void Outbox::reconcile() {
   on_saved();
 }
 
-// Verifies the receiver's position if the queue reaches it. Returns false if the stream has diverged.
+// Verifies the receiver's position if the queue reaches it. Returns false if the stream has diverged or detached.
 bool Outbox::verify_position() {
   const Place place = answer_.held;
   const bool is_reached = queue_.digested() >= place.messages;
@@ -158,8 +158,30 @@ bool Outbox::verify_position() {
     attachment_ = Attachment::verified;
     return true;
   }
-  diverge(place);
+  if (is_reached && place == answer_.committed && has_fingerprint(place)) {
+    queue_.release_before(place.messages);
+    queue_.restate_base(place);
+    notify();
+    report_fingerprint(place);
+  } else {
+    diverge(place);
+  }
   return false;
+}
+
+// A tail that covers all the bytes is their fingerprint.
+bool Outbox::has_fingerprint(const Place& place) const {
+  const Place own = queue_.before(place.messages);
+  return own.tail.length > 0 && own.tail_start() == 0 &&
+         place == Cursor{own.messages, own.bytes, own.tail.fingerprint, own.ended};
+}
+
+// A receiver on a state from before the upgrade takes its application's fingerprint for a CRC. The next Offer makes it
+// convert that state.
+void Outbox::report_fingerprint(const Cursor& place) {
+  fingerprinted_ = place;
+  rebind();
+  request_soon();
 }
 
 void Outbox::save_verified_commit() {

@@ -172,7 +172,8 @@ Offer Outbox::offer() const {
           .same_address = known_peer_.address != 0 && known_peer_.address == address_checksum() ? peer() : std::nullopt,
           .tail_start = digest_kind_ == DigestKind::crc64 ? place_of(saved()).tail_start() : 0,
           .first_message = digest_kind_ == DigestKind::crc64 ? queue_.base().messages : 0,
-          .round = offer_round()};
+          .round = offer_round(),
+          .fingerprinted = fingerprinted_};
 }
 
 Progress Outbox::progress() const {

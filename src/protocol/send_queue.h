@@ -50,6 +50,8 @@ class SendQueue {
   /// Sends from `message` on, which may not have been queued yet. Earlier ones are only digested.
   void send_from(uint64_t message);
   void release_before(uint64_t message);
+  /// Gives the base another kind of digest. set_digest() must follow.
+  void restate_base(const Cursor& cursor) { base_ = {cursor}; }
   /// Digests what is due, up to one step more than `allowance`, and returns how much of the allowance is left.
   size_t digest_some(size_t allowance);
 

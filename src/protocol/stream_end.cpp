@@ -91,7 +91,7 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
           [this](const std::optional<Error>& error) { on_written(error); }, timeout_),
       arrivals_(open_arrivals(options, role)),
       start_(resume_position(name_, options.resume_from, file_.saved().cursor)),
-      fence_(new_incarnation(context.platform.crypto, file_.saved(), durable_), context.clock),
+      fence_(new_incarnation(context.platform.crypto, file_.saved(), durable_), context.clock, timeout_),
       known_peer_(file_.saved().peer),
       digest_kind_(digest_kind_at(start_, file_.saved())),
       is_in_doubt_(file_.saved().is_in_doubt),

@@ -58,11 +58,13 @@ struct Offer {
   uint64_t tail_start = 0;              // Where the tails of the sender's saved places start.
   uint64_t first_message = 0;           // That of the sender's queue, if its digest is a CRC.
   Duration round{};                     // It may be repeated as rarely as this, unless it is Awaited.
+  std::optional<Cursor> fingerprinted;  // The receiver has taken this cursor's fingerprint for a CRC.
 
   static void fields(auto& self, auto& codec) {
     codec(self.binding, self.name, self.durable, self.credentials, self.label, self.receiver_name, self.knows_receiver,
           self.receiver_label, self.has_delivered_end, self.acknowledged_bytes, self.digest_kind,
-          self.name_is_unconfirmed, self.same_address, self.tail_start, self.first_message, self.round);
+          self.name_is_unconfirmed, self.same_address, self.tail_start, self.first_message, self.round,
+          self.fingerprinted);
   }
 };
 

@@ -162,7 +162,7 @@ TEST_F(Succession, SenderThatWakesYieldsToAHolderThatARestoredReceiverHasForgott
   replace_disk(b, backup);
   b.open_sink(kDurable);
   a.host.resume();
-  bed.run_for(500ms);
+  bed.run_for(50ms);
   EXPECT_EQ(sleeper->state(), StreamState::opening);
   bed.filter = nullptr;
   bed.run_for(2s);
@@ -184,6 +184,26 @@ TEST_F(Succession, PausedSuccessorWithTheLatestEpochIsAdmittedAfterARebootWithAW
   b.open_sink(kDurable);
   bed.run_for(2s);
   EXPECT_EQ(sender->state(), StreamState::flowing);
+}
+
+TEST_F(Succession, PausedSuccessorIsAdmittedWithinAShortTimeout) {
+  const StreamOptions hasty{.durable = true, .timeout = 1s};
+  for (const bool keeps_disk : {true, false}) {
+    wipe(a);
+    wipe(b);
+    deliver_all(kDurable);
+    b.host.kill();
+    keeps_disk ? a.restart() : wipe(a);
+    sender = &a.open_sender(b, hasty);
+    bed.run_for(50ms);
+    a.host.pause();
+    bed.run_for(600ms);
+    a.host.resume();
+    b.restart();
+    b.open_sink(keeps_disk ? kDurable : hasty);
+    bed.run_for(2s);
+    EXPECT_EQ(sender->state(), StreamState::flowing) << keeps_disk;
+  }
 }
 
 // Only the wall clock spans a reboot.

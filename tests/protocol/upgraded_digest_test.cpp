@@ -64,7 +64,7 @@ class UpgradedDigest : public DeliveredStream {
   bool resumes_at(const Cursor& place) {
     const std::vector<std::byte> bytes = first(place.messages + 1);
     sink = &b.open_sink({.durable = true, .resume_from = place}, "s");
-    sender = &a.open_sender(b, kDurable, "s");
+    sender = &a.open_sender(b, {.durable = true, .resume_from = Cursor{}}, "s");
     for (size_t at = 0; at < bytes.size(); at += kRecordSize)
       sender->send(Payload::copy_of(ByteSpan(bytes).subspan(at, kRecordSize)));
     bed.run_for(1s);
@@ -300,6 +300,36 @@ TEST_F(UpgradedDigest, FingerprintResumesOnAnOldStateWithoutBytesThoughTheSender
   put_old_state(b, "receiver", {});
   EXPECT_TRUE(resumes_at(own_cursor(4)));
   EXPECT_EQ(sender->acknowledged(), own_cursor(5));
+}
+
+TEST_F(UpgradedDigest, FingerprintResumesOnOldStatesThatShowNoKind) {
+  for (const uint64_t committed : {uint64_t{0}, kOld}) {
+    for (const bool is_changed : {false, true}) {
+      wipe(a);
+      wipe(b);
+      changed = UINT64_MAX;
+      const std::array cursors{own_cursor(4), own_cursor(5)};
+      put_old_state(a, "sender", {});
+      put_old_state(b, "receiver", crc_at(committed));
+      if (is_changed) changed = 3;
+      EXPECT_EQ(resumes_at(cursors[0]), !is_changed) << committed;
+      if (is_changed) continue;
+      EXPECT_EQ(sender->acknowledged(), cursors[1]);
+      a.restart();
+      b.restart();
+      EXPECT_TRUE(resumes_at(cursors[1])) << committed;
+    }
+  }
+}
+
+TEST_F(UpgradedDigest, SeekShowsThatACursorOnAnOldStateIsAFingerprint) {
+  const std::array cursors{own_cursor(4), own_cursor(6)};
+  put_old_state(a, "sender", {});
+  put_old_state(b, "receiver", {});
+  b.open_sink({.durable = true, .resume_from = cursors[0], .seekable = true}, "s");
+  sender = &a.open_sender(b, kSeekable, "s");
+  send_until(6);
+  EXPECT_EQ(sender->acknowledged(), cursors[1]);
 }
 
 TEST_F(UpgradedDigest, NewStreamThatBeginsLikeAnOldOneIsMatchedRecordByRecord) {
