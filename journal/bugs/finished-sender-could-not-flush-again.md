@@ -33,3 +33,4 @@ At first an unmatched message could take two timeouts to fail, which the fault s
 
 Then a long stream that was repeated slowly, with no flush, failed at the timeout before it had reached those places
 (`streams/slow-rerun-of-a-finished-sender-fails`). The timeout now counts from its last message there too (`LongSavedEnd.*`).
+Counting it so within the history as well made other failures late, as the fault search showed. So a slow sender can still fail in a gap that a seek has left there.

@@ -275,7 +275,8 @@ bool Outbox::needs_no_peer() const {
 // A receiver that has finished exits at once, while its sender may have all its steps to repeat, and flush each.
 std::optional<Time> Outbox::go_on_alone() {
   if (!may_rely_on_saved_end() || queue_.end().messages == start_.messages) return std::nullopt;
-  if (!acknowledge_alone()) return last_queued_at_;
+  const bool is_before_history = !file_.history().last_within(queue_.digested());
+  if (!acknowledge_alone()) return is_alone_ || is_before_history ? std::optional(last_queued_at_) : std::nullopt;
   if (!std::exchange(is_alone_, true)) warn_of_no_receiver();
   return context_.clock.awake();
 }
