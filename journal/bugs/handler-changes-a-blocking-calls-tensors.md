@@ -23,7 +23,7 @@ count, since every `DataLoader` sets one. A forked child leaves its parent's hol
 ## Cost
 
 Such programs, which include those of Lightning, pay a copy of each tensor that a blocking call reads and of each that it writes, and the memory.
-A blocking sum of 16 MB between two ranks on one busy host then took 13 to 19 ms, against 4 to 5.
+A blocking sum of 16 MB between two ranks on one host then [takes 2.4 times as long](../cost-of-correctness.md).
 Every blocking call looks its handlers up. Asynchronous calls and those under `backward()`, so all of DDP's, are used in place as before,
 and so are the buffers of Python's own groups. A handler must not write to those.
 

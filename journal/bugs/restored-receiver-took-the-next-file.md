@@ -20,7 +20,7 @@ A sender's label also stands for its file's size. A receiver whose output is as 
 ## Cost
 
 A sender that has lost its state must name its folder as before once the whole file is written, and not only once it is committed. An
-output that lacks under 0.4% can count as whole. Both ends then fail with `diverged`, and say what to do.
+output that lacks under four millionths can count as whole. Both ends then fail with `diverged`, and say what to do.
 
 ## Test
 
@@ -29,5 +29,6 @@ output that lacks under 0.4% can count as whole. Both ends then fail with `diver
 ## Tried and failed
 
 A hash of the size missed a source that had grown since the backup (`tools/restored-recv-takes-the-next-file-after-the-source-grew`, which
-runs in CI). Admitting such a sender only to a process that had heard the last one would refuse it after a plain kill of both ends. If the output is restored with
+runs in CI). Sizes in steps of 0.4% refused a sender that was nearly done (`tools/nearly-whole-copy-refuses-a-new-state-folder`, also in CI).
+A source that has shrunk since the backup is still missed, since its whole copy looks like a part of the longer one. Admitting such a sender only to a process that had heard the last one would refuse it after a plain kill of both ends. If the output is restored with
 its state, nothing is left to tell by, which is the known issue of transfers that cannot be told apart.

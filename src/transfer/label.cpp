@@ -11,9 +11,10 @@ uint64_t checksum_of(const std::filesystem::path& path) {
   return checksum(std::filesystem::absolute(path).lexically_normal().native()) | 1;
 }
 
-// The leading bits of a float keep the order of sizes, and tell those apart that differ by 0.4%.
+// The leading bits of a float keep the order of sizes, and tell those apart that differ by four in a million.
 uint64_t bits_of(uint64_t size) {
-  return uint64_t{std::bit_cast<uint32_t>(static_cast<float>(size)) >> 15} << std::countr_zero(kSizeBits);
+  const uint32_t above_one = std::bit_cast<uint32_t>(static_cast<float>(size + 1)) - std::bit_cast<uint32_t>(1.0F);
+  return uint64_t{above_one >> 5} << std::countr_zero(kSizeBits);
 }
 
 }  // namespace
