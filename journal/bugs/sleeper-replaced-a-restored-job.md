@@ -16,21 +16,24 @@ the same epochs again.
 
 ## Fix
 
-Ages are always compared. The epoch on a disk overrules only a date by the wall clock, which is used after a reboot. A new holder's
+Ages are always compared. A new holder's
 incarnation is saved with its epoch, so it need not be known by that. After a restart, a peer that has slept lets the holder
-come first for 0.3 s even if its disk has that epoch.
+come first for 0.3 s even if its disk has the latest epoch.
 
 ## Cost
 
-That wait, for a successor that was paused while its peer was down. One whose monotonic clock jumps forward before it attaches is fenced.
+That wait, for a successor that was paused while its peer was down. One whose monotonic clock jumps forward before it attaches is fenced, and so can a paused one be
+after its peer's host has rebooted with a clock that is behind.
 
-A restored end cannot protect a holder that it has not met since, beyond that wait. Nor can it after a reboot that follows the restore.
+A restored end cannot protect a holder that it has not met since, beyond that wait.
 
 ## Test
 
 `Succession.SenderFromBeforeARestore*` and `Succession.SenderThatWakesYieldsToAHolderThatARestored*`.
 
 ## Tried and failed
+
+At first the epoch still overruled the wall clock's date, which let the sleeper in after a reboot (`core/woken-sender-delivers-after-a-restore-and-a-reboot`).
 
 A wait of 1 s outlasted short timeouts (`core/paused-successor-outwaits-a-short-timeout`, `Succession.PausedSuccessorIsAdmittedWithin*`). It is now
 limited by the timeout too.

@@ -59,7 +59,7 @@ bool Fence::would_replace_holder(const Credentials& peer) const {
 }
 
 // An incarnation that found the latest epoch on its disk was opened after that epoch's holder had attached, unless a
-// restore has made this end issue the epoch again. So that counts only against a date that may be wrong.
+// restore has made this end issue the epoch again. So it proves nothing, and only shortens a wait.
 bool Fence::is_heir(const Credentials& peer) const {
   const uint64_t proven_epoch = std::max(peer.epoch_on_disk, own_.peer_incarnation == 0 ? peer.epoch : 0);
   return peer.peer_identity == own_.identity && proven_epoch >= own_.peer_epoch;
@@ -68,7 +68,7 @@ bool Fence::is_heir(const Credentials& peer) const {
 // A packet's delay only makes its sender seem younger, so a true successor is never refused. Of several packets, the
 // least delayed one counts.
 bool Fence::is_superseded(const Credentials& peer) {
-  if (!would_replace_holder(peer) || !holder_opened_ || (is_dated_by_wall_clock_ && is_heir(peer))) return false;
+  if (!would_replace_holder(peer) || !holder_opened_) return false;
   const Time opened = clock_.now() - (peer.age - peer.age / kClockDriftDivisor);
   if (peer.incarnation == elder_.incarnation && elder_.opened <= opened) return elder_.opened < *holder_opened_;
   if (opened >= *holder_opened_) return false;
@@ -91,7 +91,6 @@ bool Fence::is_foreign(const Credentials& peer) const {
 }
 
 Duration Fence::note_holders_age(Time sent, Duration age) {
-  is_dated_by_wall_clock_ = false;
   if (std::exchange(recalled_holder_, 0) != 0) holder_opened_.reset();
   holder_opened_ = std::max(holder_opened_.value_or(Time::min()), sent - age - age / kClockDriftDivisor);
   return clock_.now() - *holder_opened_;
@@ -99,7 +98,6 @@ Duration Fence::note_holders_age(Time sent, Duration age) {
 
 void Fence::recall_holder(const DatedHolder& holder, const HostTime& now) {
   recalled_holder_ = holder.incarnation;
-  is_dated_by_wall_clock_ = !holder.is_of_boot(now);
   const std::optional<Duration> age = holder.age_at(now);
   if (age) holder_opened_ = opened_ - *age - *age / kClockDriftDivisor;
 }

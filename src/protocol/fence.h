@@ -55,7 +55,6 @@ class Fence {
   Credentials own_;
   std::optional<Time> holder_opened_;  // An incarnation that has held the stream was opened no earlier than this.
   uint64_t recalled_holder_ = 0;       // This is set until a holder has been dated afresh.
-  bool is_dated_by_wall_clock_ = false;
   struct {
     uint64_t incarnation = 0;
     Time opened;  // It was opened no later than this.
