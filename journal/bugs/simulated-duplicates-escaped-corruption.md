@@ -23,7 +23,8 @@ None.
 
 ## Test
 
-The script runs in CI, and failed before.
+The script runs in CI, and failed before. A test of the fabric had pinned the old order, and two that pin the new one replace it
+(`HollowFabric.*Duplicate`).
 
 ## Tried and failed
 

@@ -53,12 +53,20 @@ TEST_F(HollowFabric, EachPacketArrivesAtItsOwnTime) {
   EXPECT_EQ(arrivals_, (std::vector{Time(32012ns), Time(44012ns), Time(56012ns)}));
 }
 
-TEST_F(HollowFabric, ACorruptedDatagramNeverOpensAndItsDuplicateDoes) {
+TEST_F(HollowFabric, ACorruptedDatagramNeverOpensNorDoesItsDuplicate) {
   fabric_.port(1).impair({.corrupt = 1, .duplicate = 1});
   for (const size_t size : {40, 100, 512, 540, 1472}) send(100, size);
   queue_.run_until(Time(1s));
   EXPECT_EQ(arrivals_.size(), 1000U);
-  EXPECT_EQ(opened_.size(), 500U);
+  EXPECT_EQ(opened_.size(), 0U);
+}
+
+TEST_F(HollowFabric, AnIntactDatagramOpensAndSoDoesItsDuplicate) {
+  fabric_.port(1).impair({.duplicate = 1});
+  for (const size_t size : {40, 100, 512, 540, 1472}) send(100, size);
+  queue_.run_until(Time(1s));
+  EXPECT_EQ(arrivals_.size(), 1000U);
+  EXPECT_EQ(opened_.size(), 1000U);
 }
 
 TEST_F(HollowFabric, APausedPortKeepsItsQueueInOrder) {
