@@ -25,6 +25,9 @@ come first for 0.3 s even if its disk has the latest epoch.
 That wait, for a successor that was paused while its peer was down. One whose monotonic clock jumps forward before it attaches is fenced, and so can a paused one be
 after its peer's host has rebooted with a clock that is behind.
 
+The holder itself can be fenced after such a jump, if its peer is restored to a state that does not name it. The fault search found that in
+one of 50,000 seeds (`FaultSearchSeed.OpenBug*`). Admitting it would admit the sleeper too.
+
 A restored end cannot protect a holder that it has not met since, beyond that wait.
 
 ## Test

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "faults/search/trial.h"
+#include "support/known_fault.h"
 
 namespace taketurns::faults {
 namespace {
@@ -32,6 +33,12 @@ TEST_P(FaultSearch, BreaksNoPromiseAndReachesTheRareCases) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FaultSearch, testing::Range<uint64_t>(0, 2000, FaultSearch::kSeedsEach));
+
+// To a sender whose state was rolled back, that receiver looks just like a sleeper from before the restore.
+TEST(FaultSearchSeed, OpenBugAReceiverWhoseClockJumpsIsFencedAfterARestore) {
+  const std::string violation = run_trial(927191).violation;
+  expect_known_fault(!violation.empty(), violation);
+}
 
 TEST(FaultSearchSeed, ReplaysExactly) {
   const auto trace = [] {
