@@ -40,3 +40,6 @@ tests/torch/test_leaving.py.
 
 Wrapping `sys.exit` missed a bare `raise SystemExit` (`clients/torch-system-exit-waits-for-the-timeout`), and counted one that
 was caught (`clients/torch-caught-exit-cuts-the-last-collective`).
+
+Keeping the groups open for `__del__` also where other threads make calls let Python end before those had stopped, which aborted a quarter of such
+exits (`clients/torch-exit-beside-a-busy-daemon-thread-aborts`). Those programs' groups close before the finalizers.

@@ -20,6 +20,9 @@ constexpr Duration kUsualGoodbye = std::chrono::milliseconds(100);
 /// Callbacks may start collectives whose callbacks start more, for ever. Leaving follows such a chain this far.
 constexpr int kMaxGenerations = 16;
 
+/// Python aborts if it ends while such a thread is returning from a call. Closing the groups gives it time to stop.
+std::atomic<bool> has_other_thread_called = false;
+
 Duration time_until(Time end) { return std::max(end - Clock::now(), Duration(0)); }
 
 /// Waits for the group's collectives, and for what their callbacks start. Returns whether there were any, and all have
@@ -96,7 +99,7 @@ bool has_collectives_under_way(SharedGroup& group) {
                              [](const auto& task) { return task->is_collective() && !task->is_finished(); });
 }
 
-void leave_after_success(const std::vector<std::shared_ptr<SharedGroup>>& groups, bool will_finalize) {
+void leave_after_success(const std::vector<std::shared_ptr<SharedGroup>>& groups, bool serves_finalizers) {
   // A callback may start a collective in any group.
   bool has_drained = true;
   for (int generation = 0; has_drained && generation < kMaxGenerations; ++generation) {
@@ -105,13 +108,17 @@ void leave_after_success(const std::vector<std::shared_ptr<SharedGroup>>& groups
   }
   for (const auto& group : groups) {
     const bool stays_open =
-        will_finalize && !group->has_failed() && std::ranges::none_of(group->backlog().tasks(), &Task::has_future);
+        serves_finalizers && !group->has_failed() && std::ranges::none_of(group->backlog().tasks(), &Task::has_future);
     const bool lingers = (stays_open || has_collectives_under_way(*group)) && !needs_python(*group);
     lingers ? Lingering::add(group, stays_open) : group->close();
   }
 }
 
 }  // namespace
+
+void note_calling_thread() {
+  if (!has_other_thread_called && !Completer::is_own_thread() && gettid() != getpid()) has_other_thread_called = true;
+}
 
 void leave(const std::shared_ptr<SharedGroup>& group) {
   if (group->is_inherited()) return;
@@ -130,7 +137,7 @@ void leave_at_exit(bool has_failed, bool will_finalize) {
       const Time end = Clock::now() + kGraceAfterError;
       for (const auto& group : groups) drain(*group, end);
     } else {
-      leave_after_success(groups, will_finalize);
+      leave_after_success(groups, will_finalize && !has_other_thread_called);
     }
   } catch (const std::exception&) {
     interruption = std::current_exception();

@@ -5,6 +5,9 @@
 
 namespace taketurns::pytorch {
 
+/// Call it before each call of the backend.
+void note_calling_thread();
+
 /// For destroy_process_group(): waits for the group's collectives and callbacks, and leaves it.
 void leave(const std::shared_ptr<SharedGroup>& group);
 /// The same for all groups, as the interpreter ends. `has_failed` says that an exception ends it.
