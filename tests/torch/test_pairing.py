@@ -29,7 +29,7 @@ def test_a_call_that_only_one_rank_makes_in_a_callback_gives_no_wrong_sum(next_i
     ranks.run(call_outside_a_callback, 2, next_is_in_a_callback)
 
 
-def run_a_callback_late(has_same_code):
+def run_a_callback_late(has_same_code, blocks):
     """It runs in step 1 on rank 0. Rank 1's runs in step 3, or else after a while."""
     rank, ready = start(), torch.futures.Future()
     callbacks = [
@@ -42,17 +42,22 @@ def run_a_callback_late(has_same_code):
     for step in range(5):
         if step == 1 + 2 * rank and (rank == 0 or has_same_code):
             ready.set_result(None)
-        if has_same_code:
-            assert summed(100).wait()[0] == 200
-        else:  # An asynchronous call could be what lets the callback run, and so be meant to come first.
+        if blocks:
             dist.all_reduce(plain := torch.tensor([100.0]))
-            assert plain == 200
+        else:
+            plain = summed(100).wait()[0]
+        assert plain == 200
     assert total.wait().wait()[0] == 2
 
 
-@pytest.mark.parametrize("has_same_code", [False, True])
-def test_a_callback_that_runs_late_on_one_rank_is_paired_with_no_plain_call(has_same_code):
-    ranks.run(run_a_callback_late, 2, has_same_code)
+IS_REFUSED = pytest.mark.xfail(strict=True, reason="known issue: an asynchronous call may be meant to come first")
+
+
+@pytest.mark.parametrize(
+    ("has_same_code", "blocks"), [(True, False), (False, True), pytest.param(False, False, marks=IS_REFUSED)]
+)
+def test_a_callback_that_runs_late_on_one_rank_is_paired_with_no_plain_call(has_same_code, blocks):
+    ranks.run(run_a_callback_late, 2, has_same_code, blocks)
 
 
 def attach_on_another_thread():
