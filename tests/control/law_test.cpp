@@ -115,12 +115,44 @@ TEST(Law, SettlesOnTheRateThatItsBidBuys) {
 
 TEST(Law, CutsItsBidOnceForARoundTripOfOverflowAndUndoesAFalseCut) {
   Flow flow(Policy::fair, std::nullopt, 1ms);
-  flow.meet(1ms);
+  flow.deliver(kNic / 2, 1ms);
   const Time sent = flow.sample.path.sent;
   for (int loss = 0; loss < 2; ++loss) flow.law.on_lost(flow.sample.packet, sent, flow.sample.now);
   EXPECT_DOUBLE_EQ(flow.law.weight(), std::exp(-kParams.loss_cut));
   for (int loss = 0; loss < 2; ++loss) flow.law.on_spurious_loss(sent);
   EXPECT_DOUBLE_EQ(flow.law.weight(), 1);
+}
+
+TEST(Law, CutsItsBidByThePartThatAHeavyOverflowTook) {
+  Flow flow(Policy::fair, std::nullopt, 1ms);
+  flow.deliver(kNic / 2, 1ms);
+  const Time sent = flow.sample.path.sent;
+  for (int loss = 0; loss < 4; ++loss) flow.law.on_lost(flow.sample.packet, sent, flow.sample.now);
+  flow.law.on_received(flow.sample.packet * 6, sent, flow.sample.now);
+  for (int trip = 0; trip < 2; ++trip) flow.meet(1ms);
+  const Rate before = flow.allowance().rate;
+  flow.law.on_lost(flow.sample.packet, flow.sample.path.sent, flow.sample.now);
+  EXPECT_NEAR(flow.allowance().rate / before, 0.6, 0.02);
+}
+
+TEST(Law, FollowsItsWeightAtOnceAndNoFurtherThanTheQueueAllows) {
+  const auto after_rise = [](Duration first_queue) {
+    Flow flow(Policy::taketurns, at(0), first_queue);
+    flow.sample.burst = at(0.5);
+    flow.meet(1ms);
+    return flow.allowance().rate / Flow(Policy::taketurns, at(0.5), 1ms).allowance().rate;
+  };
+  EXPECT_NEAR(after_rise(1ms), 1, 0.1);
+  EXPECT_NEAR(after_rise(500us), 1, 0.1);
+}
+
+TEST(Law, PacesADrainWhoseWindowIsLessThanAPacket) {
+  Flow flow(Policy::fair, std::nullopt, 2ms);
+  for (int trip = 0; trip < 100 && !flow.allowance().is_draining; ++trip) flow.deliver(kNic / 50, 2ms);
+  const Allowance drain = flow.allowance();
+  ASSERT_TRUE(drain.is_draining);
+  ASSERT_LT(drain.window, flow.sample.packet);
+  EXPECT_LE(drain.rate * 2ms, drain.window);
 }
 
 TEST(Law, KeepsItsRateThroughALossThatNoQueueExplains) {

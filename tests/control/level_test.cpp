@@ -43,6 +43,11 @@ TEST(Level, DoesNotLowerTheBidOfANoisyHostThatHasMeasuredOnlyItsShare) {
   expect_known_fault(part < 1, "a host that has measured 250 Mbit/s bids less than one that has measured 2 Gbit/s");
 }
 
+TEST(Level, GivesAFlowInACrowdOnASlowLinkTheBidOfOneThatHasHadTheLink) {
+  Level level(kParams, kUnknownNicRate, false);
+  EXPECT_GE(bid(level, kGigabit / 50, kNoise), bid(level, kGigabit / 10, kNoise) * kRounding);
+}
+
 TEST(Level, StaysWithinTheBufferOnAPathFarSlowerThanTheNic) {
   EXPECT_LT(Level(kParams, kGigabit * 100, true).at(kGigabit / 10, kNoise), Settings().queue_budget / 3);
 }

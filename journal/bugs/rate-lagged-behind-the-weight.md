@@ -1,0 +1,35 @@
+# A burst's rate lagged far behind its weight
+
+## Found by
+
+The tests of the bound, and the tester of timing.
+
+## How it showed
+
+Short bursts missed the bound among unlike jobs, above all on round trips of a few milliseconds. Equal jobs on a long link were
+slower than under `fair`.
+
+## Cause
+
+A burst begins with a low weight, and its first sample sets its rate by that. The weight then grows tenfold in a few round trips.
+The rate moved only by the ratio of two round trips, which is near 1 on a long link, and not at all during drains.
+
+In a crowd on 100 Mbit/s, a flow that had measured under 50 Mbit/s also bid less than its neighbours, since its bid was lifted to the
+common one by at most 30 times.
+
+## Fix
+
+The rate follows the weight at once, but only as far as the usual queue allows. The lift is at most 100 times.
+
+## Cost
+
+On a link of under 50 Mbit/s, a noisy host holds a longer queue: up to 5 ms at 15 Mbit/s, against 2 ms.
+
+## Test
+
+`Law.FollowsItsWeightAtOnceAndNoFurtherThanTheQueueAllows`, `Level.GivesAFlowInACrowdOnASlowLinkTheBidOfOneThatHasHadTheLink`,
+and `Sampled`.
+
+## Tried and failed
+
+Following the weight with no limit doubled the misses on long links, since all weights rise together.
