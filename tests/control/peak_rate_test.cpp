@@ -13,16 +13,21 @@ constexpr Duration kTrip = 1ms;
 
 class Peak : public testing::Test {
  protected:
-  /// A burst of so many round trips, at the lower of the flow's ceiling and `path`. If that `is_shared`, the flow's
-  /// part of it grows with its weight.
-  void carry(PeakRate& peak, Rate path, int trips, bool is_shared = false) {
+  enum class Share : uint8_t {
+    whole,
+    steady,  ///< As under `fair`, where the flow's weight does not move.
+    rising,  ///< It grows with the flow's weight.
+  };
+
+  /// A burst of so many round trips, at the lower of the flow's ceiling and `path`, which is the most that it gets.
+  void carry(PeakRate& peak, Rate path, int trips, Share share = Share::whole) {
     now_ += 1s;
     peak.on_resume(kPacket, kTrip);
     peak.on_burst();
     for (int trip = 0; trip < trips; ++trip, now_ += kTrip) {
       if (peak.ceiling() > path) peak.on_queue();
-      peak.on_sample(now_ - kTrip, now_, kTrip, kPacket, peak.ceiling() > path);
-      const double part = is_shared ? std::min(1.0, (trip + 5.0) / trips) : 1;
+      peak.on_sample(now_ - kTrip, now_, kTrip, kPacket, peak.ceiling() > path && share != Share::steady);
+      const double part = share == Share::rising ? (trip + 1.0) / trips : 1;
       peak.on_received(std::min(path * part, peak.ceiling()) * kTrip);
     }
   }
@@ -62,9 +67,17 @@ TEST_F(Peak, FindsAPathThatIsSlowerThanTheStatedNic) {
 
 TEST_F(Peak, DoesNotTakeACrowdForASlowerPath) {
   PeakRate peak(params_, kGigabit, true);
-  for (int burst = 0; burst < 30; ++burst) carry(peak, kGigabit / 10, 20, true);
+  for (int burst = 0; burst < 30; ++burst) carry(peak, kGigabit / 10, 20, Share::steady);
   EXPECT_EQ(peak.best(), kGigabit);
   EXPECT_NEAR(peak.recent() / kGigabit, 0.1, 0.01);
+}
+
+TEST_F(Peak, DoesNotTakeACrowdForASlowerPathWhileItsShareRises) {
+  for (const int trips : {20, 60, 200}) {
+    PeakRate peak(params_, kGigabit, true);
+    for (int burst = 0; burst < 30; ++burst) carry(peak, kGigabit / 10, trips, Share::rising);
+    EXPECT_EQ(peak.best(), kGigabit) << trips;
+  }
 }
 
 TEST_F(Peak, GrowsUntilShortMessagesFitOneRoundTrip) {
@@ -92,7 +105,7 @@ TEST_F(Peak, FindsASlowerPathThoughTheFlowNeverPauses) {
 
 TEST_F(Peak, KeepsOnlyAFewTimesItsShareOnceItsGuessIsInDoubt) {
   PeakRate peak(params_, kGigabit * 100, true);
-  carry(peak, kGigabit, 40, true);
+  carry(peak, kGigabit, 40, Share::rising);
   for (int drain = 0; drain < 10; ++drain) peak.doubt_guess(4);
   EXPECT_EQ(peak.best(), peak.best_measured() * 4);
 }

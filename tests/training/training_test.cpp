@@ -1,6 +1,8 @@
+#include <fmt/core.h>
 #include <gtest/gtest.h>
 
 #include "promises/seeds.h"
+#include "support/known_fault.h"
 #include "training/clusters.h"
 
 namespace taketurns::training {
@@ -37,10 +39,8 @@ std::vector<Style> styles() {
   };
 }
 
-class Styles : public testing::TestWithParam<Style> {};
-
-TEST_P(Styles, LoseLessThanUnderFairSharing) {
-  const Style& style = GetParam();
+/// The time that the jobs lose to sharing, as a part of what they lose under `fair`.
+double part_of_fair(const Style& style) {
   Cluster cluster{.jobs = style.jobs, .link = style.link, .iterations = style.iterations};
   cluster.settings.policy = Policy::fair;
   const double alone = mean(play(cluster, /*shared=*/false), style.warm_up);
@@ -52,10 +52,32 @@ TEST_P(Styles, LoseLessThanUnderFairSharing) {
       lost[policy].push_back(mean(play(cluster, /*shared=*/true), style.warm_up) - alone);
     }
   }
-  EXPECT_LT(mean(lost[Policy::taketurns]), style.max_part_of_fair * mean(lost[Policy::fair]));
+  return mean(lost[Policy::taketurns]) / mean(lost[Policy::fair]);
 }
 
+class Styles : public testing::TestWithParam<Style> {};
+
+TEST_P(Styles, LoseLessThanUnderFairSharing) { EXPECT_LT(part_of_fair(GetParam()), GetParam().max_part_of_fair); }
+
 INSTANTIATE_TEST_SUITE_P(Training, Styles, testing::ValuesIn(styles()), testing::PrintToStringParamName());
+
+std::vector<Style> overlapping_styles() {
+  const Model layers{.layers = 6, .forward = 30ms, .size = megabytes(1), .optimizer = 80ms};
+  return {{"Pipeline", std::vector(4, pipeline({.forward = 2ms, .size = megabytes(0.25)}, 16)), gbit(0.275), 1.5},
+          {"PrefetchingFsdp", std::vector(4, prefetching(layers)), gbit(0.45), 1.5}};
+}
+
+class OverlappingStyles : public testing::TestWithParam<Style> {};
+
+// This is expected to fail, and the limit only keeps the fault from growing.
+TEST_P(OverlappingStyles, LoseLessThanUnderFairSharing) {
+  const double part = part_of_fair(GetParam());
+  EXPECT_LT(part, GetParam().max_part_of_fair);
+  expect_known_fault(part >= 1, fmt::format("the jobs lose {:.2f} times as much as under fair", part));
+}
+
+INSTANTIATE_TEST_SUITE_P(Training, OverlappingStyles, testing::ValuesIn(overlapping_styles()),
+                         testing::PrintToStringParamName());
 
 struct Crowd {
   std::string name;
