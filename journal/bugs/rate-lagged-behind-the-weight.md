@@ -19,7 +19,7 @@ common one by at most 30 times.
 
 ## Fix
 
-The rate follows the weight at once, but only as far as the usual queue allows. The lift is at most 100 times.
+On a round trip of over a fifth of the queue budget, the rate follows the weight at once, but only as far as the usual queue allows. The lift is at most 100 times.
 
 ## Cost
 
@@ -32,4 +32,5 @@ and `Sampled`.
 
 ## Tried and failed
 
-Following the weight with no limit doubled the misses on long links, since all weights rise together.
+Following the weight with no limit doubled the misses on long links, since all weights rise together. Following it on short round
+trips too made FSDP and tensor-parallel jobs lose 3 to 6 ms more in an iteration, since the lag keeps their short bursts in order.

@@ -139,11 +139,11 @@ TEST(Law, FollowsItsWeightAtOnceAndNoFurtherThanTheQueueAllows) {
   const auto after_rise = [](Duration first_queue) {
     Flow flow(Policy::taketurns, at(0), first_queue);
     flow.sample.burst = at(0.5);
-    flow.meet(1ms);
-    return flow.allowance().rate / Flow(Policy::taketurns, at(0.5), 1ms).allowance().rate;
+    flow.meet(3ms);
+    return flow.allowance().rate / Flow(Policy::taketurns, at(0.5), 3ms).allowance().rate;
   };
-  EXPECT_NEAR(after_rise(1ms), 1, 0.1);
-  EXPECT_NEAR(after_rise(500us), 1, 0.1);
+  EXPECT_NEAR(after_rise(3ms), 1, 0.1);
+  EXPECT_NEAR(after_rise(1500us), 1, 0.1);
 }
 
 TEST(Law, PacesADrainWhoseWindowIsLessThanAPacket) {
