@@ -17,7 +17,7 @@ the guards competed. The bids were also seven times too high for the buffer, and
 ## Fix
 
 A flow whose empty path holds less than a packet keeps its window in a drain by pacing. An overflow cuts the bid by the part
-of the packets that was lost, from an eighth up to a half.
+of the packets that was lost, from an eighth up to a half, unless there is a sign of competing traffic.
 
 ## Cost
 

@@ -19,7 +19,11 @@ common one by at most 30 times.
 
 ## Fix
 
-On a round trip of over a fifth of the queue budget, the rate follows the weight at once, but only as far as the usual queue allows. The lift is at most 100 times.
+On a round trip of over 2 ms, the rate follows the weight at once, but only as far as the usual queue allows, and only with no sign of
+competing traffic. If the path itself is that long, it does so during drains too. The lift is at most 100 times.
+
+In 90 random sets of unlike jobs on one link, 24 of 15,940 bursts are late, against 62. With round trips of 1 to 6 ms it is 55 of 12,677,
+against 195.
 
 ## Cost
 
@@ -33,4 +37,5 @@ and `Sampled`.
 ## Tried and failed
 
 Following the weight with no limit doubled the misses on long links, since all weights rise together. Following it on short round
-trips too made FSDP and tensor-parallel jobs lose 3 to 6 ms more in an iteration, since the lag keeps their short bursts in order.
+trips too made FSDP and tensor-parallel jobs lose 3 to 6 ms more in an iteration, since the lag keeps their short bursts in order. Following it
+during drains on short paths made 9 bursts late in 40 sets, against none.

@@ -89,6 +89,29 @@ TEST(Sharing, DataFlowsWhenTheRoundTripIsOverASecond) {
   EXPECT_EQ(played.figures.bounds.failed_without_cause, 0) << played.summary();
 }
 
+// A burst lasts only 13 round trips, so a follower that needs ten to fill the link leaves it idle for most of its turn.
+TEST(Sharing, EqualJobsKeepTheirTurnsOnALongRoundTrip) {
+  const std::string text = R"(duration = "12s"
+[fabric]
+nic = "800Mbit"
+links = [{ between = ["a", "b"], rate = "400Mbit" }]
+delay = "1ms"
+timer_lateness = "40us"
+[[job]]
+name = "gpt"
+workers = ["a", "b"]
+pattern = "pairs"
+compute = "100ms"
+burst = "4MB"
+jitter = "2ms"
+)";
+  const double alone = JudgedRun(parse_scenario(text, "alone.toml", {.untuned = true})).slowdown();
+  for (const uint64_t seed : seeds(5)) {
+    const JudgedRun played(parse_scenario(text + "count = 2", "two.toml", {.seed = seed, .untuned = true}));
+    EXPECT_LE(played.slowdown(), 1.05 * alone) << played.summary();
+  }
+}
+
 TEST(Sharing, ExactTiesSeparate) {
   const std::string jobs = job("one", "0s", "250ms") + job("two", "0s", "250ms") + job("three", "0s", "250ms");
   EXPECT_LE(JudgedRun(two_switches("10s", jobs)).slowdown(), 1.03);
