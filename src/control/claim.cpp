@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace taketurns {
+namespace {
+
+constexpr double kMinFit = 0.05;  // A smaller claim would have too few packets in flight to grow from.
+
+}  // namespace
 
 void Claim::on_resume() {
   end();
@@ -21,16 +26,25 @@ Seconds Claim::in_flight(Seconds queue, const GuardSample& sample) const {
 }
 
 void Claim::begin(double ratio, Seconds others, const GuardSample& sample, double link) {
-  full_size_ = size_ = link * ratio * in_flight(others, sample);
+  end();
+  full_size_ = link * ratio * in_flight(others, sample);
+  first_size_ = size_ = fit_ * full_size_;
+}
+
+void Claim::end() {
+  if (full_size_ > Seconds{}) fit_ = std::clamp(size_ / full_size_, kMinFit, 1.0);
+  size_ = first_size_ = full_size_ = {};
   lost_ = {};
 }
 
-// The claim keeps up with TCP's slow start. An overflow that cut it has made TCP back off too, and it grows back into
-// the room which that frees.
-void Claim::follow(const GuardSample& sample, Seconds mean_queue, double link, bool is_short) {
+void Claim::keep_up(const GuardSample& sample, Seconds mean_queue, double link) {
   const Seconds wanted = link * params_.claim_ratio * in_flight(mean_queue - size_ / link, sample);
-  size_ += std::max(wanted - full_size_, Seconds{});
+  size_ += fit_ * std::max(wanted - full_size_, Seconds{});
   full_size_ = std::max(full_size_, wanted);
+}
+
+// An overflow that cut the claim has made TCP back off too, and it grows back into the room which that frees.
+void Claim::follow(const GuardSample& sample, Seconds mean_queue, double link, bool is_short) {
   if (!is_short) return;
   const double freed = size_ < full_size_ ? std::max(0.0, 1 - mean_queue / buffer_) : 0;
   size_ += link * (params_.claim_growth + params_.claim_regrowth * freed) * sample.elapsed;
@@ -41,7 +55,7 @@ void Claim::on_lost(Seconds lost) {
   if (full_size_ == Seconds{}) return;
   buffer_ = std::max(peak_queue_, Seconds(1e-6));
   lost_ += lost;
-  size_ = std::max(size_ - lost, std::min(size_, params_.min_claim * full_size_));
+  size_ = std::max(size_ - lost, std::min(size_, params_.min_claim * first_size_));
 }
 
 }  // namespace taketurns

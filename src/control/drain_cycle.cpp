@@ -14,12 +14,17 @@ constexpr double kTripsToLeave = 1.3;
 // Flows that join in at a fall need a round trip to see it, and up to one more to leave.
 constexpr double kTripsToFollow = 2;
 constexpr double kTripsToFollowAClaim = 1.2;  // That wait costs a flow beside TCP its share.
+constexpr double kTripsToEmptyLate = 3;
 constexpr double kTripsToRefill = 0.4;
 // A queue that falls to this part in a drain was not one other sender's alone.
 constexpr double kThinnedPart = 0.6;
+// TCP never backs off to this part of its queue, unless its buffer is so small that it keeps overflowing.
+constexpr double kProvenPart = 0.15;
 // A queue swings as it refills. A flow that has just seen it empty ignores falls for this part of a period.
 constexpr double kSettlingPart = 0.75;
-// Successive packets that meet one queue differ in delay by less than the noise, on average over many.
+// Successive packets on one path differ in delay by less than the noise and this part of their queues, on average over
+// many.
+constexpr double kOnePathsScatter = 0.015;
 constexpr double kScatterGain = 0.01;
 constexpr double kUsualLevelsPerTrunk = 13;
 constexpr Duration kOverflowMemory = std::chrono::seconds(1);
@@ -27,12 +32,14 @@ constexpr double kUsualOverflows = 3;  // Bursts that open together cause one no
 
 }  // namespace
 
-int DrainCycle::queues(Time now) const { return overflowed_ < now - kOverflowMemory ? trunks_ : 1; }
+int DrainCycle::queues(Time now) const { return keeps_overflowing(now) ? 1 : trunks_; }
+
+bool DrainCycle::keeps_overflowing(Time now) const { return overflowed_ >= now - kOverflowMemory; }
 
 void DrainCycle::on_resume() {
   stage_ = Stage::standing;
   phase_ = 0;
-  is_in_rhythm_ = false;
+  is_in_rhythm_ = has_failed_ = false;
   mean_queue_ = peak_ = {};
 }
 
@@ -52,6 +59,11 @@ DrainCycle::Outcome DrainCycle::on_sample(const GuardSample& sample, bool is_cla
     phase_ = counts_as_empty(sample, false) ? 0 : phase_ + sample.elapsed / period_;
   }
 
+  if (!is_claiming && has_emptied_late(sample)) {
+    has_failed_ = false;
+    least_queue_ = sample.queue;
+    return Outcome::emptied;
+  }
   switch (stage_) {
     case Stage::standing:
       stand(sample, is_claiming);
@@ -95,21 +107,33 @@ void DrainCycle::begin(const GuardSample& sample) {
   entry_queue_ = std::max(mean_queue_, sample.queue);
   least_queue_ = fallen_to_ = sample.queue;
   fell_ = Time::min();
-  is_due_ = follows_flood_ = false;
+  is_due_ = has_failed_ = follows_flood_ = was_interrupted_ = false;
 }
 
-// A deep fall is enough, since TCP backs off by at most a half. It is not after a claim, which was most of the queue
-// itself. The links of a long path may drain one at a time.
+// A deep fall is enough, since TCP backs off by at most a half. It must be deeper after a claim, which was most of
+// the queue itself. The links of a long path may drain one at a time.
 bool DrainCycle::counts_as_empty(const GuardSample& sample, bool is_claiming) const {
   const double fall = (1 - params_.drained_part) / (stage_ == Stage::falling ? queues(sample.now) : 1);
-  return sample.queue < sample.noise + params_.empty_queue * sample.level ||
-         (!is_claiming && sample.queue < (1 - fall) * peak_);
+  const double part = is_claiming ? params_.drained_after_claim : 1 - fall;
+  return sample.queue < sample.noise + params_.empty_queue * sample.level || sample.queue < part * peak_;
+}
+
+// Flows that also cross other queues have a longer period, so they can begin each drain just as this flow gives it up.
+bool DrainCycle::has_emptied_late(const GuardSample& sample) const {
+  return has_failed_ && !keeps_overflowing(sample.now) &&
+         sample.sent - entered_ < kTripsToEmptyLate * (entry_queue_ + sample.rest) && is_proof(sample.queue, sample);
+}
+
+// A drain also ends at a deep fall, which clears nobody. TCP's queue falls as far when it comes in bunches.
+bool DrainCycle::is_proof(Seconds queue, const GuardSample& sample) const {
+  const Seconds empty = queues(sample.now) * (sample.noise + params_.high_queue * sample.level) / 2;
+  return queue < empty || (!keeps_overflowing(sample.now) && queue < kProvenPart * entry_queue_);
 }
 
 // A flow that is spread over many paths meets many queues, which never empty together. Its drains would only cost it
 // share, so it saves them for a queue that Taketurns flows seldom hold.
 bool DrainCycle::is_futile(const GuardSample& sample) const {
-  return queues(sample.now) > 1 && scatter_ > sample.noise &&
+  return queues(sample.now) > 1 && scatter_ > sample.noise + kOnePathsScatter * mean_queue_ &&
          mean_queue_ < sample.noise + kUsualLevelsPerTrunk * (trunks_ - 1) * sample.level;
 }
 
@@ -132,6 +156,7 @@ void DrainCycle::stand(const GuardSample& sample, bool is_claiming) {
 
 // A drain that fails leaves the rhythm as it is, so that flows which have begun since then can fall in with it.
 DrainCycle::Outcome DrainCycle::fall(const GuardSample& sample, bool is_claiming) {
+  if (was_interrupted_) begin(sample);
   least_queue_ = std::min(least_queue_, sample.queue);
   is_in_rhythm_ = counts_as_empty(sample, is_claiming);
   if (is_in_rhythm_) {
@@ -152,6 +177,7 @@ DrainCycle::Outcome DrainCycle::fall(const GuardSample& sample, bool is_claiming
     return Outcome::held;
   }
   if (!is_due_) return Outcome::none;
+  has_failed_ = true;
   return least_queue_ < kThinnedPart * entry_queue_ ? Outcome::thinned : Outcome::held;
 }
 

@@ -37,8 +37,12 @@ class DrainCycle {
   /// These two are of the latest drain.
   Seconds entry_queue() const { return entry_queue_; }
   Seconds least_queue() const { return least_queue_; }
+  /// In the latest drain, the queue was so short that it held no competing traffic.
+  bool has_proof(const GuardSample& sample) const { return is_proof(least_queue_, sample); }
 
   void on_resume();
+  /// Another burst follows the last without a pause. A drain begins afresh, since the flow has not watched all of it.
+  void on_burst() { was_interrupted_ = true; }
   /// A flow that `is_claiming` buffer space drains less often, since each drain costs it its share for a while.
   Outcome on_sample(const GuardSample& sample, bool is_claiming);
   /// Begins a drain after heavy loss. Claims that flood a buffer together then drain it together.
@@ -56,6 +60,9 @@ class DrainCycle {
   void enter(Stage stage, const GuardSample& sample);
   void begin(const GuardSample& sample);
   bool counts_as_empty(const GuardSample& sample, bool is_claiming) const;
+  bool has_emptied_late(const GuardSample& sample) const;
+  bool is_proof(Seconds queue, const GuardSample& sample) const;
+  bool keeps_overflowing(Time now) const;
   bool is_futile(const GuardSample& sample) const;
   bool has_fallen(const GuardSample& sample, bool is_claiming) const;
   void stand(const GuardSample& sample, bool is_claiming);
@@ -84,7 +91,9 @@ class DrainCycle {
   Seconds fallen_to_{};  // The queue at its latest step down,
   Time fell_;            // and when that was.
   bool is_due_ = false;  // The period has asked for it, and not only a fall.
+  bool has_failed_ = false;
   bool follows_flood_ = false;
+  bool was_interrupted_ = false;
 };
 
 }  // namespace taketurns

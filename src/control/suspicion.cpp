@@ -24,8 +24,10 @@ void Suspicion::on_emptied(bool is_shared) {
   if (is_shared) crowding_ += kCrowdingGain * (1 - crowding_);
 }
 
-void Suspicion::on_overflow() {
-  if (!is_strong()) evidence_ += params_.overflow_evidence;
+void Suspicion::on_overflow(double levels) {
+  if (is_strong()) return;
+  const double evidence = params_.overflow_evidence * std::max(1.0, levels / params_.crowd_queue);
+  evidence_ += std::min(evidence, params_.held_evidence) / (1 + params_.overflow_trust * crowding_);
 }
 
 void Suspicion::on_short_queue(double periods) {

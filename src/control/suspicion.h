@@ -27,8 +27,9 @@ class Suspicion {
   void on_emptied(bool is_shared);
   /// This says less, since a claim can make TCP back off to nearly nothing.
   void on_emptied_after_claim() { evidence_ *= params_.kept_after_claim; }
-  /// The buffer has overflowed though the flow made no claim. Taketurns flows seldom fill it.
-  void on_overflow();
+  /// The buffer has overflowed though the flow made no claim. Taketurns flows seldom fill it, and least of all if its
+  /// queue is many `levels` long.
+  void on_overflow(double levels);
   /// The queue has been too short to hold the flow back, for this many periods between drains.
   void on_short_queue(double periods);
   /// The delay has turned out to be part of the route.

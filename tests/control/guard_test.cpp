@@ -144,6 +144,23 @@ TEST_F(Guarded, SizesItsClaimByTheLinkThatItHasMeasured) {
   EXPECT_LT(guard_.claim(), fixed_window({}));
 }
 
+TEST_F(Guarded, DoesNotSizeAFirstClaimByANicThatIsFarFasterThanAnyRateMeasured) {
+  measured_ = 0.05;
+  constexpr Seconds kQueue = 1ms;
+  for (int burst = 0; burst < 10 && guard_.claim() == Seconds{}; ++burst) play(15ms, [=](Seconds) { return kQueue; });
+  EXPECT_GT(guard_.claim(), Seconds{});
+  EXPECT_LT(guard_.claim(), kQueue);
+}
+
+TEST_F(Guarded, KeepsALiftBesideTrafficThatOutlastsAClaimAndLosesItInACrowd) {
+  play(200ms, crowd());
+  EXPECT_EQ(guard_.lift(), Seconds{});
+  play(300ms, fixed_window);
+  EXPECT_GT(guard_.lift(), fixed_window({}) / 2);
+  play(500ms, crowd());
+  EXPECT_EQ(guard_.lift(), Seconds{});
+}
+
 TEST_F(Guarded, TakesADelayThatItsOwnSendingDoesNotMoveForTheRoute) {
   EXPECT_THAT(play(
                   200ms, [](Seconds) { return Seconds{}; }, 2ms),
@@ -163,6 +180,38 @@ TEST_F(Guarded, DoesNotDrainForLongAfterAWildSample) {
   EXPECT_TRUE(guard_.drains().is_draining());
   step(1s);
   EXPECT_FALSE(guard_.drains().is_draining());
+}
+
+TEST(DrainCycle, CountsAQueueThatEmptiesJustAfterADrainButNotLongAfter) {
+  const Params params;
+  for (const int steps_later : {5, 45}) {
+    DrainCycle drains(params, 1);
+    GuardSample sample{.elapsed = kStep, .queue = 500us, .rest = kStep, .level = kLevel};
+    const auto step = [&] {
+      sample.sent = sample.now += kStep;
+      return drains.on_sample(sample, false);
+    };
+    for (int steps = 0; step() != DrainCycle::Outcome::held; ++steps) ASSERT_LT(steps, 1000);
+    for (int steps = 0; steps < steps_later; ++steps) step();
+    sample.queue = {};
+    EXPECT_EQ(step() == DrainCycle::Outcome::emptied, steps_later == 5);
+  }
+}
+
+TEST(DrainCycle, DrainsOnALongPathUnlessItsDelaysScatterWidely) {
+  const Params params;
+  for (const Seconds scatter : {10us, 200us}) {
+    DrainCycle drains(params, 2);
+    GuardSample sample{.elapsed = kStep, .rest = 10 * kStep, .level = kLevel, .noise = 5us};
+    int draining = 0;
+    for (int step = 0; step < 2000; ++step) {
+      sample.sent = sample.now += kStep;
+      sample.queue = 400us + (step % 2) * scatter;
+      drains.on_sample(sample, false);
+      draining += step > 1000 && drains.is_draining() ? 1 : 0;
+    }
+    EXPECT_EQ(draining > 0, scatter == 10us);
+  }
 }
 
 TEST(DrainCycle, TakesADipOnALongPathForOneLinksDrainUnlessThePathKeepsOverflowing) {

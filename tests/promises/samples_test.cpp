@@ -46,6 +46,8 @@ Scenario own_scenario(std::string_view name, uint64_t seed) {
 }
 
 Scenario busy_trunks(uint64_t seed) { return own_scenario("long-job-on-three-busy-trunks", seed); }
+Scenario loaded_chain(uint64_t seed) { return own_scenario("loaded-chain", seed); }
+Scenario fast_nics_beside_tcp(uint64_t seed) { return own_scenario("fast-nics-beside-tcp", seed); }
 
 // The audit excuses all bursts on a link that loses this much.
 Sample lossy(Sample sample) {
@@ -55,8 +57,10 @@ Sample lossy(Sample sample) {
 
 std::vector<Sample> samples() {
   return {
+      {"fast-nics-beside-tcp", fast_nics_beside_tcp, 20, 0.12},
       {"jobs-on-a-chain", random_jobs_on_a_chain, 20, 0.006},
       {"jobs-on-a-link", random_jobs_on_a_link, 60, 0.005},
+      {"loaded-chain", loaded_chain, 8},
       {"long-job-on-three-busy-trunks", busy_trunks, 5, 0.02},
       tuned("cubic-on-a-shallow-buffer-starves-a-job", 0.3),
       tuned("default-settings-take-a-neighbours-share"),
