@@ -165,7 +165,7 @@ TEST_F(Succession, SenderThatWakesYieldsToAHolderThatARestoredReceiverHasForgott
   replace_disk(b, backup);
   b.open_sink(kDurable);
   a.host.resume();
-  bed.run_for(50ms);
+  bed.run_for(250ms);
   EXPECT_EQ(sleeper->state(), StreamState::opening);
   bed.filter = nullptr;
   bed.run_for(2s);
@@ -206,19 +206,23 @@ TEST_F(Succession, OpenBugASleeperReplacesASuccessorThatIsAwayAfterARebootWithAW
 }
 
 TEST_F(Succession, OpenBugAPausedSuccessorIsFencedAfterARebootWithAWrongClock) {
-  deliver_all(kDurable);
-  b.host.kill();
-  wipe(a);
-  sender = &a.open_sender(b, kDurable);
-  bed.run_for(100ms);
-  a.host.pause();
-  bed.run_for(5s);
-  a.host.resume();
-  b.host.disk().step_calendar(-5s);
-  reboot(b);
-  b.open_sink(kDurable);
-  bed.run_for(2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sender->state(), StreamState::flowing), "");
+  for (const bool keeps_disk : {true, false}) {
+    wipe(a);
+    wipe(b);
+    deliver_all(kDurable);
+    b.host.kill();
+    keeps_disk ? a.restart() : wipe(a);
+    sender = &a.open_sender(b, kDurable);
+    bed.run_for(100ms);
+    a.host.pause();
+    bed.run_for(5s);
+    a.host.resume();
+    b.host.disk().step_calendar(-5s);
+    reboot(b);
+    b.open_sink(kDurable);
+    bed.run_for(2s);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sender->state(), StreamState::flowing), "");
+  }
 }
 
 // Nothing that the receiver has tells it of the successor.
