@@ -25,7 +25,8 @@ In 40 random sets of 2 to 6 equal jobs on round trips of 1 to 6 ms, which were n
 
 ## Cost
 
-None was seen on the shipped scenarios.
+On one seed of ten shipped scenarios, with the other changes for long round trips, mixed-cluster is 0.4% slower and mice-and-elephants 0.2%.
+The rest move by under 0.1%.
 
 ## Test
 

@@ -3,7 +3,6 @@
 
 #include "promises/judged_run.h"
 #include "promises/seeds.h"
-#include "support/known_fault.h"
 #include "support/scenarios.h"
 
 namespace taketurns {
@@ -67,11 +66,10 @@ std::vector<double> errors_of_joiners(const std::string& events = "") {
   return errors;
 }
 
-// The queue is about 120 us here, so an error of one packet time in a floor moves a share by a sixth.
+// The pause makes the first two jobs' replies late, which must not leave them with wider windows.
 TEST(Sharing, FairGivesEqualSharesIfTheLastJobJoinsInALull) {
   const double worst = errors_of_joiners(event("pause", R"(jobs = ["first", "second"])", "900ms", "300ms")).back();
-  EXPECT_LE(worst, 0.4);
-  expect_known_fault(worst > kEqualWithin, fmt::format("a slowdown is off by {:.2f}", worst));
+  EXPECT_LE(worst, kEqualWithin);
 }
 
 // Only the drains show a latecomer the empty queue. Without them it takes part of the queue for the path's delay.
