@@ -23,9 +23,12 @@ Scatter must exceed a part of the queue. A queue that empties within three round
 drain counts only for a flow with under 40% of the link. A claim grows with the queue only while the flow loses share, or once TCP is
 confirmed and has overflowed the buffer. One that ends without a loss takes most of the evidence with it.
 
+On 24 unseen chains of 6 s, 4 of 5,870 bursts are late, all in one chain, against 19 in six. On 12 with guests on `fair` none is, against 4.
+`Sampled`'s 20 chains have 8 of 5,238, against 5, so the fault is rarer but not gone.
+
 ## Cost
 
-Mesh-200 with ECMP drains more often, and runs at 1.20 against 1.19. Its test allows one burst late by the replay. Like builds have
+Mesh-200 drains more often. It runs at 1.29 against 1.27, and with ECMP at 1.21 against 1.19. The test with ECMP allows one burst late by the replay. Like builds have
 from 0 to 4, so **a change can still tip it**.
 
 ## Test
