@@ -1,6 +1,7 @@
 // What a sender may conclude from its saved cursor, and what it must check before it sends again.
 #include "protocol/commit_history.h"
 #include "protocol/delivered_stream.h"
+#include "support/known_fault.h"
 
 namespace taketurns {
 namespace {
@@ -155,6 +156,13 @@ TEST_F(LongSavedEnd, DoesNotKeepASenderThatStopsShortOfItsHistoryFromFailing) {
   bed.run_for(1s);
   sender->send({kRecord});
   EXPECT_LT(bed.run_until([&] { return failure_of(*sender) == ErrorCode::peer_silent; }), 3100ms);
+}
+
+TEST_F(LongSavedEnd, OpenBugAFlushAtAPlaceThatItsHistoryLacksFails) {
+  sender->send({kRecord});
+  bed.run_for(4s);
+  expect_known_fault(sender->acknowledged() != sender->queued(),
+                     "the sender cannot repeat a flush without its receiver");
 }
 
 class SavedPosition : public DeliveredStream {
