@@ -1,0 +1,25 @@
+# Jobs with many flows lose their turns
+
+This is open. It came with [following the weight at once](rate-lagged-behind-the-weight.md).
+
+## Found by
+
+The tester of the control law's changes, in the simulator.
+
+## How it showed
+
+In 75 random cases of two or three equal jobs with 8 to 64 flows each, 30 are over 2% slower than before, and 5 are faster. The mean
+slowdown rose from 1.26 to 1.31, against 1.40 under `fair`. Some lose the whole gain (`timing/crowded-jobs-lose-their-turns`).
+
+## Cause
+
+A crowd holds a queue of over 2 ms, which counts as a long round trip. That is not the whole cause.
+
+## Tried and failed
+
+| Attempt | Result on the worst cases |
+| --- | --- |
+| Count only the round trip without the queue | Of four, one is cured, one goes from 1.32 to 1.20, and two stay. |
+| Switch off both rules for long round trips | Two of three are cured, but [long links](follower-left-a-long-link-idle.md) lose their fix. |
+
+The change stays for now, since it cut the late bursts of 300 mixed cases from 236 to 140, together with the guard's.
