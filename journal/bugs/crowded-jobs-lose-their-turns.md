@@ -21,5 +21,6 @@ A crowd holds a queue of over 2 ms, which counts as a long round trip. That is n
 | --- | --- |
 | Count only the round trip without the queue | Of four, one is cured, one goes from 1.32 to 1.20, and two stay. |
 | Switch off both rules for long round trips | Two of three are cured, but [long links](follower-left-a-long-link-idle.md) lose their fix. |
+| Leave out the queue only for a flow that has never had a fifth of its NIC | The 75 cases run at 1.29, and `mesh_200` has too many late bursts. |
 
-The change stays for now, since it cut the late bursts of 300 mixed cases from 236 to 140, together with the guard's.
+Single cases depend much on the seed, and the old law also gained nothing in 26 of the 75, against 35. The change stays, since it cut the late bursts of 300 mixed cases from 236 to 140, together with the guard's.
