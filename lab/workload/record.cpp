@@ -25,6 +25,7 @@ class JobRecorder {
     const LogEntry& entry = *seen.entry;
     if (entry.kind == LogKind::sent) mark(entry, &Marks::sent, {seen.rank, entry.peer});
     if (entry.kind == LogKind::held) mark(entry, &Marks::held, {entry.peer, seen.rank});
+    if (entry.kind == LogKind::receiver_opened) forget_held(entry, {entry.peer, seen.rank});
     if (entry.kind == LogKind::resumed) resumptions_.push_back(&entry);
     if (entry.kind == LogKind::finished) finishes_[seen.rank] = entry.time;
   }
@@ -70,6 +71,12 @@ class JobRecorder {
     if (key != expected_) give_up_for(key, start);
     add_row(key, start, end, true);
     forget_before(key, start);
+  }
+
+  /// A receiver that opens before a burst that it had held has crashed before its commit, and must get it again.
+  void forget_held(const LogEntry& opened, Ends flow) {
+    const auto burst = open_.find({opened.generation, opened.iteration});
+    if (burst != open_.end()) burst->second.held.erase(flow);
   }
 
   /// The latest unfinished burst that the job handed over completely, since the last row and before `time`.

@@ -67,6 +67,16 @@ TEST_F(RecordTest, OneWorkersRepeatOfAnOldBurstMakesNoRow) {
   EXPECT_THAT(record(), ElementsAre(testing::_, FieldsAre(0, 1, 1, 100ms, 400ms, 410ms, true, 0)));
 }
 
+TEST_F(RecordTest, ABurstIsNotOverWhileARestartedReceiverLacksWhatItHadHeld) {
+  log(90ms, 0, LogKind::sent, 0);
+  log(90ms, 1, LogKind::sent, 0);
+  log(99ms, 1, LogKind::held, 0);
+  log(300ms, 1, LogKind::receiver_opened, 0);
+  log(310ms, 0, LogKind::held, 0);
+  log(400ms, 1, LogKind::held, 0);
+  EXPECT_THAT(record(), ElementsAre(FieldsAre(0, 0, 0, 0ms, 90ms, 400ms, true, 0)));
+}
+
 TEST_F(RecordTest, ABurstThatSomeWorkerNeverBeganMakesNoRow) {
   log(999ms, 0, LogKind::sent, 0);
   EXPECT_THAT(record(), testing::IsEmpty());
