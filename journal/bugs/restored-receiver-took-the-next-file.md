@@ -20,7 +20,8 @@ A sender's label also stands for its file's size. A receiver whose output is as 
 ## Cost
 
 A sender that has lost its state must name its folder as before once the whole file is written, and not only once it is committed. An
-output that lacks under four millionths can count as whole. Both ends then fail with `diverged`, and say what to do.
+output that lacks under four millionths can count as whole. Both ends then fail with `diverged`, and say what to do
+(`tools/copy-that-lacks-a-few-bytes-refuses-a-new-state-folder`, which is expected to fail).
 
 ## Test
 
