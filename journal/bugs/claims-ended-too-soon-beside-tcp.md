@@ -36,7 +36,7 @@ On real processes the script had 1 of 50 bursts late, in one run. It does not he
 ## Cost
 
 A lone job's first burst beside Reno on 16 ms is late more often: in about 6 runs of 40, against 4. TCP beside jobs with fast NICs took up to twice its
-equal-share time, against 1.3 to 1.7 times. A job whose route has grown beside a neighbour has 1.3% of its bursts late, against 1.0%.
+equal-share time, against 1.3 to 1.7 times.
 
 ## Test
 

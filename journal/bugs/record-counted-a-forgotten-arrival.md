@@ -15,7 +15,8 @@ parts came. The real repeat then fell into the next row, which no outage excused
 
 ## Fix
 
-A receiver that opens before a burst which is still under way no longer counts as holding it.
+A receiver that opens at the start of a burst which is still under way no longer counts as holding it. One that opens further back has lost
+its disk, and its job begins a new generation.
 
 ## Cost
 

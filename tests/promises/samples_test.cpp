@@ -81,7 +81,7 @@ std::vector<Sample> samples() {
       tuned("long-round-trip-starves-the-job-that-pauses", 0.03),
       tuned("long-route-takes-a-short-routes-share", 0.02),
       tuned("policer-limit-outlives-the-loss"),
-      with_seeds(40, tuned(kRouteChange, 0.03)),
+      with_seeds(40, tuned(kRouteChange, 0.02)),
       tuned("second-job-behind-a-policer-starves", 0.1),
       untuned("slower-link-makes-the-guard-compete", 0.12),
       tuned("small-burst-after-a-large-one-starves"),

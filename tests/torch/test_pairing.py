@@ -1,5 +1,6 @@
 """A callback's collective finds its counterpart whenever the ranks' callbacks run, or else fails."""
 
+import contextlib
 import random
 import threading
 import time
@@ -58,6 +59,15 @@ IS_REFUSED = pytest.mark.xfail(strict=True, reason="known issue: an asynchronous
 )
 def test_a_callback_that_runs_late_on_one_rank_is_paired_with_no_plain_call(has_same_code, blocks):
     ranks.run(run_a_callback_late, 2, has_same_code, blocks)
+
+
+def run_a_late_callback_or_be_refused():
+    with contextlib.suppress(RuntimeError):
+        run_a_callback_late(has_same_code=False, blocks=False)
+
+
+def test_a_late_callback_that_is_refused_gives_no_wrong_sum_and_does_not_hang():
+    ranks.run(run_a_late_callback_or_be_refused, 2)
 
 
 def attach_on_another_thread():
