@@ -15,7 +15,7 @@ parts came. The real repeat then fell into the next row, which no outage excused
 
 ## Fix
 
-A receiver that opens at the start of a burst which is still under way no longer counts as holding it. One that opens further back has lost
+A receiver that opens at the start of a burst which is still under way no longer counts as holding it, or any later one. One that opens further back has lost
 its disk, and its job begins a new generation.
 
 ## Cost
@@ -24,7 +24,7 @@ Such a row of an earlier run now ends later, so `audit` warns that the run's `bu
 
 ## Test
 
-`RecordTest.ABurstIsNotOverWhileARestartedReceiverLacks*` and `RandomOutages.*/2`, which failed before.
+`RecordTest.ABurstIsNotOverWhileARestartedReceiverLacks*`, `AReceiverThatRestartsTwoBurstsBack*` and `RandomOutages.*/2`, which failed before.
 
 ## Tried and failed
 

@@ -57,6 +57,11 @@ void add_breach(Verdict& verdict, std::string breach) {
 
 void add_note(Verdict& verdict, std::string note) { list(verdict.notes, std::move(note)); }
 
+void add_doubt(Verdict& verdict, std::string note) {
+  if (verdict.outcome == Verdict::Outcome::kept) verdict.outcome = Verdict::Outcome::untested;
+  add_note(verdict, std::move(note));
+}
+
 std::string_view to_string(Verdict::Outcome outcome) {
   constexpr std::array<std::string_view, 3> kNames = {"kept", "BROKEN", "untested"};
   return kNames.at(static_cast<size_t>(outcome));

@@ -12,5 +12,7 @@ Verdict check_gain(const Scenario& scenario, const Figures& figures, const Figur
 
 void add_breach(Verdict& verdict, std::string breach);
 void add_note(Verdict& verdict, std::string note);
+/// A note on something that cannot be judged, after which the promise no longer counts as kept.
+void add_doubt(Verdict& verdict, std::string note);
 
 }  // namespace taketurns

@@ -71,9 +71,15 @@ std::string lost_host(const Run& run) {
 
 }  // namespace
 
+std::string heavy_noise(const Run& run) {
+  const Duration hold_up = longest_hold_up(run.scenario);
+  if (!run.parts.empty() || hold_up <= kStallAllowance) return {};
+  return fmt::format("the scenario's noise can hold up a worker for {}", to_string(hold_up));
+}
+
 std::vector<std::string> find_doubts(const Run& run) {
-  if (run.parts.empty()) return {};
-  std::vector doubts{disturbed_machine(run), failed_disk(run), lost_host(run), unmeasured_machine(run)};
+  std::vector doubts{heavy_noise(run)};
+  if (!run.parts.empty()) doubts = {disturbed_machine(run), failed_disk(run), lost_host(run), unmeasured_machine(run)};
   std::erase(doubts, "");
   return doubts;
 }

@@ -1,4 +1,4 @@
-// Faults of a real run's own machines, for whose delays the transport is not to blame.
+// Faults of a run's own machines, real or simulated, for whose delays the transport is not to blame.
 #pragma once
 
 #include <string>
@@ -8,7 +8,10 @@
 
 namespace taketurns {
 
-/// One line for each kind of fault that the run had and its scenario does not list.
+/// Describes a simulation's noise if it is more than the checks allow for. Otherwise empty.
+std::string heavy_noise(const Run& run);
+
+/// One line for each kind of fault that the run had and its scenario's events do not list.
 std::vector<std::string> find_doubts(const Run& run);
 
 }  // namespace taketurns

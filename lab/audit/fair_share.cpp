@@ -4,6 +4,7 @@
 #include <future>
 #include <map>
 
+#include "audit/figures.h"
 #include "audit/replay.h"
 #include "scenario/shares.h"
 
@@ -122,7 +123,7 @@ Duration with_route_costs(const Evidence& evidence, const Burst& burst, Duration
   const EventList degrades = degrades_during(evidence, burst);
   Duration longest{};
   for (const Flow& flow : scenario.jobs[burst.job].flows) {
-    Duration delay = scenario.delay * std::ssize(flow.route);
+    Duration delay = scenario.delay * std::ssize(flow.route) + longest_hold_up(scenario);
     double copies = 1;
     for (const Event* event : degrades) {
       if (std::ranges::find_first_of(flow.route, event->links) == flow.route.end()) continue;
@@ -132,6 +133,10 @@ Duration with_route_costs(const Evidence& evidence, const Burst& burst, Duration
     longest = std::max(longest, delay + from_seconds(copies * to_seconds(equal_share)));
   }
   return longest;
+}
+
+bool is_out_of_reach(const Evidence& evidence, const Burst& burst, Duration equal_share) {
+  return with_route_costs(evidence, burst, equal_share) - evidence.scenario.buffer > kShareBound * equal_share;
 }
 
 std::vector<Duration> fair_share_ends(const Evidence& evidence, std::span<const Duration> equal_share) {

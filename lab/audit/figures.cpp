@@ -22,9 +22,8 @@ Duration due_time(const Scenario& scenario, const Burst& burst, Duration first_s
   return std::min(burst.compute_start + compute + drift, first_start + 2 * drift) + 6 * job.skew + 2 * scenario.buffer;
 }
 
-std::vector<BurstFigures> measure_bursts(const Evidence& evidence) {
+std::vector<BurstFigures> measure_bursts(const Evidence& evidence, std::span<const Duration> equal_share) {
   const Scenario& scenario = evidence.scenario;
-  const std::vector<Duration> equal_share = equal_share_times(evidence);
   const std::vector<Duration> fair_ends = fair_share_ends(evidence, equal_share);
   std::vector<BurstFigures> figures;
   for (size_t row = 0; row < evidence.record.size(); ++row) {
@@ -39,9 +38,7 @@ std::vector<BurstFigures> measure_bursts(const Evidence& evidence) {
                                           .head_start = head_start,
                                           .equal_share = equal_share[row],
                                           .replay = head_start + fair_ends[row] - burst.start});
-    measured.has_unreachable_bound =
-        measured.breaks_bound() &&
-        with_route_costs(evidence, burst, equal_share[row]) - scenario.buffer > kShareBound * equal_share[row];
+    measured.has_unreachable_bound = measured.breaks_bound() && is_out_of_reach(evidence, burst, equal_share[row]);
   }
   return figures;
 }
@@ -129,13 +126,14 @@ Figures compute_figures(const Run& run) {
 
 Figures compute_figures(const Scenario& scenario, const Record& record, const FlowRecord& flows, Bypass bypass) {
   const Evidence evidence(scenario, record, flows, bypass);
-  Figures figures{.bursts = measure_bursts(evidence), .rhythm = compute_steady_state(scenario, record)};
+  const std::vector<Duration> equal_share = equal_share_times(evidence);
+  Figures figures{.bursts = measure_bursts(evidence, equal_share), .rhythm = compute_steady_state(scenario, record)};
   for (const Job& job : scenario.jobs) figures.job_names.push_back(job.name);
   figures.whole_run = measure_whole_run(scenario, record, figures.bursts);
   for (size_t row = 0; row < record.size(); ++row) {
     count(scenario.jobs[record[row].job], record[row], figures.bursts[row], figures.bounds);
   }
-  figures.record_faults = find_record_faults(evidence);
+  figures.record_faults = find_record_faults(evidence, equal_share);
   figures.record_faults.resize(std::min(figures.record_faults.size(), kFaultsListed));
   return figures;
 }

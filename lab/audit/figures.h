@@ -21,7 +21,7 @@ struct BurstFigures {
   Duration head_start{};  ///< How much earlier its first hand-over was. Only the replay counts this.
   Duration equal_share{};
   Duration replay{};
-  /// It is over the bound, as even a burst at its equal share would be after its routes' delay and duplicates.
+  /// It is over the bound, as even a burst at its equal share would be after delay, duplicates and noise.
   bool has_unreachable_bound = false;
 
   double over_equal_share() const { return to_seconds(took) / to_seconds(std::max(equal_share, Duration(1))); }

@@ -5,14 +5,14 @@
 
 #include "audit/blackouts.h"
 #include "audit/checks.h"
+#include "audit/doubts.h"
 #include "audit/flow_history.h"
 #include "audit/outages.h"
 
 namespace taketurns {
 namespace {
 
-/// The second within which a stall must show, and some time for real processes to be stopped and to run.
-constexpr Duration kStallDeadline = std::chrono::milliseconds(1250);
+constexpr Duration kStallDeadline = std::chrono::seconds(1) + kStallAllowance;
 
 bool is_flowing(LogKind kind) { return kind == LogKind::sender_flowing || kind == LogKind::receiver_flowing; }
 
@@ -161,12 +161,21 @@ class SilenceCheck {
             first_outside({std::max(due.from, stretch.from), std::min(due.until, stretch.until)}, excused);
         if (!time) continue;
         const Blackout latest = as_of(run_.scenario, blackout, *time);
-        add_breach(verdict_,
-                   history.describe(*time, fmt::format("{} still showed a flowing stream, {} into a {}",
-                                                       run_.scenario.workers[worker].name,
-                                                       to_string(*time - latest.from), to_string(latest.cause))));
+        add_late_stall(history.describe(
+            *time, fmt::format("{} still showed a flowing stream, {} into a {}", run_.scenario.workers[worker].name,
+                               to_string(*time - latest.from), to_string(latest.cause))));
         break;
       }
+    }
+  }
+
+  /// A worker that is not running can show nothing, and the logs do not say when noise held it up.
+  void add_late_stall(const std::string& what) {
+    const std::string noise = heavy_noise(run_);
+    if (noise.empty()) {
+      add_breach(verdict_, what);
+    } else {
+      add_doubt(verdict_, fmt::format("{}, but {}", what, noise));
     }
   }
 

@@ -10,6 +10,8 @@ namespace taketurns {
 
 /// Times in a record count as equal when they are this close.
 inline constexpr Duration kRounding = std::chrono::milliseconds(1);
+/// What real processes are given to be stopped and to run, beyond the second within which a stall must show.
+inline constexpr Duration kStallAllowance = std::chrono::milliseconds(250);
 /// What a job is given to get going again after a repair.
 inline constexpr Duration kRecoveryTime = std::chrono::seconds(5);
 /// What a job is given under ECMP to notice that a path other than its fixed route has failed, or is back.
@@ -19,6 +21,12 @@ inline constexpr Duration kDetourTime = std::chrono::seconds(1);
 inline Duration drift_over(const Scenario& scenario, Duration time) {
   const double drift = scenario.noise.clock_drift_ppm * 1e-6;
   return from_seconds(to_seconds(time) * drift / (1 - drift));
+}
+
+/// How long the scenario's noise can hold up a worker or its packet. One exponential draw in 1,000 is over 7 means.
+inline Duration longest_hold_up(const Scenario& scenario) {
+  const HostNoiseModel& noise = scenario.noise;
+  return noise.longest_absence + 7 * (noise.timer_lateness + noise.delay_jitter);
 }
 
 inline Duration end_of(const Event& event) { return event.until.value_or(kForever); }

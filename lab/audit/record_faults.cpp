@@ -36,8 +36,8 @@ Duration earliest_start(const Scenario& scenario, const Burst& burst) {
 }
 
 /// How much longer than usual the burst may take, at the rates and over the routes that it met.
-Duration extra_time(const Evidence& evidence, const Burst& burst, std::span<const Duration> equal_share) {
-  const Duration share = with_route_costs(evidence, burst, equal_share[&burst - evidence.record.data()]);
+Duration extra_time(const Evidence& evidence, const Burst& burst, Duration equal_share) {
+  const Duration share = with_route_costs(evidence, burst, equal_share);
   const Duration usual = evidence.scenario.jobs[burst.job].steps[burst.step].equal_share;
   return from_seconds(kShareBound * to_seconds(std::max(share - usual, Duration())));
 }
@@ -58,13 +58,20 @@ void check_timeline(const Evidence& evidence, JobId id, std::span<const Duration
     if (is_accounted_for(from, to)) return;
     faults.push_back(fmt::format("{}: nothing from {:.3f} s to {:.3f} s", job.name, to_seconds(from), to_seconds(to)));
   };
+  const auto share_of = [&](const Burst& burst) { return equal_share[&burst - evidence.record.data()]; };
+  // A burst that could not keep its bound may have been under way for any time when its first outage began.
+  const auto due_from = [&](const Burst& burst) {
+    if (!is_out_of_reach(evidence, burst, share_of(burst))) return burst.compute_start;
+    const auto first = std::ranges::find_if(outages, [&](const Outage& outage) { return outage.overlaps(burst); });
+    return std::max(burst.compute_start, first->event->at);
+  };
 
   const Burst* previous = nullptr;
   for (const Burst& burst : bursts_of(evidence.record, id)) {
     check_hole(previous ? previous->end + kRounding : job.start + longest, burst.compute_start);
     if (previous && burst.compute_start < previous->end - kRounding) faults.push_back(job.name + ": rows overlap");
     if (evidence.of(burst).is_excused &&
-        !is_accounted_for(burst.compute_start, burst.end - longest, extra_time(evidence, burst, equal_share))) {
+        !is_accounted_for(due_from(burst), burst.end - longest, extra_time(evidence, burst, share_of(burst)))) {
       faults.push_back(fmt::format("{}: slow to recover, at {:.3f} s", job.name, to_seconds(burst.end)));
     }
     const auto lies_within = [&](const Outage& outage) {
@@ -218,10 +225,9 @@ void check_links(const Evidence& evidence, Faults& faults) {
 
 }  // namespace
 
-Faults find_record_faults(const Evidence& evidence) {
+Faults find_record_faults(const Evidence& evidence, std::span<const Duration> equal_share) {
   Faults faults;
   check_links(evidence, faults);
-  const std::vector<Duration> equal_share = equal_share_times(evidence);
   for (JobId id = 0; id < evidence.scenario.jobs.size(); ++id) {
     check_timeline(evidence, id, equal_share, faults);
     check_compute(evidence, id, faults);

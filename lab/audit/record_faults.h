@@ -8,6 +8,7 @@
 
 namespace taketurns {
 
-std::vector<std::string> find_record_faults(const Evidence& evidence);
+/// `equal_share` has a time for each row of the record.
+std::vector<std::string> find_record_faults(const Evidence& evidence, std::span<const Duration> equal_share);
 
 }  // namespace taketurns

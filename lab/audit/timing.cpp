@@ -54,15 +54,14 @@ Verdict check_share_bound(const Run& run, const Figures& figures) {
     const Burst& burst = run.bursts[row];
     const BurstFigures& judged = figures.bursts[row];
     const Job& job = run.scenario.jobs[burst.job];
-    if (judged.excused) continue;
     const auto describe = [&](const std::string& what) {
       return fmt::format("{} at {:.3f} s: burst {} {}", job.name, to_seconds(burst.start), burst.iteration, what);
     };
+    if (judged.excused) continue;
     if (!burst.ok) {
       add_breach(verdict, describe("failed without cause"));
     } else if (!job.has_own_policy && judged.has_unreachable_bound) {
-      if (verdict.outcome == Verdict::Outcome::kept) verdict.outcome = Verdict::Outcome::untested;
-      add_note(verdict, describe("had a bound that its route's delay or duplicates put out of reach"));
+      add_doubt(verdict, describe("had a bound that delay, duplicates or noise put out of reach"));
     } else if (!job.has_own_policy && judged.breaks_bound()) {
       add_breach(verdict, describe(fmt::format("took {:.2f}x its equal-share time", judged.over_equal_share())));
     } else if (!job.has_own_policy && judged.is_late()) {

@@ -75,8 +75,9 @@ class JobRecorder {
 
   /// A receiver that opens before a burst that it had held has crashed before its commit, and must get it again.
   void forget_held(const LogEntry& opened, Ends flow) {
-    const auto burst = open_.find({opened.generation, opened.iteration});
-    if (burst != open_.end()) burst->second.held.erase(flow);
+    for (auto& [key, marks] : open_) {
+      if (key.first == opened.generation && key.second >= opened.iteration) marks.held.erase(flow);
+    }
   }
 
   /// The latest unfinished burst that the job handed over completely, since the last row and before `time`.

@@ -139,6 +139,30 @@ burst = "1KB"
   EXPECT_EQ(audit_of(run).promises[2].outcome, Outcome::broken);
 }
 
+/// A lone job whose bursts take 60 ms, and whose link is cut for 4 s.
+Scenario cut_with(std::string_view fabric) {
+  return like_jobs(1, "10s", fabric, event("cut", R"(link = ["a", "b"])", "3s", "4s"), {.scale = 10});
+}
+
+TEST(HostNoise, ThatNoTransportCouldBearIsNotBlamedOnIt) {
+  for (const char* fabric :
+       {R"(longest_absence = "100ms")", R"(longest_absence = "1s")", R"(longest_absence = "3s")",
+        R"(timer_lateness = "500ms")", R"(delay_jitter = "50ms")", R"(delay_jitter = "500ms")", R"(delay = "100ms")"}) {
+    const Audit verdicts = audit_of(sim::play(cut_with(fabric)).run);
+    EXPECT_THAT(verdicts.promises[1].breaches, IsEmpty()) << fabric;
+    EXPECT_THAT(verdicts.promises[2].breaches, IsEmpty()) << fabric;
+    EXPECT_EQ(verdicts.promises[2].outcome, Outcome::untested) << fabric;
+  }
+}
+
+TEST(HostNoise, OfABusyHostExcusesNothing) {
+  taketurns::Run run = sim::play(cut_with(R"(longest_absence = "1s")")).run;
+  EXPECT_EQ(audit_of(run).promises[1].outcome, Outcome::untested);
+  run.scenario.noise.longest_absence = 6ms;
+  EXPECT_EQ(audit_of(run).promises[1].outcome, Outcome::broken);
+  EXPECT_EQ(audit_of(run).promises[2].outcome, Outcome::broken);
+}
+
 TEST(Duplicates, ThatHalveALinkAreNotBlamedOnTheTransport) {
   const std::string job = R"([[job]]
 name = "large"

@@ -77,6 +77,20 @@ TEST_F(RecordTest, ABurstIsNotOverWhileARestartedReceiverLacksWhatItHadHeld) {
   EXPECT_THAT(record(), ElementsAre(FieldsAre(0, 0, 0, 0ms, 90ms, 400ms, true, 0)));
 }
 
+TEST_F(RecordTest, AReceiverThatRestartsTwoBurstsBackLacksBoth) {
+  log(90ms, 0, LogKind::sent, 0);
+  log(90ms, 1, LogKind::sent, 0);
+  log(99ms, 0, LogKind::held, 0);
+  log(100ms, 1, LogKind::held, 0);
+  log(190ms, 0, LogKind::sent, 1);
+  log(190ms, 1, LogKind::sent, 1);
+  log(199ms, 1, LogKind::held, 1);
+  log(300ms, 1, LogKind::receiver_opened, 0);
+  log(310ms, 0, LogKind::held, 1);
+  log(400ms, 1, LogKind::held, 1);
+  EXPECT_THAT(record(), ElementsAre(testing::_, FieldsAre(0, 1, 1, 100ms, 190ms, 400ms, true, 0)));
+}
+
 TEST_F(RecordTest, ABurstThatSomeWorkerNeverBeganMakesNoRow) {
   log(999ms, 0, LogKind::sent, 0);
   EXPECT_THAT(record(), testing::IsEmpty());

@@ -214,8 +214,7 @@ burst = "1MB"
 
 class RandomOutages : public testing::TestWithParam<int> {};
 
-/// A burst or a barrier that is slow for its own reasons can make a true record look faulty in two ways (see
-/// docs/lab/audit.md). So this allows those, and itself checks that a job which is whole again soon goes on.
+/// The audit gives a job 5 s to go on once it is whole again, and this gives it 2 s.
 TEST_P(RandomOutages, KeepDeliveryAndNeverHangAJob) {
   constexpr int kSeedsEach = 50;
   for (int seed = GetParam() * kSeedsEach; seed < (GetParam() + 1) * kSeedsEach; ++seed) {
@@ -224,8 +223,7 @@ TEST_P(RandomOutages, KeepDeliveryAndNeverHangAJob) {
     SCOPED_TRACE(scenario.text + judged.summary());
     ASSERT_TRUE(judged.verdicts.delivery_kept());
     ASSERT_EQ(judged.figures.bounds.failed_without_cause, 0);
-    ASSERT_THAT(judged.figures.record_faults,
-                testing::Each(testing::AnyOf(HasSubstr("slow to recover"), HasSubstr("carries more"))));
+    ASSERT_THAT(judged.figures.record_faults, IsEmpty());
     for (const Burst& burst : judged.run.bursts) {
       Duration whole_since = burst.compute_start;
       Ways ways(scenario);
