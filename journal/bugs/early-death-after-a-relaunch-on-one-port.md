@@ -15,16 +15,19 @@ The old TCP connection keeps the only pair of ports until its next retransmissio
 
 ## Fix
 
-None. It is **still open**.
+A dial that finds its ports taken counts as connecting for 1.25 s, in which the kernel retransmits once. The join, and a connection of the
+NCCL plugin, wait for it. Later dials that find the same do not count again.
+
+Before Linux 6.15 the kernel backs off further, so after a long cut the ports can stay taken for longer than the join waits.
 
 ## Cost
 
-None.
+Such a join takes up to 1.5 s longer. No other join has a dial without a port.
 
 ## Test
 
-The script, which is expected to fail.
+`Witness.DialsOnceAnOldConnectionHasLetGoOfItsOnlyPort`, and the script.
 
 ## Tried and failed
 
-Nothing yet. The join could wait for such a dial as it does for one that is connecting.
+Nothing.

@@ -34,6 +34,8 @@ constexpr Duration kMaxUnanswered = 40s;
 /// TCP_RTO_MAX_MS, which Linux has from 6.15 on, and its least value.
 constexpr int kMaxRetransmissionTimeOption = 44;
 constexpr Duration kMaxRetransmissionTime = 1s;
+/// The connection of an earlier process, which ended during a cut, keeps its two ports until it next retransmits.
+constexpr Duration kTimeToFreePorts = kMaxRetransmissionTime + kConnectingTime;
 constexpr int kMaxSourcePortTries = 16;
 /// Strangers can hold no more connections than this.
 constexpr size_t kMaxUngreeted = 64;
@@ -198,8 +200,10 @@ class TcpWitness : public Witness {
   void dial(const Card& card, Address host, Peer& peer, Need need) {
     peer.next_dial = real_now() + kRedialTime;
     host.port = static_cast<uint16_t>(card.port);
+    const bool was_pending = peer.pending.has_value();
     peer.pending = {card, host, need, real_now() + 2 * kRedialInterval};
     try_pending_dial(peer);
+    if (peer.pending && !was_pending) peer.connecting_until = real_now() + kTimeToFreePorts;
     wake();
   }
 

@@ -26,7 +26,7 @@ class Witness {
   };
 
   enum class Sight : uint8_t {
-    connecting,  // It lasts a fraction of a second at most. A process that ends meanwhile may go unseen.
+    connecting,  // It lasts under two seconds. A process that ends meanwhile may go unseen.
     none,
     connected,
     ended,

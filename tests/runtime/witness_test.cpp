@@ -159,7 +159,8 @@ TEST(Witness, DialsOnceAnOldConnectionHasLetGoOfItsOnlyPort) {
     ASSERT_EQ(connect(old.get(), listener.get(), listener.length), 0);
     own->watch(other->card(), kLoopback);
     std::this_thread::sleep_for(200ms);
-    ASSERT_EQ(own->sight_of(other->card()), Sight::none);
+    ASSERT_EQ(own->sight_of(other->card()), Sight::connecting);  // A join waits for this,
+    ASSERT_TRUE(comes_to(*own, other->card(), Sight::none));     // but not for as long as the dial is tried.
   }
   EXPECT_TRUE(comes_to(*own, other->card(), Sight::connected));
 }
