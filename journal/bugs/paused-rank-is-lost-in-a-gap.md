@@ -16,16 +16,19 @@ have been silent for `silence`, and its pause does not count toward that.
 
 ## Fix
 
-None. It is **still open**.
+A rank whose next rank on one side is silent, and has no witness, invites the ranks on that side up to the nearest neighbour that answers.
+Those are the ranks that it would dial at the silence. An invitation opens its firewall to a rank that is searching for it, and that
+rank's notices of the deaths then arrive.
 
 ## Cost
 
-None.
+While that lasts, up to 64 packets every 250 ms. A single silent rank causes none, since the rank beyond it is a neighbour.
 
 ## Test
 
-The script, which is expected to fail.
+`Firewalls.APausedRankWithoutTcpIsFoundAcrossAGap`, with pauses of up to 10 s at a silence of 12 s, and
+`Firewalls.ASilentRankDrawsNoPacketsToRanksBeyondOneThatAnswers`.
 
 ## Tried and failed
 
-Nothing yet. A rank whose neighbours are all silent could dial beyond them before the silence.
+Dropped on paper: adopting those ranks as neighbours. After a wide cut, every rank would keep streams and heartbeats with every other.

@@ -156,6 +156,13 @@ void Channels::listen(int peer) {
   receiver(peer);
 }
 
+void Channels::invite_unawaited(int peer) {
+  Link& link = links_[peer];
+  if (link.is_awaited || !is_opening(link.receiver.get())) return;
+  if (const std::optional<Address> address = roster_.directory.dialled(peer))
+    transport_.invite(*address, stream_name(link, peer, roster_.rank));
+}
+
 void Channels::check_links() {
   const Time now = transport_.awake();
   std::optional<int> stalled;

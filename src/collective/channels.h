@@ -33,6 +33,8 @@ class Channels {
   void open(int peer);
   /// Opens the receiver for a peer that may never send, so it is not invited.
   void listen(int peer);
+  /// Invites such a peer once.
+  void invite_unawaited(int peer);
   void send(int peer, Payload message);
   void post(int peer, std::span<std::byte> buffer);
   /// These two are ReceiveStream's.

@@ -23,6 +23,8 @@ constexpr Duration kPortCheck = 200ms;
 /// answered across it by the same time again may have gone unnoticed, and so many more are adopted for each such rank.
 constexpr Duration kGapDelay = 250ms;
 constexpr int kSoughtPerMissing = 8;
+/// So many ranks on each side are invited across a silence, every kGapDelay.
+constexpr int kInvitedPerRound = 32;
 /// A rank that leaves after all its neighbours tells at first so many others on each side, and then ever more. Most of
 /// those have left as well, so it gives up soon.
 constexpr size_t kToldBeyond = 16;
@@ -44,7 +46,8 @@ Neighbours::Neighbours(const Roster& roster, Environment* proofs, Callbacks call
                          .watches_peers = true}),
       lookout_(roster, witness_, callbacks_.on_suspect),
       timer_(roster.transport, [this] { check_all(); }),
-      gap_timer_(roster.transport, [this] { close_gaps(); }) {
+      gap_timer_(roster.transport, [this] { close_gaps(); }),
+      invitation_timer_(roster.transport, [this] { invite_across_silence(); }) {
   for (const int peer : first_neighbours(roster.rank, static_cast<int>(roster.members.size()))) greet(peer);
 }
 
@@ -328,6 +331,7 @@ void Neighbours::watch(int peer, Neighbour& neighbour) {
     timer_.fire_by(now);
     if (!gone_.empty() || spreads_failure_) gap_timer_.fire_by(now + kGapDelay);
     listen_across_gap(peer);
+    invitation_timer_.fire_by(now + kGapDelay);
     callbacks_.on_stall();
   }
 }
@@ -443,6 +447,36 @@ void Neighbours::close_gap(int direction) {
     const Time due = neighbour.adopted + roster_.silence;
     now < due ? gap_timer_.fire_by(due) : callbacks_.on_suspect(peer);
   }
+}
+
+// A rank beyond silent neighbours may know that they have ended, and be counting this one's silence, with nobody left
+// to carry its request to dial out. An invitation lets it in, and costs one packet where a new neighbour would stay.
+void Neighbours::invite_across_silence() {
+  if (!roster_.attempt || is_lingering_) return;
+  for (const int direction : {1, -1}) {
+    if (const std::optional<int> width = width_of_silence(direction)) {
+      const int64_t rounds_for_all = (*width + kInvitedPerRound - 1) / kInvitedPerRound;
+      const auto first = static_cast<int>(invitation_rounds_ % rounds_for_all * kInvitedPerRound);
+      for (int distance = first + 1; distance <= first + kInvitedPerRound && distance < *width; ++distance)
+        channels_.invite_unawaited(rank_at(direction * distance));
+    }
+  }
+  ++invitation_rounds_;
+  if (!unanswering().empty()) invitation_timer_.fire_by(roster_.transport.awake() + kGapDelay);
+}
+
+std::optional<int> Neighbours::width_of_silence(int direction) const {
+  const auto next = neighbours_.find(rank_at(direction));
+  if (next == neighbours_.end() || gone_.contains(next->first) || !next->second.silent_since ||
+      sight_of(next->second.card) != Witness::Sight::none) {
+    return std::nullopt;
+  }
+  int distance = 2;
+  for (; distance < std::ssize(roster_.members); ++distance) {
+    const auto entry = neighbours_.find(rank_at(direction * distance));
+    if (entry != neighbours_.end() && !gone_.contains(entry->first) && !entry->second.silent_since) break;
+  }
+  return distance;
 }
 
 }  // namespace taketurns::collective

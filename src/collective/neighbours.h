@@ -149,6 +149,9 @@ class Neighbours {
   void close_gaps();
   bool opens_gap(int rank) const;
   void close_gap(int direction);
+  void invite_across_silence();
+  /// If the next rank on that side may have ended unseen, how far away the nearest neighbour is that answers.
+  std::optional<int> width_of_silence(int direction) const;
 
   const Roster& roster_;
   Environment* proofs_;
@@ -158,6 +161,8 @@ class Neighbours {
   Lookout lookout_;
   DeadlineTimer timer_;
   DeadlineTimer gap_timer_;
+  DeadlineTimer invitation_timer_;
+  int64_t invitation_rounds_ = 0;
   std::map<int, Neighbour> neighbours_;
   std::set<int> gone_;
   Gap gap_;

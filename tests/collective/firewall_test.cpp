@@ -1,6 +1,7 @@
 // A rank that can dial out but cannot be dialled, in virtual time.
 #include <set>
 
+#include "collective/ring.h"
 #include "collective/simulated_job.h"
 
 namespace taketurns::collective {
@@ -80,6 +81,51 @@ TEST(Firewalls, ARankThatIsSoughtAcrossAGapIsAskedToDialOut) {
   job.receive_from(7, 6);
   job.pass(1s);
   EXPECT_TRUE(job.has_succeeded(6) && job.has_succeeded(7)) << job.error_of(6);
+}
+
+// No rank is left to ask the paused one to dial out, and without TCP it cannot tell that its neighbours have ended.
+TEST(Firewalls, APausedRankWithoutTcpIsFoundAcrossAGap) {
+  for (const Duration pause : {2s, 4s, 10s}) {
+    for (const std::set<int>& walled : {std::set{45}, {44, 45, 46}, {3, 45}}) {
+      SCOPED_TRACE(to_string(pause) + " of " + testing::PrintToString(walled));
+      SimulatedJob job(70, 1, {.timeout = 60s, .silence = 12s});
+      std::set<std::pair<int, int>> flows;
+      job.passes = [&](const sim::Datagram& datagram) {
+        flows.emplace(datagram.from, datagram.to);
+        return !walled.contains(static_cast<int>(datagram.to)) || flows.contains({datagram.to, datagram.from});
+      };
+      job.pass(2s);
+      job.tcp.passes = false;
+      for (const int rank : walled) {
+        const uint64_t id = job.process(rank).witness.card().id;
+        std::erase_if(job.tcp.connections, [id](const auto& pair) { return pair.first == id || pair.second == id; });
+        job.hosts[rank].pause();
+      }
+      for (int rank = 0; rank < job.size(); ++rank) {
+        if (rank != 28 && !walled.contains(rank)) job.kill_visibly(rank);
+      }
+      job.pass(pause);
+      for (const int rank : walled) job.hosts[rank].resume();
+      job.pass(16s);
+      job.send_to(28, 45);
+      job.receive_from(45, 28);
+      job.pass(2s);
+      EXPECT_TRUE(job.has_succeeded(28) && job.has_succeeded(45)) << job.error_of(28);
+    }
+  }
+}
+
+TEST(Firewalls, ASilentRankDrawsNoPacketsToRanksBeyondOneThatAnswers) {
+  SimulatedJob job(24, 1, {.timeout = 60s, .silence = 12s}, false);
+  job.pass(2s);
+  std::set<int> addressed;
+  job.passes = [&](const sim::Datagram& datagram) {
+    if (datagram.from == 0) addressed.insert(static_cast<int>(datagram.to));
+    return true;
+  };
+  job.hosts[1].pause();
+  job.pass(6s);
+  EXPECT_EQ(addressed, first_neighbours(0, job.size()));
 }
 
 TEST(Firewalls, AGroupOutlivesOneThatForgetsItsFlows) {
