@@ -24,8 +24,10 @@ None.
 
 ## Test
 
-`test_a_group_can_be_split` in tests/torch/test_joining.py. `init_device_mesh` itself was not run that way, since it needs an accelerator.
+`test_a_group_can_be_split` and `test_a_split_raises_without_waiting_for_the_dead_rank` in tests/torch/test_joining.py. `init_device_mesh` itself
+was not run that way, since it needs an accelerator.
 
 ## Tried and failed
 
-Nothing.
+At first a subgroup that had failed to join was closed on the way out of the call. That waits 2 s for the dead rank, so the error came 3.2 s
+after the death. It is now closed in the background.

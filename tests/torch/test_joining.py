@@ -16,6 +16,7 @@ import torch.distributed as dist
 from taketurns_torch import Options, network
 from taketurns_torch.claims import Claims
 from taketurns_torch.keys import KeyAgreement
+from taketurns_torch.lookup import native_group
 from taketurns_torch.rendezvous import Rendezvous
 
 
@@ -101,6 +102,25 @@ def split_groups():
 @pytest.mark.skipif(not hasattr(dist.ProcessGroup, "split_group"), reason="this PyTorch cannot split a backend")
 def test_a_group_can_be_split():
     ranks.run(split_groups, 4, ends_badly=[3])
+
+
+def split_after_a_death():
+    dist.init_process_group("taketurns")
+    if dist.get_rank() == 1:
+        ranks.hear("joined")
+        os.kill(os.getpid(), signal.SIGKILL)
+    ranks.tell("joined")
+    while not native_group().loss_among([1]):
+        time.sleep(0.01)
+    began = time.monotonic()
+    with pytest.raises(RuntimeError, match="rank 1 .* dead"):
+        dist.group.WORLD.split_group([0, 1])
+    assert time.monotonic() - began < 2  # Closing the new group alone takes that long.
+
+
+@pytest.mark.skipif(not hasattr(dist.ProcessGroup, "split_group"), reason="this PyTorch cannot split a backend")
+def test_a_split_raises_without_waiting_for_the_dead_rank():
+    ranks.run(split_after_a_death, 2, ends_badly=[1])
 
 
 def claim_a_rank_late(path, rank):

@@ -1,6 +1,9 @@
 """What a rank still does as it exits or destroys its groups."""
 
 import atexit
+import functools
+import multiprocessing
+import os
 import sys
 import threading
 import time
@@ -89,6 +92,46 @@ def exit_before_a_late_rank(with_callback):
 @pytest.mark.parametrize("with_callback", [False, True])
 def test_exit_waits_for_a_collective(with_callback):
     ranks.run(exit_before_a_late_rank, 2, with_callback)
+
+
+def broadcast_and_return(ending):
+    dist.init_process_group("taketurns")
+    if dist.get_rank() == 1:
+        time.sleep(4)
+        if ending == "exception":
+            with pytest.raises(dist.DistBackendError, match="rank 0 left the group without finishing"):
+                dist.broadcast(torch.zeros(300, 300), 0)
+            return
+        dist.broadcast(values := torch.zeros(300, 300), 0)
+        assert values.min() == 1
+        return
+    broadcast = functools.partial(dist.broadcast, torch.ones(300, 300), 0, async_op=True)
+    if ending == "thread":
+        return threading.Timer(1, broadcast).start()
+    work = broadcast()
+    if ending == "callback":
+        work.get_future().then(lambda _: print("saved"))
+    if ending == "data loader":
+        assert len(list(torch.utils.data.DataLoader(range(4), num_workers=2, multiprocessing_context="fork"))) == 4
+    assert ending != "exception"
+
+
+def run_in_a_worker(method, ending):
+    if ending == "second job":
+        dist.init_process_group("taketurns", store=dist.HashStore(), rank=0, world_size=1)
+        dist.destroy_process_group()
+    (worker := multiprocessing.get_context(method).Process(target=broadcast_and_return, args=[ending])).start()
+    worker.join()
+    assert worker.exitcode == (ending == "exception" and os.environ["RANK"] == "0")
+
+
+@pytest.mark.parametrize(
+    ("method", "ending"),
+    [("forkserver", "return")]
+    + [("fork", ending) for ending in ["return", "callback", "thread", "data loader", "second job", "exception"]],
+)
+def test_a_forked_worker_leaves_as_a_script_does(method, ending):
+    assert ("saved" in ranks.run(run_in_a_worker, 2, method, ending)[0]) == (ending == "callback")
 
 
 def end_well_after_a_caught_exit(raises):

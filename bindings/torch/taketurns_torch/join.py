@@ -12,7 +12,7 @@ import torch
 from torch._C._distributed_c10d import _resolve_process_group
 from torch.distributed import DistBackendError
 
-from . import callbacks, extension, interrupts, network, shims
+from . import callbacks, exiting, extension, interrupts, network, shims
 from .keys import KeyAgreement, KeyFile
 from .lookup import native_group
 from .options import Options
@@ -58,6 +58,7 @@ def join(request: Any, options: Options | None) -> Any:
     group_settings = {name: settings.pop(name) for name in _GROUP_SETTINGS if name in settings}
 
     native = extension.load()
+    exiting.leave_with_this_worker(native)
     interrupts.watch()
     callbacks.install()
     shims.install()

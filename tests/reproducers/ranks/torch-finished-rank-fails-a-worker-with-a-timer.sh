@@ -1,6 +1,6 @@
 #!/bin/bash
-# G7: "A rank whose operations succeeded can exit without failing others." No fault. The ranks are forked by
-# multiprocessing, so they end without exit handlers. Rank 0 collects reports from any source. Rank 2 sends one and returns.
+# G7: "A rank whose operations succeeded can exit without failing others." No fault.
+# Rank 0 collects reports from any source. Rank 2 sends one and ends with os._exit(0), so it says no goodbye.
 # Rank 1 waits for "stop", while a thread of its own reports after 3 s, timed by Event.wait(). The group fails.
 # Cause: the backend sets background_threads_send to false, so a thread in a timed wait counts as idle at once.
 # In the control the thread uses time.sleep().
@@ -25,6 +25,7 @@ def run(rank):
             dist.recv(torch.ones(1), 0)
         else:
             dist.send(torch.ones(1), 0)
+            os._exit(0)
     except RuntimeError as error:
         verdict(True, f"rank {rank}: {error}")
 for rank in range(3): multiprocessing.get_context("fork").Process(target=run, args=(rank,)).start()

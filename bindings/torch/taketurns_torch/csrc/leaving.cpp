@@ -99,17 +99,18 @@ bool has_collectives_under_way(SharedGroup& group) {
                              [](const auto& task) { return task->is_collective() && !task->is_finished(); });
 }
 
-void leave_after_success(const std::vector<std::shared_ptr<SharedGroup>>& groups, bool serves_finalizers) {
+void leave_after_success(const std::vector<std::shared_ptr<SharedGroup>>& groups, bool will_finalize) {
+  const auto can_linger = [will_finalize](SharedGroup& group) { return will_finalize && !needs_python(group); };
   // A callback may start a collective in any group.
   bool has_drained = true;
   for (int generation = 0; has_drained && generation < kMaxGenerations; ++generation) {
     has_drained = false;
-    for (const auto& group : groups) has_drained |= needs_python(*group) && drain(*group, {});
+    for (const auto& group : groups) has_drained |= !can_linger(*group) && drain(*group, {});
   }
   for (const auto& group : groups) {
-    const bool stays_open =
-        serves_finalizers && !group->has_failed() && std::ranges::none_of(group->backlog().tasks(), &Task::has_future);
-    const bool lingers = (stays_open || has_collectives_under_way(*group)) && !needs_python(*group);
+    const bool stays_open = !has_other_thread_called && !group->has_failed() &&
+                            std::ranges::none_of(group->backlog().tasks(), &Task::has_future);
+    const bool lingers = (stays_open || has_collectives_under_way(*group)) && can_linger(*group);
     lingers ? Lingering::add(group, stays_open) : group->close();
   }
 }
@@ -128,6 +129,8 @@ void leave(const std::shared_ptr<SharedGroup>& group) {
   drain(*group, {});  // Closing fails the sends and receives that are left, which may have callbacks.
 }
 
+void abandon(const std::shared_ptr<SharedGroup>& group) { close_in_background(group); }
+
 void leave_at_exit(bool has_failed, bool will_finalize) {
   const std::vector<std::shared_ptr<SharedGroup>> groups = SharedGroup::all();
   begin_exit();
@@ -137,7 +140,7 @@ void leave_at_exit(bool has_failed, bool will_finalize) {
       const Time end = Clock::now() + kGraceAfterError;
       for (const auto& group : groups) drain(*group, end);
     } else {
-      leave_after_success(groups, will_finalize && !has_other_thread_called);
+      leave_after_success(groups, will_finalize);
     }
   } catch (const std::exception&) {
     interruption = std::current_exception();

@@ -10,7 +10,9 @@ void note_calling_thread();
 
 /// For destroy_process_group(): waits for the group's collectives and callbacks, and leaves it.
 void leave(const std::shared_ptr<SharedGroup>& group);
-/// The same for all groups, as the interpreter ends. `has_failed` says that an exception ends it.
+/// Leaves a group that has failed to join. That can take seconds, for which its error should not wait.
+void abandon(const std::shared_ptr<SharedGroup>& group);
+/// As leave(), for all groups, as the interpreter ends. `has_failed` says that an exception ends it.
 /// `will_finalize` says that Python goes on to finalize its objects, and then calls the C library's exit().
 void leave_at_exit(bool has_failed, bool will_finalize);
 

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "backend.h"
+#include "leaving.h"
 
 namespace taketurns::pytorch {
 namespace {
@@ -41,13 +42,18 @@ c10::intrusive_ptr<Backend> Backend::subgroup(const std::string& id, const std::
   options.timeout = timeout;
 
   auto part = c10::make_intrusive<Backend>(id, endpoint, options);
-  const Result joined = part->barrier({});
-  // A new group cannot tell a dead rank from a late one, but this one can.
-  for (int steps_since_loss = 0; !static_cast<Work&>(*joined).task().await_finished(kJoinStep);) {
-    const std::optional<std::string> loss = group_->loss_among(ranks);
-    if (loss && ++steps_since_loss > kStepsForLastMessages) part->group_->abort(*loss);
+  try {
+    const Result joined = part->barrier({});
+    // A new group cannot tell a dead rank from a late one, but this one can.
+    for (int steps_since_loss = 0; !static_cast<Work&>(*joined).task().await_finished(kJoinStep);) {
+      const std::optional<std::string> loss = group_->loss_among(ranks);
+      if (loss && ++steps_since_loss > kStepsForLastMessages) part->group_->abort(*loss);
+    }
+    joined->wait();
+  } catch (const std::exception&) {
+    abandon(part->group_);
+    throw;
   }
-  joined->wait();
   return part;
 }
 
