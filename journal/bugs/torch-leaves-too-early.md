@@ -31,6 +31,7 @@ stays open to the exiting thread until the C library's `exit()`. Futures raise t
 ## Cost
 
 `SystemExit.code` becomes a property that wraps the original. The other ranks hear of an exit only once Python has finalized its objects.
+An exit takes 0.1 s longer if threads other than the main one have made calls.
 
 ## Test
 
@@ -42,4 +43,6 @@ Wrapping `sys.exit` missed a bare `raise SystemExit` (`clients/torch-system-exit
 was caught (`clients/torch-caught-exit-cuts-the-last-collective`).
 
 Keeping the groups open for `__del__` also where other threads make calls let Python end before those had stopped, which aborted a quarter of such
-exits (`clients/torch-exit-beside-a-busy-daemon-thread-aborts`). Those programs' groups close before the finalizers.
+exits (`clients/torch-exit-beside-a-busy-daemon-thread-aborts`). Closing those programs' groups before the finalizers mostly gave
+the threads the time, but failed their `__del__` methods. Now the groups stay open, and the exit lets such threads run for 0.1 s, so that they
+reach their next call or wait and stay there.

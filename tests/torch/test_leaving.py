@@ -44,8 +44,7 @@ class Reporter:
 
 def sum_in_a_finalizer():
     dist.init_process_group("taketurns")
-    # Python aborts if it ends while a thread is on its way out of any PyTorch call, so this one makes only the wait.
-    threading.Thread(target=dist.irecv(torch.ones(1), 1 - dist.get_rank()).wait, daemon=True).start()
+    threading.Thread(target=dist.recv, args=[torch.ones(1), 1 - dist.get_rank()], daemon=True).start()
     sys.modules["__main__"].reporter = Reporter()
 
 
@@ -60,8 +59,8 @@ def call_on_a_thread_before_a_finalizer():
     sys.modules["__main__"].reporter = Reporter()
 
 
-def test_groups_that_other_threads_have_used_close_before_python_ends():
-    assert all("has been destroyed" in output for output in ranks.run(call_on_a_thread_before_a_finalizer, 2))
+def test_a_finalizer_finds_a_group_open_that_another_thread_has_used():
+    assert all("total 2.0" in output for output in ranks.run(call_on_a_thread_before_a_finalizer, 2))
 
 
 def exit_during_a_callback():

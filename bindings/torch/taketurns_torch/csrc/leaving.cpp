@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 #include <future>
+#include <thread>
 
 #include "completer.h"
 #include "log_queue.h"
@@ -20,7 +21,10 @@ constexpr Duration kUsualGoodbye = std::chrono::milliseconds(100);
 /// Callbacks may start collectives whose callbacks start more, for ever. Leaving follows such a chain this far.
 constexpr int kMaxGenerations = 16;
 
-/// Python aborts if it ends while such a thread is returning from a call. Closing the groups gives it time to stop.
+/// Python aborts if it ends while another thread is returning from a call. This lets one get to its next call or wait,
+/// where it stays.
+constexpr Duration kTimeToStopCalling = std::chrono::milliseconds(100);
+
 std::atomic<bool> has_other_thread_called = false;
 
 Duration time_until(Time end) { return std::max(end - Clock::now(), Duration(0)); }
@@ -108,11 +112,11 @@ void leave_after_success(const std::vector<std::shared_ptr<SharedGroup>>& groups
     for (const auto& group : groups) has_drained |= !can_linger(*group) && drain(*group, {});
   }
   for (const auto& group : groups) {
-    const bool stays_open = !has_other_thread_called && !group->has_failed() &&
-                            std::ranges::none_of(group->backlog().tasks(), &Task::has_future);
+    const bool stays_open = !group->has_failed() && std::ranges::none_of(group->backlog().tasks(), &Task::has_future);
     const bool lingers = (stays_open || has_collectives_under_way(*group)) && can_linger(*group);
     lingers ? Lingering::add(group, stays_open) : group->close();
   }
+  if (will_finalize && has_other_thread_called) std::this_thread::sleep_for(kTimeToStopCalling);
 }
 
 }  // namespace
