@@ -26,7 +26,8 @@ burst = "300KB"
 
 
 def start_host(index, count, file="scenario.toml", out=None):
-    Path("hosts").write_text("".join(f"127.0.0.{host + 2}\n" for host in range(count)))
+    Path("hosts.new").write_text("".join(f"127.0.0.{host + 2}\n" for host in range(count)))
+    Path("hosts.new").rename("hosts")  # An earlier host may be reading it.
     place = ["--hosts", "hosts", "--host-index", index, "--listen", f"127.0.0.{index + 2}", "--wait", "8s"]
     return Process(PROGRAM, "run", file, *place, "--out", out or f"host{index}")
 
