@@ -60,8 +60,6 @@ Sample with_seeds(size_t count, Sample sample) {
   return sample;
 }
 
-constexpr char kRouteChange[] = "route-change-beside-a-neighbour-starves";
-
 std::vector<Sample> samples() {
   return {
       {"fast-nics-beside-tcp", fast_nics_beside_tcp, 20, 0.12},
@@ -81,7 +79,7 @@ std::vector<Sample> samples() {
       tuned("long-round-trip-starves-the-job-that-pauses", 0.03),
       tuned("long-route-takes-a-short-routes-share", 0.02),
       tuned("policer-limit-outlives-the-loss"),
-      with_seeds(40, tuned(kRouteChange, 0.02)),
+      with_seeds(40, tuned("route-change-beside-a-neighbour-starves", 0.002)),
       tuned("second-job-behind-a-policer-starves", 0.1),
       untuned("slower-link-makes-the-guard-compete", 0.12),
       tuned("small-burst-after-a-large-one-starves"),
@@ -103,13 +101,6 @@ TEST_P(Sampled, EveryBurstKeepsTheBound) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, Sampled, testing::ValuesIn(samples()), testing::PrintToStringParamName());
-
-TEST(OpenBug, AJobWhoseRouteHasGrownBesideANeighbourIsLateForSeconds) {
-  const Sample sample = tuned(kRouteChange, 0.03);
-  MissCount misses;
-  for (const uint64_t seed : seeds(sample.seeds)) misses.add(JudgedRun(sample.scenario(seed)));
-  expect_known_fault(misses.exceeds(sample.max_part_over), "over 3% of the bursts are late");
-}
 
 TEST(SharedPolicer, NeitherJobFloodsItForGood) {
   MissCount misses;
