@@ -40,6 +40,10 @@ std::string describe_difference(const std::filesystem::path& file, std::string_v
 }  // namespace
 
 std::string describe_altered_record(const std::filesystem::path& folder, const Run& run) {
+  if (!begins_as_played(folder, run.scenario)) {
+    return fmt::format("{} was edited after the run. These figures and verdicts hold only if it still means the same.",
+                       (folder / "scenario.toml").string());
+  }
   const std::string bursts = describe_difference(folder / "bursts.csv", bursts_csv(run));
   return bursts.empty() ? describe_difference(folder / "flows.csv", flows_csv(run)) : bursts;
 }

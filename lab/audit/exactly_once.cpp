@@ -57,7 +57,8 @@ class StreamCheck {
              overlaps(event.at, played_by(run_, worker, end_of(event)));
     };
     const auto restarts_without_disk = [&](const LogEntry& entry) {
-      return entry.kind == LogKind::ephemeral && entry.life > 0 && overlaps(entry.time, entry.time);
+      const bool has_none = entry.kind == LogKind::ephemeral || entry.kind == LogKind::lost_disk;
+      return has_none && entry.life > 0 && overlaps(entry.time, entry.time);
     };
     return std::any_of(run_.scenario.events.begin(), run_.scenario.events.end(), takes_disk) ||
            std::any_of(run_.logs[worker].begin(), run_.logs[worker].end(), restarts_without_disk);

@@ -19,7 +19,7 @@ std::string bounds_csv(const Run& run, const Figures& figures) {
     const Burst& burst = run.bursts[row];
     const BurstFigures& judged = figures.bursts[row];
     const Job& job = run.scenario.jobs[burst.job];
-    const char* unexcused = job.has_own_policy ? "own_policy" : "judged";
+    const char* unexcused = job.is_guest() ? "own_policy" : "judged";
     fmt::format_to(std::back_inserter(text), "{},{},{},{:.4f},{:.4f},{:.4f}\n", csv_field(job.name), burst.iteration,
                    judged.excused ? "excused" : unexcused, judged.slowdown, judged.over_equal_share(),
                    judged.over_replay());

@@ -52,7 +52,7 @@ void count(const Job& job, const Burst& burst, const BurstFigures& figures, Boun
     return;
   }
   bounds.failed_without_cause += !burst.ok;
-  if (job.has_own_policy) {
+  if (job.is_guest()) {
     keep_worst(bounds.own_policy_worst_over_equal_share, figures.over_equal_share(), bounds.with_own_policy++);
     return;
   }

@@ -60,11 +60,11 @@ Verdict check_share_bound(const Run& run, const Figures& figures) {
     if (judged.excused) continue;
     if (!burst.ok) {
       add_breach(verdict, describe("failed without cause"));
-    } else if (!job.has_own_policy && judged.has_unreachable_bound) {
+    } else if (!job.is_guest() && judged.has_unreachable_bound) {
       add_doubt(verdict, describe("had a bound that delay, duplicates or noise put out of reach"));
-    } else if (!job.has_own_policy && judged.breaks_bound()) {
+    } else if (!job.is_guest() && judged.breaks_bound()) {
       add_breach(verdict, describe(fmt::format("took {:.2f}x its equal-share time", judged.over_equal_share())));
-    } else if (!job.has_own_policy && judged.is_late()) {
+    } else if (!job.is_guest() && judged.is_late()) {
       add_note(verdict, describe(fmt::format("was late, at {:.2f}x its replay time", judged.over_replay())));
     }
   }

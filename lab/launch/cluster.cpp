@@ -40,7 +40,6 @@ std::string with_port(std::string_view host, uint16_t port) {
 }
 
 std::vector<Host> read_hosts(const std::filesystem::path& path, uint16_t first_port) {
-  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
   constexpr size_t kMaxFile = 4 << 20;
   std::ifstream file(path, std::ios::binary);
   std::string text(kMaxFile + 1, '\0');
@@ -50,7 +49,7 @@ std::vector<Host> read_hosts(const std::filesystem::path& path, uint16_t first_p
   if (text.size() > kMaxFile) throw invalid(path.string() + " is too large to be a list of hosts");
 
   std::vector<Host> hosts;
-  std::string_view rest = std::string_view(text).substr(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+  std::string_view rest = without_byte_order_mark(text);
   for (size_t number = 1; !rest.empty(); ++number) {
     const std::string_view line = rest.substr(0, rest.find('\n'));
     rest.remove_prefix(std::min(line.size() + 1, rest.size()));

@@ -23,6 +23,7 @@ void run_worker(const Scenario& scenario, Fabric& fabric, const WorkerLaunch& la
   if (const sched_param none{}; launch.low_priority) ::sched_setscheduler(0, SCHED_IDLE, &none);
   request_short_slice();
   const JobId job = scenario.workers[launch.id].job;
+  const bool lost_disk = exists(log_path(launch.run_folder, launch.id)) && !exists(launch.state_folder);
   const std::unique_ptr<WorkerLoop> loop = fabric.open(launch.id, {.key = job_key(launch.run, job),
                                                                    .settings = scenario.settings(launch.id),
                                                                    .state_folder = launch.state_folder,
@@ -52,6 +53,7 @@ void run_worker(const Scenario& scenario, Fabric& fabric, const WorkerLaunch& la
                                 .address_of = [&](WorkerId peer) { return fabric.address_of(launch.id, peer); },
                                 .generation = SavedGeneration::in_folder(launch.state_folder),
                                 .durable = launch.durable && !is_tcp(scenario.jobs[job].policy),
+                                .lost_disk = lost_disk,
                                 .on_progress = show_progress,
                                 .on_finished = [&] { status.is_finished = true; }});
   loop->run();

@@ -29,7 +29,7 @@ Json or_null(std::optional<double> figure) { return figure ? Json(*figure) : Jso
 BurstState state_of(const Job& job, const Burst& burst, const BurstFigures& figures) {
   if (figures.excused) return BurstState::excused;
   if (!burst.ok) return BurstState::failed;
-  if (job.has_own_policy) return BurstState::kept;
+  if (job.is_guest()) return BurstState::kept;
   if (figures.breaks_bound()) return BurstState::over_bound;
   return figures.is_late() ? BurstState::late : BurstState::kept;
 }

@@ -27,6 +27,18 @@ std::optional<double> change_of(const Savings& savings, const auto& counts) {
   return under_fair > 0 ? std::optional(taken / under_fair - 1) : std::nullopt;
 }
 
+/// Each job saves for the part of the run in which it is there, at the rate of those iterations that were compared.
+double hours_saved_a_day(const Savings& savings, const Scenario& scenario) {
+  double workers = 0;
+  for (const JobSaving& saving : savings.jobs) {
+    const Job& job = scenario.jobs[saving.job];
+    const double presence =
+        to_seconds(std::min(job.stop, scenario.duration) - job.start) / to_seconds(scenario.duration);
+    workers += presence * job.worker_count * (saving.under_fair / saving.slowdown - 1);
+  }
+  return 24 * workers;
+}
+
 /// Says who pays, which the sum hides and a shortened table may too.
 std::string describe_who_pays(const Savings& savings, const Scenario& scenario) {
   std::string text;
@@ -73,7 +85,7 @@ std::string describe(const Savings& savings, const Scenario& scenario) {
       "{} {} worker-hours against fair sharing, or {:.1f}% of the workers' time. At that rate it is {} worker-hours a "
       "day. Jobs that gain: {}. That lose: {}. Within {}%: {}.",
       savings.saved_seconds >= 0 ? "Saves" : "Loses", amount(saved / 3600), 100 * saved / savings.fair_seconds,
-      amount(24 * saved / to_seconds(scenario.duration)), gainers, losers, 100 * JobSaving::kSame,
+      amount(std::abs(hours_saved_a_day(savings, scenario))), gainers, losers, 100 * JobSaving::kSame,
       savings.jobs.size() - gainers - losers);
   if (const size_t left_out = scenario.jobs.size() - savings.jobs.size(); left_out > 0) {
     text += fmt::format(" Too short to compare: {}.", left_out);

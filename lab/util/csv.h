@@ -35,10 +35,7 @@ class CsvReader {
  public:
   /// `text` and `header` must outlive the reader. `file` is for messages.
   CsvReader(std::string_view text, std::string_view header, std::filesystem::path file)
-      : rest_(text), header_(header), file_(std::move(file)) {
-    if (constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF"; rest_.starts_with(kByteOrderMark)) {
-      rest_.remove_prefix(kByteOrderMark.size());
-    }
+      : rest_(without_byte_order_mark(text)), header_(header), file_(std::move(file)) {
     split(header_, ',', columns_);
   }
 

@@ -15,6 +15,7 @@ namespace taketurns {
 enum class LogKind : uint8_t {
   started,     ///< A process began.
   ephemeral,   ///< It keeps nothing on disk.
+  lost_disk,   ///< Its predecessor's state folder was gone before the transport had looked.
   generation,  ///< It learned, or decided, that the job gave up its old streams.
   resumed,     ///< It began its first compute in this life or generation, that of `iteration`.
   finished,    ///< No burst may start any more, and all that it sent is acknowledged.

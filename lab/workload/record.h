@@ -64,13 +64,15 @@ struct Run {
 std::string bursts_csv(const Run& run);
 std::string flows_csv(const Run& run);
 
-/// The hosts of one run may have copies of its scenario that differ in their line ends, but not in this.
-std::string shared_text(std::string scenario_text);
+/// The hosts of one run may have copies of its scenario that were saved by different editors, but agree in this.
+std::string shared_text(std::string_view scenario_text);
 
 // All of these throw Error(storage), or Error(invalid_argument) for a folder that does not hold a run.
 
 /// Before a run: makes the folder, removes an earlier run's record and logs, and writes scenario.toml and run.json.
 void begin_run_folder(const std::filesystem::path& folder, const Scenario& scenario, const std::string& mode);
+/// Whether `scenario`, as loaded from the folder, is what was played there, with at most some events added at its end.
+bool begins_as_played(const std::filesystem::path& folder, const Scenario& scenario);
 /// After it: writes bursts.csv and flows.csv.
 void write_record(const std::filesystem::path& folder, const Run& run);
 

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "base/text.h"
 #include "protocol/digest.h"
 #include "scenario/names.h"
 #include "util/csv.h"
@@ -17,6 +18,8 @@ constexpr std::array kResults = {"law.txt",      "bounds.csv", "bursts.csv", "fl
                                  "figures.json", "host.json",  "links.csv",  "report.html"};
 /// The key in run.json for the checksum of the scenario.toml that the run wrote. It is null if the file is the user's.
 constexpr const char* kWrittenScenario = "written_scenario";
+/// The key for the size and checksum of the shared_text() that was played. Release 0.2 and earlier wrote none.
+constexpr const char* kPlayedScenario = "played_scenario";
 /// The key that says that each log gets a last line. Release 0.2 and earlier wrote none.
 constexpr const char* kClosesLogs = "closes_logs";
 
@@ -150,9 +153,10 @@ void add_logs(Run& run, HostPart& part, size_t index) {
 
 }  // namespace
 
-std::string shared_text(std::string scenario_text) {
-  std::erase(scenario_text, '\r');
-  return scenario_text;
+std::string shared_text(std::string_view scenario_text) {
+  std::string text(trimmed(without_byte_order_mark(scenario_text)));
+  std::erase(text, '\r');
+  return text;
 }
 
 void begin_run_folder(const std::filesystem::path& folder, const Scenario& scenario, const std::string& mode) {
@@ -163,6 +167,7 @@ void begin_run_folder(const std::filesystem::path& folder, const Scenario& scena
   for (const std::filesystem::path& file : earlier_files(folder, earlier.has_value())) std::filesystem::remove(file);
   make_folder(folder / "logs");
   if (!is_users) write_file(folder / "scenario.toml", scenario.text);
+  const std::string played = shared_text(scenario.text);
   const Json description = {{"scenario", scenario.name},
                             {"mode", mode},
                             {"policy", to_string(scenario.overrides.policy)},
@@ -172,8 +177,17 @@ void begin_run_folder(const std::filesystem::path& folder, const Scenario& scena
                             {"paths", scenario.overrides.paths},
                             {"untuned", scenario.overrides.untuned},
                             {kClosesLogs, true},
+                            {kPlayedScenario, {{"size", played.size()}, {"checksum", checksum(played)}}},
                             {kWrittenScenario, is_users ? Json() : Json(checksum(scenario.text))}};
   write_file(folder / "run.json", description.dump(1, ' ', false, Json::error_handler_t::replace) + "\n");
+}
+
+bool begins_as_played(const std::filesystem::path& folder, const Scenario& scenario) {
+  return from_json_file(folder / "run.json", [&](const Json& json) {
+    if (!json.contains(kPlayedScenario)) return true;
+    const Json& played = json.at(kPlayedScenario);
+    return played.at("checksum") == checksum(shared_text(scenario.text).substr(0, played.at("size").get<size_t>()));
+  });
 }
 
 std::string bursts_csv(const Run& run) {

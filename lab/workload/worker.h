@@ -38,6 +38,7 @@ struct WorkerSetup {
   SavedGeneration generation;
   /// Off only to measure what durability costs. The job then needs no disk, and any restart loses its history.
   bool durable = true;
+  bool lost_disk = false;  ///< An earlier process ran, and its state folder is gone.
   /// Optional. Called with the number of the next iteration whenever the worker learns that the job has got there.
   std::function<void(uint64_t)> on_progress;
   /// Optional. Called once, when no burst may start any more and all that it sent is acknowledged. The worker must live

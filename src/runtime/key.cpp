@@ -19,9 +19,7 @@ Key Key::generate() {
 
 // No message here quotes the text, which may be all but one digit of a secret.
 Key Key::from_text(std::string_view text) {
-  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
-  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
-  text = trimmed(text);
+  text = trimmed(without_byte_order_mark(text));
   Key key;
   if (text.size() != 2 * key.bytes.size()) {
     throw Error(ErrorCode::invalid_argument,

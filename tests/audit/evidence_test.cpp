@@ -163,6 +163,19 @@ TEST(HostNoise, OfABusyHostExcusesNothing) {
   EXPECT_EQ(audit_of(run).promises[2].outcome, Outcome::broken);
 }
 
+TEST(OwnPolicy, ExemptsAJobFromTheBoundUnlessItIsTaketurns) {
+  for (const auto& [policy, outcome] :
+       {std::pair("taketurns", Outcome::broken), std::pair("fair", Outcome::untested)}) {
+    const std::string job = fmt::format("{}policy = \"{}\"\n", pair_jobs(1), policy);
+    taketurns::Run run = sim::play(two_switches("2s", job)).run;
+    run.scenario.jobs.front().steps.front().equal_share /= 2;
+    run.scenario.buffer = 1ms;
+    const Figures figures = compute_figures(run);
+    EXPECT_EQ(figures.bounds.over_equal_share_bound > 0, outcome == Outcome::broken) << policy;
+    EXPECT_EQ(audit(run, figures).promises[2].outcome, outcome) << policy;
+  }
+}
+
 TEST(Duplicates, ThatHalveALinkAreNotBlamedOnTheTransport) {
   const std::string job = R"([[job]]
 name = "large"

@@ -207,6 +207,17 @@ def test_a_record_that_is_not_what_the_logs_say_gets_a_warning(ours, name):
     assert re.search(f"line 21, .*{name} is not what", taketurns("audit", ours).stderr)
 
 
+def test_a_scenario_that_was_edited_after_its_run_gets_a_warning(ours):
+    file = ours / "scenario.toml"
+    played = file.read_text()
+    for harmless in ("\ufeff" + played, played.rstrip(), played + "\n# More may be added here.\n"):
+        file.write_text(harmless, newline="\r\n")
+        assert taketurns("audit", ours).stderr == ""
+    file.write_text(played.replace('compute = "200ms"', 'compute = "100ms"'))
+    for result in (taketurns("audit", ours), taketurns("report", ours)):
+        assert "scenario.toml was edited" in result.stdout + result.stderr
+
+
 @pytest.mark.parametrize("separator", [",", ";", "\t"])
 def test_files_saved_by_a_spreadsheet_give_the_same_report(ours, separator):
     before = taketurns("report", ours).stdout, (ours / "report.html").read_text()

@@ -205,7 +205,7 @@ void for_each_seed(const Case& hard, const std::function<void(const JudgedRun&)>
     EXPECT_TRUE(played.verdicts.delivery_kept());
     EXPECT_EQ(bounds.failed_without_cause, 0U);
     EXPECT_LE(bounds.excused, 2 * played.run.scenario.events.size());
-    EXPECT_EQ(bounds.with_own_policy > 0, std::ranges::any_of(played.run.scenario.jobs, &Job::has_own_policy));
+    EXPECT_EQ(bounds.with_own_policy > 0, std::ranges::any_of(played.run.scenario.jobs, &Job::is_guest));
     EXPECT_LE(bounds.own_policy_worst_over_equal_share, hard.max_for_guests);
     check(played);
   }

@@ -23,7 +23,7 @@ struct JudgedRun {
     std::vector<BurstFigures> totals(run.scenario.jobs.size());
     for (size_t row = 0; row < run.bursts.size(); ++row) {
       const JobId job = run.bursts[row].job;
-      if (run.scenario.jobs[job].has_own_policy || figures.bursts[row].excused) continue;
+      if (run.scenario.jobs[job].is_guest() || figures.bursts[row].excused) continue;
       totals[job].took += figures.bursts[row].took;
       totals[job].equal_share += figures.bursts[row].equal_share;
     }

@@ -14,7 +14,7 @@ class MissCount {
   void add(const JudgedRun& played, bool judges_excused_bursts = false) {
     for (size_t row = 0; row < played.run.bursts.size(); ++row) {
       const BurstFigures& burst = played.figures.bursts[row];
-      if (played.run.scenario.jobs[played.run.bursts[row].job].has_own_policy) continue;
+      if (played.run.scenario.jobs[played.run.bursts[row].job].is_guest()) continue;
       if (burst.excused && !judges_excused_bursts) continue;
       ++judged_;
       over_ += burst.breaks_bound() ? 1 : 0;

@@ -267,6 +267,15 @@ def worker_seconds(folder):
     return sums
 
 
+def test_the_hours_a_day_do_not_depend_on_how_much_of_a_run_was_warm_up(tmp_path):
+    (tmp_path / "play.toml").write_text(scenario(["job"], count=3, duration="1500ms"))
+    printed = taketurns("compare", tmp_path / "play.toml", "--out", tmp_path).stdout
+    percent, hours = map(
+        float, re.search(r"Saves .*? or ([\d.]+)% .*? it is ([\d.]+) worker-hours a", printed).groups()
+    )
+    assert hours == pytest.approx(24 * 6 * percent / (100 - percent), rel=0.05)
+
+
 def test_compare_opens_with_what_each_degree_of_adoption_saves(page, tmp_path):
     (tmp_path / "play.toml").write_text(scenario(["job"], count=3, duration="4s"))
     printed = taketurns("compare", tmp_path / "play.toml", "--out", tmp_path, "--adopters", "job[01]").stdout

@@ -1,8 +1,9 @@
 #!/usr/bin/env -S python3 -B
 """L9: a job says `policy = "taketurns"`, and its host's absences put its bursts far over the bound. The audit calls
-promise 3 kept and exits 0, though the same record is BROKEN without that line. CONTROL=1 leaves the line out."""
+promise 3 kept though it does not without that line. CONTROL=1 leaves the line out."""
 
 import json
+import re
 from pathlib import Path
 
 from lib.rig import CONTROL, cannot, play, taketurns
@@ -35,8 +36,8 @@ def script():
     worst = max(figures["worst_over_equal_share"], figures.get("own_policy_worst_over_equal_share") or 0)
     if worst <= 1.5:
         cannot("no burst was over its bound")
-    code = taketurns("audit", "run").wait()
-    return code != 2, f"a burst took {worst:.2f} times its equal-share time, and the audit exited {code}"
+    verdict = re.search(r"^3\. .*? (kept|BROKEN|untested) ", taketurns("audit", "run").out, re.M)[1]
+    return verdict == "kept", f"a burst took {worst:.2f} times its equal-share time, and promise 3 is {verdict}"
 
 
 play(script)
