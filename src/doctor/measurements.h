@@ -98,6 +98,9 @@ struct Marks {
   static void fields(auto& self, auto& visit) { TAKETURNS_FIELD(arrives_as); }
 };
 
+/// The share of lost packets from which a path needs a change.
+inline constexpr double kHeavyLoss = 0.002;
+
 /// Equal numbers of small plain packets, full ones and marked ones, and how many of each went unanswered.
 struct PacketKinds {
   int sent = 0;
@@ -107,7 +110,8 @@ struct PacketKinds {
 
   /// Whether that count of losses is more than the plain packets' by more than chance.
   bool is_excessive(int lost) const {
-    return lost - plain_lost > (plain_lost == 0 ? 3 : 4 * std::sqrt(lost + plain_lost));
+    if (plain_lost == 0) return lost > std::clamp(kHeavyLoss * sent, 1.0, 3.0);
+    return lost - plain_lost > 4 * std::sqrt(lost + plain_lost);
   }
 
   static void fields(auto& self, auto& visit) {

@@ -1,5 +1,7 @@
 #include "doctor/packet_kinds.h"
 
+#include <deque>
+#include <limits>
 #include <map>
 
 namespace taketurns::doctor {
@@ -14,15 +16,42 @@ constexpr Duration kRoundInterval = 200us;
 constexpr Duration kAnswerTimeout = 2ms;
 constexpr Duration kLastAnswerTimeout = 200ms;
 constexpr Duration kMaxSlowness = 40ms;
+constexpr Duration kMaxQueue = 500us;
 
 struct Sent {
   int* losses = nullptr;  // The count for its kind.
   Time time;
 };
 
+struct Numbers {
+  PacketNumber first = std::numeric_limits<PacketNumber>::max();
+  PacketNumber last = 0;
+};
+
+/// How many rounds may be on their way. A long path needs several to be sampled as well as a short one. The number
+/// moves by one in each round trip, and down if the full packets meet a queue, so that they overflow none.
+class Window {
+ public:
+  explicit Window(Duration round_trip) : most_(std::max<size_t>(round_trip / kRoundInterval, 1)) {}
+
+  size_t rounds() const { return rounds_; }
+
+  void on_full_answer(Duration round_trip) {
+    fastest_ = std::min(fastest_, round_trip);
+    if (++answers_ < rounds_) return;
+    answers_ = 0;
+    rounds_ = std::clamp<size_t>(round_trip - fastest_ > kMaxQueue ? rounds_ - 1 : rounds_ + 1, 1, most_);
+  }
+
+ private:
+  size_t most_;
+  size_t rounds_ = 1;
+  size_t answers_ = 0;
+  Duration fastest_ = Duration::max();
+};
+
 }  // namespace
 
-// A round waits for its answers, so that the full packets build no queue.
 void compare_packet_kinds(Conversation& conversation, const std::vector<WorkingPort>& ports, Bytes full_size, int dscp,
                           Direction& direction) {
   PacketKinds kinds;
@@ -32,38 +61,44 @@ void compare_packet_kinds(Conversation& conversation, const std::vector<WorkingP
 
   std::map<PacketNumber, Sent> unanswered;
   Duration slowest = direction.round_trip;  // On a slow link a full packet takes far longer than a small one.
+  Window window(direction.round_trip);
   const auto record = [&](const Incoming& incoming) {
     const auto* echo = std::get_if<Echo>(&incoming.message);
     const auto probe = unanswered.find(incoming.envelope.request);
     if (echo == nullptr || probe == unanswered.end()) return false;
     if (probe->second.losses == &kinds.marked_lost && marks.arrives_as.value_or(dscp) == dscp)
       marks.arrives_as = echo->dscp;
-    slowest = std::clamp(incoming.arrived - probe->second.time, slowest, direction.round_trip + kMaxSlowness);
+    const Duration round_trip = incoming.arrived - probe->second.time;
+    if (probe->second.losses == &kinds.full_lost) window.on_full_answer(round_trip);
+    slowest = std::clamp(round_trip, slowest, direction.round_trip + kMaxSlowness);
     unanswered.erase(probe);
     return false;
   };
-  const auto await_answers = [&](PacketNumber first, Duration timeout) {
-    const auto has_all = [&] { return unanswered.lower_bound(first) == unanswered.end(); };
+  const auto await_answers = [&](Numbers numbers, Duration timeout) {
+    const auto has_all = [&] { return unanswered.lower_bound(numbers.first) == unanswered.upper_bound(numbers.last); };
     if (has_all()) return;
     conversation.wait(now() + 2 * slowest + timeout,
                       [&](const Incoming& incoming) { return record(incoming) || has_all(); });
   };
 
+  std::deque<Numbers> on_their_way;
   const Time end = now() + kMaxTime;
   for (; kinds.sent < kMaxRounds && (kinds.sent < std::ssize(ports) || now() < end); ++kinds.sent) {
     const Time next_round = now() + kRoundInterval;
-    std::optional<PacketNumber> first;
+    Numbers& numbers = on_their_way.emplace_back();
     for (auto [options, count] : round) {
       options.port = ports[kinds.sent % ports.size()].index;
       const PacketNumber number = conversation.link().send(Probe{options.port}, options);
       unanswered[number] = {count, conversation.link().last_sent()};
-      first = first.value_or(number);
+      numbers = {std::min(numbers.first, number), number};
     }
-    await_answers(first.value_or(0), kAnswerTimeout);
+    for (; on_their_way.size() >= window.rounds(); on_their_way.pop_front()) {
+      await_answers(on_their_way.front(), kAnswerTimeout);
+    }
     conversation.wait(next_round, record);
     std::rotate(round.begin(), round.begin() + 1, round.end());  // No kind is always the last into a short queue.
   }
-  await_answers(0, kLastAnswerTimeout);
+  await_answers({0, std::numeric_limits<PacketNumber>::max()}, kLastAnswerTimeout);
   for (const auto& [number, sent] : unanswered) ++*sent.losses;
 
   if (kinds.sent - kinds.plain_lost < kMinRounds) return;

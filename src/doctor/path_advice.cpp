@@ -13,7 +13,6 @@ using namespace std::chrono_literals;
 constexpr Duration kDelayResolution = 100us;
 // Two equally likely routers are both seen in this many answers, 97 times in 100. Linux gives no more at once.
 constexpr int kEnoughAnswers = 6;
-constexpr double kHeavyLoss = 0.002;
 constexpr double kJitterPartOfBudget = 0.1;
 
 std::vector<Port> ports_where(const Direction& direction, bool answered) {
@@ -129,15 +128,14 @@ Finding judge_multipath(const Direction& direction, const std::vector<Port>& wor
 Finding judge_loss(const Direction& direction) {
   const int sent = direction.probes_sent();
   const int lost = direction.probes_lost();
-  const std::string text = fmt::format("The working ports lost {} of {} probes, without any load.", lost, sent);
+  std::string text = fmt::format("The working ports lost {} of {} probes, without any load.", lost, sent);
   const std::string remedy =
       "Look for errors and drops with `ip -s link` and in the switches' counters, and for a rate limit on UDP.";
-  if (const std::optional<PacketKinds>& kinds = direction.kinds; kinds && kinds->is_excessive(kinds->full_lost)) {
-    return {"loss", Verdict::change,
-            fmt::format("{} Of {} full packets, they lost {}.", text, kinds->sent, kinds->full_lost), remedy};
-  }
-  if (lost == 0) return {"loss", Verdict::ok, text};
-  if (lost == 1 || lost < kHeavyLoss * sent) return {"loss", Verdict::note, text};
+  const PacketKinds kinds = direction.kinds.value_or(PacketKinds());
+  if (kinds.full_lost > 0) text += fmt::format(" Of {} full packets, they lost {}.", kinds.sent, kinds.full_lost);
+  if (kinds.is_excessive(kinds.full_lost)) return {"loss", Verdict::change, text, remedy};
+  if (lost == 0 && (kinds.full_lost == 0 || kinds.plain_lost > 0)) return {"loss", Verdict::ok, text};
+  if (lost <= 1 || lost < kHeavyLoss * sent) return {"loss", Verdict::note, text};
   return {"loss", Verdict::change, text, remedy};
 }
 

@@ -269,6 +269,15 @@ TEST_F(Advice, EachKindOfPacketIsComparedWithPlainOnes) {
   EXPECT_EQ(on("loss").verdict, Verdict::ok) << "that many were lost on the way back";
 }
 
+TEST_F(Advice, OfFewFullPacketsFewLossesCount) {
+  way.kinds = PacketKinds{.sent = 100, .full_lost = 2};
+  EXPECT_THAT(on("loss"), says(Verdict::change, "Of 100 full packets, they lost 2"));
+  way.kinds = PacketKinds{.sent = 100, .full_lost = 1};
+  EXPECT_EQ(on("loss").verdict, Verdict::note);
+  way.kinds = PacketKinds{.sent = 2000, .full_lost = 3};
+  EXPECT_EQ(on("loss").verdict, Verdict::note);
+}
+
 TEST_F(Advice, BudgetMayBeTwiceTheBuffer) {
   load.queue = 5ms;
   EXPECT_THAT(on("queue"), says(Verdict::ok, "queues 5ms, or 6.25MB"));
