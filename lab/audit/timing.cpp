@@ -58,7 +58,10 @@ Verdict check_share_bound(const Run& run, const Figures& figures) {
       return fmt::format("{} at {:.3f} s: burst {} {}", job.name, to_seconds(burst.start), burst.iteration, what);
     };
     if (judged.excused) continue;
-    if (!burst.ok) {
+    const bool outlasts_run = !burst.ok && burst.end >= run.scenario.duration + kGracePeriod;
+    if (outlasts_run && (!judged.breaks_bound() || judged.has_unreachable_bound)) {
+      add_doubt(verdict, describe("was still under way when the run ended"));
+    } else if (!burst.ok) {
       add_breach(verdict, describe("failed without cause"));
     } else if (!job.is_guest() && judged.has_unreachable_bound) {
       add_doubt(verdict, describe("had a bound that delay, duplicates or noise put out of reach"));

@@ -176,6 +176,22 @@ TEST(OwnPolicy, ExemptsAJobFromTheBoundUnlessItIsTaketurns) {
   }
 }
 
+TEST(EndOfTheRun, IsBlamedOnTheTransportOnlyForABurstThatIsOverItsBound) {
+  const std::string job = R"([[job]]
+name = "checkpoint"
+pattern = "pairs"
+workers = ["a", "b"]
+compute = "90ms"
+burst = "1500MB"
+)";
+  taketurns::Run run = sim::play(two_switches("1s", job, {.scale = 100})).run;
+  ASSERT_FALSE(run.bursts.back().ok);
+  EXPECT_THAT(audit_of(run).promises[2].breaches, IsEmpty());
+  EXPECT_EQ(audit_of(run).promises[2].outcome, Outcome::untested);
+  run.scenario.jobs.front().steps.front().equal_share /= 4;
+  EXPECT_THAT(audit_of(run).promises[2].breaches, Contains(HasSubstr("failed without cause")));
+}
+
 TEST(Duplicates, ThatHalveALinkAreNotBlamedOnTheTransport) {
   const std::string job = R"([[job]]
 name = "large"

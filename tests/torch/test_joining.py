@@ -6,6 +6,7 @@ import socket
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 
 import pytest
@@ -13,7 +14,7 @@ import ranks
 import taketurns_torch
 import torch
 import torch.distributed as dist
-from taketurns_torch import Options, network
+from taketurns_torch import Options, claims, network
 from taketurns_torch.claims import Claims
 from taketurns_torch.keys import KeyAgreement
 from taketurns_torch.lookup import native_group
@@ -227,6 +228,22 @@ def be_frozen_while_waiting():
 
 def test_frozen_time_does_not_count_toward_the_timeout():
     ranks.run(be_frozen_while_waiting, 1)
+
+
+@pytest.mark.parametrize("is_new_process", [True, False])
+def test_a_rank_that_has_met_raises_when_rank_0_begins_again(is_new_process):
+    store = dist.HashStore()
+    first, second = (Rendezvous(store, rank, [0, 1], 20, lambda: None) for rank in range(2))
+    with ThreadPoolExecutor() as threads:
+        met = threads.submit(second.exchange, "card")
+        first.exchange("card")
+        met.result()
+        if is_new_process:
+            claims._attended.clear()
+        waiting = threads.submit(second.exchange, "address")
+        Rendezvous(store, 0, [0, 1], 20, lambda: None)
+        with pytest.raises(dist.DistStoreError, match="rank 0 has restarted"):
+            waiting.result()
 
 
 def test_another_store_at_the_same_port_is_not_taken_for_the_job_s():

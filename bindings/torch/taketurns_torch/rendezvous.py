@@ -110,10 +110,14 @@ class Rendezvous:
                 if self._round == 1:
                     self.claims.claim(meeting, self._job_ranks[self._rank], has_ended=meeting == old_meeting)
                 self._notes.set(self._key(self._rank), entry)
+            # This comes first, since rank 0 may well begin again after it has posted the result.
+            is_abandoned = self._round > 1 and self._current_meeting() != self.name
             if meeting not in (old_meeting, None):
                 self.claims.defend(self.name, self._job_ranks[self._rank])
                 if self._notes.has(self._key("all")):
                     return self._accepted(json.loads(self._store.get(self._key("all"))))
+            if is_abandoned:
+                raise DistStoreError(f"taketurns: {claimed_twice(self._job_ranks[0])}")
             self._wait(after_old_meeting=self.name == old_meeting)
 
     def _accepted(self, result: dict[str, Any]) -> dict[str, Any]:
