@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include <cmath>
+#include <map>
 
 #include "audit/checks.h"
 #include "scenario/ideal_routing.h"
@@ -34,6 +35,19 @@ double min_slowdown(const Scenario& scenario) {
     sum += overload * scenario.jobs[id].worker_count;
   }
   return sum / static_cast<double>(scenario.workers.size());
+}
+
+bool do_jobs_share_a_link(const Scenario& scenario) {
+  IdealRouting routing(scenario);
+  std::map<LinkId, JobId> first_users;
+  for (JobId id = 0; id < scenario.jobs.size(); ++id) {
+    for (const Flow& flow : scenario.jobs[id].flows) {
+      for (const auto [link, part] : routing.possible(flow)) {
+        if (first_users.try_emplace(link, id).first->second != id) return true;
+      }
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -103,7 +117,7 @@ Verdict check_gain(const Scenario& scenario, const Figures& figures, const Figur
     verdict.outcome = Verdict::Outcome::kept;
   } else if (is_slower(slowdown, fair_slowdown)) {
     add_breach(verdict, "slower than fair sharing");
-  } else if (fair_slowdown < kUncontended * min_slowdown(scenario)) {
+  } else if (fair_slowdown < kUncontended * min_slowdown(scenario) || !do_jobs_share_a_link(scenario)) {
     verdict.evidence += "; there is nothing to gain";
   } else {
     add_breach(verdict, "no measurable gain over fair sharing");

@@ -192,6 +192,21 @@ burst = "1500MB"
   EXPECT_THAT(audit_of(run).promises[2].breaches, Contains(HasSubstr("failed without cause")));
 }
 
+TEST(Gain, IsNotDueFromJobsThatShareNoLink) {
+  const auto gain_with = [](const char* second) {
+    const std::string job =
+        "[[job]]\nname = \"{}\"\npattern = \"pairs\"\nworkers = [{}]\ncompute = \"90ms\"\n"
+        "burst = \"1MB\"\nskew = \"20ms\"\n";
+    const std::string jobs =
+        fmt::format(fmt::runtime(job), "first", R"("a", "b")") + fmt::format(fmt::runtime(job), "second", second);
+    const taketurns::Run run = sim::play(two_switches("4s", jobs, {.scale = 10})).run;
+    const Figures figures = compute_figures(run);
+    return audit(run, figures, &figures).promises[3].outcome;
+  };
+  EXPECT_EQ(gain_with(R"("a", "a")"), Outcome::untested);
+  EXPECT_EQ(gain_with(R"("a", "b")"), Outcome::broken);
+}
+
 TEST(Duplicates, ThatHalveALinkAreNotBlamedOnTheTransport) {
   const std::string job = R"([[job]]
 name = "large"

@@ -4,6 +4,7 @@ import atexit
 import functools
 import multiprocessing
 import os
+import subprocess
 import sys
 import threading
 import time
@@ -163,6 +164,46 @@ def exit_beside_daemon_threads():
 
 def test_exit_wakes_no_daemon_thread():
     assert "Traceback" not in ranks.run(exit_beside_daemon_threads, 2)[0]
+
+
+SLOW_STORE = """
+import time, torch.distributed as dist
+store = dist.TCPStore("127.0.0.1", 0, is_master=True, wait_for_workers=False)
+print(store.port, flush=True)
+time.sleep(100)
+"""
+ANSWERED_AT_EXIT = """
+import os, signal, sys, time, torch.distributed as dist
+port, host, when = int(sys.argv[1]), int(sys.argv[2]), sys.argv[3]
+class Finalizer:
+    def __del__(self, kill=os.kill, sleep=time.sleep, host=host, resume=signal.SIGCONT):
+        kill(host, resume)
+        sleep(1)
+finalizer = Finalizer()
+def pause_store(*_):
+    os.kill(host, signal.SIGSTOP)
+    time.sleep(1.5)
+    raise SystemExit(0)
+signal.signal(signal.SIGALRM, pause_store)
+if when == "joining":
+    import taketurns_torch.extension
+    taketurns_torch.extension.load()
+    signal.alarm(2)
+store = dist.TCPStore("127.0.0.1", port)
+dist.init_process_group("taketurns", store=store, rank=0, world_size=2 if when == "joining" else 1)
+pause_store()
+"""
+
+
+@pytest.mark.parametrize("when", ["joining", "joined"])
+def test_a_store_that_answers_while_python_ends_aborts_nothing(when):
+    with subprocess.Popen([sys.executable, "-c", SLOW_STORE], stdout=subprocess.PIPE, text=True) as host:
+        try:
+            command = [sys.executable, "-c", ANSWERED_AT_EXIT, host.stdout.readline(), str(host.pid), when]
+            rank = subprocess.run(command, capture_output=True, text=True, timeout=90, check=False)
+        finally:
+            host.kill()
+    assert rank.returncode == 0, rank.stderr
 
 
 def fail_with_a_collective_under_way(way):

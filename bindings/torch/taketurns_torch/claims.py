@@ -57,7 +57,7 @@ class Claims:
         stop = threading.Event()
         thread = helper_thread("claims", _guard, weakref.ref(self._store), meeting, group, self._size, stop)
 
-        def end() -> None:  # A thread that comes back from the store while the interpreter ends would abort it.
+        def end() -> None:  # So that the store is not in use when the interpreter ends, unless it hangs.
             stop.set()
             thread.join(2 * _CHECK_EVERY)
 

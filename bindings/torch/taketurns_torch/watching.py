@@ -39,5 +39,5 @@ def watched(step: Callable[[], Result], check: Callable[[], None], stop: Callabl
         stop(error)
         raise
     finally:
-        thread.join(_LAST_MESSAGES)  # One that came back from PyTorch while the interpreter ends would abort it.
+        thread.join(_LAST_MESSAGES)  # So that the store is free again, unless it hangs.
     return outcome.result()

@@ -5,6 +5,8 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <cstdlib>
+#include <exception>
 
 namespace taketurns::pytorch {
 namespace {
@@ -23,6 +25,16 @@ std::atomic<pid_t> announcing_process = 0;  // A forked child's signals are not 
 std::atomic<int> announcements = -1;
 std::atomic<bool> is_interrupted = false;
 std::atomic<void (*)(int)> pythons_handler = nullptr;
+
+thread_local bool is_helper = false;
+std::atomic<std::terminate_handler> usual_termination = &std::abort;
+
+/// Before 3.14, an ending Python unwinds any thread that asks for the GIL. Inside PyTorch that meets a destructor, and
+/// would abort the process. A helper then sleeps instead, as all threads do from 3.14 on.
+void sleep_or_terminate() {
+  while (is_helper && !std::current_exception()) pause();
+  usual_termination.load()();
+}
 
 void on_interrupt(int number) {
   pythons_handler.load()(number);
@@ -58,7 +70,11 @@ bool wait_interruptibly(const Awaited& awaited, Duration limit) {
   }
 }
 
-void begin_exit() { exiting_thread = gettid(); }
+void become_helper() { is_helper = true; }
+
+void begin_exit() {
+  if (exiting_thread.exchange(gettid()) == 0) usual_termination = std::set_terminate(sleep_or_terminate);
+}
 
 bool is_exiting_elsewhere() { return exiting_thread != 0 && exiting_thread != gettid(); }
 

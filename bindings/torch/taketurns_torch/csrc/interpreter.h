@@ -12,6 +12,8 @@ using python::Awaited;
 /// them. If one raises, as that of Ctrl-C does, this throws python_error.
 bool wait_interruptibly(const Awaited& awaited, Duration limit);
 
+/// Says that this thread serves the backend, and may be left inside a call of PyTorch's when the interpreter ends.
+void become_helper();
 /// Says that this thread has begun to end the interpreter.
 void begin_exit();
 /// Whether another thread has.

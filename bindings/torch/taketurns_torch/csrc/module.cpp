@@ -255,6 +255,7 @@ PYBIND11_MODULE(taketurns_torch_native, module) {
   module.def("join", join, without_gil);
   module.def("note_changed_type",
              [](const py::type& type) { PyType_Modified(reinterpret_cast<PyTypeObject*>(type.ptr())); });
+  module.def("become_helper", become_helper);
   module.def("leave_at_exit", leave_at_exit, without_gil);
 }
 
