@@ -1,13 +1,19 @@
 """Two hosts for the doctor. The script's own namespace is the router between them."""
 
+import collections
+import fcntl
 import os
+import select
 import signal
+import struct
+import threading
 import time
 from pathlib import Path
 
 from lib.rig import PROGRAM, Process, sh, until
 
 ADDRESSES = {"one": "10.0.1.2", "two": "10.0.2.2"}
+TUNSETIFF, TUN_WITHOUT_HEADER = 0x400454CA, 0x1001
 _enter = {}
 
 
@@ -25,6 +31,24 @@ def make_hosts(rate):
     Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
     for name in ADDRESSES:
         _add_host(name, rate)
+
+
+def delay_host_one(seconds):
+    """The router passes that host's packets through a tunnel that hands them back later."""
+    tunnel = os.open("/dev/net/tun", os.O_RDWR)
+    fcntl.ioctl(tunnel, TUNSETIFF, struct.pack("16sH", b"long", TUN_WITHOUT_HEADER))
+    sh("ip link set long up && sysctl -w net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.long.rp_filter=0")
+    sh("ip route add default dev long table 7 && ip rule add iif to-one table 7")
+
+    def carry():
+        line = collections.deque()
+        while True:
+            if select.select([tunnel], [], [], max(0, line[0][0] - time.monotonic()) if line else None)[0]:
+                line.append((time.monotonic() + seconds, os.read(tunnel, 65536)))
+            while line and line[0][0] <= time.monotonic():
+                os.write(tunnel, line.popleft()[1])
+
+    threading.Thread(target=carry, daemon=True).start()
 
 
 def doctors(*options):
