@@ -28,4 +28,4 @@ tests/reproducers/ranks/reused-group-name-fails-after-a-lost-goodbye.sh.
 
 ## Tried and failed
 
-Nothing.
+At first that held only for a predecessor that had joined. [One that had not](unjoined-group-loses-its-place.md) was dropped.

@@ -12,8 +12,8 @@ namespace {
 constexpr Duration kInvitationInterval = std::chrono::milliseconds(200);
 /// A stream that cannot open yet is tried again after this time, which then doubles.
 constexpr Duration kFirstRetry = std::chrono::microseconds(250);
-/// The reason with which a sender is closed that is opened again toward another address.
-constexpr std::string_view kRedialling = "it dials another address";
+/// A sender that has not opened is closed with this reason if the receiver should wait for another.
+constexpr std::string_view kWithdrawn = "it has withdrawn its offer";
 
 bool is_opening(const Stream* stream) { return stream != nullptr && stream->state() == StreamState::opening; }
 
@@ -54,7 +54,10 @@ StreamOptions Channels::stream_options(int peer) {
 
 // Either call may close the link, and destroy the stream that has changed.
 void Channels::on_change(int peer) {
-  if (const auto opened = links_.find(peer); opened != links_.end()) follow_opening(peer, opened->second);
+  if (const auto opened = links_.find(peer); opened != links_.end()) {
+    follow_opening(peer, opened->second);
+    if (opened->second.awaits_meeting && has_met(peer)) close_receiver(peer, opened->second);
+  }
   options_.on_change(peer);
   const auto entry = links_.find(peer);
   if (entry == links_.end()) return;
@@ -77,7 +80,7 @@ void Channels::follow_opening(int peer, Link& link) {
     roster_.directory.settle(peer);
   }
   if (!link.receiver || if_working(link.receiver) || link.has_received) return;
-  if (!std::string_view(link.receiver->status().error.value().what()).ends_with(kRedialling)) return;
+  if (!std::string_view(link.receiver->status().error.value().what()).ends_with(kWithdrawn)) return;
   link.receiver.reset();
   const std::vector<std::span<std::byte>> posted = std::exchange(link.posted, {});
   for (const std::span<std::byte> buffer : posted) post(peer, buffer);
@@ -104,7 +107,7 @@ void Channels::open_sender(int peer, const Address& address) {
 
 SendStream* Channels::sender(int peer) {
   Link& link = links_[peer];
-  if (!link.sender && !link.closed && !closed_) {
+  if (!link.sender && may_open(link)) {
     link.wants_sender = true;
     const std::optional<Address> address = roster_.directory.dialled(peer);
     address && !roster_.is_held() ? open_sender(peer, *address) : defer();
@@ -115,7 +118,7 @@ SendStream* Channels::sender(int peer) {
 
 ReceiveStream* Channels::receiver(int peer) {
   Link& link = links_[peer];
-  if (!link.receiver && !link.closed && !closed_) {
+  if (!link.receiver && may_open(link)) {
     link.wants_receiver = true;
     timer_.fire_by(transport_.awake() + kInvitationInterval);
     if (roster_.is_held()) {
@@ -194,7 +197,7 @@ void Channels::redirect(int peer, Link& link) {
   if (directory.is_named(peer)) directory.review(peer, roster_.is_silent(peer));
   const Address address = directory.dialled(peer).value();
   if (address == link.dialled) return;
-  link.sender->abort(kRedialling);
+  link.sender->abort(kWithdrawn);
   link.sender.reset();
   open_sender(peer, address);
 }
@@ -262,6 +265,11 @@ bool Channels::all_senders(bool (*is_excused)(const SendStream&)) const {
   });
 }
 
+bool Channels::all_delivered() const {
+  return all_senders([](const SendStream&) { return false; }) &&
+         std::ranges::none_of(links_, [](const auto& entry) { return entry.second.awaits_meeting; });
+}
+
 bool Channels::settled() const {
   return std::ranges::all_of(links_, [this](const auto& entry) { return is_settled(entry.first); });
 }
@@ -295,7 +303,15 @@ bool Channels::hears(int peer) const {
 
 bool Channels::is_from_the_join(int peer) const {
   const auto link = links_.find(peer);
-  return link != links_.end() && link->second.is_from_the_join;
+  return link != links_.end() && (link->second.is_from_the_join || link->second.awaits_meeting);
+}
+
+bool Channels::has_met(int peer) const {
+  const auto entry = links_.find(peer);
+  if (entry == links_.end() || !entry->second.wants_sender) return true;
+  const Link& link = entry->second;
+  if ((link.sender && !if_working(link.sender)) || (link.receiver && !if_working(link.receiver))) return true;
+  return link.sender && !is_opening(link.sender.get()) && link.receiver && !is_opening(link.receiver.get());
 }
 
 bool Channels::refuse_newcomer(int peer, std::string_view reason) {
@@ -306,9 +322,12 @@ bool Channels::refuse_newcomer(int peer, std::string_view reason) {
   return true;
 }
 
+// A sender's abort waits for a receiver, which may be that of a later group of this name. Only the notices are sure
+// to meet the right one, so they alone carry the farewell then.
 void Channels::close(int peer) {
   Link& link = links_[peer];
-  if (link.sender) link.sender->abort(roster_.farewell);
+  const bool may_stray = link.is_from_the_join && !options_.watches_peers && is_opening(link.sender.get());
+  if (link.sender) link.sender->abort(may_stray ? kWithdrawn : roster_.farewell);
   if (link.receiver) link.receiver->abort(roster_.farewell);
   link = {.closed = true};
 }
@@ -319,13 +338,19 @@ void Channels::close_stalled() {
   }
 }
 
-void Channels::close_receivers() {
+void Channels::close_receivers(bool awaits_meetings) {
   closed_ = true;
   for (auto& [peer, link] : links_) {
-    if (!link.sender || (link.receiver && !if_working(link.receiver))) close(peer);
-    if (link.receiver) link.receiver->abort(roster_.farewell);
-    link.receiver.reset();
+    link.awaits_meeting = awaits_meetings && !has_met(peer);
+    if (!link.awaits_meeting) close_receiver(peer, link);
   }
+}
+
+void Channels::close_receiver(int peer, Link& link) {
+  if (!link.sender || (link.receiver && !if_working(link.receiver))) close(peer);
+  if (link.receiver) link.receiver->abort(roster_.farewell);
+  link.receiver.reset();
+  link.awaits_meeting = false;
 }
 
 void Channels::close_all() {

@@ -49,10 +49,8 @@ class Channels {
   /// too, so it does not prove that they arrived.
   bool is_done_with(int peer, uint64_t messages) const;
   bool is_done_with_all(int peer) const { return is_done_with(peer, messages_sent(peer)); }
-  /// Whether all that was sent has been delivered, or never will be.
-  bool all_delivered() const {
-    return all_senders([](const SendStream&) { return false; });
-  }
+  /// Whether all that was sent has been delivered, or never will be, and no receiver awaits a meeting.
+  bool all_delivered() const;
   /// The same, but for streams that are stalled.
   bool settled() const;
   bool is_settled(int peer) const;
@@ -73,6 +71,8 @@ class Channels {
 
   /// Whether the streams with the peer belong to no attempt, so that a later group of this name would meet them.
   bool is_from_the_join(int peer) const;
+  /// Whether both streams with the peer have opened, or need not. Neither can then meet another group's.
+  bool has_met(int peer) const;
 
   /// If another process has claimed the peer's place, answers it from now on with this reason, and returns true.
   bool refuse_newcomer(int peer, std::string_view reason);
@@ -81,7 +81,8 @@ class Channels {
   /// Does the same for every peer whose acknowledgements have stopped coming.
   void close_stalled();
   void close_all();
-  void close_receivers();
+  /// With `awaits_meetings`, a peer's receiver is closed only once has_met().
+  void close_receivers(bool awaits_meetings);
 
  private:
   struct Link {
@@ -90,6 +91,7 @@ class Channels {
     std::optional<Cursor> uncommitted;
     uint64_t sent = 0;  // It includes the messages that a failed stream did not take.
     bool closed = false;
+    bool awaits_meeting = false;
     std::string prefix;  // Of its streams' names. It is fixed when the first opens.
     bool is_from_the_join = false;
     std::optional<Time> stalled_since;
@@ -104,6 +106,8 @@ class Channels {
     std::vector<std::span<std::byte>> posted;  // The same for the receiver.
   };
 
+  bool may_open(const Link& link) const { return !link.closed && (!closed_ || link.awaits_meeting); }
+  void close_receiver(int peer, Link& link);
   SendStream* sender(int peer);
   ReceiveStream* receiver(int peer);
   StreamOptions stream_options(int peer);

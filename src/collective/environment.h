@@ -33,7 +33,7 @@ struct Environment {
   LookUp look_up;
   /// The cards of the ranks of earlier groups, by their listed addresses.
   std::map<Address, Witness::Card> known_cards;
-  /// The names of the closed groups that are still delivering their farewells.
+  /// The names of the closed groups that are still delivering their farewells. Equal ones are in the order of closing.
   std::multiset<std::string> lingering;
   SilentFlows silent_flows;
   ChunkPool chunks;

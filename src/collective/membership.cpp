@@ -40,7 +40,7 @@ Membership::Membership(Environment& environment, const GroupOptions& options, Ca
               .rank = options.rank,
               .members = options.members,
               .directory = directory_,
-              .is_held = [this] { return !has_joined() && environment_.lingering.contains(roster_.name); },
+              .is_held = std::bind_front(&Membership::is_held, this),
               .is_silent =
                   [this](int peer) {
                     const std::optional<Address> address = directory_.dialled(peer);
@@ -159,14 +159,20 @@ void Membership::leave(uint64_t collectives) {
   if (!failure_) neighbours_.seek_heir();
 }
 
-// A rank that never came within the timeout, or was never reached, is not waited for again.
+// A rank that never came within the timeout, or was never reached, is not waited for again. Nor does a group keep its
+// place after such a fault or a restart, since a new process cannot know how many groups it has missed.
 Duration Membership::linger() {
-  neighbours_.linger();
+  neighbours_.linger(!has_joined() && (!failure_ || failure_->code() == ErrorCode::aborted));
   lingering_name_ = environment_.lingering.insert(roster_.name);
   if (has_joined()) return roster_.silence;
   const bool gave_up =
       failure_ && (failure_->code() == ErrorCode::deadline || failure_->code() == ErrorCode::peer_silent);
   return gave_up ? Duration(0) : options_.timeout;
+}
+
+bool Membership::is_held() const {
+  const auto [first, end] = environment_.lingering.equal_range(roster_.name);
+  return !has_joined() && first != end && first != lingering_name_;
 }
 
 void Membership::inquire(uint64_t sequence) { on_notice({Notice::inquiry, 0, 0, sequence}); }

@@ -124,6 +124,8 @@ class Membership {
 
   /// Such as "rank 3, rank 5". A long list is cut short.
   std::string names(std::span<const int> ranks) const;
+  /// See Roster.
+  bool is_held() const;
   Error restart_of(int rank) const;
   void announce_death(int rank, const Error& error);
   void record_death(const Header& header, std::string_view text);
@@ -158,6 +160,7 @@ class Membership {
   Environment& environment_;
   GroupOptions options_;
   Callbacks callbacks_;
+  std::optional<std::multiset<std::string>::iterator> lingering_name_;  // The neighbours need it as they are made.
   Directory directory_;
   Roster roster_;
   Neighbours neighbours_;
@@ -169,7 +172,6 @@ class Membership {
   std::map<int, Death> deaths_;
   std::set<int> announced_departures_;
   std::set<int> claimed_;  // Another process has sent as each of these ranks.
-  std::optional<std::multiset<std::string>::iterator> lingering_name_;
   std::set<int> slow_peers_;
   std::map<int, Time> silent_since_;  // For those of them whose endpoints do not answer.
   RecentNotices recent_notices_;

@@ -111,6 +111,7 @@ void Neighbours::on_gone(int rank) {
 }
 
 void Neighbours::on_goodbye(int rank) {
+  if (!roster_.attempt && !channels_.has_met(rank)) return;  // That rank's group may be keeping its place.
   if (heir_ != Heir::sought || !channels_.heard_from(rank) || channels_.status(rank).error) channels_.close(rank);
 }
 
@@ -243,7 +244,8 @@ bool Neighbours::is_worth_waiting_for(int peer, const Neighbour& neighbour) {
 }
 
 // A receiver would turn away a process that has restarted, and is joining a later group of this name.
-void Neighbours::linger() {
+void Neighbours::linger(bool keeps_place) {
+  keeps_place_ = keeps_place;
   last_call_ = roster_.transport.awake();
   if (roster_.attempt && heir_ != Heir::found) {
     if (!has_answering_neighbour()) tell(next_beyond_neighbours());
@@ -252,14 +254,17 @@ void Neighbours::linger() {
   }
   gap_timer_.fire_by(last_call_);
   is_lingering_ = true;
-  for (const int rank : gone_) channels_.close(rank);
-  channels_.close_receivers();
+  for (const int rank : gone_) {
+    if (!keeps_place || channels_.has_met(rank)) channels_.close(rank);
+  }
+  channels_.close_receivers(keeps_place);
 }
 
 void Neighbours::make_way_for(const GroupOptions& later) {
   for (const auto& [peer, neighbour] : neighbours_) {
-    const bool meets = roster_.attempt && channels_.is_from_the_join(peer) && later.rank == roster_.rank &&
-                       peer < std::ssize(later.members) && later.members[peer] == roster_.members[peer];
+    const bool meets = (roster_.attempt || keeps_place_) && channels_.is_from_the_join(peer) &&
+                       later.rank == roster_.rank && peer < std::ssize(later.members) &&
+                       later.members[peer] == roster_.members[peer];
     if (!meets) channels_.close(peer);
   }
   for (const int peer : told_beyond_) channels_.close(peer);

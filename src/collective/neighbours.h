@@ -81,7 +81,9 @@ class Neighbours {
   /// still answers, has them. If no neighbour is left, it turns to other ranks.
   bool deliver_last_notices();
   /// From now on the notices are only delivered. Nothing is received or judged.
-  void linger();
+  /// A group that has not joined may keep its place: it then still meets one group of this name at each neighbour, so
+  /// that no later one does in its stead.
+  void linger(bool keeps_place);
   /// After linger(), gives up on the ranks that a later group with these options does not meet in its join.
   void make_way_for(const GroupOptions& later);
   bool have_received_all() const { return channels_.all_delivered(); }
@@ -175,6 +177,7 @@ class Neighbours {
   std::vector<Payload> lasting_notices_;
   bool spreads_failure_ = false;
   bool is_lingering_ = false;
+  bool keeps_place_ = false;
 };
 
 }  // namespace taketurns::collective

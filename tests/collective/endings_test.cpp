@@ -112,6 +112,56 @@ TEST(ReusedNames, WaitForAGoodbyeThatACutHasHeldUp) {
   job.expect_to_sum();
 }
 
+/// Each rank makes a group of one name for every round, and closes it if its sum is slow. Some are late for a round.
+/// A sum's size is its round's number, so groups of different rounds that meet show as calls that differ.
+struct SkippingJob : SimulatedJob {
+  static constexpr int kRounds = 6;
+
+  SkippingJob(int size, uint64_t seed) : SimulatedJob(size, seed, {.timeout = 120s}), random(seed) {
+    lingers = true;
+    pass(1s);
+    for (int rank = 0; rank < size; ++rank) end_round(rank, 0);
+  }
+
+  void play(int rank, int round) {
+    regroup(rank);
+    all_reduce(rank, round);
+    if (round < kRounds) await(rank, round, now() + (random.chance(0.2) ? 0s : random.up_to(1500ms)));
+  }
+
+  void await(int rank, int round, Time limit) {
+    after(1ms,
+          [=, this] { outcomes[rank].time || now() >= limit ? end_round(rank, round) : await(rank, round, limit); });
+  }
+
+  void end_round(int rank, int round) {
+    if (const std::optional<Error>& error = outcomes[rank].error) {
+      EXPECT_THAT(error->what(), HasSubstr(" left the group")) << "round " << round;
+    }
+    const Duration delay = random.chance(0.8 / size()) ? random.up_to(7s) : 0s;
+    hosts[rank].run(
+        [=, this] { process(rank).close([=, this] { after(delay, [=, this] { play(rank, round + 1); }); }); });
+  }
+
+  Random random;
+};
+
+TEST(ReusedNames, MeetInTheirOrderThoughSomeAreClosedBeforeTheyHaveJoined) {
+  for (uint64_t seed = 0; seed < 120; ++seed) {
+    SCOPED_TRACE(seed);
+    SkippingJob job(std::array{2, 2, 3, 4, 7, 12}[seed % 6], seed);
+    job.loss = seed / 6 % 2 == 0 ? 0 : 0.1;
+    if (seed / 12 % 2 == 1) {
+      job.after(job.random.up_to(3s), [&] {
+        job.is_cut = [](int from, int to) { return from == 1 || to == 1; };
+        job.after(job.random.up_to(7s), [&] { job.is_cut = [](int, int) { return false; }; });
+      });
+    }
+    job.pass(70s);
+    job.expect_sums(SkippingJob::kRounds);
+  }
+}
+
 TEST(DeathsWithAllNeighbours, ShowInASmallGroupToARankThatNeverMetTheDeadOne) {
   EndingJob job(8);
   job.receive_from(0, 3);

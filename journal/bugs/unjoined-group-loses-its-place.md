@@ -1,0 +1,40 @@
+# A group joined a late rank's earlier one of its name
+
+## Found by
+
+The tester of the clients.
+
+## How it showed
+
+Two ranks made a group of one name for each round, and skipped a round whose sum was slow. One rank was late for a round. The other's next
+group joined the late one, and both got a sum of two rounds with no error (`clients/next-group-of-a-name-joins-a-late-ranks-earlier-one`).
+
+## Cause
+
+A new group dropped the goodbye of a predecessor that had not joined.
+
+## Fix
+
+Such a group now keeps its place until it has met one group of that name at each neighbour, in both directions. Later ones wait in their
+order, also once they are closed themselves. A group that hears the goodbye from a third rank still meets the one that said it.
+
+The join's data streams carry no farewell before they have opened. An abort waits for a receiver, and could fail the next group's.
+
+A group that has failed by a timeout, a death or a restart keeps no place, so the next of its name can still meet a late rank's earlier one. That
+cannot be told from a job that tries again until a new process has come, which knows nothing of the groups that it has missed. The manual asks
+for a new name after a failure.
+
+## Cost
+
+A program that closes groups and makes them again under one name, until a rank has started, now fails that rank's first groups.
+
+## Test
+
+`ReusedNames.MeetInTheirOrderThoughSomeAreClosedBeforeTheyHaveJoined`, with 2 to 12 ranks, loss and cuts. Without the fix, 105 of its 120
+seeds fail. With it, 4,500 passed.
+
+## Tried and failed
+
+Two were dropped on paper. Only keeping the goodbye deadlocks two ranks that have both closed the group, since neither listens.
+Numbering a name's groups never lets a restarted rank meet the others. Counting only those that have not joined gives wrong sums again
+if a join ends on one rank alone.
