@@ -431,10 +431,11 @@ void Membership::fail_after_grace(const Error& error, std::optional<int> silent_
   callbacks_.on_grace_period(silent_rank == options_.rank ? std::nullopt : silent_rank, error);
 }
 
+// A group that has failed still tells who has gone, since the join of another may be waiting for that rank.
 void Membership::flood(const Header& header, std::string_view text) {
-  if (failure_) return;
-  const bool lasts =
-      header.notice == Notice::failure || header.notice == Notice::departure || header.notice == Notice::death;
+  const bool is_loss = header.notice == Notice::departure || header.notice == Notice::death;
+  if (failure_ && !is_loss) return;
+  const bool lasts = is_loss || header.notice == Notice::failure;
   neighbours_.flood(encode_message(header, std::as_bytes(std::span(text))), lasts);
 }
 

@@ -124,6 +124,27 @@ def test_a_split_raises_without_waiting_for_the_dead_rank():
     ranks.run(split_after_a_death, 2, ends_badly=[1])
 
 
+def lose_a_rank_after_an_abort(way):
+    dist.init_process_group("taketurns")
+    rank = dist.get_rank()
+    if rank == 3:
+        native_group().abort("enough")
+    with pytest.raises(dist.DistBackendError, match="enough"):
+        dist.barrier()
+    others = dist.new_group([0, 1, 2, 4, 5])
+    dist.barrier(dist.new_group())  # An abort alone is no loss.
+    if rank == 3:
+        return os.kill(os.getpid(), signal.SIGKILL) if way == "dead" else None
+    with pytest.raises(dist.DistBackendError, match=f"rank 3 .*{way}"):
+        dist.new_group(timeout=timedelta(seconds=30))
+    dist.barrier(others)
+
+
+@pytest.mark.parametrize("way", ["left", "dead"])
+def test_new_group_misses_no_loss_after_the_default_group_has_failed(way):
+    ranks.run(lose_a_rank_after_an_abort, 6, way, ends_badly=[3])  # Rank 0 is no neighbour of rank 3.
+
+
 def claim_a_rank_late(path, rank):
     store, process = dist.FileStore(path), int(os.environ["RANK"])
     if process == 2:

@@ -1,0 +1,31 @@
+# `new_group` missed the exit of a rank that had aborted the default group
+
+## Found by
+
+The tester of the clients.
+
+## How it showed
+
+One rank got Ctrl-C in a call of the default group, and exited. The others were in `new_group`, and waited for their whole timeout
+(`clients/torch-new-group-misses-the-exit-of-a-rank-that-aborted`).
+
+## Cause
+
+A join asks the default group who has died or left. A group that had failed sent no more notices, so it learned of no departure, and only a
+dead rank's neighbours learned of the death.
+
+## Fix
+
+A failed group still passes on departures and deaths. `split_group` asks its parent in the same way.
+
+## Cost
+
+A job that fails sends the notices that one that succeeds does.
+
+## Test
+
+`test_new_group_misses_no_loss_after_the_default_group_has_failed` in tests/torch/test_joining.py.
+
+## Tried and failed
+
+Dropped on paper: failing the join as soon as the default group has failed. A program may catch that error and make a new group.
