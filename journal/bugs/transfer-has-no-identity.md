@@ -33,7 +33,7 @@ address; it needs a new state folder.
 
 ## Test
 
-`Batches` in `tests/transfer/test_commands.py`, which failed before.
+`tests/transfer/test_batches.py`, which failed before.
 
 ## Tried and failed
 

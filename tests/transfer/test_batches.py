@@ -1,0 +1,103 @@
+"""Several transfers use one address in turn, each with its own files and state folders."""
+
+import shutil
+import tempfile
+
+from harness import Transfer, kill
+from transfer_test import SIZE, TransferTest
+
+
+class Batches(TransferTest):
+    def next_transfer(self):
+        other = Transfer(self.enterContext(tempfile.TemporaryDirectory()))
+        self.addCleanup(other.close)
+        other.key, other.listen = self.transfer.key, self.transfer.listen
+        other.fill(SIZE)  # Equal contents do not make it the same transfer.
+        return other
+
+    def refuses_the_next_transfers_ends(self):
+        other = self.next_transfer()
+        for sending, receiving in ((self.transfer, other), (other, self.transfer)):
+            receiver = receiving.recv("--timeout", "3s")
+            self.fails(sending.send("--timeout", "3s"), "diverged: .*another transfer")
+            self.fails(receiver, "diverged: .*another transfer")
+        self.assertEqual((other.out.read_bytes(), other.events()), (b"", []))
+        self.completes()
+        self.transfer = other
+        self.completes()
+
+    def test_finished_transfer(self):
+        self.completes()
+        self.refuses_the_next_transfers_ends()
+
+    def test_unfinished_transfer(self):
+        self.interrupt_at(1_000_000)
+        self.refuses_the_next_transfers_ends()
+
+    def test_next_receiver_at_the_same_path(self):
+        self.interrupt_at(1_000_000)
+        self.refuses_the_next_receiver_at_its_path()
+
+    def refuses_the_next_receiver_at_its_path(self):
+        self.transfer.out.unlink()
+        self.transfer.recv_state = self.transfer.folder / "next-state"
+        receiver = self.transfer.recv("--timeout", "3s")
+        self.fails(self.transfer.send("--timeout", "3s"), "diverged: .*another transfer")
+        self.fails(receiver, "diverged: .*another transfer")
+        self.assertEqual(self.transfer.out.read_bytes(), b"")
+
+    def test_next_sender_of_an_equal_file_at_the_same_path(self):
+        self.completes()
+        first, self.transfer.send_state = self.transfer.send_state, self.transfer.folder / "next-state"
+        receiver = self.transfer.recv("--timeout", "3s")
+        self.fails(self.transfer.send("--timeout", "3s"), "diverged: .*another transfer")
+        self.fails(receiver, "diverged: .*another transfer")
+        shutil.rmtree(first)
+        self.transfer.send_state = first
+        self.completes()
+
+    def test_next_sender_at_the_same_path_once_the_output_was_taken_away(self):
+        self.completes()
+        self.transfer.out.unlink()
+        self.transfer.fill(SIZE, seed=2)
+        self.transfer.send_state = self.transfer.folder / "next-state"
+        for _ in range(2):  # The first attempt must not have made it forget its sender.
+            receiver = self.transfer.recv("--timeout", "3s")
+            self.fails(self.transfer.send("--timeout", "3s"), "diverged: .*another transfer")
+            self.fails(receiver, "diverged: .*another transfer")
+        self.assertEqual(self.transfer.out.read_bytes(), b"")
+
+    def test_sender_returns_with_a_new_state_folder_to_a_running_receiver(self):
+        receiver = self.transfer.recv("--timeout", "10s")
+        sender = self.transfer.send("--burst", "1MB", "--every", "1000s")
+        self.wait_for_ack(1_000_000)
+        kill(sender)
+        self.transfer.send_state = self.transfer.folder / "new-state"
+        self.succeeds(self.transfer.send("--timeout", "10s"))
+        self.succeeds(receiver)
+        self.transfer.check_complete()
+
+    def test_next_sender_at_the_same_path_once_the_receivers_state_was_restored(self):
+        self.interrupt_at(1_000_000)
+        backup = shutil.copytree(self.transfer.recv_state, self.transfer.folder / "backup")
+        self.completes()
+        shutil.rmtree(self.transfer.recv_state)
+        backup.rename(self.transfer.recv_state)
+        with self.transfer.source.open("ab") as source:
+            source.write(b"a later line")
+        self.transfer.send_state = self.transfer.folder / "next-state"
+        receiver = self.transfer.recv("--timeout", "3s")
+        self.fails(self.transfer.send("--timeout", "3s"), "diverged: .*another transfer")
+        self.fails(receiver, "diverged: .*another transfer")
+        self.assertEqual(self.transfer.out.stat().st_size, SIZE)
+
+    def test_new_state_folder_for_the_same_source_resumes(self):
+        self.interrupt_at(1_000_000)
+        self.transfer.send_state = self.transfer.folder / "new-state"
+        self.completes()
+
+    def test_new_state_folder_for_the_same_output_resumes(self):
+        self.interrupt_at(1_000_000)
+        self.transfer.recv_state = self.transfer.folder / "new-state"
+        self.completes()
+        self.refuses_the_next_receiver_at_its_path()
