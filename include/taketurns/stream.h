@@ -98,8 +98,8 @@ struct PeerDetails {
   DigestKind digest_kind = DigestKind::fingerprint;
   /// At a durable sender: its state is about the receiver that it dials. Releases before 0.3 saved no such name.
   bool knows_receiver = false;
-  /// The label of the last peer that attached, also in an earlier run, or zero.
-  uint64_t last_label = 0;
+  /// At a receiver: the `stated_size` of the last sender that attached, also in an earlier run.
+  std::optional<uint64_t> stated_size;
 };
 
 struct StreamOptions {
@@ -142,6 +142,8 @@ struct SenderOptions : StreamOptions {
   /// message may go alone. Beyond it SendStream::send() throws Error(invalid_argument), and its default there is
   /// Transport::kDefaultQueueLimit. For a Sender, see Endpoint::open_sender().
   std::optional<Bytes> queue_limit;
+  /// How many bytes the sender means to send in all. A durable receiver saves it, and nothing holds the sender to it.
+  uint64_t stated_size = 0;
 };
 
 struct ReceiverOptions : StreamOptions {

@@ -16,7 +16,8 @@ The saved end counted only once the whole stream was queued again, which a sende
 ## Fix
 
 At the timeout, such a sender acknowledges what it has queued, if its history has that very place, and warns. From then on it does so for each
-message at once, until a receiver answers. It fails if a message stays unacknowledged for the timeout.
+message at once, until a receiver answers. Where its history has no place, the timeout counts from its last message, and messages are let go
+unacknowledged, so that they cannot fill its queue. It fails if a message stays unacknowledged for the timeout.
 
 ## Cost
 
@@ -25,12 +26,17 @@ silent stream fails at its timeout now exempts such a sender.
 
 ## Test
 
-`SavedEnd.Acknowledges*`.
+`SavedEnd.Acknowledges*`, and `LongSavedEnd.*` for the places that the history lacks.
 
 ## Tried and failed
 
 At first an unmatched message could take two timeouts to fail, which the fault search showed.
 
 Then a long stream that was repeated slowly, with no flush, failed at the timeout before it had reached those places
-(`streams/slow-rerun-of-a-finished-sender-fails`). The timeout now counts from its last message there too (`LongSavedEnd.*`).
-Counting it so within the history as well made other failures late, as the fault search showed. So a slow sender can still fail in a gap that a seek has left there.
+(`streams/slow-rerun-of-a-finished-sender-fails`). Counting the timeout from the last message everywhere made other failures late, as the
+fault search showed. Counting it so only before the history left out a gap that a seek had made. And in both, a sender with more to repeat than its queue's
+limit was blocked until it failed.
+
+A flush at a place that the history lacks still fails (`LongSavedEnd.OpenBug*`). No fix is safe, for the reason given for
+[steps from before an upgrade](upgraded-sender-cannot-flush-old-steps.md). Keeping every place would let the state file grow without limit, and
+a sender that sought past those messages never had their digests.

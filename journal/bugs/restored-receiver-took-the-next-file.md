@@ -15,21 +15,32 @@ A receiver [admits a sender with another state folder](batch-from-one-path-shift
 
 ## Fix
 
-A sender's label also stands for its file's size. A receiver whose output is as long does not count as under way, whatever its state says.
+A sender states its file's size, and the receiver saves that with the sender's identity. A receiver whose output is as long does not count as
+under way, whatever its state says.
+
+The source may have shrunk since the backup (`tools/restored-recv-takes-the-next-file-after-the-source-shrank`). Its whole copy then looks like a
+part of the longer one, and can even be just what the output held at the backup. Nothing in the state folder can show that. So before the end is
+committed, the output itself gets an extended attribute with its size, and a file that has it does not count as under way either.
 
 ## Cost
 
-A sender that has lost its state must name its folder as before once the whole file is written, and not only once it is committed. An
-output that lacks under four millionths can count as whole. Both ends then fail with `diverged`, and say what to do
-(`tools/copy-that-lacks-a-few-bytes-refuses-a-new-state-folder`, which is expected to fail).
+A sender that has lost its state must name its folder as before once the whole file is written, and not only once it is committed. The Offer
+has one more field. Each output keeps the attribute, which takes one more sync. Where the file system has no such attributes, or the output was
+copied without them, only the size counts.
 
 ## Test
 
-`Batches.test_next_sender_at_the_same_path_once_the_receivers_state_was_restored`, which failed before.
+`Batches.test_next_sender_at_the_same_path_once_the_receivers_state_was_restored`, `test_next_sender_after_a_restore_from_before_the_source_shrank` and
+`test_new_state_folder_for_a_source_that_lacks_one_byte_resumes`, which failed before.
 
 ## Tried and failed
 
-A hash of the size missed a source that had grown since the backup (`tools/restored-recv-takes-the-next-file-after-the-source-grew`, which
-runs in CI). Sizes in steps of 0.4% refused a sender that was nearly done (`tools/nearly-whole-copy-refuses-a-new-state-folder`, also in CI).
-A source that has shrunk since the backup is still missed, since its whole copy looks like a part of the longer one. Admitting such a sender only to a process that had heard the last one would refuse it after a plain kill of both ends. If the output is restored with
-its state, nothing is left to tell by, which is the known issue of transfers that cannot be told apart.
+| Attempt | Why it lost |
+| --- | --- |
+| A hash of the size in the label | It missed a source that had grown (`tools/restored-recv-takes-the-next-file-after-the-source-grew`). |
+| A rounded size in the label | It refused a sender that was nearly done, in steps of 0.4% and of four millionths (`tools/nearly-whole-copy-refuses-a-new-state-folder`, `tools/copy-that-lacks-a-few-bytes-refuses-a-new-state-folder`). |
+| Admitting a renamed sender only to a process that had heard the last one | It would refuse that sender after a plain kill of both ends. |
+| Admitting a renamed sender to a whole output | It is then just what the next sender of an equal or grown file is. |
+| The attribute alone | Many tools copy a file without it. |
+
+If the output is restored with its state, nothing is left to tell by, which is the known issue of transfers that cannot be told apart.

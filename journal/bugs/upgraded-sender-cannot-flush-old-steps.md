@@ -27,4 +27,14 @@ The script, which is expected to fail.
 
 ## Tried and failed
 
-Nothing. Acknowledging such a step unchecked would report changed bytes as delivered.
+No fix is safe. Take two reruns, of which one repeats the first step and the other changes it. Both ends hold only a CRC of all ten steps, and
+any first step agrees with that CRC under some nine that follow. So at the first flush the two runs cannot be told apart, and get the same answer:
+
+| Answer | Why it loses |
+| --- | --- |
+| Success | The changed step is reported as delivered. A later `diverged` comes after the program has acted on that. |
+| Waiting | The program never queues the steps that would allow the check. |
+| A request to seek | A seekable sender gets that already. Any other has not promised to handle it. |
+
+Neither end has the bytes, so the history cannot be rebuilt at the upgrade. What format 1 does keep, the cursors of its two copies, is
+already used.

@@ -12,7 +12,9 @@ struct KnownPeer {
   uint64_t identity = 0;
   uint64_t label = 0;
   uint64_t receiver_name = 0;  // A checksum of the name or address by which the sender reached the receiver.
-  uint32_t address = 0;        // At a sender, a checksum of the address that a name led to.
+  // At a sender, a checksum of the address that a name led to. At a receiver, the size that the sender stated. The
+  // record has no room for a field for each.
+  uint64_t address_or_size = 0;
 
   bool operator==(const KnownPeer&) const = default;
 };
@@ -36,7 +38,7 @@ struct SavedState {
   static void fields(auto& self, auto& codec) {
     codec(self.cursor, self.highest_epoch, self.peer_epoch, self.finished, self.identity, self.peer.identity,
           self.peer.label, self.peer.receiver_name, self.digest_kind, self.is_in_doubt, self.holder.incarnation,
-          self.holder.opened, self.peer.address, self.first_addresses, self.holder.boot_date, self.former_bytes,
+          self.holder.opened, self.peer.address_or_size, self.first_addresses, self.holder.boot_date, self.former_bytes,
           self.holder.boot);
     codec.require(self.holder.is_possible());
     codec.require(self.highest_epoch < kMaxCount && self.peer_epoch < kMaxCount);

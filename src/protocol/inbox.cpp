@@ -60,6 +60,13 @@ Inbox::~Inbox() {
   context_.inboxes.erase(name_);
 }
 
+PeerDetails Inbox::peer_details() const {
+  PeerDetails peer = details();
+  peer.sender_acknowledged = sender_acknowledged_;
+  if (known_peer_.identity != 0) peer.stated_size = known_peer_.address_or_size;
+  return peer;
+}
+
 void Inbox::leave_last_words() {
   const Time now = context_.clock.now();
   const uint64_t sender = fence_.credentials().peer_incarnation;
@@ -191,7 +198,7 @@ void Inbox::on_offer(InboxTable& session, const Offer& offer) {
   session_ = &session;
   binding_ = offer.binding;
   session.attach(binding_, *this);
-  known_peer_ = {offer.credentials.identity, offer.label, offer.receiver_name};
+  known_peer_ = {offer.credentials.identity, offer.label, offer.receiver_name, offer.stated_size};
   first_wait_.cancel();
   first_addresses_ = {};
   sender_acknowledged_ = offer.acknowledged_bytes;

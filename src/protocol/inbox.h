@@ -17,7 +17,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
 
   StreamState state() const override { return state_; }
   StreamStatus status() const override { return describe(); }
-  PeerDetails peer_details() const override { return details(sender_acknowledged_, false); }
+  PeerDetails peer_details() const override;
   Cursor acknowledged() const override { return state_ == StreamState::finished ? committed_ : acknowledged_; }
   void abort(std::string_view reason) override { fail(ErrorCode::aborted, reason); }
   bool sender_is_deaf() const override { return context_.clock.now() < deaf_until_; }

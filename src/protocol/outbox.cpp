@@ -22,6 +22,7 @@ Outbox::Outbox(Context& context, OutboundFlow& flow, std::string name, const Sen
       flow_(flow),
       urgent_(options.urgent),
       awaits_confirmation_(options.durable && options.awaits_confirmation),
+      stated_size_(std::min(options.stated_size, kMaxCount)),
       queue_(place_of(start_), digest_function(), {place_of(saved()), file_.history(), !options.checks_source}),
       burst_(context.bursts, flow.burst_part()),
       resumed_at_(queue_.base()),
@@ -63,6 +64,12 @@ void Outbox::unregister(const FrameWriter& last_words) noexcept {
   const Time now = context_.clock.awake();
   const Time until = std::min(telling_until_.value_or(now + timeout_), now + kMaxLastWordsTime);
   despite_exceptions([&] { flow_.remove(*this, last_words, until); });
+}
+
+PeerDetails Outbox::peer_details() const {
+  PeerDetails peer = details();
+  peer.knows_receiver = knows_receiver();
+  return peer;
 }
 
 void Outbox::set_blocked(bool blocked) {
@@ -129,7 +136,7 @@ void Outbox::on_more_queued() {
     request_soon();
   }
   on_queue_changed();
-  if (is_alone_ && !is_over() && may_rely_on_saved_end()) needs_no_peer() ? finish_alone() : void(acknowledge_alone());
+  if (is_alone_ && !is_over() && may_rely_on_saved_end()) needs_no_peer() ? finish_alone() : void(replay_alone());
   flow_.on_data_ready(*this);
 }
 

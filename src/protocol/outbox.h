@@ -17,7 +17,7 @@ class Outbox final : public SendStream, public StreamEnd {
 
   StreamState state() const override { return state_; }
   StreamStatus status() const override { return describe(); }
-  PeerDetails peer_details() const override { return details(0, knows_receiver()); }
+  PeerDetails peer_details() const override;
   Cursor acknowledged() const override { return acknowledged_; }
   void abort(std::string_view reason) override { fail(ErrorCode::aborted, reason); }
   void report_disk_wait(Duration time) override;
@@ -72,6 +72,13 @@ class Outbox final : public SendStream, public StreamEnd {
     verified,  ///< The queue continues the receiver's bytes, so data may be sent.
   };
 
+  /// What the saved history says of the messages that have been queued again.
+  enum class Replay : uint8_t {
+    acknowledged,  ///< It vouches for them all.
+    in_a_gap,      ///< It has no place where they end, so only later messages can show whether they match.
+    differs,
+  };
+
   std::optional<Address> peer() const override;
   std::string describe_peer() const override;
   void on_failed() override;
@@ -93,7 +100,7 @@ class Outbox final : public SendStream, public StreamEnd {
   bool is_replaying() const { return attachment_ == Attachment::answered && !seek_request_; }
   /// Whether the saved peer was reached by the name that this incarnation was opened with.
   bool knows_receiver() const;
-  /// As KnownPeer::address, for the flow's session.
+  /// As KnownPeer::address_or_size, for the flow's session.
   uint32_t address_checksum() const;
   /// State format 1 named no receiver, so the first that is named after it is taken for the same.
   bool has_another_receiver() const { return known_peer_.receiver_name != 0 && !knows_receiver(); }
@@ -130,9 +137,8 @@ class Outbox final : public SendStream, public StreamEnd {
   void follow_acknowledgement();
   void follow_hand_over(uint64_t messages);
   bool may_rely_on_saved_end() const;
-  /// Acknowledges the queued messages as far as the history shows that they were delivered, and returns whether all
-  /// are.
-  bool acknowledge_alone();
+  /// Acknowledges the queued messages as far as the history shows that they were delivered.
+  Replay replay_alone();
   void warn_of_no_receiver();
   void diverge(const Cursor& place);
 
@@ -165,6 +171,7 @@ class Outbox final : public SendStream, public StreamEnd {
   OutboundFlow& flow_;
   const bool urgent_;
   const bool awaits_confirmation_;
+  const uint64_t stated_size_;
   SendQueue queue_;
   BurstAccount burst_;
   Place resumed_at_;  // This is `start_`, unless that has another kind of digest than the receiver's.

@@ -275,24 +275,29 @@ bool Outbox::needs_no_peer() const {
 // A receiver that has finished exits at once, while its sender may have all its steps to repeat, and flush each.
 std::optional<Time> Outbox::go_on_alone() {
   if (!may_rely_on_saved_end() || queue_.end().messages == start_.messages) return std::nullopt;
-  const bool is_before_history = !file_.history().last_within(queue_.digested());
-  if (!acknowledge_alone()) return is_alone_ || is_before_history ? std::optional(last_queued_at_) : std::nullopt;
-  if (!std::exchange(is_alone_, true)) warn_of_no_receiver();
-  return context_.clock.awake();
+  const uint64_t first_held = queue_.base().messages;
+  const Replay replay = replay_alone();
+  if (replay != Replay::differs && !std::exchange(is_alone_, true)) warn_of_no_receiver();
+  const bool unblocks_a_send = queue_.base().messages > first_held && blocked_threads_ > 0 && !is_flushing_;
+  if (replay == Replay::acknowledged || unblocks_a_send) return context_.clock.awake();
+  return is_alone_ ? std::optional(last_queued_at_) : std::nullopt;
 }
 
-bool Outbox::acknowledge_alone() {
+// Messages in a gap of the history are let go unacknowledged, so that the queue's limit cannot keep the application
+// from reaching the next place. A receiver that turns out to lack them has lost data, and needs a seek in any case.
+Outbox::Replay Outbox::replay_alone() {
   const std::optional<Place> place = file_.history().last_within(queue_.digested());
-  if (!place || place->ended || place->messages < queue_.base().messages || queue_.contradicts_known_prefix() ||
-      !queue_.before(place->messages).matches(*place)) {
-    return false;
+  const bool is_held = place && place->messages >= queue_.base().messages;
+  if (queue_.contradicts_known_prefix() || (place && place->ended) ||
+      (is_held && !queue_.before(place->messages).matches(*place))) {
+    return Replay::differs;
   }
-  if (is_before(acknowledged_, *place)) {
-    last_verified_commit_ = acknowledged_ = *place;
-    queue_.release_before(place->messages);
-    notify();
-  }
-  return place->messages == queue_.end().messages;
+  const bool is_news = is_held && is_before(acknowledged_, *place);
+  if (is_news) last_verified_commit_ = acknowledged_ = *place;
+  const uint64_t first_held = queue_.base().messages;
+  queue_.release_before(queue_.digested());
+  if (is_news || queue_.base().messages != first_held) notify();
+  return is_held && place->messages == queue_.end().messages ? Replay::acknowledged : Replay::in_a_gap;
 }
 
 void Outbox::finish_alone() {

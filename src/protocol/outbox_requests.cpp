@@ -157,6 +157,7 @@ void Outbox::prove_source_if_idle() {
 }
 
 Offer Outbox::offer() const {
+  const uint64_t last_address = known_peer_.address_or_size;
   return {.binding = binding_,
           .name = name_,
           .durable = durable_,
@@ -169,11 +170,12 @@ Offer Outbox::offer() const {
           .acknowledged_bytes = bytes_ever_acknowledged(),
           .digest_kind = digest_kind_,
           .name_is_unconfirmed = !flow_.destination().is_confirmed(),
-          .same_address = known_peer_.address != 0 && known_peer_.address == address_checksum() ? peer() : std::nullopt,
+          .same_address = last_address != 0 && last_address == address_checksum() ? peer() : std::nullopt,
           .tail_start = digest_kind_ == DigestKind::crc64 ? place_of(saved()).tail_start() : 0,
           .first_message = digest_kind_ == DigestKind::crc64 ? queue_.base().messages : 0,
           .round = offer_round(),
-          .fingerprinted = fingerprinted_};
+          .fingerprinted = fingerprinted_,
+          .stated_size = stated_size_};
 }
 
 Progress Outbox::progress() const {

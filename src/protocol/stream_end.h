@@ -69,9 +69,9 @@ class StreamEnd : private SessionWatch::Member {
   virtual Waiting::For obstacle() const = 0;
 
   StreamStatus describe() const;
-  PeerDetails details(uint64_t sender_acknowledged, bool knows_receiver) const {
-    return {peer_heard_,    telling_until_.has_value(), sender_acknowledged, digest_kind_,
-            knows_receiver, known_peer_.label};
+  /// It lacks the fields that only one end has.
+  PeerDetails details() const {
+    return {.peer_heard = peer_heard_, .is_telling_peer = telling_until_.has_value(), .digest_kind = digest_kind_};
   }
   Waiting waiting() const;
   const Waiting& peer_waiting() const { return peer_waiting_; }

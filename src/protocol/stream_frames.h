@@ -59,12 +59,14 @@ struct Offer {
   uint64_t first_message = 0;           // That of the sender's queue, if its digest is a CRC.
   Duration round{};                     // It may be repeated as rarely as this, unless it is Awaited.
   std::optional<Cursor> fingerprinted;  // The receiver has taken this cursor's fingerprint for a CRC.
+  uint64_t stated_size = 0;
 
   static void fields(auto& self, auto& codec) {
     codec(self.binding, self.name, self.durable, self.credentials, self.label, self.receiver_name, self.knows_receiver,
           self.receiver_label, self.has_delivered_end, self.acknowledged_bytes, self.digest_kind,
           self.name_is_unconfirmed, self.same_address, self.tail_start, self.first_message, self.round,
           self.fingerprinted);
+    if (codec.has_more()) codec(self.stated_size);
   }
 };
 

@@ -3,8 +3,10 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
+#include <array>
 #include <thread>
 #include <vector>
 
@@ -174,6 +176,19 @@ void File::sync() {
 void File::drop_cache() {
   const DiskCall call("examine", name_);
   ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED);
+}
+
+std::string File::attribute(const char* name) const {
+  const DiskCall call("examine", name_);
+  std::array<char, 64> value{};
+  const ssize_t length = ::fgetxattr(descriptor_.get(), name, value.data(), value.size());
+  return {value.data(), static_cast<size_t>(std::max<ssize_t>(length, 0))};
+}
+
+void File::try_to_set_attribute(const char* name, std::string_view value) {
+  const DiskCall call("sync", name_);
+  if (::fsetxattr(descriptor_.get(), name, value.data(), value.size(), 0) != 0) return;
+  if (::fsync(descriptor_.get()) != 0) fail("sync");
 }
 
 void File::fail(std::string_view action) const {

@@ -55,6 +55,11 @@ class File {
   /// Makes later reads come from the disk itself.
   void drop_cache();
 
+  /// A short extended attribute. It is empty if it cannot be read.
+  std::string attribute(const char* name) const;
+  /// Also syncs it. Nothing happens if the file system refuses it.
+  void try_to_set_attribute(const char* name, std::string_view value);
+
  private:
   File(const std::filesystem::path& path, int flags, mode_t mode = 0);
   struct stat status() const;

@@ -10,12 +10,10 @@ namespace taketurns::transfer {
 /// These stand for the path of the state folder. Transfers may take turns at one file's path, with equal or no
 /// contents.
 inline constexpr uint64_t kFolderBits = 0xf'ffff;
-/// In a sender's label these stand for its file's size. The rest stand for the file's path.
-inline constexpr uint64_t kSizeBits = 0xfff'fff0'0000;
+/// These are zero, though a saved sender's label may have a rounded size there. The rest stand for the file's path.
+inline constexpr uint64_t kUnusedBits = 0xfff'fff0'0000;
 
-/// It is the same when the command is run again. A receiver gives no size.
-uint64_t label_of(const TransferOptions& options, uint64_t size);
-/// Whether this many bytes may be all of the file that a sender's label stands for, or more.
-bool may_be_whole(uint64_t label, uint64_t size);
+/// It is the same when the command is run again.
+uint64_t label_of(const TransferOptions& options);
 
 }  // namespace taketurns::transfer

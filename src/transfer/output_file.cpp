@@ -12,6 +12,8 @@ namespace {
 
 /// A file that begins with this many of the sender's bytes is taken for the one that the claim was made on.
 constexpr uint64_t kTellingPrefix = 64 << 10;
+/// This attribute holds the size at which a transfer last ended in the file.
+constexpr char kFinishedAt[] = "user.taketurns.finished_at";
 
 }  // namespace
 
@@ -24,6 +26,8 @@ OutputFile::OutputFile(const std::filesystem::path& path, std::filesystem::path 
       size_(file_.stamp().size) {
   if (!claim_.start() || *claim_.start() > size()) disown();
 }
+
+bool OutputFile::was_finished() const { return file_.attribute(kFinishedAt) == std::to_string(size()); }
 
 void OutputFile::resume_at(const Cursor& place, DigestKind kind) {
   if (place.ended) {
@@ -125,6 +129,7 @@ void OutputFile::finish(const Cursor& end, DigestKind kind) {
   // The file's times cannot tell another program's earlier writes from ours, so all of it is read again.
   if (!file_.read_at_rest([&] { require_digest(end, kind); })) refuse("another program keeps writing it");
   require_in_place();
+  if (!was_finished()) file_.try_to_set_attribute(kFinishedAt, std::to_string(size()));
   disown();
 }
 

@@ -19,6 +19,8 @@ class OutputFile {
 
   uint64_t size() const { return size_; }
   bool is_claimed() const { return claim_.start().has_value(); }
+  /// Whether a transfer has ended in this file at its present size. The file itself says so, whatever the state folder.
+  bool was_finished() const;
   /// Treats all that the file holds now as the user's, whatever the state folder says.
   void disown() { claim_.drop(); }
   void note_acknowledged(uint64_t bytes) { claim_.note_acknowledged(bytes); }

@@ -16,7 +16,8 @@ class FileReceiver {
         output_(options.file, options.endpoint.state_folder, options.on_warning) {
     open_stream({});
     if (stream_->committed().ended) end_.note_earlier_end();
-    may_be_whole_ = may_be_whole(stream_->peer_details().last_label, output_.size());
+    const std::optional<uint64_t> source_size = stream_->peer_details().stated_size;
+    may_be_whole_ = source_size && (output_.size() >= *source_size || output_.was_finished());
     if (output_.size() < stream_->committed().bytes) {
       // The sender will send everything again, and what remains of the file is compared with that.
       output_.disown();
@@ -48,7 +49,7 @@ class FileReceiver {
     options.checks_position = true;
     // Its state may be lost. Unclaimed bytes are never replaced, so they show whether the sender is its own.
     if (output_.size() > 0 && !output_.is_claimed()) options.ignored_label_bits = kFolderBits;
-    options.ignored_sender_label_bits = kSizeBits;
+    options.ignored_sender_label_bits = kUnusedBits;
     // A loop of senders cannot have gone on to the next file before this one is whole. The state may be older than
     // that.
     if (!may_be_whole_) options.sender_label_bits_ignored_under_way = kFolderBits;
@@ -146,7 +147,7 @@ class FileReceiver {
   FileThread writer_{end_.loop(), [this](const Error& error) { end_.abort(*stream_, error); }};
   FileThread syncer_{end_.loop(), [this](const Error& error) { end_.abort(*stream_, error); }};
 
-  bool may_be_whole_ = false;  // The output was as long as the last sender's file at the start.
+  bool may_be_whole_ = false;  // At the start, the output may have held all of the last sender's file.
   bool is_verified_ = false;
   uint64_t noted_acknowledged_ = 0;
   std::deque<PiecePool::Piece*> posted_;

@@ -13,7 +13,7 @@ class FileSender {
   explicit FileSender(const SendOptions& options)
       : options_(options),
         source_(options.file),
-        end_(options, TransferEnd::Role::sender, source_.size()),
+        end_(options, TransferEnd::Role::sender),
         receivers_(options.endpoint.state_folder) {
     open_stream({});
     const Cursor saved = stream_->queued();
@@ -52,6 +52,7 @@ class FileSender {
     options.resume_from = resume_from;
     options.checks_source = true;
     options.awaits_confirmation = false;
+    options.stated_size = source_.size();
     stream_.reset();
     stream_ = end_.transport().open_sender(options_.to, kStreamName, std::move(options));
   }

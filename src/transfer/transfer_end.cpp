@@ -24,8 +24,8 @@ EventLoop open_loop(const EndpointOptions& options) {
 
 }  // namespace
 
-TransferEnd::TransferEnd(const TransferOptions& options, Role role, uint64_t size)
-    : loop_(open_loop(options.endpoint)), options_(options), role_(role), label_(label_of(options, size)) {}
+TransferEnd::TransferEnd(const TransferOptions& options, Role role)
+    : loop_(open_loop(options.endpoint)), options_(options), role_(role), label_(label_of(options)) {}
 
 void TransferEnd::set_stream_options(StreamOptions& stream, std::function<void()> on_change) const {
   stream.durable = true;

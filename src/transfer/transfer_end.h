@@ -17,8 +17,7 @@ class TransferEnd {
  public:
   enum class Role : uint8_t { sender, receiver };
 
-  /// `size` is that of a sender's file.
-  TransferEnd(const TransferOptions& options, Role role, uint64_t size = 0);
+  TransferEnd(const TransferOptions& options, Role role);
 
   EventLoop& loop() { return loop_; }
   Transport& transport() { return loop_.transport(); }

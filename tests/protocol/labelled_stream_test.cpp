@@ -55,6 +55,18 @@ TEST_F(LabelledStream, ReceiverAnswersOnlyOnceItHasCheckedItsPosition) {
   EXPECT_EQ(receiver.state(), StreamState::finished);
 }
 
+TEST_F(LabelledStream, ReceiverRemembersTheSizeThatItsLastSenderStated) {
+  EXPECT_EQ(b.open_receiver({labelled(1)}).peer_details().stated_size, std::nullopt);
+  for (const uint64_t size : {(uint64_t{1} << 50) + 1, uint64_t{0}}) {
+    SenderOptions options{labelled(1)};
+    options.stated_size = size;
+    const auto stating = a.transport->open_sender(b.host.address(), "s", options);
+    bed.run_for(500ms);
+    b.restart();
+    EXPECT_EQ(b.open_receiver({labelled(1)}).peer_details().stated_size, size);
+  }
+}
+
 TEST_F(LabelledStream, FailedReceiverLearnsThatItsSenderHasBeenTold) {
   deliver_all(labelled(1));
   sink->stream->abort("on purpose");

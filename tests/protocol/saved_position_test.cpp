@@ -124,7 +124,10 @@ TEST_F(SavedEnd, AcknowledgesNoBufferThatMayYetBeSent) {
   EXPECT_EQ(owner.use_count(), 1);
 }
 
-class LongSavedEnd : public DeliveredStream {
+/// Why a finished sender's history lacks the first places of its stream.
+enum class Gap : uint8_t { before_its_history, left_by_a_seek };
+
+class LongSavedEnd : public DeliveredStream, public testing::WithParamInterface<Gap> {
  protected:
   static constexpr size_t kCount = 2 * CommitHistory::kMaxCommits;
   static constexpr std::array kRecord{std::byte{1}};
@@ -132,33 +135,91 @@ class LongSavedEnd : public DeliveredStream {
   LongSavedEnd() {
     sink = &b.open_sink(kHasty);
     sender = &a.open_sender(b, kHasty);
-    while (sender->queued().messages < kCount) sender->send({kRecord});
+    send_until(kCount);
+    if (GetParam() == Gap::left_by_a_seek) {
+      bed.run_for(1s);
+      wipe(a);
+      sender = &a.open_sender(b, kHasty);
+      bed.run_for(100ms);
+      sender->seek(sender->seek_request().value());
+    }
     sender->finish();
     EXPECT_TRUE(finishes(*sender, *sink));
     a.restart();
-    wipe(b);
+    b.restart();
     sender = &a.open_sender(b, kFromTheStart);
+  }
+  void send_until(size_t count) {
+    while (sender->queued().messages < count && !failure_of(*sender)) sender->send({kRecord});
+  }
+  void send_slowly() {
+    for (size_t count = 1; count <= 10; ++count) {
+      send_until(count);
+      bed.run_for(1s);
+    }
+    ASSERT_EQ(failure_of(*sender), std::nullopt);
+  }
+  void expect_that_the_rest_finishes() {
+    send_until(kCount);
+    ASSERT_EQ(failure_of(*sender), std::nullopt);
+    sender->finish();
+    bed.run_for(4s);
+    EXPECT_EQ(sender->state(), StreamState::finished);
   }
 };
 
-TEST_F(LongSavedEnd, CountsThoughTheSenderIsSlowToReachItsHistory) {
-  for (size_t index = 0; index < kCount && !failure_of(*sender); ++index) {
-    sender->send({kRecord});
-    if (index < 10) bed.run_for(1s);
-  }
-  ASSERT_EQ(failure_of(*sender), std::nullopt);
-  sender->finish();
-  bed.run_for(4s);
-  EXPECT_EQ(sender->state(), StreamState::finished);
+INSTANTIATE_TEST_SUITE_P(, LongSavedEnd, testing::Values(Gap::before_its_history, Gap::left_by_a_seek));
+
+TEST_P(LongSavedEnd, CountsThoughTheSenderIsSlowToReachItsHistory) {
+  send_slowly();
+  expect_that_the_rest_finishes();
 }
 
-TEST_F(LongSavedEnd, DoesNotKeepASenderThatStopsShortOfItsHistoryFromFailing) {
+TEST_P(LongSavedEnd, MakesRoomForASenderWhoseQueueIsFullShortOfItsHistory) {
+  send_until(10);
+  sender->set_blocked(true);
+  EXPECT_NEAR(to_seconds(bed.run_until([&] { return sender->handed_over() == 10; })), 3, 0.01);
+  sender->set_blocked(false);
+  bed.run_for(1s);
+  send_until(20);
+  EXPECT_EQ(sender->handed_over(), 20);
+  EXPECT_EQ(sender->acknowledged(), Cursor{});
+  expect_that_the_rest_finishes();
+}
+
+TEST_P(LongSavedEnd, VouchesForNoChangeShortOfItsHistory) {
+  sender->send(Payload::copy_of(std::array{~kRecord[0]}));
+  send_slowly();
+  send_until(kCount);
+  EXPECT_EQ(failure_of(*sender), ErrorCode::diverged);
+  EXPECT_EQ(sender->acknowledged(), Cursor{});
+}
+
+TEST_P(LongSavedEnd, IsConfirmedByAReceiverThatReturnsLate) {
+  send_slowly();
+  b.open_sink(kHasty);
+  bed.run_for(1s);
+  sender->seek(sender->seek_request().value());
+  bed.run_for(1s);
+  EXPECT_EQ(sender->state(), StreamState::finished);
+  EXPECT_TRUE(sender->peer_details().peer_heard);
+}
+
+TEST_P(LongSavedEnd, IsNoProofOnceALateReceiverHasLostIt) {
+  send_slowly();
+  wipe(b);
+  b.open_sink(kHasty);
+  bed.run_for(1s);
+  EXPECT_EQ(sender->seek_request(), Cursor{});
+}
+
+TEST_P(LongSavedEnd, DoesNotKeepASenderThatStopsShortOfItsHistoryFromFailing) {
   bed.run_for(1s);
   sender->send({kRecord});
   EXPECT_LT(bed.run_until([&] { return failure_of(*sender) == ErrorCode::peer_silent; }), 3100ms);
 }
 
-TEST_F(LongSavedEnd, OpenBugAFlushAtAPlaceThatItsHistoryLacksFails) {
+TEST_P(LongSavedEnd, OpenBugAFlushAtAPlaceThatItsHistoryLacksFails) {
   sender->send({kRecord});
   bed.run_for(4s);
   expect_known_fault(sender->acknowledged() != sender->queued(),

@@ -37,6 +37,19 @@ TEST(Frames, UnknownTypesFieldsAndCodesAreSkipped) {
   EXPECT_FALSE(read_tlv(input, frame));
 }
 
+TEST(Frames, AnOfferNeedNotStateASize) {
+  FrameBuffer buffer;
+  Encoder output(buffer);
+  output(Offer{.name = "s", .stated_size = 7});
+  for (const size_t lacking : {0, 1}) {
+    Decoder input(ByteSpan(buffer).first(output.size() - lacking));
+    Offer offer;
+    input(offer);
+    EXPECT_TRUE(input.ok());
+    EXPECT_EQ(offer.stated_size, lacking == 0 ? 7 : 0);
+  }
+}
+
 TEST(Frames, TheLargestAckFitsAControlPacket) {
   Ack ack{.next = UINT64_MAX, .run_count = Ack::kMaxRuns, .timing_count = Ack::kMaxTimings};
   ack.runs.fill(UINT32_MAX);

@@ -18,6 +18,7 @@ foreach(script IN ITEMS
 endforeach()
 taketurns_reproducer(transfer tools/batch-through-one-path-gets-the-wrong-file.py)
 taketurns_reproducer(transfer tools/restored-recv-takes-the-next-file-after-the-source-grew.py)
+taketurns_reproducer(transfer tools/copy-that-lacks-a-few-bytes-refuses-a-new-state-folder.py)
 taketurns_reproducer(transfer tools/nearly-whole-copy-refuses-a-new-state-folder.py)
 taketurns_reproducer(transfer tools/power-cut-during-a-repair-cannot-resume.py)
 taketurns_reproducer(transfer tools/upgraded-file-with-own-checksums-passes.py)

@@ -1,5 +1,6 @@
 """Several transfers use one address in turn, each with its own files and state folders."""
 
+import os
 import shutil
 import tempfile
 
@@ -81,6 +82,28 @@ class Batches(TransferTest):
         self.interrupt_at(1_000_000)
         backup = shutil.copytree(self.transfer.recv_state, self.transfer.folder / "backup")
         self.completes()
+        self.refuses_the_next_sender_after_a_restore(backup)
+
+    def test_next_sender_after_a_restore_from_before_the_source_shrank(self):
+        self.interrupt_at(1_000_000)
+        backup = shutil.copytree(self.transfer.recv_state, self.transfer.folder / "backup")
+        os.truncate(self.transfer.source, 1_000_000)  # The output's bytes are then just as at the backup.
+        self.completes()
+        try:
+            os.setxattr(self.transfer.out, "user.test", b"")
+        except OSError:
+            self.skipTest("this file system has no extended attributes")
+        self.refuses_the_next_sender_after_a_restore(backup)
+
+    def test_next_sender_after_a_restore_beside_a_copy_of_the_output(self):
+        self.interrupt_at(1_000_000)
+        backup = shutil.copytree(self.transfer.recv_state, self.transfer.folder / "backup")
+        self.completes()
+        shutil.copyfile(self.transfer.out, self.transfer.folder / "bare").replace(self.transfer.out)
+        self.refuses_the_next_sender_after_a_restore(backup)
+
+    def refuses_the_next_sender_after_a_restore(self, backup):
+        size = self.transfer.source.stat().st_size
         shutil.rmtree(self.transfer.recv_state)
         backup.rename(self.transfer.recv_state)
         with self.transfer.source.open("ab") as source:
@@ -89,12 +112,27 @@ class Batches(TransferTest):
         receiver = self.transfer.recv("--timeout", "3s")
         self.fails(self.transfer.send("--timeout", "3s"), "diverged: .*another transfer")
         self.fails(receiver, "diverged: .*another transfer")
-        self.assertEqual(self.transfer.out.stat().st_size, SIZE)
+        self.assertEqual(self.transfer.out.stat().st_size, size)
 
     def test_new_state_folder_for_the_same_source_resumes(self):
         self.interrupt_at(1_000_000)
         self.transfer.send_state = self.transfer.folder / "new-state"
         self.completes()
+
+    def test_new_state_folder_for_a_source_that_lacks_one_byte_resumes(self):
+        self.interrupt_at(SIZE - 1)
+        self.transfer.send_state = self.transfer.folder / "new-state"
+        self.completes("--timeout", "10s")
+
+    def test_new_state_folder_resumes_into_an_output_that_was_whole_before_its_source_grew(self):
+        self.completes()
+        for folder in (self.transfer.send_state, self.transfer.recv_state):
+            shutil.rmtree(folder)
+        os.truncate(self.transfer.source, 2 * SIZE)
+        self.forget_log()
+        self.interrupt_at(SIZE + 1)
+        self.transfer.send_state = self.transfer.folder / "new-state"
+        self.completes("--timeout", "10s")
 
     def test_new_state_folder_for_the_same_output_resumes(self):
         self.interrupt_at(1_000_000)

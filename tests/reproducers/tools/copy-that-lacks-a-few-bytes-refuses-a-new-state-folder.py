@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """F6 and O9: a file is one byte longer than a burst, and both ends are killed after that burst. `send` comes back with
 an empty state folder of another name, which the manual allows until the receiver has the whole file. But a label tells
-sizes apart only to four in a million, so may_be_whole() takes the output for whole, and both ends fail with `diverged`.
+sizes apart only to four in a million, so FileReceiver takes the output for whole, and both ends fail with `diverged`.
 CONTROL=1 makes the file 100 bytes longer than the burst."""
 
 import os

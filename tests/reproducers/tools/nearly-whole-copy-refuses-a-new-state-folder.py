@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """F6 and O9: both ends are killed when the receiver lacks only the last 0.2% of the file. `send` comes back with an
 empty state folder of another name, which the manual allows until the receiver has the whole file. But a label keeps
-only the leading bits of the size, so may_be_whole() takes the output for whole, and both ends fail with `diverged` on
+only the leading bits of the size, so FileReceiver takes the output for whole, and both ends fail with `diverged` on
 every try. CONTROL=1 kills them when 1% is missing."""
 
 import os

@@ -1,6 +1,6 @@
 #!/usr/bin/env -S python3 -B
 """B1, F4 and F7: as restored-recv-takes-the-next-file-after-the-source-grew, but the source loses its undelivered end
-while its first `send` is down. The backup's label then has a larger size than the whole output, so may_be_whole() takes
+while its first `send` is down. The backup then has a larger size than the whole output, so FileReceiver takes
 the transfer to be under way. The second version lands in the first output, and both ends exit 0. CONTROL=1 restores
 nothing."""
 
