@@ -72,7 +72,7 @@ class Encoder : public Codec<Encoder> {
  public:
   explicit Encoder(std::span<std::byte> buffer) : buffer_(buffer) {}
   size_t size() const { return size_; }
-  static bool has_more() { return true; }
+  static bool has_more(bool is_set) { return is_set; }
 
   void primitive(uint64_t number) {
     for (; number >= 0x80; number >>= 7) put(static_cast<std::byte>(number | 0x80));
@@ -103,8 +103,8 @@ class Decoder : public Codec<Decoder> {
  public:
   explicit Decoder(ByteSpan input) : rest_(input) {}
   ByteSpan rest() const { return rest_; }
-  /// Whether the writer knew of a field that was added at the record's end.
-  bool has_more() const { return !rest_.empty(); }
+  /// Guards a record's last field, which its writer leaves out if it is not set.
+  bool has_more(bool /*is_set*/) const { return !rest_.empty(); }
 
   template <std::unsigned_integral Number>
   void primitive(Number& number) {

@@ -38,6 +38,20 @@ class CommitHistory {
     return count > 0 ? std::optional(places_[count - 1]) : std::nullopt;
   }
 
+  /// Likewise for bytes.
+  std::optional<Place> last_within_bytes(uint64_t bytes) const {
+    const size_t count = first_beyond(bytes);
+    return count > 0 ? std::optional(places_[count - 1]) : std::nullopt;
+  }
+
+  /// The first of the places that lead up to this one, a message at a time. Across a gap the bytes may have changed.
+  std::optional<Place> start_of_run_to(const Place& end) const {
+    size_t count = places_.partition_point([&](const Cursor& place) { return place.messages <= end.messages; });
+    if (count == 0 || !places_[count - 1].matches(end)) return std::nullopt;
+    while (count > 1 && places_[count - 2].messages + 1 == places_[count - 1].messages) --count;
+    return places_[count - 1];
+  }
+
   bool has(const Cursor& cursor) const { return last_within(cursor.messages) == cursor; }
   /// The cursor with its tail, if that is remembered.
   Place place_of(const Cursor& cursor) const { return has(cursor) ? *last_within(cursor.messages) : Place{cursor}; }

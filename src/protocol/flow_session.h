@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/data_passage.h"
 #include "protocol/platform.h"
 #include "taketurns/statistics.h"
 
@@ -16,6 +17,8 @@ class FlowSession {
   /// How long a reply should take.
   virtual Duration reply_time() const = 0;
   virtual Duration unanswered_for() const = 0;
+  /// For how long the path has let no such data through.
+  virtual Duration blocked_for(const LostData& /*lost*/) const { return {}; }
   /// Works out what to do next, and when. Call it after anything that may change that.
   virtual void reschedule() = 0;
   virtual void describe(FlowStatistics& statistics) const = 0;

@@ -45,17 +45,15 @@ Inbox::Inbox(Context& context, std::string name, const ReceiverOptions& options,
 }
 
 Inbox::~Inbox() {
-  if (session_ != nullptr) {
-    InboxTable& session = *session_;
-    despite_exceptions([&] {
-      session.flush();
-      if (!durable_ && !committed_.ended) fail(ErrorCode::aborted, "it was closed before its end");
-    });
-    despite_exceptions([&] {
-      detach();
-      session.flush();
-    });
-  }
+  InboxTable* const session = session_;
+  despite_exceptions([&] {
+    if (session != nullptr) session->flush();
+    if (peer_heard_ && !durable_ && !committed_.ended) fail(ErrorCode::aborted, "it was closed before its end");
+  });
+  despite_exceptions([&] {
+    detach();
+    if (session != nullptr) session->flush();
+  });
   despite_exceptions([this] { leave_last_words(); });
   context_.inboxes.erase(name_);
 }
@@ -149,10 +147,11 @@ void Inbox::commit(const Cursor& end) {
     refuse("only the end of a received message can be committed");
   }
   committing_ = uncommitted_[count - 1];
-  // A restarted sender may flush after any of the messages that it found waiting here.
   for (uint64_t i = 0; i < count; ++i) {
     const Place place = uncommitted_.pop_front();
-    if (place.messages < answer_.held.messages) found_waiting_.add(place);
+    if (!durable_) continue;
+    place.messages <= answer_.held.messages ? unknown_to_sender_.add(place) : unacknowledged_.push_back(place);
+    if (unacknowledged_.size() > Credit::kMaxMessagesAhead) unacknowledged_.pop_front();
   }
   note_progress();
   commits_while_waiting_ |= blocked_threads_ > 0;
@@ -220,6 +219,9 @@ void Inbox::on_offer(InboxTable& session, const Offer& offer) {
              .tail_start = tail_start,
              .before_first_message =
                  offer.first_message > 0 ? file_.history().last_within(offer.first_message) : std::nullopt};
+  if (offer.acknowledged_bytes > 0 && offer.acknowledged_bytes < committed_.bytes)
+    answer_.last_acknowledged = file_.history().last_within_bytes(offer.acknowledged_bytes);
+  while (!unacknowledged_.empty()) unknown_to_sender_.add(unacknowledged_.pop_front());
   answered_at_.reset();
   announced_ = {};
   save(committing_, file_.wanted().finished && committing_.ended);
@@ -404,6 +406,8 @@ void Inbox::on_progress(const Progress& progress) {
   if (progress.acknowledged.messages > acknowledged_.messages &&
       progress.acknowledged.messages <= committed_.messages) {
     acknowledged_ = progress.acknowledged;
+    while (!unacknowledged_.empty() && unacknowledged_.front().messages <= acknowledged_.messages)
+      unacknowledged_.pop_front();
     notify();
   }
   save(committing_, acknowledged_.ended || (file_.wanted().finished && committing_.ended));
@@ -471,8 +475,8 @@ std::optional<Status> Inbox::take_status() {
 std::optional<Place> Inbox::replayed_place() const {
   if (replayed_ == 0 || replayed_ >= committed_.messages) return std::nullopt;
   const std::optional<Place> commit = file_.history().last_within(replayed_);
-  const std::optional<Place> waiting = found_waiting_.last_within(replayed_);
-  return waiting && (!commit || commit->messages < waiting->messages) ? waiting : commit;
+  const std::optional<Place> other = unknown_to_sender_.last_within(replayed_);
+  return other && (!commit || commit->messages < other->messages) ? other : commit;
 }
 
 bool Inbox::wants_more() const {

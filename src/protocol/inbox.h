@@ -83,9 +83,11 @@ class Inbox final : public ReceiveStream, public StreamEnd {
 
   Reassembly reassembly_;
   Ring<Place> uncommitted_;  // The ends of the messages handed over since the last commit.
-  // The ends of committed messages that were waiting here when the sender attached. They are apart from the history, so
-  // that they push no commit out of it.
-  CommitHistory found_waiting_{Credit::kMaxMessagesAhead};
+  // A restarted sender may flush after any message, and its own history ends at its last acknowledgement. So these are
+  // the ends of the committed messages beyond that: from before the present attachment, and since. They are apart from
+  // the history, so that they push no commit out of it.
+  CommitHistory unknown_to_sender_{Credit::kMaxMessagesAhead};
+  Ring<Place> unacknowledged_;
   Place committing_;
   Place committed_;
   Cursor acknowledged_;

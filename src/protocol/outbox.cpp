@@ -179,7 +179,7 @@ void Outbox::seek(const Cursor& given) {
 }
 
 void Outbox::on_new_session() {
-  was_refused_ = false;
+  was_refused_ = has_refused_receiver_ = false;
   rebind();
   request_soon();
 }
@@ -216,6 +216,7 @@ void Outbox::on_frame(const Answer& answer) {
   age_at_answer_ = fence_.age();
   linger_until_.reset();
   receiver_has_left_ = is_alone_ = false;
+  last_reached_ = context_.clock.awake();
   on_heartbeat({});
   note_progress();
   watch_wait();
@@ -231,9 +232,11 @@ void Outbox::on_frame(const Answer& answer) {
 bool Outbox::admit(const Answer& answer) {
   switch (admit_peer(answer.credentials)) {
     case Fence::Verdict::admitted:
+      has_refused_receiver_ = false;
       if (offered_at_) note_holders_age(*offered_at_, answer.age_at_offer);
       return true;
     case Fence::Verdict::peer_is_superseded:
+      has_refused_receiver_ = true;
       send_reset(static_cast<uint8_t>(ErrorCode::fenced), "a later receiver has taken over");
       [[fallthrough]];
     case Fence::Verdict::peer_is_stale:
@@ -255,15 +258,14 @@ void Outbox::on_frame(const Status& status) {
   const Waiting receiver = status.waiting.read();
   if (status.credit.messages_below == 0) {
     if (!has_answer()) doubt_saved_end(status.committed);
-    return on_opening_heartbeat(receiver);
+    if (!has_refused_receiver_) on_opening_heartbeat(receiver);
+    return;
   }
   if (!has_answer() || attachment_ == Attachment::behind) return;
   is_alone_ = false;
   const uint64_t handed_over = status.credit.messages_below - Credit::kMaxMessagesAhead;
   queue_.on_handed_over(handed_over);
-  // A Status shows life only as far as heartbeats and data get through to the receiver.
-  const Time now = context_.clock.awake();
-  on_heartbeat(receiver, std::max(status.silence, now - queue_.blocked_since().value_or(now)));
+  on_heartbeat(receiver, note_silence(status.silence));
   flow_.watch().on_heard(status.silence);
   await_next_heartbeat(status);
   follow_credit(status.credit);
@@ -274,6 +276,15 @@ void Outbox::on_frame(const Status& status) {
   watch_for_impasse(status, handed_over);
   if (status.finished && reported_commit_.ended) mark_finished();
   on_queue_changed();
+}
+
+// A Status shows life only as far as heartbeats and data get through to the receiver. Its silence includes any time for
+// which this process was frozen, so it never undoes what an earlier Status has shown.
+Duration Outbox::note_silence(Duration at_receiver) {
+  const Time now = context_.clock.awake();
+  last_reached_ = std::max(last_reached_, now - at_receiver);
+  const std::optional<LostData> lost = queue_.blocked_since();
+  return std::max(now - last_reached_, lost ? flow_.blocked_for(*lost) : Duration{});
 }
 
 void Outbox::follow_credit(const Credit& credit) {
@@ -341,11 +352,6 @@ void Outbox::on_frame(const Reset& reset) {
     fail(reset);
   }
   stop_telling();
-}
-
-// A time of sending may precede a freeze of this process, which must not count.
-void Outbox::on_lost(const Fragment& fragment, Time sent) {
-  queue_.on_lost(fragment, context_.clock.awake() - std::clamp(context_.clock.now() - sent, {}, kStallAfter / 2));
 }
 
 bool Outbox::waits_for_credit() { return is_verified() && queue_.has_unsent() && !peek(1); }

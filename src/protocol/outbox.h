@@ -50,7 +50,6 @@ class Outbox final : public SendStream, public StreamEnd {
   void on_frame(const Status& status);
   void on_frame(const Detached& detached);
   void on_frame(const Reset& reset);
-  void on_lost(const Fragment& fragment, Time sent);
 
   /// Returns the next fragment that may be sent, if any.
   std::optional<Fragment> peek(uint32_t max_length) {
@@ -117,6 +116,8 @@ class Outbox final : public SendStream, public StreamEnd {
   void prepare_to_finish_alone();
   bool admit(const Answer& answer);
   void on_detached_when_over(const Detached& detached);
+  /// Returns for how long the receiver has not had what this end sends.
+  Duration note_silence(Duration at_receiver);
   void follow_credit(const Credit& credit);
   void report_to_burst();
 
@@ -124,6 +125,7 @@ class Outbox final : public SendStream, public StreamEnd {
   Cursor acknowledged_at_opening() const;
   void adopt_digest();
   void take_position(bool is_same_receiver);
+  void find_shared_history();
   void doubt_saved_end(const Cursor& committed);
   void align();
   void request_seek(const Place& place);
@@ -133,6 +135,7 @@ class Outbox final : public SendStream, public StreamEnd {
   void report_fingerprint(const Cursor& place);
   void save_verified_commit();
   void check_replay(const Place& commit);
+  void check_replay_by_own_history();
   void follow_commit(const Place& committed);
   void follow_acknowledgement();
   void follow_hand_over(uint64_t messages);
@@ -195,6 +198,11 @@ class Outbox final : public SendStream, public StreamEnd {
   Cursor acknowledged_at_attach_;  // What had been acknowledged when the Answer arrived.
   Place verified_commit_;          // The receiver's latest commit that is known to match this sender's bytes.
   Cursor reported_commit_;         // The latest verified commit that is saved here. Progress frames carry it.
+  struct {
+    uint64_t first = 0;
+    uint64_t last = 0;
+  } shared_history_;  // Between these counts of messages, the receiver is known to have the places of this end's
+                      // history.
   Credit credit_;
   std::optional<Time> offered_at_;
   Duration age_at_answer_{};
@@ -205,11 +213,15 @@ class Outbox final : public SendStream, public StreamEnd {
   Duration retry_interval_{};
   bool awaits_status_ = false;
   bool was_refused_ = false;  // The present session has turned down one of its Offers.
+  // The last Answer in this session was a superseded receiver's. One that has finished cannot fail, and goes on
+  // replying.
+  bool has_refused_receiver_ = false;
   bool is_closing_ = false;
   bool receiver_has_left_ = false;  // It has closed or failed since it last answered, and has said so.
 
   // These times are measured by Clock::awake().
   Time last_queued_at_;
+  Time last_reached_;  // The receiver is known to have heard this end then.
   Time unread_since_;  // Messages have waited since then, and none has been handed over.
   std::optional<Time> linger_until_;
   Impasse::Kind mutual_wait_ = Impasse::Kind::none;

@@ -65,6 +65,7 @@ void Outbox::take_position(bool is_same_receiver) {
     is_in_doubt_ = acknowledged_at_attach_ != Cursor{};
   }
   save(place_of(acknowledged_at_attach_));
+  find_shared_history();
   if (has_lost_data) {
     attachment_ = Attachment::behind;
     last_verified_commit_.reset();
@@ -73,6 +74,13 @@ void Outbox::take_position(bool is_same_receiver) {
     notify();
   }
   if (attachment_ != Attachment::behind || file_.saved().is_in_doubt) align();
+}
+
+// A commit that both ends remember shows that the receiver has the messages which led up to it at this end.
+void Outbox::find_shared_history() {
+  const Place commit = answer_.last_acknowledged.value_or(answer_.committed);
+  const std::optional<Place> first = file_.history().start_of_run_to(commit);
+  shared_history_ = {first ? first->messages : 0, first ? commit.messages : 0};
 }
 
 // A receiver that has not answered may still show that it lacks the end.
@@ -147,6 +155,7 @@ void Outbox::reconcile() {
   queue_.release_before(committed.messages);
   if (queue_.base().messages != first_held) notify();
   on_saved();
+  if (!checked) check_replay_by_own_history();
 }
 
 // Verifies the receiver's position if the queue reaches it. Returns false if the stream has diverged or detached.
@@ -212,6 +221,13 @@ void Outbox::check_replay(const Place& commit) {
   last_verified_commit_ = std::max<Cursor>(last_verified_commit_.value_or(commit), commit, is_before);
   save_verified_commit();
   on_saved();
+}
+
+// The receiver remembers only its commits, and the application may flush between two of them.
+void Outbox::check_replay_by_own_history() {
+  const std::optional<Place> place =
+      file_.history().last_within(std::min(queue_.base().messages, shared_history_.last));
+  if (place && place->messages >= shared_history_.first) check_replay(*place);
 }
 
 void Outbox::follow_commit(const Place& committed) {

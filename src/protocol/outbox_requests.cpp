@@ -50,7 +50,7 @@ void Outbox::await_next_heartbeat(const Status& status) {
   if (heartbeat_interval_in(granted) <= kHeartbeat) {
     end_rest();
     const bool idle = status.committed.messages == queue_.end().messages;
-    return request_timer_.set(flow_.next_heartbeat(idle ? kHeartbeat + heartbeat_slack_ : kHeartbeat));
+    return request_timer_.set(flow_.next_heartbeat(binding_.slot, idle ? kHeartbeat + heartbeat_slack_ : kHeartbeat));
   }
   rest(flow_.watch(), granted);
   request_timer_.set(own_step_within(heartbeat_interval_in(granted)));

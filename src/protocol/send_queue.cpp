@@ -131,9 +131,10 @@ void SendQueue::count_as_received(const Fragment& fragment) {
 }
 
 // Adjacent lost fragments are merged, because a short fragment from the middle of a message would end its batch.
-void SendQueue::on_lost(const Fragment& fragment, Time sent) {
+void SendQueue::on_lost(const Fragment& fragment, const LostData& packet) {
   if (has_arrived(fragment)) return count_as_received(fragment);
-  if (losses_in_a_row_++ == 0) first_loss_sent_ = sent;
+  if (losses_in_a_row_++ == 0) lost_in_a_row_ = packet;
+  lost_in_a_row_.datagram = std::max(lost_in_a_row_.datagram, packet.datagram);
   if (Fragment* last = lost_.empty() ? nullptr : &lost_.back();
       last != nullptr && last->message == fragment.message && last->offset + last->length == fragment.offset) {
     last->length += fragment.length;

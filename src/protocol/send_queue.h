@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "protocol/data_passage.h"
 #include "protocol/digest.h"
 #include "protocol/known_prefix.h"
 #include "protocol/loss_recovery.h"
@@ -74,13 +75,12 @@ class SendQueue {
   Pins& pins() { return pins_; }
 
   void on_received(const Fragment& fragment);
-  /// `sent` is measured by Clock::awake().
-  void on_lost(const Fragment& fragment, Time sent);
+  void on_lost(const Fragment& fragment, const LostData& packet);
   /// The receiver has the first `messages` whole, even if copies of their fragments are lost.
   void on_handed_over(uint64_t messages);
-  /// If several packets have been lost since anything arrived, when the first of them was sent.
-  std::optional<Time> blocked_since() const {
-    return losses_in_a_row_ >= kBlockingLosses ? std::optional(first_loss_sent_) : std::nullopt;
+  /// This is set if several packets have been lost since anything arrived.
+  std::optional<LostData> blocked_since() const {
+    return losses_in_a_row_ >= kBlockingLosses ? std::optional(lost_in_a_row_) : std::nullopt;
   }
 
  private:
@@ -113,7 +113,7 @@ class SendQueue {
   Ring<Queued> messages_;
   Ring<Fragment> lost_;
   uint64_t losses_in_a_row_ = 0;
-  Time first_loss_sent_;
+  LostData lost_in_a_row_;
   uint64_t arrived_ = 0;  // The receiver is known to have this many messages.
   Position next_;
   Position digested_;

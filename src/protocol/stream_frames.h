@@ -66,7 +66,7 @@ struct Offer {
           self.receiver_label, self.has_delivered_end, self.acknowledged_bytes, self.digest_kind,
           self.name_is_unconfirmed, self.same_address, self.tail_start, self.first_message, self.round,
           self.fingerprinted);
-    if (codec.has_more()) codec(self.stated_size);
+    if (codec.has_more(self.stated_size != 0)) codec(self.stated_size);
   }
 };
 
@@ -94,10 +94,12 @@ struct Answer {
   Duration age_at_offer{};
   uint64_t tail_start = 0;                    // Where the tails of the receiver's later places will start.
   std::optional<Place> before_first_message;  // This gives a sender that has lost its state the tail to go on from.
+  std::optional<Place> last_acknowledged;     // The last remembered commit within Offer::acknowledged_bytes.
 
   static void fields(auto& self, auto& codec) {
     codec(self.binding, self.credentials, self.seekable, self.committed, self.held, self.handed_over, self.label,
           self.digest_kind, self.age_at_offer, self.tail_start, self.before_first_message);
+    if (codec.has_more(self.last_acknowledged.has_value())) codec(self.last_acknowledged);
   }
 };
 

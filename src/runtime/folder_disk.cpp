@@ -59,6 +59,7 @@ class FolderDisk::Queue {
       lock.unlock();
       run(job);
       lock.lock();
+      if (next == running.begin()) ++oldest_ended;
       finish(running, next);
     }
   }
@@ -82,6 +83,7 @@ class FolderDisk::Queue {
   Jobs waiting;
   Jobs running;  // The oldest is first, and each file has at most one.
   Jobs finished;
+  uint64_t oldest_ended = 0;  // Only the oldest job's end shows progress, since later ones may overtake a hung one.
   std::atomic<bool> has_finished = false;
   bool closed = false;
 
@@ -148,11 +150,12 @@ std::shared_ptr<FolderDisk::Job> FolderDisk::finish_read(std::unique_lock<std::m
   const auto has_ended = [&] { return job->done || queue_->closed; };
   for (Duration left = timeout; !has_ended() && left > Duration{};) {
     const Time began = real_now();
+    const uint64_t oldest_ended = queue_->oldest_ended;
     lock.unlock();
     const Duration pause = meanwhile ? meanwhile() : kWaitStep;
     lock.lock();
     queue_->job_ended.wait_for(lock, std::min({pause, left, kWaitStep}), has_ended);
-    left -= std::min(real_now() - began, 2 * kWaitStep);
+    left = queue_->oldest_ended != oldest_ended ? timeout : left - std::min(real_now() - began, 2 * kWaitStep);
   }
   if (job->done && !job->failure) return job;
   reads_.erase(file);

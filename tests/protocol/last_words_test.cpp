@@ -47,6 +47,16 @@ TEST_P(LastWords, OfAReceiverThatAbortsOutlastItsSession) {
   expect_told(*sender);
 }
 
+TEST_P(LastWords, OfAReceiverThatClosesEarlyNeedNoSession) {
+  open({});
+  bed.run_for(50ms);
+  cut_both_ways();
+  bed.run_for(GetParam() ? 15s : 1s);
+  receiver.reset();
+  repair_after(1s);
+  EXPECT_EQ(failure_of(*sender), ErrorCode::aborted);
+}
+
 TEST_P(LastWords, OfASenderThatNeverAttachedArrive) {
   open(kDurable);
   abort(sender);

@@ -337,6 +337,21 @@ TEST_F(Succession, ReceiverThatWakesBeforeItsFirstOfferIsFenced) {
   EXPECT_FALSE(sender->seek_request());
 }
 
+// A finished receiver cannot fail, so it goes on admitting each sender in turn, and keeps it waiting for the save.
+TEST_F(Succession, FinishedReceiverThatWakesKeepsNoTwoSendersWaitingForEver) {
+  const StreamOptions hasty{.durable = true, .timeout = 3s};
+  deliver_and_finish(hasty);
+  a.restart();
+  b.restart();
+  b.open_sink(hasty);
+  b.open_sink({}, "another");  // A process notices a freeze only if it has a timer.
+  bed.run_for(10ms);
+  b.host.jump_clock(1h);  // It now looks like one that has slept since before the last holder.
+  const std::array senders{&a.open_sender(b, hasty), &clone(a).open_sender(b, hasty)};
+  bed.run_for(4s);
+  for (const SendStream* each : senders) EXPECT_NE(each->state(), StreamState::opening);
+}
+
 TEST_F(Succession, StandbyThatIsOlderTakesOverOnlyOnceTheHolderHasLongBeenSilent) {
   b.open_sink(kSeekable);
   bed.run_for(1s);

@@ -77,6 +77,24 @@ TEST_F(VisibleFailure, IdlingIsNoStall) {
   EXPECT_EQ(bed.run_until([&] { return !both_are(StreamState::flowing); }, 30s), kForever);
 }
 
+TEST_F(VisibleFailure, HeartbeatsOfManyStreamsFitAShallowBuffer) {
+  std::vector<SendStream*> senders;
+  for (int index = 0; index < 2000; ++index) {
+    b.open_sink({.timeout = 5s}, std::to_string(index));
+    senders.push_back(&a.open_sender(b, {.timeout = 5s}, std::to_string(index)));
+  }
+  Time free_at = bed.now();
+  bed.filter = [&](const sim::Datagram& packet) {
+    if (packet.from != a.host.id()) return true;
+    if (free_at > bed.now() + 5ms) return false;
+    free_at = std::max(free_at, bed.now()) + Bytes(packet.bytes.size()) / Rate::bits_per_second(20e6);
+    return true;
+  };
+  bed.run_for(4s);
+  const auto flows = [](const SendStream* each) { return each->state() == StreamState::flowing; };
+  EXPECT_EQ(bed.run_until([&] { return !std::ranges::all_of(senders, flows); }, 10s), kForever);
+}
+
 TEST_F(VisibleFailure, YieldingIsNoStall) {
   a.transport->declare_burst(Bytes(10'000'000'000));
   start_flowing(1s, 60'000'000);
@@ -104,6 +122,52 @@ TEST_F(VisibleFailure, OwnPauseIsNotBlamedOnThePeer) {
   b.host.resume();
   sender->finish();
   EXPECT_TRUE(finishes(*sender, *sink));
+}
+
+TEST_F(VisibleFailure, OwnPauseDoesNotCountThoughTheReceiverReportsItAsSilence) {
+  ReceiveStream& receiver = b.open_receiver();
+  sender = &a.open_sender(b, {.timeout = 2s});
+  sender->send({messages[0]});
+  bed.run_for(50ms);
+  a.host.pause();
+  bed.run_for(5s);
+  receiver.commit(receiver.receive().value().end);
+  bed.run_for(50ms);
+  a.host.resume();
+  EXPECT_EQ(bed.run_until([&] { return sender->state() != StreamState::flowing; }, 3s), kForever);
+}
+
+TEST_F(VisibleFailure, WaitingForATurnAfterLossesIsNoStall) {
+  a.stated_rate = Rate::bits_per_second(2e6);
+  a.restart();
+  const std::vector<std::byte> shard(1'000'000);
+  std::vector<SendStream*> senders;
+  for (int index = 0; index < 500; ++index) {
+    b.open_sink({.timeout = 2s}, std::to_string(index));
+    senders.push_back(&a.open_sender(b, {.timeout = 2s}, std::to_string(index)));
+  }
+  bed.run_for(2s);
+  Random random(1);
+  bed.filter = [&](const sim::Datagram& packet) { return packet.bytes.size() < 1000 || !random.chance(0.3); };
+  for (SendStream* each : senders) each->send({shard});
+  const auto flows = [](const SendStream* each) { return each->state() == StreamState::flowing; };
+  EXPECT_EQ(bed.run_until([&] { return !std::ranges::all_of(senders, flows); }, 30s), kForever);
+}
+
+TEST_F(VisibleFailure, AnotherStreamsSmallMessagesDoNotHideBlockedData) {
+  b.open_sink({}, "small");
+  SendStream& small = a.open_sender(b, {}, "small");
+  start_flowing(3s);
+  bed.filter = [](const sim::Datagram& packet) { return packet.bytes.size() < 350; };
+  sender->send({messages[2]});
+  const auto run_for = [&](Duration time) {
+    for (const Time end = bed.now() + time; bed.now() < end; bed.run_for(10ms)) small.send({messages[3]});
+  };
+  run_for(1s);
+  EXPECT_EQ(sender->state(), StreamState::stalled);
+  run_for(2500ms);
+  EXPECT_EQ(failure_of(*sender), ErrorCode::peer_silent);
+  EXPECT_GT(small.acknowledged().messages, 0);
 }
 
 TEST(FrozenJob, OutlivesTheShortestTimeout) {

@@ -157,6 +157,72 @@ TEST_F(Waits, OfARestartedSenderEndAtTheLastCommitThatItHasPassed) {
   EXPECT_EQ(sender->acknowledged().messages, 6);
 }
 
+/// The receiver commits whole batches of messages, and a rerun of the sender flushes within them.
+class FlushBetweenCommits : public Waits {
+ protected:
+  FlushBetweenCommits() { sender = &a.open_sender(b, kHasty); }
+
+  void hand_over_a_batch() {
+    send_all(*sender);
+    bed.run_for(50ms);
+    while (const std::optional<Message> message = receiver->receive()) received = message->end;
+  }
+  void commit() {
+    receiver->commit(received);
+    bed.run_for(50ms);
+  }
+  void restart_receiver() {
+    b.restart();
+    receiver = &b.open_receiver({kHasty});
+  }
+  void rerun() {
+    a.restart();
+    sender = &a.open_sender(b, {.durable = true, .timeout = 2s, .resume_from = Cursor{}});
+  }
+  bool flushes_each_of_a_batch() {
+    return std::ranges::all_of(messages, [this](const auto& message) { return flushes(message); });
+  }
+
+  ReceiveStream* receiver = &b.open_receiver({kHasty});
+  Cursor received;
+};
+
+TEST_F(FlushBetweenCommits, IsCheckedByTheSendersOwnHistory) {
+  hand_over_a_batch();
+  commit();
+  restart_receiver();
+  rerun();
+  EXPECT_TRUE(flushes_each_of_a_batch());
+}
+
+TEST_F(FlushBetweenCommits, IsCheckedByTheReceiverIfTheSenderNeverHeardOfTheCommit) {
+  hand_over_a_batch();
+  commit();
+  hand_over_a_batch();
+  a.host.kill();
+  commit();
+  rerun();
+  EXPECT_TRUE(flushes_each_of_a_batch());
+  EXPECT_TRUE(flushes_each_of_a_batch());
+}
+
+TEST_F(FlushBetweenCommits, IsNotAcknowledgedIfTheReceiverHasOtherBytesThanThatHistory) {
+  hand_over_a_batch();
+  commit();
+  const sim::SimulatedDisk::Files backup = a.host.disk().files();
+  b.host.kill();
+  b.host.disk().replace({});
+  restart_receiver();
+  restart_on_empty_disk();
+  sender->send({messages[3]});
+  hand_over_a_batch();
+  commit();
+  a.host.kill();
+  a.host.disk().replace(backup);
+  rerun();
+  EXPECT_FALSE(flushes(messages[0]));
+}
+
 TEST_F(Waits, BehindAReceiverThatHasForgottenTheStepStallAndFailOnlyAFlush) {
   deliver_steps();
   const Cursor place = sink->stream->committed();

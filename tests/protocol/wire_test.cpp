@@ -38,16 +38,17 @@ TEST(Frames, UnknownTypesFieldsAndCodesAreSkipped) {
 }
 
 TEST(Frames, AnOfferNeedNotStateASize) {
-  FrameBuffer buffer;
-  Encoder output(buffer);
-  output(Offer{.name = "s", .stated_size = 7});
-  for (const size_t lacking : {0, 1}) {
-    Decoder input(ByteSpan(buffer).first(output.size() - lacking));
-    Offer offer;
-    input(offer);
-    EXPECT_TRUE(input.ok());
-    EXPECT_EQ(offer.stated_size, lacking == 0 ? 7 : 0);
+  std::vector<size_t> lengths;
+  for (const uint64_t size : {0, 7}) {
+    FrameWriter frames;
+    frames.add(Offer{.name = "s", .stated_size = size});
+    Decoder input(frames.bytes());
+    Frame frame;
+    ASSERT_TRUE(read_tlv(input, frame));
+    EXPECT_EQ(std::get<Offer>(frame).stated_size, size);
+    lengths.push_back(frames.bytes().size());
   }
+  EXPECT_LT(lengths[0], lengths[1]);
 }
 
 TEST(Frames, TheLargestAckFitsAControlPacket) {

@@ -77,6 +77,24 @@ TEST(FolderDisk, GivesUpOnAFileThatHangsAndServesTheOthers) {
   EXPECT_NO_THROW(FolderDisk(folder.path(), wake_nobody));
 }
 
+TEST(FolderDisk, WaitsBeyondTheTimeoutForAQueueThatMoves) {
+  using namespace std::chrono_literals;
+  constexpr int kSlowFiles = 66;
+  const TemporaryFolder folder;
+  FolderDisk disk(folder.path(), wake_nobody);
+  for (int index = 0; index < kSlowFiles; ++index) {
+    ASSERT_EQ(mkfifo((folder / std::to_string(index)).c_str(), 0600), 0);
+    EXPECT_THROW(disk.read(std::to_string(index), 1ms), Error);
+  }
+  const std::jthread slow_disk([&] {
+    for (int index = 0; index < kSlowFiles; ++index) {
+      std::this_thread::sleep_for(30ms);
+      std::ofstream(folder / std::to_string(index)).close();
+    }
+  });
+  EXPECT_NO_THROW(disk.read("cursor", 1s));
+}
+
 TEST(FolderDisk, ReadsAheadButMissesNoLaterWrite) {
   const TemporaryFolder folder;
   FolderDisk disk(folder.path(), wake_nobody);

@@ -1,0 +1,42 @@
+#include "protocol/data_passage.h"
+
+#include <gtest/gtest.h>
+
+namespace taketurns {
+namespace {
+
+using namespace std::chrono_literals;
+
+class DataPassageTest : public testing::Test {
+ protected:
+  void wait(Duration time) { clock.advance(clock.now() + time); }
+
+  Clock clock{Time(1h)};
+  DataPassage passage{clock};
+  const LostData lost{passage.now(), 1000};
+};
+
+TEST_F(DataPassageTest, CountsFromTheLastArrivalThatWasAsLarge) {
+  for (const uint32_t datagram : {1500, 1000, 999, 40}) {
+    wait(1s);
+    passage.on_arrival(datagram);
+  }
+  EXPECT_EQ(passage.blocked_for(lost), 2s);
+  EXPECT_EQ(passage.blocked_for({lost.first_sent, 9000}), 4s);
+  EXPECT_EQ(passage.blocked_for({passage.now(), 1000}), 0s);
+}
+
+TEST_F(DataPassageTest, AddsUpTheTimeBetweenPauses) {
+  for (int grant = 1; grant <= 3; ++grant) {
+    wait(1s);
+    passage.set_paused(true);
+    wait(10s);
+    passage.set_paused(true);
+    wait(10s);
+    EXPECT_EQ(passage.blocked_for(lost), grant * 1s);
+    passage.set_paused(false);
+  }
+}
+
+}  // namespace
+}  // namespace taketurns
