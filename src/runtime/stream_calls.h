@@ -31,7 +31,7 @@ class SendCalls {
   uint64_t seeks() const { return seeks_; }
   /// The position that a flush waits for. The stream itself forgets it when a seek is requested.
   Cursor last_queued() const { return last_queued_; }
-  /// As SendStream::queued(), but a stream that failed before it could seek still shows the messages that were dropped.
+  /// As SendStream::queued(), but it shows the messages that a request to seek has dropped, until that is answered.
   Cursor queued() const;
   /// Call these around each wait for an acknowledgement.
   void begin_flush() { stream_.set_flushing(++flushes_ > 0); }

@@ -73,6 +73,26 @@ TEST_F(SenderWaits, WatchIsReadyAcrossASeek) {
   EXPECT_TRUE(result_across_a_seek([&] { return !selector.wait(10s).empty(); }));
 }
 
+TEST_F(SenderWaits, APlaceThatIsReadWhileASeekIsRequestedCoversTheDroppedMessages) {
+  sender_ = left_.open_sender(address_, "stream", {seekable_});
+  receiver_ = right_.open_receiver("stream", {seekable_});
+  sender_->send(message_, kPatient);
+  const Cursor first = receiver_->receive(kPatient).end;
+  receiver_->commit(first, kPatient);
+  sender_->send(message_, kPatient);
+  receiver_->commit(receiver_->receive(kPatient).end, kPatient);
+  sender_.reset();
+  receiver_.reset();
+  sender_ = left_.open_sender(address_, "stream", {{.durable = true, .resume_from = first, .seekable = true}});
+  sender_->send(ByteVector(10), kPatient);
+  receiver_ = right_.open_receiver("stream", {seekable_});
+  left_.wait_until([&] { return sender_->seek_request().has_value(); }, kPatient);
+  const Cursor place = sender_->queued();
+  receiver_->abort("gone");
+  left_.wait_until([&] { return sender_->status().error.has_value(); }, kPatient);
+  EXPECT_THROW(sender_->wait_acknowledged(place, kPatient), Error);
+}
+
 TEST_F(SenderWaits, FlushIgnoresLaterMessages) {
   sender_ = left_.open_sender(address_, "stream");
   receiver_ = right_.open_receiver("stream");
