@@ -43,3 +43,7 @@ program that sends its own temporary file does, and only the owner may take one.
 
 No order or number of reads can replace it. Each read sees one part at one moment, so a writer that undoes its change between
 reads leaves exactly the bytes and times that an unchanged file with the mixture would.
+
+A writer cannot be made to show itself either. On tmpfs even a read fault maps a page as writable, so writing the file back or unmapping its pages
+forces no later fault. `/proc/*/maps` shows only that a process of the same user could write. Refusing for that, or for a refused lease, would fail every
+program that sends an unchanged array which it still has mapped, and other users' writers would stay unseen.

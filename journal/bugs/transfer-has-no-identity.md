@@ -47,5 +47,9 @@ commands' present arguments:
 - In the first, the fresh `send` and the empty `recv` have exactly the arguments, state and packets of a user who means to send that
   file to that output. Only a name for the transfer, or another exit code for "none was heard", can tell them apart.
 - The second is the price of waiting for a late receiver, without which `send` exits 0 for a receiver that lacks the file.
-- The third `recv` sees just what one sees whose state folder was reused for another file, and that one must not exit 0
-  (`operator/finished-recv-succeeds-for-another-file`).
+- The third `recv` sees just what one sees whose state folder and output were reused for another sender's file. That one must not exit 0
+  with the old file in place (`Batches.test_finished_transfer`).
+
+Two more designs for the third were worked through and dropped. A mark that `recv` saves as it exits would tell a killed run from a reused folder,
+but not from one that was killed and then reused, which would exit 0 with the old file. That trades a visible failure for a wrong answer. Making `send` wait
+until `recv` has left only moves the window, since one of the two must leave first.

@@ -39,3 +39,10 @@ issuer that restarted before dating it.
 
 At first the bound was kept only in memory. A sleeper then took over if the issuer restarted while the successor was away.
 Refusing every frozen newcomer after a restart needs no clock, but fences a true successor whose whole job was suspended.
+
+For the two cases of `Succession.OpenBugASleeper*`, every rule that fences the sleeper also fences a true successor:
+
+- After a restore from before the successor, the receiver's disk and all that it hears are just as if the successor had never run. The sleeper is then the only
+  sender, and was merely paused, so it must be served.
+- After a reboot with a clock that is an hour ahead, the receiver sees just what it would after an hour's outage, in which a true successor was opened and paused.
+  Comparing the two senders' own wall clocks only moves the trust to two more clocks, and would fence a successor on a host whose clock is behind.
