@@ -12,7 +12,7 @@ void ClosedSenders::add(const std::string& name, const Binding& binding, const F
   forget(name, !addressed);
   timer_.set_by(clock_.now() + kRepeatInterval);
   Senders added{{binding.slot, {name, binding, request, until, addressed}}};
-  slots_[addressed].emplace(name, binding.slot);
+  (addressed ? addressed_ : unaddressed_).emplace(name, binding.slot);
   senders_.merge(added);  // This needs no memory, so the two maps always agree.
 }
 
@@ -22,14 +22,16 @@ void ClosedSenders::on_reply(const Binding& binding) {
 }
 
 void ClosedSenders::forget(std::string_view name, bool keeps_addressed) {
-  for (const auto& slots : std::span(slots_).first(keeps_addressed ? 1 : 2)) {
-    if (const auto slot = slots.find(name); slot != slots.end()) remove(senders_.find(slot->second));
-  }
+  forget_in(unaddressed_, name);
+  if (!keeps_addressed) forget_in(addressed_, name);
+}
+
+void ClosedSenders::forget_in(const Slots& slots, std::string_view name) {
+  if (const auto slot = slots.find(name); slot != slots.end()) remove(senders_.find(slot->second));
 }
 
 void ClosedSenders::repeat(std::string_view name) {
-  const auto& slots = slots_[1];
-  if (const auto slot = slots.find(name); slot != slots.end()) hooks_.send(senders_.at(slot->second).request);
+  if (const auto slot = addressed_.find(name); slot != addressed_.end()) hooks_.send(senders_.at(slot->second).request);
 }
 
 void ClosedSenders::forget_one() {
@@ -53,35 +55,38 @@ void ClosedSenders::repeat() {
 
 ClosedSenders::Senders::iterator ClosedSenders::remove(Senders::iterator sender) {
   hooks_.free_slot(sender->first);
-  slots_[sender->second.is_addressed].erase(sender->second.name);
+  (sender->second.is_addressed ? addressed_ : unaddressed_).erase(sender->second.name);
   return senders_.erase(sender);
 }
 
 void ClosedReceivers::add(const std::string& name, Failure failure, Time now) {
-  const auto size = [this] { return failures_[0].size() + failures_[1].size(); };
+  const auto size = [this] { return with_sender_.size() + without_sender_.size(); };
   if (size() > 2 * size_after_sweep_) {
-    for (auto& failures : failures_)
-      std::erase_if(failures, [&](const auto& entry) { return entry.second.until <= now; });
+    for (Failures* failures : {&with_sender_, &without_sender_})
+      std::erase_if(*failures, [&](const auto& entry) { return entry.second.until <= now; });
     size_after_sweep_ = size();
   }
-  auto& failures = failures_[failure.sender != 0];
+  Failures& failures = failure.sender != 0 ? with_sender_ : without_sender_;
   failures.insert_or_assign(name, std::move(failure));
 }
 
 std::unique_ptr<ClosedReceivers::Failure> ClosedReceivers::take(const std::string& name) {
-  failures_[0].erase(name);
-  const auto entry = failures_[1].extract(name);
+  without_sender_.erase(name);
+  const auto entry = with_sender_.extract(name);
   return entry ? std::make_unique<Failure>(std::move(entry.mapped())) : nullptr;
 }
 
+const ClosedReceivers::Failure* ClosedReceivers::lasting(const Failures& failures, std::string_view name, Time now) {
+  const auto found = failures.find(name);
+  return found != failures.end() && now < found->second.until ? &found->second : nullptr;
+}
+
 std::optional<Reset> ClosedReceivers::reply_to(const Offer& offer, Time now) const {
-  for (const bool has_sender : {true, false}) {
-    const auto found = failures_[has_sender].find(offer.name);
-    if (found == failures_[has_sender].end() || now >= found->second.until) continue;
-    const Failure& failure = found->second;
-    if (has_sender ? offer.credentials.incarnation == failure.sender : offer.credentials.age >= now - failure.closed)
-      return Reset{offer.binding, failure.code, failure.reason};
-  }
+  const Failure* const own = lasting(with_sender_, offer.name, now);
+  if (own != nullptr && offer.credentials.incarnation == own->sender)
+    return Reset{offer.binding, own->code, own->reason};
+  const Failure* const any = lasting(without_sender_, offer.name, now);
+  if (any != nullptr && offer.credentials.age >= now - any->closed) return Reset{offer.binding, any->code, any->reason};
   return std::nullopt;
 }
 

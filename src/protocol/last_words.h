@@ -1,7 +1,6 @@
 // What a closed stream still has to tell its peer: that it failed, or that its end was acknowledged.
 #pragma once
 
-#include <array>
 #include <map>
 
 #include "protocol/frames.h"
@@ -45,14 +44,17 @@ class ClosedSenders {
     bool is_addressed;
   };
   using Senders = std::map<uint16_t, Sender>;
+  using Slots = std::map<std::string, uint16_t, std::less<>>;  // By name.
 
+  void forget_in(const Slots& slots, std::string_view name);
   void repeat();
   Senders::iterator remove(Senders::iterator sender);
 
   Clock& clock_;
   Hooks hooks_;
-  Senders senders_;                                                    // By slot.
-  std::array<std::map<std::string, uint16_t, std::less<>>, 2> slots_;  // Index 1 has the addressed words.
+  Senders senders_;  // By slot.
+  Slots addressed_;
+  Slots unaddressed_;
   Timer timer_;
 };
 
@@ -74,7 +76,12 @@ class ClosedReceivers {
   std::optional<Reset> reply_to(const Offer& offer, Time now) const;
 
  private:
-  std::array<std::map<std::string, Failure, std::less<>>, 2> failures_;  // Index 1 has those with a sender.
+  using Failures = std::map<std::string, Failure, std::less<>>;
+
+  static const Failure* lasting(const Failures& failures, std::string_view name, Time now);
+
+  Failures with_sender_;
+  Failures without_sender_;
   size_t size_after_sweep_ = 0;
 };
 

@@ -8,15 +8,39 @@ namespace {
 
 class Succession : public DeliveredStream {
  protected:
+  /// It stays paused afterwards.
+  void open_a_sender_that_is_paused(const StreamOptions& options, Duration after, Duration pause) {
+    sender = &a.open_sender(b, options);
+    bed.run_for(after);
+    a.host.pause();
+    bed.run_for(pause);
+  }
   /// Opens a sender that is paused before it has heard anybody, and then its successor.
   void open_two_senders(const StreamOptions& options) {
-    sleeper = &a.open_sender(b, options);
-    bed.run_for(100ms);
-    a.host.pause();
-    bed.run_for(100ms);
+    open_a_sender_that_is_paused(options, 100ms, 100ms);
+    sleeper = sender;
     sink = &b.open_sink(options);
     sender = &other.open_sender(b, options);
     bed.run_for(1s);
+  }
+  void open_two_senders_and_pause_both() {
+    open_two_senders(kDurable);
+    other.host.pause();
+  }
+  /// The receiver's host stays down.
+  void deliver_and_lose_both_ends(bool sender_keeps_disk) {
+    deliver_all(kDurable);
+    b.host.kill();
+    sender_keeps_disk ? a.restart() : wipe(a);
+  }
+  /// For this long, the address of `b` leads to a receiver on `other`.
+  void deliver_to_a_stand_in_for(Duration time) {
+    move_address_to_other();
+    other.open_sink(kSeekable);
+    sender = &a.open_sender(b, kSeekable);
+    send_all(*sender);
+    bed.run_for(time);
+    bed.filter = nullptr;
   }
   void expect_that_the_successor_finishes() {
     bed.run_for(2s);
@@ -69,8 +93,7 @@ TEST_F(Succession, SenderThatWakesDoesNotFailAnEphemeralStream) {
 }
 
 TEST_F(Succession, SenderThatWakesYieldsToTheHolderOfARestartedReceiver) {
-  open_two_senders(kDurable);
-  other.host.pause();
+  open_two_senders_and_pause_both();
   b.restart();
   sink = &b.open_sink(kDurable);
   a.host.resume();
@@ -80,15 +103,13 @@ TEST_F(Succession, SenderThatWakesYieldsToTheHolderOfARestartedReceiver) {
 }
 
 TEST_F(Succession, SenderThatWakesIsFencedThoughItsSuccessorIsAwayWhenTheReceiverRestarts) {
-  open_two_senders(kDurable);
-  other.host.pause();
+  open_two_senders_and_pause_both();
   b.restart();
   expect_that_the_sleeper_is_fenced_while_its_successor_is_away();
 }
 
 TEST_F(Succession, SenderThatWakesYieldsToTheHolderThoughTheWallClockWasSetForwardAtAReboot) {
-  open_two_senders(kDurable);
-  other.host.pause();
+  open_two_senders_and_pause_both();
   b.host.disk().step_calendar(1h);
   reboot(b);
   sink = &b.open_sink(kDurable);
@@ -100,15 +121,13 @@ TEST_F(Succession, SenderThatWakesYieldsToTheHolderThoughTheWallClockWasSetForwa
 }
 
 TEST_F(Succession, SenderThatWakesIsFencedThoughItsSuccessorIsAwayWhenTheReceiversHostReboots) {
-  open_two_senders(kDurable);
-  other.host.pause();
+  open_two_senders_and_pause_both();
   reboot(b);
   expect_that_the_sleeper_is_fenced_while_its_successor_is_away();
 }
 
 TEST_F(Succession, SenderThatWakesIsFencedThoughItsSuccessorIsAwayAfterAStepOfTheClock) {
-  open_two_senders(kDurable);
-  other.host.pause();
+  open_two_senders_and_pause_both();
   b.host.disk().step_calendar(std::chrono::years(1));
   b.restart();
   expect_that_the_sleeper_is_fenced_while_its_successor_is_away();
@@ -178,13 +197,8 @@ TEST_F(Succession, PausedSuccessorIsAdmittedWithinAShortTimeout) {
   for (const bool keeps_disk : {true, false}) {
     wipe(a);
     wipe(b);
-    deliver_all(kDurable);
-    b.host.kill();
-    keeps_disk ? a.restart() : wipe(a);
-    sender = &a.open_sender(b, hasty);
-    bed.run_for(50ms);
-    a.host.pause();
-    bed.run_for(600ms);
+    deliver_and_lose_both_ends(keeps_disk);
+    open_a_sender_that_is_paused(hasty, 50ms, 600ms);
     a.host.resume();
     b.restart();
     b.open_sink(keeps_disk ? kDurable : hasty);
@@ -195,8 +209,7 @@ TEST_F(Succession, PausedSuccessorIsAdmittedWithinAShortTimeout) {
 
 // Only the wall clock spans a reboot.
 TEST_F(Succession, OpenBugASleeperReplacesASuccessorThatIsAwayAfterARebootWithAWrongClock) {
-  open_two_senders(kDurable);
-  other.host.pause();
+  open_two_senders_and_pause_both();
   b.host.disk().step_calendar(1h);
   reboot(b);
   b.open_sink(kDurable);
@@ -209,13 +222,8 @@ TEST_F(Succession, OpenBugAPausedSuccessorIsFencedAfterARebootWithAWrongClock) {
   for (const bool keeps_disk : {true, false}) {
     wipe(a);
     wipe(b);
-    deliver_all(kDurable);
-    b.host.kill();
-    keeps_disk ? a.restart() : wipe(a);
-    sender = &a.open_sender(b, kDurable);
-    bed.run_for(100ms);
-    a.host.pause();
-    bed.run_for(5s);
+    deliver_and_lose_both_ends(keeps_disk);
+    open_a_sender_that_is_paused(kDurable, 100ms, 5s);
     a.host.resume();
     b.host.disk().step_calendar(-5s);
     reboot(b);
@@ -228,8 +236,7 @@ TEST_F(Succession, OpenBugAPausedSuccessorIsFencedAfterARebootWithAWrongClock) {
 // Nothing that the receiver has tells it of the successor.
 TEST_F(Succession, OpenBugASleeperReplacesASuccessorThatIsAwayAfterARestore) {
   const sim::SimulatedDisk::Files backup = b.host.disk().files();
-  open_two_senders(kDurable);
-  other.host.pause();
+  open_two_senders_and_pause_both();
   replace_disk(b, backup);
   b.open_sink(kDurable);
   a.host.resume();
@@ -239,13 +246,8 @@ TEST_F(Succession, OpenBugASleeperReplacesASuccessorThatIsAwayAfterARestore) {
 
 TEST_F(Succession, PausedSuccessorOnAnEmptyDiskIsAdmittedByARestartedReceiver) {
   for (const Duration step : {0h, -1h, 1h}) {
-    deliver_all(kDurable);
-    b.host.kill();
-    wipe(a);
-    sender = &a.open_sender(b, kDurable);
-    bed.run_for(100ms);
-    a.host.pause();
-    bed.run_for(2s);
+    deliver_and_lose_both_ends(false);
+    open_a_sender_that_is_paused(kDurable, 100ms, 2s);
     b.host.disk().step_calendar(step);
     b.restart();
     sink = &b.open_sink(kDurable);
@@ -258,13 +260,8 @@ TEST_F(Succession, PausedSuccessorOnAnEmptyDiskIsAdmittedByARestartedReceiver) {
 }
 
 TEST_F(Succession, PausedSuccessorIsAdmittedThoughTheWallClockWasSetBackByTheTimeAway) {
-  deliver_all(kDurable);
-  b.host.kill();
-  wipe(a);
-  sender = &a.open_sender(b, kDurable);
-  bed.run_for(100ms);
-  a.host.pause();
-  bed.run_for(1s);
+  deliver_and_lose_both_ends(false);
+  open_a_sender_that_is_paused(kDurable, 100ms, 1s);
   a.host.resume();
   bed.run_for(4s);
   b.host.disk().step_calendar(-5s);
@@ -306,11 +303,7 @@ TEST_F(Succession, ReceiverThatWakesFromAShortPauseIsFencedByARestartedSender) {
   bed.run_for(10ms);
   b.host.pause();
   bed.run_for(100ms);
-  move_address_to_other();
-  other.open_sink(kSeekable);
-  send_all(a.open_sender(b, kSeekable));
-  bed.run_for(300ms);
-  bed.filter = nullptr;
+  deliver_to_a_stand_in_for(300ms);
   b.host.resume();
   a.restart();
   sender = &a.open_sender(b, kSeekable);
@@ -324,12 +317,7 @@ TEST_F(Succession, ReceiverThatWakesBeforeItsFirstOfferIsFenced) {
   bed.run_for(1ms);
   b.host.pause();
   bed.run_for(1s);
-  move_address_to_other();
-  other.open_sink(kSeekable);
-  sender = &a.open_sender(b, kSeekable);
-  send_all(*sender);
-  bed.run_for(100ms);
-  bed.filter = nullptr;
+  deliver_to_a_stand_in_for(100ms);
   b.host.resume();
   bed.run_for(2s);
   EXPECT_EQ(failure_of(*stale.stream), ErrorCode::fenced);
@@ -355,23 +343,14 @@ TEST_F(Succession, FinishedReceiverThatWakesKeepsNoTwoSendersWaitingForEver) {
 TEST_F(Succession, StandbyThatIsOlderTakesOverOnlyOnceTheHolderHasLongBeenSilent) {
   b.open_sink(kSeekable);
   bed.run_for(1s);
-  move_address_to_other();
-  other.open_sink(kSeekable);
-  sender = &a.open_sender(b, kSeekable);
-  send_all(*sender);
-  bed.run_for(100ms);
-  bed.filter = nullptr;
+  deliver_to_a_stand_in_for(100ms);
   EXPECT_NEAR(to_seconds(bed.run_until([&] { return sender->seek_request().has_value(); }, 30s)), 15, 0.5);
 }
 
 TEST_F(Succession, StandbyTakesOverThoughTwoSendersKeepItBusy) {
   b.open_sink(kSeekable);
   bed.run_for(1s);
-  move_address_to_other();
-  other.open_sink(kSeekable);
-  send_all(a.open_sender(b, kSeekable));
-  bed.run_for(100ms);
-  bed.filter = nullptr;
+  deliver_to_a_stand_in_for(100ms);
   a.restart();
   const std::array senders{&a.open_sender(b, kSeekable), &clone(a).open_sender(b, kSeekable)};
   const auto has_answer = [](const SendStream* each) { return each->seek_request().has_value(); };
