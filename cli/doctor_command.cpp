@@ -8,6 +8,7 @@
 #include "doctor/json.h"
 #include "protocol/core.h"
 #include "runtime/descriptor.h"
+#include "runtime/socket_address.h"
 
 namespace taketurns {
 namespace {
@@ -53,9 +54,11 @@ void add_doctor_command(CLI::App& program) {
   add_parsed(command, "--to", options->to, Address::resolve, "HOST:PORT", "On the other host, where the first listens")
       ->excludes(listen);
   add_parsed(command, "--key", options->key, read_key_file, "KEYFILE", "The key that both ends share")->required();
-  add_parsed(
-      command, "--interface", options->local, [](const std::string& name) { return Address::of_interface(name); },
-      "NAME", "With --to, the interface to send by (default: the route's)")
+  const auto address_of = [options](const std::string& name) {
+    return options->to ? interface_address_toward(name, *options->to) : Address::of_interface(name);
+  };
+  add_parsed(command, "--interface", options->local, address_of, "NAME",
+             "With --to, the interface to send by (default: the route's)")
       ->excludes(listen);
   add_parsed(command, "--timeout", options->timeout, parse_duration, "TIME",
              "How long to wait for the other doctor (default 30s)");

@@ -61,7 +61,7 @@ std::vector<std::pair<std::string, Address>> interface_addresses() {
   return all;
 }
 
-Address Address::of_interface(std::string_view name, uint16_t port) {
+Address interface_address_toward(std::string_view name, const Address& peer) {
   std::vector<Address> found;
   std::set<std::string> names;
   for (const auto& [interface, address] : interface_addresses()) {
@@ -72,8 +72,14 @@ Address Address::of_interface(std::string_view name, uint16_t port) {
     throw Error(ErrorCode::invalid_argument,
                 fmt::format("no interface \"{}\" has an address; these do: {}", name, fmt::join(names, ", ")));
   }
-  const auto rank = [](const Address& address) { return std::pair(!address.is_ipv4(), address.zone != 0); };
-  return std::ranges::min(found, {}, rank).with_port(port);
+  const auto rank = [&](const Address& address) {
+    return std::pair(address.is_ipv4() != peer.is_ipv4(), (address.zone != 0) != (peer.zone != 0));
+  };
+  return std::ranges::min(found, {}, rank);
+}
+
+Address Address::of_interface(std::string_view name, uint16_t port) {
+  return interface_address_toward(name, ipv4(0, 0)).with_port(port);
 }
 
 std::vector<Address> Address::resolve_all(std::string_view text) {

@@ -31,5 +31,7 @@ Address to_address(const sockaddr* address);
 Address local_address(int socket);
 /// All of this host's addresses, each with its interface's name.
 std::vector<std::pair<std::string, Address>> interface_addresses();
+/// An address of that interface, of the peer's family and scope if it has one. Throws Error(invalid_argument).
+Address interface_address_toward(std::string_view name, const Address& peer);
 
 }  // namespace taketurns

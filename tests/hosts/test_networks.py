@@ -89,6 +89,17 @@ def test_data_leaves_by_the_named_interface_of_two_on_one_subnet(world, form, na
     assert a.bytes_sent("eth0" if named == "eth1" else "eth1") < 100_000
 
 
+@pytest.mark.parametrize("to", ["10.0.0.2:9000", "[fd00::2]:9000", "[fe80::2%eth0]:9000", "receiver:9000"])
+def test_a_named_interface_sends_from_an_address_like_the_receivers(world, to):
+    a, b = world.host(), world.host()
+    a.run(f"ip link add eth0 type veth peer name eth0 netns {b.pid}")
+    for number, host in enumerate((a, b), 1):
+        host.run(f"""ip link set eth0 up; ip address add 10.0.0.{number}/24 dev eth0
+                     ip address add fd00::{number}/64 dev eth0 nodad; ip address add fe80::{number}/64 dev eth0 nodad""")
+    world.name("fd00::2")
+    world.delivers(a.send(to, "--interface", "eth0"), b.recv("[::]:9000"))
+
+
 @pytest.mark.parametrize("where", ["own interface", "router", "router without ICMP"])
 def test_mtu_that_shrinks_midway(world, where):
     router, a, b = world.routed(2, mtu=9000)
