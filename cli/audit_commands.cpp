@@ -30,6 +30,7 @@ std::optional<Figures> fair_figures(const Run& run, const std::vector<std::files
     refuse(fmt::format("was not played like the run that it is to be compared with: they differ in {}", option));
   }
   for (const HostPart& part : fair.parts) warn(describe_warning(part));
+  warn(describe_altered_record(folders.front(), fair));
   return compute_figures(fair);
 }
 

@@ -14,7 +14,7 @@ Nothing recorded which text had been played.
 
 ## Fix
 
-`run.json` keeps its size and checksum. `audit` and `report` say so if the file no longer begins with it. Line ends, a byte order mark and added events do not count.
+`run.json` keeps its size and checksum. `audit` and `report` say so if the file no longer begins with it, also for the `--against` run (`tools/audit-trusts-an-edited-baseline`). Line ends, a byte order mark and added events do not count.
 
 ## Cost
 

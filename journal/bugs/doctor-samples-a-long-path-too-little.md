@@ -14,11 +14,11 @@ It sent one full packet in each round trip for 0.5 s, and overlooked three losse
 
 ## Fix
 
-Several rounds may be on their way. Their number grows by one in each round trip, and falls when the full packets meet a queue. Two losses count if they are over 0.2% of the sample, and one is a note.
+Several rounds may be on their way. Their number grows by one in each round trip, and falls when the full packets meet a queue. If any is lost, 2 s with one round at a time decide. Two losses count if they are over 0.2% of the sample, and one is a note.
 
 ## Cost
 
-A long path now gets as many packets as a short one, at up to 5,000 full packets a second. Beyond about 20 ms the sample is still too small to show 0.2%.
+A long path gets up to 5,000 full packets a second, and a lossy one takes 2 s more each way. The least loss that shows still grows with the round trip.
 
 ## Test
 
@@ -26,4 +26,5 @@ A long path now gets as many packets as a short one, at up to 5,000 full packets
 
 ## Tried and failed
 
-Nothing.
+Without the slow second sample, a policer of 10 to 30 Mbit/s passed for a lossy path. The same tester showed that:
+`tools/doctor-overflows-a-policer-with-its-full-packets`.

@@ -66,12 +66,12 @@ class Launcher {
     const std::optional<HostPart> earlier = rejoins_ ? earlier_part() : std::nullopt;
     const bool holds_other_run = earlier && earlier->run != run_name();
     if (earlier && !holds_other_run) lapses_ = earlier->lapses;
+    const bool holds_this_run = rejoins_ && !holds_other_run && std::filesystem::exists(options_.out / "run.json");
+    has_lost_logs_ = rejoins_ && !workers_.empty() && (!holds_this_run || (earlier && earlier->has_lost_logs));
     const Disks disks(options_.state.empty() ? options_.out : options_.state, rejoins_ && !holds_other_run);
     RunOutcome outcome{.health = {.slow = options_.slow, .cores = machine_.cores}, .is_whole = hosts_ == 1};
     try {
-      if (!rejoins_ || holds_other_run || !std::filesystem::exists(options_.out / "run.json")) {
-        begin_run_folder(options_.out, scenario_, options_.fabric);
-      }
+      if (!holds_this_run) begin_run_folder(options_.out, scenario_, options_.fabric);
       write_host_file(identity());
       Supervisor supervisor(scenario_, workers_,
                             {.run = run_,
@@ -253,7 +253,8 @@ class Launcher {
             {"unix_start", to_seconds(unix_start_)},
             {"complete", false},
             {"ended", false},
-            {"lapses", lapses}};
+            {"lapses", lapses},
+            {"lost_logs", has_lost_logs_}};
   }
 
   nlohmann::ordered_json summary(const RunOutcome& outcome) const {
@@ -323,6 +324,7 @@ class Launcher {
   bool round_played_events_ = false;
   std::vector<Lapse> lapses_;
   bool rejoins_ = false;
+  bool has_lost_logs_ = false;
   Time rendezvous_due_{};
   Rendezvous::Offset first_offset_;
 };

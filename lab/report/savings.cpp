@@ -79,14 +79,18 @@ Savings compute_savings(const WholeRun& run, const WholeRun& fair) {
 std::string describe(const Savings& savings, const Scenario& scenario) {
   if (savings.jobs.empty()) return "No job has enough iterations to compare with fair sharing.";
   const double saved = std::abs(savings.saved_seconds);
+  const double daily = hours_saved_a_day(savings, scenario);  // Near zero, it may have the other sign.
   const auto gainers = static_cast<size_t>(std::ranges::count_if(savings.jobs, &JobSaving::gains));
   const auto losers = static_cast<size_t>(std::ranges::count_if(savings.jobs, &JobSaving::loses));
   std::string text = fmt::format(
       "{} {} worker-hours against fair sharing, or {:.1f}% of the workers' time. At that rate it is {} worker-hours a "
-      "day. Jobs that gain: {}. That lose: {}. Within {}%: {}.",
+      "day{}. Jobs that gain: {}. That lose: {}. Within {}%: {}.",
       savings.saved_seconds >= 0 ? "Saves" : "Loses", amount(saved / 3600), 100 * saved / savings.fair_seconds,
-      amount(std::abs(hours_saved_a_day(savings, scenario))), gainers, losers, 100 * JobSaving::kSame,
-      savings.jobs.size() - gainers - losers);
+      amount(std::abs(daily)),
+      (daily < 0) == (savings.saved_seconds < 0) ? ""
+      : daily < 0                                ? ", lost"
+                                                 : ", saved",
+      gainers, losers, 100 * JobSaving::kSame, savings.jobs.size() - gainers - losers);
   if (const size_t left_out = scenario.jobs.size() - savings.jobs.size(); left_out > 0) {
     text += fmt::format(" Too short to compare: {}.", left_out);
   }

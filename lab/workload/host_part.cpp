@@ -20,6 +20,7 @@ std::optional<HostPart> read_host_part(const std::filesystem::path& folder) {
                   .hosts = json.value("hosts", size_t{1}),
                   .until = from_seconds(number("played_seconds", 0, 0, kMaxSeconds)),
                   .has_rejoined = json.value("rejoined", false),
+                  .has_lost_logs = json.value("lost_logs", false),
                   .is_trusted = json.value("trusted", true),
                   .warning = json.value("warning", ""),
                   .clock_drift = number("clock_drift", 0, -1, 1)};

@@ -31,7 +31,8 @@ struct HostPart {
   /// The scenario time up to which its workers are known to have run, if it is not complete.
   Duration until{};
   bool has_rejoined = false;
-  bool is_trusted = true;  ///< Meaningless if it was lost, since it measures its machine at the end.
+  bool has_lost_logs = false;  ///< It rejoined without what its workers had logged before.
+  bool is_trusted = true;      ///< Meaningless if it was lost, since it measures its machine at the end.
   std::string warning;
   double clock_drift = 0;
   /// How far the corrected times in its logs may be from the common clock, in scenario time, if that is known.

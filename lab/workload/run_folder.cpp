@@ -238,6 +238,11 @@ Run load_run(std::span<const std::filesystem::path> folders) {
 
 Run load_whole_run(std::span<const std::filesystem::path> folders) {
   Run run = load_run(folders);
+  if (const auto part = std::ranges::find(run.parts, true, &HostPart::has_lost_logs); part != run.parts.end()) {
+    throw Error(ErrorCode::invalid_argument,
+                fmt::format("{} lacks the beginning of its logs, since its host rejoined the run without that folder",
+                            part->folder.string()));
+  }
   for (WorkerId worker = 0; worker < run.logs.size(); ++worker) {
     if (!run.logs[worker].empty() || run.scenario.is_dead({true, worker}, {})) continue;
     throw Error(ErrorCode::invalid_argument,

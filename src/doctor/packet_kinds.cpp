@@ -11,7 +11,8 @@ using namespace std::chrono_literals;
 
 constexpr int kMaxRounds = 2048;
 constexpr int kMinRounds = 5;
-constexpr Duration kMaxTime = 500ms;
+constexpr Duration kQuickTime = 500ms;
+constexpr Duration kGentleTime = 2s;
 constexpr Duration kRoundInterval = 200us;
 constexpr Duration kAnswerTimeout = 2ms;
 constexpr Duration kLastAnswerTimeout = 200ms;
@@ -29,10 +30,10 @@ struct Numbers {
 };
 
 /// How many rounds may be on their way. A long path needs several to be sampled as well as a short one. The number
-/// moves by one in each round trip, and down if the full packets meet a queue, so that they overflow none.
+/// moves by one in each round trip, and down if the full packets meet a queue.
 class Window {
  public:
-  explicit Window(Duration round_trip) : most_(std::max<size_t>(round_trip / kRoundInterval, 1)) {}
+  explicit Window(size_t most) : most_(most) {}
 
   size_t rounds() const { return rounds_; }
 
@@ -50,10 +51,8 @@ class Window {
   Duration fastest_ = Duration::max();
 };
 
-}  // namespace
-
-void compare_packet_kinds(Conversation& conversation, const std::vector<WorkingPort>& ports, Bytes full_size, int dscp,
-                          Direction& direction) {
+void sample(Conversation& conversation, const std::vector<WorkingPort>& ports, Bytes full_size, int dscp, Window window,
+            Duration length, Direction& direction) {
   PacketKinds kinds;
   Marks marks;
   std::vector<std::pair<SendOptions, int*>> round{{{}, &kinds.plain_lost}, {{.size = full_size}, &kinds.full_lost}};
@@ -61,7 +60,6 @@ void compare_packet_kinds(Conversation& conversation, const std::vector<WorkingP
 
   std::map<PacketNumber, Sent> unanswered;
   Duration slowest = direction.round_trip;  // On a slow link a full packet takes far longer than a small one.
-  Window window(direction.round_trip);
   const auto record = [&](const Incoming& incoming) {
     const auto* echo = std::get_if<Echo>(&incoming.message);
     const auto probe = unanswered.find(incoming.envelope.request);
@@ -82,7 +80,7 @@ void compare_packet_kinds(Conversation& conversation, const std::vector<WorkingP
   };
 
   std::deque<Numbers> on_their_way;
-  const Time end = now() + kMaxTime;
+  const Time end = now() + length;
   for (; kinds.sent < kMaxRounds && (kinds.sent < std::ssize(ports) || now() < end); ++kinds.sent) {
     const Time next_round = now() + kRoundInterval;
     Numbers& numbers = on_their_way.emplace_back();
@@ -104,6 +102,18 @@ void compare_packet_kinds(Conversation& conversation, const std::vector<WorkingP
   if (kinds.sent - kinds.plain_lost < kMinRounds) return;
   direction.kinds = kinds;
   if (dscp != 0) direction.marks = marks;
+}
+
+}  // namespace
+
+void compare_packet_kinds(Conversation& conversation, const std::vector<WorkingPort>& ports, Bytes full_size, int dscp,
+                          Direction& direction) {
+  const size_t most = std::max<size_t>(direction.round_trip / kRoundInterval, 1);
+  sample(conversation, ports, full_size, dscp, Window(most), kQuickTime, direction);
+  // A policer drops without a queue, so losses count only if they stay when one round is on its way at a time.
+  if (most > 1 && direction.kinds && direction.kinds->full_lost + direction.kinds->marked_lost > 0) {
+    sample(conversation, ports, full_size, dscp, Window(1), kGentleTime, direction);
+  }
 }
 
 }  // namespace taketurns::doctor

@@ -207,6 +207,12 @@ def test_a_record_that_is_not_what_the_logs_say_gets_a_warning(ours, name):
     assert re.search(f"line 21, .*{name} is not what", taketurns("audit", ours).stderr)
 
 
+def test_a_baseline_whose_scenario_was_edited_gets_a_warning(ours, tmp_path):
+    file = simulate(tmp_path / "fair", "--policy", "fair") / "scenario.toml"
+    file.write_text("# Edited.\n" + file.read_text())
+    assert f"{file} was edited" in taketurns("audit", ours, "--against", file.parent).stderr
+
+
 def test_a_scenario_that_was_edited_after_its_run_gets_a_warning(ours):
     file = ours / "scenario.toml"
     played = file.read_text()

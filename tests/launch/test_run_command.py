@@ -238,17 +238,18 @@ def test_hosts_share_a_run_and_one_that_crashes_rejoins_it(tmp_path, start, rest
     assert "3 hosts" in run("report", *hosts.folders).stdout
 
 
-def test_a_host_that_rejoins_without_its_disks_breaks_no_promise(tmp_path, start):
+@pytest.mark.parametrize(("lost", "code"), [("taketurns-disks", 0), (".", 3)])
+def test_a_host_that_rejoins_without_its_disks_breaks_no_promise(tmp_path, start, lost, code):
     hosts = Hosts(tmp_path, start, "6s")
     copies = [hosts.start(index) for index in range(3)]
     wait_until(lambda: any(log.read_text().count(",committed,") > 2 for log in hosts.folders[1].glob("logs/*")))
     copies[1].kill()
     copies[1].wait()
-    shutil.rmtree(hosts.folders[1] / "taketurns-disks")
+    shutil.rmtree(hosts.folders[1] / lost)
     copies[1] = hosts.start(1)
     assert [copy.wait(PATIENCE) for copy in copies] == [0, 0, 0]
     audit = run("audit", *hosts.folders)
-    assert audit.returncode == 0, audit
+    assert audit.returncode == code and ("beginning of its logs" in audit.stderr) == (code == 3), audit
 
 
 @pytest.mark.parametrize(("lost", "how"), [([1, 0], signal.SIGKILL), ([1], signal.SIGTERM)])
