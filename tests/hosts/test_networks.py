@@ -94,8 +94,9 @@ def test_a_named_interface_sends_from_an_address_like_the_receivers(world, to):
     a, b = world.host(), world.host()
     a.run(f"ip link add eth0 type veth peer name eth0 netns {b.pid}")
     for number, host in enumerate((a, b), 1):
-        host.run(f"""ip link set eth0 addrgenmode none; ip link set eth0 up; ip address add 10.0.0.{number}/24 dev eth0
-                     ip address add fd00::{number}/64 dev eth0 nodad; ip address add fe80::{number}/64 dev eth0 nodad""")
+        host.run("ip link set eth0 addrgenmode none; ip link set eth0 up")
+        for address in (f"10.0.0.{number}/24", f"fd00::{number}/64 nodad", f"fe80::{number}/64 nodad"):
+            host.run(f"ip address add {address} dev eth0")
     world.name("fd00::2")
     world.delivers(a.send(to, "--interface", "eth0"), b.recv("[::]:9000"))
 
