@@ -57,6 +57,17 @@ run's median.
 | The same with a signal handler, 4 KB | 0.075, 0.048, 0.049 | 0.095, 0.086, 0.062 | [The call works on copies](bugs/handler-changes-a-blocking-calls-tensors.md) |
 | 16 MB | 3.8, 3.4, 3.8 | 9.9, 9.1, 8.4 | The same |
 
+The last fixes to heartbeats, commits and `recv` show no clear change in three alternating runs. A transfer is 1 MB from `send` to `recv` on one
+host, with their start.
+
+| Measure | 19c7e52 | a1fc3a9 |
+| --- | --- | --- |
+| One stream, one lane, Gbit/s | 21.2, 21.0, 22.0 | 20.6, 21.9, 21.3 |
+| One stream, 8 lanes, Gbit/s | 73.7, 72.8, 73.0 | 83.2, 77.6, 74.9 |
+| Round trip, event-driven, µs | 102, 100, 125 | 101, 96, 97 |
+| Round trip, blocking, µs | 121, 107, 134 | 125, 136, 107 |
+| A transfer, mean of 20, ms | 187, 186, 186 | 187, 187, 186 |
+
 ```sh
 taskset -c 0-15 build/bench/datapath/datapath_bench --mtu 9000 --rounds 3 --only lane throughput
 build/bench/datapath/datapath_bench --mtu 1500 --rounds 1 --only taketurns latency
