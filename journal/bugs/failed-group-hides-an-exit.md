@@ -7,16 +7,18 @@ The tester of the clients.
 ## How it showed
 
 One rank got Ctrl-C in a call of the default group, and exited. The others were in `new_group`, and waited for their whole timeout
-(`clients/torch-new-group-misses-the-exit-of-a-rank-that-aborted`).
+(`clients/torch-new-group-misses-the-exit-of-a-rank-that-aborted`). So did a rank that was cut off from all others, the store's among them
+(`clients/torch-cut-off-rank-waits-in-new-group`).
 
 ## Cause
 
 A join asks the default group who has died or left. A group that had failed sent no more notices, so it learned of no departure, and only a
-dead rank's neighbours learned of the death.
+dead rank's neighbours learned of the death. Of silent ranks it recorded only the first, and none if a rank blamed itself.
 
 ## Fix
 
-A failed group still passes on departures and deaths. `split_group` asks its parent in the same way.
+A failed group still passes on departures and deaths. It records every neighbour whose silence lasts, and a rank that hears nobody
+records itself. `split_group` asks its parent in the same way.
 
 ## Cost
 
@@ -24,8 +26,11 @@ A job that fails sends the notices that one that succeeds does.
 
 ## Test
 
-`test_new_group_misses_no_loss_after_the_default_group_has_failed` in tests/torch/test_joining.py.
+`test_new_group_misses_no_loss_after_the_default_group_has_failed` in tests/torch/test_joining.py, and `FrozenRanks.AreAllNamed*` and
+`CutOffRanks.*` in tests/collective/endings_test.cpp.
 
 ## Tried and failed
 
 Dropped on paper: failing the join as soon as the default group has failed. A program may catch that error and make a new group.
+Announcing later silences as deaths would make every rank search its gap after a wide cut. So only a silent rank's neighbours record one, and the
+others stop waiting when those exit.

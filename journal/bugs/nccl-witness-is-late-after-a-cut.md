@@ -22,7 +22,8 @@ None.
 
 ## Test
 
-`Faults/OneEnd.NamesAPeerThatIsKilledSoonAfterACutHasResetItsConnection`.
+`Faults/OneEnd.NamesAPeerThatIsKilledSoonAfterACutHasResetItsConnection`, which fails without the fix. `OutlastsCutsThatResetItsConnectionAndThenAPause`
+checks that the new dials call no living peer dead.
 
 ## Tried and failed
 

@@ -23,7 +23,7 @@ Such a call works on a copy. The ranks see it as a sum of `int64`, so they do no
 
 ## Test
 
-`test_integers_are_averaged_as_lightning_expects` in tests/torch/test_usage.py.
+`test_integers_are_averaged_as_lightning_expects` in tests/torch/test_usage.py. It fails without the fix, and with one that rounds down.
 
 ## Tried and failed
 

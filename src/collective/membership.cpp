@@ -145,7 +145,7 @@ void Membership::fail(const Error& error) {
   if (failure_ || has_left(options_.rank)) return;
   flood({Notice::failure, static_cast<uint16_t>(error.code())}, error.what());
   // The others see a silence for themselves, and in a wide cut every rank would dial every other.
-  if (error.code() != ErrorCode::peer_silent) neighbours_.spread_failure();
+  error.code() != ErrorCode::peer_silent ? neighbours_.spread_failure() : neighbours_.check_soon();
   failure_ = error;
   roster_.farewell = to_reason(error);
   refuse_newcomers();
@@ -318,6 +318,7 @@ void Membership::on_data_stalled(int peer, const std::string& cause) {
 // one of those, it fails the group itself when it hears of its death.
 void Membership::on_lasting_silence(int peer, std::optional<int> culprit, const std::string& text) {
   if (has_joined() && neighbours_.may_have_ended(peer)) return announce_death(peer, {ErrorCode::peer_silent, text});
+  if (failure_ && culprit) return callbacks_.on_death(*culprit, {ErrorCode::peer_silent, text});
   on_notice({Notice::timed_out, 0, culprit.value_or(0), culprit ? 1U : 0U}, text);
 }
 
@@ -428,7 +429,7 @@ void Membership::fail_after_grace(const Error& error, std::optional<int> silent_
   pending_failure_ = {transport_.awake() + kGracePeriod, error};
   roster_.farewell = to_reason(error);
   timer_.fire_by(pending_failure_->first);
-  callbacks_.on_grace_period(silent_rank == options_.rank ? std::nullopt : silent_rank, error);
+  callbacks_.on_grace_period(silent_rank, error);
 }
 
 // A group that has failed still tells who has gone, since the join of another may be waiting for that rank.

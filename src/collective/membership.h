@@ -18,6 +18,7 @@ class Membership {
     std::function<void(const Error&)> on_failure;  // It is called once at most.
     std::function<void(int rank, uint64_t collectives)> on_departure;
     /// The rank's process has ended without leaving. It may have done its part, so only operations that need it fail.
+    /// Once the group has failed, it is also called for a lasting silence, perhaps more than once.
     std::function<void(int rank, const Error&)> on_death;
     /// A dead rank cannot have finished more collectives than this. It is called again if a rank knows a lower number.
     std::function<void(int rank, uint64_t collectives)> on_limit;

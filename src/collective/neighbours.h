@@ -61,6 +61,8 @@ class Neighbours {
   /// The rank's departure has come as a notice, so it has no more to tell a member.
   void on_goodbye(int rank);
   void on_witness_change();
+  /// Reports again the silences that have lasted.
+  void check_soon() { timer_.fire_by(roster_.transport.awake()); }
   /// Adds the ids on all the cards that are known.
   void list_cards(std::set<uint64_t>& ids);
   /// Whether the witness has had its chance to connect with every rank that it should. It needs the join's cards.

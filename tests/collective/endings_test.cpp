@@ -96,6 +96,30 @@ TEST(FrozenRanks, FailAnIdleGroupAtTheSilenceOrWithoutTcpWhenTheyWake) {
   }
 }
 
+// The join of a later group asks this one which ranks are lost.
+TEST(FrozenRanks, AreAllNamedThoughTheFirstHasFailedTheGroup) {
+  for (const bool was_aborted : {false, true}) {
+    EndingJob job(4);
+    if (was_aborted) job.abort(3, "enough");
+    job.pass(1s);
+    for (const int rank : {0, 1}) job.hosts[rank].pause();
+    job.pass(kSilence + 1s);
+    for (const int rank : {2, 3}) EXPECT_EQ(job.process(rank).deaths, std::set({0, 1})) << was_aborted;
+  }
+}
+
+TEST(CutOffRanks, CountAsLostToThemselvesToo) {
+  for (const bool was_aborted : {false, true}) {
+    EndingJob job(8);
+    if (was_aborted) job.abort(3, "enough");
+    job.pass(1s);
+    job.is_cut = [](int from, int to) { return from == 2 || to == 2; };
+    job.pass(kSilence + 1s);
+    EXPECT_THAT(job.process(2).deaths, testing::Contains(2)) << was_aborted;
+    EXPECT_EQ(job.process(3).deaths, std::set({2})) << was_aborted;
+  }
+}
+
 TEST(ReusedNames, WaitForAGoodbyeThatACutHasHeldUp) {
   EndingJob job(3);
   job.lingers = true;

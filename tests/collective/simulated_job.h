@@ -64,7 +64,8 @@ struct Process {
     closed.remove_if([&](auto& group) { return group.first == options.name && group.second->make_way_for(options); });
     name = options.name;
     communicator = std::make_unique<Communicator>(
-        environment, options, Communicator::Callbacks{[](const Error&) {}, [](int, const Error&) {}});
+        environment, options,
+        Communicator::Callbacks{[](const Error&) {}, [this](int rank, const Error&) { deaths.insert(rank); }});
   }
 
   void close(std::function<void()> on_closed) {
@@ -77,6 +78,7 @@ struct Process {
   Environment environment;
   std::list<std::pair<std::string, std::unique_ptr<Communicator>>> closed;
   std::string name;
+  std::set<int> deaths;  // As Group::death_of().
   std::unique_ptr<Communicator> communicator;
 };
 

@@ -129,6 +129,27 @@ TEST_P(OneEnd, NamesAPeerThatIsKilledSoonAfterACutHasResetItsConnection) {
   if (!permitted) GTEST_SKIP() << "no network namespaces";
 }
 
+TEST_P(OneEnd, OutlastsCutsThatResetItsConnectionAndThenAPause) {
+  const bool permitted = run_in_own_network([&] {
+    start(3);
+    for (const Duration length : {2500ms, 1200ms, 2500ms}) {
+      shell(
+          "nft 'add table ip wall; add chain ip wall in { type filter hook input priority 0; }; "
+          "add rule ip wall in meta l4proto udp drop; add rule ip wall in tcp flags & rst == 0 reject with tcp reset'");
+      std::this_thread::sleep_for(length);
+      shell("nft flush ruleset");
+      std::this_thread::sleep_for(500ms);
+    }
+    kill(other_->process(), SIGSTOP);
+    std::this_thread::sleep_for(2s);
+    kill(other_->process(), SIGCONT);
+    carry(channels_);
+    channels_.clear();
+    EXPECT_EQ(other_->join(), 0);
+  });
+  if (!permitted) GTEST_SKIP() << "no network namespaces";
+}
+
 TEST_P(OneEnd, OutlastsAFirewallThatRejects) {
   const bool permitted = run_in_own_network([&] {
     start(3);
