@@ -64,3 +64,7 @@ Keeping the operation still for the whole handler hung jobs whose handler waits 
 (`clients/torch-handler-that-joins-a-thread-hangs-the-job`), and any thread's call ended a receive's hold
 (`clients/torch-other-threads-call-ends-a-handlers-hold`). Always working on a copy would need no hold, but nearly every PyTorch job has a handler (for `SIGCHLD`), and would pay two copies for
 each collective.
+
+Dropped on paper for the handler between two waits: prolonging the send's wait while the receive's data moves. Python cannot say whether a signal
+is pending, so every program with a handler would lose the overlap of its receives with its computing. And a signal just after that wait, or
+before it, would still find half a message.

@@ -34,6 +34,7 @@ silence. The threads of its store and of Gloo never count.
 
 One look at each thread caught a thread pool's between its tasks, so a thread must also have used no CPU time since the last look.
 In PyTorch, disregarding every timed wait at once failed a worker with a timer. Heeding it lets a progress bar delay a death, which is
-still open. A goodbye from `multiprocessing`'s finalizers would tell its workers' exits from kills, and has not been tried. Taking every event loop for idle failed a worker that
+still open. PyTorch's forked workers [now say goodbye](forked-rank-leaves-without-waiting.md), but a rank may still call `_exit` itself after it has succeeded.
+Failing sooner would fail such a job whenever the other thread's timer is longer than the wait. Taking every event loop for idle failed a worker that
 uses asyncio. A kill cannot be told from `_exit`, so no rule is right for all programs.
 Counting only the threads that have used the group was dropped on paper, since a worker thread's first call may be the send.

@@ -42,3 +42,11 @@ tests/torch/test_random_programs.py, which also runs its programs on Gloo. The c
 
 Dropped on paper: telling callbacks apart by how often each has been attached. A rank that is also in another group has other counts, and
 PowerSGD would fail there.
+
+Dropped on paper for the case that is left:
+
+- **Going by the order of the calls if the future is the program's own,** as it is in that test. But in
+  `test_a_callback_that_runs_late_on_one_rank_is_paired_with_no_plain_call`, the ranks also complete their own future on either side of
+  a plain call, and there the callbacks' sums belong together. The two differ only in which tensor is meant.
+- **Failing whenever the same callback runs at different places.** That ends the wrong answer, but also fails that program, and PowerSGD whenever one rank is slower.
+- **Comparing the calls' shapes.** Calls that differ fail already. Those that are left have equal types and sizes, and a tensor has no name that the ranks share.
