@@ -20,21 +20,25 @@ order, also once they are closed themselves. A group that hears the goodbye from
 
 The join's data streams carry no farewell before they have opened. An abort waits for a receiver, and could fail the next group's.
 
+At first the place expired unnoticed at the timeout, and the rounds were shifted from then on (`clients/rank-later-than-the-timeout-sums-two-rounds`).
+The endpoint now remembers the name and the ranks that never came, and no later group of that name meets one of them.
+
 A group that has failed by a timeout, a death or a restart keeps no place, so the next of its name can still meet a late rank's earlier one. That
 cannot be told from a job that tries again until a new process has come, which knows nothing of the groups that it has missed. The manual asks
 for a new name after a failure.
 
 ## Cost
 
-A program that closes groups and makes them again under one name, until a rank has started, now fails that rank's first groups.
+A program that closes groups and makes them again under one name, until a rank has started, now fails that rank's first groups. If that takes
+longer than the timeout, it needs a new name or endpoint.
 
 ## Test
 
 `ReusedNames.MeetInTheirOrderThoughSomeAreClosedBeforeTheyHaveJoined`, with 2 to 12 ranks, loss and cuts. Without the fix, 105 of its 120
-seeds fail. With it, 4,500 passed.
+seeds fail. With it, 4,500 passed. `ReusedNames.MeetNoRankThatWasLaterThanTheTimeout` has the expiry.
 
 ## Tried and failed
 
-Two were dropped on paper. Only keeping the goodbye deadlocks two ranks that have both closed the group, since neither listens.
+These were dropped on paper. Keeping a place for ever leaks streams toward a rank that has died. Only keeping the goodbye deadlocks two ranks that have both closed the group, since neither listens.
 Numbering a name's groups never lets a restarted rank meet the others. Counting only those that have not joined gives wrong sums again
 if a join ends on one rank alone.

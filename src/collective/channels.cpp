@@ -266,8 +266,15 @@ bool Channels::all_senders(bool (*is_excused)(const SendStream&)) const {
 }
 
 bool Channels::all_delivered() const {
-  return all_senders([](const SendStream&) { return false; }) &&
-         std::ranges::none_of(links_, [](const auto& entry) { return entry.second.awaits_meeting; });
+  return all_senders([](const SendStream&) { return false; }) && unmet().empty();
+}
+
+std::vector<int> Channels::unmet() const {
+  std::vector<int> peers;
+  for (const auto& [peer, link] : links_) {
+    if (link.awaits_meeting) peers.push_back(peer);
+  }
+  return peers;
 }
 
 bool Channels::settled() const {

@@ -45,6 +45,8 @@ Communicator::Communicator(Environment& environment, const GroupOptions& options
       holds_(environment.transport, scheduler_, point_to_point_, std::bind_front(&Communicator::fail_locally, this)) {
   submit(Planner(rank_, options.members).join(membership_.cards()),
          {options.timeout, [](const std::optional<Error>&, int) {}});
+  if (const std::optional<std::string> obstacle = environment.lost_places.obstacle_to(options))
+    membership_.fail(Error(ErrorCode::deadline, *obstacle));
 }
 
 void Communicator::submit(Plan plan, Completion completion, CallOrder::Id place) {
@@ -162,6 +164,7 @@ void Communicator::continue_closing() {
   }
   if (phase_ != Phase::lingering || (!membership_.has_told_all() && waits_until(closing_since_ + linger_))) return;
   phase_ = Phase::gone;
+  membership_.end_lingering();
   environment_.post(std::move(on_gone_));
 }
 

@@ -6,6 +6,7 @@
 
 #include "collective/chunk_pool.h"
 #include "collective/directory.h"
+#include "collective/lost_places.h"
 #include "collective/silent_flows.h"
 #include "runtime/idle_threads.h"
 #include "runtime/witness.h"
@@ -35,6 +36,7 @@ struct Environment {
   std::map<Address, Witness::Card> known_cards;
   /// The names of the closed groups that are still delivering their farewells. Equal ones are in the order of closing.
   std::multiset<std::string> lingering;
+  LostPlaces lost_places;
   SilentFlows silent_flows;
   ChunkPool chunks;
   /// Counts the events of large transfers within this host. The next one is never far off, so it is worth polling for.

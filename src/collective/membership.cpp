@@ -170,14 +170,21 @@ Duration Membership::linger() {
   return gave_up ? Duration(0) : options_.timeout;
 }
 
+void Membership::end_lingering() {
+  for (const int peer : neighbours_.channels().unmet())
+    environment_.lost_places.add(roster_.name, roster_.members[peer]);
+}
+
 bool Membership::is_held() const {
+  if (has_joined()) return false;
   const auto [first, end] = environment_.lingering.equal_range(roster_.name);
-  return !has_joined() && first != end && first != lingering_name_;
+  return (first != end && first != lingering_name_) || environment_.lost_places.obstacle_to(options_);
 }
 
 void Membership::inquire(uint64_t sequence) { on_notice({Notice::inquiry, 0, 0, sequence}); }
 
 std::string Membership::findings(uint64_t sequence) {
+  if (const auto obstacle = environment_.lost_places.obstacle_to(options_); obstacle && !has_joined()) return *obstacle;
   report_silence();
   for (const Notice notice : {Notice::silent, Notice::late}) {
     std::vector<int> ranks;

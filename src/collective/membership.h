@@ -73,6 +73,8 @@ class Membership {
   bool deliver_last_notices() { return neighbours_.deliver_last_notices() && transport_.awake() >= refusing_until_; }
   /// Goes on delivering the last notices after leaving, and returns for how long that is worth it.
   Duration linger();
+  /// Call it when that time is over, or all have been told.
+  void end_lingering();
   void make_way_for(const GroupOptions& later) { neighbours_.make_way_for(later); }
   bool has_told_all() const { return neighbours_.have_received_all(); }
 

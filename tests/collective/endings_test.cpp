@@ -186,6 +186,29 @@ TEST(ReusedNames, MeetInTheirOrderThoughSomeAreClosedBeforeTheyHaveJoined) {
   }
 }
 
+TEST(ReusedNames, MeetNoRankThatWasLaterThanTheTimeout) {
+  EndingJob job(2);
+  job.lingers = true;
+  for (const int rank : {0, 1}) job.close(rank);
+  job.pass(1s);
+  job.regroup(0);
+  job.close(0);
+  job.pass(kTimeout / 2);
+  job.regroup(0);
+  job.all_reduce(0, 10);
+  job.pass(kTimeout / 2 + 1s);
+  job.regroup(1);
+  job.all_reduce(1, 10);
+  job.pass(kTimeout + 1s);
+  EXPECT_THAT(job.error_of(0), HasSubstr("another name"));
+  EXPECT_TRUE(job.outcomes[1].error);
+  job.close(0);
+  job.pass(1s);
+  job.regroup(0);
+  job.all_reduce(0, 10);
+  EXPECT_THAT(job.error_of(0), HasSubstr("another name"));
+}
+
 TEST(DeathsWithAllNeighbours, ShowInASmallGroupToARankThatNeverMetTheDeadOne) {
   EndingJob job(8);
   job.receive_from(0, 3);
