@@ -3,8 +3,8 @@
 doctor keeps more and more full packets on their way, since no queue warns it, and reports the drops as loss "without
 any load". CONTROL=1 gives the bucket a queue."""
 
-from lib.rig import CONTROL, cannot, play, sh
-from lib.routed import delay_host_one, doctors, finding, make_hosts
+from lib.rig import CONTROL, play, sh
+from lib.routed import delay_host_one, loss_from_host_one, make_hosts
 
 
 def script():
@@ -12,12 +12,7 @@ def script():
     delay_host_one(0.004)
     for rate in ("10mbit", "15mbit", "20mbit", "25mbit", "30mbit"):
         sh(f"tc qdisc change dev to-two root tbf rate {rate} burst 32kb limit {100_000 if CONTROL else 2000}")
-        listening, connecting = doctors("--no-load")
-        listening.wait()
-        connecting.wait()
-        loss = finding(connecting, "one", "loss")
-        if not loss:
-            cannot(f"the doctor said nothing of loss: {connecting.err}")
+        loss = loss_from_host_one()
         if loss.startswith("CHANGE"):
             return True, f"at {rate}: {loss}"
     return False, loss

@@ -10,7 +10,7 @@ import threading
 import time
 from pathlib import Path
 
-from lib.rig import PROGRAM, Process, sh, until
+from lib.rig import PROGRAM, Process, cannot, sh, until
 
 ADDRESSES = {"one": "10.0.1.2", "two": "10.0.2.2"}
 TUNSETIFF, TUN_WITHOUT_HEADER = 0x400454CA, 0x1001
@@ -51,6 +51,12 @@ def delay_host_one(seconds):
     threading.Thread(target=carry, daemon=True).start()
 
 
+def lose_full_packets(one_in):
+    """The router drops them on their way to host two."""
+    sh("nft 'add table ip path; add chain ip path lossy { type filter hook forward priority 0; }'")
+    sh(f"nft add rule ip path lossy oif to-two meta length gt 1000 numgen inc mod {one_in} == 0 drop")
+
+
 def doctors(*options):
     """Returns the listening doctor, on host two, and the connecting one."""
     ends = {"two": ("--listen", "0.0.0.0:9000"), "one": ("--to", ADDRESSES["two"] + ":9000")}
@@ -73,3 +79,11 @@ def finding(doctor, source, topic):
     section = doctor.out.partition(f"From {ADDRESSES[source]}")[2].partition("\n\n")[0]
     findings = [line.split() for line in section.replace("\n" + 18 * " ", " ").splitlines()[1:]]
     return next((" ".join(words) for words in findings if words[1] == topic), "")
+
+
+def loss_from_host_one():
+    """What a pair of doctors find, without load."""
+    listening, connecting = doctors("--no-load")
+    listening.wait()
+    connecting.wait()
+    return finding(connecting, "one", "loss") or cannot(f"the doctor said nothing of loss: {connecting.err}")
