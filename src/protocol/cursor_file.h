@@ -70,7 +70,7 @@ class CursorFile {
   void save(const SavedState& state, const Tail& tail = {});
   /// Behaves as if the file held this cursor and kind of digest, and no history. The next save makes that so.
   void restate(const Cursor& cursor, DigestKind kind);
-  /// Adds a place on the way to the next save's cursor to the history.
+  /// Adds a place on the way to the next save's cursor to the history, and forgets any later ones.
   void remember(const Place& place);
 
  private:

@@ -168,6 +168,7 @@ void Outbox::seek(const Cursor& given) {
   if (!has_same_bytes || place != Cursor{given.messages, given.bytes, place.digest, given.ended}) return diverge(place);
   seek_request_.reset();
   queue_.reset(place);
+  digested_from_ = place.bytes;
   queue_.known_prefix().extend_to(resumed_at_, place);
   replayed_.clear();
   last_verified_commit_.reset();

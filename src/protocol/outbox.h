@@ -184,6 +184,7 @@ class Outbox final : public SendStream, public StreamEnd {
   CommitHistory replayed_;                      // The ends of messages that were let go before they could be verified.
   std::optional<Cursor> fingerprinted_;         // See Offer.
   uint64_t handed_over_ = 0;
+  uint64_t digested_from_ = start_.bytes;  // The application has given the digest of the bytes before this one.
   // For the present repair, the application has been asked to seek to the end of what was delivered. The stream cannot
   // go on unless it does.
   bool has_asked_for_proof_ = false;
@@ -203,6 +204,7 @@ class Outbox final : public SendStream, public StreamEnd {
     uint64_t last = 0;
   } shared_history_;  // Between these counts of messages, the receiver is known to have the places of this end's
                       // history.
+  bool receiver_has_saved_bytes_ = false;  // It is known to have those up to this end's saved cursor.
   Credit credit_;
   std::optional<Time> offered_at_;
   Duration age_at_answer_{};

@@ -81,6 +81,8 @@ void Outbox::find_shared_history() {
   const Place commit = answer_.last_acknowledged.value_or(answer_.committed);
   const std::optional<Place> first = file_.history().start_of_run_to(commit);
   shared_history_ = {first ? first->messages : 0, first ? commit.messages : 0};
+  const Place own = place_of(acknowledged_at_attach_);
+  receiver_has_saved_bytes_ = own.bytes == 0 || (commit.bytes == own.bytes && !commit.has_other_bytes_than(own));
 }
 
 // A receiver that has not answered may still show that it lacks the end.
@@ -198,6 +200,9 @@ void Outbox::save_verified_commit() {
   if (falls_short_of(verified_commit_, before)) return;
   is_in_doubt_ = false;
   if (!falls_short_of(verified_commit_, queue_.known_prefix().end())) has_asked_for_proof_ = false;
+  // After a jump past the saved cursor, only the receiver can say that the history is of the same bytes. It may come
+  // from a restored state of another run, and would then vouch for what was never delivered.
+  if (!std::exchange(receiver_has_saved_bytes_, true) && digested_from_ > before.bytes) file_.remember({});
   // Each message can then be checked as soon as it is queued again.
   const auto remember = [&](const Place& place) {
     if (is_before(before, place) && is_before(place, verified_commit_)) file_.remember(place);

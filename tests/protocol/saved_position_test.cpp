@@ -357,6 +357,78 @@ TEST_F(SavedPosition, IsAskedForAlthoughTheSenderHasSoughtBefore) {
   EXPECT_THAT(sink->messages, testing::IsEmpty());
 }
 
+/// The sender goes on from a place beyond its saved cursor, so its own digests do not link its history to what follows.
+/// The parameter says whether it gets there by a seek.
+class JumpAhead : public DeliveredStream, public testing::WithParamInterface<bool> {
+ protected:
+  static constexpr std::array kOld{std::byte{1}};
+  static constexpr std::array kNew{std::byte{2}};
+
+  void deliver(ByteSpan record, size_t count) {
+    for (size_t index = 0; index < count; ++index) {
+      sender->send({record});
+      bed.run_for(20ms);
+    }
+  }
+  void begin_a_run(ByteSpan record, size_t count) {
+    wipe(a);
+    wipe(b);
+    sink = &b.open_sink(kHasty);
+    sender = &a.open_sender(b, kHasty);
+    deliver(record, count);
+  }
+  /// The state is from after five old records, and the receiver has six of these.
+  void restore_and_finish(ByteSpan record) {
+    begin_a_run(kOld, 5);
+    const sim::SimulatedDisk::Files backup = a.host.disk().files();
+    if (std::ranges::equal(record, kOld)) {
+      deliver(kOld, 1);
+    } else {
+      begin_a_run(record, 6);
+    }
+    const Cursor place = sender->acknowledged();
+    replace_disk(a, backup);
+    StreamOptions options = kHasty;
+    if (!GetParam()) options.resume_from = place;
+    sender = &a.open_sender(b, options);
+    bed.run_for(100ms);
+    if (GetParam()) sender->seek(place);
+    deliver(record, 2);
+    sender->finish();
+    ASSERT_TRUE(finishes(*sender, *sink));
+  }
+  void rerun(ByteSpan record, size_t count) {
+    a.restart();
+    sender = &a.open_sender(b, {.durable = true, .timeout = 3s, .resume_from = Cursor{}});
+    while (sender->queued().messages < count) sender->send({record});
+    bed.run_for(4s);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, JumpAhead, testing::Bool());
+
+TEST_P(JumpAhead, LeavesNoPlaceOfOtherBytesToVouchForThem) {
+  restore_and_finish(kNew);
+  rerun(kOld, 3);
+  EXPECT_EQ(sender->acknowledged(), Cursor{});
+  b.restart();
+  rerun(kOld, 3);
+  EXPECT_EQ(sender->acknowledged(), Cursor{});
+}
+
+TEST_P(JumpAhead, LeavesNoPlaceOfOtherBytesToFailTheRightOnes) {
+  restore_and_finish(kNew);
+  rerun(kNew, 7);
+  EXPECT_EQ(sender->acknowledged().messages, 7);
+}
+
+TEST_P(JumpAhead, KeepsTheHistoryThatTheReceiverConfirms) {
+  restore_and_finish(kOld);
+  b.restart();
+  rerun(kOld, 3);
+  EXPECT_EQ(sender->acknowledged().messages, 3);
+}
+
 TEST_F(SavedPosition, OfAReceiverIncludesTheMessagesThatWaitThere) {
   const ReceiveStream& receiver = b.open_receiver({kDurable});
   send_all(a.open_sender(b, kDurable));
