@@ -26,6 +26,9 @@ constexpr int kSpansPerPush = 3;
 constexpr double kPush = 4;  // Times what comes through.
 constexpr Seconds kMinPush = 20ms;
 constexpr Duration kPushInterval = 4s;
+// A push refutes the top rate if it shows that the policer allows less than this part of it. Below that part a flow
+// would put up with loss, and so keep the bucket empty for good.
+constexpr double kRefutedPart = kLowPart;
 // Loss that comes sooner in a rest, or is slighter, is from a flow that is still contending.
 constexpr Seconds kQuietRest = 40ms;
 constexpr double kNewcomersLoss = 0.015;
@@ -41,6 +44,11 @@ void PolicerShare::enter(State state) {
   bucket_is_empty_ = false;
 }
 
+void PolicerShare::on_allowed(const PolicerRate::Measurement& allowed) {
+  if (!allowed.is_guess) proven_ = std::max(proven_, allowed.rate);
+  if (!allowed.is_guess || trusts_guesses_) top_ = std::max(top_, allowed.rate);
+}
+
 Rate PolicerShare::on_burst(Rate limit, Time now) {
   enter(state_ == State::pushing ? State::pushing : State::contending);
   return now < halved_until_ ? limit : std::max(limit, top_);
@@ -51,7 +59,7 @@ Rate PolicerShare::on_span(const LossSpan& span, Rate limit, Time now) {
   ++spans_in_state_;
   if (state_ == State::pushing) return push(span, limit, now);
   // Part of what came through may have been the bucket's.
-  if (!span.is_clean()) top_ = std::max(top_, span.delivered() * params_.policer_margin);
+  if (!span.is_clean()) on_allowed({.rate = span.delivered() * params_.policer_margin, .is_guess = true});
   notice_other_sender(span, limit, now);
   if (state_ == State::resting) {
     if (span.is_clean()) return limit * (1 + params_.policer_growth * in_state_.length.count() * span.length.count());
@@ -100,13 +108,26 @@ Rate PolicerShare::push(const LossSpan& span, Rate limit, Time now) {
   if (spans_in_state_ < kSpansPerPush || in_state_.length < kMinPush) {
     return std::max(limit, span.delivered() * kPush);
   }
-  // A push in a crowd gets less than the flow has had alone, so the top rate falls only by steps.
   const Rate most = in_state_.delivered();
-  top_ = std::max(most, top_ * params_.policer_margin);
-  top_holds_until_ = now + kPushInterval;
+  correct_top(in_state_, now);
   contended_for_ = {};
   enter(most < top_ ? State::contending : State::resting);
   return most * params_.policer_margin;
+}
+
+// A push in a crowd gets less than the flow has had alone, so the top rate falls only by steps. But the others send at
+// about the policer's rate at most, and lose the same part, so the push gets at least that part of the rate. A top rate
+// far above this bound came from a large bucket, such as nftables' of a whole second, or the policer has slowed down.
+// It takes two pushes in a row to show that, since one may have met another flow's flood.
+void PolicerShare::correct_top(const LossSpan& push, Time now) {
+  const Rate most = push.delivered();
+  const Rate proven = std::max(most, std::exchange(proven_, most));
+  const bool is_too_high = std::max(proven, most / push.loss()) < top_ * kRefutedPart;
+  doubts_top_ = is_too_high && !doubts_top_;
+  if (doubts_top_) return;
+  top_ = is_too_high ? proven : std::max(most, top_ * params_.policer_margin);
+  top_holds_until_ = now + kPushInterval;
+  if (is_too_high) trusts_guesses_ = false;
 }
 
 }  // namespace taketurns

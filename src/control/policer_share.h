@@ -2,6 +2,7 @@
 
 #include "control/loss_span.h"
 #include "control/params.h"
+#include "control/policer_rate.h"
 
 namespace taketurns {
 
@@ -17,8 +18,7 @@ class PolicerShare {
 
   /// A flow goes no lower, however much it loses.
   Rate floor() const { return top_ / 4; }
-  /// The policer is known to allow this much.
-  void on_allowed(Rate rate) { top_ = std::max(top_, rate); }
+  void on_allowed(const PolicerRate::Measurement& allowed);
   /// Returns the limit for a new burst.
   Rate on_burst(Rate limit, Time now);
   /// Returns the next limit after a span that was sent under `limit`.
@@ -35,6 +35,7 @@ class PolicerShare {
   void notice_other_sender(const LossSpan& span, Rate limit, Time now);
   Rate contend(const LossSpan& span, Rate limit, Time now);
   Rate push(const LossSpan& span, Rate limit, Time now);
+  void correct_top(const LossSpan& push, Time now);
 
   const Params& params_;
   State state_ = State::contending;
@@ -42,6 +43,9 @@ class PolicerShare {
   int spans_in_state_ = 0;
   bool bucket_is_empty_ = false;  // The last span of a push had loss.
   Rate top_;
+  Rate proven_;                 // The most that has come through an empty bucket, from the last push on.
+  bool doubts_top_ = false;     // The last push got far too little, so another follows soon.
+  bool trusts_guesses_ = true;  // The top rate has never turned out to be far too high.
   Seconds contended_for_{};
   Time top_holds_until_ = Time::min();  // Until then, `top_` is from a push, and not just the flow's usual share.
   Time halved_until_ = Time::min();

@@ -78,6 +78,23 @@ TEST(Law, GivesFlowsBehindOneQueueRatesInTheRatioOfTheirWeights) {
   EXPECT_FALSE(leader.allowance().is_uncontended);
 }
 
+TEST(Law, DoesNotCutItsBidForABadCablesLossBehindAQueue) {
+  Flow flow(Policy::fair, std::nullopt, 0us);
+  const auto send = [&](int trips, Duration queue, int lost_of_8) {
+    for (int trip = 0; trip < trips; ++trip) {
+      const Time sent = flow.sample.now;
+      flow.meet(queue);
+      flow.law.on_received(flow.sample.packet * (8 - lost_of_8), sent, flow.sample.now);
+      flow.law.on_lost(flow.sample.packet * lost_of_8, sent, flow.sample.now);
+    }
+  };
+  send(1000, 0us, 2);
+  send(50, 200us, 2);
+  EXPECT_EQ(flow.law.weight(), 1);
+  send(50, 200us, 6);
+  EXPECT_LT(flow.law.weight(), 0.5);
+}
+
 TEST(Law, UnderFairAndWithoutASizeIgnoresProgress) {
   const Rate early = Flow(Policy::fair, at(0.1), 1ms).allowance().rate;
   EXPECT_EQ(Flow(Policy::fair, at(0.9), 1ms).allowance().rate, early);

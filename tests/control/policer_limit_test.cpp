@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <functional>
+#include <utility>
 
 #include "base/random.h"
 
@@ -26,13 +27,13 @@ class Policed : public testing::Test {
     int sent = 0;
     int lost = 0;
     for (const Time end = now_ + time; now_ < end; ++sent) {
-      const Rate rate = limit_.limit().value_or(kNic);
+      const Rate rate = limit_.limit().value_or(nic_);
       now_ += kPacket / rate;
       if (random_.chance(chance_of_loss(rate))) {
         ++lost;
         limit_.on_lost(kPacket, now_);
       } else {
-        limit_.on_received(kPacket, now_, now_, kPacket, kNic);
+        limit_.on_received(kPacket, now_, now_, kPacket, nic_);
       }
     }
     return {kPacket * (sent - lost) / time, static_cast<double>(lost) / sent};
@@ -40,8 +41,24 @@ class Policed : public testing::Test {
 
   static double policer(Rate rate) { return std::max(0.0, 1 - kNic / 20 / rate); }
 
+  /// As `policer`, with a bucket that holds this long of its rate and is full at first. It passes or drops whole
+  /// batches.
+  auto policer_with_bucket(Seconds depth) {
+    constexpr int kBatch = 32;
+    const Bytes full = kNic / 20 * depth;
+    return [this, full, tokens = full, last = now_, count = 0, passes = true](Rate) mutable {
+      if (count++ % kBatch == 0) {
+        tokens = std::min(full, tokens + kNic / 20 * (now_ - std::exchange(last, now_)));
+        passes = tokens >= kPacket * kBatch;
+        if (passes) tokens -= kPacket * kBatch;
+      }
+      return passes ? 0.0 : 1.0;
+    };
+  }
+
   const Params params_{};
   PolicerLimit limit_{params_};
+  Rate nic_ = kNic;
   Random random_{1};
   Time now_;
 };
@@ -59,6 +76,19 @@ TEST_F(Policed, IsNotMisledByABucketThatFilledDuringAStall) {
   EXPECT_LT(outcome.loss, 0.1);
   EXPECT_LT(limit_.limit(), kNic / 10);
 }
+
+class PolicedWithBucket : public Policed, public testing::WithParamInterface<int> {};
+
+// TCP cannot get through a bucket that is always empty.
+TEST_P(PolicedWithBucket, DoesNotTakeItForThePolicersRate) {
+  auto bucket = policer_with_bucket(GetParam() * 1ms);
+  send(1s, std::ref(bucket));
+  const Outcome outcome = send(3s, std::ref(bucket));
+  EXPECT_LT(outcome.loss, 0.05);
+  EXPECT_GT(outcome.delivered, kNic / 20 * params_.policer_margin);
+}
+
+INSTANTIATE_TEST_SUITE_P(, PolicedWithBucket, testing::Values(5, 50, 100, 150, 200, 500, 1000));
 
 TEST_F(Policed, LeavesAShareToASenderThatShowsOnlyAfterEachTimeout) {
   send(200ms, policer);
@@ -97,6 +127,25 @@ TEST_F(Policed, DoesNotSlowDownForHeavyLossThatSlowingDoesNotCure) {
   for (const double loss : {0.15, 0.25, 0.4}) {
     EXPECT_GT(send(5s, [&](Rate) { return loss; }).delivered, kNic * (0.9 * (1 - loss))) << loss;
   }
+}
+
+TEST_F(Policed, KeepsInMindACableWhoseLossesAreReportedLate) {
+  send(200ms, [](Rate) { return 0.25; });
+  ASSERT_FALSE(limit_.limit());
+  for (int round = 0; round < 20; ++round) {
+    send(7ms, [](Rate) { return 0; });
+    send(13ms, [](Rate) { return 0.25; });
+    ASSERT_FALSE(limit_.limit()) << round;
+  }
+}
+
+TEST_F(Policed, DoesNotTakeAFewLuckyPacketsOfASlowFlowForACure) {
+  nic_ = Rate::bits_per_second(10e6);
+  const auto cable = [count = 0](Rate) mutable { return ++count % 4 == 0 ? 1.0 : 0.0; };
+  while (!limit_.limit()) send(10ms, cable);
+  for (int lucky = 0; lucky < 20; ++lucky) send(1ns, [](Rate) { return 0; });
+  send(800ms, cable);
+  EXPECT_FALSE(limit_.limit());
 }
 
 TEST_F(Policed, FindsAPolicerThatFollowsABadCable) {
