@@ -15,6 +15,8 @@ The backend's helper threads ask the store, and the exit waits only 2 s for them
 ## Fix
 
 From the exit on, a helper that is terminated with no exception sleeps until the process ends, as Python 3.14 makes every thread do.
+So does any thread in a call of the backend's module. The tester of this change found that a daemon thread which read the statistics
+aborted its rank in the same way (`clients/torch-exit-beside-a-reader-of-statistics-aborts`).
 
 ## Cost
 
@@ -22,7 +24,8 @@ None.
 
 ## Test
 
-`test_a_store_that_answers_while_python_ends_aborts_nothing`, which failed before, both during a join and after it.
+`test_a_store_that_answers_while_python_ends_aborts_nothing`, which failed before, both during a join and after it, and
+`test_a_daemon_thread_that_reads_statistics_aborts_no_exit`.
 
 ## Tried and failed
 

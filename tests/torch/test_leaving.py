@@ -1,6 +1,7 @@
 """What a rank still does as it exits or destroys its groups."""
 
 import atexit
+import contextlib
 import functools
 import multiprocessing
 import os
@@ -11,6 +12,7 @@ import time
 
 import pytest
 import ranks
+import taketurns_torch
 import torch
 import torch.distributed as dist
 from ranks import hear, tell
@@ -164,6 +166,22 @@ def exit_beside_daemon_threads():
 
 def test_exit_wakes_no_daemon_thread():
     assert "Traceback" not in ranks.run(exit_beside_daemon_threads, 2)[0]
+
+
+def exit_beside_readers_of_statistics():
+    def export():
+        while True:
+            with contextlib.suppress(RuntimeError, ValueError):
+                taketurns_torch.prometheus()
+
+    dist.init_process_group("taketurns")
+    for _ in range(8):
+        threading.Thread(target=export, daemon=True).start()
+    time.sleep(0.2)
+
+
+def test_a_daemon_thread_that_reads_statistics_aborts_no_exit():
+    ranks.run(exit_beside_readers_of_statistics, 4)
 
 
 SLOW_STORE = """

@@ -26,13 +26,13 @@ std::atomic<int> announcements = -1;
 std::atomic<bool> is_interrupted = false;
 std::atomic<void (*)(int)> pythons_handler = nullptr;
 
-thread_local bool is_helper = false;
+thread_local int reasons_to_sleep = 0;
 std::atomic<std::terminate_handler> usual_termination = &std::abort;
 
-/// Before 3.14, an ending Python unwinds any thread that asks for the GIL. Inside PyTorch that meets a destructor, and
-/// would abort the process. A helper then sleeps instead, as all threads do from 3.14 on.
+/// Before 3.14, an ending Python unwinds any thread that asks for the GIL. In pybind11 that meets a destructor, and
+/// would abort the process. The thread then sleeps instead, as all threads do from 3.14 on.
 void sleep_or_terminate() {
-  while (is_helper && !std::current_exception()) pause();
+  while (reasons_to_sleep > 0 && !std::current_exception()) pause();
   usual_termination.load()();
 }
 
@@ -70,7 +70,11 @@ bool wait_interruptibly(const Awaited& awaited, Duration limit) {
   }
 }
 
-void become_helper() { is_helper = true; }
+SleepsAtExit::SleepsAtExit() { ++reasons_to_sleep; }
+
+SleepsAtExit::~SleepsAtExit() { --reasons_to_sleep; }
+
+void become_helper() { ++reasons_to_sleep; }
 
 void begin_exit() {
   if (exiting_thread.exchange(gettid()) == 0) usual_termination = std::set_terminate(sleep_or_terminate);

@@ -12,8 +12,16 @@ using python::Awaited;
 /// them. If one raises, as that of Ctrl-C does, this throws python_error.
 bool wait_interruptibly(const Awaited& awaited, Duration limit);
 
-/// Says that this thread serves the backend, and may be left inside a call of PyTorch's when the interpreter ends.
+/// While one exists, its thread sleeps for ever if it comes back for the GIL of an interpreter that is ending.
+struct SleepsAtExit {
+  SleepsAtExit();
+  SleepsAtExit(const SleepsAtExit&) = delete;
+  SleepsAtExit& operator=(const SleepsAtExit&) = delete;
+  ~SleepsAtExit();
+};
+/// The same for the rest of this thread's life. It serves the backend, and may be left inside a call of PyTorch's.
 void become_helper();
+
 /// Says that this thread has begun to end the interpreter.
 void begin_exit();
 /// Whether another thread has.

@@ -20,6 +20,8 @@
 namespace taketurns::pytorch {
 namespace {
 
+using WithoutGil = pybind11::call_guard<SleepsAtExit, pybind11::gil_scoped_release>;
+
 namespace py = pybind11;
 
 /// Settings by name, as the user typed them. One that is missing keeps its default.
@@ -181,8 +183,8 @@ void bind_callbacks(py::module_& module) {
           [](const Turn::Source& self) {
             if (const std::shared_ptr<Task> task = self.task.lock()) task->give_up_on_callbacks();
           },
-          py::call_guard<py::gil_scoped_release>())
-      .def("wait", await_source, py::call_guard<py::gil_scoped_release>());
+          WithoutGil())
+      .def("wait", await_source, WithoutGil());
   py::class_<Turn>(module, "Turn", py::module_local())
       .def(py::init<Turn::Source, uint64_t, uint64_t>())
       .def("allow_early_start", &Turn::allow_early_start)
@@ -200,7 +202,7 @@ void bind_callbacks(py::module_& module) {
 }  // namespace
 
 PYBIND11_MODULE(taketurns_torch_native, module) {
-  const py::call_guard<py::gil_scoped_release> without_gil;
+  const WithoutGil without_gil;
   py::register_local_exception_translator([](std::exception_ptr thrown) {
     try {
       std::rethrow_exception(std::move(thrown));
