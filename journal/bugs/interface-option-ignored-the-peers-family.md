@@ -18,7 +18,8 @@ They bind one of the peer's family and scope.
 
 ## Cost
 
-With `--interface`, `send` looks the receiver's name up once before it starts. A name that does not exist yet still gets IPv4.
+With `--interface`, `send` looks the receiver's name up for up to 0.5 s before it starts. A name that has no answer by then,
+or has both kinds of address, still gets IPv4.
 
 ## Test
 
@@ -26,4 +27,4 @@ With `--interface`, `send` looks the receiver's name up once before it starts. A
 
 ## Tried and failed
 
-Nothing.
+A look-up with no limit outlasted `--timeout` under a silent name server, as the tester of this change showed (`tools/interface-waits-for-the-name-server`).
