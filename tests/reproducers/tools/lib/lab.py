@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from lib.rig import PROGRAM, Process
+from lib.rig import PROGRAM, Process, cannot
 
 
 def scenario(seconds, racks=4):
@@ -23,6 +23,33 @@ compute = "200ms"
 burst = "300KB"
 """
     return text
+
+
+def lone_job(seconds, burst="300KB", compute="200ms", fabric=""):
+    """One flow over three links. `fabric` is more keys of that table."""
+    return f"""duration = "{seconds}s"
+[fabric]
+nic = "40Mbit"
+buffer = "40ms"
+links = [{{ between = ["left", "right"], rate = "40Mbit" }}]
+{fabric}
+[[job]]
+name = "job"
+workers = ["left", "right"]
+pattern = "pairs"
+compute = "{compute}"
+burst = "{burst}"
+"""
+
+
+def cut(at, length, link=("left", "right")):
+    return f'[[event]]\nat = "{at}"\nfor = "{length}"\ndo = "cut"\nlink = {list(link)}\n'
+
+
+def verdict(audit, promise):
+    """What an audit said of the promise with that number, up to its first breach or note."""
+    lines = audit.out.partition(f"\n{promise}. ")[2].partition(f"\n{promise + 1}. ")[0].splitlines()
+    return " ".join(" ".join(lines[:2]).split()) or cannot(f"no verdict: {audit.err}")
 
 
 def start_host(index, count, file="scenario.toml", out=None):
