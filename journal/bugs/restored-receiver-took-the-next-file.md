@@ -20,13 +20,14 @@ under way, whatever its state says.
 
 The source may have shrunk since the backup (`tools/restored-recv-takes-the-next-file-after-the-source-shrank`). Its whole copy then looks like a
 part of the longer one, and can even be just what the output held at the backup. Nothing in the state folder can show that. So before the end is
-committed, the output itself gets an extended attribute with its size, and a file that has it does not count as under way either.
+committed, the output itself gets an extended attribute with its size, and a file that has it does not count as under way either. A later transfer into the file
+removes it (`tools/old-mark-refuses-a-renamed-sender`).
 
 ## Cost
 
 A sender that has lost its state must name its folder as before once the whole file is written, and not only once it is committed. The Offer
 has one more field. Each output keeps the attribute, which takes one more sync. Where the file system has no such attributes, or the output was
-copied without them, only the size counts.
+copied without them, only the size counts. A state from before senders stated a size counts as whole until its own sender has attached.
 
 ## Test
 

@@ -191,6 +191,11 @@ void File::try_to_set_attribute(const char* name, std::string_view value) {
   if (::fsync(descriptor_.get()) != 0) fail("sync");
 }
 
+void File::remove_attribute(const char* name) {
+  const DiskCall call("examine", name_);
+  ::fremovexattr(descriptor_.get(), name);
+}
+
 void File::fail(std::string_view action) const {
   const int number = errno;
   throw errno_error(fmt::format("cannot {} {}", action, name_), ErrorCode::storage, number);

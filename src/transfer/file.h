@@ -59,6 +59,7 @@ class File {
   std::string attribute(const char* name) const;
   /// Also syncs it. Nothing happens if the file system refuses it.
   void try_to_set_attribute(const char* name, std::string_view value);
+  void remove_attribute(const char* name);
 
  private:
   File(const std::filesystem::path& path, int flags, mode_t mode = 0);

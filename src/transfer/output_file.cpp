@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "transfer/pieces.h"
 
@@ -43,6 +44,8 @@ void OutputFile::resume_at(const Cursor& place, DigestKind kind) {
 void OutputFile::store(const Message& message, DigestKind kind) {
   require_in_place();
   if (message.end.ended) return finish(message.end, kind);
+  // A transfer is under way again, and this state has the size of its source.
+  if (!std::exchange(has_stored_, true) && was_finished()) file_.remove_attribute(kFinishedAt);
   const ByteSpan bytes = message.payload.bytes;
   const size_t held = length_already_held(message.end.bytes - bytes.size(), bytes);
   if (held == bytes.size()) return;

@@ -50,6 +50,7 @@ class OutputFile {
   OutputClaim claim_;
   uint64_t size_;
   bool resumed_ = false;  // The file has matched a saved cursor that covers some bytes.
+  bool has_stored_ = false;
   std::atomic<bool> has_synced_ = false;
   std::vector<std::byte> held_;
 };
