@@ -197,12 +197,14 @@ void Inbox::on_offer(InboxTable& session, const Offer& offer) {
   session_ = &session;
   binding_ = offer.binding;
   session.attach(binding_, *this);
+  const bool keeps_history = trusts_history(offer);
   known_peer_ = {offer.credentials.identity, offer.label, offer.receiver_name, offer.stated_size};
   first_wait_.cancel();
   first_addresses_ = {};
   sender_acknowledged_ = offer.acknowledged_bytes;
   peer_heard_ = true;
   follow_digest_kind(offer);
+  if (!keeps_history && file_.wanted().cursor != committing_) file_.remember({});
   const Place& whole = reassembly_.whole();
   const uint64_t tail_start =
       offer.tail_start >= whole.bytes && whole.tail.length == 0 ? offer.tail_start : whole.tail_start();
@@ -226,6 +228,15 @@ void Inbox::on_offer(InboxTable& session, const Offer& offer) {
   announced_ = {};
   save(committing_, file_.wanted().finished && committing_.ended);
   on_offer_repeated();
+}
+
+// No digest links the history to an application's cursor that it lacks. That is usual after a kill, but the state may
+// also be restored from a run with other bytes. So the sender must show that this state is the latest that it has met.
+bool Inbox::trusts_history(const Offer& offer) const {
+  if (file_.history().has(committing_) || (arrivals_ && arrivals_->history().has(committing_))) return true;
+  const bool is_last_sender =
+      known_peer_.identity != 0 ? known_peer_.identity == offer.credentials.identity : offer.acknowledged_bytes > 0;
+  return is_last_sender && offer.acknowledged_bytes <= file_.wanted().cursor.bytes;
 }
 
 // A digest that this end has saved keeps its kind. A small one that only the application has saved may be of either.

@@ -56,6 +56,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   Impasse impasse() const override { return impasse_; }
 
   bool admit(InboxTable& session, const Offer& offer);
+  bool trusts_history(const Offer& offer) const;
   void follow_digest_kind(const Offer& offer);
   bool is_stranger(const Offer& offer) const;
   /// Why this receiver may be another worker than the one that the sender's name stands for, or nothing.
