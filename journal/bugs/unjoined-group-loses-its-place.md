@@ -18,10 +18,11 @@ A new group dropped the goodbye of a predecessor that had not joined.
 Such a group now keeps its place until it has met one group of that name at each neighbour, in both directions. Later ones wait in their
 order, also once they are closed themselves. A group that hears the goodbye from a third rank still meets the one that said it.
 
-The join's data streams carry no farewell before they have opened. An abort waits for a receiver, and could fail the next group's.
+The join's data streams carry no farewell before they have opened. An abort waits for the other end, and could fail the next group's. A receiver's
+did so in 1% of the rounds after a skipped one (`clients/next-group-of-a-name-fails-after-a-late-rank`). A next group with other members ends the wait.
 
 At first the place expired unnoticed at the timeout, and the rounds were shifted from then on (`clients/rank-later-than-the-timeout-sums-two-rounds`).
-The endpoint now remembers the name and the ranks that never came, and no later group of that name meets one of them.
+The endpoint now remembers the name and the members, and no later group with both joins.
 
 A group that has failed by a timeout, a death or a restart keeps no place, so the next of its name can still meet a late rank's earlier one. That
 cannot be told from a job that tries again until a new process has come, which knows nothing of the groups that it has missed. The manual asks
@@ -30,7 +31,9 @@ for a new name after a failure.
 ## Cost
 
 A program that closes groups and makes them again under one name, until a rank has started, now fails that rank's first groups. If that takes
-longer than the timeout, it needs a new name or endpoint.
+longer than the timeout, it needs a new name or endpoint. A rank that makes one group in each start, and restarts more slowly than the other
+tries, never catches up (`clients/restarted-rank-never-catches-up-with-one-that-retries`). That is **still open**. Each such process looks like a
+rank that is late for its first round, whose sum would be wrong if it were let in. The program works if it keeps waiting in its first group.
 
 ## Test
 

@@ -329,13 +329,15 @@ bool Channels::refuse_newcomer(int peer, std::string_view reason) {
   return true;
 }
 
-// A sender's abort waits for a receiver, which may be that of a later group of this name. Only the notices are sure
-// to meet the right one, so they alone carry the farewell then.
+// The abort of a stream that has not opened waits for another end, which may be that of a later group of this name.
+// Only the notices are sure to meet the right one, so they alone carry the farewell then.
 void Channels::close(int peer) {
   Link& link = links_[peer];
-  const bool may_stray = link.is_from_the_join && !options_.watches_peers && is_opening(link.sender.get());
-  if (link.sender) link.sender->abort(may_stray ? kWithdrawn : roster_.farewell);
-  if (link.receiver) link.receiver->abort(roster_.farewell);
+  const auto may_stray = [&](const Stream* stream) {
+    return link.is_from_the_join && !options_.watches_peers && is_opening(stream);
+  };
+  if (link.sender) link.sender->abort(may_stray(link.sender.get()) ? kWithdrawn : roster_.farewell);
+  if (link.receiver && !may_stray(link.receiver.get())) link.receiver->abort(roster_.farewell);
   link = {.closed = true};
 }
 

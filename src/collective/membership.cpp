@@ -171,8 +171,8 @@ Duration Membership::linger() {
 }
 
 void Membership::end_lingering() {
-  for (const int peer : neighbours_.channels().unmet())
-    environment_.lost_places.add(roster_.name, roster_.members[peer]);
+  const std::vector<int> unmet = neighbours_.channels().unmet();
+  if (!unmet.empty()) environment_.lost_places.add(options_, unmet.front());
 }
 
 bool Membership::is_held() const {
