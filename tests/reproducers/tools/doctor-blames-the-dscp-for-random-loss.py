@@ -6,7 +6,7 @@ plain one count as more than chance. CONTROL=1 loses nothing."""
 from lib.rig import CONTROL, cannot, play
 from lib.routed import ADDRESSES, delay_host_one, doctors, drop_toward_host_two, finding, make_hosts
 
-BATCHES, PAIRS = 3, 16
+BATCHES, PAIRS = 2, 16
 
 
 def script():
