@@ -28,7 +28,7 @@ On 24 unseen chains of 6 s, 4 of 5,870 bursts are late, all in one chain, agains
 
 ## Cost
 
-A job whose route has grown beside a neighbour is [late six times as often](new-guard-misses-more-in-two-cases.md).
+A job whose route has grown beside a neighbour was [late six times as often](new-guard-misses-more-in-two-cases.md), which is fixed.
 
 Mesh-200 drains more often. It runs at 1.29 against 1.27, and with ECMP at 1.21 against 1.19. The test with ECMP allows one burst late by the replay. Like builds have
 from 0 to 4, so **a change can still tip it**.

@@ -13,22 +13,16 @@ runs on a busy machine, against one.
 
 ## Cause
 
-Beside a neighbour the flow never finds the longer route, so it lives on claims. Some of its samples show 0.05 to 0.4 ms although the route adds 0.8,
-probably because a port's detour is overestimated. Each passes for an empty queue, and the new guard drops more evidence at one. The flow then
-gets a third of the link for seconds. The first bursts were not traced.
+There were two: [a queue that was taken for a detour](queue-was-taken-for-a-detour.md), and
+[a deep fall that lowered a bid](deep-fall-lowered-a-bid-beside-tcp.md).
 
 ## Fix
 
-None. It is **still open**. The changes stay, since chains, large incasts and jobs beside TCP missed the bound far more often without them.
-
-## Cost
-
-None.
+Those pages have the fixes and their costs.
 
 ## Test
 
-Both checks keep their limits and seeds, and are now expected to fail: `OpenBug.AJobWhoseRouteHasGrown*`, and `has_grown` in `MissedBound`. CI
-enforces 2% on 40 seeds for the first, and the old limit on 100 seeds for the second. That is weaker than before, and tolerates the rise.
+Both checks were expected to fail for a while. They hold again at their old limits and seeds, and the first has a stricter limit now.
 
 ## Tried and failed
 
@@ -38,5 +32,3 @@ enforces 2% on 40 seeds for the first, and the old limit on 100 seeds for the se
 | That, and do not begin a drain afresh with each burst | 46 | `mesh_200` and the test beside Reno fail |
 | Undo six parts of the changes | 24 | Not run on the other tests, since it undoes the cure of the chains |
 | Undo all changes to the law and the guard | 21 | `loaded_chain`, `fast_nics_beside_tcp` and `UntunedInOverload` fail |
-
-Next, judge a drain by the delay before the detour is taken off, where a flow has only one path.

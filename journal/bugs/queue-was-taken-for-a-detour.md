@@ -19,8 +19,9 @@ port's detour. The port then looked 0.8 ms quicker than the others on the same p
 
 A detour is the port's least delay less that of the ports without one, both since it was measured. On one path the two meet.
 
-On 160 seeds that were not used before, none of 28,482 bursts is late, against 494. In 40 random cases with other delays and up to three
-neighbours, 25 of 3,898 are, against 34. The flow still does not find the longer route beside a neighbour.
+On 160 seeds that were not used before, none of 28,482 bursts is late, against 494. Random cases with other delays and up to three neighbours
+gain nothing: 25 of 3,898 against 34 in one set, and 129 of 8,076 against 114 in another, which includes later changes to the guard. The flow
+still does not find the longer route beside a neighbour, so that is **still open**.
 
 ## Cost
 

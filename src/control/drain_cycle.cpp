@@ -115,7 +115,8 @@ void DrainCycle::begin(const GuardSample& sample) {
 bool DrainCycle::counts_as_empty(const GuardSample& sample, bool is_claiming) const {
   const double fall = (1 - params_.drained_part) / (stage_ == Stage::falling ? queues(sample.now) : 1);
   const double part = is_claiming ? params_.drained_after_claim : 1 - fall;
-  return sample.queue < sample.noise + params_.empty_queue * sample.level || sample.queue < part * peak_;
+  const Seconds empty = sample.noise + params_.empty_queue * sample.level + (is_claiming ? sample.slack : Seconds{});
+  return sample.queue < empty || sample.queue < part * peak_;
 }
 
 // Flows that also cross other queues have a longer period, so they can begin each drain just as this flow gives it up.
@@ -126,7 +127,7 @@ bool DrainCycle::has_emptied_late(const GuardSample& sample) const {
 
 // A drain also ends at a deep fall, which clears nobody. TCP's queue falls as far when it comes in bunches.
 bool DrainCycle::is_proof(Seconds queue, const GuardSample& sample) const {
-  const Seconds empty = queues(sample.now) * (sample.noise + params_.high_queue * sample.level) / 2;
+  const Seconds empty = queues(sample.now) * (sample.noise + params_.high_queue * sample.level) / 2 + sample.slack;
   return queue < empty || (!keeps_overflowing(sample.now) && queue < kProvenPart * entry_queue_);
 }
 

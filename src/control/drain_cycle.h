@@ -30,6 +30,7 @@ class DrainCycle {
   bool distorts_queue() const { return stage_ != Stage::standing; }
   /// The time between drains, of a flow that has no claim.
   Seconds period() const { return period_; }
+  int trunks() const { return trunks_; }
   /// How many queues the flow may be meeting. One that keeps overflowing outweighs the rest.
   int queues(Time now) const;
   /// The mean over about half a round trip.

@@ -20,6 +20,8 @@ class Suspicion {
   bool is_confirmed() const { return evidence_ > 1 + params_.held_evidence / 2; }
   /// There is less than one such drain would give.
   bool is_slight() const { return evidence_ < params_.held_evidence / 2; }
+  /// From 0 to 1: how often other Taketurns flows have lately emptied the queue.
+  double crowding() const { return crowding_; }
 
   /// `weight` is 1 if no other sender gave way in the drain.
   void on_held(double weight);
@@ -38,7 +40,7 @@ class Suspicion {
  private:
   const Params& params_;
   double evidence_ = 0;
-  double crowding_ = 0;  // From 0 to 1: how often other Taketurns flows have lately emptied the queue.
+  double crowding_ = 0;
 };
 
 }  // namespace taketurns

@@ -45,9 +45,11 @@ class Guarded : public testing::Test {
                                                        .queue = seen,
                                                        .rest = kStep,
                                                        .level = kLevel,
+                                                       .slack = slack_,
                                                        .solo_time = kSoloTime,
                                                        .measured = measured_});
       has_new_route_ = finding == Guard::Finding::longer_route;
+      all_clears_ += finding == Guard::Finding::only_taketurns_flows ? 1 : 0;
       if (guard_.state() == before) continue;
       states.push_back(guard_.state());
       first_step_ = std::min(first_step_, now_ - began);
@@ -60,11 +62,21 @@ class Guarded : public testing::Test {
   Neighbour crowd(Seconds height = 2ms) {
     return [this, height](Seconds) { return guard_.drains().is_draining() ? Seconds{} : height; };
   }
+  /// A queue of 2 ms that keeps overflowing, and of which each drain leaves a fifth.
+  Neighbour overflowing() {
+    return [this](Seconds) -> Seconds {
+      if (guard_.drains().is_draining()) return 400us;
+      guard_.on_lost(kStep, now_);
+      return 2ms;
+    };
+  }
 
   const Params params_{};
   Guard guard_{params_, kBuffer, 1, true};
   Time now_;
   double measured_ = 1;
+  Seconds slack_{};
+  int all_clears_ = 0;     // The findings that only Taketurns flows share the link.
   Duration first_step_{};  // Into the latest burst, when the guard first left a state.
   bool has_new_route_ = false;
 };
@@ -82,6 +94,28 @@ TEST_F(Guarded, LetsAFlowWaitInACrowdThoughTwoDrainsInARowFail) {
   play(200ms, crowd());
   EXPECT_THAT(play(32ms, fixed_window), ElementsAre());
   EXPECT_FALSE(guard_.suspicion().is_slight());
+}
+
+TEST_F(Guarded, LetsAFlowWaitInACrowdWhoseDrainsLeaveItsSlackInAFullBuffer) {
+  slack_ = 500us;
+  play(200ms, crowd());
+  EXPECT_THAT(play(2s, overflowing()), ElementsAre());
+}
+
+TEST_F(Guarded, AllowsForNoSlackUnlessItHasMetACrowd) {
+  slack_ = 500us;
+  EXPECT_THAT(play(200ms, overflowing()), Contains(competing));
+}
+
+TEST_F(Guarded, TakesADeepFallForTaketurnsFlowsOnlyWithNoSignOfOthers) {
+  const auto falling = [this](Seconds) { return guard_.drains().is_draining() ? 400us : 2000us; };
+  play(50ms, falling);
+  EXPECT_GT(all_clears_, 0);
+  play(20ms, fixed_window);
+  ASSERT_FALSE(guard_.suspicion().is_slight());
+  all_clears_ = 0;
+  play(50ms, falling);
+  EXPECT_EQ(all_clears_, 0);
 }
 
 TEST_F(Guarded, CompetesWithTrafficThatHoldsTheQueueThroughItsDrains) {

@@ -163,6 +163,21 @@ TEST(Law, FollowsItsWeightAtOnceAndNoFurtherThanTheQueueAllows) {
   EXPECT_NEAR(after_rise(1500us), 1, 0.1);
 }
 
+TEST(Law, FollowsItsWeightOverAFewShortRoundTripsAndNoFurtherThanTheQueueAllows) {
+  const Rate due = Flow(Policy::taketurns, at(0.5), 1ms).allowance().rate;
+  for (const Duration first_queue : {1000us, 500us}) {
+    Flow flow(Policy::taketurns, at(0), first_queue);
+    flow.sample.burst = at(0.5);
+    flow.meet(1ms);
+    EXPECT_LT(flow.allowance().rate / due, 0.9);
+    for (int trip = 0; trip < 5; ++trip) {
+      flow.meet(1ms);
+      EXPECT_LT(flow.allowance().rate / due, 1.1);
+    }
+    EXPECT_GT(flow.allowance().rate / due, 0.9);
+  }
+}
+
 TEST(Law, PacesADrainWhoseWindowIsLessThanAPacket) {
   Flow flow(Policy::fair, std::nullopt, 2ms);
   for (int trip = 0; trip < 100 && !flow.allowance().is_draining; ++trip) flow.deliver(kNic / 50, 2ms);

@@ -164,9 +164,8 @@ std::vector<Case> tcp_neighbours() {
 
 /// What does hold in a case where some bursts break the bound.
 struct Miss {
-  double max_part_over;    // Of the bursts of all seeds.
-  double max_for_a_job;    // Of any job's bursts together on any seed, in equal-share times.
-  bool has_grown = false;  // An open bug: the usual seeds alone are expected to exceed `max_part_over`.
+  double max_part_over;  // Of the bursts of all seeds.
+  double max_for_a_job;  // Of any job's bursts together on any seed, in equal-share times.
 };
 
 /// These are expected to fail. The limits only keep them from growing, and a case that is cured leaves the list.
@@ -178,7 +177,7 @@ const std::map<std::string_view, Miss>& known_misses() {
       {"OneJobBesideRenoOn4ms", {0.01, kShareBound}},
       {"OneJobBesideRenoOn16ms", {0.04, kShareBound}},
       {"FourJobsBesideCUBICOn4ms", {0.005, kShareBound}},
-      {"FourJobsBesideRenoOn4ms", {0.002, kShareBound, true}},
+      {"FourJobsBesideRenoOn4ms", {0.002, kShareBound}},
       {"FourJobsBesideCUBICOn16ms", {0.025, 2}},
       {"FourJobsBesideRenoOn16ms", {0.025, 2}},
       // Overflows among Taketurns flows look like those of competing traffic.
@@ -230,11 +229,7 @@ TEST_P(MissedBound, HoldsForEveryBurst) {
     EXPECT_LE(played.worst_job_over_equal_share(), miss.max_for_a_job);
     misses.add(played);
   });
-  if (miss.has_grown) {
-    expect_known_fault(misses.exceeds(miss.max_part_over), "the usual seeds exceed the limit");
-  } else {
-    misses.check(miss.max_part_over);
-  }
+  misses.check(miss.max_part_over);
   for (const uint64_t seed : further_seeds()) misses.add(JudgedRun(GetParam().scenario(seed)));
   misses.expect_at_most(miss.max_part_over);
 }

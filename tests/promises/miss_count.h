@@ -21,8 +21,6 @@ class MissCount {
     }
   }
 
-  bool exceeds(double part) const { return over_ > part * judged_; }
-
   /// Fails if more than this part of the bursts so far is over.
   void check(double part) const {
     ASSERT_GT(judged_, 0);

@@ -47,6 +47,8 @@ Scenario own_scenario(std::string_view name, uint64_t seed) {
 
 Scenario busy_trunks(uint64_t seed) { return own_scenario("long-job-on-three-busy-trunks", seed); }
 Scenario loaded_chain(uint64_t seed) { return own_scenario("loaded-chain", seed); }
+Scenario shallow_chain(uint64_t seed) { return own_scenario("cluster-on-a-shallow-chain", seed); }
+Scenario shallow_tree(uint64_t seed) { return own_scenario("cluster-on-a-shallow-tree", seed); }
 Scenario fast_nics_beside_tcp(uint64_t seed) { return own_scenario("fast-nics-beside-tcp", seed); }
 
 // The audit excuses all bursts on a link that loses this much.
@@ -62,6 +64,8 @@ Sample with_seeds(size_t count, Sample sample) {
 
 std::vector<Sample> samples() {
   return {
+      {"cluster-on-a-shallow-chain", shallow_chain, 6, 0.01},
+      {"cluster-on-a-shallow-tree", shallow_tree, 6, 0.005},
       {"fast-nics-beside-tcp", fast_nics_beside_tcp, 20, 0.12},
       {"jobs-on-a-chain", random_jobs_on_a_chain, 20, 0.006},
       {"jobs-on-a-link", random_jobs_on_a_link, 60, 0.005},
