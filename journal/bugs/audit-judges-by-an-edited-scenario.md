@@ -26,4 +26,5 @@ An edited comment gives the warning too.
 
 ## Tried and failed
 
-Refusing the folder would also refuse an outage that a user has listed in the middle of the file, which worked in release 0.2.
+Refusing the folder would also refuse an outage that a user has listed in the middle of the file, which worked in release 0.2. Allowing any text at the end let a key
+change the last job (`tools/audit-trusts-a-key-added-to-a-runs-scenario`, by the tester of this change).

@@ -152,8 +152,10 @@ class SilenceCheck {
     const std::vector<Stretch> excused = excuses(history, worker);
     const std::vector<Stretch> flowing = flowing_stretches(worker, end);
     const Duration watched = watched_until(worker);
+    // What is on its way still arrives, and an end may learn of the outage only from the other.
+    const Duration deadline = kStallDeadline + 2 * run_.scenario.delay * std::ssize(history.flow->route);
     for (const Blackout& blackout : blackouts) {
-      const Stretch due{blackout.from + kStallDeadline, std::min(blackout.until - early_repair(), watched)};
+      const Stretch due{blackout.from + deadline, std::min(blackout.until - early_repair(), watched)};
       if (!first_outside(due, excused)) continue;
       ++stalls_due_;
       for (const Stretch& stretch : flowing) {

@@ -39,7 +39,8 @@ Duration earliest_start(const Scenario& scenario, const Burst& burst) {
 Duration extra_time(const Evidence& evidence, const Burst& burst, Duration equal_share) {
   const Duration share = with_route_costs(evidence, burst, equal_share);
   const Duration usual = evidence.scenario.jobs[burst.job].steps[burst.step].equal_share;
-  return from_seconds(kShareBound * to_seconds(std::max(share - usual, Duration())));
+  const Duration queues = 2 * evidence.scenario.buffer;  // The burst's, and the barrier's before it.
+  return queues + from_seconds(kShareBound * to_seconds(std::max(share - usual, Duration())));
 }
 
 void check_timeline(const Evidence& evidence, JobId id, std::span<const Duration> equal_share, Faults& faults) {

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <set>
+#include <sstream>
 
 #include "base/text.h"
 #include "protocol/digest.h"
@@ -37,6 +38,8 @@ Run read_description(const std::filesystem::path& folder) {
     const std::string_view mode = kModes.at(choose_name(json.at("mode").get<std::string>(), kModes));
     Run run{.scenario = load_scenario(folder / "scenario.toml", overrides), .mode = std::string(mode)};
     run.scenario.name = json.at("scenario").get<std::string>();
+    // Only the simulator holds workers up.
+    if (mode != "sim") run.scenario.noise = {.clock_drift_ppm = run.scenario.noise.clock_drift_ppm};
     if (std::filesystem::exists(folder / "law.txt")) run.law = read_file(folder / "law.txt");
     return run;
   });
@@ -80,6 +83,15 @@ void refuse_stray_entries(const std::filesystem::path& folder, const Scenario& s
 }
 
 uint64_t checksum(std::string_view text) { return extend_crc(0, std::as_bytes(std::span(text))); }
+
+/// Whether this text, added to the end of a scenario, leaves its last table as it was.
+bool is_only_events(const std::string& added) {
+  std::istringstream lines(added);
+  for (std::string line; std::getline(lines, line);) {
+    if (!trimmed(line).empty() && !trimmed(line).starts_with('#')) return trimmed(line).starts_with("[[event]]");
+  }
+  return true;
+}
 
 [[noreturn]] void refuse_to_overwrite(const std::filesystem::path& file) {
   throw Error(
@@ -186,7 +198,9 @@ bool begins_as_played(const std::filesystem::path& folder, const Scenario& scena
   return from_json_file(folder / "run.json", [&](const Json& json) {
     if (!json.contains(kPlayedScenario)) return true;
     const Json& played = json.at(kPlayedScenario);
-    return played.at("checksum") == checksum(shared_text(scenario.text).substr(0, played.at("size").get<size_t>()));
+    const std::string text = shared_text(scenario.text);
+    const size_t size = std::min(played.at("size").get<size_t>(), text.size());
+    return played.at("checksum") == checksum(text.substr(0, size)) && is_only_events(text.substr(size));
   });
 }
 

@@ -110,8 +110,11 @@ struct PacketKinds {
 
   /// Whether that count of losses is more than the plain packets' by more than chance.
   bool is_excessive(int lost) const {
-    if (plain_lost == 0) return lost > std::clamp(kHeavyLoss * sent, 1.0, 3.0);
-    return lost - plain_lost > 4 * std::sqrt(lost + plain_lost);
+    return lost - plain_lost > (plain_lost == 0 ? 3 : 4 * std::sqrt(lost + plain_lost));
+  }
+  /// Fewer losses do here, since the path needs a change also if it loses as many of every kind.
+  bool loses_full_packets() const {
+    return is_excessive(full_lost) || (plain_lost == 0 && full_lost > std::max(kHeavyLoss * sent, 1.0));
   }
 
   static void fields(auto& self, auto& visit) {

@@ -133,9 +133,9 @@ Finding judge_loss(const Direction& direction) {
       "Look for errors and drops with `ip -s link` and in the switches' counters, and for a rate limit on UDP.";
   const PacketKinds kinds = direction.kinds.value_or(PacketKinds());
   const bool lost_only_full = kinds.full_lost > 0 && kinds.plain_lost == 0;
-  if (lost_only_full || kinds.is_excessive(kinds.full_lost))
+  if (lost_only_full || kinds.loses_full_packets())
     text += fmt::format(" Of {} full packets, they lost {}.", kinds.sent, kinds.full_lost);
-  if (kinds.is_excessive(kinds.full_lost)) return {"loss", Verdict::change, text, remedy};
+  if (kinds.loses_full_packets()) return {"loss", Verdict::change, text, remedy};
   if (lost == 0 && !lost_only_full) return {"loss", Verdict::ok, text};
   if (lost <= 1 || lost < kHeavyLoss * sent) return {"loss", Verdict::note, text};
   return {"loss", Verdict::change, text, remedy};

@@ -9,3 +9,6 @@ if(NOT TAKETURNS_SANITIZE)
   taketurns_reproducer(audit tools/duplicates-escape-a-links-corruption.py)
   taketurns_reproducer(audit tools/fg-ends-a-scenarios-pause.py)
 endif()
+
+taketurns_reproducer(audit tools/audit-blames-a-stall-for-a-routes-delay.py)
+taketurns_reproducer(audit tools/audit-calls-a-short-burst-slow-to-recover.py)

@@ -207,6 +207,16 @@ def test_a_record_that_is_not_what_the_logs_say_gets_a_warning(ours, name):
     assert re.search(f"line 21, .*{name} is not what", taketurns("audit", ours).stderr)
 
 
+def test_noise_excuses_nothing_in_a_run_that_did_not_play_it(tmp_path):
+    scenario = write_scenario(tmp_path, {"job": 'compute = "200ms"'}, 'longest_absence = "200ms"', "8s")
+    taketurns("sim", scenario, "--out", tmp_path / "out")
+    assert "out of reach" in taketurns("audit", tmp_path / "out").stdout
+    description = tmp_path / "out" / "run.json"
+    description.write_text(description.read_text().replace('"sim"', '"software"'))
+    (tmp_path / "out" / "host.json").write_text("{}")
+    assert taketurns("audit", tmp_path / "out").returncode == 2
+
+
 def test_a_baseline_whose_scenario_was_edited_gets_a_warning(ours, tmp_path):
     file = simulate(tmp_path / "fair", "--policy", "fair") / "scenario.toml"
     file.write_text("# Edited.\n" + file.read_text())
@@ -219,6 +229,8 @@ def test_a_scenario_that_was_edited_after_its_run_gets_a_warning(ours):
     for harmless in ("\ufeff" + played, played.rstrip(), played + "\n# More may be added here.\n"):
         file.write_text(harmless, newline="\r\n")
         assert taketurns("audit", ours).stderr == ""
+    file.write_text(played + 'policy = "fair"\n')
+    assert "scenario.toml was edited" in taketurns("audit", ours).stderr
     file.write_text(played.replace('compute = "200ms"', 'compute = "100ms"'))
     for result in (taketurns("audit", ours), taketurns("report", ours)):
         assert "scenario.toml was edited" in result.stdout + result.stderr

@@ -272,6 +272,8 @@ TEST_F(Advice, EachKindOfPacketIsComparedWithPlainOnes) {
 TEST_F(Advice, OfFewFullPacketsFewLossesCount) {
   way.kinds = PacketKinds{.sent = 100, .full_lost = 2};
   EXPECT_THAT(on("loss"), says(Verdict::change, "Of 100 full packets, they lost 2"));
+  way.kinds = PacketKinds{.sent = 100, .marked_lost = 2};
+  EXPECT_EQ(on("DSCP").verdict, Verdict::ok) << "any loss may hit two marked packets";
   way.kinds = PacketKinds{.sent = 100, .full_lost = 1};
   EXPECT_EQ(on("loss").verdict, Verdict::note);
   way.kinds = PacketKinds{.sent = 2000, .full_lost = 3};
