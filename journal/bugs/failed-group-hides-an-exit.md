@@ -22,7 +22,8 @@ records itself. `split_group` asks its parent in the same way.
 
 ## Cost
 
-A job that fails sends the notices that one that succeeds does.
+A job that fails sends the notices that one that succeeds does. A rank that is paused beyond the silence after the default group has failed counts as
+lost in later calls of `new_group`, as it does if its pause fails that group.
 
 ## Test
 

@@ -30,4 +30,5 @@ was not run that way, since it needs an accelerator.
 ## Tried and failed
 
 At first a subgroup that had failed to join was closed on the way out of the call. That waits 2 s for the dead rank, so the error came 3.2 s
-after the death. It is now closed in the background.
+after the death. It is now closed in the background. `destroy_process_group` waits for that, or the endpoint would keep its port
+(`clients/torch-failed-split-keeps-the-only-port`).

@@ -19,10 +19,11 @@ Such a group now keeps its place until it has met one group of that name at each
 order, also once they are closed themselves. A group that hears the goodbye from a third rank still meets the one that said it.
 
 The join's data streams carry no farewell before they have opened. An abort waits for the other end, and could fail the next group's. A receiver's
-did so in 1% of the rounds after a skipped one (`clients/next-group-of-a-name-fails-after-a-late-rank`). A next group with other members ends the wait.
+did so in 1% of the rounds after a skipped one (`clients/next-group-of-a-name-fails-after-a-late-rank`).
 
 At first the place expired unnoticed at the timeout, and the rounds were shifted from then on (`clients/rank-later-than-the-timeout-sums-two-rounds`).
-The endpoint now remembers the name and the members, and no later group with both joins.
+The endpoint now remembers the name and the ranks that never came, and no later group of that name meets one of them. It does the same when a
+group without that rank takes the name (`clients/group-without-a-late-rank-gives-up-its-place`).
 
 A group that has failed by a timeout, a death or a restart keeps no place, so the next of its name can still meet a late rank's earlier one. That
 cannot be told from a job that tries again until a new process has come, which knows nothing of the groups that it has missed. The manual asks
@@ -41,6 +42,8 @@ rank that is late for its first round, whose sum would be wrong if it were let i
 seeds fail. With it, 4,500 passed. `ReusedNames.MeetNoRankThatWasLaterThanTheTimeout` has the expiry.
 
 ## Tried and failed
+
+Giving the place up whenever the next group has other members let a late rank meet the one after that.
 
 These were dropped on paper. Keeping a place for ever leaks streams toward a rank that has died. Only keeping the goodbye deadlocks two ranks that have both closed the group, since neither listens.
 Numbering a name's groups never lets a restarted rank meet the others. Counting only those that have not joined gives wrong sums again

@@ -73,7 +73,7 @@ class Channels {
   bool is_from_the_join(int peer) const;
   /// Whether both streams with the peer have opened, or need not. Neither can then meet another group's.
   bool has_met(int peer) const;
-  /// The peers whose receivers close_receivers() still keeps open.
+  /// The peers whose receivers close_receivers() still keeps open, in order.
   std::vector<int> unmet() const;
 
   /// If another process has claimed the peer's place, answers it from now on with this reason, and returns true.

@@ -4,33 +4,34 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
-#include <vector>
 
 #include "taketurns/group.h"
 
 namespace taketurns::collective {
 
-/// The closed groups that kept their places until their timeouts. A rank may still make such a group, so no later one
-/// with its name and members may join.
+/// The ranks that a closed group kept its place for in vain: until its timeout, or until a group without them came.
+/// Such a rank may still make that group, so no later one of the name may meet it.
 class LostPlaces {
  public:
-  void add(const GroupOptions& options, int late_rank) {
-    late_ranks_[options.name].emplace(options.members, late_rank);
-  }
+  void add(const std::string& name, const Address& member) { members_[name].insert(member); }
 
   /// Why a group with these options cannot join, if it cannot.
   std::optional<std::string> obstacle_to(const GroupOptions& options) const {
-    const auto named = late_ranks_.find(options.name);
-    if (named == late_ranks_.end() || !named->second.contains(options.members)) return std::nullopt;
-    return fmt::format(
-        "rank {} did not make an earlier group named \"{}\" within its timeout, and could take this one for it; use "
-        "another name",
-        named->second.at(options.members), options.name);
+    const auto lost = members_.find(options.name);
+    for (size_t rank = 0; lost != members_.end() && rank < options.members.size(); ++rank) {
+      if (!lost->second.contains(options.members[rank])) continue;
+      return fmt::format(
+          "rank {} did not make an earlier group named \"{}\" in time, and could take this one for it; use "
+          "another name",
+          rank, options.name);
+    }
+    return std::nullopt;
   }
 
  private:
-  std::map<std::string, std::map<std::vector<Address>, int>> late_ranks_;
+  std::map<std::string, std::set<Address>> members_;
 };
 
 }  // namespace taketurns::collective

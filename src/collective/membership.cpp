@@ -170,9 +170,18 @@ Duration Membership::linger() {
   return gave_up ? Duration(0) : options_.timeout;
 }
 
-void Membership::end_lingering() {
+void Membership::make_way_for(const GroupOptions& later) {
   const std::vector<int> unmet = neighbours_.channels().unmet();
-  if (!unmet.empty()) environment_.lost_places.add(options_, unmet.front());
+  neighbours_.make_way_for(later);
+  const std::vector<int> kept = neighbours_.channels().unmet();
+  for (const int peer : unmet) {
+    if (!std::ranges::binary_search(kept, peer)) environment_.lost_places.add(roster_.name, roster_.members[peer]);
+  }
+}
+
+void Membership::end_lingering() {
+  for (const int peer : neighbours_.channels().unmet())
+    environment_.lost_places.add(roster_.name, roster_.members[peer]);
 }
 
 bool Membership::is_held() const {

@@ -75,7 +75,7 @@ class Membership {
   Duration linger();
   /// Call it when that time is over, or all have been told.
   void end_lingering();
-  void make_way_for(const GroupOptions& later) { neighbours_.make_way_for(later); }
+  void make_way_for(const GroupOptions& later);
   bool has_told_all() const { return neighbours_.have_received_all(); }
 
   /// A waiting rank knows only which peer it waits for, and that is seldom the cause. So shortly before a deadline

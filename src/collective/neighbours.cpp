@@ -261,10 +261,10 @@ void Neighbours::linger(bool keeps_place) {
 }
 
 void Neighbours::make_way_for(const GroupOptions& later) {
-  const bool still_tells = roster_.attempt || (keeps_place_ && later.members == roster_.members);
   for (const auto& [peer, neighbour] : neighbours_) {
-    const bool meets = still_tells && channels_.is_from_the_join(peer) && later.rank == roster_.rank &&
-                       peer < std::ssize(later.members) && later.members[peer] == roster_.members[peer];
+    const bool meets = (roster_.attempt || keeps_place_) && channels_.is_from_the_join(peer) &&
+                       later.rank == roster_.rank && peer < std::ssize(later.members) &&
+                       later.members[peer] == roster_.members[peer];
     if (!meets) channels_.close(peer);
   }
   for (const int peer : told_beyond_) channels_.close(peer);

@@ -209,6 +209,24 @@ TEST(ReusedNames, MeetNoRankThatWasLaterThanTheTimeout) {
   EXPECT_THAT(job.error_of(0), HasSubstr("another name"));
 }
 
+TEST(ReusedNames, MeetNoLateRankThatAGroupInBetweenLeftOut) {
+  EndingJob job(3);
+  job.lingers = true;
+  const std::vector<Address> all{job.hosts[0].address(), job.hosts[1].address(), job.hosts[2].address()};
+  job.close(2);
+  for (const std::vector<Address>& members : {all, {all[0], all[1]}, all}) {
+    for (const int rank : {0, 1}) job.close(rank);
+    job.pass(2100ms);
+    job.list_all(members);
+    for (const int rank : {0, 1}) job.regroup(rank);
+    job.pass(100ms);
+  }
+  job.regroup(2);
+  job.all_reduce_except(-1, 10);
+  job.pass(2s);
+  for (const int rank : {0, 1}) EXPECT_THAT(job.error_of(rank), HasSubstr("another name"));
+}
+
 TEST(DeathsWithAllNeighbours, ShowInASmallGroupToARankThatNeverMetTheDeadOne) {
   EndingJob job(8);
   job.receive_from(0, 3);

@@ -145,6 +145,7 @@ class SimulatedJob {
     options_.member_names[rank] = "worker" + std::to_string(rank) + ":7000";
     options_.members[rank] = identity_of(options_.member_names[rank]);
   }
+  void list_all(const std::vector<Address>& members) { options_.members = members; }
   void name_groups(const std::string& name) { options_.name = name; }
 
   /// Makes the rank's next group in the same process, once its last one has closed.

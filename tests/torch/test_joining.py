@@ -117,6 +117,10 @@ def split_after_a_death():
     with pytest.raises(RuntimeError, match="rank 1 .* dead"):
         dist.group.WORLD.split_group([0, 1])
     assert time.monotonic() - began < 2  # Closing the new group alone takes that long.
+    port = native_group().endpoint().port
+    dist.destroy_process_group()
+    with socket.socket(type=socket.SOCK_DGRAM) as successor:
+        successor.bind(("127.0.0.1", port))
 
 
 @pytest.mark.skipif(not hasattr(dist.ProcessGroup, "split_group"), reason="this PyTorch cannot split a backend")
@@ -127,7 +131,10 @@ def test_a_split_raises_without_waiting_for_the_dead_rank():
 def lose_a_rank_after_an_abort(way):
     dist.init_process_group("taketurns")
     rank = dist.get_rank()
+    ranks.tell(f"joined {rank}")
     if rank == 3:
+        for other in range(6):  # An earlier abort would fail that rank's join.
+            ranks.hear(f"joined {other}")
         native_group().abort("enough")
     with pytest.raises(dist.DistBackendError, match="enough"):
         dist.barrier()

@@ -4,6 +4,7 @@
 #include <future>
 #include <thread>
 
+#include "base/per_process.h"
 #include "completer.h"
 #include "log_queue.h"
 #include "task.h"
@@ -51,6 +52,20 @@ std::future<void> close_in_background(const std::shared_ptr<SharedGroup>& group)
       std::make_shared<std::packaged_task<void()>>([open = group->detach()]() mutable { open.reset(); });
   Completer::run(closing.get(), [closing] { (*closing)(); });
   return closing->get_future();
+}
+
+/// The closings of groups that have failed to join. Each keeps its endpoint's port for up to two seconds.
+struct Abandoned {
+  std::mutex mutex;
+  std::vector<std::future<void>> closings;
+};
+
+void await_abandoned() {
+  auto& abandoned = per_process<Abandoned>();
+  std::unique_lock lock(abandoned.mutex);
+  const std::vector<std::future<void>> closings = std::exchange(abandoned.closings, {});
+  lock.unlock();
+  for (const std::future<void>& closing : closings) closing.wait();
 }
 
 /// PyTorch destroys the groups of a job one straight after the other, and they share one grace period.
@@ -127,13 +142,21 @@ void note_calling_thread() {
 
 void leave(const std::shared_ptr<SharedGroup>& group) {
   if (group->is_inherited()) return;
-  if (is_handling_exception()) return leave_after_error(group);
-  drain(*group, {});
-  group->close();
-  drain(*group, {});  // Closing fails the sends and receives that are left, which may have callbacks.
+  if (is_handling_exception()) {
+    leave_after_error(group);
+  } else {
+    drain(*group, {});
+    group->close();
+    drain(*group, {});  // Closing fails the sends and receives that are left, which may have callbacks.
+  }
+  await_abandoned();
 }
 
-void abandon(const std::shared_ptr<SharedGroup>& group) { close_in_background(group); }
+void abandon(const std::shared_ptr<SharedGroup>& group) {
+  auto& abandoned = per_process<Abandoned>();
+  const std::lock_guard lock(abandoned.mutex);
+  abandoned.closings.push_back(close_in_background(group));
+}
 
 void leave_at_exit(bool has_failed, bool will_finalize) {
   const std::vector<std::shared_ptr<SharedGroup>> groups = SharedGroup::all();
