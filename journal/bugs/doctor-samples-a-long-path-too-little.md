@@ -28,7 +28,7 @@ A long path gets up to 5,000 full packets a second, and a lossy one takes 2 s mo
 
 Without the slow second sample, a policer of 10 to 30 Mbit/s passed for a lossy path. The same tester showed that:
 `tools/doctor-overflows-a-policer-with-its-full-packets`. Counting two lost marked packets too blamed the DSCP for random loss
-(`tools/doctor-blames-the-dscp-for-random-loss`, by the tester of this change).
+(`tools/doctor-blames-the-dscp-for-random-loss`, by the tester of this change). Marked losses are now weighed against the probes' too.
 
 What is left is **still open**: on a round trip of 10 ms, a loss of 0.5% is only a note (`tools/doctor-misses-light-loss-of-full-packets-on-a-long-path`).
 To confirm 0.2% with one round at a time would take over 10 s each way.

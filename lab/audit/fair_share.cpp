@@ -118,7 +118,7 @@ std::vector<Duration> equal_share_times(const Evidence& evidence) {
   return times;
 }
 
-Duration with_route_costs(const Evidence& evidence, const Burst& burst, Duration equal_share) {
+Duration with_route_costs(const Evidence& evidence, const Burst& burst, Duration equal_share, Duration before) {
   const Scenario& scenario = evidence.scenario;
   const EventList degrades = degrades_during(evidence, burst);
   Duration longest{};
@@ -126,7 +126,7 @@ Duration with_route_costs(const Evidence& evidence, const Burst& burst, Duration
     Duration delay = scenario.delay * std::ssize(flow.route) + longest_hold_up(scenario);
     double copies = 1;
     for (const Event* event : degrades) {
-      if (std::ranges::find_first_of(flow.route, event->links) == flow.route.end()) continue;
+      if (event->at >= before || std::ranges::find_first_of(flow.route, event->links) == flow.route.end()) continue;
       delay += event->impairment.delay;
       copies *= 1 + event->impairment.duplicate;
     }
@@ -135,8 +135,8 @@ Duration with_route_costs(const Evidence& evidence, const Burst& burst, Duration
   return longest;
 }
 
-bool is_out_of_reach(const Evidence& evidence, const Burst& burst, Duration equal_share) {
-  return with_route_costs(evidence, burst, equal_share) - evidence.scenario.buffer > kShareBound * equal_share;
+bool is_out_of_reach(const Evidence& evidence, const Burst& burst, Duration equal_share, Duration before) {
+  return with_route_costs(evidence, burst, equal_share, before) - evidence.scenario.buffer > kShareBound * equal_share;
 }
 
 std::vector<Duration> fair_share_ends(const Evidence& evidence, std::span<const Duration> equal_share) {

@@ -12,11 +12,12 @@ namespace taketurns {
 std::vector<Duration> equal_share_times(const Evidence& evidence);
 
 /// The burst's `equal_share` time with what its flows' routes add to it: their delay, their duplicates of packets,
-/// and the noise of their hosts.
-Duration with_route_costs(const Evidence& evidence, const Burst& burst, Duration equal_share);
+/// and the noise of their hosts. Only events that began `before` that time count.
+Duration with_route_costs(const Evidence& evidence, const Burst& burst, Duration equal_share,
+                          Duration before = kForever);
 
 /// Whether those costs would put even a burst at its equal share over the bound.
-bool is_out_of_reach(const Evidence& evidence, const Burst& burst, Duration equal_share);
+bool is_out_of_reach(const Evidence& evidence, const Burst& burst, Duration equal_share, Duration before = kForever);
 
 /// For each row, when it ends if the run's own flows are replayed through ideal fair sharing. No flow is given longer
 /// than its burst's `equal_share` time. Under ECMP it is the later of the ends under the two balancings.

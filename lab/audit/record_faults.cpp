@@ -62,9 +62,9 @@ void check_timeline(const Evidence& evidence, JobId id, std::span<const Duration
   const auto share_of = [&](const Burst& burst) { return equal_share[&burst - evidence.record.data()]; };
   // A burst that could not keep its bound may have been under way for any time when its first outage began.
   const auto due_from = [&](const Burst& burst) {
-    if (!is_out_of_reach(evidence, burst, share_of(burst))) return burst.compute_start;
     const auto first = std::ranges::find_if(outages, [&](const Outage& outage) { return outage.overlaps(burst); });
-    return std::max(burst.compute_start, first->event->at);
+    const Duration began = std::max(burst.compute_start, first->event->at);
+    return is_out_of_reach(evidence, burst, share_of(burst), began) ? began : burst.compute_start;
   };
 
   const Burst* previous = nullptr;

@@ -177,7 +177,11 @@ Finding judge_dscp(const End& from) {
   const std::optional<Marks>& marks = from.outbound.marks;
   if (dscp == 0) return {"DSCP", Verdict::note, "Acks are not marked, so they wait behind data."};
   if (!marks) return {"DSCP", Verdict::unknown, "The path stopped answering during the check."};
-  const std::optional<PacketKinds>& kinds = from.outbound.kinds;
+  std::optional<PacketKinds> kinds = from.outbound.kinds;
+  if (const int probes = from.outbound.probes_sent(); kinds && probes > 0) {
+    // A small sample's plain packets may all have passed by chance.
+    kinds->plain_lost = std::max(kinds->plain_lost, kinds->sent * from.outbound.probes_lost() / probes);
+  }
   if (!marks->arrives_as || (kinds && kinds->is_excessive(kinds->marked_lost))) {
     const std::string part = kinds ? fmt::format(" ({} of {})", kinds->marked_lost, kinds->sent) : "";
     return {"DSCP", Verdict::change,

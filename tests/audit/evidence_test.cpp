@@ -155,6 +155,15 @@ TEST(HostNoise, ThatNoTransportCouldBearIsNotBlamedOnIt) {
   }
 }
 
+TEST(PathDelay, ThatBeginsLaterDoesNotExcuseABurstThatWasAlreadyStuck) {
+  const std::string events = event("pause", R"(workers = ["job0/1"])", "1s", "1500ms") +
+                             event("degrade", "link = [\"a\", \"b\"]\nloss = 0.1\ndelay = \"100ms\"", "2400ms", "1s");
+  taketurns::Run run = sim::play(two_switches("6s", pair_jobs(1) + events, {.scale = 10})).run;
+  EXPECT_THAT(compute_figures(run).record_faults, IsEmpty());
+  run.scenario.events.erase(run.scenario.events.begin());
+  EXPECT_THAT(compute_figures(run).record_faults, Contains(HasSubstr("slow to recover")));
+}
+
 TEST(HostNoise, OfABusyHostExcusesNothing) {
   taketurns::Run run = sim::play(cut_with(R"(longest_absence = "1s")")).run;
   EXPECT_EQ(audit_of(run).promises[1].outcome, Outcome::untested);

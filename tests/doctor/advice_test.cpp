@@ -280,6 +280,13 @@ TEST_F(Advice, OfFewFullPacketsFewLossesCount) {
   EXPECT_EQ(on("loss").verdict, Verdict::note);
 }
 
+TEST_F(Advice, TheDscpIsNotBlamedForLossThatTheProbesMetToo) {
+  way.kinds = PacketKinds{.sent = 180, .marked_lost = 5};
+  EXPECT_EQ(on("DSCP").verdict, Verdict::change);
+  for (size_t index = 0; index < 4; ++index) way.ports[index].arrived = way.ports[index].answered = 15;
+  EXPECT_EQ(on("DSCP").verdict, Verdict::ok);
+}
+
 TEST_F(Advice, BudgetMayBeTwiceTheBuffer) {
   load.queue = 5ms;
   EXPECT_THAT(on("queue"), says(Verdict::ok, "queues 5ms, or 6.25MB"));
