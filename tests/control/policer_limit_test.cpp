@@ -108,6 +108,18 @@ TEST_F(Policed, DoesNotTakeWhatANeighbourLeftForThePolicersRate) {
   EXPECT_GT(send(20ms, [](Rate) { return 0; }).delivered, kNic / 1.5);
 }
 
+TEST_F(Policed, DoesNotTakeDataThatWasQueuedAheadForAHigherRate) {
+  send(1s, policer);
+  nic_ = kNic / 20;
+  limit_.on_lost(kPacket, now_);
+  for (int queued = 0; queued < 400; ++queued) {
+    now_ += kPacket / (nic_ * 3);
+    limit_.on_received(kPacket, now_, now_, kPacket, nic_);
+  }
+  limit_.on_resume(now_ += 100ms, true);
+  EXPECT_LT(limit_.limit(), nic_ * 1.1);
+}
+
 TEST_F(Policed, ForgetsALimitWhenTheLossTurnsOutToBeAnOverflow) {
   send(100ms, [](Rate) { return 0.9; });
   ASSERT_TRUE(limit_.limit());
