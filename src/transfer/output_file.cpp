@@ -44,10 +44,11 @@ void OutputFile::resume_at(const Cursor& place, DigestKind kind) {
 void OutputFile::store(const Message& message, DigestKind kind) {
   require_in_place();
   if (message.end.ended) return finish(message.end, kind);
-  // A transfer is under way again, and this state has the size of its source.
-  if (!std::exchange(has_stored_, true) && was_finished()) file_.remove_attribute(kFinishedAt);
   const ByteSpan bytes = message.payload.bytes;
   const size_t held = length_already_held(message.end.bytes - bytes.size(), bytes);
+  // A transfer that the file agrees with is under way again, and this state has the size of its source.
+  const bool agrees = held == bytes.size() || message.end.bytes - bytes.size() + held == size();
+  if (agrees && !std::exchange(has_stored_, true) && was_finished()) file_.remove_attribute(kFinishedAt);
   if (held == bytes.size()) return;
   const uint64_t offset = message.end.bytes - bytes.size() + held;
   if (offset < size()) discard_from(offset, fmt::format("byte {} differs from the sender's", offset));
