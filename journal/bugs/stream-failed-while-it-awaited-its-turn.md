@@ -16,7 +16,7 @@ after every other stream's turn.
 ## Fix
 
 A path cannot tell streams apart, only sizes. So a stream counts as blocked only since the session last delivered a datagram as large as those that it
-lost (`DataPassage`). Time for which the receiver has paused the flow does not count either.
+lost (`DataPassage`). Time for which the receiver has paused the flow counts only once the next try has failed too.
 
 ## Cost
 
@@ -30,3 +30,6 @@ A comparison for each run of acknowledged packets.
 
 Two designs were dropped. Serving lost data first would let a stream that is really blocked take the whole window. Letting any arrival count would hide
 a path that passes only another stream's small messages.
+
+At first no pause ever counted. In an incast, data that was really blocked then stalled after up to 3.4 s (`core/blocked-data-shows-late-in-an-incast`, and
+`DataPassageTest.CountsAPauseOnce*`).

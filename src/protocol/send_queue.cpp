@@ -135,6 +135,7 @@ void SendQueue::on_lost(const Fragment& fragment, const LostData& packet) {
   if (has_arrived(fragment)) return count_as_received(fragment);
   if (losses_in_a_row_++ == 0) lost_in_a_row_ = packet;
   lost_in_a_row_.datagram = std::max(lost_in_a_row_.datagram, packet.datagram);
+  lost_in_a_row_.paused_by_last = packet.paused_by_last;
   if (Fragment* last = lost_.empty() ? nullptr : &lost_.back();
       last != nullptr && last->message == fragment.message && last->offset + last->length == fragment.offset) {
     last->length += fragment.length;

@@ -13,7 +13,7 @@ class DataPassageTest : public testing::Test {
 
   Clock clock{Time(1h)};
   DataPassage passage{clock};
-  const LostData lost{passage.now(), 1000};
+  LostData lost{clock.awake(), 1000};
 };
 
 TEST_F(DataPassageTest, CountsFromTheLastArrivalThatWasAsLarge) {
@@ -23,7 +23,7 @@ TEST_F(DataPassageTest, CountsFromTheLastArrivalThatWasAsLarge) {
   }
   EXPECT_EQ(passage.blocked_for(lost), 2s);
   EXPECT_EQ(passage.blocked_for({lost.first_sent, 9000}), 4s);
-  EXPECT_EQ(passage.blocked_for({passage.now(), 1000}), 0s);
+  EXPECT_EQ(passage.blocked_for({clock.awake(), 1000}), 0s);
 }
 
 TEST_F(DataPassageTest, AddsUpTheTimeBetweenPauses) {
@@ -36,6 +36,19 @@ TEST_F(DataPassageTest, AddsUpTheTimeBetweenPauses) {
     EXPECT_EQ(passage.blocked_for(lost), grant * 1s);
     passage.set_paused(false);
   }
+}
+
+TEST_F(DataPassageTest, CountsAPauseOnceTheNextTryHasFailed) {
+  passage.set_paused(true);
+  wait(10s);
+  passage.set_paused(false);
+  lost.paused_by_last = passage.paused_for();
+  passage.set_paused(true);
+  wait(5s);
+  EXPECT_EQ(passage.blocked_for(lost), 10s);
+  passage.on_arrival(1000);
+  wait(5s);
+  EXPECT_EQ(passage.blocked_for(lost), 0s);
 }
 
 }  // namespace
