@@ -19,13 +19,12 @@ took a jump of one message for none, and a finished sender without its receiver 
 
 When the cursor moves on after such a jump, the history is kept only if the receiver's Answer has shown the same bytes at the saved cursor. After a plain kill it has.
 
-A receiver whose application resumes at a place that its history lacks has no such witness. It keeps the history only if the first sender to attach is its last one,
-and has had nothing acknowledged beyond the saved cursor. After plain kills that is so.
+A receiver whose application resumes at a place that its history lacks has no such witness. It drops the history if the sender shows that the state is not the
+latest, by having more acknowledged than it has, or anything under another identity.
 
 ## Cost
 
-If the receiver no longer remembers that place, the earlier history is lost, as if the sender's state had been. A receiver loses its earlier commits if it is
-killed between its application's save and the commit, and its sender loses its state before they meet again. A rerun that flushes before the receiver's position then fails with `aborted`.
+If the receiver no longer remembers that place, the earlier history is lost, as if the sender's state had been.
 
 ## Test
 
@@ -35,6 +34,8 @@ killed between its application's save and the commit, and its sender loses its s
 
 Looking for gaps in the messages' numbers was not enough, as above. Dropping the history at every jump would lose it at most kills of a seekable sender.
 
-If both states are restored from one run, and only the receiving application's cursor is of another, both ends see just what they do after a plain kill. The old
-bytes are then acknowledged until the sender reaches that cursor, where it fails with `diverged`. That is **still open** (`ReceiverJumpsAhead.OpenBug*`).
-Dropping the history there too would fail reruns after plain kills, and only a sync before every hand-over could tell the two apart.
+The receiver's half is **still open** where the sender shows nothing of the kind, as with an empty disk (`ReceiverJumpsAhead.OpenBug*`,
+`core/restored-receiver-vouches-for-other-bytes`, `core/receiver-from-a-dropped-branch-vouches-for-it`). Both ends then see just what they do after a kill between the
+application's save and its commit. Dropping the history for a sender with an empty disk was built and undone. It failed correct programs for good after that kill
+(`core/kill-before-a-commit-drops-the-history`), and still left the third script. The wrong answer needs a sender with wrong bytes too, and ends in `diverged` when that reaches
+the cursor. Only a sync before every hand-over could tell the two cases apart.

@@ -230,13 +230,12 @@ void Inbox::on_offer(InboxTable& session, const Offer& offer) {
   on_offer_repeated();
 }
 
-// No digest links the history to an application's cursor that it lacks. That is usual after a kill, but the state may
-// also be restored from a run with other bytes. So the sender must show that this state is the latest that it has met.
+// No digest links the history to an application's cursor that it lacks. That is usual after a kill. But if the sender
+// shows that this state is not the latest, it may be restored from a run with other bytes.
 bool Inbox::trusts_history(const Offer& offer) const {
   if (file_.history().has(committing_) || (arrivals_ && arrivals_->history().has(committing_))) return true;
-  const bool is_last_sender =
-      known_peer_.identity != 0 ? known_peer_.identity == offer.credentials.identity : offer.acknowledged_bytes > 0;
-  return is_last_sender && offer.acknowledged_bytes <= file_.wanted().cursor.bytes;
+  const bool is_another_sender = known_peer_.identity != 0 && known_peer_.identity != offer.credentials.identity;
+  return offer.acknowledged_bytes <= (is_another_sender ? 0 : file_.wanted().cursor.bytes);
 }
 
 // A digest that this end has saved keeps its kind. A small one that only the application has saved may be of either.

@@ -429,55 +429,56 @@ TEST_P(JumpAhead, KeepsTheHistoryThatTheReceiverConfirms) {
   EXPECT_EQ(sender->acknowledged().messages, 3);
 }
 
-/// Likewise for a receiver's application. The parameter says whether the sender has kept its state.
-class ReceiverJumpsAhead : public JumpAhead {};
+/// Likewise for a receiver's application. The parameter says whether the sender returns with a state.
+class ReceiverJumpsAhead : public JumpAhead {
+ protected:
+  /// Returns the application's cursor. The sender is left down.
+  Cursor restore_from_another_run() {
+    begin_a_run(kOld, 5);
+    senders_backup = a.host.disk().files();
+    const sim::SimulatedDisk::Files backup = b.host.disk().files();
+    begin_a_run(kNew, 6);
+    const Cursor place = sink->stream->committed();
+    a.restart();
+    replace_disk(b, backup);
+    b.open_sink({.durable = true, .resume_from = place});
+    return place;
+  }
+
+  sim::SimulatedDisk::Files senders_backup;
+};
 
 INSTANTIATE_TEST_SUITE_P(, ReceiverJumpsAhead, testing::Bool());
 
-TEST_P(ReceiverJumpsAhead, LeavesNoCommitOfOtherBytesToVouchForThem) {
-  begin_a_run(kOld, 5);
-  const sim::SimulatedDisk::Files backup = b.host.disk().files();
-  begin_a_run(kNew, 6);
-  const Cursor place = sink->stream->committed();
-  GetParam() ? a.restart() : wipe(a);
-  replace_disk(b, backup);
-  b.open_sink({.durable = true, .resume_from = place});
+TEST_P(ReceiverJumpsAhead, LeavesNoCommitOfOtherBytesOnceItsSenderShowsThatItsStateIsOld) {
+  const Cursor place = restore_from_another_run();
   rerun(kNew, 3);
   EXPECT_EQ(failure_of(*sender), std::nullopt);
-  wipe(a);
+  GetParam() ? a.restart() : wipe(a);
   b.restart();
   b.open_sink({.durable = true, .resume_from = place});
   rerun(kOld, 3);
   EXPECT_EQ(sender->acknowledged(), Cursor{});
 }
 
-TEST_P(ReceiverJumpsAhead, KeepsItsCommitsIfItsSenderShowsThatItWasOnlyKilled) {
+TEST_P(ReceiverJumpsAhead, KeepsItsCommitsAfterAKillBeforeACommit) {
   begin_a_run(kOld, 5);
   b.restart();
   ReceiveStream& receiver = b.open_receiver({kHasty});
   sender->send({kOld});
   bed.run_for(1s);
   const Cursor place = receiver.receive().value().end;
-  a.restart();
+  GetParam() ? a.restart() : wipe(a);
   b.restart();
   b.open_sink({.durable = true, .resume_from = place});
-  rerun(kOld, 3);
-  if (!GetParam()) wipe(a);
   rerun(kOld, 3);
   EXPECT_EQ(sender->acknowledged().messages, 3);
 }
 
-// Both ends see just what they do after a kill between the application's save and its commit.
-TEST_P(ReceiverJumpsAhead, OpenBugTwoStatesOfAnotherRunVouchForItsBytes) {
-  begin_a_run(kOld, 5);
-  const std::array backups{a.host.disk().files(), b.host.disk().files()};
-  begin_a_run(kNew, 6);
-  const Cursor place = sink->stream->committed();
-  replace_disk(a, backups[0]);
-  replace_disk(b, backups[1]);
-  b.open_sink({.durable = true, .resume_from = place});
-  rerun(kOld, 3);
-  if (!GetParam()) wipe(a);
+// Both ends see just what they do after such a kill.
+TEST_P(ReceiverJumpsAhead, OpenBugAStateOfAnotherRunVouchesForItsBytes) {
+  restore_from_another_run();
+  replace_disk(a, GetParam() ? senders_backup : sim::SimulatedDisk::Files{});
   rerun(kOld, 3);
   expect_known_fault(sender->acknowledged() != Cursor{}, "bytes that the receiving application lacks are acknowledged");
 }
