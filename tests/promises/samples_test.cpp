@@ -49,6 +49,7 @@ Scenario busy_trunks(uint64_t seed) { return own_scenario("long-job-on-three-bus
 Scenario loaded_chain(uint64_t seed) { return own_scenario("loaded-chain", seed); }
 Scenario shallow_chain(uint64_t seed) { return own_scenario("cluster-on-a-shallow-chain", seed); }
 Scenario shallow_tree(uint64_t seed) { return own_scenario("cluster-on-a-shallow-tree", seed); }
+Scenario tcp_on_two_trunks(uint64_t seed) { return own_scenario("tcp-on-two-trunks", seed); }
 Scenario fast_nics_beside_tcp(uint64_t seed) { return own_scenario("fast-nics-beside-tcp", seed); }
 
 // The audit excuses all bursts on a link that loses this much.
@@ -88,6 +89,7 @@ std::vector<Sample> samples() {
       untuned("slower-link-makes-the-guard-compete", 0.12),
       tuned("small-burst-after-a-large-one-starves"),
       untuned("small-messages-slow-a-lone-job"),
+      {"tcp-on-two-trunks", tcp_on_two_trunks, 20, 0.04},
   };
 }
 
