@@ -45,3 +45,6 @@ copied without them, only the size counts. A state from before senders stated a 
 | The attribute alone | Many tools copy a file without it. |
 
 If the output is restored with its state, nothing is left to tell by, which is the known issue of transfers that cannot be told apart.
+
+The last tester found that a refused transfer still took the mark from a whole output if its first piece agreed. A refusal now puts the mark back
+(`tools/refused-transfer-takes-an-outputs-mark`, which failed before and runs in `make test`). A kill before the refusal still loses it.

@@ -48,7 +48,10 @@ void OutputFile::store(const Message& message, DigestKind kind) {
   const size_t held = length_already_held(message.end.bytes - bytes.size(), bytes);
   // A transfer that the file agrees with is under way again, and this state has the size of its source.
   const bool agrees = held == bytes.size() || message.end.bytes - bytes.size() + held == size();
-  if (agrees && !std::exchange(has_stored_, true) && was_finished()) file_.remove_attribute(kFinishedAt);
+  if (agrees && !std::exchange(has_stored_, true) && was_finished()) {
+    file_.remove_attribute(kFinishedAt);
+    unmarked_at_ = size();
+  }
   if (held == bytes.size()) return;
   const uint64_t offset = message.end.bytes - bytes.size() + held;
   if (offset < size()) discard_from(offset, fmt::format("byte {} differs from the sender's", offset));
@@ -137,13 +140,14 @@ void OutputFile::finish(const Cursor& end, DigestKind kind) {
   disown();
 }
 
-void OutputFile::require_digest(const Cursor& place, DigestKind kind) const {
+void OutputFile::require_digest(const Cursor& place, DigestKind kind) {
   if (file_.digest_range(kind, 0, 0, place.bytes) != place.digest) {
     refuse(fmt::format("its first {} bytes differ from those received", place.bytes));
   }
 }
 
-void OutputFile::refuse(std::string_view difference) const {
+void OutputFile::refuse(std::string_view difference) {
+  if (unmarked_at_ == size()) file_.try_to_set_attribute(kFinishedAt, std::to_string(size()));
   throw Error(ErrorCode::diverged, fmt::format("{} holds other data, which is left as it is: {}. Remove it or name "
                                                "another output file",
                                                file_.name(), difference));

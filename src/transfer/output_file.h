@@ -41,8 +41,8 @@ class OutputFile {
   void discard_from(uint64_t offset, std::string_view difference);
   void keep_copy(const std::string& prefix, uint64_t offset, ByteSpan bytes) const;
   void finish(const Cursor& end, DigestKind kind);
-  void require_digest(const Cursor& place, DigestKind kind) const;
-  [[noreturn]] void refuse(std::string_view difference) const;
+  void require_digest(const Cursor& place, DigestKind kind);
+  [[noreturn]] void refuse(std::string_view difference);
 
   File file_;
   const std::filesystem::path state_folder_;
@@ -51,6 +51,7 @@ class OutputFile {
   uint64_t size_;
   bool resumed_ = false;  // The file has matched a saved cursor that covers some bytes.
   bool has_stored_ = false;
+  std::optional<uint64_t> unmarked_at_;  // The size that its mark named. A refusal puts that back.
   std::atomic<bool> has_synced_ = false;
   std::vector<std::byte> held_;
 };

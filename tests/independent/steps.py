@@ -86,7 +86,8 @@ def repeat_altered_after_both_restart(pair: Pair) -> None:
 def repeat_forgotten(pair: Pair) -> None:
     """The sender first runs ahead without flushing, until the receiver remembers none of the steps so far."""
     kill(pair.ends["send"])
-    checkpoint = flushed(pair, 0)[-1]["cursor"]
+    # The receiver remembers a step that was under way at a kill for longer, so the checkpoint is an earlier one.
+    checkpoint = flushed(pair, 0)[-10]["cursor"]
     pair.only_for["send"] = {"step": 0, "streams": 1}
     pair.ends["send"] = pair.start("send")
     far_enough = checkpoint[0] + REMEMBERED_COMMITS + 500

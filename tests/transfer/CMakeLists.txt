@@ -21,6 +21,7 @@ taketurns_reproducer(transfer tools/restored-recv-takes-the-next-file-after-the-
 taketurns_reproducer(transfer tools/copy-that-lacks-a-few-bytes-refuses-a-new-state-folder.py)
 taketurns_reproducer(transfer tools/old-mark-refuses-a-renamed-sender.py)
 taketurns_reproducer(transfer tools/nearly-whole-copy-refuses-a-new-state-folder.py)
+taketurns_reproducer(transfer tools/refused-transfer-takes-an-outputs-mark.py SKIP_RETURN_CODE 2)
 taketurns_reproducer(transfer tools/power-cut-during-a-repair-cannot-resume.py)
 taketurns_reproducer(transfer tools/upgraded-file-with-own-checksums-passes.py)
 taketurns_reproducer(transfer tools/small-state-disk-cannot-resume-after-garbage.py SKIP_RETURN_CODE 2)

@@ -22,6 +22,10 @@ def script():
     sender = send(state="send-0")
     if (sender.wait(), receiver.wait()) != (0, 0):
         cannot("a plain transfer failed")
+    try:
+        os.setxattr("data", "user.probe", b"")
+    except OSError:
+        cannot("this file system keeps no extended attributes")
 
     Path("data").write_bytes(first[: 0 if CONTROL else 2 * MB] + os.urandom(2 * MB))
     receiver, sender = recv(out="copy-0", state="recv-other"), send(state="send-other")
