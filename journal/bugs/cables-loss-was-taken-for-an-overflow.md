@@ -17,11 +17,11 @@ reported a span late did the same, and so did a slow flow's span of 16 packets, 
 
 ## Fix
 
-While a cable is known or being tested for, its loss is expected, even behind a queue. Loss beyond the cable's is an overflow as before. A lossy span
+While a cable is known or being tested for, its loss is expected, even behind a short queue. Loss beyond the cable's, or behind a nearly full buffer, is an overflow as before. A lossy span
 restores what a clean one took from the estimate, and a cure takes 48 packets.
 
-The script had 11 late bursts of 139 before and 1 of 159 after, in ten runs each side by side. In 100 unseen random sets with 10% to 40% loss, a lone job went from 235 late
-bursts of 1,149 to 71 of 1,337, and pairs from 165 of 1,553 to 45 of 1,844. The rest is **still open**. The worst are the first bursts of flows that state no rate
+The script had 11 late bursts of 139 before and 1 of 159 after, in ten runs each side by side, before the exception for a nearly full buffer. In 100 unseen random sets with 10% to 40% loss, a lone job went from 235 late
+bursts of 1,149 to 122 of 1,296, and pairs from 165 of 1,553 to 82 of 1,741. The rest is **still open**. The worst are the first bursts of flows that state no rate
 on round trips of 18 ms, since loss slows their start.
 
 ## Cost
@@ -35,5 +35,8 @@ of 12,660, and in 40 others 91 against 98.
 `Policed.DoesNotTakeAFewLuckyPacketsOfASlowFlowForACure`. Each fails without the fix.
 
 ## Tried and failed
+
+Without that exception the random sets had only 71 and 45 late bursts, but real overflows were hidden. Four equal jobs with 30% loss on a 2 ms buffer then had
+54 late bursts of 1,079. They now have 7 of 1,084, and had 1 of 1,739 before the fix. On a 5 ms buffer those counts are 33 of 269, 3 of 260 and none.
 
 Expecting loss only once the cable was known, and not during the test, left pairs with nearly twice as many late bursts.

@@ -91,6 +91,9 @@ TEST(Law, DoesNotCutItsBidForABadCablesLossBehindAQueue) {
   send(1000, 0us, 2);
   send(50, 200us, 2);
   EXPECT_EQ(flow.law.weight(), 1);
+  send(5, 6ms, 2);
+  EXPECT_LT(flow.law.weight(), 1) << "a nearly full buffer may overflow on any cable";
+  send(1000, 0us, 2);
   send(50, 200us, 6);
   EXPECT_LT(flow.law.weight(), 0.5);
 }
