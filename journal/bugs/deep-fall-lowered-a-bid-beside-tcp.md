@@ -30,7 +30,9 @@ The differences are within chance. The case for the change is the two traces.
 
 ## Cost
 
-None was seen.
+[Crowded jobs](crowded-jobs-lose-their-turns.md) take turns less often, which a tester found in the simulator. Over 60 random crowds the mean slowdown rose
+from 1.335 to 1.347. Two incasts of eight senders each, on 400 Mbit/s with a 2 ms buffer, take turns on 3 seeds of 20, against 12, and otherwise run at
+1.55, against 1.5 under `fair`. That is **still open**.
 
 ## Test
 
