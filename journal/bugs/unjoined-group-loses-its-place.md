@@ -27,7 +27,7 @@ group without that rank takes the name (`clients/group-without-a-late-rank-gives
 
 A group that has failed by a timeout, a death or a restart keeps no place, so the next of its name can still meet a late rank's earlier one. That
 cannot be told from a job that tries again until a new process has come, which knows nothing of the groups that it has missed. The manual asks
-for a new name after a failure.
+for a new name after a failure, and that case is **still open** (`clients/group-made-again-after-a-timeout-sums-two-rounds`).
 
 ## Cost
 

@@ -7,7 +7,7 @@ from typing import Any
 
 import content
 from relay import Relay
-from rig import Child, Event, Rig, events, free_address, freeze, kill, replace_folder, thaw, wait_for, whole_lines
+from rig import Child, Event, Rig, events, free_address, freeze, kill, replace_folder, thaw, wait_for
 from streams import ENDS, Pair, storm
 
 STREAMS, LARGEST, QUEUE_LIMIT = 4, 100_000, 200_000
@@ -84,14 +84,18 @@ def repeat_altered_after_both_restart(pair: Pair) -> None:
 
 
 def repeat_forgotten(pair: Pair) -> None:
-    """The sender first runs ahead without flushing, until the receiver remembers none of the steps so far."""
+    """The sender first runs ahead without flushing, until neither end remembers any of the steps so far."""
     kill(pair.ends["send"])
     # The receiver remembers a step that was under way at a kill for longer, so the checkpoint is an earlier one.
     checkpoint = flushed(pair, 0)[-10]["cursor"]
     pair.only_for["send"] = {"step": 0, "streams": 1}
     pair.ends["send"] = pair.start("send")
     far_enough = checkpoint[0] + REMEMBERED_COMMITS + 500
-    pair.rig.expect(wait_for(lambda: len(whole_lines(pair.ledger(0))) > far_enough, 120), "the stream stopped")
+
+    def is_forgotten() -> bool:
+        return any(queued["acked"] > far_enough for queued in pair.log("send", "queued", True)[-1:])
+
+    pair.rig.expect(wait_for(is_forgotten, 120), "the stream stopped")
     kill(pair.ends["send"])
     pair.only_for["send"] = {"checkpoints": {0: checkpoint}, "streams": 1}
     pair.ends["send"] = pair.start("send")
