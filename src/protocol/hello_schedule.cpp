@@ -31,7 +31,6 @@ HelloSchedule::Attempt HelloSchedule::next(Time now, bool has_session) {
   const uint32_t earlier = attempts_++;
   if (earlier == 0) {
     began_ = now;
-    other_ports_tried_ = 0;
     next_fresh_port_ = now + kFirstFreshPort;
   }
   const Duration silence = now - began_;

@@ -18,7 +18,9 @@ class HelloSchedule {
   HelloSchedule(PortTable& ports, uint64_t seed) : ports_(ports), random_(seed) {}
 
   /// Call this when the responder answers, to reset the backoff.
-  void reset() { attempts_ = 0; }
+  void reset() { attempts_ = other_ports_tried_ = 0; }
+  /// Resets the backoff but goes on to further ports, since the responder lives and those tried have not reached it.
+  void hurry() { attempts_ = 0; }
   bool is_under_way() const { return attempts_ > 0; }
   /// Whether the waits have grown so long that an extra Hello now would save time.
   bool has_backed_off() const { return attempts_ > 3; }

@@ -76,7 +76,7 @@ void Invitations::send(uint8_t kind, PortIndex from, const Address& to, const No
 }
 
 std::optional<PortIndex> Invitations::other_port() const {
-  const int others = std::min(context_.ports.size(), PortTable::kMinPerFlow) - 1;
+  const int others = context_.ports.share() - 1;
   if (others == 0) return std::nullopt;
   return static_cast<PortIndex>(1 + std::abs(context_.clock.now().time_since_epoch() / 1s % others));
 }

@@ -38,7 +38,7 @@ class Invitations {
 
   bool has_turn(Invited& invited, bool names_stream, Time now);
   void send(uint8_t kind, PortIndex from, const Address& to, const Nonce& token, uint16_t offered_port = 0);
-  /// One of a few source ports, and another each second in case its path is dead too.
+  /// One of the source ports, and another each second in case its path is dead too.
   std::optional<PortIndex> other_port() const;
   /// The sender that the token stands for, if that has never been answered.
   const Sender* opening_sender(const Nonce& token) const;

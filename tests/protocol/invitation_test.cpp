@@ -63,6 +63,23 @@ TEST_P(BehindAFirewall, IsReachedIfThatPathNeverWorked) {
 
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutAFlowBack, BehindAFirewall, testing::Bool());
 
+class InvitedSender : public testing::Test, protected TwoMachines {};
+
+TEST_F(InvitedSender, GoesOnToFurtherPortsWhileItsHellosAreLost) {
+  std::set<uint16_t> tried;
+  bed.filter = [&](const sim::Datagram& packet) {
+    if (packet.from != a.host.id()) return true;
+    tried.insert(packet.from_port);
+    return false;
+  };
+  a.open_sender(b);
+  for (int round = 0; round < 15; ++round) {
+    b.transport->invite(a.host.address(), "s");
+    bed.run_for(200ms);
+  }
+  EXPECT_GE(tried.size(), 24);
+}
+
 class CountingCrypto : public Crypto {
  public:
   explicit CountingCrypto(size_t& hashes) : hashes_(hashes) {}
