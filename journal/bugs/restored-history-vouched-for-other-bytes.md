@@ -39,3 +39,6 @@ The receiver's half is **still open** where the sender shows nothing of the kind
 application's save and its commit. Dropping the history for a sender with an empty disk was built and undone. It failed correct programs for good after that kill
 (`core/kill-before-a-commit-drops-the-history`), and still left the third script. The wrong answer needs a sender with wrong bytes too, and ends in `diverged` when that reaches
 the cursor. Only a sync before every hand-over could tell the two cases apart.
+
+The last tester found what the rule still costs. A sender's backup from before it last lost its state looks like another sender, so a receiver that was
+killed before its commit drops its history, and a flush of those steps fails (`core/senders-older-backup-drops-the-history`). That is **still open**.
