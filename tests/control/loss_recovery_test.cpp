@@ -29,6 +29,21 @@ class Recovery : public testing::Test, private LossRecovery::Observer {
 
   void wait(Duration time) { recovery_.detect_losses(now_ += time); }
 
+  /// One batch, which carries one message.
+  void build(int count, bool urgent) {
+    for (uint32_t offset = 0; offset < count * 900U; offset += 900) {
+      recovery_.on_packet_built(
+          {.fragment = {0, offset, 900}, .binding = {0, 1}, .size = 1000, .urgent = urgent, .takes_detour = !urgent});
+    }
+  }
+
+  void expect_counts_to_match_records() const {
+    EXPECT_EQ(recovery_.in_flight(), recovery_.recount([](const SentPacket&) { return true; }));
+    EXPECT_EQ(recovery_.urgent_in_flight(), recovery_.recount(&SentPacket::urgent));
+    EXPECT_EQ(recovery_.on_detours(), recovery_.recount(&SentPacket::takes_detour));
+  }
+
+  bool observer_throws_ = false;
   Time now_;
   LossRecovery recovery_{*this};
   AckTracker acks_;
@@ -38,9 +53,13 @@ class Recovery : public testing::Test, private LossRecovery::Observer {
 
  private:
   void on_received(const SentPacket& packets) override {
+    if (observer_throws_) throw std::bad_alloc();
     received_.emplace_back(packets.fragment.offset, packets.fragment.length, packets.size);
   }
-  void on_lost(const SentPacket& packet) override { lost_.push_back(packet.fragment.message); }
+  void on_lost(const SentPacket& packet) override {
+    if (observer_throws_) throw std::bad_alloc();
+    lost_.push_back(packet.fragment.message);
+  }
   void on_spurious_loss(Time sent) override { found_.push_back(sent); }
 };
 
@@ -126,6 +145,32 @@ TEST_F(Recovery, ABatchThatWaitsInALaneIsLostOnlyOnceALaterOneHasArrived) {
   wait(1ms);
   arrive({2});
   EXPECT_THAT(lost_, ElementsAre(0));
+}
+
+TEST_F(Recovery, CountsMatchRecordsAfterAnException) {
+  for (const bool urgent : {true, false}) {
+    const PacketNumber first = recovery_.next_number();
+    build(6, urgent);
+    recovery_.on_sent({.sent = now_});
+    observer_throws_ = true;
+    EXPECT_THROW(arrive({first + 2}), std::bad_alloc);
+    expect_counts_to_match_records();
+    EXPECT_THROW(wait(1min), std::bad_alloc);
+    expect_counts_to_match_records();
+    observer_throws_ = false;
+    wait(1min);
+    expect_counts_to_match_records();
+    EXPECT_EQ(recovery_.in_flight(), Bytes(0));
+  }
+}
+
+TEST_F(Recovery, SendsAgainAfterAHalfBuiltBatchHasTimedOut) {
+  build(2, true);
+  expect_counts_to_match_records();
+  wait(1min);
+  send(1);
+  expect_counts_to_match_records();
+  EXPECT_EQ(recovery_.in_flight(), Bytes(1000));
 }
 
 TEST_F(Recovery, TimesABatchFromWhenItsLaneSentItUnlessTheLaneLostItsCore) {
