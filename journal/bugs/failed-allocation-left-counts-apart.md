@@ -25,6 +25,7 @@ None is expected. Without an exception the same numbers result.
 ## Test
 
 That test, unchanged: none of 267 runs failed afterwards. `Recovery.CountsMatchRecordsAfterAnException` and `Recovery.SendsAgainAfterAHalfBuiltBatchHasTimedOut` are deterministic.
+A throwaway patch of the testbed also failed each of the core's allocations in turn, for urgent and bulk streams under up to 20% loss. It met the assertion on 3 seeds of 3 before, and nothing on 111 seeds after.
 
 ## Tried and failed
 
