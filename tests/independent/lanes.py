@@ -5,6 +5,7 @@ import itertools
 import os
 import sys
 import time
+from collections.abc import Iterator
 
 import content
 import streams
@@ -75,16 +76,23 @@ class StarvedPair(ImpatientPair):
 
 
 SHAPES = [(3, content.LARGEST), (6, 2 << 20), (1, content.LARGEST)]
+MOST_ROUNDS = 4
 
 
-def expect_reached(rig: Rig, pair_type: type[ImpatientPair]) -> None:
+def rounds(rig: Rig, pair_type: type[ImpatientPair]) -> Iterator[None]:
+    """The few starts of a round may all draw one lane or no shared memory. Another round then makes up for it."""
     evidence = "starts seen to use shared_memory" if pair_type.shares_memory else "faults while lanes recv"
-    rig.expect(rig.counts[evidence] > 0, f"the check shows nothing, since there were no {evidence}")
+    for _ in range(MOST_ROUNDS):
+        yield
+        if rig.faults or rig.counts[evidence] > 0:
+            return
+        rig.deadline = time.monotonic() + rig.seconds
+    rig.expect(False, f"the check shows nothing, since there were no {evidence}")
 
 
 def check_durable(rig: Rig) -> None:
-    streams.storm(rig, "cursor", SHAPES, pair_type=ImpatientPair)
-    expect_reached(rig, ImpatientPair)
+    for _ in rounds(rig, ImpatientPair):
+        streams.storm(rig, "cursor", SHAPES, pair_type=ImpatientPair)
 
 
 def check_routed(rig: Rig) -> None:
@@ -92,21 +100,26 @@ def check_routed(rig: Rig) -> None:
 
 
 def check_starved(rig: Rig) -> None:
-    streams.storm(rig, "cursor", [(3, content.LARGEST), (6, 4 << 20)], network=FastNetwork, pair_type=StarvedPair)
-    expect_reached(rig, StarvedPair)
+    for _ in rounds(rig, StarvedPair):
+        streams.storm(rig, "cursor", [(3, content.LARGEST), (6, 4 << 20)], network=FastNetwork, pair_type=StarvedPair)
 
 
 def check_shared_durable(rig: Rig) -> None:
-    streams.storm(rig, "cursor", [*SHAPES, (30, 100_000)], pair_type=NeighbourPair)
-    expect_reached(rig, NeighbourPair)
+    for _ in rounds(rig, NeighbourPair):
+        streams.storm(rig, "cursor", [*SHAPES, (30, 100_000)], pair_type=NeighbourPair)
 
 
 def check_ephemeral(pair_type: type[ImpatientPair], rig: Rig) -> None:
+    for _ in rounds(rig, pair_type):
+        freeze_and_end(pair_type, rig)
+
+
+def freeze_and_end(pair_type: type[ImpatientPair], rig: Rig) -> None:
     """Freezes cost only time. A death or a restart then fails every stream, and never looks like an end."""
     draw = rig.random
     for how, victim in itertools.cycle(itertools.product(["restart", "kill", "freeze"], ENDS)):
         if not rig.running():
-            return expect_reached(rig, pair_type)
+            return
         with Relay(free_address(), rig.seed, harm=draw.choice([0.0005, 0.01])) as relay:
             pair = pair_type(rig, relay, "ephemeral", *draw.choice(SHAPES), timeout=3, direct=draw.random() < 0.6)
             rig.expect(pair.has_begun(20), "no start")

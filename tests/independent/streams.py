@@ -256,7 +256,7 @@ def check_full_speed(rig: Rig) -> None:
                 thaw(victim)
                 rig.counts["freeze"] += 1
             descriptors = Path(f"/proc/{pair.ends['send'].pid}/fd").iterdir()
-            rig.counts["senders seen to splice"] += any("pipe" in str(path.readlink()) for path in descriptors)
+            rig.counts["senders seen to splice"] += any(path.is_fifo() for path in descriptors)
             rig.expect(not pair.log("send", "failed") + pair.log("recv", "failed"), "a stream failed")
             pair.judge(complete=False)
 

@@ -34,6 +34,8 @@ TEST(Witness, SeesAnEndWhicheverSideDialled) {
     const Witness::Card card = ending->card();
     dialler_ends ? ending->watch(staying->card(), kLoopback) : staying->watch(card, kLoopback);
     ASSERT_TRUE(comes_to(*staying, card, Sight::connected));
+    // A dialler that ends with the proof unread resets its connection, which shows nothing.
+    ASSERT_TRUE(comes_to(*ending, staying->card(), Sight::connected));
     ending->stop();  // Like a pause.
     std::this_thread::sleep_for(20ms);
     EXPECT_EQ(staying->sight_of(card), Sight::connected);

@@ -12,12 +12,15 @@ from pathlib import Path
 import torch.distributed as dist
 
 PATIENCE = 300
+_reservations = []
 
 
 def free_port():
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        return probe.getsockname()[1]
+    """It stays bound, so that no other job gets it while PyTorch loads. A store can still listen there."""
+    _reservations.append(reservation := socket.socket())
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind(("0.0.0.0", 0))
+    return reservation.getsockname()[1]
 
 
 def world_with_timeout(seconds):

@@ -240,8 +240,9 @@ def wait_for_a_slow_callback(way):
     if rank == 1:
         hear("attached")
     work = dist.all_reduce(torch.ones(1), group=group, async_op=True)
+    later = summed(1, group)  # On rank 1 the slow callback may run at once, which would make this call late.
     upload = work.get_future().then(lambda _: time.sleep(7))
-    report = summed(1, group).then(lambda _: (work if way == "work" else upload).wait())
+    report = later.then(lambda _: (work if way == "work" else upload).wait())
     tell("attached")
     report.wait()
     dist.barrier(group)
