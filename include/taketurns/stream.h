@@ -64,7 +64,7 @@ struct Waiting {
   enum class For : uint8_t {
     nothing,
     disk,  ///< This end's own disk.
-    /// A receiver waits for it to receive or commit, and a restarted sender for it to queue old messages again.
+    /// A receiver waits for it to receive or commit, and a sender for it to seek or to queue old messages again.
     application,
     credit,  ///< A sender waits for room at the receiver.
   };

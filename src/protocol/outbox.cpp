@@ -160,6 +160,11 @@ void Outbox::on_invitation(const Address& from, uint64_t identity) {
   flow_.on_invitation(from);
 }
 
+std::optional<Cursor> Outbox::seek_request() const {
+  dropped_unseen_ = {};
+  return seek_request_;
+}
+
 void Outbox::seek(const Cursor& given) {
   throw_if_failed();
   if (!seek_request_) refuse("no seek has been requested");

@@ -30,7 +30,7 @@ class Outbox final : public SendStream, public StreamEnd {
   void set_flushing(bool flushing) override;
   Duration note_full_queue(bool has_grown) override;
   std::optional<Address> misdirection() const override { return misdirection_; }
-  std::optional<Cursor> seek_request() const override { return seek_request_; }
+  std::optional<Cursor> seek_request() const override;
   void seek(const Cursor& given) override;
 
   /// Finishes without the receiver's confirmation, if the end was acknowledged a while ago. It is still asked for.
@@ -179,6 +179,8 @@ class Outbox final : public SendStream, public StreamEnd {
   BurstAccount burst_;
   Place resumed_at_;  // This is `start_`, unless that has another kind of digest than the receiver's.
   std::optional<Place> seek_request_;
+  // Where the queue ended when the request dropped it. This is cleared once the application has seen the request.
+  mutable Cursor dropped_unseen_;
   std::optional<Cursor> last_verified_commit_;  // This keeps `verified_commit_` across changes of binding.
   Cursor acknowledged_;                         // This covers a queued message only if that very message was committed.
   CommitHistory replayed_;                      // The ends of messages that were let go before they could be verified.

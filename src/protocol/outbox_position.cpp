@@ -127,7 +127,10 @@ void Outbox::align() {
 void Outbox::request_seek(const Place& place) {
   show_digest(place);
   seek_request_ = place;
+  dropped_unseen_ = queue_.end();
   queue_.reset(queue_.base());
+  note_progress();
+  watch_wait();
   notify();
 }
 

@@ -4,6 +4,7 @@
 namespace taketurns {
 
 Waiting::For Outbox::obstacle() const {
+  if (seek_request_) return Waiting::For::application;
   // Beyond the receiver's commit, it is the receiving application that has yet to act.
   const uint64_t queued = queue_.end().messages;
   if (is_replaying() && queued > acknowledged_.messages && queued <= answer_.committed.messages) {
@@ -15,7 +16,9 @@ Waiting::For Outbox::obstacle() const {
 
 Impasse Outbox::impasse() const {
   const Waiting own = waiting();
-  if (own.what == Waiting::For::application) return {Impasse::Kind::sender_is_behind, own.time};
+  // An application that has seen a request to seek is only slow. One that has not takes its messages for under way.
+  const bool is_behind = !seek_request_ || is_before(answer_.held, dropped_unseen_);
+  if (own.what == Waiting::For::application && is_behind) return {Impasse::Kind::sender_is_behind, own.time};
   const Time now = context_.clock.awake();
   if (mutual_wait_ == Impasse::Kind::none || now >= mutual_wait_expires_ || is_over()) return {};
   return {mutual_wait_, now - mutual_wait_began_};
@@ -24,7 +27,7 @@ Impasse Outbox::impasse() const {
 // Another thread, a signal or a deadline may end any other wait of the applications for each other. So those only show.
 Duration Outbox::hopeless_for(const Impasse& impasse) const {
   using Kind = Impasse::Kind;
-  if (impasse.kind == Kind::sender_is_behind) return is_flushing_ ? impasse.time : Duration{};
+  if (impasse.kind == Kind::sender_is_behind) return is_flushing_ && !seek_request_ ? impasse.time : Duration{};
   if (impasse.kind == Kind::all_are_sending && is_full_after_growing_) return impasse.time;
   const Time now = context_.clock.awake();
   return impasse.kind != Kind::none && now < endless_until_ ? now - endless_since_ : Duration{};

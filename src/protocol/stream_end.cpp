@@ -63,7 +63,7 @@ std::string_view cause_of(Impasse::Kind kind) {
              "the "
              "end waits for this sender";
     default:
-      return "the sender has yet to catch up with the receiver";
+      return "the sender has yet to catch up with the receiver, or to answer a request to seek";
   }
 }
 

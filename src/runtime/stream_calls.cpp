@@ -94,8 +94,7 @@ std::optional<Cursor> SendCalls::seek_request() const {
 
 Cursor SendCalls::queued() const {
   const Cursor held = stream_.queued();
-  const bool may_have_dropped = stream_.seek_request() || stream_.state() == StreamState::failed;
-  return may_have_dropped && held.messages < last_queued_.messages ? last_queued_ : held;
+  return held.messages < last_queued_.messages ? last_queued_ : held;
 }
 
 std::optional<bool> SendCalls::acknowledgement_of(const Cursor& place) const {

@@ -241,6 +241,49 @@ TEST_F(Waits, BehindAReceiverThatHasForgottenTheStepStallAndFailOnlyAFlush) {
   EXPECT_THAT(error_of(*sink->stream), HasSubstr("queued again"));
 }
 
+class SeekRequest : public Waits {
+ protected:
+  static StreamOptions seekable(std::optional<Cursor> start = {}) {
+    return {.durable = true, .timeout = 2s, .resume_from = start, .seekable = true};
+  }
+
+  SeekRequest() {
+    sink = &b.open_sink(seekable());
+    sender = &a.open_sender(b, seekable());
+    EXPECT_TRUE(flushes(messages[0]));
+  }
+};
+
+TEST_F(SeekRequest, StallsUntilTheApplicationHasSeenIt) {
+  b.host.kill();
+  b.host.disk().replace({});
+  b.restart();
+  sink = &b.open_sink(seekable());
+  const std::initializer_list<const Stream*> ends{sender, sink->stream.get()};
+  bed.run_for(10s);
+  for (const Stream* end : ends) {
+    EXPECT_EQ(end->state(), StreamState::stalled);
+    EXPECT_THAT(end->status().stall_cause, HasSubstr("seek"));
+  }
+  const Cursor place = sender->seek_request().value();
+  bed.run_for(10s);
+  for (const Stream* end : ends) EXPECT_EQ(end->state(), StreamState::flowing);
+  EXPECT_EQ(sink->stream->status().peer_waiting.what, Waiting::For::application);
+  sender->seek(place);
+  sender->send({messages[0]});
+  bed.run_for(1s);
+  EXPECT_EQ(sink->messages.size(), 1);
+  EXPECT_EQ(sender->status().waiting.what, Waiting::For::nothing);
+}
+
+TEST_F(SeekRequest, LeavesAnIdleStreamFlowingIfTheReceiverLacksNothing) {
+  a.restart();
+  sender = &a.open_sender(b, seekable(Cursor{}));
+  bed.run_for(10s);
+  EXPECT_EQ(sender->state(), StreamState::flowing);
+  EXPECT_TRUE(sender->seek_request());
+}
+
 TEST_F(Waits, OfARestartedSenderForASlowReceiverFlowAndEndAtEachStep) {
   ReceiveStream& receiver = b.open_receiver({kHasty});
   send_all(a.open_sender(b, kHasty));
