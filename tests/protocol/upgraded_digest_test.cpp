@@ -352,6 +352,20 @@ TEST_F(UpgradedDigest, NewStreamThatBeginsLikeAnOldOneIsMatchedRecordByRecord) {
   EXPECT_EQ(digest, second_run.queued().digest);
 }
 
+TEST_F(UpgradedDigest, SourceIsMatchedRecordByRecordPastTheFingerprintAtWhichTheSenderWasOpened) {
+  constexpr uint64_t kCount = 8;
+  const Cursor start = own_cursor(4);
+  b.open_sink({.durable = true, .resume_from = crc_at(kCount), .seekable = true});
+  // The first run takes the receiver's kind of digest, and the second finds that in its state.
+  for (int run = 0; run < 2; ++run) {
+    reopen_sender(b, kSeekable, start);
+    bed.run_for(100ms);
+    uint64_t digest = 0;
+    for (uint64_t i = 0; i < kCount; ++i) digest = a.transport->extend_digest(digest, record(i));
+    EXPECT_EQ(sender->seek_request(), Cursor(kCount, kCount * kRecordSize, digest));
+  }
+}
+
 // Nothing then tells the cursor from a fingerprint.
 TEST_F(UpgradedDigest, OpenBugASmallCrcDivergesIfBothStatesAreLost) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(resumes_at_a_small_crc()), "");
