@@ -79,10 +79,13 @@ void Outbox::take_position(bool is_same_receiver) {
 // A commit that both ends remember shows that the receiver has the messages which led up to it at this end.
 void Outbox::find_shared_history() {
   const Place commit = answer_.last_acknowledged.value_or(answer_.committed);
-  const std::optional<Place> first = file_.history().start_of_run_to(commit);
-  shared_history_ = {first ? first->messages : 0, first ? commit.messages : 0};
   const Place own = place_of(acknowledged_at_attach_);
-  receiver_has_saved_bytes_ = own.bytes == 0 || (commit.bytes == own.bytes && !commit.has_other_bytes_than(own));
+  const bool has_same_bytes = commit.bytes == own.bytes && !commit.has_other_bytes_than(own);
+  // That commit is chosen by its bytes, so it may take in empty messages that were never acknowledged.
+  const Place& shared = has_same_bytes && is_before(own, commit) ? own : commit;
+  const std::optional<Place> first = file_.history().start_of_run_to(shared);
+  shared_history_ = {first ? first->messages : 0, first ? shared.messages : 0};
+  receiver_has_saved_bytes_ = own.bytes == 0 || has_same_bytes;
 }
 
 // A receiver that has not answered may still show that it lacks the end.
@@ -211,7 +214,8 @@ void Outbox::save_verified_commit() {
     if (is_before(before, place) && is_before(place, verified_commit_)) file_.remember(place);
   };
   const Ring<Place>& replayed = replayed_.places();
-  for (size_t index = replayed_.first_beyond(before.bytes); index < replayed.size(); ++index) remember(replayed[index]);
+  const size_t first = replayed.partition_point([&](const Cursor& place) { return !is_before(before, place); });
+  for (size_t index = first; index < replayed.size(); ++index) remember(replayed[index]);
   const uint64_t end = durable_ ? std::min(verified_commit_.messages, queue_.digested()) : 0;
   for (uint64_t message = queue_.base().messages + 1; message < end; ++message) remember(queue_.before(message));
   save(std::max(before, verified_commit_, is_before));

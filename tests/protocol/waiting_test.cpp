@@ -206,6 +206,60 @@ TEST_F(FlushBetweenCommits, IsCheckedByTheReceiverIfTheSenderNeverHeardOfTheComm
   EXPECT_TRUE(flushes_each_of_a_batch());
 }
 
+/// The sender is killed before it hears of a commit that begins with an empty message.
+class FlushBeforeAnEmptyMessage : public FlushBetweenCommits {
+ protected:
+  void commit_unheard(const std::vector<std::vector<std::byte>>& batch, bool each) {
+    for (const std::vector<std::byte>& message : batch) sender->send({message});
+    bed.run_for(50ms);
+    a.host.kill();
+    while (const std::optional<Message> message = receiver->receive()) {
+      received = message->end;
+      if (each) commit();
+    }
+    commit();
+    rerun();
+  }
+
+  const std::vector<std::vector<std::byte>> empty_first{{}, messages[0], messages[3]};
+};
+
+TEST_F(FlushBeforeAnEmptyMessage, IsCheckedIfThatIsTheLastCommit) {
+  hand_over_a_batch();
+  commit();
+  commit_unheard({{}}, true);
+  EXPECT_TRUE(flushes_each_of_a_batch());
+}
+
+TEST_F(FlushBeforeAnEmptyMessage, IsCheckedIfOtherCommitsFollow) {
+  hand_over_a_batch();
+  commit();
+  commit_unheard(empty_first, true);
+  EXPECT_TRUE(flushes_each_of_a_batch());
+}
+
+TEST_F(FlushBeforeAnEmptyMessage, IsCheckedIfOnlyEmptyOnesWereAcknowledged) {
+  for (int i = 0; i < 3; ++i) sender->send({});
+  bed.run_for(50ms);
+  for (int i = 0; i < 3; ++i) received = receiver->receive().value().end;
+  commit();
+  commit_unheard(empty_first, true);
+  for (int i = 0; i < 3; ++i) EXPECT_TRUE(flushes({}));
+}
+
+TEST_F(FlushBeforeAnEmptyMessage, IsCheckedAgainAfterASecondRestart) {
+  hand_over_a_batch();
+  commit();
+  commit_unheard(empty_first, false);
+  bed.run_for(50ms);
+  send_all(*sender);
+  for (const std::vector<std::byte>& message : empty_first) sender->send({message});
+  bed.run_for(50ms);
+  ASSERT_EQ(sender->acknowledged(), received);
+  rerun();
+  EXPECT_TRUE(flushes_each_of_a_batch());
+}
+
 TEST_F(FlushBetweenCommits, IsNotAcknowledgedIfTheReceiverHasOtherBytesThanThatHistory) {
   hand_over_a_batch();
   commit();
