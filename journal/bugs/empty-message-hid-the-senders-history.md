@@ -21,7 +21,7 @@ A later commit with the very bytes of the sender's saved cursor stands for that 
 
 ## Cost
 
-The Answer to a sender with nothing acknowledged can be a few bytes longer.
+None.
 
 ## Test
 

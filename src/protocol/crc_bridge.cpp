@@ -55,7 +55,8 @@ uint64_t CrcBridge::extend(Crypto& crypto, uint64_t digest, ByteSpan bytes) {
   if (bytes.empty()) return digest;
   std::unique_lock lock(mutex);
   // A stream with a CRC may have been opened at a fingerprint, which only its computation here tells from a small CRC.
-  const bool is_crc = digest >= kFingerprintLimit || (digest != 0 && known_.contains(digest) && !crcs_.contains(digest));
+  const bool is_crc =
+      digest >= kFingerprintLimit || (digest != 0 && known_.contains(digest) && !crcs_.contains(digest));
   const bool needs_crc = is_crc || handles_ > 0;
   const uint64_t crc_before = is_crc ? digest : beside(crcs_, digest).value_or(digest);
   const std::optional<uint64_t> fingerprint_before = is_crc ? beside(fingerprints_, digest) : digest;

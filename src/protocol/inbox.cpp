@@ -221,8 +221,8 @@ void Inbox::on_offer(InboxTable& session, const Offer& offer) {
              .tail_start = tail_start,
              .before_first_message =
                  offer.first_message > 0 ? file_.history().last_within(offer.first_message) : std::nullopt};
-  if (offer.acknowledged_bytes < committed_.bytes)
-    answer_.last_acknowledged = file_.history().last_within_bytes(offer.acknowledged_bytes);
+  const std::optional<Place> commit = file_.history().last_within_bytes(offer.acknowledged_bytes);
+  if (offer.acknowledged_bytes < committed_.bytes && commit && commit->messages > 0) answer_.last_acknowledged = commit;
   while (!unacknowledged_.empty()) unknown_to_sender_.add(unacknowledged_.pop_front());
   answered_at_.reset();
   announced_ = {};

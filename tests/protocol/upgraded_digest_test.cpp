@@ -362,7 +362,7 @@ TEST_F(UpgradedDigest, SourceIsMatchedRecordByRecordPastTheFingerprintAtWhichThe
     bed.run_for(100ms);
     uint64_t digest = 0;
     for (uint64_t i = 0; i < kCount; ++i) digest = a.transport->extend_digest(digest, record(i));
-    EXPECT_EQ(sender->seek_request(), Cursor(kCount, kCount * kRecordSize, digest));
+    EXPECT_EQ(sender->seek_request(), (Cursor{kCount, kCount * kRecordSize, digest}));
   }
 }
 
