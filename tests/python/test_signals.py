@@ -2,11 +2,15 @@
 
 import asyncio
 import contextlib
+import ctypes
+import functools
+import operator
 import signal
 import sys
 import threading
 import time
 import types
+import weakref
 
 import numpy as np
 import pytest
@@ -377,3 +381,20 @@ def test_an_aio_call_can_be_interrupted_anywhere(ends, call):
                 assert sender.queued.messages == point + 1
 
     assert asyncio.run(main()) > 3
+
+
+def test_a_handler_s_error_is_not_lost_as_a_stream_of_aio_is_freed(ends):
+    async def main():
+        streams = list(open_stream(ends))
+        await aio.send(streams[0], b"x")
+        witness = weakref.ref(streams[0])
+        signal_self = functools.partial(ctypes.CDLL(None)["raise"], signal.SIGALRM)
+        with pytest.raises(InterruptError):
+            list(map(operator.call, [signal_self, streams.clear]))  # Python looks for no signal between the two.
+        assert witness() is None
+
+    before = signal.signal(signal.SIGALRM, interrupt)
+    try:
+        asyncio.run(main())
+    finally:
+        signal.signal(signal.SIGALRM, before)

@@ -2,7 +2,10 @@
 
 import asyncio
 import contextlib
+import ctypes
+import functools
 import itertools
+import operator
 import os
 import signal
 import sys
@@ -412,3 +415,18 @@ def press_ctrl_c(where):
 @pytest.mark.parametrize("where", ["backward", "future", "all futures"])
 def test_ctrl_c_ends_pytorch_s_own_waits_after_an_event_loop(where):
     ranks.run(press_ctrl_c, 2, where)
+
+
+def drop_futures_with_a_signal_pending():
+    dist.init_process_group("taketurns")
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(3))
+    signal_self = functools.partial(ctypes.CDLL(None)["raise"], signal.SIGTERM)
+    for derive in (lambda done: done, lambda done: done.then(id), lambda done: torch.futures.collect_all([done])):
+        (work := dist.barrier(async_op=True)).wait()
+        futures = [derive(work.get_future())]
+        with pytest.raises(SystemExit):
+            list(map(operator.call, [signal_self, futures.clear]))  # Python looks for no signal between the two.
+
+
+def test_a_handler_s_exit_is_not_lost_as_a_future_is_freed():
+    ranks.run(drop_futures_with_a_signal_pending, 1)

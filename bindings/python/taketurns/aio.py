@@ -3,17 +3,20 @@
 Each waits until its call can go through at once, and then makes that call as the last thing before it returns. So a
 call that is cancelled has not taken or queued a message. Nor has one that a signal handler ends, since Python runs
 handlers only at calls and at the ends of loops. Keep both out of the path from an attempt to the return.
+
+Python ignores the exception of a handler that runs in a weak reference's callback. So the tables here drop their
+entries by `dict.pop`, which runs no handler, and are no WeakKeyDictionary.
 """
 
 import asyncio
 import itertools
 import operator
 import time
+import weakref
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
 from typing import TYPE_CHECKING, Any, Literal, TypeVar
-from weakref import WeakKeyDictionary
 
 from ._native import Message, Receiver, Sender
 from .selector import Selector
@@ -41,7 +44,7 @@ class _Watcher:
     def __init__(self) -> None:
         self.selector = Selector()
         self.slice_ends = 0.0
-        self.lines: WeakKeyDictionary[Sender | Receiver, _Line] = WeakKeyDictionary()
+        self.lines: dict[weakref.ref[Sender | Receiver], _Line] = {}
 
     def wake(self) -> None:
         self.slice_ends = time.monotonic() + _TIME_SLICE
@@ -64,7 +67,7 @@ class _Watcher:
         wait: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0),
     ) -> _Result:
         """Once the stream's earlier calls have ended, makes attempts until one has a result, and waits between them."""
-        line = self.lines.setdefault(stream, OrderedDict())
+        line = self.lines.setdefault(weakref.ref(stream, self.lines.pop), OrderedDict())
         turn = asyncio.Event()
         line[turn] = None
         try:
@@ -93,15 +96,15 @@ def _wake_second(line: _Line) -> None:
         turn.set()
 
 
-_watchers: WeakKeyDictionary[asyncio.AbstractEventLoop, _Watcher] = WeakKeyDictionary()
+_watchers: dict[weakref.ref[asyncio.AbstractEventLoop], _Watcher] = {}
 
 
 def _watcher() -> _Watcher:
     loop = asyncio.get_running_loop()
-    if (watcher := _watchers.get(loop)) is None:
+    if (watcher := _watchers.get(weakref.ref(loop))) is None:
         watcher = _Watcher()
         loop.add_reader(watcher.selector.fileno(), watcher.wake)
-        _watchers[loop] = watcher
+        _watchers[weakref.ref(loop, _watchers.pop)] = watcher
     return watcher
 
 

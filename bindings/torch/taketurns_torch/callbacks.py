@@ -11,11 +11,11 @@ import dataclasses
 import functools
 import sys
 import threading
+import weakref
 import zlib
 from collections.abc import Callable
 from types import FrameType
 from typing import Any
-from weakref import WeakKeyDictionary
 
 import torch
 from torch._C._distributed_c10d import Work
@@ -37,14 +37,19 @@ class _Origin:
 
 
 # The futures of this backend's works, and those that are derived from them or from a program's own futures.
-_origins: WeakKeyDictionary[Any, _Origin] = WeakKeyDictionary()
+_origins: dict[weakref.ref[Any], _Origin] = {}
 _add_plain_callback = torch._C.Future.add_done_callback
+
+
+def _set_origin(future: Any, origin: _Origin) -> None:
+    # A WeakKeyDictionary would drop the entry in Python code, where a signal handler's exception is ignored.
+    _origins[weakref.ref(future, _origins.pop)] = origin
 
 
 def _origin_of(future: Any) -> _Origin | None:
     if isinstance(future, torch.futures.Future):
         return _Origin(source := extension.load().Source(), (source,))
-    return _origins.get(future)
+    return _origins.get(weakref.ref(future))
 
 
 def _code_of(callback: Any) -> int:
@@ -74,7 +79,7 @@ def _noting_source(original: Callable[..., Any]) -> Callable[..., Any]:
         native.source_of_last_future()
         future = original(self)
         if (source := native.source_of_last_future()) is not None:
-            _origins[future] = _Origin(source, (source,), is_of_a_work=True)
+            _set_origin(future, _Origin(source, (source,), is_of_a_work=True))
         return future
 
     return get_future
@@ -113,7 +118,7 @@ def _taking_a_turn(original: Callable[..., Any]) -> Callable[..., Any]:
             derived = original(future, run)
         origin.has_callbacks = True
         if derived is not None:
-            _origins[derived] = _Origin(origin.source, origin.parts, is_derived=True)
+            _set_origin(derived, _Origin(origin.source, origin.parts, is_derived=True))
         return derived
 
     return attach
@@ -127,7 +132,7 @@ def _passing_source_on(original: Callable[..., Any]) -> Callable[..., Any]:
             is_bound_to_end = len(origins) == len(futures) and all(each.source.is_collective for each in origins)
             source = origins[-1].source.collected() if is_bound_to_end else extension.load().Source()
             parts = tuple(dict.fromkeys(part for each in origins for part in each.parts))
-            _origins[collected] = _Origin(source, parts, any(each.is_derived for each in origins))
+            _set_origin(collected, _Origin(source, parts, any(each.is_derived for each in origins)))
         return collected
 
     return collect_all
