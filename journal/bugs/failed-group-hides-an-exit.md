@@ -8,7 +8,8 @@ The tester of the clients.
 
 One rank got Ctrl-C in a call of the default group, and exited. The others were in `new_group`, and waited for their whole timeout
 (`clients/torch-new-group-misses-the-exit-of-a-rank-that-aborted`). So did a rank that was cut off from all others, the store's among them
-(`clients/torch-cut-off-rank-waits-in-new-group`).
+(`clients/torch-cut-off-rank-waits-in-new-group`). With six ranks, so did the one that is no neighbour of a rank that had aborted the group and
+then frozen (`clients/torch-new-group-misses-a-rank-that-aborted-and-froze`).
 
 ## Cause
 
@@ -20,18 +21,21 @@ dead rank's neighbours learned of the death. Of silent ranks it recorded only th
 A failed group still passes on departures and deaths. It records every neighbour whose silence lasts, and a rank that hears nobody
 records itself. `split_group` asks its parent in the same way.
 
+Each such silence is also flooded once, as a notice that changes no neighbours. A rank ignores what it is told by one that it counts as lost.
+Two ranks that were cut off together would otherwise blame all their healthy neighbours after the repair, and those could make no group again.
+
 ## Cost
 
-A job that fails sends the notices that one that succeeds does. A rank that is paused beyond the silence after the default group has failed counts as
+A job that fails sends the notices that one that succeeds does, and one more for each silent rank. A rank that is paused beyond the silence after the default group has failed counts as
 lost in later calls of `new_group`, as it does if its pause fails that group.
 
 ## Test
 
-`test_new_group_misses_no_loss_after_the_default_group_has_failed` in tests/torch/test_joining.py, and `FrozenRanks.AreAllNamed*` and
+`test_new_group_misses_no_loss_after_the_default_group_has_failed` in tests/torch/test_joining.py, and `FrozenRanks.Are*` and
 `CutOffRanks.*` in tests/collective/endings_test.cpp.
 
 ## Tried and failed
 
 Dropped on paper: failing the join as soon as the default group has failed. A program may catch that error and make a new group.
-Announcing later silences as deaths would make every rank search its gap after a wide cut. So only a silent rank's neighbours record one, and the
-others stop waiting when those exit.
+Announcing later silences as deaths would make every rank search its gap after a wide cut. Leaving them to the neighbours
+alone freed the others only when those exited.

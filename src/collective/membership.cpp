@@ -334,8 +334,16 @@ void Membership::on_data_stalled(int peer, const std::string& cause) {
 // one of those, it fails the group itself when it hears of its death.
 void Membership::on_lasting_silence(int peer, std::optional<int> culprit, const std::string& text) {
   if (has_joined() && neighbours_.may_have_ended(peer)) return announce_death(peer, {ErrorCode::peer_silent, text});
-  if (failure_ && culprit) return callbacks_.on_death(*culprit, {ErrorCode::peer_silent, text});
+  if (failure_ && culprit) return on_notice({Notice::lost, 0, *culprit, static_cast<uint64_t>(options_.rank)}, text);
   on_notice({Notice::timed_out, 0, culprit.value_or(0), culprit ? 1U : 0U}, text);
+}
+
+// What a lost rank has to tell arrives after the repair of its cut, and would blame ranks that were never in trouble.
+void Membership::record_loss(const Header& header, std::string_view text) {
+  const auto witness = static_cast<int>(header.number);
+  if ((witness != options_.rank && lost_.contains(witness)) || !lost_.insert(header.rank).second) return;
+  if (!has_left(options_.rank)) flood(header, text);
+  callbacks_.on_death(header.rank, {ErrorCode::peer_silent, std::string(text)});
 }
 
 // A stream also stays unopened while its peer has yet to make the call, but then the peer's endpoint answers. One
@@ -403,6 +411,8 @@ void Membership::on_notice(const Header& header, std::string_view text) {
       return record_departure(header.rank, header.number, Source::notices);
     case Notice::death:
       return record_death(header, text);
+    case Notice::lost:
+      return record_loss(header, text);
     default:
       return on_passing_notice(header);
   }
@@ -450,7 +460,8 @@ void Membership::fail_after_grace(const Error& error, std::optional<int> silent_
 
 // A group that has failed still tells who has gone, since the join of another may be waiting for that rank.
 void Membership::flood(const Header& header, std::string_view text) {
-  const bool is_loss = header.notice == Notice::departure || header.notice == Notice::death;
+  const bool is_loss =
+      header.notice == Notice::departure || header.notice == Notice::death || header.notice == Notice::lost;
   if (failure_ && !is_loss) return;
   const bool lasts = is_loss || header.notice == Notice::failure;
   neighbours_.flood(encode_message(header, std::as_bytes(std::span(text))), lasts);

@@ -108,6 +108,7 @@ class Membership {
     stuck,         // `rank` answers question `number`.
     summons,       // See Group::summon().
     gap,           // As `unreached`, from `rank` to all ranks in its gap. `number` holds that.
+    lost,          // The group has failed, and `rank` has been silent toward rank `number` for too long.
   };
 
   /// The kind of stream by which news has come.
@@ -144,6 +145,8 @@ class Membership {
   void on_data_stalled(int peer, const std::string& cause);
   /// `culprit` is the rank that is most likely the cause, if there is one.
   void on_lasting_silence(int peer, std::optional<int> culprit, const std::string& text);
+  /// Tells every rank of a silence in a group that has failed, since the join of another may be waiting for that rank.
+  void record_loss(const Header& header, std::string_view text);
   void check_slow_peers();
   /// Makes a rank a neighbour that must answer, and asks it to do the same.
   void seek(int rank);
@@ -174,6 +177,7 @@ class Membership {
   std::vector<int> dead_;  // In the order of their deaths.
   std::map<int, Death> deaths_;
   std::set<int> announced_departures_;
+  std::set<int> lost_;     // Each has been the subject of Notice::lost.
   std::set<int> claimed_;  // Another process has sent as each of these ranks.
   std::set<int> slow_peers_;
   std::map<int, Time> silent_since_;  // For those of them whose endpoints do not answer.

@@ -108,6 +108,31 @@ TEST(FrozenRanks, AreAllNamedThoughTheFirstHasFailedTheGroup) {
   }
 }
 
+TEST(FrozenRanks, AreNamedBeyondTheirNeighboursAfterAnAbort) {
+  for (const int size : {6, 40}) {
+    EndingJob job(size);
+    job.abort(3, "enough");
+    job.pass(1s);
+    job.hosts[3].pause();
+    job.pass(kSilence + 1s);
+    for (int rank = 0; rank < size; ++rank) {
+      if (rank == 3) continue;
+      EXPECT_EQ(job.process(rank).deaths, std::set({3})) << rank << " of " << size;
+    }
+  }
+}
+
+TEST(CutOffRanks, MakeNoOtherCountAsLostWhenTheyReturnToAFailedGroup) {
+  EndingJob job(20);
+  job.abort(3, "enough");
+  job.pass(1s);
+  job.is_cut = [](int from, int to) { return (from < 2) != (to < 2); };
+  job.pass(kSilence + 2s);
+  job.is_cut = [](int, int) { return false; };
+  job.pass(3s);
+  for (int rank = 2; rank < job.size(); ++rank) EXPECT_EQ(job.process(rank).deaths, std::set({0, 1})) << rank;
+}
+
 TEST(CutOffRanks, CountAsLostToThemselvesToo) {
   for (const bool was_aborted : {false, true}) {
     EndingJob job(8);
