@@ -25,9 +25,12 @@ At first the place expired unnoticed at the timeout, and the rounds were shifted
 The endpoint now remembers the name and the ranks that never came, and no later group of that name meets one of them. It does the same when a
 group without that rank takes the name (`clients/group-without-a-late-rank-gives-up-its-place`).
 
-A group that has failed by a timeout, a death or a restart keeps no place, so the next of its name can still meet a late rank's earlier one. That
-cannot be told from a job that tries again until a new process has come, which knows nothing of the groups that it has missed. The manual asks
-for a new name after a failure, and that case is **still open** (`clients/group-made-again-after-a-timeout-sums-two-rounds`).
+A join that failed by a timeout, a death or a restart at first left no trace, so the next group of its name met a late rank's earlier one
+(`clients/group-made-again-after-a-timeout-sums-two-rounds`). It cannot keep its place, since a new process knows nothing of the groups that it has missed.
+So it loses the place at once, toward each neighbour that it has not met. A group that fails after its join needs neither, since every rank has made it.
+
+A new endpoint counts from one. If one rank is started again for round 2 while another comes late for round 1, each makes the first group of that name, and
+they meet. The calls and packets are those of any job's start, so only the name can tell the rounds apart.
 
 ## Cost
 
@@ -36,10 +39,14 @@ longer than the timeout, it needs a new name or endpoint. A rank that makes one 
 tries, never catches up (`clients/restarted-rank-never-catches-up-with-one-that-retries`). That is **still open**. Each such process looks like a
 rank that is late for its first round, whose sum would be wrong if it were let in. The program works if it keeps waiting in its first group.
 
+A program that tries a failed join again, under the same name and on the same endpoint, now fails at once with "use another name". It makes the same calls as one
+that has gone on to its next round, so both must work or both must fail. The manual has always asked for a new name after a failure.
+
 ## Test
 
 `ReusedNames.MeetInTheirOrderThoughSomeAreClosedBeforeTheyHaveJoined`, with 2 to 12 ranks, loss and cuts. Without the fix, 105 of its 120
-seeds fail. With it, 4,500 passed. `ReusedNames.MeetNoRankThatWasLaterThanTheTimeout` has the expiry.
+seeds fail. With it, 4,500 passed. `ReusedNames.MeetNoRankThatWasLaterThanTheTimeout` has the expiry, and
+`ReusedNames.MeetNoLateRankThatAFailedJoinHasMissed` the failed join.
 
 ## Tried and failed
 

@@ -10,6 +10,7 @@
 #include "base/despite_exceptions.h"
 #include "collective/control_message.h"
 #include "collective/farewell.h"
+#include "collective/ring.h"
 #include "collective/unreachable.h"
 
 namespace taketurns::collective {
@@ -160,9 +161,16 @@ void Membership::leave(uint64_t collectives) {
 }
 
 // A rank that never came within the timeout, or was never reached, is not waited for again. Nor does a group keep its
-// place after such a fault or a restart, since a new process cannot know how many groups it has missed.
+// place after such a fault or a restart, since a new process cannot know how many groups it has missed. It loses the
+// place instead, since a rank that is only late may still make this group.
 Duration Membership::linger() {
-  neighbours_.linger(!has_joined() && (!failure_ || failure_->code() == ErrorCode::aborted));
+  const bool keeps_place = !has_joined() && (!failure_ || failure_->code() == ErrorCode::aborted);
+  if (!has_joined() && !keeps_place) {
+    for (const int peer : first_neighbours(options_.rank, static_cast<int>(states_.size()))) {
+      if (!neighbours_.channels().has_met(peer)) environment_.lost_places.add(roster_.name, roster_.members[peer]);
+    }
+  }
+  neighbours_.linger(keeps_place);
   lingering_name_ = environment_.lingering.insert(roster_.name);
   if (has_joined()) return roster_.silence;
   const bool gave_up =

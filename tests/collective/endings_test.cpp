@@ -234,6 +234,35 @@ TEST(ReusedNames, MeetNoRankThatWasLaterThanTheTimeout) {
   EXPECT_THAT(job.error_of(0), HasSubstr("another name"));
 }
 
+TEST(ReusedNames, MeetNoLateRankThatAFailedJoinHasMissed) {
+  for (const ErrorCode code : {ErrorCode::deadline, ErrorCode::peer_silent, ErrorCode::peer_restarted}) {
+    for (const int size : {2, 6}) {
+      SCOPED_TRACE(testing::Message() << to_string(code) << " of " << size);
+      EndingJob job(size);
+      job.lingers = true;
+      for (int rank = 0; rank < size; ++rank) job.close(rank);
+      job.pass(3s);
+      for (int rank = 1; rank < size; ++rank) job.regroup(rank);
+      job.pass(1s);
+      code == ErrorCode::deadline ? job.pass(kTimeout) : job.fail_locally(1, Error(code, "a fault"));
+      job.pass(1s);
+      for (int rank = 1; rank < size; ++rank) job.close(rank);
+      job.pass(3s);
+      for (int rank = 0; rank < size; ++rank) job.regroup(rank);
+      job.all_reduce_except(-1, 10);
+      job.pass(kTimeout + 1s);
+      EXPECT_THAT(job.error_of(1), HasSubstr("another name"));
+      for (const Outcome& outcome : job.outcomes) EXPECT_TRUE(outcome.error);
+
+      for (int rank = 0; rank < size; ++rank) job.close(rank);
+      job.pass(3s);
+      job.name_groups("another");
+      for (int rank = 0; rank < size; ++rank) job.regroup(rank);
+      job.expect_to_sum();
+    }
+  }
+}
+
 TEST(ReusedNames, MeetNoLateRankThatAGroupInBetweenLeftOut) {
   EndingJob job(3);
   job.lingers = true;
