@@ -29,6 +29,12 @@ returned may count as before or after another thread's callback, since only timi
 One case is left. If the ranks attach the same callback at the same place, but mean it for different collectives and force different
 orders, they get each other's data. The backend sees exactly what it sees of PowerSGD on one fast and one slow rank, where that pairing is the right one.
 
+No backend can serve both. Let rank 0 sum `a` in the callback and then `b` outside it, and let rank 1 sum `x` outside it and then `y` in the callback. All
+four have one type and size. One program means `a + x` and `b + y`, as the order of the calls has it. The other means `a + y` and `b + x`, as PowerSGD
+does. The two differ only in what rank 1 later takes `x` and `y` for, so they can have the same lines, calls, bytes and timing up to both results. Whatever
+the backend does, it does for both: it gives one of them wrong sums, or fails both. PowerSGD is documented to work and has this race in plain use, whereas
+the first program must force two orders through one function. So the manual states the pairing.
+
 ## Cost
 
 Ranks with different callbacks that race with asynchronous calls now fail when the order differs. With Gloo they get wrong sums then. Each
