@@ -68,3 +68,16 @@ each collective.
 Dropped on paper for the handler between two waits: prolonging the send's wait while the receive's data moves. Python cannot say whether a signal
 is pending, so every program with a handler would lose the overlap of its receives with its computing. And a signal just after that wait, or
 before it, would still find half a message.
+
+Built and dropped for the same case: in a program with a handler, every asynchronous call of PyTorch's main thread worked on a copy, which `wait()`,
+`is_completed()` or its future wrote back. The script then passed. But with sums of 64 MB on two ranks:
+
+| | In place | On a copy |
+| --- | --- | --- |
+| Sums of ten that a handler saw torn, if the program only waits | 9 | 0 |
+| The same, if it has asked for the future, as DDP's hooks do | 9 | 7 to 8 |
+| An earlier sum's tensor after `barrier()` | Right | **Its old values** |
+| CPU time for a sum | 21 ms | 71 ms |
+
+The third row could be mended, and the second cannot. A future's callback must find the results, and may be what a running handler waits for. So they have
+to be written while the main thread runs any code, a handler included.
