@@ -11,10 +11,6 @@ namespace taketurns {
 void run_report(const ReportOptions& options) {
   const Report report = judge_runs(options.folders);
   fmt::print("{}\n", comparison_text(report));
-  const auto write = [](const std::filesystem::path& file, const std::string& text) {
-    write_file(file, text);
-    fmt::print("wrote {}\n", file.string());
-  };
   for (const JudgedRun& judged : report) {
     if (judged.folders.size() == 1) continue;
     // No one host could make the record, since a job's workers may be on several.
@@ -23,8 +19,12 @@ void run_report(const ReportOptions& options) {
     write_figures(first, judged.run, judged.figures);
     fmt::print("wrote the whole run's record and figures into {}\n", first.string());
   }
-  write(options.folders.front() / "report.html", page_html(report));
-  if (!options.picture.empty()) write(options.picture, picture_svg(report));
+  const std::filesystem::path page = options.folders.front() / "report.html";
+  write_file(page, page_html(report));
+  fmt::print("wrote {}\n", page.string());
+  if (options.picture.empty()) return;
+  write_output(options.picture, picture_svg(report));
+  fmt::print("wrote {}\n", options.picture.string());
 }
 
 void add_report_commands(CLI::App& program) {

@@ -10,6 +10,15 @@
 #include <thread>
 
 namespace taketurns {
+namespace {
+
+/// Writes the text and closes the file. After a failure, errno has the cause.
+bool fill(FILE* file, std::string_view text) {
+  const bool is_whole = text.empty() || std::fwrite(text.data(), text.size(), 1, file) == 1;
+  return std::fclose(file) == 0 && is_whole;
+}
+
+}  // namespace
 
 std::string read_file(const std::filesystem::path& path) {
   std::ifstream file(path, std::ios::binary);
@@ -27,11 +36,18 @@ void write_file(const std::filesystem::path& path, std::string_view text) {
   const std::string draft = fmt::format("{}.{:08x}.new", path.string(), std::random_device()());
   FILE* const file = std::fopen(draft.c_str(), "wxe");
   if (file == nullptr) throw errno_error("cannot write " + path.string(), ErrorCode::storage);
-  const bool is_whole = text.empty() || std::fwrite(text.data(), text.size(), 1, file) == 1;
-  if (std::fclose(file) == 0 && is_whole && std::rename(draft.c_str(), path.c_str()) == 0) return;
+  if (fill(file, text) && std::rename(draft.c_str(), path.c_str()) == 0) return;
   const int cause = errno;
   std::remove(draft.c_str());
   throw errno_error("cannot write " + path.string(), ErrorCode::storage, cause);
+}
+
+void write_output(const std::filesystem::path& path, std::string_view text) {
+  std::error_code ignored;
+  const std::filesystem::file_status status = std::filesystem::symlink_status(path, ignored);
+  if (!exists(status) || is_regular_file(status)) return write_file(path, text);
+  FILE* const file = std::fopen(path.c_str(), "we");
+  if (file == nullptr || !fill(file, text)) throw errno_error("cannot write " + path.string(), ErrorCode::storage);
 }
 
 void make_folder(const std::filesystem::path& folder) {
