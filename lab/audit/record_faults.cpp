@@ -55,8 +55,8 @@ void check_timeline(const Evidence& evidence, JobId id, std::span<const Duration
     }
     return to <= from + extra;
   };
-  const auto check_hole = [&](Duration from, Duration to) {
-    if (is_accounted_for(from, to)) return;
+  const auto check_hole = [&](Duration from, Duration to, Duration extra = {}) {
+    if (is_accounted_for(from, to, extra)) return;
     faults.push_back(fmt::format("{}: nothing from {:.3f} s to {:.3f} s", job.name, to_seconds(from), to_seconds(to)));
   };
   const auto share_of = [&](const Burst& burst) { return equal_share[&burst - evidence.record.data()]; };
@@ -83,7 +83,9 @@ void check_timeline(const Evidence& evidence, JobId id, std::span<const Duration
     }
     previous = &burst;
   }
-  check_hole((previous ? previous->end : job.start) + longest, job.stop - drift_over(scenario, job.stop));
+  // The iteration that the stop cut short may have been as slow as any other that keeps its bound.
+  check_hole((previous ? previous->end : job.start) + longest, job.stop - drift_over(scenario, job.stop),
+             previous ? extra_time(evidence, *previous, share_of(*previous)) : 2 * scenario.buffer);
 }
 
 void check_compute(const Evidence& evidence, JobId id, Faults& faults) {

@@ -1,0 +1,29 @@
+# The audit found a hole at the end of a healthy run
+
+## Found by
+
+The tester of the operator's tools.
+
+## How it showed
+
+At 7 of 40 durations, a lone job with short bursts got "nothing from 2.000 s to 2.000 s", and promise 3 was called broken.
+
+## Cause
+
+The time allowed for the iteration that the stop cuts short left out the buffer, the barrier and the route's delay, which every other iteration is allowed.
+
+## Fix
+
+It gets the same allowance. Of 450 generated runs with short bursts, 48 had this false fault before, and none after.
+
+## Cost
+
+A job that stops early goes unnoticed for two more buffer times, plus its route's delay.
+
+## Test
+
+`tools/audit-finds-a-hole-at-the-end-of-a-healthy-run.py`.
+
+## Tried and failed
+
+Nothing.
