@@ -52,6 +52,9 @@ SwitchProcess::SwitchProcess(const Scenario& scenario, const SwitchSetup& setup,
       forwarder_(scenario, {setup.part, setup.owners, setup.run, setup.origin, quantum_}, *this),
       buffer_(ForwardingSocket::kMaxAtOnce * ForwardingSocket::kReceiveBufferSize) {
   for (const Worker& worker : scenario.workers) has_workers_ |= setup.owners[worker.uplink] == setup.part;
+  for (const Event& event : scenario.events) {
+    if (event.action == Action::pause && !event.switches.empty()) switch_pauses_.push_back(&event);
+  }
   setup_.neighbours.receive([](ByteSpan /*stale*/) {});
   for (ForwardingSocket* socket : {&sockets.edge, &sockets.trunk}) {
     while (socket->receive(buffer_)) {
@@ -162,7 +165,11 @@ void SwitchProcess::deliver(std::span<const Delivery> deliveries) {
     outgoing_.clear();
   }
   const Time sent = now();
-  for (const Delivery& delivery : deliveries) counters_.lateness.add(sent - delivery.due);
+  for (const Delivery& delivery : deliveries) {
+    // What a scripted pause has held up says nothing about the machine.
+    const auto held_it_up = [&](const Event* pause) { return pause->is_active(delivery.due - setup_.origin); };
+    if (std::ranges::none_of(switch_pauses_, held_it_up)) counters_.lateness.add(sent - delivery.due);
+  }
 }
 
 void SwitchProcess::relay(PartId part, ByteSpan bundle) {

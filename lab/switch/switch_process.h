@@ -94,6 +94,7 @@ class SwitchProcess : ForwarderOutput {
   const std::set<Address> known_trunks_{setup_.trunks.begin(), setup_.trunks.end()};
   /// By sender: the recent minimum transit time, clock offset included, and when it was last updated.
   std::map<Address, std::pair<Duration, Time>> min_transit_;
+  std::vector<const Event*> switch_pauses_;  // Of any switch, since its backlog is late at the next one too.
   std::vector<OutgoingBatch> outgoing_;
   std::vector<Reply> replies_;
   std::vector<std::byte> reply_bytes_;
