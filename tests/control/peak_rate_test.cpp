@@ -97,6 +97,17 @@ TEST_F(Peak, IsKeptThroughBurstsThatAreTooShortToMeasureARate) {
   EXPECT_GT(peak.recent(), kGigabit * 0.8);
 }
 
+TEST_F(Peak, IsKeptThroughShortBurstsWithNoPauseBetweenThem) {
+  PeakRate peak(params_, kGigabit, true);
+  peak.on_resume(kPacket, kTrip);
+  for (int burst = 0; burst < 50; ++burst, now_ += 3 * kTrip) {
+    peak.on_burst();
+    peak.on_sample(now_ - kTrip, now_, kTrip, kPacket);
+    peak.on_received(kPacket * 10);
+  }
+  EXPECT_GT(peak.recent(), kGigabit * 0.8);
+}
+
 TEST_F(Peak, FindsASlowerPathThoughTheFlowNeverPauses) {
   PeakRate peak(params_, kGigabit * 20, true);
   carry(peak, kGigabit, 500);
