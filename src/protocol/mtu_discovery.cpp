@@ -80,7 +80,8 @@ void MtuDiscovery::on_received(const SentPacket& packets) {
 
 void MtuDiscovery::on_lost(const SentPacket& packet) {
   const uint32_t size = packet.datagram_size;
-  if (Bytes(size) <= kIpv4Minimum) return;
+  // Every path carries a packet this small, but not always a batch of them.
+  if (Bytes(size) <= kIpv4Minimum && !(packet.segmented && current_ <= kIpv4Minimum)) return;
   const Time now = context_.clock.now();
   large_losses_by_port_.resize(std::max<size_t>(large_losses_by_port_.size(), packet.port + 1));
   const bool on_all = large_losses_.add(size, packet.sent, now) >= kSuspiciousRounds;

@@ -97,9 +97,13 @@ TEST_F(MtuDiscoveryTest, OutlastsLossAndOutages) {
   }
 }
 
-class GsoTest : public testing::Test, protected TwoMachines {};
+/// The parameter is the MTU.
+class GsoTest : public testing::TestWithParam<int>, protected TwoMachines {};
+INSTANTIATE_TEST_SUITE_P(, GsoTest, testing::Values(1500, 576));
 
-TEST_F(GsoTest, StopsIfOnlyLongBatchesVanish) {
+TEST_P(GsoTest, StopsIfOnlyLongBatchesVanish) {
+  a.mtu = Bytes(GetParam());
+  a.restart();
   constexpr size_t kLongestThatPasses = 3;
   bed.add_switches_before(b, 40);  // Batches grow with the round trip.
   std::map<uint64_t, std::vector<std::pair<sim::Datagram, std::vector<std::byte>>>> batches;
