@@ -48,6 +48,32 @@ TEST_P(Loss, OfAllLargePacketsIsMadeUpFor) {
 
 INSTANTIATE_TEST_SUITE_P(EphemeralAndDurable, Loss, testing::Bool());
 
+// The little that gets through such a path looks like the rate of a very slow policer.
+TEST(CrippledPath, CarriesItsRateSoonAfterTheRepair) {
+  const std::vector<std::byte> burst = random_bytes(8'000'000);
+  for (int seed = 0; seed < 150; ++seed) {
+    TwoMachines pair;
+    Random random(seed);
+    const Sink& sink = pair.b.open_sink({.timeout = 10min});
+    SendStream& sender = pair.a.open_sender(pair.b, {.timeout = 10min});
+    size_t sent = 0;
+    for (int fault = 0; fault < 6; ++fault) {
+      const double loss = std::array{0.0, 0.3, 0.6, 1.0, 1.0}[random.next() % 5];
+      const size_t spared = random.chance(0.5) ? 700 : 0;
+      pair.bed.filter = [&, loss, spared](const sim::Datagram& packet) {
+        return packet.bytes.size() <= spared || !random.chance(loss);
+      };
+      for (const Time end = pair.bed.now() + random.up_to(4s); pair.bed.now() < end; pair.bed.run_for(50ms)) {
+        sender.send({ByteSpan(burst).first(random.next() % 3000)});
+        ++sent;
+      }
+    }
+    pair.bed.filter = nullptr;
+    sender.send({burst});
+    EXPECT_LT(pair.bed.run_until([&] { return sink.messages.size() > sent; }), 3s) << seed;
+  }
+}
+
 // An idle initiator sends base-RTT probes, and does not repeat one that is lost.
 TEST(IdleLoss, DoesNotPutOffTheRepairOfALaterOne) {
   for (int lost = 0; lost < 30; ++lost) {
