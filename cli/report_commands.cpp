@@ -1,30 +1,43 @@
 #include "cli/report_commands.h"
 
 #include <fmt/core.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include "cli/commands.h"
 #include "report/report.h"
 #include "workload/files.h"
 
 namespace taketurns {
+namespace {
+
+bool is_standard_output(const std::filesystem::path& path) {
+  struct stat named {};
+  struct stat output {};
+  return ::stat(path.c_str(), &named) == 0 && ::fstat(STDOUT_FILENO, &output) == 0 && named.st_dev == output.st_dev &&
+         named.st_ino == output.st_ino;
+}
+
+}  // namespace
 
 void run_report(const ReportOptions& options) {
+  FILE* const text = is_standard_output(options.picture) ? stderr : stdout;  // It must not spoil the picture.
   const Report report = judge_runs(options.folders);
-  fmt::print("{}\n", comparison_text(report));
+  fmt::print(text, "{}\n", comparison_text(report));
   for (const JudgedRun& judged : report) {
     if (judged.folders.size() == 1) continue;
     // No one host could make the record, since a job's workers may be on several.
     const std::filesystem::path& first = judged.folders.front();
     write_record(first, judged.run);
     write_figures(first, judged.run, judged.figures);
-    fmt::print("wrote the whole run's record and figures into {}\n", first.string());
+    fmt::print(text, "wrote the whole run's record and figures into {}\n", first.string());
   }
   const std::filesystem::path page = options.folders.front() / "report.html";
   write_file(page, page_html(report));
-  fmt::print("wrote {}\n", page.string());
+  fmt::print(text, "wrote {}\n", page.string());
   if (options.picture.empty()) return;
   write_output(options.picture, picture_svg(report));
-  fmt::print("wrote {}\n", options.picture.string());
+  fmt::print(text, "wrote {}\n", options.picture.string());
 }
 
 void add_report_commands(CLI::App& program) {

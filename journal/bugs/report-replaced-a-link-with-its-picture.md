@@ -14,7 +14,7 @@ Every file was written as a draft and renamed over its name.
 
 ## Fix
 
-A path that the user names is written through, unless it is an ordinary file or missing. The files of a run's folder are still replaced, so a link there cannot make a run overwrite something else.
+A path that the user names is written through, unless it is an ordinary file or missing. The files of a run's folder are still replaced, so a link there cannot make a run overwrite something else. If the path is standard output, the report's text goes to standard error.
 
 ## Cost
 

@@ -27,6 +27,8 @@ def script():
         report = taketurns("report", "run", "--svg", name)
         if os.lstat(name).st_mode >> 12 != kind:
             replaced.append(f"{name} (exit {report.child.returncode})")
+        elif name == "stdout" and not (report.out.startswith("<svg") and report.out.rstrip().endswith("</svg>")):
+            return True, "standard output holds more or less than the picture"
     return bool(replaced), f"replaced by an ordinary file: {', '.join(replaced) or 'none'}"
 
 
