@@ -17,13 +17,19 @@ Lightning averages its count of samples with `AVG` on every backend but Gloo. NC
 
 The backend sums a copy in 64 bits, so that narrower types cannot overflow, and divides it, rounding toward zero.
 
+At first a sum of `int64` could still wrap, and six clocks in nanoseconds gave a wrong average with no error
+(`clients/torch-average-of-large-integers-wraps`, found by the tester of the clients). Each such element now travels as its two halves of 32 bits, each summed in 64,
+and is put together in 128. The other interfaces refuse to average integers.
+
 ## Cost
 
-Such a call works on a copy. The ranks see it as a sum of `int64`, so they do not notice if one of them asks for that instead.
+Such a call works on a copy, and one of `int64` moves twice the bytes. The ranks see it as a sum of `int64`, so they do not notice if one of them
+asks for such a sum of that size instead.
 
 ## Test
 
 `test_integers_are_averaged_as_lightning_expects` in tests/torch/test_usage.py. It fails without the fix, and with one that rounds down.
+`test_an_average_of_int64_is_exact_though_its_sum_overflows` is beside it.
 
 ## Tried and failed
 

@@ -1,5 +1,6 @@
 """Groups, settings and tensors as people really use them."""
 
+import fractions
 import os
 import re
 import socket
@@ -314,6 +315,29 @@ def average_integers():
         assert at_root.tolist() == (own.tolist() if rank else expected)
         assert listed.tolist() == part.tolist() == expected[2 * rank :][:2]
         assert exact.tolist() == [[4.5, -4.5], [127, 0]][rank]
+
+
+def average_large_integers():
+    dist.init_process_group("taketurns")
+    rank, average, top = dist.get_rank(), dist.ReduceOp.AVG, 2**63 - 1
+    columns = [[top] * 3, [-top - 1] * 3, [top, top, -1], [-top, -top, 1], [top, -top - 1, -1], [2**32 - 1, 2**32, -2]]
+    expected = [int(fractions.Fraction(sum(column), 3)) for column in columns]
+    own = torch.tensor(columns)[:, rank]
+    dist.all_reduce(strided := torch.tensor(columns)[:, rank], average)
+    dist.reduce(at_root := own.clone(), 0, average)
+    dist.reduce_scatter(listed := own[:2].clone(), list(own.chunk(3)), average)
+    with torch.inference_mode():
+        dist.reduce_scatter_tensor(part := own[:2].clone(), own, average, async_op=True).get_future().wait()
+    shapes = [own[0].clone(), own[:0].clone(), own.clone().view(2, 3), own.repeat(10_000)]
+    dist.group.WORLD.allreduce_coalesced(shapes, coalesced(average)).wait()
+    assert strided.tolist() == expected
+    assert at_root.tolist() == (own.tolist() if rank else expected)
+    assert listed.tolist() == part.tolist() == expected[2 * rank :][:2]
+    assert [each.tolist() for each in shapes] == [expected[0], [], [expected[:3], expected[3:]], expected * 10_000]
+
+
+def test_an_average_of_int64_is_exact_though_its_sum_overflows():
+    ranks.run(average_large_integers, 3)
 
 
 def coalesced(operation):

@@ -6,6 +6,7 @@
 #include <c10/util/hash.h>
 
 #include <algorithm>
+#include <span>
 
 #include "interpreter.h"
 
@@ -46,6 +47,35 @@ Input bytes_of(const at::Tensor& tensor) {
 }
 Output mutable_bytes_of(const at::Tensor& tensor) {
   return {static_cast<std::byte*>(tensor.mutable_data_ptr()), tensor.nbytes()};
+}
+
+/// A sum of int64 needs more than 64 bits, so each is staged as its upper and its lower half.
+bool is_summed_in_halves(const at::Tensor& tensor, std::optional<int> divisor) {
+  return divisor && tensor.scalar_type() == at::kLong;
+}
+
+constexpr int kHalfBits = 32;
+
+void split_into_halves(const at::Tensor& tensor, const at::Tensor& staging) {
+  const at::Tensor plain = plain_like(tensor);
+  copy_quietly(tensor, plain);
+  auto* half = staging.mutable_data_ptr<int64_t>();
+  for (const int64_t value : std::span(plain.const_data_ptr<int64_t>(), plain.numel())) {
+    *half++ = value >> kHalfBits;
+    *half++ = static_cast<uint32_t>(value);
+  }
+}
+
+/// The averages that `tensor` is to hold, given the sums in its staging tensor.
+at::Tensor divided(const at::Tensor& sums, int divisor, const at::Tensor& tensor) {
+  if (!is_summed_in_halves(tensor, divisor)) return sums.div(divisor, "trunc");
+  at::Tensor averages = plain_like(tensor);
+  const auto* halves = sums.const_data_ptr<int64_t>();
+  for (int64_t& average : std::span(averages.mutable_data_ptr<int64_t>(), averages.numel())) {
+    average = static_cast<int64_t>(((__int128_t{halves[0]} << kHalfBits) + halves[1]) / divisor);
+    halves += 2;
+  }
+  return averages;
 }
 
 bool overlaps(const std::map<const std::byte*, const std::byte*>& extents, Input bytes) {
@@ -123,8 +153,14 @@ Buffers::Arithmetic Buffers::reduce_by(const c10d::ReduceOp& operation, const at
   return {DataType::int64, Reduction::sum};
 }
 
+at::DimVector Buffers::staged_sizes(const at::Tensor& tensor, at::IntArrayRef sizes) const {
+  at::DimVector staged(sizes);
+  if (is_summed_in_halves(tensor, divisor_)) staged.push_back(2);
+  return staged;
+}
+
 at::Tensor Buffers::staging_for(const at::Tensor& tensor, at::IntArrayRef sizes) const {
-  return at::empty(sizes, divisor_ ? tensor.options().dtype(at::kLong) : tensor.options());
+  return at::empty(staged_sizes(tensor, sizes), divisor_ ? tensor.options().dtype(at::kLong) : tensor.options());
 }
 
 Buffers::Caller Buffers::caller() {
@@ -177,7 +213,7 @@ Output Buffers::updated_together(const Tensors& tensors) {
   int64_t start = 0;
   for (const at::Tensor& tensor : tensors) {
     results_.push_back(tensor);
-    use(tensor, Access::update, all.narrow(0, start, tensor.numel()).view(tensor.sizes()));
+    use(tensor, Access::update, all.narrow(0, start, tensor.numel()).view(staged_sizes(tensor, tensor.sizes())));
     start += tensor.numel();
   }
   return mutable_bytes_of(all);
@@ -244,8 +280,9 @@ uint64_t Buffers::digest_of_outputs() const {
 
 void Buffers::copy_in() const {
   for (const Use& use : uses_) {
-    if (use.staging.defined() && (use.access == Access::read || use.access == Access::update))
-      copy_quietly(use.tensor, use.staging);
+    if (!use.staging.defined() || (use.access != Access::read && use.access != Access::update)) continue;
+    is_summed_in_halves(use.tensor, use.divisor) ? split_into_halves(use.tensor, use.staging)
+                                                 : copy_quietly(use.tensor, use.staging);
   }
 }
 
@@ -256,7 +293,7 @@ void Buffers::write_back() const {
   const at::AutoDispatchBelowADInplaceOrView hidden;
   for (const Use& use : uses_) {
     if (!use.staging.defined() || (use.access != Access::write && use.access != Access::update)) continue;
-    copy_quietly(use.divisor ? use.staging.div(*use.divisor, "trunc") : use.staging, use.tensor);
+    copy_quietly(use.divisor ? divided(use.staging, *use.divisor, use.tensor) : use.staging, use.tensor);
   }
   if (compute_result_) copy_quietly(compute_result_(), results_[0]);
 }

@@ -26,8 +26,9 @@ class Buffers {
     DataType type;
     Reduction reduction;
   };
-  /// Call it before taking the tensors of a reduction, which are like this one. Integers are averaged by a sum in 64
-  /// bits, which write_back() divides, rounding toward zero. A complex number is reduced as two real numbers.
+  /// Call it before taking the tensors of a reduction, which are like this one. Integers are averaged by a sum that
+  /// cannot overflow, which write_back() divides, rounding toward zero. A complex number is reduced as two real
+  /// numbers.
   Arithmetic reduce_by(const c10d::ReduceOp& operation, const at::Tensor& tensor, int ranks);
 
   Output updated(const at::Tensor& tensor) { return target(tensor, Access::update); }
@@ -69,6 +70,7 @@ class Buffers {
 
   Caller caller();
   bool is_usable_in_place(const at::Tensor& tensor);
+  at::DimVector staged_sizes(const at::Tensor& tensor, at::IntArrayRef sizes) const;
   at::Tensor staging_for(const at::Tensor& tensor, at::IntArrayRef sizes) const;
   Output target(const at::Tensor& tensor, Access access);
   /// Returns the tensor whose memory the group is to use.
