@@ -31,6 +31,8 @@ struct Environment {
   std::function<ThreadActivity(std::span<const pid_t> waiting)> other_threads = [](auto) {
     return ThreadActivity::idle;
   };
+  /// Returns whether a callback or a signal handler could start one, although those threads are idle.
+  std::function<bool()> may_be_called_back = [] { return false; };
   LookUp look_up;
   /// The cards of the ranks of earlier groups, by their listed addresses.
   std::map<Address, Witness::Card> known_cards;

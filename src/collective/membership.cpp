@@ -120,6 +120,16 @@ Error Membership::all_deaths() const {
           fmt::format("{}; {} ended without a goodbye too", first.what(), names(std::span(dead_).subspan(1)))};
 }
 
+Error Membership::deadlock_error() const {
+  if (has_deaths()) return all_deaths();
+  std::vector<int> ranks;
+  for (int rank = 0; rank < std::ssize(states_); ++rank) {
+    if (has_left(rank)) ranks.push_back(rank);
+  }
+  return {ErrorCode::aborted, fmt::format("{} {} left the group, and every other rank is waiting for a message",
+                                          names(ranks), ranks.size() == 1 ? "has" : "have")};
+}
+
 bool Membership::is_any_rank_silent() const {
   for (int rank = 0; rank < std::ssize(states_); ++rank) {
     if (states_[rank] == RankState::present && rank != options_.rank && roster_.is_silent(rank)) return true;
@@ -366,11 +376,10 @@ void Membership::check_slow_peers() {
   });
   std::erase_if(silent_since_, [this](const auto& entry) { return !slow_peers_.contains(entry.first); });
   const Time now = transport_.awake();
-  const bool is_whole = others_present_ + 1 == states_.size();
   auto unanswering = std::ranges::count_if(neighbours_.unanswering(), [this](int peer) { return !is_in_gap(peer); });
   for (const int peer : seek_in_gap(std::exchange(slow_peers_, {}))) {
     const Time since = silent_since_.try_emplace(peer, now - kSlowPeerCheck).first->second;
-    if (is_whole ? unanswering > 0 || now - since < roster_.silence / 10 : unanswering >= kMaxUnanswering) continue;
+    if (is_whole() ? unanswering > 0 || now - since < roster_.silence / 10 : unanswering >= kMaxUnanswering) continue;
     seek(peer);
     ++unanswering;
   }

@@ -50,6 +50,10 @@ class Membership {
   /// Whether a rank that is present has been dialled and does not answer.
   bool is_any_rank_silent() const;
   bool has_left(int rank) const { return states_[rank] == RankState::left; }
+  /// Whether no rank has left or died.
+  bool is_whole() const { return others_present_ + 1 == states_.size(); }
+  /// The error if all ranks that are left wait for each other. It names the dead ranks, or else those that have left.
+  Error deadlock_error() const;
   /// Whether every other rank has left or died.
   bool is_alone() const { return others_present_ == 0; }
 

@@ -37,6 +37,11 @@ void Operation::State::end(Deliveries& deliveries, const std::optional<Error>& e
   if (const Pointer due = conclude(shared_from_this())) due->list_on(deliveries);
 }
 
+bool Operation::State::has_callbacks() {
+  const std::lock_guard lock(mutex_);
+  return !callbacks_.empty();
+}
+
 bool Operation::State::precede(Pointer next) {
   const std::lock_guard lock(mutex_);
   if (phase_ == Phase::done) return false;

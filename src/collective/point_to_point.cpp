@@ -366,18 +366,21 @@ bool PointToPoint::is_stuck() const {
   std::ranges::for_each(receives_, note);
   for (const auto& [number, send] : sends_) note(send);
   if (threads.empty() && !has_callback) return false;
+  // Ranks of healthy jobs leave all the time, so without a death there must be no doubt.
+  const bool has_deaths = membership_.has_deaths();
+  if (!has_deaths && environment_.may_be_called_back()) return false;
   const bool is_long_quiet =
       transport_.awake() >= std::max(last_event_, last_departure_) + membership_.roster().silence;
-  const bool excuses_dormant = is_long_quiet && !membership_.background_threads_send();
+  const bool excuses_dormant = has_deaths && is_long_quiet && !membership_.background_threads_send();
   const ThreadActivity most = excuses_dormant ? ThreadActivity::dormant : ThreadActivity::idle;
   return environment_.other_threads(threads) <= most && !membership_.is_any_rank_silent();
 }
 
-// A rank that has died may have been killed, or may have finished and exited. So a receive from any source is known to
-// need it only once every rank that is left waits too.
+// A rank that has died or left may have failed, or may have finished. So a receive from any source is known to need it
+// only once every rank that is left waits too.
 void PointToPoint::check_for_deadlock() {
   const auto takes_any = [](const Receive& receive) { return receive.peer == Group::kAnySource; };
-  if (!membership_.has_deaths() || std::ranges::none_of(receives_, takes_any)) return;
+  if (membership_.is_whole() || std::ranges::none_of(receives_, takes_any)) return;
   const Time now = transport_.awake();
   deadlock_timer_.fire_by(now + kWaiterCheck);
   const bool is_waited_for = std::ranges::any_of(receives_, [&](const Receive& receive) {
@@ -386,7 +389,7 @@ void PointToPoint::check_for_deadlock() {
   });
   if (!is_waited_for) return;
   const StuckPoll& poll = membership_.stuck_poll();
-  if (poll.are_all_stuck(now) && is_stuck()) return membership_.fail(membership_.all_deaths());
+  if (poll.are_all_stuck(now) && is_stuck()) return membership_.fail(membership_.deadlock_error());
   if (!poll.is_due(now) || now < next_look_) return;
   is_stuck() ? membership_.ask_who_is_stuck() : void(next_look_ = now + poll.interval());
 }

@@ -2,26 +2,10 @@
 
 #include <unistd.h>
 
-#include <csignal>
-
 #include "protocol/stream_end.h"
 #include "runtime/shared_reactor.h"
 
 namespace taketurns {
-namespace {
-
-// A sleeping process causes no faults. Python always handles SIGINT, by which a user gives up.
-bool has_signal_handler() {
-  constexpr std::array kExempt{SIGINT, SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGSYS, SIGABRT};
-  for (int number = 1; number < NSIG; ++number) {
-    struct sigaction action {};
-    if (std::ranges::count(kExempt, number) > 0 || ::sigaction(number, nullptr, &action) != 0) continue;
-    if (action.sa_handler != SIG_DFL && action.sa_handler != SIG_IGN) return true;
-  }
-  return false;
-}
-
-}  // namespace
 
 bool OtherThreads::are_idle(pid_t own) {
   const Time now = std::chrono::steady_clock::now();

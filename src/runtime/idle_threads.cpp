@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <csignal>
 #include <ctime>
 #include <filesystem>
 #include <fstream>
@@ -71,6 +72,17 @@ ThreadActivity activity_of(const std::filesystem::path& thread, pid_t id) {
 }
 
 }  // namespace
+
+// A sleeping process causes no faults. Python always handles SIGINT, by which a user gives up.
+bool has_signal_handler() {
+  constexpr std::array kExempt{SIGINT, SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGSYS, SIGABRT};
+  for (int number = 1; number < NSIG; ++number) {
+    struct sigaction action {};
+    if (std::ranges::count(kExempt, number) > 0 || ::sigaction(number, nullptr, &action) != 0) continue;
+    if (action.sa_handler != SIG_DFL && action.sa_handler != SIG_IGN) return true;
+  }
+  return false;
+}
 
 ThreadActivity ThreadWatch::look(std::span<const pid_t> waiting) {
   ThreadActivity most = ThreadActivity::idle;

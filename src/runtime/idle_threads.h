@@ -22,6 +22,9 @@ enum class ThreadActivity : uint8_t {
   active,
 };
 
+/// Whether a signal could make the application act while all its threads sleep.
+bool has_signal_handler();
+
 /// Threads are inspected one after another, and each may wake the next. So only two looks can show that all are asleep.
 class ThreadWatch {
  public:

@@ -367,6 +367,30 @@ TEST(Deaths, FailAReceiveFromAnybodyBesideADormantThreadOnlyIfThatKeepsHouse) {
   }
 }
 
+TEST(Departures, FailAReceiveFromAnybodyOnlyOnceNothingCouldSend) {
+  for (const int busy : {0, 1}) {
+    SimulatedJob job(3, 1, {.timeout = kTimeout, .silence = 2s, .background_threads_send = false});
+    job.pass(1s);
+    ThreadActivity activity = ThreadActivity::dormant;
+    bool has_handler = false;
+    job.hosts[busy].run([&] {
+      job.process(busy).environment.other_threads = [&](auto) { return activity; };
+      job.process(busy).environment.may_be_called_back = [&] { return has_handler; };
+    });
+    job.close(2);
+    job.receive_from_anybody(0);
+    job.receive_from(1, 0);
+    job.pass(4s);
+    activity = ThreadActivity::idle;
+    has_handler = true;
+    job.pass(3s);
+    EXPECT_FALSE(job.outcomes[0].time) << job.error_of(0);
+    has_handler = false;
+    job.pass(1s);
+    for (const int rank : {0, 1}) EXPECT_THAT(job.error_of(rank), HasSubstr("rank 2 has left"));
+  }
+}
+
 TEST(Departures, OfARankThatLeavesJustAfterAllItsNeighboursAreHeard) {
   EndingJob job(8);
   job.lingers = true;

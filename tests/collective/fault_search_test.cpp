@@ -167,9 +167,6 @@ TEST_P(FaultSearch, EveryFaultShowsInTimeAndNamesItsRank) {
     job.stages[1].name = "again";
     job.loss = random.chance(0.5) ? 0 : 0.02;
     const auto fault = static_cast<Fault>(random.below(7));
-    for (Step& step : job.stages[0].steps) {  // A receive from anybody does not need a rank that has said goodbye.
-      if (fault == Fault::leave && step.kind == Step::Kind::message_from_anybody) step.kind = Step::Kind::message;
-    }
     while (std::ranges::none_of(job.records, [](const Record& each) { return each.ended_as > 0; })) job.pass(100us);
     job.pass(random.up_to(random.chance(0.5) ? 5ms : 3s));
     const Time struck = job.now();

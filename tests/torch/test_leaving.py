@@ -5,6 +5,7 @@ import contextlib
 import functools
 import multiprocessing
 import os
+import signal
 import subprocess
 import sys
 import threading
@@ -292,3 +293,26 @@ def destroy_many_groups_after_an_error():
 
 def test_groups_share_one_grace_period():
     ranks.run(destroy_many_groups_after_an_error, 2)
+
+
+def serve_after_a_worker_has_left(sender):
+    dist.init_process_group("taketurns")
+    rank, tensor = dist.get_rank(), torch.zeros(1)
+    if rank == 2:
+        return
+    if rank == 1 and sender == "handler":
+        signal.signal(signal.SIGALRM, lambda *_: dist.send(torch.ones(1), 0))
+        signal.alarm(8)
+    if rank == 1 and sender == "timer":
+        threading.Timer(8, dist.send, [torch.ones(1), 0]).start()
+    outcome = pytest.raises(dist.DistBackendError, match="rank 2 has left")
+    with contextlib.nullcontext() if sender else outcome:
+        if rank == 0:
+            dist.send(tensor, dist.recv(tensor))
+        else:
+            dist.recv(tensor, 0)
+
+
+@pytest.mark.parametrize("sender", [None, "handler", "timer"])
+def test_a_departure_fails_a_receive_from_any_source_only_if_nobody_can_send(sender):
+    ranks.run(serve_after_a_worker_has_left, 3, sender)
