@@ -8,7 +8,6 @@
 #include "doctor/json.h"
 #include "protocol/core.h"
 #include "runtime/descriptor.h"
-#include "runtime/socket_address.h"
 
 namespace taketurns {
 namespace {
@@ -49,15 +48,17 @@ void add_doctor_command(CLI::App& program) {
   CLI::App& command = *program.add_subcommand("doctor", "Measure two hosts and their network, and say what to change");
   command.footer("It exits with 0 if nothing needs to change, 2 if something does, and 1 if it could not measure.");
   const auto options = std::make_shared<doctor::Options>();
-  CLI::Option* const listen = add_parsed(command, "--listen", options->local, Address::resolve, "HOST:PORT",
+  CLI::Option* const listen = add_parsed(command, "--listen", options->listen, Address::resolve, "HOST:PORT",
                                          "On one host, the UDP address to take");
-  add_parsed(command, "--to", options->to, Address::resolve, "HOST:PORT", "On the other host, where the first listens")
+  add_parsed(command, "--to", options->to, Address::resolve_all, "HOST:PORT",
+             "On the other host, where the first listens")
       ->excludes(listen);
   add_parsed(command, "--key", options->key, read_key_file, "KEYFILE", "The key that both ends share")->required();
-  const auto address_of = [options](const std::string& name) {
-    return options->to ? interface_address_toward(name, *options->to) : Address::of_interface(name);
+  const auto existing = [](const std::string& name) {
+    Address::of_interface(name);
+    return name;
   };
-  add_parsed(command, "--interface", options->local, address_of, "NAME",
+  add_parsed(command, "--interface", options->interface, existing, "NAME",
              "With --to, the interface to send by (default: the route's)")
       ->excludes(listen);
   add_parsed(command, "--timeout", options->timeout, parse_duration, "TIME",
@@ -67,7 +68,7 @@ void add_doctor_command(CLI::App& program) {
       command.add_flag("--json")->description("Print the measurements and findings as JSON");
   add_job_settings(command, options->settings);
   command.callback([options, listen, json] {
-    if (listen->count() == 0 && !options->to) throw CLI::RequiredError("--listen or --to");
+    if (listen->count() == 0 && options->to.empty()) throw CLI::RequiredError("--listen or --to");
     try {
       check_settings(options->settings);
     } catch (const Error& error) {

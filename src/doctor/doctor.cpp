@@ -7,12 +7,46 @@
 #include "doctor/packet_kinds.h"
 #include "doctor/route_trace.h"
 #include "runtime/short_slice.h"
+#include "runtime/socket_address.h"
 
 namespace taketurns::doctor {
 namespace {
 
 // Loopback carries larger packets, but a batch must hold several.
 constexpr Bytes kJumboFrame{9000};
+constexpr Duration kTurnOfAnAddress = std::chrono::seconds(2);
+
+std::unique_ptr<Link> connect_to(const Address& to, Duration timeout, const Options& options) {
+  const Address local =
+      options.interface.empty() ? Address::ipv4(0, 0) : interface_address_toward(options.interface, to);
+  auto link = std::make_unique<Link>(local, options.settings.ports, options.key);
+  link->connect(to, timeout);
+  return link;
+}
+
+/// Gives each address a turn, until the timeout. One that fails at once, as without a route, gets no more.
+std::unique_ptr<Link> connect(const Options& options) {
+  if (options.to.size() == 1) return connect_to(options.to.front(), options.timeout, options);
+  const Duration turn = std::min<Duration>(kTurnOfAnAddress, options.timeout / std::ssize(options.to));
+  const Time began = std::chrono::steady_clock::now();
+  std::vector<std::optional<Error>> causes(options.to.size());
+  const auto may_answer = [](const std::optional<Error>& cause) {
+    return !cause || cause->code() == ErrorCode::peer_silent;
+  };
+  do {
+    for (size_t index = 0; index < causes.size(); ++index) {
+      try {
+        if (may_answer(causes[index])) return connect_to(options.to[index], turn, options);
+      } catch (const Error& error) {
+        if (error.code() != ErrorCode::peer_silent && error.code() != ErrorCode::system) throw;
+        causes[index] = error;
+      }
+    }
+  } while (std::ranges::any_of(causes, may_answer) && std::chrono::steady_clock::now() - began < options.timeout);
+  std::string text = "none of the name's addresses answered in its turns:";
+  for (const std::optional<Error>& cause : causes) text += std::string("\n  ") + cause.value().what();
+  throw Error(std::ranges::any_of(causes, may_answer) ? ErrorCode::peer_silent : ErrorCode::system, text);
+}
 
 Direction measure_direction(Conversation& conversation, const Settings& settings) {
   Direction direction;
@@ -46,20 +80,21 @@ End measure_end(Conversation& conversation, const Settings& settings) {
 
 // The ends take turns, so that neither disturbs what the other measures.
 Measurements measure(const Options& options) {
-  if (options.to.value_or(options.local).port == 0) {
+  if ((options.to.empty() ? options.listen : options.to.front()).port == 0) {
     throw Error(ErrorCode::invalid_argument, "the doctors cannot meet at port 0; name another");
   }
   request_short_slice();
-  Link link(options.local, options.settings.ports, options.key);
-  Conversation conversation(link, options.allows_load);
+  const std::unique_ptr<Link> link = options.to.empty()
+                                         ? std::make_unique<Link>(options.listen, options.settings.ports, options.key)
+                                         : connect(options);
+  Conversation conversation(*link, options.allows_load);
   Measurements both;
-  if (options.to) {
-    link.connect(*options.to, options.timeout);
+  if (!options.to.empty()) {
     conversation.introduce();
     both.connecting = measure_end(conversation, options.settings);
     both.listening = end_from_json(conversation.swap(to_json(both.connecting)));
   } else {
-    conversation.be_introduced(link.accept(options.timeout, options.on_warning));
+    conversation.be_introduced(link->accept(options.timeout, options.on_warning));
     const std::string peer_text = conversation.await_text();
     both.listening = measure_end(conversation, options.settings);
     conversation.offer(to_json(both.listening));

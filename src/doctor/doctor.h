@@ -11,8 +11,9 @@
 namespace taketurns::doctor {
 
 struct Options {
-  Address local = Address::ipv4(0, 0);
-  std::optional<Address> to;  ///< Without one, this end listens.
+  Address listen;
+  std::vector<Address> to;  ///< The other host's addresses, which are tried in turn. Without any, this end listens.
+  std::string interface;    ///< To send by. Empty for the route's.
   Key key;
   Settings settings;                            ///< Those that jobs will use.
   Duration timeout = std::chrono::seconds(30);  ///< For the other end to appear.

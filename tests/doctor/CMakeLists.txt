@@ -4,3 +4,4 @@ foreach(script IN ITEMS doctor-answers-200-hellos-in-a-second doctor-takes-a-pau
         doctor-blames-a-slow-path-for-its-own-losses doctor-overloads-a-very-slow-path)
   taketurns_reproducer(doctor tools/${script}.py)
 endforeach()
+taketurns_reproducer(doctor tools/doctor-tries-one-address-of-a-name.py SKIP_RETURN_CODE 2)
