@@ -124,6 +124,9 @@ struct StreamOptions {
   /// the label of its last one, and otherwise fails with Error(diverged) at its timeout. A receiver that had finished
   /// also waits for its sender again, until the timeout.
   uint64_t label = 0;
+  /// A durable receiver saves each message's place before it hands the message over. It may skip that sync if it never
+  /// resumes beyond its last commit, and its sender never repeats a flush between two commits.
+  bool saves_arrivals = true;
 };
 
 struct SenderOptions : StreamOptions {

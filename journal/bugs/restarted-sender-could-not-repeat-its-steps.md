@@ -24,7 +24,7 @@ A state file grows to at most 1 MiB.
 
 ## Test
 
-`Waits.OfARestartedSenderEndAtTheLastCommitThatItHasPassed`, `Waits.OfASenderThatFlushesEachStepEndAfterBothRestart` and
+`Replay.IsAcknowledgedAtTheLastSavedPlace*`, `Waits.OfASenderThatFlushesEachStepEndAfterBothRestart` and
 `CursorFileTest.*`.
 
 ## Tried and failed

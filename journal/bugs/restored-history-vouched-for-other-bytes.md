@@ -19,12 +19,18 @@ took a jump of one message for none, and a finished sender without its receiver 
 
 When the cursor moves on after such a jump, the history is kept only if the receiver's Answer has shown the same bytes at the saved cursor. After a plain kill it has.
 
-A receiver whose application resumes at a place that its history lacks has no such witness. It drops the history if the sender shows that the state is not the
+A receiver whose application resumes at a place that its history lacks has no such witness. So it syncs each message's place to its `.arrivals` file before the
+hand-over. After a kill the cursor is there, and otherwise the state is a restored one and the history is dropped.
+
+That file cannot tell if it is missing or damaged, or if the cursor lies over 4,096 messages back. The history is then dropped if the sender shows that the state is not the
 latest, by having more acknowledged than it has, or anything under another identity.
 
 ## Cost
 
 If the receiver no longer remembers that place, the earlier history is lost, as if the sender's state had been.
+
+A durable receiver has a second state file of up to 1 MiB. A step that is sent and flushed takes three syncs in place of two, and a stream moves at most one window, or 4,096 messages,
+for each sync. `recv` and the lab's workers resume only at a commit, so they clear `saves_arrivals` and pay nothing.
 
 ## Test
 
@@ -34,11 +40,12 @@ If the receiver no longer remembers that place, the earlier history is lost, as 
 
 Looking for gaps in the messages' numbers was not enough, as above. Dropping the history at every jump would lose it at most kills of a seekable sender.
 
-The receiver's half is **still open** where the sender shows nothing of the kind, as with an empty disk (`ReceiverJumpsAhead.OpenBug*`,
-`core/restored-receiver-vouches-for-other-bytes`, `core/receiver-from-a-dropped-branch-vouches-for-it`). Both ends then see just what they do after a kill between the
-application's save and its commit. Dropping the history for a sender with an empty disk was built and undone. It failed correct programs for good after that kill
-(`core/kill-before-a-commit-drops-the-history`), and still left the third script. The wrong answer needs a sender with wrong bytes too, and ends in `diverged` when that reaches
-the cursor. Only a sync before every hand-over could tell the two cases apart.
+The receiver at first went only by its sender. Where that shows nothing, as with an empty disk, both ends saw just what they do after a kill between the
+application's save and its commit (`core/restored-receiver-vouches-for-other-bytes`, `core/receiver-from-a-dropped-branch-vouches-for-it`). Dropping the history
+for a sender with an empty disk failed correct programs for good after that kill (`core/kill-before-a-commit-drops-the-history`). The rule also dropped a sound history for a
+sender's backup from before it last lost its state (`core/senders-older-backup-drops-the-history`).
 
-The last tester found what the rule still costs. A sender's backup from before it last lost its state looks like another sender, so a receiver that was
-killed before its commit drops its history, and a flush of those steps fails (`core/senders-older-backup-drops-the-history`). That is **still open**.
+The wrong answer is **still open** for a restored state that has no arrivals, as one of an earlier release (`ReceiverJumpsAhead.OpenBug*`). That state is just what a kill before
+a commit leaves under that release, so dropping its history would fail a correct program's upgrade.
+
+Saving the arrivals without waiting for them was dropped, since a kill could then cost a correct program its history.

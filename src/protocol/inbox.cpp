@@ -24,6 +24,7 @@ Inbox::Inbox(Context& context, std::string name, const ReceiverOptions& options,
       reassembly_(place_of(start_), options, digest_function()),
       committing_(reassembly_.handed_over()),
       committed_(committing_),
+      saves_arrivals_(options.durable && options.saves_arrivals),
       prompt_commits_(options.prompt_commits),
       ignored_label_bits_(options.ignored_label_bits),
       ignored_sender_label_bits_(options.ignored_sender_label_bits),
@@ -37,6 +38,10 @@ Inbox::Inbox(Context& context, std::string name, const ReceiverOptions& options,
                                               committed_.bytes, file_.saved().cursor.bytes));
   } else if (committed_.ended && file_.saved().finished && label_ == 0 && is_position_confirmed_) {
     mark_finished();
+  }
+  if (arrivals_ && !arrivals_->history().has(start_)) {  // Its places may be of other bytes.
+    arrivals_->remember({});
+    arrivals_->remember(committing_);
   }
   if (durable_ && start_ == Cursor{} && file_.saved() == SavedState{})
     first_wait_.set(context.clock.now() + kFirstWait);
@@ -83,7 +88,7 @@ void Inbox::save_first_addresses() {
 }
 
 void Inbox::follow_arrivals() {
-  if (!arrivals_ || digest_kind_ != DigestKind::crc64) return reassembly_.hold_from(UINT64_MAX);
+  if (!saves_arrivals_ && (!arrivals_ || digest_kind_ != DigestKind::crc64)) return reassembly_.hold_from(UINT64_MAX);
   const SavedState& saved = arrivals_->saved();
   reassembly_.hold_from(saved.identity == fence_.credentials().incarnation ? saved.cursor.messages : 0);
   // The other half of the history is for messages that have been handed over.
@@ -230,10 +235,22 @@ void Inbox::on_offer(InboxTable& session, const Offer& offer) {
   on_offer_repeated();
 }
 
-// No digest links the history to an application's cursor that it lacks. That is usual after a kill. But if the sender
-// shows that this state is not the latest, it may be restored from a run with other bytes.
+std::optional<bool> Inbox::has_handed_over_start() const {
+  if (!arrivals_) return std::nullopt;
+  const CommitHistory& ends = arrivals_->history();
+  if (ends.has(start_)) return true;
+  // If they reach the last commit, they have been saved all along.
+  const Cursor& commit = file_.saved().cursor;
+  const bool are_whole = ends.has(commit) || !ends.last_within(commit.messages);
+  return are_whole && !is_before(start_, commit) && ends.last_within(start_.messages) ? std::optional(false)
+                                                                                      : std::nullopt;
+}
+
+// A cursor that the history lacks is usual after a kill. If the arrivals lack it too, this state is a restored one,
+// perhaps of a run with other bytes. Where they cannot tell, only the sender may show that the state is not the latest.
 bool Inbox::trusts_history(const Offer& offer) const {
-  if (file_.history().has(committing_) || (arrivals_ && arrivals_->history().has(committing_))) return true;
+  if (file_.history().has(committing_)) return true;
+  if (is_start_its_own_) return *is_start_its_own_;
   const bool is_another_sender = known_peer_.identity != 0 && known_peer_.identity != offer.credentials.identity;
   return offer.acknowledged_bytes <= (is_another_sender ? 0 : file_.wanted().cursor.bytes);
 }
@@ -484,9 +501,14 @@ std::optional<Status> Inbox::take_status() {
 
 std::optional<Place> Inbox::replayed_place() const {
   if (replayed_ == 0 || replayed_ >= committed_.messages) return std::nullopt;
-  const std::optional<Place> commit = file_.history().last_within(replayed_);
-  const std::optional<Place> other = unknown_to_sender_.last_within(replayed_);
-  return other && (!commit || commit->messages < other->messages) ? other : commit;
+  std::optional<Place> last = file_.history().last_within(replayed_);
+  const auto look_in = [&](const CommitHistory& ends) {
+    const std::optional<Place> end = ends.last_within(replayed_);
+    if (end && (!last || last->messages < end->messages)) last = end;
+  };
+  look_in(unknown_to_sender_);
+  if (saves_arrivals_) look_in(arrivals_->history());
+  return last;
 }
 
 bool Inbox::wants_more() const {

@@ -56,6 +56,8 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   Impasse impasse() const override { return impasse_; }
 
   bool admit(InboxTable& session, const Offer& offer);
+  /// Whether this state has handed over the message that ends at `start_`, or nothing if it cannot tell.
+  std::optional<bool> has_handed_over_start() const;
   bool trusts_history(const Offer& offer) const;
   void follow_digest_kind(const Offer& offer);
   bool is_stranger(const Offer& offer) const;
@@ -92,6 +94,8 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   Place committing_;
   Place committed_;
   Cursor acknowledged_;
+  const bool saves_arrivals_;
+  const std::optional<bool> is_start_its_own_ = has_handed_over_start();
   const bool prompt_commits_;
   const uint64_t ignored_label_bits_;
   const uint64_t ignored_sender_label_bits_;

@@ -17,7 +17,7 @@ inline Duration timeout_of(const StreamOptions& options) {
 inline constexpr std::string_view kArrivalsSuffix = "arrivals";
 /// Whether this end has a second state file, with that suffix.
 inline bool reads_arrivals(const StreamOptions& options, std::string_view role) {
-  return options.resume_from && role == "receiver";
+  return options.durable && (options.saves_arrivals || options.resume_from) && role == "receiver";
 }
 
 /// What the two ends of a stream have in common: saved state, fencing, and the state that the application sees.
@@ -142,8 +142,8 @@ class StreamEnd : private SessionWatch::Member {
   const Duration timeout_;
   const Duration heartbeat_slack_;  // How much further apart than usual an idle stream's heartbeats are.
   CursorFile file_;
-  // An application may resume from any message that it was handed, and a CRC's tail is not in its cursor. So a receiver
-  // with a CRC saves each place here before the hand-over. This is null unless it was opened with a cursor.
+  // An application may resume from any message that it was handed, so a receiver saves each place here before the
+  // hand-over. That links such a cursor to the commits, and gives it its tail if its digest is a CRC.
   const std::unique_ptr<CursorFile> arrivals_;
   const Cursor start_;  // The position from which this incarnation resumed.
   Fence fence_;

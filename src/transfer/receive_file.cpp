@@ -47,6 +47,7 @@ class FileReceiver {
     end_.set_stream_options(options, [this] { advance(); });
     options.resume_from = resume_from;
     options.checks_position = true;
+    options.saves_arrivals = false;
     // Its state may be lost. Unclaimed bytes are never replaced, so they show whether the sender is its own.
     if (output_.size() > 0 && !output_.is_claimed()) options.ignored_label_bits = kFolderBits;
     options.ignored_sender_label_bits = kUnusedBits;

@@ -475,12 +475,72 @@ TEST_P(ReceiverJumpsAhead, KeepsItsCommitsAfterAKillBeforeACommit) {
   EXPECT_EQ(sender->acknowledged().messages, 3);
 }
 
-// Both ends see just what they do after such a kill.
-TEST_P(ReceiverJumpsAhead, OpenBugAStateOfAnotherRunVouchesForItsBytes) {
+TEST_P(ReceiverJumpsAhead, LetsNoStateOfAnotherRunVouchForItsBytes) {
   restore_from_another_run();
   replace_disk(a, GetParam() ? senders_backup : sim::SimulatedDisk::Files{});
   rerun(kOld, 3);
+  EXPECT_EQ(sender->acknowledged(), Cursor{});
+}
+
+TEST_P(ReceiverJumpsAhead, KeepsNoMessageOfAnotherRunBesideLaterOnes) {
+  restore_from_another_run();
+  rerun(kNew, 8);
+  ASSERT_EQ(sender->acknowledged().messages, 8);
+  wipe(a);
+  if (GetParam()) {
+    b.restart();
+    b.open_sink(kHasty);
+  }
+  rerun(kOld, 3);
+  EXPECT_EQ(sender->acknowledged(), Cursor{});
+}
+
+TEST_P(ReceiverJumpsAhead, KeepsItsCommitsIfItsArrivalsAreMissingOrDamaged) {
+  begin_a_run(kOld, 5);
+  b.restart();
+  ReceiveStream& receiver = b.open_receiver({kHasty});
+  sender->send({kOld});
+  bed.run_for(1s);
+  const Cursor place = receiver.receive().value().end;
+  wipe(a);
+  sim::SimulatedDisk::Files files = b.host.disk().files();
+  files.at("73.arrivals") = random_bytes(GetParam() ? 9000 : 0);
+  replace_disk(b, files);
+  b.open_sink({.durable = true, .resume_from = place});
+  rerun(kOld, 3);
+  EXPECT_EQ(sender->acknowledged().messages, 3);
+  rerun(kOld, 8);
+  EXPECT_EQ(sender->acknowledged().messages, 8);
+}
+
+// Both ends see just what they do in the test above.
+TEST_P(ReceiverJumpsAhead, OpenBugAStateOfAnotherRunVouchesForItsBytesIfItHasNoArrivals) {
+  const Cursor place = restore_from_another_run();
+  sim::SimulatedDisk::Files files = b.host.disk().files();
+  files.erase("73.arrivals");
+  replace_disk(b, files);
+  b.open_sink({.durable = true, .resume_from = place});
+  replace_disk(a, GetParam() ? senders_backup : sim::SimulatedDisk::Files{});
+  rerun(kOld, 3);
   expect_known_fault(sender->acknowledged() != Cursor{}, "bytes that the receiving application lacks are acknowledged");
+}
+
+TEST_P(ReceiverJumpsAhead, KeepsItsCommitsForASendersBackupFromBeforeItLostItsState) {
+  begin_a_run(kOld, 2);
+  senders_backup = a.host.disk().files();
+  wipe(a);
+  rerun(kOld, 5);
+  b.restart();
+  ReceiveStream& receiver = b.open_receiver({kHasty});
+  sender->send({kOld});
+  bed.run_for(1s);
+  const Cursor place = receiver.receive().value().end;
+  replace_disk(a, senders_backup);
+  GetParam() ? b.host.lose_power() : b.host.kill();
+  b.restart();
+  b.open_sink({.durable = true, .resume_from = place});
+  rerun(kOld, 4);
+  EXPECT_EQ(sender->acknowledged().messages, 4);
 }
 
 TEST_F(SavedPosition, OfAReceiverIncludesTheMessagesThatWaitThere) {

@@ -141,8 +141,13 @@ TEST_F(Waits, OfASenderThatFlushesEachStepEndAfterBothRestart) {
   for (const std::vector<std::byte>& message : messages) EXPECT_TRUE(flushes(message));
 }
 
-TEST_F(Waits, OfARestartedSenderEndAtTheLastCommitThatItHasPassed) {
-  ReceiveStream& receiver = b.open_receiver({kHasty});
+/// The parameter says whether the receiver saves its arrivals.
+class Replay : public Waits, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(, Replay, testing::Bool());
+
+TEST_P(Replay, IsAcknowledgedAtTheLastSavedPlaceThatItHasPassed) {
+  ReceiveStream& receiver = b.open_receiver({{.durable = true, .timeout = 2s, .saves_arrivals = GetParam()}});
   sender = &a.open_sender(b, kHasty);
   for (int i = 0; i < 9; ++i) sender->send({messages[3]});
   bed.run_for(50ms);
@@ -154,7 +159,7 @@ TEST_F(Waits, OfARestartedSenderEndAtTheLastCommitThatItHasPassed) {
   restart_on_empty_disk();
   for (int i = 0; i < 7; ++i) sender->send({messages[3]});
   bed.run_for(50ms);
-  EXPECT_EQ(sender->acknowledged().messages, 6);
+  EXPECT_EQ(sender->acknowledged().messages, GetParam() ? 7 : 6);
 }
 
 /// The receiver commits whole batches of messages, and a rerun of the sender flushes within them.
@@ -204,6 +209,33 @@ TEST_F(FlushBetweenCommits, IsCheckedByTheReceiverIfTheSenderNeverHeardOfTheComm
   rerun();
   EXPECT_TRUE(flushes_each_of_a_batch());
   EXPECT_TRUE(flushes_each_of_a_batch());
+}
+
+TEST_F(FlushBetweenCommits, IsCheckedByARestartedReceiverIfTheSenderNeverHeardOfTheCommit) {
+  hand_over_a_batch();
+  a.host.kill();
+  commit();
+  // The second rerun has saved a cursor between two commits.
+  for (size_t steps = 1; steps <= messages.size(); ++steps) {
+    restart_receiver();
+    rerun();
+    for (size_t i = 0; i < steps; ++i) EXPECT_TRUE(flushes(messages[i]));
+  }
+}
+
+TEST_F(Waits, OfAReceiverForAFullDiskFailItBeforeTheHandOver) {
+  ReceiveStream& receiver = b.open_receiver({kHasty});
+  sender = &a.open_sender(b, kHasty);
+  bed.run_for(100ms);
+  b.host.disk().set_full(true);
+  send_all(*sender);
+  bed.run_for(100ms);
+  EXPECT_EQ(failure_of(receiver), ErrorCode::storage);
+  b.host.disk().set_full(false);
+  b.restart();
+  sink = &b.open_sink(kHasty);
+  bed.run_for(1s);
+  EXPECT_EQ(sink->messages, messages);
 }
 
 /// The sender is killed before it hears of a commit that begins with an empty message.

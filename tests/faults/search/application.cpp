@@ -51,7 +51,8 @@ class SendingApplication final : public Application {
     calls_.emplace(*stream_, queue_limit, queue_limit);
     next_.reset();
     flush_.reset();
-    flushes_without_deadline_ = setup_.faults_are_on && setup_.random.chance(0.3);
+    // A receiver that saves its arrivals seldom leaves such a flush waiting.
+    flushes_without_deadline_ = setup_.faults_are_on && setup_.random.chance(facts().saves_arrivals ? 0.3 : 0.9);
     flush_chance_ = std::array{0.0, 0.0, 0.2, 1.0}[setup_.random.below(4)];
     if (setup_.random.chance(0.3)) setup_.transport.declare_burst(Bytes(1 + source_->bytes().size()));
     return saved;
@@ -181,6 +182,7 @@ class ReceivingApplication final : public Application {
     posted_.clear();
     ReceiverOptions options{common};
     options.window = Bytes(std::array{0, 1, 5000, 16 << 20}[setup_.random.below(4)]);
+    options.saves_arrivals = facts().saves_arrivals;
     posts_ahead_ = options.window == Bytes(0) || setup_.random.chance(0.3) ? 1 + setup_.random.below(4) : 0;
     stream_ = setup_.transport.open_receiver(facts().name, options);
     calls_.emplace(*stream_, options);

@@ -69,6 +69,7 @@ struct StreamCase {
   std::string name;
   bool durable = false;
   bool varies_boundaries = false;  ///< Each sender chooses its own message boundaries.
+  bool saves_arrivals = true;
   std::array<EndCase, 2> ends;
   /// The last is the present one. Each sender of an ephemeral stream has its own.
   std::deque<Source> sources;
