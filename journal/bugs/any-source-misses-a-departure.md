@@ -18,6 +18,8 @@ The ranks asked each other [who is stuck](ranks-seemed-stuck-that-could-send.md)
 They also ask after a departure. Workers of healthy jobs leave all the time, so a rank then counts as stuck only by the rule for
 streams that wait for each other: its other threads are idle, and it has no signal handler, pending callback or other endpoint.
 
+The fault search then found that the error of such a receive named no rank that had left. It now names those beside the dead ones.
+
 ## Cost
 
 Once a rank has left, one that has been blocked in such a receive for half a second looks at its threads, and asks the others, up to four times a second. Beside a progress
@@ -25,7 +27,7 @@ bar, a handler or a callback, the receive still fails only at the timeout.
 
 ## Test
 
-`Departures.FailAReceiveFromAnybodyOnlyOnceNothingCouldSend`, and `test_a_departure_fails_a_receive_from_any_source_only_if_nobody_can_send` in
+`Departures.FailAReceiveFromAnybodyOnlyOnceNothingCouldSend`, `Departures.AreNamed*`, and `test_a_departure_fails_a_receive_from_any_source_only_if_nobody_can_send` in
 tests/torch/test_leaving.py. `FaultSearch.EveryFaultShowsInTimeAndNamesItsRank` no longer leaves this case out.
 
 ## Tried and failed

@@ -120,14 +120,16 @@ Error Membership::all_deaths() const {
           fmt::format("{}; {} ended without a goodbye too", first.what(), names(std::span(dead_).subspan(1)))};
 }
 
-Error Membership::deadlock_error() const {
-  if (has_deaths()) return all_deaths();
+Error Membership::all_absences(std::string_view effect) const {
   std::vector<int> ranks;
   for (int rank = 0; rank < std::ssize(states_); ++rank) {
     if (has_left(rank)) ranks.push_back(rank);
   }
-  return {ErrorCode::aborted, fmt::format("{} {} left the group, and every other rank is waiting for a message",
-                                          names(ranks), ranks.size() == 1 ? "has" : "have")};
+  if (ranks.empty()) return all_deaths();
+  const std::string departures = fmt::format("{} {} left the group", names(ranks), ranks.size() == 1 ? "has" : "have");
+  if (!has_deaths()) return {ErrorCode::aborted, fmt::format("{}, and {}", departures, effect)};
+  const Error deaths = all_deaths();
+  return {deaths.code(), fmt::format("{}; {}", deaths.what(), departures)};
 }
 
 bool Membership::is_any_rank_silent() const {

@@ -52,8 +52,8 @@ class Membership {
   bool has_left(int rank) const { return states_[rank] == RankState::left; }
   /// Whether no rank has left or died.
   bool is_whole() const { return others_present_ + 1 == states_.size(); }
-  /// The error if all ranks that are left wait for each other. It names the dead ranks, or else those that have left.
-  Error deadlock_error() const;
+  /// Names the ranks that have died or left, since any of them may be the cause. Without a death it ends in `effect`.
+  Error all_absences(std::string_view effect) const;
   /// Whether every other rank has left or died.
   bool is_alone() const { return others_present_ == 0; }
 

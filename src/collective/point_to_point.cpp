@@ -389,7 +389,8 @@ void PointToPoint::check_for_deadlock() {
   });
   if (!is_waited_for) return;
   const StuckPoll& poll = membership_.stuck_poll();
-  if (poll.are_all_stuck(now) && is_stuck()) return membership_.fail(membership_.deadlock_error());
+  if (poll.are_all_stuck(now) && is_stuck())
+    return membership_.fail(membership_.all_absences("every other rank is waiting for a message"));
   if (!poll.is_due(now) || now < next_look_) return;
   is_stuck() ? membership_.ask_who_is_stuck() : void(next_look_ = now + poll.interval());
 }
@@ -408,9 +409,9 @@ void PointToPoint::release_received_sends() {
 std::optional<Error> PointToPoint::absence(int peer, std::string_view verb) const {
   if (peer == Group::kAnySource) {
     if (!membership_.is_alone()) return std::nullopt;
-    if (membership_.has_deaths()) return membership_.all_deaths();
-    return Error(ErrorCode::aborted, fmt::format("{} waits for a message, but no other rank is left in the group",
-                                                 membership_.name(rank_)));
+    const std::string effect =
+        fmt::format("{} waits for a message, but no other rank is left in the group", membership_.name(rank_));
+    return membership_.is_whole() ? Error(ErrorCode::aborted, effect) : membership_.all_absences(effect);
   }
   if (membership_.has_died(peer)) return membership_.death_of(peer);
   if (!membership_.has_left(peer)) return std::nullopt;

@@ -391,6 +391,18 @@ TEST(Departures, FailAReceiveFromAnybodyOnlyOnceNothingCouldSend) {
   }
 }
 
+TEST(Departures, AreNamedByAReceiveFromAnybodyBesideAnyDeath) {
+  for (const bool has_death : {false, true}) {
+    EndingJob job(3);
+    job.close(1);
+    has_death ? job.kill_visibly(2) : job.close(2);
+    job.pass(2s);
+    job.receive_from_anybody(0);
+    job.pass(10ms);
+    EXPECT_THAT(job.error_of(0), testing::AllOf(HasSubstr("rank 1"), HasSubstr("rank 2")));
+  }
+}
+
 TEST(Departures, OfARankThatLeavesJustAfterAllItsNeighboursAreHeard) {
   EndingJob job(8);
   job.lingers = true;
