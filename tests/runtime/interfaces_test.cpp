@@ -70,7 +70,11 @@ TEST_F(TwoHosts, OnePathPassesAStrictReversePathFilter) {
   for (const Descriptor* host : {&near_, &far_}) run(*host, "echo 1 > /proc/sys/net/ipv4/conf/all/rp_filter");
   open_stream("10.0.0.1:7000", "10.0.1.2:7000", "10.0.1.2:7000", {.paths = 1});
   expect_delivery();
-  EXPECT_EQ(on(near_, [&] { return source_->statistics(); }).flows.at(0).paths, 1);
+  const auto paths = [&] { return on(near_, [&] { return source_->statistics(); }).flows.at(0).paths; };
+  // A port is set aside while its ack is late.
+  int found = paths();
+  for (int look = 0; found == 0 && look < 20'000; ++look, found = paths()) std::this_thread::sleep_for(1ms);
+  EXPECT_EQ(found, 1);
 }
 
 TEST_F(TwoHosts, OnePortPassesAStrictReversePathFilter) {
