@@ -2,17 +2,31 @@
 
 #include <unistd.h>
 
+#include <atomic>
+
 #include "protocol/stream_end.h"
 #include "runtime/shared_reactor.h"
 
 namespace taketurns {
+namespace {
+
+// Each blocked stream has its own watch. All of them together may take a tenth of the time, and save up for a second.
+constexpr int kLookShare = 10;
+constexpr Duration kLookSavings = std::chrono::seconds(1);
+constinit std::atomic<Time> next_look_of_any{};
+
+}  // namespace
 
 bool OtherThreads::are_idle(pid_t own) {
   const Time now = std::chrono::steady_clock::now();
   if (now < next_look_) return are_idle_;
+  const Time allowed = next_look_of_any;
+  if (now < allowed) return false;
   are_idle_ = watch_.look({&own, 1}) == ThreadActivity::idle;
   // A look at hundreds of threads takes milliseconds, for which the endpoint is held up.
-  next_look_ = now + std::max(StreamEnd::kHeartbeat / 2, 50 * (std::chrono::steady_clock::now() - now));
+  const Duration cost = std::chrono::steady_clock::now() - now;
+  next_look_ = now + std::max(StreamEnd::kHeartbeat / 2, 50 * cost);
+  next_look_of_any = std::max(allowed, now - kLookSavings) + kLookShare * cost;
   return are_idle_;
 }
 

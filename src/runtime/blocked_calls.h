@@ -9,7 +9,7 @@ namespace taketurns {
 
 class SharedReactor;
 
-/// A ThreadWatch that may be asked often.
+/// A ThreadWatch that may be asked often, and beside any number of others. If it cannot afford to look, it says no.
 class OtherThreads {
  public:
   bool are_idle(pid_t own);
