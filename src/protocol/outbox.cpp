@@ -28,11 +28,14 @@ Outbox::Outbox(Context& context, OutboundFlow& flow, std::string name, const Sen
       resumed_at_(queue_.base()),
       acknowledged_(acknowledged_at_opening()),
       replayed_(kMaxReplayedEnds),
+      as_fingerprints_(kMaxReplayedEnds),
       request_timer_(context.clock, [this] { on_request_due(); }),
       early_request_timer_(context.clock, [this] { send_request(); }),
       digest_timer_(context.clock, [this] { continue_digest(); }) {
   if (context.outboxes.contains(name_)) refuse("a sender of this name is already open");
   if (has_another_receiver()) fence_.forget_holders_age();  // That one is no successor of this one.
+  if (digest_kind_ == DigestKind::crc64 && start_.bytes > saved().bytes && start_.digest < kFingerprintLimit)
+    as_fingerprints_.add({start_});
   binding_ = flow.add(*this);
   try {
     context.outboxes.emplace(name_, this);
@@ -113,6 +116,7 @@ void Outbox::enqueue(Payload message, bool is_end) {
   sends_while_blocked_ |= blocked_threads_ > 0;
   if (handed_over() >= queue_.end().messages) unread_since_ = context_.clock.awake();
   if (heartbeat_slack_ > Duration{} || !has_answer()) request_timer_.set_by(context_.clock.now() + kHeartbeat);
+  continue_as_fingerprint(message.bytes, is_end);
   queue_.push(std::move(message), is_end);
   if (is_resting()) request_soon();
   on_more_queued();

@@ -132,6 +132,7 @@ class Outbox final : public SendStream, public StreamEnd {
   void reconcile();
   bool verify_position();
   bool has_fingerprint(const Place& place) const;
+  void continue_as_fingerprint(ByteSpan message, bool is_end);
   void report_fingerprint(const Cursor& place);
   void save_verified_commit();
   void check_replay(const Place& commit);
@@ -185,6 +186,9 @@ class Outbox final : public SendStream, public StreamEnd {
   Cursor acknowledged_;                         // This covers a queued message only if that very message was committed.
   CommitHistory replayed_;                      // The ends of messages that were let go before they could be verified.
   std::optional<Cursor> fingerprinted_;         // See Offer.
+  // A small digest beyond a state with a CRC may be a fingerprint. These are the queue's places if it is one, until the
+  // receiver's position has been verified.
+  CommitHistory as_fingerprints_;
   uint64_t handed_over_ = 0;
   uint64_t digested_from_ = start_.bytes;  // The application has given the digest of the bytes before this one.
   // For the present repair, the application has been asked to seek to the end of what was delivered. The stream cannot

@@ -131,6 +131,7 @@ void Outbox::request_seek(const Place& place) {
   show_digest(place);
   seek_request_ = place;
   dropped_unseen_ = queue_.end();
+  as_fingerprints_.clear();
   queue_.reset(queue_.base());
   note_progress();
   watch_wait();
@@ -189,8 +190,17 @@ bool Outbox::verify_position() {
 // A tail that covers all the bytes is their fingerprint.
 bool Outbox::has_fingerprint(const Place& place) const {
   const Place own = queue_.before(place.messages);
+  if (own.bytes == place.bytes && as_fingerprints_.has(place)) return true;
   return own.tail.length > 0 && own.tail_start() == 0 &&
          place == Cursor{own.messages, own.bytes, own.tail.fingerprint, own.ended};
+}
+
+void Outbox::continue_as_fingerprint(ByteSpan message, bool is_end) {
+  if (as_fingerprints_.places().empty()) return;
+  if (is_verified() || digest_kind_ != DigestKind::crc64) return as_fingerprints_.clear();
+  const Place last = as_fingerprints_.places().back();
+  const uint64_t digest = context_.platform.crypto.extend_digest(last.digest, message);
+  as_fingerprints_.add({{last.messages + 1, last.bytes + message.size(), digest, is_end}});
 }
 
 // A receiver on a state from before the upgrade takes its application's fingerprint for a CRC. The next Offer makes it

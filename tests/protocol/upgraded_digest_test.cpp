@@ -322,6 +322,30 @@ TEST_F(UpgradedDigest, FingerprintResumesOnOldStatesThatShowNoKind) {
   }
 }
 
+TEST_F(UpgradedDigest, SendersFingerprintResumesOnAnOldStateThoughItsReceiverIsFurtherOn) {
+  for (int variant = 0; variant < 16; ++variant) {
+    const Cursor old = crc_at(variant & 1 ? kOld : 0);
+    const bool is_seekable = variant & 2;
+    const bool is_changed = variant & 4;
+    wipe(a);
+    wipe(b);
+    changed = UINT64_MAX;
+    const std::array cursors{own_cursor(4), own_cursor(6), own_cursor(8)};
+    put_old_state(a, "sender", old);
+    if (variant & 8) put_old_state(b, "receiver", old);
+    if (is_changed) changed = 5;
+    const std::vector<std::byte> bytes = first(8);
+    sink = &b.open_sink({.durable = true, .resume_from = cursors[1], .seekable = is_seekable});
+    sender = &a.open_sender(b, {.durable = true, .resume_from = cursors[0], .seekable = is_seekable});
+    for (size_t at = cursors[0].bytes; at < bytes.size(); at += kRecordSize)
+      sender->send(Payload::copy_of(ByteSpan(bytes).subspan(at, kRecordSize)));
+    bed.run_for(1s);
+    EXPECT_EQ(failure_of(*sender), is_changed ? std::optional(ErrorCode::diverged) : std::nullopt) << variant;
+    EXPECT_EQ(sender->acknowledged() == cursors[2], !is_changed) << variant;
+    EXPECT_EQ(sink->messages.size(), is_changed ? 0 : 2) << variant;
+  }
+}
+
 TEST_F(UpgradedDigest, SeekShowsThatACursorOnAnOldStateIsAFingerprint) {
   const std::array cursors{own_cursor(4), own_cursor(6)};
   put_old_state(a, "sender", {});
