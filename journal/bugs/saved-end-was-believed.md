@@ -29,8 +29,10 @@ remembered.
 
 ## Test
 
-`SavedEnd.*`, `LabelledStream.*` and the fault search.
+`SavedEnd.*`, `SavedPosition.*Report*`, `LabelledStream.*` and the fault search.
 
 ## Tried and failed
 
-Nothing.
+At first a Reset set the mark only for `aborted` and `diverged`, and did not wait for its save. The tester of the tools showed a sender that finished
+alone after its receiver had reported `history_lost` (`core/finished-sender-forgets-that-history-was-lost`). That code now sets the mark at any cursor, and takes
+`acknowledged()` back. A Reset fails the sender only once the mark is saved. The other codes say nothing of what the receiver holds.

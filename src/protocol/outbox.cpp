@@ -214,7 +214,7 @@ void Outbox::prepare_to_finish_alone() {
 void Outbox::on_frame(const Answer& answer) {
   // A finished sender attaches again only to confirm the end.
   const bool confirms = state_ == StreamState::finished && telling_until_;
-  if (has_answer() || (is_over() && !confirms)) return;
+  if (has_answer() || reported_failure_ || (is_over() && !confirms)) return;
   if (confirms && answer.committed != last_verified_commit_) {
     doubt_saved_end(answer.committed);
     return stop_telling();
@@ -353,15 +353,23 @@ void Outbox::on_detached_when_over(const Detached& detached) {
 
 void Outbox::on_frame(const Reset& reset) {
   if (has_answer() && !is_over()) send_reset(reset.code, {});  // The receiver then knows that it was heard.
+  const auto code = static_cast<ErrorCode>(reset.code);
+  if (code == ErrorCode::history_lost) note_reported_loss();
   // A Reset does not fail a finished transfer if the receiver has shown that it holds the end.
   if (has_delivered_end()) {
     mark_finished();
   } else if (!is_over()) {
-    const auto code = static_cast<ErrorCode>(reset.code);
     if (code == ErrorCode::aborted || code == ErrorCode::diverged) doubt_saved_end({});
-    fail(reset);
+    reported_failure_.emplace(code, std::string(reset.reason));
+    fail_as_reported();
   }
   stop_telling();
+}
+
+// The process may end as soon as the stream has failed, so a doubt is saved first.
+void Outbox::fail_as_reported() {
+  if (!reported_failure_ || (is_in_doubt_ && !file_.saved().is_in_doubt)) return;
+  fail(Reset{binding_, static_cast<uint8_t>(reported_failure_->code()), reported_failure_->what()});
 }
 
 bool Outbox::waits_for_credit() { return is_verified() && queue_.has_unsent() && !peek(1); }

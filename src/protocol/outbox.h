@@ -116,6 +116,7 @@ class Outbox final : public SendStream, public StreamEnd {
   void prepare_to_finish_alone();
   bool admit(const Answer& answer);
   void on_detached_when_over(const Detached& detached);
+  void fail_as_reported();
   /// Returns for how long the receiver has not had what this end sends.
   Duration note_silence(Duration at_receiver);
   void follow_credit(const Credit& credit);
@@ -127,6 +128,7 @@ class Outbox final : public SendStream, public StreamEnd {
   void take_position(bool is_same_receiver);
   void find_shared_history();
   void doubt_saved_end(const Cursor& committed);
+  void note_reported_loss();
   void align();
   void request_seek(const Place& place);
   void reconcile();
@@ -199,6 +201,7 @@ class Outbox final : public SendStream, public StreamEnd {
   uint64_t responder_ = 0;  // The identity of the endpoint that answered last.
   bool was_invited_elsewhere_ = false;
   std::optional<Address> misdirection_;
+  std::optional<Error> reported_failure_;  // The receiver's Reset.
   Binding binding_;
   Attachment attachment_ = Attachment::offered;
   Answer answer_;                  // This is valid once answered. Its `committed` follows each Status.

@@ -95,6 +95,16 @@ void Outbox::doubt_saved_end(const Cursor& committed) {
   save(place_of(file_.wanted().cursor));
 }
 
+// A receiving application that resumes before its own last commit does not say what it still has.
+void Outbox::note_reported_loss() {
+  if (!durable_ || file_.wanted().cursor == Cursor{}) return;
+  is_in_doubt_ = true;
+  save(place_of(file_.wanted().cursor));
+  if (is_over()) return;
+  last_verified_commit_.reset();
+  acknowledged_ = {};
+}
+
 // Moves the queue to the receiver's position, or asks the application to seek there.
 void Outbox::align() {
   assert(has_answer());
@@ -285,6 +295,7 @@ void Outbox::follow_hand_over(uint64_t messages) {
 }
 
 void Outbox::on_saved() {
+  if (reported_failure_) return fail_as_reported();
   if (attachment_ == Attachment::behind) {
     if (!file_.saved().is_in_doubt) return;
     align();

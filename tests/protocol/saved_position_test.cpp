@@ -248,6 +248,40 @@ TEST_F(SavedPosition, IsNotShownOnceItIsKnownToBeLost) {
   }
 }
 
+TEST_F(SavedPosition, IsNotShownOnceTheReceiverHasReportedALoss) {
+  deliver_all(kDurable);
+  b.restart();
+  b.open_sink({.durable = true, .resume_from = Cursor{}});
+  bed.run_for(1s);
+  EXPECT_EQ(failure_of(*sender), ErrorCode::history_lost);
+  EXPECT_EQ(sender->acknowledged(), Cursor{});
+  a.restart();
+  EXPECT_EQ(a.open_sender(b, kDurable).acknowledged(), Cursor{});
+}
+
+TEST_F(SavedPosition, AtTheEndIsNoProofAfterAReportedLossUntilTheReceiverHasItAgain) {
+  const StreamOptions options{.durable = true, .timeout = 3s};
+  const auto finishes_in_a_rerun = [&](bool has_receiver) {
+    a.restart();
+    b.restart();
+    if (has_receiver) b.open_sink(options);
+    sender = &a.open_sender(b, options);
+    bed.run_for(5s);
+    return sender->state() == StreamState::finished;
+  };
+  deliver_and_finish(options);
+  a.restart();
+  b.restart();
+  b.open_sink({.durable = true, .resume_from = Cursor{}});
+  a.host.disk().hang_until(bed.now() + 300ms);
+  sender = &a.open_sender(b, options);
+  ASSERT_NE(bed.run_until([&] { return failure_of(*sender) == ErrorCode::history_lost; }), kForever);
+  a.host.lose_power();
+  EXPECT_FALSE(finishes_in_a_rerun(false));
+  EXPECT_TRUE(finishes_in_a_rerun(true));
+  EXPECT_TRUE(finishes_in_a_rerun(false));
+}
+
 TEST_F(SavedPosition, OfTheApplicationIsNotSoughtBackFromUnlessBothEndsAgree) {
   deliver_all(kDurable);
   const Cursor place = sender->acknowledged();
