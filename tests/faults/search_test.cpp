@@ -34,9 +34,9 @@ TEST_P(FaultSearch, BreaksNoPromiseAndReachesTheRareCases) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FaultSearch, testing::Range<uint64_t>(0, 2000, FaultSearch::kSeedsEach));
 
-// To a sender whose state was rolled back, that receiver looks just like a sleeper from before the restore.
+// To a sender whose state has gone back, that receiver looks just like a sleeper from before the restore.
 TEST(FaultSearchSeed, OpenBugAReceiverWhoseClockJumpsIsFencedAfterARestore) {
-  const std::string violation = run_trial(927191).violation;
+  const std::string violation = run_trial(26515).violation;
   expect_known_fault(!violation.empty(), violation);
 }
 

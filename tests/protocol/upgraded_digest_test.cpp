@@ -395,6 +395,16 @@ TEST_F(UpgradedDigest, OpenBugASmallCrcDivergesIfBothStatesAreLost) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(resumes_at_a_small_crc()), "");
 }
 
+// Nothing links a CRC to a fingerprint without the bytes.
+TEST_F(UpgradedDigest, OpenBugASendersCrcDivergesFromAStreamThatWasBegunAgainWithTheFingerprint) {
+  sink = &b.open_sink(kSeekable);
+  reopen_sender(b, kSeekable, Cursor{});
+  send_until(6);
+  reopen_sender(b, kSeekable, crc_at(4));
+  send_until(8);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_of(*sender), std::nullopt), "");
+}
+
 // All that is left of these records is their CRC.
 TEST_F(UpgradedDigest, OpenBugAChangeFromBeforeTheUpgradeIsUnseen) {
   upgrade_and_deliver(4);
