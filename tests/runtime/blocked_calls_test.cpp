@@ -20,12 +20,11 @@ Duration own_cpu_time() {
 }
 
 TEST(OtherThreads, OfManyBlockedStreamsLeaveTheEndpointMostOfItsTime) {
-  constexpr size_t kStreams = 200;
   std::promise<void> over;
   const std::shared_future<void> is_over = over.get_future();
-  std::vector<std::jthread> threads(kStreams);
+  std::vector<std::jthread> threads(20);  // They are few, so that one look is short under a sanitizer too.
   for (std::jthread& thread : threads) thread = std::jthread([is_over] { is_over.wait(); });
-  std::vector<OtherThreads> watches(kStreams);
+  std::vector<OtherThreads> watches(1000);
   const Time began = std::chrono::steady_clock::now();
   const Duration before = own_cpu_time();
   while (std::chrono::steady_clock::now() < began + 2s) {
