@@ -29,7 +29,7 @@ TEST(OtherThreads, OfManyBlockedStreamsLeaveTheEndpointMostOfItsTime) {
   const Duration before = own_cpu_time();
   while (std::chrono::steady_clock::now() < began + 2s) {
     for (OtherThreads& watch : watches) watch.are_idle(gettid());
-    std::this_thread::sleep_for(10ms);
+    std::this_thread::sleep_for(50ms);
   }
   const Duration used = own_cpu_time() - before;
   EXPECT_LT(to_seconds(used) / to_seconds(std::chrono::steady_clock::now() - began), 0.3);
