@@ -26,4 +26,4 @@ A job that stops early goes unnoticed for two more buffer times, plus its route'
 
 ## Tried and failed
 
-Nothing.
+The allowance of the job's last whole burst. The tester of the change showed that this hid a job's early stop after a slowed link: `tools/audit-misses-an-early-stop-after-a-slowed-link.py`.

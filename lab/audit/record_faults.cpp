@@ -35,9 +35,10 @@ Duration earliest_start(const Scenario& scenario, const Burst& burst) {
   return burst.compute_start + compute - drift_over(scenario, compute);
 }
 
-/// How much longer than usual the burst may take, at the rates and over the routes that it met.
-Duration extra_time(const Evidence& evidence, const Burst& burst, Duration equal_share) {
-  const Duration share = with_route_costs(evidence, burst, equal_share);
+/// How much longer than usual the burst may take, at the rates and over the routes that it met. Only events
+/// that began `before` count toward a route's delay.
+Duration extra_time(const Evidence& evidence, const Burst& burst, Duration equal_share, Duration before = kForever) {
+  const Duration share = with_route_costs(evidence, burst, equal_share, before);
   const Duration usual = evidence.scenario.jobs[burst.job].steps[burst.step].equal_share;
   const Duration queues = 2 * evidence.scenario.buffer;  // The burst's, and the barrier's before it.
   return queues + from_seconds(kShareBound * to_seconds(std::max(share - usual, Duration())));
@@ -83,9 +84,10 @@ void check_timeline(const Evidence& evidence, JobId id, std::span<const Duration
     }
     previous = &burst;
   }
-  // The iteration that the stop cut short may have been as slow as any other that keeps its bound.
-  check_hole((previous ? previous->end : job.start) + longest, job.stop - drift_over(scenario, job.stop),
-             previous ? extra_time(evidence, *previous, share_of(*previous)) : 2 * scenario.buffer);
+  // The iteration that the stop cut short may have been as slow as any other that met no event.
+  const Duration extra =
+      previous ? extra_time(evidence, *previous, job.steps[previous->step].equal_share, {}) : 2 * scenario.buffer;
+  check_hole((previous ? previous->end : job.start) + longest, job.stop - drift_over(scenario, job.stop), extra);
 }
 
 void check_compute(const Evidence& evidence, JobId id, Faults& faults) {
