@@ -21,7 +21,8 @@ bool is_standard_output(const std::filesystem::path& path) {
 }  // namespace
 
 void run_report(const ReportOptions& options) {
-  FILE* const text = is_standard_output(options.picture) ? stderr : stdout;  // It must not spoil the picture.
+  const bool prints_picture = is_standard_output(options.picture);
+  FILE* const text = prints_picture ? stderr : stdout;
   const Report report = judge_runs(options.folders);
   fmt::print(text, "{}\n", comparison_text(report));
   for (const JudgedRun& judged : report) {
@@ -36,7 +37,12 @@ void run_report(const ReportOptions& options) {
   write_file(page, page_html(report));
   fmt::print(text, "wrote {}\n", page.string());
   if (options.picture.empty()) return;
-  write_output(options.picture, picture_svg(report));
+  const std::string picture = picture_svg(report);
+  if (!prints_picture) {
+    write_output(options.picture, picture);
+  } else if (std::fputs(picture.c_str(), stdout) < 0 || std::fflush(stdout) != 0) {
+    throw errno_error("cannot write to standard output");
+  }
   fmt::print(text, "wrote {}\n", options.picture.string());
 }
 

@@ -26,4 +26,4 @@ A write through a link is not atomic.
 
 ## Tried and failed
 
-Nothing.
+Opening standard output by its name. The tester of the change showed that this erased a file that the shell appended to: `tools/picture-on-standard-output-erases-its-file.py`.
