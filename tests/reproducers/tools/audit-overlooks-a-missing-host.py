@@ -23,6 +23,8 @@ def script():
     audit = taketurns("audit", *(hosts if CONTROL else others))
     if audit.wait() == 3:
         return False, audit.err
+    if not CONTROL and "too busy" in verdict(audit, 3):
+        cannot(verdict(audit, 3))
     return "BROKEN" in verdict(audit, 3), f"audit exited {audit.wait()}: {verdict(audit, 3)}"
 
 
