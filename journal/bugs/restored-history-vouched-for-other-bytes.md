@@ -20,14 +20,16 @@ took a jump of one message for none, and a finished sender without its receiver 
 When the cursor moves on after such a jump, the history is kept only if the receiver's Answer has shown the same bytes at the saved cursor. After a plain kill it has.
 
 A receiver whose application resumes at a place that its history lacks has no such witness. So it syncs each message's place to its `.arrivals` file before the
-hand-over. After a kill the cursor is there, and otherwise the state is a restored one and the history is dropped.
+hand-over. It keeps the history only on proof: that file must have both the cursor and the commit before it. After a kill it has, since no arrival is
+saved until the commits have reached the place at which the receiver resumed.
 
-That file cannot tell if it is missing or damaged, or if the cursor lies over 4,096 messages back. The history is then dropped if the sender shows that the state is not the
-latest, by having more acknowledged than it has, or anything under another identity.
+The file cannot tell if that commit lies over 4,096 messages back. The history is then dropped if it lacks the commit that the arrivals' record names, or if the sender shows
+that the state is not the latest, by having more acknowledged than it has, or anything under another identity.
 
 ## Cost
 
-If the receiver no longer remembers that place, the earlier history is lost, as if the sender's state had been.
+If the receiver no longer remembers that place, the earlier history is lost, as if the sender's state had been. A receiver that resumes at a cursor that is no commit
+also loses its history if its arrivals are missing or damaged, or if it goes back to a cursor that has left them. Release 0.2 lost the history at every restart.
 
 A durable receiver has a second state file of up to 1 MiB. A step that is sent and flushed takes three syncs in place of two, and a stream moves at most one window, or 4,096 messages,
 for each sync. `recv` and the lab's workers resume only at a commit, so they clear `saves_arrivals` and pay nothing.
@@ -45,7 +47,12 @@ application's save and its commit (`core/restored-receiver-vouches-for-other-byt
 for a sender with an empty disk failed correct programs for good after that kill (`core/kill-before-a-commit-drops-the-history`). The rule also dropped a sound history for a
 sender's backup from before it last lost its state (`core/senders-older-backup-drops-the-history`).
 
-The wrong answer is **still open** for a restored state that has no arrivals, as one of an earlier release (`ReceiverJumpsAhead.OpenBug*`). That state is just what a kill before
-a commit leaves under that release, so dropping its history would fail a correct program's upgrade.
+The first rule for the arrivals looked for signs of a restore, and otherwise went by the sender. Testers found three restores that showed no such sign
+(`core/newer-arrivals-vouch-for-a-restored-history`, `core/receiver-that-goes-back-vouches-for-another-run`, `core/backup-of-a-running-receiver-vouches-for-its-run`).
+So the rule now asks for proof.
+
+The wrong answer is **still open** for a state that was backed up while over 4,096 messages were handed over and not committed, if the other run's cursor lies among the earliest of
+those (`ReceiverJumpsAhead.OpenBug*`). Both files and the sender then show just what they do after a kill, where dropping the history fails a correct program
+(`ReceiverJumpsAhead.KeepsItsCommitsAfterAKillFarBeyondThem`). An application may take any number of messages before it commits, so no file of bounded size can know them all.
 
 Saving the arrivals without waiting for them was dropped, since a kill could then cost a correct program its history.

@@ -28,6 +28,3 @@ Until the receiver's position is verified, such a sender digests each message on
 ## Tried and failed
 
 Taking such a cursor for a fingerprint outright, or for its own tail, was dropped. Either would fail some streams whose CRC is really that small.
-
-A stream that has had both kinds of digest can **still** fail with `diverged`, if its applications' cursors and its states are restored from times with different kinds
-(`UpgradedDigest.OpenBugASendersCrc*`). Only the bytes link a CRC to a fingerprint. Ignoring a cursor that cannot be compared was not tried, since it may be the only sign of a changed source.

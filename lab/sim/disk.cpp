@@ -17,6 +17,7 @@ std::vector<std::byte> SimulatedDisk::read(const std::string& file, Duration /*t
 }
 
 void SimulatedDisk::write(const std::string& file, size_t offset, std::vector<std::byte> bytes, Report report) {
+  if (file == hung_file_) return;
   Time done =
       std::max(queue_.now(), hung_until_) + options_.min_sync_time + random_.exponential(options_.mean_extra_sync_time);
   if (!pending_.empty()) done = std::max(done, pending_.back().done + time_each_);

@@ -45,6 +45,8 @@ class SimulatedDisk : public Disk, private Timer {
   void slow_down(Duration time) { time_each_ = time; }
   /// No write that begins from now on reports before `time`.
   void hang_until(Time time) { hung_until_ = time; }
+  /// No write to this file that begins from now on ever ends, while the others overtake it.
+  void hang_file(std::string file) { hung_file_ = std::move(file); }
 
   /// What a copy of the folder would hold.
   const Files& files() const { return cached_; }
@@ -73,6 +75,7 @@ class SimulatedDisk : public Disk, private Timer {
   Dispatch dispatch_;
   bool full_ = false;
   Time hung_until_;
+  std::string hung_file_;
   Duration time_each_{};
   Duration calendar_offset_ = std::chrono::years(1);
   Duration uptime_offset_{};

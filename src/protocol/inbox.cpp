@@ -91,6 +91,8 @@ void Inbox::follow_arrivals() {
   if (!saves_arrivals_ && (!arrivals_ || digest_kind_ != DigestKind::crc64)) return reassembly_.hold_from(UINT64_MAX);
   const SavedState& saved = arrivals_->saved();
   reassembly_.hold_from(saved.identity == fence_.credentials().incarnation ? saved.cursor.messages : 0);
+  // The commits must reach the start first, or a kill would leave nothing that links the two files.
+  if (reassembly_.handed_over() == start_ && file_.saved().cursor != start_) return;
   // The other half of the history is for messages that have been handed over.
   const uint64_t end =
       std::min(reassembly_.whole().messages, reassembly_.handed_over().messages + CommitHistory::kMaxCommits / 2);
@@ -235,22 +237,25 @@ void Inbox::on_offer(InboxTable& session, const Offer& offer) {
   on_offer_repeated();
 }
 
-std::optional<bool> Inbox::has_handed_over_start() const {
-  if (!arrivals_) return std::nullopt;
+// Either file may have been restored from a run with other bytes, or copied at another time than the other. So the
+// commits need proof: arrivals that hold both the start and the last commit before it. After a kill they do, unless
+// the application had taken so many messages since that commit that it has left them.
+std::optional<bool> Inbox::commits_lead_to_start() const {
+  const std::optional<Place> commit = file_.history().last_within(start_.messages);
+  if (!commit || *commit == start_) return true;
+  const bool is_linked = saves_arrivals_ && arrivals_->history().has(start_);
+  if (!is_linked && is_before(start_, file_.saved().cursor)) return false;
+  if (!saves_arrivals_) return std::nullopt;
   const CommitHistory& ends = arrivals_->history();
-  if (ends.has(start_)) return true;
-  // If they reach the last commit, they have been saved all along.
-  const Cursor& commit = file_.saved().cursor;
-  const bool are_whole = ends.has(commit) || !ends.last_within(commit.messages);
-  return are_whole && !is_before(start_, commit) && ends.last_within(start_.messages) ? std::optional(false)
-                                                                                      : std::nullopt;
+  if (ends.last_within(commit->messages)) return is_linked && ends.has(*commit);
+  if ((!is_linked && ends.last_within(start_.messages)) || arrivals_name_another_commit()) return false;
+  return std::nullopt;
 }
 
-// A cursor that the history lacks is usual after a kill. If the arrivals lack it too, this state is a restored one,
-// perhaps of a run with other bytes. Where they cannot tell, only the sender may show that the state is not the latest.
+// Where the files cannot tell, only the sender may show that this state is not the latest.
 bool Inbox::trusts_history(const Offer& offer) const {
   if (file_.history().has(committing_)) return true;
-  if (is_start_its_own_) return *is_start_its_own_;
+  if (commits_lead_to_start_) return *commits_lead_to_start_;
   const bool is_another_sender = known_peer_.identity != 0 && known_peer_.identity != offer.credentials.identity;
   return offer.acknowledged_bytes <= (is_another_sender ? 0 : file_.wanted().cursor.bytes);
 }

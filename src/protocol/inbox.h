@@ -56,8 +56,8 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   Impasse impasse() const override { return impasse_; }
 
   bool admit(InboxTable& session, const Offer& offer);
-  /// Whether this state has handed over the message that ends at `start_`, or nothing if it cannot tell.
-  std::optional<bool> has_handed_over_start() const;
+  /// Whether the saved commits are known to be of the bytes before `start_`, or nothing if no file could tell.
+  std::optional<bool> commits_lead_to_start() const;
   bool trusts_history(const Offer& offer) const;
   void follow_digest_kind(const Offer& offer);
   bool is_stranger(const Offer& offer) const;
@@ -95,7 +95,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   Place committed_;
   Cursor acknowledged_;
   const bool saves_arrivals_;
-  const std::optional<bool> is_start_its_own_ = has_handed_over_start();
+  const std::optional<bool> commits_lead_to_start_ = commits_lead_to_start();
   const bool prompt_commits_;
   const uint64_t ignored_label_bits_;
   const uint64_t ignored_sender_label_bits_;

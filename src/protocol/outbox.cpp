@@ -36,6 +36,7 @@ Outbox::Outbox(Context& context, OutboundFlow& flow, std::string name, const Sen
   if (has_another_receiver()) fence_.forget_holders_age();  // That one is no successor of this one.
   if (digest_kind_ == DigestKind::crc64 && start_.bytes > saved().bytes && start_.digest < kFingerprintLimit)
     as_fingerprints_.add({start_});
+  if (seeks_past_a_crc(options, file_.saved())) request_seek(place_of(start_));
   binding_ = flow.add(*this);
   try {
     context.outboxes.emplace(name_, this);

@@ -88,9 +88,11 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
       heartbeat_slack_(std::chrono::milliseconds(options.slow_heartbeat ? 1400 : 0)),
       file_(
           disk_for(context, name_, options), CursorFile::name_for(name_, role),
-          [this](const std::optional<Error>& error) { on_written(error); }, timeout_),
+          [this](const std::optional<Error>& error) { on_written(file_, error); }, timeout_),
       arrivals_(open_arrivals(options, role)),
-      start_(resume_position(name_, options.resume_from, file_.saved().cursor)),
+      start_(role == "sender" && seeks_past_a_crc(options, file_.saved())
+                 ? file_.saved().cursor
+                 : resume_position(name_, options.resume_from, file_.saved().cursor)),
       fence_(new_incarnation(context.platform.crypto, file_.saved(), durable_), context.clock, timeout_),
       known_peer_(file_.saved().peer),
       digest_kind_(digest_kind_at(start_, file_.saved())),
@@ -115,7 +117,7 @@ std::unique_ptr<CursorFile> StreamEnd::open_arrivals(const StreamOptions& option
   if (!reads_arrivals(options, role)) return nullptr;
   return std::make_unique<CursorFile>(
       &context_.disk, CursorFile::name_for(name_, kArrivalsSuffix),
-      [this](const std::optional<Error>& error) { on_written(error); }, timeout_);
+      [this](const std::optional<Error>& error) { on_written(*arrivals_, error); }, timeout_);
 }
 
 Place StreamEnd::place_of(const Cursor& cursor) const {
@@ -311,22 +313,34 @@ void StreamEnd::save(const Place& place, bool finished) {
 }
 
 // The identity tells this incarnation's saves from those of earlier ones, which may have been of other bytes.
+// A record has no room for another field, so the last commit stands in place of the peer.
 void StreamEnd::save_arrival(const Place& place) {
-  save_to(*arrivals_, {.cursor = place, .identity = fence_.credentials().incarnation, .digest_kind = digest_kind_},
+  const Cursor& commit = file_.saved().cursor;
+  save_to(*arrivals_,
+          {.cursor = place,
+           .identity = fence_.credentials().incarnation,
+           .peer = {.identity = commit.digest, .label = commit.messages},
+           .digest_kind = digest_kind_},
           place.tail);
 }
 
+bool StreamEnd::arrivals_name_another_commit() const {
+  const KnownPeer& named = arrivals_->saved().peer;
+  const std::optional<Place> own = file_.history().last_within(named.label);
+  return own && (own->messages != named.label || own->digest != named.identity);
+}
+
 void StreamEnd::save_to(CursorFile& file, const SavedState& state, const Tail& tail) {
-  const bool was_writing = is_writing();
+  const bool was_writing = file.is_writing();
   file.save(state, tail);
-  if (was_writing || !is_writing()) return;
-  write_began_ = context_.clock.awake();
+  if (was_writing || !file.is_writing()) return;
+  write_began_[&file != &file_] = context_.clock.awake();
   watch_wait();
 }
 
-void StreamEnd::on_written(const std::optional<Error>& error) {
+void StreamEnd::on_written(const CursorFile& file, const std::optional<Error>& error) {
   if (error) return fail(ErrorCode::storage, error->what());
-  write_began_ = context_.clock.awake();  // This times the next write, if one was queued.
+  write_began_[&file != &file_] = context_.clock.awake();  // This times the next write, if one was queued.
   if (state_ != StreamState::failed) on_saved();
   notify();
 }
@@ -365,7 +379,10 @@ void StreamEnd::enter_failure(ErrorCode code, std::string_view cause) {
 }
 
 Duration StreamEnd::own_disk_wait() const {
-  return std::max(reported_disk_wait_, is_writing() ? context_.disk.stuck_for(write_began_) : Duration{});
+  const auto wait_of = [this](const CursorFile* file) {
+    return file != nullptr && file->is_writing() ? context_.disk.stuck_for(write_began_[file != &file_]) : Duration{};
+  };
+  return std::max({reported_disk_wait_, wait_of(&file_), wait_of(arrivals_.get())});
 }
 
 Duration StreamEnd::stuck_for() const {

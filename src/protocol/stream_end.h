@@ -20,6 +20,14 @@ inline bool reads_arrivals(const StreamOptions& options, std::string_view role) 
   return options.durable && (options.saves_arrivals || options.resume_from) && role == "receiver";
 }
 
+/// Whether the application's cursor has a CRC, of bytes that the state now has the fingerprint of. Only the bytes can
+/// link the two, so a seekable sender starts at its state, and asks for a seek there.
+inline bool seeks_past_a_crc(const StreamOptions& options, const SavedState& saved) {
+  const Cursor given = options.resume_from.value_or(Cursor{});
+  return options.seekable && saved.digest_kind == DigestKind::fingerprint && given.digest >= kFingerprintLimit &&
+         given.bytes <= saved.cursor.bytes;
+}
+
 /// What the two ends of a stream have in common: saved state, fencing, and the state that the application sees.
 class StreamEnd : private SessionWatch::Member {
  public:
@@ -133,6 +141,8 @@ class StreamEnd : private SessionWatch::Member {
   void save(const Place& place, bool finished = false);
   /// Saves this place to `arrivals_`, after those that it has been told to remember.
   void save_arrival(const Place& place);
+  /// Whether the history reaches back to the last commit before the last save of `arrivals_`, and lacks it.
+  bool arrivals_name_another_commit() const;
 
   Context& context_;
   const std::string name_;
@@ -171,7 +181,7 @@ class StreamEnd : private SessionWatch::Member {
 
   std::unique_ptr<CursorFile> open_arrivals(const StreamOptions& options, std::string_view role);
   void save_to(CursorFile& file, const SavedState& state, const Tail& tail);
-  void on_written(const std::optional<Error>& error);
+  void on_written(const CursorFile& file, const std::optional<Error>& error);
   Time last_vouched_for() const;
   void on_session_changed() override;
   void enter(StreamState state);
@@ -195,7 +205,7 @@ class StreamEnd : private SessionWatch::Member {
   std::optional<Rest> rest_;
   std::optional<Time> peer_deaf_since_;
   Time last_progress_;
-  Time write_began_;
+  std::array<Time, 2> write_began_;  // For `file_` and `arrivals_`, since either can hang alone.
   Duration reported_disk_wait_{};
   Waiting peer_waiting_;
   Time peer_waiting_heard_;

@@ -478,7 +478,20 @@ class ReceiverJumpsAhead : public JumpAhead {
     b.open_sink({.durable = true, .resume_from = place});
     return place;
   }
+  /// The receiver restarts, and takes these messages without a commit. Returns their ends.
+  std::vector<Cursor> hand_over(ByteSpan record, size_t count) {
+    b.restart();
+    ReceiveStream& receiver = b.open_receiver({kHasty});
+    for (size_t index = 0; index < count; ++index) sender->send({record});
+    std::vector<Cursor> ends;
+    bed.run_until([&] {
+      while (const std::optional<Message> message = receiver.receive()) ends.push_back(message->end);
+      return ends.size() == count;
+    });
+    return ends;
+  }
 
+  static constexpr size_t kBeyondTheArrivals = CommitHistory::kMaxCommits + 100;
   sim::SimulatedDisk::Files senders_backup;
 };
 
@@ -516,6 +529,36 @@ TEST_P(ReceiverJumpsAhead, LetsNoStateOfAnotherRunVouchForItsBytes) {
   EXPECT_EQ(sender->acknowledged(), Cursor{});
 }
 
+TEST_P(ReceiverJumpsAhead, TakesNoNewerArrivalsForThoseOfARestoredState) {
+  begin_a_run(kOld, 5);
+  const std::vector<std::byte> backup = b.host.disk().files().at("73.receiver");
+  begin_a_run(kNew, 6);
+  const Cursor place = sink->stream->committed();
+  GetParam() ? a.restart() : wipe(a);
+  sim::SimulatedDisk::Files files = b.host.disk().files();
+  files.at("73.receiver") = backup;
+  replace_disk(b, files);
+  b.open_sink({.durable = true, .resume_from = place});
+  rerun(kNew, 3);
+  EXPECT_EQ(failure_of(*sender), std::nullopt);
+  wipe(a);
+  rerun(kOld, 3);
+  EXPECT_EQ(sender->acknowledged(), Cursor{});
+}
+
+TEST_P(ReceiverJumpsAhead, LetsNoStateOfALongerRunVouchForItsBytes) {
+  begin_a_run(kOld, 9);
+  sim::SimulatedDisk::Files backup = b.host.disk().files();
+  if (GetParam()) backup.erase("73.arrivals");
+  begin_a_run(kNew, 6);
+  const Cursor place = sink->stream->committed();
+  wipe(a);
+  replace_disk(b, backup);
+  b.open_sink({.durable = true, .resume_from = place, .seekable = true});
+  rerun(kOld, 3);
+  EXPECT_EQ(sender->acknowledged(), Cursor{});
+}
+
 TEST_P(ReceiverJumpsAhead, KeepsNoMessageOfAnotherRunBesideLaterOnes) {
   restore_from_another_run();
   rerun(kNew, 8);
@@ -529,32 +572,94 @@ TEST_P(ReceiverJumpsAhead, KeepsNoMessageOfAnotherRunBesideLaterOnes) {
   EXPECT_EQ(sender->acknowledged(), Cursor{});
 }
 
-TEST_P(ReceiverJumpsAhead, KeepsItsCommitsIfItsArrivalsAreMissingOrDamaged) {
+TEST_P(ReceiverJumpsAhead, ResumesIfItsArrivalsAreMissingOrDamaged) {
   begin_a_run(kOld, 5);
-  b.restart();
-  ReceiveStream& receiver = b.open_receiver({kHasty});
-  sender->send({kOld});
-  bed.run_for(1s);
-  const Cursor place = receiver.receive().value().end;
+  const Cursor place = hand_over(kOld, 1).back();
   wipe(a);
   sim::SimulatedDisk::Files files = b.host.disk().files();
   files.at("73.arrivals") = random_bytes(GetParam() ? 9000 : 0);
   replace_disk(b, files);
   b.open_sink({.durable = true, .resume_from = place});
-  rerun(kOld, 3);
-  EXPECT_EQ(sender->acknowledged().messages, 3);
   rerun(kOld, 8);
   EXPECT_EQ(sender->acknowledged().messages, 8);
 }
 
-// Both ends see just what they do in the test above.
-TEST_P(ReceiverJumpsAhead, OpenBugAStateOfAnotherRunVouchesForItsBytesIfItHasNoArrivals) {
+TEST_P(ReceiverJumpsAhead, LetsNoStateWithoutArrivalsVouchForAnotherRun) {
   const Cursor place = restore_from_another_run();
   sim::SimulatedDisk::Files files = b.host.disk().files();
   files.erase("73.arrivals");
   replace_disk(b, files);
   b.open_sink({.durable = true, .resume_from = place});
   replace_disk(a, GetParam() ? senders_backup : sim::SimulatedDisk::Files{});
+  rerun(kOld, 3);
+  EXPECT_EQ(sender->acknowledged(), Cursor{});
+}
+
+TEST_P(ReceiverJumpsAhead, LetsNoBackupOfARunningReceiverVouchForItsRun) {
+  const std::string first_copied = GetParam() ? "73.arrivals" : "73.receiver";
+  begin_a_run(kOld, 5);
+  const std::vector<std::byte> first_copy = b.host.disk().files().at(first_copied);
+  deliver(kOld, 1);
+  sim::SimulatedDisk::Files backup = b.host.disk().files();
+  backup.at(first_copied) = first_copy;
+  begin_a_run(kNew, 9);
+  const Cursor place = sink->stream->committed();
+  wipe(a);
+  replace_disk(b, backup);
+  b.open_sink({.durable = true, .resume_from = place});
+  rerun(kOld, 3);
+  EXPECT_EQ(sender->acknowledged(), Cursor{});
+}
+
+// Otherwise a kill would leave arrivals that nothing links to the commits.
+TEST_P(ReceiverJumpsAhead, HandsNothingOverUntilItHasSavedWhereItResumes) {
+  begin_a_run(kOld, 5);
+  const Cursor place = hand_over(kOld, 2).front();
+  GetParam() ? b.host.lose_power() : b.host.kill();
+  b.restart();
+  b.host.disk().hang_file("73.receiver");
+  const ReceiveStream& receiver = b.open_receiver({{.durable = true, .resume_from = place}});
+  bed.run_for(2s);
+  EXPECT_GT(receiver.arrived(), Bytes(0));
+  EXPECT_FALSE(receiver.has_message());
+}
+
+TEST_P(ReceiverJumpsAhead, KeepsItsCommitsAfterAKillFarBeyondThem) {
+  for (const size_t last_used : {size_t{0}, kBeyondTheArrivals - 1}) {
+    begin_a_run(kOld, 5);
+    const Cursor place = hand_over(kOld, kBeyondTheArrivals)[last_used];
+    GetParam() ? a.restart() : wipe(a);
+    b.restart();
+    b.open_sink({.durable = true, .resume_from = place});
+    rerun(kOld, 3);
+    EXPECT_EQ(sender->acknowledged().messages, 3) << last_used;
+  }
+}
+
+TEST_P(ReceiverJumpsAhead, TakesNoArrivalsFarBeyondARestoredStateForItsOwn) {
+  begin_a_run(kOld, 5);
+  const std::vector<std::byte> backup = b.host.disk().files().at("73.receiver");
+  begin_a_run(kNew, 6);
+  const std::vector<Cursor> ends = hand_over(kNew, kBeyondTheArrivals);
+  wipe(a);
+  sim::SimulatedDisk::Files files = b.host.disk().files();
+  files.at("73.receiver") = backup;
+  replace_disk(b, files);
+  b.open_sink({.durable = true, .resume_from = GetParam() ? ends.front() : ends.back()});
+  rerun(kOld, 3);
+  EXPECT_EQ(sender->acknowledged(), Cursor{});
+}
+
+// Both ends see just what they do after a kill far beyond the last commit.
+TEST_P(ReceiverJumpsAhead, OpenBugAStateOfAnotherRunVouchesForItsBytesIfItsArrivalsAreFarAhead) {
+  begin_a_run(kNew, 6);
+  const Cursor place = sink->stream->committed();
+  begin_a_run(kOld, 5);
+  senders_backup = a.host.disk().files();
+  hand_over(kOld, kBeyondTheArrivals);
+  replace_disk(a, GetParam() ? senders_backup : sim::SimulatedDisk::Files{});
+  b.restart();
+  b.open_sink({.durable = true, .resume_from = place});
   rerun(kOld, 3);
   expect_known_fault(sender->acknowledged() != Cursor{}, "bytes that the receiving application lacks are acknowledged");
 }

@@ -390,17 +390,46 @@ TEST_F(UpgradedDigest, SourceIsMatchedRecordByRecordPastTheFingerprintAtWhichThe
   }
 }
 
+TEST_F(UpgradedDigest, SenderThatIsKilledWithItsOldCursorAfterAConversionSeeks) {
+  for (const uint64_t changed_record : {UINT64_MAX, uint64_t{0}, uint64_t{5}}) {
+    changed = UINT64_MAX;
+    wipe(a);
+    wipe(b);
+    const Cursor converted = own_cursor(4);
+    upgrade_and_deliver(4, kSeekable);
+    restart_receiver({.durable = true, .resume_from = converted, .seekable = true});
+    reopen_sender(b, kSeekable, crc_at(4));
+    send_until(6);
+    ASSERT_EQ(sender->acknowledged().messages, 6);
+    reopen_sender(b, kSeekable, crc_at(4));
+    changed = changed_record;
+    send_until(8);
+    const bool is_changed = changed != UINT64_MAX;
+    EXPECT_EQ(failure_of(*sender), is_changed ? std::optional(ErrorCode::diverged) : std::nullopt);
+    EXPECT_EQ(sink->stream->committed().messages, is_changed ? 6 : 8);
+  }
+}
+
+TEST_F(UpgradedDigest, SendersCrcResumesAStreamThatWasBegunAgainWithTheFingerprint) {
+  sink = &b.open_sink(kSeekable);
+  reopen_sender(b, kSeekable, Cursor{});
+  send_until(6);
+  reopen_sender(b, kSeekable, crc_at(4));
+  send_until(8);
+  EXPECT_EQ(sender->acknowledged(), own_cursor(8));
+}
+
 // Nothing then tells the cursor from a fingerprint.
 TEST_F(UpgradedDigest, OpenBugASmallCrcDivergesIfBothStatesAreLost) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(resumes_at_a_small_crc()), "");
 }
 
 // Nothing links a CRC to a fingerprint without the bytes.
-TEST_F(UpgradedDigest, OpenBugASendersCrcDivergesFromAStreamThatWasBegunAgainWithTheFingerprint) {
-  sink = &b.open_sink(kSeekable);
-  reopen_sender(b, kSeekable, Cursor{});
+TEST_F(UpgradedDigest, OpenBugASendersCrcDivergesFromAFingerprintIfItCannotSeek) {
+  sink = &b.open_sink(kDurable);
+  reopen_sender(b, kDurable, Cursor{});
   send_until(6);
-  reopen_sender(b, kSeekable, crc_at(4));
+  reopen_sender(b, kDurable, crc_at(4));
   send_until(8);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_of(*sender), std::nullopt), "");
 }

@@ -81,6 +81,21 @@ TEST_P(HungDisk, ThatComesBackCostsOnlyTime) {
 
 INSTANTIATE_TEST_SUITE_P(AtTheSender, HungDisk, testing::Bool());
 
+TEST_F(Waits, ForAHungCommitEndThoughArrivalsAreSaved) {
+  deliver_steps();
+  bed.run_for(100ms);
+  b.host.disk().hang_file("73.receiver");
+  for (int step = 1; step <= 23 && !failure_of(*sender); ++step) {
+    sender->send({messages[0]});
+    bed.run_for(100ms);
+    if (step == 12) {
+      EXPECT_THAT(sender->status().stall_cause, HasSubstr("disk"));
+    }
+  }
+  EXPECT_EQ(failure_of(*sender), ErrorCode::storage);
+  EXPECT_EQ(failure_of(*sink->stream), ErrorCode::storage);
+}
+
 TEST_F(Waits, InTheQueueOfADiskThatWorksOutlastTheTimeout) {
   const StreamOptions options{.durable = true, .timeout = 600ms};
   std::vector<const Stream*> ends;
