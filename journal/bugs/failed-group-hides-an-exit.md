@@ -21,12 +21,15 @@ dead rank's neighbours learned of the death. Of silent ranks it recorded only th
 A failed group still passes on departures and deaths. It records every neighbour whose silence lasts, and a rank that hears nobody
 records itself. `split_group` asks its parent in the same way.
 
-Each such silence is also flooded once, as a notice that changes no neighbours. A rank ignores what it is told by one that it counts as lost.
-Two ranks that were cut off together would otherwise blame all their healthy neighbours after the repair, and those could make no group again.
+Each such silence is also flooded once, as an accusation that changes no neighbours. The accused rank floods a denial if it hears that. The others
+count it as lost only if no denial has come for a further silence.
+
+A failed group also passes on the requests that ranks answer one that seeks them. Without those, a rank that had searched across a cut shorter than the silence
+announced the deaths of living ranks after the repair.
 
 ## Cost
 
-A job that fails sends the notices that one that succeeds does, and one more for each silent rank. A rank that is paused beyond the silence after the default group has failed counts as
+A job that fails sends the notices that one that succeeds does, and up to two more for each silent rank. Those that are not its neighbours stop waiting after two silences. A rank that is paused beyond the silence after the default group has failed counts as
 lost in later calls of `new_group`, as it does if its pause fails that group.
 
 ## Test
@@ -39,3 +42,6 @@ lost in later calls of `new_group`, as it does if its pause fails that group.
 Dropped on paper: failing the join as soon as the default group has failed. A program may catch that error and make a new group.
 Announcing later silences as deaths would make every rank search its gap after a wide cut. Leaving them to the neighbours
 alone freed the others only when those exited.
+
+Believing an accusation at once, unless its maker was itself counted as lost, made a new bug. The notices of a deaf host get out before it is found
+silent, so healthy ranks counted each other as lost, and could make no group again (`clients/torch-deaf-host-blames-the-survivors`).

@@ -85,6 +85,7 @@ Membership::Membership(Environment& environment, const GroupOptions& options, Ca
                  const auto& [time, error] = *pending_failure_;
                  transport_.awake() < time ? timer_.fire_by(time) : fail(error);
                }
+               check_accusations();
                if (transport_.awake() < refusing_until_) timer_.fire_by(refusing_until_);
                callbacks_.on_change();
              }),
@@ -354,16 +355,38 @@ void Membership::on_data_stalled(int peer, const std::string& cause) {
 // one of those, it fails the group itself when it hears of its death.
 void Membership::on_lasting_silence(int peer, std::optional<int> culprit, const std::string& text) {
   if (has_joined() && neighbours_.may_have_ended(peer)) return announce_death(peer, {ErrorCode::peer_silent, text});
-  if (failure_ && culprit) return on_notice({Notice::lost, 0, *culprit, static_cast<uint64_t>(options_.rank)}, text);
+  if (failure_ && culprit) {
+    if (*culprit != options_.rank) on_accusation({Notice::accusation, 0, *culprit}, text);
+    return callbacks_.on_death(*culprit, {ErrorCode::peer_silent, text});
+  }
   on_notice({Notice::timed_out, 0, culprit.value_or(0), culprit ? 1U : 0U}, text);
 }
 
-// What a lost rank has to tell arrives after the repair of its cut, and would blame ranks that were never in trouble.
-void Membership::record_loss(const Header& header, std::string_view text) {
-  const auto witness = static_cast<int>(header.number);
-  if ((witness != options_.rank && lost_.contains(witness)) || !lost_.insert(header.rank).second) return;
-  if (!has_left(options_.rank)) flood(header, text);
-  callbacks_.on_death(header.rank, {ErrorCode::peer_silent, std::string(text)});
+// The accuser may be the one that is deaf or cut off. So the others believe it only if the rank does not answer, by any
+// route, for a silence of their own.
+void Membership::on_accusation(const Header& header, std::string_view text) {
+  const Time due = transport_.awake() + roster_.silence;
+  if (has_left(options_.rank) || !accusations_.try_emplace(header.rank, Accusation{due, std::string(text)}).second)
+    return;
+  flood(header, text);
+  timer_.fire_by(due);
+  if (header.rank == options_.rank) on_denial({Notice::denial, 0, options_.rank});
+}
+
+void Membership::on_denial(const Header& header) {
+  if (!has_left(options_.rank) && !std::exchange(accusations_[header.rank].is_denied, true)) flood(header);
+}
+
+void Membership::check_accusations() {
+  for (auto& [rank, accusation] : accusations_) {
+    if (accusation.is_denied || !accusation.due || has_left(rank)) continue;
+    if (transport_.awake() < *accusation.due) {
+      timer_.fire_by(*accusation.due);
+    } else {
+      accusation.due.reset();
+      callbacks_.on_death(rank, {ErrorCode::peer_silent, accusation.text});
+    }
+  }
 }
 
 // A stream also stays unopened while its peer has yet to make the call, but then the peer's endpoint answers. One
@@ -430,8 +453,10 @@ void Membership::on_notice(const Header& header, std::string_view text) {
       return record_departure(header.rank, header.number, Source::notices);
     case Notice::death:
       return record_death(header, text);
-    case Notice::lost:
-      return record_loss(header, text);
+    case Notice::accusation:
+      return on_accusation(header, text);
+    case Notice::denial:
+      return on_denial(header);
     default:
       return on_passing_notice(header);
   }
@@ -477,11 +502,13 @@ void Membership::fail_after_grace(const Error& error, std::optional<int> silent_
   callbacks_.on_grace_period(silent_rank, error);
 }
 
-// A group that has failed still tells who has gone, since the join of another may be waiting for that rank.
+// A group that has failed still tells who has gone, since the join of another may be waiting for that rank. A rank that
+// is sought must hear of that too, or it would seem to have ended.
 void Membership::flood(const Header& header, std::string_view text) {
-  const bool is_loss =
-      header.notice == Notice::departure || header.notice == Notice::death || header.notice == Notice::lost;
-  if (failure_ && !is_loss) return;
+  const bool is_loss = header.notice == Notice::departure || header.notice == Notice::death ||
+                       header.notice == Notice::accusation || header.notice == Notice::denial;
+  const bool is_search = header.notice == Notice::unreached || header.notice == Notice::gap;
+  if (failure_ && !is_loss && !is_search) return;
   const bool lasts = is_loss || header.notice == Notice::failure;
   neighbours_.flood(encode_message(header, std::as_bytes(std::span(text))), lasts);
 }

@@ -112,7 +112,8 @@ class Membership {
     stuck,         // `rank` answers question `number`.
     summons,       // See Group::summon().
     gap,           // As `unreached`, from `rank` to all ranks in its gap. `number` holds that.
-    lost,          // The group has failed, and `rank` has been silent toward rank `number` for too long.
+    accusation,    // The group has failed, and `rank` has been silent toward some neighbour for too long.
+    denial,        // `rank` has heard of that.
   };
 
   /// The kind of stream by which news has come.
@@ -121,6 +122,12 @@ class Membership {
   struct Death {
     Error error;
     uint64_t collectives;
+  };
+
+  struct Accusation {
+    std::optional<Time> due;  // When it is believed, unless it has been already.
+    std::string text;
+    bool is_denied = false;
   };
 
   struct Header {
@@ -150,7 +157,9 @@ class Membership {
   /// `culprit` is the rank that is most likely the cause, if there is one.
   void on_lasting_silence(int peer, std::optional<int> culprit, const std::string& text);
   /// Tells every rank of a silence in a group that has failed, since the join of another may be waiting for that rank.
-  void record_loss(const Header& header, std::string_view text);
+  void on_accusation(const Header& header, std::string_view text);
+  void on_denial(const Header& header);
+  void check_accusations();
   void check_slow_peers();
   /// Makes a rank a neighbour that must answer, and asks it to do the same.
   void seek(int rank);
@@ -181,7 +190,7 @@ class Membership {
   std::vector<int> dead_;  // In the order of their deaths.
   std::map<int, Death> deaths_;
   std::set<int> announced_departures_;
-  std::set<int> lost_;     // Each has been the subject of Notice::lost.
+  std::map<int, Accusation> accusations_;
   std::set<int> claimed_;  // Another process has sent as each of these ranks.
   std::set<int> slow_peers_;
   std::map<int, Time> silent_since_;  // For those of them whose endpoints do not answer.

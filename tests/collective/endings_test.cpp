@@ -114,7 +114,7 @@ TEST(FrozenRanks, AreNamedBeyondTheirNeighboursAfterAnAbort) {
     job.abort(3, "enough");
     job.pass(1s);
     job.hosts[3].pause();
-    job.pass(kSilence + 1s);
+    job.pass(2 * kSilence + 1s);
     for (int rank = 0; rank < size; ++rank) {
       if (rank == 3) continue;
       EXPECT_EQ(job.process(rank).deaths, std::set({3})) << rank << " of " << size;
@@ -122,15 +122,25 @@ TEST(FrozenRanks, AreNamedBeyondTheirNeighboursAfterAnAbort) {
   }
 }
 
-TEST(CutOffRanks, MakeNoOtherCountAsLostWhenTheyReturnToAFailedGroup) {
-  EndingJob job(20);
-  job.abort(3, "enough");
-  job.pass(1s);
-  job.is_cut = [](int from, int to) { return (from < 2) != (to < 2); };
-  job.pass(kSilence + 2s);
-  job.is_cut = [](int, int) { return false; };
-  job.pass(3s);
-  for (int rank = 2; rank < job.size(); ++rank) EXPECT_EQ(job.process(rank).deaths, std::set({0, 1})) << rank;
+TEST(CutOffRanks, MakeNoOtherCountAsLostInAFailedGroup) {
+  const std::map<std::string, std::function<bool(int, int)>> cuts{
+      {"both ways", [](int from, int to) { return (from < 2) != (to < 2); }},
+      {"deaf", [](int from, int to) { return from >= 2 && to < 2; }},
+      {"one pair", [](int from, int to) { return std::min(from, to) == 1 && std::max(from, to) == 2; }}};
+  for (const auto& [name, cut] : cuts) {
+    for (Duration length = kSilence - 500ms; length < 3 * kSilence; length += length < kSilence + 1s ? 250ms : 3s) {
+      SCOPED_TRACE(name + " for " + to_string(length));
+      EndingJob job(12);
+      job.abort(3, "enough");
+      job.pass(1s);
+      job.is_cut = cut;
+      job.pass(length);
+      job.is_cut = [](int, int) { return false; };
+      job.pass(2 * kSilence);
+      for (int rank = 2; rank < job.size(); ++rank)
+        EXPECT_THAT(job.process(rank).deaths, testing::Each(testing::Lt(2))) << rank;
+    }
+  }
 }
 
 TEST(CutOffRanks, CountAsLostToThemselvesToo) {
@@ -375,7 +385,7 @@ TEST(Departures, FailAReceiveFromAnybodyOnlyOnceNothingCouldSend) {
     bool has_handler = false;
     job.hosts[busy].run([&] {
       job.process(busy).environment.other_threads = [&](auto) { return activity; };
-      job.process(busy).environment.may_be_called_back = [&] { return has_handler; };
+      job.process(busy).environment.may_be_called_back = [&](auto) { return has_handler; };
     });
     job.close(2);
     job.receive_from_anybody(0);
