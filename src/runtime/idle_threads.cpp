@@ -30,10 +30,16 @@ std::optional<Duration> cpu_time_of(pid_t id) {
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
-/// Besides this library's, those are the event loops of PyTorch's store and of Gloo.
-bool runs_no_application_code(const std::filesystem::path& thread) {
+std::string name_of(const std::filesystem::path& thread) {
   std::string name;
   std::getline(std::ifstream(thread / "comm"), name);
+  return name;
+}
+
+/// Besides this library's, those are the event loops of PyTorch's store and of Gloo. The application's threads inherit
+/// the name of its program, which may look like one of those.
+bool runs_no_application_code(const std::string& name, const std::string& program) {
+  if (name == program) return false;
   if (name.starts_with("pt_tcpstore") || name == "gloo_tcp_loop") return true;
   return name.starts_with("taketurns-") && name != "taketurns-call" && name != "taketurns-done";
 }
@@ -88,11 +94,12 @@ ThreadActivity ThreadWatch::look(std::span<const pid_t> waiting) {
   ThreadActivity most = ThreadActivity::idle;
   std::map<pid_t, Duration> cpu_times;
   Duration used{};
+  const std::string program = name_of("/proc/self");
   std::error_code error;
   for (std::filesystem::directory_iterator thread("/proc/self/task", error); !error && thread != end(thread);
        thread.increment(error)) {
     const pid_t id = std::stoi(thread->path().filename());
-    if (std::ranges::count(waiting, id) > 0 || runs_no_application_code(*thread)) continue;
+    if (std::ranges::count(waiting, id) > 0 || runs_no_application_code(name_of(*thread), program)) continue;
     most = std::max(most, activity_of(*thread, id));
     const std::optional<Duration> time = cpu_time_of(id);
     const auto before = cpu_times_.find(id);

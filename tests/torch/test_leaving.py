@@ -10,6 +10,7 @@ import subprocess
 import sys
 import threading
 import time
+from pathlib import Path
 
 import pytest
 import ranks
@@ -304,6 +305,7 @@ def serve_after_a_worker_has_left(sender):
         signal.signal(signal.SIGALRM, lambda *_: dist.send(torch.ones(1), 0))
         signal.alarm(8)
     if rank == 1 and sender == "timer":
+        Path("/proc/self/comm").write_text("taketurns-demo")  # The timer's thread inherits that name.
         threading.Timer(8, dist.send, [torch.ones(1), 0]).start()
     outcome = pytest.raises(dist.DistBackendError, match="rank 2 has left")
     with contextlib.nullcontext() if sender else outcome:
