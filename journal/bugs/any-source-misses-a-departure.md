@@ -20,6 +20,10 @@ streams that wait for each other: its other threads are idle, and it has no sign
 
 The fault search then found that the error of such a receive named no rank that had left. It now names those beside the dead ones.
 
+The checker found two faults in this. A callback on the group's own messages counted too, though it cannot run while all wait, and Python's groups attach
+one to each (`clients/python-any-source-receive-misses-a-rank-that-raised`). And in a program called `taketurns-demo`, every thread had a name like the library's,
+and was passed over (`clients/torch-programs-name-hides-its-threads`). A thread with the program's name is now always the application's.
+
 ## Cost
 
 Once a rank has left, one that has been blocked in such a receive for half a second looks at its threads, and asks the others, up to four times a second. Beside a progress

@@ -31,8 +31,9 @@ struct Environment {
   std::function<ThreadActivity(std::span<const pid_t> waiting)> other_threads = [](auto) {
     return ThreadActivity::idle;
   };
-  /// Returns whether a callback or a signal handler could start one, although those threads are idle.
-  std::function<bool()> may_be_called_back = [] { return false; };
+  /// Returns whether a callback or a signal handler could start one, although those threads are idle and no
+  /// message passes in the group of this name.
+  std::function<bool(const std::string& group)> may_be_called_back = [](const std::string&) { return false; };
   LookUp look_up;
   /// The cards of the ranks of earlier groups, by their listed addresses.
   std::map<Address, Witness::Card> known_cards;

@@ -26,6 +26,9 @@ class Operation::State : public std::enable_shared_from_this<State> {
   bool is_done() const { return phase_ == Phase::done || caller_ == std::this_thread::get_id(); }
   /// Call it with the endpoint locked, and for a group's collectives in their order.
   void end(Deliveries& deliveries, const std::optional<Error>& error, int source = -1) noexcept;
+  bool is_message_of(const collective::GroupState& group) const {
+    return kind_ != Kind::collective && group_.get() == &group;
+  }
   bool has_callbacks();
   collective::Attention attention() const { return attention_.read(); }
 

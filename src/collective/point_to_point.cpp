@@ -368,7 +368,7 @@ bool PointToPoint::is_stuck() const {
   if (threads.empty() && !has_callback) return false;
   // Ranks of healthy jobs leave all the time, so without a death there must be no doubt.
   const bool has_deaths = membership_.has_deaths();
-  if (!has_deaths && environment_.may_be_called_back()) return false;
+  if (!has_deaths && environment_.may_be_called_back(membership_.roster().name)) return false;
   const bool is_long_quiet =
       transport_.awake() >= std::max(last_event_, last_departure_) + membership_.roster().silence;
   const bool excuses_dormant = has_deaths && is_long_quiet && !membership_.background_threads_send();
