@@ -112,6 +112,7 @@ def test_unusable_arguments_are_refused_and_the_group_lives_on(groups):
         (lambda: group.all_reduce(np.zeros((2, 2)).T), "contiguous"),
         (lambda: group.reduce_scatter(np.zeros(3, "f"), np.zeros(1, "i")), "differ"),
         (lambda: group.broadcast(bytearray(1), root=7), "7"),
+        (lambda: group.receive(bytearray(1), -1, wait=False), "source"),
     ]:
         with pytest.raises(taketurns.InvalidArgumentError, match=cause):
             call()

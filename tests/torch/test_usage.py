@@ -110,6 +110,8 @@ def use_odd_tensors():
             dist.all_reduce(tensor, **options)
     with pytest.raises(RuntimeError, match="got 1 blocks for a group of 2"):
         dist.all_gather([torch.ones(1)], torch.ones(1))
+    with pytest.raises(RuntimeError, match="the source is -1"):
+        dist.group.WORLD.recv([torch.ones(1)], -1, 0)
 
     if (child := os.fork()) == 0:
         sys.exit()

@@ -281,6 +281,8 @@ py::object send(const ClosableGroup& self, py::handle data, int destination, int
 }
 
 py::object receive(const ClosableGroup& self, py::handle data, std::optional<int> source, int tag, bool wait) {
+  if (source == Group::kAnySource)
+    throw Error(ErrorCode::invalid_argument, "the source is -1, which is no rank; pass None for any source");
   return self.run(
       wait,
       [&](Loan& loan) {

@@ -61,7 +61,7 @@ class Backend final : public c10d::Backend {
   Result alltoall(Tensors& outputs, Tensors& inputs, const c10d::AllToAllOptions& options) override;
   Result send(Tensors& tensors, int destination, int tag) override;
   Result recv(Tensors& tensors, int source, int tag) override;
-  Result recvAnysource(Tensors& tensors, int tag) override { return recv(tensors, Group::kAnySource, tag); }
+  Result recvAnysource(Tensors& tensors, int tag) override { return receive(tensors, Group::kAnySource, tag); }
 
  private:
   using Call = Operations::Call;
@@ -78,6 +78,7 @@ class Backend final : public c10d::Backend {
   /// It shares this group's endpoint and addresses, so it needs no store. Returns once all its ranks have joined.
   c10::intrusive_ptr<Backend> subgroup(const std::string& id, const std::vector<int>& ranks, Duration timeout);
 
+  Result receive(Tensors& tensors, int source, int tag);
   Result sum_sparse(const at::Tensor& tensor, const c10d::AllreduceOptions& options);
   std::vector<int64_t> count_entries(const at::Tensor& tensor, const c10d::AllreduceOptions& options);
 

@@ -256,6 +256,11 @@ Backend::Result Backend::send(Tensors& tensors, int destination, int tag) {
 }
 
 Backend::Result Backend::recv(Tensors& tensors, int source, int tag) {
+  TORCH_CHECK(source != Group::kAnySource, "taketurns: the source is -1, which is no rank; pass None for any source");
+  return receive(tensors, source, tag);
+}
+
+Backend::Result Backend::receive(Tensors& tensors, int source, int tag) {
   Buffers buffers;
   const Output data = buffers.written(only(tensors));
   const OpType type = source == Group::kAnySource ? OpType::RECVANYSOURCE : OpType::RECV;
