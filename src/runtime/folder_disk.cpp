@@ -137,8 +137,7 @@ void FolderDisk::submit(const std::shared_ptr<Job>& job) {
   }
 }
 
-std::shared_ptr<FolderDisk::Job> FolderDisk::finish_read(std::unique_lock<std::mutex>& lock, const std::string& file,
-                                                         Duration timeout, const Meanwhile& meanwhile) {
+std::shared_ptr<FolderDisk::Job> FolderDisk::start_read(const std::string& file) {
   if (queue_->closed) throw Error(ErrorCode::cancelled, "the endpoint was closed");
   std::shared_ptr<Job>& known = reads_[file];
   if (!known) {
@@ -146,7 +145,12 @@ std::shared_ptr<FolderDisk::Job> FolderDisk::finish_read(std::unique_lock<std::m
     submit(fresh);
     known = std::move(fresh);
   }
-  std::shared_ptr<Job> job = known;
+  return known;
+}
+
+std::shared_ptr<FolderDisk::Job> FolderDisk::finish_read(std::unique_lock<std::mutex>& lock, const std::string& file,
+                                                         Duration timeout, const Meanwhile& meanwhile) {
+  std::shared_ptr<Job> job = start_read(file);
   const auto has_ended = [&] { return job->done || queue_->closed; };
   for (Duration left = timeout; !has_ended() && left > Duration{};) {
     const Time began = real_now();
@@ -172,9 +176,16 @@ std::vector<std::byte> FolderDisk::read(const std::string& file, Duration timeou
   return job->bytes;
 }
 
-void FolderDisk::read_ahead(const std::string& file, Duration timeout, const Meanwhile& meanwhile) {
+void FolderDisk::read_ahead(const std::vector<std::string>& files, Duration timeout, const Meanwhile& meanwhile) {
   std::unique_lock lock(queue_->mutex);
-  finish_read(lock, file, timeout, meanwhile);
+  try {
+    for (const std::string& file : files) start_read(file);
+    for (const std::string& file : files) finish_read(lock, file, timeout, meanwhile);
+  } catch (...) {  // The next try must not find this one's failures.
+    if (!lock) lock.lock();
+    for (const std::string& file : files) reads_.erase(file);
+    throw;
+  }
 }
 
 void FolderDisk::write(const std::string& file, size_t offset, std::vector<std::byte> bytes, Report report) {

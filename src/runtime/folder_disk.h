@@ -30,9 +30,9 @@ class FolderDisk final : public Disk {
 
   /// Other work for a thread that waits. It returns how soon it wants to be called again.
   using Meanwhile = std::function<Duration()>;
-  /// Performs the next read() of `file` ahead of time, so that it will not block. Any thread may call this, even after
-  /// close(). `meanwhile` may be null.
-  void read_ahead(const std::string& file, Duration timeout, const Meanwhile& meanwhile = nullptr);
+  /// Performs the next read() of each file ahead of time and side by side, so that it will not block. Any thread may
+  /// call this, even after close(). `meanwhile` may be null.
+  void read_ahead(const std::vector<std::string>& files, Duration timeout, const Meanwhile& meanwhile = nullptr);
   /// Finishes the queued writes and unlocks the folder. Writes that hang are abandoned, as in a crash, and the folder
   /// then stays locked until they return.
   void close();
@@ -41,8 +41,9 @@ class FolderDisk final : public Disk {
   struct Job;
   class Queue;
 
-  /// These two need the queue's lock.
+  /// These three need the queue's lock.
   void submit(const std::shared_ptr<Job>& job);
+  std::shared_ptr<Job> start_read(const std::string& file);
   std::shared_ptr<Job> finish_read(std::unique_lock<std::mutex>& lock, const std::string& file, Duration timeout,
                                    const Meanwhile& meanwhile = nullptr);
 

@@ -1,11 +1,14 @@
 #include "runtime/folder_disk.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <fstream>
 #include <thread>
 
 #include "protocol/cursor_file.h"
+#include "runtime/application_transport.h"
+#include "runtime/descriptor.h"
 #include "support/temporary_folder.h"
 #include "support/throws_error.h"
 #include "test_bytes.h"
@@ -98,9 +101,30 @@ TEST(FolderDisk, WaitsBeyondTheTimeoutForAQueueThatMoves) {
 TEST(FolderDisk, ReadsAheadButMissesNoLaterWrite) {
   const TemporaryFolder folder;
   FolderDisk disk(folder.path(), wake_nobody);
-  disk.read_ahead("cursor", kForever);
+  disk.read_ahead({"cursor"}, kForever);
   disk.write("cursor", 0, to_vector("x"), expect_success);
   EXPECT_EQ(disk.read("cursor", kForever), to_vector("x"));
+}
+
+// Each read syncs, so one after the other would double the time that a restart takes on a slow disk.
+TEST(FolderDisk, ReadsBothOfAReceiversFilesAtOnce) {
+  const TemporaryFolder folder;
+  for (const char* file : {"73.receiver", "73.arrivals"}) ASSERT_EQ(mkfifo((folder / file).c_str(), 0600), 0);
+  FolderDisk disk(folder.path(), wake_nobody);
+  const auto release = [&](const char* file) {
+    return static_cast<bool>(Descriptor(open((folder / file).c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC)));
+  };
+  bool has_read_second = false;
+  const auto meanwhile = [&] {
+    has_read_second |= release("73.arrivals");
+    if (has_read_second) release("73.receiver");
+    return Duration(std::chrono::milliseconds(1));
+  };
+  EXPECT_THROW(read_state_ahead(&disk, "s", "receiver", {.durable = true}, meanwhile), Error);
+  EXPECT_TRUE(has_read_second);
+  // The second read's failure is not kept for the next opening.
+  for (const char* file : {"73.receiver", "73.arrivals"}) std::filesystem::remove(folder / file);
+  EXPECT_NO_THROW(read_state_ahead(&disk, "s", "receiver", {.durable = true}));
 }
 
 TEST(FolderDisk, CannotBeShared) {
