@@ -53,3 +53,7 @@ commands' present arguments:
 Two more designs for the third were worked through and dropped. A mark that `recv` saves as it exits would tell a killed run from a reused folder,
 but not from one that was killed and then reused, which would exit 0 with the old file. That trades a visible failure for a wrong answer. Making `send` wait
 until `recv` has left only moves the window, since one of the two must leave first.
+
+A sender whose state was saved by an earlier release knows nothing of its receiver, so it too has never met one
+(`tools/upgraded-batch-sends-a-file-to-the-next-receiver`). That is open as well. Refusing an empty `recv` there was worked through and dropped. The two have exactly the
+arguments, state and packets of a transfer whose receiver has lost its state and its output, which that release's manual says will resume.
