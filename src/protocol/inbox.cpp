@@ -52,6 +52,8 @@ Inbox::Inbox(Context& context, std::string name, const ReceiverOptions& options,
 Inbox::~Inbox() {
   InboxTable* const session = session_;
   despite_exceptions([&] {
+    if (session != nullptr && !durable_ && committed_.ended && is_ending())
+      session->keep_for(std::min(timeout_, kMaxLastWordsTime));
     if (session != nullptr) session->flush();
     if (peer_heard_ && !durable_ && !committed_.ended) fail(ErrorCode::aborted, "it was closed before its end");
   });

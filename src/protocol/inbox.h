@@ -43,6 +43,8 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   void leave_copies_to_caller() { caller_continues_posts_ = true; }
   Reassembly& reassembly() { return reassembly_; }
   void on_fragment(uint64_t message, const DataHeader& header, ByteSpan bytes);
+  /// Whether the stream's end has arrived, and the sender has yet to confirm its commit.
+  bool is_ending() const { return reassembly_.whole().ended && !acknowledged_.ended && !is_over(); }
   /// The Status that the sender is owed, if any.
   std::optional<Status> take_status();
 

@@ -41,6 +41,11 @@ void InboxTable::on_offer(const Offer& offer) {
   failure ? send(*failure) : send(Detached{offer.binding});
 }
 
+bool InboxTable::has_news_of_an_end() const {
+  const auto is_ending = [](const Slot& slot) { return slot.inbox != nullptr && slot.inbox->is_ending(); };
+  return context_.clock.awake() < kept_until_ || std::ranges::any_of(slots_, is_ending);
+}
+
 Inbox* InboxTable::attached(const Binding& binding) {
   const bool current = binding.slot < slots_.size() && slots_[binding.slot].binding == binding.number;
   return current ? slots_[binding.slot].inbox : nullptr;

@@ -19,6 +19,8 @@ class InboxTable {
 
   void attach(const Binding& binding, Inbox& inbox) { slots_[binding.slot].inbox = &inbox; }
   void detach(const Detached& detached);
+  /// A closed stream's slot has a commit that its sender may still ask for.
+  void keep_for(Duration time) { kept_until_ = std::max(kept_until_, context_.clock.awake() + time); }
   void send(const Frame& frame);
   /// The inbox under this binding has a Status to give.
   void owe_status(const Binding& binding, Duration within);
@@ -43,6 +45,8 @@ class InboxTable {
 
   /// Ignores a frame that is not about a stream.
   void on_stream_frame(const Frame& frame);
+  /// An end that has closed cannot attach again, so the last news of a stream's end can pass only in this session.
+  bool has_news_of_an_end() const;
   void reply_within(Duration delay) { reply_.set_by(context_.clock.now() + delay); }
   /// Adds a frame to the next reply.
   void append(const Frame& frame);
@@ -63,6 +67,7 @@ class InboxTable {
   void transmit_gathered();
 
   std::vector<uint16_t> slots_owing_;
+  Time kept_until_ = Time::min();  // This is measured by Clock::awake().
   FrameWriter frames_;
   SessionWatch watch_{context_.clock};
 };

@@ -139,6 +139,23 @@ TEST_F(FinishedSender, ConfirmsTheEndToAReceiverThatRestarts) {
   EXPECT_TRUE(finishes(sender, b.open_sink(kDurable)));
 }
 
+TEST_F(FinishedSender, ConfirmsTheEndAfterALongCutThoughItHasClosed) {
+  std::unique_ptr<ReceiveStream> other = b.transport->open_receiver("t", {kDurable});
+  bed.filter = nullptr;
+  std::unique_ptr<SendStream> closing = a.transport->open_sender(b.host.address(), "t", {kDurable});
+  closing->finish();
+  bed.run_for(500ms);
+  bed.filter = [this](const sim::Datagram& packet) { return packet.from != a.host.id(); };
+  other->commit(other->receive().value().end);
+  bed.run_for(2s);
+  ASSERT_TRUE(closing->acknowledged().ended);
+  closing.reset();
+  bed.run_for(20s);
+  bed.filter = nullptr;
+  bed.run_for(1s);
+  EXPECT_EQ(other->state(), StreamState::finished);
+}
+
 TEST_F(FinishedSender, NeedsNoConfirmationAtTheTimeout) { EXPECT_LE(time_to_finish(40s), 30s); }
 
 TEST_F(FinishedSender, DoesNotWaitForAReceiverThatHasClosedButStillTellsItsSuccessor) {

@@ -438,5 +438,23 @@ TEST_F(Waits, ForACommitEndThoughTheReceiverClosedAndItsLastWordsWereLost) {
   EXPECT_EQ(sender->state(), StreamState::finished);
 }
 
+TEST_F(Waits, ForACommitEndThoughTheReceiverClosedDuringALongCut) {
+  for (const Duration before_closing : {1s, 15s}) {
+    a.restart();
+    std::unique_ptr<ReceiveStream> receiver = b.transport->open_receiver("s", {});
+    sender = &a.open_sender(b);
+    sender->finish();
+    bed.run_for(500ms);
+    cut_both_ways();
+    bed.run_for(before_closing);
+    receiver->commit(receiver->receive().value().end);
+    receiver.reset();
+    bed.run_for(25s - before_closing);
+    bed.filter = nullptr;
+    bed.run_for(1s);
+    EXPECT_EQ(sender->state(), StreamState::finished) << to_string(before_closing);
+  }
+}
+
 }  // namespace
 }  // namespace taketurns

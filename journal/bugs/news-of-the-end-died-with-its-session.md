@@ -1,0 +1,31 @@
+# The last news of a stream's end died with its session
+
+## Found by
+
+The tester of the core.
+
+## How it showed
+
+One end closed during a cut of 11 s, once its part in the stream's end was done. The other failed with `peer_silent`, long after the repair
+(`core/closed-senders-confirmation-dies-with-its-session`, `core/closed-receivers-commit-dies-with-its-session`).
+
+## Cause
+
+A closed end's last news is tied to its binding, and the responder forgot the session after 10 s of silence.
+
+## Fix
+
+A session is kept while a stream's end has arrived in it and its commit is unconfirmed. After an ephemeral receiver has closed, it is kept for that
+stream's timeout, up to 60 s.
+
+## Cost
+
+The session of a sender that dies just then stays that much longer.
+
+## Test
+
+`FinishedSender.ConfirmsTheEndAfterALongCut*` and `Waits.ForACommitEndThoughTheReceiverClosedDuringALongCut`, which failed before.
+
+## Tried and failed
+
+Letting the closed sender repeat an Offer was dropped, since that could attach it to a later stream's receiver.
