@@ -34,7 +34,10 @@ DiskWatchdog::DiskWatchdog(Duration timeout, std::function<void(const Error&)> g
         std::condition_variable_any stopped;
         std::unique_lock lock(calls_mutex);
         while (!stopped.wait_for(lock, stop, kInterval, [&] { return stop.stop_requested(); })) {
-          if (const std::optional<Error> error = tick(timeout)) return give_up(*error);
+          try {
+            if (const std::optional<Error> error = tick(timeout)) return give_up(*error);
+          } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the next tick tries again.
+          }
         }
       }) {}
 

@@ -2,8 +2,14 @@
 
 namespace taketurns::transfer {
 
-FileThread::FileThread(EventLoop& loop, std::function<void(const Error&)> on_error)
-    : loop_(loop), on_error_(std::move(on_error)), thread_([this](const std::stop_token& stop) { serve(stop); }) {}
+FileThread::FileThread(TransferEnd& end, std::function<void(const Error&)> on_error)
+    : end_(end), on_error_(std::move(on_error)), thread_([this](const std::stop_token& stop) {
+        try {
+          serve(stop);
+        } catch (const std::bad_alloc&) {  // Even a job's error needs memory to reach the loop.
+          end_.stop_for_lack_of_memory();
+        }
+      }) {}
 
 void FileThread::run(std::function<void()> job, std::function<void()> then) {
   const std::lock_guard lock(mutex_);
@@ -20,11 +26,11 @@ void FileThread::serve(const std::stop_token& stop) {
     try {
       task.job();
     } catch (const Error& error) {
-      return loop_.post([this, error] { on_error_(error); });
+      return end_.loop().post([this, error] { on_error_(error); });
     } catch (const std::exception& error) {
-      return loop_.post([this, error = Error(ErrorCode::system, error.what())] { on_error_(error); });
+      return end_.loop().post([this, error = Error(ErrorCode::system, error.what())] { on_error_(error); });
     }
-    loop_.post(std::move(task.then));
+    end_.loop().post(std::move(task.then));
     lock.lock();
   }
 }

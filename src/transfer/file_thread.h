@@ -6,7 +6,7 @@
 #include <mutex>
 #include <thread>
 
-#include "taketurns/event_loop.h"
+#include "transfer/transfer_end.h"
 
 namespace taketurns::transfer {
 
@@ -14,7 +14,7 @@ namespace taketurns::transfer {
 class FileThread {
  public:
   /// The first job that throws is the last to run. Its error goes to `on_error`, on the loop's thread.
-  FileThread(EventLoop& loop, std::function<void(const Error&)> on_error);
+  FileThread(TransferEnd& end, std::function<void(const Error&)> on_error);
 
   /// `then` runs on the loop's thread, after `job`.
   void run(std::function<void()> job, std::function<void()> then);
@@ -27,7 +27,7 @@ class FileThread {
 
   void serve(const std::stop_token& stop);
 
-  EventLoop& loop_;
+  TransferEnd& end_;
   std::function<void(const Error&)> on_error_;
   std::mutex mutex_;
   std::condition_variable_any arrival_;

@@ -145,8 +145,8 @@ class FileReceiver {
   TransferEnd end_;
   OutputFile output_;
   std::unique_ptr<ReceiveStream> stream_;
-  FileThread writer_{end_.loop(), [this](const Error& error) { end_.abort(*stream_, error); }};
-  FileThread syncer_{end_.loop(), [this](const Error& error) { end_.abort(*stream_, error); }};
+  FileThread writer_{end_, [this](const Error& error) { end_.abort(*stream_, error); }};
+  FileThread syncer_{end_, [this](const Error& error) { end_.abort(*stream_, error); }};
 
   bool may_be_whole_ = false;  // At the start, the output may have held all of the last sender's file.
   bool is_verified_ = false;

@@ -162,8 +162,8 @@ class FileSender {
   TransferEnd end_;
   ReceiverList receivers_;
   std::unique_ptr<SendStream> stream_;
-  FileThread reader_{end_.loop(), [this](const Error& error) { end_.abort(*stream_, error); }};
-  FileThread lister_{end_.loop(), [this](const Error& error) { end_.abort(*stream_, error); }};
+  FileThread reader_{end_, [this](const Error& error) { end_.abort(*stream_, error); }};
+  FileThread lister_{end_, [this](const Error& error) { end_.abort(*stream_, error); }};
 
   bool was_delivered_ = false;  // To the receiver at this address, in an earlier run.
   bool is_unlisted_ = false;

@@ -78,6 +78,11 @@ void TransferEnd::abort(Stream& stream, const Error& error) {
   conclude(stream, error);
 }
 
+void TransferEnd::stop_for_lack_of_memory() {
+  lacks_memory_ = true;
+  loop_.stop();
+}
+
 void TransferEnd::pass_on_disk_wait(const DiskWatchdog& watchdog, const std::function<Stream*()>& stream) {
   if (Stream* open = stream()) open->report_disk_wait(watchdog.longest_wait());
   transport().call_at(transport().now() + DiskWatchdog::kInterval, [&] { pass_on_disk_wait(watchdog, stream); });
@@ -87,6 +92,7 @@ void TransferEnd::run(const DiskWatchdog& watchdog, const std::function<Stream*(
   pass_on_disk_wait(watchdog, stream);
   loop_.run();
   if (error_) throw Error(*error_);
+  if (lacks_memory_) throw Error(out_of_memory_);
 }
 
 }  // namespace taketurns::transfer

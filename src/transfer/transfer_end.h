@@ -1,6 +1,7 @@
 // What the sending and the receiving end of a transfer share.
 #pragma once
 
+#include <atomic>
 #include <optional>
 #include <tuple>
 
@@ -33,6 +34,8 @@ class TransferEnd {
   void conclude(const Stream& stream, std::optional<Error> error = {});
   /// Concludes with a failure at this end, and tells the peer.
   void abort(Stream& stream, const Error& error);
+  /// Ends run() with Error(system), and needs no memory for that. Any thread may call it.
+  void stop_for_lack_of_memory();
   bool concluded() const { return concluded_; }
   /// Runs the loop until conclude(), and throws the error given to that. `stream` returns the open stream, which is
   /// told of the waits that `watchdog` measures.
@@ -52,6 +55,8 @@ class TransferEnd {
   bool has_warned_of_telling_ = false;
   bool concluded_ = false;
   std::optional<Error> error_;
+  const Error out_of_memory_{ErrorCode::system, "out of memory"};
+  std::atomic<bool> lacks_memory_ = false;
 };
 
 }  // namespace taketurns::transfer

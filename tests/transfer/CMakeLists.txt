@@ -28,3 +28,8 @@ taketurns_reproducer(transfer tools/small-state-disk-cannot-resume-after-garbage
 
 # This one needs root and a loop device, and is skipped without them.
 taketurns_reproducer(transfer tools/resume-after-a-disk-error-leaves-a-hole.py SKIP_RETURN_CODE 2)
+
+# A sanitizer's own allocations would meet the limit on memory first.
+if(NOT TAKETURNS_SANITIZE)
+  taketurns_reproducer(transfer tools/out-of-memory-aborts-recv.py)
+endif()
