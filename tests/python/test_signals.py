@@ -29,19 +29,25 @@ def interrupt(*_):
     raise InterruptError
 
 
-@contextlib.contextmanager
-def signal_then(action, handler=interrupt):
-    """Once the main thread is blocked in the body, signals it and at once does what ends its wait."""
-    body = sys._getframe(2)
+def await_a_call_from(body):
+    """Returns once the main thread is blocked in a call from that frame."""
 
     def is_in_a_call():
         frame = sys._current_frames()[threading.main_thread().ident]
         return frame is body or (frame.f_back is body and frame.f_globals["__name__"].startswith("taketurns"))
 
+    place = None
+    while place != (place := body.f_lasti) or not is_in_a_call():
+        time.sleep(0.03)
+
+
+@contextlib.contextmanager
+def signal_then(action, handler=interrupt):
+    """Once the main thread is blocked in the body, signals it and at once does what ends its wait."""
+    body = sys._getframe(2)
+
     def run():
-        place = None
-        while place != (place := body.f_lasti) or not is_in_a_call():
-            time.sleep(0.03)
+        await_a_call_from(body)
         signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
         action()
 
@@ -153,21 +159,20 @@ def test_a_handler_does_not_see_a_sum_that_is_under_way(call, waits_for_a_send):
     first, second = open_pair(nic_bits_per_second=100e6 if call == "all_reduce" else 20e6, shared_memory=False)
     values, seen = np.ones(1_000_000), []
 
-    def signal_once_it_has_begun():
+    def begin_and_signal(body):
+        await_a_call_from(body)  # Nothing keeps a handler back between two calls.
+        other = start(call, second, np.full(1_000_000, 1.0 if call == "all_reduce" else 2.0))
         while values.max() == 1:
             time.sleep(0.001)
         signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+        other.wait()
 
     before = signal.signal(signal.SIGUSR1, lambda *_: seen.append(set(np.unique(values))))
-    (thread := threading.Thread(target=signal_once_it_has_begun)).start()
-    other = start(call, second, np.full(1_000_000, 1.0 if call == "all_reduce" else 2.0))
     if waits_for_a_send:
         own = start(call, first, values)
         threading.Thread(target=lambda: (own.wait(), second.receive(np.ones(1), 0, 7))).start()
-        first.send(np.ones(1), 1, 7)
-    else:
-        getattr(first, call)(values)
-    other.wait()
+    (thread := threading.Thread(target=begin_and_signal, args=[sys._getframe()])).start()
+    first.send(np.ones(1), 1, 7) if waits_for_a_send else getattr(first, call)(values)
     thread.join()
     signal.signal(signal.SIGUSR1, before)
     assert seen == [{2}]

@@ -75,16 +75,19 @@ def sum_and_wait(tensor, async_op):
 
 def save_a_checkpoint(async_op):
     start()
-    weights, seen = torch.ones(2_000_000), []
+    weights, seen, has_returned = torch.ones(2_000_000), [], False
 
     def signal_once_it_has_begun():
-        while weights.max() == 1:
+        while weights.max() == 1 or (async_op and not has_returned):  # Nothing keeps a handler back between two calls.
             time.sleep(0.001)
         signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
 
     signal.signal(signal.SIGUSR1, lambda *_: seen.append(weights.unique().tolist()))
     (thread := threading.Thread(target=signal_once_it_has_begun)).start()
-    sum_and_wait(weights, async_op)
+    work = dist.all_reduce(weights, async_op=async_op)
+    has_returned = True
+    if async_op:
+        work.wait()
     thread.join()
     assert seen == [[2]]
 
