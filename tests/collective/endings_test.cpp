@@ -114,7 +114,9 @@ TEST(FrozenRanks, AreNamedBeyondTheirNeighboursAfterAnAbort) {
     job.abort(3, "enough");
     job.pass(1s);
     job.hosts[3].pause();
-    job.pass(2 * kSilence + 1s);
+    job.pass(kSilence + 1s);
+    for (const int neighbour : {2, 4}) EXPECT_EQ(job.process(neighbour).deaths, std::set({3})) << size;
+    job.pass(kSilence);
     for (int rank = 0; rank < size; ++rank) {
       if (rank == 3) continue;
       EXPECT_EQ(job.process(rank).deaths, std::set({3})) << rank << " of " << size;
@@ -137,8 +139,11 @@ TEST(CutOffRanks, MakeNoOtherCountAsLostInAFailedGroup) {
       job.pass(length);
       job.is_cut = [](int, int) { return false; };
       job.pass(2 * kSilence);
-      for (int rank = 2; rank < job.size(); ++rank)
+      const bool must_be_known = name == "both ways" && length > 2 * kSilence + 1s;
+      for (int rank = 2; rank < job.size(); ++rank) {
         EXPECT_THAT(job.process(rank).deaths, testing::Each(testing::Lt(2))) << rank;
+        EXPECT_TRUE(!must_be_known || job.process(rank).deaths == std::set({0, 1})) << rank;
+      }
     }
   }
 }
