@@ -18,6 +18,7 @@ Each test below failed on rare runs of unchanged code.
 | The independent checks of lanes | Each start draws one lane with a chance of a third. If all of a receiver's did, the check failed for want of evidence. | It then plays up to three more rounds. |
 | `TwoHosts.OnePathPassesAStrictReversePathFilter` | It could count the paths while the only one was set aside for a late ack. | It waits for a count above zero. |
 | The independent check `full-speed` | It read the links of descriptors that the sender could close meanwhile. This one was found by reading. | It passes over those. |
+| `test_a_handler_does_not_see_a_sum_that_is_under_way`, in Python and, by reading, in PyTorch | The signal could come between the call that began the operation and the wait, which is the known issue `handler-between-waits`. | It is sent only once the wait has begun. |
 
 ## Cost
 
