@@ -14,7 +14,7 @@ The time allowed for the iteration that the stop cuts short left out the buffer,
 
 ## Fix
 
-It gets the same allowance. Of 450 generated runs with short bursts, 48 had this false fault before, and none after.
+It gets the same allowance, under the events that it can have lasted into. Of 450 generated runs with short bursts, 48 had this false fault before, and none after.
 
 ## Cost
 
@@ -27,3 +27,4 @@ A job that stops early goes unnoticed for two more buffer times, plus its route'
 ## Tried and failed
 
 The allowance of the job's last whole burst. The tester of the change showed that this hid a job's early stop after a slowed link: `tools/audit-misses-an-early-stop-after-a-slowed-link.py`.
+An allowance for no event brought the false fault back under a lasting delay: `tools/audit-finds-a-hole-at-the-end-of-a-delayed-run.py`.

@@ -23,10 +23,13 @@ EventList events_that(const Scenario& scenario, Filter counts) {
 /// A degraded cable that still carries something.
 bool reduces_rate(const Event& event) { return event.action == Action::degrade && loss_share(event) < 1; }
 
+EventList degrades_between(const Scenario& scenario, Duration from, Duration to) {
+  return events_that(scenario,
+                     [&](const Event& event) { return reduces_rate(event) && event.at < to && from < end_of(event); });
+}
+
 EventList degrades_during(const Evidence& evidence, const Burst& burst) {
-  return events_that(evidence.scenario, [&](const Event& event) {
-    return reduces_rate(event) && event.at < burst.end && evidence.of(burst).first_start < end_of(event);
-  });
+  return degrades_between(evidence.scenario, evidence.of(burst).first_start, burst.end);
 }
 
 /// The link's lowest rate under any of `degrades`. Both directions of a cable count as reduced.
@@ -41,11 +44,10 @@ Rate reduced_rate(const Scenario& scenario, LinkId link, const EventList& degrad
 }
 
 /// The outages of links and switches that spread flows must route around during the burst.
-EventList detours(const Scenario& scenario, const Burst& burst) {
+EventList detours(const Scenario& scenario, Duration from, Duration to) {
   if (scenario.routing != Routing::ecmp) return {};
   return events_that(scenario, [&](const Event& event) {
-    return event.workers.empty() && is_outage(event) && event.at < burst.end &&
-           burst.start < end_of(event) + kDetourTime;
+    return event.workers.empty() && is_outage(event) && event.at < to && from < end_of(event) + kDetourTime;
   });
 }
 
@@ -70,7 +72,7 @@ Replay plan_replay(const Evidence& evidence, std::span<const Duration> equal_sha
   for (uint32_t row = 0; row < evidence.record.size(); ++row) {
     const Burst& burst = evidence.record[row];
     const Job& job = scenario.jobs[burst.job];
-    const EventList avoided = balancing == Balancing::spread ? detours(scenario, burst) : EventList();
+    const EventList avoided = balancing == Balancing::spread ? detours(scenario, burst.start, burst.end) : EventList();
     const auto [first_flow, is_new] = first_flows.try_emplace({burst.job, avoided}, replay.flows.size());
     if (is_new) {
       for (const Flow& flow : job.flows) replay.flows.push_back(routing.of(flow, balancing, avoided));
@@ -92,6 +94,21 @@ Replay plan_replay(const Evidence& evidence, std::span<const Duration> equal_sha
   return replay;
 }
 
+Duration with_route_costs(const Scenario& scenario, const Job& job, Duration equal_share, const EventList& degrades) {
+  Duration longest{};
+  for (const Flow& flow : job.flows) {
+    Duration delay = scenario.delay * std::ssize(flow.route) + longest_hold_up(scenario);
+    double copies = 1;
+    for (const Event* event : degrades) {
+      if (std::ranges::find_first_of(flow.route, event->links) == flow.route.end()) continue;
+      delay += event->impairment.delay;
+      copies *= 1 + event->impairment.duplicate;
+    }
+    longest = std::max(longest, delay + from_seconds(copies * to_seconds(equal_share)));
+  }
+  return longest;
+}
+
 }  // namespace
 
 std::vector<Duration> equal_share_times(const Evidence& evidence) {
@@ -102,7 +119,7 @@ std::vector<Duration> equal_share_times(const Evidence& evidence) {
   std::vector<Duration> times;
   for (const Burst& burst : evidence.record) {
     const Job& job = scenario.jobs[burst.job];
-    const EventList avoided = detours(scenario, burst);
+    const EventList avoided = detours(scenario, burst.start, burst.end);
     const EventList degrades = degrades_during(evidence, burst);
     if (avoided.empty() && degrades.empty()) {
       times.push_back(job.steps[burst.step].equal_share);
@@ -120,19 +137,19 @@ std::vector<Duration> equal_share_times(const Evidence& evidence) {
 
 Duration with_route_costs(const Evidence& evidence, const Burst& burst, Duration equal_share, Duration before) {
   const Scenario& scenario = evidence.scenario;
-  const EventList degrades = degrades_during(evidence, burst);
-  Duration longest{};
-  for (const Flow& flow : scenario.jobs[burst.job].flows) {
-    Duration delay = scenario.delay * std::ssize(flow.route) + longest_hold_up(scenario);
-    double copies = 1;
-    for (const Event* event : degrades) {
-      if (event->at >= before || std::ranges::find_first_of(flow.route, event->links) == flow.route.end()) continue;
-      delay += event->impairment.delay;
-      copies *= 1 + event->impairment.duplicate;
-    }
-    longest = std::max(longest, delay + from_seconds(copies * to_seconds(equal_share)));
-  }
-  return longest;
+  const EventList degrades = degrades_between(scenario, evidence.of(burst).first_start, std::min(burst.end, before));
+  return with_route_costs(scenario, scenario.jobs[burst.job], equal_share, degrades);
+}
+
+Duration share_time_between(const Scenario& scenario, const Job& job, const Step& step, Duration from, Duration to) {
+  const EventList avoided = detours(scenario, from, to);
+  const EventList degrades = degrades_between(scenario, from, to);
+  if (avoided.empty() && degrades.empty()) return with_route_costs(scenario, job, step.equal_share, degrades);
+  IdealRouting routing(scenario);
+  const Rate pace = EqualShares(scenario, routing, avoided).pace(job, [&](LinkId link) {
+    return reduced_rate(scenario, link, degrades);
+  });
+  return with_route_costs(scenario, job, step.burst / pace, degrades);
 }
 
 bool is_out_of_reach(const Evidence& evidence, const Burst& burst, Duration equal_share, Duration before) {

@@ -35,13 +35,22 @@ Duration earliest_start(const Scenario& scenario, const Burst& burst) {
   return burst.compute_start + compute - drift_over(scenario, compute);
 }
 
-/// How much longer than usual the burst may take, at the rates and over the routes that it met. Only events
-/// that began `before` count toward a route's delay.
-Duration extra_time(const Evidence& evidence, const Burst& burst, Duration equal_share, Duration before = kForever) {
-  const Duration share = with_route_costs(evidence, burst, equal_share, before);
-  const Duration usual = evidence.scenario.jobs[burst.job].steps[burst.step].equal_share;
-  const Duration queues = 2 * evidence.scenario.buffer;  // The burst's, and the barrier's before it.
-  return queues + from_seconds(kShareBound * to_seconds(std::max(share - usual, Duration())));
+/// How much longer than usual a burst may take, if the rates and the routes that it met make its share time `share`.
+Duration extra_time(const Scenario& scenario, const Step& step, Duration share) {
+  const Duration queues = 2 * scenario.buffer;  // The burst's, and the barrier's before it.
+  return queues + from_seconds(kShareBound * to_seconds(std::max(share - step.equal_share, Duration())));
+}
+
+/// The same for the iteration that began at `from`, and that the job's stop cut short. Only the events that it can have
+/// lasted into count, so that a later one hides no early stop.
+Duration extra_time_of_last(const Scenario& scenario, const Job& job, Duration from) {
+  const Step& step = *std::ranges::max_element(job.steps, {}, &Step::equal_share);
+  const Duration usual_end = from + longest_iteration(scenario, job);
+  for (Duration extra{};;) {
+    const Duration more = extra_time(scenario, step, share_time_between(scenario, job, step, from, usual_end + extra));
+    if (more <= extra || usual_end + more >= job.stop) return std::max(more, extra);
+    extra = more;
+  }
 }
 
 void check_timeline(const Evidence& evidence, JobId id, std::span<const Duration> equal_share, Faults& faults) {
@@ -61,6 +70,9 @@ void check_timeline(const Evidence& evidence, JobId id, std::span<const Duration
     faults.push_back(fmt::format("{}: nothing from {:.3f} s to {:.3f} s", job.name, to_seconds(from), to_seconds(to)));
   };
   const auto share_of = [&](const Burst& burst) { return equal_share[&burst - evidence.record.data()]; };
+  const auto extra_of = [&](const Burst& burst) {
+    return extra_time(scenario, job.steps[burst.step], with_route_costs(evidence, burst, share_of(burst)));
+  };
   // A burst that could not keep its bound may have been under way for any time when its first outage began.
   const auto due_from = [&](const Burst& burst) {
     const auto first = std::ranges::find_if(outages, [&](const Outage& outage) { return outage.overlaps(burst); });
@@ -72,8 +84,7 @@ void check_timeline(const Evidence& evidence, JobId id, std::span<const Duration
   for (const Burst& burst : bursts_of(evidence.record, id)) {
     check_hole(previous ? previous->end + kRounding : job.start + longest, burst.compute_start);
     if (previous && burst.compute_start < previous->end - kRounding) faults.push_back(job.name + ": rows overlap");
-    if (evidence.of(burst).is_excused &&
-        !is_accounted_for(due_from(burst), burst.end - longest, extra_time(evidence, burst, share_of(burst)))) {
+    if (evidence.of(burst).is_excused && !is_accounted_for(due_from(burst), burst.end - longest, extra_of(burst))) {
       faults.push_back(fmt::format("{}: slow to recover, at {:.3f} s", job.name, to_seconds(burst.end)));
     }
     const auto lies_within = [&](const Outage& outage) {
@@ -84,10 +95,8 @@ void check_timeline(const Evidence& evidence, JobId id, std::span<const Duration
     }
     previous = &burst;
   }
-  // The iteration that the stop cut short may have been as slow as any other that met no event.
-  const Duration extra =
-      previous ? extra_time(evidence, *previous, job.steps[previous->step].equal_share, {}) : 2 * scenario.buffer;
-  check_hole((previous ? previous->end : job.start) + longest, job.stop - drift_over(scenario, job.stop), extra);
+  const Duration last = previous ? previous->end : job.start;
+  check_hole(last + longest, job.stop - drift_over(scenario, job.stop), extra_time_of_last(scenario, job, last));
 }
 
 void check_compute(const Evidence& evidence, JobId id, Faults& faults) {
@@ -202,12 +211,13 @@ std::string bottleneck_name(const Scenario& scenario, size_t id) {
 }
 
 /// The earliest that any of the burst can have been sent. Its recorded start is its last worker's, and after an outage
-/// the others may have begun long before.
+/// or a slow barrier the others may have begun long before.
 Duration release_time(const Evidence& evidence, const Burst& burst) {
   const Scenario& scenario = evidence.scenario;
   if (evidence.of(burst).is_excused) return earliest_start(scenario, burst);
   const Job& job = scenario.jobs[burst.job];
-  return burst.start - 6 * job.skew - 2 * (scenario.buffer + drift_over(scenario, job.steps[burst.step].compute));
+  const Duration first_start = std::min(burst.start - 6 * job.skew, evidence.of(burst).first_start);
+  return first_start - 2 * (scenario.buffer + drift_over(scenario, job.steps[burst.step].compute));
 }
 
 void check_links(const Evidence& evidence, Faults& faults) {

@@ -236,6 +236,29 @@ TEST(RecordFaults, FindsALinkOverItsRate) {
   EXPECT_THAT(faults_of(scenario, record), ElementsAre(HasSubstr("a>b carries more")));
 }
 
+// A barrier's release can reach one worker late, so that the others send for a long time before the recorded start.
+TEST(RecordFaults, CountsALinksTimeFromTheFirstHandOver) {
+  const Scenario scenario = two_switches("1s", R"([[job]]
+name = "job"
+workers = ["b", "a", "a", "a", "a", "a"]
+pattern = "incast"
+compute = "90ms"
+burst = "10MB"
+)");
+  const uint32_t last = scenario.jobs[0].flows.size() - 1;
+  const Duration sending = scenario.jobs[0].steps[0].equal_share;
+  const auto faults_if_others_begin = [&](Duration ahead) {
+    const Duration end = 90ms + sending;
+    const Duration start = end - sending / 4;
+    FlowRecord flows;
+    for (uint32_t flow = 0; flow <= last; ++flow) flows.push_back({0, flow, flow == last ? start : start - ahead, end});
+    return compute_figures(scenario, {{.start = start, .end = end}}, flows).record_faults;
+  };
+  const auto overload = testing::Contains(HasSubstr("carries more"));
+  EXPECT_THAT(faults_if_others_begin(sending * 3 / 4), testing::Not(overload));
+  EXPECT_THAT(faults_if_others_begin(sending / 4), overload);
+}
+
 TEST(RecordFaults, GivesAJobFiveSecondsAfterARepair) {
   const Scenario scenario = two_switches("20s", pair_jobs(1) + event("cut", R"(link = ["a", "b"])", "1s", "2s"));
   const auto resumed_at = [&](Duration time) {
