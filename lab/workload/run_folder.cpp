@@ -263,6 +263,18 @@ Run load_whole_run(std::span<const std::filesystem::path> folders) {
                 fmt::format("{} has no log of worker {}. For a run on several hosts, name all their folders.",
                             folders.front().string(), run.scenario.workers[worker].name));
   }
+  std::set<std::filesystem::path> named;
+  size_t hosts = 0;
+  for (const HostPart& part : run.parts) {
+    named.insert(std::filesystem::canonical(part.folder));
+    hosts = std::max(hosts, part.hosts);
+  }
+  if (named.size() < hosts) {
+    throw Error(
+        ErrorCode::invalid_argument,
+        fmt::format("{} is part of a run on {} hosts. Name all their folders, also of those that had only switches.",
+                    folders.front().string(), hosts));
+  }
   return run;
 }
 
