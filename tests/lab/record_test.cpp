@@ -199,6 +199,14 @@ TEST_F(RecordTest, ARunReplacesOnlyAScenarioThatARunWrote) {
   }
 }
 
+TEST_F(RecordTest, ARunKeepsTheScenarioOfAnEarlierRelease) {
+  write_file(folder_.path() / "run.json", R"({"scenario": "scenario", "mode": "sim", "random_starts": false})");
+  write_file(folder_.path() / "scenario.toml", "precious");
+  for (int runs = 0; runs < 2; ++runs) begin_run_folder(folder_.path(), scenario_, "sim");
+  EXPECT_EQ(read_file(folder_.path() / "scenario.toml"), scenario_.text);
+  EXPECT_EQ(read_file(folder_.path() / "earlier-scenario.toml"), "precious");
+}
+
 TEST_F(RecordTest, ALogGoesOnAfterATornLine) {
   const LogEntry entry{.kind = LogKind::held, .peer = 3, .iteration = 7, .offset = 9, .digest = UINT64_MAX};
   FileLog(folder_.path(), 0, [] { return -5ms; }).append(entry);

@@ -22,7 +22,7 @@ def script():
     Path("scenario.toml").write_text(edited := lone_job(2))
     Path("other.toml").write_text(lone_job(3))
     code = taketurns("sim", "other.toml", "--out", ".").wait()
-    is_lost = Path("scenario.toml").read_text() != edited
+    is_lost = all(file.read_text() != edited for file in Path().glob("*.toml"))
     return is_lost, f"sim exited {code}, and the user's scenario was {'replaced' if is_lost else 'kept'}"
 
 

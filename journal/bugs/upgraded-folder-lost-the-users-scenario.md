@@ -1,0 +1,29 @@
+# A run folder of an earlier release lost the user's scenario
+
+## Found by
+
+The tester of the operator's tools: `tools/upgraded-folder-loses-the-users-scenario.py`.
+
+## How it showed
+
+A run of another file replaced a `scenario.toml` that the user had edited in a run folder of 0.2.
+
+## Cause
+
+That release did not record what it had written, so every such file was taken for its copy.
+
+## Fix
+
+A file that differs is kept as `earlier-scenario.toml`.
+
+## Cost
+
+One more file in such a folder.
+
+## Test
+
+`RecordTest.ARunKeepsTheScenarioOfAnEarlierRelease`.
+
+## Tried and failed
+
+Refusing the folder would stop everybody who plays an edited scenario into an old folder.
