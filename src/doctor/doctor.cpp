@@ -33,16 +33,15 @@ std::unique_ptr<Link> connect(const Options& options) {
   const auto may_answer = [](const std::optional<Error>& cause) {
     return !cause || cause->code() == ErrorCode::peer_silent;
   };
-  do {
-    for (size_t index = 0; index < causes.size(); ++index) {
-      try {
-        if (may_answer(causes[index])) return connect_to(options.to[index], turn, options);
-      } catch (const Error& error) {
-        if (error.code() != ErrorCode::peer_silent && error.code() != ErrorCode::system) throw;
-        causes[index] = error;
-      }
+  for (size_t index = 0; std::ranges::any_of(causes, may_answer); index = (index + 1) % causes.size()) {
+    if (causes[index] && std::chrono::steady_clock::now() - began >= options.timeout) break;
+    try {
+      if (may_answer(causes[index])) return connect_to(options.to[index], turn, options);
+    } catch (const Error& error) {
+      if (error.code() != ErrorCode::peer_silent && error.code() != ErrorCode::system) throw;
+      causes[index] = error;
     }
-  } while (std::ranges::any_of(causes, may_answer) && std::chrono::steady_clock::now() - began < options.timeout);
+  }
   std::string text = "none of the name's addresses answered in its turns:";
   for (const std::optional<Error>& cause : causes) text += std::string("\n  ") + cause.value().what();
   throw Error(std::ranges::any_of(causes, may_answer) ? ErrorCode::peer_silent : ErrorCode::system, text);
