@@ -14,16 +14,16 @@ What had waited through the scripted pause counted as the machine's lateness.
 
 ## Fix
 
-Deliveries that were due while the scenario had a switch paused are not counted.
+Deliveries that were due while the scenario had a switch paused, and that leave as the pause ends, are not counted. What waited behind them is late only from when they have left.
 
 ## Cost
 
-During such a pause, only the workers' timers show a busy machine.
+A stall of the machine at the very end of such a pause shows only in the workers' timers.
 
 ## Test
 
-`tools/paused-switch-is-taken-for-a-busy-machine.py`.
+`tools/paused-switch-is-taken-for-a-busy-machine.py` and `tools/paused-spare-switch-hides-a-busy-machine.py`.
 
 ## Tried and failed
 
-Nothing.
+Leaving out all that was due during a pause hid a busy machine, and missed what waited behind the backlog (`tools/paused-switch-of-several-jobs-is-taken-for-a-busy-machine.py`). Two testers showed these.

@@ -53,7 +53,7 @@ SwitchProcess::SwitchProcess(const Scenario& scenario, const SwitchSetup& setup,
       buffer_(ForwardingSocket::kMaxAtOnce * ForwardingSocket::kReceiveBufferSize) {
   for (const Worker& worker : scenario.workers) has_workers_ |= setup.owners[worker.uplink] == setup.part;
   for (const Event& event : scenario.events) {
-    if (event.action == Action::pause && !event.switches.empty()) switch_pauses_.push_back(&event);
+    if (event.action == Action::pause && event.until && !event.switches.empty()) switch_pauses_.push_back(&event);
   }
   setup_.neighbours.receive([](ByteSpan /*stale*/) {});
   for (ForwardingSocket* socket : {&sockets.edge, &sockets.trunk}) {
@@ -166,9 +166,17 @@ void SwitchProcess::deliver(std::span<const Delivery> deliveries) {
   }
   const Time sent = now();
   for (const Delivery& delivery : deliveries) {
-    // What a scripted pause has held up says nothing about the machine.
-    const auto held_it_up = [&](const Event* pause) { return pause->is_active(delivery.due - setup_.origin); };
-    if (std::ranges::none_of(switch_pauses_, held_it_up)) counters_.lateness.add(sent - delivery.due);
+    // What a scripted pause has held up says nothing about the machine. It leaves as that pause ends, by another host's
+    // clock.
+    const auto held_it_up = [&](const Event* pause) {
+      return pause->is_active(delivery.due - setup_.origin) &&
+             sent - delivery.due > setup_.origin + *pause->until - sent;
+    };
+    if (std::ranges::any_of(switch_pauses_, held_it_up)) {
+      backlog_left_ = sent;
+    } else {
+      counters_.lateness.add(sent - std::max(delivery.due, backlog_left_));
+    }
   }
 }
 
