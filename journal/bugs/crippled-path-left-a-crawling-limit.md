@@ -14,16 +14,19 @@ The little that came through was taken for a policer's rate. The limit grows by 
 
 ## Fix
 
-A limit below 160 packets a second ends after 0.5 s of sending without loss. In 400 simulated histories of faults, the slowest burst after the repair took 1.6 s, down from 7.0.
+After 0.5 s of sending without loss, a limit below 160 packets a second doubles every 150 ms, up to that rate. In the test's 150 simulated histories of faults, the slowest burst after the repair takes 2.1 s. In 400 it took 7.0 s before.
 
 ## Cost
 
-A flow behind a real policer that slow floods it more often.
+Behind a real policer of 1 Mbit/s a file went out 2.5 to 3.6 times in eight runs, against 2.3 to 3.8 times in four before.
 
 ## Test
 
-`CrippledPath.CarriesItsRateSoonAfterTheRepair`.
+`CrippledPath.CarriesItsRateSoonAfterTheRepair` and `Policed.SeldomFloodsAVerySlowPolicer`.
 
 ## Tried and failed
 
 Steady heavy loss alone did not show it in the testbed. It takes several faults in a row, and a flow with little to send.
+
+Ending the limit after 0.5 s flooded real policers again and again, as the tester of that change showed (`tools/slow-policer-is-flooded-again-and-again.py`). Waiting longer after each such flood still let some transfers
+[starve themselves](probes-used-up-a-slow-policer.md).

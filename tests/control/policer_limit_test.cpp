@@ -77,6 +77,22 @@ TEST_F(Policed, IsNotMisledByABucketThatFilledDuringAStall) {
   EXPECT_LT(limit_.limit(), kNic / 10);
 }
 
+// Such a limit is as low as one that an outage leaves, and a flow that keeps to it loses nothing for a long time.
+TEST_F(Policed, SeldomFloodsAVerySlowPolicer) {
+  for (const double bits : {0.5e6, 1e6, 2e6}) {
+    const Rate allowed = Rate::bits_per_second(bits);
+    limit_.on_receiver_overflow(now_);
+    const auto slow_policer = [&, tokens = Bytes(), last = now_](Rate) mutable {
+      tokens = std::min(kPacket * 12, tokens + allowed * (now_ - std::exchange(last, now_)));
+      if (tokens < kPacket) return 1.0;
+      tokens -= kPacket;
+      return 0.0;
+    };
+    nic_ = allowed * 100;
+    EXPECT_LT(send(120s, slow_policer).loss, 0.5) << bits;
+  }
+}
+
 class PolicedWithBucket : public Policed, public testing::WithParamInterface<int> {};
 
 // TCP cannot get through a bucket that is always empty.
