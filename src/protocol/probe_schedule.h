@@ -20,6 +20,9 @@ class ProbeSchedule {
     awaits_reply_ = false;
   }
 
+  void on_data_lost();
+  void on_data_received() { losses_.reset(); }
+
   /// How long a reply should take.
   Duration reply_time() const;
   /// The time since the first packet that was sent after the last Ack. Base-RTT probes do not count.
@@ -41,6 +44,12 @@ class ProbeSchedule {
   bool base_rtt_probe_is_large() const { return base_rtt_probes_ % 2 == 0; }
 
  private:
+  /// The first and the last loss of data since any arrived.
+  struct Losses {
+    Time first;
+    Time last;
+  };
+
   Duration reply_time_behind(Duration queue) const;
   Duration backoff() const;
 
@@ -50,6 +59,7 @@ class ProbeSchedule {
   Time last_sent_;
   Time last_urgent_;
   std::optional<Time> unanswered_since_;
+  std::optional<Losses> losses_;
   bool awaits_reply_ = false;
   size_t base_rtt_probes_ = 0;
 };

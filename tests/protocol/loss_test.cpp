@@ -74,6 +74,27 @@ TEST(CrippledPath, CarriesItsRateSoonAfterTheRepair) {
   }
 }
 
+// Each lost packet draws a probe, which is small enough to pass and takes what the bucket has gained since the last.
+TEST(SlowPolicer, IsNotUsedUpByProbes) {
+  for (const Rate rate : {Rate::bits_per_second(0.5e6), Rate::bits_per_second(1e6), Rate::bits_per_second(2e6)}) {
+    const std::vector<std::byte> burst = random_bytes((rate * 1s).count());
+    TwoMachines pair;
+    pair.bed.filter = [&, bits = 0.0, last = pair.bed.now()](const sim::Datagram& packet) mutable {
+      if (packet.to != pair.b.host.id()) return true;
+      const Duration passed = pair.bed.now() - std::exchange(last, pair.bed.now());
+      bits = std::min(80e3, bits + 8 * rate.bytes_per_second() * to_seconds(passed));
+      const double cost = 8.0 * static_cast<double>(packet.bytes.size() + 28);
+      if (bits < cost) return false;
+      bits -= cost;
+      return true;
+    };
+    const Sink& sink = pair.b.open_sink();
+    pair.a.open_sender(pair.b).send({burst});
+    pair.bed.run_for(20s);
+    EXPECT_EQ(sink.messages.size(), 1) << rate.bytes_per_second();
+  }
+}
+
 // An idle initiator sends base-RTT probes, and does not repeat one that is lost.
 TEST(IdleLoss, DoesNotPutOffTheRepairOfALaterOne) {
   for (int lost = 0; lost < 30; ++lost) {
