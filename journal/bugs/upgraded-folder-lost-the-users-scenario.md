@@ -14,7 +14,7 @@ That release did not record what it had written, so every such file was taken fo
 
 ## Fix
 
-A file that differs is kept as `earlier-scenario.toml`.
+The file is kept as `earlier-scenario.toml`.
 
 ## Cost
 
@@ -27,3 +27,4 @@ One more file in such a folder.
 ## Tried and failed
 
 Refusing the folder would stop everybody who plays an edited scenario into an old folder.
+Keeping only a file that differs lost it after a replay (`tools/replay-in-an-upgraded-folder-loses-the-scenario.py`).

@@ -132,10 +132,10 @@ bool has_users_scenario(const std::filesystem::path& folder, const std::optional
          earlier->at(kWrittenScenario) != checksum(read_file(folder / "scenario.toml"));
 }
 
-/// So an earlier release's scenario.toml may be the user's, and is kept before another takes its place.
-void keep_unrecorded_scenario(const std::filesystem::path& folder, const Json& earlier, const Scenario& scenario) {
+/// So an earlier release's scenario.toml may be the user's, and is kept before this release records one as its own.
+void keep_unrecorded_scenario(const std::filesystem::path& folder, const Json& earlier) {
   const std::filesystem::path file = folder / "scenario.toml";
-  if (earlier.contains(kWrittenScenario) || !std::filesystem::exists(file) || read_file(file) == scenario.text) return;
+  if (earlier.contains(kWrittenScenario) || !std::filesystem::exists(file)) return;
   const std::filesystem::path kept = folder / "earlier-scenario.toml";
   if (std::filesystem::exists(kept) && read_file(kept) != read_file(file)) refuse_to_overwrite(kept);
   write_file(kept, read_file(file));
@@ -185,7 +185,7 @@ void begin_run_folder(const std::filesystem::path& folder, const Scenario& scena
   const std::optional<Json> earlier = earlier_run(folder);
   const bool is_users = has_users_scenario(folder, earlier);
   if (is_users && read_file(folder / "scenario.toml") != scenario.text) refuse_to_overwrite(folder / "scenario.toml");
-  if (earlier) keep_unrecorded_scenario(folder, *earlier, scenario);
+  if (earlier) keep_unrecorded_scenario(folder, *earlier);
   for (const std::filesystem::path& file : earlier_files(folder, earlier.has_value())) std::filesystem::remove(file);
   make_folder(folder / "logs");
   if (!is_users) write_file(folder / "scenario.toml", scenario.text);

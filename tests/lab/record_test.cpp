@@ -202,7 +202,10 @@ TEST_F(RecordTest, ARunReplacesOnlyAScenarioThatARunWrote) {
 TEST_F(RecordTest, ARunKeepsTheScenarioOfAnEarlierRelease) {
   write_file(folder_.path() / "run.json", R"({"scenario": "scenario", "mode": "sim", "random_starts": false})");
   write_file(folder_.path() / "scenario.toml", "precious");
-  for (int runs = 0; runs < 2; ++runs) begin_run_folder(folder_.path(), scenario_, "sim");
+  Scenario replayed = scenario_;
+  replayed.text = "precious";
+  begin_run_folder(folder_.path(), replayed, "sim");
+  begin_run_folder(folder_.path(), scenario_, "sim");
   EXPECT_EQ(read_file(folder_.path() / "scenario.toml"), scenario_.text);
   EXPECT_EQ(read_file(folder_.path() / "earlier-scenario.toml"), "precious");
 }
