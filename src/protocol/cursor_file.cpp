@@ -75,6 +75,19 @@ std::optional<Copy> read_copy(const std::string& file, ByteSpan block, size_t pa
   return places ? std::optional(Copy{record, page, *std::move(places)}) : std::nullopt;
 }
 
+// A long save writes only one copy of each page, so the other stays from an earlier lap of the ring. The pages that
+// followed it are gone, and may have forgotten its places. The copies must be in the order of their pages.
+void drop_earlier_laps(std::vector<Copy>& copies) {
+  uint64_t oldest = UINT64_MAX;  // Among the newer copies of all pages.
+  for (size_t index = 0; index < copies.size(); ++index) {
+    uint64_t newer = copies[index].record.writes;
+    if (index + 1 < copies.size() && copies[index + 1].page == copies[index].page)
+      newer = std::max(newer, copies[++index].record.writes);
+    oldest = std::min(oldest, newer);
+  }
+  std::erase_if(copies, [&](const Copy& copy) { return oldest > 0 && copy.record.writes < oldest - 1; });
+}
+
 std::vector<std::byte> write_copy(const std::string& file, const Record& record, const std::vector<Place>& places) {
   std::vector<std::byte> block(CursorFile::kCopyStride);
   Encoder(std::span(block).first(kRecordSize).subspan(kChecksumSize))(record);
@@ -106,6 +119,7 @@ void CursorFile::load(ByteSpan contents) {
   }
   // A file with no valid copy is treated as an empty disk. The peer's saved state will reveal what was lost.
   if (copies.empty()) return remember({});
+  drop_earlier_laps(copies);
   std::ranges::sort(copies, {}, [](const Copy& copy) { return copy.record.writes; });
   const Copy& latest = copies.back();
   DigestKind kind = DigestKind::fingerprint;
@@ -128,7 +142,8 @@ std::string CursorFile::name_for(std::string_view stream, std::string_view suffi
 }
 
 void CursorFile::save(const SavedState& state, const Tail& tail) {
-  if (state.cursor != wanted_.cursor) remember({state.cursor, tail});
+  const bool is_remembered = unwritten_ > 0 && history_.places().back() == state.cursor;
+  if (state.cursor != wanted_.cursor && !is_remembered) remember({state.cursor, tail});
   wanted_ = state;
   if (disk_ == nullptr) saved_ = state;
   start_write();

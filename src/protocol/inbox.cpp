@@ -91,14 +91,20 @@ void Inbox::save_first_addresses() {
 
 void Inbox::follow_arrivals() {
   if (!saves_arrivals_ && (!arrivals_ || digest_kind_ != DigestKind::crc64)) return reassembly_.hold_from(UINT64_MAX);
-  const SavedState& saved = arrivals_->saved();
-  reassembly_.hold_from(saved.identity == fence_.credentials().incarnation ? saved.cursor.messages : 0);
   // The commits must reach the start first, or a kill would leave nothing that links the two files.
-  if (reassembly_.handed_over() == start_ && file_.saved().cursor != start_) return;
+  if (reassembly_.handed_over() == start_ && file_.saved().cursor != start_) return reassembly_.hold_from(0);
   // The other half of the history is for messages that have been handed over.
   const uint64_t end =
       std::min(reassembly_.whole().messages, reassembly_.handed_over().messages + CommitHistory::kMaxCommits / 2);
   next_arrival_ = std::max(next_arrival_, reassembly_.handed_over().messages);
+  // If each restart saved its backlog again, a few of them would fill the file.
+  const auto is_saved = [this](const Place& place) {
+    const std::optional<Place> saved = arrivals_->history().last_within(place.messages);
+    return saved && saved->matches(place) && saved->tail.length == place.tail.length;
+  };
+  while (next_arrival_ < end && is_saved(reassembly_.end_of(next_arrival_))) saved_earlier_ = ++next_arrival_;
+  const SavedState& saved = arrivals_->saved();
+  reassembly_.hold_from(saved.identity == fence_.credentials().incarnation ? saved.cursor.messages : saved_earlier_);
   if (end <= next_arrival_) return;
   while (next_arrival_ < end) arrivals_->remember(reassembly_.end_of(next_arrival_++));
   save_arrival(reassembly_.end_of(end - 1));
@@ -249,9 +255,11 @@ std::optional<bool> Inbox::commits_lead_to_start() const {
   if (!is_linked && is_before(start_, file_.saved().cursor)) return false;
   if (!saves_arrivals_) return std::nullopt;
   const CommitHistory& ends = arrivals_->history();
-  if (ends.last_within(commit->messages)) return is_linked && ends.has(*commit);
-  if ((!is_linked && ends.last_within(start_.messages)) || arrivals_name_another_commit()) return false;
-  return std::nullopt;
+  if (is_linked && ends.has(*commit)) return true;
+  const uint64_t missing = is_linked ? commit->messages : start_.messages;
+  const std::optional<Place> other = ends.last_within(missing);
+  const bool would_have_it = other && (other->messages == missing || *other == ends.places().back());
+  return would_have_it || arrivals_name_another_commit() ? std::optional(false) : std::nullopt;
 }
 
 // Where the files cannot tell, only the sender may show that this state is not the latest.

@@ -122,6 +122,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   bool status_owed_ = false;
   Credit announced_;
   uint64_t next_arrival_ = 0;                              // The first message that `arrivals_` has not been given.
+  uint64_t saved_earlier_ = 0;                             // An earlier incarnation gave it the messages before this.
   std::unique_ptr<ClosedReceivers::Failure> predecessor_;  // That of the last of this name to have a sender.
   uint64_t replayed_ = 0;                                  // The sender's latest Progress::replayed.
   Timer first_wait_{context_.clock, [this] { save_first_addresses(); }};

@@ -154,6 +154,35 @@ TEST_F(CursorFileTest, ForgetsTheCommitsThatAStreamHasGoneBackFrom) {
   EXPECT_EQ(CursorFile(&disk, kName, nullptr).history().last_within(3), state_at(1).cursor);
 }
 
+TEST_F(CursorFileTest, SavesAPlaceOnceThoughItWasRememberedToo) {
+  constexpr uint64_t kCount = 2000;
+  CursorFile file(&disk, kName, [](const std::optional<Error>&) {});
+  for (uint64_t messages = 1; messages <= kCount; ++messages) {
+    file.remember({state_at(messages).cursor});
+    file.save(state_at(messages));
+    queue.run_until(queue.now() + std::chrono::seconds(1));
+  }
+  // A page has room for 144 places.
+  EXPECT_LE(disk.files().at(kName).size(), (kCount / 144 + 1) * 2 * CursorFile::kCopyStride);
+}
+
+// A long save writes only one copy of each page, so the other stays from the ring's last lap.
+TEST_F(CursorFileTest, RecallsNoForgottenPlaceFromAnEarlierLap) {
+  CursorFile file(&disk, kName, [](const std::optional<Error>&) {});
+  const auto save_run = [&](uint64_t first, uint64_t last) {
+    for (uint64_t messages = first; messages < last; ++messages) file.remember({state_at(messages).cursor});
+    file.save(state_at(last));
+    queue.run_until(queue.now() + std::chrono::seconds(1));
+  };
+  for (uint64_t messages = 1; messages <= 1000; ++messages) save_run(messages, messages);
+  file.remember({});
+  for (uint64_t round = 0; round < 6; ++round) {
+    save_run(5000, 9000 + round);
+    const CursorFile loaded(&disk, kName, nullptr);
+    EXPECT_EQ(loaded.history().last_within(1000).value_or(Place{}), Cursor{}) << round;
+  }
+}
+
 TEST_F(CursorFileTest, AnotherStreamsFileCountsAsEmpty) {
   EXPECT_EQ(load(golden(), CursorFile::name_for("golden", "sender")), SavedState{});
 }

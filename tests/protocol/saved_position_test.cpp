@@ -636,6 +636,41 @@ TEST_P(ReceiverJumpsAhead, KeepsItsCommitsAfterAKillFarBeyondThem) {
   }
 }
 
+TEST_P(ReceiverJumpsAhead, KeepsItsArrivalsThroughManyKillsBehindABacklog) {
+  begin_a_run(kOld, 0);
+  const Cursor place = hand_over(kOld, 6000).at(999);
+  for (int life = 0; life < 8; ++life) {
+    GetParam() ? b.host.lose_power() : b.host.kill();
+    b.restart();
+    const ReceiveStream& receiver = b.open_receiver({{.durable = true, .resume_from = place}});
+    bed.run_for(1s);
+    EXPECT_TRUE(receiver.has_message());
+  }
+  b.restart();
+  b.open_sink(kHasty);
+  wipe(a);
+  rerun(kOld, 500);
+  EXPECT_EQ(sender->acknowledged().messages, 500);
+}
+
+TEST_P(ReceiverJumpsAhead, KeepsItsCommitsThroughManyKillsBehindABacklog) {
+  for (int lives = 1; lives < 9; ++lives) {
+    begin_a_run(kOld, 300);
+    Cursor place = hand_over(kOld, 5000).front();
+    for (int life = 1; life <= lives; ++life) {
+      b.restart();
+      ReceiveStream& receiver = b.open_receiver({{.durable = true, .resume_from = place}});
+      bed.run_for(1s);
+      if (life == lives) place = receiver.receive().value().end;
+    }
+    GetParam() ? a.restart() : wipe(a);
+    b.restart();
+    b.open_sink({.durable = true, .resume_from = place});
+    rerun(kOld, 3);
+    EXPECT_EQ(sender->acknowledged().messages, 3) << lives;
+  }
+}
+
 TEST_P(ReceiverJumpsAhead, TakesNoArrivalsFarBeyondARestoredStateForItsOwn) {
   begin_a_run(kOld, 5);
   const std::vector<std::byte> backup = b.host.disk().files().at("73.receiver");
