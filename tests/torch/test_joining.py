@@ -152,6 +152,33 @@ def test_new_group_misses_no_loss_after_the_default_group_has_failed(way):
     ranks.run(lose_a_rank_after_an_abort, 6, way, ends_badly=[3])  # Rank 0 is no neighbour of rank 3.
 
 
+def make_only_the_own_pair(folder):
+    dist.init_process_group("taketurns")
+    rank, store = dist.get_rank(), dist.FileStore(f"{folder}/store")
+    if rank in (0, 3):
+        with pytest.raises(dist.DistStoreError, match=r"a group of ranks .*, but has met one of ranks .* new_group"):
+            dist.new_group([0, 1] if rank == 0 else [2, 3])
+        store.set(str(rank), "")
+    store.wait(["0", "3"])
+    dist.barrier()
+
+
+def test_ranks_that_list_different_members_form_no_group(tmp_path):
+    ranks.run(make_only_the_own_pair, 4, str(tmp_path))
+
+
+def disagree_on_the_size(path):
+    store, rank = dist.FileStore(path), int(os.environ["RANK"])
+    with pytest.raises(dist.DistStoreError, match="must have one world size"):
+        dist.init_process_group("taketurns", store=store, rank=rank, world_size=2 + rank)
+    store.set(str(rank), "")
+    store.wait(["0", "1"])
+
+
+def test_world_sizes_that_differ_are_named(tmp_path):
+    ranks.run(disagree_on_the_size, 2, str(tmp_path / "store"))
+
+
 def claim_a_rank_late(path, rank):
     store, process = dist.FileStore(path), int(os.environ["RANK"])
     if process == 2:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import dataclasses
+import hashlib
 import os
 import socket
 import warnings
@@ -16,10 +17,11 @@ from . import callbacks, exiting, extension, interrupts, network, shims
 from .keys import KeyAgreement, KeyFile
 from .lookup import native_group
 from .options import Options
-from .rendezvous import Rendezvous
+from .rendezvous import Rendezvous, different_groups
 from .watching import watched
 
 _GROUP_SETTINGS = ("silence", "trust_closed_ports")
+_MAX_LISTED = 8
 
 
 @dataclasses.dataclass
@@ -42,6 +44,23 @@ class _Job:
 
 
 _job = _Job()
+
+
+def _describe(job_ranks: list[int]) -> str:
+    """Every rank gets every other's description, so it is short. Different lists have different ones."""
+    if job_ranks == list(range(len(job_ranks))):
+        return f"ranks 0 to {len(job_ranks) - 1}"
+    if len(job_ranks) <= _MAX_LISTED:
+        return f"ranks {job_ranks}"
+    digest = hashlib.sha256(str(job_ranks).encode()).hexdigest()[:16]
+    return f"{len(job_ranks)} ranks that begin with {job_ranks[:_MAX_LISTED]} (digest {digest})"
+
+
+def _check_same_ranks(own: str, cards: list[Any]) -> None:
+    """PyTorch names a group by the count of a process's calls, so different groups can meet under one name."""
+    for card in cards:
+        if card.get("ranks", own) != own:
+            raise different_groups(own, card["ranks"])
 
 
 def join(request: Any, options: Options | None) -> Any:
@@ -75,10 +94,12 @@ def join(request: Any, options: Options | None) -> Any:
             raise DistBackendError(f"taketurns: {loss}")
 
     rendezvous = Rendezvous(request.store, rank, job_ranks, timeout, check_alive)
+    description = _describe(job_ranks)
     cards, wrapped_keys = rendezvous.exchange(
-        {"addresses": offer, "machine": machine, "key": keys.offer()},
+        {"addresses": offer, "machine": machine, "key": keys.offer(), "ranks": description},
         answer=lambda cards: keys.answer([card["key"] for card in cards]),
     )
+    _check_same_ranks(description, cards)
     key = keys.conclude([card["key"] for card in cards], wrapped_keys[rank], job_ranks)
     if not key_file:
         job.key = job.key or key

@@ -20,6 +20,13 @@ _MEETING = "taketurns/meeting"
 _MAX_GAP = 1.0
 
 
+def different_groups(own: str, other: str) -> DistStoreError:
+    return DistStoreError(
+        f"taketurns: this rank makes a group of {own}, but has met one of {other}. All ranks must have one world size, "
+        "and make every call of new_group(), also for groups that they are not in"
+    )
+
+
 class Rendezvous:
     """A store can outlive a restart, and then holds what the dead ranks wrote.
 
@@ -122,9 +129,12 @@ class Rendezvous:
 
     def _accepted(self, result: dict[str, Any]) -> dict[str, Any]:
         if (rank := result.get("contested")) is None:
-            if len(result["entries"]) == len(self._job_ranks) and result["entries"][self._rank][0] == self._token:
+            entries, size = result["entries"], len(self._job_ranks)
+            if len(entries) == size and entries[self._rank][0] == self._token:
                 return result
             self.claims.contest(self.name, rank := self._job_ranks[self._rank])
+            if len(entries) != size:
+                raise different_groups(f"{size} ranks", f"{len(entries)} ranks")
         raise DistStoreError(f"taketurns: {claimed_twice(rank)}")
 
     def _wait(self, after_old_meeting: bool = False) -> None:
