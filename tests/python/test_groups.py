@@ -109,6 +109,8 @@ def test_unusable_arguments_are_refused_and_the_group_lives_on(groups):
         (lambda: group.all_reduce(np.zeros(2, complex)), "format"),
         (lambda: group.all_reduce(np.zeros(2, ">f4")), "format"),
         (lambda: group.all_reduce(np.zeros(2), "median"), "median"),
+        (lambda: group.all_reduce(np.zeros(2, "c8"), "product", dtype="float32", wait=False), "complex numbers"),
+        (lambda: group.reduce(np.zeros(2, "c16"), 0, "max", dtype="float64", wait=False), "complex numbers"),
         (lambda: group.all_reduce(np.zeros((2, 2)).T), "contiguous"),
         (lambda: group.reduce_scatter(np.zeros(3, "f"), np.zeros(1, "i")), "differ"),
         (lambda: group.broadcast(bytearray(1), root=7), "7"),

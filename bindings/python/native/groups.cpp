@@ -170,14 +170,14 @@ Enum named(const std::string& name, Enum last) {
   throw Error(ErrorCode::invalid_argument, fmt::format("'{}' is not one of {}", name, known));
 }
 
-DataType type_of(const Loan& loan, const TypeName& name) {
+Reduction reduction_of(const std::string& name) { return named(name, Reduction::bit_xor); }
+
+DataType type_of(const Loan& loan, const TypeName& name, const std::string& reduction) {
   if (!name) return loan.element_type();
   const DataType type = named(*name, DataType::float64);
-  loan.check_readable_as(type);
+  loan.check_reducible_as(type, reduction_of(reduction));
   return type;
 }
-
-Reduction reduction_of(const std::string& name) { return named(name, Reduction::bit_xor); }
 
 /// `given` is one buffer to cut evenly, or one for each rank.
 template <typename Block>
@@ -209,7 +209,7 @@ py::object all_reduce(const ClosableGroup& self, py::handle data, const std::str
                       bool wait) {
   return self.run(wait, [&](Loan& loan) {
     const Output bytes = loan.output(data);
-    return [&, bytes, type = type_of(loan, dtype)](Group& group) {
+    return [&, bytes, type = type_of(loan, dtype, reduction)](Group& group) {
       return group.all_reduce(bytes, type, reduction_of(reduction));
     };
   });
@@ -219,7 +219,7 @@ py::object reduce(const ClosableGroup& self, py::handle data, int root, const st
                   const TypeName& dtype, bool wait) {
   return self.run(wait, [&](Loan& loan) {
     const Output bytes = loan.output(data);
-    return [&, bytes, type = type_of(loan, dtype)](Group& group) {
+    return [&, bytes, type = type_of(loan, dtype, reduction)](Group& group) {
       return group.reduce(bytes, type, reduction_of(reduction), root);
     };
   });
@@ -230,7 +230,7 @@ py::object reduce_scatter(const ClosableGroup& self, py::handle inputs, py::hand
   return self.run(wait, [&](Loan& loan) {
     const auto from = blocks(loan, &Loan::input, inputs, self.size());
     const Output to = loan.output(output);
-    return [&, from, to, type = type_of(loan, dtype)](Group& group) {
+    return [&, from, to, type = type_of(loan, dtype, reduction)](Group& group) {
       return group.reduce_scatter(from, to, type, reduction_of(reduction));
     };
   });

@@ -113,8 +113,12 @@ DataType Loan::element_type() const {
   return type;
 }
 
-void Loan::check_readable_as(DataType type) const {
+void Loan::check_reducible_as(DataType type, Reduction reduction) const {
   for (const View& view : views_) {
+    if (format_of(*view).starts_with('Z') && reduction != Reduction::sum && reduction != Reduction::average) {
+      throw Error(ErrorCode::invalid_argument,
+                  fmt::format("complex numbers cannot be reduced by {}", to_string(reduction)));
+    }
     if (is_readable_as(*view, type)) continue;
     throw Error(ErrorCode::invalid_argument,
                 fmt::format("dtype is {}, but the buffer holds {}", to_string(type), stated_type_of(*view).name()));

@@ -27,8 +27,8 @@ class Loan {
 
   /// The one type of the elements of all its buffers.
   DataType element_type() const;
-  /// Throws Error(invalid_argument) unless the elements of all its buffers can be read as this type.
-  void check_readable_as(DataType type) const;
+  /// Throws Error(invalid_argument) unless the elements of all its buffers can be reduced as this type.
+  void check_reducible_as(DataType type, Reduction reduction) const;
   /// The number of elements in the buffer that was borrowed last.
   size_t elements_of_last() const;
   /// The element type to state in a call that only moves bytes. Plain bytes state none, and match any type.
