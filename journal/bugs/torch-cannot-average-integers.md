@@ -23,8 +23,8 @@ and is put together in 128. The other interfaces refuse to average integers.
 
 ## Cost
 
-Such a call works on a copy, and one of `int64` moves twice the bytes. The ranks see it as a sum of `int64`, so they do not notice if one of them
-asks for such a sum of that size instead.
+Such a call works on a copy, and one of `int64` moves twice the bytes. The ranks see it as a sum of `int64`, so it
+[takes a second collective](integer-average-hid-differing-calls.md) to compare the calls.
 
 ## Test
 

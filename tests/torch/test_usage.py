@@ -14,6 +14,7 @@ import ranks
 import taketurns_torch
 import torch
 import torch.distributed as dist
+from torch.multiprocessing.reductions import StorageWeakRef
 
 
 def threads_named(name):
@@ -68,6 +69,11 @@ def test_a_thousand_groups():
     ranks.run(keep_many_groups, 2)
 
 
+def without_its_last_byte(tensor):
+    tensor.untyped_storage().resize_(tensor.untyped_storage().nbytes() - 1)
+    return tensor
+
+
 def use_odd_tensors():
     dist.init_process_group("taketurns")
     rank = dist.get_rank()
@@ -105,6 +111,7 @@ def use_odd_tensors():
         (torch.ones(2).to(torch.float8_e5m2), {}, "cannot reduce tensors of type Float8_e5m2"),
         (torch.ones(1).expand(3), {}, "expanded tensor"),
         (torch.ones(2), {"op": dist.ReduceOp.BAND}, "cannot reduce float32 by bit_and"),
+        (without_its_last_byte(torch.ones(9)[1::7]), {}, "needs 36 bytes, but whose storage has been cut to 35"),
     ]:
         with pytest.raises(RuntimeError, match=cause):
             dist.all_reduce(tensor, **options)
@@ -350,3 +357,91 @@ def coalesced(operation):
 
 def test_integers_are_averaged_as_lightning_expects():
     ranks.run(average_integers, 2)
+
+
+def differ_in_an_average_of_integers():
+    dist.init_process_group("taketurns")
+    total, average = dist.ReduceOp.SUM, dist.ReduceOp.AVG
+    collectives = [
+        dist.all_reduce,
+        lambda tensor, *rest: dist.reduce(tensor, 0, *rest),
+        lambda tensor, *rest: dist.reduce_scatter(tensor, [tensor.clone()] * 2, *rest),
+        lambda tensor, *rest: dist.reduce_scatter_tensor(tensor, tensor.repeat(2), *rest),
+    ]
+    for other in [(2, torch.int16, average), (2, torch.int64, total), (1, torch.int64, average)]:
+        count, dtype, operation = other if dist.get_rank() else (2, torch.int32, average)
+        for collective in collectives:
+            group = dist.new_group()
+            with pytest.raises(dist.DistBackendError, match=r"average of int32|called broadcast"):
+                collective(torch.ones(count, dtype=dtype), operation, group)
+
+
+def test_an_average_of_integers_goes_with_no_other_call():
+    ranks.run(differ_in_an_average_of_integers, 2)
+
+
+def join_columns():
+    dist.init_process_group("taketurns")
+    for block, whole in [((2, 1), (2, 2)), ((2, 1, 3), (2, 2, 3)), ((1, 2, 1), (1, 2, 2))]:
+        with pytest.raises(RuntimeError, match="along the first dimension"):
+            dist.all_gather_into_tensor(torch.zeros(whole), torch.zeros(block))
+        with pytest.raises(RuntimeError, match="along the first dimension"):
+            dist.reduce_scatter_tensor(torch.zeros(block), torch.zeros(whole))
+    for block, whole in [((1, 2), (2, 2)), ((2,), (2, 2)), ((2, 1), (2, 2, 1)), ((1, 1, 2), (1, 2, 2))]:
+        dist.all_gather_into_tensor(result := torch.empty(whole), torch.full(block, float(dist.get_rank())))
+        assert result.flatten().tolist() == [0, 0, 1, 1]
+
+
+def test_columns_are_not_taken_for_the_rows_of_a_square():
+    ranks.run(join_columns, 2)
+
+
+def use_lazy_views():
+    dist.init_process_group("taketurns")
+    rank, gloo = dist.get_rank(), dist.new_group(backend="gloo")
+
+    def conjugated():
+        """It holds 1 - 2j, lazily on rank 0."""
+        return torch.tensor([1 - 2j]) if rank else torch.tensor([1 + 2j]).conj()
+
+    dist.reduce(reduced := conjugated(), 0)
+    assert reduced == (1 - 2j if rank else 2 - 4j)
+    dist.reduce_scatter_tensor(part := conjugated(), torch.tensor([1j, 1j]).conj())
+    assert part == -2j
+    dist.all_reduce(negated := conjugated().imag)
+    assert negated == -4
+    dist.broadcast(negated.fill_(rank + 1), 1)
+    assert negated == 2
+    for group in (None, gloo):
+        dist.all_gather_into_tensor(whole := torch.zeros(2), conjugated().imag, group)
+        dist.all_gather(parts := [torch.zeros(1), torch.zeros(1)], conjugated().imag, group)
+        assert whole.tolist() == torch.cat(parts).tolist() == [-2, -2]
+    with torch.inference_mode(), pytest.raises(RuntimeError, match="sparse tensor of complex numbers"):
+        dist.all_reduce(torch.tensor([1j]).to_sparse())
+
+
+def test_results_reach_lazily_conjugated_and_negated_tensors():
+    ranks.run(use_lazy_views, 2)
+
+
+def replace_the_data_of_pending_calls():
+    dist.init_process_group("taketurns")
+    count, side = 300_000, dist.new_group()
+    tensors = [torch.ones(count), torch.ones(count)]
+    if dist.get_rank() == 1:
+        dist.barrier(side)
+        dist.recv(tensors[0].zero_(), 0)
+        dist.all_reduce(tensors[1])
+        assert (tensors[0] == 1).all() and (tensors[1] == 2).all()
+        return
+    works = [dist.isend(tensors[0], 1), dist.all_reduce(tensors[1], async_op=True)]
+    storages = [StorageWeakRef(tensor.untyped_storage()) for tensor in tensors]
+    for tensor in tensors:
+        tensor.data = torch.empty(1)
+    assert not any(storage.expired() for storage in storages)
+    dist.barrier(side)
+    assert all(work.wait() for work in works)
+
+
+def test_a_call_keeps_the_memory_of_a_tensor_that_is_given_other_data():
+    ranks.run(replace_the_data_of_pending_calls, 2)

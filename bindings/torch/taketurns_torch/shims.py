@@ -46,6 +46,20 @@ def _naming_a_cpu_backend(original: Callable[[Any], str]) -> Callable[[Any], str
     return backend_name
 
 
+def _refusing_sparse_complex(original: Callable[[Any], bool]) -> Callable[[Any], bool]:
+    """all_reduce() asks this before it passes on a complex tensor's real view, which alone would get new entries."""
+
+    @functools.wraps(original)
+    def supports_complex(operation: Any) -> bool:
+        arguments = sys._getframe(1).f_locals
+        is_sparse = getattr(arguments.get("tensor"), "is_sparse", False)
+        if is_sparse and native_group(arguments.get("group")) is not None:
+            raise RuntimeError("taketurns cannot reduce a sparse tensor of complex numbers; use to_dense()")
+        return original(operation)
+
+    return supports_complex
+
+
 class _Batch:
     def __init__(self, works: list[Any]) -> None:
         self._works = works
@@ -82,6 +96,7 @@ def _reaching_our_group(original: Callable[[Any], None], action: Callable[[Any],
 def install() -> None:
     c10d._set_pg_timeout = _setting_our_timeout(c10d._set_pg_timeout)
     c10d.ProcessGroup._get_backend_name = _naming_a_cpu_backend(c10d.ProcessGroup._get_backend_name)
+    c10d.supports_complex = _refusing_sparse_complex(c10d.supports_complex)
     if torch.__version__ < "2.9":
         torch.distributed.batch_isend_irecv = _joining_a_pipelines_batch(torch.distributed.batch_isend_irecv)
     if torch.__version__ < "2.13":

@@ -1,5 +1,6 @@
 #include "buffers.h"
 
+#include <ATen/EmptyTensor.h>
 #include <ATen/core/LegacyTypeDispatch.h>
 #include <ATen/ops/empty.h>
 #include <ATen/ops/from_blob.h>
@@ -19,6 +20,10 @@ void check_supported(const at::Tensor& tensor) {
   TORCH_CHECK(tensor.layout() == at::kStrided, "taketurns takes only dense tensors in this call, and this one is ",
               tensor.layout(), "; use to_dense()");
   TORCH_CHECK(!tensor.is_quantized(), "taketurns does not support quantized tensors");
+  const size_t needed =
+      at::detail::computeStorageNbytes(tensor.sizes(), tensor.strides(), tensor.itemsize(), tensor.storage_offset());
+  TORCH_CHECK(tensor.numel() == 0 || needed <= tensor.storage().nbytes(), "taketurns got a tensor that needs ", needed,
+              " bytes, but whose storage has been cut to ", tensor.storage().nbytes());
 }
 
 /// PyTorch cannot copy some types, such as packed integers, so their elements are passed off as integers.
@@ -69,6 +74,7 @@ void split_into_halves(const at::Tensor& tensor, const at::Tensor& staging) {
 /// The averages that `tensor` is to hold, given the sums in its staging tensor.
 at::Tensor divided(const at::Tensor& sums, int divisor, const at::Tensor& tensor) {
   if (!is_summed_in_halves(tensor, divisor)) return sums.div(divisor, "trunc");
+  TORCH_CHECK(sums.numel() == 2 * tensor.numel(), "taketurns: a tensor was given other data during its collective");
   at::Tensor averages = plain_like(tensor);
   const auto* halves = sums.const_data_ptr<int64_t>();
   for (int64_t& average : std::span(averages.mutable_data_ptr<int64_t>(), averages.numel())) {
@@ -150,7 +156,7 @@ Buffers::Arithmetic Buffers::reduce_by(const c10d::ReduceOp& operation, const at
   divisor_.reset();
   if (reduction != Reduction::average || !fits_int64) return {type, reduction};
   divisor_ = ranks;
-  return {DataType::int64, Reduction::sum};
+  return {DataType::int64, Reduction::sum, type};
 }
 
 at::DimVector Buffers::staged_sizes(const at::Tensor& tensor, at::IntArrayRef sizes) const {

@@ -25,6 +25,7 @@ class Buffers {
   struct Arithmetic {
     DataType type;
     Reduction reduction;
+    std::optional<DataType> averaged{};  // The tensors' own type, if the sum stands for an average of integers.
   };
   /// Call it before taking the tensors of a reduction, which are like this one. Integers are averaged by a sum that
   /// cannot overflow, which write_back() divides, rounding toward zero. A complex number is reduced as two real
@@ -84,6 +85,7 @@ class Buffers {
     Access access;
     int64_t version;
     std::optional<int> divisor{};
+    c10::Storage storage = tensor.storage();  // The program may give the tensor other data meanwhile.
   };
 
   Tensors results_;

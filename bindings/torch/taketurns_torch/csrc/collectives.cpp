@@ -55,6 +55,17 @@ void check_same_shape(const at::Tensor& model, at::TensorList blocks) {
   }
 }
 
+/// Columns side by side have the shape of stacked rows if there are as many rows as ranks.
+bool is_joined_further_in(const at::Tensor& whole, const at::Tensor& block, int ranks) {
+  if (ranks == 1 || whole.dim() != block.dim()) return false;
+  for (int64_t dimension = 0, rows = 1; dimension < block.dim(); rows *= block.size(dimension++)) {
+    std::vector<int64_t> joined = block.sizes().vec();
+    joined[dimension] *= ranks;
+    if (whole.sizes().equals(joined)) return rows > 1;
+  }
+  return false;
+}
+
 /// The whole must be flat, or hold the blocks stacked or joined along its first dimension.
 void check_one_block_each(const at::Tensor& whole, const at::Tensor& block, int ranks) {
   check_same_type(whole, block);
@@ -63,8 +74,21 @@ void check_one_block_each(const at::Tensor& whole, const at::Tensor& block, int 
   std::vector<int64_t> part = squeezed(whole.sizes().vec());
   if (part.size() < 2 || whole.numel() == 0) return;
   part[0] = part[0] % ranks == 0 ? part[0] / ranks : 0;
-  TORCH_CHECK(squeezed(part) == squeezed(block.sizes().vec()), "taketurns expected ", ranks, " tensors of shape ",
-              block.sizes(), " stacked or joined along the first dimension, and got ", whole.sizes());
+  TORCH_CHECK(squeezed(part) == squeezed(block.sizes().vec()) && !is_joined_further_in(whole, block, ranks),
+              "taketurns expected ", ranks, " tensors of shape ", block.sizes(),
+              " stacked or joined along the first dimension, and got ", whole.sizes());
+}
+
+/// Appends a reduction to `calls`. The sum that stands for an average of integers shows neither that nor their type,
+/// so an empty broadcast before it makes the ranks compare both.
+std::vector<Operations::Call> reducing(const Buffers::Arithmetic& by, Operations::Call reduction,
+                                       std::vector<Operations::Call> calls = {}) {
+  if (by.averaged) {
+    const ElementType type("average of " + std::string(to_string(*by.averaged)));
+    calls.emplace_back([type](Group& group) { return group.broadcast({}, 0, type); });
+  }
+  calls.push_back(std::move(reduction));
+  return calls;
 }
 
 ElementType sizes_of(const Tensors& tensors) {
@@ -105,7 +129,7 @@ Backend::Result Backend::allreduce_coalesced(Tensors& tensors, const c10d::Allre
   Buffers buffers;
   const Buffers::Arithmetic by = buffers.reduce_by(options.reduceOp, tensors[0], size_);
   const Output data = buffers.updated_together(tensors);
-  std::vector<Call> calls{[=](Group& group) { return group.all_reduce(data, by.type, by.reduction); }};
+  std::vector<Call> calls = reducing(by, [=](Group& group) { return group.all_reduce(data, by.type, by.reduction); });
   // The sum sees only the total size. An empty broadcast makes the ranks compare how they cut it.
   if (tensors.size() > 1)
     calls.emplace_back([=, type = sizes_of(tensors)](Group& group) { return group.broadcast({}, 0, type); });
@@ -118,7 +142,7 @@ Backend::Result Backend::reduce(Tensors& tensors, const c10d::ReduceOptions& opt
   const auto root = static_cast<int>(options.rootRank);
   const Output data = rank_ == root ? buffers.updated(only(tensors)) : buffers.shown(only(tensors));
   return start({OpType::REDUCE, "taketurns:reduce"}, buffers, options.timeout,
-               {[=](Group& group) { return group.reduce(data, by.type, by.reduction, root); }});
+               reducing(by, [=](Group& group) { return group.reduce(data, by.type, by.reduction, root); }));
 }
 
 Backend::Result Backend::allgather(TensorLists& outputs, Tensors& inputs, const c10d::AllgatherOptions& options) {
@@ -198,7 +222,7 @@ Backend::Result Backend::reduce_scatter(Tensors& outputs, TensorLists& inputs,
   const Output output = buffers.written(outputs[0]);
   const std::vector<Input> blocks = buffers.read(inputs[0]);
   return start({OpType::REDUCE_SCATTER, "taketurns:reduce_scatter"}, buffers, options.timeout,
-               {[=](Group& group) { return group.reduce_scatter(blocks, output, by.type, by.reduction); }});
+               reducing(by, [=](Group& group) { return group.reduce_scatter(blocks, output, by.type, by.reduction); }));
 }
 
 Backend::Result Backend::_reduce_scatter_base(at::Tensor& output, at::Tensor& input,
@@ -218,9 +242,10 @@ Backend::Result Backend::reduce_scatter_tensor_coalesced(Tensors& outputs, Tenso
     const Buffers::Arithmetic by = buffers.reduce_by(options.reduceOp, outputs[index], size_);
     const Output output = buffers.written(outputs[index]);
     const Input input = buffers.read(inputs[index], output.data(), rank_ * output.size());
-    calls.emplace_back([=, blocks = split_evenly(input, size_)](Group& group) {
+    const auto call = [=, blocks = split_evenly(input, size_)](Group& group) {
       return group.reduce_scatter(blocks, output, by.type, by.reduction);
-    });
+    };
+    calls = reducing(by, call, std::move(calls));
   }
   return start({OpType::_REDUCE_SCATTER_BASE, "taketurns:reduce_scatter"}, buffers, options.timeout, std::move(calls));
 }

@@ -13,6 +13,7 @@
 #include "backend.h"
 #include "completer.h"
 #include "host.h"
+#include "lazy_views.h"
 #include "leaving.h"
 #include "log_queue.h"
 #include "turn.h"
@@ -210,6 +211,7 @@ PYBIND11_MODULE(taketurns_torch_native, module) {
       error.restore();
     }
   });
+  pass_lazy_views_on();
   bind_callbacks(module);
   py::class_<SharedGroup, std::shared_ptr<SharedGroup>>(module, "Group", py::module_local())
       .def("endpoint", &SharedGroup::endpoint, without_gil)

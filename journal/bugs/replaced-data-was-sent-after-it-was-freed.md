@@ -1,0 +1,26 @@
+# A pending call used memory that its tensor had given up
+
+## Found by
+
+The tester of the clients.
+
+## How it showed
+
+A rank set `tensor.data` to an empty tensor after `isend`, as pipelines do to drop an activation. Its peer received other tensors' memory, with
+no error (`clients/torch-replaced-data-is-sent-after-it-is-freed`). It does with Gloo too.
+
+## Cause
+
+The call kept the tensor alive, but `.data =` and `set_()` give that another storage, and free the old one.
+
+## Fix
+
+The call keeps the storage too.
+
+## Cost
+
+That memory is freed only with the call. Resizing the storage itself during a call is still the program's error, as writing to it is.
+
+## Test
+
+`test_a_call_keeps_the_memory_of_a_tensor_that_is_given_other_data` in tests/torch/test_usage.py.
