@@ -1,6 +1,7 @@
 // Groups and their operations.
 #include "base/arguments.h"
 #include "c/boundary.h"
+#include "runtime/deliveries.h"
 
 using namespace taketurns;
 using namespace taketurns::capi;
@@ -50,8 +51,11 @@ std::vector<Block> split_at_root(const taketurns_blocks& given, const Group& gro
 template <typename Start>
 taketurns_result run(taketurns_group* handle, taketurns_operation** operation, const Start& start) {
   const auto started = [&] { return start(required(handle, "group")->group); };
-  if (operation == nullptr) return guarded([&] { started().wait(); });
-  return create(operation, [&] { return new taketurns_operation{started()}; });
+  if (operation != nullptr) return create(operation, [&] { return new taketurns_operation{started()}; });
+  return guarded([&] {
+    if (Deliveries::in_callback()) throw Error(ErrorCode::invalid_argument, "a callback cannot wait for an operation");
+    started().wait();
+  });
 }
 
 }  // namespace

@@ -8,6 +8,9 @@ The tester of the core.
 
 In a callback, `commit` and `finish` threw `invalid_argument`, yet the message was committed and the stream was ended.
 
+The tester of the clients later found the same in C's blocking collectives, sends and receives. A sum that was refused in a log handler had started, and the
+peer's next sum paired with it (`clients/c-refused-collective-goes-on`).
+
 ## Cause
 
 They made their change first, and found out only then that they could not wait.
@@ -22,7 +25,7 @@ None.
 
 ## Test
 
-`Callbacks.ACallThatIsRefusedChangesNothing`.
+`Callbacks.ACallThatIsRefusedChangesNothing` and `CCollectives.ACallThatIsRefusedInALogHandlerStartsNothing`.
 
 ## Tried and failed
 

@@ -105,6 +105,34 @@ TEST_F(CCollectives, AnAbortEndsThePeersOperation) {
   EXPECT_THAT(taketurns_barrier(groups_[0], nullptr), FailsWith(TAKETURNS_ABORTED, "loss is NaN"));
 }
 
+TEST_F(CCollectives, ACallThatIsRefusedInALogHandlerStartsNothing) {
+  struct Stray {
+    taketurns_group* group;
+    int32_t value = 1000;
+    taketurns_result result = TAKETURNS_OK;
+  } stray{groups_[0]};
+  const auto sum = [](const taketurns_event*, void* context) {
+    auto& [group, value, result] = *static_cast<Stray*>(context);
+    result = taketurns_all_reduce(group, &value, sizeof value, TAKETURNS_INT32, TAKETURNS_SUM, nullptr);
+  };
+  {
+    taketurns_key key;
+    ASSERT_OK(taketurns_key_generate(&key));
+    const taketurns_endpoint_options options{.key = &key, .listen = "127.0.0.1:0", .log = sum, .log_context = &stray};
+    Owned<taketurns_endpoint, taketurns_endpoint_free> logging;
+    Owned<taketurns_receiver, taketurns_receiver_free> receiver;
+    ASSERT_OK(taketurns_endpoint_open(&options, &logging));
+    ASSERT_OK(taketurns_receiver_open(logging, "stream", nullptr, &receiver));
+    ASSERT_OK(taketurns_receiver_abort(receiver, "this is logged"));
+  }
+  ASSERT_EQ(stray.result, TAKETURNS_INVALID_ARGUMENT);
+  on_both_ranks([](int32_t, taketurns_group* group) {
+    int32_t value = 1;
+    ASSERT_OK(taketurns_all_reduce(group, &value, sizeof value, TAKETURNS_INT32, TAKETURNS_SUM, nullptr));
+    EXPECT_EQ(value, 2);
+  });
+}
+
 TEST_F(CCollectives, BlocksMustFillTheirBuffer) {
   std::array<int32_t, 3> all{};
   const int32_t one = 0;
