@@ -16,7 +16,8 @@ Every such average [travels as a sum of `int64`](torch-cannot-average-integers.m
 ## Fix
 
 An empty broadcast, whose element type is "average of int32" or the like, goes before the sum. It must go first, or a rank that asked for a plain sum
-would finish it.
+would finish it. The root and the blocks are checked before it. At first they were not, and a refused average left the broadcast behind
+(`clients/torch-refused-integer-average-fails-the-group`).
 
 ## Cost
 

@@ -374,6 +374,14 @@ def differ_in_an_average_of_integers():
             group = dist.new_group()
             with pytest.raises(dist.DistBackendError, match=r"average of int32|called broadcast"):
                 collective(torch.ones(count, dtype=dtype), operation, group)
+    one, two = torch.tensor([1]), torch.tensor([1, 2])
+    if dist.get_rank() == 0:  # A call that is refused changes nothing.
+        for blocks in ([one] * 3, [two] * 2):
+            with pytest.raises(RuntimeError, match="one block for each"):
+                dist.reduce_scatter(one.clone(), blocks, average)
+        with pytest.raises(RuntimeError, match="the root is 2"):
+            dist.group.WORLD.reduce(one, 2, average)
+    assert sum_of_ranks() == 1
 
 
 def test_an_average_of_integers_goes_with_no_other_call():

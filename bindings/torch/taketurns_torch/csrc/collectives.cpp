@@ -80,7 +80,7 @@ void check_one_block_each(const at::Tensor& whole, const at::Tensor& block, int 
 }
 
 /// Appends a reduction to `calls`. The sum that stands for an average of integers shows neither that nor their type,
-/// so an empty broadcast before it makes the ranks compare both.
+/// so an empty broadcast before it makes the ranks compare both. The group must then not refuse the sum.
 std::vector<Operations::Call> reducing(const Buffers::Arithmetic& by, Operations::Call reduction,
                                        std::vector<Operations::Call> calls = {}) {
   if (by.averaged) {
@@ -140,6 +140,8 @@ Backend::Result Backend::reduce(Tensors& tensors, const c10d::ReduceOptions& opt
   Buffers buffers;
   const Buffers::Arithmetic by = buffers.reduce_by(options.reduceOp, only(tensors), size_);
   const auto root = static_cast<int>(options.rootRank);
+  TORCH_CHECK(!by.averaged || (root >= 0 && root < size_), "taketurns: the root is ", root,
+              ", but the group's ranks are 0 to ", size_ - 1);
   const Output data = rank_ == root ? buffers.updated(only(tensors)) : buffers.shown(only(tensors));
   return start({OpType::REDUCE, "taketurns:reduce"}, buffers, options.timeout,
                reducing(by, [=](Group& group) { return group.reduce(data, by.type, by.reduction, root); }));
@@ -221,6 +223,9 @@ Backend::Result Backend::reduce_scatter(Tensors& outputs, TensorLists& inputs,
   const Buffers::Arithmetic by = buffers.reduce_by(options.reduceOp, only(outputs), size_);
   const Output output = buffers.written(outputs[0]);
   const std::vector<Input> blocks = buffers.read(inputs[0]);
+  TORCH_CHECK(!by.averaged || (std::ssize(blocks) == size_ && blocks[rank_].size() == output.size()),
+              "taketurns needs one block for each of ", size_,
+              " ranks, and this rank's must be as large as its output");
   return start({OpType::REDUCE_SCATTER, "taketurns:reduce_scatter"}, buffers, options.timeout,
                reducing(by, [=](Group& group) { return group.reduce_scatter(blocks, output, by.type, by.reduction); }));
 }
