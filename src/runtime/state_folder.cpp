@@ -21,7 +21,9 @@ Descriptor open_folder(const std::filesystem::path& path) {
 
 // Whoever can write the state can make a stream skip or repeat data. The folders above are left to the umask.
 void create_private_folder(const std::filesystem::path& path, std::error_code& problem) {
-  const std::filesystem::path folder = path.has_filename() ? path : path.parent_path();
+  std::filesystem::path folder = path;
+  while (folder.has_relative_path() && folder.has_parent_path() && (!folder.has_filename() || folder.filename() == "."))
+    folder = folder.parent_path();
   if (folder.has_parent_path()) std::filesystem::create_directories(folder.parent_path(), problem);
   if (!problem && mkdir(folder.c_str(), S_IRWXU) != 0 && errno != EEXIST)
     problem.assign(errno, std::generic_category());

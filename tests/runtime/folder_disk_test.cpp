@@ -145,9 +145,10 @@ TEST(FolderDisk, IsPrivateWhateverTheUmask) {
   const mode_t earlier = umask(0);
   FolderDisk disk(folder / "state/", wake_nobody);
   EXPECT_EQ(outcome_of_write(disk, "cursor"), "");
+  const FolderDisk dotted(folder / "dotted/././", wake_nobody);
   umask(earlier);
   using std::filesystem::perms;
-  for (const char* name : {"state", "state/cursor", "state/.lock"}) {
+  for (const char* name : {"dotted", "state", "state/cursor", "state/.lock"}) {
     EXPECT_EQ(std::filesystem::status(folder / name).permissions() & ~perms::owner_all, perms::none) << name;
   }
 }
