@@ -29,3 +29,6 @@ The session of a sender that dies just then stays that much longer.
 ## Tried and failed
 
 Letting the closed sender repeat an Offer was dropped, since that could attach it to a later stream's receiver.
+
+So a receiver that restarts after its sender has closed **still** hears no confirmation, and its commit of the end fails with `peer_silent` though all was delivered
+(`core/closed-sender-cannot-confirm-to-a-restarted-receiver`). It needs an epoch of its own, which a closed sender can no longer save.

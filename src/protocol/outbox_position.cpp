@@ -157,8 +157,11 @@ void Outbox::reconcile() {
   // is never replayed, so all its commits are valid.
   bool checked = is_verified() && (committed.messages <= answer_.held.messages || !durable_);
   if (!checked && committed.messages >= queue_.base().messages && committed.messages <= queue_.digested()) {
-    if (!queue_.before(committed.messages).matches(committed)) return diverge(committed);
-    checked = true;
+    const Place own = queue_.before(committed.messages);
+    checked = own.matches(committed);
+    // A seekable sender may split the bytes differently. The receiver's position then decides, once it is digested.
+    const bool awaits_position = seekable_ && !is_verified() && own.bytes != committed.bytes;
+    if (!checked && !awaits_position) return diverge(committed);
   }
   if (queue_.contradicts_known_prefix()) return;
   const uint64_t first_held = queue_.base().messages;

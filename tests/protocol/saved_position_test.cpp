@@ -717,6 +717,28 @@ TEST_P(ReceiverJumpsAhead, KeepsItsCommitsForASendersBackupFromBeforeItLostItsSt
   EXPECT_EQ(sender->acknowledged().messages, 4);
 }
 
+// The commit is compared while the last message is still being digested.
+TEST_F(SavedPosition, OfAReceiverMayFollowACommitAtAnotherBoundary) {
+  const std::vector<std::byte> source = random_bytes(12 << 20);
+  const auto send_with_first = [&](size_t length) {
+    SendStream& stream = a.open_sender(b, kSeekable);
+    stream.send({ByteSpan(source).first(length)});
+    stream.send({ByteSpan(source).subspan(length, 30 - length)});
+    stream.send({ByteSpan(source).subspan(30)});
+    bed.run_for(1s);
+    return &stream;
+  };
+  ReceiveStream& receiver = b.open_receiver({kSeekable});
+  send_with_first(10);
+  receiver.commit(receiver.receive().value().end);
+  bed.run_for(100ms);
+  wipe(a);
+  const SendStream* second = send_with_first(20);
+  EXPECT_EQ(failure_of(*second), std::nullopt);
+  EXPECT_EQ(second->acknowledged().bytes, 10);
+  a.restart();
+}
+
 TEST_F(SavedPosition, OfAReceiverIncludesTheMessagesThatWaitThere) {
   const ReceiveStream& receiver = b.open_receiver({kDurable});
   send_all(a.open_sender(b, kDurable));
