@@ -18,13 +18,15 @@ Tail probes also back off over a run of lost data, until some arrives.
 
 ## Cost
 
-On a path that has lost all data for a while, a loss is found up to 50 ms later.
+On a path that has lost all data for a while, a loss is found up to 50 ms later. The fall-back to a smaller MTU takes 1.5 to 2 times as long.
 
 ## Test
 
 `SlowPolicer.IsNotUsedUpByProbes`, which failed before.
 
 ## Tried and failed
+
+At first the run of losses went on through a cut, which slowed the search for a smaller MTU after it (`timing/cut-slows-the-search-for-a-smaller-mtu`). The tester of the change found that.
 
 A policer that counts packets is **still open**: at up to 1,000 a second, a burst takes several times its bound or never ends. With this fix, probes of the MTU and of other paths take the tokens instead.
 Spacing tail probes by the measured limit helped only at 3,000 packets a second. All probes would have to be paced as data is.

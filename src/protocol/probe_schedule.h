@@ -16,6 +16,7 @@ class ProbeSchedule {
   void on_base_rtt_probe_sent() { unanswered_since_.reset(); }
   /// Only an Ack ends a silence, since the responder also sends other frames of its own accord.
   void on_ack() {
+    if (path_is_silent()) losses_.reset();  // What was lost in a cut says nothing of the path that is back.
     unanswered_since_.reset();
     awaits_reply_ = false;
   }

@@ -95,6 +95,24 @@ TEST(SlowPolicer, IsNotUsedUpByProbes) {
   }
 }
 
+TEST(SlowPolicer, IsNotSuspectedAfterACut) {
+  const auto time_to_cross_a_narrow_route = [](Duration cut) {
+    TwoMachines pair;
+    const std::vector<std::byte> burst = random_bytes(50'000);
+    const Sink& sink = pair.b.open_sink();
+    SendStream& sender = pair.a.open_sender(pair.b);
+    sender.send({burst});
+    pair.bed.run_for(100ms);
+    pair.cut_both_ways();
+    sender.send({burst});
+    pair.bed.run_for(cut);
+    pair.bed.filter = [](const sim::Datagram& packet) { return packet.bytes.size() <= 1172; };
+    return pair.bed.run_until([&] { return sink.messages.size() == 2; });
+  };
+  // The repair is seen within one interval between probes, which is 50 ms.
+  EXPECT_LT(time_to_cross_a_narrow_route(3s), time_to_cross_a_narrow_route(0s) + 100ms);
+}
+
 // An idle initiator sends base-RTT probes, and does not repeat one that is lost.
 TEST(IdleLoss, DoesNotPutOffTheRepairOfALaterOne) {
   for (int lost = 0; lost < 30; ++lost) {
