@@ -18,7 +18,7 @@ It gets the same allowance, under the events that it can have lasted into. Of 45
 
 ## Cost
 
-A job that stops early goes unnoticed for two more buffer times, plus its route's delay.
+A job that stops early goes unnoticed for two more buffer times, plus ten times its route's delay.
 
 ## Test
 
@@ -28,3 +28,5 @@ A job that stops early goes unnoticed for two more buffer times, plus its route'
 
 The allowance of the job's last whole burst. The tester of the change showed that this hid a job's early stop after a slowed link: `tools/audit-misses-an-early-stop-after-a-slowed-link.py`.
 An allowance for no event brought the false fault back under a lasting delay: `tools/audit-finds-a-hole-at-the-end-of-a-delayed-run.py`.
+Taking a short event's rate for the whole iteration hid an early stop too (`tools/audit-misses-an-early-stop-before-a-slowed-link.py`), and one delay was too little for
+the barrier (`tools/audit-finds-a-hole-after-a-barrier-on-a-long-delay.py`).

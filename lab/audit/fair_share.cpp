@@ -152,6 +152,10 @@ Duration share_time_between(const Scenario& scenario, const Job& job, const Step
   return with_route_costs(scenario, job, step.burst / pace, degrades);
 }
 
+Duration route_delay_between(const Scenario& scenario, const Job& job, Duration from, Duration to) {
+  return with_route_costs(scenario, job, {}, degrades_between(scenario, from, to));
+}
+
 bool is_out_of_reach(const Evidence& evidence, const Burst& burst, Duration equal_share, Duration before) {
   return with_route_costs(evidence, burst, equal_share, before) - evidence.scenario.buffer > kShareBound * equal_share;
 }

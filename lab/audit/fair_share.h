@@ -18,6 +18,8 @@ Duration with_route_costs(const Evidence& evidence, const Burst& burst, Duration
 
 /// The same for a burst that the record lacks, at the lowest rates and with the longest delays between two times.
 Duration share_time_between(const Scenario& scenario, const Job& job, const Step& step, Duration from, Duration to);
+/// The part of that which does not grow with the burst.
+Duration route_delay_between(const Scenario& scenario, const Job& job, Duration from, Duration to);
 
 /// Whether those costs would put even a burst at its equal share over the bound.
 bool is_out_of_reach(const Evidence& evidence, const Burst& burst, Duration equal_share, Duration before = kForever);

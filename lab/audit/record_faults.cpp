@@ -18,6 +18,8 @@ using Faults = std::vector<std::string>;
 
 /// A burst that was already on its way may still end this long into an outage.
 constexpr Duration kOutageOnset = std::chrono::milliseconds(500);
+/// A barrier's messages go to its hub and back, and each must be acknowledged and committed.
+constexpr int kDelaysPerBarrier = 8;
 
 Duration longest_iteration(const Scenario& scenario, const Job& job) {
   Duration longest{};
@@ -46,11 +48,22 @@ Duration extra_time(const Scenario& scenario, const Step& step, Duration share) 
 Duration extra_time_of_last(const Scenario& scenario, const Job& job, Duration from) {
   const Step& step = *std::ranges::max_element(job.steps, {}, &Step::equal_share);
   const Duration usual_end = from + longest_iteration(scenario, job);
-  for (Duration extra{};;) {
-    const Duration more = extra_time(scenario, step, share_time_between(scenario, job, step, from, usual_end + extra));
-    if (more <= extra || usual_end + more >= job.stop) return std::max(more, extra);
+  const auto extra_under_events = [&](Duration begin, Duration end) {
+    return extra_time(scenario, step, share_time_between(scenario, job, step, begin, end)) +
+           kDelaysPerBarrier * route_delay_between(scenario, job, begin, end);
+  };
+  Duration extra{};
+  while (usual_end + extra < job.stop) {
+    const Duration more = extra_under_events(from, usual_end + extra);
+    if (more <= extra) break;
     extra = more;
   }
+  // After an event's end, the iteration could as well begin again under those that are left.
+  for (const Event& event : scenario.events) {
+    if (!event.until || *event.until <= from || *event.until >= usual_end + extra) continue;
+    extra = std::min(extra, *event.until - from + kRecoveryTime + extra_under_events(*event.until, usual_end + extra));
+  }
+  return extra;
 }
 
 void check_timeline(const Evidence& evidence, JobId id, std::span<const Duration> equal_share, Faults& faults) {
