@@ -27,6 +27,9 @@ count it as lost only if no denial has come for a further silence.
 A failed group also passes on the requests that ranks answer one that seeks them. Without those, a rank that had searched across a cut shorter than the silence
 announced the deaths of living ranks after the repair.
 
+A rank that is away for between one and two silences denies in time, though its neighbours have given up on it. The others then wait in `new_group` until those
+exit, or until the timeout (`clients/torch-new-group-misses-a-pause-that-was-denied`). That is **still open**.
+
 ## Cost
 
 A job that fails sends the notices that one that succeeds does, and up to two more for each silent rank. Those that are not its neighbours stop waiting after two silences. A rank that is paused beyond the silence after the default group has failed counts as
