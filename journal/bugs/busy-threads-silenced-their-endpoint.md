@@ -22,7 +22,8 @@ Each pass reads the clock once more. So many threads stay slow, since each call 
 
 ## Test
 
-The script: 6,718 of 8,000 ends failed before, and none does now. It needs cores of its own, so CI does not run it.
+The script: 6,718 of 8,000 ends failed before, and 0, 0, 0, 2 and 58 in five runs since, on a busy machine. So it is **still open** in part, and the script is
+expected to fail now and then.
 
 ## Tried and failed
 
