@@ -14,11 +14,11 @@ What had waited through the scripted pause counted as the machine's lateness.
 
 ## Fix
 
-Deliveries that were due while the scenario had a switch paused, and that leave as the pause ends, are not counted. What waited behind them is late only from when they have left.
+Deliveries that were due while the scenario had a switch paused, and that leave as the pause ends, are not counted. Nor are those of the next fifth of its length, in which the backlog clears.
 
 ## Cost
 
-A stall of the machine at the very end of such a pause shows only in the workers' timers.
+A stall of the machine at the end of such a pause or just after it shows only in the workers' timers.
 
 ## Test
 
@@ -27,3 +27,4 @@ A stall of the machine at the very end of such a pause shows only in the workers
 ## Tried and failed
 
 Leaving out all that was due during a pause hid a busy machine, and missed what waited behind the backlog (`tools/paused-switch-of-several-jobs-is-taken-for-a-busy-machine.py`). Two testers showed these.
+Counting from when the last delivery of the pause had left was not enough, since a backlog that is read late gets times after the pause.

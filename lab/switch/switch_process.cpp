@@ -33,6 +33,14 @@ ForwardingSocket open_trunk(const Address& address) {
   return socket;
 }
 
+// What a scripted pause has held up says nothing about the machine. It leaves as the pause ends, by another host's
+// clock, and the backlog takes a part of the pause's length to clear.
+bool is_backlog_of(const Event& pause, Duration due, Duration sent) {
+  constexpr int kPausePerCatchUp = 5;
+  const Duration end = pause.until.value();
+  return due >= pause.at && sent - due > end - sent && due - end < (end - pause.at) / kPausePerCatchUp;
+}
+
 }  // namespace
 
 SwitchSockets::SwitchSockets(const Address& trunk_address)
@@ -166,17 +174,10 @@ void SwitchProcess::deliver(std::span<const Delivery> deliveries) {
   }
   const Time sent = now();
   for (const Delivery& delivery : deliveries) {
-    // What a scripted pause has held up says nothing about the machine. It leaves as that pause ends, by another host's
-    // clock.
     const auto held_it_up = [&](const Event* pause) {
-      return pause->is_active(delivery.due - setup_.origin) &&
-             sent - delivery.due > setup_.origin + *pause->until - sent;
+      return is_backlog_of(*pause, delivery.due - setup_.origin, sent - setup_.origin);
     };
-    if (std::ranges::any_of(switch_pauses_, held_it_up)) {
-      backlog_left_ = sent;
-    } else {
-      counters_.lateness.add(sent - std::max(delivery.due, backlog_left_));
-    }
+    if (std::ranges::none_of(switch_pauses_, held_it_up)) counters_.lateness.add(sent - delivery.due);
   }
 }
 

@@ -95,7 +95,6 @@ class SwitchProcess : ForwarderOutput {
   /// By sender: the recent minimum transit time, clock offset included, and when it was last updated.
   std::map<Address, std::pair<Duration, Time>> min_transit_;
   std::vector<const Event*> switch_pauses_;  // Of any switch, since its backlog is late at the next one too.
-  Time backlog_left_ = Time::min();          // When the last of it did. What was due by then has waited behind it.
   std::vector<OutgoingBatch> outgoing_;
   std::vector<Reply> replies_;
   std::vector<std::byte> reply_bytes_;
