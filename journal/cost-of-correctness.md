@@ -68,6 +68,19 @@ host, with their start.
 | Round trip, blocking, µs | 121, 107, 134 | 125, 136, 107 |
 | A transfer, mean of 20, ms | 187, 186, 186 | 187, 187, 186 |
 
+A durable receiver then came to [sync each message's place](bugs/restored-history-vouched-for-other-bytes.md) before the hand-over. The machine was noisy, and only the
+flushed step shows a change. The durable streams are between two Python processes on one host, with the state on the machine's disk.
+
+| Measure | 1fc508e | 0ce3893 |
+| --- | --- | --- |
+| One stream, one lane, Gbit/s | 19.1, 21.5, 19.2 | 14.8, 21.6, 21.0 |
+| One stream, 8 lanes, Gbit/s | 75.8, 76.1, 66.1 | 74.4, 79.4, 90.2 |
+| Round trip, event-driven, µs | 145, 102, 135 | 150, 105, 106 |
+| Round trip, blocking, µs | 182, 105, 167 | 190, 145, 122 |
+| Durable, a step of 100 B that is sent, committed and flushed, ms | 1.17, 0.76, 1.07 | 1.63, 1.38, 1.07 |
+| Durable, 100 B messages with a commit after each 1,000, thousands a second | 32, 123, 50 | 56, 23, 105 |
+| Durable, 1 MiB messages with a commit after each 64, Gbit/s | 12.4, 17.9, 14.1 | 17.2, 12.0, 16.8 |
+
 ```sh
 taskset -c 0-15 build/bench/datapath/datapath_bench --mtu 9000 --rounds 3 --only lane throughput
 build/bench/datapath/datapath_bench --mtu 1500 --rounds 1 --only taketurns latency

@@ -18,7 +18,7 @@ After 0.5 s of sending without loss, a limit below 160 packets a second doubles 
 
 ## Cost
 
-Behind a real policer of 1 Mbit/s a file went out 2.5 to 3.6 times in eight runs, against 2.3 to 3.8 times in four before.
+Behind a real policer of 1 Mbit/s, on a busy machine, a file went out 3.0 times in the median of 33 runs, over 4 times in five, and once 13 times. Before, the median of 28 was 2.6 and the worst 4.0.
 
 ## Test
 

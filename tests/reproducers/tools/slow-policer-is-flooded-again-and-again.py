@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """T8: a router polices the way to 1 Mbit/s. A flow that keeps to 80% of that loses nothing for half a second, so
-PolicerLimit takes its limit for one that an outage left, and forgets it. The flow then floods the policer at its
-ceiling, again and again. It should put under four times its file on the wire. CONTROL=1 polices to 4 Mbit/s."""
+PolicerLimit takes its limit for one that an outage left, and raises it. The flow then floods the policer,
+again and again. It should put under four times its file on the wire. CONTROL=1 polices to 4 Mbit/s."""
 
 import os
 import time
