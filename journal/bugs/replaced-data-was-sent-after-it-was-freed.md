@@ -19,7 +19,8 @@ The call keeps the storage too.
 
 ## Cost
 
-That memory is freed only with the call. Resizing the storage itself during a call is still the program's error, as writing to it is.
+That memory is freed only by `wait()`, or with the `Work`. At first a `Work` kept it even after `wait()`
+(`clients/torch-finished-work-keeps-replaced-data`). Resizing the storage itself during a call is still the program's error, as writing to it is.
 
 ## Test
 

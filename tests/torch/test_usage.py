@@ -449,6 +449,7 @@ def replace_the_data_of_pending_calls():
     assert not any(storage.expired() for storage in storages)
     dist.barrier(side)
     assert all(work.wait() for work in works)
+    assert all(storage.expired() for storage in storages)
 
 
 def test_a_call_keeps_the_memory_of_a_tensor_that_is_given_other_data():

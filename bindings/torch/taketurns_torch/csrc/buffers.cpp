@@ -292,6 +292,10 @@ void Buffers::copy_in() const {
   }
 }
 
+void Buffers::release_storages() const {
+  for (const Use& use : uses_) use.storage = {};
+}
+
 void Buffers::write_back() const {
   if (!has_staging_) return;
   // Any thread may do this, and its autocast and dispatch modes must not change the results.

@@ -55,6 +55,8 @@ class Buffers {
   void copy_in() const;
   /// Moves the results from the copies to the caller's tensors.
   void write_back() const;
+  /// Call it once at most, after the call has ended, and with no lock held, since it can need the GIL.
+  void release_storages() const;
   bool is_for_blocking_call() { return caller() != Caller::goes_on; }
   bool is_open_to_handlers() const { return caller_ == Caller::waits_with_handlers; }
   /// Whether PyTorch has counted a change since the call, to a tensor that the call is to write.
@@ -85,7 +87,7 @@ class Buffers {
     Access access;
     int64_t version;
     std::optional<int> divisor{};
-    c10::Storage storage = tensor.storage();  // The program may give the tensor other data meanwhile.
+    mutable c10::Storage storage = tensor.storage();  // The program may give the tensor other data meanwhile.
   };
 
   Tensors results_;
