@@ -40,3 +40,6 @@ At first the epoch still overruled the wall clock's date, which let the sleeper 
 
 A wait of 1 s outlasted short timeouts (`core/paused-successor-outwaits-a-short-timeout`, `Succession.PausedSuccessorIsAdmittedWithin*`). It is now
 limited by the timeout too.
+
+Of 150,000 further seeds of the fault search, 17 end in that false `fenced`. In two more that have clock jumps, a sender refuses a finished receiver's Answers, and fails with `peer_silent`
+(seeds 113909 and 124588). Two fail a check that does not allow for a finished sender that goes on alone between two known places (14059, and probably 107716). None loses data.
