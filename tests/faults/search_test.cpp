@@ -36,7 +36,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, FaultSearch, testing::Range<uint64_t>(0, 2000, F
 
 // To a sender whose state has gone back, that receiver looks just like a sleeper from before the restore.
 TEST(FaultSearchSeed, OpenBugAReceiverWhoseClockJumpsIsFencedAfterARestore) {
-  const std::string violation = run_trial(34459).violation;
+  const std::string violation = run_trial(96950).violation;
   expect_known_fault(!violation.empty(), violation);
 }
 
