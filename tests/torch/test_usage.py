@@ -381,6 +381,9 @@ def differ_in_an_average_of_integers():
                 dist.reduce_scatter(one.clone(), blocks, average)
         with pytest.raises(RuntimeError, match="the root is 2"):
             dist.group.WORLD.reduce(one, 2, average)
+        (options := dist.BroadcastOptions()).rootRank = 2**32
+        with pytest.raises(RuntimeError, match="the root is 4294967296"):
+            dist.group.WORLD.broadcast([one], options)
     assert sum_of_ranks() == 1
 
 

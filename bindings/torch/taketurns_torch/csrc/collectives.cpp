@@ -91,6 +91,11 @@ std::vector<Operations::Call> reducing(const Buffers::Arithmetic& by, Operations
   return calls;
 }
 
+int root_of(const auto& options) {
+  TORCH_CHECK(std::in_range<int>(options.rootRank), "taketurns: the root is ", options.rootRank, ", which is no rank");
+  return static_cast<int>(options.rootRank);
+}
+
 ElementType sizes_of(const Tensors& tensors) {
   std::string sizes;
   for (const at::Tensor& tensor : tensors) sizes += std::to_string(tensor.numel()) + ",";
@@ -112,7 +117,7 @@ Backend::Result Backend::barrier(const c10d::BarrierOptions& options) {
 
 Backend::Result Backend::broadcast(Tensors& tensors, const c10d::BroadcastOptions& options) {
   Buffers buffers;
-  const auto root = static_cast<int>(options.rootRank);
+  const int root = root_of(options);
   const Output data = rank_ == root ? buffers.shown(only(tensors)) : buffers.written(only(tensors));
   return start({OpType::BROADCAST, "taketurns:broadcast"}, buffers, options.timeout,
                {[=, type = type_of(tensors[0])](Group& group) { return group.broadcast(data, root, type); }});
@@ -139,7 +144,7 @@ Backend::Result Backend::allreduce_coalesced(Tensors& tensors, const c10d::Allre
 Backend::Result Backend::reduce(Tensors& tensors, const c10d::ReduceOptions& options) {
   Buffers buffers;
   const Buffers::Arithmetic by = buffers.reduce_by(options.reduceOp, only(tensors), size_);
-  const auto root = static_cast<int>(options.rootRank);
+  const int root = root_of(options);
   TORCH_CHECK(!by.averaged || (root >= 0 && root < size_), "taketurns: the root is ", root,
               ", but the group's ranks are 0 to ", size_ - 1);
   const Output data = rank_ == root ? buffers.updated(only(tensors)) : buffers.shown(only(tensors));
@@ -195,7 +200,7 @@ Backend::Result Backend::allgather_into_tensor_coalesced(Tensors& outputs, Tenso
 }
 
 Backend::Result Backend::gather(TensorLists& outputs, Tensors& inputs, const c10d::GatherOptions& options) {
-  const auto root = static_cast<int>(options.rootRank);
+  const int root = root_of(options);
   const Tensors& targets = rank_ == root ? only(outputs) : Tensors();
   check_same_shape(only(inputs), targets);
   Buffers buffers;
@@ -206,7 +211,7 @@ Backend::Result Backend::gather(TensorLists& outputs, Tensors& inputs, const c10
 }
 
 Backend::Result Backend::scatter(Tensors& outputs, TensorLists& inputs, const c10d::ScatterOptions& options) {
-  const auto root = static_cast<int>(options.rootRank);
+  const int root = root_of(options);
   const Tensors& sources = rank_ == root ? only(inputs) : Tensors();
   check_same_shape(only(outputs), sources);
   Buffers buffers;
