@@ -101,6 +101,7 @@ string open(const Request& request) {
   if (request.call == "open_sender") {
     auto options = options_of<SenderOptions>(request);
     options.urgent = request.number("urgent");
+    if (request.has("queue_limit")) options.queue_limit = Bytes(int64_t(request.number("queue_limit")));
     if (request.number("seek_in_callback")) {
       options.on_change = [end] {
         if (const auto place = end->sender ? end->sender->seek_request() : std::nullopt) end->sender->seek(*place);
