@@ -221,7 +221,7 @@ class SendStream : public Stream {
   /// also name the end of what was delivered, to check the source. Another request then follows.
   virtual std::optional<Cursor> seek_request() const = 0;
   /// Answers the request with the source's own cursor for that position. A different digest fails the stream as
-  /// diverged.
+  /// diverged. If the receiver has moved meanwhile, another request follows.
   virtual void seek(const Cursor& place) = 0;
 };
 

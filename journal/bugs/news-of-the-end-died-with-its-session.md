@@ -32,3 +32,7 @@ Letting the closed sender repeat an Offer was dropped, since that could attach i
 
 So a receiver that restarts after its sender has closed **still** hears no confirmation, and its commit of the end fails with `peer_silent` though all was delivered
 (`core/closed-sender-cannot-confirm-to-a-restarted-receiver`). It needs an epoch of its own, which a closed sender can no longer save.
+
+Adding the Offer to the last words was then tried, and that script passed. It was not kept, for what the code shows. An open sender confirms only after an Answer with its own end. A closed
+one sends its Progress unchecked, and a receiver takes that by its count of messages alone. So the receiver of a later stream could take the old stream's end for its own.
+A safe fix needs a new frame, which attaches nothing and counts only at a receiver that has committed that very end. That change to the wire was not tried.

@@ -33,5 +33,4 @@ Dropping the state's history in place of the cursor was rejected, since it may b
 A sender that cannot seek **still** fails, if its cursor and its stream are from times with different kinds of digest (`UpgradedDigest.OpenBugASendersCrc*`).
 Only the bytes link a CRC to a fingerprint, and it has not promised to read them again. Opening it at the stream's start resumes it.
 
-A seekable one **still** fails if a receiver that was restored from before the upgrade answers between the request and the seek, since that replaces the request
-(`core/seek-at-opening-diverges-from-a-restored-receiver`). No fix was tried. Ignoring a seek to the replaced request may be one.
+The request at the opening could be [replaced before it was answered](seek-to-a-replaced-request-diverged.md).

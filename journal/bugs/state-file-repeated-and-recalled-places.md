@@ -31,4 +31,6 @@ None.
 
 ## Tried and failed
 
-Nothing.
+A backlog with other bytes at each restart **still** pushes earlier places off the disk, since each takes its turn in the ring
+(`ReceiverJumpsAhead.OpenBugManyKills*`). Writing the whole history again before the ring laps it was rejected without a trial: loading takes an earlier place
+for a step back, so a crash in the middle would drop the later ones.

@@ -35,6 +35,10 @@ constexpr Layout kPlain{144, 128};
 constexpr Layout kWithTails{88, CursorFile::kMaxSize / (2 * CursorFile::kCopyStride)};
 static_assert(kPlain.holds_history() && kWithTails.holds_history() && kPlain.pages <= kWithTails.pages);
 
+constexpr Layout layout_for(const SavedState& state) {
+  return state.digest_kind == DigestKind::crc64 ? kWithTails : kPlain;
+}
+
 struct Copy {
   Record record;
   size_t page = 0;
@@ -78,8 +82,11 @@ std::optional<Copy> read_copy(const std::string& file, ByteSpan block, size_t pa
 // A long save writes only one copy of each page, so the other stays from an earlier lap of the ring. The pages that
 // followed it are gone, and may have forgotten its places. The copies must be in the order of their pages.
 void drop_earlier_laps(std::vector<Copy>& copies) {
-  uint64_t oldest = UINT64_MAX;  // Among the newer copies of all pages.
-  for (size_t index = 0; index < copies.size(); ++index) {
+  const Record latest =
+      std::ranges::max_element(copies, {}, [](const Copy& copy) { return copy.record.writes; })->record;
+  // Among the newer copies of the ring's pages. A conversion shortens the ring, and leaves its last pages behind.
+  uint64_t oldest = latest.writes;
+  for (size_t index = 0; index < copies.size() && copies[index].page < layout_for(latest.state).pages; ++index) {
     uint64_t newer = copies[index].record.writes;
     if (index + 1 < copies.size() && copies[index + 1].page == copies[index].page)
       newer = std::max(newer, copies[++index].record.writes);
@@ -172,7 +179,7 @@ void CursorFile::start_write() {
   if (phase_ != Phase::idle || wanted_ == saved_) return;
   phase_ = Phase::writing;
   const Ring<Place>& places = history_.places();
-  const Layout& layout = wanted_.digest_kind == DigestKind::crc64 ? kWithTails : kPlain;
+  const Layout layout = layout_for(wanted_);
   bool needs_page = page_places_.size() + unwritten_ > layout.places_in_page;
   size_t offset = 0;
   std::vector<std::byte> bytes;

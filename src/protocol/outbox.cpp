@@ -174,8 +174,12 @@ void Outbox::seek(const Cursor& given) {
   throw_if_failed();
   if (!seek_request_) refuse("no seek has been requested");
   const Place place = *seek_request_;
-  const bool has_same_bytes = context_.crc_bridge->are_of_same_bytes(given.digest, place.digest);
-  if (!has_same_bytes || place != Cursor{given.messages, given.bytes, place.digest, given.ended}) return diverge(place);
+  const auto is_answered = [&](const Cursor& request) {
+    return request == Cursor{given.messages, given.bytes, request.digest, given.ended} &&
+           context_.crc_bridge->are_of_same_bytes(given.digest, request.digest);
+  };
+  const bool is_late = std::ranges::any_of(std::exchange(replaced_requests_, {}), is_answered);
+  if (!is_answered(place)) return is_late ? request_seek(place) : diverge(place);
   seek_request_.reset();
   queue_.reset(place);
   digested_from_ = place.bytes;

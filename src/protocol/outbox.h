@@ -182,6 +182,8 @@ class Outbox final : public SendStream, public StreamEnd {
   BurstAccount burst_;
   Place resumed_at_;  // This is `start_`, unless that has another kind of digest than the receiver's.
   std::optional<Place> seek_request_;
+  // Those that a change in the kind of digest has replaced since the last seek. The application may yet answer one.
+  std::vector<Cursor> replaced_requests_;
   // Where the queue ended when the request dropped it. This is cleared once the application has seen the request.
   mutable Cursor dropped_unseen_;
   std::optional<Cursor> last_verified_commit_;  // This keeps `verified_commit_` across changes of binding.

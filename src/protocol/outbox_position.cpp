@@ -46,6 +46,7 @@ void Outbox::adopt_digest() {
     set_digest_kind(kind);
     queue_.known_prefix().forget();
     replayed_.clear();
+    if (seek_request_) replaced_requests_.push_back(*seek_request_);
     seek_request_.reset();
     last_verified_commit_.reset();
     acknowledged_ = {};

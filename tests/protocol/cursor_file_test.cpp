@@ -183,6 +183,30 @@ TEST_F(CursorFileTest, RecallsNoForgottenPlaceFromAnEarlierLap) {
   }
 }
 
+// The ring of a stream with a CRC is longer, so its last pages are never written again.
+TEST_F(CursorFileTest, RecallsNoForgottenPlaceAfterAConversion) {
+  for (const uint64_t with_crc : {13'000, 16'000}) {  // The conversion comes in one of those pages, and before them.
+    disk.put(kName, {});
+    CursorFile file(&disk, kName, [](const std::optional<Error>&) {});
+    const auto save_run = [&](uint64_t first, uint64_t last, DigestKind kind = DigestKind::fingerprint) {
+      for (uint64_t messages = first; messages < last; ++messages) file.remember({state_at(messages).cursor});
+      file.save({.cursor = state_at(last).cursor, .digest_kind = kind});
+      queue.run_until(queue.now() + std::chrono::seconds(1));
+    };
+    for (uint64_t done = 0; done < with_crc; done += 1000) save_run(done + 1, done + 1000, DigestKind::crc64);
+    file.restate({}, DigestKind::fingerprint);
+    for (uint64_t messages = 1; messages <= 1000; ++messages) save_run(messages, messages);
+    EXPECT_EQ(CursorFile(&disk, kName, nullptr).history().places().size(), 1001) << with_crc;
+    file.remember({});
+    for (uint64_t round = 0; round < 6; ++round) {
+      save_run(5000, 9000 + round);
+      const CursorFile loaded(&disk, kName, nullptr);
+      EXPECT_EQ(loaded.history().last_within(1000).value_or(Place{}), Cursor{}) << with_crc << " " << round;
+      EXPECT_TRUE(loaded.history().has(state_at(5000).cursor)) << with_crc << " " << round;
+    }
+  }
+}
+
 TEST_F(CursorFileTest, AnotherStreamsFileCountsAsEmpty) {
   EXPECT_EQ(load(golden(), CursorFile::name_for("golden", "sender")), SavedState{});
 }

@@ -653,6 +653,33 @@ TEST_P(ReceiverJumpsAhead, KeepsItsArrivalsThroughManyKillsBehindABacklog) {
   EXPECT_EQ(sender->acknowledged().messages, 500);
 }
 
+// The places of each backlog are forgotten at the next restart, but have taken their turn in the file's ring.
+TEST_P(ReceiverJumpsAhead, OpenBugManyKillsBehindOtherBacklogsPushItsArrivalsOffTheDisk) {
+  for (const int lives : {3, 8}) {
+    begin_a_run(kOld, 0);
+    const Cursor place = hand_over(kOld, 1000).back();
+    for (int life = 0; life < lives; ++life) {
+      GetParam() ? b.host.lose_power() : b.host.kill();
+      b.restart();
+      a.restart();
+      const ReceiveStream& receiver = b.open_receiver({{.durable = true, .resume_from = place}});
+      sender = &a.open_sender(b, {.durable = true, .resume_from = place});
+      for (int index = 0; index < 4096; ++index) sender->send({life % 2 == 0 ? kNew : kOld});
+      bed.run_for(1s);
+      ASSERT_TRUE(receiver.has_message());
+    }
+    b.restart();
+    b.open_sink(kHasty);
+    wipe(a);
+    rerun(kOld, 500);
+    if (lives == 3) {
+      EXPECT_EQ(sender->acknowledged().messages, 500);
+    } else {
+      expect_known_fault(sender->acknowledged().messages != 500, "a repeated step is not acknowledged");
+    }
+  }
+}
+
 TEST_P(ReceiverJumpsAhead, KeepsItsCommitsThroughManyKillsBehindABacklog) {
   for (int lives = 1; lives < 9; ++lives) {
     begin_a_run(kOld, 300);

@@ -419,6 +419,34 @@ TEST_F(UpgradedDigest, SendersCrcResumesAStreamThatWasBegunAgainWithTheFingerpri
   EXPECT_EQ(sender->acknowledged(), own_cursor(8));
 }
 
+TEST_F(UpgradedDigest, SeekToARequestThatARestoredReceiverHasReplacedLeadsToTheNewOne) {
+  for (const bool is_changed : {false, true}) {
+    changed = UINT64_MAX;
+    wipe(a);
+    wipe(b);
+    const Cursor converted = own_cursor(4);
+    upgrade_and_deliver(4, kSeekable);
+    const sim::SimulatedDisk::Files backup = b.host.disk().files();
+    restart_receiver({.durable = true, .resume_from = converted, .seekable = true});
+    reopen_sender(b, kSeekable, crc_at(4));
+    send_until(6);
+    reopen_sender(b, kSeekable, crc_at(4));
+    ASSERT_EQ(sender->seek_request(), own_cursor(6));
+    replace_disk(b, backup);
+    restart_receiver(kSeekable);
+    bed.run_for(1s);
+    if (is_changed) changed = 5;
+    sender->seek(own_cursor(6));
+    ASSERT_EQ(failure_of(*sender), is_changed ? std::optional(ErrorCode::diverged) : std::nullopt);
+    if (is_changed) continue;
+    ASSERT_EQ(sender->seek_request(), crc_at(4));
+    EXPECT_EQ(sender->acknowledged(), Cursor{});
+    send_until(8);
+    EXPECT_EQ(sender->acknowledged(), crc_at(8));
+    EXPECT_EQ(sink->messages.size(), 4);
+  }
+}
+
 // Nothing then tells the cursor from a fingerprint.
 TEST_F(UpgradedDigest, OpenBugASmallCrcDivergesIfBothStatesAreLost) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(resumes_at_a_small_crc()), "");
