@@ -19,9 +19,15 @@ The call keeps the storage too.
 
 ## Cost
 
-That memory is freed only by `wait()`, or with the `Work`. At first a `Work` kept it even after `wait()`
-(`clients/torch-finished-work-keeps-replaced-data`). Resizing the storage itself during a call is still the program's error, as writing to it is.
+That memory is freed only once the call is seen to have ended, as by a wait, a poll or its future, or with the `Work`. Resizing the storage itself
+during a call is still the program's error, as writing to it is.
 
 ## Test
 
 `test_a_call_keeps_the_memory_of_a_tensor_that_is_given_other_data` in tests/torch/test_usage.py.
+
+## Tried and failed
+
+Keeping the storage as long as the `Work` held the memory of every finished call whose `Work` was kept (`clients/torch-finished-work-keeps-replaced-data`).
+Releasing it in `wait()` missed polls and futures (`clients/torch-work-without-a-wait-keeps-replaced-data`). All three pass through `Task::write_back`,
+which releases it now.

@@ -5,6 +5,7 @@ import os
 import re
 import socket
 import sys
+import time
 from contextlib import suppress
 from datetime import timedelta
 from pathlib import Path
@@ -435,7 +436,7 @@ def test_results_reach_lazily_conjugated_and_negated_tensors():
     ranks.run(use_lazy_views, 2)
 
 
-def replace_the_data_of_pending_calls():
+def replace_the_data_of_pending_calls(way):
     dist.init_process_group("taketurns")
     count, side = 300_000, dist.new_group()
     tensors = [torch.ones(count), torch.ones(count)]
@@ -451,9 +452,16 @@ def replace_the_data_of_pending_calls():
         tensor.data = torch.empty(1)
     assert not any(storage.expired() for storage in storages)
     dist.barrier(side)
-    assert all(work.wait() for work in works)
+    for work in works:
+        if way == "wait":
+            assert work.wait()
+        elif way == "future":
+            work.get_future().wait()
+        while not work.is_completed():
+            time.sleep(0.01)
     assert all(storage.expired() for storage in storages)
 
 
-def test_a_call_keeps_the_memory_of_a_tensor_that_is_given_other_data():
-    ranks.run(replace_the_data_of_pending_calls, 2)
+@pytest.mark.parametrize("way", ["wait", "future", "poll"])
+def test_a_call_keeps_the_memory_of_a_tensor_that_is_given_other_data(way):
+    ranks.run(replace_the_data_of_pending_calls, 2, way)

@@ -256,6 +256,8 @@ void Task::write_back() {
       failure_ = std::current_exception();
     }
   });
+  // This can need the GIL, which a thread that waits for call_once() may hold.
+  if (!has_released_storages_.exchange(true)) buffers_.release_storages();
   std::unique_lock lock(mutex_);
   if (!future_ && kind_ != Kind::barrier) mark_finished();
 }

@@ -107,6 +107,7 @@ class Task : public std::enable_shared_from_this<Task> {
   std::once_flag written_back_;
   std::optional<uint64_t> digest_before_handlers_;  // Only the main thread uses it.
   std::atomic<bool> is_delivered_ = false;
+  std::atomic<bool> has_released_storages_ = false;
   std::atomic<bool> needs_python_ = false;
 
   mutable std::mutex mutex_;

@@ -51,7 +51,6 @@ class Work final : public c10d::Work {
   std::shared_ptr<Task> task_;
   uint64_t sequence_;
   std::atomic<bool> is_overdue_ = false;  // A wait has timed out, and the program has not seen the outcome since.
-  std::atomic<bool> has_released_storages_ = false;
 };
 
 }  // namespace taketurns::pytorch
