@@ -194,6 +194,24 @@ def test_a_failure_or_a_close_ends_an_await(ends):
     run(main())
 
 
+def test_a_wrong_kind_of_stream_is_a_type_error(ends):
+    sender, receiver = open_stream(ends)
+
+    async def call(function, *arguments):
+        await function(*arguments)
+
+    calls = {
+        "Sender": [(aio.send, b"x"), (aio.flush,), (aio.flush, sender.queued), (aio.finish,)],
+        "Receiver": [(aio.receive,), (aio.receive_into, bytearray(1)), (aio.commit, sender.queued), (aio.messages,)],
+    }
+    assert {function.__name__ for each in calls.values() for function, *_ in each} == set(aio.__all__)
+    for needed, other in (("Sender", receiver), ("Receiver", sender)):
+        for function, *arguments in calls[needed]:
+            for wrong in (other, None):
+                with pytest.raises(TypeError, match=f"expected a {needed}, and got {type(wrong).__name__}"):
+                    run(call(function, wrong, *arguments))
+
+
 def test_loops_that_have_ended_leave_no_descriptors(ends):
     sender, receiver = open_stream(ends)
 

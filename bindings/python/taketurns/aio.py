@@ -108,6 +108,11 @@ def _watcher() -> _Watcher:
     return watcher
 
 
+def _expect(kind: type, stream: object) -> None:
+    if not isinstance(stream, kind):
+        raise TypeError(f"taketurns.aio expected a {kind.__name__}, and got {type(stream).__name__}")
+
+
 async def _acknowledgement(stream: Sender | Receiver, place: Cursor, check: Callable[[], None] = lambda: None) -> None:
     watcher = _watcher()
     while True:
@@ -122,6 +127,7 @@ async def _acknowledgement(stream: Sender | Receiver, place: Cursor, check: Call
 
 async def receive(receiver: Receiver) -> Message:
     """The next message."""
+    _expect(Receiver, receiver)
     watcher = _watcher()
     wait = partial(watcher.until, partial(watcher.selector.watch_receive, receiver))
     return await watcher.in_turn(receiver, receiver.try_receive, wait)
@@ -129,6 +135,7 @@ async def receive(receiver: Receiver) -> Message:
 
 async def receive_into(receiver: Receiver, buffer: "_Output") -> Message:
     """The next message, in `buffer`, which the transport no longer touches once this returns or raises."""
+    _expect(Receiver, receiver)
     watcher, caller = _watcher(), object()
 
     async def wait() -> None:
@@ -167,11 +174,13 @@ class _Messages:
 
 def messages(receiver: Receiver) -> AsyncIterator[Message]:
     """Each message in turn, for `async for`. The last is the stream's end, which must be committed like the others."""
+    _expect(Receiver, receiver)
     return _Messages(receiver)
 
 
 async def commit(receiver: Receiver, end: Cursor) -> None:
     """Declares all up to `end` delivered, and waits until both ends have saved that. Cancelling does not undo it."""
+    _expect(Receiver, receiver)
     if not receiver.is_acknowledged(end):
         receiver.start_commit(end)
         await _acknowledgement(receiver, end)
@@ -179,6 +188,7 @@ async def commit(receiver: Receiver, end: Cursor) -> None:
 
 async def send(sender: Sender, data: "_Input", *, copy: bool = True) -> None:
     """Queues a message, and waits only for room in the queue. `copy` is as in `Sender.send()`."""
+    _expect(Sender, sender)
     watcher = _watcher()
     buffer: Any = data
 
@@ -190,6 +200,7 @@ async def send(sender: Sender, data: "_Input", *, copy: bool = True) -> None:
 
 async def flush(sender: Sender, place: Cursor | None = None) -> None:
     """Waits until `place` is acknowledged, or else all that earlier calls have queued or are waiting to queue."""
+    _expect(Sender, sender)
     check = partial(sender._check_no_seek_since, sender._seeks)
     if place is None:
         place = await _watcher().in_turn(sender, lambda: sender.queued)
@@ -198,6 +209,7 @@ async def flush(sender: Sender, place: Cursor | None = None) -> None:
 
 async def finish(sender: Sender) -> None:
     """Queues the stream's end, and waits until it is acknowledged. It may be called again after it is cancelled."""
+    _expect(Sender, sender)
     seeks = sender._seeks
     end = await _watcher().in_turn(sender, partial(sender._start_finish, seeks))
     await _acknowledgement(sender, end, partial(sender._check_no_seek_since, seeks))
