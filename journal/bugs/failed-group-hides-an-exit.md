@@ -32,7 +32,7 @@ exit, or until the timeout (`clients/torch-new-group-misses-a-pause-that-was-den
 
 ## Cost
 
-A job that fails sends the notices that one that succeeds does, and up to two more for each silent rank. Those that are not its neighbours stop waiting after two silences. A rank that is paused beyond the silence after the default group has failed counts as
+A job that fails sends the notices that one that succeeds does, and up to two more for each silence of a rank. Those that are not its neighbours stop waiting after two silences. A rank that is paused beyond the silence after the default group has failed counts as
 lost in later calls of `new_group`, as it does if its pause fails that group.
 
 ## Test

@@ -356,25 +356,39 @@ void Membership::on_data_stalled(int peer, const std::string& cause) {
 void Membership::on_lasting_silence(int peer, std::optional<int> culprit, const std::string& text) {
   if (has_joined() && neighbours_.may_have_ended(peer)) return announce_death(peer, {ErrorCode::peer_silent, text});
   if (failure_ && culprit) {
-    if (*culprit != options_.rank) on_accusation({Notice::accusation, 0, *culprit}, text);
+    if (*culprit != options_.rank) accuse(*culprit, text);
     return callbacks_.on_death(*culprit, {ErrorCode::peer_silent, text});
   }
   on_notice({Notice::timed_out, 0, culprit.value_or(0), culprit ? 1U : 0U}, text);
+}
+
+// A denial answers only the silences before it, so each later one opens the next round.
+void Membership::accuse(int neighbour, std::string_view text) {
+  const std::optional<Time> since = neighbours_.silent_since(neighbour);
+  if (std::exchange(accused_silences_[neighbour], since) == since) return;
+  const Accusation& last = accusations_[neighbour];
+  if (last.round == 0 || last.is_denied) on_accusation({Notice::accusation, 0, neighbour, last.round + 1}, text);
 }
 
 // The accuser may be the one that is deaf or cut off. So the others believe it only if the rank does not answer, by any
 // route, for a silence of their own.
 void Membership::on_accusation(const Header& header, std::string_view text) {
   const Time due = transport_.awake() + roster_.silence;
-  if (has_left(options_.rank) || !accusations_.try_emplace(header.rank, Accusation{due, std::string(text)}).second)
-    return;
+  Accusation& accusation = accusations_[header.rank];
+  if (has_left(options_.rank) || header.number <= accusation.round) return;
+  accusation = {.round = header.number, .due = due, .text = std::string(text)};
   flood(header, text);
   timer_.fire_by(due);
-  if (header.rank == options_.rank) on_denial({Notice::denial, 0, options_.rank});
+  if (header.rank == options_.rank) on_denial({Notice::denial, 0, options_.rank, header.number});
 }
 
 void Membership::on_denial(const Header& header) {
-  if (!has_left(options_.rank) && !std::exchange(accusations_[header.rank].is_denied, true)) flood(header);
+  Accusation& accusation = accusations_[header.rank];
+  const bool is_news = header.number > accusation.round || (header.number == accusation.round && !accusation.is_denied);
+  if (has_left(options_.rank) || !is_news) return;
+  accusation.round = header.number;
+  accusation.is_denied = true;
+  flood(header);
 }
 
 void Membership::check_accusations() {

@@ -113,7 +113,7 @@ class Membership {
     summons,       // See Group::summon().
     gap,           // As `unreached`, from `rank` to all ranks in its gap. `number` holds that.
     accusation,    // The group has failed, and `rank` has been silent toward some neighbour for too long.
-    denial,        // `rank` has heard of that.
+    denial,        // `rank` has heard of that. In both, `number` is the round of that rank's accusations.
   };
 
   /// The kind of stream by which news has come.
@@ -125,6 +125,7 @@ class Membership {
   };
 
   struct Accusation {
+    uint64_t round = 0;       // The first is 1.
     std::optional<Time> due;  // When it is believed, unless it has been already.
     std::string text;
     bool is_denied = false;
@@ -157,6 +158,7 @@ class Membership {
   /// `culprit` is the rank that is most likely the cause, if there is one.
   void on_lasting_silence(int peer, std::optional<int> culprit, const std::string& text);
   /// Tells every rank of a silence in a group that has failed, since the join of another may be waiting for that rank.
+  void accuse(int neighbour, std::string_view text);
   void on_accusation(const Header& header, std::string_view text);
   void on_denial(const Header& header);
   void check_accusations();
@@ -190,8 +192,9 @@ class Membership {
   std::vector<int> dead_;  // In the order of their deaths.
   std::map<int, Death> deaths_;
   std::set<int> announced_departures_;
-  std::map<int, Accusation> accusations_;
-  std::set<int> claimed_;  // Another process has sent as each of these ranks.
+  std::map<int, Accusation> accusations_;                // The latest of each rank.
+  std::map<int, std::optional<Time>> accused_silences_;  // When the last that this rank reported began.
+  std::set<int> claimed_;                                // Another process has sent as each of these ranks.
   std::set<int> slow_peers_;
   std::map<int, Time> silent_since_;  // For those of them whose endpoints do not answer.
   RecentNotices recent_notices_;

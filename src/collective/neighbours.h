@@ -92,6 +92,7 @@ class Neighbours {
 
   /// Those that are present, and have stalled or never answered.
   std::vector<int> unanswering();
+  std::optional<Time> silent_since(int neighbour) const { return neighbours_.at(neighbour).silent_since; }
   /// A rank that hears none of several neighbours is itself the likely cause, and may still be heard.
   bool are_all_silent() const;
 

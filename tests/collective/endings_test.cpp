@@ -124,6 +124,27 @@ TEST(FrozenRanks, AreNamedBeyondTheirNeighboursAfterAnAbort) {
   }
 }
 
+TEST(FrozenRanks, AreNamedBeyondTheirNeighboursThoughTheyHaveDeniedAnEarlierLoss) {
+  for (const bool was_paused : {false, true}) {
+    EndingJob job(12);
+    job.abort(3, "enough");
+    job.pass(1s);
+    for (int denials = 0; denials < 2; ++denials) {
+      job.is_cut = [=](int from, int to) { return !was_paused && std::min(from, to) == 1 && std::max(from, to) == 2; };
+      if (was_paused) job.hosts[2].pause();
+      job.pass(kSilence + 1s);
+      job.is_cut = [](int, int) { return false; };
+      if (was_paused) job.hosts[2].resume();
+      job.pass(2 * kSilence);
+      EXPECT_THAT(job.process(7).deaths, testing::IsEmpty()) << was_paused;
+    }
+    job.hosts[2].pause();
+    job.pass(2 * kSilence + 1s);
+    for (int rank = 3; rank < job.size(); ++rank)
+      EXPECT_EQ(job.process(rank).deaths, std::set({2})) << rank << " " << was_paused;
+  }
+}
+
 TEST(CutOffRanks, MakeNoOtherCountAsLostInAFailedGroup) {
   const std::map<std::string, std::function<bool(int, int)>> cuts{
       {"both ways", [](int from, int to) { return (from < 2) != (to < 2); }},
