@@ -81,6 +81,9 @@ flushed step shows a change. The durable streams are between two Python processe
 | Durable, 100 B messages with a commit after each 1,000, thousands a second | 32, 123, 50 | 56, 23, 105 |
 | Durable, 1 MiB messages with a commit after each 64, Gbit/s | 12.4, 17.9, 14.1 | 17.2, 12.0, 16.8 |
 
+Testers saw two more costs on a busy machine, so these figures are rough. With syncs of 400 to 700 ms, a durable stream took 3.5 to 4 times as long. An average of
+integers in PyTorch takes 2 to 5 times as long, since it is now exact and its ranks compare its type.
+
 ```sh
 taskset -c 0-15 build/bench/datapath/datapath_bench --mtu 9000 --rounds 3 --only lane throughput
 build/bench/datapath/datapath_bench --mtu 1500 --rounds 1 --only taketurns latency
