@@ -19,7 +19,7 @@ The call keeps the storage too.
 
 ## Cost
 
-That memory is freed only once the call is seen to have ended, as by a wait, a poll or its future, or with the `Work`. Resizing the storage itself
+That memory is freed only once the call is seen to have ended, by a wait, a poll or a wait for its future, or with the `Work`. Resizing the storage itself
 during a call is still the program's error, as writing to it is.
 
 ## Test
@@ -29,5 +29,5 @@ during a call is still the program's error, as writing to it is.
 ## Tried and failed
 
 Keeping the storage as long as the `Work` held the memory of every finished call whose `Work` was kept (`clients/torch-finished-work-keeps-replaced-data`).
-Releasing it in `wait()` missed polls and futures (`clients/torch-work-without-a-wait-keeps-replaced-data`). All three pass through `Task::write_back`,
-which releases it now.
+Releasing it in `wait()` missed polls and futures (`clients/torch-work-without-a-wait-keeps-replaced-data`). Releasing it in `Task::write_back` ran
+finalizers on a Completer, where they could block the future (`clients/torch-finalizer-of-replaced-data-blocks-its-future`, `test_a_finalizer_of_replaced_data_*`). The tester of that change found it.

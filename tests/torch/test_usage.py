@@ -5,11 +5,14 @@ import os
 import re
 import socket
 import sys
+import threading
 import time
+import weakref
 from contextlib import suppress
 from datetime import timedelta
 from pathlib import Path
 
+import numpy
 import pytest
 import ranks
 import taketurns_torch
@@ -465,3 +468,34 @@ def replace_the_data_of_pending_calls(way):
 @pytest.mark.parametrize("way", ["wait", "future", "poll"])
 def test_a_call_keeps_the_memory_of_a_tensor_that_is_given_other_data(way):
     ranks.run(replace_the_data_of_pending_calls, 2, way)
+
+
+def wait_with_the_lock_of_a_finalizer():
+    dist.init_process_group("taketurns")
+    side, lock, freed_by = dist.new_group(), threading.RLock(), []
+    if dist.get_rank() == 1:
+        dist.barrier(side)
+        return dist.all_reduce(torch.ones(1000))
+
+    def give_back():
+        with lock:
+            freed_by.append(threading.current_thread())
+
+    tensor = torch.from_numpy(array := numpy.ones(1000, "f"))
+    weakref.finalize(array, give_back)
+    del array
+    with lock:
+        work = dist.all_reduce(tensor, async_op=True)
+        future = work.get_future()
+        tensor.data = torch.empty(0)
+        dist.barrier(side)
+        deadline = time.monotonic() + 60
+        while not future.done() and time.monotonic() < deadline:
+            time.sleep(0.01)
+        assert future.done()
+        work.wait()
+    assert freed_by == [threading.current_thread()]
+
+
+def test_a_finalizer_of_replaced_data_holds_up_no_future():
+    ranks.run(wait_with_the_lock_of_a_finalizer, 2)

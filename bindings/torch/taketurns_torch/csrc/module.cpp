@@ -158,6 +158,7 @@ void await_source(const Turn::Source& source) {
   if (task && !task->group().is_inherited()) {
     task->await_settled();
     task->note_wait();
+    task->release_storages();
   }
 }
 

@@ -157,6 +157,10 @@ void Task::deliver() {
   if (needs_delivery_ && !failure() && !is_delivered_.exchange(true)) buffers_.write_back();
 }
 
+void Task::release_storages() {
+  if (!has_released_storages_.exchange(true)) buffers_.release_storages();
+}
+
 std::exception_ptr Task::failure() const {
   const std::lock_guard lock(mutex_);
   return failure_;
@@ -256,8 +260,6 @@ void Task::write_back() {
       failure_ = std::current_exception();
     }
   });
-  // This can need the GIL, which a thread that waits for call_once() may hold.
-  if (!has_released_storages_.exchange(true)) buffers_.release_storages();
   std::unique_lock lock(mutex_);
   if (!future_ && kind_ != Kind::barrier) mark_finished();
 }

@@ -54,6 +54,9 @@ class Task : public std::enable_shared_from_this<Task> {
   /// Such a call's Buffers::digest_of_outputs(), from just before handlers could first run.
   std::optional<uint64_t> digest_before_handlers() const { return digest_before_handlers_; }
   bool is_delivered() const { return is_delivered_; }
+  /// Call it where the program learns that the task is settled. It can run the program's finalizers, so settling must
+  /// not.
+  void release_storages();
   /// Null unless it is settled and has failed.
   std::exception_ptr failure() const;
 
