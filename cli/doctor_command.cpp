@@ -4,10 +4,10 @@
 #include "cli/commands.h"
 #include "cli/key_file.h"
 #include "cli/parsed_option.h"
+#include "core/core.h"
 #include "doctor/doctor.h"
 #include "doctor/json.h"
-#include "protocol/core.h"
-#include "runtime/descriptor.h"
+#include "os/descriptor.h"
 
 namespace taketurns {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <cstdio>
 
-#include "runtime/descriptor.h"
+#include "os/descriptor.h"
 
 namespace taketurns {
 

@@ -4,7 +4,8 @@ include(CMakePackageConfigHelpers)
 
 add_library(taketurns_shared SHARED)
 add_library(taketurns::taketurns ALIAS taketurns_shared)
-foreach(module base control protocol runtime collective capi)
+foreach(module base control platform wire durable context path stream session core os crypto sockets shared_memory disk
+               lanes peers engine endpoint plan membership collective group capi)
   target_sources(taketurns_shared PRIVATE $<TARGET_OBJECTS:taketurns_${module}>)
   target_link_libraries(taketurns_shared PRIVATE taketurns_${module})
 endforeach()

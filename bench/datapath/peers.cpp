@@ -4,8 +4,8 @@
 #include <sys/epoll.h>
 #include <sys/resource.h>
 
+#include "engine/reactor.h"
 #include "harness.h"
-#include "runtime/reactor.h"
 
 namespace taketurns::bench {
 namespace {

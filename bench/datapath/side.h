@@ -7,7 +7,7 @@
 #include <memory>
 #include <span>
 
-#include "runtime/descriptor.h"
+#include "os/descriptor.h"
 #include "taketurns/units.h"
 
 namespace taketurns::bench {

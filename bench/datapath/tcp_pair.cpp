@@ -6,7 +6,7 @@
 #include <cstring>
 
 #include "harness.h"
-#include "runtime/socket_address.h"
+#include "sockets/socket_address.h"
 
 namespace taketurns::bench {
 namespace {

@@ -6,7 +6,7 @@
 #include <memory>
 #include <span>
 
-#include "runtime/descriptor.h"
+#include "os/descriptor.h"
 
 namespace taketurns::bench {
 

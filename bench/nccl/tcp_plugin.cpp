@@ -9,7 +9,7 @@
 #include <memory>
 
 #include "nccl/nccl_net.h"
-#include "runtime/descriptor.h"
+#include "os/descriptor.h"
 #include "taketurns/address.h"
 
 namespace taketurns::nccl {

@@ -1,1 +1,1 @@
-taketurns_module(capi taketurns_collective taketurns_runtime)
+taketurns_module(capi taketurns_group taketurns_endpoint)

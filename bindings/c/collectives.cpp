@@ -1,7 +1,7 @@
 // Groups and their operations.
 #include "base/arguments.h"
 #include "c/boundary.h"
-#include "runtime/deliveries.h"
+#include "engine/deliveries.h"
 
 using namespace taketurns;
 using namespace taketurns::capi;

@@ -14,7 +14,7 @@ endfunction()
 # It holds its own copy of the library, so that it is one file to put on the library path.
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 taketurns_nccl_plugin(taketurns ${sources})
-target_link_libraries(nccl_net_taketurns PRIVATE taketurns_runtime)
+target_link_libraries(nccl_net_taketurns PRIVATE taketurns_endpoint)
 # An RPATH, unlike a RUNPATH, leaves the program's own search path in force, and with it conda's newer libstdc++.
 target_link_options(nccl_net_taketurns PRIVATE LINKER:--disable-new-dtags)
 taketurns_run_path(nccl_net_taketurns $ORIGIN)

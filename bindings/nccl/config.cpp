@@ -11,7 +11,7 @@
 #include <memory>
 
 #include "base/text.h"
-#include "runtime/descriptor.h"
+#include "os/descriptor.h"
 #include "taketurns/error.h"
 
 namespace taketurns::nccl {

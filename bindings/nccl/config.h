@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "runtime/route.h"
+#include "sockets/route.h"
 #include "taketurns/address.h"
 #include "taketurns/key.h"
 #include "taketurns/settings.h"

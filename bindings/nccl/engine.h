@@ -3,9 +3,9 @@
 #include <map>
 #include <set>
 
+#include "engine/shared_reactor.h"
 #include "nccl/config.h"
 #include "nccl/peer_watch.h"
-#include "runtime/shared_reactor.h"
 
 namespace taketurns::nccl {
 

@@ -9,7 +9,7 @@
 #include <type_traits>
 
 #include "nccl/nccl_net.h"
-#include "runtime/witness.h"
+#include "peers/witness.h"
 #include "taketurns/address.h"
 #include "taketurns/error.h"
 #include "taketurns/key.h"

@@ -6,7 +6,7 @@
 
 #include "base/despite_exceptions.h"
 #include "nccl/log.h"
-#include "runtime/route.h"
+#include "sockets/route.h"
 
 namespace taketurns::nccl {
 namespace {

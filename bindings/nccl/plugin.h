@@ -4,7 +4,7 @@
 #include <mutex>
 
 #include "nccl/connection.h"
-#include "runtime/home_process.h"
+#include "os/home_process.h"
 
 namespace taketurns::nccl {
 

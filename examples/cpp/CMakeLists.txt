@@ -1,6 +1,6 @@
 foreach(example bursts event_loop running_total)
   add_executable(example_${example} ${example}.cpp)
-  target_link_libraries(example_${example} PRIVATE taketurns_runtime)
+  target_link_libraries(example_${example} PRIVATE taketurns_endpoint)
 endforeach()
 
 add_test(NAME example_bursts COMMAND example_bursts)

@@ -1,1 +1,1 @@
-taketurns_module(kernel taketurns_scenario taketurns_workload taketurns_runtime)
+taketurns_module(kernel taketurns_scenario taketurns_workload taketurns_endpoint)

@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "kernel/network_namespace.h"
-#include "runtime/transport_clock.h"
+#include "os/transport_clock.h"
 #include "workload/fabric.h"
 
 namespace taketurns::kernel {

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "runtime/descriptor.h"
+#include "os/descriptor.h"
 #include "taketurns/units.h"
 
 namespace taketurns::kernel {

@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "kernel/tcp_streams.h"
-#include "runtime/socket_address.h"
+#include "sockets/socket_address.h"
 
 namespace taketurns::kernel {
 namespace {

@@ -5,8 +5,8 @@
 #include <map>
 #include <set>
 
-#include "runtime/poller.h"
-#include "runtime/transport_clock.h"
+#include "os/poller.h"
+#include "os/transport_clock.h"
 #include "taketurns/transport.h"
 
 namespace taketurns::kernel {

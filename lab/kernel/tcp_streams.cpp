@@ -2,7 +2,7 @@
 
 #include <sys/uio.h>
 
-#include "runtime/socket_address.h"
+#include "sockets/socket_address.h"
 
 namespace taketurns::kernel {
 namespace {

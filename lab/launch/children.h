@@ -10,7 +10,7 @@
 #include <string>
 #include <vector>
 
-#include "runtime/descriptor.h"
+#include "os/descriptor.h"
 #include "taketurns/units.h"
 #include "util/shared_array.h"
 

@@ -9,9 +9,9 @@
 #include <thread>
 
 #include "base/text.h"
-#include "runtime/descriptor.h"
-#include "runtime/route.h"
-#include "runtime/socket_address.h"
+#include "os/descriptor.h"
+#include "sockets/route.h"
+#include "sockets/socket_address.h"
 
 namespace taketurns {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <filesystem>
 
-#include "runtime/descriptor.h"
+#include "os/descriptor.h"
 #include "scenario/scenario.h"
 
 namespace taketurns {

@@ -11,7 +11,7 @@
 #include "launch/rendezvous.h"
 #include "launch/software_fabric.h"
 #include "launch/supervisor.h"
-#include "runtime/transport_clock.h"
+#include "os/transport_clock.h"
 #include "workload/files.h"
 #include "workload/record.h"
 

@@ -11,7 +11,7 @@
 #include <optional>
 
 #include "launch/cluster.h"
-#include "runtime/udp_socket.h"
+#include "sockets/udp_socket.h"
 
 namespace taketurns {
 

@@ -2,8 +2,8 @@
 
 #include <sched.h>
 
-#include "runtime/short_slice.h"
-#include "runtime/transport_clock.h"
+#include "os/short_slice.h"
+#include "os/transport_clock.h"
 #include "workload/worker.h"
 
 namespace taketurns {

@@ -1,4 +1,4 @@
-taketurns_module(sim taketurns_baselines taketurns_scenario taketurns_workload taketurns_runtime taketurns_protocol)
+taketurns_module(sim taketurns_baselines taketurns_scenario taketurns_workload taketurns_endpoint taketurns_core)
 
 # The members of Params by name, so that no second list needs keeping.
 set(params_header ${PROJECT_SOURCE_DIR}/src/control/params.h)

@@ -2,7 +2,7 @@
 
 #include <cstring>
 
-#include "runtime/system_crypto.h"
+#include "crypto/system_crypto.h"
 
 namespace taketurns::sim {
 namespace {

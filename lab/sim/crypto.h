@@ -4,8 +4,8 @@
 #include <memory>
 
 #include "base/random.h"
-#include "protocol/packet.h"
-#include "protocol/platform.h"
+#include "platform/platform.h"
+#include "wire/packet.h"
 
 namespace taketurns::sim {
 

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "base/random.h"
-#include "protocol/platform.h"
+#include "platform/platform.h"
 #include "sim/event_queue.h"
 
 namespace taketurns::sim {

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/random.h"
-#include "protocol/platform.h"
+#include "platform/platform.h"
 
 namespace taketurns::sim {
 

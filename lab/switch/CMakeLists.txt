@@ -1,1 +1,1 @@
-taketurns_module(switch taketurns_scenario taketurns_runtime)
+taketurns_module(switch taketurns_scenario taketurns_endpoint)

@@ -7,7 +7,7 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/platform.h"
+#include "platform/platform.h"
 #include "switch/packet.h"
 
 namespace taketurns {

@@ -9,7 +9,7 @@
 #include <atomic>
 #include <cstring>
 
-#include "protocol/platform.h"
+#include "platform/platform.h"
 
 namespace taketurns {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "runtime/udp_socket.h"
+#include "sockets/udp_socket.h"
 
 namespace taketurns {
 

@@ -5,7 +5,7 @@
 #include <map>
 #include <vector>
 
-#include "runtime/descriptor.h"
+#include "os/descriptor.h"
 #include "switch/bundle_ring.h"
 #include "switch/forwarder.h"
 #include "util/shared_array.h"

@@ -9,7 +9,7 @@
 #include <span>
 #include <vector>
 
-#include "protocol/platform.h"
+#include "platform/platform.h"
 #include "scenario/scenario.h"
 
 namespace taketurns {

@@ -6,7 +6,7 @@
 
 #include <array>
 
-#include "runtime/route.h"
+#include "sockets/route.h"
 #include "switch/addresses.h"
 
 namespace taketurns {

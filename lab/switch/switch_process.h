@@ -5,7 +5,7 @@
 #include <set>
 #include <vector>
 
-#include "runtime/transport_clock.h"
+#include "os/transport_clock.h"
 #include "switch/edge_ports.h"
 #include "switch/forwarder.h"
 #include "switch/forwarding_socket.h"

@@ -1,1 +1,1 @@
-taketurns_module(util taketurns_runtime)
+taketurns_module(util taketurns_endpoint)

@@ -7,7 +7,7 @@
 #include <span>
 #include <type_traits>
 
-#include "runtime/descriptor.h"
+#include "os/descriptor.h"
 
 namespace taketurns {
 

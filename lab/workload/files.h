@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "runtime/descriptor.h"
+#include "os/descriptor.h"
 
 namespace taketurns {
 

@@ -6,7 +6,7 @@
 #include <functional>
 #include <vector>
 
-#include "runtime/descriptor.h"
+#include "os/descriptor.h"
 #include "scenario/scenario.h"
 
 namespace taketurns {

@@ -5,7 +5,7 @@
 #include <sstream>
 
 #include "base/text.h"
-#include "protocol/digest.h"
+#include "durable/digest.h"
 #include "scenario/names.h"
 #include "util/csv.h"
 #include "workload/json_file.h"

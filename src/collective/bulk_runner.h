@@ -5,10 +5,10 @@
 #include <functional>
 #include <map>
 
-#include "collective/channels.h"
-#include "collective/environment.h"
-#include "collective/plan.h"
-#include "collective/ring.h"
+#include "membership/channels.h"
+#include "membership/environment.h"
+#include "plan/plan.h"
+#include "plan/ring.h"
 
 namespace taketurns::collective {
 

@@ -6,7 +6,7 @@
 #include <map>
 
 #include "collective/completion.h"
-#include "collective/plan.h"
+#include "plan/plan.h"
 
 namespace taketurns::collective {
 

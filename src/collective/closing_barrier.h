@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "collective/signature.h"
+#include "plan/signature.h"
 
 namespace taketurns::collective {
 

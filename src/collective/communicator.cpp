@@ -4,7 +4,7 @@
 
 #include <utility>
 
-#include "collective/planner.h"
+#include "plan/planner.h"
 
 namespace taketurns::collective {
 namespace {

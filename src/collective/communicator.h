@@ -2,9 +2,9 @@
 #pragma once
 
 #include "collective/call_order.h"
-#include "collective/membership.h"
 #include "collective/point_to_point.h"
 #include "collective/scheduler.h"
+#include "membership/membership.h"
 
 namespace taketurns::collective {
 

@@ -5,7 +5,7 @@
 #include <cassert>
 #include <utility>
 
-#include "collective/control_message.h"
+#include "membership/control_message.h"
 
 namespace taketurns::collective {
 namespace {

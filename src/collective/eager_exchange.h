@@ -3,11 +3,11 @@
 
 #include <map>
 
-#include "collective/channels.h"
 #include "collective/closing_barrier.h"
-#include "collective/membership.h"
-#include "collective/plan.h"
-#include "collective/ring.h"
+#include "membership/channels.h"
+#include "membership/membership.h"
+#include "plan/plan.h"
+#include "plan/ring.h"
 
 namespace taketurns::collective {
 

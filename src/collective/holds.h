@@ -5,8 +5,8 @@
 #include <map>
 
 #include "collective/completion.h"
-#include "collective/deadline_timer.h"
 #include "collective/shadow.h"
+#include "membership/deadline_timer.h"
 
 namespace taketurns::collective {
 

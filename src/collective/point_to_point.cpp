@@ -6,8 +6,8 @@
 #include <set>
 #include <utility>
 
-#include "collective/control_message.h"
-#include "collective/plan.h"
+#include "membership/control_message.h"
+#include "plan/plan.h"
 
 namespace taketurns::collective {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "collective/completion.h"
 #include "collective/holds.h"
-#include "collective/membership.h"
+#include "membership/membership.h"
 
 namespace taketurns::collective {
 

@@ -6,10 +6,10 @@
 
 #include "collective/bulk_runner.h"
 #include "collective/completion.h"
-#include "collective/deadline_timer.h"
 #include "collective/eager_exchange.h"
-#include "collective/footprint.h"
 #include "collective/holds.h"
+#include "membership/deadline_timer.h"
+#include "plan/footprint.h"
 
 namespace taketurns::collective {
 

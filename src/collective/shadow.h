@@ -3,7 +3,7 @@
 #include <memory>
 #include <vector>
 
-#include "collective/footprint.h"
+#include "plan/footprint.h"
 
 namespace taketurns::collective {
 

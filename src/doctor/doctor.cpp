@@ -6,8 +6,8 @@
 #include "doctor/packet_checks.h"
 #include "doctor/packet_kinds.h"
 #include "doctor/route_trace.h"
-#include "runtime/short_slice.h"
-#include "runtime/socket_address.h"
+#include "os/short_slice.h"
+#include "sockets/socket_address.h"
 
 namespace taketurns::doctor {
 namespace {

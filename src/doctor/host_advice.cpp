@@ -2,7 +2,7 @@
 
 #include "control/params.h"
 #include "doctor/advice.h"
-#include "runtime/udp_socket.h"
+#include "sockets/udp_socket.h"
 
 namespace taketurns::doctor {
 namespace {

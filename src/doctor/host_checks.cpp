@@ -6,8 +6,8 @@
 #include <sys/ioctl.h>
 
 #include "doctor/percentile.h"
-#include "runtime/lane_count.h"
-#include "runtime/short_slice.h"
+#include "lanes/lane_count.h"
+#include "os/short_slice.h"
 
 namespace taketurns::doctor {
 namespace {

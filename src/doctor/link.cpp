@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "protocol/tlv.h"
-#include "runtime/system_crypto.h"
+#include "crypto/system_crypto.h"
+#include "wire/tlv.h"
 
 namespace taketurns::doctor {
 namespace {

@@ -4,11 +4,11 @@
 #include <deque>
 
 #include "doctor/messages.h"
-#include "protocol/handshake.h"
-#include "protocol/replay_window.h"
-#include "protocol/session_keys.h"
-#include "runtime/poller.h"
-#include "runtime/socket_network.h"
+#include "os/poller.h"
+#include "sockets/socket_network.h"
+#include "wire/handshake.h"
+#include "wire/replay_window.h"
+#include "wire/session_keys.h"
 
 namespace taketurns::doctor {
 

@@ -4,8 +4,8 @@
 #include <bit>
 #include <variant>
 
-#include "protocol/codec.h"
-#include "protocol/packet.h"
+#include "wire/codec.h"
+#include "wire/packet.h"
 
 namespace taketurns::doctor {
 

@@ -1,1 +1,1 @@
-taketurns_module(transfer taketurns_runtime Threads::Threads)
+taketurns_module(transfer taketurns_endpoint Threads::Threads)

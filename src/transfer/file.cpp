@@ -10,7 +10,7 @@
 #include <thread>
 #include <vector>
 
-#include "runtime/system_crypto.h"
+#include "crypto/system_crypto.h"
 #include "transfer/disk_watchdog.h"
 
 namespace taketurns::transfer {

@@ -7,8 +7,8 @@
 #include <span>
 #include <string_view>
 
-#include "protocol/digest.h"
-#include "runtime/descriptor.h"
+#include "durable/digest.h"
+#include "os/descriptor.h"
 
 namespace taketurns::transfer {
 

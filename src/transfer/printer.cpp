@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/diagnostics.h"
-#include "runtime/descriptor.h"
+#include "os/descriptor.h"
 
 namespace taketurns::transfer {
 

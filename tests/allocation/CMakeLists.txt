@@ -1,1 +1,1 @@
-taketurns_test(allocation taketurns_runtime)
+taketurns_test(allocation taketurns_endpoint)

@@ -1,1 +1,1 @@
-taketurns_test(collective taketurns_collective taketurns_sim)
+taketurns_test(collective taketurns_group taketurns_sim)

@@ -1,4 +1,4 @@
-#include "collective/attention.h"
+#include "group/attention.h"
 
 #include <gtest/gtest.h>
 

@@ -1,6 +1,6 @@
 // Dead, cut-off and late ranks, and lossy networks, in virtual time.
 #include "collective/simulated_job.h"
-#include "collective/unreachable.h"
+#include "membership/unreachable.h"
 
 namespace taketurns::collective {
 namespace {

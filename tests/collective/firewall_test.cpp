@@ -1,8 +1,8 @@
 // A rank that can dial out but cannot be dialled, in virtual time.
 #include <set>
 
-#include "collective/ring.h"
 #include "collective/simulated_job.h"
+#include "plan/ring.h"
 
 namespace taketurns::collective {
 namespace {

@@ -1,5 +1,5 @@
 // Which threads of a process could still start an operation.
-#include "runtime/idle_threads.h"
+#include "os/idle_threads.h"
 
 #include <unistd.h>
 

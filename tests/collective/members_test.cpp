@@ -1,6 +1,6 @@
 // How ranks find each other, in virtual time.
-#include "collective/recent_notices.h"
 #include "collective/simulated_job.h"
+#include "membership/recent_notices.h"
 
 namespace taketurns::collective {
 namespace {

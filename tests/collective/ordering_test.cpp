@@ -6,7 +6,7 @@
 
 #include "base/random.h"
 #include "collective/local_job.h"
-#include "collective/planner.h"
+#include "plan/planner.h"
 
 namespace taketurns::collective {
 namespace {

@@ -1,4 +1,4 @@
-#include "collective/reduce_kernel.h"
+#include "plan/reduce_kernel.h"
 
 #include <gtest/gtest.h>
 
@@ -11,7 +11,7 @@
 #include <cstring>
 #include <limits>
 
-#include "collective/small_floats.h"
+#include "plan/small_floats.h"
 #include "support/throws_error.h"
 
 namespace taketurns::collective {

@@ -1,7 +1,7 @@
 // Every collective gives the right answer, at sizes on both sides of each change of algorithm.
 #include "base/random.h"
 #include "collective/local_job.h"
-#include "collective/small_floats.h"
+#include "plan/small_floats.h"
 
 namespace taketurns {
 namespace {

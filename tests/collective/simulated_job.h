@@ -8,7 +8,7 @@
 
 #include "collective/communicator.h"
 #include "collective/local_job.h"
-#include "collective/planner.h"
+#include "plan/planner.h"
 #include "sim/host.h"
 
 namespace taketurns::collective {

@@ -1,8 +1,8 @@
-#include "protocol/loss_recovery.h"
+#include "path/loss_recovery.h"
 
 #include <gmock/gmock.h>
 
-#include "protocol/ack_tracker.h"
+#include "session/ack_tracker.h"
 
 namespace taketurns {
 namespace {

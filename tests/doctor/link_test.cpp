@@ -5,7 +5,7 @@
 
 #include <future>
 
-#include "runtime/system_crypto.h"
+#include "crypto/system_crypto.h"
 
 namespace taketurns::doctor {
 namespace {

@@ -1,5 +1,5 @@
 // Any bytes as the frames of a control packet. What is read must survive being written and read again.
-#include "protocol/frames.h"
+#include "wire/frames.h"
 
 #include <algorithm>
 #include <cstdlib>

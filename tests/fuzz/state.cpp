@@ -2,11 +2,11 @@
 // fail.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "protocol/cursor_file.h"
-#include "protocol/digest.h"
-#include "protocol/packet.h"
+#include "durable/cursor_file.h"
+#include "durable/digest.h"
 #include "protocol/state_copy.h"
 #include "protocol/testbed.h"
+#include "wire/packet.h"
 
 namespace taketurns {
 namespace {

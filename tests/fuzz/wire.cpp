@@ -2,8 +2,8 @@
 // one that accepts anything, the rewritten packets reach the code behind the seal, which must merely survive.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "protocol/packet.h"
 #include "protocol/testbed.h"
+#include "wire/packet.h"
 
 namespace taketurns {
 namespace {

@@ -1,1 +1,1 @@
-taketurns_test(group_memory taketurns_collective)
+taketurns_test(group_memory taketurns_group)

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "kernel/network_namespace.h"
-#include "runtime/socket_network.h"
+#include "sockets/socket_network.h"
 
 namespace taketurns::kernel {
 namespace {

@@ -44,7 +44,7 @@ def test_the_library_exports_all_of_its_public_interface_and_nothing_else():
 
 @pytest.mark.parametrize(
     ("header", "is_allowed"),
-    [('"base/text.h"', True), ("<fmt/core.h>", True), ('"sim/host.h"', False), ('"../runtime/poller.h"', False)],
+    [('"base/text.h"', True), ("<fmt/core.h>", True), ('"sim/host.h"', False), ('"../os/poller.h"', False)],
 )
 def test_an_include_from_a_higher_layer_is_refused(tmp_path, header, is_allowed):
     (tmp_path / "law.cpp").write_text(f"#include {header}\n")

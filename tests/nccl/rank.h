@@ -10,8 +10,8 @@
 #include <functional>
 #include <utility>
 
+#include "os/descriptor.h"
 #include "proxy.h"
-#include "runtime/descriptor.h"
 
 namespace taketurns::nccl {
 

@@ -1,1 +1,1 @@
-taketurns_test(protocol taketurns_sim taketurns_runtime)
+taketurns_test(protocol taketurns_sim taketurns_endpoint)

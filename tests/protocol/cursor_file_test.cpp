@@ -1,4 +1,4 @@
-#include "protocol/cursor_file.h"
+#include "durable/cursor_file.h"
 
 #include <gmock/gmock.h>
 

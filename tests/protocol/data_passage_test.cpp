@@ -1,4 +1,4 @@
-#include "protocol/data_passage.h"
+#include "stream/data_passage.h"
 
 #include <gtest/gtest.h>
 

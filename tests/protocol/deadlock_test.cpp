@@ -1,8 +1,8 @@
 // Applications that can do nothing but wait for each other fail at the timeout, and no others do.
 #include <gtest/gtest-spi.h>
 
-#include "protocol/stream_end.h"
 #include "protocol/two_machines.h"
+#include "stream/stream_end.h"
 
 namespace taketurns {
 namespace {

@@ -1,4 +1,4 @@
-#include "protocol/destination.h"
+#include "path/destination.h"
 
 #include <gmock/gmock.h>
 

@@ -1,7 +1,7 @@
-#include "protocol/core.h"
-#include "protocol/event_log.h"
-#include "protocol/flow_monitor.h"
+#include "core/core.h"
+#include "platform/event_log.h"
 #include "protocol/two_machines.h"
+#include "session/flow_monitor.h"
 
 namespace taketurns {
 namespace {

@@ -1,8 +1,8 @@
 // A machine whose firewall admits only the pairs of ports that it has sent on.
 #include <set>
 
-#include "protocol/packet.h"
 #include "protocol/two_machines.h"
+#include "wire/packet.h"
 
 namespace taketurns {
 namespace {

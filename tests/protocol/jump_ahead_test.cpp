@@ -1,5 +1,5 @@
 // Which of its history an end may keep when it goes on from beyond its saved cursor.
-#include "protocol/commit_history.h"
+#include "durable/commit_history.h"
 #include "protocol/delivered_stream.h"
 #include "support/known_fault.h"
 

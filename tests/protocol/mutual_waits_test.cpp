@@ -1,6 +1,6 @@
 // Applications that wait for each other go on, or stall with what they wait for.
+#include "engine/stream_calls.h"
 #include "protocol/two_machines.h"
-#include "runtime/stream_calls.h"
 
 namespace taketurns {
 namespace {

@@ -1,7 +1,7 @@
 #include <malloc.h>
 
-#include "protocol/session_keys.h"
 #include "protocol/two_machines.h"
+#include "wire/session_keys.h"
 
 namespace taketurns {
 namespace {

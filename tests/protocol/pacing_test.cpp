@@ -1,5 +1,5 @@
-#include "protocol/packet.h"
 #include "protocol/two_machines.h"
+#include "wire/packet.h"
 
 namespace taketurns {
 namespace {

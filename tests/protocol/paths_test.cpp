@@ -1,9 +1,9 @@
 // Flows over several paths that are unlike, or dead.
 #include <set>
 
-#include "protocol/packet.h"
-#include "protocol/port_table.h"
+#include "context/port_table.h"
 #include "protocol/spine_rig.h"
+#include "wire/packet.h"
 
 namespace taketurns {
 namespace {

@@ -1,8 +1,8 @@
 // Whoever answers at an address with the job's key need not be the peer that a stream is meant for.
 #include "base/host_and_port.h"
-#include "protocol/handshake.h"
-#include "protocol/session_keys.h"
 #include "protocol/two_machines.h"
+#include "wire/handshake.h"
+#include "wire/session_keys.h"
 
 namespace taketurns {
 namespace {

@@ -1,9 +1,9 @@
 // Whatever returns a stream's buffer first waits for the tasks that use it.
 #include <gtest/gtest.h>
 
-#include "protocol/reassembly.h"
-#include "protocol/send_queue.h"
 #include "protocol/two_machines.h"
+#include "stream/reassembly.h"
+#include "stream/send_queue.h"
 
 namespace taketurns {
 namespace {

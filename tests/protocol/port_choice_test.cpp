@@ -1,6 +1,6 @@
 #include <set>
 
-#include "protocol/port_table.h"
+#include "context/port_table.h"
 #include "protocol/two_machines.h"
 
 namespace taketurns {

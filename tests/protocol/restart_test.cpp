@@ -1,5 +1,5 @@
 #include "protocol/delivered_stream.h"
-#include "protocol/packet.h"
+#include "wire/packet.h"
 
 namespace taketurns {
 namespace {

@@ -1,5 +1,5 @@
 // What a sender may conclude from its saved cursor, and what it must check before it sends again.
-#include "protocol/commit_history.h"
+#include "durable/commit_history.h"
 #include "protocol/delivered_stream.h"
 #include "support/known_fault.h"
 

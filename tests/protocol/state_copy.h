@@ -4,7 +4,7 @@
 
 #include <cstring>
 
-#include "protocol/platform.h"
+#include "platform/platform.h"
 
 namespace taketurns {
 

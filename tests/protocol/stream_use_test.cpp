@@ -1,6 +1,6 @@
-#include "protocol/stream_frames.h"
 #include "protocol/two_machines.h"
 #include "support/throws_error.h"
+#include "wire/stream_frames.h"
 
 namespace taketurns {
 namespace {

@@ -1,8 +1,8 @@
 // Streams whose state files were written by `send` and `recv` of the releases with state format 1.
 #include <fstream>
 
-#include "protocol/cursor_file.h"
-#include "protocol/digest.h"
+#include "durable/cursor_file.h"
+#include "durable/digest.h"
 #include "protocol/two_machines.h"
 
 namespace taketurns {

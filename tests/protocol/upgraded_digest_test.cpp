@@ -1,9 +1,9 @@
 // Streams whose digest is the CRC of state format 1, and which carry records that end in that same CRC.
 #include <gtest/gtest-spi.h>
 
-#include "protocol/cursor_file.h"
+#include "durable/cursor_file.h"
+#include "durable/digest.h"
 #include "protocol/delivered_stream.h"
-#include "protocol/digest.h"
 
 namespace taketurns {
 namespace {

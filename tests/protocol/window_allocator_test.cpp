@@ -1,4 +1,4 @@
-#include "protocol/window_allocator.h"
+#include "session/window_allocator.h"
 
 #include <gtest/gtest.h>
 

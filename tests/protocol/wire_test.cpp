@@ -1,7 +1,7 @@
 // What lets the wire grow, and what it costs.
-#include "protocol/frames.h"
-#include "protocol/handshake.h"
 #include "protocol/two_machines.h"
+#include "wire/frames.h"
+#include "wire/handshake.h"
 
 namespace taketurns {
 namespace {

@@ -1,5 +1,5 @@
-#include "runtime/egress.h"
-#include "runtime/route.h"
+#include "sockets/egress.h"
+#include "sockets/route.h"
 #include "support/own_network.h"
 #include "support/throws_error.h"
 #include "test_bytes.h"

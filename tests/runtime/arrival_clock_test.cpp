@@ -1,4 +1,4 @@
-#include "runtime/arrival_clock.h"
+#include "sockets/arrival_clock.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "runtime/blocked_calls.h"
+#include "endpoint/blocked_calls.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>

@@ -3,9 +3,9 @@
 
 #include <set>
 
-#include "protocol/digest.h"
-#include "runtime/ocb_cipher.h"
-#include "runtime/system_crypto.h"
+#include "crypto/ocb_cipher.h"
+#include "crypto/system_crypto.h"
+#include "durable/digest.h"
 #include "taketurns/key.h"
 #include "test_bytes.h"
 

@@ -5,7 +5,7 @@
 
 #include <thread>
 
-#include "runtime/udp_socket.h"
+#include "sockets/udp_socket.h"
 #include "test_bytes.h"
 
 namespace taketurns {

@@ -4,7 +4,7 @@
 #include <cstdlib>
 #include <thread>
 
-#include "runtime/system_crypto.h"
+#include "crypto/system_crypto.h"
 
 namespace taketurns {
 namespace {

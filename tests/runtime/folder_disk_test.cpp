@@ -1,4 +1,4 @@
-#include "runtime/folder_disk.h"
+#include "disk/folder_disk.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -6,9 +6,9 @@
 #include <fstream>
 #include <thread>
 
-#include "protocol/cursor_file.h"
-#include "runtime/application_transport.h"
-#include "runtime/descriptor.h"
+#include "durable/cursor_file.h"
+#include "engine/application_transport.h"
+#include "os/descriptor.h"
 #include "support/temporary_folder.h"
 #include "support/throws_error.h"
 #include "test_bytes.h"

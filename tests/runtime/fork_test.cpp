@@ -7,7 +7,7 @@
 
 #include "base/despite_exceptions.h"
 #include "endpoint_pair.h"
-#include "runtime/descriptor.h"
+#include "os/descriptor.h"
 
 namespace taketurns {
 namespace {

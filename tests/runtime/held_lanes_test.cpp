@@ -1,11 +1,11 @@
 // A receiving core whose lanes run only when the test lets them, while packets are repeated and damaged.
 #include <gtest/gtest.h>
 
-#include "protocol/core.h"
-#include "protocol/packet.h"
-#include "runtime/socket_network.h"
-#include "runtime/system_crypto.h"
+#include "core/core.h"
+#include "crypto/system_crypto.h"
+#include "sockets/socket_network.h"
 #include "test_bytes.h"
+#include "wire/packet.h"
 
 namespace taketurns {
 namespace {

@@ -5,7 +5,7 @@
 #include <future>
 
 #include "endpoint_pair.h"
-#include "runtime/descriptor.h"
+#include "os/descriptor.h"
 #include "support/own_network.h"
 
 namespace taketurns {

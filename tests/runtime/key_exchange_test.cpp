@@ -6,8 +6,8 @@
 
 #include <vector>
 
-#include "runtime/ocb_cipher.h"
-#include "runtime/system_crypto.h"
+#include "crypto/ocb_cipher.h"
+#include "crypto/system_crypto.h"
 #include "taketurns/error.h"
 
 namespace taketurns {

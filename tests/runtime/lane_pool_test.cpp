@@ -1,11 +1,11 @@
 // When lanes sleep, and when the serving thread takes their tasks, by a clock that only the test moves.
-#include "runtime/lane_pool.h"
+#include "lanes/lane_pool.h"
 
 #include <gtest/gtest.h>
 
 #include <deque>
 
-#include "runtime/lane_count.h"
+#include "lanes/lane_count.h"
 
 namespace taketurns {
 namespace {

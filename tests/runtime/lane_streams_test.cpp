@@ -4,8 +4,8 @@
 #include <fstream>
 
 #include "endpoint_pair.h"
-#include "protocol/platform.h"
-#include "runtime/lane_count.h"
+#include "lanes/lane_count.h"
+#include "platform/platform.h"
 
 namespace taketurns {
 namespace {

@@ -5,7 +5,7 @@
 #include <unordered_set>
 
 #include "endpoint_pair.h"
-#include "runtime/lane_count.h"
+#include "lanes/lane_count.h"
 
 namespace taketurns {
 namespace {

@@ -2,8 +2,8 @@
 #include <thread>
 
 #include "endpoint_pair.h"
-#include "protocol/reassembly.h"
-#include "runtime/shared_reactor.h"
+#include "engine/shared_reactor.h"
+#include "stream/reassembly.h"
 
 namespace taketurns {
 namespace {

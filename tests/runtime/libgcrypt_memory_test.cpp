@@ -6,7 +6,7 @@
 #include <cstdlib>
 #include <utility>
 
-#include "runtime/system_crypto.h"
+#include "crypto/system_crypto.h"
 #include "taketurns/key_exchange.h"
 
 namespace taketurns {

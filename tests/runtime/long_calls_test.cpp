@@ -6,10 +6,10 @@
 #include <thread>
 
 #include "base/despite_exceptions.h"
+#include "durable/cursor_file.h"
 #include "endpoint_pair.h"
-#include "protocol/cursor_file.h"
-#include "runtime/application_transport.h"
-#include "runtime/udp_socket.h"
+#include "engine/application_transport.h"
+#include "sockets/udp_socket.h"
 
 namespace taketurns {
 namespace {

@@ -1,7 +1,7 @@
 #include <deque>
 
 #include "endpoint_pair.h"
-#include "runtime/udp_socket.h"
+#include "sockets/udp_socket.h"
 
 namespace taketurns {
 namespace {

@@ -3,11 +3,11 @@
 #include <set>
 #include <thread>
 
-#include "protocol/handshake.h"
-#include "runtime/socket_network.h"
-#include "runtime/system_crypto.h"
+#include "crypto/system_crypto.h"
+#include "sockets/socket_network.h"
 #include "taketurns/event_loop.h"
 #include "test_bytes.h"
+#include "wire/handshake.h"
 
 namespace taketurns {
 namespace {

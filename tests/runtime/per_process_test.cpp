@@ -5,7 +5,7 @@
 
 #include <optional>
 
-#include "runtime/home_process.h"
+#include "os/home_process.h"
 
 namespace taketurns {
 namespace {

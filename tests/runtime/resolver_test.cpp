@@ -1,4 +1,4 @@
-#include "runtime/resolver.h"
+#include "sockets/resolver.h"
 
 #include <gtest/gtest.h>
 

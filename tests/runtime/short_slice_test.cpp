@@ -1,4 +1,4 @@
-#include "runtime/short_slice.h"
+#include "os/short_slice.h"
 
 #include <gtest/gtest.h>
 #include <sched.h>

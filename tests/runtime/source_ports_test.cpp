@@ -1,12 +1,12 @@
-#include "runtime/source_ports.h"
+#include "sockets/source_ports.h"
 
 #include <poll.h>
 #include <sys/resource.h>
 
 #include <set>
 
-#include "runtime/egress.h"
-#include "runtime/socket_network.h"
+#include "sockets/egress.h"
+#include "sockets/socket_network.h"
 #include "support/own_network.h"
 #include "support/throws_error.h"
 #include "test_bytes.h"

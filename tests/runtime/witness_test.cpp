@@ -1,4 +1,4 @@
-#include "runtime/witness.h"
+#include "peers/witness.h"
 
 #include <gtest/gtest.h>
 #include <linux/filter.h>
@@ -7,8 +7,8 @@
 #include <filesystem>
 #include <thread>
 
-#include "runtime/descriptor.h"
-#include "runtime/socket_address.h"
+#include "os/descriptor.h"
+#include "sockets/socket_address.h"
 
 namespace taketurns {
 namespace {

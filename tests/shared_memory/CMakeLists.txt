@@ -1,1 +1,1 @@
-taketurns_test(shared_memory taketurns_collective)
+taketurns_test(shared_memory taketurns_group)

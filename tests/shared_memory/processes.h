@@ -15,7 +15,7 @@
 #include <functional>
 #include <thread>
 
-#include "runtime/descriptor.h"
+#include "os/descriptor.h"
 #include "taketurns/units.h"
 
 namespace taketurns {

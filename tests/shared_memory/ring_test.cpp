@@ -4,8 +4,8 @@
 #include <thread>
 
 #include "base/streaming_copy.h"
-#include "runtime/shared_ring.h"
 #include "runtime/test_bytes.h"
+#include "shared_memory/shared_ring.h"
 
 namespace taketurns {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "processes.h"
 #include "runtime/test_bytes.h"
-#include "runtime/unix_socket.h"
+#include "shared_memory/unix_socket.h"
 #include "support/temporary_folder.h"
 #include "taketurns/endpoint.h"
 #include "taketurns/group.h"

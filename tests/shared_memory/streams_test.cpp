@@ -5,8 +5,8 @@
 #include <thread>
 
 #include "inspection.h"
-#include "runtime/link_memory.h"
 #include "runtime/test_bytes.h"
+#include "shared_memory/link_memory.h"
 #include "support/own_network.h"
 #include "support/throws_error.h"
 #include "taketurns/endpoint.h"

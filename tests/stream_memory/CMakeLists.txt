@@ -1,1 +1,1 @@
-taketurns_test(stream_memory taketurns_runtime)
+taketurns_test(stream_memory taketurns_endpoint)

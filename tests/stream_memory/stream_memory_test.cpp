@@ -4,8 +4,8 @@
 #include <thread>
 
 #include "base/despite_exceptions.h"
-#include "protocol/burst_account.h"
 #include "runtime/endpoint_pair.h"
+#include "stream/burst_account.h"
 #include "support/failing_allocations.h"
 #include "taketurns/selector.h"
 

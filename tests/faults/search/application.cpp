@@ -1,6 +1,6 @@
 #include "faults/search/application.h"
 
-#include "runtime/stream_calls.h"
+#include "engine/stream_calls.h"
 
 namespace taketurns::faults {
 namespace {

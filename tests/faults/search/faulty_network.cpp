@@ -1,6 +1,6 @@
 #include "faults/search/faulty_network.h"
 
-#include "protocol/packet.h"
+#include "wire/packet.h"
 
 namespace taketurns::faults {
 namespace {

@@ -1,6 +1,6 @@
 #include "faults/search/source.h"
 
-#include "runtime/fingerprint.h"
+#include "crypto/fingerprint.h"
 
 namespace taketurns::faults {
 

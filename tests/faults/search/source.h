@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "base/random.h"
-#include "protocol/platform.h"
+#include "platform/platform.h"
 #include "taketurns/stream.h"
 
 namespace taketurns::faults {

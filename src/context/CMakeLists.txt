@@ -1,0 +1,1 @@
+taketurns_module(context taketurns_durable)

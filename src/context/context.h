@@ -1,0 +1,85 @@
+#pragma once
+
+#include <map>
+
+#include "context/blocked_sends.h"
+#include "context/last_words.h"
+#include "context/nic.h"
+#include "context/open_task.h"
+#include "context/port_table.h"
+#include "context/send_task.h"
+#include "context/spare_tasks.h"
+#include "control/burst_tracker.h"
+#include "durable/crc_bridge.h"
+#include "platform/event_log.h"
+#include "platform/timed_disk.h"
+#include "platform/timer.h"
+#include "taketurns/settings.h"
+#include "wire/handshake.h"
+
+namespace taketurns {
+
+class Inbox;
+class InboxTable;
+class LocalSession;
+class Outbox;
+
+/// How long a responder may delay a reply that the initiator has not asked to get at once.
+inline constexpr Duration kMaxAckDelay = std::chrono::milliseconds(1);
+
+/// How much an endpoint digests in one pass, beyond what it sends or receives. That takes about a millisecond.
+inline constexpr size_t kDigestedPerPass = 4 << 20;
+
+/// What all the sessions and streams of one endpoint share.
+struct Context {
+  Context(const Platform& world, const Key& own_key, const Settings& chosen, Time now)
+      : platform(world),
+        key(own_key),
+        settings(chosen),
+        clock(now),
+        disk(world.disk, clock),
+        nic(clock, platform.params, chosen.queue_budget),
+        ports(world.network, clock, chosen),
+        bursts(chosen),
+        handshake(world.crypto, world.network, key) {}
+
+  /// All of the application's callbacks go through here, so that their exceptions can be told from the library's own.
+  void call_application(const std::function<void()>& callback) {
+    try {
+      callback();
+    } catch (...) {
+      application_threw = true;
+      throw;
+    }
+  }
+
+  bool application_threw = false;
+  Platform platform;
+  Key key;
+  Settings settings;
+  Clock clock;
+  TimedDisk disk;
+  Nic nic;
+  PortTable ports;
+  BurstTracker bursts;
+  Handshake handshake;
+  EventLog events{clock};
+  Bytes received;  ///< Payload that the application has been handed.
+  SpareTasks<SendTask> send_tasks;
+  SpareTasks<OpenTask> open_tasks;
+  size_t digest_allowance = 0;  ///< What this pass has left of kDigestedPerPass.
+  uint64_t packets_rejected = 0;
+  std::vector<std::byte> frames_in;  ///< Holds the decrypted frames of the control packet that is being read.
+  std::vector<LocalSession*> local_sessions;
+  std::map<std::string, Outbox*, std::less<>> outboxes;
+  std::map<std::string, Inbox*, std::less<>> inboxes;
+  std::map<InboxTable*, Duration> offer_rounds;  ///< The longest Offer::round of each session that has had one.
+  ClosedReceivers closed_receivers;
+  BlockedSends blocked_sends;
+  int application_tasks = 0;  ///< Those that have yet to call back.
+  /// Whether, until that time, nothing but the endpoint's only stream can wake the application. It may be null.
+  std::function<bool(Time)> sleeps_until;
+  const std::shared_ptr<CrcBridge> crc_bridge = std::make_shared<CrcBridge>();
+};
+
+}  // namespace taketurns

@@ -1,0 +1,61 @@
+#include "context/open_task.h"
+
+#include "base/despite_exceptions.h"
+#include "base/prefetch.h"
+
+namespace taketurns {
+
+void OpenTask::begin(Owner& owner, LaneKeys& keys, const Address& from, Time arrived) {
+  owner_ = &owner;
+  keys_ = &keys;
+  state_ = State::gathering;
+  from_ = from;
+  arrived_ = arrived;
+  reserved_in_ = nullptr;
+  packets_.clear();
+  tried_ = 0;
+}
+
+void OpenTask::add_reserved(const Arrival& packet, const BatchLoan& loan, Pins& pins) {
+  assert(is_gathering() && can_add(pins));
+  if (std::exchange(reserved_in_, &pins) == nullptr) loan_ = loan;
+  hold(pins, packet.covered.message);
+  packets_.push_back(packet);
+}
+
+void OpenTask::submit() {
+  if (is_held()) lanes_.submit(*this, loan_.lane);
+  state_ = is_held() ? State::submitted : State::done;
+}
+
+void OpenTask::run(LaneIndex lane) {
+  PacketKeys& keys = keys_->on(lane);
+  prefetch(std::as_bytes(std::span(packets_)));
+  for (; tried_ < packets_.size(); ++tried_) {
+    Arrival& packet = packets_[tried_];
+    if (packet.kind == Arrival::Kind::reserved &&
+        !keys.cipher(packet.number).open(packet.number, bytes_of(packet.covered), packet.sealed, packet.place)) {
+      packet.kind = Arrival::Kind::forged;
+    }
+  }
+}
+
+// A packet that could not be opened stays unacknowledged, and is sent again.
+void OpenTask::finish_with_buffers() {
+  if (state_ == State::gathering) despite_exceptions([this] { run(kServingLane); });
+  if (state_ == State::submitted) lanes_.wait(*this);
+}
+
+void OpenTask::on_finished() {
+  state_ = State::done;
+  loan_ = {};
+  owner_->on_opened();
+}
+
+void OpenTask::retire() {
+  if (std::exchange(state_, State::done) == State::submitted) lanes_.withdraw(*this);
+  loan_ = {};
+  release();
+}
+
+}  // namespace taketurns

@@ -1,0 +1,88 @@
+#include "context/port_table.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace taketurns {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kUsualPorts = 32;
+constexpr PortIndex kSparePort = 1;
+// Each new port makes new entries in firewalls, which keep the old ones for a while.
+constexpr Duration kReplacementInterval = 1s;
+constexpr Duration kBetweenHeartbeats = 250ms;
+constexpr Duration kSweepInterval = 60s;
+
+int wanted_ports(const Settings& settings) {
+  if (settings.paths > 0) return settings.paths;
+  return settings.policy == Policy::mltcp ? 1 : kUsualPorts;
+}
+
+}  // namespace
+
+PortTable::PortTable(Network& network, Clock& clock, const Settings& settings)
+    : network_(network),
+      clock_(clock),
+      size_(std::clamp(network.port_limit(), 1, wanted_ports(settings))),
+      ports_(std::max(size_, kSparePort + 1)),
+      sweep_(clock, [this] { sweep(); }) {}
+
+std::optional<PortIndex> PortTable::spare_toward(const Address& peer) const {
+  const bool is_needed = size_ == 1 && network_.needs_other_port(peer);
+  return is_needed ? std::optional(kSparePort) : std::nullopt;
+}
+
+void PortTable::on_sent(PortIndex port) {
+  ports_[port].was_used = true;
+  if (port != kListeningPort && !std::exchange(ports_[port].is_open, true))
+    sweep_.set_by(clock_.now() + kSweepInterval);
+}
+
+void PortTable::on_reply(PortIndex port) { ports_[port].last_reply = clock_.now(); }
+
+void PortTable::replace_if_useless(PortIndex port) {
+  if (ports_[port].last_reply < clock_.now() - kReplacementInterval) replace(port, next_replacement_);
+}
+
+void PortTable::replace_in_silence(PortIndex port) {
+  const Time now = clock_.now();
+  const auto works_now = [&](const Port& each) { return each.last_reply >= now - kBetweenHeartbeats; };
+  const bool serves_others = flows_ > 1 && ports_[port].last_reply >= now - kReplacementInterval;
+  const bool can_be_spared = port == size_ - 1 && std::any_of(ports_.begin(), ports_.begin() + port, works_now);
+  if (!ports_[port].is_open || (serves_others && !can_be_spared)) return;
+  const Time repaid_at = std::max(searches_repaid_at_, now) + kReplacementInterval;
+  if (repaid_at > now + (kUsualPorts - size_) * kReplacementInterval) return;
+  searches_repaid_at_ = repaid_at;
+  ++replaced_;
+  close(port);
+}
+
+PortIndex PortTable::fresh_port() {
+  const auto last = static_cast<PortIndex>(size() - 1);
+  replace(last, next_fresh_port_);
+  return last;
+}
+
+void PortTable::replace(PortIndex port, Time& allowed_from) {
+  if (!ports_[port].is_open || clock_.now() < allowed_from) return;
+  allowed_from = clock_.now() + kReplacementInterval;
+  ++replaced_;
+  close(port);
+}
+
+void PortTable::close(PortIndex port) {
+  network_.close_port(port);
+  ports_[port] = {.generation = ports_[port].generation + 1};
+}
+
+void PortTable::sweep() {
+  for (size_t index = 0; index < ports_.size(); ++index) {
+    Port& port = ports_[index];
+    if (port.is_open && !std::exchange(port.was_used, false)) close(static_cast<PortIndex>(index));
+    if (port.is_open) sweep_.set(clock_.now() + kSweepInterval);
+  }
+}
+
+}  // namespace taketurns

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <vector>
+
+#include "platform/platform.h"
+#include "platform/timer.h"
+
+namespace taketurns {
+
+/// An endpoint's source ports, which all its flows share. It limits how many each flow uses, closes those that are
+/// idle, and replaces those that get no replies.
+class PortTable {
+ public:
+  /// Firewalls and NATs keep an entry for each pair of port and peer. The flows divide this many pairs among them.
+  static constexpr int kPairBudget = 1024;
+  /// Each flow may use this many ports, even if that exceeds the budget.
+  static constexpr int kMinPerFlow = 4;
+
+  PortTable(Network& network, Clock& clock, const Settings& settings);
+
+  /// Every PortIndex in use is below this, but for spare_toward().
+  int size() const { return size_; }
+  bool includes(PortIndex port) const { return port < ports_.size(); }
+  /// An endpoint with one path uses this in the listening port's place, if the peer's replies may not reach that.
+  std::optional<PortIndex> spare_toward(const Address& peer) const;
+  /// How many working ports one flow may use.
+  int share() const { return std::min(size(), std::max(kPairBudget / std::max(flows_, 1), kMinPerFlow)); }
+  /// The generation changes whenever the index is given another UDP port.
+  uint32_t generation(PortIndex port) const { return ports_[port].generation; }
+  uint64_t replaced() const { return replaced_; }
+
+  void on_flow_opened() { ++flows_; }
+  void on_flow_closed() { --flows_; }
+  void on_sent(PortIndex port);
+  void on_reply(PortIndex port);
+
+  /// Replaces a port that one flow has long found silent, unless another flow has lately had a reply there.
+  void replace_if_useless(PortIndex port);
+  /// Replaces a port of a flow to which none gets through. An endpoint with few ports may thus try as many at once as
+  /// it would usually have. Other flows keep their ports, but for the last, if another one works.
+  void replace_in_silence(PortIndex port);
+  /// Reopens the last port under a new number, at most once a second, and returns it. This gets past a NAT whose
+  /// entries for the other ports still lead to a peer's old address.
+  PortIndex fresh_port();
+
+ private:
+  struct Port {
+    uint32_t generation = 0;
+    bool is_open = false;
+    bool was_used = false;  // The port has sent since the last sweep.
+    Time last_reply = Time::min();
+  };
+
+  void close(PortIndex port);
+  void replace(PortIndex port, Time& allowed_from);
+  void sweep();
+
+  Network& network_;
+  Clock& clock_;
+  const int size_;
+  std::vector<Port> ports_;
+  int flows_ = 0;
+  uint64_t replaced_ = 0;
+  Time next_replacement_ = Time::min();
+  Time next_fresh_port_ = Time::min();
+  Time searches_repaid_at_ = Time::min();  // Each replacement in silence moves this on by one interval.
+  Timer sweep_;
+};
+
+}  // namespace taketurns

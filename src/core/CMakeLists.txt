@@ -1,0 +1,1 @@
+taketurns_module(core taketurns_session)

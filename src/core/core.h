@@ -1,0 +1,69 @@
+// The whole transport, without sockets or clocks. It takes the time and datagrams, and produces datagrams, callbacks
+// and its next deadline.
+#pragma once
+
+#include <memory>
+
+#include "durable/crc_bridge.h"
+#include "platform/platform.h"
+#include "taketurns/key.h"
+#include "taketurns/transport.h"
+
+namespace taketurns {
+
+/// Where, when and how a batch of datagrams was received.
+struct RxMetadata {
+  Address from;
+  Time arrived;     ///< The time is on the core's clock.
+  int routers = 0;  ///< The number of routers that the batch crossed, or 0 if unknown.
+  PortIndex port = kListeningPort;
+  BatchLoan loan;
+};
+
+class Core : public Transport {
+ public:
+  /// Takes in datagrams of `stride` bytes from one sender, of which the last may be shorter. Calls no callback. Follow
+  /// one or more of these with poll().
+  virtual void ingest(Time now, const RxMetadata& metadata, ByteSpan datagrams, size_t stride) = 0;
+
+  /// Runs what is due, calls callbacks and transmits a bounded amount. Returns when it next wants to be called, which
+  /// may be `now`. Any use of the Transport or a stream outside its callbacks must also be followed by this.
+  virtual Time poll(Time now) = 0;
+
+  /// Whether the caller may leave its sockets unread until the time that poll() returned. That is so when a paced batch
+  /// is due within a small part of the queue budget, and it saves a wake-up for each arriving packet.
+  virtual bool is_pacing() const = 0;
+
+  /// After poll() has thrown, returns whether the exception came from one of the application's callbacks.
+  virtual bool take_application_threw() = 0;
+  /// Fails every stream and gives up every session, because an exception from the library may have left one half
+  /// changed. Call poll() next.
+  virtual void fail_streams(const Error& cause) noexcept = 0;
+
+  /// statistics() in parts, between which the core may be served. The first has no streams. The second adds some more
+  /// of them, and returns whether any are left.
+  virtual Statistics begin_statistics() const = 0;
+  virtual bool add_streams(Statistics& statistics) const = 0;
+
+  /// With this, extend_digest() can be done on any thread.
+  virtual std::shared_ptr<CrcBridge> crc_bridge() const = 0;
+
+  /// `probe` says whether the application can now act only in this core's callbacks.
+  virtual void set_sleep_probe(std::function<bool()> probe) = 0;
+
+  /// Until this is called, no events are kept.
+  virtual void start_events(LogOptions options) = 0;
+
+  /// Recounts the flows' running totals from their records, and returns the first invariant that does not hold. It is
+  /// slow, so only tests call it, between other calls.
+  virtual std::optional<std::string_view> broken_invariant() const = 0;
+
+  /// Advances the clock. Call it before using the Transport or a stream outside a callback.
+  virtual void set_time(Time now) = 0;
+};
+
+/// These throw Error(invalid_argument) for impossible settings.
+void check_settings(const Settings& settings);
+std::unique_ptr<Core> make_core(const Platform& platform, const Key& key, const Settings& settings, Time now);
+
+}  // namespace taketurns

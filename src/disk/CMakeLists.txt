@@ -1,0 +1,1 @@
+taketurns_module(disk taketurns_os)

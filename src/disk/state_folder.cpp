@@ -1,0 +1,142 @@
+#include "disk/state_folder.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <thread>
+
+#include "durable/cursor_file.h"
+
+namespace taketurns {
+namespace {
+
+constexpr const char* kLockFile = ".lock";
+constexpr mode_t kPrivateFile = S_IRUSR | S_IWUSR;
+
+Descriptor open_folder(const std::filesystem::path& path) {
+  return Descriptor::open_private_file([&] { return open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC); });
+}
+
+// Whoever can write the state can make a stream skip or repeat data. The folders above are left to the umask.
+void create_private_folder(const std::filesystem::path& path, std::error_code& problem) {
+  std::filesystem::path folder = path;
+  while (folder.has_relative_path() && folder.has_parent_path() && (!folder.has_filename() || folder.filename() == "."))
+    folder = folder.parent_path();
+  if (folder.has_parent_path()) std::filesystem::create_directories(folder.parent_path(), problem);
+  if (!problem && mkdir(folder.c_str(), S_IRWXU) != 0 && errno != EEXIST)
+    problem.assign(errno, std::generic_category());
+}
+
+}  // namespace
+
+StateFolder::StateFolder(std::filesystem::path path) : path_(std::move(path)) {
+  std::error_code problem;
+  create_private_folder(path_, problem);
+  if (!problem) real_path_ = std::filesystem::canonical(path_, problem);
+  if (problem) {
+    throw Error(ErrorCode::storage,
+                fmt::format("cannot create the state folder {}: {}", path_.string(), problem.message()));
+  }
+  folder_ = open_folder(real_path_);
+  require(static_cast<bool>(folder_), "open", "");
+  lock();
+}
+
+// A killed process may have created directory entries that are only in the page cache.
+void StateFolder::sync_folders_once() {
+  const std::lock_guard guard(first_sync_);
+  if (folders_are_synced_) return;
+  require(sync_folder(folder_), "sync", "");
+  // This process or a killed one may have made any of the folders above, except those that it cannot write in.
+  for (std::filesystem::path above = real_path_; above.has_relative_path();) {
+    above = above.parent_path();
+    if (access(above.c_str(), R_OK | W_OK) != 0) break;
+    require(sync_folder(open_folder(above)), "sync the folders above", "");
+  }
+  folders_are_synced_ = true;
+}
+
+StateFolder::~StateFolder() {
+  // Closing is not enough while a child that has just been forked still has the descriptors.
+  flock(lock_.get(), LOCK_UN);
+  flock(folder_.get(), LOCK_UN);
+}
+
+// The folder's own lock survives a cleaner that removes the empty lock file. Only the file's lock reaches other hosts
+// on a network file system.
+void StateFolder::lock() {
+  lock_ = Descriptor::open_private_file(
+      [this] { return openat(folder_.get(), kLockFile, O_RDWR | O_CREAT | O_CLOEXEC, kPrivateFile); });
+  require(static_cast<bool>(lock_), "create", kLockFile);
+  take_lock(lock_, kLockFile);
+  take_lock(folder_, "");
+}
+
+void StateFolder::take_lock(const Descriptor& target, const std::string& file) {
+  // A process that was killed a moment ago holds the lock until the kernel has taken it down.
+  for (int tries_left = 50; flock(target.get(), LOCK_EX | LOCK_NB) != 0; --tries_left) {
+    require(errno == EWOULDBLOCK, "lock", file);
+    if (tries_left == 0) {
+      throw Error(ErrorCode::storage,
+                  fmt::format("the state folder {} is in use by another process or endpoint", path_.string()));
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+}
+
+std::vector<std::byte> StateFolder::read(const std::string& file) {
+  const Descriptor source(openat(folder_.get(), file.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!source && errno == ENOENT) return {};
+  require(static_cast<bool>(source), "open", file);
+  require(fsync(source.get()) == 0, "sync", file);
+  sync_name(file);
+  // After a failed sync, Linux keeps pages that never reached the disk and calls them clean.
+  posix_fadvise(source.get(), 0, 0, POSIX_FADV_DONTNEED);
+
+  std::vector<std::byte> contents;
+  std::byte block[4096];
+  while (const ssize_t length = TEMP_FAILURE_RETRY(::read(source.get(), block, sizeof block))) {
+    require(length > 0, "read", file);
+    contents.insert(contents.end(), block, block + length);
+    if (contents.size() >= CursorFile::kMaxSize) break;  // Whatever lies beyond is damage.
+  }
+  return contents;
+}
+
+// Opens the file each time, so that an endpoint with thousands of streams needs no more descriptors than one with few.
+void StateFolder::write(const std::string& file, size_t offset, std::span<const std::byte> bytes) {
+  Descriptor target(openat(folder_.get(), file.c_str(), O_WRONLY | O_CLOEXEC));
+  if (!target && errno == ENOENT) {
+    {
+      const std::lock_guard guard(mutex_);
+      unsynced_names_.insert(file);
+    }
+    target = Descriptor(openat(folder_.get(), file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, kPrivateFile));
+  }
+  require(static_cast<bool>(target), "open", file);
+  for (size_t done = 0; done < bytes.size();) {
+    const ssize_t length = pwrite(target.get(), &bytes[done], bytes.size() - done, offset + done);
+    require(length > 0, "write", file);
+    done += length;
+  }
+  require(fdatasync(target.get()) == 0, "sync", file);
+  sync_name(file);
+}
+
+void StateFolder::sync_name(const std::string& file) {
+  sync_folders_once();
+  if (const std::lock_guard guard(mutex_); !unsynced_names_.contains(file)) return;
+  require(sync_folder(folder_), "sync", "");
+  const std::lock_guard guard(mutex_);
+  unsynced_names_.erase(file);
+}
+
+void StateFolder::require(bool succeeded, const char* action, const std::string& file) const {
+  if (succeeded) return;
+  const int number = errno;
+  throw errno_error(fmt::format("cannot {} {}", action, (path_ / file).string()), ErrorCode::storage, number);
+}
+
+}  // namespace taketurns

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "durable/commit_history.h"
+#include "durable/digest.h"
+
+namespace taketurns {
+
+/// What a stream is known to have carried. A sender that queues those bytes again checks them here, at the end of the
+/// prefix and at each place of its history, and sends none before it has been checked.
+class KnownPrefix {
+ public:
+  KnownPrefix() = default;
+  /// Unless it `holds_back`, bytes are sent at once, and checked as the digest passes them.
+  KnownPrefix(const Place& end, const CommitHistory& history, bool holds_back)
+      : end_(end), history_(&history), holds_back_(holds_back) {}
+
+  const Place& end() const { return end_; }
+  bool is_contradicted() const { return is_contradicted_; }
+  /// Whether a message that starts at this byte must be digested as soon as it is queued.
+  bool must_check(uint64_t start) const { return holds_back_ && (start < end_.bytes || end_.ended); }
+  /// Whether the bytes up to here may be sent.
+  bool lets_pass(uint64_t bytes) const { return !holds_back_ || passed_ >= std::min(bytes, end_.bytes); }
+
+  /// The queue now starts at `base`.
+  void start_at(const Place& base);
+  /// The stream has come as far as `end`, and the queue starts at `base`.
+  void extend_to(const Place& end, const Place& base);
+  /// Moves `running` past the bytes, and checks it at the places among them.
+  void digest(const Digest& function, Place& running, ByteSpan bytes);
+  /// Nothing is known any more.
+  void forget() { *this = {{}, *history_, holds_back_}; }
+  void on_end(uint64_t bytes) { is_contradicted_ |= bytes < end_.bytes; }
+  /// Lets the bytes before the next place pass unchecked.
+  void skip_gap() { passed_ = next_place(passed_).bytes; }
+
+ private:
+  void check_base(const Place& base);
+  /// `bytes` must lie before the end.
+  const Place& next_place(uint64_t bytes) const;
+
+  Place end_;
+  const CommitHistory* history_ = nullptr;  // This is set if the prefix has any bytes.
+  bool holds_back_ = false;
+  uint64_t passed_ = 0;  // The bytes before this one may be sent.
+  bool is_contradicted_ = false;
+};
+
+}  // namespace taketurns

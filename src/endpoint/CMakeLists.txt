@@ -1,0 +1,1 @@
+taketurns_module(endpoint taketurns_engine)

@@ -1,0 +1,1 @@
+taketurns_module(group taketurns_collective)

@@ -1,0 +1,112 @@
+// What lies behind a GroupEndpoint.
+#pragma once
+
+#include <list>
+#include <map>
+#include <set>
+
+#include "collective/communicator.h"
+#include "engine/shared_reactor.h"
+#include "group/operation_state.h"
+#include "sockets/resolver.h"
+
+namespace taketurns {
+
+/// One transport, and the groups that use it. A thread that waits for an operation serves the transport itself.
+///
+/// An exception within the transport leaves its state unknown. The endpoint then stops for good, and every group and
+/// operation fails with the cause.
+class GroupEndpoint::State : public std::enable_shared_from_this<State> {
+ public:
+  using OperationState = std::shared_ptr<Operation::State>;
+
+  explicit State(const GroupEndpointOptions& options);
+  ~State();
+
+  bool is_inherited() const { return reactor_.is_inherited(); }
+  Address address() const { return reactor_.address(); }
+  int lanes() const { return environment_.transport.lanes(); }
+  /// Why the endpoint has stopped, if it has.
+  std::optional<Error> failure() const { return has_failed_ ? failure_ : std::nullopt; }
+
+  Deliveries& deliveries() { return reactor_.deliveries(); }
+
+  /// Runs an action at once, with sole use of the transport. Throws its Error, or the endpoint's.
+  void call(const std::function<void(Transport&)>& action);
+  /// Makes the group's Communicator.
+  void open(std::shared_ptr<collective::GroupState> group, const GroupOptions& options,
+            collective::Communicator::Callbacks callbacks);
+  /// Closes it, and returns once all the group's operations have ended.
+  void close(const std::shared_ptr<collective::GroupState>& group) noexcept;
+  /// Runs an action as a callback of the transport, in the order of these calls, unless the group has closed or the
+  /// endpoint has stopped.
+  void post(std::shared_ptr<collective::GroupState> group, std::function<void(collective::Communicator&)> action);
+  /// Like post(), but it runs at once, and gives the action's answer.
+  std::optional<bool> ask(const collective::GroupState& group,
+                          const std::function<bool(collective::Communicator&)>& action);
+  /// Posts the action that begins an operation. The operation ends with finish(), or when the endpoint stops.
+  Operation start(OperationState operation, std::function<void(const OperationState&)> action);
+  /// Ends an operation once the transport has sent what the peers still need, since its waiter may then end the
+  /// process. Call it from a callback of the transport.
+  void finish(const OperationState& operation, const std::optional<Error>& error = {}, int source = -1);
+  /// As Operation::withdraw(), for a receive of this group.
+  bool withdraw(const OperationState& operation, const collective::GroupState& group);
+  /// Serves the transport until the operation is done or the limit has passed.
+  void wait_for(const Operation::State& operation, Duration limit);
+
+ private:
+  struct InOrderOfCalls {
+    bool operator()(const OperationState& left, const OperationState& right) const {
+      return left->id() != right->id() ? left->id() < right->id() : left < right;
+    }
+  };
+
+  struct Member {
+    Member(std::shared_ptr<collective::GroupState> shared, collective::Environment& environment,
+           const GroupOptions& options, collective::Communicator::Callbacks callbacks)
+        : name(options.name),
+          rank(options.rank),
+          size(options.members.size()),
+          group(std::move(shared)),
+          communicator(environment, options, std::move(callbacks)) {
+      group->communicator = &communicator;
+    }
+    ~Member() { group->communicator = nullptr; }
+
+    std::string name;
+    int rank;
+    size_t size;
+    std::shared_ptr<collective::GroupState> group;
+    collective::Communicator communicator;
+  };
+
+  void start_witness();
+  /// The ids on the cards of the ranks of all open groups.
+  std::set<uint64_t> witnessed_peers();
+  /// See Environment.
+  bool may_be_called_back(const std::string& group) const;
+  void record_refusal(const Address& peer);
+  bool was_refused(const Address& peer, Time since) const;
+  void fail(const std::function<void()>& serve) noexcept;
+
+  const Error out_of_memory_{ErrorCode::system, "the network thread ran out of memory"};  // Made while it can be.
+  const Error withdrawn_{ErrorCode::cancelled, "the receive was withdrawn"};
+  std::atomic<bool> has_failed_ = false;
+  std::optional<Error> failure_;  // It never changes once has_failed_ is set.
+  const PortRange ports_;
+  std::unique_ptr<Witness> witness_;  // It goes last, so that the endpoint's last words arrive before its end shows.
+  SharedReactor reactor_;
+
+  // These are used only under an Access to the reactor.
+  Resolver resolver_;
+  collective::Environment environment_;
+  std::map<Address, Time> refusals_;  // The latest for each address.
+  std::set<OperationState, InOrderOfCalls> unfinished_;
+  Time last_start_;
+  /// Whether the last operation was waited for as soon as it had begun. The next one then probably will be too, and
+  /// waking the background thread for it would only add two hand-overs.
+  bool caller_waits_promptly_ = false;
+  std::list<Member> groups_;  // It includes closed ones that are still delivering their farewells.
+};
+
+}  // namespace taketurns

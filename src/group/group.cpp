@@ -1,0 +1,260 @@
+#include "taketurns/group.h"
+
+#include <fmt/format.h>
+
+#include <atomic>
+#include <tuple>
+
+#include "group/endpoint_state.h"
+#include "group/place.h"
+#include "plan/planner.h"
+
+namespace taketurns {
+
+using collective::Communicator;
+using collective::Completion;
+using collective::GroupState;
+using collective::Plan;
+using Kind = Operation::State::Kind;
+using OperationState = GroupEndpoint::State::OperationState;
+
+namespace {
+
+constexpr size_t kMaxNameLength = 64;
+
+void require(bool condition, const std::string& cause) {
+  if (!condition) throw Error(ErrorCode::invalid_argument, cause);
+}
+
+Duration checked_timeout(Duration timeout) {
+  require(timeout > Duration(0), "a group's timeouts must be more than zero");
+  return std::min(timeout, kForever);
+}
+
+GroupOptions checked(GroupOptions options, const Address& own) {
+  require(options.members.empty() || options.member_names.empty(), "give either members or member_names, but not both");
+  for (const std::string& member : options.member_names) options.members.push_back(collective::identity_of(member));
+  require(!options.members.empty(), "a group needs at least one member");
+  collective::check_rank(options.rank, static_cast<int>(options.members.size()), "rank");
+  require(options.name.size() <= kMaxNameLength,
+          fmt::format("a group's name may have {} bytes at most", kMaxNameLength));
+  require(options.job_ranks.empty() || options.job_ranks.size() == options.members.size(),
+          "job_ranks must have one number for each member");
+  options.timeout = checked_timeout(options.timeout);
+  options.silence = checked_timeout(options.silence);
+  for (Address& member : options.members) member = collective::in_zone_of(own, member);
+  return options;
+}
+
+Communicator::Callbacks recording_in(const std::shared_ptr<GroupState>& group) {
+  return {.on_failure =
+              [group](const Error& error) {
+                const std::lock_guard lock(group->mutex);
+                group->error = error;
+              },
+          .on_death =
+              [group](int peer, const Error& error) {
+                const std::lock_guard lock(group->mutex);
+                group->deaths.emplace(peer, error);
+              },
+          .on_departure =
+              [group](int peer) {
+                const std::lock_guard lock(group->mutex);
+                group->departed.insert(peer);
+              },
+          .on_progress = [group] { ++group->progress; }};
+}
+
+/// A stand-in for the core. The action is called and destroyed on the thread of the deliveries.
+std::function<void(uint64_t)> deferred(std::function<void(uint64_t)> action, Deliveries& deliveries) {
+  const auto original = std::make_shared<std::function<void(uint64_t)>>(std::move(action));
+  return [&deliveries, call = original.get(), kept = deliveries.defer_release(original)](uint64_t number) {
+    deliveries.post([call, number] { (*call)(number); });
+  };
+}
+
+template <class Block>
+std::vector<Block> split(Block buffer, int count) {
+  if (count < 1 || buffer.size() % count != 0) {
+    throw Error(ErrorCode::invalid_argument,
+                fmt::format("{} bytes do not divide into {} equal blocks", buffer.size(), count));
+  }
+  const size_t size = buffer.size() / count;
+  std::vector<Block> blocks(count);
+  for (int index = 0; index < count; ++index) blocks[index] = buffer.subspan(index * size, size);
+  return blocks;
+}
+
+}  // namespace
+
+std::vector<Input> split_evenly(Input buffer, int blocks) { return split(buffer, blocks); }
+std::vector<Output> split_evenly(Output buffer, int blocks) { return split(buffer, blocks); }
+
+/// Hands calls from any thread to the Communicator.
+class Group::Implementation {
+ public:
+  Implementation(const GroupEndpoint& endpoint, GroupOptions options)
+      : endpoint(endpoint),
+        rank(options.rank),
+        size(static_cast<int>(options.members.size())),
+        planner(rank, options.members),
+        state_(*endpoint.state_),
+        group_(std::make_shared<GroupState>(endpoint.state_)),
+        timeout_(options.timeout) {
+    Communicator::Callbacks callbacks = recording_in(group_);
+    if (options.on_summons) callbacks.on_summons = deferred(std::exchange(options.on_summons, {}), state_.deliveries());
+    state_.open(group_, options, std::move(callbacks));
+  }
+
+  /// Callbacks may go on using the group until this returns. One that calls it cannot wait for those behind it.
+  void close() noexcept {
+    state_.close(group_);
+    if (Deliveries::is_callback_thread()) return;
+    while (const size_t left = group_->operations_not_done) group_->operations_not_done.wait(left);
+  }
+
+  template <class Action>
+  Operation start(Kind kind, Action action) {
+    return state_.start(
+        std::make_shared<Operation::State>(group_, kind), [&state = state_, group = group_, action = std::move(action),
+                                                           timeout = timeout_.load()](const OperationState& operation) {
+          if (group->communicator == nullptr) return state.finish(operation, Communicator::closed_error());
+          const auto finish = [&state, operation](const std::optional<Error>& error, int source) {
+            state.finish(operation, error, source);
+          };
+          action(*group->communicator, Completion{timeout, finish, [operation] { return operation->attention(); },
+                                                  operation->id(), operation->caller});
+        });
+  }
+
+  Operation submit(Plan plan, ElementType type = {}) {
+    plan.for_each_step([&](const collective::Step& step) { collective::check_whole_elements(step.size, type); });
+    plan.call.element = type;
+    return start(Kind::collective,
+                 [shared = std::make_shared<Plan>(std::move(plan)), place = collective::Place::current(*group_)](
+                     Communicator& communicator, Completion completion) {
+                   communicator.submit(std::move(*shared), std::move(completion), place);
+                 });
+  }
+
+  void check_peer(int peer, std::string_view role) const {
+    collective::check_rank(peer, size, role);
+    require(peer != rank, "a rank cannot send to itself or receive from itself");
+  }
+
+  void set_timeout(Duration timeout) {
+    timeout_ = timeout;
+    state_.post(group_, [timeout](Communicator& communicator) { communicator.set_timeout(timeout); });
+  }
+
+  void abort(std::string_view reason) {
+    state_.post(group_, [reason = std::string(reason)](Communicator& communicator) { communicator.abort(reason); });
+  }
+
+  void summon(uint64_t number) {
+    state_.post(group_, [number](Communicator& communicator) { communicator.summon(number); });
+  }
+
+  std::optional<Error> error() const {
+    const std::lock_guard lock(group_->mutex);
+    return group_->error ? group_->error : state_.failure();
+  }
+
+  std::optional<Error> death_of(int peer) const {
+    collective::check_rank(peer, size, "rank");
+    const std::lock_guard lock(group_->mutex);
+    const auto death = group_->deaths.find(peer);
+    return death != group_->deaths.end() ? std::optional(death->second) : std::nullopt;
+  }
+
+  bool has_left(int peer) const {
+    collective::check_rank(peer, size, "rank");
+    const std::lock_guard lock(group_->mutex);
+    return group_->departed.contains(peer);
+  }
+
+  const GroupEndpoint endpoint;
+  const int rank;
+  const int size;
+  const collective::Planner planner;
+
+ private:
+  GroupEndpoint::State& state_;
+  const std::shared_ptr<GroupState> group_;
+  std::atomic<Duration> timeout_;
+};
+
+Group::Group(const GroupEndpoint& endpoint, GroupOptions options)
+    : implementation_(std::make_unique<Implementation>(endpoint, checked(std::move(options), endpoint.address()))) {}
+
+Group::~Group() {
+  // A forked child has no network thread to wait for, and the group is still its parent's.
+  if (endpoint().state_->is_inherited()) {
+    std::ignore = implementation_.release();
+  } else {
+    implementation_->close();
+  }
+}
+
+int Group::rank() const { return implementation_->rank; }
+int Group::size() const { return implementation_->size; }
+const GroupEndpoint& Group::endpoint() const { return implementation_->endpoint; }
+
+Operation Group::barrier() { return implementation_->submit(implementation_->planner.barrier()); }
+
+Operation Group::broadcast(Output data, int root, ElementType type) {
+  return implementation_->submit(implementation_->planner.broadcast(data, root), type);
+}
+
+Operation Group::all_reduce(Output data, DataType type, Reduction reduction) {
+  return implementation_->submit(implementation_->planner.all_reduce(data, type, reduction));
+}
+
+Operation Group::reduce(Output data, DataType type, Reduction reduction, int root) {
+  return implementation_->submit(implementation_->planner.reduce(data, type, reduction, root));
+}
+
+Operation Group::reduce_scatter(const std::vector<Input>& inputs, Output output, DataType type, Reduction reduction) {
+  return implementation_->submit(implementation_->planner.reduce_scatter(inputs, output, type, reduction));
+}
+
+Operation Group::all_gather(Input input, const std::vector<Output>& outputs, ElementType type) {
+  return implementation_->submit(implementation_->planner.all_gather(input, outputs), type);
+}
+
+Operation Group::gather(Input input, const std::vector<Output>& outputs, int root, ElementType type) {
+  return implementation_->submit(implementation_->planner.gather(input, outputs, root), type);
+}
+
+Operation Group::scatter(const std::vector<Input>& inputs, Output output, int root, ElementType type) {
+  return implementation_->submit(implementation_->planner.scatter(inputs, output, root), type);
+}
+
+Operation Group::all_to_all(const std::vector<Input>& inputs, const std::vector<Output>& outputs, ElementType type) {
+  return implementation_->submit(implementation_->planner.all_to_all(inputs, outputs), type);
+}
+
+Operation Group::send(Input data, int destination, int tag, ElementType type) {
+  implementation_->check_peer(destination, "destination");
+  collective::check_whole_elements(data.size(), type);
+  return implementation_->start(Kind::send, [=](Communicator& communicator, Completion completion) {
+    communicator.send(data, destination, tag, type, std::move(completion));
+  });
+}
+
+Operation Group::receive(Output data, int source, int tag, ElementType type) {
+  if (source != kAnySource) implementation_->check_peer(source, "source");
+  collective::check_whole_elements(data.size(), type);
+  return implementation_->start(Kind::receive, [=](Communicator& communicator, Completion completion) {
+    communicator.receive(data, source, tag, type, std::move(completion));
+  });
+}
+
+void Group::set_timeout(Duration timeout) { implementation_->set_timeout(checked_timeout(timeout)); }
+void Group::abort(std::string_view reason) { implementation_->abort(reason); }
+void Group::summon(uint64_t number) { implementation_->summon(number); }
+std::optional<Error> Group::error() const { return implementation_->error(); }
+std::optional<Error> Group::death_of(int rank) const { return implementation_->death_of(rank); }
+bool Group::has_left(int rank) const { return implementation_->has_left(rank); }
+
+}  // namespace taketurns

@@ -1,0 +1,288 @@
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "base/despite_exceptions.h"
+#include "group/endpoint_state.h"
+#include "membership/unreachable.h"
+#include "sockets/route.h"
+#include "sockets/socket_address.h"
+
+namespace taketurns {
+namespace {
+
+using namespace std::chrono_literals;
+using Access = SharedReactor::Access;
+
+constexpr size_t kMaxRefusals = 4096;
+/// After an exception the transport is served for this long, so that news of it survives some loss.
+constexpr Duration kTimeToTell = 100ms;
+/// Waking a thread takes longer than a small operation, so the transport is polled for this long after one begins.
+constexpr Duration kPollTime = 500us;
+
+/// Zero if the interface states none, as in most virtual machines. Loopback needs no cautious start.
+Rate stated_rate(const EndpointOptions& options) {
+  if (options.settings.nic_rate > Rate()) return options.settings.nic_rate;
+  if (collective::is_loopback(options.listen)) return kUnknownNicRate;
+  const Rate rate = nic_rate_at(options.listen);
+  return rate == kUnknownNicRate ? Rate() : rate;
+}
+
+EndpointOptions transport_options(const GroupEndpointOptions& options) {
+  EndpointOptions result = options;
+  result.state_folder.clear();
+  result.settings.shared_memory = options.settings.shared_memory.value_or(true);
+  if (options.lanes != 0) result.lanes = options.lanes;
+  result.local_processes = std::max(result.local_processes, options.local_processes);
+  result.settings.nic_rate = stated_rate(options);
+  result.settings.ports.endpoints =
+      std::clamp(std::max(result.local_processes, options.settings.ports.endpoints), 1, 65'535);
+  return result;
+}
+
+/// Describes the exception that is being handled.
+Error current_failure() {
+  try {
+    throw;
+  } catch (const std::exception& error) {
+    return {ErrorCode::system, fmt::format("the network thread failed: {}", error.what())};
+  } catch (...) {
+    return {ErrorCode::system, "the network thread failed on an exception of unknown type"};
+  }
+}
+
+// The address is looked for first, since a host may be set to let any address be bound.
+bool is_free_port_of_this_host(const Address& address) {
+  const auto has_it = [&](const auto& entry) { return entry.second.host == address.host; };
+  if (!collective::is_loopback(address) && std::ranges::none_of(interface_addresses(), has_it)) return false;
+  return despite_exceptions([&] { const UdpSocket taken(address, {.is_private = true}); });
+}
+
+}  // namespace
+
+GroupEndpoint::State::State(const GroupEndpointOptions& options)
+    : ports_(options.settings.ports),
+      reactor_(transport_options(options)),
+      resolver_([own = reactor_.address()](std::string_view name) {
+        std::vector<Address> addresses = Address::resolve_all(name);
+        for (Address& address : addresses) address = collective::in_zone_of(own, address);
+        return addresses;
+      }),
+      environment_{Access(reactor_, Access::read).transport(), std::bind_front(&State::was_refused, this)} {
+  const Access access(reactor_, Access::read);
+  environment_.has_left_this_host = [this](const Address& peer, Time since) {
+    return was_refused(peer, since) && is_free_port_of_this_host(peer);
+  };
+  environment_.other_threads = [watch = ThreadWatch()](std::span<const pid_t> waiting) mutable {
+    // One that waits for another operation may look dormant, but goes on once that ends or its limit passes.
+    return collective::AttentionMeter::waits_in_process() > waiting.size() ? ThreadActivity::active
+                                                                           : watch.look(waiting);
+  };
+  environment_.may_be_called_back = std::bind_front(&State::may_be_called_back, this);
+  environment_.look_up = std::bind_front(&Resolver::look_up, &resolver_);
+  reactor_.on_refusal([this](const Address& peer) { record_refusal(peer); });
+  reactor_.on_exception([this](const std::function<void()>& serve) { fail(serve); });
+}
+
+GroupEndpoint::State::~State() {
+  if (witness_) witness_->stop();
+  {
+    const Access access(reactor_, Access::change);
+    groups_.clear();  // Those that linger have streams, which must not outlive the transport.
+  }
+  reactor_.close();
+}
+
+// The job runs without a witness too, and a death then shows as a silence.
+void GroupEndpoint::State::start_witness() {
+  try {
+    // The program may want that TCP port itself, unless it has set the number aside in a range.
+    Address listen = address();
+    if (ports_.first == 0) listen.port = 0;
+    witness_ = make_witness(listen, ports_, [this] {
+      call([this](Transport&) {
+        for (Member& member : groups_) member.communicator.on_witness_change();
+      });
+    });
+    environment_.witness = witness_.get();
+  } catch (const Error&) {
+    environment_.witness = nullptr;
+  }
+}
+
+std::set<uint64_t> GroupEndpoint::State::witnessed_peers() {
+  std::set<uint64_t> ids;
+  for (Member& member : groups_) {
+    if (member.group->communicator != nullptr) member.communicator.list_cards(ids);
+  }
+  return ids;
+}
+
+bool GroupEndpoint::State::may_be_called_back(const std::string& group) const {
+  const auto member = std::ranges::find_if(
+      groups_, [&](const Member& each) { return each.name == group && each.group->communicator != nullptr; });
+  return member == groups_.end() || reactor_.may_have_other_callbacks() || has_signal_handler() ||
+         std::ranges::any_of(unfinished_, [&](const OperationState& operation) {
+           return !operation->is_message_of(*member->group) && operation->has_callbacks();
+         });
+}
+
+void GroupEndpoint::State::record_refusal(const Address& peer) {
+  if (refusals_.size() >= kMaxRefusals) refusals_.clear();
+  refusals_[peer] = environment_.transport.now();
+}
+
+bool GroupEndpoint::State::was_refused(const Address& peer, Time since) const {
+  const auto refusal = refusals_.find(peer);
+  return refusal != refusals_.end() && refusal->second >= since;
+}
+
+void GroupEndpoint::State::call(const std::function<void(Transport&)>& action) {
+  reactor_.change(Access::change, [&](Access&) {
+    if (has_failed_) throw Error(*failure_);
+    action(environment_.transport);
+  });
+}
+
+void GroupEndpoint::State::open(std::shared_ptr<collective::GroupState> group, const GroupOptions& options,
+                                collective::Communicator::Callbacks callbacks) {
+  call([&](Transport&) {
+    if (!witness_ && options.trust_closed_ports && options.members.size() > 1) start_witness();
+    groups_.remove_if([&](Member& member) {
+      if (member.name != options.name) return false;
+      if (member.group->communicator == nullptr) return member.communicator.make_way_for(options);
+      if (member.rank != options.rank || options.members.size() == 1 || member.size == 1) return false;
+      throw Error(ErrorCode::invalid_argument, fmt::format("a group named \"{}\" is already open", options.name));
+    });
+    groups_.emplace_back(std::move(group), environment_, options, std::move(callbacks));
+    if (witness_) witness_->make_room([this] { return witnessed_peers(); });
+  });
+}
+
+// An exception stops the endpoint, which ends the operations too.
+void GroupEndpoint::State::close(const std::shared_ptr<collective::GroupState>& group) noexcept {
+  despite_exceptions([&] {
+    reactor_.change(Access::change, [&](Access& access) {
+      if (has_failed_) return;
+      environment_.post([this, group] {
+        group->communicator->close(
+            [group] { group->communicator = nullptr; },
+            [this, group] { groups_.remove_if([&](const Member& member) { return member.group == group; }); });
+      });
+      access.allow_wait_in_callback();
+      access.wait_for_core([&group] { return group->communicator == nullptr; }, access.deadline_of({kForever}), {});
+    });
+  });
+}
+
+void GroupEndpoint::State::post(std::shared_ptr<collective::GroupState> group,
+                                std::function<void(collective::Communicator&)> action) {
+  reactor_.change(Access::change, [&](Access&) {
+    if (has_failed_) return;
+    environment_.post([group = std::move(group), action = std::move(action)] {
+      if (group->communicator != nullptr) action(*group->communicator);
+    });
+  });
+}
+
+std::optional<bool> GroupEndpoint::State::ask(const collective::GroupState& group,
+                                              const std::function<bool(collective::Communicator&)>& action) {
+  std::optional<bool> answer;
+  reactor_.change(Access::change, [&](Access&) {
+    if (!has_failed_ && group.communicator != nullptr) answer = action(*group.communicator);
+  });
+  return answer;
+}
+
+Operation GroupEndpoint::State::start(OperationState operation, std::function<void(const OperationState&)> action) {
+  // It is not done before this callback has returned, or a chain of callbacks would nest without end.
+  if (Deliveries::in_callback()) Operation(operation).notify([] {});
+  reactor_.change(Access::change, [&](Access& access) {
+    if (has_failed_) return operation->end(deliveries(), failure_);
+    try {
+      unfinished_.insert(operation);
+    } catch (const std::bad_alloc&) {
+      operation->end(deliveries(), out_of_memory_);
+      throw;
+    }
+    environment_.post([this, operation, action = std::move(action)] {
+      operation->has_begun = unfinished_.contains(operation);
+      if (operation->has_begun) action(operation);
+    });
+    reactor_.stay_awake(kPollTime);
+    last_start_ = environment_.transport.now();
+    if (!Deliveries::in_callback() && std::exchange(caller_waits_promptly_, false)) access.will_return();
+  });
+  return Operation(std::move(operation));
+}
+
+void GroupEndpoint::State::finish(const OperationState& operation, const std::optional<Error>& error, int source) {
+  environment_.post([this, operation, error, source] {
+    if (unfinished_.erase(operation) > 0) operation->end(deliveries(), error, source);
+  });
+}
+
+bool GroupEndpoint::State::withdraw(const OperationState& operation, const collective::GroupState& group) {
+  const Access access(reactor_, Access::change);
+  if (!unfinished_.contains(operation)) return false;
+  if (operation->has_begun && (group.communicator == nullptr || !group.communicator->withdraw(operation->id())))
+    return false;
+  unfinished_.erase(operation);
+  operation->end(deliveries(), withdrawn_);
+  return true;
+}
+
+void GroupEndpoint::State::wait_for(const Operation::State& operation, Duration limit) {
+  Access access(reactor_, Access::read);
+  caller_waits_promptly_ |= environment_.transport.now() - last_start_ < kPollTime;
+  const auto is_done = [&, events = environment_.local_events]() mutable {
+    if (std::exchange(events, environment_.local_events) != environment_.local_events) reactor_.stay_awake(kPollTime);
+    return operation.is_done();
+  };
+  try {
+    access.wait_until(is_done, access.deadline_of({limit}), {});
+    if (unfinished_.empty()) access.will_return();
+  } catch (...) {
+    if (!has_failed_) throw;  // Otherwise the operation holds the cause.
+  }
+}
+
+void GroupEndpoint::State::fail(const std::function<void()>& serve) noexcept {
+  failure_ = out_of_memory_;
+  despite_exceptions([this] { failure_ = current_failure(); });
+  has_failed_ = true;
+  // The other ranks are told if that is still possible, and otherwise find this one silent.
+  despite_exceptions([&] {
+    for (Member& member : groups_) member.communicator.fail_locally(*failure_);
+    for (Duration served{}; served < kTimeToTell; served += 1ms) {
+      serve();
+      std::this_thread::sleep_for(1ms);
+    }
+  });
+  groups_.clear();  // No buffer is in use after this.
+  for (const OperationState& operation : std::exchange(unfinished_, {})) operation->end(deliveries(), failure_);
+}
+
+GroupEndpoint::GroupEndpoint(const GroupEndpointOptions& options)
+    : state_(make_shared_in_this_process<State>(options)) {}
+
+Address GroupEndpoint::address() const { return state_->address(); }
+int GroupEndpoint::lanes() const { return state_->lanes(); }
+
+Statistics GroupEndpoint::statistics() const {
+  Statistics statistics;
+  state_->call([&](Transport& transport) { statistics = transport.statistics(); });
+  return statistics;
+}
+
+std::vector<LogEvent> GroupEndpoint::events(uint64_t after) const {
+  std::vector<LogEvent> events;
+  state_->call([&](Transport& transport) { events = transport.events(after); });
+  return events;
+}
+
+void GroupEndpoint::declare_burst(Bytes size) const {
+  state_->call([size](Transport& transport) { transport.declare_burst(size); });
+}
+
+}  // namespace taketurns

@@ -1,0 +1,36 @@
+// What a Group shares with its operations, which may outlive it.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <set>
+
+#include "collective/communicator.h"
+#include "os/home_process.h"
+
+namespace taketurns::collective {
+
+struct GroupState {
+  explicit GroupState(std::weak_ptr<GroupEndpoint::State> owner) : endpoint(std::move(owner)) {}
+
+  CallOrder::Id next_id() { return ++last_id; }
+
+  const HomeProcess home;
+  const std::weak_ptr<GroupEndpoint::State> endpoint;  // It outlives every operation that has not ended.
+  std::atomic<CallOrder::Id> last_id = CallOrder::kEnd;
+  std::atomic<size_t> operations_not_done = 0;
+  std::atomic<uint64_t> progress = 0;
+  std::atomic<std::thread::id> last_collectives_caller;
+
+  // These are used only with the endpoint locked.
+  Communicator* communicator = nullptr;  // Until the group has closed.
+  std::weak_ptr<Operation::State> last_ended_collective;
+
+  std::mutex mutex;  // It guards the rest.
+  std::optional<Error> error;
+  std::map<int, Error> deaths;
+  std::set<int> departed;
+};
+
+}  // namespace taketurns::collective

@@ -1,0 +1,236 @@
+#include <cxxabi.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/despite_exceptions.h"
+#include "group/endpoint_state.h"
+#include "group/place.h"
+
+namespace taketurns {
+
+namespace {
+
+std::atomic<uint64_t> operations_ended = 0;  // In all the groups of this process.
+
+}  // namespace
+
+Operation::State::State(std::shared_ptr<collective::GroupState> group, Kind kind)
+    : group_(std::move(group)), kind_(kind), id_(group_->next_id()) {
+  ++group_->operations_not_done;
+  if (kind == Kind::collective) group_->last_collectives_caller = caller;
+}
+
+Operation::State::~State() {
+  if (phase_ != Phase::done && --group_->operations_not_done == 0) group_->operations_not_done.notify_all();
+}
+
+void Operation::State::end(Deliveries& deliveries, const std::optional<Error>& error, int source) noexcept {
+  error_ = error;
+  source_ = source;
+  phase_ = Phase::ended;
+  ++operations_ended;
+  if (kind_ == Kind::collective) {
+    const Pointer previous = std::exchange(group_->last_ended_collective, weak_from_this()).lock();
+    if (previous && previous->precede(shared_from_this())) return;
+  }
+  if (const Pointer due = conclude(shared_from_this())) due->list_on(deliveries);
+}
+
+bool Operation::State::has_callbacks() {
+  const std::lock_guard lock(mutex_);
+  return !callbacks_.empty();
+}
+
+bool Operation::State::precede(Pointer next) {
+  const std::lock_guard lock(mutex_);
+  if (phase_ == Phase::done) return false;
+  next_ = std::move(next);
+  return true;
+}
+
+Operation::State::Pointer Operation::State::conclude(Pointer operation) {
+  while (operation) {
+    std::optional<Pointer> next = operation->try_to_conclude();
+    if (!next) break;
+    operation = std::move(*next);
+  }
+  return operation;
+}
+
+std::optional<Operation::State::Pointer> Operation::State::try_to_conclude() {
+  const std::lock_guard lock(mutex_);
+  if (!callbacks_.empty()) return std::nullopt;
+  phase_ = Phase::done;
+  concluded_.notify_all();
+  if (--group_->operations_not_done == 0) group_->operations_not_done.notify_all();
+  return std::move(next_);
+}
+
+void Operation::State::list_on(Deliveries& deliveries) noexcept {
+  std::unique_lock lock(mutex_);
+  std::shared_ptr<Delivery> delivery = std::move(delivery_);
+  lock.unlock();
+  deliveries.add(std::move(delivery));
+}
+
+void Operation::State::deliver(Pointer operation) {
+  std::exception_ptr thrown;
+  while (operation) {
+    if (std::exception_ptr failure = operation->run_callbacks()) thrown = std::move(failure);
+    operation = conclude(std::move(operation));
+    // If the endpoint is being destroyed, its list may end with this delivery.
+    if (const auto endpoint = operation ? operation->group_->endpoint.lock() : nullptr)
+      std::exchange(operation, nullptr)->list_on(endpoint->deliveries());
+  }
+  if (thrown) std::rethrow_exception(thrown);
+}
+
+std::exception_ptr Operation::State::run_callbacks() {
+  std::list<std::function<void()>> callbacks;
+  {
+    const std::lock_guard lock(mutex_);
+    callbacks.swap(callbacks_);
+    delivery_.reset();
+  }
+  caller_ = std::this_thread::get_id();
+  std::exception_ptr thrown;
+  for (; !callbacks.empty(); callbacks.pop_front()) {
+    try {
+      callbacks.front()();
+    } catch (const abi::__forced_unwind&) {  // The thread is being cancelled, or is exiting.
+      throw;
+    } catch (...) {
+      thrown = std::current_exception();
+    }
+  }
+  caller_ = std::thread::id();
+  return thrown;
+}
+
+void Operation::State::spread_failure() const {
+  if (kind_ == Kind::collective || !error_ || error_->code() == ErrorCode::cancelled) return;
+  despite_exceptions([this] {  // They have failed the group already, or this is a forked child.
+    if (const auto endpoint = group_->endpoint.lock())
+      endpoint->post(group_, [error = *error_](collective::Communicator& communicator) { communicator.fail(error); });
+  });
+}
+
+void Operation::extend_timeout(Duration more) const { state_->attention_.extend(more); }
+
+bool Operation::done() const { return state_->poll(); }
+
+bool Operation::State::poll() {
+  if (is_done()) return true;
+  attention_.look();
+  if (kind_ != Kind::collective) attention_.poll(operations_ended);
+  return false;
+}
+
+bool Operation::wait_for(Duration limit, Counted counted) const {
+  return state_->wait_for(limit, counted,
+                          limit < kForever ? collective::Patience::limited : collective::Patience::endless);
+}
+
+bool Operation::wait_slice(Duration slice) const {
+  return state_->wait_for(slice, Counted::yes, collective::Patience::endless);
+}
+
+bool Operation::State::wait_for(Duration limit, Counted counted, collective::Patience patience) {
+  if (limit > Duration(0) && !is_done()) block(std::min(limit, kForever), counted, patience);
+  if (!(limit <= Duration(0) && counted == Counted::yes ? poll() : is_done())) return false;
+  if (limit > Duration(0) || counted == Counted::yes) spread_failure();
+  return true;
+}
+
+void Operation::State::block(Duration limit, Counted counted, collective::Patience patience) {
+  const Time end = std::chrono::steady_clock::now() + limit;
+  group_->home.require_current();
+  if (Deliveries::in_callback()) throw Error(ErrorCode::invalid_argument, "a callback cannot wait for an operation");
+  const collective::AttentionMeter::Wait wait(attention_, counted, patience);
+  if (const auto endpoint = group_->endpoint.lock()) endpoint->wait_for(*this, limit);
+  // Callbacks may still be running after their endpoint has stopped.
+  std::unique_lock lock(mutex_);
+  concluded_.wait_until(lock, end, [this] { return is_done(); });
+}
+
+void Operation::wait(Duration limit) const {
+  if (!wait_for(limit))
+    throw Error(ErrorCode::deadline, fmt::format("the operation is not done after {}", to_string(limit)));
+  if (const std::optional<Error> failure = error()) throw Error(*failure);
+}
+
+std::optional<Error> Operation::error() const { return state_->has_ended() ? state_->error_ : std::nullopt; }
+
+int Operation::source() const { return state_->has_ended() ? state_->source_ : -1; }
+
+bool Operation::withdraw() const {
+  const auto endpoint = state_->group_->endpoint.lock();
+  return endpoint && state_->kind_ == State::Kind::receive && endpoint->withdraw(state_, *state_->group_);
+}
+
+uint64_t Operation::progress() const {
+  const uint64_t own = state_->refused_holds_ + (state_->has_ended() ? 1 : 0);
+  const collective::GroupState& group = *state_->group_;
+  const bool counts_collectives =
+      state_->kind_ == State::Kind::collective || group.last_collectives_caller == state_->caller;
+  return counts_collectives ? own + group.progress : own;
+}
+
+void Operation::ask_for() const { state_->attention_.look(std::thread::id()); }
+
+bool Operation::hold(Duration limit) const {
+  collective::GroupState& group = *state_->group_;
+  const auto endpoint = group.endpoint.lock();
+  if (!endpoint) return true;
+  const auto hold = [this, limit](collective::Communicator& communicator) {
+    const Bytes arriving = communicator.arriving_for(std::this_thread::get_id());
+    if (std::exchange(state_->arriving_, arriving) != arriving && arriving > Bytes()) return false;
+    if (state_->kind_ == State::Kind::send) return true;
+    return (state_->has_begun || state_->has_ended()) && communicator.holds().hold(state_->hold_key(), limit);
+  };
+  const bool is_held = endpoint->ask(group, hold).value_or(true);
+  if (!is_held) ++state_->refused_holds_;
+  return is_held;
+}
+
+void Operation::release() const {
+  if (const auto endpoint = state_->group_->endpoint.lock()) {
+    endpoint->ask(*state_->group_, [this](collective::Communicator& communicator) {
+      communicator.holds().release(state_->hold_key());
+      return true;
+    });
+  }
+}
+
+void Operation::on_done(std::function<void()> action) const {
+  if (state_->kind_ != State::Kind::collective) {
+    state_->attention_.wait_from_now_on();
+    return notify([&state = *state_, action = std::move(action)] {
+      state.spread_failure();
+      action();
+    });
+  }
+  if (state_->is_done()) return action();
+  notify([place = std::make_shared<collective::Place>(state_->group_, state_->id_), action = std::move(action)] {
+    place->fill(action);
+  });
+}
+
+void Operation::notify(std::function<void()> action) const {
+  if (state_->is_done()) return action();
+  state_->group_->home.require_current();
+  if (const auto endpoint = state_->group_->endpoint.lock()) endpoint->deliveries().start();
+  std::list<std::function<void()>> callback;
+  callback.push_back(std::move(action));
+  auto delivery = std::make_shared<Delivery>([state = state_] { State::deliver(state); });
+  std::unique_lock lock(state_->mutex_);
+  if (state_->is_done()) {
+    lock.unlock();
+    return callback.front()();
+  }
+  if (state_->callbacks_.empty()) state_->delivery_ = std::move(delivery);
+  state_->callbacks_.splice(state_->callbacks_.end(), callback);
+}
+
+}  // namespace taketurns

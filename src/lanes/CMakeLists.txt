@@ -1,0 +1,1 @@
+taketurns_module(lanes taketurns_sockets taketurns_core)

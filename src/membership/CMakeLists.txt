@@ -1,0 +1,1 @@
+taketurns_module(membership taketurns_plan taketurns_endpoint)

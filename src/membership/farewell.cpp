@@ -1,0 +1,56 @@
+#include "membership/farewell.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+
+#include "wire/stream_frames.h"
+
+namespace taketurns::collective {
+namespace {
+
+// A stream's error quotes its peer's reason after this.
+constexpr std::string_view kQuote = " says: ";
+constexpr std::string_view kFailed = "group error ";
+constexpr std::string_view kLeft = "left the group at collective ";
+constexpr std::string_view kSeparator = ": ";
+constexpr std::string_view kEllipsis = "...";
+
+std::string shortened(std::string text) {
+  if (text.size() <= Reset::kMaxReason) return text;
+  size_t size = Reset::kMaxReason - kEllipsis.size();
+  while (size > 0 && (text[size] & 0xc0) == 0x80) --size;  // It must not end within a UTF-8 character.
+  return text.replace(size, std::string::npos, kEllipsis);
+}
+
+/// Removes the prefix and the number that follows it from `text`.
+std::optional<uint64_t> take_number(std::string_view& text, std::string_view prefix) {
+  if (!text.starts_with(prefix)) return std::nullopt;
+  uint64_t number = 0;
+  const auto [end, error] = std::from_chars(text.data() + prefix.size(), text.data() + text.size(), number);
+  if (error != std::errc()) return std::nullopt;
+  text.remove_prefix(end - text.data());
+  return number;
+}
+
+}  // namespace
+
+std::string to_reason(const Farewell& farewell) {
+  const auto* failure = std::get_if<Error>(&farewell);
+  if (failure == nullptr) return fmt::format("{}{}", kLeft, std::get<uint64_t>(farewell));
+  return shortened(fmt::format("{}{}{}{}", kFailed, static_cast<int>(failure->code()), kSeparator, failure->what()));
+}
+
+std::optional<Farewell> find_farewell(const Error& stream_error) {
+  std::string_view text = stream_error.what();
+  // The stream's name comes first, and may contain anything.
+  for (size_t quote = text.find(kQuote); quote != std::string_view::npos; quote = text.find(kQuote)) {
+    text.remove_prefix(quote + kQuote.size());
+    if (const std::optional<uint64_t> collectives = take_number(text, kLeft)) return *collectives;
+    if (const std::optional<uint64_t> code = take_number(text, kFailed); code && text.starts_with(kSeparator))
+      return Error(static_cast<ErrorCode>(*code), std::string(text.substr(kSeparator.size())));
+  }
+  return std::nullopt;
+}
+
+}  // namespace taketurns::collective

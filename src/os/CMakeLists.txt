@@ -1,0 +1,1 @@
+taketurns_module(os taketurns_durable Threads::Threads)

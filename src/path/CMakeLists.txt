@@ -1,0 +1,1 @@
+taketurns_module(path taketurns_context)

@@ -1,0 +1,90 @@
+#pragma once
+
+#include "platform/platform.h"
+#include "platform/timer.h"
+
+namespace taketurns {
+
+/// Chooses the address that a flow connects to. If the peer was given by name, it resolves the name repeatedly while
+/// the peer is silent, and tries its addresses one after another. Another endpoint of the job may have taken an old
+/// address, so the name is also resolved before a stream attaches. See journal/names.md.
+class Destination {
+ public:
+  /// `on_moved` is called when address() has changed.
+  Destination(Clock& clock, Network& network, const Peer& peer, std::function<void()> on_moved);
+
+  /// This is empty until the name has resolved.
+  const std::optional<Address>& address() const { return address_; }
+  /// Returns the name with its addresses, or with the reason why it has none, for an error message.
+  std::string describe() const;
+
+  /// Starts the search for a working address, which goes on until on_answered().
+  void on_unanswered();
+  /// A handshake with address() is under way, so the search waits for it to finish.
+  void on_challenged();
+  /// The flow's session is at this address, and has been answered.
+  void on_answered(const Address& address);
+  /// Call this before on_answered() if the session is with another endpoint than the last one.
+  void on_new_responder();
+
+  /// Whether a stream that was opened at `opened` may attach to the session, because the name still leads there. Ask
+  /// again for as long as the stream is unanswered. An outage of the name server holds it up only for `patience`.
+  bool vouches(Time opened, Duration patience);
+  bool has_name() const { return !name_.empty(); }
+  /// Whether a lookup has listed the session's address since its responder first answered, if there is a name.
+  bool is_confirmed() const { return candidates_as_of_ >= responder_since_ || !has_name(); }
+  /// The session's endpoint answers none of the streams, so another of the name's addresses may be the peer's. They
+  /// are tried for `time`, or until stay().
+  void try_others(Duration time);
+  void stay();
+  /// Whether the session's address is still among the name's, and only try_others() has led away from it.
+  bool is_trying_others() const { return is_leaving() && lists(answered_); }
+  /// Whether address() is tried although the session is answered.
+  bool is_leaving() const { return !is_silent_ && address_ != answered_; }
+
+  /// The peer, which does not answer, has invited this endpoint from that address.
+  void on_invitation(const Address& from);
+
+  /// An address to greet as well. For a name, it is the one that worked last, while the others are being tried.
+  /// Otherwise it is the one that has invited this endpoint, or the given one once that has been left.
+  std::optional<Address> fallback() const;
+  void return_to_fallback();
+
+ private:
+  bool lists(const std::optional<Address>& address) const;
+  bool is_searching() const;
+  void search();
+  void take_lookup(Time now);
+  void try_next_address(Time now);
+
+  Clock& clock_;
+  Network& network_;
+  std::string name_;  // HOST:PORT. Empty if the peer was given by its address.
+  std::optional<Address> address_;
+  std::optional<Address> answered_;
+  std::optional<Address> given_;
+  std::optional<Address> invited_to_;
+  Time invited_since_;
+  std::function<void()> on_moved_;
+  bool is_silent_ = false;
+  Time responder_since_ = Time::min();  // Only a lookup that began since then speaks of the session's responder.
+  Time stream_waits_until_ = Time::min();
+  Time tries_others_until_ = Time::min();
+
+  std::vector<Address> candidates_;
+  std::future<std::vector<Address>> lookup_;
+  int lookups_ = 0;
+  Time lookup_began_ = Time::min();
+  Time lookup_ended_ = Time::min();
+  Time candidates_as_of_ = Time::min();  // When the lookup that gave them began.
+  std::string lookup_failure_;
+  bool is_unknown_name_ = false;
+  Duration poll_interval_{};
+  Duration lookup_interval_{};
+  Duration attempt_time_{};
+  Time next_lookup_;
+  Time next_move_;
+  Timer search_;
+};
+
+}  // namespace taketurns

@@ -1,0 +1,182 @@
+#include "path/flow_control.h"
+
+#include "base/nic_rate.h"
+
+namespace taketurns {
+namespace {
+
+// About what one thread can seal and send. A flow whose thread is slower leaves no queue, and so is uncontended.
+constexpr Rate kRateOfOneLane = Rate::bits_per_second(15e9);
+
+bool is_active(const FlowControl::Demand& demand) { return demand.has_data || demand.in_flight > Bytes(); }
+
+}  // namespace
+
+FlowControl::FlowControl(Context& context, Rate nic_rate, Bytes packet, int routers, const BurstPart& part)
+    : context_(context),
+      nic_rate_(nic_rate),
+      rate_is_stated_(context.settings.nic_rate > Rate() || nic_rate < kUnknownNicRate),
+      part_(part),
+      path_(rate_is_stated_ ? nic_rate : Rate(), packet),
+      controller_(context.platform.make_controller({.params = context.platform.params,
+                                                    .policy = context.settings.policy,
+                                                    .nic_rate = nic_rate,
+                                                    .nic_rate_is_stated = rate_is_stated_,
+                                                    .queue_budget = context.settings.queue_budget,
+                                                    .routers = routers})),
+      sizer_(context.platform.params),
+      demand_{.packet = packet} {}
+
+FlowControl::~FlowControl() {
+  if (is_active(demand_)) context_.bursts.on_flow_busy(false);
+}
+
+// Estimates the host's timer granularity. It allows for wake-ups that are several times later than the mean. Long
+// absences are left out, or a single pause would raise the flow's share.
+Duration FlowControl::grain() const {
+  // The limit is close to a sender's lead on a shallow buffer, and to max_grain on a deep one.
+  const Seconds lead = context_.nic.ahead().blind_lead();
+  const Duration limit = to_duration(lead / (1 + lead / context_.platform.params.max_grain));
+  return std::min(4 * context_.clock.lateness(), limit);
+}
+
+// Timers that are later still mean that the host is short of CPU, which fewer and larger batches relieve.
+Duration FlowControl::batch_grain() const {
+  return std::max(grain(), std::min(2 * context_.clock.lateness(), context_.nic.ahead().blind_lead()));
+}
+
+FlowSample FlowControl::sample() const {
+  return {.now = context_.clock.now(),
+          .packet = demand_.packet,
+          .is_active = is_active(demand_),
+          .backlog = part_.backlog,
+          .path = path_.estimate(),
+          .burst = context_.bursts.progress(part_),
+          .burst_number = context_.bursts.begun(),
+          .grain = grain(),
+          .reply_allowance = context_.nic.ahead().reply_allowance(),
+          .busy_flows = context_.bursts.busy_flows()};
+}
+
+void FlowControl::update(const Demand& demand) {
+  const Time now = context_.clock.now();
+  const bool was_active = is_active(std::exchange(demand_, demand));
+  if (was_active != is_active(demand)) context_.bursts.on_flow_busy(!was_active);
+  if (demand.has_data && !was_active) {
+    if (const Duration pause = last_active_ ? now - *last_active_ : kForever; pause > demand.reply_time) {
+      sizer_.on_resume();
+      context_.nic.ahead().on_resume();
+      controller_->on_resume(sample(), pause);
+    }
+  }
+  if (was_active || demand.has_data) last_active_ = now;
+  if (!demand.has_data) return;
+  allowance_ = controller_->allowance(now);
+  pacer_.set_rate(allowance_.rate, now);
+  is_paced_ = !needs_no_pacing();
+  send_ahead();
+}
+
+void FlowControl::send_ahead() {
+  SendAhead& ahead = context_.nic.ahead();
+  if (!allowance_.is_uncontended || !fills_nic()) return ahead.on_contention();
+  if (ahead.is_queueing()) is_paced_ = false;
+  allowance_.window += nic_rate_ * ahead.extra_window();
+}
+
+// Only a flow at the NIC's full rate builds a queue in the host. Framing keeps it a little below the nominal rate.
+bool FlowControl::fills_nic() const { return allowance_.rate * context_.bursts.busy_flows() >= nic_rate_ * 0.9; }
+
+bool FlowControl::watches_host_queue() const { return context_.nic.ahead().host_is_busy() && fills_nic(); }
+
+// The clock is advanced to the time of the measurement. An overestimate of the host's queue only hides network delay
+// from one sample, while an underestimate would look like congestion.
+Bytes FlowControl::next_batch() {
+  if (watches_host_queue()) {
+    const TransmitQueue queue = context_.platform.network.transmit_queue();
+    context_.clock.advance(std::max(queue.measured, context_.clock.now()));
+    context_.nic.ahead().on_measured(queue.size / nic_rate_, queue.capacity / nic_rate_);
+  }
+  return sizer_.next_batch(limits());
+}
+
+// If the NIC's rate is not stated, it is learned from deliveries, and short messages would teach a low rate and then be
+// paced at it for ever. So an uncontended flow sends a backlog that fits one window at once. It does the same with a
+// grant, for which the receiver has reserved buffer space.
+bool FlowControl::needs_no_pacing() const {
+  if (rate_is_stated_ || !allowance_.is_uncontended) return false;
+  return demand_.is_grant || part_.backlog <= window();
+}
+
+// A thread that waits for its lanes polls, so it misses none of its pacer's deadlines. On a shared link that would take
+// share from senders that sleep and wake late. So there, lanes are used only for rates that need them.
+bool FlowControl::may_use_lanes() const {
+  return allowance_.is_uncontended || allowance_.rate * context_.bursts.busy_flows() > kRateOfOneLane;
+}
+
+// A drain can shut the window on packets that asked for no Ack. The flow would then wait for a delayed one, and miss
+// the empty queue. So one more packet may go, and asks.
+bool FlowControl::owes_ack_request() const {
+  return allowance_.is_draining && sizer_.ack_is_delayed() && demand_.in_flight >= allowance_.window;
+}
+
+Time FlowControl::next_batch_at() const {
+  if (demand_.has_data && owes_ack_request() && demand_.in_flight < demand_.receiver_window)
+    return context_.clock.now();
+  if (!demand_.has_data || demand_.in_flight >= window()) return kNever;
+  return is_paced_ ? pacer_.free_at() - context_.nic.lead() : context_.clock.now();
+}
+
+// A flow that has queued data ahead cannot react faster than that queue drains, so larger batches cost it nothing.
+BatchSizer::Limits FlowControl::limits() const {
+  return {.packet = demand_.packet,
+          .window = window(),
+          .rate = is_paced_ ? allowance_.rate : nic_rate_,
+          .round_trip = std::max(path_.smoothed_round_trip(), 2 * context_.nic.ahead().lead()),
+          .grain = batch_grain(),
+          .is_grant = demand_.is_grant};
+}
+
+Duration FlowControl::on_sent(Traffic traffic, Bytes size, Time sent) {
+  context_.clock.advance(sent);
+  SendAhead& ahead = context_.nic.ahead();
+  const Duration nic_wait = ahead.own_wait(context_.nic.backlog());
+  if (traffic == Traffic::bulk && watches_host_queue()) ahead.on_sent(size / nic_rate_);
+  context_.nic.on_sent(size / nic_rate_, sent);
+  if (traffic == Traffic::bulk && is_paced_) pacer_.on_sent(size, sent);
+  return nic_wait;
+}
+
+Duration FlowControl::on_timing(const DelaySample& timing) {
+  const Duration queueing = path_.add(timing);
+  if (!timing.is_priced) return queueing;
+  controller_->on_sample(sample());
+  context_.nic.ahead().on_late_reply(timing.round_trip - timing.in_network - kMaxAckDelay);
+  if (controller_->take_route_change()) path_.raise_floor();
+  if (demand_.has_data) context_.bursts.on_path_alive(context_.clock.now());
+  context_.bursts.on_round_trip(timing.round_trip);
+  return queueing;
+}
+
+void FlowControl::on_received(Bytes size, Time sent) {
+  controller_->on_received(size, sent, context_.clock.now());
+  context_.nic.ahead().on_delivered(size / nic_rate_);
+}
+
+void FlowControl::describe(FlowStatistics& statistics) const {
+  statistics.rate = allowance_.rate;
+  statistics.weight = controller_->weight();
+  statistics.queueing_delay = path_.queueing();
+  statistics.round_trip = path_.round_trip();
+  statistics.guard = status().guard;
+  statistics.policer_rate = status().policer_rate;
+  statistics.nic_rate = nic_rate_;
+  if (!demand_.has_data) return;
+  if (demand_.in_flight >= demand_.receiver_window) {
+    statistics.activity = FlowActivity::receiver_limited;
+  } else {
+    statistics.activity = allowance_.is_uncontended ? FlowActivity::sending : FlowActivity::yielding;
+  }
+}
+
+}  // namespace taketurns

@@ -1,0 +1,92 @@
+#pragma once
+
+#include "context/context.h"
+#include "control/controller.h"
+#include "path/batch_sizer.h"
+#include "path/pacer.h"
+
+namespace taketurns {
+
+/// Decides when one session may send bulk data, and how much. It measures the path's delay, feeds the controller, and
+/// paces what that allows. Sizes count whole IP packets.
+class FlowControl {
+ public:
+  /// What the session has to send, and what its receiver allows.
+  struct Demand {
+    bool has_data = false;
+    Bytes in_flight;
+    Bytes receiver_window;  ///< This is zero while the receiver has paused the flow.
+    bool is_grant = false;  ///< The window is a single grant, after which the receiver will pause the flow.
+    Bytes packet;
+    Duration reply_time{};  ///< A gap in the data counts as a pause only if it is longer than this.
+  };
+
+  enum class Traffic : uint8_t { bulk, urgent, control };
+
+  FlowControl(Context& context, Rate nic_rate, Bytes packet, int routers, const BurstPart& part);
+  FlowControl(const FlowControl&) = delete;
+  FlowControl& operator=(const FlowControl&) = delete;
+  ~FlowControl();
+
+  /// Call this after anything that may change the demand or the allowance, and before the queries below.
+  void update(const Demand& demand);
+  /// Returns kNever if the flow has nothing to send, or must wait for an Ack.
+  Time next_batch_at() const;
+  /// Returns the size limit of the batch that is about to be sent.
+  Bytes next_batch();
+  /// Whether other lanes may send the flow's batches.
+  bool may_use_lanes() const;
+  /// Counts a batch, and says whether it should be acknowledged at once.
+  bool asks_for_ack(Bytes batch, bool has_more) {
+    return sizer_.asks_for_ack(batch, has_more && !owes_ack_request(), limits());
+  }
+  bool asks_for_urgent_ack(Bytes batch, Bytes window) { return sizer_.asks_for_urgent_ack(batch, window); }
+  bool ack_is_delayed() const { return sizer_.ack_is_delayed(); }
+  /// How often to probe the path's delay while the flow waits with nothing in flight.
+  Duration probe_interval() const { return allowance_.probe_interval; }
+
+  /// Call this for everything that the session sends. Returns how long it waits behind the endpoint's own packets.
+  Duration on_sent(Traffic traffic, Bytes size, Time sent);
+  /// Returns the queueing delay that the sample met.
+  Duration on_timing(const DelaySample& timing);
+  /// These three are for bulk data only.
+  void on_received(Bytes size, Time sent);
+  void on_lost(Bytes size, Time sent) { controller_->on_lost(size, sent, context_.clock.now()); }
+  void on_spurious_loss(Time sent) { controller_->on_spurious_loss(sent); }
+  void on_receiver_overflow() { controller_->on_receiver_overflow(context_.clock.now()); }
+
+  const PathDelay& path() const { return path_; }
+  Rate nic_rate() const { return nic_rate_; }
+  Rate rate() const { return allowance_.rate; }
+  ControllerStatus status() const { return controller_->status(); }
+  Bytes backlog() const { return part_.backlog; }
+  /// Fills in the rate, the weight, the delays, and the activity of a flow with data.
+  void describe(FlowStatistics& statistics) const;
+
+ private:
+  Duration grain() const;
+  Duration batch_grain() const;
+  FlowSample sample() const;
+  Bytes window() const { return std::min(allowance_.window, demand_.receiver_window); }
+  BatchSizer::Limits limits() const;
+  bool owes_ack_request() const;
+  bool needs_no_pacing() const;
+  void send_ahead();
+  bool fills_nic() const;
+  bool watches_host_queue() const;
+
+  Context& context_;
+  const Rate nic_rate_;
+  const bool rate_is_stated_;  // By the settings, or by a hardware driver.
+  const BurstPart& part_;
+  PathDelay path_;
+  std::unique_ptr<Controller> controller_;
+  Allowance allowance_;
+  Pacer pacer_;
+  BatchSizer sizer_;
+  Demand demand_;
+  bool is_paced_ = true;
+  std::optional<Time> last_active_;  // When bulk data was last waiting or in flight.
+};
+
+}  // namespace taketurns

@@ -1,0 +1,1 @@
+taketurns_module(peers taketurns_sockets taketurns_crypto)

@@ -1,0 +1,381 @@
+#include "peers/witness.h"
+
+#include <netinet/tcp.h>
+#include <poll.h>
+#include <sys/eventfd.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <list>
+#include <map>
+#include <mutex>
+#include <optional>
+
+#include "base/despite_exceptions.h"
+#include "crypto/system_crypto.h"
+#include "os/background_thread.h"
+#include "os/descriptor.h"
+#include "sockets/socket_address.h"
+
+namespace taketurns {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A dial that takes longer goes on, but TCP is then probably being dropped, so nobody should wait for it.
+constexpr Duration kConnectingTime = 250ms;
+constexpr Duration kRedialTime = 1s;
+/// The pause after a lack of descriptors, memory or source ports.
+constexpr Duration kRetryTime = 50ms;
+/// A firewall forgets an idle connection, and then drops its end. Probes keep it known, or make it known again.
+constexpr int kSecondsBetweenProbes = 1;
+/// After this long without an answer, the connection proves nothing any more. That is within the default silence.
+constexpr Duration kMaxUnanswered = 40s;
+/// TCP_RTO_MAX_MS, which Linux has from 6.15 on, and its least value.
+constexpr int kMaxRetransmissionTimeOption = 44;
+constexpr Duration kMaxRetransmissionTime = 1s;
+/// The connection of an earlier process, which ended during a cut, keeps its two ports until it next retransmits.
+constexpr Duration kTimeToFreePorts = kMaxRetransmissionTime + kConnectingTime;
+constexpr int kMaxSourcePortTries = 16;
+/// Strangers can hold no more connections than this.
+constexpr size_t kMaxUngreeted = 64;
+/// With more peers than this, those with no connection are forgotten.
+constexpr size_t kMaxPeers = 65'536;
+
+Time real_now() { return std::chrono::steady_clock::now(); }
+
+size_t quarter_of_descriptors() {
+  rlimit limit{};
+  checked(::getrlimit(RLIMIT_NOFILE, &limit), "cannot read the limit on descriptors");
+  return limit.rlim_cur / 4;
+}
+
+Descriptor open_socket(int family) {
+  return Descriptor::open_private([family] { return ::socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0); });
+}
+
+void set_option(const Descriptor& socket, int level, int option, int value) {
+  ::setsockopt(socket.get(), level, option, &value, sizeof value);
+}
+
+// Backing off, the kernel would send a dial or a process's end only long after a cut is mended. Until then the old
+// connection would also keep its two ports from the job's next launch.
+void limit_backoff(const Descriptor& socket) {
+  set_option(socket, IPPROTO_TCP, kMaxRetransmissionTimeOption, kMaxRetransmissionTime / 1ms);
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kMaxUnanswered / 1ms);
+}
+
+void keep_alive(const Descriptor& socket) {
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kSecondsBetweenProbes);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kSecondsBetweenProbes);
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+}
+
+bool bind_to(const Descriptor& socket, Address address, int port) {
+  address.port = static_cast<uint16_t>(port);
+  const SocketAddress own(address);
+  return ::bind(socket.get(), own.get(), own.length) == 0;
+}
+
+Descriptor listen_near(const Address& address, const PortRange& ports) {
+  Descriptor socket = open_socket(SocketAddress(address).family());
+  checked(socket.get(), "cannot open a TCP socket");
+  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  if (!address.is_ipv4()) set_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  bool is_bound = bind_to(socket, address, address.port);
+  for (int port = ports.first; !is_bound && port <= ports.last; ++port) is_bound = bind_to(socket, address, port);
+  checked(is_bound ? 0 : -1, "cannot bind a TCP socket");
+  checked(::listen(socket.get(), SOMAXCONN), "cannot listen on a TCP socket");
+  // It is set only now, so that dials may share the port but another witness may not.
+  if (ports.first != 0) set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1);
+  return socket;
+}
+
+class TcpWitness : public Witness {
+ public:
+  TcpWitness(const Address& listen, const PortRange& ports, std::function<void()> on_change)
+      : on_change_(std::move(on_change)),
+        ports_(ports),
+        listener_(listen_near(listen, ports)),
+        wake_(checked(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "cannot make an eventfd")) {
+    make_system_crypto()->randomize(std::as_writable_bytes(std::span(&card_, 1)));
+    next_source_port_ = card_.id >> 32;
+    card_.id |= 1;
+    card_.port = local_address(listener_.get()).port;
+    thread_ = start_background_thread("taketurns-watch", [this] { serve(); });
+  }
+
+  ~TcpWitness() override { TcpWitness::stop(); }
+
+  Card card() const override { return card_; }
+
+  void watch(const Card& card, const Address& host) override { dial_if_due(card, host, Need::vital); }
+  void watch_if_room(const Card& card, const Address& host) override { dial_if_due(card, host, Need::spare); }
+
+  Sight sight_of(const Card& card) const override {
+    const std::lock_guard lock(mutex_);
+    const auto peer = peers_.find(card.id);
+    if (peer == peers_.end()) return Sight::none;
+    if (peer->second.connections > 0) return Sight::connected;
+    return peer->second.has_ended ? Sight::ended : peer->second.connecting_until ? Sight::connecting : Sight::none;
+  }
+
+  void acquit(const Card& card, const Address& host) override {
+    const std::lock_guard lock(mutex_);
+    const auto peer = peers_.find(card.id);
+    if (peer != peers_.end() && std::exchange(peer->second.has_ended, false))
+      dial(card, host, peer->second, Need::vital);
+  }
+
+  void make_room(const std::function<std::set<uint64_t>()>& needed) override {
+    const std::lock_guard lock(mutex_);
+    if (connections_.size() < room_ / 2) return;
+    const std::set<uint64_t> ids = needed();
+    for (Connection& connection : connections_) {
+      if (connection.stage != Stage::established || ids.contains(connection.peer.id)) continue;
+      const linger at_once{.l_onoff = 1, .l_linger = 0};
+      if (::setsockopt(connection.socket.get(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once) != 0) continue;
+      connection.stage = Stage::closed;
+      peers_.erase(connection.peer.id);
+    }
+    wake();
+  }
+
+  void stop() override {
+    is_stopping_ = true;
+    wake();
+    if (thread_.joinable()) thread_.join();
+  }
+
+ private:
+  enum class Need : uint64_t { vital, spare };
+
+  struct Greeting {
+    uint64_t to;
+    uint64_t from;
+    Need need;
+  };
+
+  /// A dial that waits for a source port.
+  struct PendingDial {
+    Card card;
+    Address host;
+    Need need;
+    Time given_up;
+  };
+
+  struct Peer {
+    int connections = 0;  // Those that are established.
+    bool has_ended = false;
+    bool is_dialled = false;
+    std::optional<Time> connecting_until;
+    Time next_dial{};
+    std::optional<PendingDial> pending;
+  };
+
+  struct Connection {
+    enum class Stage : uint8_t { dialling, awaits_proof, awaits_greeting, established, closed };
+
+    Descriptor socket;
+    Stage stage;
+    Card peer;
+    Need need = Need::vital;
+  };
+  using Stage = Connection::Stage;
+
+  void wake() const { ::eventfd_write(wake_.get(), 1); }
+
+  bool has_room_for(Need need) const { return need == Need::vital || connections_.size() < room_; }
+
+  void dial_if_due(const Card& card, const Address& host, Need need) {
+    if (card.id == 0) return;
+    const std::lock_guard lock(mutex_);
+    if (peers_.size() > kMaxPeers) std::erase_if(peers_, [](const auto& peer) { return peer.second.connections == 0; });
+    Peer& known = peers_[card.id];
+    const bool is_due =
+        known.connections == 0 && !known.has_ended && !known.is_dialled && real_now() >= known.next_dial;
+    if (is_due && has_room_for(need)) dial(card, host, known, need);
+  }
+
+  void dial(const Card& card, Address host, Peer& peer, Need need) {
+    peer.next_dial = real_now() + kRedialTime;
+    host.port = static_cast<uint16_t>(card.port);
+    const bool was_pending = peer.pending.has_value();
+    peer.pending = {card, host, need, real_now() + 2 * kRedialInterval};
+    try_pending_dial(peer);
+    if (peer.pending && !was_pending) peer.connecting_until = real_now() + kTimeToFreePorts;
+    wake();
+  }
+
+  void try_pending_dial(Peer& peer) {
+    const auto [card, host, need, given_up] = *std::exchange(peer.pending, std::nullopt);
+    if (peer.connections > 0 || peer.has_ended || real_now() >= given_up) return;
+    std::optional<Descriptor> socket = connect_to(host);
+    if (!socket) peer.pending = {card, host, need, given_up};
+    if (!socket || !*socket) return;
+    connections_.push_back({std::move(*socket), Stage::dialling, card, need});
+    peer.is_dialled = true;
+    peer.connecting_until = real_now() + kConnectingTime;
+  }
+
+  // A source port serves any number of peers, but not two connections to one. The listener's own is the last resort.
+  // Returns nothing if all are taken, and an empty descriptor after any other failure.
+  std::optional<Descriptor> connect_to(const Address& peer) {
+    const SocketAddress address(peer);
+    const Address any = peer.is_ipv4() ? Address::ipv4(0, 0) : Address();
+    const int size = ports_.first != 0 ? ports_.last - ports_.first + 1 : 0;
+    for (int left = std::min(size, kMaxSourcePortTries); left >= 0; --left) {
+      Descriptor socket = open_socket(address.family());
+      if (!socket) return Descriptor();
+      limit_backoff(socket);
+      if (size > 0) {
+        set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+        set_option(socket, SOL_SOCKET, SO_REUSEPORT, left == 0 ? 1 : 0);
+        const uint64_t port = left == 0 ? card_.port : ports_.first + next_source_port_++ % size;
+        if (!bind_to(socket, any, static_cast<int>(port))) continue;
+      }
+      if (::connect(socket.get(), address.get(), address.length) == 0 || errno == EINPROGRESS) return socket;
+      if (errno != EADDRNOTAVAIL) return Descriptor();
+    }
+    return std::nullopt;
+  }
+
+  void serve() {
+    while (!is_stopping_) {
+      const bool worked = despite_exceptions([this] {
+        if (wait_and_act()) on_change_();
+      });
+      if (!worked) std::this_thread::sleep_for(kRetryTime);
+    }
+  }
+
+  /// Returns whether a sight may have changed. Only this thread removes connections, and others only append them.
+  bool wait_and_act() {
+    std::unique_lock lock(mutex_);
+    const bool accepts = real_now() >= accept_from_;
+    Time until = accepts ? kNever : accept_from_;
+    std::vector<pollfd> polled{{wake_.get(), POLLIN}, {accepts ? listener_.get() : -1, POLLIN}};
+    for (const Connection& connection : connections_) {
+      polled.push_back(
+          {connection.socket.get(), static_cast<short>(connection.stage == Stage::dialling ? POLLOUT : POLLIN)});
+    }
+    for (const auto& [id, peer] : peers_)
+      until = std::min({until, peer.connecting_until.value_or(kNever), peer.pending ? next_retry_ : kNever});
+    lock.unlock();
+    const auto timeout = until == kNever ? -1 : std::max<int64_t>(0, (until - real_now()) / 1ms + 1);
+    checked(::poll(polled.data(), polled.size(), static_cast<int>(timeout)), "cannot poll");
+    lock.lock();
+
+    eventfd_t count = 0;
+    ::eventfd_read(wake_.get(), &count);
+    auto connection = connections_.begin();
+    for (size_t index = 2; index < polled.size(); ++index, ++connection) {
+      if (polled[index].revents != 0 && connection->stage != Stage::closed) advance(*connection);
+    }
+    if (polled[1].revents != 0) accept();
+    connections_.remove_if([](const Connection& each) { return each.stage == Stage::closed; });
+    const bool retries = real_now() >= next_retry_;
+    if (retries) next_retry_ = real_now() + kRetryTime;
+    for (auto& [id, peer] : peers_) {
+      if (retries && peer.pending) try_pending_dial(peer);
+      if (peer.connecting_until && real_now() >= *peer.connecting_until) {
+        peer.connecting_until.reset();
+        has_changed_ = true;
+      }
+    }
+    return std::exchange(has_changed_, false);
+  }
+
+  void accept() {
+    Descriptor socket = Descriptor::open_private(
+        [this] { return ::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC); });
+    if (!socket) {
+      if (errno != EAGAIN) accept_from_ = real_now() + kRetryTime;
+      return;
+    }
+    const auto is_ungreeted = [](const Connection& each) { return each.stage == Stage::awaits_greeting; };
+    if (static_cast<size_t>(std::ranges::count_if(connections_, is_ungreeted)) >= kMaxUngreeted)
+      std::ranges::find_if(connections_, is_ungreeted)->stage = Stage::closed;
+    limit_backoff(socket);
+    connections_.push_back({std::move(socket), Stage::awaits_greeting});
+  }
+
+  // These few bytes travel in one segment, so a part of them means that the other end is no witness.
+  template <typename Value>
+  static bool write(const Connection& connection, const Value& value) {
+    return ::send(connection.socket.get(), &value, sizeof value, MSG_NOSIGNAL) == sizeof value;
+  }
+  template <typename Value>
+  static bool read(const Connection& connection, Value& value, int flags = 0) {
+    return ::recv(connection.socket.get(), &value, sizeof value, flags) == sizeof value;
+  }
+
+  void advance(Connection& connection) {
+    if (connection.stage == Stage::dialling &&
+        write(connection, Greeting{connection.peer.id, card_.id, connection.need})) {
+      connection.stage = Stage::awaits_proof;
+      return;
+    }
+    // Two that dial from their listening ports at once get one connection, on which both greet.
+    if (Greeting greeting{}; connection.stage == Stage::awaits_proof && read(connection, greeting, MSG_PEEK) &&
+                             greeting.to == card_.id && read(connection, greeting) && write(connection, card_.proof)) {
+      return;
+    }
+    if (connection.stage == Stage::awaits_greeting) {
+      Greeting greeting{};
+      connection.stage = Stage::closed;
+      if (!read(connection, greeting) || greeting.to != card_.id || !has_room_for(greeting.need)) return;
+      connection.peer.id = greeting.from;
+      Peer& peer = peers_[greeting.from];
+      if (write(connection, card_.proof)) establish(connection, peer);
+      return;
+    }
+    Peer& peer = peers_[connection.peer.id];
+    has_changed_ = true;
+    if (connection.stage == Stage::established) {
+      // A reset or a timeout may be a firewall's answer to a probe, but the kernel closes in order.
+      char byte = 0;
+      --peer.connections;
+      peer.has_ended |= ::recv(connection.socket.get(), &byte, 1, 0) == 0;
+    } else {
+      peer.is_dialled = false;
+      peer.connecting_until.reset();
+      uint64_t proof = 0;
+      if (connection.stage == Stage::awaits_proof && read(connection, proof) && proof == connection.peer.proof)
+        return establish(connection, peer);
+    }
+    connection.stage = Stage::closed;
+  }
+
+  void establish(Connection& connection, Peer& peer) {
+    connection.stage = Stage::established;
+    keep_alive(connection.socket);
+    ++peer.connections;
+    peer.has_ended = false;
+    has_changed_ = true;
+  }
+
+  const std::function<void()> on_change_;
+  const size_t room_ = quarter_of_descriptors();
+  const PortRange ports_;
+  const Descriptor listener_;
+  const Descriptor wake_;
+  Card card_;
+  std::atomic<bool> is_stopping_ = false;
+  mutable std::mutex mutex_;  // It guards the next six.
+  std::list<Connection> connections_;
+  std::map<uint64_t, Peer> peers_;
+  Time accept_from_{};
+  Time next_retry_{};
+  uint64_t next_source_port_ = 0;
+  bool has_changed_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace
+
+std::unique_ptr<Witness> make_witness(const Address& listen, const PortRange& ports, std::function<void()> on_change) {
+  return std::make_unique<TcpWitness>(listen, ports, std::move(on_change));
+}
+
+}  // namespace taketurns

@@ -1,0 +1,55 @@
+#include "plan/signature.h"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <cstring>
+
+namespace taketurns::collective {
+
+bool agree(const Signature& own, const Signature& other) {
+  return std::memcmp(&own, &other, offsetof(Signature, sent)) == 0 && own.sent == other.expected &&
+         own.expected == other.sent && own.element.goes_with(other.element);
+}
+
+std::string describe(const Signature& call) {
+  static constexpr std::array<std::string_view, 10> kNames{"joining", "barrier",        "broadcast",  "all_reduce",
+                                                           "reduce",  "reduce_scatter", "all_gather", "gather",
+                                                           "scatter", "all_to_all"};
+  const auto index = static_cast<size_t>(call.kind);
+  if (call.version != Signature().version || index >= kNames.size()) return "a call of another version of Taketurns";
+  const std::string_view name = kNames[index];
+  const std::string root = call.root < 0 ? "" : fmt::format(" with root {}", call.root);
+  switch (call.kind) {
+    case CallKind::all_reduce:
+    case CallKind::reduce:
+    case CallKind::reduce_scatter:
+      return fmt::format("{} ({} of {} {}){}", name, to_string(call.reduction), call.size / size_of(call.type),
+                         to_string(call.type), root);
+    case CallKind::broadcast:
+    case CallKind::all_gather:
+      return fmt::format("{} ({} bytes){}", name, call.size, root);
+    default:
+      return fmt::format("{}{}", name, root);
+  }
+}
+
+std::string describe_mismatch(const Signature& own, const Signature& other, const std::string& self,
+                              const std::string& peer) {
+  const std::string call = describe(own);
+  if (call != describe(other)) return fmt::format("{} called {}, but {} called {}", self, call, peer, describe(other));
+  if (!own.element.goes_with(other.element)) {
+    return fmt::format("in {}, {} has {}, but {} has {}", call, self, own.element.name(), peer, other.element.name());
+  }
+  if (own.kind == CallKind::join) {
+    return fmt::format("{} and {} disagree on {}", self, peer,
+                       own.size != other.size ? "the size of the group" : "which members share an address");
+  }
+  if (own.layout != other.layout)
+    return fmt::format("{} and {} called {} with blocks of different sizes", self, peer, call);
+  constexpr std::string_view kSizesDiffer = "in {}, {} sends {} bytes to {}, which expects {}";
+  return own.sent != other.expected ? fmt::format(kSizesDiffer, call, self, own.sent, peer, other.expected)
+                                    : fmt::format(kSizesDiffer, call, peer, other.sent, self, own.expected);
+}
+
+}  // namespace taketurns::collective

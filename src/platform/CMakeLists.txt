@@ -1,0 +1,1 @@
+taketurns_module(platform taketurns_control)

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <set>
+
+#include "platform/platform.h"
+#include "platform/timer.h"
+
+namespace taketurns {
+
+/// Wraps a Disk, and distinguishes a disk that hangs from one that is working through a long queue.
+class TimedDisk final : public Disk {
+ public:
+  TimedDisk(Disk* disk, const Clock& clock) : disk_(disk), clock_(clock) {}
+
+  std::vector<std::byte> read(const std::string& file, Duration timeout) override { return disk_->read(file, timeout); }
+
+  void write(const std::string& file, size_t offset, std::vector<std::byte> bytes, Report report) override {
+    const uint64_t number = writes_++;
+    disk_->write(file, offset, std::move(bytes),
+                 [this, number, alive = std::weak_ptr(unreported_), report = std::move(report)](auto error) {
+                   if (!alive.expired()) on_reported(number);
+                   report(std::move(error));
+                 });
+    unreported_->insert(number);
+  }
+
+  HostTime host_time() const override { return disk_->host_time(); }
+
+  /// How long a write has waited without the disk completing the oldest one. `began` is measured by Clock::awake().
+  Duration stuck_for(Time began) const { return clock_.awake() - std::max(began, oldest_reported_at_); }
+
+ private:
+  void on_reported(uint64_t number) {
+    if (!unreported_->empty() && *unreported_->begin() == number) oldest_reported_at_ = clock_.awake();
+    unreported_->erase(number);
+  }
+
+  Disk* disk_;
+  const Clock& clock_;
+  uint64_t writes_ = 0;
+  const std::shared_ptr<std::set<uint64_t>> unreported_ = std::make_shared<std::set<uint64_t>>();
+  // Only the oldest write shows progress, since later ones may overtake a hung one.
+  Time oldest_reported_at_ = Time::min();
+};
+
+}  // namespace taketurns

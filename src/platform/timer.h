@@ -1,0 +1,93 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "platform/absences.h"
+#include "taketurns/units.h"
+
+namespace taketurns {
+
+class Timer;
+
+/// An endpoint's present time, and its timers in the order that they are due.
+class Clock {
+ public:
+  explicit Clock(Time now) : now_(now) {}
+
+  Time now() const { return now_; }
+  /// The current time minus all the time that this process was frozen. Timeouts use it, so that a pause of this process
+  /// is never blamed on a peer.
+  Time awake() const { return now_ - frozen_; }
+  /// How late timers have lately been run.
+  Duration lateness() const { return lateness_; }
+  /// The longest recent absence, which is a time when the thread had work due but was not running.
+  Duration longest_absence() const { return absences_.longest(); }
+  /// The fraction of recent time that the thread was absent.
+  double absent_part() const { return absences_.part(); }
+
+  Time next_due() const { return heap_.empty() ? kNever : heap_.front().due; }
+
+  /// A freeze shows only from the time that a timer is due. Until `time`, sleep() is kept short, so that little is
+  /// missed.
+  void notice_short_freezes_until(Time time) { sleeps_lightly_until_ = std::max(sleeps_lightly_until_, time); }
+
+  void advance(Time now);
+  /// Runs the timers that are due. A timer that they set waits for the next call, so this always terminates.
+  void run_due();
+  /// Returns when the next timer is due. If advance() comes after that time, the difference counts as lateness.
+  Time sleep();
+
+ private:
+  friend class Timer;
+  struct Entry {
+    Time due;
+    uint64_t order;
+    Timer* timer;
+    bool before(const Entry& other) const { return due != other.due ? due < other.due : order < other.order; }
+  };
+
+  void schedule(Timer& timer, Time due);
+  void remove(Timer& timer);
+  void sift(size_t index, const Entry& entry);
+
+  Time now_;
+  Time wake_by_ = kNever;
+  Time sleeps_lightly_until_ = Time::min();
+  bool asleep_ = false;
+  Duration frozen_{};
+  Duration lateness_{};
+  Absences absences_;
+  uint64_t scheduled_ = 0;
+  std::vector<Entry> heap_;
+};
+
+class Timer {
+ public:
+  /// The action may destroy the timer, if that is the last thing it does.
+  Timer(Clock& clock, std::function<void()> action) : clock_(clock), action_(std::move(action)) {}
+  Timer(const Timer&) = delete;
+  Timer& operator=(const Timer&) = delete;
+  ~Timer() { cancel(); }
+
+  Time due() const { return index_ == kUnset ? kNever : clock_.heap_[index_].due; }
+  void set(Time due) { due == kNever ? cancel() : clock_.schedule(*this, due); }
+  /// Sets the timer to `due`, unless it is already set to an earlier time.
+  void set_by(Time due) {
+    if (index_ == kUnset || std::max(due, clock_.now()) < clock_.heap_[index_].due) set(due);
+  }
+  void set_now() { set_by(clock_.now()); }
+  void cancel() {
+    if (index_ != kUnset) clock_.remove(*this);
+  }
+
+ private:
+  friend class Clock;
+  static constexpr size_t kUnset = SIZE_MAX;
+
+  Clock& clock_;
+  std::function<void()> action_;
+  size_t index_ = kUnset;
+};
+
+}  // namespace taketurns

@@ -1,0 +1,1 @@
+taketurns_module(session taketurns_stream)

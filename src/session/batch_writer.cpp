@@ -1,0 +1,177 @@
+#include "session/batch_writer.h"
+
+#include "stream/outbox.h"
+
+namespace taketurns {
+namespace {
+
+// A zero-copy send takes more system calls, so it is used only for batches of at least this size.
+constexpr size_t kMinLoan = 32 << 10;
+
+/// Computes the offsets of the packets in a batch. The kernel cuts a batch into datagrams of one size, of which only
+/// the last may be shorter. So a short packet ends the batch unless another packet can fill the rest of its datagram.
+class Layout {
+ public:
+  Layout(size_t stride, size_t limit) : stride_(stride), limit_(limit), datagram_end_(std::min(stride, limit)) {}
+
+  /// These describe the packets that have been added so far.
+  size_t length() const { return length_; }
+  size_t datagrams() const { return datagrams_; }
+  size_t last_datagram() const { return length_ - (datagrams_ - 1) * stride_; }
+  /// The offset of the next packet, and the payload that it could carry, which is zero if the batch is complete.
+  size_t next_start() const { return next_start_; }
+  uint32_t room() const { return next_start_ < limit_ ? datagram_end_ - next_start_ - kDataOverhead : 0; }
+
+  void add(size_t payload, bool may_be_followed) {
+    if (next_start_ == datagrams_ * stride_) ++datagrams_;
+    next_start_ = length_ = next_start_ + kDataOverhead + payload;
+    if (length_ < datagram_end_ && !may_be_followed) {
+      next_start_ = limit_;
+    } else if (length_ + kDataOverhead >= datagram_end_) {
+      next_start_ = std::exchange(datagram_end_, datagram_end_ + stride_);
+    }
+  }
+
+ private:
+  size_t stride_;
+  size_t limit_;
+  size_t datagram_end_;
+  size_t datagrams_ = 0;
+  size_t length_ = 0;
+  size_t next_start_ = 0;
+};
+
+}  // namespace
+
+BatchWriter::BatchWriter(Context& context, const Address& peer, SessionId session, PacketKeys& sealer,
+                         LossRecovery& recovery, MtuDiscovery& mtu, FlowStatistics& totals)
+    : context_(context),
+      network_(context.platform.network),
+      peer_(peer),
+      session_(session),
+      sealer_(sealer),
+      lane_keys_(sealer),
+      recovery_(recovery),
+      mtu_(mtu),
+      totals_(totals) {}
+
+BatchWriter::~BatchWriter() {
+  for (SendTask* task : tasks_) context_.send_tasks.retire(*task);
+  give_back_below(UINT64_MAX);
+}
+
+BatchWriter::Sent BatchWriter::send(Route route, Outbox& outbox, Bytes budget, bool may_use_lanes,
+                                    const AsksForAck& asks_for_ack) {
+  const PortIndex port = route.port;
+  SendQueue& queue = outbox.queue();
+  const size_t framing = network_overhead(peer_);
+  const size_t stride = std::min(static_cast<size_t>(mtu_.current().count()) - framing, kMaxBatchBytes);
+  std::optional<Fragment> next = outbox.peek(stride - kDataOverhead);
+  const auto allowed = static_cast<size_t>(budget.count());
+  const size_t datagrams = std::min({allowed / (stride + framing), kMaxBatchDatagrams, kMaxBatchBytes / stride});
+  const size_t limit =
+      datagrams > 0 ? datagrams * stride : std::max(allowed, next->length + kDataOverhead + framing) - framing;
+  const bool uses_gso = mtu_.uses_gso();
+  const size_t expected = std::min(limit, queue.bytes_from(*next));
+  Lanes* const lanes = uses_gso && may_use_lanes ? context_.platform.lanes : nullptr;
+  SendTask* const task = lanes != nullptr && lanes->wants(Bytes(expected)) ? &begin_task() : nullptr;
+  std::byte* const loan = task == nullptr && uses_gso && expected >= kMinLoan ? network_.lend_buffer() : nullptr;
+  std::byte* const out = loan != nullptr ? loan : network_.batch_buffer().data();
+
+  Layout layout(stride, limit);
+  size_t on_wire = 0;
+  for (bool last = false; !last;) {
+    const Fragment fragment = *next;
+    totals_.sent += Bytes(fragment.length);
+    if (queue.has_lost()) totals_.retransmitted += Bytes(fragment.length);
+    queue.take(fragment);
+    const auto padding_from = static_cast<uint32_t>(layout.length());
+    const auto start = static_cast<uint32_t>(layout.next_start());
+    layout.add(fragment.length, queue.ends_message(fragment));
+    next = outbox.peek(layout.room());
+    last = !next || layout.room() == 0;
+
+    const size_t before = std::exchange(on_wire, layout.length() + layout.datagrams() * framing);
+    const bool ack_now = last && asks_for_ack(Bytes(on_wire), next.has_value());
+    PlannedPacket packet = plan(outbox, fragment, (last ? kind::kTimed : 0) | (ack_now ? kind::kAckNow : 0));
+    packet.padding_from = padding_from;
+    packet.start = start;
+    task != nullptr ? task->add(packet, queue.pins()) : packet.seal(sealer_, out);
+    recovery_.on_packet_built({.fragment = fragment,
+                               .binding = outbox.binding(),
+                               .size = static_cast<uint32_t>(on_wire - before),
+                               .datagram_size = static_cast<uint32_t>(layout.last_datagram() + framing),
+                               .urgent = outbox.urgent(),
+                               .segmented = uses_gso && (last ? layout.datagrams() > 1 : layout.next_start() >= stride),
+                               .takes_detour = route.is_detour});
+  }
+
+  if (!uses_gso) return {transmit_singly(port, layout.length(), stride), Bytes(on_wire)};
+  if (loan != nullptr) loans_.push_back({loan, recovery_.next_number() - 1});
+  if (task != nullptr) {
+    task->submit(port, peer_, layout.length(), stride);
+    return {context_.clock.now(), Bytes(on_wire), true};
+  }
+  const Time sent = loan != nullptr ? network_.transmit_lent(port, peer_, {loan, layout.length()}, stride)
+                                    : network_.transmit(port, peer_, layout.length(), stride);
+  return {sent, Bytes(on_wire)};
+}
+
+// Returns the send time of the last datagram, because that is the one whose arrival the responder times.
+Time BatchWriter::transmit_singly(PortIndex port, size_t length, size_t stride) {
+  std::byte* const batch = network_.batch_buffer().data();
+  Time sent;
+  for (size_t start = 0; start < length; start += stride) {
+    const size_t size = std::min(stride, length - start);
+    std::memmove(batch, batch + start, size);
+    sent = network_.transmit(port, peer_, size, size);
+    if (network_.exceeded_mtu()) break;
+  }
+  return sent;
+}
+
+PlannedPacket BatchWriter::plan(Outbox& outbox, const Fragment& fragment, uint8_t flags) const {
+  const PacketNumber number = recovery_.next_number();
+  const ByteSpan message = outbox.queue().bytes_of(fragment.message);
+  if (outbox.queue().is_end(fragment.message)) flags |= kind::kEnd;
+  const DataHeader header{packet_header(kind::kData | flags, session_, number), outbox.binding().slot,
+                          static_cast<uint16_t>(fragment.message), static_cast<uint32_t>(message.size()),
+                          fragment.offset};
+  return {
+      number, {header, outbox.binding().number, fragment.message}, message.subspan(fragment.offset, fragment.length)};
+}
+
+SendTask& BatchWriter::begin_task() {
+  Lanes& lanes = *context_.platform.lanes;
+  lane_keys_.ready_for(lanes);
+  tasks_.reserve(std::bit_ceil(tasks_.size() + 1));
+  SendTask& task =
+      context_.send_tasks.take([&] { return std::make_unique<SendTask>(lanes, network_.make_transmitter()); });
+  tasks_.push_back(&task);
+  task.begin(*this, lane_keys_);
+  return task;
+}
+
+void BatchWriter::note_departures() {
+  for (const SendTask* task : tasks_) {
+    if (const std::optional<Time> sent = task->sent()) {
+      recovery_.on_leaving(task->first_number(), task->last_number(), *sent);
+    }
+  }
+}
+
+// A task that threw has sent nothing, and its packets count as lost.
+void BatchWriter::on_finished(SendTask& task) {
+  const Time now = context_.clock.now();
+  const std::optional<Time> sent = task.sent();
+  recovery_.on_left(task.first_number(), task.last_number(), sent.value_or(now), sent ? task.left() : now);
+  std::erase(tasks_, &task);
+  context_.send_tasks.retire(task);
+  mtu_.on_sent();
+}
+
+void BatchWriter::give_back_below(PacketNumber number) {
+  while (!loans_.empty() && loans_.front().last_packet < number) network_.give_back(loans_.pop_front().buffer);
+}
+
+}  // namespace taketurns

@@ -1,0 +1,68 @@
+#pragma once
+
+#include "session/ack_tracker.h"
+#include "session/window_allocator.h"
+#include "stream/inbox_table.h"
+#include "wire/session_keys.h"
+
+namespace taketurns {
+
+/// The responder's side of a session: it opens packets, hands them to inboxes, and replies. Lanes may open packets in
+/// any order, but they are acknowledged in the order of their arrival, so that a slow lane does not look like loss.
+class InboundSession final : public InboxTable, private OpenTask::Owner {
+ public:
+  /// `on_expired` is called when the initiator has long been silent, and should destroy the session.
+  InboundSession(Context& context, WindowAllocator& windows, const Address& peer, const HandshakePacket& welcome,
+                 const Secret& secret, std::function<void()> on_expired);
+  ~InboundSession() override;
+
+  const HandshakePacket& welcome() const { return welcome_; }
+  SessionId id() const { return welcome_.header.responder_session; }
+
+  /// Returns false if the packet is known to be malformed, forged or replayed.
+  bool on_packet(const Address& from, ByteSpan packet, Time arrived, const BatchLoan& loan);
+  /// Call this after the last packet of a received batch.
+  void end_batch() {
+    if (!openings_.empty()) submit_gathered();
+  }
+
+ private:
+  void send_grant(Duration repeat_after);
+  void note_arrival(const Address& from, PacketNumber number);
+  bool on_data(const Address& from, PacketNumber number, ByteSpan packet, Time arrived, const BatchLoan& loan);
+  bool on_request(const Address& from, PacketNumber number, ByteSpan packet, Time arrived);
+  /// Returns the task that collects this batch's packets, and starts one if there is none.
+  OpenTask& gathering(const Address& from, Time arrived);
+  void submit_gathered();
+  void on_opened() override;
+  void take_in(const OpenTask& task);
+  void acknowledge_in_order(const Address& from, Time arrived, const Arrival& packet);
+  void acknowledge(const Address& from, Time arrived, const Arrival& packet);
+  void on_frame(const Frame& frame);
+  void append_session_frames() override;
+  void transmit_reply(ByteSpan frames) override { transmit(frames, reply_to_); }
+  void transmit(ByteSpan frames, const Address& to);
+  void check_expiry();
+
+  WindowAllocator::Share share_;
+  bool window_owed_ = false;
+  Duration grant_interval_{};
+  Time reorders_until_ = Time::min();
+  Address reply_to_;
+  HandshakePacket welcome_;
+  PacketKeys opener_;
+  PacketKeys sealer_;
+  LaneKeys lane_keys_{opener_};
+  Ring<OpenTask*> openings_;
+  std::vector<PacketNumber> waiting_requests_;  // These were handled, but are acknowledged after `openings_`.
+  AckTracker acks_;
+  PacketNumber next_reply_ = 0;
+  const Time opened_;
+  Time last_heard_;
+  bool is_closed_ = false;  // The initiator has sent a Close.
+  Timer repeat_grant_;
+  std::function<void()> on_expired_;
+  Timer expiry_;
+};
+
+}  // namespace taketurns

@@ -1,0 +1,336 @@
+#include "session/outbound_session.h"
+
+#include <cassert>
+
+#include "stream/outbox.h"
+
+namespace taketurns {
+namespace {
+
+// Urgent data bypasses congestion control, so no more than this may be in flight.
+constexpr Bytes kUrgentWindow{16 << 10};
+// A flow with fewer packets than this to send gains nothing from more paths, and opens no sockets for them.
+constexpr int kMinPacketsToProbePaths = 16;
+constexpr int kPathProbesInSilence = 2;
+// This caps the wait, because one pause of the peer can stretch the expected reply time to many seconds.
+constexpr Duration kMaxWaitBeforePathProbes = std::chrono::milliseconds(200);
+// Bulk data stops after this much silence, since retransmitting to a dead peer would only crowd out probes and Hellos.
+constexpr Duration kSilenceThatStopsData = std::chrono::milliseconds(500);
+
+template <class Quantity>
+Quantity chosen_or(Quantity chosen, auto ask) {
+  return chosen > Quantity() ? chosen : ask();
+}
+
+}  // namespace
+
+OutboundSession::OutboundSession(Context& context, PortIndex port, const Address& peer, const HandshakePacket& welcome,
+                                 const Secret& secret, OutboxTable& outboxes, const BurstPart& part,
+                                 FlowStatistics& totals)
+    : context_(context),
+      peer_(peer),
+      outboxes_(outboxes),
+      totals_(totals),
+      responder_session_(welcome.header.responder_session),
+      routers_(static_cast<int>(welcome.routers)),
+      sealer_(context.platform.crypto, secret, kind::kRequest),
+      opener_(context.platform.crypto, secret, kind::kReply),
+      recovery_(*this),
+      writer_(context, peer, responder_session_, sealer_, recovery_, mtu_, totals),
+      mtu_(context, peer, *this),
+      control_(context,
+               chosen_or(context.settings.nic_rate, [&] { return context.platform.network.nic_rate_toward(peer); }),
+               mtu_.current(), routers_, part),
+      probes_(context.clock, control_.path(), context.settings.queue_budget),
+      paths_(context, control_.path().estimate(), port, read_header<uint64_t>(welcome.header.token)),
+      timer_(context.clock, [this] { on_timer(); }),
+      base_rtt_timer_(context.clock, [this] { send_base_rtt_probe(); }) {}
+
+OutboundSession::~OutboundSession() { context_.nic.withdraw(*this); }
+
+std::optional<ByteSpan> OutboundSession::open_reply(PortIndex port, ByteSpan packet) {
+  PacketNumber number = replies_.number_of(read_header<PacketHeader>(packet));
+  std::optional<ByteSpan> frames =
+      replies_.has(number) ? std::nullopt : opener_.open_frames(number, packet, context_.frames_in);
+  // A long cut can lose so many replies that their short numbers wrap, though not more than once a second.
+  if (const auto most_wraps = frames ? 0 : unanswered_for() / std::chrono::seconds(1); most_wraps > 0) {
+    wraps_tried_ = wraps_tried_ % most_wraps + 1;
+    number += static_cast<PacketNumber>(wraps_tried_) << kPacketNumberBits;
+    frames = opener_.open_frames(number, packet, context_.frames_in);
+  }
+  if (!frames) return std::nullopt;
+  wraps_tried_ = 0;
+  replies_.add(number);
+  latest_reply_ = number;
+  paths_.on_reply(port);
+  return frames;
+}
+
+void OutboundSession::on_window(const Window& window) {
+  // A reordered Window is stale. If it paused the flow, nothing would resume it.
+  if (latest_reply_ < window_reply_) return;
+  window_reply_ = latest_reply_;
+  const bool was_paused = window_state_ == WindowState::paused;
+  // A grant that arrives with nothing to send is given up. The responder repeats a grant until it hears from this end.
+  const bool forgoes_grant = was_paused && !has_bulk_;
+  window_state_ = window.units == 0 ? WindowState::paused : was_paused ? WindowState::granted : WindowState::open;
+  passage_.set_paused(window_state_ == WindowState::paused);
+  receiver_window_ = Bytes((forgoes_grant ? std::min(window.units, 1U) : window.units) * Window::kUnit);
+  if (forgoes_grant && window_state_ == WindowState::granted) request({});
+}
+
+void OutboundSession::on_overflows(const Overflows& overflows) {
+  if (latest_reply_ < window_reply_) return;
+  if (std::exchange(overflows_, overflows.count) != overflows.count) control_.on_receiver_overflow();
+}
+
+void OutboundSession::on_ack(const Ack& ack, Time arrived) {
+  probes_.on_ack();
+  writer_.note_departures();
+  for (const Ack::Timing& timing : std::span(ack.timings).first(ack.timing_count)) on_timing(ack, timing, arrived);
+  recovery_.on_ack(ack, context_.clock.now());
+  mtu_.on_ack(ack);
+  detect_losses();
+}
+
+void OutboundSession::detect_losses() {
+  loss_check_ = recovery_.detect_losses(context_.clock.now());
+  on_queue_changed(std::nullopt);
+}
+
+void OutboundSession::on_queue_changed(std::optional<Binding> stream) {
+  const std::optional<Binding> earlier = std::exchange(changed_, stream);
+  if (!earlier || earlier == stream) return;
+  if (Outbox* outbox = outboxes_.find(*earlier)) outbox->on_queue_changed();
+}
+
+void OutboundSession::on_timing(const Ack& ack, const Ack::Timing& timing, Time arrived) {
+  const std::optional<SentBatch> found = recovery_.take_timed(ack.next - timing.distance);
+  if (!found) return;
+  const SentBatch& timed = *found;
+  const Time now = context_.clock.now();
+  const Duration in_network = std::max<Duration>(arrived - timed.sent - Tick(timing.hold), {});
+  // A path probe may measure a path that carries no data, so congestion control ignores it unless it is the first
+  // sample.
+  const bool is_priced = !control_.path().has_samples() || !timed.is_path_probe;
+  const Duration queue = control_.on_timing({.sent = timed.sent,
+                                             .batch = timed.size,
+                                             .one_way = Tick(ack.arrival_of(timing) - to_ticks(timed.sent)),
+                                             .one_way_period = Tick(int64_t{1} << 32),
+                                             .in_network = in_network,
+                                             .round_trip = now - timed.sent,
+                                             .nic_wait = timed.nic_wait,
+                                             .detour = paths_.detour(timed.port),
+                                             .is_priced = is_priced});
+  paths_.on_timing(timed, queue, in_network);
+}
+
+void OutboundSession::on_received(const SentPacket& packets) {
+  mtu_.on_received(packets);
+  paths_.on_received(packets);
+  probes_.on_data_received();
+  passage_.on_arrival(packets.datagram_size);
+  if (!packets.urgent) control_.on_received(Bytes(packets.size), packets.sent);
+  if (Outbox* outbox = outboxes_.find(packets.binding)) {
+    on_queue_changed(packets.binding);
+    outbox->queue().on_received(packets.fragment);
+  }
+}
+
+void OutboundSession::on_lost(const SentPacket& packet) {
+  Outbox* outbox = outboxes_.find(packet.binding);
+  if (outbox == nullptr) return;  // The receiver drops packets of detached streams, so this loss is not congestion.
+  // The time of sending may precede a freeze of this process, which must not count.
+  const Duration age = std::clamp(context_.clock.now() - packet.sent, {}, StreamEnd::kStallAfter / 2);
+  outbox->queue().on_lost(packet.fragment, {context_.clock.awake() - age, packet.datagram_size, passage_.paused_for()});
+  outboxes_.mark_ready(*outbox);
+  if (mtu_.explains_loss_of(packet)) return;
+  probes_.on_data_lost();
+  if (!packet.urgent) control_.on_lost(Bytes(packet.size), packet.sent);
+  if (!probes_.path_is_silent()) mtu_.on_lost(packet);
+  paths_.on_lost(packet);
+}
+
+// What was lost at a larger MTU will be sent again at the present one.
+Duration OutboundSession::blocked_for(const LostData& lost) const {
+  const uint32_t datagram = std::min(lost.datagram, static_cast<uint32_t>(mtu_.current().count()));
+  return passage_.blocked_for({lost.first_sent, datagram, lost.paused_by_last});
+}
+
+PacketNumber OutboundSession::send_size_probe(PortIndex port, Bytes size, int count) {
+  std::vector<std::byte> frames(size.count() - network_overhead(peer_) - kControlOverhead);
+  // The zeros that follow the long Padding frame decode as empty Padding frames.
+  constexpr size_t kRoomForHeaders = 8;
+  const std::vector<std::byte> padding(frames.size() - kRoomForHeaders);
+  Encoder{frames}(uint64_t{PathProbe::kType}, ByteSpan(), uint64_t{Padding::kType}, ByteSpan(padding));
+  transmit_frames(port, frames, true, count);
+  probe_path(port);
+  return recovery_.next_number() - 1;
+}
+
+void OutboundSession::request_from(PortIndex port, ByteSpan frames) {
+  probes_.on_sent(transmit_frames(port, frames, false), false);
+  probe_paths_if_silent();
+  detect_losses();
+}
+
+void OutboundSession::close() {
+  FrameWriter frames;
+  frames.add(Close{});
+  transmit_frames(paths_.for_control(), frames.bytes(), false);
+}
+
+Time OutboundSession::transmit_frames(PortIndex port, ByteSpan frames, bool is_path_probe, int copies) {
+  Network& network = context_.platform.network;
+  const size_t length = frames.size() + kControlOverhead;
+  for (int copy = 0; copy < copies; ++copy) {
+    sealer_.seal_frames(responder_session_, recovery_.next_number(), frames,
+                        network.batch_buffer().subspan(copy * length));
+    recovery_.on_packet_built({});
+  }
+  const Bytes size(copies * (length + network_overhead(peer_)));
+  const Time sent = network.transmit(port, peer_, copies * length, length);
+  recovery_.on_sent({sent, control_.on_sent(FlowControl::Traffic::control, size, sent), size, port, is_path_probe});
+  paths_.on_sent(port, sent);
+  return sent;
+}
+
+// ProbeSchedule is not told of a path probe, because its loss does not mean that the peer is silent.
+void OutboundSession::probe_path(PortIndex port) {
+  FrameWriter frames;
+  frames.add(PathProbe{});
+  transmit_frames(port, frames.bytes(), true);
+}
+
+void OutboundSession::probe_paths_if_due(bool has_much) {
+  if (!has_much && !paths_.needs_another_port()) return;
+  if (const std::optional<PortIndex> port = paths_.for_path_probe()) probe_path(*port);
+}
+
+// The first probe to be answered selects the port for frames and urgent data, and its Ack shows what was lost.
+void OutboundSession::probe_paths_if_silent() {
+  if (probes_.unanswered_for() <= std::min(2 * reply_time() + kMaxAckDelay, kMaxWaitBeforePathProbes)) return;
+  for (int count = 0; count < kPathProbesInSilence; ++count) {
+    if (const std::optional<PortIndex> port = paths_.for_path_probe_in_silence(unanswered_for())) probe_path(*port);
+  }
+}
+
+void OutboundSession::send_base_rtt_probe() {
+  if (!has_bulk_ && !probes_.awaits_reply()) {
+    FrameWriter frames;
+    if (probes_.base_rtt_probe_is_large())
+      frames.add(Padding{sizeof(FrameBuffer) - 3});  // Its type and length take the rest.
+    request(frames.bytes());
+    probes_.on_base_rtt_probe_sent();
+  }
+  schedule_base_rtt_probe();
+}
+
+// Only bulk data needs the base RTT. The hub of a barrier may have a thousand flows without any, which skip the probes.
+void OutboundSession::schedule_base_rtt_probe() {
+  if (outboxes_.has_bulk_stream() && base_rtt_timer_.due() == kNever)
+    base_rtt_timer_.set(probes_.schedule_base_rtt_probe());
+}
+
+void OutboundSession::on_timer() {
+  const Time now = context_.clock.now();
+  if (now >= loss_check_) detect_losses();
+  if (now >= urgent_due()) recovery_.declare_urgent_lost();
+  if (now >= probe_due()) {
+    if (recovery_.in_flight() > Bytes()) ++totals_.timeouts;
+    request_from(paths_.for_any_probe(), {});
+  }
+  reschedule();
+}
+
+void OutboundSession::reschedule() {
+  // The window is sized for the shortest path, and so excludes what takes a longer one.
+  const Bytes in_window = recovery_.in_flight() - recovery_.urgent_in_flight() - recovery_.on_detours();
+  assert(recovery_.urgent_in_flight() >= Bytes() && recovery_.on_detours() >= Bytes() && in_window >= Bytes());
+  writer_.give_back_settled();
+  schedule_base_rtt_probe();
+  const Time now = context_.clock.now();
+  has_bulk_ = next_sender(false) != nullptr;
+  control_.update({.has_data = has_bulk_,
+                   .in_flight = in_window,
+                   .receiver_window = window_state_ == WindowState::paused || unanswered_for() > kSilenceThatStopsData
+                                          ? Bytes()
+                                          : std::max(receiver_window_, mtu_.current() * 2),
+                   .is_grant = window_state_ == WindowState::granted,
+                   .packet = mtu_.current(),
+                   .reply_time = reply_time()});
+  const Time bulk = control_.next_batch_at();
+  if (const bool urgent = next_sender(true) != nullptr; urgent || bulk <= now) {
+    context_.nic.request_send(*this, urgent);
+    timer_.cancel();
+  } else {
+    context_.nic.expect_send(bulk);
+    timer_.set(std::min({bulk, loss_check_, probe_due(), urgent_due()}));
+  }
+}
+
+Time OutboundSession::urgent_due() const {
+  return recovery_.urgent_in_flight() > Bytes() ? probes_.urgent_resend_due() : kNever;
+}
+
+Time OutboundSession::probe_due() const {
+  if (recovery_.in_flight() > Bytes()) return probes_.tail_probe_due(has_bulk_, control_.ack_is_delayed());
+  return has_bulk_ && window_state_ != WindowState::paused
+             ? probes_.queue_probe_due(control_.probe_interval(), control_.next_batch_at())
+             : kNever;
+}
+
+void OutboundSession::on_can_send() {
+  if (Outbox* urgent = next_sender(true)) {
+    probe_paths_if_due(false);
+    send_batch(paths_.for_control(), *urgent, kUrgentWindow - recovery_.urgent_in_flight());
+    probe_paths_if_silent();  // Urgent retransmissions keep postponing the tail probe, which would otherwise do this.
+  } else if (Outbox* bulk = next_sender(false); bulk != nullptr && control_.next_batch_at() <= context_.clock.now()) {
+    probe_paths_if_due(control_.backlog() >= mtu_.current() * kMinPacketsToProbePaths);
+    send_batch(paths_.for_data(control_.backlog() / control_.rate()), *bulk, control_.next_batch());
+  }
+  reschedule();
+}
+
+Outbox* OutboundSession::next_sender(bool urgent) {
+  return urgent && recovery_.urgent_in_flight() >= kUrgentWindow ? nullptr : outboxes_.next_ready(urgent);
+}
+
+void OutboundSession::send_batch(PortIndex port, Outbox& outbox, Bytes budget) {
+  const auto asks_for_ack = [&](Bytes batch, bool has_more) {
+    return outbox.urgent() ? control_.asks_for_urgent_ack(batch, kUrgentWindow)
+                           : control_.asks_for_ack(batch, has_more);
+  };
+  const bool may_use_lanes = !outbox.urgent() && control_.may_use_lanes();
+  const bool takes_detour = !outbox.urgent() && paths_.detour(port) > Duration{};
+  const auto [sent, on_wire, is_in_lane] =
+      writer_.send({port, takes_detour}, outbox, budget, may_use_lanes, asks_for_ack);
+  const auto traffic = outbox.urgent() ? FlowControl::Traffic::urgent : FlowControl::Traffic::bulk;
+  if (!is_in_lane) mtu_.on_sent();
+  recovery_.on_sent({sent, control_.on_sent(traffic, on_wire, sent), on_wire, port}, is_in_lane);
+  probes_.on_sent(sent, outbox.urgent());
+  paths_.on_sent(port, sent);
+  outboxes_.rotate(outbox.urgent());
+  outbox.on_queue_changed();
+}
+
+std::optional<std::string_view> OutboundSession::broken_invariant() const {
+  if (recovery_.recount([](const SentPacket&) { return true; }) != recovery_.in_flight() ||
+      recovery_.recount(&SentPacket::urgent) != recovery_.urgent_in_flight() ||
+      recovery_.recount(&SentPacket::takes_detour) != recovery_.on_detours()) {
+    return "the bytes in flight are those of the outstanding packets";
+  }
+  return std::nullopt;
+}
+
+void OutboundSession::describe(FlowStatistics& statistics) const {
+  control_.describe(statistics);
+  statistics.routers = routers_;
+  statistics.mtu = mtu_.current();
+  paths_.describe(statistics);
+  bool lacks_credit = false;
+  outboxes_.for_each([&](Outbox& outbox) { lacks_credit |= outbox.waits_for_credit(); });
+  if (!has_bulk_ && lacks_credit) statistics.activity = FlowActivity::receiver_limited;
+}
+
+}  // namespace taketurns

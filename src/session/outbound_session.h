@@ -1,0 +1,109 @@
+#pragma once
+
+#include "context/context.h"
+#include "path/flow_control.h"
+#include "path/loss_recovery.h"
+#include "path/mtu_discovery.h"
+#include "path/path_set.h"
+#include "path/probe_schedule.h"
+#include "session/batch_writer.h"
+#include "session/flow_session.h"
+#include "stream/outbox_table.h"
+#include "wire/replay_window.h"
+#include "wire/session_keys.h"
+
+namespace taketurns {
+
+/// The initiator's side of a UDP session. It decides when the streams' fragments are sent, and processes their Acks.
+class OutboundSession final : public FlowSession,
+                              private Nic::Client,
+                              private LossRecovery::Observer,
+                              private MtuDiscovery::Prober {
+ public:
+  /// `port` is the one at which the Welcome arrived.
+  OutboundSession(Context& context, PortIndex port, const Address& peer, const HandshakePacket& welcome,
+                  const Secret& secret, OutboxTable& outboxes, const BurstPart& part, FlowStatistics& totals);
+  ~OutboundSession() override;
+
+  /// Returns a reply's frames, if it is genuine and new.
+  std::optional<ByteSpan> open_reply(PortIndex port, ByteSpan packet);
+  void on_ack(const Ack& ack, Time arrived);
+  void on_window(const Window& window);
+  void on_overflows(const Overflows& overflows);
+  void request(ByteSpan frames) override { request_from(paths_.for_control(), frames); }
+  void probe_path(PortIndex port);
+  PortIndex working_port() { return paths_.for_control(); }
+  void close();
+  void reschedule() override;
+
+  const Address& peer() const override { return peer_; }
+  Duration reply_time() const override { return probes_.reply_time(); }
+  Duration unanswered_for() const override { return probes_.unanswered_for(); }
+  Duration blocked_for(const LostData& lost) const override;
+  void describe(FlowStatistics& statistics) const override;
+  std::string_view guard_state() const override { return control_.status().guard; }
+  std::optional<std::string_view> broken_invariant() const;
+
+ private:
+  /// What the receiver's latest Window means for bulk data.
+  enum class WindowState : uint8_t {
+    open,
+    paused,   ///< The window is zero, and the flow waits in the receiver's queue.
+    granted,  ///< The window has just ended a pause, and may be good for one use only.
+  };
+
+  void on_can_send() override;
+  void on_received(const SentPacket& packets) override;
+  void on_lost(const SentPacket& packet) override;
+  PacketNumber send_size_probe(PortIndex port, Bytes size, int count) override;
+  PortIndex live_port() override { return paths_.for_control(); }
+  void on_spurious_loss(Time sent) override { control_.on_spurious_loss(sent); }
+
+  void on_timing(const Ack& ack, const Ack::Timing& timing, Time arrived);
+  /// Notifies streams of changes to their queues, once for each run of changes to one stream. No stream ends the
+  /// run.
+  void on_queue_changed(std::optional<Binding> stream);
+  void detect_losses();
+  void request_from(PortIndex port, ByteSpan frames);
+  Time transmit_frames(PortIndex port, ByteSpan frames, bool is_path_probe, int copies = 1);
+  void probe_paths_if_due(bool has_much);
+  void probe_paths_if_silent();
+  void send_base_rtt_probe();
+  void schedule_base_rtt_probe();
+  void on_timer();
+  Outbox* next_sender(bool urgent);
+  Time probe_due() const;
+  Time urgent_due() const;
+  void send_batch(PortIndex port, Outbox& outbox, Bytes budget);
+
+  Context& context_;
+  const Address peer_;
+  OutboxTable& outboxes_;
+  FlowStatistics& totals_;
+  const SessionId responder_session_;
+  const int routers_;
+  PacketKeys sealer_;
+  PacketKeys opener_;
+  ReplayWindow replies_;
+  LossRecovery recovery_;
+  BatchWriter writer_;
+  MtuDiscovery mtu_;
+  FlowControl control_;
+  ProbeSchedule probes_;
+  PathSet paths_;
+  DataPassage passage_{context_.clock};
+  Timer timer_;
+  Timer base_rtt_timer_;
+
+  PacketNumber latest_reply_ = 0;  // The number of the reply that was opened last.
+  PacketNumber window_reply_ = 0;  // The number of the reply that carried the current window.
+  uint32_t overflows_ = 0;
+  int64_t wraps_tried_ = 0;
+  Bytes receiver_window_;
+  std::optional<Binding> changed_;  // An exception may leave it set after that stream is gone.
+  bool has_bulk_ = false;
+  WindowState window_state_ = WindowState::open;
+  Time loss_check_ = kNever;
+};
+
+}  // namespace taketurns

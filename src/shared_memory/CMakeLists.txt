@@ -1,0 +1,1 @@
+taketurns_module(shared_memory taketurns_sockets)

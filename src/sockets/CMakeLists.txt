@@ -1,0 +1,1 @@
+taketurns_module(sockets taketurns_os)

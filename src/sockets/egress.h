@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+
+#include "sockets/route.h"
+#include "sockets/route_changes.h"
+#include "sockets/udp_socket.h"
+
+namespace taketurns {
+
+/// Decides how an endpoint's packets leave this host: by which interface, and whether at all. It remembers the
+/// kernel's answers for a while, or until the host's routes change.
+class Egress {
+ public:
+  /// `local` is the address that the endpoint's sockets are bound to, and may be a wildcard.
+  explicit Egress(const Address& local);
+
+  /// The sockets now have this link-local address, on another interface.
+  void move_to(const Address& local) noexcept;
+
+  /// The interface that a send must name, or zero.
+  InterfaceIndex interface_toward(const Address& peer, Time now);
+  /// The route's source address, if the peer's replies could not reach the endpoint's own. See is_filtered().
+  std::optional<Address> routed_source(const Address& peer, Time now);
+  /// Returns whether a packet may be sent. One for an unreachable host waits seconds for ARP and holds send buffer
+  /// space meanwhile, so a few such hosts could block all others. Those packets are refused once the buffer begins to
+  /// fill.
+  bool admits(UdpSocket& socket, const Address& peer, Time now);
+
+ private:
+  struct Entry {
+    InterfaceIndex interface = 0;
+    std::optional<Address> routed_source;
+    Time ask_interface_again{};
+    Time ask_next_hop_again{};
+  };
+
+  Entry& entry_for(const Address& peer);
+
+  Address local_;
+  std::optional<RouteChanges> changes_;  // Empty for a wildcard, which leaves routing to the kernel.
+  InterfaceIndex own_ = 0;
+  std::map<Address, Entry> peers_;  // By host.
+};
+
+}  // namespace taketurns

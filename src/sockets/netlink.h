@@ -1,0 +1,54 @@
+// Queries of the kernel's routing tables (rtnetlink). They need no privilege, and are answered at once.
+#pragma once
+
+#include <linux/rtnetlink.h>
+
+#include <cstring>
+#include <optional>
+#include <vector>
+
+#include "platform/platform.h"
+
+namespace taketurns {
+
+/// A value of fixed layout from the front of `bytes`, if they are long enough.
+template <typename Value>
+std::optional<Value> value_in(std::optional<ByteSpan> bytes) {
+  Value value;
+  if (!bytes || bytes->size() < sizeof value) return std::nullopt;
+  std::memcpy(&value, bytes->data(), sizeof value);
+  return value;
+}
+
+/// The value of the first attribute of this type in a list of them.
+std::optional<ByteSpan> find_attribute(ByteSpan attributes, uint16_t type);
+
+/// The body of a message: a header of the kind that its type calls for, and then attributes.
+class NetlinkMessage {
+ public:
+  template <typename Header>
+  explicit NetlinkMessage(const Header& header) : header_size_(sizeof header) {
+    append(std::as_bytes(std::span(&header, 1)));
+  }
+
+  void add(uint16_t type, ByteSpan value);
+  void add(uint16_t type, uint32_t value) { add(type, std::as_bytes(std::span(&value, 1))); }
+  /// Sends it as a request of this type, such as RTM_GETROUTE. Returns nothing if the kernel answers with an error.
+  std::optional<NetlinkMessage> ask(uint16_t type) const;
+
+  template <typename Header>
+  Header header() const {
+    return value_in<Header>(body_).value_or(Header{});
+  }
+  std::optional<ByteSpan> find(uint16_t type) const {
+    return find_attribute(ByteSpan(body_).subspan(header_size_), type);
+  }
+
+ private:
+  void append(ByteSpan bytes);
+
+  size_t header_size_;
+  std::vector<std::byte> body_;
+};
+
+}  // namespace taketurns

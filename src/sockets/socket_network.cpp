@@ -1,0 +1,205 @@
+#include "sockets/socket_network.h"
+
+#include <fmt/format.h>
+
+#include "base/despite_exceptions.h"
+
+namespace taketurns {
+
+class SocketNetwork::LaneTransmitter final : public Transmitter {
+ public:
+  explicit LaneTransmitter(SocketNetwork& network) : network_(network), clock_(network.clock_) {}
+
+  void prepare(PortIndex from, const Address& peer, size_t length) override {
+    const Time now = std::chrono::steady_clock::now();
+    const Address to = network_.zones_.current(peer, now);
+    from = network_.socket_toward(to, from, now);
+    UdpSocket* const source = network_.ports_.find(from);
+    if (source == nullptr || !network_.egress_.admits(*source, to, now)) return;
+    prepared_ = source->prepare(to, {network_.egress_.interface_toward(to, now)});
+    socket_ = network_.ports_.share(from);
+    port_ = from;
+    length_ = Bytes(length);
+    network_.in_lanes_ += length_;
+  }
+
+  std::byte* buffer(LaneIndex lane) override {
+    std::unique_ptr<LaneBuffer>& buffer = network_.lane_buffers_[lane];
+    if (!buffer) buffer = std::make_unique_for_overwrite<LaneBuffer>();
+    return buffer->bytes;
+  }
+
+  Time transmit(ByteSpan datagrams, size_t stride, std::atomic<Time>& sent) override {
+    const iovec piece{const_cast<std::byte*>(datagrams.data()), datagrams.size()};
+    sent.store(clock_.now(), std::memory_order_release);
+    if (socket_) socket_->send_prepared(prepared_, {&piece, 1}, stride);
+    return clock_.now();
+  }
+
+  void finish() noexcept override {
+    network_.exceeded_mtu_ = false;
+    if (!socket_) return;
+    socket_->finish(prepared_);
+    network_.exceeded_mtu_ = socket_->exceeded_mtu();
+    network_.in_lanes_ -= length_;
+    if (network_.ports_.share(port_) == socket_) network_.may_hold_unsent_[port_] = true;
+    socket_.reset();
+  }
+
+ private:
+  SocketNetwork& network_;
+  const TransportClock clock_;
+  std::shared_ptr<UdpSocket> socket_;  // Null if the batch is to be dropped.
+  UdpSocket::PreparedSend prepared_;
+  PortIndex port_ = kListeningPort;
+  Bytes length_;
+};
+
+std::unique_ptr<Transmitter> SocketNetwork::make_transmitter() { return std::make_unique<LaneTransmitter>(*this); }
+
+std::optional<ReceivedBatch> SocketNetwork::receive() { return by_own_clock(ports_.receive(buffers_->incoming)); }
+
+std::optional<ReceivedBatch> SocketNetwork::receive_at_other_ports() {
+  return by_own_clock(ports_.receive_at_others(buffers_->incoming));
+}
+
+std::optional<ReceivedBatch> SocketNetwork::finish(UdpSocket::Reading& reading) {
+  return by_own_clock(socket().finish(reading));
+}
+
+std::optional<ReceivedBatch> SocketNetwork::by_own_clock(std::optional<ReceivedBatch> batch) const {
+  if (batch) batch->arrived = clock_.from_real(batch->arrived);
+  return batch;
+}
+
+bool SocketNetwork::follow_own_interface() {
+  constexpr Duration kRetryDelay = std::chrono::milliseconds(50);
+  if (socket().address().zone == 0) return false;
+  const Time now = std::chrono::steady_clock::now();
+  const Address moved = zones_.current(socket().address(), now);
+  if (moved == socket().address() || now < move_again_) return false;
+  move_again_ = now + kRetryDelay;
+  // It fails until the new interface has the address.
+  if (!despite_exceptions([&] { socket().move_to_zone(moved.zone); })) return false;
+  for (PortIndex port = 1; port < kMaxPaths; ++port) close_port(port);
+  egress_.move_to(moved);
+  despite_exceptions([&] { zones_.current(moved, now); });  // This notes its name, for the next time.
+  return true;
+}
+
+bool SocketNetwork::needs_other_port(const Address& peer) {
+  return egress_.routed_source(peer, std::chrono::steady_clock::now()).has_value();
+}
+
+PortIndex SocketNetwork::socket_toward(const Address& peer, PortIndex port, Time now) {
+  const std::optional<Address> source = port != kListeningPort ? egress_.routed_source(peer, now) : std::nullopt;
+  if (!source) return port;
+  return ports_.limit() == 1 ? ports_.twin_at(*source) : SourcePorts::routed_twin(port);
+}
+
+Time SocketNetwork::send(Send how, PortIndex from, Address to, ByteSpan datagrams, size_t stride, int dscp) {
+  const Time now = std::chrono::steady_clock::now();
+  to = zones_.current(to, now);
+  from = socket_toward(to, from, now);
+  UdpSocket* const source = ports_.find(from);
+  exceeded_mtu_ = false;
+  if (source == nullptr || !egress_.admits(*source, to, now)) return clock_.now();
+  const TxOptions tx{egress_.interface_toward(to, now), dscp};
+  // The clock is read first, since on loopback the batch gets its receive timestamp before the call returns.
+  const Time sent = clock_.now();
+  (source->*how)(to, datagrams, stride, tx);
+  exceeded_mtu_ = source->exceeded_mtu();
+  may_hold_unsent_[from] = true;
+  return sent;
+}
+
+Time SocketNetwork::transmit(PortIndex from, const Address& to, size_t length, size_t stride) {
+  return send(&UdpSocket::send, from, to, batch_buffer().first(length), stride);
+}
+
+void SocketNetwork::transmit_reply(const Address& to, size_t length, int dscp) {
+  send(&UdpSocket::send, kListeningPort, to, batch_buffer().first(length), length, dscp);
+}
+
+std::optional<uint16_t> SocketNetwork::number_of(PortIndex port, const Address& peer) {
+  const UdpSocket* const source = ports_.find(socket_toward(peer, port, std::chrono::steady_clock::now()));
+  return source != nullptr ? std::optional(source->address().port) : std::nullopt;
+}
+
+void SocketNetwork::close_port(PortIndex port) {
+  for (const PortIndex each : {port, SourcePorts::routed_twin(port)}) {
+    ports_.close(each);
+    may_hold_unsent_[each] = false;
+  }
+}
+
+// It takes a system call for each port with data waiting. Those are many only while the NIC holds the sender back.
+TransmitQueue SocketNetwork::transmit_queue() {
+  Bytes total = in_lanes_;
+  Bytes fullest;
+  for (PortIndex port = 0; port < SourcePorts::kMaxSockets; ++port) {
+    if (!may_hold_unsent_[port]) continue;
+    const Bytes unsent = ports_.find(port)->unsent();
+    may_hold_unsent_[port] = unsent > Bytes();
+    total += unsent;
+    fullest = std::max(fullest, unsent);
+  }
+  // Only half of the buffer counts, because Egress starts to refuse packets beyond that.
+  return {.size = total, .capacity = total + socket().send_capacity() * 0.5 - fullest, .measured = clock_.now()};
+}
+
+// Splicing corks the socket, so a lane's concurrent batch would be appended to the open datagram.
+std::byte* SocketNetwork::lend_buffer() {
+  if (in_lanes_ > Bytes()) return nullptr;
+  return pool_.take(std::chrono::steady_clock::now());
+}
+
+Time SocketNetwork::transmit_lent(PortIndex from, const Address& to, ByteSpan datagrams, size_t stride) {
+  return send(&UdpSocket::send_in_place, from, to, datagrams, stride);
+}
+
+std::optional<HostRoute> SocketNetwork::route_toward(const Address& peer) {
+  const Time now = std::chrono::steady_clock::now();
+  const Address to = zones_.current(peer, now);
+  return find_route(to, socket().address(), egress_.interface_toward(to, now));
+}
+
+bool SocketNetwork::listens_at(const Address& address) const {
+  const Address own = socket().address();
+  return address == own || (address.port == own.port && is_wildcard(own) && is_on_this_host(address));
+}
+
+std::vector<Address> SocketNetwork::own_addresses() const {
+  const Address own = socket().address();
+  if (!is_wildcard(own)) return {own};
+  std::vector<Address> all;
+  for (const auto& [interface, address] : interface_addresses()) {
+    if (address.zone == 0 && (address.is_ipv4() || !own.is_ipv4())) all.push_back(address.with_port(own.port));
+  }
+  return all;
+}
+
+std::vector<std::string> SocketNetwork::warnings() const {
+  constexpr Bytes kAmpleBuffer{4'000'000};
+  if (receive_capacity() >= kAmpleBuffer) return {};
+  return {
+      fmt::format("this host grants a socket {} to receive in, and no more than that can arrive in each round trip. "
+                  "To lift that: sysctl -w net.core.rmem_max={size} net.core.wmem_max={size}",
+                  to_string(receive_capacity()), fmt::arg("size", UdpSocket::Options().buffer.count()))};
+}
+
+Bytes SocketNetwork::mtu_toward(const Address& peer) {
+  constexpr Bytes kEthernetMtu{1500};
+  const std::optional<HostRoute> route = route_toward(peer);
+  return route ? route->mtu : kEthernetMtu;
+}
+
+Rate SocketNetwork::nic_rate_toward(const Address& peer) {
+  const std::optional<HostRoute> route = route_toward(peer);
+  if (!route || route->source.host == peer.host) return kUnknownNicRate;  // Traffic within a host crosses no NIC.
+  const auto [entry, is_new] = nic_rates_.try_emplace(route->source);
+  if (is_new) entry->second = nic_rate_at(route->source) * clock_.slow_motion();
+  return entry->second;
+}
+
+}  // namespace taketurns

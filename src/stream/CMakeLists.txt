@@ -1,0 +1,1 @@
+taketurns_module(stream taketurns_path)

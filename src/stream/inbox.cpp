@@ -1,0 +1,585 @@
+#include "stream/inbox.h"
+
+#include <fmt/format.h>
+
+#include <cassert>
+
+#include "base/despite_exceptions.h"
+#include "stream/inbox_table.h"
+
+namespace taketurns {
+namespace {
+
+// A commit of fewer bytes than this cannot be blocking the sender, so its Status is delayed and coalesced.
+constexpr uint64_t kSmallCommitBytes = 4096;
+// A sender that is up attaches within this time, and need not wait for an extra save.
+constexpr Duration kFirstWait = std::chrono::milliseconds(100);
+// A receiver asks for its Offer once it has fewer of a sender's rounds left than this, since Offers can be lost.
+constexpr int kRoundsToSpare = 4;
+
+}  // namespace
+
+Inbox::Inbox(Context& context, std::string name, const ReceiverOptions& options, uint64_t& ephemeral_epoch)
+    : StreamEnd(context, std::move(name), options, "receiver"),
+      reassembly_(place_of(start_), options, digest_function()),
+      committing_(reassembly_.handed_over()),
+      committed_(committing_),
+      saves_arrivals_(options.durable && options.saves_arrivals),
+      prompt_commits_(options.prompt_commits),
+      ignored_label_bits_(options.ignored_label_bits),
+      ignored_sender_label_bits_(options.ignored_sender_label_bits),
+      sender_label_bits_ignored_under_way_(options.sender_label_bits_ignored_under_way),
+      ephemeral_epoch_(ephemeral_epoch),
+      is_position_confirmed_(!options.checks_position) {
+  if (options.window < Bytes(0) || options.max_message < Bytes(0)) refuse("a size is negative");
+  if (context.inboxes.contains(name_)) refuse("a receiver of this name is already open");
+  if (is_before(committed_, file_.saved().cursor) && !seekable_) {
+    fail(ErrorCode::history_lost, fmt::format("the receiving application resumes at byte {}, but had committed {}",
+                                              committed_.bytes, file_.saved().cursor.bytes));
+  } else if (committed_.ended && file_.saved().finished && label_ == 0 && is_position_confirmed_) {
+    mark_finished();
+  }
+  if (arrivals_ && !arrivals_->history().has(start_)) {  // Its places may be of other bytes.
+    arrivals_->remember({});
+    arrivals_->remember(committing_);
+  }
+  if (durable_ && start_ == Cursor{} && file_.saved() == SavedState{})
+    first_wait_.set(context.clock.now() + kFirstWait);
+  predecessor_ = context.closed_receivers.take(name_);
+  context.inboxes.emplace(name_, this);
+}
+
+Inbox::~Inbox() {
+  InboxTable* const session = session_;
+  despite_exceptions([&] {
+    if (session != nullptr && !durable_ && committed_.ended && is_ending())
+      session->keep_for(std::min(timeout_, kMaxLastWordsTime));
+    if (session != nullptr) session->flush();
+    if (peer_heard_ && !durable_ && !committed_.ended) fail(ErrorCode::aborted, "it was closed before its end");
+  });
+  despite_exceptions([&] {
+    detach();
+    if (session != nullptr) session->flush();
+  });
+  despite_exceptions([this] { leave_last_words(); });
+  context_.inboxes.erase(name_);
+}
+
+PeerDetails Inbox::peer_details() const {
+  PeerDetails peer = details();
+  peer.sender_acknowledged = sender_acknowledged_;
+  if (known_peer_.identity != 0) peer.stated_size = known_peer_.address_or_size;
+  return peer;
+}
+
+void Inbox::leave_last_words() {
+  const Time now = context_.clock.now();
+  const uint64_t sender = fence_.credentials().peer_incarnation;
+  if (predecessor_ && !durable_ && sender == 0) context_.closed_receivers.add(name_, std::move(*predecessor_), now);
+  if (!has_lasting_failure()) return;
+  const Reset failure = reset_for({}).value();
+  context_.closed_receivers.add(
+      name_, {failure.code, std::string(failure.reason), sender, now, now + std::min(timeout_, kMaxLastWordsTime)},
+      now);
+}
+
+void Inbox::save_first_addresses() {
+  if (is_over()) return;
+  first_addresses_ = HostSet::of(context_.platform.network.own_addresses());
+  save(committing_);
+}
+
+void Inbox::follow_arrivals() {
+  if (!saves_arrivals_ && (!arrivals_ || digest_kind_ != DigestKind::crc64)) return reassembly_.hold_from(UINT64_MAX);
+  // The commits must reach the start first, or a kill would leave nothing that links the two files.
+  if (reassembly_.handed_over() == start_ && file_.saved().cursor != start_) return reassembly_.hold_from(0);
+  // The other half of the history is for messages that have been handed over.
+  const uint64_t end =
+      std::min(reassembly_.whole().messages, reassembly_.handed_over().messages + CommitHistory::kMaxCommits / 2);
+  next_arrival_ = std::max(next_arrival_, reassembly_.handed_over().messages);
+  // If each restart saved its backlog again, a few of them would fill the file.
+  const auto is_saved = [this](const Place& place) {
+    const std::optional<Place> saved = arrivals_->history().last_within(place.messages);
+    return saved && saved->matches(place) && saved->tail.length == place.tail.length;
+  };
+  while (next_arrival_ < end && is_saved(reassembly_.end_of(next_arrival_))) saved_earlier_ = ++next_arrival_;
+  const SavedState& saved = arrivals_->saved();
+  reassembly_.hold_from(saved.identity == fence_.credentials().incarnation ? saved.cursor.messages : saved_earlier_);
+  if (end <= next_arrival_) return;
+  while (next_arrival_ < end) arrivals_->remember(reassembly_.end_of(next_arrival_++));
+  save_arrival(reassembly_.end_of(end - 1));
+}
+
+void Inbox::confirm_position() {
+  if (!std::exchange(is_position_confirmed_, true)) answer();
+}
+
+void Inbox::post(std::span<std::byte> buffer) {
+  throw_if_failed();
+  if (reassembly_.handed_over().ended) return;
+  reassembly_.post(buffer);
+  while (!caller_continues_posts_ && reassembly_.continue_post()) {
+  }
+  // The new credit is sent at once only if the old credit may not cover this buffer's message. The estimate assumes
+  // that the earlier buffers have the same size, and a wrong guess costs one ack delay.
+  const Cursor& next = reassembly_.handed_over();
+  const uint64_t earlier = reassembly_.credit().posted_below - next.messages - 1;
+  const auto margin = static_cast<uint64_t>(reassembly_.window().count()) / 2;
+  const bool covered = announced_.starting_below > next.bytes + margin && earlier * buffer.size() < margin;
+  owe_status(covered ? kMaxAckDelay : Duration{});
+}
+
+std::optional<Message> Inbox::receive() {
+  if (!reassembly_.has_message()) return std::nullopt;
+  try {
+    Message message = reassembly_.take();
+    uncommitted_.push_back(reassembly_.handed_over());
+    context_.received += Bytes(message.payload.bytes.size());
+    note_progress();
+    follow_arrivals();
+    receives_while_sending_ |= context_.blocked_sends.threads > 0;
+    if (message.end.ended) reassembly_.withdraw();  // Unused buffers return to the caller.
+    const Credit credit = reassembly_.credit();
+    const auto window = static_cast<uint64_t>(reassembly_.window().count());
+    if ((window > 0 && credit.starting_below - announced_.starting_below > window / 4) ||
+        credit.messages_below - announced_.messages_below > Credit::kMaxMessagesAhead / 4) {
+      owe_status({});
+    } else if (!reassembly_.has_message()) {
+      owe_status(kMaxAckDelay);  // The sender may be waiting for room in its queue.
+    }
+    return message;
+  } catch (const Error& error) {
+    fail(error.code(), error.what());
+    return std::nullopt;
+  }
+}
+
+void Inbox::commit(const Cursor& end) {
+  throw_if_failed();
+  if (end.messages <= committing_.messages) return;
+  const uint64_t count = end.messages - committing_.messages;
+  if (count > uncommitted_.size() || uncommitted_[count - 1] != end) {
+    refuse("only the end of a received message can be committed");
+  }
+  committing_ = uncommitted_[count - 1];
+  for (uint64_t i = 0; i < count; ++i) {
+    const Place place = uncommitted_.pop_front();
+    if (!durable_) continue;
+    place.messages <= answer_.held.messages ? unknown_to_sender_.add(place) : unacknowledged_.push_back(place);
+    if (unacknowledged_.size() > Credit::kMaxMessagesAhead) unacknowledged_.pop_front();
+  }
+  note_progress();
+  commits_while_waiting_ |= blocked_threads_ > 0;
+  save(committing_);
+  if (durable_) return;
+  const bool small = end.bytes - committed_.bytes < kSmallCommitBytes && !end.ended && !prompt_commits_;
+  committed_ = committing_;
+  if (!end.ended) acknowledged_ = end;  // An ephemeral commit is final, since no later incarnation can resume.
+  owe_status(small ? kMaxAckDelay : Duration{});
+  notify();
+}
+
+void Inbox::on_saved() {
+  follow_arrivals();
+  const SavedState& saved = file_.saved();
+  if (saved.cursor.messages > committed_.messages && saved.cursor.messages <= committing_.messages) {
+    committed_ = place_of(saved.cursor);
+  }
+  if (saved.finished && acknowledged_.ended) mark_finished();
+  answer_accepted_ ? owe_status({}) : answer();
+}
+
+// The sender may have finished and exited, and its last Progress may be lost. An ephemeral end is final without it,
+// and so is one that an earlier run finished, unless only another stream's sender has come.
+bool Inbox::needs_no_peer() const {
+  return committed_.ended && (!durable_ || (file_.saved().finished && is_position_confirmed_ && !refusal_));
+}
+
+void Inbox::on_watched(Duration time_left) {
+  if (answer_accepted_) return;
+  for (const auto& [session, round] : context_.offer_rounds) {
+    if (time_left / kRoundsToSpare < round) session->send(Awaited{name_});
+  }
+}
+
+Waiting::For Inbox::obstacle() const {
+  return reassembly_.has_message() || !uncommitted_.empty() ? Waiting::For::application : Waiting::For::nothing;
+}
+
+void Inbox::on_offer(InboxTable& session, const Offer& offer) {
+  if (!admit(session, offer)) return;
+  detach();
+  session_ = &session;
+  binding_ = offer.binding;
+  session.attach(binding_, *this);
+  const bool keeps_history = trusts_history(offer);
+  known_peer_ = {offer.credentials.identity, offer.label, offer.receiver_name, offer.stated_size};
+  first_wait_.cancel();
+  first_addresses_ = {};
+  sender_acknowledged_ = offer.acknowledged_bytes;
+  peer_heard_ = true;
+  follow_digest_kind(offer);
+  if (!keeps_history && file_.wanted().cursor != committing_) file_.remember({});
+  const Place& whole = reassembly_.whole();
+  const uint64_t tail_start =
+      offer.tail_start >= whole.bytes && whole.tail.length == 0 ? offer.tail_start : whole.tail_start();
+  reassembly_.set_digest(digest_function(tail_start));
+  reassembly_.forget_incomplete();
+  answer_ = {.binding = binding_,
+             .seekable = seekable_,
+             .committed = committed_,
+             .held = reassembly_.whole(),
+             .handed_over = reassembly_.handed_over().messages,
+             .label = label_,
+             .digest_kind = digest_kind_,
+             .age_at_offer = fence_.age(),
+             .tail_start = tail_start,
+             .before_first_message =
+                 offer.first_message > 0 ? file_.history().last_within(offer.first_message) : std::nullopt};
+  const std::optional<Place> commit = file_.history().last_within_bytes(offer.acknowledged_bytes);
+  if (offer.acknowledged_bytes < committed_.bytes && commit && commit->messages > 0) answer_.last_acknowledged = commit;
+  while (!unacknowledged_.empty()) unknown_to_sender_.add(unacknowledged_.pop_front());
+  answered_at_.reset();
+  announced_ = {};
+  save(committing_, file_.wanted().finished && committing_.ended);
+  on_offer_repeated();
+}
+
+// Either file may have been restored from a run with other bytes, or copied at another time than the other. So the
+// commits need proof: arrivals that hold both the start and the last commit before it. After a kill they do, unless
+// the application had taken so many messages since that commit that it has left them.
+std::optional<bool> Inbox::commits_lead_to_start() const {
+  const std::optional<Place> commit = file_.history().last_within(start_.messages);
+  if (!commit || *commit == start_) return true;
+  const bool is_linked = saves_arrivals_ && arrivals_->history().has(start_);
+  if (!is_linked && is_before(start_, file_.saved().cursor)) return false;
+  if (!saves_arrivals_) return std::nullopt;
+  const CommitHistory& ends = arrivals_->history();
+  if (is_linked && ends.has(*commit)) return true;
+  const uint64_t missing = is_linked ? commit->messages : start_.messages;
+  const std::optional<Place> other = ends.last_within(missing);
+  const bool would_have_it = other && (other->messages == missing || *other == ends.places().back());
+  return would_have_it || arrivals_name_another_commit() ? std::optional(false) : std::nullopt;
+}
+
+// Where the files cannot tell, only the sender may show that this state is not the latest.
+bool Inbox::trusts_history(const Offer& offer) const {
+  if (file_.history().has(committing_)) return true;
+  if (commits_lead_to_start_) return *commits_lead_to_start_;
+  const bool is_another_sender = known_peer_.identity != 0 && known_peer_.identity != offer.credentials.identity;
+  return offer.acknowledged_bytes <= (is_another_sender ? 0 : file_.wanted().cursor.bytes);
+}
+
+// A digest that this end has saved keeps its kind. A small one that only the application has saved may be of either.
+// A sender without bytes names the fingerprint only by default. That counts only if neither state knows of a CRC: this
+// one has no bytes, and the sender's is lost.
+void Inbox::follow_digest_kind(const Offer& offer) {
+  const Place& whole = reassembly_.whole();
+  if (offer.fingerprinted == start_ && whole == start_) {
+    if (digest_kind_ == DigestKind::crc64) file_.restate(start_, DigestKind::fingerprint);
+    return set_digest_kind(DigestKind::fingerprint);
+  }
+  const DigestKind kind = offer.digest_kind;
+  if (whole.bytes == 0) return set_digest_kind(kind);
+  if (kind == digest_kind_ || whole.bytes != start_.bytes) return;
+  const bool has_saved_bytes = file_.wanted().cursor.bytes > 0;
+  const bool sender_decides =
+      offer.acknowledged_bytes > 0 || (!has_saved_bytes && offer.credentials.epoch_on_disk == 0);
+  if (kind == DigestKind::crc64) {
+    if (!has_saved_bytes) set_digest_kind(kind);
+  } else if (sender_decides && start_.digest < kFingerprintLimit && whole.tail.length == 0 &&
+             !file_.history().has(start_)) {
+    file_.restate(start_, kind);
+    set_digest_kind(kind);
+  }
+}
+
+// Returns whether the Offer is admitted, and sends the rejection if it is not.
+bool Inbox::admit(InboxTable& session, const Offer& offer) {
+  const Credentials& own = fence_.credentials();
+  const auto reject = [&](const Frame& reply) {
+    session.send(reply);
+    return false;
+  };
+  const auto reset = [&](ErrorCode code, std::string_view reason) {
+    return reject(Reset{offer.binding, static_cast<uint8_t>(code), reason});
+  };
+  const Detached not_now = detached(
+      offer.binding, fence_.is_foreign(offer.credentials) ? Detached::Cause::foreign : Detached::Cause::not_now);
+
+  if (offer.durable != durable_) {
+    constexpr std::string_view kCause = "one end is durable and the other is not";
+    refusal_.emplace(ErrorCode::incompatible,
+                     fmt::format("the sender at {} was refused: {}", to_string(session.peer()), kCause));
+    return reset(ErrorCode::incompatible, kCause);
+  }
+  if (is_stranger(offer)) {
+    if (label_ != 0 && !peer_heard_) {
+      refusal_.emplace(ErrorCode::diverged,
+                       fmt::format("the sender at {} belongs to another transfer", to_string(session.peer())));
+    }
+    return reject(Detached{offer.binding, Detached::Cause::stranger});
+  }
+  if (const std::string_view doubt = doubt_about_name(offer); !doubt.empty()) {
+    return reject(Detached{.binding = offer.binding, .cause = Detached::Cause::stranger, .reason = doubt});
+  }
+  if (!durable_) {
+    if (offer.credentials.epoch != 0 && offer.credentials.peer_incarnation != own.incarnation) {
+      if (predecessor_ && predecessor_->sender == offer.credentials.incarnation)
+        return reject(Reset{offer.binding, predecessor_->code, predecessor_->reason});
+      return reset(ErrorCode::peer_restarted, kEphemeralPeerRestarted);
+    }
+    if (own.epoch != 0 && offer.credentials.incarnation != own.peer_incarnation) {
+      // The new sender must wait until the application reopens the stream.
+      if (offer.credentials.highest_epoch >= own.peer_epoch && !fence_.is_superseded(offer.credentials)) {
+        if (needs_no_peer()) mark_finished();
+        fail(ErrorCode::peer_restarted, "the sender has restarted, and the stream is ephemeral");
+      }
+      return reject(not_now);
+    }
+  }
+  if (state_ == StreamState::failed) {
+    const std::optional<Reset> failure = reset_for(offer.binding);
+    if (!failure) return reject(not_now);
+    stop_telling();
+    return reject(*failure);
+  }
+  // One new sender must get its Answer before another may replace it, or two would replace each other for ever.
+  const bool answer_pending = session_ != nullptr && settled_epoch() != own.peer_epoch;
+  if (answer_pending && offer.credentials.incarnation != own.peer_incarnation) return reject(not_now);
+  const Fence::Verdict verdict = admit_peer(offer.credentials, durable_ ? 0 : ephemeral_epoch_);
+  if (!durable_) ephemeral_epoch_ = std::max(ephemeral_epoch_, own.peer_epoch);
+  if (verdict == Fence::Verdict::superseded) fail_as_superseded();
+  if (verdict == Fence::Verdict::peer_is_superseded) return reset(ErrorCode::fenced, "a later sender has taken over");
+  return verdict == Fence::Verdict::admitted || reject(not_now);
+}
+
+// A peer with another state is taken for the last one on an empty disk, unless its label or its name differs too.
+bool Inbox::is_stranger(const Offer& offer) const {
+  const auto differ = [](uint64_t a, uint64_t b) { return a != 0 && b != 0 && a != b; };
+  const bool has_another_label = differ(offer.receiver_label & ~ignored_label_bits_, label_ & ~ignored_label_bits_);
+  const bool has_labels = label_ != 0 && offer.label != 0;
+  const bool seeks_another = offer.knows_receiver && offer.credentials.peer_identity != fence_.credentials().identity &&
+                             (differ(known_peer_.receiver_name, offer.receiver_name) ||
+                              (has_labels && (offer.has_delivered_end || has_another_label)));
+  const bool is_under_way = !committed_.ended && (peer_heard_ || committed_.bytes > 0);
+  const uint64_t telling_bits =
+      ~ignored_sender_label_bits_ & ~(is_under_way ? sender_label_bits_ignored_under_way_ : 0);
+  const bool awaits_another =
+      has_labels && differ(known_peer_.identity, offer.credentials.identity) &&
+      (acknowledged_.ended || differ(known_peer_.label & telling_bits, offer.label & telling_bits));
+  return seeks_another || awaits_another;
+}
+
+// Only the name says that a receiver which has never attached is the last one on an empty disk. So the name must have
+// been resolved, and a worker that has moved to the last one's address must wait until the name leads elsewhere.
+std::string_view Inbox::doubt_about_name(const Offer& offer) const {
+  const bool is_new = known_peer_.identity == 0 && start_ == Cursor{};
+  if (!is_new || !offer.knows_receiver || offer.credentials.peer_identity == fence_.credentials().identity) return {};
+  if (offer.name_is_unconfirmed) return "has another state than the last one, and the name server does not answer";
+  if (!offer.same_address) return {};
+  const HostSet dialled = HostSet::of({&*offer.same_address, 1});
+  const HostSet present = HostSet::of(context_.platform.network.own_addresses());
+  const bool has_moved_in = context_.platform.network.listens_at(*offer.same_address) &&
+                            !first_addresses_.includes(dialled) && !present.includes(first_addresses_);
+  return has_moved_in
+             ? "has moved to the last one's address with another state, so the name may be out of date. If the "
+               "name is right, remove that receiver's state file"
+             : "";
+}
+
+Detached Inbox::detached(const Binding& binding, Detached::Cause cause) const {
+  if (state_ == StreamState::finished && cause == Detached::Cause::closed) cause = Detached::Cause::finished;
+  if (state_ == StreamState::failed && cause != Detached::Cause::foreign) cause = Detached::Cause::failed;
+  return {binding, cause, settled_epoch(), is_position_confirmed_ ? committed_ : Place{}};
+}
+
+void Inbox::on_reset(const Reset& reset) {
+  fail(reset);
+  stop_telling();
+  detach();
+}
+
+// A sender that repeats its Offer after the Answer was sent cannot hear this end, so that does not end the silence.
+void Inbox::on_offer_repeated() {
+  if (!can_answer()) on_opening_heartbeat({});
+  stop_telling();
+  answer();
+}
+
+void Inbox::answer() {
+  if (session_ == nullptr) return;
+  if (const std::optional<Reset> failure = reset_for(binding_)) return session_->send(*failure);
+  if (!can_answer()) return send_keepalive();
+  answer_.credentials = fence_.present();
+  answered_at_ = answered_at_.value_or(context_.clock.now());
+  session_->send(answer_);
+}
+
+void Inbox::send_keepalive() {
+  session_->send(Status{.binding = binding_,
+                        .committed = is_position_confirmed_ ? committed_ : Place{},
+                        .waiting = WaitReport::of(waiting())});
+}
+
+// An unsaved epoch could be issued again after a crash, and an old Offer that quoted it would then displace its holder.
+// A finished stream is the exception: it cannot report a disk failure, so it answers even if its disk does not.
+uint64_t Inbox::settled_epoch() const {
+  const bool cannot_save = state_ == StreamState::finished && (file_.has_failed() || own_disk_wait() >= kStallAfter);
+  return cannot_save ? fence_.credentials().peer_epoch : file_.saved().peer_epoch;
+}
+
+void Inbox::on_progress(const Progress& progress) {
+  last_arrival_ = context_.clock.awake();
+  stop_telling();
+  if (const std::optional<Reset> failure = reset_for(binding_)) return send_failure(*failure);
+  if (answered_at_ && progress.age_at_answer > Duration{}) note_holders_age(*answered_at_, progress.age_at_answer);
+  if (progress.receiver_epoch == 0) {
+    on_opening_heartbeat(progress.waiting.read());
+    return send_keepalive();
+  }
+  answer_accepted_ = true;
+  replayed_ = progress.replayed;
+  impasse_ = progress.impasse;
+  fence_.adopt_epoch(progress.receiver_epoch);
+  deaf_until_ = progress.hears_receiver ? Time() : context_.clock.now() + kStallAfter;
+  progress.hears_receiver ? on_heartbeat(progress.waiting.read()) : on_deaf_heartbeat(progress.waiting.read());
+  follow_rest(progress);
+  if (progress.acknowledged.messages > acknowledged_.messages &&
+      progress.acknowledged.messages <= committed_.messages) {
+    acknowledged_ = progress.acknowledged;
+    while (!unacknowledged_.empty() && unacknowledged_.front().messages <= acknowledged_.messages)
+      unacknowledged_.pop_front();
+    notify();
+  }
+  save(committing_, acknowledged_.ended || (file_.wanted().finished && committing_.ended));
+  if (acknowledged_.ended && file_.saved().finished) mark_finished();
+  pass_on(progress.blocked);
+  owe_status({});
+}
+
+// Only a wait for a message depends on the sending application. One for a commit's acknowledgement ends by itself.
+void Inbox::pass_on(WaitToken token) {
+  if (token.value == 0 || reassembly_.has_message() || committing_.messages > acknowledged_.messages) return;
+  token.passed_a_receive = true;
+  const Duration stuck = stuck_for();
+  if (stuck > Duration{}) context_.blocked_sends.pass_on(token, stuck, context_.clock.awake(), end_of_reported_wait());
+}
+
+// A notice that is lost during a rest is made up for only at its end, so the rest is well within the timeout.
+void Inbox::follow_rest(const Progress& progress) {
+  SessionWatch& watch = session_->watch();
+  if (progress.hears_receiver) watch.on_heard();
+  if (progress.rest <= Duration{} || is_over() || waiting().what != Waiting::For::nothing) return end_rest();
+  progress.hears_receiver ? rest(watch, std::min(progress.rest, timeout_ / 2)) : watch.on_peer_deaf();
+}
+
+void Inbox::report_disk_wait(Duration time) {
+  note_disk_wait(time);
+  if (!is_resting() || time <= Duration{}) return;
+  last_arrival_ = context_.clock.awake() - silence();
+  end_rest();
+  owe_status({});
+}
+
+void Inbox::on_fragment(uint64_t message, const DataHeader& header, ByteSpan bytes) {
+  if (state_ == StreamState::failed) return;
+  last_arrival_ = context_.clock.awake();
+  try {
+    if (obstacle() == Waiting::For::nothing) note_progress();
+    reassembly_.add(message, header, bytes);
+    follow_arrivals();
+    if (reassembly_.has_message()) notify();
+  } catch (const Error& error) {
+    fail(error.code(), error.what());
+  }
+}
+
+std::optional<Status> Inbox::take_status() {
+  if (!std::exchange(status_owed_, false)) return std::nullopt;
+  assert(answer_accepted_);
+  assert(acknowledged_.messages <= committed_.messages && committed_.messages <= committing_.messages &&
+         committing_.messages <= reassembly_.handed_over().messages);
+  announced_ = reassembly_.credit();
+  const Duration unheard = context_.clock.awake() - last_arrival_;
+  return Status{binding_,
+                committed_,
+                announced_,
+                state_ == StreamState::finished,
+                WaitReport::of(waiting()),
+                replayed_place(),
+                is_resting() ? std::min(unheard, silence()) : unheard,
+                wants_more(),
+                blocked_send(),
+                rest_left()};
+}
+
+std::optional<Place> Inbox::replayed_place() const {
+  if (replayed_ == 0 || replayed_ >= committed_.messages) return std::nullopt;
+  std::optional<Place> last = file_.history().last_within(replayed_);
+  const auto look_in = [&](const CommitHistory& ends) {
+    const std::optional<Place> end = ends.last_within(replayed_);
+    if (end && (!last || last->messages < end->messages)) last = end;
+  };
+  look_in(unknown_to_sender_);
+  if (saves_arrivals_) look_in(arrivals_->history());
+  return last;
+}
+
+bool Inbox::wants_more() const {
+  if (commits_while_waiting_ || uncommitted_.empty() || is_writing()) return false;
+  if (blocked_threads_ > 0) return true;
+  // An event loop waits for a message too, if nothing else can wake it before the timeout.
+  const Duration waited = waiting().time;
+  return waited >= kHeartbeat / 2 && !reassembly_.has_message() && context_.sleeps_until &&
+         context_.sleeps_until(context_.clock.now() + (timeout_ - waited));
+}
+
+WaitToken Inbox::blocked_send() const {
+  const Cursor& next = reassembly_.handed_over();
+  const bool holds_sender_up = reassembly_.has_message() || !announced_.covers(next.messages, next.bytes);
+  const Time now = context_.clock.awake();
+  if (holds_sender_up && !receives_while_sending_) return context_.blocked_sends.token(now);
+  return holds_sender_up || !uncommitted_.empty() ? context_.blocked_sends.certain_token(now) : WaitToken{};
+}
+
+void Inbox::owe_status(Duration within) {
+  if (!answer_accepted_) return;
+  status_owed_ = true;
+  session_->owe_status(binding_, within);
+}
+
+std::optional<Address> Inbox::peer() const { return session_ != nullptr ? session_->peer() : last_peer_; }
+
+void Inbox::on_failed() {
+  reassembly_.forget_unreceived();
+  reassembly_.withdraw();
+  if (session_ == nullptr) return;
+  const std::optional<Reset> failure = reset_for(binding_);
+  failure ? send_failure(*failure) : detach();
+}
+
+// A Status goes before the Reset, because earlier commits still count and their Status may have been lost.
+void Inbox::send_failure(const Reset& failure) {
+  status_owed_ = answer_accepted_;
+  if (const std::optional<Status> status = take_status()) session_->send(*status);
+  session_->send(failure);
+}
+
+void Inbox::detach() {
+  if (session_ == nullptr) return;
+  InboxTable& session = *session_;
+  on_detached();
+  session.detach(detached(binding_, Detached::Cause::closed));
+}
+
+void Inbox::on_detached() {
+  end_rest();
+  reassembly_.cancel_reservations();
+  last_peer_ = peer();
+  session_ = nullptr;
+  answer_accepted_ = status_owed_ = false;
+  impasse_ = {};
+}
+
+}  // namespace taketurns

@@ -1,0 +1,131 @@
+#pragma once
+
+#include "stream/reassembly.h"
+#include "stream/stream_end.h"
+
+namespace taketurns {
+
+class InboxTable;
+
+/// The receiving end of a stream. It outlives the sessions that it is attached to.
+class Inbox final : public ReceiveStream, public StreamEnd {
+ public:
+  /// An ephemeral stream forgets its epochs when it closes, but old Offers may still arrive. So every ephemeral inbox
+  /// of an endpoint issues epochs above the shared `ephemeral_epoch`, and raises it.
+  Inbox(Context& context, std::string name, const ReceiverOptions& options, uint64_t& ephemeral_epoch);
+  ~Inbox() override;
+
+  StreamState state() const override { return state_; }
+  StreamStatus status() const override { return describe(); }
+  PeerDetails peer_details() const override;
+  Cursor acknowledged() const override { return state_ == StreamState::finished ? committed_ : acknowledged_; }
+  void abort(std::string_view reason) override { fail(ErrorCode::aborted, reason); }
+  bool sender_is_deaf() const override { return context_.clock.now() < deaf_until_; }
+  void report_disk_wait(Duration time) override;
+  void post(std::span<std::byte> buffer) override;
+  void withdraw() override { reassembly_.withdraw(); }
+  Bytes arrived() const override { return reassembly_.arrived(); }
+  std::optional<Message> receive() override;
+  bool has_message() const override { return reassembly_.has_message(); }
+  void commit(const Cursor& end) override;
+  Cursor committed() const override { return committed_; }
+  void confirm_position() override;
+  void set_blocked(bool blocked) override { blocked_threads_ += blocked ? 1 : -1; }
+
+  /// Handles an Offer whose binding `session` has not seen before.
+  void on_offer(InboxTable& session, const Offer& offer);
+  void on_offer_repeated();
+  void on_progress(const Progress& progress);
+  void on_reset(const Reset& reset);
+  void on_detached();
+
+  /// From now on, whoever calls post() sees to Reassembly::continue_post().
+  void leave_copies_to_caller() { caller_continues_posts_ = true; }
+  Reassembly& reassembly() { return reassembly_; }
+  void on_fragment(uint64_t message, const DataHeader& header, ByteSpan bytes);
+  /// Whether the stream's end has arrived, and the sender has yet to confirm its commit.
+  bool is_ending() const { return reassembly_.whole().ended && !acknowledged_.ended && !is_over(); }
+  /// The Status that the sender is owed, if any.
+  std::optional<Status> take_status();
+
+ private:
+  std::optional<Address> peer() const override;
+  void on_failed() override;
+  void on_saved() override;
+  bool needs_no_peer() const override;
+  void on_watched(Duration time_left) override;
+  Waiting::For obstacle() const override;
+  Impasse impasse() const override { return impasse_; }
+
+  bool admit(InboxTable& session, const Offer& offer);
+  /// Whether the saved commits are known to be of the bytes before `start_`, or nothing if no file could tell.
+  std::optional<bool> commits_lead_to_start() const;
+  bool trusts_history(const Offer& offer) const;
+  void follow_digest_kind(const Offer& offer);
+  bool is_stranger(const Offer& offer) const;
+  /// Why this receiver may be another worker than the one that the sender's name stands for, or nothing.
+  std::string_view doubt_about_name(const Offer& offer) const;
+  void leave_last_words();
+  void save_first_addresses();
+  /// See StreamEnd::arrivals_.
+  void follow_arrivals();
+  bool can_answer() const { return is_position_confirmed_ && settled_epoch() == fence_.credentials().peer_epoch; }
+  bool wants_more() const;
+  /// The last remembered place within the messages that the sender has queued again, if it is behind the commit.
+  std::optional<Place> replayed_place() const;
+  WaitToken blocked_send() const;
+  void pass_on(WaitToken token);
+  /// `cause` is replaced if the stream is over.
+  Detached detached(const Binding& binding, Detached::Cause cause) const;
+  /// The latest sender epoch that is safe to reveal, which is normally the latest one on disk.
+  uint64_t settled_epoch() const;
+  void answer();
+  void send_keepalive();
+  void send_failure(const Reset& failure);
+  void detach();
+  void follow_rest(const Progress& progress);
+  void owe_status(Duration within);
+
+  Reassembly reassembly_;
+  Ring<Place> uncommitted_;  // The ends of the messages handed over since the last commit.
+  // A restarted sender may flush after any message, and its own history ends at its last acknowledgement. So these are
+  // the ends of the committed messages beyond that: from before the present attachment, and since. They are apart from
+  // the history, so that they push no commit out of it.
+  CommitHistory unknown_to_sender_{Credit::kMaxMessagesAhead};
+  Ring<Place> unacknowledged_;
+  Place committing_;
+  Place committed_;
+  Cursor acknowledged_;
+  const bool saves_arrivals_;
+  const std::optional<bool> commits_lead_to_start_ = commits_lead_to_start();
+  const bool prompt_commits_;
+  const uint64_t ignored_label_bits_;
+  const uint64_t ignored_sender_label_bits_;
+  const uint64_t sender_label_bits_ignored_under_way_;
+  uint64_t& ephemeral_epoch_;
+  Time deaf_until_{};
+  bool is_position_confirmed_;
+  uint64_t sender_acknowledged_ = 0;
+  Time last_arrival_;  // Of anything from the attached sender. It is measured by Clock::awake().
+  // An application that has once done these has another thread, so its waits are no impasse.
+  bool commits_while_waiting_ = false;
+  bool receives_while_sending_ = false;
+  Impasse impasse_;
+
+  InboxTable* session_ = nullptr;
+  Binding binding_;
+  std::optional<Address> last_peer_;
+  Answer answer_;  // The position at the time of attaching, from which the sender resumes however late it hears.
+  std::optional<Time> answered_at_;
+  bool answer_accepted_ = false;  // The sender has accepted the answer.
+  bool caller_continues_posts_ = false;
+  bool status_owed_ = false;
+  Credit announced_;
+  uint64_t next_arrival_ = 0;                              // The first message that `arrivals_` has not been given.
+  uint64_t saved_earlier_ = 0;                             // An earlier incarnation gave it the messages before this.
+  std::unique_ptr<ClosedReceivers::Failure> predecessor_;  // That of the last of this name to have a sender.
+  uint64_t replayed_ = 0;                                  // The sender's latest Progress::replayed.
+  Timer first_wait_{context_.clock, [this] { save_first_addresses(); }};
+};
+
+}  // namespace taketurns

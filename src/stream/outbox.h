@@ -1,0 +1,249 @@
+#pragma once
+
+#include "stream/burst_account.h"
+#include "stream/send_queue.h"
+#include "stream/stream_end.h"
+
+namespace taketurns {
+
+class StreamFlow;
+
+/// The sending end of a stream. It attaches to each new session of its flow. Before it sends or acknowledges anything
+/// there, it verifies by digest that its bytes continue the ones that the receiver has.
+class Outbox final : public SendStream, public StreamEnd {
+ public:
+  Outbox(Context& context, StreamFlow& flow, std::string name, const SenderOptions& options);
+  ~Outbox() override;
+
+  StreamState state() const override { return state_; }
+  StreamStatus status() const override { return describe(); }
+  PeerDetails peer_details() const override;
+  Cursor acknowledged() const override { return acknowledged_; }
+  void abort(std::string_view reason) override { fail(ErrorCode::aborted, reason); }
+  void report_disk_wait(Duration time) override;
+  void set_blocked(bool blocked) override;
+  void send(Payload message) override { enqueue(std::move(message), false); }
+  void finish() override { enqueue({}, true); }
+  Cursor queued() const override { return queue_.end(); }
+  uint64_t handed_over() const override;
+  Bytes unreceived() const override { return queue_.unreceived(); }
+  void set_flushing(bool flushing) override;
+  Duration note_full_queue(bool has_grown) override;
+  std::optional<Address> misdirection() const override { return misdirection_; }
+  std::optional<Cursor> seek_request() const override;
+  void seek(const Cursor& given) override;
+
+  /// Finishes without the receiver's confirmation, if the end was acknowledged a while ago. It is still asked for.
+  void stop_lingering();
+
+  bool urgent() const { return urgent_; }
+  bool is_durable() const { return durable_; }
+  /// Whether every other receiver than the one that it has met would refuse it.
+  bool is_tied_to_its_receiver() const { return !durable_ && fence_.credentials().epoch != 0; }
+  const Binding& binding() const { return binding_; }
+  bool has_answer() const { return attachment_ != Attachment::offered; }
+  void on_new_session();
+  /// The endpoint with this identity awaits the stream, which is opening.
+  void on_invitation(const Address& from, uint64_t identity);
+  void on_awaited_by(const StreamFlow& flow);
+  void on_frame(const Answer& answer);
+  void on_frame(const Status& status);
+  void on_frame(const Detached& detached);
+  void on_frame(const Reset& reset);
+
+  /// Returns the next fragment that may be sent, if any.
+  std::optional<Fragment> peek(uint32_t max_length) {
+    return is_verified() && !queue_.contradicts_known_prefix() ? queue_.peek(max_length, credit_) : std::nullopt;
+  }
+  SendQueue& queue() { return queue_; }
+  bool waits_for_credit();
+  /// The bytes that this stream adds to its flow's backlog.
+  Bytes backlog() const { return burst_.counted(); }
+  /// Call this after taking fragments from the queue, or reporting them received or lost.
+  void on_queue_changed();
+
+ private:
+  /// How far the stream has come under its current binding. Each new binding starts again from `offered`.
+  enum class Attachment : uint8_t {
+    offered,   ///< The receiver has not answered the Offer.
+    behind,    ///< The receiver has lost data. Nothing is done about it until that is saved.
+    answered,  ///< The queue's digest has yet to be checked at the receiver's position, or the stream has failed.
+    verified,  ///< The queue continues the receiver's bytes, so data may be sent.
+  };
+
+  /// What the saved history says of the messages that have been queued again.
+  enum class Replay : uint8_t {
+    acknowledged,  ///< It vouches for them all.
+    in_a_gap,      ///< It has no place where they end, so only later messages can show whether they match.
+    differs,
+  };
+
+  std::optional<Address> peer() const override;
+  std::string describe_peer() const override;
+  void on_failed() override;
+  void on_saved() override;
+  bool needs_no_peer() const override;
+  Waiting::For obstacle() const override;
+  void finish_alone() override;
+  std::optional<Time> go_on_alone() override;
+  bool may_soon_need_no_peer() const override { return saved().ended && queue_.is_digesting(); }
+  bool is_blocked() const override { return queue_.blocked_since().has_value(); }
+  Impasse impasse() const override;
+  Duration hopeless_for(const Impasse& impasse) const override;
+
+  /// The position that this or an earlier incarnation saved as acknowledged. The queue may not have reached it yet, and
+  /// may turn out to hold other bytes.
+  const Cursor& saved() const { return file_.saved().cursor; }
+  uint64_t bytes_ever_acknowledged() const { return std::max(file_.wanted().cursor.bytes, former_bytes_); }
+  bool is_verified() const { return attachment_ == Attachment::verified; }
+  bool is_replaying() const { return attachment_ == Attachment::answered && !seek_request_; }
+  /// Whether the saved peer was reached by the name that this incarnation was opened with.
+  bool knows_receiver() const;
+  /// As KnownPeer::address_or_size, for the flow's session.
+  uint32_t address_checksum() const;
+  /// State format 1 named no receiver, so the first that is named after it is taken for the same.
+  bool has_another_receiver() const { return known_peer_.receiver_name != 0 && !knows_receiver(); }
+  /// Whether a receiver has acknowledged the end to this very incarnation.
+  bool has_delivered_end() const {
+    return acknowledged_.ended && last_verified_commit_ && last_verified_commit_->ended;
+  }
+
+  void unregister(const FrameWriter& last_words) noexcept;
+  void enqueue(Payload message, bool is_end);
+  void continue_digest();
+  void on_more_queued();
+  void rebind();
+  void prepare_to_finish_alone();
+  bool admit(const Answer& answer);
+  void on_detached_when_over(const Detached& detached);
+  void fail_as_reported();
+  /// Returns for how long the receiver has not had what this end sends.
+  Duration note_silence(Duration at_receiver);
+  void follow_credit(const Credit& credit);
+  void report_to_burst();
+
+  // outbox_position.cpp compares the receiver's position with the sender's, and acknowledges.
+  Cursor acknowledged_at_opening() const;
+  void adopt_digest();
+  void take_position(bool is_same_receiver);
+  void find_shared_history();
+  void doubt_saved_end(const Cursor& committed);
+  void note_reported_loss();
+  void align();
+  void request_seek(const Place& place);
+  void reconcile();
+  bool verify_position();
+  bool has_fingerprint(const Place& place) const;
+  void continue_as_fingerprint(ByteSpan message, bool is_end);
+  void report_fingerprint(const Cursor& place);
+  void save_verified_commit();
+  void check_replay(const Place& commit);
+  void check_replay_by_own_history();
+  void follow_commit(const Place& committed);
+  void follow_acknowledgement();
+  void follow_hand_over(uint64_t messages);
+  bool may_rely_on_saved_end() const;
+  /// Acknowledges the queued messages as far as the history shows that they were delivered.
+  Replay replay_alone();
+  void warn_of_no_receiver();
+  void diverge(const Cursor& place);
+
+  // outbox_requests.cpp decides when to ask the receiver, and what to say.
+  void on_request_due();
+  void probe() override { send_request(); }
+  void send_request();
+  void await_next_heartbeat(const Status& status);
+  /// How long this stream would like to go without a heartbeat, or zero if it cannot.
+  Duration wanted_rest() const;
+  /// See Offer::round. It is zero if the stream does not take turns.
+  Duration offer_round() const;
+  Time next_idle_offer() const;
+  Time own_step_within(Duration interval) const;
+  /// Sends it once, and leaves this end as it is.
+  void send_reset(uint8_t code, std::string_view reason);
+  void request_soon();
+  void request_early_if_blocked();
+  void linger();
+  void prove_source_if_idle();
+  Offer offer() const;
+  Progress progress() const;
+  FrameWriter last_words() const;
+
+  // outbox_waits.cpp finds waits of the applications for each other.
+  void watch_for_impasse(const Status& status, uint64_t handed_over);
+  /// Returns whether no call of the other applications ends before this one's, and notes whether none ever ends.
+  bool note_certainty(const WaitToken& heard, Duration stuck);
+
+  StreamFlow& flow_;
+  const bool urgent_;
+  const bool awaits_confirmation_;
+  const uint64_t stated_size_;
+  SendQueue queue_;
+  BurstAccount burst_;
+  Place resumed_at_;  // This is `start_`, unless that has another kind of digest than the receiver's.
+  std::optional<Place> seek_request_;
+  // Those that a change in the kind of digest has replaced since the last seek. The application may yet answer one.
+  std::vector<Cursor> replaced_requests_;
+  // Where the queue ended when the request dropped it. This is cleared once the application has seen the request.
+  mutable Cursor dropped_unseen_;
+  std::optional<Cursor> last_verified_commit_;  // This keeps `verified_commit_` across changes of binding.
+  Cursor acknowledged_;                         // This covers a queued message only if that very message was committed.
+  CommitHistory replayed_;                      // The ends of messages that were let go before they could be verified.
+  std::optional<Cursor> fingerprinted_;         // See Offer.
+  // A small digest beyond a state with a CRC may be a fingerprint. These are the queue's places if it is one, until the
+  // receiver's position has been verified.
+  CommitHistory as_fingerprints_;
+  uint64_t handed_over_ = 0;
+  uint64_t digested_from_ = start_.bytes;  // The application has given the digest of the bytes before this one.
+  // For the present repair, the application has been asked to seek to the end of what was delivered. The stream cannot
+  // go on unless it does.
+  bool has_asked_for_proof_ = false;
+  bool is_alone_ = false;  // It has waited out its timeout, and relies on its saved end for each message.
+
+  uint64_t responder_ = 0;  // The identity of the endpoint that answered last.
+  bool was_invited_elsewhere_ = false;
+  std::optional<Address> misdirection_;
+  std::optional<Error> reported_failure_;  // The receiver's Reset.
+  Binding binding_;
+  Attachment attachment_ = Attachment::offered;
+  Answer answer_;                  // This is valid once answered. Its `committed` follows each Status.
+  Cursor acknowledged_at_attach_;  // What had been acknowledged when the Answer arrived.
+  Place verified_commit_;          // The receiver's latest commit that is known to match this sender's bytes.
+  Cursor reported_commit_;         // The latest verified commit that is saved here. Progress frames carry it.
+  struct {
+    uint64_t first = 0;
+    uint64_t last = 0;
+  } shared_history_;  // Between these counts of messages, the receiver is known to have the places of this end's
+                      // history.
+  bool receiver_has_saved_bytes_ = false;  // It is known to have those up to this end's saved cursor.
+  Credit credit_;
+  std::optional<Time> offered_at_;
+  Duration age_at_answer_{};
+
+  Timer request_timer_;
+  Timer early_request_timer_;  // This sends a request early, unless a new commit is heard first.
+  Timer digest_timer_;
+  Duration retry_interval_{};
+  bool awaits_status_ = false;
+  bool was_refused_ = false;  // The present session has turned down one of its Offers.
+  // The last Answer in this session was a superseded receiver's. One that has finished cannot fail, and goes on
+  // replying.
+  bool has_refused_receiver_ = false;
+  bool is_closing_ = false;
+  bool receiver_has_left_ = false;  // It has closed or failed since it last answered, and has said so.
+
+  // These times are measured by Clock::awake().
+  Time last_queued_at_;
+  Time last_reached_;  // The receiver is known to have heard this end then.
+  Time unread_since_;  // Messages have waited since then, and none has been handed over.
+  std::optional<Time> linger_until_;
+  Impasse::Kind mutual_wait_ = Impasse::Kind::none;
+  Time mutual_wait_began_;
+  Time mutual_wait_expires_;
+  Time endless_since_;  // Between these two, nothing at all could end the mutual wait.
+  Time endless_until_ = Time::min();
+  bool is_full_after_growing_ = false;
+  bool sends_while_blocked_ = false;  // The application has another thread, which may end a wait for a commit.
+};
+
+}  // namespace taketurns

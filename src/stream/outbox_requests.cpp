@@ -1,0 +1,210 @@
+// The part of Outbox that decides when to ask the receiver, and what to tell it.
+#include "stream/outbox.h"
+#include "stream/stream_flow.h"
+
+namespace taketurns {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kMaxRetry = 50ms;
+constexpr size_t kManyStreams = 1000;
+// Idle streams rest once their endpoint has more than so many, and for this long for each of them.
+constexpr size_t kMaxStreamsWithoutRest = 2048;
+constexpr Duration kRestForEachStream = 400us;
+constexpr Duration kOfferRoundForEachStream = 50us;
+// Rests end at multiples of this, so that their heartbeats are spread out and still share packets.
+constexpr Duration kRestStep = 50ms;
+// A sender waits at least this long for the receiver to confirm that the end is acknowledged.
+constexpr Duration kLinger = 1s;
+// An application that has queued nothing for this long is taken to be waiting for the receiver.
+constexpr Duration kIdleAfter = 500ms;
+
+// The remainder of a rest is left for retries.
+Duration heartbeat_interval_in(Duration rest) { return rest * 3 / 4; }
+
+}  // namespace
+
+// The receiver sends each update only once. If that is lost, a blocked sender must not wait for the next heartbeat.
+void Outbox::request_early_if_blocked() {
+  const bool waits_for_commit = !durable_ && !queue_.has_unsent() && queue_.unreceived() == Bytes() &&
+                                queue_.end().messages > verified_commit_.messages;
+  if (!has_answer() || !(waits_for_commit || waits_for_credit())) return;
+  retry_interval_ = std::max(retry_interval_, flow_.reply_time() + 2 * kMaxAckDelay);
+  early_request_timer_.set_by(context_.clock.now() + retry_interval_);
+}
+
+Duration Outbox::wanted_rest() const {
+  if (context_.outboxes.size() <= kMaxStreamsWithoutRest || is_closing_ || !is_verified()) return {};
+  const Duration length = std::min(kRestForEachStream * std::ssize(context_.outboxes), timeout_ / 2);
+  if (heartbeat_interval_in(length) <= kHeartbeat + heartbeat_slack_) return {};
+  const bool is_idle = reported_commit_.messages == queue_.end().messages && !queue_.end().ended &&
+                       waiting().what == Waiting::For::nothing;
+  return is_idle ? length : Duration{};
+}
+
+void Outbox::await_next_heartbeat(const Status& status) {
+  const Duration granted = std::min(status.rest, wanted_rest());
+  if (granted <= Duration{} && is_resting()) return request_soon();
+  if (!std::exchange(awaits_status_, false)) return;
+  if (heartbeat_interval_in(granted) <= kHeartbeat) {
+    end_rest();
+    const bool idle = status.committed.messages == queue_.end().messages;
+    return request_timer_.set(flow_.next_heartbeat(binding_.slot, idle ? kHeartbeat + heartbeat_slack_ : kHeartbeat));
+  }
+  rest(flow_.watch(), granted);
+  request_timer_.set(own_step_within(heartbeat_interval_in(granted)));
+}
+
+// While the session is silent, its watch sends the heartbeats.
+void Outbox::on_request_due() {
+  if (!is_resting() || !flow_.watch().is_silent()) return send_request();
+  request_timer_.set(context_.clock.now() + heartbeat_interval_in(rest_length()));
+}
+
+void Outbox::request_soon() {
+  end_rest();
+  retry_interval_ = {};
+  awaits_status_ = false;
+  request_timer_.set_now();
+}
+
+void Outbox::send_request() {
+  early_request_timer_.cancel();
+  prove_source_if_idle();
+  report_to_burst();
+  linger();
+  if (is_over() && !telling_until_) return;
+  const Time now = context_.clock.now();
+  const bool may_ask = has_answer() || flow_.may_offer(fence_.age(), timeout_ / 4);
+  FrameWriter frames;
+  if (may_ask && !has_answer()) {
+    flow_.repeat_last_words(name_);  // Without them, the receiver would take this Offer for a restart.
+    frames.add(offer());
+    offered_at_ = offered_at_.value_or(now);
+  }
+  if (const std::optional<Reset> failure = reset_for(binding_)) {
+    frames.add(*failure);
+  } else if (has_answer()) {
+    frames.add(progress());
+  }
+  if (may_ask) flow_.request(frames);
+  awaits_status_ = true;
+  retry_interval_ = std::min(std::max(2 * retry_interval_, flow_.reply_time()), kHeartbeat);
+  // The retries of thousands of streams would themselves keep a busy peer from answering.
+  const bool is_pressing = context_.outboxes.size() < kManyStreams && !is_over();
+  const Duration retry = std::min(retry_interval_, is_pressing ? kMaxRetry : kHeartbeat);
+  request_timer_.set(std::max(now + std::max(retry, rest_length() / 16), next_idle_offer()));
+}
+
+// Thousands of Offers at each heartbeat would keep a receiver that is starting from answering any. So streams with
+// nothing to send take turns.
+Duration Outbox::offer_round() const {
+  const Duration round = std::min(kOfferRoundForEachStream * std::ssize(context_.outboxes), timeout_ / 8);
+  return round <= kHeartbeat || has_answer() || is_over() || queue_.end() != queue_.base() ? Duration{} : round;
+}
+
+// A receiver can ask for its Offer only once its session has had one with a round.
+Time Outbox::next_idle_offer() const {
+  const bool peer_can_ask = was_refused_ || flow_.stream_count() >= kManyStreams;
+  return peer_can_ask && offer_round() > Duration{} ? own_step_within(offer_round()) : Time::min();
+}
+
+void Outbox::on_awaited_by(const StreamFlow& flow) {
+  if (&flow == &flow_ && offer_round() > Duration{}) request_timer_.set_now();
+}
+
+// Each stream keeps to a step of its own, so streams that began together do not stay together.
+Time Outbox::own_step_within(Duration interval) const {
+  const int64_t steps = (interval + kRestStep / 2) / kRestStep;
+  const int64_t step = context_.clock.now().time_since_epoch() / kRestStep;
+  return Time(kRestStep * (step + steps - (step + binding_.slot) % steps));
+}
+
+void Outbox::send_reset(uint8_t code, std::string_view reason) {
+  FrameWriter frames;
+  frames.add(Reset{binding_, code, reason});
+  flow_.request(frames);
+}
+
+// A durable receiver fails without the news, and this process may exit once the stream has finished. So the wait lasts
+// until the timeout, unless the receiver has said that it is leaving.
+void Outbox::linger() {
+  if (is_over() || !has_delivered_end()) return;
+  linger_until_ = linger_until_.value_or(context_.clock.awake() + kLinger);
+  if (!awaits_confirmation_ || receiver_has_left_) stop_lingering();
+}
+
+void Outbox::stop_lingering() {
+  if (is_over() || !has_delivered_end() || !linger_until_ || context_.clock.awake() < *linger_until_) return;
+  mark_finished();
+  start_telling(timeout_);
+}
+
+// A message is held back until the queue reaches a place of the history. That is far off before the latest messages, or
+// if they are now split differently, and an application that waits would never get there. So it is asked to seek to the
+// end of what was delivered, which proves its source, and then back again.
+void Outbox::prove_source_if_idle() {
+  if (!is_verified() || !queue_.is_held_back()) return;
+  if (has_asked_for_proof_) {
+    queue_.known_prefix().skip_gap();
+    flow_.on_data_ready(*this);
+  } else if (is_flushing_ || context_.clock.awake() - last_queued_at_ >= kIdleAfter) {
+    has_asked_for_proof_ = true;
+    request_seek(queue_.known_prefix().end());
+    rebind();
+  }
+}
+
+Offer Outbox::offer() const {
+  const uint64_t last_address = known_peer_.address_or_size;
+  return {.binding = binding_,
+          .name = name_,
+          .durable = durable_,
+          .credentials = fence_.present(),
+          .label = label_,
+          .receiver_name = durable_ ? flow_.peer_name() : 0,
+          .knows_receiver = durable_ && knows_receiver(),
+          .receiver_label = known_peer_.label,
+          .has_delivered_end = has_delivered_end(),
+          .acknowledged_bytes = bytes_ever_acknowledged(),
+          .digest_kind = digest_kind_,
+          .name_is_unconfirmed = !flow_.destination().is_confirmed(),
+          .same_address = last_address != 0 && last_address == address_checksum() ? peer() : std::nullopt,
+          .tail_start = digest_kind_ == DigestKind::crc64 ? place_of(saved()).tail_start() : 0,
+          .first_message = digest_kind_ == DigestKind::crc64 ? queue_.base().messages : 0,
+          .round = offer_round(),
+          .fingerprinted = fingerprinted_,
+          .stated_size = stated_size_};
+}
+
+Progress Outbox::progress() const {
+  const uint64_t epoch = fence_.credentials().peer_epoch;
+  return {.binding = binding_,
+          .receiver_epoch = file_.saved().peer_epoch == epoch ? epoch : 0,
+          .acknowledged = reported_commit_,
+          .hears_receiver = is_over() || silence() < 2 * kHeartbeat + heartbeat_slack_,
+          .waiting = WaitReport::of(waiting()),
+          .replayed = is_replaying() ? queue_.end().messages : 0,
+          .impasse = impasse(),
+          .age_at_answer = credit_.messages_below == 0 ? age_at_answer_ : Duration{},
+          .rest = wanted_rest(),
+          .blocked = handed_over() >= queue_.end().messages && !queue_.end().ended
+                         ? context_.blocked_sends.certain_token(context_.clock.awake())
+                         : WaitToken{}};
+}
+
+// What the flow goes on repeating once this stream is closed.
+FrameWriter Outbox::last_words() const {
+  FrameWriter frames;
+  if (is_over() && !telling_until_) return frames;
+  if (has_lasting_failure()) {
+    frames.add(offer());
+    frames.add(reset_for(binding_).value());
+  } else if (has_answer() && reported_commit_.ended) {
+    frames.add(progress());
+  }
+  return frames;
+}
+
+}  // namespace taketurns

@@ -1,0 +1,182 @@
+#include "stream/send_queue.h"
+
+#include <algorithm>
+#include <cassert>
+
+namespace taketurns {
+
+bool SendQueue::has_outstanding() const {
+  return unreceived_ > (has_unsent() ? Bytes(bytes_from({next_.message, next_.offset})) : Bytes());
+}
+
+Bytes SendQueue::recount_unreceived() const {
+  Bytes total;
+  for (size_t i = 0; i < messages_.size(); ++i) total += Bytes(messages_[i].unreceived);
+  return total;
+}
+
+void SendQueue::push(Payload payload, bool is_end) {
+  const Cursor start = end();
+  const auto length = static_cast<uint32_t>(payload.bytes.size());
+  const uint32_t unreceived = start.messages < next_.message ? 0 : length;
+  messages_.push_back({std::move(payload), {{start.messages + 1, start.bytes + length, 0, is_end}}, unreceived});
+  unreceived_ += Bytes(unreceived);
+  if (start.messages < next_.message || known_.must_check(start.bytes)) start_digest_until({start.messages + 1});
+}
+
+void SendQueue::reset(const Place& start) {
+  pins_.revoke_all();
+  messages_.clear();
+  lost_.clear();
+  losses_in_a_row_ = arrived_ = 0;
+  base_ = start;
+  next_ = digested_ = digest_due_ = {start.messages};
+  running_ = start;
+  unreceived_ = {};
+  known_.start_at(start);
+}
+
+void SendQueue::set_digest(const Digest& function, const std::optional<Place>& peers) {
+  const Digest before = std::exchange(function_, function);
+  const bool moves_tails = function.tail_start != before.tail_start && function.tail_start >= base_.bytes;
+  const bool gains_tail = peers && *peers == base_ && base_.tail.length == 0 && peers->tail.length > 0;
+  if (gains_tail) base_.tail = peers->tail;
+  if (function.kind == before.kind && !moves_tails && !gains_tail) return;
+  running_ = base_;
+  for (size_t i = 0; i < messages_.size(); ++i) messages_[i].end.digest = 0;
+  start_digest_until(std::exchange(digested_, {base_.messages}));
+}
+
+void SendQueue::send_from(uint64_t message) {
+  lost_.clear();
+  losses_in_a_row_ = arrived_ = 0;
+  next_ = {message};
+  start_digest_until({std::min(message, end().messages)});
+  unreceived_ = {};
+  for (size_t i = 0; i < messages_.size(); ++i) {
+    Queued& queued = messages_[i];
+    queued.unreceived = base_.messages + i < message ? 0 : static_cast<uint32_t>(queued.payload.bytes.size());
+    unreceived_ += Bytes(queued.unreceived);
+  }
+}
+
+void SendQueue::release_before(uint64_t message) {
+  while (base_.messages < std::min({message, digested_.message, next_.message})) {
+    pins_.wait_for(base_.messages, base_.messages + 1);
+    const Queued released = messages_.pop_front();
+    base_ = released.end;
+    losses_in_a_row_ = 0;
+    unreceived_ -= Bytes(released.unreceived);  // The commit has overtaken the Ack of these bytes.
+    received_ += Bytes(released.unreceived);
+  }
+}
+
+std::optional<Fragment> SendQueue::peek(uint32_t max_length, const Credit& credit) {
+  drop_needless_losses();
+  if (!lost_.empty()) {
+    const Fragment& lost = lost_.front();
+    return Fragment{lost.message, lost.offset, std::min(lost.length, max_length)};
+  }
+  if (!has_unsent() || lacks_credit(credit) || is_digesting() || is_held_back()) return std::nullopt;
+  const auto left = static_cast<uint32_t>(bytes_of(next_.message).size()) - next_.offset;
+  return Fragment{next_.message, next_.offset, std::min(left, max_length)};
+}
+
+void SendQueue::take(const Fragment& fragment) {
+  if (!lost_.empty()) {
+    Fragment& lost = lost_.front();
+    lost.offset += fragment.length;
+    lost.length -= fragment.length;
+    if (lost.length == 0) lost_.pop_front();
+    return;
+  }
+  const size_t length = bytes_of(next_.message).size();
+  assert(fragment.message == next_.message && fragment.offset == next_.offset &&
+         fragment.length <= length - next_.offset);
+  next_.offset += fragment.length;
+  if (next_.offset == length) next_ = {next_.message + 1};
+  if (digested_ < next_) {
+    const uint64_t ahead = next_.offset + kDigestStep;
+    digest_until(next_.offset == 0 ? next_
+                 : ahead < length  ? Position{next_.message, static_cast<uint32_t>(ahead)}
+                                   : Position{next_.message + 1});
+  }
+}
+
+void SendQueue::on_received(const Fragment& fragment) {
+  losses_in_a_row_ = 0;
+  count_as_received(fragment);
+}
+
+void SendQueue::on_handed_over(uint64_t messages) {
+  if (messages <= arrived_) return;
+  arrived_ = messages;
+  losses_in_a_row_ = 0;
+  drop_needless_losses();
+}
+
+// Once its application is far enough ahead, the receiver cannot expand these messages' short numbers, so it would never
+// acknowledge another copy.
+void SendQueue::drop_needless_losses() {
+  while (!lost_.empty() && has_arrived(lost_.front())) count_as_received(lost_.pop_front());
+}
+
+void SendQueue::count_as_received(const Fragment& fragment) {
+  // A stream that fails drops its queue while packets are still in flight.
+  if (fragment.message - base_.messages >= messages_.size()) return;
+  assert(fragment.length <= at(fragment.message).unreceived);
+  at(fragment.message).unreceived -= fragment.length;
+  unreceived_ -= Bytes(fragment.length);
+  received_ += Bytes(fragment.length);
+}
+
+// Adjacent lost fragments are merged, because a short fragment from the middle of a message would end its batch.
+void SendQueue::on_lost(const Fragment& fragment, const LostData& packet) {
+  if (has_arrived(fragment)) return count_as_received(fragment);
+  if (losses_in_a_row_++ == 0) lost_in_a_row_ = packet;
+  lost_in_a_row_.datagram = std::max(lost_in_a_row_.datagram, packet.datagram);
+  lost_in_a_row_.paused_by_last = packet.paused_by_last;
+  if (Fragment* last = lost_.empty() ? nullptr : &lost_.back();
+      last != nullptr && last->message == fragment.message && last->offset + last->length == fragment.offset) {
+    last->length += fragment.length;
+  } else {
+    lost_.push_back(fragment);
+  }
+}
+
+void SendQueue::start_digest_until(Position position) {
+  digest_due_ = std::max(digest_due_, position);
+  function_ ? void(digest_some(0)) : digest_until(digest_due_);
+}
+
+size_t SendQueue::digest_some(size_t allowance) {
+  size_t left = allowance + kDigestStep;
+  while (is_digesting() && left > 0) {
+    const size_t rest = bytes_of(digested_.message).size() - digested_.offset;
+    digest_until(rest <= left ? Position{digested_.message + 1}
+                              : Position{digested_.message, static_cast<uint32_t>(digested_.offset + left)});
+    left -= std::min(rest, left);
+  }
+  return std::min(left, allowance);
+}
+
+void SendQueue::digest_until(Position position) {
+  while (digested_ < position) {
+    Queued& queued = at(digested_.message);
+    const ByteSpan bytes = queued.payload.bytes;
+    const size_t stop = digested_.message == position.message ? position.offset : bytes.size();
+    if (function_) {
+      known_.digest(function_, running_, bytes.first(stop).subspan(digested_.offset));
+      if (queued.end.ended) known_.on_end(queued.end.bytes);
+    }
+    if (digested_.message == position.message) {
+      digested_ = position;
+    } else {
+      queued.end.digest = running_.digest;
+      queued.end.tail = running_.tail;
+      digested_ = {digested_.message + 1};
+    }
+  }
+}
+
+}  // namespace taketurns

@@ -1,0 +1,220 @@
+#pragma once
+
+#include "context/context.h"
+#include "durable/cursor_file.h"
+#include "durable/digest.h"
+#include "durable/fence.h"
+#include "stream/session_watch.h"
+
+namespace taketurns {
+
+/// The timeout has a lower limit, because heartbeats are too far apart for a shorter one.
+inline Duration timeout_of(const StreamOptions& options) {
+  return std::clamp<Duration>(options.timeout, std::chrono::milliseconds(options.slow_heartbeat ? 3000 : 500),
+                              kForever);
+}
+
+inline constexpr std::string_view kArrivalsSuffix = "arrivals";
+/// Whether this end has a second state file, with that suffix.
+inline bool reads_arrivals(const StreamOptions& options, std::string_view role) {
+  return options.durable && (options.saves_arrivals || options.resume_from) && role == "receiver";
+}
+
+/// Whether the application's cursor has a CRC, of bytes that the state now has the fingerprint of. Only the bytes can
+/// link the two, so a seekable sender starts at its state, and asks for a seek there.
+inline bool seeks_past_a_crc(const StreamOptions& options, const SavedState& saved) {
+  const Cursor given = options.resume_from.value_or(Cursor{});
+  return options.seekable && saved.digest_kind == DigestKind::fingerprint && given.digest >= kFingerprintLimit &&
+         given.bytes <= saved.cursor.bytes;
+}
+
+/// What the two ends of a stream have in common: saved state, fencing, and the state that the application sees.
+class StreamEnd : private SessionWatch::Member {
+ public:
+  static constexpr Duration kHeartbeat = std::chrono::milliseconds(200);
+  static constexpr Duration kStallAfter = std::chrono::milliseconds(800);
+
+  StreamEnd(const StreamEnd&) = delete;
+  StreamEnd& operator=(const StreamEnd&) = delete;
+  ~StreamEnd() override;
+
+  const std::string& name() const { return name_; }
+  /// The library's own counterpart of `on_change`. It is also called when the endpoint stops and when this end is
+  /// destroyed. It must not throw or change the stream.
+  void set_observer(std::function<void()> observer) { observer_ = std::move(observer); }
+  /// `probe` says for how long the application can certainly do nothing but wait on this stream: kForever if nothing
+  /// can end the wait, and zero if another thread or a callback could act.
+  void set_wait_probe(std::function<Duration()> probe) { wait_probe_ = std::move(probe); }
+  /// Fails the stream because its endpoint has stopped. This works even if no memory can be allocated.
+  void fail_with_endpoint(const Error& cause) noexcept;
+
+ protected:
+  /// `role` is "sender" or "receiver".
+  StreamEnd(Context& context, std::string name, const StreamOptions& options, std::string_view role);
+
+  virtual std::optional<Address> peer() const = 0;
+  /// Empty if it is unknown.
+  virtual std::string describe_peer() const { return peer() ? to_string(*peer()) : ""; }
+  /// This is called once. The end must release the application's buffers.
+  virtual void on_failed() = 0;
+  virtual void on_saved() = 0;
+  /// Whether the stream is done even if the peer never speaks again.
+  virtual bool needs_no_peer() const { return false; }
+  /// Whether work that is under way at this end decides that. The timeout waits for it.
+  virtual bool may_soon_need_no_peer() const { return false; }
+  /// The timeout has passed, and the stream needs no peer.
+  virtual void finish_alone() { mark_finished(); }
+  /// The timeout has passed in silence. If the stream goes on without its peer, returns when the next one begins.
+  virtual std::optional<Time> go_on_alone() { return std::nullopt; }
+  /// This is called several times within a timeout. The stream fails if its peer stays silent for `time_left`.
+  virtual void on_watched(Duration /*time_left*/) {}
+  /// Whether heartbeats pass, but data does not.
+  virtual bool is_blocked() const { return false; }
+  virtual Impasse impasse() const = 0;
+  /// For how long the impasse has been one for which this end should fail the stream at the timeout.
+  virtual Duration hopeless_for(const Impasse& /*impasse*/) const { return {}; }
+  /// What blocks this end, apart from its disk.
+  virtual Waiting::For obstacle() const = 0;
+
+  StreamStatus describe() const;
+  /// It lacks the fields that only one end has.
+  PeerDetails details() const {
+    return {.peer_heard = peer_heard_, .is_telling_peer = telling_until_.has_value(), .digest_kind = digest_kind_};
+  }
+  Waiting waiting() const;
+  const Waiting& peer_waiting() const { return peer_waiting_; }
+  Duration own_disk_wait() const;
+  /// See set_wait_probe().
+  Duration stuck_for() const;
+  /// A wait that is made in slices has gaps, so one heartbeat that does not show it is not its end.
+  Time end_of_reported_wait() const { return context_.clock.awake() + kHeartbeat * 5 / 2 + heartbeat_slack_; }
+  bool is_over() const { return state_ == StreamState::finished || state_ == StreamState::failed; }
+  Duration silence() const { return context_.clock.awake() - last_vouched_for(); }
+  Digest digest_function(uint64_t tail_start = 0) const {
+    return {durable_ ? &context_.platform.crypto : nullptr, digest_kind_, context_.crc_bridge.get(),
+            digest_kind_ == DigestKind::crc64 ? tail_start : 0};
+  }
+  Place place_of(const Cursor& cursor) const;
+  bool is_writing() const { return file_.is_writing() || (arrivals_ && arrivals_->is_writing()); }
+  /// Whether a failed stream's peer should still be told once the stream is closed.
+  bool has_lasting_failure() const { return reason_for_peer_ && error_->code() != ErrorCode::peer_silent; }
+  /// The Reset that the peer should get, if it should get one.
+  std::optional<Reset> reset_for(const Binding& binding) const;
+
+  /// The application may compare this cursor with a digest of its own. See CrcBridge.
+  void show_digest(const Cursor& place);
+  void set_digest_kind(DigestKind kind);
+  void notify();
+  /// Restarts the timing of a wait for the application or for credit.
+  void note_progress() { last_progress_ = context_.clock.awake(); }
+  void note_disk_wait(Duration time);
+  /// Call this when a wait begins that may turn into a stall.
+  void watch_wait();
+  /// The peer has not had what this end sends for the time `unheard`, which counts as silence.
+  void on_heartbeat(const Waiting& waiting, Duration unheard = {});
+  /// The peer is alive, but one end has yet to save the other's epoch. This ends the silence but leaves the state as it
+  /// is.
+  void on_opening_heartbeat(const Waiting& waiting);
+  /// The peer reports that it has not heard this end for half of kStallAfter. This does not end the silence.
+  void on_deaf_heartbeat(const Waiting& waiting);
+  /// From now until `length` has passed, the session vouches for the peer.
+  void rest(SessionWatch& session, Duration length);
+  void end_rest();
+  bool is_resting() const { return rest_.has_value(); }
+  /// These two are zero unless it rests.
+  Duration rest_length() const { return rest_ ? rest_->length : Duration{}; }
+  Duration rest_left() const;
+  void mark_finished();
+  /// These two bracket the time in which a stream that is over repeats its last words.
+  void start_telling(Duration limit);
+  void stop_telling();
+  void fail(ErrorCode code, std::string_view cause);
+  void fail(const Reset& reset);
+  /// As Fence::admit(), but an older peer that has never slept is a standby, which may take over from a silent holder.
+  Fence::Verdict admit_peer(const Credentials& peer, uint64_t floor = 0);
+  /// As Fence::note_holders_age(). The next save keeps the result for later incarnations.
+  void note_holders_age(Time sent, Duration age);
+  void fail_as_superseded();
+  void throw_if_failed() const;
+  [[noreturn]] void refuse(std::string_view cause) const;
+  /// Saves the cursor together with the fence's epochs, and the rest of a SavedState.
+  void save(const Place& place, bool finished = false);
+  /// Saves this place to `arrivals_`, after those that it has been told to remember.
+  void save_arrival(const Place& place);
+  /// Whether the history reaches back to the last commit before the last save of `arrivals_`, and lacks it.
+  bool arrivals_name_another_commit() const;
+
+  Context& context_;
+  const std::string name_;
+  const bool durable_;
+  const bool seekable_;
+  const uint64_t label_;
+  const Duration timeout_;
+  const Duration heartbeat_slack_;  // How much further apart than usual an idle stream's heartbeats are.
+  CursorFile file_;
+  // An application may resume from any message that it was handed, so a receiver saves each place here before the
+  // hand-over. That links such a cursor to the commits, and gives it its tail if its digest is a CRC.
+  const std::unique_ptr<CursorFile> arrivals_;
+  const Cursor start_;  // The position from which this incarnation resumed.
+  Fence fence_;
+  KnownPeer known_peer_;
+  DigestKind digest_kind_;
+  bool is_in_doubt_;  // See SavedState for these three.
+  uint64_t former_bytes_ = file_.saved().former_bytes;
+  HostSet first_addresses_ = file_.saved().first_addresses;
+  bool peer_heard_ = false;
+  std::optional<Time> telling_until_;  // This is measured by Clock::awake().
+  StreamState state_ = StreamState::opening;
+  bool is_flushing_ = false;
+  int blocked_threads_ = 0;
+  std::optional<Error> refusal_;  // Why a peer was rejected during the current silence.
+
+ private:
+  struct Rest {
+    SessionWatch* session;
+    SessionWatch::Place place;
+    Time began;
+    Duration length;
+
+    Time end() const { return std::max(began, session->last_trouble()) + length; }
+  };
+
+  std::unique_ptr<CursorFile> open_arrivals(const StreamOptions& options, std::string_view role);
+  void save_to(CursorFile& file, const SavedState& state, const Tail& tail);
+  void on_written(const CursorFile& file, const std::optional<Error>& error);
+  Time last_vouched_for() const;
+  void on_session_changed() override;
+  void enter(StreamState state);
+  void record_change(StreamState earlier) const;
+  void enter_failure(ErrorCode code, std::string_view cause);
+  void note_peer_waiting(const Waiting& waiting);
+  Duration peer_disk_wait() const;
+  bool is_obstructed() const;
+  std::string stall_cause() const;
+  void watch();
+  void fail_at_timeout();
+
+  const std::string_view peer_role_;
+  std::array<std::shared_ptr<const void>, 2> shown_digests_;  // The latest one, and the start's.
+  DatedHolder holder_ = file_.saved().holder;
+  uint64_t dated_holder_ = 0;  // The incarnation that this one has last dated.
+  std::optional<Error> error_;
+  std::optional<std::string> reason_for_peer_;
+  Time last_heard_;
+  Time last_served_ = last_heard_;  // This leaves out opening heartbeats, which may be a standby's own.
+  std::optional<Rest> rest_;
+  std::optional<Time> peer_deaf_since_;
+  Time last_progress_;
+  std::array<Time, 2> write_began_;  // For `file_` and `arrivals_`, since either can hang alone.
+  Duration reported_disk_wait_{};
+  Waiting peer_waiting_;
+  Time peer_waiting_heard_;
+  bool was_obstructed_ = false;
+  Timer watchdog_;
+  std::function<void()> observer_;
+  std::function<Duration()> wait_probe_;
+  bool has_callback_;
+  Timer callback_;
+};
+
+}  // namespace taketurns

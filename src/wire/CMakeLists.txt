@@ -1,0 +1,1 @@
+taketurns_module(wire taketurns_platform)

@@ -1,0 +1,82 @@
+// The handshake has four packets: Hello, Challenge, Hello with the Challenge's cookie, and Welcome. Each is
+// authenticated with the job's key. The cookie proves that a Hello is fresh, so a replayed one creates no state.
+#pragma once
+
+#include "taketurns/key.h"
+#include "wire/packet.h"
+
+namespace taketurns {
+
+inline constexpr uint8_t kWireVersion = 3;
+/// A bit for each addition to the wire that both ends must understand.
+inline constexpr uint64_t kKeyExchangeFeature = 1;
+inline constexpr uint64_t kFeatures = kKeyExchangeFeature;
+using Nonce = std::array<std::byte, 16>;
+
+/// The start of every handshake packet. This header and the closing tag are the same in every wire version.
+struct HandshakeHeader {
+  uint8_t kind = 0;
+  uint8_t version = kWireVersion;
+  SessionId initiator_session = 0;
+  SessionId responder_session = 0;  // In a Hello, this and `replaces` name a session that has gone silent.
+  Nonce initiator_nonce{};
+  Nonce replaces{};  // That session's responder nonce, which is unique even if several responders answered.
+  Nonce token{};     // A Challenge or Hello has the cookie here, and a Welcome the responder's nonce.
+};
+
+struct HandshakePacket {
+  HandshakeHeader header;
+  uint64_t features = kFeatures;            ///< A Welcome lists the features that both ends have.
+  uint32_t routers = 0;                     ///< A Welcome gives the number that the Hello crossed, or 0 if unknown.
+  std::optional<KeyExchange::Share> share;  ///< A Welcome has one if its Hello has.
+  uint64_t responder = 0;                   ///< A Challenge, Welcome or Invitation gives its endpoint's identity.
+};
+
+class Handshake {
+ public:
+  /// A session must be remembered for this long, or its Hello could be replayed.
+  static constexpr Duration kCookieLife = std::chrono::seconds(4);
+  /// Hellos are padded to this size and no reply is longer, so a responder cannot be used to amplify traffic.
+  static constexpr size_t kHelloSize = 256;
+
+  Handshake(Crypto& crypto, Network& network, const Key& key);
+
+  /// A random number, never zero, that tells this endpoint from any other, and from its own restarts.
+  uint64_t identity() const { return identity_; }
+  Nonce fresh_nonce();
+  /// Encodes a packet without its tag. A version refusal, or a packet of another version, has only its header.
+  static std::vector<std::byte> encode(const HandshakePacket& handshake);
+  void send(PortIndex from, const Address& to, const HandshakePacket& handshake);
+  /// Answers a Hello of another version by echoing its header with this release's version.
+  void refuse_version(const Address& to, const HandshakePacket& hello);
+  /// Returns nothing if the tag is wrong. Only the header is read from a packet of another version.
+  std::optional<HandshakePacket> read(ByteSpan packet);
+  static ByteSpan without_tag(ByteSpan packet) { return packet.first(packet.size() - sizeof(Nonce)); }
+
+  HandshakePacket challenge(const HandshakePacket& hello, Time now);
+  /// Stands for a stream's name in an Invitation, and tells nothing to anyone who lacks the key.
+  Nonce token_for(std::string_view stream);
+  bool has_fresh_cookie(const HandshakePacket& hello, Time now);
+  /// Derives the session's secret from both packets, without their tags and the cookie, which differs between repeats
+  /// of a Hello. The packets hold both ends' nonces, so no two sessions share keys.
+  Secret session_secret(ByteSpan hello, ByteSpan welcome);
+  /// Derives the secret from a key exchange as well. Returns nothing if the peer's share is missing or invalid.
+  std::optional<Secret> session_secret(ByteSpan hello, ByteSpan welcome, const EphemeralKey& own,
+                                       const std::optional<KeyExchange::Share>& peer_share);
+  /// Puts the responder's share into `welcome` if the Hello has one, and returns the session's secret as above.
+  std::optional<Secret> complete_welcome(const HandshakePacket& hello, ByteSpan hello_bytes, HandshakePacket& welcome);
+
+ private:
+  Nonce tag(const Secret& key, ByteSpan message);
+  Nonce cookie(const HandshakePacket& hello, Time issued);
+
+  Crypto& crypto_;
+  Network& network_;
+  Secret tag_key_;
+  Secret session_key_;
+  Secret name_key_;
+  Secret cookie_key_;
+  uint64_t identity_;
+};
+
+}  // namespace taketurns

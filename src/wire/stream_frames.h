@@ -1,0 +1,262 @@
+// The frames that the two ends of a stream exchange. Add fields only at a frame's end.
+#pragma once
+
+#include "wire/codec.h"
+#include "wire/packet.h"
+#include "wire/place.h"
+
+namespace taketurns {
+
+/// Identifies one attachment of a stream to a session. Each slot counts its attachments from 1, and the count wraps.
+struct Binding {
+  uint16_t slot = 0;
+  uint32_t number = 0;
+
+  bool operator==(const Binding&) const = default;
+  Binding next() const { return {slot, number == UINT32_MAX ? 1 : number + 1}; }
+  /// Whether this came after the slot's attachment of that number, which is zero if there was none.
+  bool follows(uint32_t other) const { return other == 0 || static_cast<int32_t>(number - other) > 0; }
+  static void fields(auto& self, auto& codec) { codec(self.slot, self.number); }
+};
+
+/// The identity of one end of a stream, and the identity that it knows for the other end.
+struct Credentials {
+  uint64_t incarnation = 0;    // This is drawn at random each time the end is opened.
+  uint64_t epoch = 0;          // The peer issues this to the incarnation. It is zero until then.
+  uint64_t highest_epoch = 0;  // The highest known epoch of any incarnation of this end.
+  uint64_t peer_incarnation = 0;
+  uint64_t peer_epoch = 0;
+  uint64_t identity = 0;       // That of this end's state file. It is zero if the stream is ephemeral.
+  uint64_t peer_identity = 0;  // That of the last peer, which issued this end's epochs.
+  uint64_t epoch_on_disk = 0;  // What `highest_epoch` was at the opening, if that peer issued it.
+  Duration age{};              // The time since the opening, with any for which the process was frozen.
+  bool was_frozen = false;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.incarnation, self.epoch, self.highest_epoch, self.peer_incarnation, self.peer_epoch, self.identity,
+          self.peer_identity, self.epoch_on_disk, self.age, self.was_frozen);
+  }
+};
+
+/// The sender asks to attach a stream. The reply is an Answer, a Detached or a Reset.
+struct Offer {
+  static constexpr int kType = 16;
+
+  Binding binding;
+  std::string_view name;
+  bool durable = false;
+  Credentials credentials;
+  uint64_t label = 0;
+  uint64_t receiver_name = 0;   // See KnownPeer.
+  bool knows_receiver = false;  // The credentials' peer was reached by that name, and had `receiver_label`.
+  uint64_t receiver_label = 0;
+  bool has_delivered_end = false;  // That peer has acknowledged the end to this incarnation.
+  uint64_t acknowledged_bytes = 0;
+  DigestKind digest_kind = DigestKind::fingerprint;
+  bool name_is_unconfirmed = false;     // The name server has not answered since this endpoint took the address.
+  std::optional<Address> same_address;  // The name leads here, as it did when the credentials' peer was reached.
+  uint64_t tail_start = 0;              // Where the tails of the sender's saved places start.
+  uint64_t first_message = 0;           // That of the sender's queue, if its digest is a CRC.
+  Duration round{};                     // It may be repeated as rarely as this, unless it is Awaited.
+  std::optional<Cursor> fingerprinted;  // The receiver has taken this cursor's fingerprint for a CRC.
+  uint64_t stated_size = 0;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.binding, self.name, self.durable, self.credentials, self.label, self.receiver_name, self.knows_receiver,
+          self.receiver_label, self.has_delivered_end, self.acknowledged_bytes, self.digest_kind,
+          self.name_is_unconfirmed, self.same_address, self.tail_start, self.first_message, self.round,
+          self.fingerprinted);
+    if (codec.has_more(self.stated_size != 0)) codec(self.stated_size);
+  }
+};
+
+/// A receiver that cannot wait for several of a peer's rounds of Offers asks for that of its own stream.
+struct Awaited {
+  static constexpr int kType = 22;
+
+  std::string_view name;
+
+  static void fields(auto& self, auto& codec) { codec(self.name); }
+};
+
+/// The receiver has attached the stream, and gives its position.
+struct Answer {
+  static constexpr int kType = 17;
+
+  Binding binding;
+  Credentials credentials;
+  bool seekable = false;
+  Place committed;
+  Place held;  // The application may yet commit up to here, so the sender goes on from here.
+  uint64_t handed_over = 0;
+  uint64_t label = 0;
+  DigestKind digest_kind = DigestKind::fingerprint;
+  Duration age_at_offer{};
+  uint64_t tail_start = 0;                    // Where the tails of the receiver's later places will start.
+  std::optional<Place> before_first_message;  // This gives a sender that has lost its state the tail to go on from.
+  std::optional<Place> last_acknowledged;     // The last remembered commit within Offer::acknowledged_bytes.
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.binding, self.credentials, self.seekable, self.committed, self.held, self.handed_over, self.label,
+          self.digest_kind, self.age_at_offer, self.tail_start, self.before_first_message);
+    if (codec.has_more(self.last_acknowledged.has_value())) codec(self.last_acknowledged);
+  }
+};
+
+/// The wire form of a Waiting.
+struct WaitReport {
+  uint8_t what = 0;
+  uint32_t milliseconds = 0;
+
+  static WaitReport of(const Waiting& waiting) {
+    const int64_t time = std::chrono::duration_cast<std::chrono::milliseconds>(waiting.time).count();
+    return {static_cast<uint8_t>(waiting.what), static_cast<uint32_t>(std::clamp<int64_t>(time, 0, UINT32_MAX))};
+  }
+  Waiting read() const {
+    if (what > static_cast<uint8_t>(Waiting::For::credit)) return {};  // A later release may have more.
+    return {static_cast<Waiting::For>(what), std::chrono::milliseconds(milliseconds)};
+  }
+  static void fields(auto& self, auto& codec) { codec(self.what, self.milliseconds); }
+};
+
+/// A wait that will not end unless one of the two applications does something else. The sender detects it.
+struct Impasse {
+  enum class Kind : uint8_t {
+    none,
+    sender_is_behind,  // Nothing moves until the sender's application queues more of its old messages, or seeks.
+    no_commit,         // The sender flushes, and the receiver waits for another message before it commits.
+    all_are_sending,   // The receiver waits in a send or a flush, and in the end for this sender's application.
+    deadlock,          // Likewise, but it waits on any stream, and none of the processes has a thread that could act.
+  };
+
+  Kind kind = Kind::none;
+  Duration time{};
+
+  static void fields(auto& self, auto& codec) { codec(self.kind, self.time); }
+};
+
+/// See BlockedSends. Counting the hops makes a token die out once its stream no longer waits.
+struct WaitToken {
+  /// The length of a wait that has no deadline, but that a signal handler may end.
+  static constexpr Duration kUntilASignal = kForever / 2;
+
+  uint64_t value = 0;
+  uint8_t hops = 0;
+  Duration ring_age{};     // The time since it first came back to its stream, or zero.
+  Duration certain_for{};  // Each process on its way can do nothing but wait, for at least this long.
+  bool passed_a_receive = false;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.value);
+    if (self.value != 0) codec(self.hops, self.ring_age, self.certain_for, self.passed_a_receive);
+  }
+};
+
+/// The sender's heartbeat. The reply is a Status, a Detached or a Reset.
+struct Progress {
+  static constexpr int kType = 18;
+
+  Binding binding;
+  uint64_t receiver_epoch = 0;  // Zero until the sender has saved it. Only `waiting` counts until then.
+  Cursor acknowledged;
+  bool hears_receiver = false;
+  WaitReport waiting;
+  uint64_t replayed = 0;  // The number of messages queued so far if the receiver already has more, and else zero.
+  Impasse impasse;
+  Duration age_at_answer{};  // This is zero once a Status has come.
+  Duration rest{};           // An idle stream may ask to go so long without a heartbeat. See SessionWatch.
+  WaitToken blocked;  // This is set if the receiver has all that is queued, and the application certainly cannot send.
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.binding, self.receiver_epoch, self.acknowledged, self.hears_receiver, self.waiting, self.replayed,
+          self.impasse, self.age_at_answer, self.rest, self.blocked);
+  }
+};
+
+/// Which messages the receiver has room for.
+struct Credit {
+  /// How far `messages_below` lies beyond what the receiving application has been handed. That is well inside what a
+  /// packet's short message number can tell apart.
+  static constexpr uint64_t kMaxMessagesAhead = 1 << (kMessageNumberBits - 2);
+
+  uint64_t posted_below = 0;    // A message below this number has a posted buffer.
+  uint64_t messages_below = 0;  // No message at or above this number may be sent.
+  uint64_t starting_below = 0;  // A message without a posted buffer must start below this offset.
+
+  bool operator==(const Credit&) const = default;
+  /// The stream's end needs no room.
+  bool covers(uint64_t message, uint64_t offset, bool is_end = false) const {
+    return message < messages_below && (message < posted_below || offset < starting_below || is_end);
+  }
+  static void fields(auto& self, auto& codec) { codec(self.posted_below, self.messages_below, self.starting_below); }
+};
+
+/// The receiver's position and credit. Until each end has saved the other's epoch, only `committed` and `waiting`
+/// are valid.
+struct Status {
+  static constexpr int kType = 19;
+
+  Binding binding;
+  Place committed;
+  Credit credit;
+  bool finished = false;
+  WaitReport waiting;
+  std::optional<Place> replayed;  // The last commit within Progress::replayed that is remembered.
+  Duration silence{};             // The time since anything came from the sender.
+  bool wants_more = false;        // The application waits for a message, and will not commit before it has one.
+  WaitToken blocked_send;
+  Duration rest{};  // What is left of the rest that the receiver has granted.
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.binding, self.committed, self.credit, self.finished, self.waiting, self.replayed, self.silence,
+          self.wants_more, self.blocked_send, self.rest);
+  }
+};
+
+/// The receiver has no stream attached under this binding.
+struct Detached {
+  static constexpr int kType = 20;
+
+  enum class Cause : uint8_t {
+    closed,    // The stream is not open here, or the binding is used up.
+    not_now,   // The sender must quote `sender_epoch`, or wait.
+    foreign,   // Likewise, but that epoch is from another history than the sender's. See Fence::is_foreign().
+    stranger,  // The two ends belong to different streams of this name.
+    failed,
+    finished,
+  };
+
+  Binding binding;
+  Cause cause = Cause::closed;
+  uint64_t sender_epoch = 0;        // The latest epoch issued to a sender, if the stream is open here.
+  std::optional<Cursor> committed;  // The receiver's last commit, in case its last Status was lost.
+  std::string_view reason;          // Why the receiver is a stranger.
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.binding, self.cause, self.sender_epoch, self.committed, self.reason);
+  }
+};
+
+inline constexpr std::string_view kEphemeralPeerRestarted = "it has restarted, and the stream is ephemeral";
+
+/// Either end reports that the stream has failed.
+struct Reset {
+  static constexpr int kType = 21;
+  static constexpr size_t kMaxReason = 200;
+
+  Binding binding;
+  uint8_t code = 0;
+  std::string_view reason;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.binding, self.code, self.reason);
+    // A later release may have more codes.
+    if constexpr (!std::is_const_v<std::remove_reference_t<decltype(self)>>) {
+      if (self.code == 0 || self.code > static_cast<uint8_t>(ErrorCode::message_too_large)) {
+        self.code = static_cast<uint8_t>(ErrorCode::aborted);
+      }
+    }
+  }
+};
+
+}  // namespace taketurns
