@@ -55,7 +55,7 @@ test-asan test-tsan: test-%: build-%
 
 test-packages: package
 	@tools/install-packages test
-	/usr/bin/python3 -B -m pytest -q -p no:cacheprovider tests/packages
+	/usr/bin/python3 -B -m pytest -q -p no:cacheprovider tests/system/packages
 
 test-fuzz:
 	@tools/install-packages build test fuzz
@@ -65,11 +65,11 @@ test-torch: test-torch-newest test-torch-oldest
 test-torch-oldest: export TORCH_VERSION = $(OLDEST_TORCH)
 test-torch-newest test-torch-oldest:
 	@tools/install-packages build test package
-	tests/torch/run
+	tests/system/torch/run
 
 # Real processes under faults. Some of the checks need root or the PyTorch of test-torch-newest, and say so without it.
 test-independent: everything
-	/usr/bin/python3 -B tests/independent/check.py --program $(BUILD)/taketurns --steady --seconds 20 --jobs $(TEST_JOBS) \
+	/usr/bin/python3 -B tests/system/independent/check.py --program $(BUILD)/taketurns --steady --seconds 20 --jobs $(TEST_JOBS) \
 	  $(addprefix --torch-python ,$(abspath $(wildcard $(TORCH_PYTHON))))
 
 # The bugs in the README's known issues. Their scripts are expected to fail.

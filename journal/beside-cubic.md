@@ -34,7 +34,7 @@ The answer moves one number, the flow's patience. Each of the other rules mended
 
 The idea is simple, but the result is not: there are about as many constants as the guard before it had. They come from
 random searches over a few hundred settings each, on fresh seeds. The last few were moved while watching
-`tests/promises/neighbour_test.cpp`, whose seed is therefore not independent evidence.
+`tests/sim/promises/neighbour_test.cpp`, whose seed is therefore not independent evidence.
 
 ## What it costs
 

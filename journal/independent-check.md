@@ -1,6 +1,6 @@
 # An independent check of the promises about faults
 
-`tests/independent/run` builds the tree, makes real processes fail under load, records what their clients sent and got, and
+`tests/system/independent/run` builds the tree, makes real processes fail under load, records what their clients sent and got, and
 judges only that. It shares no code with the other tests, and needs root. Its options include `--seconds`, `--seed` and `--only`.
 [The last section](#lanes-shared-memory-and-the-nccl-plugin) has the latest outcome. Most of it is not in `make test`, since it
 measures wall-clock limits. Run it in the foreground:
@@ -393,7 +393,7 @@ a cleared DSCP and a black hole, and failed visibly at a cut and a kill.
 
 ### The final pass, at `17f7388`
 
-`tests/independent/run` ran once in a fresh clone, with seed 907881022 and figures from a separate judge. Its 54 checks took 7 minutes on a
+`tests/system/independent/run` ran once in a fresh clone, with seed 907881022 and figures from a separate judge. Its 54 checks took 7 minutes on a
 virtual machine with 32 cores, of which other work took about half. **51 passed and 3 failed.** No byte was lost, repeated or wrong.
 
 | Promise | Count | Result |

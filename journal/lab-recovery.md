@@ -28,7 +28,7 @@ A sender that has lost its disk needs none of this. It queues its history again,
 
 ## What random outages found
 
-`tests/promises/random_outages.cpp` makes scenarios of one to six events, often overlapping or a few milliseconds long. The first
+`tests/sim/promises/random_outages.cpp` makes scenarios of one to six events, often overlapping or a few milliseconds long. The first
 5,000 gave no broken delivery, and 27 record faults or false alarms:
 
 - Streams reconnected up to 50 ms apart, so workers began a new generation at different times, and its first burst seemed to

@@ -42,7 +42,7 @@ within one look. In a CPU profile of one bulk stream over loopback at an MTU of 
 
 The shared library exported about 1,500 symbols, and now about 270. Hidden visibility with a marker on each public declaration is
 the usual way, but the nested classes that hold implementations inherit their parent's marker. The version script is instead derived
-from the public headers, and `tests/layout` checks it in both directions.
+from the public headers, and `tests/unit/layout` checks it in both directions.
 
 Each module could have been given an include path with only its dependencies, by a tree of links. Compiler messages would then name
 the links. A build step reads each folder's includes instead.

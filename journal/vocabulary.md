@@ -72,7 +72,7 @@ These clusters of flags became named states:
 - Text that feeds a key or names a file: "taketurns greeting", "taketurns neighbour" and `output.claim`.
 - `Outbox` and `Inbox`, since the field's names, `SendStream` and `ReceiveStream`, belong to the interfaces that they implement.
 - "Listener" in the NCCL plugin, where it is NCCL's own word.
-- `Figures::rhythm` and the alias `Ways`, which `tests/promises` still uses.
+- `Figures::rhythm` and the alias `Ways`, which `tests/sim/promises` still uses.
 - The lab's options, scenario keys, JSON keys and CSV columns, which users' scripts read.
 
 Six simulated scenarios, among them `outages`, `relaunch` and `spine-failures`, gave the same records and logs before and after,

@@ -6,6 +6,6 @@ target_link_libraries(nccl_net_tcp PRIVATE taketurns_endpoint)
 
 find_package(CLI11 REQUIRED)
 add_executable(nccl_bench main.cpp)
-target_include_directories(nccl_bench PRIVATE ${PROJECT_SOURCE_DIR}/bindings ${PROJECT_SOURCE_DIR}/tests)
+target_include_directories(nccl_bench PRIVATE ${PROJECT_SOURCE_DIR}/bindings ${test_folders})
 target_link_libraries(nccl_bench PRIVATE taketurns_endpoint CLI11::CLI11 ${CMAKE_DL_LIBS})
 add_dependencies(nccl_bench nccl_net_taketurns nccl_net_tcp)

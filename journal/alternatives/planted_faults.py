@@ -18,7 +18,7 @@ for name,f,a,b in M:
     if a not in c: print(name,'NOT APPLICABLE'); continue
     open(p,'w').write(c.replace(a,b,1))
     r=subprocess.run('ninja -C build -j4 fault_search',shell=True,capture_output=True,text=True)
-    o=subprocess.run('timeout 100 build/tests/faults/fault_search --threads 4',shell=True,capture_output=True,text=True)
+    o=subprocess.run('timeout 100 build/tests/sim/faults/fault_search --threads 4',shell=True,capture_output=True,text=True)
     open(p,'w').write(c)
     k=collections.Counter(l.split(': ',2)[-1][:70] for l in o.stdout.splitlines() if l.startswith('seed'))
     print(name,'|',r.returncode,o.returncode,o.stdout.splitlines()[-1:],k.most_common(1),flush=True)

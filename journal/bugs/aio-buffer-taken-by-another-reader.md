@@ -23,7 +23,7 @@ A task that finds another thread's claim looks again every millisecond.
 ## Test
 
 `test_a_thread_does_not_take_the_message_in_a_tasks_buffer` and `test_a_thread_in_receive_into_does_not_block_the_loop`
-in tests/python/test_sharing.py.
+in tests/system/python/test_sharing.py.
 
 ## Tried and failed
 

@@ -23,7 +23,7 @@ None.
 
 ## Test
 
-`test_an_iteration_goes_on_after_a_timeout` in tests/python/test_sharing.py.
+`test_an_iteration_goes_on_after_a_timeout` in tests/system/python/test_sharing.py.
 
 ## Tried and failed
 

@@ -22,7 +22,7 @@ One check of a type in each call. An object that only imitates a stream is refus
 
 ## Test
 
-`test_a_wrong_kind_of_stream_is_a_type_error` in tests/python/test_waiting.py.
+`test_a_wrong_kind_of_stream_is_a_type_error` in tests/system/python/test_waiting.py.
 
 ## Tried and failed
 

@@ -32,7 +32,7 @@ bar, a handler or a callback, the receive still fails only at the timeout.
 ## Test
 
 `Departures.FailAReceiveFromAnybodyOnlyOnceNothingCouldSend`, `Departures.AreNamed*`, and `test_a_departure_fails_a_receive_from_any_source_only_if_nobody_can_send` in
-tests/torch/test_leaving.py. `FaultSearch.EveryFaultShowsInTimeAndNamesItsRank` no longer leaves this case out.
+tests/system/torch/test_leaving.py. `FaultSearch.EveryFaultShowsInTimeAndNamesItsRank` no longer leaves this case out.
 
 ## Tried and failed
 

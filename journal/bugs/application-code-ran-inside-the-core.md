@@ -31,7 +31,7 @@ message with an owner. `with_transport` no longer excludes the `on_change` of a 
 
 ## Test
 
-tests/runtime/callbacks_test.cpp.
+tests/unit/runtime/callbacks_test.cpp.
 
 ## Tried and failed
 

@@ -24,8 +24,8 @@ None.
 
 ## Test
 
-`test_a_stopped_run_is_judged_up_to_its_stop` in tests/launch/test_run_command.py, and `TwoHosts.*` in
-tests/audit/evidence_test.cpp.
+`test_a_stopped_run_is_judged_up_to_its_stop` in tests/system/launch/test_run_command.py, and `TwoHosts.*` in
+tests/unit/audit/evidence_test.cpp.
 
 ## Tried and failed
 

@@ -25,7 +25,7 @@ A comparison across options, which gave a verdict before, now gives none.
 ## Test
 
 `test_a_fair_run_with_other_options_is_no_baseline` and `test_the_order_of_the_folders_does_not_choose_the_baseline` in
-tests/audit/test_audit_command.py.
+tests/unit/audit/test_audit_command.py.
 
 ## Tried and failed
 

@@ -24,7 +24,7 @@ None.
 ## Test
 
 `TwoHosts.OneClockExcusesNoEarlyAcknowledgement` and `TwoHosts.TwoClocksExcuseOnlyTheirError` in
-tests/audit/evidence_test.cpp.
+tests/unit/audit/evidence_test.cpp.
 
 ## Tried and failed
 

@@ -25,7 +25,7 @@ None.
 
 ## Test
 
-`HiddenOutage.*` and `Outages.*` in tests/audit/evidence_test.cpp.
+`HiddenOutage.*` and `Outages.*` in tests/unit/audit/evidence_test.cpp.
 
 ## Tried and failed
 

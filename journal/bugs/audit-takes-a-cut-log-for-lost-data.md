@@ -24,7 +24,7 @@ Release 0.2 cannot read the new logs.
 ## Test
 
 `test_a_log_that_was_cut_short_is_refused` and `test_a_folder_of_release_0_2_gets_the_same_verdicts` in
-tests/audit/test_audit_command.py.
+tests/unit/audit/test_audit_command.py.
 
 ## Tried and failed
 

@@ -23,7 +23,7 @@ The kernel for float32 and float64 averages does about three times the arithmeti
 
 ## Test
 
-`ReduceKernel.AveragesKeepSubnormalsAndNeverOverflow` in tests/collective/reduce_kernel_test.cpp.
+`ReduceKernel.AveragesKeepSubnormalsAndNeverOverflow` in tests/unit/collective/reduce_kernel_test.cpp.
 
 ## Tried and failed
 

@@ -23,7 +23,7 @@ The destructor waits for the group's callbacks.
 
 ## Test
 
-`Callbacks.MayUseAGroupThatIsBeingDestroyed` in tests/collective/callbacks_test.cpp.
+`Callbacks.MayUseAGroupThatIsBeingDestroyed` in tests/unit/collective/callbacks_test.cpp.
 
 ## Tried and failed
 

@@ -27,7 +27,7 @@ A regression of these times now fails CI, as it should. So may a rare fault on a
 
 ## Tried and failed
 
-Four checks cannot be made steady without weakening them, and run only under `tests/independent/run`.
+Four checks cannot be made steady without weakening them, and run only under `tests/system/independent/run`.
 
 | Check | Why it fails now and then |
 | --- | --- |

@@ -30,7 +30,7 @@ data until that callback has returned; `notify` has no such cost.
 ## Test
 
 `Callbacks.ACollectiveIsDoneOnlyAfterEarlierOnes`, `Callbacks.TheirCalls*` and `Callbacks.MayAttachAnother*` in
-tests/collective/callbacks_test.cpp.
+tests/unit/collective/callbacks_test.cpp.
 
 ## Tried and failed
 

@@ -30,7 +30,7 @@ A finished end that runs alone takes its timeout, 30 s by default, instead of 1 
 
 ## Test
 
-`tests/transfer/test_closing.py`, and three of the scripts, which run as tests. The new cases failed
+`tests/system/transfer/test_closing.py`, and three of the scripts, which run as tests. The new cases failed
 before.
 
 ## Tried and failed

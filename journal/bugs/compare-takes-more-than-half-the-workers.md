@@ -22,7 +22,7 @@ None.
 
 ## Test
 
-`test_compare_lets_no_more_than_half_the_workers_adopt_first` in tests/cli/test_command_line.py.
+`test_compare_lets_no_more_than_half_the_workers_adopt_first` in tests/system/cli/test_command_line.py.
 
 ## Tried and failed
 

@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`test_unusable_arguments_are_refused_and_the_group_lives_on` in tests/python/test_groups.py.
+`test_unusable_arguments_are_refused_and_the_group_lives_on` in tests/system/python/test_groups.py.

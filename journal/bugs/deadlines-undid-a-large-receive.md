@@ -25,7 +25,7 @@ A message whose receive met a deadline is copied once more in full.
 
 ## Test
 
-tests/runtime/large_messages_test.cpp.
+tests/unit/runtime/large_messages_test.cpp.
 
 ## Tried and failed
 

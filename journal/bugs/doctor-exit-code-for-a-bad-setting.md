@@ -22,7 +22,7 @@ None.
 
 ## Test
 
-`test_setting_out_of_range_is_a_usage_error` in `tests/hosts/test_doctor.py`. The script failed before.
+`test_setting_out_of_range_is_a_usage_error` in `tests/system/hosts/test_doctor.py`. The script failed before.
 
 ## Tried and failed
 

@@ -22,7 +22,7 @@ A long path gets up to 5,000 full packets a second, and a lossy one takes 2 s mo
 
 ## Test
 
-`*FewFullPackets*` in tests/doctor/advice_test.cpp and the script, which both failed before.
+`*FewFullPackets*` in tests/unit/doctor/advice_test.cpp and the script, which both failed before.
 
 ## Tried and failed
 

@@ -26,7 +26,7 @@ about 0.25 ms.
 
 ## Test
 
-`test_path_that_harms_only_some_packets_of_one_kind` in `tests/hosts/test_doctor.py`, which failed before, and
+`test_path_that_harms_only_some_packets_of_one_kind` in `tests/system/hosts/test_doctor.py`, which failed before, and
 `Advice.EachKindOfPacketIsComparedWithPlainOnes`. The quota of `test_one_direction_that_is_cut_midway` grew, since the
 new probes' echoes used it up before the cut was due.
 

@@ -26,7 +26,7 @@ A call that runs out of memory inside the core now stops the whole endpoint, as 
 
 ## Test
 
-tests/stream_memory fails each allocation of a transfer in turn, once and for good.
+tests/system/stream_memory fails each allocation of a transfer in turn, once and for good.
 
 ## Tried and failed
 

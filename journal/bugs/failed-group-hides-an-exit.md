@@ -37,8 +37,8 @@ lost in later calls of `new_group`, as it does if its pause fails that group.
 
 ## Test
 
-`test_new_group_misses_no_loss_after_the_default_group_has_failed` in tests/torch/test_joining.py, and `FrozenRanks.Are*` and
-`CutOffRanks.*` in tests/collective/endings_test.cpp.
+`test_new_group_misses_no_loss_after_the_default_group_has_failed` in tests/system/torch/test_joining.py, and `FrozenRanks.Are*` and
+`CutOffRanks.*` in tests/unit/collective/endings_test.cpp.
 
 ## Tried and failed
 

@@ -26,7 +26,7 @@ None.
 ## Test
 
 `test_folders_are_merged_if_their_hosts_played_together_and_only_then` and
-`test_a_host_that_never_returns_is_part_of_the_report` in tests/launch/test_run_command.py.
+`test_a_host_that_never_returns_is_part_of_the_report` in tests/system/launch/test_run_command.py.
 
 ## Tried and failed
 

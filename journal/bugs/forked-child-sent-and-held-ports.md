@@ -26,7 +26,7 @@ A program can no longer make an `EventLoop`, fork, and serve it in the child.
 
 ## Test
 
-tests/runtime/fork_test.cpp.
+tests/unit/runtime/fork_test.cpp.
 
 ## Tried and failed
 

@@ -25,7 +25,7 @@ Such a worker's exit can now wait, as a script's does. In return the other ranks
 
 ## Test
 
-`test_a_forked_worker_leaves_as_a_script_does` in tests/torch/test_leaving.py.
+`test_a_forked_worker_leaves_as_a_script_does` in tests/system/torch/test_leaving.py.
 
 ## Tried and failed
 

@@ -36,5 +36,5 @@ None.
 
 ## Test
 
-`test_a_handler_s_exit_is_not_lost_as_a_future_is_freed` in tests/torch/test_interrupts.py, and
-`test_a_handler_s_error_is_not_lost_as_a_stream_of_aio_is_freed` in tests/python/test_signals.py.
+`test_a_handler_s_exit_is_not_lost_as_a_future_is_freed` in tests/system/torch/test_interrupts.py, and
+`test_a_handler_s_error_is_not_lost_as_a_stream_of_aio_is_freed` in tests/system/python/test_signals.py.

@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`test_columns_are_not_taken_for_the_rows_of_a_square` in tests/torch/test_usage.py.
+`test_columns_are_not_taken_for_the_rows_of_a_square` in tests/system/torch/test_usage.py.

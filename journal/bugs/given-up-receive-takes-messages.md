@@ -23,7 +23,7 @@ None.
 
 ## Test
 
-`test_a_receive_that_was_given_up_*` in tests/python/test_sharing.py and tests/torch/test_like_gloo.py.
+`test_a_receive_that_was_given_up_*` in tests/system/python/test_sharing.py and tests/system/torch/test_like_gloo.py.
 
 ## Tried and failed
 

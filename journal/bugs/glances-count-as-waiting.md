@@ -25,7 +25,7 @@ A program that polls more rarely than that has no timeout, as before.
 
 ## Test
 
-`Attention.*` in tests/collective/attention_test.cpp.
+`Attention.*` in tests/unit/collective/attention_test.cpp.
 
 ## Tried and failed
 

@@ -27,7 +27,7 @@ An operation with a callback takes one more hand-over between threads.
 ## Test
 
 `Callbacks.MayOwnTheirGroupAndItsEndpoint`, `Callbacks.DoNotHoldUpTheirEndpoint` and
-`Callbacks.CannotWaitAndTryingUsesUpNoTimeout` in tests/collective/callbacks_test.cpp.
+`Callbacks.CannotWaitAndTryingUsesUpNoTimeout` in tests/unit/collective/callbacks_test.cpp.
 
 ## Tried and failed
 

@@ -30,7 +30,7 @@ and so are the buffers of Python's own groups. A handler must not write to those
 ## Test
 
 `test_a_handler_may_change_and_restore_the_tensors_of_a_blocking_call` and `test_a_child_that_a_handler_forks_can_exit` in
-tests/torch/test_interrupts.py.
+tests/system/torch/test_interrupts.py.
 
 ## Tried and failed
 

@@ -55,7 +55,7 @@ so every such slice takes a hold.
 
 ## Test
 
-The tests with `handler` in their names, in tests/python/test_signals.py and tests/torch/test_interrupts.py, and
+The tests with `handler` in their names, in tests/system/python/test_signals.py and tests/system/torch/test_interrupts.py, and
 `Holding.KeepsTheBuffersAlsoWhileAnEarlierCopyIsInUse`. The lack of memory has no test.
 
 ## Tried and failed

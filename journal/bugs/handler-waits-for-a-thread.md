@@ -35,8 +35,8 @@ if a held call has a callback.
 ## Test
 
 `Holding.LetsThroughOnlyWhatAnotherThreadAsksFor` and `FailsTheGroupAtItsLimitAndLeavesTheBuffer`, and
-`test_a_handler_that_waits_for_a_thread_or_a_callback_does_not_hang` in tests/torch/test_interrupts.py, and
-`test_a_handler_that_waits_for_an_earlier_sum_leaves_the_interrupted_one_alone` in tests/python/test_signals.py.
+`test_a_handler_that_waits_for_a_thread_or_a_callback_does_not_hang` in tests/system/torch/test_interrupts.py, and
+`test_a_handler_that_waits_for_an_earlier_sum_leaves_the_interrupted_one_alone` in tests/system/python/test_signals.py.
 
 ## Tried and failed
 

@@ -28,7 +28,7 @@ A call that stalls hashes its tensors once, since PyTorch's version counter miss
 
 ## Test
 
-`test_a_handlers_own_collective_does_not_undo_a_blocking_sum` in tests/torch/test_interrupts.py.
+`test_a_handlers_own_collective_does_not_undo_a_blocking_sum` in tests/system/torch/test_interrupts.py.
 
 ## Tried and failed
 

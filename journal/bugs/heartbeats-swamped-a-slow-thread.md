@@ -26,7 +26,7 @@ senders, and within half the timeout. Streams that are not idle still send their
 
 ## Test
 
-tests/protocol/resting_test.cpp.
+tests/sim/protocol/resting_test.cpp.
 
 ## Tried and failed
 

@@ -24,7 +24,7 @@ A block that has arrived while its collective waits for a late rank may be copie
 
 ## Test
 
-`Holding.LosesNoBlockThatHadArrivedBeforeTheCall` in tests/collective/holds_test.cpp.
+`Holding.LosesNoBlockThatHadArrivedBeforeTheCall` in tests/unit/collective/holds_test.cpp.
 
 ## Tried and failed
 

@@ -25,4 +25,4 @@ One more small collective for each average of integers. An error about such a ca
 
 ## Test
 
-`test_an_average_of_integers_goes_with_no_other_call` in tests/torch/test_usage.py.
+`test_an_average_of_integers_goes_with_no_other_call` in tests/system/torch/test_usage.py.

@@ -27,8 +27,8 @@ line's is no longer heard.
 ## Test
 
 `Rendezvous.AReportFromAnAddressThatIsNotListedCountsForNothing` and `Cluster.ReadsAFileAsPeopleSaveIt` in
-tests/launch/cluster_test.cpp, and `SwitchProcess.TakesBundlesOnlyFromTheRunsOwnSwitches` in
-tests/switch/switch_process_test.cpp. What is still open shows in tests/launch/test_keyless_hosts.py, which is expected to fail.
+tests/system/launch/cluster_test.cpp, and `SwitchProcess.TakesBundlesOnlyFromTheRunsOwnSwitches` in
+tests/unit/switch/switch_process_test.cpp. What is still open shows in tests/system/launch/test_keyless_hosts.py, which is expected to fail.
 
 ## Tried and failed
 

@@ -26,7 +26,7 @@ None.
 
 ## Test
 
-Two tests in `tests/lab/record_test.cpp` and one in `tests/cli`. The scripts and the last test failed before.
+Two tests in `tests/unit/lab/record_test.cpp` and one in `tests/system/cli`. The scripts and the last test failed before.
 
 ## Tried and failed
 

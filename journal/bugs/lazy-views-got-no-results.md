@@ -25,7 +25,7 @@ None for other tensors, which never reach that kernel.
 
 ## Test
 
-`test_results_reach_lazily_conjugated_and_negated_tensors` in tests/torch/test_usage.py, which also checks a Gloo group beside it.
+`test_results_reach_lazily_conjugated_and_negated_tensors` in tests/system/torch/test_usage.py, which also checks a Gloo group beside it.
 
 ## Tried and failed
 

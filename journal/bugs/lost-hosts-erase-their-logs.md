@@ -23,8 +23,8 @@ A run starts about 0.1 s later for each level of the hosts' tree.
 
 ## Test
 
-`Rendezvous.HostsThatAreLostTogetherBeginNoRunOfTheirOwn` in tests/launch/cluster_test.cpp, and
-`test_hosts_that_rejoin_keep_their_logs_and_disks` in tests/launch/test_run_command.py.
+`Rendezvous.HostsThatAreLostTogetherBeginNoRunOfTheirOwn` in tests/system/launch/cluster_test.cpp, and
+`test_hosts_that_rejoin_keep_their_logs_and_disks` in tests/system/launch/test_run_command.py.
 
 ## Tried and failed
 

@@ -27,7 +27,7 @@ before anybody connected. Errors show 32 bytes of a host's name, and no longer 3
 
 ## Test
 
-`OneEnd.NamesAKilledPeerWithoutIcmp` and `OneEnd.OutlastsAFirewallThatRejects` in tests/nccl/faults_test.cpp.
+`OneEnd.NamesAKilledPeerWithoutIcmp` and `OneEnd.OutlastsAFirewallThatRejects` in tests/system/nccl/faults_test.cpp.
 
 ## Tried and failed
 

@@ -24,4 +24,4 @@ None. If the first ranks of both lists come at once, the error still speaks of t
 
 ## Test
 
-`test_ranks_that_list_different_members_form_no_group` and `test_world_sizes_that_differ_are_named` in tests/torch/test_joining.py.
+`test_ranks_that_list_different_members_form_no_group` and `test_world_sizes_that_differ_are_named` in tests/system/torch/test_joining.py.

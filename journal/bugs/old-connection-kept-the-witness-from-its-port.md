@@ -25,7 +25,7 @@ so there the ports can stay taken for as long again as the cut lasted, until 40 
 
 ## Test
 
-`Witness.DialsOnceAnOldConnectionHasLetGoOfItsOnlyPort` and `SeesAnEndSoonAfterACutIsMended` in tests/runtime/witness_test.cpp, and
+`Witness.DialsOnceAnOldConnectionHasLetGoOfItsOnlyPort` and `SeesAnEndSoonAfterACutIsMended` in tests/unit/runtime/witness_test.cpp, and
 tests/reproducers/groups/restart-on-one-port-leaves-a-death-unseen.sh.
 
 ## Tried and failed

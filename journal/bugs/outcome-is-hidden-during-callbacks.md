@@ -22,7 +22,7 @@ None.
 
 ## Test
 
-`Callbacks.MayWakeAThreadThatReadsTheOutcome` in tests/collective/callbacks_test.cpp.
+`Callbacks.MayWakeAThreadThatReadsTheOutcome` in tests/unit/collective/callbacks_test.cpp.
 
 ## Tried and failed
 

@@ -22,7 +22,7 @@ Hexadecimal values are refused.
 
 ## Test
 
-`test_other_numbers_with_leading_zeros_are_decimal` in tests/cli/test_command_line.py.
+`test_other_numbers_with_leading_zeros_are_decimal` in tests/system/cli/test_command_line.py.
 
 ## Tried and failed
 

@@ -23,7 +23,7 @@ Simulated results under heavy loss or corruption change.
 
 ## Test
 
-`Player.LeavingPayloadOutChangesNothingOnABadLink` in tests/sim/player_test.cpp.
+`Player.LeavingPayloadOutChangesNothingOnABadLink` in tests/unit/simulator/player_test.cpp.
 
 ## Tried and failed
 

@@ -23,7 +23,7 @@ None.
 
 ## Test
 
-`test_calls_that_began_before_a_seek_do_not_go_on_after_it` in tests/python/test_sharing.py.
+`test_calls_that_began_before_a_seek_do_not_go_on_after_it` in tests/system/python/test_sharing.py.
 
 ## Tried and failed
 

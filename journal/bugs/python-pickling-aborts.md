@@ -24,7 +24,7 @@ None.
 
 ## Test
 
-The last two tests of tests/python/test_wrong_types.py.
+The last two tests of tests/system/python/test_wrong_types.py.
 
 ## Tried and failed
 

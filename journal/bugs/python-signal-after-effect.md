@@ -32,7 +32,7 @@ call.
 
 ## Test
 
-tests/python/test_signals.py.
+tests/system/python/test_signals.py.
 
 ## Tried and failed
 

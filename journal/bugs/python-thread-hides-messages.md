@@ -24,7 +24,7 @@ None.
 
 ## Test
 
-`test_another_thread_does_not_hide_what_is_ready` in tests/python/test_sharing.py.
+`test_another_thread_does_not_hide_what_is_ready` in tests/system/python/test_sharing.py.
 
 ## Tried and failed
 

@@ -24,7 +24,7 @@ Record types must now be the same on all ranks, field names included.
 
 ## Test
 
-The last four tests of tests/python/test_groups.py.
+The last four tests of tests/system/python/test_groups.py.
 
 ## Tried and failed
 

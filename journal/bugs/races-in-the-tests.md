@@ -14,7 +14,7 @@ Each test below failed on rare runs of unchanged code.
 | --- | --- | --- |
 | `Witness.SeesAnEndWhicheverSideDialled` | It could stop the dialler before that had read the proof. A close with unread bytes is a reset, which rightly shows nothing. | It waits until both sides are connected. |
 | `test_a_callback_may_wait_for_a_slow_one_beyond_the_timeout` | If rank 1's future was already done, its slow callback ran at once, and its next call came after the timeout. | Both calls come before the callbacks. |
-| Any job of `tests/torch` | Its store's port was free while PyTorch loaded, so the kernel could give it to another job. | The port stays bound. |
+| Any job of `tests/system/torch` | Its store's port was free while PyTorch loaded, so the kernel could give it to another job. | The port stays bound. |
 | The independent checks of lanes | Each start draws one lane with a chance of a third. If all of a receiver's did, the check failed for want of evidence. | It then plays up to three more rounds. |
 | `TwoHosts.OnePathPassesAStrictReversePathFilter` | It could count the paths while the only one was set aside for a late ack. | It waits for a count above zero. |
 | The independent check `full-speed` | It read the links of descriptors that the sender could close meanwhile. This one was found by reading. | It passes over those. |

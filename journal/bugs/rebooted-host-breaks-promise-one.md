@@ -22,7 +22,7 @@ Such disks stay until the next run in that folder.
 
 ## Test
 
-`test_hosts_that_rejoin_keep_their_logs_and_disks` in tests/launch/test_run_command.py.
+`test_hosts_that_rejoin_keep_their_logs_and_disks` in tests/system/launch/test_run_command.py.
 
 ## Tried and failed
 

@@ -26,8 +26,8 @@ None while all ranks live.
 
 ## Test
 
-`Messages.ASpareReceive*` and `Messages.ABacklog*` in tests/collective/group_test.cpp. `AnySource.*` in
-tests/collective/delivery_test.cpp.
+`Messages.ASpareReceive*` and `Messages.ABacklog*` in tests/unit/collective/group_test.cpp. `AnySource.*` in
+tests/unit/collective/delivery_test.cpp.
 
 ## Tried and failed
 

@@ -35,7 +35,7 @@ refused, as after a lost state.
 
 ## Test
 
-The scripts run as `transfer.*` tests. `tests/transfer/test_resuming.py` has the kept copy, the bound, and a move to
+The scripts run as `transfer.*` tests. `tests/system/transfer/test_resuming.py` has the kept copy, the bound, and a move to
 another folder. All failed before.
 
 ## Tried and failed

@@ -24,7 +24,7 @@ during a call is still the program's error, as writing to it is.
 
 ## Test
 
-`test_a_call_keeps_the_memory_of_a_tensor_that_is_given_other_data` in tests/torch/test_usage.py.
+`test_a_call_keeps_the_memory_of_a_tensor_that_is_given_other_data` in tests/system/torch/test_usage.py.
 
 ## Tried and failed
 

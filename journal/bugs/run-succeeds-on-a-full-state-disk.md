@@ -22,7 +22,7 @@ None.
 
 ## Test
 
-`test_a_disk_that_takes_no_state_fails_the_run` in tests/launch/test_run_command.py.
+`test_a_disk_that_takes_no_state_fails_the_run` in tests/system/launch/test_run_command.py.
 
 ## Tried and failed
 

@@ -26,8 +26,8 @@ The first message waits for the last rank to start.
 
 ## Test
 
-`Attempts.*` in tests/collective/delivery_test.cpp. `Messages.OfAFailedGroupNeverReachALaterOneOfItsName` in
-tests/collective/group_test.cpp.
+`Attempts.*` in tests/unit/collective/delivery_test.cpp. `Messages.OfAFailedGroupNeverReachALaterOneOfItsName` in
+tests/unit/collective/group_test.cpp.
 
 ## Tried and failed
 

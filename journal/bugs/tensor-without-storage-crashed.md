@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`test_odd_tensors` in tests/torch/test_usage.py.
+`test_odd_tensors` in tests/system/torch/test_usage.py.

@@ -43,7 +43,7 @@ not seen, and are ordered as with Gloo. So are those that run out of turn on ran
 
 ## Test
 
-tests/torch/test_callbacks.py and test_pairing.py. The latter has the later finds: `clients/torch-branching-callbacks-pair-wrongly`,
+tests/system/torch/test_callbacks.py and test_pairing.py. The latter has the later finds: `clients/torch-branching-callbacks-pair-wrongly`,
 `torch-pending-callback-hides-a-wrong-pairing` and
 `torch-spare-receives-callback-fails-a-right-program`.
 

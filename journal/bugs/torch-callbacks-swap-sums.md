@@ -42,7 +42,7 @@ attachment reads the caller's frames and a counter of each group.
 
 ## Test
 
-tests/torch/test_random_programs.py, which also runs its programs on Gloo. The case that is left is expected to fail there.
+tests/system/torch/test_random_programs.py, which also runs its programs on Gloo. The case that is left is expected to fail there.
 
 ## Tried and failed
 

@@ -24,7 +24,7 @@ A callback that never returns hides a cycle among others. Waits outside callback
 ## Test
 
 `test_callbacks_that_wait_for_each_other_fail_at_the_timeout` and `test_a_callback_may_wait_for_a_slow_one_beyond_the_timeout`
-in tests/torch/test_callbacks.py.
+in tests/system/torch/test_callbacks.py.
 
 ## Tried and failed
 

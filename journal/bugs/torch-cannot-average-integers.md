@@ -28,7 +28,7 @@ Such a call works on a copy, and one of `int64` moves twice the bytes. The ranks
 
 ## Test
 
-`test_integers_are_averaged_as_lightning_expects` in tests/torch/test_usage.py. It fails without the fix, and with one that rounds down.
+`test_integers_are_averaged_as_lightning_expects` in tests/system/torch/test_usage.py. It fails without the fix, and with one that rounds down.
 `test_an_average_of_int64_is_exact_though_its_sum_overflows` is beside it.
 
 ## Tried and failed

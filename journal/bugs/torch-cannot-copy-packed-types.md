@@ -23,7 +23,7 @@ None.
 
 ## Test
 
-`test_copies_keep_every_type_and_layout` in tests/torch/test_interrupts.py, with all of PyTorch's types that are not quantized.
+`test_copies_keep_every_type_and_layout` in tests/system/torch/test_interrupts.py, with all of PyTorch's types that are not quantized.
 
 ## Tried and failed
 

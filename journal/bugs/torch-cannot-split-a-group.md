@@ -24,7 +24,7 @@ None.
 
 ## Test
 
-`test_a_group_can_be_split` and `test_a_split_raises_without_waiting_for_the_dead_rank` in tests/torch/test_joining.py. `init_device_mesh` itself
+`test_a_group_can_be_split` and `test_a_split_raises_without_waiting_for_the_dead_rank` in tests/system/torch/test_joining.py. `init_device_mesh` itself
 was not run that way, since it needs an accelerator.
 
 ## Tried and failed

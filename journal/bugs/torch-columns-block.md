@@ -22,7 +22,7 @@ None.
 
 ## Test
 
-`test_only_views_that_share_memory_wait_for_each_other` in tests/torch/test_like_gloo.py.
+`test_only_views_that_share_memory_wait_for_each_other` in tests/system/torch/test_like_gloo.py.
 
 ## Tried and failed
 

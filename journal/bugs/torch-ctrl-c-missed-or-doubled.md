@@ -26,7 +26,7 @@ One system call for each call and wait.
 
 ## Test
 
-The last two tests of tests/torch/test_interrupts.py. The first of them forces the race's order.
+The last two tests of tests/system/torch/test_interrupts.py. The first of them forces the race's order.
 
 ## Tried and failed
 

@@ -25,7 +25,7 @@ None.
 
 ## Test
 
-`test_an_aborted_group_*` and `test_a_side_group_*` in tests/torch/test_like_gloo.py.
+`test_an_aborted_group_*` and `test_a_side_group_*` in tests/system/torch/test_like_gloo.py.
 
 ## Tried and failed
 

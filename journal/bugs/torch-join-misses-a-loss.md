@@ -23,7 +23,7 @@ A join starts up to four short threads, and reports a loss half a second later, 
 
 ## Test
 
-`test_a_loss_ends_every_step_of_a_new_group` in tests/torch/test_failures.py.
+`test_a_loss_ends_every_step_of_a_new_group` in tests/system/torch/test_failures.py.
 
 ## Tried and failed
 

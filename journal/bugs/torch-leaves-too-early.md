@@ -35,7 +35,7 @@ An exit takes 0.1 s longer if threads other than the main one have made calls.
 
 ## Test
 
-tests/torch/test_leaving.py.
+tests/system/torch/test_leaving.py.
 
 ## Tried and failed
 

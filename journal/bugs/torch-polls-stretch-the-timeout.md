@@ -23,7 +23,7 @@ None.
 
 ## Test
 
-`test_short_waits_do_not_stretch_the_timeout` in tests/torch/test_like_gloo.py.
+`test_short_waits_do_not_stretch_the_timeout` in tests/system/torch/test_like_gloo.py.
 
 ## Tried and failed
 

@@ -22,7 +22,7 @@ The profiler no longer shows how long a collective ran in the background.
 
 ## Test
 
-`test_a_work_may_outlive_the_profiler` in tests/torch/test_like_gloo.py.
+`test_a_work_may_outlive_the_profiler` in tests/system/torch/test_like_gloo.py.
 
 ## Tried and failed
 

@@ -22,7 +22,7 @@ None.
 
 ## Test
 
-`test_frozen_time_does_not_count_toward_the_timeout` in tests/torch/test_joining.py.
+`test_frozen_time_does_not_count_toward_the_timeout` in tests/system/torch/test_joining.py.
 
 ## Tried and failed
 

@@ -22,7 +22,7 @@ None.
 
 ## Test
 
-`test_a_rank_that_restarts_too_late_to_join_is_named_as_restarted` in tests/torch/test_joining.py.
+`test_a_rank_that_restarts_too_late_to_join_is_named_as_restarted` in tests/system/torch/test_joining.py.
 
 ## Tried and failed
 

@@ -22,7 +22,7 @@ The store's name is resolved once more.
 
 ## Test
 
-`test_another_store_at_the_same_port_*` in tests/torch/test_joining.py.
+`test_another_store_at_the_same_port_*` in tests/system/torch/test_joining.py.
 
 ## Tried and failed
 

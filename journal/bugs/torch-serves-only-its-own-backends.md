@@ -24,7 +24,7 @@ None.
 
 ## Test
 
-`test_a_sharded_tensor_*`, `test_pytorch_s_private_function_*` and `test_a_pipeline_*` in tests/torch/test_like_gloo.py.
+`test_a_sharded_tensor_*`, `test_pytorch_s_private_function_*` and `test_a_pipeline_*` in tests/system/torch/test_like_gloo.py.
 
 ## Tried and failed
 

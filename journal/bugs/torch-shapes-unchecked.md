@@ -25,7 +25,7 @@ A coalesced sum of several tensors adds an empty broadcast.
 
 ## Test
 
-`test_shapes_that_differ_are_refused` in tests/torch/test_like_gloo.py.
+`test_shapes_that_differ_are_refused` in tests/system/torch/test_like_gloo.py.
 
 ## Tried and failed
 

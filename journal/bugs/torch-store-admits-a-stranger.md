@@ -33,7 +33,7 @@ from an earlier start now fails the new one.
 
 ## Test
 
-tests/torch/test_joining.py, and `test_a_second_process_that_claims_a_rank_fails_the_join`.
+tests/system/torch/test_joining.py, and `test_a_second_process_that_claims_a_rank_fails_the_join`.
 `test_a_stranger_cannot_take_the_place_of_a_rank_that_never_comes` shows what is left, and is expected to fail.
 
 ## Tried and failed

@@ -23,7 +23,7 @@ One more request for each key, on those stores. Either all ranks' stores have `c
 
 ## Test
 
-`test_a_store_needs_no_check_method` in tests/torch/test_joining.py.
+`test_a_store_needs_no_check_method` in tests/system/torch/test_joining.py.
 
 ## Tried and failed
 

@@ -24,7 +24,7 @@ None.
 
 ## Test
 
-`test_a_subgroup_s_options_override_only_what_they_name` in tests/torch/test_joining.py.
+`test_a_subgroup_s_options_override_only_what_they_name` in tests/system/torch/test_joining.py.
 
 ## Tried and failed
 

@@ -22,7 +22,7 @@ None.
 
 ## Test
 
-`test_ctrl_c_ends_pytorch_s_own_waits_after_an_event_loop` in tests/torch/test_interrupts.py.
+`test_ctrl_c_ends_pytorch_s_own_waits_after_an_event_loop` in tests/system/torch/test_interrupts.py.
 
 ## Tried and failed
 

@@ -30,7 +30,7 @@ A wait for a work whose future was asked for takes two hand-overs between thread
 
 ## Test
 
-tests/torch/test_callbacks.py, and `test_ctrl_c_at_the_end_of_a_wait_raises_and_aborts` in test_interrupts.py.
+tests/system/torch/test_callbacks.py, and `test_ctrl_c_at_the_end_of_a_wait_raises_and_aborts` in test_interrupts.py.
 
 ## Tried and failed
 

@@ -33,7 +33,7 @@ address; it needs a new state folder.
 
 ## Test
 
-`tests/transfer/test_batches.py`, which failed before.
+`tests/system/transfer/test_batches.py`, which failed before.
 
 ## Tried and failed
 

@@ -23,7 +23,7 @@ None.
 
 ## Test
 
-`Mismatch.OfTypesShowsThroughRanksThatStateNone` and `Refusals.ChangeNothing` in tests/collective/group_test.cpp.
+`Mismatch.OfTypesShowsThroughRanksThatStateNone` and `Refusals.ChangeNothing` in tests/unit/collective/group_test.cpp.
 
 ## Tried and failed
 

@@ -23,7 +23,7 @@ A program that polls a spare receive four times a second for a whole timeout, an
 
 ## Test
 
-`Callbacks.OrPollsCountAsWaitingForAMessage` and `Callbacks.APollBetweenStepsIsNoWait` in tests/collective/callbacks_test.cpp.
+`Callbacks.OrPollsCountAsWaitingForAMessage` and `Callbacks.APollBetweenStepsIsNoWait` in tests/unit/collective/callbacks_test.cpp.
 
 ## Tried and failed
 

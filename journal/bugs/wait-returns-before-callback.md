@@ -23,7 +23,7 @@ None without a callback.
 
 ## Test
 
-`Callbacks.HaveRunBeforeTheOperationIsDone` in tests/collective/callbacks_test.cpp.
+`Callbacks.HaveRunBeforeTheOperationIsDone` in tests/unit/collective/callbacks_test.cpp.
 
 ## Tried and failed
 

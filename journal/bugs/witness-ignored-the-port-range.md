@@ -24,7 +24,7 @@ An endpoint that finds no free TCP port in the range has no witness.
 
 ## Test
 
-`Witness.ListensAndDialsWithinItsRange` and `NeedsOnlyOnePortEvenIfBothDial` in tests/runtime/witness_test.cpp.
+`Witness.ListensAndDialsWithinItsRange` and `NeedsOnlyOnePortEvenIfBothDial` in tests/unit/runtime/witness_test.cpp.
 
 ## Tried and failed
 

@@ -22,7 +22,7 @@ None.
 
 ## Test
 
-`Witness.MakesRoomWithoutSeemingToEnd` in tests/runtime/witness_test.cpp, and
+`Witness.MakesRoomWithoutSeemingToEnd` in tests/unit/runtime/witness_test.cpp, and
 tests/reproducers/core/witnesses-take-all-descriptors.sh.
 
 ## Tried and failed

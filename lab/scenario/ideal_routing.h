@@ -55,7 +55,7 @@ class IdealRouting {
   std::vector<long double> paths_to_last_;
 };
 
-/// The name that tests/promises uses.
+/// The name that tests/sim/promises uses.
 using Ways = IdealRouting;
 
 }  // namespace taketurns

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from lib.rig import CONTROL, play, recv, send
 
-OLD_STATE = Path(__file__).resolve().parents[2] / "protocol/old-state"
+OLD_STATE = Path(__file__).resolve().parents[2] / "sim/protocol/old-state"
 POLYNOMIAL = (0xC96C5795D7870F42 << 1 | 1).to_bytes(9, "little")
 
 

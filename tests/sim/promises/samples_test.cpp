@@ -1,0 +1,123 @@
+// The third promise on random mixes of jobs, and on the scenarios of the faults that testers have found.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <functional>
+
+#include "promises/judged_run.h"
+#include "promises/miss_count.h"
+#include "promises/random_jobs.h"
+#include "promises/seeds.h"
+
+namespace taketurns {
+namespace {
+
+struct Sample {
+  std::string name;
+  std::function<Scenario(uint64_t)> scenario;
+  size_t seeds;
+  /// Of the bursts of all seeds. A sample with more than zero is expected to fail, and this keeps its fault from
+  /// growing.
+  double max_part_over = 0;
+  bool judges_excused_bursts = false;
+};
+
+std::ostream& operator<<(std::ostream& out, const Sample& sample) {
+  for (const char letter : sample.name) out << (letter == '-' ? '_' : letter);
+  return out;
+}
+
+Scenario reproducer(const std::string& name, const Overrides& overrides) {
+  return load_scenario(fmt::format("{}/tests/reproducers/timing/scenarios/{}.toml", TAKETURNS_SOURCE_DIR, name),
+                       overrides);
+}
+
+Sample tuned(const std::string& name, double max_part_over = 0) {
+  return {name, [name](uint64_t seed) { return reproducer(name, {.seed = seed}); }, 5, max_part_over};
+}
+
+Sample untuned(const std::string& name, double max_part_over = 0) {
+  return {name, [name](uint64_t seed) { return reproducer(name, {.seed = seed, .untuned = true}); }, 5, max_part_over};
+}
+
+Scenario own_scenario(std::string_view name, uint64_t seed) {
+  return load_scenario(fmt::format("{}/tests/sim/promises/scenarios/{}.toml", TAKETURNS_SOURCE_DIR, name),
+                       {.seed = seed});
+}
+
+Scenario busy_trunks(uint64_t seed) { return own_scenario("long-job-on-three-busy-trunks", seed); }
+Scenario loaded_chain(uint64_t seed) { return own_scenario("loaded-chain", seed); }
+Scenario shallow_chain(uint64_t seed) { return own_scenario("cluster-on-a-shallow-chain", seed); }
+Scenario shallow_tree(uint64_t seed) { return own_scenario("cluster-on-a-shallow-tree", seed); }
+Scenario tcp_on_two_trunks(uint64_t seed) { return own_scenario("tcp-on-two-trunks", seed); }
+Scenario fast_nics_beside_tcp(uint64_t seed) { return own_scenario("fast-nics-beside-tcp", seed); }
+
+// The audit excuses all bursts on a link that loses this much.
+Sample lossy(Sample sample) {
+  sample.judges_excused_bursts = true;
+  return sample;
+}
+
+Sample with_seeds(size_t count, Sample sample) {
+  sample.seeds = count;
+  return sample;
+}
+
+std::vector<Sample> samples() {
+  return {
+      {"cluster-on-a-shallow-chain", shallow_chain, 6, 0.01},
+      {"cluster-on-a-shallow-tree", shallow_tree, 6, 0.005},
+      {"fast-nics-beside-tcp", fast_nics_beside_tcp, 20, 0.12},
+      {"jobs-on-a-chain", random_jobs_on_a_chain, 20, 0.006},
+      {"jobs-on-a-link", random_jobs_on_a_link, 60, 0.005},
+      {"loaded-chain", loaded_chain, 8},
+      {"long-job-on-three-busy-trunks", busy_trunks, 5, 0.02},
+      tuned("cubic-on-a-shallow-buffer-starves-a-job", 0.3),
+      tuned("default-settings-take-a-neighbours-share"),
+      tuned("equal-jobs-never-take-turns-on-a-long-link"),
+      tuned("faster-nic-takes-a-neighbours-share"),
+      untuned("guard-competes-long-after-tcp-has-gone", 0.13),
+      tuned("guard-takes-a-crowd-on-fast-nics-for-tcp", 0.02),
+      untuned("guard-takes-default-jobs-for-tcp", 0.01),
+      lossy(tuned("heavy-random-loss-is-taken-for-a-policer", 0.15)),
+      tuned("light-loss-starves-a-job-beside-another"),
+      tuned("long-round-trip-starves-the-job-that-pauses", 0.03),
+      tuned("long-route-takes-a-short-routes-share", 0.02),
+      tuned("policer-limit-outlives-the-loss"),
+      with_seeds(40, tuned("route-change-beside-a-neighbour-starves", 0.002)),
+      tuned("second-job-behind-a-policer-starves", 0.1),
+      untuned("slower-link-makes-the-guard-compete", 0.12),
+      tuned("small-burst-after-a-large-one-starves"),
+      untuned("small-messages-slow-a-lone-job"),
+      {"tcp-on-two-trunks", tcp_on_two_trunks, 20, 0.04},
+  };
+}
+
+class Sampled : public testing::TestWithParam<Sample> {};
+
+TEST_P(Sampled, EveryBurstKeepsTheBound) {
+  const Sample& sample = GetParam();
+  MissCount misses;
+  for (const uint64_t seed : seeds(sample.seeds)) {
+    const JudgedRun played(sample.scenario(seed));
+    EXPECT_TRUE(played.verdicts.delivery_kept()) << played.summary();
+    misses.add(played, sample.judges_excused_bursts);
+  }
+  misses.expect_at_most(sample.max_part_over);
+}
+
+INSTANTIATE_TEST_SUITE_P(, Sampled, testing::ValuesIn(samples()), testing::PrintToStringParamName());
+
+TEST(SharedPolicer, NeitherJobFloodsItForGood) {
+  MissCount misses;
+  for (const uint64_t seed : seeds(12)) {
+    const JudgedRun played(own_scenario("two-jobs-flood-a-policer", seed));
+    EXPECT_LT(played.figures.bounds.worst_over_equal_share, 10) << played.summary();
+    misses.add(played);
+  }
+  misses.expect_at_most(0.08);
+}
+
+}  // namespace
+}  // namespace taketurns

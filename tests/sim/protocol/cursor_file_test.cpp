@@ -1,0 +1,226 @@
+#include "durable/cursor_file.h"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "protocol/state_copy.h"
+#include "sim/disk.h"
+#include "support/throws_error.h"
+
+namespace taketurns {
+namespace {
+
+const std::string kName = CursorFile::name_for("golden", "receiver");
+constexpr SavedState kOlder{{7, 5'000'000'000, 0x0123456789abcdef}, 3, 200, false, 11, {12, 13, 14}};
+constexpr SavedState kNewer{
+    {8, 5'000'000'000, 0x0123456789abcdef, true}, 3, 201, true, 11, {15, 16, 17}, DigestKind::crc64, true};
+
+SavedState as_version_1(const SavedState& state) {
+  return {state.cursor, state.highest_epoch, state.peer_epoch, state.finished, 0, {}, DigestKind::crc64};
+}
+
+SavedState state_at(uint64_t messages) { return {{messages, messages << 32, ~messages}}; }
+
+class CursorFileTest : public testing::Test {
+ protected:
+  void save(const SavedState& state) {
+    CursorFile file(&disk, kName, [](const std::optional<Error>&) {});
+    file.save(state);
+    queue.run_until(queue.now() + std::chrono::seconds(1));
+  }
+  SavedState load(std::vector<std::byte> contents, const std::string& name = kName) {
+    disk.put(name, std::move(contents));
+    return CursorFile(&disk, name, nullptr).saved();
+  }
+  static std::vector<std::byte> golden(int version = CursorFile::kVersion) {
+    std::ifstream file(TAKETURNS_SOURCE_DIR "/tests/sim/protocol/state-version-" + std::to_string(version) + ".bin",
+                       std::ios::binary);
+    std::vector<std::byte> bytes;
+    for (char byte = 0; file.get(byte);) bytes.push_back(static_cast<std::byte>(byte));
+    return bytes;
+  }
+
+  sim::EventQueue queue;
+  sim::SimulatedDisk disk{queue, {}, Random(1), [](const std::function<void()>& report) { report(); }};
+};
+
+TEST_F(CursorFileTest, ReadsVersion1) { EXPECT_EQ(load(golden(1)), as_version_1(kNewer)); }
+
+TEST_F(CursorFileTest, ReadsVersion2) { EXPECT_EQ(load(golden()), kNewer); }
+
+TEST_F(CursorFileTest, WritesVersion2) {
+  save(kOlder);
+  save(kNewer);
+  EXPECT_EQ(disk.files().at(kName), golden());
+}
+
+// A receiver has its first addresses only until it has a peer.
+TEST_F(CursorFileTest, HasRoomForTheStateOfALongLife) {
+  constexpr uint64_t kRandom = UINT64_MAX;
+  constexpr uint64_t kBytes = (uint64_t{1} << 56) - 1;
+  constexpr uint64_t kDate = (uint64_t{1} << 42) - 1;
+  const SavedState state{.cursor = {uint64_t{1} << 48, kBytes, kRandom},
+                         .highest_epoch = 1 << 27,
+                         .peer_epoch = 1 << 27,
+                         .identity = kRandom,
+                         .peer = {kRandom, kRandom, kRandom, UINT32_MAX},
+                         .holder = {kRandom, kDate, kDate, HostTime::kMaxBoot},
+                         .former_bytes = kBytes};
+  save(state);
+  EXPECT_EQ(load(disk.files().at(kName)), state);
+}
+
+TEST_F(CursorFileTest, DamageToAnyByteLeavesTheOtherCopy) {
+  save(kOlder);
+  const size_t first_copy_size = disk.files().at(kName).size();
+  const std::vector<std::byte> sound = golden();
+  for (size_t i = 0; i < sound.size(); ++i) {
+    std::vector<std::byte> contents = sound;
+    contents[i] ^= std::byte{1};
+    EXPECT_EQ(load(contents), i < CursorFile::kCopyStride ? kNewer : kOlder) << i;
+    contents = sound;
+    contents.resize(i);
+    EXPECT_EQ(load(contents), i < first_copy_size ? SavedState{} : kOlder) << i;
+  }
+}
+
+TEST_F(CursorFileTest, MigrationThatIsCutShortAtAnyByteLosesNothing) {
+  const std::vector<std::byte> old = golden(1);
+  load(old);
+  save(state_at(9));
+  const std::vector<std::byte> migrated = disk.files().at(kName);
+  ASSERT_EQ(migrated.at(sizeof(uint64_t)), std::byte{2}) << "an earlier release must refuse the file";
+  for (size_t written = 0; written < CursorFile::kCopyStride; ++written) {
+    std::vector<std::byte> contents = old;
+    std::copy_n(migrated.begin(), written, contents.begin());
+    EXPECT_THAT(load(contents), testing::AnyOf(as_version_1(kNewer), state_at(9))) << written;
+  }
+}
+
+TEST_F(CursorFileTest, KeepsTheLatestCommitsInBoundedSpace) {
+  // The worst batch leaves each page just over half full.
+  for (const uint64_t batch : {1, 73}) {
+    disk.replace({});
+    CursorFile file(&disk, kName, [](const std::optional<Error>&) {});
+    constexpr uint64_t kCount = 73 * 300;
+    for (uint64_t messages = 1; messages <= kCount; ++messages) {
+      if (messages % batch != 0) {
+        file.remember({state_at(messages).cursor});
+      } else {
+        file.save(state_at(messages));
+        queue.run_until(queue.now() + std::chrono::seconds(1));
+      }
+    }
+    const CursorFile reopened(&disk, kName, nullptr);
+    EXPECT_EQ(reopened.saved(), state_at(kCount));
+    for (uint64_t messages = kCount - CommitHistory::kMaxCommits; messages <= kCount; ++messages) {
+      ASSERT_EQ(reopened.history().last_within(messages), state_at(messages).cursor) << batch;
+    }
+    EXPECT_LE(disk.files().at(kName).size(), 1 << 20);
+  }
+}
+
+TEST_F(CursorFileTest, KeepsCommitsThatComeFasterThanItSaves) {
+  CursorFile file(&disk, kName, [](const std::optional<Error>&) {});
+  uint64_t count = 0;
+  for (const int batch : {5000, 20'000, 145, 7000, 1, 7000, 7000}) {
+    for (int i = 0; i < batch; ++i) file.save(state_at(++count));
+    queue.run_until(queue.now() + std::chrono::seconds(1));
+    const CursorFile reopened(&disk, kName, nullptr);
+    EXPECT_EQ(reopened.saved(), state_at(count));
+    for (uint64_t back = 0; back < std::min(count, CommitHistory::kMaxCommits); ++back) {
+      ASSERT_EQ(reopened.history().last_within(count - back), state_at(count - back).cursor) << batch;
+    }
+  }
+  EXPECT_LE(disk.files().at(kName).size(), 1 << 20);
+}
+
+TEST_F(CursorFileTest, PowerCutInASaveOfManyPagesLeavesOneOfTheTwoStates) {
+  for (uint64_t round = 0, saved = 0; round < 40; ++round) {
+    CursorFile file(&disk, kName, [](const std::optional<Error>&) {});
+    ASSERT_THAT(file.saved().cursor.messages, testing::AnyOf(saved, saved + 3000));
+    saved = file.saved().cursor.messages + 1;
+    file.save(state_at(saved));
+    queue.run_until(queue.now() + std::chrono::seconds(1));
+    for (uint64_t messages = saved + 1; messages < saved + 3000; ++messages) file.remember({state_at(messages).cursor});
+    file.save(state_at(saved + 3000));
+    disk.lose_power();
+  }
+}
+
+TEST_F(CursorFileTest, ForgetsTheCommitsThatAStreamHasGoneBackFrom) {
+  for (const uint64_t messages : {1, 2, 3, 1, 4}) save(state_at(messages));
+  EXPECT_EQ(CursorFile(&disk, kName, nullptr).history().last_within(3), state_at(1).cursor);
+}
+
+TEST_F(CursorFileTest, SavesAPlaceOnceThoughItWasRememberedToo) {
+  constexpr uint64_t kCount = 2000;
+  CursorFile file(&disk, kName, [](const std::optional<Error>&) {});
+  for (uint64_t messages = 1; messages <= kCount; ++messages) {
+    file.remember({state_at(messages).cursor});
+    file.save(state_at(messages));
+    queue.run_until(queue.now() + std::chrono::seconds(1));
+  }
+  // A page has room for 144 places.
+  EXPECT_LE(disk.files().at(kName).size(), (kCount / 144 + 1) * 2 * CursorFile::kCopyStride);
+}
+
+// A long save writes only one copy of each page, so the other stays from the ring's last lap.
+TEST_F(CursorFileTest, RecallsNoForgottenPlaceFromAnEarlierLap) {
+  CursorFile file(&disk, kName, [](const std::optional<Error>&) {});
+  const auto save_run = [&](uint64_t first, uint64_t last) {
+    for (uint64_t messages = first; messages < last; ++messages) file.remember({state_at(messages).cursor});
+    file.save(state_at(last));
+    queue.run_until(queue.now() + std::chrono::seconds(1));
+  };
+  for (uint64_t messages = 1; messages <= 1000; ++messages) save_run(messages, messages);
+  file.remember({});
+  for (uint64_t round = 0; round < 6; ++round) {
+    save_run(5000, 9000 + round);
+    const CursorFile loaded(&disk, kName, nullptr);
+    EXPECT_EQ(loaded.history().last_within(1000).value_or(Place{}), Cursor{}) << round;
+  }
+}
+
+// The ring of a stream with a CRC is longer, so its last pages are never written again.
+TEST_F(CursorFileTest, RecallsNoForgottenPlaceAfterAConversion) {
+  for (const uint64_t with_crc : {13'000, 16'000}) {  // The conversion comes in one of those pages, and before them.
+    disk.put(kName, {});
+    CursorFile file(&disk, kName, [](const std::optional<Error>&) {});
+    const auto save_run = [&](uint64_t first, uint64_t last, DigestKind kind = DigestKind::fingerprint) {
+      for (uint64_t messages = first; messages < last; ++messages) file.remember({state_at(messages).cursor});
+      file.save({.cursor = state_at(last).cursor, .digest_kind = kind});
+      queue.run_until(queue.now() + std::chrono::seconds(1));
+    };
+    for (uint64_t done = 0; done < with_crc; done += 1000) save_run(done + 1, done + 1000, DigestKind::crc64);
+    file.restate({}, DigestKind::fingerprint);
+    for (uint64_t messages = 1; messages <= 1000; ++messages) save_run(messages, messages);
+    EXPECT_EQ(CursorFile(&disk, kName, nullptr).history().places().size(), 1001) << with_crc;
+    file.remember({});
+    for (uint64_t round = 0; round < 6; ++round) {
+      save_run(5000, 9000 + round);
+      const CursorFile loaded(&disk, kName, nullptr);
+      EXPECT_EQ(loaded.history().last_within(1000).value_or(Place{}), Cursor{}) << with_crc << " " << round;
+      EXPECT_TRUE(loaded.history().has(state_at(5000).cursor)) << with_crc << " " << round;
+    }
+  }
+}
+
+TEST_F(CursorFileTest, AnotherStreamsFileCountsAsEmpty) {
+  EXPECT_EQ(load(golden(), CursorFile::name_for("golden", "sender")), SavedState{});
+}
+
+TEST_F(CursorFileTest, LaterVersionIsRefused) {
+  std::vector<std::byte> contents = golden();
+  contents.at(sizeof(uint64_t)) = std::byte{3};
+  fix_checksum(kName, contents);
+  EXPECT_THAT([&] { load(contents); }, throws_error(ErrorCode::storage, "format 3"));
+}
+
+TEST_F(CursorFileTest, AnyStreamNameMakesAPlainFileName) {
+  EXPECT_EQ(CursorFile::name_for("../\xff", "sender"), "2e2e2fff.sender");
+}
+
+}  // namespace
+}  // namespace taketurns

@@ -1,0 +1,169 @@
+// Streams whose state files were written by `send` and `recv` of the releases with state format 1.
+#include <fstream>
+
+#include "durable/cursor_file.h"
+#include "durable/digest.h"
+#include "protocol/two_machines.h"
+
+namespace taketurns {
+namespace {
+
+/// The file had three messages of 1,000 bytes. An unfinished transfer was killed after two.
+class Upgrade : public testing::TestWithParam<std::string>, protected TwoMachines {
+ protected:
+  Upgrade() {
+    for (size_t i = 0; i < source.size(); ++i) source[i] = static_cast<std::byte>(i * 7 % 251);
+  }
+
+  static void restore(Machine& machine, const std::string& role) {
+    std::ifstream file(TAKETURNS_SOURCE_DIR "/tests/sim/protocol/old-state/" + GetParam() + "." + role,
+                       std::ios::binary);
+    std::vector<std::byte> bytes;
+    for (char byte = 0; file.get(byte);) bytes.push_back(static_cast<std::byte>(byte));
+    machine.host.disk().put(CursorFile::name_for("file", role), bytes);
+  }
+  void restore_both() {
+    restore(a, "sender");
+    restore(b, "receiver");
+  }
+  static bool had_finished() { return GetParam().ends_with("-finished"); }
+  Cursor old_cursor(uint64_t messages) const {
+    const size_t bytes = std::min<size_t>(messages * 1000, source.size());
+    return {messages, bytes, extend_crc(0, ByteSpan(source).first(bytes)), messages == 4};
+  }
+  Cursor old_commit() const { return old_cursor(had_finished() ? 4 : 2); }
+
+  void open(const StreamOptions& sending, const StreamOptions& receiving) {
+    sink = &b.open_sink(receiving, "file");
+    sender = &a.open_sender(b, sending, "file");
+    send_rest();
+  }
+  void send_rest() {
+    while (sender->queued().messages < 3) sender->send({ByteSpan(source).subspan(sender->queued().bytes, 1000)});
+    if (!sender->queued().ended) sender->finish();
+  }
+  void expect_whole(size_t new_messages) {
+    ASSERT_TRUE(finishes(*sender, *sink));
+    EXPECT_EQ(sink->messages.size(), new_messages);
+    EXPECT_EQ(sender->acknowledged(), old_cursor(4));
+    EXPECT_EQ(sink->stream->committed(), old_cursor(4));
+  }
+  void expect_the_rest() { expect_whole(had_finished() ? 0 : 1); }
+
+  std::vector<std::byte> source = std::vector<std::byte>(3000);
+  Sink* sink = nullptr;
+  SendStream* sender = nullptr;
+};
+
+TEST_P(Upgrade, Resumes) {
+  restore_both();
+  open(kDurable, kDurable);
+  expect_the_rest();
+}
+
+TEST_P(Upgrade, ChecksASenderThatStartsOver) {
+  restore_both();
+  open({.durable = true, .resume_from = Cursor{}}, kDurable);
+  expect_the_rest();
+}
+
+TEST_P(Upgrade, RefusesOtherBytes) {
+  restore(b, "receiver");
+  source[0] ^= std::byte{1};
+  open(kDurable, kDurable);
+  bed.run_for(100ms);
+  EXPECT_EQ(failure_of(*sender), ErrorCode::diverged);
+  EXPECT_THAT(sink->messages, testing::IsEmpty());
+}
+
+TEST_P(Upgrade, ResumesWithOnlyTheReceiversState) {
+  restore(b, "receiver");
+  open(kDurable, kDurable);
+  expect_the_rest();
+}
+
+TEST_P(Upgrade, ResumesWithOnlyTheSendersState) {
+  restore(a, "sender");
+  open(kDurable, {.durable = true, .resume_from = old_commit()});
+  expect_the_rest();
+}
+
+TEST_P(Upgrade, ResumesWithOnlyTheApplicationsCursors) {
+  open({.durable = true, .resume_from = old_cursor(1)}, {.durable = true, .resume_from = old_commit()});
+  expect_the_rest();
+}
+
+TEST_P(Upgrade, KeepsTheDigestOfCursorsThatAreEqual) {
+  open({.durable = true, .resume_from = old_commit()}, {.durable = true, .resume_from = old_commit()});
+  expect_the_rest();
+}
+
+TEST_P(Upgrade, LetsAProgramCheckItsSourceAndSeekAsBefore) {
+  restore(b, "receiver");
+  sink = &b.open_sink(kSeekable, "file");
+  sender = &a.open_sender(b, {.durable = true, .resume_from = old_cursor(1), .seekable = true}, "file");
+  const ByteSpan bytes(source);
+  EXPECT_EQ(a.transport->extend_digest(0, bytes.first(1000)), sender->queued().digest);
+  Cursor place = old_commit();
+  place.digest =
+      a.transport->extend_digest(a.transport->extend_digest(0, bytes.first(7)), bytes.first(place.bytes).subspan(7));
+  bed.run_for(100ms);
+  sender->seek(place);
+  send_rest();
+  expect_the_rest();
+}
+
+TEST_P(Upgrade, FinishesAloneOnlyIfItHadFinished) {
+  restore(a, "sender");
+  sender = &a.open_sender(b, {.durable = true, .timeout = 1s}, "file");
+  send_rest();
+  bed.run_for(2s);
+  EXPECT_EQ(sender->state(), had_finished() ? StreamState::finished : StreamState::failed);
+}
+
+TEST_P(Upgrade, OldStateAtOneEndDoesNotSpoilTheOthersNewState) {
+  for (Machine* restored : {&a, &b}) {
+    for (Machine* machine : {&a, &b}) machine->host.disk().replace({}), machine->restart();
+    open(kDurable, kDurable);
+    ASSERT_TRUE(finishes(*sender, *sink));
+    const sim::SimulatedDisk::Files own = restored->host.disk().files();
+    for (Machine* machine : {&a, &b}) machine->restart();
+    restore(*restored, restored == &a ? "sender" : "receiver");
+    open(kDurable, kDurable);
+    bed.run_for(100ms);
+    for (Machine* machine : {&a, &b}) machine->restart();
+    restored->host.disk().replace(own);
+    open({.durable = true, .resume_from = Cursor{}}, kDurable);
+    EXPECT_TRUE(finishes(*sender, *sink));
+  }
+}
+
+TEST_P(Upgrade, RepairsAnEmptyReceiver) {
+  restore(a, "sender");
+  open(kSeekable, kSeekable);
+  bed.run_for(100ms);
+  sender->seek({});
+  send_rest();
+  expect_whole(3);
+}
+
+TEST_P(Upgrade, OutlivesAPowerCutAtAnyMoment) {
+  for (Duration delay{}; delay < 15ms; delay += 100us) {
+    restore_both();
+    open(kDurable, kDurable);
+    bed.run_for(delay);
+    for (Machine* machine : {&a, &b}) machine->host.lose_power(), machine->restart();
+    open({.durable = true, .resume_from = Cursor{}}, kDurable);
+    ASSERT_TRUE(finishes(*sender, *sink)) << to_string(delay);
+    EXPECT_LE(sink->messages.size(), had_finished() ? 0 : 1);
+    EXPECT_EQ(sink->stream->committed(), old_cursor(4));
+    for (Machine* machine : {&a, &b}) machine->host.kill(), machine->restart();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Releases, Upgrade,
+                         testing::Values("20deb52-unfinished", "20deb52-finished", "1d80f44-unfinished",
+                                         "1d80f44-finished"));
+
+}  // namespace
+}  // namespace taketurns

@@ -1,0 +1,121 @@
+"""The end of a transfer, and ends that are run again after it."""
+
+import shutil
+import time
+from pathlib import Path
+
+from harness import outcome
+from transfer_test import SIZE, TransferTest, flip_byte
+
+
+class Closing(TransferTest):
+    def test_finished_ends_need_no_peer(self):
+        self.completes()
+        self.assertRegex(self.succeeds(self.transfer.send("--timeout", "1s")), "no receiver was heard")
+        self.assertRegex(self.succeeds(self.transfer.recv("--timeout", "1s")), "no sender was heard")
+        self.completes()
+
+    def test_finished_state_is_no_proof_for_another_receiver(self):
+        self.completes()
+        first = self.transfer.listen
+        self.transfer.move_receiver()
+        self.transfer.out.unlink()
+        shutil.rmtree(self.transfer.recv_state)
+        self.forget_log()
+        self.fails(self.transfer.send("--timeout", "1500ms"), "peer_silent")
+        self.assertEqual(self.transfer.events(), [])
+        sender = self.transfer.send("--burst", "700KB")
+        time.sleep(1.5)  # Longer than a finished sender listens.
+        self.succeeds(self.transfer.recv())
+        self.assertNotIn("heard", self.succeeds(sender))
+        self.transfer.check_complete()
+        for address in (self.transfer.listen, first):
+            self.transfer.listen = address
+            self.assertRegex(self.succeeds(self.transfer.send("--timeout", "1500ms")), "no receiver was heard")
+
+    def test_finished_state_is_no_proof_once_the_receiver_has_lost_the_file(self):
+        self.completes()
+        self.transfer.out.unlink()
+        self.forget_log()
+        self.interrupt_at(1_000_000)
+        self.fails(self.transfer.send("--timeout", "1500ms"), "peer_silent")
+        self.completes()
+
+    def test_finished_state_that_does_not_name_the_receiver_asks_it(self):
+        self.completes()
+        first = self.transfer.listen
+        self.transfer.move_receiver()
+        self.completes()
+        self.transfer.listen = first
+        (self.transfer.send_state / "finished.receivers").unlink()
+        self.fails(self.transfer.send("--timeout", "1500ms"), "peer_silent")
+        self.completes()
+        self.succeeds(self.transfer.send("--timeout", "1500ms"))
+
+    def test_earlier_releases_finished_state_counts_only_for_a_listed_receiver(self):
+        self.transfer.source.write_bytes(bytes(index * 7 % 251 for index in range(3000)))
+        self.transfer.send_state.mkdir()
+        old = Path(__file__).parents[2] / "sim/protocol/old-state/1d80f44-finished.sender"
+        shutil.copy(old, self.transfer.send_state / f"{b'file'.hex()}.sender")
+        listed = self.transfer.listen
+        (self.transfer.send_state / "finished.receivers").write_text("{}:{}\n".format(*listed))
+        self.transfer.move_receiver()
+        self.fails(self.transfer.send("--timeout", "1s"), "peer_silent")
+        self.assertEqual(self.transfer.events(), [])
+        self.transfer.listen = listed
+        self.assertRegex(self.succeeds(self.transfer.send("--timeout", "1s")), "no receiver was heard")
+
+    def test_finished_state_is_no_proof_once_the_receiver_has_refused(self):
+        self.completes()
+        flip_byte(self.transfer.out, 5)
+        self.receiver_refuses("diverged: .*out holds other data")
+        self.fails(self.transfer.send("--timeout", "1500ms"), "peer_silent")
+
+    def test_finished_receiver_learns_that_the_source_has_changed(self):
+        self.completes()
+        self.transfer.fill(SIZE, seed=2)
+        sender = self.transfer.send()
+        time.sleep(1.5)
+        self.fails(self.transfer.recv(), "aborted: .*source is not the file")
+        self.fails(sender, "diverged")
+
+    def test_finished_state_is_no_proof_for_another_file(self):
+        self.completes()
+        self.transfer.fill(SIZE, seed=2)
+        self.sender_refuses("diverged")
+        self.transfer.fill(SIZE + 1)
+        self.sender_refuses("diverged")
+
+    def test_finished_state_is_no_proof_for_a_missing_output(self):
+        self.completes()
+        self.transfer.out.unlink()
+        self.fails(self.transfer.recv("--timeout", "200ms"), "peer_silent")
+
+    def test_finished_receiver_vouches_for_no_changed_output(self):
+        self.transfer.fill(100_000_000)  # Checking it takes longer than a waiting sender's next try.
+        self.completes()
+        flip_byte(self.transfer.out, 5)
+        shutil.rmtree(self.transfer.send_state)
+        sender = self.transfer.send()
+        self.fails(self.transfer.recv(), "diverged: .*out holds other data")
+        self.fails(sender, "aborted: .*out holds other data")
+
+    def test_cut_at_each_of_the_last_packets(self):
+        """Each end either finishes or times out, and those that timed out finish when both are run again."""
+        self.transfer.fill(10)
+        relay = self.transfer.through_relay()
+        for passed in range(100):
+            budget = iter(range(passed))
+            relay.alter = lambda packet, _, budget=budget: [] if next(budget, None) is None else [packet]
+            ends = [self.transfer.recv("--timeout", "300ms"), self.transfer.send("--timeout", "300ms")]
+            codes = [outcome(end)[0] for end in ends]
+            self.assertIn(codes, ([1, 1], [0, 1], [0, 0]))
+            relay.alter = lambda packet, _: [packet]
+            if codes == [0, 0]:
+                return self.transfer.check_complete()
+            self.completes()
+            shutil.rmtree(self.transfer.send_state)
+            shutil.rmtree(self.transfer.recv_state)
+            self.transfer.out.unlink()
+            self.forget_log()
+        self.fail("ten bytes took more than 100 packets")
