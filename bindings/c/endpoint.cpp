@@ -84,8 +84,9 @@ taketurns_result taketurns_group_endpoint_open_sized(size_t options_size, const 
                                                      int lanes, taketurns_group_endpoint** endpoint) {
   return create(endpoint, [&] {
     const auto given = read_options(options, options_size);
-    return new taketurns_group_endpoint{
-        GroupEndpoint({from_c(given), lanes != 0 ? lanes : given.lanes, given.local_processes})};
+    GroupEndpointOptions chosen{from_c(given)};
+    if (lanes != 0) chosen.lanes = lanes;
+    return new taketurns_group_endpoint{GroupEndpoint(chosen)};
   });
 }
 

@@ -9,7 +9,7 @@ using namespace taketurns;
 
 int main() {
   constexpr int kRanks = 3;
-  const GroupEndpointOptions options{{.listen = Address::resolve("127.0.0.1:0"), .key = Key::generate()}, 1};
+  const GroupEndpointOptions options{{.listen = Address::resolve("127.0.0.1:0"), .key = Key::generate(), .lanes = 1}};
   std::vector<GroupEndpoint> endpoints;
   std::vector<Address> members(kRanks);
   for (Address& member : members) member = endpoints.emplace_back(options).address();

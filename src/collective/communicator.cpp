@@ -26,10 +26,9 @@ Communicator::Communicator(Environment& environment, const GroupOptions& options
                    .collectives_closing = [this] { return scheduler_.closing(); },
                    .on_grace_period = std::bind_front(&Communicator::on_grace_period, this),
                    .collectives_called = [this] { return scheduler_.submitted(); },
-                   .is_stuck = [this] { return point_to_point_.is_stuck(); },
                    .on_change = [this] { membership_.has_joined() ? continue_closing() : scheduler_.resume(); },
                    .on_summons = callbacks_.on_summons}),
-      point_to_point_(environment, membership_, [this] { continue_closing(); }),
+      point_to_point_(membership_, options.timeout_after_death, [this] { continue_closing(); }),
       scheduler_(environment, membership_, callbacks_.on_progress,
                  [this] {
                    if (membership_.has_joined() && !stopped_) point_to_point_.on_joined();

@@ -21,9 +21,6 @@ constexpr size_t kMaxPieceBytes = 64 << 20;
 /// How often an operation that is near its timeout, and that nobody waits for, is looked at.
 constexpr Duration kWaiterCheck = std::chrono::milliseconds(50);
 
-/// A message between two ranks that are both waiting for it arrives well within this time.
-constexpr Duration kTimeToBeStuck = std::chrono::milliseconds(500);
-
 template <class Buffer, class Action>
 void for_each_piece(Buffer buffer, Action action) {
   for (size_t start = 0; start < buffer.size(); start += kMaxPieceBytes)
@@ -47,8 +44,8 @@ void PointToPoint::guarded(Action action) {
   on_change_();
 }
 
-PointToPoint::PointToPoint(const Environment& environment, Membership& membership, std::function<void()> on_change)
-    : environment_(environment),
+PointToPoint::PointToPoint(Membership& membership, Duration timeout_after_death, std::function<void()> on_change)
+    : timeout_after_death_(timeout_after_death),
       transport_(membership.roster().transport),
       rank_(membership.roster().rank),
       size_(static_cast<int>(membership.roster().members.size())),
@@ -62,12 +59,10 @@ PointToPoint::PointToPoint(const Environment& environment, Membership& membershi
       rendezvous_(membership.roster(), {.kind = "p2p-bulk",
                                         .window = Bytes(0),
                                         .on_change = [this](int peer) { guarded([&] { advance_rendezvous(peer); }); }}),
-      timer_(transport_, [this] { guarded([&] { check_deadlines(); }); }),
-      deadlock_timer_(transport_, [this] { check_for_deadlock(); }) {}
+      timer_(transport_, [this] { guarded([&] { check_deadlines(); }); }) {}
 
 PointToPoint::Pending PointToPoint::pending(int peer, int tag, ElementType type, Completion completion) {
   timer_.fire_by(transport_.awake() + completion.timeout - Membership::inquiry_lead(completion.timeout));
-  last_event_ = transport_.awake();
   return {peer, tag, type, std::move(completion), {}, {}, transport_.now() - transport_.awake()};
 }
 
@@ -108,7 +103,7 @@ void PointToPoint::receive(Output data, int source, int tag, ElementType type, C
     }
     listen_to(source);
   });
-  check_for_deadlock();
+  if (source == Group::kAnySource && first_death_) timer_.fire_by(transport_.awake());
 }
 
 void PointToPoint::open(int peer) {
@@ -198,7 +193,6 @@ void PointToPoint::divert(uint64_t id, const Shadow& shadow, const Holds::Redire
 
 void PointToPoint::read_control(int peer) {
   while (std::optional<Message> message = control_.receive(peer)) {
-    last_event_ = transport_.awake();
     const auto header = take_header<Header>(message->payload.bytes);
     if (header.kind == Kind::request_to_send) {
       peers_[peer].arriving.push_back({peer, header, std::move(message->payload)});
@@ -319,7 +313,6 @@ void PointToPoint::finish_send_if_done(uint64_t number) {
 }
 
 void PointToPoint::on_departure(int rank) {
-  last_departure_ = transport_.awake();
   guarded([&] {
     for (Channels* channels : {&control_, &eager_, &rendezvous_}) channels->close(rank);
     finish_receives(rank);
@@ -328,7 +321,7 @@ void PointToPoint::on_departure(int rank) {
     unmatched_.remove_if([&](const Request& request) { return request.peer == rank; });
     end_abandoned();
   });
-  check_for_deadlock();
+  if (!first_death_ && membership_.has_deaths()) timer_.fire_by(*(first_death_ = transport_.awake()));
 }
 
 void PointToPoint::end_abandoned() {
@@ -345,54 +338,6 @@ void PointToPoint::end_abandoned() {
     if (error) receive.completion.finish(error, -1);
     return error.has_value();
   });
-}
-
-bool PointToPoint::is_idle() const {
-  return transport_.awake() >= last_event_ + kTimeToBeStuck && !control_.has_messages_under_way() &&
-         !eager_.has_messages_under_way() && std::ranges::all_of(peers_, [](const auto& entry) {
-           return entry.second.rendezvous_receives.empty() && entry.second.rendezvous_sends.empty();
-         });
-}
-
-bool PointToPoint::is_stuck() const {
-  if (!is_idle()) return false;
-  std::vector<pid_t> threads;
-  bool has_callback = false;
-  const auto note = [&](const Pending& operation) {
-    const Attention attention = operation.completion.attention();
-    if (attention.is_blocked) threads.push_back(attention.thread);
-    has_callback |= attention.has_callback;
-  };
-  std::ranges::for_each(receives_, note);
-  for (const auto& [number, send] : sends_) note(send);
-  if (threads.empty() && !has_callback) return false;
-  // Ranks of healthy jobs leave all the time, so without a death there must be no doubt.
-  const bool has_deaths = membership_.has_deaths();
-  if (!has_deaths && environment_.may_be_called_back(membership_.roster().name)) return false;
-  const bool is_long_quiet =
-      transport_.awake() >= std::max(last_event_, last_departure_) + membership_.roster().silence;
-  const bool excuses_dormant = has_deaths && is_long_quiet && !membership_.background_threads_send();
-  const ThreadActivity most = excuses_dormant ? ThreadActivity::dormant : ThreadActivity::idle;
-  return environment_.other_threads(threads) <= most && !membership_.is_any_rank_silent();
-}
-
-// A rank that has died or left may have failed, or may have finished. So a receive from any source is known to need it
-// only once every rank that is left waits too.
-void PointToPoint::check_for_deadlock() {
-  const auto takes_any = [](const Receive& receive) { return receive.peer == Group::kAnySource; };
-  if (membership_.is_whole() || std::ranges::none_of(receives_, takes_any)) return;
-  const Time now = transport_.awake();
-  deadlock_timer_.fire_by(now + kWaiterCheck);
-  const bool is_waited_for = std::ranges::any_of(receives_, [&](const Receive& receive) {
-    const Attention attention = receive.completion.attention();
-    return takes_any(receive) && (attention.is_blocked || attention.has_callback);
-  });
-  if (!is_waited_for) return;
-  const StuckPoll& poll = membership_.stuck_poll();
-  if (poll.are_all_stuck(now) && is_stuck())
-    return membership_.fail(membership_.all_absences("every other rank is waiting for a message"));
-  if (!poll.is_due(now) || now < next_look_) return;
-  is_stuck() ? membership_.ask_who_is_stuck() : void(next_look_ = now + poll.interval());
 }
 
 void PointToPoint::release_received_sends() {
@@ -430,6 +375,7 @@ void PointToPoint::check_deadline(Pending& operation, std::string_view verb) {
   const Duration more = waited - std::exchange(operation.waited_in_all, waited);
   const Duration frozen_since = frozen - std::exchange(operation.process_frozen, frozen);
   operation.waited += more - std::clamp(more, Duration(0), frozen_since);
+  if (operation.peer == Group::kAnySource) check_wait_after_death(operation, more > Duration(0));
   const Duration left = operation.completion.timeout - operation.waited;
   const Duration until_inquiry = left - Membership::inquiry_lead(operation.completion.timeout);
   if (more == Duration(0)) return timer_.fire_by(transport_.awake() + std::max(until_inquiry, kWaiterCheck));
@@ -438,12 +384,21 @@ void PointToPoint::check_deadline(Pending& operation, std::string_view verb) {
     membership_.inquire(0);
     return timer_.fire_by(transport_.awake() + left);
   }
-  const std::string findings = membership_.findings(0);
+  const std::string findings = membership_.findings(0, operation.peer == Group::kAnySource);
   throw Error(ErrorCode::deadline,
               fmt::format("{} waited {} to {} {} with tag {}{}{}", membership_.name(rank_),
                           to_string(operation.completion.timeout), verb,
                           operation.peer == Group::kAnySource ? "any rank" : membership_.name(operation.peer),
                           operation.tag, findings.empty() ? "" : ": ", findings));
+}
+
+// A rank that has died may have failed, or may have finished, so only the program can say how long to wait for another.
+void PointToPoint::check_wait_after_death(const Pending& receive, bool is_waited_for) {
+  if (!first_death_ || !membership_.has_deaths() || timeout_after_death_ >= receive.completion.timeout) return;
+  const Time now = transport_.awake();
+  const Duration left = timeout_after_death_ - std::min(receive.waited, now - *first_death_);
+  if (left <= Duration(0) && is_waited_for) throw membership_.all_absences();
+  timer_.fire_by(now + std::max(left, kWaiterCheck));
 }
 
 void PointToPoint::close() { control_.close_all(); }

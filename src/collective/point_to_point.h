@@ -19,7 +19,7 @@ namespace taketurns::collective {
 /// it.
 class PointToPoint final : public Holds::Runner {
  public:
-  PointToPoint(const Environment& environment, Membership& membership, std::function<void()> on_change);
+  PointToPoint(Membership& membership, Duration timeout_after_death, std::function<void()> on_change);
 
   void send(Input data, int destination, int tag, ElementType type, Completion completion);
   void receive(Output data, int source, int tag, ElementType type, Completion completion);
@@ -35,9 +35,6 @@ class PointToPoint final : public Holds::Runner {
   /// Ends every operation with the error.
   void stop(const Error& error);
   void close();
-  /// Whether the application waits for operations that no peer has matched, none of its threads could make another
-  /// call, and nothing has happened for a while.
-  bool is_stuck() const;
   bool settled() const { return control_.settled(); }
 
   bool hold(uint64_t id) override;
@@ -138,11 +135,10 @@ class PointToPoint final : public Holds::Runner {
   void check_deadline(Pending& operation, std::string_view verb);
   /// Why no message can ever be exchanged with this rank, or with any, if that is so.
   std::optional<Error> absence(int peer, std::string_view verb) const;
-  bool is_idle() const;
   void end_abandoned();
-  void check_for_deadlock();
+  void check_wait_after_death(const Pending& receive, bool is_waited_for);
 
-  const Environment& environment_;
+  Duration timeout_after_death_;
   Transport& transport_;
   int rank_;
   int size_;
@@ -152,12 +148,9 @@ class PointToPoint final : public Holds::Runner {
   Channels eager_;
   Channels rendezvous_;
   DeadlineTimer timer_;
-  DeadlineTimer deadlock_timer_;
   bool has_joined_ = false;
   bool listens_to_all_ = false;
-  Time last_event_{};
-  Time last_departure_{};
-  Time next_look_{};                             // At whether this rank is stuck, which is costly.
+  std::optional<Time> first_death_;
   std::map<uint64_t, std::optional<int>> held_;  // The ids of receives, and their sources if they have matched.
   uint64_t sends_made_ = 0;
   std::map<uint64_t, Send> sends_;

@@ -83,8 +83,6 @@ class GroupEndpoint::State : public std::enable_shared_from_this<State> {
   void start_witness();
   /// The ids on the cards of the ranks of all open groups.
   std::set<uint64_t> witnessed_peers();
-  /// See Environment.
-  bool may_be_called_back(const std::string& group) const;
   void record_refusal(const Address& peer);
   bool was_refused(const Address& peer, Time since) const;
   void fail(const std::function<void()>& serve) noexcept;

@@ -42,6 +42,7 @@ GroupOptions checked(GroupOptions options, const Address& own) {
           "job_ranks must have one number for each member");
   options.timeout = checked_timeout(options.timeout);
   options.silence = checked_timeout(options.silence);
+  require(options.timeout_after_death >= Duration(0), "timeout_after_death must not be negative");
   for (Address& member : options.members) member = collective::in_zone_of(own, member);
   return options;
 }

@@ -32,8 +32,6 @@ EndpointOptions transport_options(const GroupEndpointOptions& options) {
   EndpointOptions result = options;
   result.state_folder.clear();
   result.settings.shared_memory = options.settings.shared_memory.value_or(true);
-  if (options.lanes != 0) result.lanes = options.lanes;
-  result.local_processes = std::max(result.local_processes, options.local_processes);
   result.settings.nic_rate = stated_rate(options);
   result.settings.ports.endpoints =
       std::clamp(std::max(result.local_processes, options.settings.ports.endpoints), 1, 65'535);
@@ -73,12 +71,6 @@ GroupEndpoint::State::State(const GroupEndpointOptions& options)
   environment_.has_left_this_host = [this](const Address& peer, Time since) {
     return was_refused(peer, since) && is_free_port_of_this_host(peer);
   };
-  environment_.other_threads = [watch = ThreadWatch()](std::span<const pid_t> waiting) mutable {
-    // One that waits for another operation may look dormant, but goes on once that ends or its limit passes.
-    return collective::AttentionMeter::waits_in_process() > waiting.size() ? ThreadActivity::active
-                                                                           : watch.look(waiting);
-  };
-  environment_.may_be_called_back = std::bind_front(&State::may_be_called_back, this);
   environment_.look_up = std::bind_front(&Resolver::look_up, &resolver_);
   reactor_.on_refusal([this](const Address& peer) { record_refusal(peer); });
   reactor_.on_exception([this](const std::function<void()>& serve) { fail(serve); });
@@ -116,15 +108,6 @@ std::set<uint64_t> GroupEndpoint::State::witnessed_peers() {
     if (member.group->communicator != nullptr) member.communicator.list_cards(ids);
   }
   return ids;
-}
-
-bool GroupEndpoint::State::may_be_called_back(const std::string& group) const {
-  const auto member = std::ranges::find_if(
-      groups_, [&](const Member& each) { return each.name == group && each.group->communicator != nullptr; });
-  return member == groups_.end() || reactor_.may_have_other_callbacks() || has_signal_handler() ||
-         std::ranges::any_of(unfinished_, [&](const OperationState& operation) {
-           return !operation->is_message_of(*member->group) && operation->has_callbacks();
-         });
 }
 
 void GroupEndpoint::State::record_refusal(const Address& peer) {

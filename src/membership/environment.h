@@ -7,7 +7,6 @@
 #include "membership/directory.h"
 #include "membership/lost_places.h"
 #include "membership/silent_flows.h"
-#include "os/idle_threads.h"
 #include "peers/witness.h"
 #include "plan/chunk_pool.h"
 #include "taketurns/transport.h"
@@ -27,13 +26,6 @@ struct Environment {
   /// Returns whether an address is this host's own, has refused a packet since the given time, and has a free port. No
   /// firewall can make that so, and it needs no witness. It may be null.
   std::function<bool(const Address&, Time since)> has_left_this_host;
-  /// Returns how able the application's threads, but for these, are to start an operation.
-  std::function<ThreadActivity(std::span<const pid_t> waiting)> other_threads = [](auto) {
-    return ThreadActivity::idle;
-  };
-  /// Returns whether a callback or a signal handler could start one, although those threads are idle and no
-  /// message passes in the group of this name.
-  std::function<bool(const std::string& group)> may_be_called_back = [](const std::string&) { return false; };
   LookUp look_up;
   /// The cards of the ranks of earlier groups, by their listed addresses.
   std::map<Address, Witness::Card> known_cards;

@@ -91,8 +91,7 @@ Membership::Membership(Environment& environment, const GroupOptions& options, Ca
              }),
       slow_peers_timer_(transport_, [this] { check_slow_peers(); }),
       states_(options.members.size()),
-      others_present_(states_.size() - 1),
-      stuck_poll_(states_.size()) {
+      others_present_(states_.size() - 1) {
   set_timeout(options.timeout);
   if (options.all_listening) neighbours_.expect_all();
 }
@@ -128,16 +127,10 @@ Error Membership::all_absences(std::string_view effect) const {
   }
   if (ranks.empty()) return all_deaths();
   const std::string departures = fmt::format("{} {} left the group", names(ranks), ranks.size() == 1 ? "has" : "have");
-  if (!has_deaths()) return {ErrorCode::aborted, fmt::format("{}, and {}", departures, effect)};
+  if (!has_deaths())
+    return {ErrorCode::aborted, effect.empty() ? departures : fmt::format("{}, and {}", departures, effect)};
   const Error deaths = all_deaths();
   return {deaths.code(), fmt::format("{}; {}", deaths.what(), departures)};
-}
-
-bool Membership::is_any_rank_silent() const {
-  for (int rank = 0; rank < std::ssize(states_); ++rank) {
-    if (states_[rank] == RankState::present && rank != options_.rank && roster_.is_silent(rank)) return true;
-  }
-  return false;
 }
 
 Error Membership::restart_of(int rank) const {
@@ -213,7 +206,13 @@ bool Membership::is_held() const {
 
 void Membership::inquire(uint64_t sequence) { on_notice({Notice::inquiry, 0, 0, sequence}); }
 
-std::string Membership::findings(uint64_t sequence) {
+std::string Membership::findings(uint64_t sequence, bool needs_any_rank) {
+  const std::string answered = answers(sequence);
+  if (needs_any_rank && !is_whole()) return answered + (answered.empty() ? "" : "; ") + all_absences().what();
+  return answered.empty() && has_deaths() ? all_deaths().what() : answered;
+}
+
+std::string Membership::answers(uint64_t sequence) {
   if (const auto obstacle = environment_.lost_places.obstacle_to(options_); obstacle && !has_joined()) return *obstacle;
   report_silence();
   for (const Notice notice : {Notice::silent, Notice::late}) {
@@ -236,7 +235,7 @@ std::string Membership::findings(uint64_t sequence) {
     }
     return fmt::format("{} {} not called it", names(ranks), one ? "has" : "have");
   }
-  return has_deaths() ? all_deaths().what() : "";
+  return {};
 }
 
 std::optional<Error> Membership::interpret(int peer, const Error& error, Source source) {
@@ -490,11 +489,6 @@ void Membership::on_passing_notice(const Header& header) {
   } else if (header.notice == Notice::gap) {
     const auto gap = std::bit_cast<Neighbours::Gap>(header.number);
     if (gap.holds(options_.rank, header.rank, static_cast<int>(states_.size()))) neighbours_.adopt(header.rank);
-  } else if (header.notice == Notice::who_is_stuck) {
-    if (stuck_poll_.on_question(header.number, transport_.awake()) && callbacks_.is_stuck())
-      on_notice({Notice::stuck, 0, options_.rank, header.number});
-  } else if (header.notice == Notice::stuck) {
-    if (states_[header.rank] == RankState::present) stuck_poll_.on_answer(header.rank, header.number);
   } else if (header.notice == Notice::summons) {
     callbacks_.on_summons(header.number);
   }
@@ -503,7 +497,6 @@ void Membership::on_passing_notice(const Header& header) {
 void Membership::set_state(int rank, RankState state) {
   if (std::exchange(states_[rank], state) == RankState::present) {
     --others_present_;
-    stuck_poll_.on_rank_gone();
   }
   state == RankState::dead ? dead_.push_back(rank) : void(std::erase(dead_, rank));
 }

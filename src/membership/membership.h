@@ -5,7 +5,6 @@
 
 #include "membership/neighbours.h"
 #include "membership/recent_notices.h"
-#include "membership/stuck_poll.h"
 #include "taketurns/group.h"
 
 namespace taketurns::collective {
@@ -28,8 +27,6 @@ class Membership {
     /// may still succeed.
     std::function<void(std::optional<int> silent_rank, const Error&)> on_grace_period;
     std::function<uint64_t()> collectives_called;
-    /// Whether this rank does nothing but wait for another to make a call.
-    std::function<bool()> is_stuck;
     std::function<void()> on_change;
     std::function<void(uint64_t number)> on_summons;
   };
@@ -47,13 +44,11 @@ class Membership {
   bool has_deaths() const { return !dead_.empty(); }
   /// The first death, with the names of the other dead ranks. Some of them may have finished and exited.
   Error all_deaths() const;
-  /// Whether a rank that is present has been dialled and does not answer.
-  bool is_any_rank_silent() const;
   bool has_left(int rank) const { return states_[rank] == RankState::left; }
   /// Whether no rank has left or died.
   bool is_whole() const { return others_present_ + 1 == states_.size(); }
   /// Names the ranks that have died or left, since any of them may be the cause. Without a death it ends in `effect`.
-  Error all_absences(std::string_view effect) const;
+  Error all_absences(std::string_view effect = {}) const;
   /// Whether every other rank has left or died.
   bool is_alone() const { return others_present_ == 0; }
 
@@ -86,34 +81,28 @@ class Membership {
   /// it asks all ranks who is silent, and who has yet to make the collective call with this number.
   void inquire(uint64_t sequence);
   /// The answers to the inquiry, such as "rank 3 is not answering". It is empty if there were none.
-  std::string findings(uint64_t sequence);
+  std::string findings(uint64_t sequence, bool needs_any_rank = false);
   /// How long before a deadline to inquire.
   static Duration inquiry_lead(Duration timeout);
 
   void summon(uint64_t number) { on_notice({Notice::summons, 0, 0, number}); }
 
-  void ask_who_is_stuck() { on_notice({Notice::who_is_stuck, 0, 0, stuck_poll_.next_question()}); }
-  bool background_threads_send() const { return options_.background_threads_send; }
-  const StuckPoll& stuck_poll() const { return stuck_poll_; }
-
  private:
   enum class RankState : uint8_t { present, left, dead };
 
   enum class Notice : uint16_t {
-    failure,       // The group has failed with `code`, for the cause that follows as text.
-    departure,     // `rank` has left after `number` collectives.
-    inquiry,       // Some rank is close to the deadline of collective `number`, and asks for the next two notices.
-    silent,        // `rank` does not answer.
-    late,          // `rank` has not called collective `number`.
-    death,         // `rank` has ended after at most `number` collectives. `code` and the text say how it showed.
-    timed_out,     // A silence has lasted too long, so the group will soon fail. It was `rank`'s if `number` is 1.
-    unreached,     // Rank `number` cannot open a stream with `rank`, so the two should watch each other.
-    who_is_stuck,  // A question, which `number` names.
-    stuck,         // `rank` answers question `number`.
-    summons,       // See Group::summon().
-    gap,           // As `unreached`, from `rank` to all ranks in its gap. `number` holds that.
-    accusation,    // The group has failed, and `rank` has been silent toward some neighbour for too long.
-    denial,        // `rank` has heard of that. In both, `number` is the round of that rank's accusations.
+    failure,     // The group has failed with `code`, for the cause that follows as text.
+    departure,   // `rank` has left after `number` collectives.
+    inquiry,     // Some rank is close to the deadline of collective `number`, and asks for the next two notices.
+    silent,      // `rank` does not answer.
+    late,        // `rank` has not called collective `number`.
+    death,       // `rank` has ended after at most `number` collectives. `code` and the text say how it showed.
+    timed_out,   // A silence has lasted too long, so the group will soon fail. It was `rank`'s if `number` is 1.
+    unreached,   // Rank `number` cannot open a stream with `rank`, so the two should watch each other.
+    summons,     // See Group::summon().
+    gap,         // As `unreached`, from `rank` to all ranks in its gap. `number` holds that.
+    accusation,  // The group has failed, and `rank` has been silent toward some neighbour for too long.
+    denial,      // `rank` has heard of that. In both, `number` is the round of that rank's accusations.
   };
 
   /// The kind of stream by which news has come.
@@ -173,6 +162,7 @@ class Membership {
   void set_state(int rank, RankState state);
   void fail_after_grace(const Error& error, std::optional<int> silent_rank);
   void flood(const Header& header, std::string_view text = {});
+  std::string answers(uint64_t sequence);
   void report_silence();
   /// Explains why a neighbour has never answered. It is empty if the neighbour has.
   std::string describe_unreached(int neighbour);
@@ -198,7 +188,6 @@ class Membership {
   std::set<int> slow_peers_;
   std::map<int, Time> silent_since_;  // For those of them whose endpoints do not answer.
   RecentNotices recent_notices_;
-  StuckPoll stuck_poll_;
   Time refusing_until_{};  // By then, a second process that claims a rank has been told.
   Time inquiry_ends_{};
   std::optional<std::pair<Time, Error>> pending_failure_;

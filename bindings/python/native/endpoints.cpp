@@ -44,11 +44,7 @@ Endpoint* open_endpoint(EndpointOptions options, const std::optional<std::filesy
   return new Endpoint(options);
 }
 
-GroupEndpoint* open_group_endpoint(EndpointOptions options) {
-  const int lanes = options.lanes;
-  const int local_processes = options.local_processes;
-  return new GroupEndpoint({std::move(options), lanes, local_processes});
-}
+GroupEndpoint* open_group_endpoint(EndpointOptions options) { return new GroupEndpoint({std::move(options)}); }
 
 /// Takes the arguments of `read_options`, and then any of `open`'s own.
 template <typename Self, typename... Own, typename... Values>

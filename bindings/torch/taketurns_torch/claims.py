@@ -8,7 +8,7 @@ import threading
 import weakref
 from typing import Any
 
-from .helper_threads import helper_thread
+from . import extension
 from .notes import Notes
 
 _CHECK_EVERY = 1.0  # Seconds.
@@ -55,7 +55,8 @@ class Claims:
     def guard(self, meeting: str, group: Any) -> None:
         """Aborts the group if a second process claims one of its ranks later, as the right one would after a fake."""
         stop = threading.Event()
-        thread = helper_thread("claims", _guard, weakref.ref(self._store), meeting, group, self._size, stop)
+        arguments = (weakref.ref(self._store), meeting, group, self._size, stop)
+        thread = threading.Thread(target=_guard, args=arguments, name="taketurns-claims", daemon=True)
 
         def end() -> None:  # So that the store is not in use when the interpreter ends, unless it hangs.
             stop.set()
@@ -75,6 +76,7 @@ def _contested_rank(store: Any, meeting: str) -> int | None:
 
 
 def _guard(store: weakref.ref[Any], meeting: str, group: Any, size: int, stop: threading.Event) -> None:
+    extension.load().become_helper()
     # The store may end before the job does. And once a rank is lost, a claimant is its successor.
     with contextlib.suppress(RuntimeError, ValueError):
         while not stop.wait(_CHECK_EVERY) and not group.has_failed() and not group.loss_among(range(size)):

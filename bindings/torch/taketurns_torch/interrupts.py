@@ -15,7 +15,6 @@ import time
 from types import FrameType
 
 from . import extension
-from .helper_threads import helper_thread
 
 GRACE = 1.0  # Seconds that a collective has to end by itself.
 _WAITING_MODULES = ("torch.", f"{__package__}.callbacks")
@@ -27,10 +26,11 @@ def watch() -> None:
     interrupts, announcements = os.pipe()
     os.set_blocking(announcements, False)
     extension.load().announce_interrupts_to(announcements)
-    helper_thread("interrupts", _serve, interrupts).start()
+    threading.Thread(target=_serve, args=(interrupts,), name="taketurns-interrupts", daemon=True).start()
 
 
 def _serve(interrupts: int) -> None:
+    extension.load().become_helper()
     while os.read(interrupts, 256):
         # Another handler may not raise, and then the collective must go on.
         if signal.getsignal(signal.SIGINT) is signal.default_int_handler:

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from concurrent.futures import Future, wait
 from typing import TypeVar
 
-from .helper_threads import helper_thread
+from . import extension
 
 Result = TypeVar("Result")
 
@@ -17,15 +17,17 @@ _LAST_MESSAGES = 0.5  # A rank may have done its part, and then exited.
 def watched(step: Callable[[], Result], check: Callable[[], None], stop: Callable[[BaseException], None]) -> Result:
     """Runs `step` on a thread of its own. If `check` or a signal raises first, `stop` should make it end."""
     outcome: Future[Result] = Future()
+    native = extension.load()
 
     def run() -> None:
+        native.become_helper()
         try:
             outcome.set_result(step())
         except Exception as error:
             outcome.set_exception(error)
 
     try:
-        (thread := helper_thread("join", run)).start()
+        (thread := threading.Thread(target=run, name="taketurns-join", daemon=True)).start()
     except RuntimeError:  # An exit handler cannot start a thread.
         return step()
     try:

@@ -1,6 +1,5 @@
 """Programs that wait for each other, each in a process of its own."""
 
-import contextlib
 import subprocess
 import sys
 from pathlib import Path
@@ -60,37 +59,3 @@ def test_a_flush_fails_only_if_nothing_could_end_it(tmp_path: Path, beside: str,
             )
         finally:
             receiver.kill()
-
-
-RANK = """
-import sys, threading, taketurns
-endpoint, rank = taketurns.GroupEndpoint(taketurns.Key.from_text(sys.argv[1]), "127.0.0.1:0"), int(sys.argv[2])
-print(endpoint.address, flush=True)
-try:
-    with taketurns.Group(endpoint, rank, input().split()) as group:
-        group.barrier()
-        if rank == 0:
-            group.receive(buffer := bytearray(1))
-            group.send(buffer, 1)
-            print("served")
-        elif rank == 1:
-            if sys.argv[3] == "timer":
-                threading.Timer(5, group.send, [b"x", 0]).start()
-            group.receive(bytearray(1), 0)
-except taketurns.Error as error:
-    print(error)
-"""
-
-
-@pytest.mark.parametrize(("beside", "outcome"), [("nothing", "rank 2 has left the group"), ("timer", "served")])
-def test_a_departure_fails_a_receive_from_any_source_only_if_nobody_can_send(beside: str, outcome: str) -> None:
-    command = [sys.executable, "-c", RANK, taketurns.Key.generate().to_text()]
-    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
-    with contextlib.ExitStack() as stack:
-        ranks = [stack.enter_context(subprocess.Popen([*command, rank, beside], **pipes)) for rank in "012"]
-        for rank in ranks:
-            stack.callback(rank.kill)
-        members = [rank.stdout.readline().strip() for rank in ranks]
-        for rank in reversed(ranks):
-            print(*members, file=rank.stdin, flush=True)
-        assert outcome in ranks[0].communicate(timeout=60)[0]

@@ -206,17 +206,6 @@ TEST(HealthyJobs, SurviveASuspensionThatReachesOneRankFirst) {
   }
 }
 
-TEST(AnySource, NamesADeadRankOnceEveryOtherWaitsToo) {
-  for (const int size : {2, 3, 8}) {
-    JoinedJob job(size);
-    job.receive_from_anybody(0);
-    for (int rank = 2; rank < size; ++rank) job.receive_from(rank, 0);
-    job.kill_visibly(1);
-    job.pass(1500ms);
-    EXPECT_THAT(job.error_of(0), HasSubstr("rank 1 at"));
-  }
-}
-
 TEST(HeldCalls, TimeOutBehindACallbackThatNeverReturns) {
   JoinedJob job(2);
   job.keep_place(0);

@@ -370,61 +370,42 @@ TEST(OpenBug, WithoutTcpAnAbortIsNotHeardOnceAllNeighboursHaveExited) {
   expect_known_fault(!is_heard, job.error_of(1));
 }
 
-TEST(FinishedRanks, FailNoReceiveFromAnybodyWhileAThreadCouldStillSend) {
-  for (const int busy : {0, 1}) {
-    EndingJob job(3);
-    ThreadActivity activity = ThreadActivity::active;
-    job.hosts[busy].run([&] { job.process(busy).environment.other_threads = [&](auto) { return activity; }; });
-    job.kill_visibly(2);
-    job.receive_from_anybody(0);
-    job.receive_from(1, 0);
-    job.pass(2 * kSilence);
-    EXPECT_FALSE(job.outcomes[0].time) << job.error_of(0);
-    activity = ThreadActivity::idle;
-    job.pass(1s);
-    EXPECT_THAT(job.error_of(0), HasSubstr("rank 2 at"));
+TEST(AnySource, WaitsForItsWholeTimeoutAndThenNamesTheAbsentRanks) {
+  EndingJob job(4);
+  job.kill_visibly(2);
+  job.close(3);
+  job.receive_from_anybody(0);
+  job.pass(kTimeout - 1ms);
+  EXPECT_FALSE(job.outcomes[0].time) << job.error_of(0);
+  job.pass(2ms);
+  EXPECT_THAT(job.error_of(0), testing::AllOf(HasSubstr("rank 2 at"), HasSubstr("rank 3 has left")));
+}
+
+TEST(AnySource, WaitsOnlyAsLongAfterADeathAsItsOptionSays) {
+  for (const Duration limit : {0s, 3s}) {
+    for (const Duration delay : {0s, 5s}) {
+      SimulatedJob job(8, 1, {.timeout = kTimeout, .timeout_after_death = limit});
+      job.pass(1s);
+      job.kill_visibly(2);
+      job.pass(delay);
+      job.receive_from_anybody(0);
+      job.pass(limit * 99 / 100);
+      EXPECT_FALSE(job.outcomes[0].time);
+      job.pass(1s);
+      EXPECT_THAT(job.error_of(0), HasSubstr("rank 2 at"));
+    }
   }
 }
 
-TEST(Deaths, FailAReceiveFromAnybodyBesideADormantThreadOnlyIfThatKeepsHouse) {
-  for (const bool sends : {true, false}) {
-    SimulatedJob job(3, 1, {.timeout = kTimeout, .silence = kSilence, .background_threads_send = sends});
-    job.pass(1s);
-    job.hosts[1].run([&] { job.process(1).environment.other_threads = [](auto) { return ThreadActivity::dormant; }; });
-    job.kill_visibly(2);
-    job.receive_from_anybody(0);
-    job.receive_from(1, 0);
-    job.pass(kSilence);
-    EXPECT_FALSE(job.outcomes[0].time);
-    job.pass(2s);
-    EXPECT_EQ(job.outcomes[0].time.has_value(), !sends);
-    job.pass(kTimeout);
-    EXPECT_THAT(job.error_of(0), HasSubstr("rank 2 at"));
-  }
-}
-
-TEST(Departures, FailAReceiveFromAnybodyOnlyOnceNothingCouldSend) {
-  for (const int busy : {0, 1}) {
-    SimulatedJob job(3, 1, {.timeout = kTimeout, .silence = 2s, .background_threads_send = false});
-    job.pass(1s);
-    ThreadActivity activity = ThreadActivity::dormant;
-    bool has_handler = false;
-    job.hosts[busy].run([&] {
-      job.process(busy).environment.other_threads = [&](auto) { return activity; };
-      job.process(busy).environment.may_be_called_back = [&](auto) { return has_handler; };
-    });
-    job.close(2);
-    job.receive_from_anybody(0);
-    job.receive_from(1, 0);
-    job.pass(4s);
-    activity = ThreadActivity::idle;
-    has_handler = true;
-    job.pass(3s);
-    EXPECT_FALSE(job.outcomes[0].time) << job.error_of(0);
-    has_handler = false;
-    job.pass(1s);
-    for (const int rank : {0, 1}) EXPECT_THAT(job.error_of(rank), HasSubstr("rank 2 has left"));
-  }
+TEST(AnySource, IsNotHurriedByADeparture) {
+  SimulatedJob job(3, 1, {.timeout = kTimeout, .timeout_after_death = 0s});
+  job.pass(1s);
+  job.close(2);
+  job.receive_from_anybody(0);
+  job.pass(kTimeout - 1s);
+  job.send_to(1, 0);
+  job.pass(500ms);
+  EXPECT_TRUE(job.has_succeeded(0)) << job.error_of(0);
 }
 
 TEST(Departures, AreNamedByAReceiveFromAnybodyBesideAnyDeath) {

@@ -453,7 +453,7 @@ TEST_P(Joining, FailsIfRanksDisagreeOnWhichShareAnAddress) {
 
 TEST_P(Joining, ASecondProcessThatClaimsARankIsTold) {
   LocalJob job = joined_job(GetParam(), 2, 1);
-  const GroupEndpoint endpoint({{.listen = Address::ipv4(0x7f000001, 0), .key = job.key}, 1});
+  const GroupEndpoint endpoint({{.listen = Address::ipv4(0x7f000001, 0), .key = job.key, .lanes = 1}});
   Group second(endpoint, {1, {job.members[0], endpoint.address()}});
   const Operation refused = second.barrier();
   expect_all_fail({job.groups[0]->barrier()}, ErrorCode::peer_restarted, "two processes claim");

@@ -62,7 +62,8 @@ std::shared_ptr<GroupEndpoint> share_endpoint(const std::string& key, const std:
   std::erase_if(shared, [](const auto& entry) { return entry.second.expired(); });
   std::weak_ptr<GroupEndpoint>& slot = shared[{getpid(), key, listen, texts}];
   if (auto endpoint = slot.lock()) return endpoint;
-  GroupEndpointOptions options{{.listen = Address::resolve(listen), .key = Key::from_text(key)}, 0, local_processes};
+  GroupEndpointOptions options{{.listen = Address::resolve(listen), .key = Key::from_text(key)}};
+  options.local_processes = local_processes;
   options.log.hook = log_event;
   read_setting(texts, "lanes", options.lanes, parse_count);
   read_setting(texts, "policy", options.settings.policy, parse_policy);
@@ -107,8 +108,8 @@ std::unique_ptr<Carrier> join(const std::string& id, std::shared_ptr<GroupEndpoi
   for (const std::string& member : members) options.members.push_back(Address::resolve(member));
   read_setting(texts, "silence", options.silence, parse_duration);
   read_setting(texts, "trust_closed_ports", options.trust_closed_ports, parse_switch);
-  options.all_listening = true;             // They have just told each other their ports.
-  options.background_threads_send = false;  // Most are those of progress bars and loggers.
+  options.all_listening = true;                   // They have just told each other their ports.
+  options.timeout_after_death = options.silence;  // A script that ends well closes its groups.
   return std::make_unique<Carrier>("taketurns " + name, c10::make_intrusive<Backend>(id, std::move(endpoint), options));
 }
 
