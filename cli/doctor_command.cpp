@@ -14,13 +14,14 @@ namespace {
 
 constexpr int kSomethingToChange = 2;
 
-void run_doctor(doctor::Options options, bool as_json) {
+void run_doctor(doctor::Options options, bool as_json, const std::string& key_advice) {
   options.on_warning = [](const std::string& warning) { print_diagnostic("warning: {}\n", warning); };
   doctor::Measurements measurements;
   try {
     measurements = doctor::measure(options);
   } catch (const Error& error) {
-    throw std::runtime_error(fmt::format("{}: {}", to_string(error.code()), error.what()));
+    throw std::runtime_error(fmt::format("{}: {}{}", to_string(error.code()), error.what(),
+                                         error.code() == ErrorCode::peer_silent ? key_advice : ""));
   }
   const std::vector<doctor::Section> sections = doctor::judge(measurements);
   const std::string report = as_json ? doctor::to_json(measurements, sections) + '\n' : doctor::to_text(sections);
@@ -53,7 +54,8 @@ void add_doctor_command(CLI::App& program) {
   add_parsed(command, "--to", options->to, Address::resolve_all, "HOST:PORT",
              "On the other host, where the first listens")
       ->excludes(listen);
-  add_parsed(command, "--key", options->key, read_key_file, "KEYFILE", "The key that both ends share")->required();
+  const CLI::Option* const key = add_parsed(command, "--key", options->key, read_key_file, "KEYFILE",
+                                            "The key that both ends share (default: the user's)");
   const auto existing = [](const std::string& name) {
     Address::of_interface(name);
     return name;
@@ -67,14 +69,20 @@ void add_doctor_command(CLI::App& program) {
   const CLI::Option* const json =
       command.add_flag("--json")->description("Print the measurements and findings as JSON");
   add_job_settings(command, options->settings);
-  command.callback([options, listen, json] {
+  command.callback([options, listen, key, json] {
     if (listen->count() == 0 && options->to.empty()) throw CLI::RequiredError("--listen or --to");
     try {
       check_settings(options->settings);
     } catch (const Error& error) {
       throw CLI::ValidationError(error.what());
     }
-    run_doctor(*options, json->count() > 0);
+    std::string key_advice;
+    if (key->count() == 0) {
+      const UserKey found = read_user_key({});
+      options->key = found.key;
+      key_advice = "\nThe two ends' keys may differ. " + found.advice();
+    }
+    run_doctor(*options, json->count() > 0, key_advice);
   });
 }
 

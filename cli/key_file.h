@@ -7,16 +7,16 @@
 
 namespace taketurns {
 
-/// Reads a key, and warns if its file is open to every user of the host.
+/// Returns the key in the file that --key names, or the user's if the path is empty. Warns if others can read it.
+inline UserKey read_user_key(const std::filesystem::path& path) {
+  UserKey found = find_user_key(path);
+  if (!found.warning.empty()) print_diagnostic("warning: {}\n", found.warning);
+  return found;
+}
+
+/// For the value of --key, where an empty path is a mistake.
 inline Key read_key_file(const std::filesystem::path& path) {
-  using std::filesystem::perms;
-  const Key key = Key::from_file(path);
-  std::error_code unknown;
-  const std::filesystem::file_status status = std::filesystem::status(path, unknown);
-  if (is_regular_file(status) && (status.permissions() & (perms::others_read | perms::others_write)) != perms::none) {
-    print_diagnostic("warning: the key file {} is open to other users. Give it mode 600\n", path.string());
-  }
-  return key;
+  return path.empty() ? Key::from_file(path) : read_user_key(path).key;
 }
 
 }  // namespace taketurns

@@ -85,6 +85,10 @@ taketurns_result taketurns_key_generate(taketurns_key* key);
 /// These read what `taketurns keygen` prints.
 taketurns_result taketurns_key_from_text(const char* text, taketurns_key* key);
 taketurns_result taketurns_key_from_file(const char* path, taketurns_key* key);
+/// The user's key: from TAKETURNS_KEY_FILE, from TAKETURNS_KEY, or from a private file that is made at first use.
+taketurns_result taketurns_key_of_user(taketurns_key* key);
+/// The key for one purpose, such as one job. It reveals neither `key` nor that of any other label.
+taketurns_result taketurns_key_derive(const taketurns_key* key, const char* label, taketurns_key* derived);
 
 /// Here and in all other options, a field left zero or NULL takes its default. Only the key has none.
 typedef struct taketurns_endpoint_options {

@@ -1,13 +1,13 @@
 #include "taketurns/key.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <charconv>
-#include <cstdio>
 
 #include "base/text.h"
+#include "crypto/key_file.h"
 #include "crypto/system_crypto.h"
-#include "os/descriptor.h"
 
 namespace taketurns {
 
@@ -39,18 +39,32 @@ Key Key::from_text(std::string_view text) {
   return key;
 }
 
-Key Key::from_file(const std::filesystem::path& path) {
+Key read_key(const Descriptor& file, const std::filesystem::path& path) {
   const std::string name = "the key file " + path.string();
-  const std::unique_ptr<FILE, int (*)(FILE*)> file(std::fopen(path.c_str(), "re"), std::fclose);
   char text[4096];
-  const size_t length = file ? std::fread(text, 1, sizeof text, file.get()) : 0;
-  if (!file || std::ferror(file.get()) != 0) throw errno_error("cannot read " + name, ErrorCode::invalid_argument);
+  size_t length = 0;
+  while (const ssize_t count = TEMP_FAILURE_RETRY(read(file.get(), text + length, sizeof text - length))) {
+    if (count < 0) throw errno_error("cannot read " + name, ErrorCode::invalid_argument);
+    length += count;
+  }
   if (length == sizeof text) throw Error(ErrorCode::invalid_argument, name + " is far too long to be a key");
   try {
-    return from_text({text, length});
+    return Key::from_text({text, length});
   } catch (const Error& error) {
     throw Error(error.code(), fmt::format("{}: {}", name, error.what()));
   }
+}
+
+Key Key::from_file(const std::filesystem::path& path) {
+  const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file) throw errno_error("cannot read the key file " + path.string(), ErrorCode::invalid_argument);
+  return read_key(file, path);
+}
+
+// The prefix keeps these keys apart from those that the handshake derives.
+Key Key::derive(std::string_view label) const {
+  const std::string message = "taketurns key for " + std::string(label);
+  return {make_system_crypto()->authenticate(bytes, std::as_bytes(std::span(message)))};
 }
 
 std::string Key::to_text() const {

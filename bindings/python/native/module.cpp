@@ -50,6 +50,12 @@ PYBIND11_MODULE(_native, module) {
       .def_static(
           "from_file",
           [](const std::filesystem::path& path) { return without_gil([&] { return Key::from_file(path); }); }, "path"_a)
+      .def_static(
+          "of_user", [] { return without_gil([] { return find_user_key().key; }); },
+          "From TAKETURNS_KEY_FILE, from TAKETURNS_KEY, or from a private file that is made at first use.")
+      .def(
+          "derive", [](const Key& self, std::string_view label) { return self.derive(label); }, "label"_a,
+          "The key for one purpose, such as one job.")
       .def("to_text", [](const Key& self) { return self.to_text(); })
       .def("__reduce__", &reduce_key)
       .def(py::pickle([](const Key& key) { return key.to_text(); },

@@ -14,6 +14,11 @@ TEST(Key, IsFreshEachTimeAndSurvivesText) {
   EXPECT_EQ(Key::from_text(key.to_text()).bytes, key.bytes);
 }
 
+// Processes of different releases must derive the same keys, or they could not tell each other their versions.
+TEST(Key, DerivesAsPythonsHmacDoes) {
+  EXPECT_EQ(Key().derive("job").to_text(), "9600a250bc7cc8b81281fde929afb202b994b43a5915de74d9d92ce6c2b5cdb3");
+}
+
 TEST(Key, ReadsAFileAsAWindowsEditorSavesIt) {
   const TemporaryFolder folder;
   std::ofstream(folder / "key") << "\xef\xbb\xbf" << std::string(32, 'A') << std::string(32, 'f') << "\r\n\r\n";
