@@ -80,7 +80,7 @@ Of 19 trial removals, most changed nothing, and a dozen constants went. One sear
 5. A flow on `fair` has no allowance for a long path, which probably causes the misses of guests on chains.
 
 The new guard or the new bids made a simulated incast from 1,000 workers late: 2 of 6 bursts, by up to 1.84 times, where the
-worst had been 1.25 (`timing/large-incast-misses-the-bound`). The cause is not traced.
+worst had been 1.25 (`sharing/large-incast-misses-the-bound`). The cause is not traced.
 
 Two scripts beside TCP were traced, and neither has a false detour. In `bbr-starves-a-job` the flow never claims, since BBR's queue does fall in its drains. It also has
 no sample for half of its bursts' time, in gaps of over 12 ms. That is at least partly the machine: an idle process on the same two cores was stalled for 12% to 15% of the time.

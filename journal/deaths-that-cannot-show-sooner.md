@@ -10,7 +10,7 @@ job in which the surviving ranks see exactly the same until the limit. Any rule 
 | A rank of a large group dies with all that watch it (`OpenBug.ADeathWithAllNeighbours*`) | `silence` | The others have finished, and that rank is paused behind such a firewall. |
 | A group joins after a rank of an earlier group has died | `timeout` | A new process takes the place in time (`DeathsBeforeAJoin.LeaveTheWholeTimeout*`). |
 | The same with `all_listening` | `silence` | The new process is there already, but is paused or cut off. |
-| A receive from any source, beside a thread that could send (`ranks/torch-progress-bar-hides-a-death`) | `silence` or `timeout` | The rank finished with `_exit`, and the thread does send (`ranks/torch-finished-rank-fails-a-worker-with-a-timer`). |
+| A receive from any source, beside a thread that could send (`torch/torch-progress-bar-hides-a-death`) | `silence` or `timeout` | The rank finished with `_exit`, and the thread does send (`torch/torch-finished-rank-fails-a-worker-with-a-timer`). |
 
 ## What could tell the twins apart
 

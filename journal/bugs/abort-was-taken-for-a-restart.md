@@ -7,7 +7,7 @@ The tester of the core.
 ## How it showed
 
 An end aborted an ephemeral stream, closed it, and opened its name again, while one packet was lost. The peer failed with `peer_restarted`, and never
-got the reason (`core/abort-is-taken-for-a-restart`).
+got the reason (`streams/abort-is-taken-for-a-restart`).
 
 ## Cause
 
@@ -29,4 +29,4 @@ None.
 ## Tried and failed
 
 At first a name kept one set of words, so a second attempt that gave up before it met the peer still hid the first abort
-(`core/abort-is-lost-at-a-second-reopening`). Now it keeps the latest that have an addressee, and the latest that have none.
+(`streams/abort-is-lost-at-a-second-reopening`). Now it keeps the latest that have an addressee, and the latest that have none.

@@ -7,7 +7,7 @@ The tester of streams.
 ## How it showed
 
 A finished sender ran again, was told that its messages were acknowledged, and reused their buffers. A receiver that had
-lost its state was then handed their new contents (`core/acknowledged-buffer-is-sent-again`).
+lost its state was then handed their new contents (`durable/acknowledged-buffer-is-sent-again`).
 
 ## Cause
 

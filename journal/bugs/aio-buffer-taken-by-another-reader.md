@@ -6,7 +6,7 @@ The tester of the connectors.
 
 ## How it showed
 
-One message was read twice and one never (`connectors/aio-receive-into-returns-another-buffer`).
+One message was read twice and one never (`bindings/aio-receive-into-returns-another-buffer`).
 
 ## Cause
 

@@ -7,7 +7,7 @@ The tester of the connectors.
 ## How it showed
 
 After one cancelled wait, the iteration ended cleanly with 3 of 10 messages
-(`connectors/aio-messages-ends-early-after-cancel`).
+(`bindings/aio-messages-ends-early-after-cancel`).
 
 ## Cause
 

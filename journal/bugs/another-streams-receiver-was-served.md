@@ -7,7 +7,7 @@ The tester of streams.
 ## How it showed
 
 Two workers swapped addresses, and one acknowledged the other's shard
-(`core/another-worker-acknowledges-at-a-reused-address`).
+(`durable/another-worker-acknowledges-at-a-reused-address`).
 
 ## Cause
 

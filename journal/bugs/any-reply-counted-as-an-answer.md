@@ -6,7 +6,7 @@ The fixer of groups, in a run of all their scripts.
 
 ## How it showed
 
-A rank's NAT forgot its mappings, and the group failed (`history/nat-that-forgets-fails-the-group`). The flow toward that rank showed as
+A rank's NAT forgot its mappings, and the group failed (`groups/nat-that-forgets-fails-the-group`). The flow toward that rank showed as
 `sending`, though none of its packets arrived.
 
 ## Cause

@@ -7,7 +7,7 @@ The tester of the clients.
 ## How it showed
 
 A server waited for a message from any of two workers. One raised an exception and exited, and the other was waiting for the server. Both waited for
-the whole timeout, though they raise in 2 s if that worker is killed (`clients/torch-any-source-recv-misses-a-rank-that-raised`).
+the whole timeout, though they raise in 2 s if that worker is killed (`torch/torch-any-source-recv-misses-a-rank-that-raised`).
 
 ## Cause
 
@@ -21,8 +21,8 @@ streams that wait for each other: its other threads are idle, and it has no sign
 The fault search then found that the error of such a receive named no rank that had left. It now names those beside the dead ones.
 
 The checker found two faults in this. A callback on the group's own messages counted too, though it cannot run while all wait, and Python's groups attach
-one to each (`clients/python-any-source-receive-misses-a-rank-that-raised`). And in a program called `taketurns-demo`, every thread had a name like the library's,
-and was passed over (`clients/torch-programs-name-hides-its-threads`). A thread with the program's name is now always the application's.
+one to each (`bindings/python-any-source-receive-misses-a-rank-that-raised`). And in a program called `taketurns-demo`, every thread had a name like the library's,
+and was passed over (`torch/torch-programs-name-hides-its-threads`). A thread with the program's name is now always the application's.
 
 ## Cost
 

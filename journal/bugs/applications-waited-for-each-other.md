@@ -7,7 +7,7 @@ The tester of streams.
 ## How it showed
 
 Two workers each sent over 2 GiB before receiving, or a sender flushed each message to a receiver that committed every
-fourth (`core/bursts-over-2-gib-each-way-deadlock`, `core/flush-against-commit-per-burst-hangs`).
+fourth (`streams/bursts-over-2-gib-each-way-deadlock`, `streams/flush-against-commit-per-burst-hangs`).
 
 ## Cause
 
@@ -20,8 +20,8 @@ token around a ring of blocked senders. Such a wait shows as a stall, with its c
 sender in the ring has filled its grown queue of 2 GiB. A stream whose application has once acted from another thread
 during such a wait is left alone.
 
-That left most such waits stalled for ever, and those in a selector flowing (`clients/flush-against-whole-bursts-never-fails`,
-`clients/aio-flush-against-whole-bursts-shows-flowing`). A watch that is not ready now counts as a blocked call. A blocked call
+That left most such waits stalled for ever, and those in a selector flowing (`streams/flush-against-whole-bursts-never-fails`,
+`bindings/aio-flush-against-whole-bursts-shows-flowing`). A watch that is not ready now counts as a blocked call. A blocked call
 also looks at the process's other threads in `/proc`, and the token carries for how long every process on its way is sure to do
 nothing. A wait that nothing can end fails at the timeout. Since such a token is never wrong, it may pass through any blocked
 stream, so it also finds a receiver that waits on the wrong stream, and a reply that is flushed before its request is committed.

@@ -7,7 +7,7 @@ The tester of the [arrivals](restored-history-vouched-for-other-bytes.md), which
 ## How it showed
 
 The write of a receiver's commit hung while its disk still served other files. As long as messages kept coming, both ends stayed `flowing` and
-nothing was acknowledged (`core/arrivals-hide-a-hung-commit`).
+nothing was acknowledged (`durable/arrivals-hide-a-hung-commit`).
 
 ## Cause
 

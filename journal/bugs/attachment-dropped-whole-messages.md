@@ -6,7 +6,7 @@ The tester of streams.
 
 ## How it showed
 
-A sender reopened, and a message that a selector had reported was gone (`core/ready-watch-has-no-message`).
+A sender reopened, and a message that a selector had reported was gone (`durable/ready-watch-has-no-message`).
 
 ## Cause
 

@@ -7,7 +7,7 @@ The tester of the operator's tools.
 ## How it showed
 
 Under ECMP, a cut of a link that only a job's barrier crosses gave "promise 3: BROKEN". The script is
-`tools/audit-blames-a-burst-for-a-cut-barrier.py`.
+`lab/audit-blames-a-burst-for-a-cut-barrier.py`.
 
 ## Cause
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the operator's tools: `tools/audit-blames-a-long-burst-for-the-end-of-the-run`.
+The tester of the operator's tools: `lab/audit-blames-a-long-burst-for-the-end-of-the-run`.
 
 ## How it showed
 

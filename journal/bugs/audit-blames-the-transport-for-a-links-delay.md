@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the operator's tools: `tools/audit-blames-a-burst-for-a-links-delay`.
+The tester of the operator's tools: `lab/audit-blames-a-burst-for-a-links-delay`.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the operator's tools: `tools/host-that-rejoins-without-its-state-breaks-promise-one`.
+The tester of the operator's tools: `lab/host-that-rejoins-without-its-state-breaks-promise-one`.
 
 ## How it showed
 
@@ -15,7 +15,7 @@ The audit knew only of the lost disks that the scenario lists.
 ## Fix
 
 A worker's process looks for its state folder before the transport does. If it is gone, and an earlier process has run, the log says `lost_disk`.
-A host that has also lost its `--out` says so in `host.json`, and the audit then exits 3 (`tools/host-that-rejoins-without-its-logs-breaks-promise-one`).
+A host that has also lost its `--out` says so in `host.json`, and the audit then exits 3 (`lab/host-that-rejoins-without-its-logs-breaks-promise-one`).
 
 ## Cost
 

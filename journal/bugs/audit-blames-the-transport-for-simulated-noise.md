@@ -32,5 +32,5 @@ record fault, and now allows none. It had none on 3,600 seeds.
 ## Tried and failed
 
 At first the noise also excused real runs, which do not play it. The tester of this change showed that
-(`tools/audit-excuses-a-real-run-for-simulated-noise`, and `test_noise_excuses_nothing_in_a_run_that_did_not_play_it`). It also found
+(`lab/audit-excuses-a-real-run-for-simulated-noise`, and `test_noise_excuses_nothing_in_a_run_that_did_not_play_it`). It also found
 that a delay which began only with the outage excused a burst that was already stuck (`PathDelay.ThatBeginsLater*`).

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the operator's tools: `tools/audit-passes-a-late-job-that-names-its-policy`.
+The tester of the operator's tools: `lab/audit-passes-a-late-job-that-names-its-policy`.
 
 ## How it showed
 

@@ -22,11 +22,11 @@ A job that stops early goes unnoticed for two more buffer times, plus ten times 
 
 ## Test
 
-`tools/audit-finds-a-hole-at-the-end-of-a-healthy-run.py`.
+`lab/audit-finds-a-hole-at-the-end-of-a-healthy-run.py`.
 
 ## Tried and failed
 
-The allowance of the job's last whole burst. The tester of the change showed that this hid a job's early stop after a slowed link: `tools/audit-misses-an-early-stop-after-a-slowed-link.py`.
-An allowance for no event brought the false fault back under a lasting delay: `tools/audit-finds-a-hole-at-the-end-of-a-delayed-run.py`.
-Taking a short event's rate for the whole iteration hid an early stop too (`tools/audit-misses-an-early-stop-before-a-slowed-link.py`), and one delay was too little for
-the barrier (`tools/audit-finds-a-hole-after-a-barrier-on-a-long-delay.py`).
+The allowance of the job's last whole burst. The tester of the change showed that this hid a job's early stop after a slowed link: `lab/audit-misses-an-early-stop-after-a-slowed-link.py`.
+An allowance for no event brought the false fault back under a lasting delay: `lab/audit-finds-a-hole-at-the-end-of-a-delayed-run.py`.
+Taking a short event's rate for the whole iteration hid an early stop too (`lab/audit-misses-an-early-stop-before-a-slowed-link.py`), and one delay was too little for
+the barrier (`lab/audit-finds-a-hole-after-a-barrier-on-a-long-delay.py`).

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the operator's tools: `tools/audit-judges-a-run-by-an-edited-scenario`.
+The tester of the operator's tools: `lab/audit-judges-a-run-by-an-edited-scenario`.
 
 ## How it showed
 
@@ -14,7 +14,7 @@ Nothing recorded which text had been played.
 
 ## Fix
 
-`run.json` keeps its size and checksum. `audit` and `report` say so if the file no longer begins with it, also for the `--against` run (`tools/audit-trusts-an-edited-baseline`). Line ends, a byte order mark and added events do not count.
+`run.json` keeps its size and checksum. `audit` and `report` say so if the file no longer begins with it, also for the `--against` run (`lab/audit-trusts-an-edited-baseline`). Line ends, a byte order mark and added events do not count.
 
 ## Cost
 
@@ -27,4 +27,4 @@ An edited comment gives the warning too.
 ## Tried and failed
 
 Refusing the folder would also refuse an outage that a user has listed in the middle of the file, which worked in release 0.2. Allowing any text at the end let a key
-change the last job (`tools/audit-trusts-a-key-added-to-a-runs-scenario`, by the tester of this change).
+change the last job (`lab/audit-trusts-a-key-added-to-a-runs-scenario`, by the tester of this change).

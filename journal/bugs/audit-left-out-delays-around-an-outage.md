@@ -22,7 +22,7 @@ None on a route of the default 10 µs a link.
 
 ## Test
 
-`tools/audit-blames-a-stall-for-a-routes-delay` and `tools/audit-calls-a-short-burst-slow-to-recover`, which failed before and run in `make test`.
+`lab/audit-blames-a-stall-for-a-routes-delay` and `lab/audit-calls-a-short-burst-slow-to-recover`, which failed before and run in `make test`.
 
 ## Tried and failed
 

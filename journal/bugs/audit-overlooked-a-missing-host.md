@@ -22,7 +22,7 @@ None.
 
 ## Test
 
-`tools/audit-overlooks-a-missing-host.py`.
+`lab/audit-overlooks-a-missing-host.py`.
 
 ## Tried and failed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the operator's tools: `tools/audit-wants-a-gain-from-jobs-that-share-no-link`.
+The tester of the operator's tools: `lab/audit-wants-a-gain-from-jobs-that-share-no-link`.
 
 ## How it showed
 

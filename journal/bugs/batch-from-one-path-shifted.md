@@ -8,7 +8,7 @@ The tester of the operator's tools.
 
 A loop wrote each file to one path, and two in a row were equal. The first `recv` was killed just after its file, and
 run again. It confirmed the second `send`, so each later file landed one output early, and all ends exited 0
-(`tools/batch-from-one-path-shifts-after-a-late-kill`; 1 of 200 batches under random kills).
+(`transfer/batch-from-one-path-shifts-after-a-late-kill`; 1 of 200 batches under random kills).
 
 ## Cause
 
@@ -35,9 +35,9 @@ A loop that removes and reuses one state folder is exactly a replaced machine, w
 the known issue of transfers that cannot be told apart.
 
 The first fix ignored that half until the end was committed. A finished `recv` whose output had been taken away starts
-again from nothing, and took the next file (`tools/rerun-recv-without-its-output-takes-the-next-file`, and
+again from nothing, and took the next file (`transfer/rerun-recv-without-its-output-takes-the-next-file`, and
 `Batches.test_next_sender_at_the_same_path_once_the_output_was_taken_away`, which failed before).
 
 The second decided when the stream was opened, so a `recv` that had been running since then refused a sender that came back
-with a new folder (`tools/send-with-a-new-state-folder-cannot-resume`, and
+with a new folder (`transfer/send-with-a-new-state-folder-cannot-resume`, and
 `Batches.test_sender_returns_with_a_new_state_folder_to_a_running_receiver`, which failed before).

@@ -7,7 +7,7 @@ The tester of the operator's tools.
 ## How it showed
 
 A loop took each file as `incoming` and renamed it. When the sender's loop ran again from the top, the finished first
-`send` filled the second output, and both ends exited 0 (`tools/batch-through-one-path-gets-the-wrong-file`).
+`send` filled the second output, and both ends exited 0 (`transfer/batch-through-one-path-gets-the-wrong-file`).
 
 ## Cause
 
@@ -33,5 +33,5 @@ A loop that also reuses one state folder's name, and removes it after each file,
 must catch up.
 
 The first fix left that half out of the label itself, and the sender remembered it so. The tester of the change got the wrong file
-again after one lost state (`streams/resumed-batch-through-one-path-gets-the-wrong-file`, and
+again after one lost state (`transfer/resumed-batch-through-one-path-gets-the-wrong-file`, and
 `Batches.test_new_state_folder_for_the_same_output_resumes`).

@@ -22,7 +22,7 @@ None.
 
 ## Test
 
-`GsoTest.StopsIfOnlyLongBatchesVanish` at 576, and `core/batches-vanish-at-the-least-mtu.sh`.
+`GsoTest.StopsIfOnlyLongBatchesVanish` at 576, and `network/batches-vanish-at-the-least-mtu.sh`.
 
 ## Tried and failed
 

@@ -6,7 +6,7 @@ The tester of the operator's tools.
 
 ## How it showed
 
-With no faults, `sim` said that a sender had finished although its burst never arrived, and exited 1 (`tools/burst-at-the-stop-breaks-promise-two`).
+With no faults, `sim` said that a sender had finished although its burst never arrived, and exited 1 (`lab/burst-at-the-stop-breaks-promise-two`).
 
 ## Cause
 

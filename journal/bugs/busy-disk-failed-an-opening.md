@@ -6,7 +6,7 @@ The tester of the core.
 
 ## How it showed
 
-With syncs of 50 ms and 1,500 streams saving, `open_receiver` failed with `storage`, while the others flowed (`streams/busy-disk-fails-an-opening`).
+With syncs of 50 ms and 1,500 streams saving, `open_receiver` failed with `storage`, while the others flowed (`durable/busy-disk-fails-an-opening`).
 
 ## Cause
 

@@ -6,7 +6,7 @@ The tester of timing.
 
 ## How it showed
 
-Beside a neighbour, most bursts took 1.65 to 2.2 times their share (`timing/busy-receiver-starves-its-sender`).
+Beside a neighbour, most bursts took 1.65 to 2.2 times their share (`sharing/busy-receiver-starves-its-sender`).
 
 ## Cause
 

@@ -6,7 +6,7 @@ The tester of the core.
 
 ## How it showed
 
-4,000 threads each flushed a stream of their own five times a second. Most of the streams failed with `peer_silent` (`runtime/busy-threads-silence-their-endpoint`).
+4,000 threads each flushed a stream of their own five times a second. Most of the streams failed with `peer_silent` (`endpoints/busy-threads-silence-their-endpoint`).
 
 ## Cause
 

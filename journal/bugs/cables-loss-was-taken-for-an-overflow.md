@@ -7,7 +7,7 @@ The tester of timing, and traces of that script on a busy machine.
 ## How it showed
 
 With 25% random loss, a lone job's bursts took up to 2.7 times their time whenever the hosts were noisy
-(`timing/heavy-random-loss-is-taken-for-a-policer`).
+(`sharing/heavy-random-loss-is-taken-for-a-policer`).
 
 ## Cause
 

@@ -6,7 +6,7 @@ The tester of the tools, by comparing with release 0.2.
 
 ## How it showed
 
-Among Taketurns' own jobs, 8 of 20 simulated chains had late bursts (`tools/loaded-chain-misses-the-bound`). None had with the guard off.
+Among Taketurns' own jobs, 8 of 20 simulated chains had late bursts (`sharing/loaded-chain-misses-the-bound`). None had with the guard off.
 
 ## Cause
 

@@ -7,7 +7,7 @@ A second reader of the change that brought the drains.
 ## How it showed
 
 Jobs that state a NIC ten times as fast as the link had 50% to 85% of their bursts late beside CUBIC, at a round trip of 3 ms
-(`timing/tcp-starves-jobs-that-state-a-fast-nic`). Release 0.2 had up to 35%.
+(`sharing/tcp-starves-jobs-that-state-a-fast-nic`). Release 0.2 had up to 35%.
 
 ## Cause
 

@@ -6,7 +6,7 @@ The tester of streams.
 
 ## How it showed
 
-After a cleaner removed empty files, two processes used one folder (`core/cleaned-lock-file-admits-a-second-process`).
+After a cleaner removed empty files, two processes used one folder (`durable/cleaned-lock-file-admits-a-second-process`).
 
 ## Cause
 

@@ -7,7 +7,7 @@ The tester of the changes to streams.
 ## How it showed
 
 A sender restarted with a wall clock that was 5 s behind. It took a receiver that had been paused, and had an empty disk, for older
-than the dead one (`streams/clock-set-back-fences-the-successor`).
+than the dead one (`durable/clock-set-back-fences-the-successor`).
 
 ## Cause
 
@@ -30,5 +30,5 @@ spans a reboot. A jump of the newcomer's own monotonic clock still looks like a 
 ## Tried and failed
 
 At first the date was ignored after a step or a reboot. After a plain reboot, a sleeper then replaced a successor that was cut
-off for 3 s, and delivered a stale message, as the tester of this fix showed (`core/woken-sender-delivers-after-a-reboot`).
+off for 3 s, and delivered a stale message, as the tester of this fix showed (`durable/woken-sender-delivers-after-a-reboot`).
 Making the sleeper wait for half the timeout only put that off.

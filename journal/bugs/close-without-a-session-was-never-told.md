@@ -7,7 +7,7 @@ The tester of the core.
 ## How it showed
 
 An ephemeral receiver was closed 11 s into a cut. After the repair its sender waited out the timeout, and failed with `peer_silent` in place of `aborted`
-(`core/close-after-a-long-cut-is-never-told`).
+(`streams/close-after-a-long-cut-is-never-told`).
 
 ## Cause
 

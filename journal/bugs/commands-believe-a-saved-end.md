@@ -8,7 +8,7 @@ The tester of the operator's tools.
 
 `send` exited 0 beside a `recv` that was still checking a changed output, or had found it changed, or started 2 s late
 with an empty disk. A finished `recv` was silent while it checked, and so failed a sender that had lost its state. The
-scripts are `operator/send-succeeds-before-output-is-checked`, `send-succeeds-beside-a-diverged-receiver`,
+scripts are `transfer/send-succeeds-before-output-is-checked`, `send-succeeds-beside-a-diverged-receiver`,
 `finished-send-ignores-a-late-receiver`, `finished-send-ignores-a-slow-receiver` and
 `finished-recv-fails-a-sender-that-lost-its-state`.
 

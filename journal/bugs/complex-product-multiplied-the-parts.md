@@ -7,7 +7,7 @@ The tester of the clients.
 ## How it showed
 
 `all_reduce` of `complex64` by `"product"` with `dtype="float32"` gave 1+4j for the square of 1+2j
-(`clients/python-complex-product-multiplies-the-parts`).
+(`bindings/python-complex-product-multiplies-the-parts`).
 
 ## Cause
 

@@ -28,5 +28,5 @@ Behind a real policer of 1 Mbit/s, on a busy machine, a file went out 3.0 times 
 
 Steady heavy loss alone did not show it in the testbed. It takes several faults in a row, and a flow with little to send.
 
-Ending the limit after 0.5 s flooded real policers again and again, as the tester of that change showed (`tools/slow-policer-is-flooded-again-and-again.py`). Waiting longer after each such flood still let some transfers
+Ending the limit after 0.5 s flooded real policers again and again, as the tester of that change showed (`sharing/slow-policer-is-flooded-again-and-again.py`). Waiting longer after each such flood still let some transfers
 [starve themselves](probes-used-up-a-slow-policer.md).

@@ -9,7 +9,7 @@ The tester of the control law's changes, in the simulator.
 ## How it showed
 
 In 75 random cases of two or three equal jobs with 8 to 64 flows each, 30 are over 2% slower than before, and 5 are faster. The mean
-slowdown rose from 1.26 to 1.31, against 1.40 under `fair`. Some lose the whole gain (`timing/crowded-jobs-lose-their-turns`).
+slowdown rose from 1.26 to 1.31, against 1.40 under `fair`. Some lose the whole gain (`sharing/crowded-jobs-lose-their-turns`).
 
 ## Cause
 

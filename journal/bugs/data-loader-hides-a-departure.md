@@ -7,7 +7,7 @@ The tester of the clients.
 ## How it showed
 
 Two ranks received from any source, and the third raised and exited. All had read from a `DataLoader` with a worker, and the two raised only at their
-timeout (`clients/torch-data-loader-hides-a-rank-that-raised`).
+timeout (`torch/torch-data-loader-hides-a-rank-that-raised`).
 
 ## Cause
 

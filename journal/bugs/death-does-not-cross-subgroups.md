@@ -7,7 +7,7 @@ The tester of the clients.
 ## How it showed
 
 Four ranks summed along the rows and columns of a grid, and rank 3 was killed. Ranks 1 and 2 raised, and took 10 s to exit. Rank 0 waited for them
-until then, and its error named one of them (`clients/torch-death-does-not-cross-subgroups`).
+until then, and its error named one of them (`torch/torch-death-does-not-cross-subgroups`).
 
 ## Cause
 

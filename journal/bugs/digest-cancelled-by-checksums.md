@@ -7,7 +7,7 @@ The tester of streams.
 ## How it showed
 
 Changed records that each ended in their CRC-64/XZ passed for the old ones
-(`core/digest-is-blind-to-checksummed-records`, `operator/changed-file-with-own-checksums-passes`).
+(`durable/digest-is-blind-to-checksummed-records`, `transfer/changed-file-with-own-checksums-passes`).
 
 ## Cause
 

@@ -7,7 +7,7 @@ The tester of the changes to streams.
 ## How it showed
 
 A child that called `Transport::extend_digest` on over 4 MiB died of SIGSEGV
-(`streams/digest-in-a-forked-child-serves-the-parents-loop`).
+(`endpoints/digest-in-a-forked-child-serves-the-parents-loop`).
 
 ## Cause
 

@@ -6,7 +6,7 @@ The tester of the core.
 
 ## How it showed
 
-A child's `extend_digest` never returned, if another thread had been digesting at the fork (`runtime/digest-in-a-forked-child-hangs`).
+A child's `extend_digest` never returned, if another thread had been digesting at the fork (`endpoints/digest-in-a-forked-child-hangs`).
 
 ## Cause
 

@@ -7,7 +7,7 @@ The tester of the operator's tools.
 ## How it showed
 
 With the source, the output or a state folder on a dead file server, the command waited for ever and printed nothing:
-`operator/disk-that-hangs-at-the-start-never-shows`.
+`transfer/disk-that-hangs-at-the-start-never-shows`.
 
 ## Cause
 

@@ -6,7 +6,7 @@ The tester of the operator's tools.
 
 ## How it showed
 
-`tools/doctor-answers-200-hellos-in-a-second`.
+`doctor/doctor-answers-200-hellos-in-a-second`.
 
 ## Cause
 

@@ -7,7 +7,7 @@ The tester of the operator's tools.
 ## How it showed
 
 After a pause of 0.3 s in its load it advised 484 Kbit/s for a path of 200 Mbit/s. After a pause of its peer it said
-that no port works, and left: `tools/doctor-takes-its-own-pause-for-a-slow-path` and
+that no port works, and left: `doctor/doctor-takes-its-own-pause-for-a-slow-path` and
 `doctor-takes-a-paused-peer-for-a-firewall`.
 
 ## Cause

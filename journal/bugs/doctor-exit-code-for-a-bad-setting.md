@@ -6,7 +6,7 @@ The tester of the operator's tools.
 
 ## How it showed
 
-`tools/doctor-takes-a-wrong-option-for-a-failure`.
+`doctor/doctor-takes-a-wrong-option-for-a-failure`.
 
 ## Cause
 

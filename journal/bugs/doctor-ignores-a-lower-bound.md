@@ -7,7 +7,7 @@ The tester of the operator's tools.
 ## How it showed
 
 With `--nic-rate 100Mbit` it said that the path carries at least 17Gbit, and asked for no change:
-`operator/doctor-accepts-a-far-too-low-nic-rate`.
+`doctor/doctor-accepts-a-far-too-low-nic-rate`.
 
 ## Cause
 

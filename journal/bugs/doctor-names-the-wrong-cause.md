@@ -17,7 +17,7 @@ had answered.
 ## Fix
 
 If the working ports lose over half their probes or answers, the finding says so, and points to the loss. At first only probes counted,
-so a limit on the way back was still blamed on a path (`tools/doctor-blames-ecmp-for-a-one-way-rate-limit`, and
+so a limit on the way back was still blamed on a path (`doctor/doctor-blames-ecmp-for-a-one-way-rate-limit`, and
 `Advice.SilentPortsBesideHeavyLossOfAnswers*`). The listener keeps refused callers apart, and
 ends with `incompatible`.
 

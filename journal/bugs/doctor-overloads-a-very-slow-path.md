@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the operator's tools: `tools/doctor-blames-a-slow-link-for-its-own-probes`.
+The tester of the operator's tools: `doctor/doctor-blames-a-slow-link-for-its-own-probes`.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the operator's tools: `tools/doctor-misses-loss-of-full-packets-on-a-longer-path`.
+The tester of the operator's tools: `doctor/doctor-misses-loss-of-full-packets-on-a-longer-path`.
 
 ## How it showed
 
@@ -27,8 +27,8 @@ A long path gets up to 5,000 full packets a second, and a lossy one takes 2 s mo
 ## Tried and failed
 
 Without the slow second sample, a policer of 10 to 30 Mbit/s passed for a lossy path. The same tester showed that:
-`tools/doctor-overflows-a-policer-with-its-full-packets`. Counting two lost marked packets too blamed the DSCP for random loss
-(`tools/doctor-blames-the-dscp-for-random-loss`, by the tester of this change). Marked losses are now weighed against the probes' too.
+`doctor/doctor-overflows-a-policer-with-its-full-packets`. Counting two lost marked packets too blamed the DSCP for random loss
+(`doctor/doctor-blames-the-dscp-for-random-loss`, by the tester of this change). Marked losses are now weighed against the probes' too.
 
-What is left is **still open**: on a round trip of 10 ms, a loss of 0.5% is only a note (`tools/doctor-misses-light-loss-of-full-packets-on-a-long-path`).
+What is left is **still open**: on a round trip of 10 ms, a loss of 0.5% is only a note (`doctor/doctor-misses-light-loss-of-full-packets-on-a-long-path`).
 To confirm 0.2% with one round at a time would take over 10 s each way.

@@ -7,7 +7,7 @@ The tester of the operator's tools.
 ## How it showed
 
 With 20% of large packets lost, loss was `ok` and the advice was a tiny `nic_rate`. With a quarter of the ports, or 30%
-of packets, losing the acks' DSCP, the mark "arrived intact": `operator/doctor-misses-loss-of-full-packets` and
+of packets, losing the acks' DSCP, the mark "arrived intact": `doctor/doctor-misses-loss-of-full-packets` and
 `doctor-misses-dropped-acks`.
 
 ## Cause
@@ -33,5 +33,5 @@ new probes' echoes used it up before the cut was due.
 ## Tried and failed
 
 A round first waited only two of the small packets' round trips, so on a path of 5 Mbit/s the full packets filled the queue, and the
-doctor reported its own losses (`tools/doctor-blames-a-slow-path-for-its-own-losses`, from the tester of this change). The wait now
+doctor reported its own losses (`doctor/doctor-blames-a-slow-path-for-its-own-losses`, from the tester of this change). The wait now
 follows the slowest answer.

@@ -22,7 +22,7 @@ Up to 2 s for each address that does not answer.
 
 ## Test
 
-`tools/doctor-tries-one-address-of-a-name.py`.
+`doctor/doctor-tries-one-address-of-a-name.py`.
 
 ## Tried and failed
 

@@ -4,7 +4,7 @@ This is rarer, but **still open**.
 
 ## Found by
 
-The tester of timing (`timing/slower-link-makes-the-guard-compete`). It came back with [the stricter proof](claims-ended-too-soon-beside-tcp.md).
+The tester of timing (`sharing/slower-link-makes-the-guard-compete`). It came back with [the stricter proof](claims-ended-too-soon-beside-tcp.md).
 
 ## How it showed
 

@@ -7,7 +7,7 @@ The tester of the core.
 ## How it showed
 
 A sender was killed before it heard that an empty message, or the end, was committed. Its rerun could not flush between earlier commits, and
-failed with `aborted` at every try (`core/empty-message-hides-the-senders-history`).
+failed with `aborted` at every try (`durable/empty-message-hides-the-senders-history`).
 
 ## Cause
 

@@ -6,7 +6,7 @@ The tester of streams.
 
 ## How it showed
 
-`receive` and `finish` blocked for ever (`core/end-never-comes-with-window-zero`).
+`receive` and `finish` blocked for ever (`streams/end-never-comes-with-window-zero`).
 
 ## Cause
 

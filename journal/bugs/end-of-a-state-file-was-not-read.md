@@ -7,7 +7,7 @@ The tester of the core.
 ## How it showed
 
 A stream that began under release 0.2 had acknowledged 14,010 messages. After both ends restarted, number 10,621 was handed over
-again, with no error (`core/upgraded-stream-forgets-its-last-commits`).
+again, with no error (`durable/upgraded-stream-forgets-its-last-commits`).
 
 ## Cause
 

@@ -6,7 +6,7 @@ The tester of the runtime.
 
 ## How it showed
 
-A sender queued 8 GiB for a receiver that took nothing (`runtime/event-loops-sender-has-no-queue-limit`).
+A sender queued 8 GiB for a receiver that took nothing (`endpoints/event-loops-sender-has-no-queue-limit`).
 
 ## Cause
 

@@ -23,7 +23,7 @@ None.
 
 ## Test
 
-tests/reproducers/ranks/exit-in-a-groups-callback-hangs.sh, which needs a process of its own.
+tests/reproducers/groups/exit-in-a-groups-callback-hangs.sh, which needs a process of its own.
 
 ## Tried and failed
 

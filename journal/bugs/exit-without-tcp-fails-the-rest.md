@@ -24,7 +24,7 @@ Without TCP, a frozen rank fails only the operations that need it, until it wake
 ## Test
 
 `FinishedRanks.FailOnlyWhatNeedsThemWhereNoTcpPasses` and `FrozenRanks.*` in tests/unit/collective/endings_test.cpp, and
-tests/reproducers/ranks/finished-rank-fails-the-rest-without-tcp.sh.
+tests/reproducers/groups/finished-rank-fails-the-rest-without-tcp.sh.
 
 ## Tried and failed
 

@@ -7,9 +7,9 @@ The tester of the clients.
 ## How it showed
 
 One rank got Ctrl-C in a call of the default group, and exited. The others were in `new_group`, and waited for their whole timeout
-(`clients/torch-new-group-misses-the-exit-of-a-rank-that-aborted`). So did a rank that was cut off from all others, the store's among them
-(`clients/torch-cut-off-rank-waits-in-new-group`). With six ranks, so did the one that is no neighbour of a rank that had aborted the group and
-then frozen (`clients/torch-new-group-misses-a-rank-that-aborted-and-froze`).
+(`torch/torch-new-group-misses-the-exit-of-a-rank-that-aborted`). So did a rank that was cut off from all others, the store's among them
+(`torch/torch-cut-off-rank-waits-in-new-group`). With six ranks, so did the one that is no neighbour of a rank that had aborted the group and
+then frozen (`torch/torch-new-group-misses-a-rank-that-aborted-and-froze`).
 
 ## Cause
 
@@ -28,7 +28,7 @@ A failed group also passes on the requests that ranks answer one that seeks them
 announced the deaths of living ranks after the repair.
 
 A rank that is away for between one and two silences denies in time, though its neighbours have given up on it. The others then wait in `new_group` until those
-exit, or until the timeout (`clients/torch-new-group-misses-a-pause-that-was-denied`). That is **still open**.
+exit, or until the timeout (`torch/torch-new-group-misses-a-pause-that-was-denied`). That is **still open**.
 
 ## Cost
 
@@ -47,4 +47,4 @@ Announcing later silences as deaths would make every rank search its gap after a
 alone freed the others only when those exited.
 
 Believing an accusation at once, unless its maker was itself counted as lost, made a new bug. The notices of a deaf host get out before it is found
-silent, so healthy ranks counted each other as lost, and could make no group again (`clients/torch-deaf-host-blames-the-survivors`).
+silent, so healthy ranks counted each other as lost, and could make no group again (`torch/torch-deaf-host-blames-the-survivors`).

@@ -7,7 +7,7 @@ The tester of the tools, and the owner of the lab.
 ## How it showed
 
 With 4 or 8 paths and one of two spines dead, some flows stood still until it came back
-(`tools/few-paths-stall-through-a-spine-outage`).
+(`sharing/few-paths-stall-through-a-spine-outage`).
 
 ## Cause
 
@@ -31,4 +31,4 @@ just one port, and simulated stalls still reached 6 s.
 ## Tried and failed
 
 At first the last port was taken even if it was the only one that worked, so a paused peer kept a live one's stream stalled
-(`streams/paused-peer-takes-a-live-flows-port`).
+(`network/paused-peer-takes-a-live-flows-port`).

@@ -8,7 +8,7 @@ The tester of the operator's tools.
 
 Both ends exited 0 when a new version was renamed over the source, when the output was removed during its last check,
 and when a mapped source was changed and changed back so that both passes saw one mixture:
-`operator/source-replaced-by-rename-passes`, `output-removed-during-last-check` and
+`transfer/source-replaced-by-rename-passes`, `output-removed-during-last-check` and
 `source-changed-and-changed-back-is-torn`.
 
 ## Cause
@@ -33,7 +33,7 @@ that is removed or moved during the transfer now fails it.
 ## Test
 
 `transfer.source-changed-in-step-is-torn`, `transfer.source-replaced-by-rename-passes` and
-`transfer.output-removed-during-last-check`, which all failed before. `operator/source-on-tmpfs-changed-in-step-is-torn`
+`transfer.output-removed-during-last-check`, which all failed before. `transfer/source-on-tmpfs-changed-in-step-is-torn`
 is expected to fail.
 
 ## Tried and failed

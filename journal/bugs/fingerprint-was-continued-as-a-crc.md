@@ -7,7 +7,7 @@ The tester of the tools.
 ## How it showed
 
 A seekable sender that had served a new replica was restarted toward one from release 0.2, which was further on. It digested its unchanged source
-record by record for the seek, and both ends failed with `diverged` (`tools/old-replica-ahead-of-a-seeking-sender-diverges`).
+record by record for the seek, and both ends failed with `diverged` (`durable/old-replica-ahead-of-a-seeking-sender-diverges`).
 
 ## Cause
 

@@ -27,7 +27,7 @@ unwitnessed, is noticed after 1.5 s.
 ## Test
 
 `FinishedRanks.MayRunTheirNextProgramOnTheSamePort` in tests/unit/collective/endings_test.cpp, and
-tests/reproducers/ranks/next-program-of-a-finished-rank-fails-the-rest.sh.
+tests/reproducers/groups/next-program-of-a-finished-rank-fails-the-rest.sh.
 
 ## Tried and failed
 

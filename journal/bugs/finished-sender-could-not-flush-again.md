@@ -7,7 +7,7 @@ The tester of the core.
 ## How it showed
 
 A sender that flushes each step was run again after its stream was delivered. Its receiver saw that it had finished, and exited. The first flush failed with
-`peer_silent`, on every run (`core/finished-sender-cannot-repeat-its-flushes`).
+`peer_silent`, on every run (`durable/finished-sender-cannot-repeat-its-flushes`).
 
 ## Cause
 
@@ -33,7 +33,7 @@ silent stream fails at its timeout now exempts such a sender.
 At first an unmatched message could take two timeouts to fail, which the fault search showed.
 
 Then a long stream that was repeated slowly, with no flush, failed at the timeout before it had reached those places
-(`streams/slow-rerun-of-a-finished-sender-fails`). Counting the timeout from the last message everywhere made other failures late, as the
+(`durable/slow-rerun-of-a-finished-sender-fails`). Counting the timeout from the last message everywhere made other failures late, as the
 fault search showed. Counting it so only before the history left out a gap that a seek had made. And in both, a sender with more to repeat than its queue's
 limit was blocked until it failed.
 

@@ -23,7 +23,7 @@ Two empty segments a second on each connection.
 
 ## Test
 
-tests/reproducers/core/idle-witness-is-forgotten-by-a-firewall.sh, and `Witness.MakesRoomWithoutSeemingToEnd` in
+tests/reproducers/groups/idle-witness-is-forgotten-by-a-firewall.sh, and `Witness.MakesRoomWithoutSeemingToEnd` in
 tests/unit/runtime/witness_test.cpp for the reset.
 
 ## Tried and failed

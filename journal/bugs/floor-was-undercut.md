@@ -6,9 +6,9 @@ The tester of timing.
 
 ## How it showed
 
-A job whose receiver uploaded a file took 5 to 9 times its share (`timing/receivers-own-upload-starves-its-sender`).
+A job whose receiver uploaded a file took 5 to 9 times its share (`sharing/receivers-own-upload-starves-its-sender`).
 With 2% loss beside a neighbour, 25 simulated bursts were over the bound
-(`timing/light-loss-starves-a-job-beside-another`).
+(`sharing/light-loss-starves-a-job-beside-another`).
 
 ## Cause
 

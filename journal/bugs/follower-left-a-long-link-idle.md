@@ -6,7 +6,7 @@ The tester of timing.
 
 ## How it showed
 
-Equal jobs on a round trip of a few milliseconds were slower than under `fair` (`timing/equal-jobs-never-take-turns-on-a-long-link`).
+Equal jobs on a round trip of a few milliseconds were slower than under `fair` (`sharing/equal-jobs-never-take-turns-on-a-long-link`).
 Two jobs on a round trip of 6 ms ran at up to 1.25, against 1.06 alone.
 
 ## Cause

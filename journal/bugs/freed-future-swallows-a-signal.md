@@ -7,7 +7,7 @@ A tester of the clients saw it once, in DDP with a `DataLoader`. A developer the
 ## How it showed
 
 A handler of SIGTERM called `sys.exit()`, Python printed "Exception ignored", and the job went on
-(`clients/torch-dropped-future-swallows-an-exit`). With Gloo that script exits.
+(`torch/torch-dropped-future-swallows-an-exit`). With Gloo that script exits.
 
 ## Cause
 

@@ -6,7 +6,7 @@ The tester of streams.
 
 ## How it showed
 
-With a timeout of 0.5 s, 4 to 7 of 10 idle streams failed (`core/frozen-time-counts-toward-a-short-timeout`).
+With a timeout of 0.5 s, 4 to 7 of 10 idle streams failed (`streams/frozen-time-counts-toward-a-short-timeout`).
 
 ## Cause
 

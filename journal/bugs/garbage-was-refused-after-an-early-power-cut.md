@@ -7,8 +7,8 @@ The tester of the operator's tools.
 ## How it showed
 
 `recv` failed with `diverged` for good if garbage filled a new output before its first sync
-(`tools/power-cut-before-the-first-commit-cannot-resume`), or if zeros followed a repair that an earlier release had
-begun (`tools/upgrade-after-a-power-cut-in-a-repair-cannot-resume`).
+(`transfer/power-cut-before-the-first-commit-cannot-resume`), or if zeros followed a repair that an earlier release had
+begun (`transfer/upgrade-after-a-power-cut-in-a-repair-cannot-resume`).
 
 ## Cause
 
@@ -27,10 +27,10 @@ A few more syncs of the claim at the start of a transfer.
 
 ## Test
 
-`operator/garbage-before-the-first-sync-cannot-resume`, and the second script, which needs a build of 0.2. Both failed
+`transfer/garbage-before-the-first-sync-cannot-resume`, and the second script, which needs a build of 0.2. Both failed
 before.
 
 ## Tried and failed
 
 Garbage of another size, before the first sync, is still refused. Accepting it would overwrite a user's file
-(`operator/early-kill-lets-recv-overwrite-another-file`).
+(`transfer/early-kill-lets-recv-overwrite-another-file`).

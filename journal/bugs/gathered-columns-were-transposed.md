@@ -7,7 +7,7 @@ The tester of the clients.
 ## How it showed
 
 `all_gather_into_tensor` of one column from each rank gave the transposed matrix if that was square, and `reduce_scatter_tensor` took rows for
-columns (`clients/torch-gathered-columns-are-transposed`). Gloo refuses both calls.
+columns (`torch/torch-gathered-columns-are-transposed`). Gloo refuses both calls.
 
 ## Cause
 

@@ -7,7 +7,7 @@ The tester of the connectors.
 ## How it showed
 
 A loop that posted a new `irecv` after each timeout got 4 of 6 messages
-(`connectors/torch-timed-out-irecv-swallows-messages`). Python's groups did the same.
+(`torch/torch-timed-out-irecv-swallows-messages`). Python's groups did the same.
 
 ## Cause
 

@@ -31,7 +31,7 @@ takes up to 1 s more if ranks have ended unseen, within the old limit of 2 s.
 ## Test
 
 `Departures.OfMostRanks*` and `Aborts.*` in tests/unit/collective/endings_test.cpp, and
-tests/reproducers/ranks/goodbyes-are-lost-when-most-ranks-leave-together.sh. `Departures.OfAllRanksTogetherKeepNoneWaiting` guards the cost.
+tests/reproducers/groups/goodbyes-are-lost-when-most-ranks-leave-together.sh. `Departures.OfAllRanksTogetherKeepNoneWaiting` guards the cost.
 
 ## Tried and failed
 

@@ -6,9 +6,9 @@ The tester of timing.
 
 ## How it showed
 
-With no other traffic, unlike jobs missed the bound by up to 15 times (`timing/guard-takes-default-jobs-for-tcp`,
-`timing/guard-takes-a-crowd-on-fast-nics-for-tcp`, `timing/slower-link-makes-the-guard-compete`). After TCP had gone, flows kept
-competing for good (`timing/guard-competes-long-after-tcp-has-gone`).
+With no other traffic, unlike jobs missed the bound by up to 15 times (`sharing/guard-takes-default-jobs-for-tcp`,
+`sharing/guard-takes-a-crowd-on-fast-nics-for-tcp`, `sharing/slower-link-makes-the-guard-compete`). After TCP had gone, flows kept
+competing for good (`sharing/guard-competes-long-after-tcp-has-gone`).
 
 ## Cause
 
@@ -19,7 +19,7 @@ Flows that competed drained at different times, so each found the queue held by 
 
 The flows on a link empty its queue together every few milliseconds, and only a queue that outlasts several such drains counts as
 other traffic. Flows that compete also drain together, and each empty queue takes evidence away. The same drains show a fixed window
-(`timing/tcp-with-a-small-window-starves-a-job`) and let a flow claim [against a longer route](new-guard-misses-more-in-two-cases.md) (`timing/route-change-beside-a-neighbour-starves`),
+(`sharing/tcp-with-a-small-window-starves-a-job`) and let a flow claim [against a longer route](new-guard-misses-more-in-two-cases.md) (`sharing/route-change-beside-a-neighbour-starves`),
 and give a latecomer the path's true delay. On the halved link, bursts are still late by up to 1.6 times, so that script stays open.
 
 ## Cost

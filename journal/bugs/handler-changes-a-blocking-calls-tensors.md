@@ -7,7 +7,7 @@ The tester of the clients.
 ## How it showed
 
 While a blocking all-reduce waited for a late rank, a handler copied averaged weights in, saved them, and put the weights back. Every rank got a
-wrong sum with no error (`clients/torch-handler-that-swaps-weights-spoils-the-sum`). Gloo runs no handler during a blocking call.
+wrong sum with no error (`torch/torch-handler-that-swaps-weights-spoils-the-sum`). Gloo runs no handler during a blocking call.
 
 A child that a handler forked also got an error about its parent's endpoint in place of its `SystemExit`.
 

@@ -7,7 +7,7 @@ The tester of the connectors.
 ## How it showed
 
 A handler that saved a checkpoint saved weights of which 35% were reduced
-(`connectors/torch-handler-sees-half-reduced-weights`). Python's groups did the same.
+(`torch/torch-handler-sees-half-reduced-weights`). Python's groups did the same.
 
 A handler that began while the collective waited for a late rank saw the buffer change under it. With three or more ranks it
 also found partial sums there.
@@ -26,12 +26,12 @@ its buffers, and its results are copied back after the handler. A handler that m
 for the held operation, ends the hold.
 
 PyTorch's blocking calls return to Python before they wait, and a handler could run there
-(`clients/torch-signal-just-after-the-call-tears-a-checkpoint`). The backend now waits before it returns. Within `backward()` it
+(`torch/torch-signal-just-after-the-call-tears-a-checkpoint`). The backend now waits before it returns. Within `backward()` it
 does not, since it would need the GIL for every bucket to find out.
 
 Progress was at first counted for the whole group, so another thread's traffic kept a stalled receive's handlers back for ever
-(`clients/python-other-threads-traffic-holds-signals-back`). Counting only the
-awaited operation let a handler in a send's wait see half a message (`ranks/torch-handler-in-a-send-sees-half-a-message`). So what
+(`bindings/python-other-threads-traffic-holds-signals-back`). Counting only the
+awaited operation let a handler in a send's wait see half a message (`torch/torch-handler-in-a-send-sees-half-a-message`). So what
 counts is the data of the waiting thread's own operations in that group.
 
 That script still fails when the send ends a moment before the receive: the handler then runs between the two waits, as it does with
@@ -43,7 +43,7 @@ A hold that could not be diverted at first ended after 0.2 s, and the handler th
 copy in use waits for that copy's operations, which cannot depend on later ones, and starts its own copy from their results. One that finds
 no memory stands still and tries again, until the operation's timeout. [A handler may wait for a thread](handler-waits-for-a-thread.md).
 In PyTorch, a call that is queued behind a callback's collective is kept from starting. That ended after 5 s, and tore a longer checkpoint
-(`clients/torch-long-handler-sees-a-callbacks-sum`). It now lasts as long as the handler, and the group fails if that is its whole timeout.
+(`torch/torch-long-handler-sees-a-callbacks-sum`). It now lasts as long as the handler, and the group fails if that is its whole timeout.
 
 A rank that freezes in the middle of a transfer still leaves part of a result, since a job must be able to stop then.
 
@@ -61,8 +61,8 @@ The tests with `handler` in their names, in tests/system/python/test_signals.py 
 ## Tried and failed
 
 Keeping the operation still for the whole handler hung jobs whose handler waits for a late rank by another thread or a store
-(`clients/torch-handler-that-joins-a-thread-hangs-the-job`), and any thread's call ended a receive's hold
-(`clients/torch-other-threads-call-ends-a-handlers-hold`). Always working on a copy would need no hold, but nearly every PyTorch job has a handler (for `SIGCHLD`), and would pay two copies for
+(`torch/torch-handler-that-joins-a-thread-hangs-the-job`), and any thread's call ended a receive's hold
+(`torch/torch-other-threads-call-ends-a-handlers-hold`). Always working on a copy would need no hold, but nearly every PyTorch job has a handler (for `SIGCHLD`), and would pay two copies for
 each collective.
 
 Dropped on paper for the handler between two waits: prolonging the send's wait while the receive's data moves. Python cannot say whether a signal

@@ -7,7 +7,7 @@ The tester of a user's work. Release 0.2 did not have it.
 ## How it showed
 
 A handler joined a thread that was waiting for an earlier all-reduce. The all-reduce ended, but the thread was never told, and no
-timeout ended its wait (`user/handler-that-waits-for-a-thread-hangs`).
+timeout ended its wait (`torch/handler-that-waits-for-a-thread-hangs`).
 
 ## Cause
 
@@ -23,9 +23,9 @@ Nothing shows that a handler waits for a callback, by an event that the callback
 callback back for the group's timeout fails the group, and leaves the tensors as they are.
 
 A handler's own look at any operation of the group also ended its hold, and tore its checkpoint
-(`clients/torch-handler-that-checks-a-finished-work-tears-a-checkpoint`). One at a finished or earlier operation no longer does. In PyTorch
+(`torch/torch-handler-that-checks-a-finished-work-tears-a-checkpoint`). One at a finished or earlier operation no longer does. In PyTorch
 it still does if that has not started. If it has a future, the hold ends only once a callback starts a collective in the group, which the hold would keep
-back (`clients/torch-handler-that-awaits-an-earlier-future-tears-a-checkpoint`).
+back (`torch/torch-handler-that-awaits-an-earlier-future-tears-a-checkpoint`).
 
 ## Cost
 

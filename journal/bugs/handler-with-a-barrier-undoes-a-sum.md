@@ -7,7 +7,7 @@ The tester of the clients.
 ## How it showed
 
 While a blocking sum waited for a late rank, a handler swapped other weights in, met the other rank at a barrier, and put the weights back.
-The sum succeeded and left the rank's own values (`clients/torch-handler-with-a-barrier-undoes-a-sum`).
+The sum succeeded and left the rank's own values (`torch/torch-handler-with-a-barrier-undoes-a-sum`).
 
 ## Cause
 
@@ -24,7 +24,7 @@ nothing tells which values are meant to stay, and the group fails.
 
 A handler that only makes a barrier now sees the old values after it. One that reduces the interrupted tensor and then scales it gets an error.
 A call that stalls hashes its tensors once, since PyTorch's version counter misses changes through `.data` or NumPy
-(`clients/torch-handler-that-swaps-and-gathers-undoes-a-sum`).
+(`torch/torch-handler-that-swaps-and-gathers-undoes-a-sum`).
 
 ## Test
 

@@ -7,8 +7,8 @@ The tester of timing.
 ## How it showed
 
 With 25% loss every burst took about 3 times what the link could deliver
-(`timing/heavy-random-loss-is-taken-for-a-policer`), and bursts stayed slow for 2 s after a repair. One of two jobs
-behind a policer took up to 18 times its share (`timing/second-job-behind-a-policer-starves`).
+(`sharing/heavy-random-loss-is-taken-for-a-policer`), and bursts stayed slow for 2 s after a repair. One of two jobs
+behind a policer took up to 18 times its share (`sharing/second-job-behind-a-policer-starves`).
 
 ## Cause
 

@@ -7,7 +7,7 @@ The tester of the clients, with a fuzzer of slow signal handlers. No release had
 ## How it showed
 
 A handler ran for over 0.2 s while a gather, all-gather, all-to-all, scatter or broadcast waited for a late rank. The call succeeded, but an
-early peer's block kept the buffer's old contents (`clients/torch-slow-handler-loses-a-block-of-a-gather`).
+early peer's block kept the buffer's old contents (`torch/torch-slow-handler-loses-a-block-of-a-gather`).
 
 ## Cause
 

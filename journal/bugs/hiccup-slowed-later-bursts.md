@@ -6,7 +6,7 @@ The tester of timing.
 
 ## How it showed
 
-They took 2 to 3.6 times their share (`timing/one-hiccup-slows-the-next-bursts`).
+They took 2 to 3.6 times their share (`sharing/one-hiccup-slows-the-next-bursts`).
 
 ## Cause
 

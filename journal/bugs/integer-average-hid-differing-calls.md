@@ -7,7 +7,7 @@ The tester of the clients.
 ## How it showed
 
 One rank averaged `int16` and another `int32`, and the first got -15535 with no error. An average also went with a sum of `int64`, and one `int64`
-with two `int32` (`clients/torch-integer-average-hides-differing-calls`).
+with two `int32` (`torch/torch-integer-average-hides-differing-calls`).
 
 ## Cause
 
@@ -17,7 +17,7 @@ Every such average [travels as a sum of `int64`](torch-cannot-average-integers.m
 
 An empty broadcast, whose element type is "average of int32" or the like, goes before the sum. It must go first, or a rank that asked for a plain sum
 would finish it. The root and the blocks are checked before it. At first they were not, and a refused average left the broadcast behind
-(`clients/torch-refused-integer-average-fails-the-group`).
+(`torch/torch-refused-integer-average-fails-the-group`).
 
 ## Cost
 

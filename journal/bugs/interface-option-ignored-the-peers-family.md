@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the operator's tools: `tools/interface-option-cannot-reach-an-ipv6-peer`.
+The tester of the operator's tools: `network/interface-option-cannot-reach-an-ipv6-peer`.
 
 ## How it showed
 
@@ -27,8 +27,8 @@ or has both kinds of address, still gets IPv4.
 
 ## Tried and failed
 
-A look-up with no limit outlasted `--timeout` under a silent name server, as the tester of this change showed (`tools/interface-waits-for-the-name-server`).
+A look-up with no limit outlasted `--timeout` under a silent name server, as the tester of this change showed (`network/interface-waits-for-the-name-server`).
 
-A receiver that listens only on the IPv6 address of a name with both kinds is **still not reached** (`tools/interface-option-misses-ipv6-of-a-dual-stack-name`).
+A receiver that listens only on the IPv6 address of a name with both kinds is **still not reached** (`network/interface-option-misses-ipv6-of-a-dual-stack-name`).
 An endpoint keeps to an interface by binding one of its addresses, so it has one family. Preferring IPv6 would fail a receiver on an IPv4 address instead.
 Trying the other family at the timeout comes too late for a receiver with the same timeout. An endpoint would need a new option, to listen on both families of one device.

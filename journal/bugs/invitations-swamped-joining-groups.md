@@ -6,7 +6,7 @@ The tester of the core.
 
 ## How it showed
 
-Two processes that made 3,000 groups during a short cut never finished joining (`core/invitations-swamp-many-joining-groups`).
+Two processes that made 3,000 groups during a short cut never finished joining (`groups/invitations-swamp-many-joining-groups`).
 
 ## Cause
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The last tester, in its record of groups under faults: `history/dead-paths-fail-a-join` and `history/dead-paths-fail-a-rank-behind-nat`.
+The last tester, in its record of groups under faults: `groups/dead-paths-fail-a-join` and `groups/dead-paths-fail-a-rank-behind-nat`.
 
 ## How it showed
 

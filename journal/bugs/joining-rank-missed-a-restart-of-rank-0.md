@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of clients, in one of eight kills under `torchrun --max-restarts`: `clients/torch-restart-of-rank-0-leaves-a-joining-rank-waiting`.
+The tester of clients, in one of eight kills under `torchrun --max-restarts`: `torch/torch-restart-of-rank-0-leaves-a-joining-rank-waiting`.
 
 ## How it showed
 

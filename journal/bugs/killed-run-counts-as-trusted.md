@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the operator's tools: `tools/killed-run-on-a-busy-machine-is-trusted` and `listed-kill-hides-a-lost-host`.
+The tester of the operator's tools: `lab/killed-run-on-a-busy-machine-is-trusted` and `listed-kill-hides-a-lost-host`.
 
 ## How it showed
 

@@ -7,7 +7,7 @@ The tester of the operator's tools.
 ## How it showed
 
 `sim` deleted a user's `logs/worker-*.csv`, and a second run overwrote a `scenario.toml` that the first had only read:
-`operator/sim-out-deletes-the-users-files` and `sim-out-overwrites-the-users-scenario`. It also destroyed a file named
+`lab/sim-out-deletes-the-users-files` and `sim-out-overwrites-the-users-scenario`. It also destroyed a file named
 like one of its own with `.new` added, and took no lock on the folder.
 
 ## Cause

@@ -7,7 +7,7 @@ The tester of the lab, in the simulator. It came with the drains.
 ## How it showed
 
 With 1,000 workers sending to one, 2 of 6 bursts were late, by up to 1.84 times, and 41% of the packets were lost
-(`timing/large-incast-misses-the-bound`).
+(`sharing/large-incast-misses-the-bound`).
 
 ## Cause
 

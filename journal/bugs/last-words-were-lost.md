@@ -6,8 +6,8 @@ The tester of streams.
 
 ## How it showed
 
-The peer waited for its timeout and failed with `peer_silent` (`core/short-cut-at-the-end-fails-the-receiver`,
-`core/abort-is-lost-in-a-short-cut`, `core/early-abort-is-never-told`).
+The peer waited for its timeout and failed with `peer_silent` (`durable/short-cut-at-the-end-fails-the-receiver`,
+`streams/abort-is-lost-in-a-short-cut`, `streams/early-abort-is-never-told`).
 
 ## Cause
 

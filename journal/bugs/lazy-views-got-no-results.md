@@ -7,7 +7,7 @@ The tester of the clients.
 ## How it showed
 
 `reduce` of `t.conj()`, and `all_reduce` of `t.conj().imag` or of a sparse complex tensor, returned with the tensor unchanged
-(`clients/torch-lazy-views-are-not-reduced`). They do with Gloo too.
+(`torch/torch-lazy-views-are-not-reduced`). They do with Gloo too.
 
 ## Cause
 

@@ -6,7 +6,7 @@ The tester of the operator's tools.
 
 ## How it showed
 
-A `libisal.so.2` in the current folder was run: `operator/build-folder-loads-libraries-from-current-folder`.
+A `libisal.so.2` in the current folder was run: `bindings/build-folder-loads-libraries-from-current-folder`.
 
 ## Cause
 

@@ -6,7 +6,7 @@ The tester of the changes to streams.
 
 ## How it showed
 
-`gcry_control(GCRYCTL_FORCE_FIPS_MODE)` in the first line of `main` was refused (`streams/loading-keeps-a-program-from-fips-mode`).
+`gcry_control(GCRYCTL_FORCE_FIPS_MODE)` in the first line of `main` was refused (`bindings/loading-keeps-a-program-from-fips-mode`).
 
 ## Cause
 
@@ -29,4 +29,4 @@ That script, which is expected to fail.
 Starting at the first use, as release 0.2 did, brings the abort back for every program.
 
 Starting late only if a loaded object imports `gcry_control` passed the script, and was undone. It read the objects' dynamic sections before
-`main`, and crashed beside one that was loaded below its link address (`streams/loading-crashes-beside-a-library-at-a-high-address`).
+`main`, and crashed beside one that was loaded below its link address (`bindings/loading-crashes-beside-a-library-at-a-high-address`).

@@ -7,7 +7,7 @@ A tester of the transport.
 ## How it showed
 
 With a stated NIC of 1 Gbit/s and a link of 2 Mbit/s, a flow sent 20 times its data, lost its own heartbeats and showed as stalled
-(`transport/lone-flow-floods-a-slow-link`).
+(`sharing/lone-flow-floods-a-slow-link`).
 
 ## Cause
 

@@ -7,7 +7,7 @@ The tester of streams.
 ## How it showed
 
 Both state folders were lost, the sender kept its cursor, and ten messages were handed over again
-(`core/lone-seekable-sender-delivers-twice`).
+(`durable/lone-seekable-sender-delivers-twice`).
 
 ## Cause
 

@@ -7,7 +7,7 @@ The testers of the transport and of the runtime.
 ## How it showed
 
 Opening a durable stream on a hung disk stopped the whole loop, so an ephemeral stream failed at its sender
-(`transport/hung-disk-silences-an-event-loop`). `post`, `receive` and `withdraw` copied a message of any size in one piece,
+(`endpoints/hung-disk-silences-an-event-loop`). `post`, `receive` and `withdraw` copied a message of any size in one piece,
 and `extend_digest` digested one.
 
 ## Cause

@@ -29,7 +29,7 @@ These are late bursts on seeds that were not used to choose the rule. The two cl
 
 The chain's flows still compete now and then, and clusters with paths of two trunks are not helped, such as generated scenarios 1401 and 1702.
 Of 400 fresh clusters, those with no overload have 3 bursts over the bound, and the 88 others have 497. One has 282, against 283 before and none
-in release 0.2 (`timing/overload-makes-the-guard-compete`). So that is **still open**.
+in release 0.2 (`sharing/overload-makes-the-guard-compete`). So that is **still open**.
 
 ## Cost
 

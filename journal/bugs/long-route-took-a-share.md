@@ -7,7 +7,7 @@ The tester of timing.
 ## How it showed
 
 Beside a job that crossed three more trunks, all empty, every burst took over twice its share
-(`timing/long-route-takes-a-short-routes-share`). Loaded chains of links broke the bound too.
+(`sharing/long-route-takes-a-short-routes-share`). Loaded chains of links broke the bound too.
 
 ## Cause
 

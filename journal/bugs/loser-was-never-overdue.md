@@ -7,7 +7,7 @@ The tester of timing.
 ## How it showed
 
 Its bursts grew longer from one iteration to the next. In the scenario of
-`timing/long-round-trip-starves-the-job-that-pauses`, 26 were over the bound.
+`sharing/long-round-trip-starves-the-job-that-pauses`, 26 were over the bound.
 
 ## Cause
 

@@ -6,9 +6,9 @@ The tester of streams.
 
 ## How it showed
 
-After a pause of the receiver, 7 or 8 of 8 idle streams stalled for good (`core/idle-stream-fails-after-a-pause`). A
+After a pause of the receiver, 7 or 8 of 8 idle streams stalled for good (`streams/idle-stream-fails-after-a-pause`). A
 durable sender also failed after a long burst of small messages had arrived
-(`core/long-burst-of-small-messages-fails-after-arriving`).
+(`durable/long-burst-of-small-messages-fails-after-arriving`).
 
 ## Cause
 

@@ -6,7 +6,7 @@ The tester of streams.
 
 ## How it showed
 
-The receiver returned empty and died again, and `flush` returned true (`core/flush-succeeds-for-messages-known-lost`). A
+The receiver returned empty and died again, and `flush` returned true (`durable/flush-succeeds-for-messages-known-lost`). A
 model also showed that an earlier cursor that was never delivered counted as acknowledged.
 
 ## Cause

@@ -6,7 +6,7 @@ The tester of the tools.
 
 ## How it showed
 
-Streams to `localhost` and to `127.0.0.1` gave two flows the same labels (`tools/two-names-of-a-peer-repeat-its-metrics`). A stream whose name
+Streams to `localhost` and to `127.0.0.1` gave two flows the same labels (`endpoints/two-names-of-a-peer-repeat-its-metrics`). A stream whose name
 is no UTF-8 made Python's `prometheus()` raise.
 
 ## Cause

@@ -7,7 +7,7 @@ The tester of connectors.
 ## How it showed
 
 A slice needed 4 s on a slow link. Deregistering gave up after 2 s, with 48% of it delivered, and the peer failed
-(`connectors/nccl-close-cuts-moving-sends`).
+(`nccl/nccl-close-cuts-moving-sends`).
 
 ## Cause
 

@@ -7,7 +7,7 @@ The tester of connectors.
 ## How it showed
 
 With no spare port, `listen` failed with "Address already in use" while another thread closed the last connection
-(`connectors/nccl-closing-endpoint-holds-the-port`).
+(`nccl/nccl-closing-endpoint-holds-the-port`).
 
 ## Cause
 

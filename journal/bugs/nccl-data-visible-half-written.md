@@ -7,7 +7,7 @@ The tester of connectors, from a known limit.
 ## How it showed
 
 Under 5% loss, a flag showed before the data ahead of it in 134 of 200 slices, for a caller that registered its LL
-buffer last (`connectors/nccl-ll-data-is-visible-half-written`).
+buffer last (`nccl/nccl-ll-data-is-visible-half-written`).
 
 ## Cause
 

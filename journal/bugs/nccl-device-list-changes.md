@@ -7,7 +7,7 @@ The tester of connectors.
 ## How it showed
 
 An interface lost its link, and a second communicator started. The first one's device 0 became another interface, and its
-healthy device 1 no longer existed (`connectors/nccl-device-list-changes`).
+healthy device 1 no longer existed (`nccl/nccl-device-list-changes`).
 
 ## Cause
 

@@ -7,7 +7,7 @@ The review of security. The tester of connectors wrote the script.
 ## How it showed
 
 With no key file, a process that had only read a handle connected, and its bytes were delivered
-(`connectors/nccl-handle-holds-the-key`). The rightful sender then waited for `TAKETURNS_SILENCE`, and blamed a firewall.
+(`nccl/nccl-handle-holds-the-key`). The rightful sender then waited for `TAKETURNS_SILENCE`, and blamed a firewall.
 
 ## Cause
 

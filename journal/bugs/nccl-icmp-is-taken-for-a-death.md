@@ -6,9 +6,9 @@ The testers of the connectors and of the clients.
 
 ## How it showed
 
-A firewall that rejected UDP for 2 s failed a healthy job (`connectors/nccl-firewall-reject-kills-the-job`). The kernel's
+A firewall that rejected UDP for 2 s failed a healthy job (`nccl/nccl-firewall-reject-kills-the-job`). The kernel's
 limit on ICMP, or a new process at the dead one's port, hid a real death for up to the whole silence
-(`connectors/nccl-death-is-late-under-icmp-limit`, `clients/nccl-death-hides-behind-a-reused-port`).
+(`nccl/nccl-death-is-late-under-icmp-limit`, `nccl/nccl-death-hides-behind-a-reused-port`).
 
 ## Cause
 

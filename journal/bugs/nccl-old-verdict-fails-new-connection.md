@@ -7,7 +7,7 @@ The tester of connectors.
 ## How it showed
 
 After a pause of over `TAKETURNS_SILENCE`, 8 of 8 new communicators failed, although both ranks and the network were
-healthy again (`connectors/nccl-old-verdict-fails-new-connection`).
+healthy again (`nccl/nccl-old-verdict-fails-new-connection`).
 
 ## Cause
 

@@ -7,7 +7,7 @@ The independent check, which then excused it. The tester of connectors wrote the
 ## How it showed
 
 Under 10% loss, 8 of 80 sends failed although the peer had received them, and had then called `_exit()`
-(`connectors/nccl-quick-exit-fails-last-send`).
+(`nccl/nccl-quick-exit-fails-last-send`).
 
 ## Cause
 

@@ -7,7 +7,7 @@ The tester of the clients.
 ## How it showed
 
 After a firewall had rejected TCP while two ranks connected, a kill took the whole silence to show
-(`clients/nccl-witness-is-dialled-only-once`).
+(`nccl/nccl-witness-is-dialled-only-once`).
 
 ## Cause
 

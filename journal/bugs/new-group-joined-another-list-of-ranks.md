@@ -7,8 +7,8 @@ The tester of the clients.
 ## How it showed
 
 Each of four ranks called `new_group` only for its own pair. With a second's skew, rank 0 was summed with rank 3, and no call raised
-(`clients/torch-new-group-joins-another-list-of-ranks`). It is with Gloo too. World sizes that differed were reported as a restart
-(`clients/torch-differing-world-sizes-look-like-a-restart`).
+(`torch/torch-new-group-joins-another-list-of-ranks`). It is with Gloo too. World sizes that differed were reported as a restart
+(`torch/torch-differing-world-sizes-look-like-a-restart`).
 
 ## Cause
 

@@ -8,7 +8,7 @@ CI. The [changes to the guard](chain-drains-out-of-step.md) had passed on an ear
 
 A job whose route had grown by 0.8 ms beside a busy neighbour had 28 of 890 bursts late on five seeds, against a limit of 3%. On 40 seeds it is
 123 of 7,123, and it was 21 before those changes. Four jobs beside Reno on 4 ms had two late first bursts in 823, where the limit allows one. On 100
-seeds they have two in 4,143, so that may be chance. On real processes, `timing/route-change-beside-a-neighbour-starves` passed in none of three
+seeds they have two in 4,143, so that may be chance. On real processes, `sharing/route-change-beside-a-neighbour-starves` passed in none of three
 runs on a busy machine, against one.
 
 ## Cause

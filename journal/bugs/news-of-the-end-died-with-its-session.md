@@ -7,7 +7,7 @@ The tester of the core.
 ## How it showed
 
 One end closed during a cut of 11 s, once its part in the stream's end was done. The other failed with `peer_silent`, long after the repair
-(`core/closed-senders-confirmation-dies-with-its-session`, `core/closed-receivers-commit-dies-with-its-session`).
+(`durable/closed-senders-confirmation-dies-with-its-session`, `streams/closed-receivers-commit-dies-with-its-session`).
 
 ## Cause
 
@@ -31,7 +31,7 @@ The session of a sender that dies just then stays that much longer.
 Letting the closed sender repeat an Offer was dropped, since that could attach it to a later stream's receiver.
 
 So a receiver that restarts after its sender has closed **still** hears no confirmation, and its commit of the end fails with `peer_silent` though all was delivered
-(`core/closed-sender-cannot-confirm-to-a-restarted-receiver`). It needs an epoch of its own, which a closed sender can no longer save.
+(`durable/closed-sender-cannot-confirm-to-a-restarted-receiver`). It needs an epoch of its own, which a closed sender can no longer save.
 
 Adding the Offer to the last words was then tried, and that script passed. It was not kept, for what the code shows. An open sender confirms only after an Answer with its own end. A closed
 one sends its Progress unchecked, and a receiver takes that by its count of messages alone. So the receiver of a later stream could take the old stream's end for its own.

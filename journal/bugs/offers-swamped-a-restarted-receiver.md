@@ -7,7 +7,7 @@ The tester of the core.
 ## How it showed
 
 Two workers on one core had 60,000 idle durable streams. After the receiver's restart, all failed with `peer_silent`
-(`runtime/many-durable-streams-fail-at-a-restart`).
+(`endpoints/many-durable-streams-fail-at-a-restart`).
 
 ## Cause
 

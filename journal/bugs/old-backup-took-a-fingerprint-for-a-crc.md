@@ -7,7 +7,7 @@ The tester of the core.
 ## How it showed
 
 A receiver had replaced its CRC, and saved its own cursor. Its state folder was restored from a backup of before the upgrade, and both ends
-failed with `diverged` for good (`core/backup-from-before-an-upgrade-diverges`).
+failed with `diverged` for good (`durable/backup-from-before-an-upgrade-diverges`).
 
 ## Cause
 

@@ -7,8 +7,8 @@ The tester of the tools.
 ## How it showed
 
 One endpoint sent the same log to two replicas, of which only the first began under release 0.2. At a restart, the check of the unchanged
-source failed for the second (`tools/upgraded-stream-spoils-its-neighbours-digest`). The tester of the core showed the same for
-two streams that only shared their first record (`streams/shared-header-spoils-a-neighbours-seek`).
+source failed for the second (`durable/upgraded-stream-spoils-its-neighbours-digest`). The tester of the core showed the same for
+two streams that only shared their first record (`durable/shared-header-spoils-a-neighbours-seek`).
 
 ## Cause
 

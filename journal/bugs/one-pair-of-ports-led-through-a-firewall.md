@@ -7,7 +7,7 @@ The tester of the core.
 ## How it showed
 
 A rank's firewall admitted only what it had sent on. When the path between the two listening ports died, the group failed at
-`silence`, though every other path worked (`core/one-dead-path-fails-a-rank-behind-a-firewall`).
+`silence`, though every other path worked (`groups/one-dead-path-fails-a-rank-behind-a-firewall`).
 
 ## Cause
 

@@ -6,7 +6,7 @@ A tester of the tools.
 
 ## How it showed
 
-A `recv` that had reached its limit on memory died of `SIGABRT`, and did not exit with `system` (`tools/out-of-memory-aborts-recv`). No data was lost.
+A `recv` that had reached its limit on memory died of `SIGABRT`, and did not exit with `system` (`transfer/out-of-memory-aborts-recv`). No data was lost.
 
 ## Cause
 

@@ -7,7 +7,7 @@ The tester of the operator's tools.
 ## How it showed
 
 A `degrade` lowered a link's rate, and a worker was killed for 50 ms. The audit found a record fault and exited 2
-(`tools/audit-blames-an-outage-on-a-slowed-link`; 9 of 1,300 random scenarios).
+(`lab/audit-blames-an-outage-on-a-slowed-link`; 9 of 1,300 random scenarios).
 
 ## Cause
 

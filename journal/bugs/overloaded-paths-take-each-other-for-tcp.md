@@ -52,7 +52,7 @@ crowd needs more failed drains to believe in TCP. The 200 sets that were used to
 
 ## Test
 
-`timing/overload-makes-the-guard-compete`, which is expected to fail.
+`sharing/overload-makes-the-guard-compete`, which is expected to fail.
 
 ## Tried and failed
 

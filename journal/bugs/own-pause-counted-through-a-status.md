@@ -7,7 +7,7 @@ The tester of the core.
 ## How it showed
 
 A sender was paused for longer than its own timeout, and its receiver committed meanwhile. It failed with `peer_silent` as it woke
-(`core/own-pause-counts-through-a-status`).
+(`streams/own-pause-counts-through-a-status`).
 
 ## Cause
 

@@ -7,7 +7,7 @@ The tester of the ranks' changes.
 ## How it showed
 
 68 of 70 ranks were killed. One that was left sat behind a stateful firewall with no TCP, and was paused for 4 s. The other called it dead,
-though `silence` was 12 s (`ranks/paused-rank-behind-a-firewall-is-lost-in-a-gap`).
+though `silence` was 12 s (`groups/paused-rank-behind-a-firewall-is-lost-in-a-gap`).
 
 ## Cause
 

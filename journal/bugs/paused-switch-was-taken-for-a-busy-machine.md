@@ -22,9 +22,9 @@ A stall of the machine at the end of such a pause or just after it shows only in
 
 ## Test
 
-`tools/paused-switch-is-taken-for-a-busy-machine.py` and `tools/paused-spare-switch-hides-a-busy-machine.py`.
+`lab/paused-switch-is-taken-for-a-busy-machine.py` and `lab/paused-spare-switch-hides-a-busy-machine.py`.
 
 ## Tried and failed
 
-Leaving out all that was due during a pause hid a busy machine, and missed what waited behind the backlog (`tools/paused-switch-of-several-jobs-is-taken-for-a-busy-machine.py`). Two testers showed these.
+Leaving out all that was due during a pause hid a busy machine, and missed what waited behind the backlog (`lab/paused-switch-of-several-jobs-is-taken-for-a-busy-machine.py`). Two testers showed these.
 Counting from when the last delivery of the pause had left was not enough, since a backlog that is read late gets times after the pause.

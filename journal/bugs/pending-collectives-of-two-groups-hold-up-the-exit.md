@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the release of storages: `clients/torch-daemon-threads-in-two-groups-hold-up-the-exit`.
+The tester of the release of storages: `torch/torch-daemon-threads-in-two-groups-hold-up-the-exit`.
 
 ## How it showed
 

@@ -6,7 +6,7 @@ The tester of timing.
 
 ## How it showed
 
-Short bursts stayed at 2 to 3 times their time for about 5 s (`timing/policer-limit-outlives-the-loss`).
+Short bursts stayed at 2 to 3 times their time for about 5 s (`sharing/policer-limit-outlives-the-loss`).
 
 ## Cause
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the changes to the law, with a limit on packets: `timing/probes-use-up-a-limit-on-packets`. The lead found the same with a limit on bytes.
+The tester of the changes to the law, with a limit on packets: `sharing/probes-use-up-a-limit-on-packets`. The lead found the same with a limit on bytes.
 
 ## How it showed
 
@@ -26,7 +26,7 @@ On a path that has lost all data for a while, a loss is found up to 50 ms later.
 
 ## Tried and failed
 
-At first the run of losses went on through a cut, which slowed the search for a smaller MTU after it (`timing/cut-slows-the-search-for-a-smaller-mtu`). The tester of the change found that.
+At first the run of losses went on through a cut, which slowed the search for a smaller MTU after it (`sharing/cut-slows-the-search-for-a-smaller-mtu`). The tester of the change found that.
 
 A policer that counts packets is **still open**: at up to 1,000 a second, a burst takes several times its bound or never ends. With this fix, probes of the MTU and of other paths take the tokens instead.
 Spacing tail probes by the measured limit helped only at 3,000 packets a second. All probes would have to be paced as data is.

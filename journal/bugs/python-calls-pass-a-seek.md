@@ -6,7 +6,7 @@ The tester of the clients.
 
 ## How it showed
 
-40 records arrived as 54, and both ends finished (`clients/aio-calls-in-line-pass-a-seek`).
+40 records arrived as 54, and both ends finished (`bindings/aio-calls-in-line-pass-a-seek`).
 
 ## Cause
 

@@ -6,7 +6,7 @@ The tester of the connectors.
 
 ## How it showed
 
-`pickle.dumps(key, 0)` aborted (`connectors/python-pickling-a-key-aborts`), and a method of `Sender.__new__(Sender)`
+`pickle.dumps(key, 0)` aborted (`bindings/python-pickling-a-key-aborts`), and a method of `Sender.__new__(Sender)`
 crashed.
 
 ## Cause

@@ -7,7 +7,7 @@ The tester of the connectors.
 ## How it showed
 
 `receive()` lost 20 of 20 messages to Ctrl-C, a repeated `send()` queued twice, and a repeated `all_reduce` summed twice
-(`connectors/python-signal-loses-a-message`, `python-signal-doubles-a-sum`). `aio.receive_into` left its buffer posted
+(`bindings/python-signal-loses-a-message`, `python-signal-doubles-a-sum`). `aio.receive_into` left its buffer posted
 (`aio-receive-into-leaves-buffer-posted`).
 
 ## Cause

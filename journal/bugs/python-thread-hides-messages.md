@@ -7,7 +7,7 @@ The tester of the clients.
 ## How it showed
 
 `receive(timeout=0)` timed out, and `Selector.wait()` gave nothing, although messages were there
-(`clients/python-second-thread-hides-waiting-messages`).
+(`bindings/python-second-thread-hides-waiting-messages`).
 
 ## Cause
 

@@ -8,7 +8,7 @@ The testers of groups and of the clients.
 
 `all_to_all` cut elements in half, a broadcast of float64 was read as records, and `dtype="float16"` on float32 gave
 nonsense (`groups/all-to-all-cuts-elements`, `groups/differing-element-types-pass`,
-`clients/python-dtype-overrides-the-buffers-type`).
+`bindings/python-dtype-overrides-the-buffers-type`).
 
 ## Cause
 

@@ -6,7 +6,7 @@ The tester of streams.
 
 ## How it showed
 
-Each sent two large messages before it received (`core/two-large-sends-each-way-deadlock`).
+Each sent two large messages before it received (`streams/two-large-sends-each-way-deadlock`).
 
 ## Cause
 

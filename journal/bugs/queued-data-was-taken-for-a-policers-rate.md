@@ -6,7 +6,7 @@ The tester of timing, and traces of that script.
 
 ## How it showed
 
-The smaller of two jobs behind a policer took up to 4 times its share, in about one round in six (`timing/second-job-behind-a-policer-starves`). In most
+The smaller of two jobs behind a policer took up to 4 times its share, in about one round in six (`sharing/second-job-behind-a-policer-starves`). In most
 rounds a flow's top rate was above its NIC's 200 Mbit/s, by up to 3.5 times.
 
 ## Cause

@@ -7,7 +7,7 @@ The tester of the core.
 ## How it showed
 
 A receiver committed 5,000 messages one by one, and both ends were killed. A sender that repeated its steps then failed
-with `aborted` at a flush, on every try (`core/quick-commits-are-forgotten-at-a-restart`).
+with `aborted` at a flush, on every try (`durable/quick-commits-are-forgotten-at-a-restart`).
 
 ## Cause
 

@@ -7,7 +7,7 @@ The tester of streams.
 ## How it showed
 
 A sender that repeated old steps failed with `aborted` during a long computation
-(`core/satisfied-watch-fails-a-restarted-sender`).
+(`durable/satisfied-watch-fails-a-restarted-sender`).
 
 ## Cause
 

@@ -8,7 +8,7 @@ The tester of the operator's tools.
 
 With a damaged state file, or after a kill before the first commit, an unrelated file at the output's name was replaced
 whole. With a restored state folder, the user's changes to a finished output were overwritten. A moved output with
-garbage at its end could never resume. The scripts are `operator/damaged-receiver-state-overwrites-another-file`,
+garbage at its end could never resume. The scripts are `transfer/damaged-receiver-state-overwrites-another-file`,
 `early-kill-lets-recv-overwrite-another-file`, `old-receiver-state-overwrites-the-output` and
 `moved-output-cannot-resume`.
 
@@ -43,7 +43,7 @@ another folder. All failed before.
 The first fix dropped the claim whenever the sender knew of more than the receiver's cursor, which also holds throughout a
 repair, so a power cut in one could not resume. The claim now records what the sender knew when it was made. The copy also
 filled a small state disk, and now goes beside the output then. The tester of this change found both:
-`tools/power-cut-during-a-repair-cannot-resume` and `small-state-disk-cannot-resume-after-garbage`, which run as tests.
+`transfer/power-cut-during-a-repair-cannot-resume` and `small-state-disk-cannot-resume-after-garbage`, which run as tests.
 
 An extended attribute or a file beside the output would survive a restore of the state folder. Neither was built: not
 every file system has the first, and the second is lost when the output is moved.

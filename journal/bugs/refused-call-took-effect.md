@@ -9,7 +9,7 @@ The tester of the core.
 In a callback, `commit` and `finish` threw `invalid_argument`, yet the message was committed and the stream was ended.
 
 The tester of the clients later found the same in C's blocking collectives, sends and receives. A sum that was refused in a log handler had started, and the
-peer's next sum paired with it (`clients/c-refused-collective-goes-on`).
+peer's next sum paired with it (`bindings/c-refused-collective-goes-on`).
 
 ## Cause
 

@@ -7,7 +7,7 @@ The tester of the runtime.
 ## How it showed
 
 A durable sender restarted and queued a delivered message of 4 GB again. Its endpoint answered nobody meanwhile
-(`runtime/repeated-large-message-silences-the-endpoint`).
+(`endpoints/repeated-large-message-silences-the-endpoint`).
 
 ## Cause
 

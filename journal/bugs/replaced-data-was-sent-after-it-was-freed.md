@@ -7,7 +7,7 @@ The tester of the clients.
 ## How it showed
 
 A rank set `tensor.data` to an empty tensor after `isend`, as pipelines do to drop an activation. Its peer received other tensors' memory, with
-no error (`clients/torch-replaced-data-is-sent-after-it-is-freed`). It does with Gloo too.
+no error (`torch/torch-replaced-data-is-sent-after-it-is-freed`). It does with Gloo too.
 
 ## Cause
 
@@ -28,8 +28,8 @@ during a call is still the program's error, as writing to it is.
 
 ## Tried and failed
 
-Keeping the storage as long as the `Work` held the memory of every finished call whose `Work` was kept (`clients/torch-finished-work-keeps-replaced-data`).
-Releasing it in `wait()` missed polls and futures (`clients/torch-work-without-a-wait-keeps-replaced-data`). Releasing it in `Task::write_back` ran
-finalizers on a Completer, where they could block the future (`clients/torch-finalizer-of-replaced-data-blocks-its-future`, `test_a_finalizer_of_replaced_data_*`). The tester of that change found it.
+Keeping the storage as long as the `Work` held the memory of every finished call whose `Work` was kept (`torch/torch-finished-work-keeps-replaced-data`).
+Releasing it in `wait()` missed polls and futures (`torch/torch-work-without-a-wait-keeps-replaced-data`). Releasing it in `Task::write_back` ran
+finalizers on a Completer, where they could block the future (`torch/torch-finalizer-of-replaced-data-blocks-its-future`, `test_a_finalizer_of_replaced_data_*`). The tester of that change found it.
 
-It is **still open** that a wait for a future that is already done frees nothing (`clients/torch-wait-for-a-done-future-keeps-replaced-data`), since `_awaiting_source` then skips the task.
+It is **still open** that a wait for a future that is already done frees nothing (`torch/torch-wait-for-a-done-future-keeps-replaced-data`), since `_awaiting_source` then skips the task.

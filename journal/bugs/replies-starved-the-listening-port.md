@@ -7,7 +7,7 @@ The tester of the core.
 ## How it showed
 
 A hub sent one small message a second to each of 3,000 peers. A stream that it received failed with `peer_silent`,
-though its sender was alive (`runtime/replies-starve-the-listening-port`). Release 0.2 does the same.
+though its sender was alive (`network/replies-starve-the-listening-port`). Release 0.2 does the same.
 
 ## Cause
 

@@ -22,8 +22,8 @@ A write through a link is not atomic.
 
 ## Test
 
-`tools/report-replaces-a-pipe-or-link-with-its-picture.py`.
+`lab/report-replaces-a-pipe-or-link-with-its-picture.py`.
 
 ## Tried and failed
 
-Opening standard output by its name. The tester of the change showed that this erased a file that the shell appended to: `tools/picture-on-standard-output-erases-its-file.py`.
+Opening standard output by its name. The tester of the change showed that this erased a file that the shell appended to: `lab/picture-on-standard-output-erases-its-file.py`.

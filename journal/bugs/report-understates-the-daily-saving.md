@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the operator's tools: `tools/report-understates-the-hours-saved-a-day`.
+The tester of the operator's tools: `lab/report-understates-the-hours-saved-a-day`.
 
 ## How it showed
 

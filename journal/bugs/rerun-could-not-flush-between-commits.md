@@ -7,7 +7,7 @@ The tester of the core.
 ## How it showed
 
 A receiver committed in batches, and its sender flushed by the clock. After a kill, the rerun's flush fell within an old batch, and both ends failed with `aborted`
-(`core/rerun-cannot-flush-between-commits`, `core/watched-flush-fails-a-slow-rerun`).
+(`durable/rerun-cannot-flush-between-commits`, `durable/watched-flush-fails-a-slow-rerun`).
 
 ## Cause
 
@@ -34,5 +34,5 @@ the receiver has handed over more than 4,096 messages since.
 Two designs were dropped. Saving every message's end at the receiver would push commits out of the promised 8,192. Trusting the sender's history without a common place
 would acknowledge bytes that a restored receiver lacks.
 
-Keeping those ends only in memory failed once the receiver had restarted too (`core/flush-in-an-unacknowledged-batch-fails`,
-`core/acknowledged-step-cannot-be-flushed-again`). The receiver's identity and epochs are no link to the sender's history, since a branch that was dropped at a rollback has the same ones.
+Keeping those ends only in memory failed once the receiver had restarted too (`durable/flush-in-an-unacknowledged-batch-fails`,
+`durable/acknowledged-step-cannot-be-flushed-again`). The receiver's identity and epochs are no link to the sender's history, since a branch that was dropped at a rollback has the same ones.

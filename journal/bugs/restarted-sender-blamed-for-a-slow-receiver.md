@@ -8,7 +8,7 @@ The tester of the core.
 
 A durable sender restarted while whole messages waited unread at its receiver. It queued the first again and flushed. If
 the receiving application was busy for the timeout, both ends failed with `aborted`
-(`core/restarted-sender-fails-beside-a-slow-receiver`).
+(`durable/restarted-sender-fails-beside-a-slow-receiver`).
 
 ## Cause
 
@@ -32,4 +32,4 @@ Up to 16,384 such ends are kept, in memory only.
 ## Tried and failed
 
 At first those ends went into the history of commits. The tester of this fix showed that they pushed the commits out
-(`streams/one-commit-pushes-the-others-out-of-the-history`).
+(`durable/one-commit-pushes-the-others-out-of-the-history`).

@@ -7,7 +7,7 @@ The tester of streams.
 ## How it showed
 
 It failed with `aborted` if it kept a few messages in flight, or if the receiver had restarted too
-(`core/pipelined-sender-cannot-repeat-its-steps`, `core/repeated-steps-fail-after-both-restart`).
+(`durable/pipelined-sender-cannot-repeat-its-steps`, `durable/repeated-steps-fail-after-both-restart`).
 
 ## Cause
 

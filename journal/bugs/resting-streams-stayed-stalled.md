@@ -7,7 +7,7 @@ The tester of the core.
 ## How it showed
 
 Two seconds after the repair, up to 40 of 30,000 receivers still showed `stalled`
-(`runtime/resting-streams-stay-stalled-after-a-cut`).
+(`endpoints/resting-streams-stay-stalled-after-a-cut`).
 
 ## Cause
 

@@ -7,8 +7,8 @@ The tester of the changes to streams.
 ## How it showed
 
 A sender's state was restored from an earlier run with other bytes, and its application resumed just beyond it, at a cursor of its own. A later rerun with the
-earlier run's bytes had its flush succeed (`core/restored-history-vouches-for-other-bytes`). One with the right bytes failed with `diverged`.
-A receiver's restored state did the same, beside a sender that had lost its own (`core/restored-receiver-vouches-for-other-bytes`).
+earlier run's bytes had its flush succeed (`durable/restored-history-vouches-for-other-bytes`). One with the right bytes failed with `diverged`.
+A receiver's restored state did the same, beside a sender that had lost its own (`durable/restored-receiver-vouches-for-other-bytes`).
 
 ## Cause
 
@@ -43,12 +43,12 @@ for each sync. `recv` and the lab's workers resume only at a commit, so they cle
 Looking for gaps in the messages' numbers was not enough, as above. Dropping the history at every jump would lose it at most kills of a seekable sender.
 
 The receiver at first went only by its sender. Where that shows nothing, as with an empty disk, both ends saw just what they do after a kill between the
-application's save and its commit (`core/restored-receiver-vouches-for-other-bytes`, `core/receiver-from-a-dropped-branch-vouches-for-it`). Dropping the history
-for a sender with an empty disk failed correct programs for good after that kill (`core/kill-before-a-commit-drops-the-history`). The rule also dropped a sound history for a
-sender's backup from before it last lost its state (`core/senders-older-backup-drops-the-history`).
+application's save and its commit (`durable/restored-receiver-vouches-for-other-bytes`, `durable/receiver-from-a-dropped-branch-vouches-for-it`). Dropping the history
+for a sender with an empty disk failed correct programs for good after that kill (`durable/kill-before-a-commit-drops-the-history`). The rule also dropped a sound history for a
+sender's backup from before it last lost its state (`durable/senders-older-backup-drops-the-history`).
 
 The first rule for the arrivals looked for signs of a restore, and otherwise went by the sender. Testers found three restores that showed no such sign
-(`core/newer-arrivals-vouch-for-a-restored-history`, `core/receiver-that-goes-back-vouches-for-another-run`, `core/backup-of-a-running-receiver-vouches-for-its-run`).
+(`durable/newer-arrivals-vouch-for-a-restored-history`, `durable/receiver-that-goes-back-vouches-for-another-run`, `durable/backup-of-a-running-receiver-vouches-for-its-run`).
 So the rule now asks for proof.
 
 The wrong answer is **still open** for a state that was backed up while over 4,096 messages were handed over and not committed, if the other run's cursor lies among the earliest of

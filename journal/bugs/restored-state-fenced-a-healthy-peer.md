@@ -7,7 +7,7 @@ The tester of streams.
 ## How it showed
 
 After a fresh start, a sender was restored from an older job's backup, and the live receiver failed with `fenced`
-(`core/restored-state-fences-a-healthy-peer`).
+(`durable/restored-state-fences-a-healthy-peer`).
 
 ## Cause
 

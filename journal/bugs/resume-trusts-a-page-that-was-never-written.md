@@ -7,7 +7,7 @@ The tester of the operator's tools.
 ## How it showed
 
 After one passing I/O error, both commands were run again and exited 0, but 3,072 bytes were zeros after a reboot:
-`tools/resume-after-a-disk-error-leaves-a-hole`.
+`transfer/resume-after-a-disk-error-leaves-a-hole`.
 
 ## Cause
 

@@ -24,7 +24,7 @@ None while all ranks are reachable. Otherwise the join starts up to 0.2 s after 
 ## Test
 
 `ReusedNames.*` in tests/unit/collective/endings_test.cpp, `FaultSearch.HealthyJobsEndWell`, and
-tests/reproducers/ranks/reused-group-name-fails-after-a-lost-goodbye.sh.
+tests/reproducers/groups/reused-group-name-fails-after-a-lost-goodbye.sh.
 
 ## Tried and failed
 

@@ -7,7 +7,7 @@ The tester of the tools.
 ## How it showed
 
 A receiver that checked each message against `message.end` found every one wrong after the upgrade
-(`tools/upgraded-stream-fails-a-running-digest`).
+(`durable/upgraded-stream-fails-a-running-digest`).
 
 ## Cause
 

@@ -7,8 +7,8 @@ The tester of streams.
 ## How it showed
 
 `finish` succeeded toward a second receiver, during a repair, beside a receiver with a slow disk, and with extra empty
-messages (`core/finish-succeeds-toward-another-receiver`, `core/finish-succeeds-during-a-repair`,
-`core/finish-succeeds-before-a-slow-receiver-answers`, `transport/finish-succeeds-for-unsent-empty-messages`).
+messages (`durable/finish-succeeds-toward-another-receiver`, `durable/finish-succeeds-during-a-repair`,
+`durable/finish-succeeds-before-a-slow-receiver-answers`, `durable/finish-succeeds-for-unsent-empty-messages`).
 
 ## Cause
 
@@ -34,5 +34,5 @@ remembered.
 ## Tried and failed
 
 At first a Reset set the mark only for `aborted` and `diverged`, and did not wait for its save. The tester of the tools showed a sender that finished
-alone after its receiver had reported `history_lost` (`core/finished-sender-forgets-that-history-was-lost`). That code now sets the mark at any cursor, and takes
+alone after its receiver had reported `history_lost` (`durable/finished-sender-forgets-that-history-was-lost`). That code now sets the mark at any cursor, and takes
 `acknowledged()` back. A Reset fails the sender only once the mark is saved. The other codes say nothing of what the receiver holds.

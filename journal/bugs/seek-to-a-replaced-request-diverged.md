@@ -7,7 +7,7 @@ The tester of the core.
 ## How it showed
 
 A converted stream's sender was [asked to seek at its opening](senders-old-crc-diverged-from-its-own-state.md). While it read its source, a receiver that was restored from before the
-upgrade answered. The seek then failed both ends with `diverged`, though the bytes were right (`core/seek-at-opening-diverges-from-a-restored-receiver`).
+upgrade answered. The seek then failed both ends with `diverged`, though the bytes were right (`durable/seek-at-opening-diverges-from-a-restored-receiver`).
 
 ## Cause
 

@@ -7,7 +7,7 @@ The tester of the tools.
 ## How it showed
 
 A stream had the fingerprint since the upgrade. Its sender's state was restored from before, and the receiver's was restored or lost. With the sender's saved cursor
-behind the receiver's, both ends failed with `diverged` (`core/senders-cursor-on-a-state-from-before-an-upgrade-diverges`).
+behind the receiver's, both ends failed with `diverged` (`durable/senders-cursor-on-a-state-from-before-an-upgrade-diverges`).
 
 ## Cause
 

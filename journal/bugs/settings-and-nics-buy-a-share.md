@@ -6,8 +6,8 @@ The tester of timing.
 
 ## How it showed
 
-A job that stated its rate took twice its share beside one that stated nothing (`timing/default-settings-take-a-neighbours-share`), and
-3 to 4 times beside a faster NIC (`timing/faster-nic-takes-a-neighbours-share`).
+A job that stated its rate took twice its share beside one that stated nothing (`sharing/default-settings-take-a-neighbours-share`), and
+3 to 4 times beside a faster NIC (`sharing/faster-nic-takes-a-neighbours-share`).
 
 ## Cause
 

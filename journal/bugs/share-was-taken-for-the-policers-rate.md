@@ -7,7 +7,7 @@ The lead, in traces of random pairs of jobs behind a policer.
 ## How it showed
 
 One of two jobs ran at 61 of 200 Mbit/s for seconds, though it had had all 200 a moment before.
-`timing/second-job-behind-a-policer-starves` shows the kind.
+`sharing/second-job-behind-a-policer-starves` shows the kind.
 
 ## Cause
 

@@ -22,7 +22,7 @@ One of those cases had 5 late bursts in place of 3, and one was 7% slower.
 
 ## Test
 
-`Peak.IsKeptThroughShortBurstsWithNoPauseBetweenThem`, and `tools/lone-jobs-short-bursts-grow-twice-as-slow.py` on real processes.
+`Peak.IsKeptThroughShortBurstsWithNoPauseBetweenThem`, and `sharing/lone-jobs-short-bursts-grow-twice-as-slow.py` on real processes.
 
 ## Tried and failed
 

@@ -7,7 +7,7 @@ The tester of the streams' changes.
 ## How it showed
 
 On a link that corrupts every packet and duplicates some, data got through, and `sim` called promise 2 broken
-(`tools/duplicates-escape-a-links-corruption`).
+(`lab/duplicates-escape-a-links-corruption`).
 
 ## Cause
 

@@ -7,7 +7,7 @@ The tester of the core.
 ## How it showed
 
 A sender restarted after a checkpoint, and hung. Both state folders were restored, and the job went on. The old sender woke, fenced its
-live successor and delivered a stale message (`core/woken-sender-replaces-a-restored-job`).
+live successor and delivered a stale message (`durable/woken-sender-replaces-a-restored-job`).
 
 ## Cause
 
@@ -36,9 +36,9 @@ A restored end cannot protect a holder that it has not met since, beyond that wa
 
 ## Tried and failed
 
-At first the epoch still overruled the wall clock's date, which let the sleeper in after a reboot (`core/woken-sender-delivers-after-a-restore-and-a-reboot`).
+At first the epoch still overruled the wall clock's date, which let the sleeper in after a reboot (`durable/woken-sender-delivers-after-a-restore-and-a-reboot`).
 
-A wait of 1 s outlasted short timeouts (`core/paused-successor-outwaits-a-short-timeout`, `Succession.PausedSuccessorIsAdmittedWithin*`). It is now
+A wait of 1 s outlasted short timeouts (`durable/paused-successor-outwaits-a-short-timeout`, `Succession.PausedSuccessorIsAdmittedWithin*`). It is now
 limited by the timeout too.
 
 Of 150,000 further seeds of the fault search, 17 end in that false `fenced`. In two more that have clock jumps, a sender refuses a finished receiver's Answers, and fails with `peer_silent`

@@ -6,7 +6,7 @@ The tester of the runtime.
 
 ## How it showed
 
-A callback of 3 s failed an idle stream at its sender (`runtime/slow-transport-callback-silences-the-endpoint`). So did a slow
+A callback of 3 s failed an idle stream at its sender (`endpoints/slow-transport-callback-silences-the-endpoint`). So did a slow
 action, and opening a durable stream within one.
 
 ## Cause
@@ -30,4 +30,4 @@ Each call in an action takes the lock. Streams can change under an action that h
 
 Releasing the lock from the start was rejected: a stream could fail between any check and the call that relies on it.
 At first, threads that waited for an action's end kept no order, so a run of slow actions starved them
-(`streams/long-actions-starve-other-threads`).
+(`endpoints/long-actions-starve-other-threads`).

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of clients, twice by chance: `clients/torch-slow-store-aborts-a-rank-at-its-exit`.
+The tester of clients, twice by chance: `torch/torch-slow-store-aborts-a-rank-at-its-exit`.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ The backend's helper threads ask the store, and the exit waits only 2 s for them
 
 From the exit on, a helper that is terminated with no exception sleeps until the process ends, as Python 3.14 makes every thread do.
 So does any thread in a call of the backend's module. The tester of this change found that a daemon thread which read the statistics
-aborted its rank in the same way (`clients/torch-exit-beside-a-reader-of-statistics-aborts`).
+aborted its rank in the same way (`torch/torch-exit-beside-a-reader-of-statistics-aborts`).
 
 ## Cost
 

@@ -6,7 +6,7 @@ The tester of timing.
 
 ## How it showed
 
-Half of the undeclared small bursts took 1.7 to 3 times their share (`timing/small-burst-after-a-large-one-starves`).
+Half of the undeclared small bursts took 1.7 to 3 times their share (`sharing/small-burst-after-a-large-one-starves`).
 
 ## Cause
 

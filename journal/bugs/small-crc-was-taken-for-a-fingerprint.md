@@ -7,7 +7,7 @@ The tester of the core.
 ## How it showed
 
 A receiver of release 0.2 had saved a cursor beyond its last commit, and its CRC was below 2^52, as one in 4,096 is. After the upgrade both ends
-failed with `diverged` on every try, if nothing had been committed or the sender had lost its state (`streams/small-crc-is-taken-for-a-fingerprint`).
+failed with `diverged` on every try, if nothing had been committed or the sender had lost its state (`durable/small-crc-is-taken-for-a-fingerprint`).
 
 ## Cause
 
@@ -33,4 +33,4 @@ A new field of the Offer. Such a small CRC still diverges if no state shows its 
 ## Tried and failed
 
 At first only the likelier kind was chosen, without that check. Testers showed restores that had worked before and then failed
-(`core/empty-backup-from-before-an-upgrade-diverges`, `core/both-backups-from-before-an-upgrade-diverge`).
+(`durable/empty-backup-from-before-an-upgrade-diverges`, `durable/both-backups-from-before-an-upgrade-diverge`).

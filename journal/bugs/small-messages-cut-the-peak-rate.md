@@ -6,7 +6,7 @@ The tester of timing.
 
 ## How it showed
 
-With 30 of them in each pause, every burst took 2 to 3.6 times its time alone (`timing/small-messages-slow-a-lone-job`).
+With 30 of them in each pause, every burst took 2 to 3.6 times its time alone (`sharing/small-messages-slow-a-lone-job`).
 
 ## Cause
 

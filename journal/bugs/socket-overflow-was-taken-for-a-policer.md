@@ -7,7 +7,7 @@ The tester of the record.
 ## How it showed
 
 27 workers sent bursts to one receiver that was slower than its link. In 13 rounds of 24, one of them took 1.5 to 2.5
-times as long as the rest, and ended with a policer's limit (`history/incast-straggler-is-held-for-a-policer`).
+times as long as the rest, and ended with a policer's limit (`sharing/incast-straggler-is-held-for-a-policer`).
 
 ## Cause
 

@@ -8,7 +8,7 @@ The tester of the first fixes.
 
 Two workers with a stream of the same name swapped addresses at a restart, while their names stayed behind or the name
 server was silent. The second worker, whose sender had never come, acknowledged the first one's shard
-(`core/stale-name-gives-the-stream-to-another-worker`).
+(`durable/stale-name-gives-the-stream-to-another-worker`).
 
 ## Cause
 
@@ -41,7 +41,7 @@ returned to its old one. The error says to remove its state file, which holds no
 
 The first version saved one address, so a host seemed to have moved when another interface got a new one
 (`streams/receiver-that-never-moved-is-refused`). It also did not count the refusing receiver as heard, so a finished `send`
-exited with 0 (`streams/finished-send-ignores-a-refusal`). The tester of this fix showed both.
+exited with 0 (`transfer/finished-send-ignores-a-refusal`). The tester of this fix showed both.
 
 Two other rules were worked through and dropped. Refusing any state that is older than the last contact refuses a standby
 that reopens its stream at each timeout. Making every new receiver wait for the name's lifetime delays each repair, and

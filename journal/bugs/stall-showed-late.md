@@ -6,7 +6,7 @@ The tester of streams.
 
 ## How it showed
 
-The sender showed `flowing` for 4 to 7 s (`core/one-way-cut-leaves-the-sender-flowing`, `core/blocked-data-shows-late`).
+The sender showed `flowing` for 4 to 7 s (`durable/one-way-cut-leaves-the-sender-flowing`, `streams/blocked-data-shows-late`).
 
 ## Cause
 

@@ -7,12 +7,12 @@ The tester of the core. The second fault was its lead.
 ## How it showed
 
 A receiver that read behind a backlog was killed. A sender that had lost its state could then not flush 2,000 messages back
-(`core/backlog-pushes-handed-over-places-off-the-disk`).
+(`durable/backlog-pushes-handed-over-places-off-the-disk`).
 
 ## Cause
 
 The last place of each save of the [arrivals](restored-history-vouched-for-other-bytes.md) was counted twice, so the ring held as little as half the history.
-Each restart also saved its backlog's places again (`core/restarts-push-handed-over-places-off-the-disk`).
+Each restart also saved its backlog's places again (`durable/restarts-push-handed-over-places-off-the-disk`).
 
 A long save also writes only one copy of each page, and loading took the other copy's places from the ring's lap before. If the later pages had
 fewer places than the history holds, those came back, even after the stream had dropped them as another run's.

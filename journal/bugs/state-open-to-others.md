@@ -6,7 +6,7 @@ The tester of the operator's tools.
 
 ## How it showed
 
-Under a umask of 002, the group could write state folders and files (`operator/state-and-key-are-open-to-other-users`).
+Under a umask of 002, the group could write state folders and files (`transfer/state-and-key-are-open-to-other-users`).
 
 ## Cause
 

@@ -31,5 +31,5 @@ A comparison for each run of acknowledged packets.
 Two designs were dropped. Serving lost data first would let a stream that is really blocked take the whole window. Letting any arrival count would hide
 a path that passes only another stream's small messages.
 
-At first no pause ever counted. In an incast, data that was really blocked then stalled after up to 3.4 s (`core/blocked-data-shows-late-in-an-incast`, and
+At first no pause ever counted. In an incast, data that was really blocked then stalled after up to 3.4 s (`streams/blocked-data-shows-late-in-an-incast`, and
 `DataPassageTest.CountsAPauseOnce*`).

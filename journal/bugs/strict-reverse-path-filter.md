@@ -19,7 +19,7 @@ replies, when the route to the other end leaves by another interface.
 `Egress` reads the filter's setting. Toward a peer that it would drop, no interface is named, and the source ports are twins
 that are bound to no address. An endpoint with `paths` of 1 has a spare port for that, which its Hellos try after 0.1 s.
 If `ports` leaves it no second number, its twins are bound to the routes' addresses, with the listening port's number
-(`runtime/one-port-cannot-pass-a-strict-reverse-path-filter`).
+(`network/one-port-cannot-pass-a-strict-reverse-path-filter`).
 
 ## Cost
 

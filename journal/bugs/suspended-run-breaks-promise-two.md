@@ -7,7 +7,7 @@ The tester of the operator's tools.
 ## How it showed
 
 Ctrl-Z and `fg` of `taketurns run` across a listed kill or cut gave "Failures show: BROKEN" and exit code 1. The run was often
-still trusted, so promise 3 was called broken too. The script is `tools/suspended-run-breaks-promise-two.py`.
+still trusted, so promise 3 was called broken too. The script is `lab/suspended-run-breaks-promise-two.py`.
 
 ## Cause
 

@@ -6,7 +6,7 @@ A run of the older scripts.
 
 ## How it showed
 
-Beside a transfer behind a policer of 200 Mbit/s, kernel CUBIC got under 50 Mbit/s, and often nothing, in 4 of 13 runs (`timing/policer-is-flooded`).
+Beside a transfer behind a policer of 200 Mbit/s, kernel CUBIC got under 50 Mbit/s, and often nothing, in 4 of 13 runs (`sharing/policer-is-flooded`).
 At 8b59706 it did in 7 of 38.
 
 ## Cause

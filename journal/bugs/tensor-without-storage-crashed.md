@@ -7,7 +7,7 @@ The tester of the clients.
 ## How it showed
 
 `all_reduce` of a tensor whose storage was resized to nothing, as FSDP does to a parameter's, ended in a segmentation fault
-(`clients/torch-tensor-without-storage-crashes`). It does with Gloo too.
+(`torch/torch-tensor-without-storage-crashes`). It does with Gloo too.
 
 ## Cause
 

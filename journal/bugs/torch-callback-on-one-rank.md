@@ -7,7 +7,7 @@ The tester of the clients. Release 0.2 and Gloo run this program.
 ## How it showed
 
 Rank 0 made a sum in a callback and waited for it. Rank 1 made the same sum directly. Both waited for the timeout
-(`clients/torch-collective-in-one-ranks-callback-times-out`).
+(`torch/torch-collective-in-one-ranks-callback-times-out`).
 
 ## Cause
 
@@ -31,7 +31,7 @@ Two fixes traded the visible failure for wrong sums, and both were taken out. Th
 
 The second paired the two calls once no rank could make another: Python had one thread, that was blocked on the call, and the rank had
 made no call since attaching. But by then the backend may have put that rank's callbacks into the order of attachment, while the other
-rank made its plain calls in the order in which they would have run (`clients/torch-reordered-callbacks-swap-plain-sums`).
+rank made its plain calls in the order in which they would have run (`torch/torch-reordered-callbacks-swap-plain-sums`).
 
 With a second thread or a pending callback, no pairing is sound, and no early error either. Take a rank that is blocked in a plain call
 while its peer is in a callback's. In one right program those two calls belong together. In another, its thread or callback makes the

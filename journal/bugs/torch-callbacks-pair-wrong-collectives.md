@@ -7,7 +7,7 @@ The tester of the connectors.
 ## How it showed
 
 DDP with PowerSGD and several buckets left different gradients on the ranks in 48 of 48 steps
-(`connectors/torch-powersgd-pairs-wrong-collectives`).
+(`torch/torch-powersgd-pairs-wrong-collectives`).
 
 ## Cause
 
@@ -43,7 +43,7 @@ not seen, and are ordered as with Gloo. So are those that run out of turn on ran
 
 ## Test
 
-tests/system/torch/test_callbacks.py and test_pairing.py. The latter has the later finds: `clients/torch-branching-callbacks-pair-wrongly`,
+tests/system/torch/test_callbacks.py and test_pairing.py. The latter has the later finds: `torch/torch-branching-callbacks-pair-wrongly`,
 `torch-pending-callback-hides-a-wrong-pairing` and
 `torch-spare-receives-callback-fails-a-right-program`.
 
@@ -56,9 +56,9 @@ had passed both missed a wrong pairing and refused a right one.
 
 Moving a callback's collective to the program's group, once another rank was seen to have made a further call with no callback
 pending, made the programs work that mix the two. But a rank cannot tell that call from one that its peer makes before a late callback.
-It gave wrong sums in `ranks/torch-late-callback-is-paired-with-a-plain-call`, `torch-spare-callback-hides-a-plain-call` and
+It gave wrong sums in `torch/torch-late-callback-is-paired-with-a-plain-call`, `torch-spare-callback-hides-a-plain-call` and
 `torch-threads-callback-is-paired-with-a-plain-call`. Rules on a callback's code, future and thread answer those, but not a rank that
 attaches just after a call which its peer makes just after attaching. So it was taken out.
 
 Always keeping later calls behind a callback's collective hung ranks that need them to reach theirs
-(`ranks/torch-early-callback-blocks-later-collectives`).
+(`torch/torch-early-callback-blocks-later-collectives`).

@@ -7,7 +7,7 @@ The tester of the clients, and then a generator of random programs.
 ## How it showed
 
 Both ranks made two sums in the same order. Rank 0 made the first in a callback, and rank 1 the second. All four results were wrong, with
-no error (`clients/torch-callback-behind-a-plain-call-swaps-sums`). Gloo and release 0.2 run this rightly. The fault came with the
+no error (`torch/torch-callback-behind-a-plain-call-swaps-sums`). Gloo and release 0.2 run this rightly. The fault came with the
 [callbacks' own sequence](torch-callbacks-pair-wrong-collectives.md).
 
 ## Cause

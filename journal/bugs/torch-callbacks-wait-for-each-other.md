@@ -29,4 +29,4 @@ in tests/system/torch/test_callbacks.py.
 ## Tried and failed
 
 A plain deadline failed healthy jobs whose callback waited for a slow upload
-(`clients/torch-callback-that-awaits-a-slow-one-fails-the-group`).
+(`torch/torch-callback-that-awaits-a-slow-one-fails-the-group`).

@@ -7,7 +7,7 @@ The tester of the clients.
 ## How it showed
 
 `self.log(..., sync_dist=True)` in a validation step ended the job with "cannot reduce int64 by average"
-(`clients/torch-lightning-cannot-log-a-synced-mean`).
+(`torch/torch-lightning-cannot-log-a-synced-mean`).
 
 ## Cause
 
@@ -18,7 +18,7 @@ Lightning averages its count of samples with `AVG` on every backend but Gloo. NC
 The backend sums a copy in 64 bits, so that narrower types cannot overflow, and divides it, rounding toward zero.
 
 At first a sum of `int64` could still wrap, and six clocks in nanoseconds gave a wrong average with no error
-(`clients/torch-average-of-large-integers-wraps`, found by the tester of the clients). Each such element now travels as its two halves of 32 bits, each summed in 64,
+(`torch/torch-average-of-large-integers-wraps`, found by the tester of the clients). Each such element now travels as its two halves of 32 bits, each summed in 64,
 and is put together in 128. The other interfaces refuse to average integers.
 
 ## Cost

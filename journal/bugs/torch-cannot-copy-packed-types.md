@@ -7,7 +7,7 @@ The tester of the clients.
 ## How it showed
 
 A blocking broadcast of `torch.uint4` raised once the program had a signal handler
-(`clients/torch-signal-handler-refuses-packed-integers`). One that was not contiguous had always raised.
+(`torch/torch-signal-handler-refuses-packed-integers`). One that was not contiguous had always raised.
 
 ## Cause
 

@@ -6,7 +6,7 @@ The tester of the clients.
 
 ## How it showed
 
-`ProcessGroup.split_group` raised "missing implementation of split" (`clients/torch-group-cannot-be-split`). `init_device_mesh` ends there in a job
+`ProcessGroup.split_group` raised "missing implementation of split" (`torch/torch-group-cannot-be-split`). `init_device_mesh` ends there in a job
 that is bound to a GPU, as one with `"cpu:taketurns,cuda:nccl"` often is.
 
 ## Cause
@@ -31,4 +31,4 @@ was not run that way, since it needs an accelerator.
 
 At first a subgroup that had failed to join was closed on the way out of the call. That waits 2 s for the dead rank, so the error came 3.2 s
 after the death. It is now closed in the background. `destroy_process_group` waits for that, or the endpoint would keep its port
-(`clients/torch-failed-split-keeps-the-only-port`).
+(`torch/torch-failed-split-keeps-the-only-port`).

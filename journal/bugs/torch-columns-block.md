@@ -6,7 +6,7 @@ The tester who did a user's work.
 
 ## How it showed
 
-A job deadlocked until its timeout (`user/async-calls-on-two-columns-block`).
+A job deadlocked until its timeout (`torch/async-calls-on-two-columns-block`).
 
 ## Cause
 

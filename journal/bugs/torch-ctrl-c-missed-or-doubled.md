@@ -6,9 +6,9 @@ The testers of the connectors and of a user's work.
 
 ## How it showed
 
-A caught Ctrl-C aborted a later barrier (`connectors/torch-caught-ctrl-c-aborts-later-barrier`). It went unheard in a
+A caught Ctrl-C aborted a later barrier (`torch/torch-caught-ctrl-c-aborts-later-barrier`). It went unheard in a
 future's `wait()` and after an event loop (`torch-ctrl-c-in-bare-future-wait`,
-`user/ctrl-c-is-deaf-after-an-event-loop`).
+`torch/ctrl-c-is-deaf-after-an-event-loop`).
 
 ## Cause
 

@@ -6,8 +6,8 @@ The testers of the connectors and of a user's work.
 
 ## How it showed
 
-After an abort, `new_group` named a dead rank of the old job (`connectors/torch-aborted-group-haunts-its-successor`). A
-side group was checked against the default group's ranks (`user/side-group-is-checked-against-the-default-one`).
+After an abort, `new_group` named a dead rank of the old job (`torch/torch-aborted-group-haunts-its-successor`). A
+side group was checked against the default group's ranks (`torch/side-group-is-checked-against-the-default-one`).
 
 ## Cause
 

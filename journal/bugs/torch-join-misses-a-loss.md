@@ -6,8 +6,8 @@ The tester of the clients.
 
 ## How it showed
 
-It waited for ever if the frozen rank held the store (`clients/torch-new-group-waits-for-a-frozen-stores-host`). After a kill late in
-the call it waited for the silence, and blamed a firewall (`clients/torch-death-inside-new-group-blames-a-firewall`).
+It waited for ever if the frozen rank held the store (`torch/torch-new-group-waits-for-a-frozen-stores-host`). After a kill late in
+the call it waited for the silence, and blamed a firewall (`torch/torch-death-inside-new-group-blames-a-firewall`).
 
 ## Cause
 

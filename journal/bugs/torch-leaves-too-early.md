@@ -8,8 +8,8 @@ The testers of the connectors and of the clients.
 
 An exit handler found its group closed, a callback was killed, and a late rank lost a broadcast
 (`connectors/torch-exit-*`). Under PyTorch 2.7's debug mode, `destroy_process_group` cut a sum short
-(`clients/torch-destroy-cuts-collectives-in-debug-mode`). After an exception it took 2 s for each group
-(`connectors/torch-destroy-waits-for-each-group`).
+(`torch/torch-destroy-cuts-collectives-in-debug-mode`). After an exception it took 2 s for each group
+(`torch/torch-destroy-waits-for-each-group`).
 
 ## Cause
 
@@ -23,7 +23,7 @@ status, the backend notes when the interpreter reads the `code` of the `SystemEx
 `shutdown()` and `abort()` reach the backend past the old wrapper. A chain of callbacks is followed for 16 links.
 
 Closing the groups woke daemon threads just as Python ended, which aborted the process
-(`clients/torch-exit-wakes-a-daemon-thread-and-aborts`). They now stay asleep.
+(`torch/torch-exit-wakes-a-daemon-thread-and-aborts`). They now stay asleep.
 
 A collective in a `__del__` method at exit found its group closed, though it works with Gloo. After a success, a group with no pending future now
 stays open to the exiting thread until the C library's `exit()`. Futures raise there, since their threads could no longer take the GIL.
@@ -39,10 +39,10 @@ tests/system/torch/test_leaving.py.
 
 ## Tried and failed
 
-Wrapping `sys.exit` missed a bare `raise SystemExit` (`clients/torch-system-exit-waits-for-the-timeout`), and counted one that
-was caught (`clients/torch-caught-exit-cuts-the-last-collective`).
+Wrapping `sys.exit` missed a bare `raise SystemExit` (`torch/torch-system-exit-waits-for-the-timeout`), and counted one that
+was caught (`torch/torch-caught-exit-cuts-the-last-collective`).
 
 Keeping the groups open for `__del__` also where other threads make calls let Python end before those had stopped, which aborted a quarter of such
-exits (`clients/torch-exit-beside-a-busy-daemon-thread-aborts`). Closing those programs' groups before the finalizers mostly gave
+exits (`torch/torch-exit-beside-a-busy-daemon-thread-aborts`). Closing those programs' groups before the finalizers mostly gave
 the threads the time, but failed their `__del__` methods. Now the groups stay open, and the exit lets such threads run for 0.1 s, so that they
 reach their next call or wait and stay there.

@@ -6,8 +6,8 @@ The testers of the connectors and of a user's work.
 
 ## How it showed
 
-After 200 waits of 5 ms, a plain wait ignored the timeout (`user/polling-a-receive-removes-its-timeout`,
-`connectors/torch-short-waits-stretch-the-timeout`). A wait for its future never timed out.
+After 200 waits of 5 ms, a plain wait ignored the timeout (`torch/polling-a-receive-removes-its-timeout`,
+`torch/torch-short-waits-stretch-the-timeout`). A wait for its future never timed out.
 
 ## Cause
 

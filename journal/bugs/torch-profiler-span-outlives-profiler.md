@@ -6,7 +6,7 @@ The tester who did a user's work.
 
 ## How it showed
 
-A rank aborted in `free()` (`user/profiler-that-stops-first-corrupts-the-heap`).
+A rank aborted in `free()` (`torch/profiler-that-stops-first-corrupts-the-heap`).
 
 ## Cause
 

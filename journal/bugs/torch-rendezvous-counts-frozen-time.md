@@ -6,7 +6,7 @@ The tester who did a user's work.
 
 ## How it showed
 
-By reading, beside `user/suspended-job-fails-at-resume`.
+By reading, beside `torch/suspended-job-fails-at-resume`.
 
 ## Cause
 

@@ -6,7 +6,7 @@ The tester who did a user's work.
 
 ## How it showed
 
-Both ranks listened on loopback, and the join failed (`user/second-store-picks-the-wrong-address`).
+Both ranks listened on loopback, and the join failed (`torch/second-store-picks-the-wrong-address`).
 
 ## Cause
 

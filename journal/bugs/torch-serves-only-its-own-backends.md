@@ -6,9 +6,9 @@ The testers of a user's work and of the clients.
 
 ## How it showed
 
-A sharded checkpoint asked for CUDA, and `breakpoint()` timed the job out (`user/fsdp-sharded-checkpoint-asks-for-cuda`,
-`user/breakpoint-times-out-the-job`). PyTorch 2.7's pipelines computed on activations that had not arrived
-(`clients/torch-pipeline-computes-on-unreceived-activations`).
+A sharded checkpoint asked for CUDA, and `breakpoint()` timed the job out (`torch/fsdp-sharded-checkpoint-asks-for-cuda`,
+`torch/breakpoint-times-out-the-job`). PyTorch 2.7's pipelines computed on activations that had not arrived
+(`torch/torch-pipeline-computes-on-unreceived-activations`).
 
 ## Cause
 

@@ -7,8 +7,8 @@ The testers of the connectors and of the clients.
 ## How it showed
 
 Sparse tensors of 8 x 73 and 9 x 8 were summed, outputs of the wrong shape were filled flat, and coalesced lists were
-summed across their tensors' ends (`connectors/torch-sparse-shapes-differ-unnoticed`,
-`clients/torch-wrong-shapes-are-laid-out-flat`, `torch-coalesced-splits-differ-unnoticed`).
+summed across their tensors' ends (`torch/torch-sparse-shapes-differ-unnoticed`,
+`torch/torch-wrong-shapes-are-laid-out-flat`, `torch-coalesced-splits-differ-unnoticed`).
 
 ## Cause
 

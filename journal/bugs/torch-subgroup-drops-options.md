@@ -7,8 +7,8 @@ The tester of the connectors.
 ## How it showed
 
 `Options(policy="fair")` lost the default group's key file and ports
-(`connectors/torch-subgroup-options-drop-inherited-ones`). A relative key file also failed `new_group` after a change of
-folder (`clients/torch-subgroup-reads-the-key-file-again`).
+(`torch/torch-subgroup-options-drop-inherited-ones`). A relative key file also failed `new_group` after a change of
+folder (`torch/torch-subgroup-reads-the-key-file-again`).
 
 ## Cause
 

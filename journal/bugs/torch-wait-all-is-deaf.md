@@ -6,7 +6,7 @@ The tester of the clients.
 
 ## How it showed
 
-A wait for the futures of receives hung (`clients/torch-wait-all-ignores-timeout-and-ctrl-c`).
+A wait for the futures of receives hung (`torch/torch-wait-all-ignores-timeout-and-ctrl-c`).
 
 ## Cause
 

@@ -6,12 +6,12 @@ The testers of the connectors, of a user's work and of the clients.
 
 ## How it showed
 
-`wait()` and `barrier` returned before a callback had averaged (`connectors/torch-wait-returns-before-callbacks`,
-`user/barrier-returns-before-future-callbacks`). A callback took the waiter's autocast mode or swallowed its Ctrl-C
-(`user/callback-takes-the-waiters-autocast`, `connectors/torch-signal-is-swallowed-by-callback`), and so did the sum of
-a sparse tensor (`clients/torch-sparse-sum-takes-the-waiters-autocast`). A callback that waited for a later future hung
-(`connectors/torch-callback-waits-for-sibling-hangs`). A polled barrier, and `result()`, came before the results
-(`clients/torch-polled-barrier-passes-earlier-results`, `torch-result-gives-unfinished-tensors`).
+`wait()` and `barrier` returned before a callback had averaged (`torch/torch-wait-returns-before-callbacks`,
+`torch/barrier-returns-before-future-callbacks`). A callback took the waiter's autocast mode or swallowed its Ctrl-C
+(`torch/callback-takes-the-waiters-autocast`, `torch/torch-signal-is-swallowed-by-callback`), and so did the sum of
+a sparse tensor (`torch/torch-sparse-sum-takes-the-waiters-autocast`). A callback that waited for a later future hung
+(`torch/torch-callback-waits-for-sibling-hangs`). A polled barrier, and `result()`, came before the results
+(`torch/torch-polled-barrier-passes-earlier-results`, `torch-result-gives-unfinished-tensors`).
 
 ## Cause
 

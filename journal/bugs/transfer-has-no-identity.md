@@ -7,7 +7,7 @@ The tester of the operator's tools.
 ## How it showed
 
 With a loop of `send` beside a loop of `recv` on one port, one lost packet or a rerun put every later file into the
-wrong output, and every `recv` exited 0: `operator/lost-packet-sends-a-file-to-the-next-receiver`,
+wrong output, and every `recv` exited 0: `transfer/lost-packet-sends-a-file-to-the-next-receiver`,
 `rerun-of-a-batch-puts-files-in-the-wrong-outputs` and `finished-recv-succeeds-for-another-file`.
 
 ## Cause
@@ -39,9 +39,9 @@ address; it needs a new state folder.
 
 The tester of this change showed what is left. If the receiving machine is replaced and starts later than the timeout, a finished
 `send` exits 0 alone, as the manual promises, and its loop's next file meets the first, empty `recv`
-(`tools/late-replacement-gets-the-wrong-file-of-a-batch`). A longer wait only moves that, and the wait itself can outlast the next
-receiver's (`tools/rerun-waits-until-the-next-receiver-gives-up`). A `recv` that is killed just after its file, and run again, fails
-when it hears only the next sender (`tools/late-kill-of-recv-fails-a-batch`). All three are open, and none has a fix within the
+(`transfer/late-replacement-gets-the-wrong-file-of-a-batch`). A longer wait only moves that, and the wait itself can outlast the next
+receiver's (`transfer/rerun-waits-until-the-next-receiver-gives-up`). A `recv` that is killed just after its file, and run again, fails
+when it hears only the next sender (`transfer/late-kill-of-recv-fails-a-batch`). All three are open, and none has a fix within the
 commands' present arguments:
 
 - In the first, the fresh `send` and the empty `recv` have exactly the arguments, state and packets of a user who means to send that
@@ -55,5 +55,5 @@ but not from one that was killed and then reused, which would exit 0 with the ol
 until `recv` has left only moves the window, since one of the two must leave first.
 
 A sender whose state was saved by an earlier release knows nothing of its receiver, so it too has never met one
-(`tools/upgraded-batch-sends-a-file-to-the-next-receiver`). That is open as well. Refusing an empty `recv` there was worked through and dropped. The two have exactly the
+(`transfer/upgraded-batch-sends-a-file-to-the-next-receiver`). That is open as well. Refusing an empty `recv` there was worked through and dropped. The two have exactly the
 arguments, state and packets of a transfer whose receiver has lost its state and its output, which that release's manual says will resume.

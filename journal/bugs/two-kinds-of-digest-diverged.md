@@ -7,7 +7,7 @@ The tester of the tools.
 ## How it showed
 
 A sender lost its state after the upgrade, and served a new receiver. Toward a receiver from the earlier release it then
-failed with `diverged` on every run (`tools/second-receiver-of-an-upgraded-file-diverges`).
+failed with `diverged` on every run (`transfer/second-receiver-of-an-upgraded-file-diverges`).
 
 ## Cause
 

@@ -7,7 +7,7 @@ The tester of the core. The [arrivals](restored-history-vouched-for-other-bytes.
 ## How it showed
 
 A receiver with 400 streams, on a disk that takes 50 ms for a sync, needed 41 s to open them again. 113 senders had failed by then
-(`core/slow-syncs-fail-a-restart-of-many-streams`).
+(`durable/slow-syncs-fail-a-restart-of-many-streams`).
 
 ## Cause
 

@@ -6,8 +6,8 @@ The tester of streams.
 
 ## How it showed
 
-After a seek back, changed messages were handed over and acknowledged (`core/other-bytes-pass-after-a-seek-back`). A
-checkpoint of `queued()` also hid changed messages (`core/queued-cursor-hides-a-divergence`).
+After a seek back, changed messages were handed over and acknowledged (`durable/other-bytes-pass-after-a-seek-back`). A
+checkpoint of `queued()` also hid changed messages (`durable/queued-cursor-hides-a-divergence`).
 
 ## Cause
 

@@ -4,7 +4,7 @@ These are open.
 
 ## Ranks behind one NIC
 
-The tester of timing found it (`timing/ranks-behind-one-nic-miss-the-bound`). Of eight ranks that state no rate and send both ways at
+The tester of timing found it (`sharing/ranks-behind-one-nic-miss-the-bound`). Of eight ranks that state no rate and send both ways at
 the same moment, the smallest takes 2 to 2.7 times its equal-share time.
 
 A trace shows why. The sixteen opening windows fill the buffers both ways, so the first round trips take 10 to 20 ms, against a bound of
@@ -34,4 +34,4 @@ second cannot tell its share from a slower link, which a higher bid would overfl
 ## Lanes
 
 Near the rate that one thread can send, a job with one lane takes less than one with eight
-(`timing/one-lane-takes-less-than-eight`). [The journal of the lanes](../lanes.md#lanes-and-a-flows-share) has the attempts.
+(`sharing/one-lane-takes-less-than-eight`). [The journal of the lanes](../lanes.md#lanes-and-a-flows-share) has the attempts.

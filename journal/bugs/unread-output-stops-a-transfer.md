@@ -6,7 +6,7 @@ The tester of the operator's tools.
 
 ## How it showed
 
-Once the pipe for the `acked` lines was full, both ends timed out: `operator/unread-output-stops-the-transfer`.
+Once the pipe for the `acked` lines was full, both ends timed out: `transfer/unread-output-stops-the-transfer`.
 
 ## Cause
 

@@ -7,7 +7,7 @@ A tester of streams, as a lead.
 ## How it showed
 
 A seekable sender queued a message and then waited for something else. Its receiver came back with an empty disk, so the message was
-dropped for a seek. Both ends showed as `flowing`, with no wait, for good (`core/unseen-seek-request-stays-flowing`).
+dropped for a seek. Both ends showed as `flowing`, with no wait, for good (`durable/unseen-seek-request-stays-flowing`).
 
 ## Cause
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the operator's tools: `tools/upgraded-folder-loses-the-users-scenario.py`.
+The tester of the operator's tools: `lab/upgraded-folder-loses-the-users-scenario.py`.
 
 ## How it showed
 
@@ -27,4 +27,4 @@ One more file in such a folder.
 ## Tried and failed
 
 Refusing the folder would stop everybody who plays an edited scenario into an old folder.
-Keeping only a file that differs lost it after a replay (`tools/replay-in-an-upgraded-folder-loses-the-scenario.py`).
+Keeping only a file that differs lost it after a replay (`lab/replay-in-an-upgraded-folder-loses-the-scenario.py`).

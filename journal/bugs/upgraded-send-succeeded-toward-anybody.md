@@ -7,7 +7,7 @@ The tester of the operator's tools.
 ## How it showed
 
 A file was delivered under 0.2. With that state folder, the new `send` printed the whole file as `acked` and exited 0
-toward each of two hosts that were down and never had it (`tools/upgraded-send-succeeds-toward-any-address`). Release
+toward each of two hosts that were down and never had it (`transfer/upgraded-send-succeeds-toward-any-address`). Release
 0.2 fails there.
 
 ## Cause

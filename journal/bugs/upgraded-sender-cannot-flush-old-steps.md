@@ -7,7 +7,7 @@ The tester who repeated the check of the record. Release 0.2 fails alike.
 ## How it showed
 
 A sender repeated ten messages that were committed under release 0.2, and its first flush failed with `aborted`
-(`streams/upgraded-sender-cannot-flush-old-steps`).
+(`durable/upgraded-sender-cannot-flush-old-steps`).
 
 ## Cause
 
@@ -39,5 +39,5 @@ any first step agrees with that CRC under some nine that follow. So at the first
 Neither end has the bytes, so the history cannot be rebuilt at the upgrade. What format 1 does keep, the cursors of its two copies, is
 already used.
 
-A receiver that was killed between its application's save and its commit forgets even those (`core/kill-before-an-upgrade-drops-the-last-commit`), as release 0.2 did. Its state is
+A receiver that was killed between its application's save and its commit forgets even those (`durable/kill-before-an-upgrade-drops-the-last-commit`), as release 0.2 did. Its state is
 just that of a [restore from another run](restored-history-vouched-for-other-bytes.md), so keeping them would vouch for bytes that were never delivered.

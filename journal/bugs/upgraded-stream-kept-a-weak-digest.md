@@ -20,7 +20,7 @@ upgrade, and their count. Every comparison of two places takes in their tails, i
 can cause a false `diverged`. A sender without state takes its tail from the receiver's history. At worst a tail starts again.
 
 An application may resume from a cursor that it saved but did not commit, whose tail no state file had
-(`streams/upgraded-stream-loses-its-fingerprint`). So each message's place is saved before it is handed over. That takes a file of its own, since
+(`durable/upgraded-stream-loses-its-fingerprint`). So each message's place is saved before it is handed over. That takes a file of its own, since
 those places would push the commits out of the history.
 
 A receiver that has all its bytes can give its saved place with their fingerprint, which converts its state. `recv` does so
@@ -41,7 +41,7 @@ once it lies over 4,096 messages before the last one that was handed over and is
 
 ## Test
 
-`UpgradedDigest.*`, and `tools/upgraded-file-with-own-checksums-passes`.
+`UpgradedDigest.*`, and `transfer/upgraded-file-with-own-checksums-passes`.
 
 ## Tried and failed
 

@@ -7,8 +7,8 @@ The tester of streams.
 ## How it showed
 
 A seekable sender waited in `flush` or `finish` while its callback answered a seek. The call returned true, although the
-receiver had 4 of 15 messages (`core/flush-and-finish-succeed-after-a-seek`). A flush also waited for messages that
-another thread queued later (`core/flush-waits-for-later-messages`).
+receiver had 4 of 15 messages (`durable/flush-and-finish-succeed-after-a-seek`). A flush also waited for messages that
+another thread queued later (`streams/flush-waits-for-later-messages`).
 
 ## Cause
 

@@ -7,7 +7,7 @@ The tester of users' jobs.
 ## How it showed
 
 A sender flushed with a deadline beyond the stream's timeout, and would then have gone on. In another run the receiver would have
-committed in a signal handler. Both worked in release 0.2, and were now aborted (`user/wait-that-would-end-is-aborted`).
+committed in a signal handler. Both worked in release 0.2, and were now aborted (`torch/wait-that-would-end-is-aborted`).
 
 ## Cause
 
@@ -16,7 +16,7 @@ A wait failed once it was certain to outlast the timeout, which is not the same 
 ## Fix
 
 A wait fails only if no call has a deadline and no process has a handler. The others show as stalled. That reverses
-`clients/flush-against-whole-bursts-never-fails`, which had demanded a failure of a flush with a deadline. Its calls now have none.
+`streams/flush-against-whole-bursts-never-fails`, which had demanded a failure of a flush with a deadline. Its calls now have none.
 
 Two waits on an `EventLoop` showed as flowing. A sender that called only `set_flushing()`, as the manual said, did not count as
 blocked, and now does. A receiver's loop now counts as blocked if it has one stream, no task, no other thread that is awake, and no

@@ -7,7 +7,7 @@ The tester of the clients. No release had it.
 ## How it showed
 
 Behind an access list that passed only the range, a death took the whole silence to show
-(`ranks/death-is-late-behind-a-firewall-for-the-port-range`).
+(`groups/death-is-late-behind-a-firewall-for-the-port-range`).
 
 ## Cause
 

@@ -25,7 +25,7 @@ A firewall that passes TCP on one port needs `ports` set to it.
 ## Test
 
 `Witness.DialsAgainAfterARefusal` in tests/unit/runtime/witness_test.cpp, and
-tests/reproducers/ranks/witness-takes-the-programs-tcp-port.sh.
+tests/reproducers/groups/witness-takes-the-programs-tcp-port.sh.
 
 ## Tried and failed
 

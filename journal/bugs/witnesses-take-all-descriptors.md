@@ -23,7 +23,7 @@ None.
 ## Test
 
 `Witness.MakesRoomWithoutSeemingToEnd` in tests/unit/runtime/witness_test.cpp, and
-tests/reproducers/core/witnesses-take-all-descriptors.sh.
+tests/reproducers/groups/witnesses-take-all-descriptors.sh.
 
 ## Tried and failed
 

@@ -7,7 +7,7 @@ The tester of streams.
 ## How it showed
 
 A sender or a receiver that was paused before it first attached took the stream over when it woke
-(`core/woken-sender-fences-its-successor`, `core/woken-receiver-replaces-its-successor`).
+(`durable/woken-sender-fences-its-successor`, `durable/woken-receiver-replaces-its-successor`).
 
 ## Cause
 

@@ -65,7 +65,7 @@ def main():
     if options.open:
         scripts += open_scripts
     elif not scripts:
-        scripts = sorted(filter(is_script, HERE.glob("*/*")))
+        scripts = sorted(filter(is_script, set(HERE.glob("*/*")) - set(HERE.glob("lib/*"))))
 
     cores = sorted(os.sched_getaffinity(0))
     free_cores = queue.Queue()

@@ -4,8 +4,7 @@
 # Cause: the old connection keeps the pair of ports until its next retransmission. A dial that waits for a source port
 # does not count as Sight::connecting, so the join ends with no witness.
 # The control has no cut.
-# shellcheck source=tests/reproducers/groups/lib/common.sh
-. "$(dirname "$(realpath "$0")")/lib/common.sh"
+. "$(dirname "$0")/../lib/ranks.sh"
 python_job <<'J'
 hosts(2)
 members = ["10.0.0.2:7000", "10.0.1.2:7000"]

@@ -3,8 +3,7 @@
 # with 80 bytes for each pair. The network drops nothing, yet the call fails, or has not ended after 25 s.
 # Cause: a pass of the loop reads 64 datagrams and then runs every due timer, so a thread that has fallen behind sends
 # more retries than it reads answers. The control has 16 ranks.
-# shellcheck source=tests/reproducers/groups/lib/common.sh
-. "$(dirname "$(realpath "$0")")/../groups/lib/common.sh"
+. "$(dirname "$0")/../lib/ranks.sh"
 python_job <<'J'
 SIZE = 16 if CONTROL else 80
 os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:4])

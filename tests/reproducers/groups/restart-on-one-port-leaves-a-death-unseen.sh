@@ -3,8 +3,7 @@
 # started again once that is mended. Each host's kernel is still closing the old connection between those two ports, so
 # TcpWitness::connect_to() gets EADDRNOTAVAIL at both ends, and has no other source port to try.
 # The control has no cut.
-# shellcheck source=tests/reproducers/groups/lib/common.sh
-. "$(dirname "$(realpath "$0")")/lib/common.sh"
+. "$(dirname "$0")/../lib/ranks.sh"
 python_job <<'J'
 hosts(2)
 members = ["10.0.0.2:7000", "10.0.1.2:7000"]

@@ -2,8 +2,7 @@
 # S8, S10: each of two workers sends and flushes on a background thread, while its main thread computes for longer than
 # the timeout and then receives. Release 0.2 ends well. Now both streams fail with `aborted`, because one blocked
 # thread is taken for the whole application (BlockedSends). In the control only one worker flushes.
-# shellcheck source=tests/reproducers/streams/lib/common.sh
-. "$(dirname "$(realpath "$0")")/lib/common.sh"
+. "$(dirname "$0")/../lib/releases.sh"
 cat >worker.py <<'J'
 import concurrent.futures, sys, taketurns as tt
 from check import *

@@ -3,8 +3,7 @@
 # callback of a second endpoint in its process. The sender flushes meanwhile, with a stream timeout of 2 s. The wait is
 # taken for certain and fails with `aborted`, because StreamEnd::stuck_for counts only its own endpoint's callbacks.
 # The control has the callback on the same endpoint.
-# shellcheck source=tests/reproducers/transport/lib/common.sh
-. "$(dirname "$(realpath "$0")")/../transport/lib/common.sh"
+. "$(dirname "$0")/../lib/processes.sh"
 run_cpp <<'CPP'
 int main() {
   std::vector<Address> at = loopback(2);

@@ -3,8 +3,7 @@
 # heartbeats leave together and unpaced (OutboundFlow::next_heartbeat), and from 1,000 streams on so do the retries
 # (Outbox::send_request). The buffer drops the same tail of each burst, so those streams stall and fail with
 # `peer_silent`, while the others hear the same peer. The control has a buffer of 100 ms. TIMEOUT sets another timeout.
-# shellcheck source=tests/reproducers/streams/lib/common.sh
-. "$(dirname "$(realpath "$0")")/lib/common.sh"
+. "$(dirname "$0")/../lib/releases.sh"
 [ "${CONTROL:-0}" = 0 ] && buffer=5ms || buffer=100ms
 ip link set lo mtu 1500 && tc qdisc add dev lo root tbf rate 20mbit burst 10k latency "$buffer" || exit 2
 cat >worker.py <<'J'

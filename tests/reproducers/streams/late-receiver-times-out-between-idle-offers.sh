@@ -2,8 +2,7 @@
 # S1, S10: an endpoint has 30,000 idle senders with the default timeout. 300 receivers open late, with a timeout of 1 s.
 # Many fail with `peer_silent` though their senders are alive and their session is busy, since an idle sender repeats
 # its Offer only every 1.5 s (Outbox::next_idle_offer). The control has 3,000 senders.
-# shellcheck source=tests/reproducers/streams/lib/common.sh
-. "$(dirname "$(realpath "$0")")/lib/common.sh"
+. "$(dirname "$0")/../lib/releases.sh"
 cat >ends.py <<'J'
 import os, sys, time, taketurns as tt
 from check import *
@@ -28,6 +27,6 @@ for receiver in receivers:
 verdict(errors, f"{len(errors)} of {late} late receivers failed: {errors[:1]}")
 tell("done"), os._exit(0)
 J
-PYTHONPATH=$CHECK "$PY" ends.py sender &
-PYTHONPATH=$CHECK "$PY" ends.py receiver
+"$PY" ends.py sender &
+"$PY" ends.py receiver
 conclude

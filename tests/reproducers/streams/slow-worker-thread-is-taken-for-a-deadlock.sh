@@ -3,8 +3,7 @@
 # than the stream's timeout, and the sender waits in a flush. A slow reader must stay `flowing`, as it does in release
 # 0.2, but both ends stall and fail with `aborted`: the blocked reading thread is taken for the whole application
 # (Inbox::wants_more). In the control one thread does both.
-# shellcheck source=tests/reproducers/streams/lib/common.sh
-. "$(dirname "$(realpath "$0")")/lib/common.sh"
+. "$(dirname "$0")/../lib/releases.sh"
 cat >sender.py <<'J'
 import taketurns as tt
 from check import *

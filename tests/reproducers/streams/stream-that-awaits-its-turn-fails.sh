@@ -3,8 +3,7 @@
 # three packets to a full buffer counts as blocked until one of its own arrives (SendQueue::blocked_since), but it sends
 # them again only at its next turn among all the streams. So it shows as stalled, and fails with `peer_silent` if a round
 # lasts its timeout. In the control, only ten of the streams have data.
-# shellcheck source=tests/reproducers/streams/lib/common.sh
-. "$(dirname "$(realpath "$0")")/lib/common.sh"
+. "$(dirname "$0")/../lib/releases.sh"
 ip link set lo mtu 1500 && tc qdisc add dev lo root tbf rate 20mbit burst 70k latency 10ms || exit 2
 cat >worker.py <<'J'
 import sys, taketurns as tt

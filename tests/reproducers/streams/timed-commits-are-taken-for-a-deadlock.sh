@@ -2,8 +2,7 @@
 # S8, S10: a single-threaded receiver polls with a deadline, and commits on a timer that is longer than the stream's
 # timeout. The sender flushes. Nobody is deadlocked, and release 0.2 ends well, but both ends now fail with `aborted`:
 # a receive with a deadline counts as waiting for another message (Inbox::wants_more). The control sleeps between polls.
-# shellcheck source=tests/reproducers/streams/lib/common.sh
-. "$(dirname "$(realpath "$0")")/lib/common.sh"
+. "$(dirname "$0")/../lib/releases.sh"
 cat >sender.py <<'J'
 import taketurns as tt
 from check import *

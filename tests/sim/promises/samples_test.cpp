@@ -29,7 +29,7 @@ std::ostream& operator<<(std::ostream& out, const Sample& sample) {
 }
 
 Scenario reproducer(const std::string& name, const Overrides& overrides) {
-  return load_scenario(fmt::format("{}/tests/reproducers/timing/scenarios/{}.toml", TAKETURNS_SOURCE_DIR, name),
+  return load_scenario(fmt::format("{}/tests/reproducers/sharing/scenarios/{}.toml", TAKETURNS_SOURCE_DIR, name),
                        overrides);
 }
 

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Checks the promises from outside, on real processes. See journal/independent-check.md.
 
-It needs the library and the Python module that the build puts beside the program; tests/system/independent/run sees to all
-that. The timing and scenario checks need a quiet machine.
+It needs the library and the Python module that the build puts beside the program; tests/system/independent/run sees to
+all that. The timing and scenario checks need a quiet machine.
 """
 
 import argparse

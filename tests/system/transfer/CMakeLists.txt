@@ -7,29 +7,30 @@ set_tests_properties(transfer.commands transfer.kill_storm PROPERTIES TIMEOUT 60
 
 # These reproducers force their order of events, so they are steady.
 foreach(script IN ITEMS
-        build-folder-loads-libraries-from-current-folder damaged-receiver-state-overwrites-another-file
+        damaged-receiver-state-overwrites-another-file
         disk-that-hangs-at-the-start-never-shows early-kill-lets-recv-overwrite-another-file
         finished-recv-fails-a-sender-that-lost-its-state finished-send-ignores-a-late-receiver
         full-log-aborts-the-command garbage-before-the-first-sync-cannot-resume
         moved-output-cannot-resume old-receiver-state-overwrites-the-output
         output-removed-during-last-check send-succeeds-before-output-is-checked source-changed-in-step-is-torn
         source-replaced-by-rename-passes state-and-key-are-open-to-other-users unread-output-stops-the-transfer)
-  taketurns_reproducer(transfer operator/${script}.py)
+  taketurns_reproducer(transfer transfer/${script}.py)
 endforeach()
-taketurns_reproducer(transfer tools/batch-through-one-path-gets-the-wrong-file.py)
-taketurns_reproducer(transfer tools/restored-recv-takes-the-next-file-after-the-source-grew.py)
-taketurns_reproducer(transfer tools/copy-that-lacks-a-few-bytes-refuses-a-new-state-folder.py)
-taketurns_reproducer(transfer tools/old-mark-refuses-a-renamed-sender.py)
-taketurns_reproducer(transfer tools/nearly-whole-copy-refuses-a-new-state-folder.py)
-taketurns_reproducer(transfer tools/refused-transfer-takes-an-outputs-mark.py SKIP_RETURN_CODE 2)
-taketurns_reproducer(transfer tools/power-cut-during-a-repair-cannot-resume.py)
-taketurns_reproducer(transfer tools/upgraded-file-with-own-checksums-passes.py)
-taketurns_reproducer(transfer tools/small-state-disk-cannot-resume-after-garbage.py SKIP_RETURN_CODE 2)
+taketurns_reproducer(transfer transfer/batch-through-one-path-gets-the-wrong-file.py)
+taketurns_reproducer(transfer transfer/restored-recv-takes-the-next-file-after-the-source-grew.py)
+taketurns_reproducer(transfer transfer/copy-that-lacks-a-few-bytes-refuses-a-new-state-folder.py)
+taketurns_reproducer(transfer transfer/old-mark-refuses-a-renamed-sender.py)
+taketurns_reproducer(transfer transfer/nearly-whole-copy-refuses-a-new-state-folder.py)
+taketurns_reproducer(transfer transfer/refused-transfer-takes-an-outputs-mark.py SKIP_RETURN_CODE 2)
+taketurns_reproducer(transfer transfer/power-cut-during-a-repair-cannot-resume.py)
+taketurns_reproducer(transfer transfer/upgraded-file-with-own-checksums-passes.py)
+taketurns_reproducer(transfer transfer/small-state-disk-cannot-resume-after-garbage.py SKIP_RETURN_CODE 2)
 
 # This one needs root and a loop device, and is skipped without them.
-taketurns_reproducer(transfer tools/resume-after-a-disk-error-leaves-a-hole.py SKIP_RETURN_CODE 2)
+taketurns_reproducer(transfer transfer/resume-after-a-disk-error-leaves-a-hole.py SKIP_RETURN_CODE 2)
 
 # A sanitizer's own allocations would meet the limit on memory first.
 if(NOT TAKETURNS_SANITIZE)
-  taketurns_reproducer(transfer tools/out-of-memory-aborts-recv.py)
+  taketurns_reproducer(transfer transfer/out-of-memory-aborts-recv.py)
 endif()
+taketurns_reproducer(transfer bindings/build-folder-loads-libraries-from-current-folder.py)

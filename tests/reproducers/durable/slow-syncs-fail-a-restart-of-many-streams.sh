@@ -1,0 +1,25 @@
+#!/bin/bash
+# S4, S12: a receiver with 400 durable streams is killed, and restarted at once. Its disk answers each sync in 50 ms. Each opening syncs
+# the `.receiver` file and then the `.arrivals` file, one after the other, so the last streams open after 40 s. Their senders have failed
+# with `peer_silent` at the default timeout by then. With one state file it took 20 s. In the control there are 200 streams.
+export DISK_SOURCE LIMIT=120
+DISK_SOURCE=$(realpath "$(dirname "$0")/../lib/disk.c")
+exec "$(dirname "$0")/../lib/workers" <<'PY'
+shell('cc -shared -fPIC -o disk.so "$DISK_SOURCE" -ldl')
+names = [f"shard-{number}" for number in range(200 if CONTROL else 400)]
+one, two = Worker(A, "s"), Worker(B, "receiving")
+senders = [one.sender(B, name, **DURABLE) for name in names]
+receivers = [two.receiver(name, **DURABLE) for name in names]
+for sender, receiver in zip(senders, receivers):
+    require(sender.send(data=b"step"))
+    receiver.commit(place=receiver.receive().end)
+two.kill()
+killed = now()
+os.environ.update(LD_PRELOAD=os.path.abspath("disk.so"), DISK_PATH="/receiving/", DISK_CALLS="sync", DISK_DELAY="50")
+two = Worker(B, "receiving")
+for name in names:
+    two.receiver(name, **DURABLE)
+opened = now() - killed
+failed = sum(sender.status().state == "failed" for sender in senders)
+verdict(failed > 0, f"the streams were open after {opened:.0f} s, and {failed} of {len(names)} senders had failed")
+PY

@@ -1,0 +1,31 @@
+#!/bin/bash
+# B2, P1: callbacks' collectives are paired in the order of attachment, which is the same on both ranks here:
+# a = future.then(...); future.then(sum 1); a.then(sum 100). Rank 1's future is done before it attaches them, and both
+# ranks get a wrong sum. If neither future is done, the group is aborted, although the last release then succeeds.
+# Cause: PyTorch runs a's callbacks before the future's next one, Turn::holds_up lets that overtake
+# (runs_callbacks_here), and the peers do not compare whose turn it is. The control attaches depth first.
+. "$(dirname "$0")/../lib/jobs.sh"
+cat >job.py <<'J'
+import os, time, torch, torch.distributed as dist
+from check import *
+dist.init_process_group(os.environ["BACKEND"])
+rank = dist.get_rank()
+def summing(value):
+    def callback(_):
+        dist.all_reduce(x := torch.tensor([value]))
+        verdict(x.item() != 2 * value, f"rank {rank}: {value} + {value} = {x.item()}")
+    return callback
+if rank == 1: hear("attached")
+future = dist.all_reduce(torch.ones(1), async_op=True).get_future()
+if rank == 1: future.wait()
+first = future.then(lambda done: done.value())
+branches = [(future, 1), (first, 100)]
+futures = [parent.then(summing(value)) for parent, value in (branches[::-1] if CONTROL else branches)]
+tell("attached")
+for future in futures:
+    try: future.wait()
+    except RuntimeError as error: verdict(True, f"rank {rank}: {str(error).splitlines()[0]}")
+dist.destroy_process_group()
+J
+local_ranks
+conclude

@@ -1,0 +1,22 @@
+#!/bin/bash
+# Both ranks make the same two sums in the same order. Rank 0 starts the second in a callback of the first one's future,
+# and rank 1 starts it after a wait, outside any callback. The two are not paired, and time out.
+# The control starts it in a callback on both ranks.
+. "$(dirname "$0")/../lib/jobs.sh"
+cat >job.py <<'J'
+import datetime, os, torch, torch.distributed as dist
+from check import *
+dist.init_process_group(os.environ["BACKEND"])
+rank, group = dist.get_rank(), dist.new_group(timeout=datetime.timedelta(seconds=4))
+dist.barrier(group)
+def second_sum(_=None):
+    dist.all_reduce(x := torch.ones(1), group=group)
+    verdict(x.item() != 2, f"rank {rank}: 1 + 1 = {x.item()}")
+first = dist.all_reduce(torch.ones(1), group=group, async_op=True)
+try:
+    if rank == 0 or CONTROL: first.get_future().then(second_sum).wait()
+    else: first.wait(); second_sum()
+except RuntimeError as error: verdict(True, f"rank {rank}: {str(error).splitlines()[0]}")
+J
+local_ranks
+conclude

@@ -1,0 +1,35 @@
+#!/bin/bash
+# B2, P1: callbacks' collectives are paired in the order of attachment, "whenever the callbacks run". Each of two ranks
+# attaches one callback, a sum, to the future of a message, and then makes a plain sum. Rank 1's message is 2 s late.
+# The ranks' callbacks are different functions. All four sums are wrong, with no error.
+# Cause: after 1 s, is_made_outside() rules out a pending callback whose code differs, and takes the plain call for it.
+# In the control the message is 0.3 s late.
+. "$(dirname "$0")/../lib/jobs.sh"
+cat >job.py <<'J'
+import os, time, torch, torch.distributed as dist
+from check import *
+dist.init_process_group(os.environ["BACKEND"])
+rank = dist.get_rank()
+pair = dist.new_group([0, 1])
+dist.barrier()
+if rank == 2:
+    dist.send(torch.ones(1), 0)
+    time.sleep(0.3 if CONTROL else 2)
+    dist.send(torch.ones(1), 1)
+else:
+    small, large = torch.tensor([1]), torch.tensor([100])
+    def on_leader(_):
+        dist.all_reduce(small, group=pair)
+        print("the leader has the sum")
+    def on_follower(_):
+        dist.all_reduce(small, group=pair)
+    future = dist.irecv(torch.ones(1), 2).get_future().then(on_follower if rank else on_leader)
+    time.sleep(0.1)
+    dist.all_reduce(large, group=pair)
+    future.wait()
+    verdict((small.item(), large.item()) != (2, 200), f"rank {rank}: 1 + 1 = {small.item()}, 100 + 100 = {large.item()}")
+dist.barrier()
+dist.destroy_process_group()
+J
+WORLD_SIZE=3 local_ranks
+conclude

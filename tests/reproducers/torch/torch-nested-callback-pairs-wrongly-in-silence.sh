@@ -1,0 +1,29 @@
+#!/bin/bash
+# B2, P1: callbacks' collectives are paired in the order of attachment, or the group fails. This is
+# torch-straggler-pairs-callbacks-wrongly.sh with a first callback that attaches the summing one. Both sums are wrong on
+# both ranks, and no error ever comes. Cause: a Turn that is made inside an overtaken one does not inherit overtaken_in_.
+# In the control rank 2 is 2 s late, and not 7 s.
+. "$(dirname "$0")/../lib/jobs.sh"
+cat >job.py <<'J'
+import os, time, torch, torch.distributed as dist
+from check import *
+dist.init_process_group(os.environ["BACKEND"])
+rank = dist.get_rank()
+node = [dist.new_group([0, 2]), dist.new_group([1, 3])][rank % 2]
+side, leaders = dist.new_group([0, 1]), dist.new_group([0, 1])
+def summing(value):
+    def callback(_):
+        dist.all_reduce(x := torch.tensor([value]), group=leaders)
+        verdict(x.item() != 2 * value, f"rank {rank}: {value} + {value} = {x.item()}")
+    return callback
+def start(group): return dist.all_reduce(torch.ones(1), group=group, async_op=True).get_future()
+if rank == 2: time.sleep(2 if CONTROL else 7)
+def nested(_): return start(node).then(summing(1)).wait()
+futures = [start(node).then(nested), start(side).then(summing(100))] if rank < 2 else [start(node).then(lambda _: start(node).wait())]
+for future in futures:
+    try: future.wait()
+    except RuntimeError as error: verdict(True, f"rank {rank}: {str(error).splitlines()[0]}")
+dist.destroy_process_group()
+J
+WORLD_SIZE=4 local_ranks
+conclude

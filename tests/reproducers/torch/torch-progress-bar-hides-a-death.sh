@@ -1,0 +1,24 @@
+#!/bin/bash
+# P7: the other ranks raise about 2 s after a kill. Rank 0 receives from any source, and rank 1 waits for its answer.
+# Rank 2 is killed. Rank 1 has a thread that wakes every 10 s, as tqdm's monitor does, so both wait for the whole timeout,
+# which is 30 minutes by default. SIDE=gloo shows the same with an unused Gloo group instead.
+# Cause: are_other_threads_idle() takes any timed wait for a thread that may yet send. The control has no such thread.
+. "$(dirname "$0")/../lib/jobs.sh"
+cat >job.py <<'J'
+import datetime, os, threading, time, torch, torch.distributed as dist
+from check import *
+dist.init_process_group(os.environ["BACKEND"], timeout=datetime.timedelta(seconds=20))
+rank = dist.get_rank()
+def monitor():
+    while True: threading.Event().wait(10)
+if os.environ.get("SIDE"): side = dist.new_group(backend="gloo")
+elif rank == 1 and not CONTROL: threading.Thread(target=monitor, daemon=True).start()
+dist.barrier()
+start = time.monotonic()
+if rank == 2: time.sleep(0.2), os.kill(os.getpid(), 9)
+try: dist.recv(torch.ones(1), 0 if rank else None)
+except RuntimeError as error:
+    verdict((took := time.monotonic() - start) > 10, f"rank {rank} after {took:.1f} s: {error}")
+J
+WORLD_SIZE=3 local_ranks
+conclude
