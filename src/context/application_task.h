@@ -18,10 +18,8 @@ class ApplicationTask final : public Task {
       run(kServingLane);
       on_finished();
     }
-    ++context.application_tasks;
   }
   ~ApplicationTask() override {
-    if (is_submitted_ || call_done_.due() != kNever) --context_.application_tasks;
     if (is_submitted_) context_.platform.lanes->withdraw(*this);
   }
 
@@ -41,7 +39,6 @@ class ApplicationTask final : public Task {
 
   // The callback may destroy the task, so it is moved out first.
   void call_done() {
-    --context_.application_tasks;
     if (thrown_) done_ = [thrown = thrown_] { std::rethrow_exception(thrown); };
     context_.call_application(std::exchange(done_, nullptr));
   }

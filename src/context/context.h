@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "context/blocked_sends.h"
+#include "context/declared_waits.h"
 #include "context/last_words.h"
 #include "context/nic.h"
 #include "context/open_task.h"
@@ -75,10 +75,7 @@ struct Context {
   std::map<std::string, Inbox*, std::less<>> inboxes;
   std::map<InboxTable*, Duration> offer_rounds;  ///< The longest Offer::round of each session that has had one.
   ClosedReceivers closed_receivers;
-  BlockedSends blocked_sends;
-  int application_tasks = 0;  ///< Those that have yet to call back.
-  /// Whether, until that time, nothing but the endpoint's only stream can wake the application. It may be null.
-  std::function<bool(Time)> sleeps_until;
+  DeclaredWaits waits;
   const std::shared_ptr<CrcBridge> crc_bridge = std::make_shared<CrcBridge>();
 };
 

@@ -134,14 +134,6 @@ class EndpointCore final : public Core {
     return all;
   }
 
-  void set_sleep_probe(std::function<bool()> probe) override {
-    context_.sleeps_until = [this, probe = std::move(probe)](Time time) {
-      const auto is_earlier = [&](const std::optional<Timer>& call) { return call->due() < time; };
-      return context_.outboxes.size() + context_.inboxes.size() == 1 && context_.application_tasks == 0 &&
-             std::ranges::none_of(calls_, is_earlier) && probe();
-    };
-  }
-
   void start_events(LogOptions options) override { context_.events.start(std::move(options)); }
   std::vector<LogEvent> events(uint64_t after) const override { return context_.events.after(after); }
 

@@ -48,9 +48,6 @@ class Core : public Transport {
   /// With this, extend_digest() can be done on any thread.
   virtual std::shared_ptr<CrcBridge> crc_bridge() const = 0;
 
-  /// `probe` says whether the application can now act only in this core's callbacks.
-  virtual void set_sleep_probe(std::function<bool()> probe) = 0;
-
   /// Until this is called, no events are kept.
   virtual void start_events(LogOptions options) = 0;
 

@@ -1,14 +1,11 @@
 #include "taketurns/event_loop.h"
 
 #include <cxxabi.h>
-#include <unistd.h>
 
 #include <list>
 #include <thread>
 
 #include "base/despite_exceptions.h"
-#include "endpoint/blocked_calls.h"
-#include "engine/endpoint_count.h"
 #include "engine/reactor.h"
 #include "os/spare_core.h"
 
@@ -57,10 +54,6 @@ class EventLoop::Implementation : private HeldEvents, public Reactor {
                            .on_release_due = [] {},
                            .fail = [this] { throw fail_streams(); },
                            .serve_meanwhile = [this] { return serve_within_call(); }});
-    transport().set_sleep_probe([this] {
-      return is_running && !is_within_call_ && !application_.has_work() && EndpointCount::now() == 0 &&
-             other_threads_.are_idle(::gettid());
-    });
   }
 
   /// Applies EventLoop::run()'s rules to the exceptions of `work`.
@@ -92,7 +85,6 @@ class EventLoop::Implementation : private HeldEvents, public Reactor {
   }
 
   bool is_watched = false;  // The caller has asked for descriptor().
-  bool is_running = false;  // It is in run(). A caller of poll() may act at any time.
   std::atomic<bool> stopping = false;
   std::atomic<int> calls_of_stop = 0;  // Those under way. It is no mutex, so that a signal handler may stop the loop.
   std::atomic<Time> awake_until;
@@ -118,7 +110,6 @@ class EventLoop::Implementation : private HeldEvents, public Reactor {
   ApplicationTransport& application_;
   Time last_pass_ = std::chrono::steady_clock::now();
   bool is_within_call_ = false;
-  OtherThreads other_threads_;
 };
 
 EventLoop::EventLoop(const EndpointOptions& options) : implementation_(std::make_unique<Implementation>(options)) {}
@@ -154,7 +145,6 @@ void EventLoop::close_in_forked_children() {}
 void EventLoop::run() {
   Implementation& loop = *implementation_;
   loop.guarded([&] {
-    const auto running = set_while_held(loop.is_running);
     while (true) {
       loop.make_pass();
       if (loop.stopping.exchange(false)) return;

@@ -3,7 +3,6 @@
 
 #include <variant>
 
-#include "endpoint/blocked_calls.h"
 #include "engine/shared_reactor.h"
 #include "engine/stream_calls.h"
 
@@ -35,9 +34,9 @@ struct StreamHandle::State : std::enable_shared_from_this<State> {
   void wait_until(SharedReactor::Access& access, const Done& done, const Wait& wait, Time deadline,
                   std::string_view call) const {
     const auto unblock = [](const State* state) {
-      state->blocked_calls.leave(state->is_open() ? state->stream : nullptr);
+      if (state->is_open()) state->stream->set_blocked(false);
     };
-    blocked_calls.enter(*reactor, open(), deadline + std::clamp(wait.rest, Duration{}, kForever));
+    open().set_blocked(true);
     const std::unique_ptr<const State, decltype(unblock)> blocked(this);
     if (!access.wait_for_core(std::cref(done), deadline, wait.stop)) throw cut_short(wait, describe(call));
   }
@@ -50,7 +49,6 @@ struct StreamHandle::State : std::enable_shared_from_this<State> {
   Stream* stream = nullptr;  // Owned by the reactor.
   std::variant<std::monostate, SendCalls, ReceiveCalls> calls;
   bool receiving_into = false;  // A call of receive_into() has the next message.
-  mutable BlockedCalls blocked_calls;
   std::vector<StreamWatch*> watches;
   bool update_is_due = false;  // A timer will update the watches.
 };

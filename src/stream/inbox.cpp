@@ -62,7 +62,13 @@ Inbox::~Inbox() {
     if (session != nullptr) session->flush();
   });
   despite_exceptions([this] { leave_last_words(); });
+  context_.waits.receives -= blocked_threads_;
   context_.inboxes.erase(name_);
+}
+
+void Inbox::set_blocked(bool blocked) {
+  blocked_threads_ += blocked ? 1 : -1;
+  context_.waits.receives += blocked ? 1 : -1;
 }
 
 PeerDetails Inbox::peer_details() const {
@@ -137,7 +143,8 @@ std::optional<Message> Inbox::receive() {
     context_.received += Bytes(message.payload.bytes.size());
     note_progress();
     follow_arrivals();
-    receives_while_sending_ |= context_.blocked_sends.threads > 0;
+    receives_while_sending_ |= context_.waits.sends > 0;
+    is_used_during_waits_ |= context_.waits.sends + context_.waits.receives > blocked_threads_;
     if (message.end.ended) reassembly_.withdraw();  // Unused buffers return to the caller.
     const Credit credit = reassembly_.credit();
     const auto window = static_cast<uint64_t>(reassembly_.window().count());
@@ -170,6 +177,7 @@ void Inbox::commit(const Cursor& end) {
   }
   note_progress();
   commits_while_waiting_ |= blocked_threads_ > 0;
+  is_used_during_waits_ |= context_.waits.sends + context_.waits.receives > 0;
   save(committing_);
   if (durable_) return;
   const bool small = end.bytes - committed_.bytes < kSmallCommitBytes && !end.ended && !prompt_commits_;
@@ -462,8 +470,7 @@ void Inbox::on_progress(const Progress& progress) {
 void Inbox::pass_on(WaitToken token) {
   if (token.value == 0 || reassembly_.has_message() || committing_.messages > acknowledged_.messages) return;
   token.passed_a_receive = true;
-  const Duration stuck = stuck_for();
-  if (stuck > Duration{}) context_.blocked_sends.pass_on(token, stuck, context_.clock.awake(), end_of_reported_wait());
+  if (blocked_threads_ > 0) context_.waits.pass_on(token, context_.clock.awake(), end_of_reported_wait());
 }
 
 // A notice that is lost during a rest is made up for only at its end, so the rest is well within the timeout.
@@ -527,20 +534,15 @@ std::optional<Place> Inbox::replayed_place() const {
 }
 
 bool Inbox::wants_more() const {
-  if (commits_while_waiting_ || uncommitted_.empty() || is_writing()) return false;
-  if (blocked_threads_ > 0) return true;
-  // An event loop waits for a message too, if nothing else can wake it before the timeout.
-  const Duration waited = waiting().time;
-  return waited >= kHeartbeat / 2 && !reassembly_.has_message() && context_.sleeps_until &&
-         context_.sleeps_until(context_.clock.now() + (timeout_ - waited));
+  return blocked_threads_ > 0 && !commits_while_waiting_ && !uncommitted_.empty() && !is_writing();
 }
 
 WaitToken Inbox::blocked_send() const {
   const Cursor& next = reassembly_.handed_over();
   const bool holds_sender_up = reassembly_.has_message() || !announced_.covers(next.messages, next.bytes);
-  const Time now = context_.clock.awake();
-  if (holds_sender_up && !receives_while_sending_) return context_.blocked_sends.token(now);
-  return holds_sender_up || !uncommitted_.empty() ? context_.blocked_sends.certain_token(now) : WaitToken{};
+  const WaitToken token = context_.waits.token(context_.clock.awake());
+  if (holds_sender_up && !token.passed_a_receive && !receives_while_sending_) return token;
+  return (holds_sender_up || !uncommitted_.empty()) && !is_used_during_waits_ ? token : WaitToken{};
 }
 
 void Inbox::owe_status(Duration within) {

@@ -30,7 +30,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   void commit(const Cursor& end) override;
   Cursor committed() const override { return committed_; }
   void confirm_position() override;
-  void set_blocked(bool blocked) override { blocked_threads_ += blocked ? 1 : -1; }
+  void set_blocked(bool blocked) override;
 
   /// Handles an Offer whose binding `session` has not seen before.
   void on_offer(InboxTable& session, const Offer& offer);

@@ -59,7 +59,7 @@ Outbox::~Outbox() {
   });
   queue_.reset(queue_.base());
   despite_exceptions([this] { report_to_burst(); });
-  context_.blocked_sends.threads -= blocked_threads_ + int{is_flushing_};
+  context_.waits.sends -= blocked_threads_ + int{is_flushing_};
   unregister(words);
 }
 
@@ -78,12 +78,12 @@ PeerDetails Outbox::peer_details() const {
 
 void Outbox::set_blocked(bool blocked) {
   blocked_threads_ += blocked ? 1 : -1;
-  context_.blocked_sends.threads += blocked ? 1 : -1;
+  context_.waits.sends += blocked ? 1 : -1;
 }
 
 // An event loop may declare only its flush.
 void Outbox::set_flushing(bool flushing) {
-  if (std::exchange(is_flushing_, flushing) != flushing) context_.blocked_sends.threads += flushing ? 1 : -1;
+  if (std::exchange(is_flushing_, flushing) != flushing) context_.waits.sends += flushing ? 1 : -1;
 }
 
 void Outbox::report_disk_wait(Duration time) {
@@ -115,6 +115,7 @@ void Outbox::enqueue(Payload message, bool is_end) {
   mutual_wait_ = Impasse::Kind::none;
   is_full_after_growing_ = false;
   sends_while_blocked_ |= blocked_threads_ > 0;
+  is_used_during_waits_ |= context_.waits.sends + context_.waits.receives > 0;
   if (handed_over() >= queue_.end().messages) unread_since_ = context_.clock.awake();
   if (heartbeat_slack_ > Duration{} || !has_answer()) request_timer_.set_by(context_.clock.now() + kHeartbeat);
   continue_as_fingerprint(message.bytes, is_end);

@@ -171,8 +171,6 @@ class Outbox final : public SendStream, public StreamEnd {
 
   // outbox_waits.cpp finds waits of the applications for each other.
   void watch_for_impasse(const Status& status, uint64_t handed_over);
-  /// Returns whether no call of the other applications ends before this one's, and notes whether none ever ends.
-  bool note_certainty(const WaitToken& heard, Duration stuck);
 
   StreamFlow& flow_;
   const bool urgent_;
@@ -240,8 +238,6 @@ class Outbox final : public SendStream, public StreamEnd {
   Impasse::Kind mutual_wait_ = Impasse::Kind::none;
   Time mutual_wait_began_;
   Time mutual_wait_expires_;
-  Time endless_since_;  // Between these two, nothing at all could end the mutual wait.
-  Time endless_until_ = Time::min();
   bool is_full_after_growing_ = false;
   bool sends_while_blocked_ = false;  // The application has another thread, which may end a wait for a commit.
 };

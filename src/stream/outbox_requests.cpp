@@ -189,8 +189,8 @@ Progress Outbox::progress() const {
           .impasse = impasse(),
           .age_at_answer = credit_.messages_below == 0 ? age_at_answer_ : Duration{},
           .rest = wanted_rest(),
-          .blocked = handed_over() >= queue_.end().messages && !queue_.end().ended
-                         ? context_.blocked_sends.certain_token(context_.clock.awake())
+          .blocked = handed_over() >= queue_.end().messages && !queue_.end().ended && !is_used_during_waits_
+                         ? context_.waits.token(context_.clock.awake())
                          : WaitToken{}};
 }
 

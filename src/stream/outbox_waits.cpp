@@ -28,16 +28,13 @@ Impasse Outbox::impasse() const {
 Duration Outbox::hopeless_for(const Impasse& impasse) const {
   using Kind = Impasse::Kind;
   if (impasse.kind == Kind::sender_is_behind) return is_flushing_ && !seek_request_ ? impasse.time : Duration{};
-  if (impasse.kind == Kind::all_are_sending && is_full_after_growing_) return impasse.time;
-  const Time now = context_.clock.awake();
-  return impasse.kind != Kind::none && now < endless_until_ ? now - endless_since_ : Duration{};
+  return impasse.kind == Kind::all_are_sending && is_full_after_growing_ ? impasse.time : Duration{};
 }
 
 void Outbox::watch_for_impasse(const Status& status, uint64_t handed_over) {
   using Kind = Impasse::Kind;
   if (blocked_threads_ == 0 && !is_flushing_) return;
   const Time now = context_.clock.awake();
-  if (mutual_wait_ == Kind::none) endless_until_ = Time::min();
   const auto note = [&](Kind kind, Duration lasted) {
     const bool is_new = std::exchange(mutual_wait_, kind) == Kind::none || now >= mutual_wait_expires_;
     if (is_new) mutual_wait_began_ = now - lasted;
@@ -55,29 +52,15 @@ void Outbox::watch_for_impasse(const Status& status, uint64_t handed_over) {
   const uint64_t own = fence_.credentials().incarnation;
   const bool may_go_on =
       status.waiting.read().what == Waiting::For::disk || (!is_flushing_ && waited < 2 * kStallAfter);
-  const Duration stuck = may_go_on ? Duration{} : stuck_for();
-  const bool is_certain = heard.value == own ? note_certainty(heard, stuck) : heard.certain_for > Duration{};
   const bool are_all_sending = !is_all_read && !heard.passed_a_receive;
-  if ((heard.value == own || heard.ring_age > Duration{}) && (is_certain || are_all_sending)) {
+  if ((heard.value == own || heard.ring_age > Duration{}) && (are_all_sending || !may_go_on)) {
     const Kind kind = awaits_commit ? Kind::no_commit : are_all_sending ? Kind::all_are_sending : Kind::deadlock;
-    note(kind, is_certain ? waited : std::min(heard.ring_age, waited));
+    note(kind, are_all_sending && !is_flushing_ ? std::min(heard.ring_age, waited) : waited);
   }
-  if (is_all_read && stuck == Duration{}) return;
+  if (is_all_read && may_go_on) return;
   const bool is_in_ring = heard.value == own && mutual_wait_ != Kind::none && now < mutual_wait_expires_;
-  const WaitToken fresh{own, 0, is_in_ring ? now - mutual_wait_began_ : Duration{}, kForever};
-  context_.blocked_sends.pass_on(heard.value > own ? heard : fresh, stuck, now, end_of_reported_wait());
-}
-
-// The token has passed through this process too, so it can only be certain for as long as this one's own wait.
-bool Outbox::note_certainty(const WaitToken& heard, Duration stuck) {
-  const Time now = context_.clock.awake();
-  if (std::min(stuck, heard.certain_for) < kForever) {
-    endless_until_ = Time::min();
-  } else if (std::exchange(endless_until_, end_of_reported_wait()) <= now) {
-    endless_since_ = now;
-  }
-  const Duration own_wait = std::min(stuck, WaitToken::kUntilASignal / 2);
-  return stuck > Duration{} && heard.certain_for >= std::max(kStallAfter, own_wait - kHeartbeat);
+  const WaitToken fresh{own, 0, is_in_ring ? now - mutual_wait_began_ : Duration{}};
+  context_.waits.pass_on(heard.value > own ? heard : fresh, now, end_of_reported_wait());
 }
 
 }  // namespace taketurns

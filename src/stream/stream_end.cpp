@@ -60,8 +60,7 @@ std::string_view cause_of(Impasse::Kind kind) {
       return "the applications wait for each other in a send or a flush, so none of them receives";
     case Impasse::Kind::deadlock:
       return "the sender waits for the receiver to receive or commit, but that is blocked on another stream, and in "
-             "the "
-             "end waits for this sender";
+             "the end waits for this sender";
     default:
       return "the sender has yet to catch up with the receiver, or to answer a request to seek";
   }
@@ -110,7 +109,6 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
   if (is_converted(start_, file_.saved())) file_.restate(start_, digest_kind_);
   show_digest(start_);
   watchdog_.set_now();
-  context.blocked_sends.callbacks += has_callback_;
 }
 
 std::unique_ptr<CursorFile> StreamEnd::open_arrivals(const StreamOptions& options, std::string_view role) {
@@ -140,7 +138,6 @@ void StreamEnd::set_digest_kind(DigestKind kind) {
 }
 
 StreamEnd::~StreamEnd() {
-  context_.blocked_sends.callbacks -= has_callback_;
   if (rest_) rest_->session->remove(rest_->place);
   if (observer_) observer_();
 }
@@ -383,11 +380,6 @@ Duration StreamEnd::own_disk_wait() const {
     return file != nullptr && file->is_writing() ? context_.disk.stuck_for(write_began_[file != &file_]) : Duration{};
   };
   return std::max({reported_disk_wait_, wait_of(&file_), wait_of(arrivals_.get())});
-}
-
-Duration StreamEnd::stuck_for() const {
-  const bool may_be_stuck = wait_probe_ && blocked_threads_ > 0 && context_.blocked_sends.callbacks == 0;
-  return may_be_stuck && !is_writing() ? wait_probe_() : Duration{};
 }
 
 // A peer that times out on its disk stops reporting, so a wait that had become a stall is assumed to continue.

@@ -42,9 +42,6 @@ class StreamEnd : private SessionWatch::Member {
   /// The library's own counterpart of `on_change`. It is also called when the endpoint stops and when this end is
   /// destroyed. It must not throw or change the stream.
   void set_observer(std::function<void()> observer) { observer_ = std::move(observer); }
-  /// `probe` says for how long the application can certainly do nothing but wait on this stream: kForever if nothing
-  /// can end the wait, and zero if another thread or a callback could act.
-  void set_wait_probe(std::function<Duration()> probe) { wait_probe_ = std::move(probe); }
   /// Fails the stream because its endpoint has stopped. This works even if no memory can be allocated.
   void fail_with_endpoint(const Error& cause) noexcept;
 
@@ -84,8 +81,6 @@ class StreamEnd : private SessionWatch::Member {
   Waiting waiting() const;
   const Waiting& peer_waiting() const { return peer_waiting_; }
   Duration own_disk_wait() const;
-  /// See set_wait_probe().
-  Duration stuck_for() const;
   /// A wait that is made in slices has gaps, so one heartbeat that does not show it is not its end.
   Time end_of_reported_wait() const { return context_.clock.awake() + kHeartbeat * 5 / 2 + heartbeat_slack_; }
   bool is_over() const { return state_ == StreamState::finished || state_ == StreamState::failed; }
@@ -167,6 +162,8 @@ class StreamEnd : private SessionWatch::Member {
   StreamState state_ = StreamState::opening;
   bool is_flushing_ = false;
   int blocked_threads_ = 0;
+  // The application has used this stream during one of its waits, so a wait on another stream does not hold it up.
+  bool is_used_during_waits_ = false;
   std::optional<Error> refusal_;  // Why a peer was rejected during the current silence.
 
  private:
@@ -212,7 +209,6 @@ class StreamEnd : private SessionWatch::Member {
   bool was_obstructed_ = false;
   Timer watchdog_;
   std::function<void()> observer_;
-  std::function<Duration()> wait_probe_;
   bool has_callback_;
   Timer callback_;
 };

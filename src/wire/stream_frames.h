@@ -126,7 +126,7 @@ struct Impasse {
     sender_is_behind,  // Nothing moves until the sender's application queues more of its old messages, or seeks.
     no_commit,         // The sender flushes, and the receiver waits for another message before it commits.
     all_are_sending,   // The receiver waits in a send or a flush, and in the end for this sender's application.
-    deadlock,          // Likewise, but it waits on any stream, and none of the processes has a thread that could act.
+    deadlock,          // Likewise, but it waits on any stream.
   };
 
   Kind kind = Kind::none;
@@ -135,20 +135,16 @@ struct Impasse {
   static void fields(auto& self, auto& codec) { codec(self.kind, self.time); }
 };
 
-/// See BlockedSends. Counting the hops makes a token die out once its stream no longer waits.
+/// See DeclaredWaits. Counting the hops makes a token die out once its stream no longer waits.
 struct WaitToken {
-  /// The length of a wait that has no deadline, but that a signal handler may end.
-  static constexpr Duration kUntilASignal = kForever / 2;
-
   uint64_t value = 0;
   uint8_t hops = 0;
-  Duration ring_age{};     // The time since it first came back to its stream, or zero.
-  Duration certain_for{};  // Each process on its way can do nothing but wait, for at least this long.
+  Duration ring_age{};  // The time since it first came back to its stream, or zero.
   bool passed_a_receive = false;
 
   static void fields(auto& self, auto& codec) {
     codec(self.value);
-    if (self.value != 0) codec(self.hops, self.ring_age, self.certain_for, self.passed_a_receive);
+    if (self.value != 0) codec(self.hops, self.ring_age, self.passed_a_receive);
   }
 };
 
@@ -165,7 +161,7 @@ struct Progress {
   Impasse impasse;
   Duration age_at_answer{};  // This is zero once a Status has come.
   Duration rest{};           // An idle stream may ask to go so long without a heartbeat. See SessionWatch.
-  WaitToken blocked;  // This is set if the receiver has all that is queued, and the application certainly cannot send.
+  WaitToken blocked;         // This is set if the receiver has all that is queued, and the application waits.
 
   static void fields(auto& self, auto& codec) {
     codec(self.binding, self.receiver_epoch, self.acknowledged, self.hears_receiver, self.waiting, self.replayed,

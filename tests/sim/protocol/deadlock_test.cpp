@@ -1,8 +1,5 @@
-// Applications that can do nothing but wait for each other fail at the timeout, and no others do.
-#include <gtest/gtest-spi.h>
-
+// Applications that wait for each other show as stalled, and go on once one of them acts.
 #include "protocol/two_machines.h"
-#include "stream/stream_end.h"
 
 namespace taketurns {
 namespace {
@@ -19,24 +16,10 @@ class Deadlock : public testing::Test, protected TwoMachines {
     bed.run_for(50ms);
   }
 
-  /// The process has no other thread. It waits in calls of this length, one after another.
-  void block(Stream& stream, Duration length = kForever) {
-    stream.set_blocked(true);
-    dynamic_cast<StreamEnd&>(stream).set_wait_probe([this, length, began = bed.now()] {
-      return length == kForever ? length : length - (bed.now() - began) % length;
-    });
-  }
-  void flush(SendStream& stream, Duration length = kForever) {
+  static void block(Stream& stream) { stream.set_blocked(true); }
+  static void flush(SendStream& stream) {
     stream.set_flushing(true);
-    block(stream, length);
-  }
-  void expect_a_stall_and_a_failure(const char* cause) {
-    bed.run_for(1s);
-    EXPECT_EQ(sender.state(), StreamState::stalled);
-    EXPECT_THAT(sender.status().stall_cause, HasSubstr(cause));
-    EXPECT_NEAR(to_seconds(bed.run_until([&] { return failure_of(receiver) == ErrorCode::aborted; })), 3, 0.5);
-    ASSERT_EQ(failure_of(sender), ErrorCode::aborted);
-    EXPECT_THAT(sender.status().error->what(), HasSubstr(cause));
+    block(stream);
   }
   void expect_only_a_stall(const char* cause) {
     bed.run_for(1s);
@@ -52,25 +35,11 @@ class Deadlock : public testing::Test, protected TwoMachines {
   SendStream& sender = a.open_sender(b, kHasty);
 };
 
-TEST_F(Deadlock, OfAFlushAndAReceiveFails) {
+TEST_F(Deadlock, OfAFlushAndAReceiveStalls) {
   receiver.receive();
   flush(sender);
-  block(receiver);
-  expect_a_stall_and_a_failure("waits for a commit");
-}
-
-TEST_F(Deadlock, OnlyStallsIfTheFlushHasADeadline) {
-  receiver.receive();
-  flush(sender, 7s);
   block(receiver);
   expect_only_a_stall("waits for a commit");
-}
-
-TEST_F(Deadlock, OnlyStallsIfTheReceiverHasASignalHandler) {
-  a.open_sender(b, {}, "other");
-  flush(sender);
-  block(b.open_receiver({}, "other"), WaitToken::kUntilASignal);
-  expect_only_a_stall("blocked on another stream");
 }
 
 TEST_F(Deadlock, ShowsIfAnEventLoopDeclaresOnlyItsFlush) {
@@ -80,43 +49,16 @@ TEST_F(Deadlock, ShowsIfAnEventLoopDeclaresOnlyItsFlush) {
   expect_only_a_stall("waits for a commit");
 }
 
-TEST_F(Deadlock, IsNoneIfTheReceiveEndsFirst) {
-  receiver.receive();
-  flush(sender);
-  block(receiver, 10s);
-  EXPECT_FALSE(is_ever(StreamState::failed));
-}
-
-TEST_F(Deadlock, IsNoneIfEachFlushEndsWithinTheTimeout) {
-  receiver.receive();
-  flush(sender, 2900ms);
-  block(receiver);
-  EXPECT_FALSE(is_ever(StreamState::failed));
-}
-
-TEST_F(Deadlock, IsNoneIfACallbackCouldEndIt) {
-  receiver.receive();
-  flush(sender);
-  block(receiver);
-  a.open_sink({}, "with a callback");
-  b.open_sender(a, {}, "with a callback");
-  EXPECT_FALSE(is_ever(StreamState::failed));
-}
-
-TEST_F(Deadlock, IsNoneOnceAnotherThreadHasWoken) {
-  receiver.receive();
-  flush(sender);
-  block(receiver);
-  bed.run_for(2s);
-  dynamic_cast<StreamEnd&>(receiver).set_wait_probe([] { return Duration{}; });
-  EXPECT_FALSE(is_ever(StreamState::failed));
-}
-
-TEST_F(Deadlock, WithAReceiverThatWaitsOnAnotherStreamFails) {
+TEST_F(Deadlock, WithAReceiverThatWaitsOnAnotherStreamStalls) {
   a.open_sender(b, {}, "other");
   flush(sender);
   block(b.open_receiver({}, "other"));
-  expect_a_stall_and_a_failure("blocked on another stream");
+  expect_only_a_stall("blocked on another stream");
+  receiver.commit(receiver.receive().value().end);
+  sender.set_flushing(false);
+  sender.set_blocked(false);
+  bed.run_for(1s);
+  EXPECT_EQ(sender.state(), StreamState::flowing);
 }
 
 TEST_F(Deadlock, IsNoneIfThatStreamIsFromAThirdProcess) {
@@ -128,14 +70,15 @@ TEST_F(Deadlock, IsNoneIfThatStreamIsFromAThirdProcess) {
   EXPECT_FALSE(is_ever(StreamState::stalled));
 }
 
-TEST_F(Deadlock, IsNoneIfThatStreamIsPolled) {
+TEST_F(Deadlock, IsNoneIfThatStreamHasAThreadOfItsOwn) {
   a.open_sender(b, {}, "other");
   flush(sender);
-  block(b.open_receiver({}, "other"), 5s);
+  block(b.open_receiver({}, "other"));
+  receiver.receive();
   EXPECT_FALSE(is_ever(StreamState::stalled));
 }
 
-TEST_F(Deadlock, OfAReplyThatIsFlushedBeforeTheRequestIsCommittedFails) {
+TEST_F(Deadlock, OfAReplyThatIsFlushedBeforeTheRequestIsCommittedStalls) {
   receiver.receive();
   a.open_receiver({}, "reply");
   SendStream& reply = b.open_sender(a, kHasty, "reply");
@@ -145,15 +88,7 @@ TEST_F(Deadlock, OfAReplyThatIsFlushedBeforeTheRequestIsCommittedFails) {
   bed.run_for(1500ms);
   EXPECT_EQ(sender.state(), StreamState::stalled);
   EXPECT_EQ(reply.state(), StreamState::stalled);
-  EXPECT_LT(bed.run_until([&] { return failure_of(sender) || failure_of(reply); }), 3s);
-}
-
-// Nothing shows whether such a process would ever act.
-TEST_F(Deadlock, OpenBugDoesNotFailBesideAThreadThatIsAwake) {
-  receiver.receive();
-  flush(sender);
-  receiver.set_blocked(true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_ever(StreamState::failed)), "");
+  EXPECT_FALSE(is_ever(StreamState::failed));
 }
 
 TEST_F(Deadlock, IsNoneBetweenIdleStreams) {

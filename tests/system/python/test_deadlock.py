@@ -39,14 +39,13 @@ except taketurns.Error as error:
 @pytest.mark.parametrize(
     ("beside", "limit", "outcome"),
     [
-        ("nothing", "inf", "AbortedError"),
         ("nothing", "7", "DeadlineError"),
         ("timer", "inf", "flushed"),
         ("handler", "inf", "flushed"),
         ("endpoint", "7", "DeadlineError"),
     ],
 )
-def test_a_flush_fails_only_if_nothing_could_end_it(tmp_path: Path, beside: str, limit: str, outcome: str) -> None:
+def test_a_mutual_wait_lasts_until_a_commit_or_the_deadline(tmp_path: Path, beside: str, limit: str, outcome: str) -> None:
     key = tmp_path / "key"
     key.touch(0o600)
     key.write_text(taketurns.Key.generate().to_text())
