@@ -414,7 +414,6 @@ void SharedReactor::Access::act(const std::function<void(ApplicationTransport&)>
   if (!nested_) shared_.await_action();
   if (shared_.closing_) throw closed_error();
   shared_.deliveries_.start();
-  shared_.has_lent_transport_ = true;
   ApplicationTransport& transport = shared_.reactor_->application_transport();
   if (!has_locked_) return action(transport);
   if (!nested_) {

@@ -12,7 +12,6 @@
 
 #include "engine/cork.h"
 #include "engine/deliveries.h"
-#include "engine/endpoint_count.h"
 #include "engine/reactor.h"
 #include "os/fair_mutex.h"
 #include "os/home_process.h"
@@ -136,8 +135,6 @@ class SharedReactor : public std::enable_shared_from_this<SharedReactor> {
 
   /// Use these two under an Access. close() destroys the streams.
   bool closed() const { return closing_; }
-  /// Whether the application may have code waiting to be run by another endpoint, or by this one's Transport.
-  bool may_have_other_callbacks() const { return has_lent_transport_ || EndpointCount::now() > 1; }
   std::map<const Stream*, std::unique_ptr<Stream>> streams;
 
   /// Use these under an Access too. The first two are as in EventLoop.
@@ -197,8 +194,6 @@ class SharedReactor : public std::enable_shared_from_this<SharedReactor> {
   void pause_background(Duration time);
 
   const HomeProcess home_;
-  const EndpointCount counted_;
-  std::atomic<bool> has_lent_transport_ = false;
   FairMutex mutex_;
   std::atomic<size_t> waiting_for_deliveries_ = 0;
   std::shared_ptr<SharedReactor> closing_self_;  // See close_soon().
