@@ -1,1 +1,2 @@
-taketurns_module(base)
+find_library(MBEDCRYPTO_LIBRARY mbedcrypto REQUIRED)
+taketurns_module(base ${MBEDCRYPTO_LIBRARY})

@@ -1,5 +1,5 @@
 // Libgcrypt has no exit handler, unlike OpenSSL, so network threads may use it while the program exits. It ends the
-// process if its start or its arithmetic finds no memory, so only its cipher and plain hash may be used.
+// process if its start or its arithmetic finds no memory, so only its cipher may be used.
 #pragma once
 
 #include <gcrypt.h>

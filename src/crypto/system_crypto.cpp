@@ -1,5 +1,6 @@
 #include "crypto/system_crypto.h"
 
+#include <mbedtls/md.h>
 #include <sys/random.h>
 
 #include <functional>
@@ -7,7 +8,6 @@
 #include <vector>
 
 #include "crypto/fingerprint.h"
-#include "crypto/libgcrypt.h"
 #include "crypto/ocb_cipher.h"
 #include "os/descriptor.h"
 
@@ -36,26 +36,18 @@ class ReusedExchange {
   std::map<std::vector<std::byte>, Secret> agreed_;
 };
 
-/// Returns the SHA-256 of one block that holds the masked key, followed by the message.
-Secret hash_after_key(const Secret& key, std::byte mask, ByteSpan message) {
-  std::array<std::byte, 64> block;
-  block.fill(mask);
-  for (size_t index = 0; index < key.size(); ++index) block[index] ^= key[index];
-  const std::array parts{gcry_buffer_t{.len = block.size(), .data = block.data()},
-                         gcry_buffer_t{.len = message.size(), .data = const_cast<std::byte*>(message.data())}};
-  Secret hash;
-  require_libgcrypt(gcry_md_hash_buffers(GCRY_MD_SHA256, 0, hash.data(), parts.data(), parts.size()));
-  return hash;
-}
-
 class SystemCrypto final : public Crypto {
  public:
   std::unique_ptr<Cipher> make_cipher(const Secret& key) override { return make_ocb_cipher(key); }
 
-  // This is HMAC-SHA-256. Libgcrypt's own allocates, and ends the process if that fails.
+  // Libgcrypt's HMAC would end the process if it found no memory, which is the only way for this one to fail.
   Secret authenticate(const Secret& key, ByteSpan message) override {
-    start_libgcrypt();
-    return hash_after_key(key, std::byte{0x5c}, hash_after_key(key, std::byte{0x36}, message));
+    Secret tag;
+    if (mbedtls_md_hmac(mbedtls_md_info_from_type(MBEDTLS_MD_SHA256), octets(key.data()), key.size(),
+                        octets(message.data()), message.size(), octets(tag.data())) != 0) {
+      throw std::bad_alloc();
+    }
+    return tag;
   }
 
   void randomize(std::span<std::byte> bytes) override {
