@@ -18,7 +18,6 @@ constexpr Duration kMaxWaitWithSession = 80ms;
 constexpr Duration kFirstFreshPort = 500ms;
 constexpr Duration kMaxFreshPortWait = 4s;
 constexpr Duration kPreferenceTime = 500ms;
-constexpr uint32_t kAttemptsPerVersionProbe = 12;
 
 }  // namespace
 
@@ -40,7 +39,6 @@ HelloSchedule::Attempt HelloSchedule::next(Time now, bool has_session) {
   // Several ports are used, because a firewall may pass only the listening port, or that port's path may be dead. The
   // wait is jittered so that Hellos do not meet the same full queue each time.
   Attempt attempt{.uses_listening_port = earlier % 2 == 0 || others == 0,
-                  .probes_version = attempts_ % kAttemptsPerVersionProbe == 0,
                   .wait = wait * 3 / 4 + random_.up_to(wait / 2)};
   if (now < preferred_until_) {
     attempt.other_port = preferred_;

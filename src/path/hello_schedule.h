@@ -11,7 +11,6 @@ class HelloSchedule {
   struct Attempt {
     bool uses_listening_port = false;
     std::optional<PortIndex> other_port;
-    bool probes_version = false;
     Duration wait{};  ///< The time until the next attempt.
   };
 

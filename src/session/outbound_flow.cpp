@@ -123,12 +123,6 @@ void OutboundFlow::connect() {
   if (attempt.uses_listening_port) send_hello();
   if (attempt.other_port) send_hello(*attempt.other_port);
   greet_fallback(attempt);
-  // A responder of version 1 silently ignores other versions, so only a version 1 Hello can detect it.
-  if (attempt.probes_version) {
-    HandshakePacket probe = hello_;
-    probe.header.version = 1;
-    handshake().send(kListeningPort, *destination_.address(), probe);
-  }
   connect_timer_.set(context_.clock.now() + attempt.wait);
 }
 

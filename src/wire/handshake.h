@@ -7,10 +7,9 @@
 
 namespace taketurns {
 
-inline constexpr uint8_t kWireVersion = 3;
-/// A bit for each addition to the wire that both ends must understand.
-inline constexpr uint64_t kKeyExchangeFeature = 1;
-inline constexpr uint64_t kFeatures = kKeyExchangeFeature;
+inline constexpr uint8_t kWireVersion = 4;
+/// A bit for each later addition to this wire version that both ends must understand.
+inline constexpr uint64_t kFeatures = 0;
 using Nonce = std::array<std::byte, 16>;
 
 /// The start of every handshake packet. This header and the closing tag are the same in every wire version.
@@ -36,7 +35,7 @@ class Handshake {
  public:
   /// A session must be remembered for this long, or its Hello could be replayed.
   static constexpr Duration kCookieLife = std::chrono::seconds(4);
-  /// Hellos are padded to this size and no reply is longer, so a responder cannot be used to amplify traffic.
+  /// Hellos are padded to at least this size, and no reply is longer than its Hello, so none can amplify traffic.
   static constexpr size_t kHelloSize = 256;
 
   Handshake(Crypto& crypto, Network& network, const Key& key);

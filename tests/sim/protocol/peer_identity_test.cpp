@@ -1,5 +1,6 @@
 // Whoever answers at an address with the job's key need not be the peer that a stream is meant for.
 #include "base/host_and_port.h"
+#include "protocol/no_network.h"
 #include "protocol/two_machines.h"
 #include "wire/handshake.h"
 #include "wire/session_keys.h"
@@ -234,15 +235,7 @@ TEST_F(PeerIdentity, RepliesAreReadAfterTheirNumbersHaveWrapped) {
   b.open_sink();
   SendStream& sender = a.open_sender(b);
   bed.run_for(50ms);
-  struct : Network {
-    std::span<std::byte> batch_buffer() override { return {}; }
-    Time transmit(PortIndex /*from*/, const Address& /*to*/, size_t /*length*/, size_t /*stride*/) override {
-      return {};
-    }
-    Bytes mtu_toward(const Address& /*peer*/) override { return {}; }
-    Rate nic_rate_toward(const Address& /*peer*/) override { return {}; }
-    Bytes receive_capacity() const override { return {}; }
-  } no_network;
+  NoNetwork no_network;
   Handshake observer(*crypto, no_network, {{std::byte{1}}});
   PacketKeys keys(*crypto, observer.session_secret(handshake[kind::kHello], handshake[kind::kWelcome]), kind::kReply);
 

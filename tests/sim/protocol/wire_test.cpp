@@ -1,7 +1,9 @@
 // What lets the wire grow, and what it costs.
+#include "protocol/no_network.h"
 #include "protocol/two_machines.h"
 #include "wire/frames.h"
 #include "wire/handshake.h"
+#include "wire/session_keys.h"
 
 namespace taketurns {
 namespace {
@@ -62,13 +64,16 @@ class Wire : public testing::Test, protected TwoMachines {
  protected:
   static uint8_t kind_of(const sim::Datagram& packet) { return static_cast<uint8_t>(packet.bytes[0]); }
 
-  /// Sends a handshake packet on as a holder of the key would have written it, with these bytes before its tag.
-  void send_tagged(const sim::Datagram& envelope, std::vector<std::byte> bytes) {
+  /// Returns a handshake packet as a holder of the key would have written it, with these bytes before its tag.
+  std::vector<std::byte> tagged(std::vector<std::byte> bytes) {
     const std::string_view purpose = "taketurns greeting";
     const Secret key = crypto->authenticate(Key{{std::byte{1}}}.bytes, std::as_bytes(std::span(purpose)));
     const Secret tag = crypto->authenticate(key, bytes);
     bytes.insert(bytes.end(), tag.begin(), tag.begin() + sizeof(Nonce));
-    bed.inject(envelope, bytes);
+    return bytes;
+  }
+  void send_tagged(const sim::Datagram& envelope, std::vector<std::byte> bytes) {
+    bed.inject(envelope, tagged(std::move(bytes)));
   }
   static std::vector<std::byte> body_of(const sim::Datagram& handshake) {
     return {handshake.bytes.begin(), handshake.bytes.end() - sizeof(Nonce)};
@@ -95,12 +100,10 @@ TEST_F(Wire, ResponderRefusesAnotherVersionInNoMoreBytesThanItGot) {
 
 class OtherVersion : public Wire, public testing::WithParamInterface<uint8_t> {};
 
-// A responder of version 1 challenges Hellos of its own version and ignores the rest. A later one refuses them.
 TEST_P(OtherVersion, IsNamedInTheSendersError) {
   bed.filter = [&](const sim::Datagram& packet) {
     auto reply = read_header<HandshakeHeader>(packet.bytes);
-    if (GetParam() == 1 && (reply.version != 1 || packet.bytes.size() != 70)) return false;
-    reply.kind = GetParam() == 1 ? kind::kChallenge : kind::kVersionRefusal;
+    reply.kind = kind::kVersionRefusal;
     reply.version = GetParam();
     send_tagged({packet.to, packet.from, packet.to_port, packet.from_port},
                 {bytes_of(reply).begin(), bytes_of(reply).end()});
@@ -112,7 +115,7 @@ TEST_P(OtherVersion, IsNamedInTheSendersError) {
   EXPECT_THAT(sender.status().error->what(), HasSubstr("wire version " + std::to_string(GetParam())));
 }
 
-INSTANTIATE_TEST_SUITE_P(Versions, OtherVersion, testing::Values(1, 2, 4));
+INSTANTIATE_TEST_SUITE_P(Versions, OtherVersion, testing::Values(2, 3, kWireVersion + 1));
 
 TEST_F(Wire, WelcomeGrantsOnlyKnownFeaturesAndSkipsUnknownOptions) {
   std::optional<uint64_t> granted;
@@ -132,6 +135,96 @@ TEST_F(Wire, WelcomeGrantsOnlyKnownFeaturesAndSkipsUnknownOptions) {
   bed.run_for(50ms);
   EXPECT_EQ(granted, kFeatures);
   EXPECT_THAT(sink.messages, testing::IsEmpty()) << "the ends saw different Hellos, so their keys must differ";
+}
+
+/// Plays one end as a later release would, with options that fill a long packet.
+class LaterRelease : public Wire {
+ protected:
+  struct FurtherAddress {
+    static constexpr int kType = 2;
+    std::array<std::byte, 18> host_and_port{std::byte{7}};
+    static void fields(auto& self, auto& codec) { codec(self.host_and_port); }
+  };
+
+  LaterRelease() {
+    bed.filter = [this](const sim::Datagram& packet) {
+      heard[kind_of(packet)].assign(packet.bytes.begin(), packet.bytes.end());
+      last_port = packet.to_port;
+      return false;
+    };
+  }
+
+  static std::vector<std::byte> with_unknown_options(const HandshakePacket& packet) {
+    std::vector<std::byte> bytes = Handshake::encode(packet);
+    TlvWriter options;
+    for (int address = 0; address < 16; ++address) EXPECT_TRUE(options.add(FurtherAddress{}));
+    EXPECT_TRUE(options.add(FutureFrame{}));
+    const auto first_option = bytes.begin() + sizeof packet.header + sizeof packet.features;
+    bytes.insert(first_option, options.bytes().begin(), options.bytes().end());
+    return bytes;
+  }
+
+  bool opens(const Secret& secret, uint8_t direction) {
+    const std::vector<std::byte>& packet = heard.at(direction);
+    std::vector<std::byte> frames;
+    PacketKeys keys(*crypto, secret, direction);
+    return keys.open_frames(read_header<PacketHeader>(packet).number, packet, frames).has_value();
+  }
+
+  NoNetwork no_network;
+  Handshake later{*crypto, no_network, {{std::byte{1}}}};
+  HandshakePacket hello{{.kind = kind::kHello, .initiator_nonce = {std::byte{5}}}, UINT64_MAX};
+  const sim::Datagram to_b{a.host.id(), b.host.id(), 7000, 7000};
+  std::map<uint8_t, std::vector<std::byte>> heard;  // The last packet of each kind.
+  uint16_t last_port = 0;
+};
+
+TEST_F(LaterRelease, OpensASessionAndUsesItFromAnotherAddress) {
+  send_tagged(to_b, with_unknown_options(hello));
+  bed.run_for(10ms);
+  hello.header.token = later.read(heard.at(kind::kChallenge)).value().header.token;
+  send_tagged(to_b, with_unknown_options(hello));
+  bed.run_for(10ms);
+  const HandshakePacket welcome = later.read(heard.at(kind::kWelcome)).value();
+  EXPECT_EQ(welcome.features, kFeatures);
+
+  const Secret secret =
+      later.session_secret(with_unknown_options(hello), Handshake::without_tag(heard.at(kind::kWelcome)));
+  std::vector<std::byte> probe(kControlOverhead);
+  PacketKeys(*crypto, secret, kind::kRequest).seal_frames(welcome.header.responder_session, 0, {}, probe);
+  bed.inject({.from = a.host.id(), .to = b.host.id(), .from_port = 7123, .to_port = 7000}, probe);
+  bed.run_for(10ms);
+  EXPECT_TRUE(opens(secret, kind::kReply));
+  EXPECT_EQ(last_port, 7123);
+}
+
+TEST_F(LaterRelease, ItsWelcomeIsAcceptedAndTheKeysCoverItsOptions) {
+  a.open_sender(b);
+  bed.run_for(5ms);
+  HandshakePacket welcome = later.read(heard.at(kind::kHello)).value();
+  const std::vector<std::byte> their_hello = Handshake::encode(welcome);
+  welcome.header.kind = kind::kWelcome;
+  welcome.header.token = later.fresh_nonce();
+  welcome.responder = later.identity();
+  send_tagged({b.host.id(), a.host.id(), 7000, 7000}, with_unknown_options(welcome));
+  bed.run_for(10ms);
+  EXPECT_TRUE(opens(later.session_secret(their_hello, with_unknown_options(welcome)), kind::kRequest));
+  EXPECT_FALSE(opens(later.session_secret(their_hello, Handshake::encode(welcome)), kind::kRequest));
+}
+
+TEST_F(LaterRelease, NoByteOfItsHelloCanBeChangedOnTheWay) {
+  const std::vector<std::byte> packet = tagged(with_unknown_options(hello));
+  for (size_t place = 0; place < packet.size(); ++place) {
+    std::vector<std::byte> changed = packet;
+    changed[place] ^= std::byte{1};
+    bed.inject(to_b, changed);
+    bed.run_for(1ms);
+  }
+  bed.run_for(10ms);
+  EXPECT_THAT(heard, testing::IsEmpty());
+  bed.inject(to_b, packet);
+  bed.run_for(10ms);
+  EXPECT_TRUE(heard.contains(kind::kChallenge));
 }
 
 TEST_F(Wire, HeadersAndAcksCostAtMostSixPercent) {
