@@ -45,7 +45,7 @@ except taketurns.Error as error:
         ("endpoint", "7", "DeadlineError"),
     ],
 )
-def test_a_mutual_wait_lasts_until_a_commit_or_the_deadline(tmp_path: Path, beside: str, limit: str, outcome: str) -> None:
+def test_a_flush_waits_for_a_commit_or_its_deadline(tmp_path: Path, beside: str, limit: str, outcome: str) -> None:
     key = tmp_path / "key"
     key.touch(0o600)
     key.write_text(taketurns.Key.generate().to_text())
