@@ -3,10 +3,8 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
-#include <sys/xattr.h>
 #include <unistd.h>
 
-#include <array>
 #include <thread>
 #include <vector>
 
@@ -27,9 +25,14 @@ void wait_for_next_tick() {
 
 }  // namespace
 
+DigestKind digest_kind_of(const Stream& stream) {
+  return stream.peer_details().digest_kind == taketurns::DigestKind::crc64 ? DigestKind::crc64
+                                                                           : DigestKind::fingerprint;
+}
+
 uint64_t extend_digest(DigestKind kind, uint64_t digest, ByteSpan bytes) {
   static const std::unique_ptr<Crypto> crypto = make_system_crypto();
-  return Digest{crypto.get(), kind}.extend(digest, bytes);
+  return kind == DigestKind::crc64 ? extend_crc(digest, bytes) : crypto->extend_digest(digest, bytes);
 }
 
 uint64_t checksum(std::string_view text) { return extend_crc(0, std::as_bytes(std::span(text))); }
@@ -176,24 +179,6 @@ void File::sync() {
 void File::drop_cache() {
   const DiskCall call("examine", name_);
   ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED);
-}
-
-std::string File::attribute(const char* name) const {
-  const DiskCall call("examine", name_);
-  std::array<char, 64> value{};
-  const ssize_t length = ::fgetxattr(descriptor_.get(), name, value.data(), value.size());
-  return {value.data(), static_cast<size_t>(std::max<ssize_t>(length, 0))};
-}
-
-void File::try_to_set_attribute(const char* name, std::string_view value) {
-  const DiskCall call("sync", name_);
-  if (::fsetxattr(descriptor_.get(), name, value.data(), value.size(), 0) != 0) return;
-  if (::fsync(descriptor_.get()) != 0) fail("sync");
-}
-
-void File::remove_attribute(const char* name) {
-  const DiskCall call("examine", name_);
-  ::fremovexattr(descriptor_.get(), name);
 }
 
 void File::fail(std::string_view action) const {

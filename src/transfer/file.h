@@ -12,6 +12,13 @@
 
 namespace taketurns::transfer {
 
+enum class DigestKind : uint8_t {
+  fingerprint,
+  crc64,  ///< In the cursors of state format 1.
+};
+
+DigestKind digest_kind_of(const Stream& stream);
+
 /// Continues a digest as Cursor::digest does. Any thread may call it.
 uint64_t extend_digest(DigestKind kind, uint64_t digest, ByteSpan bytes);
 
@@ -54,12 +61,6 @@ class File {
   void sync();
   /// Makes later reads come from the disk itself.
   void drop_cache();
-
-  /// A short extended attribute. It is empty if it cannot be read.
-  std::string attribute(const char* name) const;
-  /// Also syncs it. Nothing happens if the file system refuses it.
-  void try_to_set_attribute(const char* name, std::string_view value);
-  void remove_attribute(const char* name);
 
  private:
   File(const std::filesystem::path& path, int flags, mode_t mode = 0);

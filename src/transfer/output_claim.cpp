@@ -20,8 +20,8 @@ std::vector<std::string> marks_of(const File& output, const std::filesystem::pat
 
 }  // namespace
 
-OutputClaim::OutputClaim(const File& output, const std::filesystem::path& state_folder)
-    : marks_(marks_of(output, state_folder)), file_(open(state_folder)), start_(start_in(file_)) {
+OutputClaim::OutputClaim(const File& output, const std::filesystem::path& path)
+    : marks_(marks_of(output, path.parent_path())), file_(open(path)), start_(start_in(file_)) {
   const uint64_t offset = (1 + marks_.size()) * sizeof(uint64_t);
   if (!start_ || file_.stamp().size < offset + sizeof(uint64_t)) return;
   std::array<uint64_t, 3> rest{};
@@ -32,10 +32,9 @@ OutputClaim::OutputClaim(const File& output, const std::filesystem::path& state_
 }
 
 // Release 0.1 calls this file "output". It is renamed only if it holds a valid record, since it may be the user's.
-File OutputClaim::open(const std::filesystem::path& state_folder) const {
-  const std::filesystem::path path = state_folder / "output.claim";
-  const std::filesystem::path older = state_folder / "output";
-  const DiskCall call("examine", state_folder.native());
+File OutputClaim::open(const std::filesystem::path& path) const {
+  const std::filesystem::path older = path.parent_path() / "output";
+  const DiskCall call("examine", path.native());
   std::error_code missing;
   if (!std::filesystem::exists(path, missing) &&
       std::filesystem::file_size(older, missing) <= (4 + marks_.size()) * sizeof(uint64_t) &&

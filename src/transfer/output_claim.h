@@ -16,7 +16,10 @@ class OutputClaim {
     uint64_t end = 0;
   };
 
-  OutputClaim(const File& output, const std::filesystem::path& state_folder);
+  static constexpr char kSuffix[] = "claim";
+
+  /// `path` is that of the record.
+  OutputClaim(const File& output, const std::filesystem::path& path);
 
   /// Nothing if there is no record, or if it is damaged or about another file.
   std::optional<uint64_t> start() const { return start_; }
@@ -39,7 +42,7 @@ class OutputClaim {
 
   Record record_for(uint64_t start) const;
   std::optional<uint64_t> start_in(const File& file) const;
-  File open(const std::filesystem::path& state_folder) const;
+  File open(const std::filesystem::path& path) const;
 
   std::vector<std::string> marks_;
   File file_;

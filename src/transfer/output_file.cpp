@@ -6,6 +6,7 @@
 #include <cstring>
 #include <utility>
 
+#include "transfer/name.h"
 #include "transfer/pieces.h"
 
 namespace taketurns::transfer {
@@ -13,22 +14,17 @@ namespace {
 
 /// A file that begins with this many of the sender's bytes is taken for the one that the claim was made on.
 constexpr uint64_t kTellingPrefix = 64 << 10;
-/// This attribute holds the size at which a transfer last ended in the file.
-constexpr char kFinishedAt[] = "user.taketurns.finished_at";
 
 }  // namespace
 
-OutputFile::OutputFile(const std::filesystem::path& path, std::filesystem::path state_folder,
-                       std::function<void(const std::string&)> warn)
-    : file_(File::open_to_write(path)),
-      state_folder_(std::move(state_folder)),
-      warn_(std::move(warn)),
-      claim_(file_, state_folder_),
+OutputFile::OutputFile(const TransferOptions& options)
+    : file_(File::open_to_write(options.file)),
+      state_folder_(options.endpoint.state_folder),
+      warn_(options.on_warning),
+      claim_(file_, state_path(options, OutputClaim::kSuffix)),
       size_(file_.stamp().size) {
   if (!claim_.start() || *claim_.start() > size()) disown();
 }
-
-bool OutputFile::was_finished() const { return file_.attribute(kFinishedAt) == std::to_string(size()); }
 
 void OutputFile::resume_at(const Cursor& place, DigestKind kind) {
   if (place.ended) {
@@ -46,12 +42,6 @@ void OutputFile::store(const Message& message, DigestKind kind) {
   if (message.end.ended) return finish(message.end, kind);
   const ByteSpan bytes = message.payload.bytes;
   const size_t held = length_already_held(message.end.bytes - bytes.size(), bytes);
-  // A transfer that the file agrees with is under way again, and this state has the size of its source.
-  const bool agrees = held == bytes.size() || message.end.bytes - bytes.size() + held == size();
-  if (agrees && !std::exchange(has_stored_, true) && was_finished()) {
-    file_.remove_attribute(kFinishedAt);
-    unmarked_at_ = size();
-  }
   if (held == bytes.size()) return;
   const uint64_t offset = message.end.bytes - bytes.size() + held;
   if (offset < size()) discard_from(offset, fmt::format("byte {} differs from the sender's", offset));
@@ -136,7 +126,6 @@ void OutputFile::finish(const Cursor& end, DigestKind kind) {
   // The file's times cannot tell another program's earlier writes from ours, so all of it is read again.
   if (!file_.read_at_rest([&] { require_digest(end, kind); })) refuse("another program keeps writing it");
   require_in_place();
-  if (!was_finished()) file_.try_to_set_attribute(kFinishedAt, std::to_string(size()));
   disown();
 }
 
@@ -147,7 +136,6 @@ void OutputFile::require_digest(const Cursor& place, DigestKind kind) {
 }
 
 void OutputFile::refuse(std::string_view difference) {
-  if (unmarked_at_ == size()) file_.try_to_set_attribute(kFinishedAt, std::to_string(size()));
   throw Error(ErrorCode::diverged, fmt::format("{} holds other data, which is left as it is: {}. Remove it or name "
                                                "another output file",
                                                file_.name(), difference));

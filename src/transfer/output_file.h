@@ -6,6 +6,7 @@
 
 #include "taketurns/stream.h"
 #include "transfer/output_claim.h"
+#include "transfer/transfer.h"
 
 namespace taketurns::transfer {
 
@@ -13,14 +14,10 @@ namespace taketurns::transfer {
 /// replaced only if a power cut can have left them: see discard_from().
 class OutputFile {
  public:
-  /// `warn` is called from within store().
-  OutputFile(const std::filesystem::path& path, std::filesystem::path state_folder,
-             std::function<void(const std::string&)> warn);
+  /// `on_warning` is called from within store().
+  explicit OutputFile(const TransferOptions& options);
 
   uint64_t size() const { return size_; }
-  bool is_claimed() const { return claim_.start().has_value(); }
-  /// Whether a transfer has ended in this file at its present size. The file itself says so, whatever the state folder.
-  bool was_finished() const;
   /// Treats all that the file holds now as the user's, whatever the state folder says.
   void disown() { claim_.drop(); }
   void note_acknowledged(uint64_t bytes) { claim_.note_acknowledged(bytes); }
@@ -50,8 +47,6 @@ class OutputFile {
   OutputClaim claim_;
   uint64_t size_;
   bool resumed_ = false;  // The file has matched a saved cursor that covers some bytes.
-  bool has_stored_ = false;
-  std::optional<uint64_t> unmarked_at_;  // The size that its mark named. A refusal puts that back.
   std::atomic<bool> has_synced_ = false;
   std::vector<std::byte> held_;
 };

@@ -1,8 +1,10 @@
 #include <deque>
 
 #include "transfer/file_thread.h"
+#include "transfer/name.h"
 #include "transfer/output_file.h"
 #include "transfer/transfer_end.h"
+#include "transfer/unnamed_state.h"
 
 namespace taketurns::transfer {
 namespace {
@@ -12,17 +14,15 @@ constexpr size_t kPostedPieces = 48;
 class FileReceiver {
  public:
   explicit FileReceiver(const TransferOptions& options)
-      : end_(options, TransferEnd::Role::receiver),
-        output_(options.file, options.endpoint.state_folder, options.on_warning) {
+      : stream_name_(stream_name(options.name)), end_(options), output_(options) {
     open_stream({});
     if (stream_->committed().ended) end_.note_earlier_end();
-    const std::optional<uint64_t> source_size = stream_->peer_details().stated_size;
-    may_be_whole_ = source_size && (output_.size() >= *source_size || output_.was_finished());
     if (output_.size() < stream_->committed().bytes) {
       // The sender will send everything again, and what remains of the file is compared with that.
       output_.disown();
       open_stream(Cursor{});
-    } else if (may_be_whole_ && !stream_->committed().ended) {
+    } else if (stream_->committed().ended) {
+      end_.set_past(was_confirmed() ? TransferEnd::Past::finished : TransferEnd::Past::unconfirmed);
       open_stream({});
     }
     stored_ = stream_->committed();
@@ -42,21 +42,23 @@ class FileReceiver {
     running_behind,  ///< More has been stored since the sync began, so another must follow.
   };
 
+  /// Closes the stream. A plain receiver opens as finished if its sender has confirmed the end.
+  bool was_confirmed() {
+    ReceiverOptions options;
+    end_.set_stream_options(options, nullptr);
+    stream_.reset();
+    return end_.transport().open_receiver(stream_name_, std::move(options))->state() == StreamState::finished;
+  }
+
   void open_stream(const std::optional<Cursor>& resume_from) {
     ReceiverOptions options;
     end_.set_stream_options(options, [this] { advance(); });
     options.resume_from = resume_from;
     options.checks_position = true;
     options.saves_arrivals = false;
-    // Its state may be lost. Unclaimed bytes are never replaced, so they show whether the sender is its own.
-    if (output_.size() > 0 && !output_.is_claimed()) options.ignored_label_bits = kFolderBits;
-    options.ignored_sender_label_bits = kUnusedBits;
-    // A loop of senders cannot have gone on to the next file before this one is whole. The state may be older than
-    // that.
-    if (!may_be_whole_) options.sender_label_bits_ignored_under_way = kFolderBits;
     options.window = Bytes(0);
     stream_.reset();
-    stream_ = end_.transport().open_receiver(kStreamName, std::move(options));
+    stream_ = end_.transport().open_receiver(stream_name_, std::move(options));
   }
 
   /// An earlier release's cursor gets the output's fingerprint, so that checksums in the file cannot hide a change.
@@ -72,6 +74,7 @@ class FileReceiver {
   /// The output has proved to hold what the stream's cursor says.
   void begin() {
     is_verified_ = true;
+    end_.note_verified();
     if (live()) stream_->confirm_position();
     for (size_t i = 0; i < kPostedPieces; ++i) post(pool_.take());
     advance();
@@ -138,9 +141,10 @@ class FileReceiver {
         });
   }
 
-  DigestKind digest_kind() const { return stream_->peer_details().digest_kind; }
+  DigestKind digest_kind() const { return digest_kind_of(*stream_); }
   bool live() const { return stream_->state() != StreamState::failed && stream_->state() != StreamState::finished; }
 
+  const std::string stream_name_;
   PiecePool pool_;
   TransferEnd end_;
   OutputFile output_;
@@ -148,7 +152,6 @@ class FileReceiver {
   FileThread writer_{end_, [this](const Error& error) { end_.abort(*stream_, error); }};
   FileThread syncer_{end_, [this](const Error& error) { end_.abort(*stream_, error); }};
 
-  bool may_be_whole_ = false;  // At the start, the output may have held all of the last sender's file.
   bool is_verified_ = false;
   uint64_t noted_acknowledged_ = 0;
   std::deque<PiecePool::Piece*> posted_;
@@ -160,6 +163,7 @@ class FileReceiver {
 
 Outcome receive_file(const TransferOptions& options) {
   const DiskWatchdog watchdog(options.timeout, options.on_hung_disk);
+  adopt_unnamed_receiver(options);
   return FileReceiver(options).run(watchdog);
 }
 

@@ -5,8 +5,7 @@
 
 namespace taketurns::transfer {
 
-ReceiverList::ReceiverList(const std::filesystem::path& state_folder)
-    : file_(File::open_private(state_folder / "finished.receivers")) {
+ReceiverList::ReceiverList(const std::filesystem::path& path) : file_(File::open_private(path)) {
   constexpr uint64_t kMaxSize = 1 << 20;
   std::string text(std::min(file_.stamp().size, kMaxSize), '\0');
   file_.read(0, std::as_writable_bytes(std::span(text)));

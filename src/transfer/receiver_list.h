@@ -12,7 +12,9 @@ namespace taketurns::transfer {
 /// asked again.
 class ReceiverList {
  public:
-  explicit ReceiverList(const std::filesystem::path& state_folder);
+  static constexpr char kSuffix[] = "delivered";
+
+  explicit ReceiverList(const std::filesystem::path& path);
 
   bool has(const std::string& receiver) const { return names_.contains(receiver); }
   void clear() { save({}); }

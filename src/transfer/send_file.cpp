@@ -1,9 +1,11 @@
 #include <algorithm>
 
 #include "transfer/file_thread.h"
+#include "transfer/name.h"
 #include "transfer/receiver_list.h"
 #include "transfer/source_file.h"
 #include "transfer/transfer_end.h"
+#include "transfer/unnamed_state.h"
 
 namespace taketurns::transfer {
 namespace {
@@ -13,29 +15,34 @@ class FileSender {
   explicit FileSender(const SendOptions& options)
       : options_(options),
         source_(options.file),
-        end_(options, TransferEnd::Role::sender),
-        receivers_(options.endpoint.state_folder) {
+        end_(options),
+        receivers_(state_path(options, ReceiverList::kSuffix)) {
     open_stream({});
     const Cursor saved = stream_->queued();
     Cursor start = saved;
     if (saved.ended) {
-      was_delivered_ =
-          (stream_->acknowledged().ended && stream_->peer_details().knows_receiver) || receivers_.has(options.to);
+      const bool is_last_receiver = stream_->acknowledged().ended && stream_->peer_details().knows_receiver;
+      if (is_last_receiver || receivers_.has(options.to)) end_.set_past(TransferEnd::Past::finished);
       end_.note_earlier_end();
       // From the start, the stream cannot confirm the end to the receiver before the source has been checked.
       open_stream(start = {});
     } else {
       receivers_.clear();
     }
-    const DigestKind kind = stream_->peer_details().digest_kind;
+    const DigestKind kind = digest_kind_of(*stream_);
     reader_.run([this, saved, kind] { source_.confirm(saved, kind); },
-                [this, start, kind] { continue_from(start, kind); });
+                [this, start, kind] {
+                  end_.note_verified();
+                  continue_from(start, kind);
+                });
   }
 
   Outcome run(const DiskWatchdog& watchdog) {
     end_.run(watchdog, [this] { return stream_.get(); });
     source_.require_unchanged();  // The receiver's last check takes as long as reading the file.
-    return stream_->state() == StreamState::finished ? Outcome::peer_heard : Outcome::no_peer_heard;
+    if (stream_->state() == StreamState::finished) return Outcome::peer_heard;
+    end_.report(*stream_, source_.size(), source_.size());
+    return Outcome::no_peer_heard;
   }
 
  private:
@@ -54,7 +61,7 @@ class FileSender {
     options.awaits_confirmation = false;
     options.stated_size = source_.size();
     stream_.reset();
-    stream_ = end_.transport().open_sender(options_.to, kStreamName, std::move(options));
+    stream_ = end_.transport().open_sender(options_.to, stream_name(options_.name), std::move(options));
   }
 
   /// Nothing is sent until the source has proved to hold what was delivered, so two versions are never spliced.
@@ -79,16 +86,17 @@ class FileSender {
     const bool is_heard = stream_->peer_details().peer_heard;
     if (is_heard && !std::exchange(is_unlisted_, true)) lister_.run([this] { receivers_.remove(options_.to); }, [] {});
     if (phase_ == Phase::verifying) return;
-    if (stream_->seek_request()) return continue_from(*stream_->seek_request(), stream_->peer_details().digest_kind);
+    if (stream_->seek_request()) return continue_from(*stream_->seek_request(), digest_kind_of(*stream_));
     if (state == StreamState::failed || state == StreamState::finished) return end(stream_->status().error, is_heard);
     end_.report(*stream_, acknowledged(), source_.size());
     if (state != StreamState::opening) read_ahead();
   }
 
-  /// What an earlier run delivered counts only if nobody has answered for the whole timeout.
+  /// What an earlier run delivered counts only if nobody has answered.
   void end(std::optional<Error> error, bool is_heard) {
     phase_ = Phase::ending;
-    if (error && error->code() == ErrorCode::peer_silent && was_delivered_ && !is_heard) error.reset();
+    if (error && error->code() == ErrorCode::peer_silent && end_.past() == TransferEnd::Past::finished && !is_heard)
+      error.reset();
     if (!error) end_.report(*stream_, source_.size(), source_.size());
     lister_.run([this, error] { error ? receivers_.remove(options_.to) : receivers_.add(options_.to); },
                 [this, error] { end_.conclude(*stream_, error); });
@@ -165,7 +173,6 @@ class FileSender {
   FileThread reader_{end_, [this](const Error& error) { end_.abort(*stream_, error); }};
   FileThread lister_{end_, [this](const Error& error) { end_.abort(*stream_, error); }};
 
-  bool was_delivered_ = false;  // To the receiver at this address, in an earlier run.
   bool is_unlisted_ = false;
   uint64_t unproven_place_ = 0;  // The position of a receiver that fell behind, which it may not have synced yet.
   Phase phase_ = Phase::verifying;
@@ -181,6 +188,7 @@ class FileSender {
 Outcome send_file(const SendOptions& options) {
   if (options.burst <= Bytes(0)) throw Error(ErrorCode::invalid_argument, "a burst must hold at least one byte");
   const DiskWatchdog watchdog(options.timeout, options.on_hung_disk);
+  adopt_unnamed_sender(options);
   return FileSender(options).run(watchdog);
 }
 

@@ -11,7 +11,7 @@ SourceFile::SourceFile(const std::filesystem::path& path) : file_(File::open_to_
 void SourceFile::confirm(const Cursor& place, DigestKind kind) {
   const auto refuse = [&](const std::string& difference) {
     return Error(ErrorCode::diverged,
-                 fmt::format("{} is not the file that this transfer began with: {}. To send it, use new state folders "
+                 fmt::format("{} is not the file that this transfer began with: {}. To send it, use a new name "
                              "and a new output file",
                              file_.name(), difference));
   };

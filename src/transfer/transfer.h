@@ -1,4 +1,4 @@
-// Sends one file over one durable stream. Either end resumes if it is run again with the same state folder.
+// Sends one file over one durable stream. Either end resumes if it is run again with the same name and state folder.
 #pragma once
 
 #include <filesystem>
@@ -17,7 +17,10 @@ struct Progress {
 
 struct TransferOptions {
   EndpointOptions endpoint;
+  /// Ends with different names never attach, and share nothing in a state folder.
+  std::string name;
   std::filesystem::path file;
+  std::string key_advice;  ///< Is added to the error if no peer is ever heard.
   Duration timeout = std::chrono::seconds(30);
   /// Called on the caller's thread, whenever the count or the stream's state has changed.
   std::function<void(const Progress&)> on_progress = [](const Progress&) {};

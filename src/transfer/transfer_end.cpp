@@ -4,8 +4,6 @@
 
 #include <utility>
 
-#include "transfer/file.h"
-
 namespace taketurns::transfer {
 namespace {
 
@@ -16,6 +14,9 @@ constexpr Duration kBriefTelling = 1s;
 /// After its last words, an end stays for this long. A sender that has missed them asks again a few times meanwhile.
 constexpr Duration kSendersLinger = 20ms;
 constexpr Duration kReceiversLinger = 150ms;
+/// A finished end waits this long for a peer that was started with it, and may have lost its file. The whole timeout
+/// would outlast the patience of the next transfer's peer.
+constexpr Duration kFinishedEndsWait = 3s;
 
 EventLoop open_loop(const EndpointOptions& options) {
   const DiskCall call("open", options.state_folder.native());
@@ -24,13 +25,23 @@ EventLoop open_loop(const EndpointOptions& options) {
 
 }  // namespace
 
-TransferEnd::TransferEnd(const TransferOptions& options, Role role)
-    : loop_(open_loop(options.endpoint)), options_(options), role_(role), label_(label_of(options)) {}
+TransferEnd::TransferEnd(const SendOptions& sender) : TransferEnd(sender, Role::sender, sender.to) {}
+
+TransferEnd::TransferEnd(const TransferOptions& receiver) : TransferEnd(receiver, Role::receiver, {}) {
+  introduction_.listen();
+}
+
+TransferEnd::TransferEnd(const TransferOptions& options, Role role, std::string to)
+    : loop_(open_loop(options.endpoint)),
+      options_(options),
+      role_(role),
+      to_(std::move(to)),
+      started_(transport().awake()),
+      introduction_(transport(), options.name, [this](const OtherTransfer& other) { other_ = other; }) {}
 
 void TransferEnd::set_stream_options(StreamOptions& stream, std::function<void()> on_change) const {
   stream.durable = true;
   stream.seekable = true;
-  stream.label = label_;
   stream.timeout = options_.timeout;
   stream.on_change = std::move(on_change);
 }
@@ -48,10 +59,34 @@ void TransferEnd::warn_if_it_lasts() {
   });
 }
 
-void TransferEnd::conclude(const Stream& stream, std::optional<Error> error) {
+void TransferEnd::conclude(const Stream& stream, const std::optional<Error>& error) {
   if (std::exchange(concluded_, true)) return;
-  error_ = std::move(error);
+  if (error) error_ = explained(*error, stream.peer_details().peer_heard);
   stop_once_told(stream, transport().now());
+}
+
+Error TransferEnd::explained(const Error& error, bool is_heard) const {
+  if (error.code() != ErrorCode::peer_silent || (!other_ && (is_heard || options_.key_advice.empty()))) return error;
+  if (!other_) return {error.code(), fmt::format("{}. The keys may differ. {}", error.what(), options_.key_advice)};
+  const std::string peer = role_ == Role::sender ? "the receiver at " + to_ : "the sender that called";
+  return {ErrorCode::diverged,
+          fmt::format("this transfer is named {:?}, but {} belongs to another transfer, named {:?}", options_.name,
+                      peer, other_->name)};
+}
+
+// Transfers use an address in turn, so an end of another one shows that this one's peer is not running. A finished
+// sender is no such sign to a receiver that awaits confirmation, since its script may be repeating earlier transfers.
+void TransferEnd::look_for_peer(const Stream& stream) {
+  if (concluded_) return;
+  const bool is_heard = stream.peer_details().peer_heard;
+  if (stream.state() == StreamState::flowing) return other_.reset();
+  role_ == Role::sender ? introduction_.offer(to_, past_ == Past::finished) : introduction_.listen();
+  if (is_heard || !is_verified_) return;
+  const bool has_waited = past_ == Past::finished && (other_ || transport().awake() - started_ >= kFinishedEndsWait);
+  if (has_waited || (past_ == Past::unconfirmed && other_ && other_->is_unfinished)) {
+    concluded_ = true;
+    loop_.stop();  // If this end lingered, a peer could attach to it in vain.
+  }
 }
 
 // A peer that has never been heard will fail at its timeout in any case, unless it has an earlier end to rely on. A
@@ -83,13 +118,16 @@ void TransferEnd::stop_for_lack_of_memory() {
   loop_.stop();
 }
 
-void TransferEnd::pass_on_disk_wait(const DiskWatchdog& watchdog, const std::function<Stream*()>& stream) {
-  if (Stream* open = stream()) open->report_disk_wait(watchdog.longest_wait());
-  transport().call_at(transport().now() + DiskWatchdog::kInterval, [&] { pass_on_disk_wait(watchdog, stream); });
+void TransferEnd::tick(const DiskWatchdog& watchdog, const std::function<Stream*()>& stream) {
+  if (Stream* open = stream()) {
+    open->report_disk_wait(watchdog.longest_wait());
+    look_for_peer(*open);
+  }
+  transport().call_at(transport().now() + DiskWatchdog::kInterval, [&] { tick(watchdog, stream); });
 }
 
 void TransferEnd::run(const DiskWatchdog& watchdog, const std::function<Stream*()>& stream) {
-  pass_on_disk_wait(watchdog, stream);
+  tick(watchdog, stream);
   loop_.run();
   if (error_) throw Error(*error_);
   if (lacks_memory_) throw Error(out_of_memory_);

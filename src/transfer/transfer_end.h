@@ -6,19 +6,23 @@
 #include <tuple>
 
 #include "transfer/disk_watchdog.h"
-#include "transfer/label.h"
+#include "transfer/introduction.h"
 #include "transfer/pieces.h"
 #include "transfer/transfer.h"
 
 namespace taketurns::transfer {
 
-inline constexpr char kStreamName[] = "file";
-
 class TransferEnd {
  public:
-  enum class Role : uint8_t { sender, receiver };
+  /// What the state folder says of this transfer.
+  enum class Past : uint8_t {
+    unfinished,
+    unconfirmed,  ///< The receiver has the whole file, but its sender may not know that.
+    finished,
+  };
 
-  TransferEnd(const TransferOptions& options, Role role);
+  explicit TransferEnd(const SendOptions& sender);
+  explicit TransferEnd(const TransferOptions& receiver);
 
   EventLoop& loop() { return loop_; }
   Transport& transport() { return loop_.transport(); }
@@ -30,8 +34,12 @@ class TransferEnd {
   void warn_if_it_lasts();
   /// Says that an earlier run had ended the stream, so the peer may rely on that unless it is told of a failure.
   void note_earlier_end() { has_earlier_end_ = true; }
+  void set_past(Past past) { past_ = past; }
+  Past past() const { return past_; }
+  /// Says that this end's file is as its state describes it. A finished end may then leave without its peer.
+  void note_verified() { is_verified_ = true; }
   /// Ends run(), once the peer has been told. Only the first call counts.
-  void conclude(const Stream& stream, std::optional<Error> error = {});
+  void conclude(const Stream& stream, const std::optional<Error>& error = {});
   /// Concludes with a failure at this end, and tells the peer.
   void abort(Stream& stream, const Error& error);
   /// Ends run() with Error(system), and needs no memory for that. Any thread may call it.
@@ -42,13 +50,24 @@ class TransferEnd {
   void run(const DiskWatchdog& watchdog, const std::function<Stream*()>& stream);
 
  private:
+  enum class Role : uint8_t { sender, receiver };
+
+  TransferEnd(const TransferOptions& options, Role role, std::string to);
+
+  void look_for_peer(const Stream& stream);
+  Error explained(const Error& error, bool is_heard) const;
   void stop_once_told(const Stream& stream, Time since);
-  void pass_on_disk_wait(const DiskWatchdog& watchdog, const std::function<Stream*()>& stream);
+  void tick(const DiskWatchdog& watchdog, const std::function<Stream*()>& stream);
 
   EventLoop loop_;
   const TransferOptions& options_;
   const Role role_;
-  const uint64_t label_;
+  const std::string to_;
+  const Time started_;
+  Introduction introduction_;
+  std::optional<OtherTransfer> other_;  // The last that was heard since this transfer's own peer.
+  Past past_ = Past::unfinished;
+  bool is_verified_ = false;
   bool has_earlier_end_ = false;
   std::optional<std::tuple<uint64_t, StreamState, std::string>> reported_;
   bool will_warn_ = false;

@@ -12,11 +12,11 @@ from lib.rig import CONTROL, MB, cannot, play, recv, send
 
 def start_send(index, files):
     Path("outgoing").write_bytes(files[index])
-    return send(file="outgoing", state=f"send-{index}")
+    return send(f"--name={index}", file="outgoing", state=f"send-{index}")
 
 
 def start_recv(index):
-    return recv(out=f"copy-{index}", state=f"recv-{index}")
+    return recv(f"--name={index}", out=f"copy-{index}", state=f"recv-{index}")
 
 
 def script():

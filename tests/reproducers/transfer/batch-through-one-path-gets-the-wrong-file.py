@@ -11,7 +11,7 @@ from lib.rig import CONTROL, MB, cannot, play, recv, send
 
 
 def start_receiver(name):
-    return recv(out=f"{name}.copy" if CONTROL else "incoming", state=f"recv-{name}")
+    return recv(f"--name={name}", out=f"{name}.copy" if CONTROL else "incoming", state=f"recv-{name}")
 
 
 def keep(name):
@@ -22,11 +22,11 @@ def keep(name):
 def script():
     for name in ("first", "second"):
         Path(name).write_bytes(os.urandom(MB))
-    receiver, sender = start_receiver("first"), send(file="first", state="send-first")
+    receiver, sender = start_receiver("first"), send("--name=first", file="first", state="send-first")
     if (sender.wait(), receiver.wait()) != (0, 0):
         cannot("a plain transfer failed")
     keep("first")
-    receiver, sender = start_receiver("second"), send(file="first", state="send-first")
+    receiver, sender = start_receiver("second"), send("--name=first", file="first", state="send-first")
     codes = sender.wait(), receiver.wait()
     keep("second")
     is_wrong = codes[1] == 0 and Path("second.copy").read_bytes() != Path("second").read_bytes()

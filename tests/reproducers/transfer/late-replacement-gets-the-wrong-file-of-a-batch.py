@@ -17,8 +17,8 @@ NAMES = ["a", "b"]
 
 def loop(end, names, codes):
     for name in names:
-        state = f"{end}-{name}"
-        process = send(file=name, state=state) if end == "send" else recv(out=f"{name}.copy", state=state)
+        state, named = f"{end}-{name}", f"--name={name}"
+        process = send(named, file=name, state=state) if end == "send" else recv(named, out=f"{name}.copy", state=state)
         codes[state] = process.wait()
         if codes[state] != 0:
             return

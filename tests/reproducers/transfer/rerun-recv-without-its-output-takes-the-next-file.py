@@ -12,7 +12,10 @@ from lib.rig import CONTROL, MB, cannot, play, recv, send
 
 def transfer(file, state):
     Path(file).write_bytes(os.urandom(MB))
-    receiver, sender = recv(out="copy-0", state="recv-0"), send(file=file, state=state)
+    receiver, sender = (
+        recv("--name=send-0", out="copy-0", state="recv-0"),
+        send(f"--name={state}", file=file, state=state),
+    )
     return sender.wait(), receiver.wait()
 
 

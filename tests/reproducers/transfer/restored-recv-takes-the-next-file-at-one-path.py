@@ -14,7 +14,10 @@ from lib.rig import CONTROL, MB, cannot, play, recv, send, until
 def script():
     first = os.urandom(4 * MB)
     Path("data").write_bytes(first)
-    receiver, sender = recv(out="copy-0", state="recv-0"), send("--burst", "1MB", "--every", "500ms", state="send-0")
+    receiver, sender = (
+        recv("--name=0", out="copy-0", state="recv-0"),
+        send("--name=0", "--burst", "1MB", "--every", "500ms", state="send-0"),
+    )
     until(lambda: sender.acked > 0, "a part was acknowledged")
     shutil.copytree("recv-0", "backup")
     if (sender.wait(), receiver.wait()) != (0, 0):
@@ -24,7 +27,7 @@ def script():
         Path("backup").rename("recv-0")
 
     Path("data").write_bytes(first + os.urandom(MB))
-    receiver, sender = recv(out="copy-0", state="recv-0"), send(state="send-1")
+    receiver, sender = recv("--name=0", out="copy-0", state="recv-0"), send("--name=1", state="send-1")
     codes = sender.wait(), receiver.wait()
     copy = Path("copy-0").read_bytes()
     figure = f"the second send and the first recv exited {codes}, and {len(copy) - len(first)} bytes were added"

@@ -7,8 +7,8 @@
 chmod 600 key && head -c 3000000 /dev/urandom >first || exit 2
 # Runs the first file's `send` against the `recv` with this state folder.
 play() {
-  "$TAKETURNS" recv --listen 127.0.0.1:7000 --key key --state "$1" --timeout 3s --out incoming 2>/dev/null &
-  "$TAKETURNS" send --to 127.0.0.1:7000 --key key --state send-first --timeout 3s first &>/dev/null
+  "$TAKETURNS" recv --listen 127.0.0.1:7000 --name "${1#recv-}" --key key --state "$1" --timeout 3s --out incoming 2>/dev/null &
+  "$TAKETURNS" send --to 127.0.0.1:7000 --name first --key key --state send-first --timeout 3s first &>/dev/null
   wait $!
 }
 play recv-first || exit 2

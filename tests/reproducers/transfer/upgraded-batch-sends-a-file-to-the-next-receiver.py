@@ -12,10 +12,14 @@ from lib.rig import CONTROL, MB, PROGRAM, Process, cannot, play
 OLD = Path(os.environ.get("OLD_TAKETURNS", "missing")).resolve()
 
 
+def named(path):
+    return {**os.environ, "TAKETURNS_TRANSFER": Path(path).stem}
+
+
 def transfer(program, file, out):
     both, at = ["--key", "key", "--timeout", "2s"], "127.0.0.1:9000"
-    receiver = Process(program, "recv", *both, "--listen", at, "--state", f"{out}.state", "--out", out)
-    sender = Process(program, "send", *both, "--to", at, "--state", f"{file}.state", file)
+    receiver = Process(program, "recv", *both, "--listen", at, "--state", f"{out}.state", "--out", out, env=named(out))
+    sender = Process(program, "send", *both, "--to", at, "--state", f"{file}.state", file, env=named(file))
     return sender.wait(), receiver.wait()
 
 

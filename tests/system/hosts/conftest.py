@@ -12,6 +12,7 @@ import pytest
 
 BUILD = Path(os.environ.get("TAKETURNS_BUILD", Path(__file__).parents[3] / "build")).resolve()
 PROGRAM = BUILD / "taketurns"
+TRANSFER = ("--name", "data", "--key", "key")
 PATIENCE = 120  # Seconds after which a test counts as hung.
 ENVIRONMENT = {**os.environ, "PATH": os.environ["PATH"] + ":/usr/sbin:/sbin", "PYTHONPATH": str(BUILD / "python")}
 
@@ -50,10 +51,10 @@ class Host:
         return json.loads(self.run(f"nstat --json -asz {name}"))["kernel"][name]
 
     def recv(self, listen="0.0.0.0:9000"):
-        return self.start(PROGRAM, "recv", "--listen", listen, "--key", "key", "--state", "r", "--out", "copy")
+        return self.start(PROGRAM, "recv", "--listen", listen, *TRANSFER, "--state", "r", "--out", "copy")
 
     def send(self, to, *options):
-        return self.start(PROGRAM, "send", "--to", to, "--key", "key", "--state", "s", *options, "data")
+        return self.start(PROGRAM, "send", "--to", to, *TRANSFER, "--state", "s", *options, "data")
 
 
 class World:

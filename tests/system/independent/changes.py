@@ -37,7 +37,7 @@ def trial(rig: Rig, change: str, whole: bool, wiped: tuple[str, ...]) -> None:
 
     def start(run: str, *pace: str) -> list[Child]:
         ends = {"send": ["--to", address, *pace, source], "recv": ["--listen", address, "--out", out]}
-        common = ["--key", rig.key, "--timeout", "4s", "--state"]
+        common = ["--name", "file", "--key", rig.key, "--timeout", "4s", "--state"]
         return [
             rig.start([rig.program, end, *common, folder / end, *rest], folder / f"{run}-{end}.log")
             for end, rest in ends.items()

@@ -84,7 +84,7 @@ def hang_transfer(rig: Rig, source: Path, disk: Path, victim: str) -> None:
     }
 
     def start(end: str) -> Child:
-        common = ["--key", rig.key, "--state", places[end], "--timeout", f"{TIMEOUT}s"]
+        common = ["--name", "file", "--key", rig.key, "--state", places[end], "--timeout", f"{TIMEOUT}s"]
         return rig.start([rig.program, end, *common, *options[end]], folder / f"{end}.log")
 
     def errors() -> list[str]:

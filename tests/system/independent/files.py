@@ -41,7 +41,9 @@ class Transfer:
         else:
             command += ["--listen", listen or self.relay.targets[0], "--out", self.out]
         log = self.folder / f"{len(self.logs)}-{end}.log"
-        child = self.rig.start([*self.relay.entry(int(end == "recv")), *command, "--timeout", "6s"], log)
+        child = self.rig.start(
+            [*self.relay.entry(int(end == "recv")), *command, "--timeout", "6s"], log, TAKETURNS_TRANSFER="file"
+        )
         self.logs[child] = log
         return child
 

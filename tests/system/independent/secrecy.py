@@ -52,7 +52,7 @@ def check(rig: Rig) -> None:
     other_key.write_bytes(subprocess.check_output([rig.program, "keygen"]))
 
     def start(end: str, key: Path, state: str, *arguments: object) -> Child:
-        command = [rig.program, end, "--key", key, "--state", rig.folder / f"{end}-{state}", *arguments]
+        command = [rig.program, end, "--name=file", "--key", key, "--state", rig.folder / f"{end}-{state}", *arguments]
         return rig.start(command, rig.folder / f"{end}.log")
 
     def connect(key: Path, state: str) -> tuple[Child, Tap]:

@@ -78,7 +78,7 @@ def transfer(rig: Rig, source: Path, address: str) -> None:
         if end == "recv" and how != "all of recv's disks fail":
             strace += ["-P", out, "-P", out.parent]
         command = [rig.program, end, "--key", rig.key, "--state", folder / end, "--timeout", "10s", *options[end]]
-        return rig.start([*strace, *command], folder / f"{name}.log")
+        return rig.start([*strace, *command, "--name", "file"], folder / f"{name}.log")
 
     def attempt(number: int, how: str) -> None:
         ends = {end: start(end, f"{number}-{end}", how) for end in options}

@@ -1,5 +1,6 @@
-"""Several transfers use one address in turn, each with its own files and state folders."""
+"""Several transfers use one address in turn, each under its own name."""
 
+import copy
 import os
 import shutil
 import tempfile
@@ -13,15 +14,29 @@ class Batches(TransferTest):
         other = Transfer(self.enterContext(tempfile.TemporaryDirectory()))
         self.addCleanup(other.close)
         other.key, other.listen = self.transfer.key, self.transfer.listen
+        other.name = "next"
         other.fill(SIZE)  # Equal contents do not make it the same transfer.
         return other
 
-    def refuses_the_next_transfers_ends(self):
+    def stay_apart(self, sending, receiving, finished=None):
+        """Runs the ends of two transfers. That of the `finished` one exits 0, and any other gives both names."""
+        receiver, sender = receiving.recv("--timeout", "3s"), sending.send("--timeout", "3s")
+        for end, own, other in ((sender, sending, receiving), (receiver, receiving, sending)):
+            if own is finished:
+                self.assertRegex(self.succeeds(end), "no (sender|receiver) was heard")
+            else:
+                self.fails(end, f'diverged: .*"{own.name}".*another transfer.*"{other.name}"')
+
+    def next_at_the_same_paths(self, **changes):
+        other = copy.copy(self.transfer)
+        self.addCleanup(other.close)
+        vars(other).update(name="next", processes=[], **changes)
+        return other
+
+    def refuses_the_next_transfers_ends(self, finished=None):
         other = self.next_transfer()
-        for sending, receiving in ((self.transfer, other), (other, self.transfer)):
-            receiver = receiving.recv("--timeout", "3s")
-            self.fails(sending.send("--timeout", "3s"), "diverged: .*another transfer")
-            self.fails(receiver, "diverged: .*another transfer")
+        self.stay_apart(self.transfer, other, finished)
+        self.stay_apart(other, self.transfer, finished)
         self.assertEqual((other.out.read_bytes(), other.events()), (b"", []))
         self.completes()
         self.transfer = other
@@ -29,7 +44,7 @@ class Batches(TransferTest):
 
     def test_finished_transfer(self):
         self.completes()
-        self.refuses_the_next_transfers_ends()
+        self.refuses_the_next_transfers_ends(finished=self.transfer)
 
     def test_unfinished_transfer(self):
         self.interrupt_at(1_000_000)
@@ -39,33 +54,27 @@ class Batches(TransferTest):
         self.interrupt_at(1_000_000)
         self.refuses_the_next_receiver_at_its_path()
 
-    def refuses_the_next_receiver_at_its_path(self):
+    def refuses_the_next_receiver_at_its_path(self, finished=None):
         self.transfer.out.unlink()
-        self.transfer.recv_state = self.transfer.folder / "next-state"
-        receiver = self.transfer.recv("--timeout", "3s")
-        self.fails(self.transfer.send("--timeout", "3s"), "diverged: .*another transfer")
-        self.fails(receiver, "diverged: .*another transfer")
+        other = self.next_at_the_same_paths(recv_state=self.transfer.folder / "next-state")
+        self.stay_apart(self.transfer, other, finished)
         self.assertEqual(self.transfer.out.read_bytes(), b"")
+
+    def next_sender(self):
+        return self.next_at_the_same_paths(send_state=self.transfer.folder / "next-state")
 
     def test_next_sender_of_an_equal_file_at_the_same_path(self):
         self.completes()
-        first, self.transfer.send_state = self.transfer.send_state, self.transfer.folder / "next-state"
-        receiver = self.transfer.recv("--timeout", "3s")
-        self.fails(self.transfer.send("--timeout", "3s"), "diverged: .*another transfer")
-        self.fails(receiver, "diverged: .*another transfer")
-        shutil.rmtree(first)
-        self.transfer.send_state = first
+        self.stay_apart(self.next_sender(), self.transfer, finished=self.transfer)
+        shutil.rmtree(self.transfer.send_state)
         self.completes()
 
     def test_next_sender_at_the_same_path_once_the_output_was_taken_away(self):
         self.completes()
         self.transfer.out.unlink()
         self.transfer.fill(SIZE, seed=2)
-        self.transfer.send_state = self.transfer.folder / "next-state"
         for _ in range(2):  # The first attempt must not have made it forget its sender.
-            receiver = self.transfer.recv("--timeout", "3s")
-            self.fails(self.transfer.send("--timeout", "3s"), "diverged: .*another transfer")
-            self.fails(receiver, "diverged: .*another transfer")
+            self.stay_apart(self.next_sender(), self.transfer)
         self.assertEqual(self.transfer.out.read_bytes(), b"")
 
     def test_sender_returns_with_a_new_state_folder_to_a_running_receiver(self):
@@ -89,10 +98,6 @@ class Batches(TransferTest):
         backup = shutil.copytree(self.transfer.recv_state, self.transfer.folder / "backup")
         os.truncate(self.transfer.source, 1_000_000)  # The output's bytes are then just as at the backup.
         self.completes()
-        try:
-            os.setxattr(self.transfer.out, "user.test", b"")
-        except OSError:
-            self.skipTest("this file system has no extended attributes")
         self.refuses_the_next_sender_after_a_restore(backup)
 
     def test_next_sender_after_a_restore_beside_a_copy_of_the_output(self):
@@ -108,10 +113,7 @@ class Batches(TransferTest):
         backup.rename(self.transfer.recv_state)
         with self.transfer.source.open("ab") as source:
             source.write(b"a later line")
-        self.transfer.send_state = self.transfer.folder / "next-state"
-        receiver = self.transfer.recv("--timeout", "3s")
-        self.fails(self.transfer.send("--timeout", "3s"), "diverged: .*another transfer")
-        self.fails(receiver, "diverged: .*another transfer")
+        self.stay_apart(self.next_sender(), self.transfer)
         self.assertEqual(self.transfer.out.stat().st_size, size)
 
     def test_new_state_folder_for_the_same_source_resumes(self):
@@ -138,4 +140,4 @@ class Batches(TransferTest):
         self.interrupt_at(1_000_000)
         self.transfer.recv_state = self.transfer.folder / "new-state"
         self.completes()
-        self.refuses_the_next_receiver_at_its_path()
+        self.refuses_the_next_receiver_at_its_path(finished=self.transfer)

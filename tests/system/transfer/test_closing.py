@@ -2,9 +2,8 @@
 
 import shutil
 import time
-from pathlib import Path
 
-from harness import outcome
+from harness import OLD_STATE, outcome
 from transfer_test import SIZE, TransferTest, flip_byte
 
 
@@ -47,7 +46,7 @@ class Closing(TransferTest):
         self.transfer.move_receiver()
         self.completes()
         self.transfer.listen = first
-        (self.transfer.send_state / "finished.receivers").unlink()
+        (self.transfer.send_state / self.transfer.state_file("delivered")).unlink()
         self.fails(self.transfer.send("--timeout", "1500ms"), "peer_silent")
         self.completes()
         self.succeeds(self.transfer.send("--timeout", "1500ms"))
@@ -55,7 +54,7 @@ class Closing(TransferTest):
     def test_earlier_releases_finished_state_counts_only_for_a_listed_receiver(self):
         self.transfer.source.write_bytes(bytes(index * 7 % 251 for index in range(3000)))
         self.transfer.send_state.mkdir()
-        old = Path(__file__).parents[2] / "sim/protocol/old-state/1d80f44-finished.sender"
+        old = OLD_STATE / "1d80f44-finished.sender"
         shutil.copy(old, self.transfer.send_state / f"{b'file'.hex()}.sender")
         listed = self.transfer.listen
         (self.transfer.send_state / "finished.receivers").write_text("{}:{}\n".format(*listed))

@@ -37,7 +37,15 @@ class PlainUse(TransferTest):
         master, terminal = pty.openpty()
         receiver = self.transfer.recv()
         to = "{}:{}".format(*self.transfer.listen)
-        arguments = ["--key", self.transfer.key, "--state", self.transfer.send_state, self.transfer.source]
+        arguments = [
+            "--name",
+            self.transfer.name,
+            "--key",
+            self.transfer.key,
+            "--state",
+            self.transfer.send_state,
+            self.transfer.source,
+        ]
         subprocess.run([PROGRAM, "send", "--to", to, *arguments], stdout=subprocess.PIPE, stderr=terminal, check=True)
         self.assertRegex(os.read(master, 65536).decode(), r"\[#+\] 100%  3MB of 3MB")
         self.succeeds(receiver)

@@ -45,7 +45,7 @@ class Resuming(TransferTest):
 
     def test_rubbish_past_the_acknowledged_bytes_under_the_older_state_folder(self):
         self.interrupt_at(1_000_000)
-        (self.transfer.recv_state / "output.claim").rename(self.transfer.recv_state / "output")
+        (self.transfer.recv_state / self.transfer.state_file("claim")).rename(self.transfer.recv_state / "output")
         with self.transfer.out.open("ab") as out:
             out.write(bytes(SIZE))
         self.completes()
