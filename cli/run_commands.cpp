@@ -91,7 +91,11 @@ void add_run(CLI::App& program) {
     if (const double slow = arguments->run.slow; !(slow >= 1 && slow <= kMaxSlow)) {
       throw CLI::ValidationError("--slow", fmt::format("must be from 1 to {}", kMaxSlow));
     }
-    exit_with([&] { return run(arguments->scenario.load(), arguments->run); });
+    exit_with([&] {
+      const Scenario scenario = arguments->scenario.load();
+      scenario.refuse_simulated_classes();
+      return run(scenario, arguments->run);
+    });
   });
 }
 

@@ -97,7 +97,7 @@ Replay plan_replay(const Evidence& evidence, std::span<const Duration> equal_sha
 Duration with_route_costs(const Scenario& scenario, const Job& job, Duration equal_share, const EventList& degrades) {
   Duration longest{};
   for (const Flow& flow : job.flows) {
-    Duration delay = scenario.delay * std::ssize(flow.route) + longest_hold_up(scenario);
+    Duration delay = scenario.delay_along(flow.route) + longest_hold_up(scenario);
     double copies = 1;
     for (const Event* event : degrades) {
       if (std::ranges::find_first_of(flow.route, event->links) == flow.route.end()) continue;

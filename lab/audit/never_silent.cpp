@@ -153,7 +153,7 @@ class SilenceCheck {
     const std::vector<Stretch> flowing = flowing_stretches(worker, end);
     const Duration watched = watched_until(worker);
     // What is on its way still arrives, and an end may learn of the outage only from the other.
-    const Duration deadline = kStallDeadline + 2 * run_.scenario.delay * std::ssize(history.flow->route);
+    const Duration deadline = kStallDeadline + 2 * run_.scenario.delay_along(history.flow->route);
     for (const Blackout& blackout : blackouts) {
       const Stretch due{blackout.from + deadline, std::min(blackout.until - early_repair(), watched)};
       if (!first_outside(due, excused)) continue;

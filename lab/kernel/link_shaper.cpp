@@ -96,12 +96,12 @@ std::string LinkShaper::loss_commands(LinkId link, Duration time) const {
 }
 
 Duration LinkShaper::delay(LinkId link, Duration time) const {
-  const Duration whole = scenario_.delay + scenario_.impairment(link, time).delay;
+  const Duration whole = scenario_.delay_of(link) + scenario_.impairment(link, time).delay;
   return whole > kVethDelay ? whole : 0s;
 }
 
 bool LinkShaper::is_ever_delayed(LinkId link) const {
-  return scenario_.delay > kVethDelay || std::ranges::any_of(scenario_.events, [&](const Event& event) {
+  return scenario_.delay_of(link) > kVethDelay || std::ranges::any_of(scenario_.events, [&](const Event& event) {
            return hits(event, link) && delay(link, event.at) > 0s;
          });
 }

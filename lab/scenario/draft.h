@@ -1,4 +1,4 @@
-// A scenario while its file is being read, and the readers of the file's three parts.
+// A scenario while its file is being read, and the readers of the file's parts.
 #pragma once
 
 #include <fmt/format.h>
@@ -55,6 +55,7 @@ struct Draft {
 };
 
 void read_fabric(const Field& fabric, Draft& draft);
+HostNoiseModel read_hosts(const Table& fabric, double scale);
 void read_jobs(const Field& jobs, Draft& draft);
 void read_events(std::span<const Field> events, Draft& draft);
 

@@ -45,6 +45,18 @@ Duration Job::solo_iteration() const {
   return from_seconds(total / static_cast<double>(steps.size()));
 }
 
+Duration Scenario::delay_along(const Route& route) const {
+  Duration total{};
+  for (const LinkId link : route) total += delay_of(link);
+  return total;
+}
+
+Duration Scenario::shortest_delay() const {
+  Duration shortest = delay;
+  for (LinkId link = 0; link < trunk_count(); ++link) shortest = std::min(shortest, delay_of(link));
+  return shortest;
+}
+
 std::string Scenario::link_name(LinkId link) const {
   return fmt::format("{}>{}", name_of(links[link].from), name_of(links[link].to));
 }
@@ -71,8 +83,8 @@ Route Scenario::hashed_route(WorkerId from, WorkerId to, uint16_t from_port, uin
 
 Port Scenario::make_port(LinkId link) const {
   const Random random = Random(seed).branch("port", link);
-  if (const auto bucket = links[link].policer) return Port::policer(links[link].rate, *bucket, delay, random);
-  return {links[link].rate, buffer, delay, random, classes};
+  if (const auto bucket = links[link].policer) return Port::policer(links[link].rate, *bucket, delay_of(link), random);
+  return {links[link].rate, buffer, delay_of(link), random, classes};
 }
 
 Settings Scenario::settings(WorkerId worker) const {
@@ -93,6 +105,12 @@ void Scenario::refuse_policies(std::initializer_list<LabPolicy> policies) const 
                               to_string(job.policy)));
     }
   }
+}
+
+void Scenario::refuse_simulated_classes() const {
+  if (class_weights.empty() && std::ranges::all_of(jobs, [](const Job& job) { return job.dscp == 0; })) return;
+  throw Error(ErrorCode::invalid_argument, fmt::format("{} has the key {}, which only `taketurns sim` can play", name,
+                                                       class_weights.empty() ? "dscp" : "class_weights"));
 }
 
 std::vector<Change> Scenario::changes() const {

@@ -47,7 +47,7 @@ Partition partition(const Scenario& scenario) {
   Rate traffic;
   for (const Rate rate : offered_load(scenario).links) traffic = traffic + rate;
   const double crossings_per_second = traffic.bytes_per_second() / static_cast<double>(scenario.mtu.count());
-  const double useful_shards = crossings_per_second * to_seconds(scenario.delay) / kMinCrossingsPerRound;
+  const double useful_shards = crossings_per_second * to_seconds(scenario.shortest_delay()) / kMinCrossingsPerRound;
   const size_t max_shards = std::clamp<size_t>(scenario.workers.size() / kMinWorkersPerShard, 1, kMaxShards);
 
   Partition result{.shards = static_cast<size_t>(std::clamp(useful_shards, 1.0, static_cast<double>(max_shards)))};

@@ -12,9 +12,9 @@ constexpr int kCrossings = 4;
 constexpr int kMaxChecks = 3;
 
 Duration longest_path_delay(const Scenario& scenario, const Job& job) {
-  size_t links = 0;
-  for (const Flow& flow : job.flows) links = std::max(links, flow.route.size());
-  return static_cast<int64_t>(links) * scenario.delay;
+  Duration longest{};
+  for (const Flow& flow : job.flows) longest = std::max(longest, scenario.delay_along(flow.route));
+  return longest;
 }
 
 }  // namespace

@@ -55,6 +55,12 @@ jitter = "2ms"
                         "crowd.toml", overrides);
 }
 
+/// The scenario with the first `from` in its file replaced.
+inline Scenario with_text(const Scenario& scenario, std::string_view from, std::string_view to) {
+  std::string text = scenario.text;
+  return parse_scenario(text.replace(text.find(from), from.size(), to), "test.toml", scenario.overrides);
+}
+
 /// `details` are further keys, one a line. An event with no `length` is never undone.
 inline std::string event(std::string_view action, std::string_view details, std::string_view at,
                          std::string_view length = "") {

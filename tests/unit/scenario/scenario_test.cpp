@@ -210,7 +210,7 @@ TEST(Events, ComplaintsNameTheCause) {
 }
 
 TEST(Scenario, AllThoseShippedAreValid) {
-  for (const auto& entry : std::filesystem::directory_iterator(TAKETURNS_SOURCE_DIR "/scenarios")) {
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(TAKETURNS_SOURCE_DIR "/scenarios")) {
     if (entry.path().extension() != ".toml") continue;
     EXPECT_FALSE(load_scenario(entry.path()).jobs.empty()) << entry.path();
   }

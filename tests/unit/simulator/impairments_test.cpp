@@ -11,11 +11,6 @@ using namespace std::chrono_literals;
 
 Duration time_of(const Burst& burst) { return burst.end - burst.start; }
 
-Scenario with_text(const Scenario& scenario, std::string_view from, std::string_view to) {
-  std::string text = scenario.text;
-  return parse_scenario(text.replace(text.find(from), from.size(), to), "test.toml", scenario.overrides);
-}
-
 TEST(SimulatedTcp, FillsTheBufferAndTheLinkAndSharesIt) {
   const std::string restless = R"(
 [[job]]

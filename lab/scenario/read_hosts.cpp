@@ -1,0 +1,49 @@
+// The keys of [fabric] that describe the simulator's hosts.
+#include "scenario/draft.h"
+
+namespace taketurns {
+namespace {
+
+using namespace std::chrono_literals;
+
+enum class Hosts : uint8_t { ideal, measured };
+constexpr std::array<std::string_view, 2> kHostsNames = {"ideal", "measured"};
+
+/// docs/lab/simulator.md gives the source of each figure.
+HostNoiseModel measured_hosts(double scale) {
+  return {.clock_drift_ppm = 20,
+          .timer_lateness = 7us,
+          .wake_up = 19us,
+          .interrupt_period = 16us,
+          .batch_cost = 4700ns,
+          .rate_per_thread = Rate::bits_per_second(50e9) / scale,
+          .send_buffer = Bytes(8 << 20) * (1 / scale)};
+}
+
+}  // namespace
+
+HostNoiseModel read_hosts(const Table& fabric, double scale) {
+  constexpr double kMaxDriftPpm = 10'000;
+  HostNoiseModel hosts;
+  if (const auto kind = fabric.find("hosts"); kind && kind->choice<Hosts>(kHostsNames) == Hosts::measured) {
+    hosts = measured_hosts(scale);
+  }
+  if (const auto drift = fabric.find("clock_drift_ppm")) hosts.clock_drift_ppm = drift->number(0, kMaxDriftPpm);
+  hosts.timer_lateness = fabric.time_or("timer_lateness", hosts.timer_lateness);
+  hosts.delay_jitter = fabric.time_or("delay_jitter", hosts.delay_jitter);
+  hosts.longest_absence = fabric.time_or("longest_absence", hosts.longest_absence);
+  if (const auto between = fabric.find("time_between_absences")) {
+    hosts.time_between_absences = between->time();
+    if (between->time() < 1us) between->refuse("it must be at least 1us");
+  }
+  hosts.wake_up = fabric.time_or("wake_up", hosts.wake_up);
+  hosts.interrupt_period = fabric.time_or("interrupt_period", hosts.interrupt_period);
+  hosts.batch_cost = fabric.time_or("batch_cost", hosts.batch_cost);
+  if (hosts.batch_cost > 1s) fabric.get("batch_cost").refuse("it can be at most 1s");
+  if (const auto rate = fabric.find("rate_per_thread")) hosts.rate_per_thread = rate->rate(scale);
+  if (const auto size = fabric.find("send_buffer")) hosts.send_buffer = size->size(scale);
+  if (const auto states = fabric.find("driver_states_rate")) hosts.driver_states_rate = states->flag();
+  return hosts;
+}
+
+}  // namespace taketurns
