@@ -3,6 +3,7 @@
 #include "base/diagnostics.h"
 #include "cli/commands.h"
 #include "cli/standard_output.h"
+#include "taketurns/environment.h"
 
 namespace {
 
@@ -34,6 +35,7 @@ int main(int argc, char** argv) {
   taketurns::add_transfer_commands(program);
   taketurns::add_doctor_command(program);
   try {
+    taketurns::warn_of_unknown_variables();
     const int code = run_command(program, argc, argv);
     if (code == 0) taketurns::flush_standard_output();
     return code;

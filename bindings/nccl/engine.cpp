@@ -25,9 +25,8 @@ Statistics statistics_of(SharedReactor& endpoint) { return Access(endpoint, Acce
 
 Engine::Engine(const Config& config, const Device& device)
     : config_(config),
-      key_(config.shared_key ? *config.shared_key : Key::generate()),
       endpoint_({.listen = device.address,
-                 .key = key_,
+                 .key = nonce_.key_under(config.user_key.key),
                  .settings = config.settings,
                  .lanes = config.lanes,
                  .local_processes = config.local_processes,
@@ -76,11 +75,9 @@ Engine::~Engine() {
 }
 
 Handle Engine::make_handle() const {
-  const bool uses_key_file = config_.shared_key.has_value();
-  return {.uses_key_file = uses_key_file,
-          .listener = identity_,
-          .stream = random_token(),
-          .key = uses_key_file ? Key() : key_};
+  Handle handle{.listener = identity_, .stream = random_token(), .nonce = nonce_};
+  handle.tag = handle.tag_under(config_.user_key.key);
+  return handle;
 }
 
 void Engine::wait_while(const std::function<bool()>& condition) {

@@ -28,7 +28,7 @@ class Engine {
   /// Returns the handle for a new listener.
   Handle make_handle() const;
   /// Returns the key for connecting to the handle's listener.
-  const Key& key_for(const Handle& handle) const { return config_.shared_key ? key_ : handle.key; }
+  Key key_for(const Handle& handle) const { return handle.listeners_key(config_.user_key); }
 
   /// Runs `action` on this thread, with the transport to itself.
   void with_transport(const std::function<void(Transport&)>& action);
@@ -53,7 +53,7 @@ class Engine {
   void check();
 
   const Config config_;
-  const Key key_;
+  const KeyNonce nonce_ = KeyNonce::draw();
   Identity identity_;
   std::unique_ptr<Witness> witness_;  // It outlives the endpoint, whose last words so arrive before its end shows.
   Transport* transport_ = nullptr;

@@ -8,12 +8,14 @@
 #include <cstring>
 #include <type_traits>
 
+#include "base/constant_time.h"
 #include "nccl/nccl_net.h"
 #include "peers/witness.h"
 #include "taketurns/address.h"
 #include "taketurns/error.h"
 #include "taketurns/key.h"
 #include "taketurns/stream.h"
+#include "wire/packet.h"
 
 namespace taketurns::nccl {
 
@@ -68,8 +70,21 @@ struct Identity {
   Word witness_proof{};
 };
 
+/// A public random number, from which holders of the user's key derive one endpoint's key. So jobs stay apart.
+struct KeyNonce {
+  static KeyNonce draw() { return {read_header<decltype(bytes)>(Key::generate().bytes)}; }
+  Key key_under(const Key& user_key) const {
+    return user_key.derive(fmt::format("NCCL endpoint {:02x}", fmt::join(bytes, "")));
+  }
+
+  std::array<uint8_t, 16> bytes{};
+};
+
+/// NCCL passes it over plain TCP, so it holds no secret.
 struct Handle {
-  static constexpr std::array<char, 10> kFormat{'t', 'a', 'k', 'e', 't', 'u', 'r', 'n', 's', '3'};
+  using Tag = std::array<std::byte, 16>;
+
+  static constexpr std::array<char, 10> kFormat{'t', 'a', 'k', 'e', 't', 'u', 'r', 'n', 's', '4'};
 
   /// Throws Error(incompatible) for the handle of another transport or release.
   static Handle read(const void* bytes) {
@@ -86,11 +101,24 @@ struct Handle {
     std::memcpy(bytes, this, sizeof *this);
   }
 
+  /// Returns the key of the listener's endpoint. Throws Error(incompatible) unless `user` has the key that signed this.
+  Key listeners_key(const UserKey& user) const {
+    if (equal_in_constant_time(tag, tag_under(user.key))) return nonce.key_under(user.key);
+    throw Error(ErrorCode::incompatible, fmt::format("this rank and {} cannot talk, since their keys differ. {}",
+                                                     listener.describe(), user.advice()));
+  }
+
+  Tag tag_under(const Key& user_key) const {
+    const std::string covered(reinterpret_cast<const char*>(this), offsetof(Handle, tag));
+    return read_header<Tag>(user_key.derive("NCCL handle " + covered).bytes);
+  }
+
   std::array<char, 10> format = kFormat;
-  uint16_t uses_key_file = 0;
+  uint16_t padding = 0;
   Identity listener;
   Token stream{};
-  Key key;  ///< The key of the listener's endpoint, or zeros if it uses a key file.
+  KeyNonce nonce{};
+  Tag tag{};  ///< It covers all that comes before.
 };
 
 /// A connection's first message.

@@ -117,8 +117,8 @@ void PeerWatch::give_up(const Error& error) {
 Error silent_for(Duration limit, bool has_answered) {
   return {ErrorCode::peer_silent,
           has_answered ? fmt::format("it is dead or cut off: it has been silent for {}", to_string(limit))
-                       : fmt::format("it has not answered in {}. A firewall may block UDP, NCCL_SOCKET_IFNAME may name "
-                                     "the wrong interface, or the key files may differ",
+                       : fmt::format("it has not answered in {}. A firewall may block UDP, or NCCL_SOCKET_IFNAME may "
+                                     "name the wrong interface",
                                      to_string(limit))};
 }
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/despite_exceptions.h"
+#include "base/variables.h"
 #include "nccl/log.h"
 #include "sockets/route.h"
 
@@ -57,7 +58,7 @@ void Plugin::drain_at_exit() {
 
 void* Plugin::init(bool will_be_finalized) {
   const std::lock_guard lock(mutex_);
-  std::set<std::string> environment = Config::variables();
+  std::set<std::string> environment = job_variables();
   const bool is_in_use = !contexts_.empty() || version_8_environment_ == environment ||
                          std::ranges::any_of(engines_, [](const auto& each) { return !each.second.engine.expired(); });
   if (!is_in_use) {

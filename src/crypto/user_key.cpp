@@ -10,8 +10,9 @@
 #include <optional>
 #include <vector>
 
-#include "base/text.h"
+#include "base/variables.h"
 #include "crypto/key_file.h"
+#include "taketurns/environment.h"
 
 namespace taketurns {
 namespace {
@@ -19,11 +20,6 @@ namespace {
 using Path = std::filesystem::path;
 
 constexpr mode_t kGroupAndOthers = S_IRWXG | S_IRWXO;
-
-std::string_view variable(const char* name) {
-  const char* text = std::getenv(name);
-  return text == nullptr ? "" : trimmed(text);
-}
 
 UserKey found_in(const Path& path, const Key& key) {
   UserKey found{key, std::filesystem::absolute(path)};
@@ -124,11 +120,7 @@ std::optional<UserKey> key_of_this_host() {
 std::optional<UserKey> key_in_variable(const char* name, const auto& read) {
   const std::string_view text = variable(name);
   if (text.empty()) return std::nullopt;
-  try {
-    return read(text);
-  } catch (const Error& error) {
-    throw Error(error.code(), fmt::format("{}: {}", name, error.what()));
-  }
+  return reading(name, [&] { return read(text); });
 }
 
 }  // namespace
@@ -147,6 +139,7 @@ std::string UserKey::advice() const {
 }
 
 UserKey find_user_key(const Path& named_file) {
+  warn_of_unknown_variables();
   const auto from_file = [](const Path& path) { return found_in(path, Key::from_file(path)); };
   const auto from_text = [](std::string_view text) { return UserKey{Key::from_text(text)}; };
   if (!named_file.empty()) return from_file(named_file);

@@ -6,6 +6,7 @@
 #include "crypto/system_crypto.h"
 #include "lanes/lane_count.h"
 #include "sockets/socket_address.h"
+#include "taketurns/environment.h"
 
 namespace taketurns {
 namespace {
@@ -51,6 +52,7 @@ Reactor::Reactor(const EndpointOptions& options, LogOptions log)
                 .local_peers = local_peers_.get(),
                 .lanes = lanes_.count() > 1 ? &lanes_ : nullptr},
       core_(make_core(platform_, checked_key(options.key), options.settings, clock_.now())) {
+  warn_of_unknown_variables();
   core_->start_events(std::move(log));
   if (local_peers_) poller_.add(local_peers_->descriptor());
 }

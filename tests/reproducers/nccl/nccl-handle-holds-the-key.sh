@@ -1,6 +1,6 @@
 #!/bin/bash
-# Known bug Z1. With default settings, a process outside the job that has only a copy of a listener's handle connects
-# first, and its bytes are delivered as the rank's. Refusing it, or refusing to run without a key file, would be right.
+# With default settings, another user's process that has only a copy of a listener's handle connects first. Its bytes
+# must not be delivered as the rank's.
 # The control gives the job a key file, and the outsider another.
 export LIMIT=88
 . "$(dirname "$0")/../lib/jobs.sh"
@@ -11,6 +11,7 @@ from proxy import *
 from check import *
 if CONTROL: os.environ["TAKETURNS_KEY_FILE"] = "key" + os.environ["RANK"]
 if os.environ["RANK"] == "1":
+    os.environ.update(dict.fromkeys(["HOME", "XDG_CONFIG_HOME"], os.path.abspath("outsider")))
     try:
         sender = Communicator().connect("handle", limit=4); buffer = sender.register(8); buffer.raw = b"outsider"
         finish(sender.send(buffer), 4)

@@ -45,8 +45,38 @@ TEST_F(Settings, ChoosesInterfacesAsNcclDoes) {
     EXPECT_THAT(chosen_by("=eth1,ens3"), ElementsAre("ens3", "eth1"));
     EXPECT_THAT(chosen_by("^e,lo"), ElementsAre("docker0"));
     EXPECT_THAT(chosen_by("^=eth1,lo,docker"), ElementsAre("docker0", "ens3", "eth10"));
+    EXPECT_THAT(chosen_by("=ens3:1,"), ElementsAre("ens3"));
+    EXPECT_THAT(chosen_by("^docker"), ElementsAre("ens3", "eth1", "eth10"));
+    set("NCCL_SOCKET_FAMILY", "AF_INET6");
+    shell("ip addr add 2001:db8::1/64 dev eth10 nodad");
+    EXPECT_THAT(chosen_by("eth"), ElementsAre("eth10"));
+    set("NCCL_SOCKET_FAMILY", "");
     EXPECT_THAT(error_of([&] { chosen_by("ib0"); }).what(),
                 AllOf(HasSubstr("NCCL_SOCKET_IFNAME=ib0"), HasSubstr("ens3")));
+  });
+  if (!permitted) GTEST_SKIP() << "no network namespaces";
+}
+
+TEST_F(Settings, OffersNoLinkOfAKubernetesPod) {
+  const std::map<std::string, std::string> addresses{{"ens5", "192.0.2.1/32"},  {"ens6", "198.51.100.1/24"},
+                                                     {"eni7a", "fe80::1/64"},   {"cali3f", "fe80::2/64"},
+                                                     {"cni0", "10.244.0.1/24"}, {"flannel.1", "10.244.0.0/32"},
+                                                     {"gke91c", "10.4.0.1/32"}, {"dns", "169.254.20.10/32"}};
+  std::string setup;
+  for (const auto& [name, address] : addresses) {
+    setup += fmt::format("ip link add {0} up type veth peer name p{0}; ip link set p{0} up; ip addr add {1} dev {0};",
+                         name, address);
+  }
+  for (const auto& [name, address] : addresses) setup += wait_for_link(name);
+  const bool permitted = in_own_network(setup + "ip route add default dev ens5", [&] {
+    for (const char* list : {"", "^lo,docker", "en"}) {
+      set("NCCL_SOCKET_IFNAME", list);
+      EXPECT_THAT(device_names(), ElementsAre("ens5", "ens6")) << list;
+    }
+    set("NCCL_SOCKET_IFNAME", "ens5,eni7a");
+    EXPECT_THAT(device_names(), ElementsAre("eni7a", "ens5"));
+    set("NCCL_SOCKET_IFNAME", "cali");
+    EXPECT_THAT(device_names(), ElementsAre("cali3f"));
   });
   if (!permitted) GTEST_SKIP() << "no network namespaces";
 }
@@ -209,7 +239,6 @@ class KeyFile : public PluginTest {
     use(ours);
     const Net net(NCCL_PLUGIN);
     const HandleBytes handle = other.bootstrap().receive();
-    EXPECT_EQ(Handle::read(&handle).key.bytes == Key().bytes, theirs.has_value());
     return error_of([&] { net.close_sender(net.connect(handle)); });
   }
 
@@ -219,13 +248,65 @@ class KeyFile : public PluginTest {
   TemporaryFolder folder_;
 };
 
-TEST_F(KeyFile, AdmitsItsHoldersAndStaysOutOfTheHandle) { EXPECT_EQ(connect(key_, key_).result, Result::success); }
+TEST_F(KeyFile, AdmitsItsHolders) { EXPECT_EQ(connect(key_, key_).result, Result::success); }
 
-TEST_F(KeyFile, AdmitsNobodyElse) {
-  EXPECT_THAT(connect(std::nullopt, key_).what(), HasSubstr("TAKETURNS_KEY_FILE"));
-  EXPECT_THAT(connect(key_, std::nullopt).what(), HasSubstr("TAKETURNS_KEY_FILE"));
-  set("TAKETURNS_SILENCE", "300ms");
-  EXPECT_THAT(connect(Key::generate(), key_).what(), HasSubstr("key files may differ"));
+TEST_F(KeyFile, AnyoneElseIsToldAtOnceWhatToSet) {
+  const std::optional<Key> users;
+  for (const NetError& error : {connect(users, key_), connect(key_, users), connect(Key::generate(), key_)}) {
+    EXPECT_EQ(error.result, Result::invalid_usage);
+    EXPECT_THAT(error.what(), AllOf(HasSubstr("keys differ. Copy /"), HasSubstr("TAKETURNS_KEY_FILE")));
+  }
+}
+
+TEST_F(KeyFile, MayBeReplacedUnderARunningJob) {
+  use(key_);
+  const Net first(NCCL_PLUGIN);
+  use(Key::generate());
+  const Net later(NCCL_PLUGIN);
+  HandleBytes handle;
+  later.close_listener(later.listen(handle));
+  EXPECT_NO_THROW(Handle::read(&handle).listeners_key({key_}));
+}
+
+TEST_F(KeyFile, EachLaunchHasAKeyOfItsOwnThatIsNotInTheHandle) {
+  use(key_);
+  std::set<std::string> keys{key_.to_text()};
+  for (int launch = 0; launch < 2; ++launch) {
+    const Net net(NCCL_PLUGIN);
+    HandleBytes handle;
+    net.close_listener(net.listen(handle));
+    const Key own = Handle::read(&handle).listeners_key({key_});
+    EXPECT_TRUE(keys.insert(own.to_text()).second);
+    for (const Key& key : {own, key_}) EXPECT_EQ(memmem(&handle, sizeof handle, &key, 8), nullptr);
+  }
+}
+
+TEST_F(Settings, AnotherUserWhoHasReadAHandleCannotConnect) {
+  const TemporaryFolder home;
+  OtherRank stranger([&](const Bootstrap& listener) {
+    for (const char* variable : {"HOME", "XDG_CONFIG_HOME"}) set(variable, home.path());
+    const Net net(NCCL_PLUGIN);
+    const NetError error = error_of([&] { net.connect(listener.receive()); });
+    if (!testing::Value(error.what(), HasSubstr(home / "taketurns/key"))) throw NetError(error);
+  });
+  const Net net(NCCL_PLUGIN);
+  HandleBytes handle;
+  void* listener = net.listen(handle);
+  stranger.bootstrap().send(handle);
+  EXPECT_EQ(stranger.join(), 0);
+  net.close_listener(listener);
+}
+
+TEST_F(Settings, NoByteOfAHandleCanBeChangedOnTheWay) {
+  const Net net(NCCL_PLUGIN);
+  HandleBytes handle;
+  void* listener = net.listen(handle);
+  for (size_t place = 0; place < sizeof(Handle); ++place) {
+    HandleBytes changed = handle;
+    changed[place] ^= std::byte{1};
+    EXPECT_EQ(error_of([&] { net.try_connect(changed); }).result, Result::invalid_usage) << place;
+  }
+  net.close_listener(listener);
 }
 
 }  // namespace

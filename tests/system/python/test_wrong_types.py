@@ -41,7 +41,10 @@ def valid_calls(folder):
     to_many = {"input": bytes(4), "outputs": [bytearray(4)], "wait": False}
     from_many = {"inputs": [bytes(4)], "output": bytearray(4), "wait": False}
     return {
-        taketurns.Key: (key, {"from_text": {"text": key.to_text()}, "from_file": {"path": folder / "key"}}),
+        taketurns.Key: (
+            key,
+            {"from_text": {"text": key.to_text()}, "from_file": {"path": folder / "key"}, "derive": {"label": "job"}},
+        ),
         taketurns.Cancel: (taketurns.Cancel(), {}),
         taketurns._native.Selector: (
             taketurns._native.Selector(),
