@@ -8,6 +8,7 @@ namespace taketurns {
 
 void add_run_commands(CLI::App& program);
 void add_sim_commands(CLI::App& program);
+void add_central_command(CLI::App& program);
 void add_report_commands(CLI::App& program);
 void add_audit_commands(CLI::App& program);
 void add_transfer_commands(CLI::App& program);

@@ -26,9 +26,8 @@ bool is_baseline(const Scenario& scenario) {
 }
 
 std::string describe(const std::optional<SteadyState>& steady_state) {
-  if (!steady_state) return "No steady state: no job has ten iterations after the last change.";
-  return fmt::format("Slowdown {:.3f} (99th percentile {:.3f}, worst job {:.3f}); {}; order swaps {:.1f}%",
-                     steady_state->slowdown, steady_state->p99_slowdown, steady_state->worst_job_slowdown,
+  if (!steady_state) return describe_slowdown(steady_state);
+  return fmt::format("{}; {}; order swaps {:.1f}%", describe_slowdown(steady_state),
                      steady_state->settled_after
                          ? fmt::format("settled after {} iterations", *steady_state->settled_after)
                          : "never settled",
@@ -95,10 +94,7 @@ std::string summarize(const Run& run, const Figures& figures, const Audit& audit
   std::string text = fmt::format("{} ({}, policy {}, seed {}): {} jobs, {} workers, {} bursts\n{}\n", scenario.name,
                                  run.mode, to_string(scenario.overrides.policy), scenario.seed, scenario.jobs.size(),
                                  scenario.workers.size(), run.bursts.size(), describe(figures.rhythm));
-  if (const std::optional<double> slowdown = figures.whole_run.all.slowdown()) {
-    text += fmt::format("Whole-run slowdown {:.3f} (worst job {:.3f})\n", *slowdown,
-                        figures.whole_run.worst_job_slowdown().value_or(0));
-  }
+  text += describe(figures.whole_run) + '\n';
   if (figures.rhythm && figures.rhythm->part_of_workers < 1) text += describe_left_out(scenario, figures) + '\n';
   if (figures.stopped_at) {
     text += fmt::format("The run was stopped at {:.3f} s of {}, and is judged up to then.\n",

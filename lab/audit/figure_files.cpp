@@ -27,7 +27,22 @@ std::string bounds_csv(const Run& run, const Figures& figures) {
   return text;
 }
 
+void add_slowdowns(Json& json, const WholeRun& whole_run, const std::optional<SteadyState>& steady_state) {
+  if (steady_state) {
+    json["slowdown"] = rounded(steady_state->slowdown);
+    json["p99_slowdown"] = rounded(steady_state->p99_slowdown);
+  }
+  json["whole_run_slowdown"] = rounded(whole_run.all.slowdown());
+  json["whole_run_worst_job_slowdown"] = rounded(whole_run.worst_job_slowdown());
+}
+
 }  // namespace
+
+std::string slowdowns_json(const WholeRun& whole_run, const std::optional<SteadyState>& steady_state) {
+  Json json;
+  add_slowdowns(json, whole_run, steady_state);
+  return json.dump(1) + "\n";
+}
 
 void write_figures(const std::filesystem::path& folder, const Run& run, const Figures& figures) {
   write_file(folder / "figures.json", to_json(figures));
@@ -36,16 +51,13 @@ void write_figures(const std::filesystem::path& folder, const Run& run, const Fi
 
 std::string to_json(const Figures& figures) {
   Json json = {{"record_faults", figures.record_faults}};
+  add_slowdowns(json, figures.whole_run, figures.rhythm);
   if (const std::optional<SteadyState>& steady_state = figures.rhythm) {
-    json["slowdown"] = rounded(steady_state->slowdown);
     json["slowdown_from_iteration_5"] = rounded(steady_state->slowdown_from_iteration_5);
-    json["p99_slowdown"] = rounded(steady_state->p99_slowdown);
     json["settled_after"] = steady_state->settled_after ? Json(*steady_state->settled_after) : Json();
     json["order_swaps"] = rounded(steady_state->order_swaps);
   }
   json["part_of_workers_in_slowdown"] = rounded(figures.rhythm ? figures.rhythm->part_of_workers : 0);
-  json["whole_run_slowdown"] = rounded(figures.whole_run.all.slowdown());
-  json["whole_run_worst_job_slowdown"] = rounded(figures.whole_run.worst_job_slowdown());
   const Bounds& bounds = figures.bounds;
   json["bursts_judged"] = bounds.judged;
   json["bursts_excused"] = bounds.excused;

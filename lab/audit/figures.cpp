@@ -63,12 +63,14 @@ void count(const Job& job, const Burst& burst, const BurstFigures& figures, Boun
   bounds.over_replay_bound += figures.is_late();
 }
 
-WholeRun measure_whole_run(const Scenario& scenario, const Record& record, std::span<const BurstFigures> figures) {
+WholeRun measure_whole_run(const Evidence& evidence) {
+  const Scenario& scenario = evidence.scenario;
+  const Record& record = evidence.record;
   WholeRun whole_run{.jobs = std::vector<WorkerTime>(scenario.jobs.size())};
   for (size_t row = 0; row < record.size(); ++row) {
     const Burst& burst = record[row];
     const bool is_warm = row >= kWarmUpIterations && record[row - kWarmUpIterations].job == burst.job;
-    if (!is_warm || figures[row].excused) continue;
+    if (!is_warm || evidence.bursts[row].is_excused) continue;
     const Job& job = scenario.jobs[burst.job];
     for (WorkerTime* sum : {&whole_run.all, &whole_run.jobs[burst.job]}) {
       sum->taken_seconds += job.worker_count * to_seconds(burst.end - burst.compute_start);
@@ -90,6 +92,23 @@ std::optional<double> WholeRun::worst_job_slowdown() const {
   std::optional<double> worst;
   for (const WorkerTime& job : jobs) worst = std::max(worst, job.slowdown());
   return worst;
+}
+
+WholeRun compute_whole_run(const Scenario& scenario, const Record& record) {
+  return measure_whole_run(Evidence(scenario, record, {}, Bypass::present));
+}
+
+std::string describe_slowdown(const std::optional<SteadyState>& steady_state) {
+  if (!steady_state) return "No steady state: no job has ten iterations after the last change.";
+  return fmt::format("Slowdown {:.3f} (99th percentile {:.3f}, worst job {:.3f})", steady_state->slowdown,
+                     steady_state->p99_slowdown, steady_state->worst_job_slowdown);
+}
+
+std::string describe(const WholeRun& whole_run) {
+  const std::optional<double> slowdown = whole_run.all.slowdown();
+  if (!slowdown) return "No whole-run slowdown: no job has an unexcused iteration after its fifth.";
+  return fmt::format("Whole-run slowdown {:.3f} (worst job {:.3f})", *slowdown,
+                     whole_run.worst_job_slowdown().value_or(0));
 }
 
 std::string describe_left_out(const Scenario& scenario, const Figures& figures) {
@@ -129,7 +148,7 @@ Figures compute_figures(const Scenario& scenario, const Record& record, const Fl
   const std::vector<Duration> equal_share = equal_share_times(evidence);
   Figures figures{.bursts = measure_bursts(evidence, equal_share), .rhythm = compute_steady_state(scenario, record)};
   for (const Job& job : scenario.jobs) figures.job_names.push_back(job.name);
-  figures.whole_run = measure_whole_run(scenario, record, figures.bursts);
+  figures.whole_run = measure_whole_run(evidence);
   for (size_t row = 0; row < record.size(); ++row) {
     count(scenario.jobs[record[row].job], record[row], figures.bursts[row], figures.bounds);
   }

@@ -97,6 +97,7 @@ Figures compute_figures(const Scenario& scenario, const Record& record, const Fl
                         Bypass bypass = Bypass::present);
 /// Computes only the steady-state figures, which is quick.
 std::optional<SteadyState> compute_steady_state(const Scenario& scenario, const Record& record);
+WholeRun compute_whole_run(const Scenario& scenario, const Record& record);
 
 /// The time lost to contention: the run's slowdown from iteration 5, less that of its jobs alone. None unless `others`
 /// hold, for each of those jobs, a run of just one like it, under the same policy and played in the same way.
@@ -105,11 +106,16 @@ std::optional<double> time_lost(const Run& run, std::span<const Run* const> othe
 /// The time that these iterations of `job` took, over their time alone.
 double slowdown_of(const Job& job, std::span<const Burst> bursts);
 
+/// These give a line for a terminal: the slowdown, or why there is none.
+std::string describe_slowdown(const std::optional<SteadyState>& steady_state);
+std::string describe(const WholeRun& whole_run);
 /// A sentence that names the jobs which the steady-state figures leave out, the widest first. Empty if there are none.
 std::string describe_left_out(const Scenario& scenario, const Figures& figures);
 
 /// The text of figures.json.
 std::string to_json(const Figures& figures);
+/// Its main slowdowns alone.
+std::string slowdowns_json(const WholeRun& whole_run, const std::optional<SteadyState>& steady_state);
 /// Writes figures.json, and bounds.csv with a row for each burst. Throws Error(storage).
 void write_figures(const std::filesystem::path& folder, const Run& run, const Figures& figures);
 

@@ -1,0 +1,1 @@
+taketurns_module(central taketurns_audit taketurns_wire)

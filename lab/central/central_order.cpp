@@ -1,0 +1,163 @@
+#include "central/central_order.h"
+
+#include <algorithm>
+#include <deque>
+#include <list>
+
+#include "central/fluid_links.h"
+
+namespace taketurns::central {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A burst goes first once it could not otherwise end within this many fair-share times.
+constexpr double kPatience = 1.3;
+/// Bursts with less time left than this count as alike.
+constexpr Duration kNegligibleTime = 100us;
+
+/// A burst keeps its links to the end of a step, so steps must be short beside most bursts.
+Duration step_length(const Scenario& scenario) {
+  constexpr int kStepsPerBurst = 20;
+  constexpr int kMaxSteps = 200'000;
+  Duration length = 500us;
+  for (const Job& job : scenario.jobs) {
+    for (const Step& step : job.steps) length = std::min(length, step.solo / kStepsPerBurst);
+  }
+  return std::max<Duration>({length, scenario.duration / kMaxSteps, 1us});
+}
+
+void add_active(std::vector<Transfer>& transfers, TimeStep step, std::vector<Transfer*>& active) {
+  for (Transfer& transfer : transfers) {
+    if (transfer.is_active(step)) active.push_back(&transfer);
+  }
+}
+
+/// Plays a copy of each burst under fair sharing as the run goes, so that the scheduler starves none.
+class FairReplay {
+ public:
+  explicit FairReplay(size_t jobs) : latest_(jobs) {}
+
+  void add(const FluidJob& job, Duration now) {
+    // A job that is served first gains on its copies with each burst, so an old copy gets only so much longer.
+    if (std::vector<Transfer>& last = latest_[job.id()]; part_left(last) > 0 && job.record().back().ok) {
+      const Burst& burst = job.record().back();
+      const Duration until = burst.end + 2 * (burst.end - burst.start);
+      if (until > now) earlier_.push_back({std::move(last), until});
+    }
+    latest_[job.id()] = job.transfers();
+  }
+
+  void play(FluidLinks& links, TimeStep step) {
+    earlier_.remove_if([&](const Copy& copy) { return copy.until <= step.from; });
+    active_.clear();
+    for (std::vector<Transfer>& transfers : latest_) add_active(transfers, step, active_);
+    for (Copy& copy : earlier_) add_active(copy.transfers, step, active_);
+    if (active_.empty()) return;
+    for (Transfer* transfer : active_) transfer->rate = {};
+    links.free();
+    links.share_fairly(active_);
+    for (Transfer* transfer : active_) transfer->drain(step);
+  }
+
+  /// The least that the fair-share time of the job's present burst can still be, in seconds.
+  double least_time(const FluidJob& job, Duration now) const {
+    const double left = part_left(latest_[job.id()]);
+    if (left == 0) return to_seconds(last_end(latest_[job.id()]) - job.computed_at());
+    return to_seconds(now - job.computed_at()) + left * to_seconds(job.present_step().solo);
+  }
+
+ private:
+  struct Copy {
+    std::vector<Transfer> transfers;
+    Duration until;
+  };
+
+  std::vector<std::vector<Transfer>> latest_;  // By JobId.
+  std::list<Copy> earlier_;
+  std::vector<Transfer*> active_;
+};
+
+class Scheduler {
+ public:
+  Scheduler(const Scenario& scenario, Order order)
+      : scenario_(scenario), order_(order), links_(scenario), replay_(scenario.jobs.size()) {
+    IdealRouting routing(scenario);
+    for (JobId id = 0; id < scenario.jobs.size(); ++id) jobs_.emplace_back(scenario, id, routing);
+  }
+
+  Record play() {
+    const Duration length = step_length(scenario_);
+    const Duration deadline = scenario_.duration + kGracePeriod;
+    for (Duration now{}; now < scenario_.duration || (now < deadline && !queue_.empty()); now += length) {
+      play({now, now + length});
+    }
+    Record record;
+    for (FluidJob& job : jobs_) {
+      job.give_up(deadline);
+      record.insert(record.end(), job.record().begin(), job.record().end());
+    }
+    return record;
+  }
+
+ private:
+  /// The lowest goes first: bursts that cannot wait, by their deadlines, and then the others, by the order.
+  using Priority = std::pair<bool, double>;
+
+  Priority priority_of(const FluidJob& job, Duration now) const {
+    const Step& step = job.present_step();
+    const double left = part_left(job.transfers()) * to_seconds(step.solo);
+    const double deadline = to_seconds(job.computed_at()) + kPatience * replay_.least_time(job, now);
+    if (to_seconds(now) + left > deadline) return {false, deadline};
+    const double period = order_ == Order::least_time_left_by_period ? to_seconds(step.compute + step.solo) : 1;
+    return {true, (left + to_seconds(kNegligibleTime)) * period / job.job().worker_count};
+  }
+
+  void play(TimeStep step) {
+    links_.set_time(step.from);
+    for (FluidJob& job : jobs_) {
+      if (job.begin(step)) replay_.add(job, step.from);
+    }
+    replay_.play(links_, step);
+    queue_.clear();
+    for (const FluidJob& job : jobs_) {
+      if (!job.transfers().empty()) queue_.emplace_back(priority_of(job, step.from), job.id());
+    }
+    if (queue_.empty()) return;
+    std::ranges::sort(queue_);
+
+    // Each burst in turn takes what its slowest flow makes useful, and then each in turn takes what is still spare.
+    links_.free();
+    for (const auto& [priority, id] : queue_) links_.end_together(jobs_[id].transfers(), step);
+    for (const auto& [priority, id] : queue_) {
+      active_.clear();
+      add_active(jobs_[id].transfers(), step, active_);
+      links_.share_fairly(active_);
+      jobs_[id].end(step);
+    }
+  }
+
+  const Scenario& scenario_;
+  const Order order_;
+  FluidLinks links_;
+  FairReplay replay_;
+  std::deque<FluidJob> jobs_;
+  std::vector<std::pair<Priority, JobId>> queue_;  // The bursts under way.
+  std::vector<Transfer*> active_;
+};
+
+}  // namespace
+
+Record play(const Scenario& scenario, Order order) { return Scheduler(scenario, order).play(); }
+
+Reference best_order(const Scenario& scenario) {
+  const auto figures_of = [&](Order order) {
+    const Record record = play(scenario, order);
+    return Reference{compute_whole_run(scenario, record), compute_steady_state(scenario, record)};
+  };
+  const Reference plain = figures_of(Order::least_time_left);
+  const Reference by_period = figures_of(Order::least_time_left_by_period);
+  return by_period.whole_run.all.slowdown() < plain.whole_run.all.slowdown() ? by_period : plain;
+}
+
+}  // namespace taketurns::central

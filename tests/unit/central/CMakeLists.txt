@@ -1,0 +1,1 @@
+taketurns_test(central taketurns_central)
