@@ -22,7 +22,7 @@ from statistics import fmean, median
 from generate import generate
 from impairments import impairments
 from recovery import outages, recovery_from, slowdown_of_part
-from runs import OURS, Figures, Run, Simulator
+from runs import OURS, Figures, Run, Simulator, positive
 from variants import GUEST, alone, lasting, with_guests
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -308,12 +308,6 @@ def robustness(simulator: Simulator, arguments: argparse.Namespace) -> list[str]
         misses += [f"{case}: {broken}" for broken in broken_promises(ours)]
     print_table(["case", "slowdown", "limit", "worst over replay"], rows)
     return misses
-
-
-def positive(text: str) -> int:
-    if int(text) < 1:
-        raise argparse.ArgumentTypeError("must be at least 1")
-    return int(text)
 
 
 def main() -> int:

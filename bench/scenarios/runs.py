@@ -1,5 +1,6 @@
 """Plays scenarios in `taketurns sim`, many at once, and returns their figures or their records."""
 
+import argparse
 import csv
 import hashlib
 import json
@@ -7,7 +8,7 @@ import re
 import subprocess
 import sys
 import tempfile
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -47,13 +48,36 @@ class Iteration:
 Record = dict[str, list[Iteration]]  # by job
 
 
+def positive(text: str) -> int:
+    if int(text) < 1:
+        raise argparse.ArgumentTypeError("must be at least 1")
+    return int(text)
+
+
+def read_rows(path: Path) -> list[dict[str, str]]:
+    with open(path, newline="") as file:
+        return list(csv.DictReader(file))
+
+
+def kept(path: Path, make: Callable[[], str]) -> str:
+    """The file's text, which is made first if there is none."""
+    if not path.exists():
+        text = make()
+        path.parent.mkdir(parents=True, exist_ok=True)
+        with tempfile.NamedTemporaryFile("w", dir=path.parent, delete=False) as partial:
+            partial.write(text)
+        Path(partial.name).replace(path)
+    return path.read_text()
+
+
 @cache
 def digest(program: Path) -> str:
     return hashlib.sha256(program.read_bytes()).hexdigest()
 
 
 @contextmanager
-def played_folder(program: Path, run: Run, threads: int) -> Iterator[Path]:
+def played_folder(program: Path, run: Run, threads: int) -> Iterator[tuple[Path, str]]:
+    """The run's folder, and what the simulator printed."""
     with tempfile.TemporaryDirectory() as folder:
         scenario, out = Path(folder, f"{run.name}.toml"), Path(folder, "out")
         scenario.write_text(run.text)
@@ -61,11 +85,11 @@ def played_folder(program: Path, run: Run, threads: int) -> Iterator[Path]:
         result = subprocess.run(command, capture_output=True, text=True, check=False)
         if result.returncode != 0:
             raise RuntimeError(f"{run.name} {' '.join(run.options())} failed:\n{result.stdout}{result.stderr}")
-        yield out
+        yield out, result.stdout
 
 
 def simulate(program: Path, run: Run) -> str:
-    with played_folder(program, run, threads=1) as folder:
+    with played_folder(program, run, threads=1) as (folder, _):
         return (folder / "figures.json").read_text()
 
 
@@ -81,14 +105,7 @@ class Simulator:
         if run.policy == OURS:
             return dict(json.loads(simulate(self.program, run)))
         key = hashlib.sha256(f"{digest(self.baseline_program)} {run}".encode()).hexdigest()
-        kept = self.cache_folder / f"{key}.json"
-        if not kept.exists():
-            text = simulate(self.baseline_program, run)
-            self.cache_folder.mkdir(parents=True, exist_ok=True)
-            with tempfile.NamedTemporaryFile("w", dir=self.cache_folder, delete=False) as partial:
-                partial.write(text)
-            Path(partial.name).replace(kept)
-        return dict(json.loads(kept.read_text()))
+        return dict(json.loads(kept(self.cache_folder / f"{key}.json", lambda: simulate(self.baseline_program, run))))
 
     def play_all(self, runs: Iterable[Run]) -> dict[Run, Figures]:
         distinct = list(dict.fromkeys(runs))
@@ -113,8 +130,8 @@ class Simulator:
         """One run at a time, on all the cores that it can use."""
         record: Record = {}
         program = self.program if run.policy == OURS else self.baseline_program
-        with played_folder(program, run, self.jobs) as folder, open(folder / "bursts.csv", newline="") as file:
-            for row in csv.DictReader(file):
+        with played_folder(program, run, self.jobs) as (folder, _):
+            for row in read_rows(folder / "bursts.csv"):
                 times = (float(row[name]) for name in ("compute_start", "burst_end", "alone"))
                 record.setdefault(row["job"], []).append(Iteration(*times))
         return record
