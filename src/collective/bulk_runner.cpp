@@ -20,9 +20,8 @@ constexpr Bytes kSharedMemoryWindow{kChunkSize};
 }  // namespace
 
 BulkRunner::BulkRunner(Environment& environment, const Roster& roster, std::string kind,
-                       std::function<void()> on_progress, std::function<void()> on_change)
+                       std::function<void()> on_change)
     : environment_(environment),
-      on_progress_(std::move(on_progress)),
       on_change_(std::move(on_change)),
       is_on_one_host_(Ring(roster.rank, roster.members).hosts() == 1),
       channels_(roster, {.kind = std::move(kind),
@@ -99,7 +98,6 @@ void BulkRunner::receive_chunks(int peer, Queue& queue) {
       produced_[chunk.step] += chunk.size;
     }
     channels_.commit(peer);
-    on_progress_();
   }
 }
 
@@ -128,7 +126,6 @@ void BulkRunner::retire_tasks() {
     produced_[chunk.step] += chunk.size;
     if (steps_[chunk.step].to == nullptr) partial_results_.push_back(std::move(chunk.staging));
   }
-  on_progress_();
   on_change_();
 }
 
@@ -139,28 +136,6 @@ bool BulkRunner::is_done() const {
   };
   return tasks_.empty() && copies_.is_drained() && std::ranges::all_of(inbound_, is_drained) &&
          std::ranges::all_of(outbound_, is_delivered);
-}
-
-bool BulkRunner::is_moving() {
-  bool has_grown = false;
-  for (auto& [peer, queue] : inbound_) {
-    const Bytes before = std::exchange(queue.arrived, queue.is_drained() ? Bytes() : channels_.arrived(peer));
-    has_grown |= queue.arrived > before;
-  }
-  return has_grown || !tasks_.empty();
-}
-
-// Withdrawing copies what has arrived, so it is left out where only staging buffers are posted. Even a message that has
-// arrived whole may not be in its buffer yet.
-void BulkRunner::withdraw_buffers() {
-  for (auto& [peer, queue] : inbound_) {
-    const std::span posted = std::span(queue.chunks).subspan(queue.next, queue.posted - queue.next);
-    if (posted.size() == queue.staged) continue;
-    channels_.withdraw(peer);
-    for (Chunk& chunk : posted) chunk.staging = {};
-    queue.posted = queue.next;
-    queue.staged = 0;
-  }
 }
 
 void BulkRunner::stop() {

@@ -21,8 +21,7 @@ namespace taketurns::collective {
 class BulkRunner {
  public:
   /// `on_change` is called after any event that may let the steps go on. It should call advance().
-  BulkRunner(Environment& environment, const Roster& roster, std::string kind, std::function<void()> on_progress,
-             std::function<void()> on_change);
+  BulkRunner(Environment& environment, const Roster& roster, std::string kind, std::function<void()> on_change);
 
   /// The steps must last until they are done, or until stop().
   void start(const Steps& steps, ReduceKernel kernel);
@@ -32,11 +31,6 @@ class BulkRunner {
   void advance();
   /// Whether all that was due has arrived, and no buffer is in use.
   bool is_done() const;
-
-  /// Whether a task is running, or data has come since the last such call.
-  bool is_moving();
-  /// Nothing is written from now until the next advance(). The runner must not be moving.
-  void withdraw_buffers();
 
   /// Stops for good. No buffer is touched after this.
   void stop();
@@ -60,7 +54,6 @@ class BulkRunner {
     size_t next = 0;
     size_t posted = 0;  // An inbound queue has posted buffers for the chunks from `next` up to here.
     size_t staged = 0;  // So many of those are staging buffers.
-    Bytes arrived;      // At the last is_moving().
   };
 
   struct Task {
@@ -77,7 +70,6 @@ class BulkRunner {
   void retire_tasks();
 
   Environment& environment_;
-  std::function<void()> on_progress_;
   std::function<void()> on_change_;
   bool is_on_one_host_;
 

@@ -26,22 +26,19 @@ Communicator::Communicator(Environment& environment, const GroupOptions& options
                    .collectives_closing = [this] { return scheduler_.closing(); },
                    .on_grace_period = std::bind_front(&Communicator::on_grace_period, this),
                    .collectives_called = [this] { return scheduler_.submitted(); },
-                   .on_change = [this] { membership_.has_joined() ? continue_closing() : scheduler_.resume(); },
-                   .on_summons = callbacks_.on_summons}),
+                   .on_change = [this] { membership_.has_joined() ? continue_closing() : scheduler_.resume(); }}),
       point_to_point_(membership_, options.timeout_after_death, [this] { continue_closing(); }),
-      scheduler_(environment, membership_, callbacks_.on_progress,
+      scheduler_(environment, membership_,
                  [this] {
                    if (membership_.has_joined() && !stopped_) point_to_point_.on_joined();
                    check_held_calls();
                    continue_closing();
                  }),
       order_(std::bind_front(&Scheduler::submit, &scheduler_)),
-      timer_(environment.transport,
-             [this] {
-               check_held_calls();
-               continue_closing();
-             }),
-      holds_(environment.transport, scheduler_, point_to_point_, std::bind_front(&Communicator::fail_locally, this)) {
+      timer_(environment.transport, [this] {
+        check_held_calls();
+        continue_closing();
+      }) {
   submit(Planner(rank_, options.members).join(membership_.cards()),
          {options.timeout, [](const std::optional<Error>&, int) {}});
   if (const std::optional<std::string> obstacle = environment.lost_places.obstacle_to(options))
@@ -49,14 +46,12 @@ Communicator::Communicator(Environment& environment, const GroupOptions& options
 }
 
 void Communicator::submit(Plan plan, Completion completion, CallOrder::Id place) {
-  holds_.release(Holds::kCollectives);
   order_.add(place, std::move(plan), std::move(completion));
   check_held_calls();
 }
 
 void Communicator::give_up_place(CallOrder::Id place) {
   held_since_.reset();
-  holds_.release(Holds::kCollectives);
   order_.give_up(place);
   check_held_calls();
 }
@@ -71,11 +66,7 @@ void Communicator::receive(Output data, int source, int tag, ElementType type, C
   point_to_point_.receive(data, source, tag, type, std::move(completion));
 }
 
-bool Communicator::withdraw(uint64_t id) {
-  if (!point_to_point_.withdraw(id)) return false;
-  holds_.forget(id);
-  return true;
-}
+bool Communicator::withdraw(uint64_t id) { return point_to_point_.withdraw(id); }
 
 void Communicator::abort(std::string_view reason) {
   membership_.fail(Error(ErrorCode::aborted, fmt::format("{} aborted the group: {}", membership_.name(rank_), reason)));
@@ -127,7 +118,6 @@ void Communicator::stop(const Error& error) {
 
 void Communicator::close(std::function<void()> on_closed, std::function<void()> on_gone) {
   on_gone_ = std::move(on_gone);
-  holds_.release_all();
   phase_ = Phase::draining;
   on_closed_ = std::move(on_closed);
   closing_since_ = environment_.transport.awake();

@@ -16,8 +16,6 @@ class Communicator {
     std::function<void(const Error&)> on_failure;
     std::function<void(int rank, const Error&)> on_death;  // Also for a rank whose silence fails the group.
     std::function<void(int rank)> on_departure = [](int) {};
-    std::function<void()> on_progress = [] {};  // A collective has taken data.
-    std::function<void(uint64_t number)> on_summons = [](uint64_t) {};
   };
 
   Communicator(Environment& environment, const GroupOptions& options, Callbacks callbacks);
@@ -33,9 +31,6 @@ class Communicator {
   void receive(Output data, int source, int tag, ElementType type, Completion completion);
   /// Forgets a receive that has matched no message, without finishing it. Returns whether there was one.
   bool withdraw(uint64_t id);
-  Bytes arriving_for(std::thread::id caller) { return point_to_point_.arriving_for(caller); }
-  Holds& holds() { return holds_; }
-  void summon(uint64_t number) { membership_.summon(number); }
   void set_timeout(Duration timeout) { membership_.set_timeout(timeout); }
   void abort(std::string_view reason);
   void fail(const Error& error) { membership_.fail(error); }
@@ -75,7 +70,6 @@ class Communicator {
   Scheduler scheduler_;
   CallOrder order_;
   DeadlineTimer timer_;
-  Holds holds_;
 
   std::optional<Time> held_since_;  // Since then, no collective has run although some are held.
   std::optional<Error> stopped_;

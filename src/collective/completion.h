@@ -4,7 +4,6 @@
 
 #include <functional>
 #include <optional>
-#include <thread>
 
 #include "taketurns/error.h"
 #include "taketurns/units.h"
@@ -16,9 +15,6 @@ struct Attention {
   bool is_blocked = false;  // Whether a thread waits with no limit, and has done nothing else for a while.
   bool has_callback = false;
   pid_t thread = 0;  // Which that is.
-  bool has_waiter = false;
-  uint64_t looks = 0;      // How often a thread has polled or begun to wait,
-  std::thread::id looker;  // and which did so last.
 };
 
 /// An operation's timeout, and the way to report its outcome.
@@ -29,7 +25,6 @@ struct Completion {
   std::function<Attention()> attention;
   /// Tells the operation from the others of its group.
   uint64_t id = 0;
-  std::thread::id caller;
 };
 
 }  // namespace taketurns::collective

@@ -16,11 +16,9 @@ namespace {
 
 }  // namespace
 
-EagerExchange::EagerExchange(const Membership& membership, std::function<void()> on_progress,
-                             std::function<void(int peer)> on_change)
+EagerExchange::EagerExchange(const Membership& membership, std::function<void(int peer)> on_change)
     : ring_(membership.roster().rank, membership.roster().members),
       membership_(membership),
-      on_progress_(std::move(on_progress)),
       channels_(membership.roster(), {.kind = "eager", .urgent = true, .on_change = std::move(on_change)}) {}
 
 void EagerExchange::open(Call& call, uint64_t sequence, const Plan& plan) {
@@ -125,7 +123,6 @@ bool EagerExchange::run_step(Call& call, const Step& step) {
     Input& bytes = inbound.front().bytes;
     if (bytes.size() < step.size) throw Error(ErrorCode::incompatible, "a peer sent a truncated message");
     apply(step, call.plan_->kernel, 0, bytes.first(step.size), step.to);
-    on_progress_();
     bytes = bytes.subspan(step.size);
     if (bytes.empty()) inbound.erase(inbound.begin());
   }

@@ -48,8 +48,7 @@ class EagerExchange {
   };
 
   /// `on_change` is called when a message or an acknowledgement has come from a peer. It should call read().
-  EagerExchange(const Membership& membership, std::function<void()> on_progress,
-                std::function<void(int peer)> on_change);
+  EagerExchange(const Membership& membership, std::function<void(int peer)> on_change);
 
   /// Calls must be opened in the order of their sequence numbers. The plan must outlive the call.
   void open(Call& call, uint64_t sequence, const Plan& plan);
@@ -79,7 +78,6 @@ class EagerExchange {
 
   const Ring ring_;
   const Membership& membership_;
-  std::function<void()> on_progress_;
   Channels channels_;
   uint64_t opened_ = 0;
   std::map<uint64_t, Call*> calls_;

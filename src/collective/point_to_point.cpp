@@ -27,10 +27,6 @@ void for_each_piece(Buffer buffer, Action action) {
     action(buffer.subspan(start, std::min(kMaxPieceBytes, buffer.size() - start)));
 }
 
-auto find(auto& receives, uint64_t id) {
-  return std::ranges::find(receives, id, [](const auto& receive) { return receive.completion.id; });
-}
-
 }  // namespace
 
 /// A failure empties the lists of operations, so it is raised only after the stack has unwound.
@@ -94,8 +90,7 @@ void PointToPoint::receive(Output data, int source, int tag, ElementType type, C
   if (!has_joined_) return;
   guarded([&] {
     const auto request = std::ranges::find_if(unmatched_, [&](const Request& made) {
-      const bool fits = made.header.tag == tag && (source == Group::kAnySource || made.peer == source);
-      return fits && (held_.empty() || receive_for(made) == receive);
+      return made.header.tag == tag && (source == Group::kAnySource || made.peer == source);
     });
     if (request != unmatched_.end()) {
       match(receive, *request);
@@ -130,65 +125,6 @@ void PointToPoint::on_joined() {
 bool PointToPoint::withdraw(uint64_t id) {
   return receives_.remove_if([id](const Receive& receive) { return receive.completion.id == id && !receive.number; }) >
          0;
-}
-
-Bytes PointToPoint::arriving_for(std::thread::id caller) {
-  Bytes total;
-  for (const auto& [rank, peer] : peers_) {
-    if (peer.rendezvous_receives.empty()) continue;
-    const Receive& first = *peer.rendezvous_receives.front();
-    if (first.completion.caller == caller) total += arrived_for(first);
-  }
-  return total;
-}
-
-Bytes PointToPoint::arrived_for(const Receive& receive) {
-  return Bytes(static_cast<int64_t>(receive.data.size() - receive.missing)) + rendezvous_.arrived(receive.peer);
-}
-
-bool PointToPoint::is_held(int peer) const {
-  return std::ranges::any_of(held_, [peer](const auto& entry) { return entry.second == peer; });
-}
-
-bool PointToPoint::hold(uint64_t id) {
-  const auto receive = find(receives_, id);
-  if (receive == receives_.end() || receive->is_diverted) return true;
-  if (receive->number) {
-    const Bytes before = std::exchange(receive->arrived, arrived_for(*receive));
-    if (receive->arrived != before) return false;
-    rendezvous_.withdraw(receive->peer);
-  }
-  held_[id] = receive->number ? std::optional(receive->peer) : std::nullopt;
-  return true;
-}
-
-void PointToPoint::release(uint64_t id) {
-  const auto held = held_.extract(id);
-  if (held.empty()) return;
-  guarded([&] {
-    if (const std::optional<int> peer = held.mapped(); peer && !is_held(*peer) && peers_.contains(*peer)) {
-      for (const Receives::iterator receive : peers_[*peer].rendezvous_receives) post_missing(*receive);
-      advance_rendezvous(*peer);
-    }
-    for (Request& request : std::exchange(unmatched_, {})) on_request(std::move(request));
-  });
-}
-
-bool PointToPoint::has_held(uint64_t id) const { return held_.contains(id) && find(receives_, id) != receives_.end(); }
-
-std::vector<Input> PointToPoint::memory_of(uint64_t id) const {
-  const Input data = find(receives_, id)->data;
-  return data.empty() ? std::vector<Input>() : std::vector{data};
-}
-
-void PointToPoint::divert(uint64_t id, const Shadow& shadow, const Holds::Redirect& redirect) {
-  Receive& receive = *find(receives_, id);
-  std::vector<Output> written;
-  if (!receive.data.empty())
-    receive.data = {shadow.place_of(written.emplace_back(receive.data).data()), receive.data.size()};
-  receive.is_diverted = true;
-  redirect(receive.completion, std::move(written), nullptr);
-  release(id);
 }
 
 void PointToPoint::read_control(int peer) {
@@ -232,7 +168,7 @@ void PointToPoint::on_clear_to_send(uint64_t number, Send& send) {
 }
 
 void PointToPoint::advance_rendezvous(int peer) {
-  for (auto& receives = peers_[peer].rendezvous_receives; !receives.empty() && !is_held(peer);) {
+  for (auto& receives = peers_[peer].rendezvous_receives; !receives.empty();) {
     const std::optional<Message> piece = rendezvous_.receive(peer);
     if (!piece) break;
     const Receives::iterator receive = receives.front();
@@ -250,17 +186,12 @@ void PointToPoint::advance_rendezvous(int peer) {
   }
 }
 
-PointToPoint::Receives::iterator PointToPoint::receive_for(const Request& request) {
-  return std::ranges::find_if(receives_, [&](const Receive& waiting) {
+void PointToPoint::on_request(Request request) {
+  const auto receive = std::ranges::find_if(receives_, [&](const Receive& waiting) {
     return !waiting.number && waiting.tag == request.header.tag &&
            (waiting.peer == Group::kAnySource || waiting.peer == request.peer);
   });
-}
-
-void PointToPoint::on_request(Request request) {
-  const auto receive = receive_for(request);
-  if (receive == receives_.end() || held_.contains(receive->completion.id))
-    return unmatched_.push_back(std::move(request));
+  if (receive == receives_.end()) return unmatched_.push_back(std::move(request));
   match(receive, request);
 }
 
@@ -283,13 +214,9 @@ void PointToPoint::match(Receives::iterator receive, const Request& request) {
     return send_receipt(receive);
   }
   receive->missing = receive->data.size();
-  if (!is_held(request.peer)) post_missing(*receive);
+  for_each_piece(receive->data, [&](Output piece) { rendezvous_.post(request.peer, piece); });
   peers_[request.peer].rendezvous_receives.push_back(receive);
   control_.send(request.peer, encode_message(Header{.kind = Kind::clear_to_send, .number = request.header.number}));
-}
-
-void PointToPoint::post_missing(const Receive& receive) {
-  for_each_piece(receive.data.last(receive.missing), [&](Output piece) { rendezvous_.post(receive.peer, piece); });
 }
 
 void PointToPoint::send_receipt(Receives::iterator receive) {

@@ -6,7 +6,6 @@
 #include <map>
 
 #include "collective/completion.h"
-#include "collective/holds.h"
 #include "membership/membership.h"
 
 namespace taketurns::collective {
@@ -17,15 +16,13 @@ namespace taketurns::collective {
 ///
 /// An operation whose peer has gone ends with an error, but does not fail the group, since nobody may be waiting for
 /// it.
-class PointToPoint final : public Holds::Runner {
+class PointToPoint {
  public:
   PointToPoint(Membership& membership, Duration timeout_after_death, std::function<void()> on_change);
 
   void send(Input data, int destination, int tag, ElementType type, Completion completion);
   void receive(Output data, int source, int tag, ElementType type, Completion completion);
   bool withdraw(uint64_t id);
-  /// How much has come of the large messages that this thread's receives are in the middle of.
-  Bytes arriving_for(std::thread::id caller);
   /// Starts the operations that were called before the join had succeeded.
   void on_joined();
   /// The rank has left or died.
@@ -36,12 +33,6 @@ class PointToPoint final : public Holds::Runner {
   void stop(const Error& error);
   void close();
   bool settled() const { return control_.settled(); }
-
-  bool hold(uint64_t id) override;
-  void release(uint64_t id) override;
-  std::vector<Input> memory_of(uint64_t id) const override;
-  void divert(uint64_t id, const Shadow& shadow, const Holds::Redirect& redirect) override;
-  bool has_held(uint64_t id) const override;
 
  private:
   enum class Kind : int32_t { request_to_send, clear_to_send, receipt };
@@ -83,8 +74,6 @@ class PointToPoint final : public Holds::Runner {
     Output data;
     std::optional<uint64_t> number;  // Of the send that it has matched.
     size_t missing = 0;              // Bytes of a rendezvous that have yet to arrive.
-    Bytes arrived;                   // At the last hold(). It includes what is ahead of it on the stream.
-    bool is_diverted = false;
   };
 
   struct Request {
@@ -122,12 +111,6 @@ class PointToPoint final : public Holds::Runner {
   void on_clear_to_send(uint64_t number, Send& send);
   void on_request(Request request);
   void match(Receives::iterator receive, const Request& request);
-  /// The first receive that has matched nothing and fits the request.
-  Receives::iterator receive_for(const Request& request);
-  /// No buffer is posted for a peer while a held receive waits for its data.
-  bool is_held(int peer) const;
-  Bytes arrived_for(const Receive& receive);
-  void post_missing(const Receive& receive);
   void send_receipt(Receives::iterator receive);
   void finish_receives(int peer);
   void finish_send_if_done(uint64_t number);
@@ -151,7 +134,6 @@ class PointToPoint final : public Holds::Runner {
   bool has_joined_ = false;
   bool listens_to_all_ = false;
   std::optional<Time> first_death_;
-  std::map<uint64_t, std::optional<int>> held_;  // The ids of receives, and their sources if they have matched.
   uint64_t sends_made_ = 0;
   std::map<uint64_t, Send> sends_;
   Receives receives_;

@@ -38,13 +38,12 @@ void Scheduler::for_each_channels(Action action) {
   for (const SizeClass& size_class : size_classes_) action(size_class.runner->channels());
 }
 
-Scheduler::Scheduler(Environment& environment, Membership& membership, const std::function<void()>& on_progress,
-                     std::function<void()> on_change)
+Scheduler::Scheduler(Environment& environment, Membership& membership, std::function<void()> on_change)
     : transport_(environment.transport),
       rank_(membership.roster().rank),
       membership_(membership),
       on_change_(std::move(on_change)),
-      eager_(membership, on_progress,
+      eager_(membership,
              [this](int peer) {
                guarded([&] {
                  eager_.read(peer);
@@ -53,9 +52,8 @@ Scheduler::Scheduler(Environment& environment, Membership& membership, const std
              }),
       timer_(transport_, [this] { guarded([this] { check_oldest(); }); }) {
   for (size_t index = 0; index < kSizeClasses; ++index) {
-    size_classes_[index].runner =
-        std::make_unique<BulkRunner>(environment, membership.roster(), fmt::format("bulk{}", index), on_progress,
-                                     [this, index] { on_bulk_change(index); });
+    size_classes_[index].runner = std::make_unique<BulkRunner>(
+        environment, membership.roster(), fmt::format("bulk{}", index), [this, index] { on_bulk_change(index); });
   }
 }
 
@@ -72,58 +70,11 @@ void Scheduler::resume() {
   guarded([this] { advance(); });
 }
 
-bool Scheduler::hold(uint64_t /*key*/) {
-  if (failure_) return true;
-  std::vector<BulkRunner*> runners;
-  for (const auto& [runner, owner] : size_classes_) {
-    if (owner != nullptr && owner->is_holdable) runners.push_back(runner.get());
-  }
-  if (std::ranges::count_if(runners, &BulkRunner::is_moving) > 0) return false;
-  std::ranges::for_each(runners, &BulkRunner::withdraw_buffers);
-  return is_held_ = true;
-}
-
-void Scheduler::release(uint64_t /*key*/) {
-  if (std::exchange(is_held_, false)) resume();
-}
-
-bool Scheduler::has_held(uint64_t /*key*/) const {
-  const Collectives& last = queued_.empty() ? active_ : queued_;
-  return !last.empty() && is_held(last.back());
-}
-
-std::vector<Input> Scheduler::memory_of(uint64_t /*key*/) const {
-  std::vector<Input> parts;
-  for (const Collectives* list : {&active_, &queued_}) {
-    for (const Collective& collective : *list) {
-      collective.plan.for_each_step([&](const Step& step) {
-        for (const std::byte* start : {step.from, static_cast<const std::byte*>(step.to)}) {
-          if (collective.is_holdable && start != nullptr && step.size > 0) parts.emplace_back(start, step.size);
-        }
-      });
-    }
-  }
-  return parts;
-}
-
-void Scheduler::divert(uint64_t /*key*/, const Shadow& shadow, const Holds::Redirect& redirect) {
-  for (Collectives* list : {&active_, &queued_}) {
-    for (Collective& collective : *list) {
-      if (!std::exchange(collective.is_holdable, false)) continue;
-      collective.footprint();  // Later calls are ordered by the caller's addresses.
-      std::vector<Output> written = collective.plan.relocate(std::bind_front(&Shadow::place_of, &shadow));
-      redirect(collective.completion, std::move(written),
-               std::shared_ptr<std::byte[]>(std::move(collective.plan.scratch)));
-    }
-  }
-  resume();
-}
-
 // This runs for every chunk, so it looks at the other collectives only when this one's steps are done.
 void Scheduler::on_bulk_change(size_t size_class) {
   guarded([&] {
     const auto& [runner, owner] = size_classes_[size_class];
-    if (owner == nullptr || is_held(*owner)) return;
+    if (owner == nullptr) return;
     runner->advance();
     if (runner->is_done()) advance();
   });
@@ -137,7 +88,6 @@ void Scheduler::advance() {
       if (!admit()) break;
       collective = std::prev(active_.end());
     }
-    if (is_held(*collective)) break;
     if (advance(*collective, earlier) && collective == active_.begin()) {
       succeed_oldest();
       collective = active_.begin();

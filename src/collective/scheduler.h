@@ -7,7 +7,6 @@
 #include "collective/bulk_runner.h"
 #include "collective/completion.h"
 #include "collective/eager_exchange.h"
-#include "collective/holds.h"
 #include "membership/deadline_timer.h"
 #include "plan/footprint.h"
 
@@ -24,11 +23,10 @@ namespace taketurns::collective {
 ///
 /// Only the oldest collective can time out, or fail for lack of a rank. A rank may have gone after doing its part in
 /// that one, which must then be allowed to succeed.
-class Scheduler final : public Holds::Runner {
+class Scheduler {
  public:
   /// `on_change` is called after collectives may have finished. Failures go to `membership`.
-  Scheduler(Environment& environment, Membership& membership, const std::function<void()>& on_progress,
-            std::function<void()> on_change);
+  Scheduler(Environment& environment, Membership& membership, std::function<void()> on_change);
 
   /// The first must be the join, which runs alone.
   void submit(Plan plan, Completion completion);
@@ -40,12 +38,6 @@ class Scheduler final : public Holds::Runner {
 
   /// Call it when the membership may allow the join.
   void resume();
-
-  bool hold(uint64_t key) override;
-  void release(uint64_t key) override;
-  std::vector<Input> memory_of(uint64_t key) const override;
-  void divert(uint64_t key, const Shadow& shadow, const Holds::Redirect& redirect) override;
-  bool has_held(uint64_t key) const override;
 
   /// The rank has left after doing its part in so many collectives.
   void on_departure(int rank, uint64_t collectives);
@@ -72,7 +64,6 @@ class Scheduler final : public Holds::Runner {
     uint64_t sequence;
     Plan plan;
     Completion completion;
-    bool is_holdable = sequence > 0;  // The join and a diverted one use none of the caller's memory.
     State state = State::blocked;
     std::bitset<kSizeClasses> bulk_left;
     EagerExchange::Call eager;
@@ -102,7 +93,6 @@ class Scheduler final : public Holds::Runner {
   void guarded(Action action);
   template <class Action>
   void for_each_channels(Action action);
-  bool is_held(const Collective& collective) const { return is_held_ && collective.is_holdable; }
   void on_bulk_change(size_t size_class);
   void advance();
   bool admit();
@@ -124,7 +114,6 @@ class Scheduler final : public Holds::Runner {
   std::array<SizeClass, kSizeClasses> size_classes_;
   DeadlineTimer timer_;
 
-  bool is_held_ = false;
   uint64_t submitted_ = 0;
   uint64_t succeeded_ = 0;
   std::optional<Time> oldest_since_;  // When the first active collective became the first.

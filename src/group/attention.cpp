@@ -25,14 +25,7 @@ void AttentionMeter::wait_from_now_on() {
   if (!std::exchange(has_callback_, true) && counted_waiters_++ == 0) counted_since_ = real_now();
 }
 
-void AttentionMeter::look(std::thread::id looker) {
-  const std::lock_guard lock(mutex_);
-  ++looks_;
-  looker_ = looker;
-}
-
 void AttentionMeter::begin(Operation::Counted counted, Patience patience) {
-  look();
   const std::lock_guard lock(mutex_);
   const Time now = real_now();
   ++waiters_;
@@ -78,10 +71,7 @@ Attention AttentionMeter::read() const {
   return {.waited = waited_ + polled_ + (counted_waiters_ > 0 ? now - counted_since_ : Duration(0)),
           .is_blocked = endless_waiters_ > 0 && now - blocked_since_ >= kMaxGlanceAway,
           .has_callback = has_callback_,
-          .thread = thread_,
-          .has_waiter = waiters_ > 0,
-          .looks = looks_,
-          .looker = looker_};
+          .thread = thread_};
 }
 
 }  // namespace taketurns::collective

@@ -31,7 +31,6 @@ class AttentionMeter {
   };
 
   void wait_from_now_on();
-  void look(std::thread::id looker = std::this_thread::get_id());
   /// Polls count as a wait while they follow each other closely, and the number of ended operations stays the same. A
   /// job that looks for a rare message between its steps is not waiting for it.
   void poll(uint64_t operations_ended);
@@ -46,8 +45,6 @@ class AttentionMeter {
 
   mutable std::mutex mutex_;
   bool has_callback_ = false;
-  uint64_t looks_ = 0;
-  std::thread::id looker_;
   int waiters_ = 0;
   pid_t thread_ = 0;
   int endless_waiters_ = 0;

@@ -41,9 +41,6 @@ class GroupEndpoint::State : public std::enable_shared_from_this<State> {
   /// Runs an action as a callback of the transport, in the order of these calls, unless the group has closed or the
   /// endpoint has stopped.
   void post(std::shared_ptr<collective::GroupState> group, std::function<void(collective::Communicator&)> action);
-  /// Like post(), but it runs at once, and gives the action's answer.
-  std::optional<bool> ask(const collective::GroupState& group,
-                          const std::function<bool(collective::Communicator&)>& action);
   /// Posts the action that begins an operation. The operation ends with finish(), or when the endpoint stops.
   Operation start(OperationState operation, std::function<void(const OperationState&)> action);
   /// Ends an operation once the transport has sent what the peers still need, since its waiter may then end the

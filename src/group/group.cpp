@@ -62,16 +62,7 @@ Communicator::Callbacks recording_in(const std::shared_ptr<GroupState>& group) {
               [group](int peer) {
                 const std::lock_guard lock(group->mutex);
                 group->departed.insert(peer);
-              },
-          .on_progress = [group] { ++group->progress; }};
-}
-
-/// A stand-in for the core. The action is called and destroyed on the thread of the deliveries.
-std::function<void(uint64_t)> deferred(std::function<void(uint64_t)> action, Deliveries& deliveries) {
-  const auto original = std::make_shared<std::function<void(uint64_t)>>(std::move(action));
-  return [&deliveries, call = original.get(), kept = deliveries.defer_release(original)](uint64_t number) {
-    deliveries.post([call, number] { (*call)(number); });
-  };
+              }};
 }
 
 template <class Block>
@@ -102,9 +93,7 @@ class Group::Implementation {
         state_(*endpoint.state_),
         group_(std::make_shared<GroupState>(endpoint.state_)),
         timeout_(options.timeout) {
-    Communicator::Callbacks callbacks = recording_in(group_);
-    if (options.on_summons) callbacks.on_summons = deferred(std::exchange(options.on_summons, {}), state_.deliveries());
-    state_.open(group_, options, std::move(callbacks));
+    state_.open(group_, options, recording_in(group_));
   }
 
   /// Callbacks may go on using the group until this returns. One that calls it cannot wait for those behind it.
@@ -123,8 +112,8 @@ class Group::Implementation {
           const auto finish = [&state, operation](const std::optional<Error>& error, int source) {
             state.finish(operation, error, source);
           };
-          action(*group->communicator, Completion{timeout, finish, [operation] { return operation->attention(); },
-                                                  operation->id(), operation->caller});
+          action(*group->communicator,
+                 Completion{timeout, finish, [operation] { return operation->attention(); }, operation->id()});
         });
   }
 
@@ -150,10 +139,6 @@ class Group::Implementation {
 
   void abort(std::string_view reason) {
     state_.post(group_, [reason = std::string(reason)](Communicator& communicator) { communicator.abort(reason); });
-  }
-
-  void summon(uint64_t number) {
-    state_.post(group_, [number](Communicator& communicator) { communicator.summon(number); });
   }
 
   std::optional<Error> error() const {
@@ -253,7 +238,6 @@ Operation Group::receive(Output data, int source, int tag, ElementType type) {
 
 void Group::set_timeout(Duration timeout) { implementation_->set_timeout(checked_timeout(timeout)); }
 void Group::abort(std::string_view reason) { implementation_->abort(reason); }
-void Group::summon(uint64_t number) { implementation_->summon(number); }
 std::optional<Error> Group::error() const { return implementation_->error(); }
 std::optional<Error> Group::death_of(int rank) const { return implementation_->death_of(rank); }
 bool Group::has_left(int rank) const { return implementation_->has_left(rank); }

@@ -168,15 +168,6 @@ void GroupEndpoint::State::post(std::shared_ptr<collective::GroupState> group,
   });
 }
 
-std::optional<bool> GroupEndpoint::State::ask(const collective::GroupState& group,
-                                              const std::function<bool(collective::Communicator&)>& action) {
-  std::optional<bool> answer;
-  reactor_.change(Access::change, [&](Access&) {
-    if (!has_failed_ && group.communicator != nullptr) answer = action(*group.communicator);
-  });
-  return answer;
-}
-
 Operation GroupEndpoint::State::start(OperationState operation, std::function<void(const OperationState&)> action) {
   // It is not done before this callback has returned, or a chain of callbacks would nest without end.
   if (Deliveries::in_callback()) Operation(operation).notify([] {});

@@ -20,8 +20,6 @@ struct GroupState {
   const std::weak_ptr<GroupEndpoint::State> endpoint;  // It outlives every operation that has not ended.
   std::atomic<CallOrder::Id> last_id = CallOrder::kEnd;
   std::atomic<size_t> operations_not_done = 0;
-  std::atomic<uint64_t> progress = 0;
-  std::atomic<std::thread::id> last_collectives_caller;
 
   // These are used only with the endpoint locked.
   Communicator* communicator = nullptr;  // Until the group has closed.

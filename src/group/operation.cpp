@@ -18,7 +18,6 @@ std::atomic<uint64_t> operations_ended = 0;  // In all the groups of this proces
 Operation::State::State(std::shared_ptr<collective::GroupState> group, Kind kind)
     : group_(std::move(group)), kind_(kind), id_(group_->next_id()) {
   ++group_->operations_not_done;
-  if (kind == Kind::collective) group_->last_collectives_caller = caller;
 }
 
 Operation::State::~State() {
@@ -122,7 +121,6 @@ bool Operation::done() const { return state_->poll(); }
 
 bool Operation::State::poll() {
   if (is_done()) return true;
-  attention_.look();
   if (kind_ != Kind::collective) attention_.poll(operations_ended);
   return false;
 }
@@ -167,40 +165,6 @@ int Operation::source() const { return state_->has_ended() ? state_->source_ : -
 bool Operation::withdraw() const {
   const auto endpoint = state_->group_->endpoint.lock();
   return endpoint && state_->kind_ == State::Kind::receive && endpoint->withdraw(state_, *state_->group_);
-}
-
-uint64_t Operation::progress() const {
-  const uint64_t own = state_->refused_holds_ + (state_->has_ended() ? 1 : 0);
-  const collective::GroupState& group = *state_->group_;
-  const bool counts_collectives =
-      state_->kind_ == State::Kind::collective || group.last_collectives_caller == state_->caller;
-  return counts_collectives ? own + group.progress : own;
-}
-
-void Operation::ask_for() const { state_->attention_.look(std::thread::id()); }
-
-bool Operation::hold(Duration limit) const {
-  collective::GroupState& group = *state_->group_;
-  const auto endpoint = group.endpoint.lock();
-  if (!endpoint) return true;
-  const auto hold = [this, limit](collective::Communicator& communicator) {
-    const Bytes arriving = communicator.arriving_for(std::this_thread::get_id());
-    if (std::exchange(state_->arriving_, arriving) != arriving && arriving > Bytes()) return false;
-    if (state_->kind_ == State::Kind::send) return true;
-    return (state_->has_begun || state_->has_ended()) && communicator.holds().hold(state_->hold_key(), limit);
-  };
-  const bool is_held = endpoint->ask(group, hold).value_or(true);
-  if (!is_held) ++state_->refused_holds_;
-  return is_held;
-}
-
-void Operation::release() const {
-  if (const auto endpoint = state_->group_->endpoint.lock()) {
-    endpoint->ask(*state_->group_, [this](collective::Communicator& communicator) {
-      communicator.holds().release(state_->hold_key());
-      return true;
-    });
-  }
 }
 
 void Operation::on_done(std::function<void()> action) const {

@@ -32,7 +32,6 @@ class Operation::State : public std::enable_shared_from_this<State> {
   bool has_callbacks();
   collective::Attention attention() const { return attention_.read(); }
 
-  const std::thread::id caller = std::this_thread::get_id();  // The thread that has started it.
   bool has_begun = false;  // Whether its group has been given it. The endpoint's lock guards this.
 
  private:
@@ -41,7 +40,6 @@ class Operation::State : public std::enable_shared_from_this<State> {
 
   enum class Phase : uint8_t { running, ended, done };
 
-  uint64_t hold_key() const { return kind_ == Kind::collective ? collective::Holds::kCollectives : id_; }
   /// Returns false if the operation is done already.
   bool precede(Pointer next);
   /// Makes an operation whose predecessors are done, and then its successors, done. Returns the first that has
@@ -69,8 +67,6 @@ class Operation::State : public std::enable_shared_from_this<State> {
   std::atomic<Phase> phase_ = Phase::running;  // Once it has ended, the next two never change.
   std::optional<Error> error_;
   int source_ = -1;
-  std::atomic<uint64_t> refused_holds_ = 0;
-  Bytes arriving_;  // For the thread that last tried to hold it. The endpoint's lock guards this.
   std::list<std::function<void()>> callbacks_;
   std::atomic<std::thread::id> caller_;  // The thread that runs them.
   Pointer next_;                         // The collective that has ended after this one, and waits for it to be done.

@@ -73,20 +73,6 @@ struct Plan {
     for (const Steps& steps : bulk) std::ranges::for_each(steps, action);
   }
 
-  /// Makes the steps use other memory, and returns the parts that they would have written.
-  template <class PlaceOf>
-  std::vector<std::span<std::byte>> relocate(PlaceOf place_of) {
-    std::vector<std::span<std::byte>> written;
-    const auto move = [&](Step& step) {
-      if (step.size == 0) return;
-      if (step.from != nullptr) step.from = place_of(step.from);
-      if (step.to != nullptr) step.to = place_of(written.emplace_back(step.to, step.size).data());
-    };
-    std::ranges::for_each(eager, move);
-    for (Steps& steps : bulk) std::ranges::for_each(steps, move);
-    return written;
-  }
-
   Signature call;
   ReduceKernel kernel = nullptr;
   /// Small steps, which run strictly in this order. They pass bulk data at the sender and count toward no burst.

@@ -166,11 +166,9 @@ TEST_P(Messages, AReceiveThatWasWithdrawnTakesNone) {
     const Operation kept = job.groups[0]->receive(bytes(second), 1);
     EXPECT_TRUE(withdrawn.withdraw());
     expect_all_fail({withdrawn}, ErrorCode::cancelled, "withdrawn");
-    const uint64_t before = kept.progress();
     job.groups[1]->send(bytes(sent), 0).wait();
     EXPECT_FALSE(kept.withdraw());
     kept.wait();
-    EXPECT_GT(kept.progress(), before);
     EXPECT_EQ(first, Numbers{0});
     EXPECT_EQ(second, sent);
   }
