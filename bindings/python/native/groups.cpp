@@ -21,6 +21,12 @@ void abort_and_wait(const std::weak_ptr<Group>& group, const Operation& operatio
   operation.wait_for(kForever);
 }
 
+void raise_ctrl_c() {
+  if (!take_ctrl_c()) return;
+  PyErr_SetNone(PyExc_KeyboardInterrupt);
+  throw py::error_already_set();
+}
+
 /// An operation, with the buffers that it uses.
 class Pending {
  public:
@@ -29,7 +35,6 @@ class Pending {
   Pending(Operation operation, Kind kind, std::shared_ptr<Loan> loan, std::weak_ptr<Group> group)
       : operation_(std::move(operation)),
         kind_(kind),
-        line_(kind == Kind::collective ? static_cast<const void*>(group.lock().get()) : this),
         loan_(std::move(loan)),
         group_(std::move(group)) {}
   Pending(const Pending&) = delete;
@@ -40,18 +45,10 @@ class Pending {
 
   void wait(const Deadline& deadline) {
     is_overdue_ = true;
-    const Awaited awaited{[&](Duration limit) {
-                            return deadline.is_endless() ? operation_.wait_slice(limit) : operation_.wait_for(limit);
-                          },
-                          [this] { return operation_.progress(); },
-                          [this] { return operation_.hold(); },
-                          [this] { operation_.release(); },
-                          line_,
-                          number_};
-    SignalGate gate(awaited);
-    deadline.poll("the operation was under way", awaited.happens_within, [&] {
-      if (!gate.run_handlers()) throw py::error_already_set();
-    });
+    const auto ends_within = [&](Duration limit) {
+      return deadline.is_endless() ? operation_.wait_slice(limit) : operation_.wait_for(limit);
+    };
+    deadline.poll("the operation was under way", ends_within, &raise_ctrl_c);
     is_overdue_ = false;
     loan_->give_back();
     if (const auto error = operation_.error()) throw Error(*error);
@@ -59,12 +56,10 @@ class Pending {
 
   /// The wait of a blocking call. Its caller cannot tell whether a call that raised took effect, so the group fails.
   void wait_or_abort() {
-    const pid_t process = getpid();
     try {
       wait(Deadline());
-      run_signal_handlers();
+      raise_ctrl_c();
     } catch (const py::error_already_set&) {
-      if (getpid() != process) throw;  // A handler has forked, and the group is the parent's.
       without_gil([this] { abort_and_wait(group_, operation_, "interrupted"); });
       is_overdue_ = false;
       loan_->give_back();
@@ -74,10 +69,6 @@ class Pending {
 
   bool done() {
     const bool is_done = operation_.done();
-    if (!is_done) {
-      operation_.ask_for();
-      SignalGate::let_go(line_, number_);
-    }
     is_overdue_ = is_overdue_ && !is_done;
     return is_done;
   }
@@ -91,12 +82,8 @@ class Pending {
       abort_and_wait(group_, operation_, "a receive that was given up has taken a message");
   }
 
-  static inline uint64_t made = 0;  // The GIL guards it.
-
-  const uint64_t number_ = ++made;
   Operation operation_;
   Kind kind_;
-  const void* line_;
   std::shared_ptr<Loan> loan_;
   std::weak_ptr<Group> group_;
   bool is_overdue_ = false;  // A wait has ended early, and the program has not seen the outcome since.

@@ -1,11 +1,12 @@
 // Carries events from the network threads, which must never wait for the interpreter, to the thread in _log.py.
 #include <pthread.h>
 
-#include <condition_variable>
+#include <atomic>
 
 #include "base/arguments.h"
 #include "base/per_process.h"
 #include "bindings.h"
+#include "taketurns_python/log_queue.h"
 
 namespace py = pybind11;
 using namespace py::literals;
@@ -13,46 +14,25 @@ using namespace py::literals;
 namespace taketurns::python {
 namespace {
 
-// If a stuck interpreter lets this many events pile up, later ones are dropped.
-constexpr size_t kMaxWaiting = 4096;
-
-struct LogQueue {
-  std::mutex mutex;
-  std::condition_variable filled;
-  std::vector<LogEvent> events;
-  std::atomic<LogLevel> level = LogLevel::warning;
-};
+std::atomic<LogLevel> lowest_level = LogLevel::warning;
 
 LogQueue& log_queue() { return per_process<LogQueue>(); }
 
 void enqueue(const LogEvent& event) {
-  LogQueue& queue = log_queue();
-  if (event.level < queue.level) return;
-  const std::scoped_lock lock(queue.mutex);
-  if (queue.events.size() < kMaxWaiting) queue.events.push_back(event);
-  queue.filled.notify_one();
+  if (event.level >= lowest_level) log_queue().push(event);
 }
 
 void wait_for_events(double timeout) {
   pthread_setname_np(pthread_self(), "taketurns-log");  // Groups tell the library's threads by their names.
   const Duration limit = seconds_argument(timeout, "timeout");
-  without_gil([&] {
-    LogQueue& queue = log_queue();
-    std::unique_lock lock(queue.mutex);
-    queue.filled.wait_for(lock, limit, [&] { return !queue.events.empty(); });
-  });
+  without_gil([&] { log_queue().await_events(limit); });
 }
 
-py::list take_events() {
-  std::unique_lock lock(log_queue().mutex);
-  const std::vector<LogEvent> events = std::exchange(log_queue().events, {});
-  lock.unlock();
-  return to_python(events);
-}
+py::list take_events() { return to_python(log_queue().take()); }
 
 // The numbers are those of Python's logging module.
 void set_log_level(int level) {
-  log_queue().level = level <= 10 ? LogLevel::debug : level <= 20 ? LogLevel::info : LogLevel::warning;
+  lowest_level = level <= 10 ? LogLevel::debug : level <= 20 ? LogLevel::info : LogLevel::warning;
 }
 
 }  // namespace

@@ -13,7 +13,7 @@
 #include "loan.h"
 #include "signals.h"
 #include "taketurns/endpoint.h"
-#include "taketurns_python/signal_gate.h"
+#include "taketurns_python/ctrl_c.h"
 
 namespace taketurns::python {
 

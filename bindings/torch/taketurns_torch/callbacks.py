@@ -1,44 +1,36 @@
-"""Tells the backend which callback of a future is running, so that the ranks pair its collectives alike.
+"""Tells the backend which callback of a future is running, and which works a wait for a future needs.
 
-PyTorch runs a callback on the thread that completes the future, or at once if the future is done. A backend sees
-neither that a callback is attached nor that one runs, so this wraps the methods of futures. Those of other backends
-and of RPC are passed through untouched.
+A backend sees neither, so this wraps the methods of futures. Those of other backends and of RPC are passed through
+untouched.
 """
 
 from __future__ import annotations
 
+import contextlib
 import dataclasses
 import functools
-import sys
-import threading
 import weakref
-import zlib
 from collections.abc import Callable
-from types import FrameType
 from typing import Any
 
 import torch
 from torch._C._distributed_c10d import Work
 
-from . import extension
+from . import ddp_hooks, extension
 
-_STEP = 0.05  # Seconds. Counting them leaves out the time in which the process was frozen.
+_MAX_NAME = 24  # So that a collective's label has room for the rest.
 
 
-@dataclasses.dataclass
+@dataclasses.dataclass(frozen=True)
 class _Origin:
     """What a future waits for."""
 
-    source: Any
-    parts: tuple[Any, ...]  # The sources of all the futures that it needs.
-    is_derived: bool = False  # A callback must return before it is done.
-    is_of_a_work: bool = False
-    has_callbacks: bool = False  # It is not kept for a work's future, which may have several Python objects.
+    sources: tuple[Any, ...] = ()
+    needs_only_collectives: bool = False  # So it is bound to end.
 
 
 # The futures of this backend's works, and those that are derived from them or from a program's own futures.
 _origins: dict[weakref.ref[Any], _Origin] = {}
-_add_plain_callback = torch._C.Future.add_done_callback
 
 
 def _set_origin(future: Any, origin: _Origin) -> None:
@@ -47,118 +39,80 @@ def _set_origin(future: Any, origin: _Origin) -> None:
 
 
 def _origin_of(future: Any) -> _Origin | None:
-    if isinstance(future, torch.futures.Future):
-        return _Origin(source := extension.load().Source(), (source,))
-    return _origins.get(weakref.ref(future))
+    return _Origin() if isinstance(future, torch.futures.Future) else _origins.get(weakref.ref(future))
 
 
-def _code_of(callback: Any) -> int:
-    """A number that is the same in every process that runs this program."""
-    code = getattr(getattr(callback, "func", callback), "__code__", None)
-    return zlib.crc32(f"{code.co_qualname} {code.co_firstlineno}".encode()) if code else 0
+def _name_of(callback: Any) -> str:
+    """It is the same in every process that runs this program."""
+    function = getattr(callback, "func", callback)
+    code = getattr(function, "__code__", None)
+    name, line = (code.co_name, code.co_firstlineno) if code else (type(function).__name__, 0)
+    return f"{name.encode()[:_MAX_NAME].decode(errors='ignore')}:{line}"
 
 
-def _site_of(frame: FrameType | None) -> int:
-    """Stands for the program's lines that led here, since PyTorch called its hook or its callback began."""
-    lines = []
-    while frame is not None:
-        module = str(frame.f_globals.get("__name__"))
-        if module != "torch.futures":
-            if module.startswith("torch.") or module == __name__:
-                break
-            lines.append((frame.f_code.co_qualname, frame.f_lineno))
-        frame = frame.f_back
-    return zlib.crc32(repr(lines).encode())
-
-
-def _noting_source(original: Callable[..., Any]) -> Callable[..., Any]:
+def _noting_sources(original: Callable[..., Any]) -> Callable[..., Any]:
     # The names matter, since pybind11 knows by them that a subclass's method is calling its base.
     @functools.wraps(original)
     def get_future(self: Any) -> Any:
-        native = extension.load()
-        native.source_of_last_future()
-        future = original(self)
-        if (source := native.source_of_last_future()) is not None:
-            _set_origin(future, _Origin(source, (source,), is_of_a_work=True))
+        future, sources = extension.load().call_noting_sources(original, self)
+        if sources:
+            _set_origin(future, _Origin(tuple(sources), all(source.is_collective for source in sources)))
         return future
 
     return get_future
 
 
-def _attach_through_a_gate(original: Callable[..., Any], future: Any, turn: Any, run: Callable[[Any], Any]) -> Any:
-    """Attaches a future's second or later callback so that it can be run ahead of PyTorch's own order."""
-    gate, lock = torch._C.Future([]), threading.RLock()
-
-    def open_gate(_: Any = None) -> None:
-        with lock:  # So the future's next callback begins only after this one, wherever that runs.
-            if future.done() and not gate.done():
-                gate.set_result(None)
-
-    derived = original(gate, run)
-    turn.allow_early_start(open_gate)
-    _add_plain_callback(future, open_gate)
-    return derived
-
-
-def _taking_a_turn(original: Callable[..., Any]) -> Callable[..., Any]:
-    @functools.wraps(original)
-    def attach(future: Any, callback: Callable[[Any], Any]) -> Any:
-        if not callable(callback) or (origin := _origin_of(future)) is None:
-            return original(future, callback)
-        is_later = origin.source.has_callbacks if origin.is_of_a_work else origin.has_callbacks
-        turn = extension.load().Turn(origin.source, _code_of(callback), _site_of(sys._getframe().f_back))
-
-        def run(_: Any) -> Any:
-            with turn:
-                return callback(future)
-
-        if is_later and origin.source.is_collective and not future.done():
-            derived = _attach_through_a_gate(original, future, turn, run)
-        else:
-            derived = original(future, run)
-        origin.has_callbacks = True
-        if derived is not None:
-            _set_origin(derived, _Origin(origin.source, origin.parts, is_derived=True))
-        return derived
-
-    return attach
-
-
-def _passing_source_on(original: Callable[..., Any]) -> Callable[..., Any]:
+def _passing_sources_on(original: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(original)
     def collect_all(futures: Any) -> Any:
         collected = original(futures)
         if origins := [origin for origin in map(_origin_of, futures) if origin is not None]:
-            is_bound_to_end = len(origins) == len(futures) and all(each.source.is_collective for each in origins)
-            source = origins[-1].source.collected() if is_bound_to_end else extension.load().Source()
-            parts = tuple(dict.fromkeys(part for each in origins for part in each.parts))
-            _set_origin(collected, _Origin(source, parts, any(each.is_derived for each in origins)))
+            sources = tuple(dict.fromkeys(source for each in origins for source in each.sources))
+            is_bound_to_end = len(origins) == len(futures) and all(each.needs_only_collectives for each in origins)
+            _set_origin(collected, _Origin(sources, is_bound_to_end))
         return collected
 
     return collect_all
 
 
-def _await_in_callback(future: Any, origin: _Origin) -> None:
-    """Callbacks may wait for each other, so this gives up once none has been active for the group's timeout."""
-    is_done, stuck = threading.Event(), 0.0
-    _add_plain_callback(future, lambda _: is_done.set())
-    while not is_done.wait(_STEP) and not future.done():
-        stuck = 0 if extension.load().is_any_callback_active() else stuck + _STEP
-        for part in origin.parts:
-            if stuck > part.timeout > 0:
-                part.give_up_on_callbacks()
+def _announcing_callback(original: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(original)
+    def attach(future: Any, callback: Callable[[Any], Any]) -> Any:
+        if not callable(callback) or (origin := _origin_of(future)) is None:
+            return original(future, callback)
+        attachment = extension.load().Callback(name := _name_of(callback), origin.sources)
+        history = ddp_hooks.history_of(name)
+        exits: list[BaseException] = []
+
+        def run(_: Any) -> Any:
+            try:
+                return attachment.run(callback, future)
+            except (KeyboardInterrupt, SystemExit) as error:
+                exits.append(error)
+                raise
+            finally:
+                if history is not None:
+                    history.note_run(attachment.is_local)
+
+        if history is not None and history.may_start_collectives and origin.needs_only_collectives:
+            with contextlib.suppress(RuntimeError):  # The callback gets the future's error.
+                future.wait()
+        derived = original(future, run)
+        if exits:  # PyTorch would turn a Ctrl-C in a callback that runs at once into the future's error.
+            raise exits.pop()
+        if derived is not None:
+            _set_origin(derived, origin)
+        return derived
+
+    return attach
 
 
-def _awaiting_source(original: Callable[..., Any]) -> Callable[..., Any]:
+def _awaiting_sources(original: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(original)
     def wait(future: Any) -> Any:
-        for part in origin.parts if (origin := _origin_of(future)) is not None else ():
-            if not future.done():
-                part.wait()
-        needs_callbacks = origin is not None and origin.is_derived and origin.source.is_collective
-        if needs_callbacks and not future.done() and extension.load().is_in_callback():
-            extension.load().call_inactive(functools.partial(_await_in_callback, future, origin))
-        return original(future)
+        if (origin := _origin_of(future)) is None:
+            return original(future)
+        return extension.load().wait_for_future(original, future, origin.sources)
 
     return wait
 
@@ -166,10 +120,11 @@ def _awaiting_source(original: Callable[..., Any]) -> Callable[..., Any]:
 @functools.cache
 def install() -> None:
     for owner, name, wrap in [
-        (Work, "get_future", _noting_source),
-        (torch._C.Future, "then", _taking_a_turn),
-        (torch._C.Future, "add_done_callback", _taking_a_turn),
-        (torch._C.Future, "wait", _awaiting_source),
-        (torch._C, "_collect_all", _passing_source_on),
+        (Work, "get_future", _noting_sources),
+        (torch._C, "_collect_all", _passing_sources_on),
+        (torch._C.Future, "then", _announcing_callback),
+        (torch._C.Future, "add_done_callback", _announcing_callback),
+        (torch._C.Future, "wait", _awaiting_sources),
+        (torch.distributed, "_register_comm_hook", ddp_hooks.watching_the_hook),
     ]:
         setattr(owner, name, wrap(getattr(owner, name)))

@@ -3,42 +3,54 @@
 from __future__ import annotations
 
 import atexit
-import gc
+import contextlib
+import functools
 import multiprocessing
 import os
 import sys
+import threading
+import traceback
 from types import FrameType, ModuleType, SimpleNamespace
 from typing import Any
 
 # These end a forked worker with os._exit(). Most versions of Python run none of its exit handlers.
 _FORKING_MODULES = ("multiprocessing.popen_fork", "multiprocessing.forkserver")
-_worker = SimpleNamespace(process=None, native=None, exit=os._exit)
+_UNRESERVED_MONITORS = (4, 3)
+_exit = SimpleNamespace(code=None)  # As SystemExit's.
 
 
 def leave_at_exit(native: ModuleType) -> None:
-    status = SimpleNamespace(is_error=False)
-    _note_exit_status(native, status)
-    atexit.register(lambda _: None, _AfterExitHandlers(native, status))
+    _watch_for_system_exit(native)
+    atexit.register(lambda _: None, _AfterExitHandlers(native))
 
 
 def leave_with_this_worker(native: ModuleType) -> None:
     """Does the same if this process is a worker of `multiprocessing`, once its threads have ended."""
-    if multiprocessing.parent_process() is None:
-        return
-    if _worker.process is None:
-        _worker.exit = os._exit
-        vars(os)["_exit"] = _exit
-    _worker.process, _worker.native = os.getpid(), native
+    if multiprocessing.parent_process() is not None:
+        _watch_worker(native, os.getpid())
 
 
-def _exit(status: int) -> None:
-    try:
-        if _worker.process == os.getpid() and _ends_a_worker(sys._getframe().f_back):
-            _worker.native.leave_at_exit(status != 0, False)
+@functools.cache
+def _watch_worker(native: ModuleType, process: int) -> None:
+    """A worker joins its threads last, and then returns its exit code. Only those last steps are profiled."""
+    bootstrap = vars(multiprocessing.process.BaseProcess)["_bootstrap"].__code__
+
+    def on_event(frame: FrameType, event: str, code: Any) -> None:
+        if event != "return" or frame.f_code is not bootstrap:
+            return
+        sys.setprofile(None)
+        _exit.code = code
+        if _ends_a_worker(frame.f_back):
+            native.leave_at_exit(code != 0, False)
             sys.stdout.flush()  # A callback may have written since.
             sys.stderr.flush()
-    finally:
-        _worker.exit(status)
+
+    def before_joining_threads() -> None:
+        if os.getpid() == process:
+            sys.setprofile(on_event)
+
+    with contextlib.suppress(RuntimeError):  # The worker is past that point already.
+        vars(threading)["_register_atexit"](before_joining_threads)
 
 
 def _ends_a_worker(frame: FrameType | None) -> bool:
@@ -48,29 +60,28 @@ def _ends_a_worker(frame: FrameType | None) -> bool:
 class _AfterExitHandlers:
     """Any exit handler may need the groups. atexit lets go of its handlers' arguments once all of them have run."""
 
-    def __init__(self, native: ModuleType, status: SimpleNamespace) -> None:
+    def __init__(self, native: ModuleType) -> None:
         self._native = native
-        self._status = status
 
     def __del__(self) -> None:
         if _ends_a_worker(caller := sys._getframe().f_back):
-            return  # Its groups are left by _exit(). A new worker also drops its parent's handlers from there.
+            return  # It has left its groups already. A new worker also drops its parent's handlers from there.
         # Python keeps any other exception that ends it in sys.last_value.
-        has_failed = self._status.is_error or hasattr(sys, "last_value")
+        has_failed = _exit.code not in (None, 0) or hasattr(sys, "last_value")
         self._native.leave_at_exit(has_failed, caller is None)
 
 
-def _note_exit_status(native: ModuleType, status: SimpleNamespace) -> None:
-    """Python tells nobody of the SystemExit that ends it. But it reads that one's `code`, with no frame running."""
-    member: Any = vars(SystemExit)["code"]
-    current_frame = sys._getframe
-
-    def read(exception: SystemExit) -> Any:
-        code = member.__get__(exception)
-        if current_frame().f_back is None:
-            status.is_error = code is not None and (not isinstance(code, int) or code != 0)
-        return code
-
-    (attributes,) = gc.get_referents(vars(SystemExit))
-    attributes["code"] = property(read, member.__set__, member.__delete__, member.__doc__)
-    native.note_changed_type(SystemExit)
+def _watch_for_system_exit(native: ModuleType) -> None:
+    """Only a monitor, which Python has from 3.12 on, sees the SystemExit that leaves the program's outermost frame."""
+    monitoring = getattr(sys, "monitoring", None)
+    innermost = sys._current_frames().get(threading.main_thread().ident or 0)
+    if monitoring is None or innermost is None:
+        return
+    *_, (outermost, _) = traceback.walk_stack(innermost)
+    for monitor in _UNRESERVED_MONITORS:
+        if monitoring.get_tool(monitor) is None:
+            monitoring.use_tool_id(monitor, "taketurns")
+            recorder = native.exit_recorder(outermost.f_code, _exit)
+            monitoring.register_callback(monitor, monitoring.events.PY_UNWIND, recorder)
+            monitoring.set_events(monitor, monitoring.events.PY_UNWIND)
+            return

@@ -2,9 +2,10 @@
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from datetime import timedelta
 from typing import Any
 
@@ -60,6 +61,24 @@ def _refusing_sparse_complex(original: Callable[[Any], bool]) -> Callable[[Any],
     return supports_complex
 
 
+def _ending_a_failed_batch(original: Callable[..., Any]) -> Callable[..., Any]:
+    """After an exception in batch_isend_irecv(), PyTorch would go on collecting the group's sums, and never run them."""
+
+    @contextlib.contextmanager
+    def coalescing_manager(group: Any = None, device: Any = None, async_ops: bool = False) -> Iterator[Any]:
+        try:
+            with original(group, device, async_ops) as manager:
+                yield manager
+        except BaseException:
+            group = group or c10d.GroupMember.WORLD
+            if device == torch.device("cpu") and native_group(group) is not None:
+                c10d._world.pg_coalesce_state.pop(group, None)
+                group._end_coalescing(device)
+            raise
+
+    return coalescing_manager
+
+
 class _Batch:
     def __init__(self, works: list[Any]) -> None:
         self._works = works
@@ -69,7 +88,7 @@ class _Batch:
 
 
 def _joining_a_pipelines_batch(original: Callable[[list[Any]], list[Any]]) -> Callable[[list[Any]], list[Any]]:
-    """Early pipelines wait only for a batch's last work, since NCCL gives just one."""
+    """Early pipelines wait only for a batch's last work, and their wrappers for debugging hide coalescing."""
 
     @functools.wraps(original)
     def batch_isend_irecv(p2p_op_list: list[Any]) -> list[Any]:
@@ -97,6 +116,7 @@ def install() -> None:
     c10d._set_pg_timeout = _setting_our_timeout(c10d._set_pg_timeout)
     c10d.ProcessGroup._get_backend_name = _naming_a_cpu_backend(c10d.ProcessGroup._get_backend_name)
     c10d.supports_complex = _refusing_sparse_complex(c10d.supports_complex)
+    c10d._coalescing_manager = _ending_a_failed_batch(c10d._coalescing_manager)
     if torch.__version__ < "2.9":
         torch.distributed.batch_isend_irecv = _joining_a_pipelines_batch(torch.distributed.batch_isend_irecv)
     if torch.__version__ < "2.13":

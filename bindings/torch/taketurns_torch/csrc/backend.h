@@ -4,7 +4,9 @@
 #include <torch/csrc/distributed/c10d/Backend.hpp>
 #include <torch/version.h>
 
-#include "work.h"
+#include <thread>
+
+#include "batch.h"
 
 namespace taketurns::pytorch {
 
@@ -35,6 +37,10 @@ class Backend final : public c10d::Backend {
   uint64_t getSequenceNumberForGroup() override { return collectives_; }
   void abort() override;
   void shutdown() override;
+  /// The calls that a thread makes between these two become one Batch. Each begins at once.
+  void startCoalescing() override;
+  Result endCoalescing() override;
+  bool supportsCoalescing() const override { return true; }
 
   Result barrier(const c10d::BarrierOptions& options) override;
   Result broadcast(Tensors& tensors, const c10d::BroadcastOptions& options) override;
@@ -70,10 +76,10 @@ class Backend final : public c10d::Backend {
     const char* title;  // For the profiler.
   };
 
-  /// The calls may be made later, on another thread, so they must own what they use, and no tensor.
-  Result start(Label label, Buffers& buffers, std::chrono::milliseconds timeout, std::vector<Call> calls);
+  Result start(Label label, Buffers& buffers, std::chrono::milliseconds timeout, const std::vector<Call>& calls);
   /// Waits for the earlier collectives that the group cannot order before one on these buffers.
   void await_prerequisites(const Buffers& buffers);
+  void add_to_open_batch(const c10::intrusive_ptr<Work>& work);
 
   /// It shares this group's endpoint and addresses, so it needs no store. Returns once all its ranks have joined.
   c10::intrusive_ptr<Backend> subgroup(const std::string& id, const std::vector<int>& ranks, Duration timeout);
@@ -85,6 +91,8 @@ class Backend final : public c10d::Backend {
   std::shared_ptr<SharedGroup> group_;
   c10::intrusive_ptr<Options> options_;
   std::atomic<uint64_t> collectives_ = 0;
+  std::mutex batches_mutex_;
+  std::map<std::thread::id, Batch::Works> open_batches_;
   std::mutex splits_mutex_;
   std::map<std::string, uint64_t> splits_;  // How often each subgroup has been made.
 };

@@ -4,12 +4,9 @@
 #include <ATen/core/LegacyTypeDispatch.h>
 #include <ATen/ops/empty.h>
 #include <ATen/ops/from_blob.h>
-#include <c10/util/hash.h>
 
 #include <algorithm>
 #include <span>
-
-#include "interpreter.h"
 
 namespace taketurns::pytorch {
 namespace {
@@ -41,9 +38,6 @@ void copy_quietly(const at::Tensor& from, const at::Tensor& to) {
   const at::AutoDispatchBelowADInplaceOrView hidden;
   copyable(to).copy_(copyable(from));
 }
-
-/// It grows with each change in place, unless that is made through `.data` or to an inference tensor.
-int64_t version_of(const at::Tensor& tensor) { return tensor.is_inference() ? 0 : tensor._version(); }
 
 at::Tensor plain_like(const at::Tensor& tensor) { return at::empty(tensor.sizes(), tensor.options()); }
 
@@ -169,20 +163,13 @@ at::Tensor Buffers::staging_for(const at::Tensor& tensor, at::IntArrayRef sizes)
   return at::empty(staged_sizes(tensor, sizes), divisor_ ? tensor.options().dtype(at::kLong) : tensor.options());
 }
 
-Buffers::Caller Buffers::caller() {
-  if (caller_) return *caller_;
-  if (!is_in_blocking_call()) return caller_.emplace(Caller::goes_on);
-  return caller_.emplace(has_own_signal_handler() ? Caller::waits_with_handlers : Caller::waits);
-}
-
-bool Buffers::is_usable_in_place(const at::Tensor& tensor) {
-  return tensor.is_contiguous() && !tensor.is_conj() && !tensor.is_neg() && !divisor_ &&
-         caller() != Caller::waits_with_handlers;
+bool Buffers::is_usable_in_place(const at::Tensor& tensor) const {
+  return tensor.is_contiguous() && !tensor.is_conj() && !tensor.is_neg() && !divisor_;
 }
 
 const at::Tensor& Buffers::use(const at::Tensor& tensor, Access access, at::Tensor staging) {
   has_staging_ |= staging.defined();
-  uses_.push_back({tensor, std::move(staging), Footprint(tensor), access, version_of(tensor), divisor_});
+  uses_.push_back({tensor, std::move(staging), Footprint(tensor), access, divisor_});
   return uses_.back().staging.defined() ? uses_.back().staging : tensor;
 }
 
@@ -248,40 +235,23 @@ void Buffers::derive_result(const at::Tensor& tensor, std::function<at::Tensor()
   // The tensor's current entries are replaced outside the group's order, so they are treated as staged.
   has_staging_ = true;
   for (const at::Tensor& part : {tensor._indices(), tensor._values()})
-    uses_.push_back({part, part, Footprint(part), Access::replace, version_of(part)});
+    uses_.push_back({part, part, Footprint(part), Access::replace});
   results_ = {tensor};
   compute_result_ = std::move(compute);
 }
 
-bool Buffers::must_follow(const Buffers& earlier, bool is_same_group) const {
+bool Buffers::must_follow(const Buffers& earlier) const {
   if (compute_result_ && earlier.compute_result_ && results_[0].is_same(earlier.results_[0])) return true;
-  if (is_same_group && !has_staging_ && !earlier.has_staging_) return false;
+  if (!has_staging_ && !earlier.has_staging_) return false;
   for (const Use& before : earlier.uses_) {
     if (before.access == Access::read && before.staging.defined()) continue;  // It has been copied already.
     for (const Use& now : uses_) {
-      const bool is_unordered = !is_same_group || before.staging.defined() || now.staging.defined();
+      const bool is_unordered = before.staging.defined() || now.staging.defined();
       const bool is_written = before.access != Access::read || now.access != Access::read;
       if (is_unordered && is_written && before.footprint.may_overlap(now.footprint)) return true;
     }
   }
   return false;
-}
-
-bool Buffers::have_outputs_been_changed() const {
-  return std::ranges::any_of(
-      uses_, [](const Use& use) { return use.access != Access::read && version_of(use.tensor) != use.version; });
-}
-
-uint64_t Buffers::digest_of_outputs() const {
-  uint64_t digest = 0;
-  for (const Use& use : uses_) {
-    if (use.access == Access::read) continue;
-    const at::Tensor plain = use.tensor.is_contiguous() ? use.tensor : plain_like(use.tensor);
-    if (!plain.is_same(use.tensor)) copy_quietly(use.tensor, plain);
-    const std::string_view bytes(static_cast<const char*>(plain.const_data_ptr()), plain.nbytes());
-    digest = c10::hash_combine(digest, std::hash<std::string_view>()(bytes));
-  }
-  return digest;
 }
 
 void Buffers::copy_in() const {
@@ -292,8 +262,13 @@ void Buffers::copy_in() const {
   }
 }
 
-void Buffers::release_storages() const {
-  for (const Use& use : uses_) use.storage = {};
+std::vector<c10::Storage> Buffers::take_storages() const {
+  std::vector<c10::Storage> storages;
+  storages.reserve(uses_.size());
+  for (const Use& use : uses_) storages.push_back(std::move(use.storage));
+  std::ranges::sort(storages, {}, &c10::Storage::unsafeGetStorageImpl);
+  storages.erase(std::ranges::unique(storages, {}, &c10::Storage::unsafeGetStorageImpl).begin(), storages.end());
+  return storages;
 }
 
 void Buffers::write_back() const {

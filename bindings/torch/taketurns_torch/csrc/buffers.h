@@ -16,9 +16,8 @@ namespace taketurns::pytorch {
 
 using Tensors = std::vector<at::Tensor>;
 
-/// Contiguous tensors are used where they lie, and others through a copy. So are all those of a blocking call, if a
-/// signal's handler could change them while it waits. It keeps them all alive. Its calls throw c10::Error for a tensor
-/// that is not supported.
+/// Contiguous tensors are used where they lie, and others through a copy. It keeps them all alive. Its calls throw
+/// c10::Error for a tensor that is not supported.
 class Buffers {
  public:
   /// What a Group is to compute.
@@ -48,31 +47,22 @@ class Buffers {
   /// Makes the sparse `tensor` the only result, which write_back() fills with what `compute` makes of the outputs.
   void derive_result(const at::Tensor& tensor, std::function<at::Tensor()> compute);
 
-  /// Whether these buffers share memory with `earlier` in a way that no Group orders: one of the two writes it, and
-  /// either they are in different Groups or one reaches it through a staging tensor.
-  bool must_follow(const Buffers& earlier, bool is_same_group) const;
+  /// Whether these buffers share memory with `earlier` in a way that the Group does not order: one of the two writes
+  /// it, and one reaches it through a staging tensor.
+  bool must_follow(const Buffers& earlier) const;
   /// Fills the staging tensors from the caller's tensors.
   void copy_in() const;
   /// Moves the results from the copies to the caller's tensors.
   void write_back() const;
-  /// Call it once at most, after the call has ended, and with no lock held, since it can need the GIL.
-  void release_storages() const;
-  bool is_for_blocking_call() { return caller() != Caller::goes_on; }
-  bool is_open_to_handlers() const { return caller_ == Caller::waits_with_handlers; }
-  /// Whether PyTorch has counted a change since the call, to a tensor that the call is to write.
-  bool have_outputs_been_changed() const;
-  /// Stands for what those tensors hold now.
-  uint64_t digest_of_outputs() const;
+  /// Gives up the memory that the tensors had at the call. Call it once at most, after the call has ended.
+  std::vector<c10::Storage> take_storages() const;
   bool has_staging() const { return has_staging_; }
   const Tensors& results() const { return results_; }
 
  private:
   enum class Access : uint8_t { read, write, update, replace };
 
-  enum class Caller : uint8_t { goes_on, waits, waits_with_handlers };
-
-  Caller caller();
-  bool is_usable_in_place(const at::Tensor& tensor);
+  bool is_usable_in_place(const at::Tensor& tensor) const;
   at::DimVector staged_sizes(const at::Tensor& tensor, at::IntArrayRef sizes) const;
   at::Tensor staging_for(const at::Tensor& tensor, at::IntArrayRef sizes) const;
   Output target(const at::Tensor& tensor, Access access);
@@ -85,7 +75,6 @@ class Buffers {
     at::Tensor staging;  // This is undefined if the tensor is used in place.
     Footprint footprint;
     Access access;
-    int64_t version;
     std::optional<int> divisor{};
     mutable c10::Storage storage = tensor.storage();  // The program may give the tensor other data meanwhile.
   };
@@ -95,7 +84,6 @@ class Buffers {
   std::vector<Use> uses_;
   bool has_staging_ = false;
   std::optional<int> divisor_;  // For an average of integers.
-  std::optional<Caller> caller_;
   std::map<const std::byte*, const std::byte*> targets_;  // Maps the start of each output to its end.
 };
 

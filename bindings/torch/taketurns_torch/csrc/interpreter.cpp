@@ -1,5 +1,6 @@
 #include "interpreter.h"
 
+#include <taketurns_python/ctrl_c.h>
 #include <torch/csrc/Exceptions.h>
 #include <torch/csrc/autograd/graph_task.h>
 #include <unistd.h>
@@ -12,13 +13,6 @@ namespace taketurns::pytorch {
 namespace {
 
 bool can_run_handlers() { return gettid() == getpid() && Py_IsInitialized() != 0; }
-
-/// It needs the GIL.
-[[noreturn]] void throw_python_error() {
-  python_error raised;
-  raised.persist();
-  throw std::move(raised);
-}
 
 std::atomic<pid_t> exiting_thread = 0;
 std::atomic<pid_t> announcing_process = 0;  // A forked child's signals are not its parent's.
@@ -60,13 +54,11 @@ void wrap_pythons_handler() {
 }  // namespace
 
 bool wait_interruptibly(const Awaited& awaited, Duration limit) {
-  if (!can_run_handlers()) return awaited.happens_within(limit);
-  python::SignalGate gate(awaited);
+  if (!can_run_handlers()) return awaited(limit);
   for (Duration left = limit;; left -= python::kSlice) {
-    if (awaited.happens_within(std::min<Duration>(left, python::kSlice))) return true;
+    if (awaited(std::min<Duration>(left, python::kSlice))) return true;
     if (left <= python::kSlice) return false;
-    const pybind11::gil_scoped_acquire gil;
-    if (!gate.run_handlers()) throw_python_error();
+    raise_ctrl_c();
   }
 }
 
@@ -100,23 +92,14 @@ bool is_in_blocking_call() {
   return frame.attr("f_locals").attr("get")("async_op").is(pybind11::bool_(false));
 }
 
-bool has_own_signal_handler() {
-  const pybind11::gil_scoped_acquire gil;
-  const pybind11::handle signals = PyDict_GetItemString(PyImport_GetModuleDict(), "_signal");
-  if (!signals) return false;
-  const pybind11::object handler_of = signals.attr("getsignal");
-  const pybind11::object default_handler = signals.attr("default_int_handler");
-  for (int number = 1; number < NSIG; ++number) {
-    const pybind11::object handler = handler_of(number);
-    if (number != SIGCHLD && PyCallable_Check(handler.ptr()) != 0 && !handler.is(default_handler)) return true;
-  }
-  return false;
-}
-
-void run_signal_handlers() {
+void raise_ctrl_c() {
   if (!can_run_handlers()) return;
   const pybind11::gil_scoped_acquire gil;
-  if (PyErr_CheckSignals() != 0) throw_python_error();
+  if (!python::take_ctrl_c()) return;
+  PyErr_SetNone(PyExc_KeyboardInterrupt);
+  python_error raised;
+  raised.persist();
+  throw std::move(raised);
 }
 
 bool is_handling_exception() {
@@ -141,7 +124,7 @@ void follow_interrupts() {
   if (!is_interrupted.exchange(false)) return;
   // Only the main thread can ask, and asking takes the signal, so it is put back.
   const pybind11::gil_scoped_acquire gil;
-  if (!python::sigint_has_default_handler() || PyOS_InterruptOccurred() == 0) return;
+  if (!python::take_ctrl_c()) return;
   PyErr_SetInterrupt();
   is_interrupted = true;
 }

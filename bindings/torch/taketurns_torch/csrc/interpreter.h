@@ -2,14 +2,15 @@
 #pragma once
 
 #include <taketurns/units.h>
-#include <taketurns_python/signal_gate.h>
+
+#include <functional>
 
 namespace taketurns::pytorch {
 
-using python::Awaited;
+/// Waits this long at most for something, and returns whether it has happened.
+using Awaited = std::function<bool(Duration)>;
 
-/// Returns whether it happened within the limit. Python's signal handlers run meanwhile, as far as a SignalGate lets
-/// them. If one raises, as that of Ctrl-C does, this throws python_error.
+/// Returns whether it happened within the limit. Ctrl-C throws python_error, and other signals stay pending.
 bool wait_interruptibly(const Awaited& awaited, Duration limit);
 
 /// While one exists, its thread sleeps for ever if it comes back for the GIL of an interpreter that is ending.
@@ -32,11 +33,9 @@ bool interpreter_has_ended();
 /// Whether this thread runs signal handlers, and is in one of torch.distributed's functions that is about to wait for
 /// the call that it is making. It is false under backward(), where DDP must not be kept waiting for the GIL.
 bool is_in_blocking_call();
-/// Whether the program has a signal handler of its own. That for SIGCHLD, which every DataLoader sets, does not count.
-bool has_own_signal_handler();
 
-/// Runs the handlers of the signals that have come, and throws python_error if one raises.
-void run_signal_handlers();
+/// Throws python_error if a Ctrl-C is pending.
+void raise_ctrl_c();
 
 /// Whether this thread is inside an `except` block, or a `finally` block that an exception is passing through.
 /// A successful sys.exit() does not count.

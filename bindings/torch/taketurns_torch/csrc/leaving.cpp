@@ -6,7 +6,7 @@
 
 #include "base/per_process.h"
 #include "completer.h"
-#include "log_queue.h"
+#include "log.h"
 #include "task.h"
 
 namespace taketurns::pytorch {
@@ -37,7 +37,7 @@ bool drain(SharedGroup& group, std::optional<Time> end) {
     return (task->is_collective() || task->has_ended()) && !task->is_finished();
   };
   for (int generation = 0; generation < kMaxGenerations; ++generation) {
-    const Backlog::Tasks tasks = group.backlog().tasks();
+    const SharedGroup::Tasks tasks = group.unfinished();
     if (std::ranges::none_of(tasks, is_due)) return generation > 0;
     for (const auto& task : tasks) {
       if (is_due(task) && !task->await_finished(end ? time_until(*end) : kForever)) return false;
@@ -89,8 +89,8 @@ class Lingering {
       on_exit([](int status, void* self) { static_cast<Lingering*>(self)->leave(status); }, made);
       return made;
     }();
-    for (const auto& task : group->backlog().tasks()) {
-      if (task->is_collective()) instance->collectives_.push_back(task->operations());
+    for (const auto& task : group->unfinished()) {
+      if (task->is_collective()) instance->collectives_.push_back(task->operation());
     }
     instance->groups_.push_back(group);
     instance->memberships_.push_back(stays_open ? group->keep_for_finalizers() : group->detach());
@@ -100,21 +100,21 @@ class Lingering {
   void leave(int status) {
     if (getpid() != process_) return;
     const Time end = Clock::now() + (status == 0 ? kForever : kGraceAfterError);
-    for (const auto& collective : collectives_) collective->wait_for(time_until(end));
+    for (const auto& collective : collectives_) collective.wait_for(time_until(end));
     for (const auto& group : groups_) group->close();
     memberships_.clear();
   }
 
-  std::vector<std::shared_ptr<Operations>> collectives_;
+  std::vector<Operation> collectives_;
   std::vector<std::shared_ptr<SharedGroup>> groups_;
   std::vector<std::shared_ptr<void>> memberships_;
   pid_t process_ = getpid();
 };
 
-bool needs_python(SharedGroup& group) { return std::ranges::any_of(group.backlog().tasks(), &Task::needs_python); }
+bool needs_python(SharedGroup& group) { return std::ranges::any_of(group.unfinished(), &Task::needs_python); }
 
 bool has_collectives_under_way(SharedGroup& group) {
-  return std::ranges::any_of(group.backlog().tasks(),
+  return std::ranges::any_of(group.unfinished(),
                              [](const auto& task) { return task->is_collective() && !task->is_finished(); });
 }
 
@@ -127,7 +127,7 @@ void leave_after_success(const std::vector<std::shared_ptr<SharedGroup>>& groups
     for (const auto& group : groups) has_drained |= !can_linger(*group) && drain(*group, {});
   }
   for (const auto& group : groups) {
-    const bool stays_open = !group->has_failed() && std::ranges::none_of(group->backlog().tasks(), &Task::has_future);
+    const bool stays_open = !group->has_failed() && std::ranges::none_of(group->unfinished(), &Task::has_future);
     const bool lingers = (stays_open || has_collectives_under_way(*group)) && can_linger(*group);
     lingers ? Lingering::add(group, stays_open) : group->close();
   }
@@ -175,7 +175,7 @@ void leave_at_exit(bool has_failed, bool will_finalize) {
   for (const auto& group : groups) {
     if (group->endpoint() && !group->is_for_finalizers()) close_in_background(group);
   }
-  wait_interruptibly({&Completer::is_idle_within}, kForever);
+  wait_interruptibly(&Completer::is_idle_within, kForever);
   flush_log(kUsualGoodbye);
   if (interruption) std::rethrow_exception(interruption);
 }

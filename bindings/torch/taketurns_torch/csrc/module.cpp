@@ -9,14 +9,12 @@
 
 #include <charconv>
 
-#include "activity.h"
 #include "backend.h"
-#include "completer.h"
+#include "futures.h"
 #include "host.h"
 #include "lazy_views.h"
 #include "leaving.h"
-#include "log_queue.h"
-#include "turn.h"
+#include "log.h"
 
 namespace taketurns::pytorch {
 namespace {
@@ -135,10 +133,10 @@ struct ToPython {
 std::vector<std::function<void()>> aborts_for_unfinished() {
   std::vector<std::function<void()>> aborts;
   for (const auto& group : SharedGroup::all()) {
-    for (const auto& task : group->backlog().tasks()) {
+    for (const auto& task : group->unfinished()) {
       if (!task->is_collective() || task->has_ended()) continue;
-      aborts.emplace_back([group, oldest = task->operations()] {
-        if (!oldest->has_ended()) group->abort("it was interrupted");
+      aborts.emplace_back([group, oldest = task->operation()] {
+        if (!has_ended(oldest)) group->abort("it was interrupted");
       });
       break;
     }
@@ -146,60 +144,13 @@ std::vector<std::function<void()>> aborts_for_unfinished() {
   return aborts;
 }
 
-std::optional<Turn::Source> source_of_last_future() {
-  const std::shared_ptr<Task> task = Work::take_last_asked();
-  return task ? std::optional(Turn::Source{task->is_collective() ? &task->group() : nullptr, task}) : std::nullopt;
-}
-
-/// Does the part of a wait for a future that PyTorch's own would do without signals, timeouts or letting others pass.
-void await_source(const Turn::Source& source) {
-  const std::shared_ptr<Task> task = source.task.lock();
-  if (!task || task->queue() == Completer::current_queue()) Completer::make_way();
-  follow_interrupts();
-  if (task && !task->group().is_inherited()) {
-    task->await_settled();
-    task->note_wait();
-    task->release_storages();
-  }
-}
-
-void bind_callbacks(py::module_& module) {
-  py::class_<Turn::Source>(module, "Source", py::module_local())
-      .def(py::init())
-      .def_property_readonly("has_callbacks",
-                             [](const Turn::Source& self) {
-                               const std::shared_ptr<Task> task = self.task.lock();
-                               return task && task->needs_python();
-                             })
-      .def_property_readonly("is_collective", [](const Turn::Source& self) { return self.group != nullptr; })
-      .def("collected",
-           [](const Turn::Source& self) {
-             return Turn::Source{self.group, self.task, true};
-           })
-      .def_property_readonly("timeout",
-                             [](const Turn::Source& self) {
-                               const std::shared_ptr<Task> task = self.task.lock();
-                               return task ? std::chrono::duration<double>(task->group().timeout()).count() : 0;
-                             })
-      .def(
-          "give_up_on_callbacks",
-          [](const Turn::Source& self) {
-            if (const std::shared_ptr<Task> task = self.task.lock()) task->give_up_on_callbacks();
-          },
-          WithoutGil())
-      .def("wait", await_source, WithoutGil());
-  py::class_<Turn>(module, "Turn", py::module_local())
-      .def(py::init<Turn::Source, uint64_t, uint64_t>())
-      .def("allow_early_start", &Turn::allow_early_start)
-      .def("__enter__", &Turn::begin)
-      .def("__exit__", [](Turn& self, const py::args&) { self.end(); });
-  module.def("is_in_callback", [] { return Turn::current() != nullptr; });
-  module.def("is_any_callback_active", Activity::is_any);
-  module.def("call_inactive", [](const py::function& wait) {
-    const Activity::Pause pause;
-    wait();
+/// A monitor of unwinding frames, which copies the code of a SystemExit that leaves `outermost` to `exit`. It is native,
+/// so that it runs no signal handler and costs other exceptions little.
+py::cpp_function exit_recorder(const py::object& outermost, const py::object& exit) {
+  return py::cpp_function([outermost, exit](py::handle code, py::handle /*offset*/, py::handle exception) {
+    if (code.is(outermost) && PyErr_GivenExceptionMatches(exception.ptr(), PyExc_SystemExit) != 0)
+      exit.attr("code") = exception.attr("code");
   });
-  module.def("source_of_last_future", source_of_last_future);
 }
 
 }  // namespace
@@ -214,7 +165,7 @@ PYBIND11_MODULE(taketurns_torch_native, module) {
     }
   });
   pass_lazy_views_on();
-  bind_callbacks(module);
+  bind_futures(module);
   py::class_<SharedGroup, std::shared_ptr<SharedGroup>>(module, "Group", py::module_local())
       .def("endpoint", &SharedGroup::endpoint, without_gil)
       .def("has_failed", &SharedGroup::has_failed, without_gil)
@@ -259,8 +210,7 @@ PYBIND11_MODULE(taketurns_torch_native, module) {
   module.def("read_key", [](const std::string& path) { return Key::from_file(path).to_text(); });
   module.def("share_endpoint", share_endpoint);
   module.def("join", join, without_gil);
-  module.def("note_changed_type",
-             [](const py::type& type) { PyType_Modified(reinterpret_cast<PyTypeObject*>(type.ptr())); });
+  module.def("exit_recorder", exit_recorder);
   module.def("become_helper", become_helper);
   module.def("leave_at_exit", leave_at_exit, without_gil);
 }

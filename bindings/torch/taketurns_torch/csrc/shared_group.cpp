@@ -2,6 +2,7 @@
 
 #include "base/per_process.h"
 #include "completer.h"
+#include "task.h"
 
 namespace taketurns::pytorch {
 namespace {
@@ -26,10 +27,8 @@ std::shared_ptr<SharedGroup> SharedGroup::open(std::string id, std::shared_ptr<G
 
 SharedGroup::SharedGroup(std::string id, std::shared_ptr<GroupEndpoint> endpoint, const GroupOptions& options)
     : id_(std::move(id)),
-      sequencer_(Sequencer::open(std::move(endpoint), options)),
-      membership_(sequencer_.get(), [sequencer = sequencer_, process = process_](void*) {
-        if (getpid() == process) sequencer->close();
-      }) {}
+      options_(options),
+      membership_(std::make_shared<Membership>(std::move(endpoint), options)) {}
 
 std::vector<std::shared_ptr<SharedGroup>> SharedGroup::all() {
   std::vector<std::shared_ptr<SharedGroup>> alive;
@@ -45,6 +44,18 @@ std::shared_ptr<SharedGroup> SharedGroup::named(const std::string& id) {
   const auto groups = all();
   const auto found = std::find_if(groups.rbegin(), groups.rend(), [&](const auto& group) { return group->id_ == id; });
   return found != groups.rend() ? *found : nullptr;
+}
+
+bool SharedGroup::call(const CallOptions& options, const std::function<void(Group&)>& calls) {
+  const std::lock_guard lock(mutex_);
+  if (!membership_) return false;
+  Group& group = membership_->group;
+  group.set_label(options.label);
+  const bool has_own_timeout = options.timeout && options.timeout != options_.timeout;
+  if (has_own_timeout) group.set_timeout(*options.timeout);
+  calls(group);
+  if (has_own_timeout) group.set_timeout(options_.timeout);
+  return true;
 }
 
 bool SharedGroup::wait(const Awaited& awaited, Duration limit) {
@@ -71,7 +82,23 @@ bool SharedGroup::is_open() const {
 }
 
 void SharedGroup::abort(const std::string& reason) {
-  if (is_open() && !is_inherited()) sequencer_->abort(reason);
+  if (is_inherited()) return;
+  std::optional<Operation> last;
+  call({}, [&](Group& group) {
+    group.abort(reason);
+    last = group.barrier();
+  });
+  if (last) last->wait_for(kForever);
+}
+
+bool SharedGroup::has_failed() const {
+  const std::lock_guard lock(mutex_);
+  return !membership_ || membership_->group.error();
+}
+
+std::shared_ptr<GroupEndpoint> SharedGroup::endpoint() const {
+  const std::lock_guard lock(mutex_);
+  return membership_ ? membership_->endpoint : nullptr;
 }
 
 void SharedGroup::close() { detach(); }
@@ -89,7 +116,49 @@ std::shared_ptr<void> SharedGroup::keep_for_finalizers() {
 }
 
 std::optional<std::string> SharedGroup::loss_among(const std::vector<int>& ranks) const {
-  return is_open() ? sequencer_->loss_among(ranks) : std::nullopt;
+  const std::lock_guard lock(mutex_);
+  if (!membership_) return std::nullopt;
+  for (const int rank : ranks) {
+    if (const std::optional<Error> death = membership_->group.death_of(rank)) return death->what();
+    if (membership_->group.has_left(rank))
+      return c10::str("rank ", options_.job_ranks.empty() ? rank : options_.job_ranks[rank], " has left the job");
+  }
+  return std::nullopt;
+}
+
+GroupOptions SharedGroup::options() const {
+  const std::lock_guard lock(mutex_);
+  return options_;
+}
+
+Duration SharedGroup::timeout() const {
+  const std::lock_guard lock(mutex_);
+  return options_.timeout;
+}
+
+void SharedGroup::set_timeout(Duration timeout) {
+  const std::lock_guard lock(mutex_);
+  if (membership_) membership_->group.set_timeout(timeout);
+  options_.timeout = timeout;
+}
+
+SharedGroup::Tasks SharedGroup::unfinished(uint64_t below_number) const {
+  Tasks alive;  // It outlives the lock, since freeing a tensor can need the GIL.
+  const std::lock_guard lock(tasks_mutex_);
+  for (auto entry = unfinished_.begin(); entry != unfinished_.end() && entry->first < below_number; ++entry) {
+    if (auto task = entry->second.lock()) alive.push_back(std::move(task));
+  }
+  return alive;
+}
+
+void SharedGroup::note_unfinished(Task& task) {
+  const std::lock_guard lock(tasks_mutex_);
+  unfinished_.emplace(task.number(), task.weak_from_this());
+}
+
+void SharedGroup::note_finished(const Task& task) {
+  const std::lock_guard lock(tasks_mutex_);
+  unfinished_.erase(task.number());
 }
 
 }  // namespace taketurns::pytorch

@@ -1,22 +1,27 @@
 // What a backend shares with its works, which may outlive it.
 #pragma once
 
+#include <taketurns/group.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <functional>
+#include <map>
 #include <mutex>
 
-#include "backlog.h"
+#include "callback.h"
 #include "interpreter.h"
-#include "sequencer.h"
 
 namespace taketurns::pytorch {
 
 /// One process group. Every call here is thread-safe.
 class SharedGroup {
  public:
-  /// Where a collective was called.
-  enum class Sequence : uint8_t { program, callbacks };
+  using Tasks = std::vector<std::shared_ptr<Task>>;
+  struct CallOptions {
+    std::optional<Duration> timeout;  // In place of the group's.
+    std::string label;                // See Group::set_label().
+  };
 
   /// `id` is PyTorch's name for the process group.
   static std::shared_ptr<SharedGroup> open(std::string id, std::shared_ptr<GroupEndpoint> endpoint,
@@ -28,13 +33,16 @@ class SharedGroup {
   /// PyTorch gives a name out again only when its last owner is destroyed or aborted, so this finds the newest.
   static std::shared_ptr<SharedGroup> named(const std::string& id);
 
-  Sequencer& sequencer() const { return *sequencer_; }
+  /// Runs `calls` while no other thread can make any. Returns false instead if the group is closed.
+  bool call(const CallOptions& options, const std::function<void(Group&)>& calls);
   /// Like wait_interruptibly(). An exception aborts the group, so that nothing goes on writing to the caller's tensors.
   bool wait(const Awaited& awaited, Duration limit);
-  /// These four are the Sequencer's, but count a detached group as closed.
+  /// Returns once no operation uses its buffers.
   void abort(const std::string& reason);
-  bool has_failed() const { return !is_open() || sequencer_->has_failed(); }
-  std::shared_ptr<GroupEndpoint> endpoint() const { return is_open() ? sequencer_->endpoint() : nullptr; }
+  bool has_failed() const;
+  /// Null once it is closed.
+  std::shared_ptr<GroupEndpoint> endpoint() const;
+  /// Returns a message if one of these ranks has died or left.
   std::optional<std::string> loss_among(const std::vector<int>& ranks) const;
 
   /// Leaves the group, and cancels what is not done.
@@ -49,22 +57,42 @@ class SharedGroup {
   bool is_open() const;
   bool is_for_finalizers() const { return is_for_finalizers_; }
 
-  Duration timeout() const { return sequencer_->timeout(); }
-  void set_timeout(Duration timeout) const { sequencer_->set_timeout(timeout); }
-  Backlog& backlog() { return backlog_; }
-  /// Names a Completer's queue for each sequence.
-  const void* queue_of(Sequence sequence) const { return &queue_names_.at(static_cast<size_t>(sequence)); }
+  GroupOptions options() const;
+  Duration timeout() const;
+  void set_timeout(Duration timeout);
+
+  /// The tasks that later calls, and leaving, may have to wait for, in the order of their calls. A Group sees neither
+  /// futures' callbacks nor the copies to and from staging tensors.
+  Tasks unfinished(uint64_t below_number = UINT64_MAX) const;
+  void note_unfinished(Task& task);
+  void note_finished(const Task& task);
+
+  const std::shared_ptr<Attachments>& attachments() const { return attachments_; }
+  /// Names a Completer's queue. The calls of callbacks have their own, so that a wait for one lets no callback pass.
+  const void* queue_for(bool is_from_callback) const { return &queue_names_.at(is_from_callback ? 1 : 0); }
   bool is_inherited() const { return getpid() != process_; }
 
  private:
+  struct Membership {
+    Membership(std::shared_ptr<GroupEndpoint> shared, const GroupOptions& options)
+        : endpoint(std::move(shared)), group(*endpoint, options) {}
+
+    const std::shared_ptr<GroupEndpoint> endpoint;
+    Group group;
+  };
+
   const std::string id_;
   const pid_t process_ = getpid();
   const std::array<char, 2> queue_names_{};
-  Backlog backlog_;
-  const std::shared_ptr<Sequencer> sequencer_;
+  const std::shared_ptr<Attachments> attachments_ = std::make_shared<Attachments>();
   std::atomic<bool> is_for_finalizers_ = false;
+
   mutable std::mutex mutex_;
-  std::shared_ptr<void> membership_;  // Destroying it closes the Sequencer.
+  GroupOptions options_;
+  std::shared_ptr<Membership> membership_;
+
+  mutable std::mutex tasks_mutex_;
+  std::map<uint64_t, std::weak_ptr<Task>> unfinished_;
 };
 
 }  // namespace taketurns::pytorch

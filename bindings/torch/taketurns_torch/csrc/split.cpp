@@ -33,7 +33,7 @@ c10::intrusive_ptr<Backend> Backend::subgroup(const std::string& id, const std::
   TORCH_CHECK(!group_->is_inherited(), "taketurns: a process group cannot be used in a forked child");
   const std::shared_ptr<GroupEndpoint> endpoint = group_->endpoint();
   TORCH_CHECK_WITH(DistBackendError, endpoint, "taketurns: the process group has been destroyed");
-  GroupOptions options = restricted(group_->sequencer().options(), ranks);
+  GroupOptions options = restricted(group_->options(), ranks);
   if (options.rank == std::ssize(ranks)) return nullptr;
   const std::string kind = c10::str(options.name, ' ', id, ' ', c10::Join(",", ranks));
   std::unique_lock lock(splits_mutex_);

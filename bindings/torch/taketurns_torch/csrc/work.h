@@ -43,9 +43,24 @@ class Work final : public c10d::Work {
 
   Task& task() const { return *task_; }
 
-  /// The task whose future this thread has asked for since the last call, if any. Python's bindings for a work are
-  /// PyTorch's, so this is how the backend's own Python code learns whose future it has.
-  static std::shared_ptr<Task> take_last_asked();
+  /// As wait(), with one timeout for them all.
+  static void wait_for_all(std::span<Work* const> works, std::chrono::milliseconds timeout);
+
+  /// Lists the works whose futures this thread asks for while it lives. Python's bindings for a work are PyTorch's, so
+  /// this is how the backend's own Python code learns whose future it has.
+  class FutureRequests {
+   public:
+    FutureRequests();
+    FutureRequests(const FutureRequests&) = delete;
+    FutureRequests& operator=(const FutureRequests&) = delete;
+    ~FutureRequests();
+
+    std::vector<Source> sources() const { return sources_; }
+
+   private:
+    std::vector<Source> sources_;
+    std::vector<Source>* const outer_;
+  };
 
  private:
   std::shared_ptr<Task> task_;

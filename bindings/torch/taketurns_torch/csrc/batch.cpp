@@ -1,0 +1,53 @@
+#include "batch.h"
+
+#include <ATen/core/jit_type.h>
+
+#include <algorithm>
+
+namespace taketurns::pytorch {
+
+bool Batch::wait(std::chrono::milliseconds timeout) {
+  std::vector<pytorch::Work*> works;
+  for (const auto& work : works_) works.push_back(work.get());
+  pytorch::Work::wait_for_all(works, timeout);
+  return true;
+}
+
+bool Batch::isCompleted() {
+  return std::ranges::all_of(works_, [](const auto& work) { return work->isCompleted(); });
+}
+
+std::exception_ptr Batch::exception() const {
+  for (const auto& work : works_) {
+    if (std::exception_ptr failure = work->exception()) return failure;
+  }
+  return nullptr;
+}
+
+int Batch::sourceRank() const {
+  const auto receive = std::ranges::find_if(works_, [](const auto& work) { return work->task().is_receive(); });
+  return receive != works_.end() ? (*receive)->sourceRank() : -1;
+}
+
+Tensors Batch::result() {
+  Tensors all;
+  for (const auto& work : works_) std::ranges::move(work->result(), std::back_inserter(all));
+  return all;
+}
+
+c10::intrusive_ptr<c10::ivalue::Future> Batch::getFuture() {
+  const c10::TypePtr type = c10::ListType::ofTensors();
+  c10::List<c10::intrusive_ptr<c10::ivalue::Future>> futures(c10::FutureType::create(type));
+  Tensors all;
+  for (const auto& work : works_) {
+    futures.push_back(work->getFuture());
+    std::ranges::copy(work->task().buffers().results(), std::back_inserter(all));
+  }
+  const auto results = [all](c10::ivalue::Future& collected) {
+    if (collected.hasError()) std::rethrow_exception(collected.exception_ptr());
+    return c10::IValue(all);
+  };
+  return c10::collectAll(futures)->then(results, type);
+}
+
+}  // namespace taketurns::pytorch

@@ -1,0 +1,69 @@
+// Which callback of a future a thread is running.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+namespace taketurns::pytorch {
+
+class Task;
+
+/// How often each function has been attached to a future, as one group counts it. Every call is thread-safe.
+class Attachments {
+ public:
+  Attachments();
+
+ private:
+  friend class Callback;
+  using Counts = std::map<std::string, int64_t>;
+  struct OfProcess {
+    std::mutex mutex;  // It guards the groups' counts too.
+    Counts counts;
+  };
+
+  Counts to_own_futures_;
+  Counts before_group_;  // A rank that has restarted lacks these, so they do not count.
+};
+
+/// A work that a future waits for.
+struct Source {
+  std::weak_ptr<Task> task;
+  std::shared_ptr<Attachments> attachments;  // Its group's.
+  bool is_collective;
+};
+
+/// One attachment of a function to a future. A callback runs at another moment on each rank, so its collectives can
+/// race with other calls. They carry its label, which makes ranks whose calls came in different orders fail.
+class Callback {
+ public:
+  /// `function` is named alike in every process.
+  Callback(std::string function, const std::vector<Source>& sources);
+
+  /// Call these around the function, on its thread.
+  void begin();
+  void end();
+  /// The innermost one that this thread is running, or null.
+  static Callback* current();
+  /// A number that grows with every call and attachment. Whatever a callback does has that of its attachment.
+  static uint64_t stamp_now();
+
+  /// The label for a collective that it starts in the group with these attachments.
+  std::string label_collective(const Attachments& group);
+  /// Whether it has neither started a collective nor attached a callback that might.
+  bool is_local() const { return is_local_; }
+
+ private:
+  const std::string function_;
+  const std::shared_ptr<Attachments> home_;  // Those of its future's group, if it has one.
+  const uint64_t stamp_ = stamp_now();
+  int64_t number_in_process_;
+  int64_t number_at_home_ = 0;
+  Callback* outer_ = nullptr;  // The callback within which this one runs.
+  bool is_local_ = true;
+};
+
+}  // namespace taketurns::pytorch

@@ -1,0 +1,60 @@
+#include "futures.h"
+
+#include <c10/util/ScopeExit.h>
+#include <pybind11/stl.h>
+
+#include "completer.h"
+#include "work.h"
+
+namespace taketurns::pytorch {
+namespace {
+
+pybind11::tuple call_noting_sources(const pybind11::function& get_future, const pybind11::object& work) {
+  Work::FutureRequests requests;
+  const pybind11::object future = get_future(work);
+  return pybind11::make_tuple(future, requests.sources());
+}
+
+pybind11::object run_callback(Callback& callback, const pybind11::object& function, const pybind11::object& future) {
+  callback.begin();
+  const auto guard = c10::make_scope_exit([&] { callback.end(); });
+  return function(future);
+}
+
+void await_source(const Source& source) {
+  const pybind11::gil_scoped_release without_gil;
+  const std::shared_ptr<Task> task = source.task.lock();
+  if (!task || task->queue() == Completer::current_queue()) Completer::make_way();
+  follow_interrupts();
+  if (task && !task->group().is_inherited()) {
+    task->await_settled();
+    task->note_wait();
+  }
+}
+
+/// PyTorch's own wait knows nothing of Ctrl-C, timeouts or letting other callbacks pass, so it comes last. This runs no
+/// Python code, and so no signal handler.
+pybind11::object wait_for_future(const pybind11::function& own_wait, const pybind11::object& future,
+                                 std::vector<Source> sources) {
+  const SleepsAtExit sleeps;
+  if (sources.empty()) sources.emplace_back();  // Any callback may be the one to complete a program's own future.
+  for (const Source& source : sources) {
+    if (!future.attr("done")().cast<bool>()) await_source(source);
+  }
+  return own_wait(future);
+}
+
+}  // namespace
+
+void bind_futures(pybind11::module_& module) {
+  pybind11::class_<Source>(module, "Source", pybind11::module_local())
+      .def_readonly("is_collective", &Source::is_collective);
+  pybind11::class_<Callback>(module, "Callback", pybind11::module_local())
+      .def(pybind11::init<std::string, const std::vector<Source>&>())
+      .def_property_readonly("is_local", &Callback::is_local)
+      .def("run", run_callback);
+  module.def("call_noting_sources", call_noting_sources);
+  module.def("wait_for_future", wait_for_future);
+}
+
+}  // namespace taketurns::pytorch
