@@ -28,6 +28,7 @@ enum class EventKind : uint8_t {
   policer,           ///< A policer has been found, or its limit has been lifted.
   paths,             ///< Source ports have been set aside or taken back, or the MTU has changed.
   stream,            ///< A stream has stalled, recovered or failed.
+  long_wait,         ///< A group's operation has waited for 30 s, or twice as long as at its last such event.
 };
 
 std::string_view to_string(EventKind kind);

@@ -100,7 +100,13 @@ void Communicator::check_held_calls() {
   const Completion* held = scheduler_.is_empty() ? order_.first_held() : nullptr;
   if (held == nullptr) return held_since_.reset();
   const Time now = environment_.transport.awake();
-  if (!held_since_) held_since_ = now;
+  if (!held_since_) {
+    held_since_ = now;
+    held_reporter_ = {};
+  }
+  held_reporter_.check(now - *held_since_, membership_, 0,
+                       [] { return "for the callback of an earlier collective to return"; });
+  timer_.fire_by(now + held_reporter_.time_left(now - *held_since_));
   if (now < *held_since_ + held->timeout) return timer_.fire_by(*held_since_ + held->timeout);
   membership_.fail(Error(ErrorCode::deadline,
                          fmt::format("on {}, a collective has waited {} for the callback of an earlier one to return",

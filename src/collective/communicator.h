@@ -72,6 +72,7 @@ class Communicator {
   DeadlineTimer timer_;
 
   std::optional<Time> held_since_;  // Since then, no collective has run although some are held.
+  WaitReporter held_reporter_;
   std::optional<Error> stopped_;
   Phase phase_ = Phase::open;
   std::function<void()> on_closed_;

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <sys/types.h>
-
 #include <functional>
 #include <optional>
 
@@ -11,10 +9,8 @@
 namespace taketurns::collective {
 
 struct Attention {
-  Duration waited{};        // Only this time counts against a send's or receive's timeout.
-  bool is_blocked = false;  // Whether a thread waits with no limit, and has done nothing else for a while.
-  bool has_callback = false;
-  pid_t thread = 0;  // Which that is.
+  Duration waited{};  // Only this time counts against a send's or receive's timeout.
+  Duration waited_at_all{};
 };
 
 /// An operation's timeout, and the way to report its outcome.

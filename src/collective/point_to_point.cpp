@@ -59,6 +59,7 @@ PointToPoint::PointToPoint(Membership& membership, Duration timeout_after_death,
 
 PointToPoint::Pending PointToPoint::pending(int peer, int tag, ElementType type, Completion completion) {
   timer_.fire_by(transport_.awake() + completion.timeout - Membership::inquiry_lead(completion.timeout));
+  timer_.fire_by(transport_.awake() + WaitReporter().time_left({}));
   return {peer, tag, type, std::move(completion), {}, {}, transport_.now() - transport_.awake()};
 }
 
@@ -296,8 +297,16 @@ void PointToPoint::check_deadlines() {
   for (Receive& receive : receives_) check_deadline(receive, "receive from");
 }
 
+std::string PointToPoint::describe(const Pending& operation, std::string_view verb) const {
+  return fmt::format("{} {} with tag {}", verb,
+                     operation.peer == Group::kAnySource ? "any rank" : membership_.name(operation.peer),
+                     operation.tag);
+}
+
 void PointToPoint::check_deadline(Pending& operation, std::string_view verb) {
-  const Duration waited = operation.completion.attention().waited;
+  const auto [waited, waited_at_all] = operation.completion.attention();
+  operation.reporter.check(waited_at_all, membership_, 0, [&] { return "to " + describe(operation, verb); });
+  timer_.fire_by(transport_.awake() + std::max(operation.reporter.time_left(waited_at_all), kWaiterCheck));
   const Duration frozen = transport_.now() - transport_.awake();
   const Duration more = waited - std::exchange(operation.waited_in_all, waited);
   const Duration frozen_since = frozen - std::exchange(operation.process_frozen, frozen);
@@ -313,10 +322,8 @@ void PointToPoint::check_deadline(Pending& operation, std::string_view verb) {
   }
   const std::string findings = membership_.findings(0, operation.peer == Group::kAnySource);
   throw Error(ErrorCode::deadline,
-              fmt::format("{} waited {} to {} {} with tag {}{}{}", membership_.name(rank_),
-                          to_string(operation.completion.timeout), verb,
-                          operation.peer == Group::kAnySource ? "any rank" : membership_.name(operation.peer),
-                          operation.tag, findings.empty() ? "" : ": ", findings));
+              fmt::format("{} waited {} to {}{}{}", membership_.name(rank_), to_string(operation.completion.timeout),
+                          describe(operation, verb), findings.empty() ? "" : ": ", findings));
 }
 
 // A rank that has died may have failed, or may have finished, so only the program can say how long to wait for another.

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "collective/completion.h"
+#include "collective/wait_reporter.h"
 #include "membership/membership.h"
 
 namespace taketurns::collective {
@@ -61,6 +62,7 @@ class PointToPoint {
     Duration waited{};  // Without the time for which the process was frozen.
     Duration waited_in_all{};
     Duration process_frozen{};
+    WaitReporter reporter;
   };
 
   struct Send : Pending {
@@ -115,6 +117,8 @@ class PointToPoint {
   void finish_receives(int peer);
   void finish_send_if_done(uint64_t number);
   void check_deadlines();
+  /// Such as "send to rank 3 with tag 0".
+  std::string describe(const Pending& operation, std::string_view verb) const;
   void check_deadline(Pending& operation, std::string_view verb);
   /// Why no message can ever be exchanged with this rank, or with any, if that is so.
   std::optional<Error> absence(int peer, std::string_view verb) const;

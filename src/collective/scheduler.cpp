@@ -162,6 +162,7 @@ void Scheduler::advance_bulk(Collective& collective, size_t size_class) {
 
 void Scheduler::succeed_oldest() {
   oldest_since_.reset();
+  oldest_reporter_ = {};
   Collectives finished;
   finished.splice(finished.end(), active_, active_.begin());
   const Collective& collective = finished.front();
@@ -191,6 +192,12 @@ void Scheduler::check_oldest() {
 void Scheduler::check_deadline(const Collective& oldest) {
   const Time now = transport_.awake();
   if (!oldest_since_) oldest_since_ = now;
+  const Duration waited = now - *oldest_since_;
+  oldest_reporter_.check(waited, membership_, oldest.sequence, [&oldest] {
+    return oldest.sequence == 0 ? "to join"
+                                : fmt::format("in collective {}, {}", oldest.sequence, describe(oldest.plan.call));
+  });
+  timer_.fire_by(now + oldest_reporter_.time_left(waited));
   const Duration timeout = oldest.completion.timeout;
   const Time deadline = *oldest_since_ + timeout;
   const Time inquiry = deadline - Membership::inquiry_lead(timeout);

@@ -7,6 +7,7 @@
 #include "collective/bulk_runner.h"
 #include "collective/completion.h"
 #include "collective/eager_exchange.h"
+#include "collective/wait_reporter.h"
 #include "membership/deadline_timer.h"
 #include "plan/footprint.h"
 
@@ -117,6 +118,7 @@ class Scheduler {
   uint64_t submitted_ = 0;
   uint64_t succeeded_ = 0;
   std::optional<Time> oldest_since_;  // When the first active collective became the first.
+  WaitReporter oldest_reporter_;
   std::optional<Departure> earliest_departure_;
   uint64_t finished_elsewhere_ = 0;  // Every rank holds the results of so many collectives.
   std::vector<int> dead_;

@@ -136,6 +136,9 @@ class EndpointCore final : public Core {
 
   void start_events(LogOptions options) override { context_.events.start(std::move(options)); }
   std::vector<LogEvent> events(uint64_t after) const override { return context_.events.after(after); }
+  void record_event(LogLevel level, EventKind kind, const std::string& message) override {
+    context_.events.record(level, kind, {}, [&] { return message; });
+  }
 
   std::optional<std::string_view> broken_invariant() const override {
     for (const auto& [id, flow] : flows_) {

@@ -58,6 +58,9 @@ class ApplicationTransport final : public Transport {
   bool shares_memory_with(const Address& peer) const override { return core()->shares_memory_with(peer); }
   Statistics statistics() const override { return core()->statistics(); }
   std::vector<LogEvent> events(uint64_t after) const override { return core()->events(after); }
+  void record_event(LogLevel level, EventKind kind, const std::string& message) override {
+    core()->record_event(level, kind, message);
+  }
 
  private:
   template <typename Kind>

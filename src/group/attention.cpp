@@ -1,9 +1,6 @@
 #include "group/attention.h"
 
-#include <unistd.h>
-
 #include <algorithm>
-#include <atomic>
 #include <utility>
 
 namespace taketurns::collective {
@@ -11,10 +8,6 @@ namespace {
 
 /// A caller that polls, or waits in slices, is back within this time.
 constexpr Duration kMaxGlanceAway = std::chrono::milliseconds(250);
-/// One that waits in slices, and does nothing else, is back within this.
-constexpr Duration kMaxGapBetweenSlices = std::chrono::milliseconds(10);
-
-std::atomic<size_t> waits = 0;
 
 Time real_now() { return std::chrono::steady_clock::now(); }
 
@@ -22,35 +15,30 @@ Time real_now() { return std::chrono::steady_clock::now(); }
 
 void AttentionMeter::wait_from_now_on() {
   const std::lock_guard lock(mutex_);
-  if (!std::exchange(has_callback_, true) && counted_waiters_++ == 0) counted_since_ = real_now();
+  if (std::exchange(has_callback_, true)) return;
+  if (waiters_++ == 0) waiting_since_ = real_now();
+  if (counted_waiters_++ == 0) counted_since_ = real_now();
 }
 
-void AttentionMeter::begin(Operation::Counted counted, Patience patience) {
+void AttentionMeter::begin(Operation::Counted counted) {
   const std::lock_guard lock(mutex_);
   const Time now = real_now();
-  ++waiters_;
-  ++waits;
-  if (patience == Patience::endless && endless_waiters_++ == 0 && now - blocked_until_ >= kMaxGapBetweenSlices) {
-    blocked_since_ = now;
-    thread_ = ::gettid();
-  }
+  if (waiters_++ == 0) waiting_since_ = now;
   if (counted == Operation::Counted::yes && counted_waiters_++ == 0) counted_since_ = now;
   polled_after_.reset();
   polled_ = {};
 }
 
-void AttentionMeter::end(Operation::Counted counted, Patience patience) {
+void AttentionMeter::end(Operation::Counted counted) {
   const std::lock_guard lock(mutex_);
-  --waiters_;
-  --waits;
   const Time now = real_now();
-  if (patience == Patience::endless && --endless_waiters_ == 0) blocked_until_ = now;
+  if (--waiters_ == 0) waited_at_all_ += now - waiting_since_;
   if (counted == Operation::Counted::yes && --counted_waiters_ == 0) waited_ += now - counted_since_;
 }
 
 void AttentionMeter::poll(uint64_t operations_ended) {
   const std::lock_guard lock(mutex_);
-  if (waiters_ > 0 || has_callback_) return;
+  if (waiters_ > 0) return;
   const Time now = real_now();
   const bool goes_on =
       std::exchange(polled_after_, operations_ended) == operations_ended && now - last_poll_ < kMaxGlanceAway;
@@ -63,15 +51,11 @@ void AttentionMeter::extend(Duration more) {
   waited_ = std::max(waited_ - std::clamp(more, Duration(0), kForever), -kForever);
 }
 
-size_t AttentionMeter::waits_in_process() { return waits; }
-
 Attention AttentionMeter::read() const {
   const std::lock_guard lock(mutex_);
   const Time now = real_now();
   return {.waited = waited_ + polled_ + (counted_waiters_ > 0 ? now - counted_since_ : Duration(0)),
-          .is_blocked = endless_waiters_ > 0 && now - blocked_since_ >= kMaxGlanceAway,
-          .has_callback = has_callback_,
-          .thread = thread_};
+          .waited_at_all = waited_at_all_ + polled_ + (waiters_ > 0 ? now - waiting_since_ : Duration(0))};
 }
 
 }  // namespace taketurns::collective

@@ -8,21 +8,15 @@
 
 namespace taketurns::collective {
 
-/// A thread whose wait has a limit of its own may go on to make other calls.
-enum class Patience : bool { limited, endless };
-
 /// Measures how an application waits for an operation, from any of its threads.
 class AttentionMeter {
  public:
   /// While it lives, the operation is waited for.
   class Wait {
    public:
-    Wait(AttentionMeter& meter, Operation::Counted counted, Patience patience)
-        : meter_(meter), counted_(counted), patience_(patience) {
-      meter.begin(counted, patience);
-    }
+    Wait(AttentionMeter& meter, Operation::Counted counted) : meter_(meter), counted_(counted) { meter.begin(counted); }
     Wait(const Wait&) = delete;
-    ~Wait() { meter_.end(counted_, patience_); }
+    ~Wait() { meter_.end(counted_); }
 
    private:
     AttentionMeter& meter_;
@@ -36,20 +30,16 @@ class AttentionMeter {
   void poll(uint64_t operations_ended);
   void extend(Duration more);
   Attention read() const;
-  /// How many threads are in a wait for any operation.
-  static size_t waits_in_process();
 
  private:
-  void begin(Operation::Counted counted, Patience patience);
-  void end(Operation::Counted counted, Patience patience);
+  void begin(Operation::Counted counted);
+  void end(Operation::Counted counted);
 
   mutable std::mutex mutex_;
   bool has_callback_ = false;
-  int waiters_ = 0;
-  pid_t thread_ = 0;
-  int endless_waiters_ = 0;
-  Time blocked_since_;  // It spans endless waits that follow each other at once.
-  Time blocked_until_;  // When the last of those ended.
+  int waiters_ = 0;  // A callback is one.
+  Time waiting_since_;
+  Duration waited_at_all_{};  // Before that.
   int counted_waiters_ = 0;
   Time counted_since_;
   Duration waited_{};  // In all the waits before counted_since_, less any extension.

@@ -120,6 +120,8 @@ class Group::Implementation {
   Operation submit(Plan plan, ElementType type = {}) {
     plan.for_each_step([&](const collective::Step& step) { collective::check_whole_elements(step.size, type); });
     plan.call.element = type;
+    plan.call.label = label();
+    plan.call.is_from_callback = Operation::State::is_in_callback() ? 1 : 0;
     return start(Kind::collective,
                  [shared = std::make_shared<Plan>(std::move(plan)), place = collective::Place::current(*group_)](
                      Communicator& communicator, Completion completion) {
@@ -135,6 +137,19 @@ class Group::Implementation {
   void set_timeout(Duration timeout) {
     timeout_ = timeout;
     state_.post(group_, [timeout](Communicator& communicator) { communicator.set_timeout(timeout); });
+  }
+
+  void set_label(std::string_view text) {
+    if (text.size() > label_.size())
+      throw Error(ErrorCode::invalid_argument, fmt::format("a label may have {} bytes at most", label_.size()));
+    const std::lock_guard lock(group_->mutex);
+    label_ = {};
+    std::ranges::copy(text, label_.begin());
+  }
+
+  collective::Label label() const {
+    const std::lock_guard lock(group_->mutex);
+    return label_;
   }
 
   void abort(std::string_view reason) {
@@ -168,6 +183,7 @@ class Group::Implementation {
   GroupEndpoint::State& state_;
   const std::shared_ptr<GroupState> group_;
   std::atomic<Duration> timeout_;
+  collective::Label label_{};  // The group's mutex guards it.
 };
 
 Group::Group(const GroupEndpoint& endpoint, GroupOptions options)
@@ -237,6 +253,7 @@ Operation Group::receive(Output data, int source, int tag, ElementType type) {
 }
 
 void Group::set_timeout(Duration timeout) { implementation_->set_timeout(checked_timeout(timeout)); }
+void Group::set_label(std::string_view label) { implementation_->set_label(label); }
 void Group::abort(std::string_view reason) { implementation_->abort(reason); }
 std::optional<Error> Group::error() const { return implementation_->error(); }
 std::optional<Error> Group::death_of(int rank) const { return implementation_->death_of(rank); }

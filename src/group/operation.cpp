@@ -12,6 +12,19 @@ namespace taketurns {
 namespace {
 
 std::atomic<uint64_t> operations_ended = 0;  // In all the groups of this process.
+thread_local int callbacks_running = 0;
+
+std::function<void()> counted_as_callback(std::function<void()> action) {
+  struct Running {
+    Running() { ++callbacks_running; }
+    Running(const Running&) = delete;
+    ~Running() { --callbacks_running; }
+  };
+  return [action = std::move(action)] {
+    const Running running;
+    action();
+  };
+}
 
 }  // namespace
 
@@ -36,10 +49,7 @@ void Operation::State::end(Deliveries& deliveries, const std::optional<Error>& e
   if (const Pointer due = conclude(shared_from_this())) due->list_on(deliveries);
 }
 
-bool Operation::State::has_callbacks() {
-  const std::lock_guard lock(mutex_);
-  return !callbacks_.empty();
-}
+bool Operation::State::is_in_callback() { return callbacks_running > 0; }
 
 bool Operation::State::precede(Pointer next) {
   const std::lock_guard lock(mutex_);
@@ -125,27 +135,20 @@ bool Operation::State::poll() {
   return false;
 }
 
-bool Operation::wait_for(Duration limit, Counted counted) const {
-  return state_->wait_for(limit, counted,
-                          limit < kForever ? collective::Patience::limited : collective::Patience::endless);
-}
+bool Operation::wait_for(Duration limit, Counted counted) const { return state_->wait_for(limit, counted); }
 
-bool Operation::wait_slice(Duration slice) const {
-  return state_->wait_for(slice, Counted::yes, collective::Patience::endless);
-}
-
-bool Operation::State::wait_for(Duration limit, Counted counted, collective::Patience patience) {
-  if (limit > Duration(0) && !is_done()) block(std::min(limit, kForever), counted, patience);
+bool Operation::State::wait_for(Duration limit, Counted counted) {
+  if (limit > Duration(0) && !is_done()) block(std::min(limit, kForever), counted);
   if (!(limit <= Duration(0) && counted == Counted::yes ? poll() : is_done())) return false;
   if (limit > Duration(0) || counted == Counted::yes) spread_failure();
   return true;
 }
 
-void Operation::State::block(Duration limit, Counted counted, collective::Patience patience) {
+void Operation::State::block(Duration limit, Counted counted) {
   const Time end = std::chrono::steady_clock::now() + limit;
   group_->home.require_current();
   if (Deliveries::in_callback()) throw Error(ErrorCode::invalid_argument, "a callback cannot wait for an operation");
-  const collective::AttentionMeter::Wait wait(attention_, counted, patience);
+  const collective::AttentionMeter::Wait wait(attention_, counted);
   if (const auto endpoint = group_->endpoint.lock()) endpoint->wait_for(*this, limit);
   // Callbacks may still be running after their endpoint has stopped.
   std::unique_lock lock(mutex_);
@@ -168,6 +171,7 @@ bool Operation::withdraw() const {
 }
 
 void Operation::on_done(std::function<void()> action) const {
+  action = counted_as_callback(std::move(action));
   if (state_->kind_ != State::Kind::collective) {
     state_->attention_.wait_from_now_on();
     return notify([&state = *state_, action = std::move(action)] {

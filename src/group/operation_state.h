@@ -26,11 +26,9 @@ class Operation::State : public std::enable_shared_from_this<State> {
   bool is_done() const { return phase_ == Phase::done || caller_ == std::this_thread::get_id(); }
   /// Call it with the endpoint locked, and for a group's collectives in their order.
   void end(Deliveries& deliveries, const std::optional<Error>& error, int source = -1) noexcept;
-  bool is_message_of(const collective::GroupState& group) const {
-    return kind_ != Kind::collective && group_.get() == &group;
-  }
-  bool has_callbacks();
   collective::Attention attention() const { return attention_.read(); }
+  /// Whether this thread is running an action that was given to on_done().
+  static bool is_in_callback();
 
   bool has_begun = false;  // Whether its group has been given it. The endpoint's lock guards this.
 
@@ -52,8 +50,8 @@ class Operation::State : public std::enable_shared_from_this<State> {
   /// Returns what a callback threw.
   std::exception_ptr run_callbacks();
   /// As Operation::wait_for().
-  bool wait_for(Duration limit, Counted counted, collective::Patience patience);
-  void block(Duration limit, Counted counted, collective::Patience patience);
+  bool wait_for(Duration limit, Counted counted);
+  void block(Duration limit, Counted counted);
   bool poll();
   void list_on(Deliveries& deliveries) noexcept;
   /// A send or receive that lacks its peer ends alone, and fails the group once the application waits for it.

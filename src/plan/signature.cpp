@@ -2,14 +2,24 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 
 namespace taketurns::collective {
+namespace {
+
+std::string describe(const Label& label) {
+  const std::string_view text(label.begin(), std::ranges::find(label, '\0'));
+  return text.empty() ? "no label" : fmt::format("the label \"{}\"", text);
+}
+
+}  // namespace
 
 bool agree(const Signature& own, const Signature& other) {
   return std::memcmp(&own, &other, offsetof(Signature, sent)) == 0 && own.sent == other.expected &&
-         own.expected == other.sent && own.element.goes_with(other.element);
+         own.expected == other.sent && own.element.goes_with(other.element) && own.label == other.label &&
+         own.is_from_callback == other.is_from_callback;
 }
 
 std::string describe(const Signature& call) {
@@ -38,6 +48,16 @@ std::string describe_mismatch(const Signature& own, const Signature& other, cons
                               const std::string& peer) {
   const std::string call = describe(own);
   if (call != describe(other)) return fmt::format("{} called {}, but {} called {}", self, call, peer, describe(other));
+  constexpr std::string_view kRule = "The ranks must make each call in the same place, and in the same order";
+  if (own.is_from_callback != other.is_from_callback) {
+    const bool is_own = own.is_from_callback != 0;
+    return fmt::format("{} called {} in a callback, but {} did not. {}", is_own ? self : peer, call,
+                       is_own ? peer : self, kRule);
+  }
+  if (own.label != other.label) {
+    return fmt::format("{} called {} with {}, but {} with {}. {}", self, call, describe(own.label), peer,
+                       describe(other.label), kRule);
+  }
   if (!own.element.goes_with(other.element)) {
     return fmt::format("in {}, {} has {}, but {} has {}", call, self, own.element.name(), peer, other.element.name());
   }

@@ -20,18 +20,23 @@ enum class CallKind : uint8_t {
   all_to_all
 };
 
+/// Text, with zeros after it.
+using Label = std::array<char, 63>;
+
 /// Describes a call to a rank that this one is about to exchange data with. It travels as it lies in memory.
 struct Signature {
   CallKind kind = CallKind::barrier;
   DataType type = DataType::uint8;
   Reduction reduction = Reduction::sum;
-  uint8_t version = 6;
+  uint8_t version = 7;
   int32_t root = -1;
   uint64_t size = 0;      // In bytes, if every rank knows it.
   uint64_t layout = 0;    // A hash of the blocks' sizes if every rank knows them, or of the ring when joining.
   uint64_t sent = 0;      // The bytes that this rank will send to the other,
   uint64_t expected = 0;  // and those that it expects from it.
   ElementType element;    // Stated only by calls that do not reduce.
+  Label label{};
+  uint8_t is_from_callback = 0;
 };
 static_assert(std::has_unique_object_representations_v<Signature>);
 

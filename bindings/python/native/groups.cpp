@@ -33,10 +33,7 @@ class Pending {
   enum class Kind : uint8_t { collective, send, receive };
 
   Pending(Operation operation, Kind kind, std::shared_ptr<Loan> loan, std::weak_ptr<Group> group)
-      : operation_(std::move(operation)),
-        kind_(kind),
-        loan_(std::move(loan)),
-        group_(std::move(group)) {}
+      : operation_(std::move(operation)), kind_(kind), loan_(std::move(loan)), group_(std::move(group)) {}
   Pending(const Pending&) = delete;
   Pending& operator=(const Pending&) = delete;
   ~Pending() {
@@ -45,9 +42,7 @@ class Pending {
 
   void wait(const Deadline& deadline) {
     is_overdue_ = true;
-    const auto ends_within = [&](Duration limit) {
-      return deadline.is_endless() ? operation_.wait_slice(limit) : operation_.wait_for(limit);
-    };
+    const auto ends_within = [&](Duration limit) { return operation_.wait_for(limit); };
     deadline.poll("the operation was under way", ends_within, &raise_ctrl_c);
     is_overdue_ = false;
     loan_->give_back();

@@ -1,4 +1,6 @@
 // Carries events from the network threads, which must never wait for the interpreter, to the thread in _log.py.
+#include "taketurns_python/log_queue.h"
+
 #include <pthread.h>
 
 #include <atomic>
@@ -6,7 +8,6 @@
 #include "base/arguments.h"
 #include "base/per_process.h"
 #include "bindings.h"
-#include "taketurns_python/log_queue.h"
 
 namespace py = pybind11;
 using namespace py::literals;

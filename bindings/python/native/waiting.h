@@ -107,9 +107,6 @@ class Deadline {
     retry(attempt, between);
   }
 
-  /// Whether only success, a failure or a signal ends a wait.
-  bool is_endless() const { return timeout_ >= kForever && !stop_.stop_possible(); }
-
  private:
   Duration time_left() const { return std::max(Duration(0), end_ - std::chrono::steady_clock::now()); }
   Wait slice_of(Duration left) const {

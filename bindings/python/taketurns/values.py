@@ -121,6 +121,8 @@ class Event:
     time: float
     """By `time.monotonic()`."""
     level: Literal["debug", "info", "warning"]
-    kind: Literal["session", "yielding", "receiver_limited", "silence", "guard", "loss", "policer", "paths", "stream"]
+    kind: Literal[
+        "session", "yielding", "receiver_limited", "silence", "guard", "loss", "policer", "paths", "stream", "long_wait"
+    ]
     peer: str | None
     message: str

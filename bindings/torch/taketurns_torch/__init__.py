@@ -30,18 +30,7 @@ def declare_burst(size: int, group: Any = None) -> None:
 def statistics(group: Any = None) -> dict[str, Any]:
     """What this process's endpoint knows of its flows, streams and bursts. Times are in seconds."""
     endpoint = _endpoint(group)
-    fields = endpoint.statistics()
-    bursts = fields["bursts"]
-    return {
-        **fields,
-        "lanes": endpoint.lanes,
-        "streams": {stream["name"]: stream["state"] for stream in fields["senders"] + fields["receivers"]},
-        "bursts_completed": bursts["completed"],
-        "expected_burst_bytes": bursts["expected_bytes"],
-        "last_burst_time": bursts["last_time"],
-        "last_time_lost": bursts["last_time_lost"],
-        "total_time_lost": bursts["total_time_lost"],
-    }
+    return {**endpoint.statistics(), "lanes": endpoint.lanes}
 
 
 def prometheus(group: Any = None, labels: dict[str, str] | None = None) -> str:

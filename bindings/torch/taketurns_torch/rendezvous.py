@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import logging
 import secrets
 import threading
 import time
@@ -18,6 +19,7 @@ from .watching import CHECK_EVERY, Result, watched
 _MEETING = "taketurns/meeting"
 # A longer gap between two looks at the store means that the process was frozen, which does not count as waiting.
 _MAX_GAP = 1.0
+_FIRST_REPORT = 30.0  # As for a group's operations.
 
 
 def different_groups(own: str, other: str) -> DistStoreError:
@@ -45,6 +47,7 @@ class Rendezvous:
         self._job_ranks = job_ranks
         self._timeout = timeout
         self._waited = 0.0
+        self._next_report = _FIRST_REPORT
         self._last_look = time.monotonic()
         self._check = check
         self._round = 0
@@ -137,6 +140,10 @@ class Rendezvous:
                 raise different_groups(f"{size} ranks", f"{len(entries)} ranks")
         raise DistStoreError(f"taketurns: {claimed_twice(rank)}")
 
+    def _absent(self) -> str:
+        absent = [job for rank, job in enumerate(self._job_ranks) if not self._notes.has(self._key(rank))]
+        return ", ".join(f"rank {rank}" for rank in (absent or self._job_ranks[:1])[:16])
+
     def _wait(self, after_old_meeting: bool = False) -> None:
         self._check()
         if self._given_up.is_set():
@@ -146,9 +153,14 @@ class Rendezvous:
         self._waited += min(now - self._last_look, _MAX_GAP)
         self._last_look = now
         if self._waited > self._timeout:
-            absent = [job for rank, job in enumerate(self._job_ranks) if not self._notes.has(self._key(rank))]
-            names = ", ".join(f"rank {rank}" for rank in (absent or self._job_ranks[:1])[:16])
+            names = self._absent()
             taken = f", or is in one with another process as rank {self._job_ranks[self._rank]}" * after_old_meeting
             raise DistStoreError(f"taketurns: {names} did not join the group within {self._timeout:g} s{taken}")
+        # Only rank 0 asks the store about every rank, since all of a large job would swamp it.
+        if self._waited > self._next_report and (self._rank == 0 or not self._notes.has(self._key(0))):
+            text = "taketurns: rank %d has waited %g s to join a group: %s did not come"
+            names = self._absent() if self._rank == 0 else f"rank {self._job_ranks[0]}"
+            logging.getLogger(__package__).warning(text, self._job_ranks[self._rank], self._next_report, names)
+            self._next_report *= 2
         time.sleep(self._pause)
         self._pause = min(1.5 * self._pause, 0.05)

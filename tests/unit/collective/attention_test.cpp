@@ -17,19 +17,16 @@ TEST(Attention, RareGlancesAreNoWait) {
   EXPECT_EQ(meter.read().waited, 0s);
 }
 
-TEST(Attention, OnlyAWaitBlocks) {
+TEST(Attention, AWaitWithItsOwnLimitCountsOnlyForTheLog) {
   AttentionMeter meter;
-  meter.poll(0);
-  meter.wait_from_now_on();
-  std::this_thread::sleep_for(300ms);
-  EXPECT_TRUE(meter.read().has_callback);
-  EXPECT_FALSE(meter.read().is_blocked);
-  const AttentionMeter::Wait timed(meter, Operation::Counted::yes, Patience::limited);
-  std::this_thread::sleep_for(300ms);
-  EXPECT_FALSE(meter.read().is_blocked);
-  const AttentionMeter::Wait wait(meter, Operation::Counted::no, Patience::endless);
-  std::this_thread::sleep_for(300ms);
-  EXPECT_TRUE(meter.read().is_blocked);
+  for (int slice = 0; slice < 2; ++slice) {
+    const AttentionMeter::Wait wait(meter, Operation::Counted::no);
+    std::this_thread::sleep_for(10ms);
+  }
+  const Attention after = meter.read();
+  EXPECT_EQ(after.waited, 0s);
+  EXPECT_GE(after.waited_at_all, 20ms);
+  EXPECT_EQ(meter.read().waited_at_all, after.waited_at_all);
 }
 
 }  // namespace

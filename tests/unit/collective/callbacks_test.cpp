@@ -86,11 +86,41 @@ TEST_P(Callbacks, MayAttachAnotherToACollectiveThatWaitsForThem) {
   later_is_set.set_value();
   const Operation last = group.barrier();
   job.groups[1]->barrier();
-  job.groups[1]->barrier();
-  sum(*job.groups[1], data[1]);
+  job.groups[1]->barrier().on_done([&] { sum(*job.groups[1], data[1]); });
   job.groups[1]->barrier().wait(20s);
   last.wait();
   EXPECT_THAT(data, testing::Each(ElementsAre(2)));
+}
+
+// Both ranks call the plain sum first, but rank 0 has kept a place before it.
+TEST_P(Callbacks, TheirCallsAreNeverPairedWithPlainOnes) {
+  LocalJob job(GetParam(), 2);
+  std::vector<Numbers> ones(2, {1});
+  std::vector<Numbers> tens(2, {10});
+  job.groups[0]->barrier().on_done([&] { sum(*job.groups[0], tens[0]); });
+  const Operation first = sum(*job.groups[0], ones[0]);
+  job.groups[1]->barrier();
+  expect_all_fail({first, sum(*job.groups[1], ones[1]), sum(*job.groups[1], tens[1])}, ErrorCode::incompatible,
+                  "in a callback, but rank 1 did not");
+  EXPECT_THAT(ones, testing::Each(ElementsAre(1)));
+  EXPECT_THAT(tens, testing::Each(ElementsAre(10)));
+}
+
+TEST_P(Callbacks, CallsWithDifferentLabelsFailAndTakeNoData) {
+  for (const size_t count : {1, 1'000'000}) {
+    LocalJob job(GetParam(), 2);
+    std::vector<Numbers> data = job.patterns(count);
+    EXPECT_THAT([&] { job.groups[0]->set_label(std::string(64, 'x')); },
+                throws_error(ErrorCode::invalid_argument, "63 bytes"));
+    job.run([](Group& group, int) {
+      group.set_label(std::string(63, 'x'));
+      return group.barrier();
+    });
+    job.groups[1]->set_label("loss");
+    expect_all_fail(job.start([&](Group& group, int rank) { return sum(group, data[rank]); }), ErrorCode::incompatible,
+                    "the label \"loss\"");
+    EXPECT_TRUE(data == job.patterns(count));
+  }
 }
 
 TEST_P(Callbacks, HaveRunBeforeTheOperationIsDone) {

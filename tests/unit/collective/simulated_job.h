@@ -321,9 +321,7 @@ class SimulatedJob {
               if (exits_when_done) queue_.after(0s, [this, rank] { hosts[rank].kill(); });
               if (closes_when_done) queue_.after(0s, [this, rank] { close(rank); });
             },
-            [this, posted = now()] {
-              return Attention{now() - posted, true};
-            }};
+            [this, posted = now()] { return Attention{now() - posted}; }};
   }
 
   Random random_;

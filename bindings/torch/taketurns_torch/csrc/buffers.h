@@ -83,7 +83,7 @@ class Buffers {
   std::function<at::Tensor()> compute_result_;
   std::vector<Use> uses_;
   bool has_staging_ = false;
-  std::optional<int> divisor_;  // For an average of integers.
+  std::optional<int> divisor_;                            // For an average of integers.
   std::map<const std::byte*, const std::byte*> targets_;  // Maps the start of each output to its end.
 };
 

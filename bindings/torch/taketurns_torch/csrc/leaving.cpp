@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 #include <future>
+#include <list>
 #include <thread>
 
 #include "base/per_process.h"
@@ -89,25 +90,38 @@ class Lingering {
       on_exit([](int status, void* self) { static_cast<Lingering*>(self)->leave(status); }, made);
       return made;
     }();
+    std::optional<Operation> last_collective;
     for (const auto& task : group->unfinished()) {
-      if (task->is_collective()) instance->collectives_.push_back(task->operation());
+      if (task->is_collective()) last_collective = task->operation();
     }
-    instance->groups_.push_back(group);
-    instance->memberships_.push_back(stays_open ? group->keep_for_finalizers() : group->detach());
+    instance->groups_.push_back({group, stays_open ? group->keep_for_finalizers() : group->detach(), last_collective});
   }
 
  private:
+  struct Open {
+    std::shared_ptr<SharedGroup> group;
+    std::shared_ptr<void> membership;
+    std::optional<Operation> last_collective;
+  };
+
+  /// Each group is left as soon as it is idle, since another rank may be waiting in it for a call that will never come.
   void leave(int status) {
     if (getpid() != process_) return;
     const Time end = Clock::now() + (status == 0 ? kForever : kGraceAfterError);
-    for (const auto& collective : collectives_) collective.wait_for(time_until(end));
-    for (const auto& group : groups_) group->close();
-    memberships_.clear();
+    while (true) {
+      groups_.remove_if([end](const Open& open) {
+        if (open.last_collective && !has_ended(*open.last_collective) && Clock::now() < end) return false;
+        open.group->close();
+        return true;
+      });
+      if (groups_.empty()) return;
+      groups_.front().last_collective->wait_for(kIdleCheck);
+    }
   }
 
-  std::vector<Operation> collectives_;
-  std::vector<std::shared_ptr<SharedGroup>> groups_;
-  std::vector<std::shared_ptr<void>> memberships_;
+  static constexpr Duration kIdleCheck = std::chrono::milliseconds(50);
+
+  std::list<Open> groups_;
   pid_t process_ = getpid();
 };
 

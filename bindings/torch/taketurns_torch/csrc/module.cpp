@@ -144,8 +144,8 @@ std::vector<std::function<void()>> aborts_for_unfinished() {
   return aborts;
 }
 
-/// A monitor of unwinding frames, which copies the code of a SystemExit that leaves `outermost` to `exit`. It is native,
-/// so that it runs no signal handler and costs other exceptions little.
+/// A monitor of unwinding frames, which copies the code of a SystemExit that leaves `outermost` to `exit`. It is
+/// native, so that it runs no signal handler and costs other exceptions little.
 py::cpp_function exit_recorder(const py::object& outermost, const py::object& exit) {
   return py::cpp_function([outermost, exit](py::handle code, py::handle /*offset*/, py::handle exception) {
     if (code.is(outermost) && PyErr_GivenExceptionMatches(exception.ptr(), PyExc_SystemExit) != 0)

@@ -26,9 +26,7 @@ std::shared_ptr<SharedGroup> SharedGroup::open(std::string id, std::shared_ptr<G
 }
 
 SharedGroup::SharedGroup(std::string id, std::shared_ptr<GroupEndpoint> endpoint, const GroupOptions& options)
-    : id_(std::move(id)),
-      options_(options),
-      membership_(std::make_shared<Membership>(std::move(endpoint), options)) {}
+    : id_(std::move(id)), options_(options), membership_(std::make_shared<Membership>(std::move(endpoint), options)) {}
 
 std::vector<std::shared_ptr<SharedGroup>> SharedGroup::all() {
   std::vector<std::shared_ptr<SharedGroup>> alive;

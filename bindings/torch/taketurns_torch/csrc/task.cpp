@@ -25,9 +25,7 @@ Task::Task(Kind kind, Operations operations, Buffers buffers, std::shared_ptr<Sh
       group_(std::move(group)) {}
 
 bool Task::await_end(Duration limit, Operation::Counted counted) {
-  const auto ends_within = [&](Duration slice) {
-    return limit == kForever ? operation().wait_slice(slice) : operation().wait_for(slice, counted);
-  };
+  const auto ends_within = [&](Duration slice) { return operation().wait_for(slice, counted); };
   return has_ended() || group_->wait(ends_within, limit);
 }
 
