@@ -1,4 +1,4 @@
-"""A call that a signal handler ends has had no effect, or has failed its group."""
+"""A call that a signal handler ends has had no effect, and only Ctrl-C ends a wait for a group."""
 
 import asyncio
 import contextlib
@@ -42,23 +42,23 @@ def await_a_call_from(body):
 
 
 @contextlib.contextmanager
-def signal_then(action, handler=interrupt):
+def signal_then(action, handler=interrupt, number=signal.SIGUSR1):
     """Once the main thread is blocked in the body, signals it and at once does what ends its wait."""
     body = sys._getframe(2)
 
     def run():
         await_a_call_from(body)
-        signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+        signal.pthread_kill(threading.main_thread().ident, number)
         action()
 
-    before = signal.signal(signal.SIGUSR1, handler)
+    before = signal.signal(number, handler)
     thread = threading.Thread(target=run)
     thread.start()
     try:
         yield
     finally:
         thread.join()
-        signal.signal(signal.SIGUSR1, before)
+        signal.signal(number, before)
 
 
 def open_stream(ends, **options):
@@ -148,7 +148,8 @@ def test_a_collective_that_is_interrupted_as_it_ends_fails_the_group():
     for _ in range(TRIES):
         first, second = open_pair()
         values = np.ones(4)
-        with signal_then(lambda late=second: late.all_reduce(np.ones(4), wait=False)), pytest.raises(InterruptError):
+        come = functools.partial(second.all_reduce, np.ones(4), wait=False)
+        with signal_then(come, signal.default_int_handler, signal.SIGINT), pytest.raises(KeyboardInterrupt):
             first.all_reduce(values)
         assert isinstance(first.error, taketurns.AbortedError)
 
@@ -178,21 +179,6 @@ def test_a_handler_does_not_see_a_sum_that_is_under_way(call, waits_for_a_send):
     assert seen == [{2}]
 
 
-def test_a_handler_that_began_before_a_late_rank_came_sees_no_change():
-    first, second = open_pair()
-    values, seen = np.ones(100_000), set()
-
-    def save(*_):
-        seen.add(values[0])
-        with contextlib.suppress(taketurns.DeadlineError):
-            second.all_reduce(np.ones(100_000), wait=False).wait(timeout=10)
-        seen.add(values[0])
-
-    with signal_then(lambda: None, save):
-        first.all_reduce(values)
-    assert seen == {1}
-
-
 def start(call, group, values):
     if call == "receive":
         return group.send(values, 0, wait=False) if group.rank else group.receive(values, wait=False)
@@ -203,146 +189,40 @@ def start(call, group, values):
 @pytest.mark.parametrize("shared_memory", [False, True])
 @pytest.mark.parametrize("size", [100, 300_000])
 @pytest.mark.parametrize("call", ["all_reduce", "reduce", "broadcast", "receive"])
-def test_a_late_rank_leaves_the_buffer_untouched_until_the_handler_returns(call, size, shared_memory):
+def test_a_handler_runs_once_a_wait_for_a_late_rank_has_returned(call, size, shared_memory):
     groups = open_ranks(6, shared_memory=shared_memory)
     values, seen = [np.full(size, rank + 1.0) for rank in range(6)], []
     pending = [start(call, groups[rank], values[rank]) for rank in ([0] if call == "receive" else [0, 1, 2, 4, 5])]
 
-    def save(*_):
-        seen.append(set(np.unique(values[0])))
-        pending.append(start(call, groups[3], values[3]))
+    def come_late():
         time.sleep(0.3)
-        seen.append(set(np.unique(values[0])))
+        pending.append(start(call, groups[3], values[3]))
 
-    with signal_then(lambda: None, save):
+    with signal_then(come_late, lambda *_: seen.append(set(np.unique(values[0])))):
         pending[0].wait()
     for operation in pending:
         operation.wait()
-    assert seen == [{1}, {1}]
-    assert set(np.unique(values[0])) == {21 if "reduce" in call else 4}
+    assert seen == [{21 if "reduce" in call else 4}]
 
 
-@pytest.mark.parametrize("stalled", ["receive", "barrier"])
-def test_another_threads_traffic_keeps_no_handler_back(stalled):
+def test_a_handler_that_raises_after_a_blocking_call_leaves_the_group_usable():
     first, second = open_pair()
-    is_over = threading.Event()
-
-    def chatter():
-        while not is_over.wait(0.01):
-            kinds = ["receive"] if stalled == "barrier" else ["receive", "all_reduce"]
-            for operation in [start(kind, group, np.ones(100)) for kind in kinds for group in (first, second)]:
-                operation.wait()
-
-    (thread := threading.Thread(target=chatter)).start()
-    operation = first.barrier(wait=False) if stalled == "barrier" else first.receive(np.ones(1), 1, 7, wait=False)
-    try:
-        began = time.monotonic()
-        with signal_then(lambda: None), pytest.raises(InterruptError):
-            operation.wait(timeout=30)
-        assert time.monotonic() - began < 29
-    finally:
-        is_over.set()
-        thread.join()
+    values = np.ones(4)
+    with signal_then(lambda: (time.sleep(0.3), second.all_reduce(np.ones(4)))), pytest.raises(InterruptError):
+        done = first.all_reduce(values)
+        time.sleep(0)
+    second.barrier(wait=False)
+    first.barrier()
+    assert done.done and set(values) == {2}
 
 
-@pytest.mark.parametrize("shared_memory", [False, True])
-@pytest.mark.parametrize("size", [100, 2_000_000])
-@pytest.mark.parametrize("call", ["all_reduce", "reduce", "broadcast", "receive"])
-def test_a_handler_may_wait_for_the_other_ranks_to_finish(call, size, shared_memory):
-    groups = open_ranks(4, shared_memory=shared_memory)
-    values, seen = [np.arange(size) * (rank + 1.0) for rank in range(4)], []
-    repeats = 2 if call == "all_reduce" else 1
-
-    def start_on(*ranks):
-        return [start(call, groups[rank], values[rank]) for rank in ranks for _ in range(repeats)]
-
-    own = start_on(0)
-    others = start_on() if call == "receive" else start_on(1, 2)
-
-    def save(*_):
-        for operation in start_on(3) + others:
-            operation.wait()
-        groups[3].close()
-        seen.append(values[0].copy())
-
-    with signal_then(lambda: None, save):
-        own[0].wait()
-    own[-1].wait()
-    np.testing.assert_array_equal(seen, [np.arange(size)])
-    np.testing.assert_array_equal(values[0], np.arange(size) * {"all_reduce": 40, "reduce": 10}.get(call, 4))
-
-
-def test_a_handlers_own_calls_leave_an_interrupted_receive_alone():
-    first, second = open_pair()
-    values, later, seen = np.zeros(100_000), np.zeros(100_000), []
-
-    def save(*_):
-        sends = [second.send(np.full(100_000, value), 0, wait=False) for value in (1.0, 2.0)]
-        second.barrier(wait=False)
+def test_another_thread_can_end_a_wait_that_keeps_a_handler_back():
+    first, _second = open_pair()
+    seen = []
+    abort = functools.partial(first.abort, "stopping")
+    with signal_then(abort, lambda *_: seen.append(first.error)), pytest.raises(taketurns.AbortedError):
         first.barrier()
-        first.receive(later)
-        for send in sends:
-            send.wait()
-        seen.append(set(np.unique(values)))
-
-    with signal_then(lambda: None, save):
-        first.receive(values)
-    assert (seen, set(np.unique(values)), set(np.unique(later))) == ([{0}], {1}, {2})
-
-
-@pytest.mark.parametrize("way", ["wait", "poll", "thread", "finished"])
-def test_a_handler_that_waits_for_an_earlier_sum_leaves_the_interrupted_one_alone(way):
-    first, second = open_pair()
-    finished = first.barrier(wait=False)
-    second.barrier()
-    finished.wait()
-    early, late, seen = np.ones(100_000), np.ones(100_000), []
-    earlier = first.all_reduce(early, wait=False)
-
-    def save(*_):
-        others = [second.all_reduce(np.ones(100_000), wait=False) for _ in range(2)]
-        while way == "poll" and not earlier.done:
-            time.sleep(0.001)
-        if way == "thread":
-            (thread := threading.Thread(target=earlier.wait, kwargs={"timeout": 20})).start()
-            thread.join()
-        (finished if way == "finished" else earlier).wait()
-        others[1].wait()
-        seen.extend([set(np.unique(early)), set(np.unique(late))])
-
-    with signal_then(lambda: None, save):
-        first.all_reduce(late)
-    assert seen == [{1 if way == "finished" else 2}, {1}]
-    assert set(np.unique(late)) == {2}
-
-
-@pytest.mark.parametrize("way", ["barrier", "wait", "poll", "thread"])
-def test_a_handler_may_wait_for_what_it_has_interrupted(way):
-    first, second = open_pair()
-    values, seen = np.ones(100_000), []
-    summing = first.all_reduce(values, wait=False)
-
-    def come_late():
-        second.all_reduce(np.ones(100_000))
-        second.barrier(wait=False)
-
-    def poll():
-        while not summing.done:
-            time.sleep(0.001)
-
-    def call_on_a_thread():
-        (thread := threading.Thread(target=first.barrier)).start()
-        thread.join()
-
-    def save(*_):
-        threading.Thread(target=come_late).start()
-        ways = {"barrier": first.barrier, "wait": summing.wait, "poll": poll, "thread": call_on_a_thread}
-        ways[way]()
-        seen.append(set(np.unique(values)))
-
-    with signal_then(lambda: None, save):
-        summing.wait()
-    assert seen == [{2}]
+    assert "stopping" in str(*seen)
 
 
 @contextlib.contextmanager

@@ -13,7 +13,7 @@ import ranks
 import torch
 import torch.distributed as dist
 from ranks import hear, tell
-from torch.distributed.algorithms.ddp_comm_hooks import powerSGD_hook
+from torch.distributed.algorithms.ddp_comm_hooks import default_hooks, powerSGD_hook
 
 
 def start():
@@ -50,7 +50,31 @@ def test_powersgd_with_many_buckets_gives_the_gradients_of_one_at_a_time():
     ranks.run(train_with_powersgd, 3)
 
 
-def chain_collectives(shape):
+def convert_gradients_in_a_hook():
+    """From the third step on, rank 1 begins its backward pass only when rank 0 has started all its buckets."""
+    rank, steps = start(), itertools.count()
+    layers = torch.nn.Sequential(*[torch.nn.Linear(256, 256) for _ in range(8)])
+    model = torch.nn.parallel.DistributedDataParallel(layers, bucket_cap_mb=0.25)
+
+    def hook(group, bucket):
+        future = default_hooks.fp16_compress_hook(group, bucket)
+        if bucket.is_last() and rank == 0:
+            tell(next(steps))
+        return future
+
+    model.register_comm_hook(None, hook)
+    for step in range(4):
+        loss = model(torch.ones(256)).sum()
+        if rank == 1 and step >= 2:
+            hear(step)
+        loss.backward()
+
+
+def test_a_hook_whose_callbacks_start_no_collective_overlaps_the_backward_pass():
+    ranks.run(convert_gradients_in_a_hook, 2)
+
+
+def chain_collectives(shape, races):
     """Each rank dawdles at other places, so that a callback runs at once on one rank and later on another."""
     rank = start()
     side, chance = dist.new_group(), random.Random(rank)
@@ -92,13 +116,22 @@ def chain_collectives(shape):
 
     for _ in range(20):
         results = {}
-        torch.futures.wait_all([attach(value, results) for value in range(0, 12, 2)])
+        try:
+            for batch in [range(0, 12, 2)] if races else [[value] for value in range(0, 12, 2)]:
+                torch.futures.wait_all([attach(value, results) for value in batch])
+            dist.barrier()
+            dist.barrier(side)
+        except RuntimeError as error:
+            assert races and "the ranks differ" in str(error)
+            assert results == {value: 3 * value for value in results}
+            return
         assert results == {value: 3 * value for value in range(12)}
 
 
+@pytest.mark.parametrize("races", [False, True])
 @pytest.mark.parametrize("shape", ["chain", "other group", "collected", "own future", "nested"])
-def test_callbacks_collectives_are_paired_alike(shape):
-    ranks.run(chain_collectives, 3, shape)
+def test_callbacks_collectives_are_paired_alike_or_fail_in_a_race(shape, races):
+    ranks.run(chain_collectives, 3, shape, races)
 
 
 def attach_in_time(note, callback, tensor=None):
@@ -213,28 +246,6 @@ def test_callbacks_begin_in_order_and_may_wait_for_later_ones():
     ranks.run(wait_for_later_things, 2)
 
 
-def wait_for_each_other(way):
-    rank, group = start(), ranks.world_with_timeout(3)
-    if rank == 1:
-        hear("attached")
-    works = [dist.all_reduce(torch.ones(1), group=group, async_op=True) for _ in range(2)]
-    if rank == 1:
-        return hear("over")
-    derived = []
-    awaited = works if way == "works" else derived
-    for index, work in enumerate(works):
-        derived.append(work.get_future().then(lambda _, other=1 - index: awaited[other].wait()))
-    tell("attached")
-    with pytest.raises(RuntimeError, match="may be waiting for each other"):
-        torch.futures.wait_all(derived)
-    tell("over")
-
-
-@pytest.mark.parametrize("way", ["works", "futures"])
-def test_callbacks_that_wait_for_each_other_fail_at_the_timeout(way):
-    ranks.run(wait_for_each_other, 2, way)
-
-
 def wait_for_a_slow_callback(way):
     rank, group = start(), ranks.world_with_timeout(3)
     if rank == 1:
@@ -289,7 +300,7 @@ def complete_futures_in_reverse(reversing_ranks):
         assert [each.wait() for each in sums] == [2, 200]
         return
     for each in sums:
-        with pytest.raises(RuntimeError, match="in different orders"):
+        with pytest.raises(RuntimeError, match="in the same order"):
             each.wait()
 
 
@@ -300,47 +311,31 @@ def test_callbacks_that_run_out_of_turn_give_right_sums_or_errors(reversing_rank
 
 def differ_harmlessly():
     rank = start()
-    callbacks = [
-        lambda _: summed(1).wait()[0],
-        lambda _: summed(2).wait()[0],
-    ]
-    assert summed(0).then(callbacks[rank]).wait() == 3
+
+    def after_a_sum(action, group=None):
+        return summed(0, group).then(lambda _: action()).wait()
+
+    alone = dist.new_group([0])
     if rank == 0:
         torch.futures.Future().then(print)
-    assert summed(0).then(lambda _: summed(1).wait()[0]).wait() == 2
-    assert summed(0).then(callbacks[rank]).wait() == 3
+        assert after_a_sum(lambda: summed(1, alone).wait()[0], alone) == 1
+    assert after_a_sum([lambda: summed(1).wait()[0], lambda: summed(2).wait()[0]][rank]) == 3
 
 
-def test_ranks_may_differ_in_their_callbacks_code_or_have_callbacks_of_their_own():
+def test_ranks_may_differ_within_a_callback_or_have_callbacks_of_their_own():
     ranks.run(differ_harmlessly, 2)
 
 
 def beat_on_a_side_group():
-    """Rank 1 answers each beat only once it is attached, so that rank 0's chain never runs at once."""
-    rank = start()
+    start()
     side, is_over = dist.new_group(), threading.Event()
 
-    def beat(number):
+    def beat(done):
         time.sleep(0.05)
-        is_last = is_over.is_set()
-        future = summed(is_last, side)
-        if not is_last:
-            future.add_done_callback(lambda _: beat(number + 1))
-        tell(f"beat {number}")
+        if done.value()[0] == 0:
+            summed(is_over.is_set(), side).add_done_callback(beat)
 
-    def answer():
-        for number in itertools.count():
-            hear(f"beat {number}")
-            dist.all_reduce(total := torch.zeros(1), group=side)
-            if total > 0:
-                return
-
-    if rank == 0:
-        (own := torch.futures.Future()).add_done_callback(lambda _: beat(0))
-        own.set_result(None)
-    else:
-        (own := torch.futures.Future()).set_result(None)
-        threading.Thread(target=own.add_done_callback, args=[lambda _: answer()]).start()
+    threading.Thread(target=summed(0, side).add_done_callback, args=[beat]).start()
     for _ in range(3):
         assert summed(1).then(lambda _: summed(1).wait()[0]).wait() == 2
     is_over.set()

@@ -172,11 +172,15 @@ def handle_a_signal():
     dist.init_process_group("taketurns")
     if dist.get_rank() == 0:
         signal.signal(signal.SIGINT, lambda *_: dist.isend(torch.ones(1), 1))
-        threading.Timer(0.5, os.kill, [os.getpid(), signal.SIGINT]).start()
+        threading.Timer(0.5, lambda: (os.kill(os.getpid(), signal.SIGINT), ranks.tell("signalled"))).start()
     else:
-        dist.recv(torch.ones(1), 0)
+        ranks.hear("signalled")
+        time.sleep(2)
     dist.all_reduce(value := torch.ones(1))
     assert value == 2
+    if dist.get_rank() == 1:
+        dist.recv(torch.ones(1), 0)
+    dist.barrier()
 
 
 def test_a_collective_outlives_a_handler_that_does_not_raise():
@@ -259,3 +263,23 @@ def test_torchrun_restarts():
         check=True,
     )
     assert result.stdout.splitlines() == ["attempt 2 gave 3.0"] * 3
+
+
+def hang_on_one_rank():
+    dist.init_process_group("taketurns")
+    rank, pair = dist.get_rank(), dist.new_group([1, 3])
+    if rank == 3:
+        time.sleep(36)
+        dist.send(torch.ones(1), 2)
+    if rank == 2:
+        dist.irecv(torch.ones(1), 3).wait(timedelta(seconds=200))
+    if rank in (1, 3):
+        dist.all_reduce(torch.ones(1), group=pair)
+    dist.new_group()
+
+
+def test_a_hang_leaves_a_record():
+    joining, summing, receiving, _ = ranks.run(hang_on_one_rank, 4)
+    assert "rank 0 has waited 30 s to join a group: rank 1, rank 2, rank 3 did not come" in joining
+    assert "all_reduce (sum of 1 float32): rank 3 has not called it" in summing
+    assert "rank 2 has waited 30s to receive from rank 3" in receiving

@@ -97,134 +97,54 @@ def test_a_handler_does_not_see_a_sum_that_is_under_way(async_op):
     ranks.run(save_a_checkpoint, 2, async_op, TAKETURNS_NIC_RATE="100Mbit", TAKETURNS_SHARED_MEMORY="0")
 
 
-def save_before_a_late_rank_comes(then_syncs, async_op):
-    dist.init_process_group("taketurns", timeout=timedelta(seconds=60))
-    weights, seen = torch.ones(100_000), []
-
-    def save(*_):
-        seen.append(weights.unique().tolist())
-        tell("saving")
-        hear("came")
-        dist.barrier() if then_syncs else time.sleep(0.5)
-        seen.append(weights.unique().tolist())
-
-    if dist.get_rank() == 0:
-        signal.signal(signal.SIGUSR1, save)
-        once_blocked(lambda: signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1))
-    elif dist.get_rank() == 2:
-        hear("saving")
-        tell("came")
-    sum_and_wait(weights, async_op)
-    if then_syncs and dist.get_rank() != 0:
-        dist.barrier()
-    assert weights.unique().tolist() == [4]
-    assert dist.get_rank() != 0 or seen == [[1], [4 if then_syncs and async_op else 1]]
-
-
-@pytest.mark.parametrize("then_syncs", [False, True])
-@pytest.mark.parametrize("async_op", [False, True])
-def test_a_handler_that_began_before_a_late_rank_came_sees_whole_tensors(then_syncs, async_op):
-    ranks.run(save_before_a_late_rank_comes, 4, then_syncs, async_op)
-
-
-def wait_in_a_handler(way):
-    """The handler waits for an earlier sum, which rank 1 joins only then."""
+def signal_a_stalled_wait(way):
+    """The handler raises, as one that stops a job does. The ranks then still meet, to save a checkpoint."""
     rank, _ = start()
-    group = ranks.world_with_timeout(5 if way == "callback" else 60)
-    (finished := dist.barrier(group, async_op=True)).wait()
-    total, weights, is_summed, seen = torch.ones(4), torch.ones(100_000), threading.Event(), []
-    if rank == 1:
-        hear("handling")
-    work = dist.all_reduce(total, group=group, async_op=True)
+    weights, more, seen = torch.ones(100_000), torch.ones(100_000), []
 
-    def follow():
-        while way.endswith("poll") and not work.is_completed():
-            time.sleep(0.01)
-        work.get_future().wait() if way == "future" else work.wait()
-        is_summed.set()
+    def stop(*_):
+        seen.extend(torch.cat([weights, more]).unique().tolist())
+        raise ZeroDivisionError
 
-    def handle(*_):
-        assert finished.is_completed()
-        tell("handling")
-        if way.startswith("own"):
-            follow()
-        seen.append(is_summed.wait(30))
-        time.sleep(0.3)
-        seen.extend([total.unique().item(), weights.unique().item()])
+    def start_sums():
+        first = dist.all_reduce(weights, async_op=True)
+        time.sleep(rank / 2)
+        return [first, dist.all_reduce(more, async_op=True)]
 
-    if way == "callback":
-        work.get_future().then(lambda _: is_summed.set())
-    elif not way.startswith("own"):
-        threading.Thread(target=follow, daemon=True).start()
-    if rank == 1:
-        dist.all_reduce(weights, group=group)
-        return hear("handled")
-    signal.signal(signal.SIGUSR1, handle)
-    once_blocked(lambda: signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1))
-    try:
-        with pytest.raises(RuntimeError, match="signal handler") if way == "callback" else contextlib.nullcontext():
-            dist.all_reduce(weights, group=group, async_op=True).wait()
-    finally:
-        tell("handled")
-    assert seen == [True, 1 if way == "callback" else 2, 1]
+    def swap():
+        if rank == 0:
+            (work,) = dist.batch_isend_irecv([dist.P2POp(dist.irecv, each, 1) for each in (weights, more)])
+            return work.wait()
+        for _ in range(2):
+            dist.send(2 * weights, 0)
+            time.sleep(0.5)
 
-
-@pytest.mark.parametrize("way", ["wait", "poll", "future", "callback", "own wait", "own poll"])
-def test_a_handler_that_waits_for_a_thread_or_a_callback_does_not_hang(way):
-    ranks.run(wait_in_a_handler, 2, way)
-
-
-def await_an_earlier_future_in_a_handler(way):
-    rank, _ = start()
-    weights, seen = torch.ones(100_000), []
-    if rank == 1:
-        hear("handling")
-    work = dist.barrier(async_op=True) if way == "barrier" else dist.all_reduce(torch.ones(1), async_op=True)
-    future = work.get_future()
-    if way in ("callback", "collective"):
-        future = future.then(lambda _: dist.all_reduce(torch.ones(1)) if way == "collective" else None)
-
-    def handle(*_):
-        tell("handling")
-        work.wait() if way == "barrier" else future.wait()
-        time.sleep(0.5)
-        seen.append(weights.unique().tolist())
-
+    ways = {
+        "work": lambda: start_sums()[1].wait(),
+        "limit": lambda: start_sums()[1].wait(timedelta(seconds=50)),
+        "barrier": lambda: (start_sums(), dist.barrier()),
+        "futures": lambda: torch.futures.wait_all([work.get_future() for work in start_sums()]),
+        "batch": swap,
+    }
     if rank == 0:
-        signal.signal(signal.SIGUSR1, handle)
-        once_blocked(lambda: signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1))
-    sum_and_wait(weights, async_op=True)
-    future.wait()
-    assert weights.unique() == 2 and (rank == 1 or seen == [[2 if way == "collective" else 1]])
+        signal.signal(signal.SIGUSR1, stop)
+        signal_once_blocked("signalled")
+    else:
+        hear("signalled")
+        time.sleep(1.5)
+    with pytest.raises(ZeroDivisionError) if rank == 0 else contextlib.nullcontext():
+        ways[way]()
+    dist.barrier()
+    assert rank == 1 or seen == [2]
 
 
-@pytest.mark.parametrize("way", ["future", "barrier", "callback", "collective"])
-def test_a_handlers_wait_for_an_earlier_future_ends_its_hold_only_if_a_callback_needs_that(way):
-    ranks.run(await_an_earlier_future_in_a_handler, 2, way)
+@pytest.mark.parametrize("way", ["work", "limit", "barrier", "futures", "batch"])
+def test_a_handler_runs_after_the_wait_and_leaves_the_group_usable(way):
+    ranks.run(signal_a_stalled_wait, 2, way)
 
 
-def save_slowly_behind_a_callback():
-    rank, _ = start()
-    weights, seen = torch.ones(100_000), []
-
-    def save(*_):
-        tell("saving")
-        time.sleep(6)
-        seen.append(weights.unique().tolist())
-
-    first = dist.all_reduce(torch.ones(1), async_op=True)
-    if rank == 1:
-        hear("saving")
-    first.get_future().then(lambda _: dist.all_reduce(torch.ones(1), async_op=True)).wait()
-    if rank == 0:
-        signal.signal(signal.SIGUSR1, save)
-        once_blocked(lambda: signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1))
-    sum_and_wait(weights, async_op=True)
-    assert weights.unique() == 2 and (rank == 1 or seen == [[1]])
-
-
-def test_a_slow_handler_keeps_back_a_call_that_is_queued_behind_a_callback():
-    ranks.run(save_slowly_behind_a_callback, 2)
+def signal_once_blocked(note):
+    once_blocked(lambda: (signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1), tell(note)))
 
 
 def swap_weights_in_a_handler():
@@ -238,7 +158,6 @@ def swap_weights_in_a_handler():
     def save(*_):
         kept = weights.clone()
         weights.fill_(7)
-        tell(name)
         time.sleep(0.7)
         weights.copy_(kept)
 
@@ -246,9 +165,10 @@ def swap_weights_in_a_handler():
     for name, (call, result) in calls.items():
         weights = torch.full([4_000_000], rank + 1.0)
         if rank == 0:
-            once_blocked(lambda: signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1))
+            signal_once_blocked(name)
         else:
             hear(name)
+            time.sleep(0.2)
         call()
         assert weights.unique().tolist() == [result], name
 
@@ -258,7 +178,7 @@ def test_a_handler_may_change_and_restore_the_tensors_of_a_blocking_call():
 
 
 def call_a_collective_in_a_handler(way, through_data):
-    """Rank 0's handler interrupts a sum. Rank 1's runs after it, as both would with Gloo."""
+    """Rank 0's signal comes during a sum, and rank 1's after it."""
     rank, _ = start()
     weights, seen = torch.full([1000], 100.0**rank), []
 
@@ -266,7 +186,6 @@ def call_a_collective_in_a_handler(way, through_data):
         kept = weights.clone()
         if way in ("swap", "swap and gather"):
             weights.fill_(7)
-        tell("saving")
         dist.barrier()
         if way != "swap":
             dist.all_gather(blocks := [torch.empty(1000), torch.empty(1000)], weights)
@@ -276,16 +195,15 @@ def call_a_collective_in_a_handler(way, through_data):
 
     signal.signal(signal.SIGUSR1, save)
     if rank == 0:
-        once_blocked(lambda: signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1))
+        signal_once_blocked("signalled")
     else:
-        hear("saving")
-    is_refused = " and " in way
-    with pytest.raises(RuntimeError, match="Give the collective a copy") if is_refused else contextlib.nullcontext():
-        dist.all_reduce(weights.data if through_data else weights)
-        if rank == 1:
-            save()
-        dist.barrier()
-    assert is_refused or (weights.unique().tolist() == [101] and seen == [7 if way == "swap" else 101])
+        hear("signalled")
+        time.sleep(0.2)
+    dist.all_reduce(weights.data if through_data else weights)
+    if rank == 1:
+        save()
+    dist.barrier()
+    assert weights.unique().tolist() == [101] and seen == [7 if "swap" in way else 101]
 
 
 @pytest.mark.parametrize("way", ["swap", "gather", "swap and gather", "gather and restore"])
@@ -333,15 +251,14 @@ def fork_in_a_handler():
         if (child := os.fork()) == 0:
             sys.exit(0)
         statuses.append(os.waitpid(child, 0)[1])
-        tell("forked")
 
     if rank == 0:
         signal.signal(signal.SIGUSR1, fork)
-        once_blocked(lambda: signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1))
+        signal_once_blocked("signalled")
     else:
-        hear("forked")
+        hear("signalled")
     dist.all_reduce(total := torch.ones(1))
-    assert total == 2 and not any(statuses)
+    assert total == 2 and statuses == [0] * (1 - rank)
 
 
 def test_a_child_that_a_handler_forks_can_exit():

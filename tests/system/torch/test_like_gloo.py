@@ -247,3 +247,32 @@ def run_a_pipeline():
 
 def test_a_pipeline_waits_for_all_its_activations():
     ranks.run(run_a_pipeline, 2)
+
+
+def exchange_in_batches():
+    dist.init_process_group("taketurns")
+    rank, peer = dist.get_rank(), 1 - dist.get_rank()
+
+    def swap(into):
+        return dist.batch_isend_irecv([dist.P2POp(dist.isend, torch.tensor([rank]), peer), dist.P2POp(dist.irecv, into, peer)])
+
+    (work,) = swap(got := torch.tensor([9]))
+    assert work.get_future().then(lambda done: done.value()[1]).wait() == peer
+    assert work.wait() and work.is_completed() and got == peer
+    if rank == 1:
+        ranks.hear("timed out")
+    (work,) = swap(got := torch.tensor([9]))
+    if rank == 0:
+        with pytest.raises(dist.DistBackendError, match="the operation goes on"):
+            work.wait(timedelta(milliseconds=100))
+        assert not work.is_completed()
+        ranks.tell("timed out")
+    assert work.wait() and got == peer
+    with pytest.raises(RuntimeError, match="expanded"):
+        swap(torch.zeros(1).expand(2))
+    dist.all_reduce(total := torch.ones(1))
+    assert total == 2
+
+
+def test_a_batch_is_one_work_and_a_refused_one_swallows_no_later_sum():
+    ranks.run(exchange_in_batches, 2)

@@ -1,9 +1,7 @@
-"""A callback's collective finds its counterpart whenever the ranks' callbacks run, or else fails."""
+"""A callback's collective is paired by the order of the calls, and fails unless that finds its counterpart."""
 
-import contextlib
 import random
 import threading
-import time
 
 import pytest
 import ranks
@@ -21,7 +19,7 @@ def call_outside_a_callback(next_is_in_a_callback):
     first = done.then(lambda _: summed(1, group)).wait() if rank == 0 else summed(1, group)
     second = done.then(lambda _: summed(100, group)).wait() if next_is_in_a_callback else summed(100, group)
     for future in (first, second):
-        with pytest.raises(RuntimeError, match="different orders|timeout"):
+        with pytest.raises(RuntimeError, match="in the same order"):
             future.wait()
 
 
@@ -30,64 +28,30 @@ def test_a_call_that_only_one_rank_makes_in_a_callback_gives_no_wrong_sum(next_i
     ranks.run(call_outside_a_callback, 2, next_is_in_a_callback)
 
 
-def run_a_callback_late(has_same_code, blocks):
-    """It runs in step 1 on rank 0. Rank 1's runs in step 3, or else after a while."""
-    rank, ready = start(), torch.futures.Future()
-    callbacks = [
-        lambda _: summed(1),
-        lambda _: summed(1),
-    ]
-    total = ready.then(callbacks[0 if has_same_code else rank])
-    if rank == 1 and not has_same_code:
-        threading.Timer(3, ready.set_result, [None]).start()
-    for step in range(5):
-        if step == 1 + 2 * rank and (rank == 0 or has_same_code):
-            ready.set_result(None)
-        if blocks:
-            dist.all_reduce(plain := torch.tensor([100.0]))
-        else:
-            plain = summed(100).wait()[0]
-        assert plain == 200
-    assert total.wait().wait()[0] == 2
+def run_a_callback_late(way):
+    """It runs before step 1 on rank 0, and would before step 3 on rank 1."""
+    rank, ready, tensors = start(), torch.futures.Future(), []
+
+    def add(value):
+        tensors.append(torch.tensor([value]))
+        return dist.all_reduce(tensors[-1], async_op=True)
+
+    def attach():
+        ready.then(lambda _: add(1))
+
+    (thread := threading.Thread(target=attach if way == "thread" else None)).start()
+    thread.join() if way == "thread" else attach()
+    with pytest.raises(RuntimeError, match="collective 3: .*callback <lambda>.* in the same order"):
+        for step in range(5):
+            if step == 1 + 2 * rank:
+                ready.set_result(None)
+            add(100).wait()
+    assert tensors == ([200, 100] if rank else [200, 1, 100])
 
 
-IS_REFUSED = pytest.mark.xfail(strict=True, reason="known issue: an asynchronous call may be meant to come first")
-
-
-@pytest.mark.parametrize(
-    ("has_same_code", "blocks"), [(True, False), (False, True), pytest.param(False, False, marks=IS_REFUSED)]
-)
-def test_a_callback_that_runs_late_on_one_rank_is_paired_with_no_plain_call(has_same_code, blocks):
-    ranks.run(run_a_callback_late, 2, has_same_code, blocks)
-
-
-def run_a_late_callback_or_be_refused():
-    with contextlib.suppress(RuntimeError):
-        run_a_callback_late(has_same_code=False, blocks=False)
-
-
-def test_a_late_callback_that_is_refused_gives_no_wrong_sum_and_does_not_hang():
-    ranks.run(run_a_late_callback_or_be_refused, 2)
-
-
-def attach_on_another_thread():
-    rank, totals = start(), []
-
-    def report():
-        time.sleep(0.3 + 0.7 * rank)
-        (ready := torch.futures.Future()).set_result(None)
-        totals.append(ready.then(lambda _: summed(1).wait()[0]).wait())
-
-    (thread := threading.Thread(target=report)).start()
-    for _ in range(40):
-        assert summed(100).wait()[0] == 200
-        time.sleep(0.05)
-    thread.join()
-    assert totals == [2]
-
-
-def test_another_threads_callback_is_paired_with_no_plain_call():
-    ranks.run(attach_on_another_thread, 2)
+@pytest.mark.parametrize("way", ["main thread", "thread"])
+def test_a_callback_that_runs_late_on_one_rank_is_paired_with_no_plain_call(way):
+    ranks.run(run_a_callback_late, 2, way)
 
 
 def never_call():
@@ -121,7 +85,7 @@ def branch(late_ranks):
     """Callbacks hang on a random tree of futures. Those of a late rank run at once, and the others' depth first."""
     rank, chance = start(), random.Random(0)
     for step in range(10):
-        if rank != 0:
+        if rank != 0 and 0 not in late_ranks:
             hear(step)
         work = dist.all_reduce(torch.ones(1), async_op=True)
         futures, results = [work.get_future()], {}
@@ -134,12 +98,17 @@ def branch(late_ranks):
 
             futures.append(chance.choice(futures).then(add))
         tell(step)
-        work.wait()
+        try:
+            torch.futures.wait_all(futures)
+        except RuntimeError as error:
+            assert len(late_ranks) < 3 and "in the same order" in str(error)
+            assert results == {value: 3 * value for value in results}
+            return
         assert results == {value: 3 * value for value in range(8)}
 
 
-@pytest.mark.parametrize("late_ranks", [[], [1], [1, 2]])
-def test_callbacks_on_branches_of_one_future_give_right_sums(late_ranks):
+@pytest.mark.parametrize("late_ranks", [[], [1], [1, 2], [0, 1, 2]])
+def test_callbacks_on_branches_of_one_future_give_right_sums_or_errors(late_ranks):
     ranks.run(branch, 3, late_ranks)
 
 
@@ -151,7 +120,7 @@ def run_other_callbacks():
     if rank == 1:
         futures[0].set_result(None)
     futures[1 + rank].set_result(100**rank)
-    with pytest.raises(RuntimeError, match="in different orders"):
+    with pytest.raises(RuntimeError, match="in the same order"):
         sums[rank].wait()
 
 

@@ -86,8 +86,8 @@ def run_program(seed):
     def program(add):
         (finished := dist.barrier(async_op=True).get_future()).wait()
         names = {"add": add, "finished": finished, "on_a_thread": on_a_thread}
-        # All ranks share this helper. It is new code in each program, since the backend counts each code's attachments.
-        exec("\n" * seed + "def attach(future, index): return future.then(lambda _: add(index))", names)
+        # All ranks share this helper.
+        exec("def attach(future, index): return future.then(lambda _: add(index))", names)
         names["ready"] = [torch.futures.Future() for _ in range(SUMS)]
         try:
             exec(source, names)
@@ -140,7 +140,7 @@ def branch_on_one_rank(way):
 
 
 @pytest.mark.parametrize("way", ["plain", "callbacks", "plain after"])
-def test_callbacks_that_the_backend_reorders_give_right_sums_or_errors(way):
+def test_callbacks_that_run_out_of_their_order_of_attachment_give_right_sums_or_errors(way):
     ranks.run(branch_on_one_rank, 2, way)
 
 
@@ -160,6 +160,5 @@ def mean_one_callback_for_different_sums():
     check_sums(*fresh_job(2, 10), program, "one callback")
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: to the backend, this looks like a race that PowerSGD has")
-def test_one_callback_at_one_place_may_stand_for_different_sums():
+def test_one_callback_at_one_place_does_not_stand_for_different_sums():
     ranks.run(mean_one_callback_for_different_sums, 2)

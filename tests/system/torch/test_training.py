@@ -57,7 +57,7 @@ def declare():
     taketurns_torch.declare_burst(4_000_000)
     dist.all_reduce(torch.ones(1_000_000))
     statistics = taketurns_torch.statistics()
-    assert statistics["expected_burst_bytes"] == pytest.approx(4_000_000, abs=16)
+    assert statistics["bursts"]["expected_bytes"] == pytest.approx(4_000_000, abs=16)
     assert sum(flow["bytes_sent"] for flow in statistics["flows"]) >= 4_000_000
     assert 'job="test"' in taketurns_torch.prometheus(labels={"job": "test"})
 

@@ -460,12 +460,18 @@ def replace_the_data_of_pending_calls(way):
             assert work.wait()
         elif way == "future":
             work.get_future().wait()
-        while not work.is_completed():
+        elif way == "done future":
+            while not (future := work.get_future()).done():
+                time.sleep(0.01)
+            future.wait()
+        elif way == "later call":
+            work.wait() if work is works[0] else dist.barrier()
+        while way == "poll" and not work.is_completed():
             time.sleep(0.01)
     assert all(storage.expired() for storage in storages)
 
 
-@pytest.mark.parametrize("way", ["wait", "future", "poll"])
+@pytest.mark.parametrize("way", ["wait", "future", "done future", "later call", "poll"])
 def test_a_call_keeps_the_memory_of_a_tensor_that_is_given_other_data(way):
     ranks.run(replace_the_data_of_pending_calls, 2, way)
 

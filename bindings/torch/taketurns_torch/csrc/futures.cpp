@@ -41,7 +41,11 @@ pybind11::object wait_for_future(const pybind11::function& own_wait, const pybin
   for (const Source& source : sources) {
     if (!future.attr("done")().cast<bool>()) await_source(source);
   }
-  return own_wait(future);
+  pybind11::object value = own_wait(future);
+  for (const Source& source : sources) {
+    if (const std::shared_ptr<Task> task = source.task.lock()) task->group().free_replaced_data();
+  }
+  return value;
 }
 
 }  // namespace

@@ -159,4 +159,20 @@ void SharedGroup::note_finished(const Task& task) {
   unfinished_.erase(task.number());
 }
 
+void SharedGroup::note_replaced_data(Task& task) {
+  const std::lock_guard lock(tasks_mutex_);
+  std::erase_if(with_replaced_data_, [](const auto& entry) { return entry.expired(); });
+  with_replaced_data_.push_back(task.weak_from_this());
+}
+
+void SharedGroup::free_replaced_data() {
+  if (Completer::is_own_thread() || is_inherited()) return;  // A finalizer must hold up no future.
+  std::unique_lock lock(tasks_mutex_);
+  const std::vector<std::weak_ptr<Task>> tasks = std::exchange(with_replaced_data_, {});
+  lock.unlock();
+  for (const auto& entry : tasks) {
+    if (const std::shared_ptr<Task> task = entry.lock()) task->free_replaced_data();
+  }
+}
+
 }  // namespace taketurns::pytorch

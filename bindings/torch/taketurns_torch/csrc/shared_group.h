@@ -66,6 +66,10 @@ class SharedGroup {
   Tasks unfinished(uint64_t below_number = UINT64_MAX) const;
   void note_unfinished(Task& task);
   void note_finished(const Task& task);
+  void note_replaced_data(Task& task);
+  /// Call it wherever the program learns that a call has ended, and so all earlier ones. See
+  /// Task::free_replaced_data().
+  void free_replaced_data();
 
   const std::shared_ptr<Attachments>& attachments() const { return attachments_; }
   /// Names a Completer's queue. The calls of callbacks have their own, so that a wait for one lets no callback pass.
@@ -93,6 +97,7 @@ class SharedGroup {
 
   mutable std::mutex tasks_mutex_;
   std::map<uint64_t, std::weak_ptr<Task>> unfinished_;
+  std::vector<std::weak_ptr<Task>> with_replaced_data_;
 };
 
 }  // namespace taketurns::pytorch

@@ -134,12 +134,20 @@ void Task::write_back() {
   if (!future_ && kind_ != Kind::barrier) mark_finished();
 }
 
-// Freeing memory that the program has replaced can run its finalizers, which must not hold up this thread.
 void Task::release_storages() {
-  if (interpreter_has_ended() || has_released_storages_.exchange(true)) return;
+  if (has_released_storages_.exchange(true)) return;
   std::vector<c10::Storage> replaced = buffers_.take_storages();
   std::erase_if(replaced, [](const c10::Storage& storage) { return storage.use_count() > 1; });
-  if (!replaced.empty()) Completer::run(this, [replaced = std::move(replaced)] {});
+  if (replaced.empty()) return;
+  const std::lock_guard lock(mutex_);
+  replaced_data_ = std::move(replaced);
+  group_->note_replaced_data(*this);
+}
+
+void Task::free_replaced_data() {
+  std::vector<c10::Storage> replaced;  // It outlives the lock.
+  const std::lock_guard lock(mutex_);
+  replaced.swap(replaced_data_);
 }
 
 void Task::advance() {

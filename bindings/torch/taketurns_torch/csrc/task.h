@@ -40,6 +40,8 @@ class Task : public std::enable_shared_from_this<Task> {
   bool await_finished(Duration limit = kForever);
   /// It counts as finished within its own callbacks.
   bool is_finished();
+  /// Frees the memory that the program has replaced during the call. That can run its finalizers, so settling must not.
+  void free_replaced_data();
   /// Null unless it is settled and has failed.
   std::exception_ptr failure() const;
 
@@ -83,6 +85,7 @@ class Task : public std::enable_shared_from_this<Task> {
   mutable std::mutex mutex_;
   std::condition_variable finishing_;
   std::exception_ptr failure_;
+  std::vector<c10::Storage> replaced_data_;
   c10::intrusive_ptr<c10::ivalue::Future> future_;  // Null until somebody asks for it.
   bool is_finished_ = false;
 };
