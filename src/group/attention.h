@@ -21,7 +21,6 @@ class AttentionMeter {
    private:
     AttentionMeter& meter_;
     Operation::Counted counted_;
-    Patience patience_;
   };
 
   void wait_from_now_on();
