@@ -100,8 +100,8 @@ TEST_P(Callbacks, TheirCallsAreNeverPairedWithPlainOnes) {
   job.groups[0]->barrier().on_done([&] { sum(*job.groups[0], tens[0]); });
   const Operation first = sum(*job.groups[0], ones[0]);
   job.groups[1]->barrier();
-  expect_all_fail({first, sum(*job.groups[1], ones[1]), sum(*job.groups[1], tens[1])}, ErrorCode::incompatible,
-                  "in a callback, but rank 1 did not");
+  for (const Operation& each : {first, sum(*job.groups[1], ones[1]), sum(*job.groups[1], tens[1])})
+    EXPECT_THAT([&] { each.wait(); }, throws_error(ErrorCode::incompatible, "in a callback, but rank 1 did not"));
   EXPECT_THAT(ones, testing::Each(ElementsAre(1)));
   EXPECT_THAT(tens, testing::Each(ElementsAre(10)));
 }
@@ -117,8 +117,8 @@ TEST_P(Callbacks, CallsWithDifferentLabelsFailAndTakeNoData) {
       return group.barrier();
     });
     job.groups[1]->set_label("loss");
-    expect_all_fail(job.start([&](Group& group, int rank) { return sum(group, data[rank]); }), ErrorCode::incompatible,
-                    "the label \"loss\"");
+    for (const Operation& each : job.start([&](Group&group, int rank) { return sum(group, data[rank]); }))
+      EXPECT_THAT([&] { each.wait(); }, throws_error(ErrorCode::incompatible, "the label \"loss\""));
     EXPECT_TRUE(data == job.patterns(count));
   }
 }

@@ -181,9 +181,7 @@ class RandomJob : public SimulatedJob {
                                 [this, &record, turn = progress_[rank].turn](const std::optional<Error>& error, int) {
                                   on_done(record, error, turn);
                                 },
-                                [this, &record] {
-                                  return Attention{now() - record.began, true};
-                                }};
+                                [this, &record] { return Attention{now() - record.began}; }};
     ++progress_[rank].under_way;
     if (!step.is_awaited) later(rank, 0s, [=, this] { continue_with(rank, stage, number + 1); });
     Communicator& group = *process(rank).communicator;

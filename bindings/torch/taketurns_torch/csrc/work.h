@@ -36,7 +36,7 @@ class Work final : public c10d::Work {
   bool isCompleted() override;
   bool isSuccess() const override { return !exception(); }
   std::exception_ptr exception() const override { return task_->is_finished() ? task_->failure() : nullptr; }
-  int sourceRank() const override { return task_->is_collective() ? -1 : task_->message().source(); }
+  int sourceRank() const override { return task_->is_collective() ? -1 : task_->operation().source(); }
   Tensors result() override;
   c10::intrusive_ptr<c10::ivalue::Future> getFuture() override;
   uint64_t getSequencenumber() const override { return sequence_; }
