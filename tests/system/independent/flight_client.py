@@ -5,7 +5,10 @@ is compared and locked as soon as its operation is done, whether it succeeded or
 group, and after any abort it goes on with another.
 """
 
+import contextlib
 import dataclasses
+import os
+import threading
 import itertools
 import json
 import random
@@ -194,13 +197,29 @@ def play(group: taketurns.Group, seed: str, aborts: bool) -> None:
 locked: list[Round] = []  # The last round's buffers stay mapped, so that a late access cannot hit other memory.
 
 
+def abort_on_a_signal(groups: list[taketurns.Group]) -> None:
+    """A handler would run only after the wait that it is meant to end."""
+    signals, announcements = os.pipe()
+    os.set_blocking(announcements, False)
+    signal.set_wakeup_fd(announcements)
+    signal.signal(signal.SIGUSR1, lambda *_: None)
+
+    def serve() -> None:
+        while os.read(signals, 1):
+            for group in groups:
+                with contextlib.suppress(taketurns.CancelledError):  # It has failed and been closed just now.
+                    group.abort("as planned")
+
+    threading.Thread(target=serve, daemon=True).start()
+
+
 def main() -> None:
     key = taketurns.Key.from_file(plan["key"])
     settings = {"mtu": plan["mtu"]} | plan["settings"][rank]
     endpoint = taketurns.GroupEndpoint(key, plan["listens"][rank], **settings)
     limits = {"timeout": plan["timeout"], "silence": plan["silence"]}
     joined: list[taketurns.Group] = []
-    signal.signal(signal.SIGUSR1, lambda *_: [group.abort("as planned") for group in joined])
+    abort_on_a_signal(joined)
     for generation in itertools.count():
         with taketurns.Group(endpoint, rank, plan["members"], name=f"g{generation}", **limits) as group:
             try:
