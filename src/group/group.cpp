@@ -85,7 +85,7 @@ std::vector<Output> split_evenly(Output buffer, int blocks) { return split(buffe
 /// Hands calls from any thread to the Communicator.
 class Group::Implementation {
  public:
-  Implementation(const GroupEndpoint& endpoint, GroupOptions options)
+  Implementation(const GroupEndpoint& endpoint, const GroupOptions& options)
       : endpoint(endpoint),
         rank(options.rank),
         size(static_cast<int>(options.members.size())),

@@ -62,7 +62,7 @@ def _refusing_sparse_complex(original: Callable[[Any], bool]) -> Callable[[Any],
 
 
 def _ending_a_failed_batch(original: Callable[..., Any]) -> Callable[..., Any]:
-    """After an exception in batch_isend_irecv(), PyTorch would go on collecting the group's sums, and never run them."""
+    """After an exception in batch_isend_irecv(), PyTorch would collect the group's later sums, and never run them."""
 
     @contextlib.contextmanager
     def coalescing_manager(group: Any = None, device: Any = None, async_ops: bool = False) -> Iterator[Any]:

@@ -7,13 +7,13 @@ group, and after any abort it goes on with another.
 
 import contextlib
 import dataclasses
-import os
-import threading
 import itertools
 import json
+import os
 import random
 import signal
 import sys
+import threading
 import time
 import zlib
 from collections.abc import Callable

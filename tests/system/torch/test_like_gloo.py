@@ -254,7 +254,9 @@ def exchange_in_batches():
     rank, peer = dist.get_rank(), 1 - dist.get_rank()
 
     def swap(into):
-        return dist.batch_isend_irecv([dist.P2POp(dist.isend, torch.tensor([rank]), peer), dist.P2POp(dist.irecv, into, peer)])
+        return dist.batch_isend_irecv(
+            [dist.P2POp(dist.isend, torch.tensor([rank]), peer), dist.P2POp(dist.irecv, into, peer)]
+        )
 
     (work,) = swap(got := torch.tensor([9]))
     assert work.get_future().then(lambda done: done.value()[1]).wait() == peer
