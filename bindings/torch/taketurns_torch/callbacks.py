@@ -18,7 +18,7 @@ from torch._C._distributed_c10d import Work
 
 from . import ddp_hooks, extension
 
-_MAX_NAME = 24  # So that a collective's label has room for the rest.
+_MAX_NAME = 20  # So that a collective's label has room for the rest.
 
 
 @dataclasses.dataclass(frozen=True)

@@ -9,7 +9,7 @@ import multiprocessing
 import os
 import sys
 import threading
-import traceback
+from collections.abc import Iterator
 from types import FrameType, ModuleType, SimpleNamespace
 from typing import Any
 
@@ -54,7 +54,13 @@ def _watch_worker(native: ModuleType, process: int) -> None:
 
 
 def _ends_a_worker(frame: FrameType | None) -> bool:
-    return frame is not None and frame.f_globals.get("__name__") in _FORKING_MODULES
+    return any(each.f_globals.get("__name__") in _FORKING_MODULES for each in _frames_from(frame))
+
+
+def _frames_from(frame: FrameType | None) -> Iterator[FrameType]:
+    while frame is not None:
+        yield frame
+        frame = frame.f_back
 
 
 class _AfterExitHandlers:
@@ -74,14 +80,13 @@ class _AfterExitHandlers:
 def _watch_for_system_exit(native: ModuleType) -> None:
     """Only a monitor, which Python has from 3.12 on, sees the SystemExit that leaves the program's outermost frame."""
     monitoring = getattr(sys, "monitoring", None)
-    innermost = sys._current_frames().get(threading.main_thread().ident or 0)
-    if monitoring is None or innermost is None:
+    running = [frame.f_code for frame in _frames_from(sys._current_frames().get(threading.main_thread().ident or 0))]
+    if monitoring is None or not running:
         return
-    *_, (outermost, _) = traceback.walk_stack(innermost)
     for monitor in _UNRESERVED_MONITORS:
         if monitoring.get_tool(monitor) is None:
             monitoring.use_tool_id(monitor, "taketurns")
-            recorder = native.exit_recorder(outermost.f_code, _exit)
+            recorder = native.exit_recorder(running[-1], _exit)
             monitoring.register_callback(monitor, monitoring.events.PY_UNWIND, recorder)
             monitoring.set_events(monitor, monitoring.events.PY_UNWIND)
             return

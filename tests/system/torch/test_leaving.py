@@ -5,12 +5,11 @@ import contextlib
 import functools
 import multiprocessing
 import os
-import signal
 import subprocess
 import sys
 import threading
 import time
-from pathlib import Path
+from datetime import timedelta
 
 import pytest
 import ranks
@@ -299,22 +298,19 @@ def test_groups_share_one_grace_period():
 def serve_after_a_worker_has_left(sender):
     dist.init_process_group("taketurns")
     rank, tensor = dist.get_rank(), torch.zeros(1)
+    group = None if sender else dist.new_group(timeout=timedelta(seconds=8 if rank == 0 else 60))
     if rank == 2:
         return
-    if rank == 1 and sender == "handler":
-        signal.signal(signal.SIGALRM, lambda *_: dist.send(torch.ones(1), 0))
-        signal.alarm(8)
     if rank == 1 and sender == "timer":
-        Path("/proc/self/comm").write_text("taketurns-demo")  # The timer's thread inherits that name.
         threading.Timer(8, dist.send, [torch.ones(1), 0]).start()
     outcome = pytest.raises(dist.DistBackendError, match="rank 2 has left")
     with contextlib.nullcontext() if sender else outcome:
         if rank == 0:
-            dist.send(tensor, dist.recv(tensor))
+            dist.send(tensor, dist.recv(tensor, group=group))
         else:
-            dist.recv(tensor, 0)
+            dist.recv(tensor, 0, group)
 
 
-@pytest.mark.parametrize("sender", [None, "handler", "timer"])
-def test_a_departure_fails_a_receive_from_any_source_only_if_nobody_can_send(sender):
+@pytest.mark.parametrize("sender", [None, "timer"])
+def test_a_departure_fails_a_receive_from_any_source_only_at_its_timeout(sender):
     ranks.run(serve_after_a_worker_has_left, 3, sender)

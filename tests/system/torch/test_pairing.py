@@ -58,7 +58,7 @@ def never_call():
     rank, group = start(), ranks.world_with_timeout(3)
     done = summed(0, group)
     if rank == 0:
-        with pytest.raises(RuntimeError, match="timeout of 3s: rank 1 has not called it"):
+        with pytest.raises(RuntimeError, match="after 3s: rank 1 has not called it"):
             done.then(lambda _: dist.barrier(group)).wait()
         tell("over")
     hear("over")

@@ -448,7 +448,7 @@ def replace_the_data_of_pending_calls(way):
         dist.recv(tensors[0].zero_(), 0)
         dist.all_reduce(tensors[1])
         assert (tensors[0] == 1).all() and (tensors[1] == 2).all()
-        return
+        return dist.barrier() if way == "later call" else None
     works = [dist.isend(tensors[0], 1), dist.all_reduce(tensors[1], async_op=True)]
     storages = [StorageWeakRef(tensor.untyped_storage()) for tensor in tensors]
     for tensor in tensors:

@@ -1,5 +1,7 @@
 #include "callback.h"
 
+#include <c10/util/hash.h>
+
 #include <atomic>
 #include <utility>
 
@@ -8,6 +10,8 @@
 
 namespace taketurns::pytorch {
 namespace {
+
+constexpr size_t kShownOfPath = 7;
 
 std::atomic<uint64_t> last_stamp = 0;
 thread_local Callback* running_callback = nullptr;
@@ -20,16 +24,21 @@ Attachments::Attachments() {
   before_group_ = process.counts;
 }
 
-Callback::Callback(std::string function, const std::vector<Source>& sources)
-    : function_(std::move(function)), home_(sources.empty() ? nullptr : sources.back().attachments) {
-  if (running_callback != nullptr) running_callback->is_local_ = false;
+Callback::Callback(const std::string& function, const std::vector<Source>& sources) {
   for (const Source& source : sources) {
     if (const std::shared_ptr<Task> task = source.task.lock()) task->note_python_callback();
   }
+  if (Callback* const parent = running_callback) {
+    parent->is_local_ = false;
+    root_ = parent->root_;
+    const std::string step = c10::str(parent->path_, ' ', function, ' ', ++parent->attached_inside_[function]);
+    path_ = "/" + c10::sha1(step).str();
+    return;
+  }
   auto& process = per_process<Attachments::OfProcess>();
   const std::lock_guard lock(process.mutex);
-  number_in_process_ = ++process.counts[function_];
-  if (home_) number_at_home_ = ++home_->to_own_futures_[function_];
+  root_ = {function, sources.empty() ? nullptr : sources.back().attachments, ++process.counts[function]};
+  if (root_.home) root_.number_at_home = ++root_.home->to_own_futures_[function];
 }
 
 void Callback::begin() { outer_ = std::exchange(running_callback, this); }
@@ -46,10 +55,11 @@ uint64_t Callback::stamp_now() { return running_callback != nullptr ? running_ca
 // A group's own futures are counted apart, since its ranks may use the function in other groups that they do not share.
 std::string Callback::label_collective(const Attachments& group) {
   is_local_ = false;
-  if (home_.get() == &group) return c10::str("callback ", function_, " #", number_at_home_);
-  const auto before = group.before_group_.find(function_);
-  const int64_t number = number_in_process_ - (before != group.before_group_.end() ? before->second : 0);
-  return c10::str("outside callback ", function_, " #", number);
+  const std::string path = path_.substr(0, kShownOfPath);
+  if (root_.home.get() == &group) return c10::str("callback ", root_.function, " #", root_.number_at_home, path);
+  const auto before = group.before_group_.find(root_.function);
+  const int64_t number = root_.number_in_process - (before != group.before_group_.end() ? before->second : 0);
+  return c10::str("outside callback ", root_.function, " #", number, path);
 }
 
 }  // namespace taketurns::pytorch

@@ -41,7 +41,7 @@ struct Source {
 class Callback {
  public:
   /// `function` is named alike in every process.
-  Callback(std::string function, const std::vector<Source>& sources);
+  Callback(const std::string& function, const std::vector<Source>& sources);
 
   /// Call these around the function, on its thread.
   void begin();
@@ -57,11 +57,18 @@ class Callback {
   bool is_local() const { return is_local_; }
 
  private:
-  const std::string function_;
-  const std::shared_ptr<Attachments> home_;  // Those of its future's group, if it has one.
+  /// The attachment that the program itself has made, to which those inside callbacks go back.
+  struct Root {
+    std::string function;
+    std::shared_ptr<Attachments> home;  // Those of its future's group, if it has one.
+    int64_t number_in_process = 0;
+    int64_t number_at_home = 0;
+  };
+
+  Root root_;
+  std::string path_;  // A hash of the attachments that lead from there to this one.
+  Attachments::Counts attached_inside_;
   const uint64_t stamp_ = stamp_now();
-  int64_t number_in_process_;
-  int64_t number_at_home_ = 0;
   Callback* outer_ = nullptr;  // The callback within which this one runs.
   bool is_local_ = true;
 };
