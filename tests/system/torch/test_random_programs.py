@@ -27,7 +27,7 @@ def source_of(ways, chance):
     for index, way in enumerate(ways):
         attach, run = f"later{index} = attach(ready[{index}], {index})", f"ready[{index}].set_result(None)"
         if way == "nested":
-            attach = f"later{index} = ready[{index}].then(lambda _: attach(finished, {index}).wait())"
+            attach = f"later{index} = nest(ready[{index}], {index})"
         elif way == "attached by a thread":
             attach = f"later{index} = on_a_thread(lambda: attach(ready[{index}], {index}))"
         elif way == "thread":
@@ -86,8 +86,9 @@ def run_program(seed):
     def program(add):
         (finished := dist.barrier(async_op=True).get_future()).wait()
         names = {"add": add, "finished": finished, "on_a_thread": on_a_thread}
-        # All ranks share this helper.
+        # All ranks share these helpers.
         exec("def attach(future, index): return future.then(lambda _: add(index))", names)
+        exec("def nest(future, index): return future.then(lambda _: attach(finished, index).wait())", names)
         names["ready"] = [torch.futures.Future() for _ in range(SUMS)]
         try:
             exec(source, names)
