@@ -42,6 +42,7 @@ class File {
   static File open_private(const std::filesystem::path& path) { return open_to_write(path, 0600); }
 
   const std::string& name() const { return name_; }
+  int descriptor() const { return descriptor_.get(); }
   Stamp stamp() const;
   uint64_t inode() const { return status().st_ino; }
   /// False once it was removed, or another file took its place.

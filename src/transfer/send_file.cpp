@@ -10,6 +10,8 @@
 namespace taketurns::transfer {
 namespace {
 
+constexpr Duration kWriterCheckInterval = std::chrono::milliseconds(50);
+
 class FileSender {
  public:
   explicit FileSender(const SendOptions& options)
@@ -38,6 +40,7 @@ class FileSender {
   }
 
   Outcome run(const DiskWatchdog& watchdog) {
+    watch_for_writer();
     end_.run(watchdog, [this] { return stream_.get(); });
     source_.require_unchanged();  // The receiver's last check takes as long as reading the file.
     if (stream_->state() == StreamState::finished) return Outcome::peer_heard;
@@ -157,6 +160,15 @@ class FileSender {
 
   bool still_wanted(uint64_t attempt) const {
     return attempt == attempt_ && stream_->state() != StreamState::failed && !stream_->seek_request();
+  }
+
+  void watch_for_writer() {
+    try {
+      source_.require_no_writer();
+    } catch (const Error& error) {
+      return end_.abort(*stream_, error);
+    }
+    end_.transport().call_at(end_.transport().now() + kWriterCheckInterval, [this] { watch_for_writer(); });
   }
 
   void wake_at(Time time) {

@@ -23,6 +23,7 @@ void SourceFile::confirm(const Cursor& place, DigestKind kind) {
   place_.bytes = place.bytes;
   const uint64_t digest = kind == DigestKind::fingerprint ? place_.digest : file_.digest_range(kind, 0, 0, place.bytes);
   require_unchanged();
+  require_no_writer();
   if (digest != place.digest) throw refuse(fmt::format("its first {} bytes differ from those delivered", place.bytes));
 }
 
@@ -34,13 +35,18 @@ void SourceFile::read(std::span<std::byte> bytes) {
 }
 
 // No stamp shows every write, so the file is read again. If that gives the same digest, it held these bytes meanwhile.
-void SourceFile::confirm_end() const {
+void SourceFile::confirm_end() {
   const auto compare = [&] {
     if (file_.digest_range(DigestKind::fingerprint, 0, 0, size()) != place_.digest) fail_as_changed();
   };
   if (!file_.read_at_rest(compare)) fail_as_changed();
   require_unchanged();
   require_stated_length();
+  require_no_writer();
+}
+
+void SourceFile::require_no_writer() {
+  if (!lease_.has_kept_writers_out()) fail_as_changed("was opened for writing");
 }
 
 // The files of /proc and /sys, and some of FUSE, make up their contents at each read and state a size of 0 or a page.
@@ -57,10 +63,10 @@ void SourceFile::require_unchanged() const {
   if (file_.stamp() != opened_as_ || !file_.is_still_at_its_path()) fail_as_changed();
 }
 
-void SourceFile::fail_as_changed() const {
-  throw Error(ErrorCode::diverged, fmt::format("{} changed while it was being sent. Run again to resume, if the part "
+void SourceFile::fail_as_changed(std::string_view how) const {
+  throw Error(ErrorCode::diverged, fmt::format("{} {} while it was being sent. Run again to resume, if the part "
                                                "already delivered is as it was",
-                                               file_.name()));
+                                               file_.name(), how));
 }
 
 }  // namespace taketurns::transfer

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "taketurns/stream.h"
-#include "transfer/file.h"
+#include "transfer/read_lease.h"
 
 namespace taketurns::transfer {
 
@@ -16,15 +16,19 @@ class SourceFile {
   /// Reads on from the position that was last confirmed.
   void read(std::span<std::byte> bytes);
   /// After the last read, throws unless the file still is what was read.
-  void confirm_end() const;
+  void confirm_end();
   /// Throws if the file's size or time has changed, or its name no longer leads to it.
   void require_unchanged() const;
+  /// Throws if a writer has broken the lease of a file in memory. That writer waits for this call, which any thread
+  /// may make.
+  void require_no_writer();
 
  private:
   void require_stated_length() const;
-  [[noreturn]] void fail_as_changed() const;
+  [[noreturn]] void fail_as_changed(std::string_view how = "changed") const;
 
   File file_;
+  ReadLease lease_{file_};
   File::Stamp opened_as_;
   Cursor place_;  // Its digest is a fingerprint, whatever the stream's is.
 };
