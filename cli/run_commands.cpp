@@ -5,6 +5,7 @@
 #include "audit/audit.h"
 #include "base/diagnostics.h"
 #include "cli/commands.h"
+#include "cli/key_file.h"
 #include "cli/scenario_options.h"
 #include "launch/children.h"
 #include "launch/demo.h"
@@ -91,6 +92,8 @@ void add_run(CLI::App& program) {
     if (const double slow = arguments->run.slow; !(slow >= 1 && slow <= kMaxSlow)) {
       throw CLI::ValidationError("--slow", fmt::format("must be from 1 to {}", kMaxSlow));
     }
+    ClusterOptions& cluster = arguments->run.cluster;
+    if (!cluster.hosts_file.empty()) cluster.secret = read_user_key({});
     exit_with([&] {
       const Scenario scenario = arguments->scenario.load();
       scenario.refuse_simulated_classes();

@@ -103,7 +103,8 @@ Cluster Cluster::load(const ClusterOptions& options) {
   const auto [first_port, last_port, endpoints] = parse_ports(options.ports.empty() ? "7600-7999" : options.ports);
   Cluster cluster{.hosts = read_hosts(options.hosts_file, first_port),
                   .index = options.index,
-                  .ports = size_t{1} + last_port - first_port};
+                  .ports = size_t{1} + last_port - first_port,
+                  .secret = options.secret};
   if (options.index >= cluster.hosts.size()) {
     throw invalid(fmt::format("--host-index is {}, but {} lists hosts 0 to {}", options.index,
                               options.hosts_file.string(), cluster.hosts.size() - 1));

@@ -8,6 +8,7 @@
 
 #include "launch/placement.h"
 #include "taketurns/address.h"
+#include "taketurns/key.h"
 #include "taketurns/settings.h"
 
 namespace taketurns {
@@ -21,6 +22,7 @@ struct ClusterOptions {
   std::string ports;
   std::string listen;  ///< The local address to bind. By default, the one at which the others reach this host.
   Duration wait_limit = std::chrono::seconds(60);
+  UserKey secret;
 };
 
 struct Host {
@@ -35,6 +37,7 @@ struct Cluster {
   size_t ports = 0;
   /// The workers' source ports, if the options gave a range. They are bound on loopback addresses.
   std::optional<PortRange> worker_ports;
+  UserKey secret;  ///< All hosts must have the same.
 
   /// Reads the hosts file and looks the names up, for as long as `wait_limit` allows, since a host may have no name
   /// until it is up. Throws Error(invalid_argument).

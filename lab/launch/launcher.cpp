@@ -222,8 +222,8 @@ class Launcher {
     for (Time next_notice = real_now() + 10s; !is_done(); wait(deadline)) {
       if (real_now() >= deadline) {
         throw Error(ErrorCode::peer_silent,
-                    fmt::format("the run did not start within {}: {}", to_string(options_.cluster.wait_limit),
-                                rendezvous_->describe_missing()));
+                    fmt::format("the run did not start within {}: {}{}", to_string(options_.cluster.wait_limit),
+                                rendezvous_->describe_missing(), rendezvous_->advice_on_keys()));
       }
       if (real_now() < next_notice) continue;
       print_diagnostic("Waiting: {}\n", rendezvous_->describe_missing());

@@ -13,7 +13,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr uint64_t kMagic = 0x316c6c6f722d7474;  // "tt-roll1"
+constexpr uint64_t kMagic = 0x326c6c6f722d7474;  // "tt-roll2"
 constexpr HostIndex kFanOut = 16;
 constexpr Duration kPeriodBeforeStart = 100ms;
 constexpr Duration kPeriodAfterStart = 400ms;
@@ -46,7 +46,11 @@ struct Rendezvous::Datagram {
   HostIndex from = 0;
   uint16_t is_answer = 0;
   uint16_t is_finished = 0;  // A report speaks for the sender's subtree, and an answer for all hosts.
-  Presence present;          // The same scope. Sent only before the start, one bit for each host.
+  uint64_t incarnation = 0;
+  uint64_t quoted_incarnation = 0;
+  HostIndex to = 0;
+  uint32_t is_challenge = 0;
+  Presence present;  // The same scope. Sent only before the start, one bit for each host.
 };
 
 uint64_t draw_run_number() {
@@ -61,6 +65,8 @@ Rendezvous::Rendezvous(const Cluster& cluster, uint64_t fingerprint, Duration le
       lead_(lead),
       socket_(cluster.listen),
       buffer_(UdpSocket::kReceiveBufferSize),
+      incarnation_(draw_run_number()),
+      outgoing_(key_of(incarnation_), sizeof(Datagram)),
       parent_heard_(clock_now()) {
   if (cluster.index == 0) samples_.push_back({});
   if (cluster.hosts.size() == 1) run_ = draw_run_number();
@@ -71,14 +77,10 @@ Time Rendezvous::serve() {
   for (size_t count = 0; count < kMaxDatagramsAtOnce; ++count) {
     const auto batch = socket_.receive(buffer_);
     if (!batch) break;
-    if (batch->stride < sizeof(Datagram) - sizeof(Presence) || batch->stride > sizeof(Datagram)) continue;
-    Datagram datagram;
-    std::memcpy(static_cast<void*>(&datagram), batch->datagrams.data(),
-                std::min(batch->stride, batch->datagrams.size()));
-    if (datagram.magic != kMagic || datagram.from >= cluster_.hosts.size()) continue;
-    if (batch->from != cluster_.hosts[datagram.from].address) continue;
-    if (datagram.is_answer == 0 && is_ancestor(cluster_.index, datagram.from)) take_report(datagram, *batch);
-    if (datagram.is_answer != 0 && is_ancestor(datagram.from, cluster_.index)) take_answer(datagram, *batch);
+    const std::optional<Datagram> datagram = authenticate(*batch);
+    if (!datagram) continue;
+    if (datagram->is_answer == 0 && is_ancestor(cluster_.index, datagram->from)) take_report(*datagram, *batch);
+    if (datagram->is_answer != 0 && is_ancestor(datagram->from, cluster_.index)) take_answer(*datagram, *batch);
   }
   if (const Time now = clock_now(); now >= next_report_) {
     cluster_.index == 0 ? decide(now) : report(now);
@@ -87,7 +89,40 @@ Time Rendezvous::serve() {
   return next_report_;
 }
 
+Key Rendezvous::key_of(uint64_t incarnation) const {
+  return cluster_.secret.key.derive(fmt::format("lab rendezvous {}", incarnation));
+}
+
+std::optional<Rendezvous::Datagram> Rendezvous::authenticate(const ReceivedBatch& batch) {
+  const ByteSpan bytes = batch.datagrams.first(std::min(batch.stride, batch.datagrams.size()));
+  constexpr size_t kMaxSize = sizeof(Datagram) + TaggedChannel::kOverhead;
+  if (bytes.size() < kMaxSize - sizeof(Presence) || bytes.size() > kMaxSize) return std::nullopt;
+  Datagram datagram;
+  std::memcpy(static_cast<void*>(&datagram), bytes.data(), bytes.size() - TaggedChannel::kOverhead);
+  if (datagram.magic != kMagic || datagram.to != cluster_.index || datagram.from >= cluster_.hosts.size() ||
+      batch.from != cluster_.hosts[datagram.from].address) {
+    return std::nullopt;
+  }
+  std::vector<std::byte> contents;
+  if (const auto known = incoming_.find(datagram.incarnation); known != incoming_.end()) {
+    return known->second.accept(bytes, contents) ? std::optional(datagram) : std::nullopt;
+  }
+  TaggedChannel channel(key_of(datagram.incarnation), sizeof(Datagram));
+  if (!channel.accept(bytes, contents)) {
+    unauthentic_ = datagram.from;
+    return std::nullopt;
+  }
+  if (unauthentic_ == datagram.from) unauthentic_.reset();
+  incoming_.emplace(datagram.incarnation, std::move(channel));
+  return datagram;
+}
+
 void Rendezvous::take_report(const Datagram& datagram, const ReceivedBatch& batch) {
+  Datagram answer{.asked = datagram.asked, .is_answer = 1, .quoted_incarnation = datagram.incarnation};
+  if (datagram.quoted_incarnation != incarnation_) {
+    answer.is_challenge = 1;
+    return send(datagram.from, answer, {});
+  }
   if (is_over_ && datagram.run != run_) return;  // The sender has begun the next run already.
   const bool is_incompatible = datagram.fingerprint != fingerprint_;
   if (cluster_.index == 0 && !is_incompatible && start_ == Time{}) {
@@ -101,12 +136,17 @@ void Rendezvous::take_report(const Datagram& datagram, const ReceivedBatch& batc
   } else {
     followers_[datagram.from] = {datagram.run, datagram.present, datagram.is_finished != 0, false, batch.arrived};
   }
-  Datagram answer{.asked = datagram.asked, .is_answer = 1, .is_finished = is_over_};
+  answer.is_finished = is_over_;
   if (const auto known = offset()) answer.heard = batch.arrived + known->lead;
-  send(batch.from, answer, present_);
+  send(datagram.from, answer, present_);
 }
 
 void Rendezvous::take_answer(const Datagram& datagram, const ReceivedBatch& batch) {
+  if (datagram.quoted_incarnation != incarnation_) return;
+  if (datagram.is_challenge != 0) {
+    ancestors_[datagram.from] = datagram.incarnation;
+    return report_to(datagram.from, clock_now());
+  }
   const bool is_another_run = datagram.run != 0 && run_ != 0 && datagram.run != run_;
   if (datagram.fingerprint != fingerprint_ || is_another_run) {
     if (start() || datagram.start != Time{}) return;  // A run under way may be the one before, and about to end.
@@ -130,13 +170,19 @@ void Rendezvous::take_answer(const Datagram& datagram, const ReceivedBatch& batc
 }
 
 void Rendezvous::report(Time now) {
-  if (is_over_) return;  // Otherwise host 0 of the next run would adopt this run's number.
   HostIndex ancestor = cluster_.index;
   for (Duration silence{}; ancestor != 0 && silence <= now - parent_heard_; silence += kSilence) {
     ancestor = parent_of(ancestor);
-    const Presence present = present_in_subtree(now);
-    send(cluster_.hosts[ancestor].address, {.asked = clock_now(), .is_finished = is_subtree_finished()}, present);
+    report_to(ancestor, now);
   }
+}
+
+void Rendezvous::report_to(HostIndex ancestor, Time now) {
+  if (is_over_) return;  // Otherwise host 0 of the next run would adopt this run's number.
+  const Presence present = present_in_subtree(now);
+  send(ancestor,
+       {.asked = clock_now(), .is_finished = is_subtree_finished(), .quoted_incarnation = ancestors_[ancestor]},
+       present);
 }
 
 void Rendezvous::decide(Time now) {
@@ -151,18 +197,22 @@ void Rendezvous::decide(Time now) {
   is_over_ |= is_subtree_finished();
 }
 
-void Rendezvous::send(const Address& to, Datagram datagram, const Presence& present) {
+void Rendezvous::send(HostIndex to, Datagram datagram, const Presence& present) {
   datagram.fingerprint = fingerprint_;
   datagram.run = run_;
   datagram.start = start_;
   datagram.from = cluster_.index;
+  datagram.to = to;
+  datagram.incarnation = incarnation_;
   datagram.present = present;
   if (const auto known = offset()) {
     datagram.clock_error = known->error;
     datagram.sent = clock_now() + known->lead;
   }
   const size_t size = sizeof datagram - sizeof(Presence) + (start_ == Time{} ? (cluster_.hosts.size() + 7) / 8 : 0);
-  socket_.send(to, std::as_bytes(std::span(&datagram, 1)).first(size), size);
+  std::vector<std::byte> buffer;
+  const ByteSpan bytes = outgoing_.tag(datagrams_sent_++, std::as_bytes(std::span(&datagram, 1)).first(size), buffer);
+  socket_.send(cluster_.hosts[to].address, bytes, bytes.size());
 }
 
 /// Until the run has its number these are the hosts that lack one, and then those that have it and are ready.
@@ -192,6 +242,12 @@ std::optional<Rendezvous::Offset> Rendezvous::offset() const {
   if (cluster_.index != 0 && samples_.size() < kMinSamples) return std::nullopt;
   const auto by_error = [](const Offset& a, const Offset& b) { return a.error < b.error; };
   return *std::min_element(samples_.begin(), samples_.end(), by_error);
+}
+
+std::string Rendezvous::advice_on_keys() const {
+  if (unauthentic_)
+    return fmt::format(". The key of {} differs. {}", cluster_.describe(*unauthentic_), cluster_.secret.advice());
+  return cluster_.index != 0 && incoming_.empty() ? ". The keys may differ. " + cluster_.secret.advice() : "";
 }
 
 std::string Rendezvous::describe_missing() const {

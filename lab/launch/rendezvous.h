@@ -3,6 +3,10 @@
 // The hosts form a tree under host 0. Each reports periodically to its parent, which answers with what it knows. A lost
 // datagram therefore does no harm, and no host's load grows with the cluster. A datagram carries only flags, times and
 // the set of hosts present, never a command. It counts only if it comes from the address listed for its sender.
+//
+// Each process draws a random incarnation, and tags its datagrams with a key made from that and the user's. A datagram
+// must also quote its receiver's incarnation, so none that was recorded in an earlier run or life counts. A report that
+// fails to is answered only with a challenge, which gives the incarnation.
 #pragma once
 
 #include <bitset>
@@ -12,6 +16,7 @@
 
 #include "launch/cluster.h"
 #include "sockets/udp_socket.h"
+#include "switch/tagged_channel.h"
 
 namespace taketurns {
 
@@ -41,6 +46,8 @@ class Rendezvous {
   bool has_followers() const { return !followers_.empty(); }
   /// Names the hosts that keep the run from starting.
   std::string describe_missing() const;
+  /// Sentences to add to that if the hosts' keys may differ.
+  std::string advice_on_keys() const;
 
   /// How far the common clock leads this host's, by the best of the recent samples.
   struct Offset {
@@ -64,11 +71,14 @@ class Rendezvous {
     Time heard;
   };
 
+  Key key_of(uint64_t incarnation) const;
+  std::optional<Datagram> authenticate(const ReceivedBatch& batch);
   void take_report(const Datagram& datagram, const ReceivedBatch& batch);
   void take_answer(const Datagram& datagram, const ReceivedBatch& batch);
   void report(Time now);
+  void report_to(HostIndex ancestor, Time now);
   void decide(Time now);
-  void send(const Address& to, Datagram datagram, const Presence& present);
+  void send(HostIndex to, Datagram datagram, const Presence& present);
   Presence present_in_subtree(Time now) const;
   bool is_subtree_finished() const;
 
@@ -77,6 +87,12 @@ class Rendezvous {
   Duration lead_;
   UdpSocket socket_;
   std::vector<std::byte> buffer_;
+  const uint64_t incarnation_;
+  TaggedChannel outgoing_;
+  uint64_t datagrams_sent_ = 0;
+  std::map<uint64_t, TaggedChannel> incoming_;  // By the sender's incarnation.
+  std::map<HostIndex, uint64_t> ancestors_;     // Their incarnations.
+  std::optional<HostIndex> unauthentic_;        // A host whose last datagram had a wrong tag.
   std::map<HostIndex, Follower> followers_;
   std::deque<Offset> samples_;
   Presence present_;  // From the latest answer.

@@ -39,6 +39,7 @@ SoftwareFabric::SoftwareFabric(const Scenario& scenario, const Placement& placem
     : scenario_(scenario),
       placement_(placement),
       run_(run),
+      key_(cluster != nullptr ? cluster->secret.key.derive(fmt::format("lab run {}", run)) : Key::generate()),
       slow_(slow),
       source_ports_(cluster != nullptr ? cluster->worker_ports.value_or(kSourcePorts) : kSourcePorts),
       reservation_(kAnyLoopbackPort),
@@ -94,6 +95,7 @@ void SoftwareFabric::run_switch(size_t process, Time origin) {
                           .link_samples = link_samples_,
                           .worker_port = reservation_.address().port,
                           .run = run_,
+                          .key = key_,
                           .origin = origin,
                           .slow = slow_};
   SwitchProcess(scenario_, setup, sockets_[process], switch_counters_[process]).run();

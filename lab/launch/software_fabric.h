@@ -31,6 +31,7 @@ class SoftwareFabric : public Fabric {
   const Scenario& scenario_;
   const Placement& placement_;
   uint64_t run_;
+  Key key_;
   double slow_;
   PortRange source_ports_;
   /// Reserves a port number on 127.0.0.1 against other runs. This run's workers listen on it at their own addresses.

@@ -9,6 +9,7 @@
 
 #include "platform/platform.h"
 #include "switch/packet.h"
+#include "switch/tagged_channel.h"
 
 namespace taketurns {
 
@@ -29,7 +30,8 @@ struct Frame {
   uint16_t more : 1 = 0;
 };
 
-inline constexpr size_t kMaxBundledPacket = kMaxBatchBytes - sizeof(BundleHeader) - sizeof(Frame);
+inline constexpr size_t kMaxBundledPacket =
+    kMaxBatchBytes - TaggedChannel::kOverhead - sizeof(BundleHeader) - sizeof(Frame);
 
 class BundleWriter {
  public:

@@ -18,8 +18,6 @@ constexpr Duration kMinRound = std::chrono::microseconds(20);
 constexpr size_t kMaxBatchesPerRound = 256;
 /// On a path with a smaller MTU the kernel fragments the bundle, which is still cheaper than a call for each packet.
 constexpr size_t kMinBundleLimit = 16'000;
-/// Two hosts' clocks drift apart by less than one part in this.
-constexpr int kTimePerDrift = 10'000;
 constexpr size_t kIpv6UdpHeaderSize = 48;
 
 ForwardingSocket open_trunk(const Address& address) {
@@ -60,6 +58,7 @@ SwitchProcess::SwitchProcess(const Scenario& scenario, const SwitchSetup& setup,
       forwarder_(scenario, {setup.part, setup.owners, setup.run, setup.origin, quantum_}, *this),
       buffer_(ForwardingSocket::kMaxAtOnce * ForwardingSocket::kReceiveBufferSize) {
   for (const Worker& worker : scenario.workers) has_workers_ |= setup.owners[worker.uplink] == setup.part;
+  for (size_t part = 0; part < setup.trunks.size(); ++part) part_at_.emplace(setup.trunks[part], part);
   for (const Event& event : scenario.events) {
     if (event.action == Action::pause && event.until && !event.switches.empty()) switch_pauses_.push_back(&event);
   }
@@ -149,9 +148,12 @@ Headers SwitchProcess::headers_of(const ReceivedBatch& batch, PortSlot target) {
   return {source, worker_at(batch.to), {slot, target}, static_cast<uint8_t>(batch.dscp)};
 }
 
-void SwitchProcess::take_bundle(const Address& from, ByteSpan bundle, Time arrived) {
-  if (!known_trunks_.contains(from)) return;
-  const auto header = forwarder_.from_switch(bundle, arrived);
+void SwitchProcess::take_bundle(const Address& from, ByteSpan datagram, Time arrived) {
+  const auto part = part_at_.find(from);
+  if (part == part_at_.end()) return;
+  const std::optional<ByteSpan> bundle = tags_.accept(part->second, datagram);
+  if (!bundle) return;
+  const auto header = forwarder_.from_switch(*bundle, arrived);
   if (!header) return;
   const Duration took = arrived - header->sent;
   auto& [min_transit, as_of] = min_transit_.try_emplace(from, took, arrived).first->second;
@@ -160,6 +162,10 @@ void SwitchProcess::take_bundle(const Address& from, ByteSpan bundle, Time arriv
 }
 
 Time SwitchProcess::now() { return clock_.now(); }
+
+Duration SwitchProcess::real_time_played() const {
+  return std::chrono::steady_clock::now() - clock_.to_real(setup_.origin);
+}
 
 void SwitchProcess::deliver(std::span<const Delivery> deliveries) {
   for (size_t index = 0; index < deliveries.size(); ++index) {
@@ -183,14 +189,15 @@ void SwitchProcess::deliver(std::span<const Delivery> deliveries) {
 
 void SwitchProcess::relay(PartId part, ByteSpan bundle) {
   if (setup_.neighbours.reaches(part)) return setup_.neighbours.send(part, bundle);
-  sockets_.trunk.send(setup_.trunks[part], bundle, bundle.size());
+  const ByteSpan datagram = tags_.tag(part, bundle, real_time_played());
+  sockets_.trunk.send(setup_.trunks[part], datagram, datagram.size());
 }
 
 size_t SwitchProcess::bundle_limit(PartId part) {
   if (setup_.neighbours.reaches(part)) return kMaxBatchBytes;
   const auto route = find_route(setup_.trunks[part]);
   const size_t unfragmented = route ? static_cast<size_t>(route->mtu.count()) - kIpv6UdpHeaderSize : 0;
-  return std::clamp(unfragmented, kMinBundleLimit, kMaxBatchBytes);
+  return std::clamp(unfragmented, kMinBundleLimit, kMaxBatchBytes) - TaggedChannel::kOverhead;
 }
 
 void SwitchProcess::record(size_t interval, const LinkSample& sample) {

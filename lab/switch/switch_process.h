@@ -2,7 +2,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <vector>
 
 #include "os/transport_clock.h"
@@ -10,6 +9,7 @@
 #include "switch/forwarder.h"
 #include "switch/forwarding_socket.h"
 #include "switch/local_trunks.h"
+#include "switch/trunk_tags.h"
 #include "util/lateness.h"
 
 namespace taketurns {
@@ -43,6 +43,7 @@ struct SwitchSetup {
   std::span<LinkSample> link_samples;
   uint16_t worker_port = 0;
   uint64_t run = 0;
+  Key key;      ///< For this run alone.
   Time origin;  ///< Scenario time zero, on the system's monotonic clock divided by `slow`.
   double slow = 1;
 };
@@ -76,9 +77,10 @@ class SwitchProcess : ForwarderOutput {
   size_t read(ForwardingSocket& socket, const auto& take);
   size_t read_workers();
   Headers headers_of(const ReceivedBatch& batch, PortSlot target);
-  void take_bundle(const Address& from, ByteSpan bundle, Time arrived);
+  void take_bundle(const Address& from, ByteSpan datagram, Time arrived);
   void wait(Time until, bool wake_for_input);
   uint64_t overflows() const;
+  Duration real_time_played() const;
 
   const Scenario& scenario_;
   SwitchSetup setup_;
@@ -91,7 +93,8 @@ class SwitchProcess : ForwarderOutput {
   Duration quantum_;
   Forwarder forwarder_;
   std::vector<std::byte> buffer_;
-  const std::set<Address> known_trunks_{setup_.trunks.begin(), setup_.trunks.end()};
+  std::map<Address, PartId> part_at_;
+  TrunkTags tags_{setup_.key, setup_.part, real_time_played()};
   /// By sender: the recent minimum transit time, clock offset included, and when it was last updated.
   std::map<Address, std::pair<Duration, Time>> min_transit_;
   std::vector<const Event*> switch_pauses_;  // Of any switch, since its backlog is late at the next one too.

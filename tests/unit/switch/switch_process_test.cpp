@@ -102,9 +102,11 @@ TEST(SwitchProcess, TakesBundlesOnlyFromTheRunsOwnSwitches) {
   SwitchCounters counters;
   SwitchProcess target(scenario, setup(1), last, counters);
 
-  // The stranger's bundle is sent first, so it would arrive first.
-  for (const auto& [sockets, size] : {std::pair(&stranger, 100U), std::pair(&listed, 200U)}) {
-    SwitchProcess source(scenario, setup(0), *sockets, counters);
+  // The bundles from another address and with another key are sent first, so they would arrive first.
+  for (const auto& [sockets, size] : {std::pair(&stranger, 100U), std::pair(&listed, 150U), std::pair(&listed, 200U)}) {
+    SwitchSetup own = setup(0);
+    if (size == 150) own.key = Key::generate();
+    SwitchProcess source(scenario, own, *sockets, counters);
     ASSERT_TRUE(sender.send(worker_address(1, sockets->edge.address().port), std::vector<std::byte>(size), size));
     for (int round = 0; round < 50; ++round, std::this_thread::sleep_for(1ms)) {
       source.serve();
