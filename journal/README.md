@@ -89,6 +89,8 @@ To understand today's control law, read [why turns emerge](00-why-turns-emerge.m
 | [nccl-plugin](nccl-plugin.md) | Use one endpoint for each process and interface, and agree keys through NCCL's handles. | Stands |
 | [doctor](doctor.md) | Measure a fabric with the doctor's own probes, apart from the transport. | Stands |
 | [transfer-proofs](transfer-proofs.md) | Have `send` remember its receivers, and read the file again before it reports success. | Stands |
+| [named-transfers](named-transfers.md) | Have the user name each transfer, and guess nothing from paths. | Stands |
+| [sources-in-memory](sources-in-memory.md) | Hold a read lease on a source in memory, or refuse it. | Stands |
 
 ## The lab
 
@@ -101,6 +103,7 @@ To understand today's control law, read [why turns emerge](00-why-turns-emerge.m
 | [lab-barrier](lab-barrier.md) | Use a mesh barrier for small jobs and a star for large ones. | Stands |
 | [lab-recovery](lab-recovery.md) | Have workers exchange state, and begin a new generation when history is lost. | Stands |
 | [many-hosts](many-hosts.md) | Let hosts meet in a tree, and each compute the same placement. | Stands |
+| [lab-authentication](lab-authentication.md) | Tag the traffic between hosts with the user's key, and refuse replays. | Stands |
 | [crowded-machine](crowded-machine.md) | Pin processes to cores on a crowded machine, and rebalance during the run. | Stands |
 | [trusting-a-run](trusting-a-run.md) | Distrust a run if over 1% of its timers are late by a twentieth of the buffer. | Stands |
 | [judging-a-run](judging-a-run.md) | Judge from the logs, refuse unreadable lines, and report the jobs left out. | Stands |

@@ -10,12 +10,15 @@ foreach(script IN ITEMS
         damaged-receiver-state-overwrites-another-file
         disk-that-hangs-at-the-start-never-shows early-kill-lets-recv-overwrite-another-file
         finished-recv-fails-a-sender-that-lost-its-state finished-send-ignores-a-late-receiver
-        full-log-aborts-the-command garbage-before-the-first-sync-cannot-resume
+        garbage-before-the-first-sync-cannot-resume
         moved-output-cannot-resume old-receiver-state-overwrites-the-output
         output-removed-during-last-check send-succeeds-before-output-is-checked source-changed-in-step-is-torn
+        source-on-tmpfs-changed-in-step-is-torn late-kill-of-recv-fails-a-batch
+        late-replacement-gets-the-wrong-file-of-a-batch
         source-replaced-by-rename-passes state-and-key-are-open-to-other-users unread-output-stops-the-transfer)
   taketurns_reproducer(transfer transfer/${script}.py)
 endforeach()
+taketurns_reproducer(transfer lab/full-log-aborts-the-command.py)
 taketurns_reproducer(transfer transfer/batch-through-one-path-gets-the-wrong-file.py)
 taketurns_reproducer(transfer transfer/restored-recv-takes-the-next-file-after-the-source-grew.py)
 taketurns_reproducer(transfer transfer/copy-that-lacks-a-few-bytes-refuses-a-new-state-folder.py)
