@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 #include <span>
 #include <stop_token>
@@ -102,7 +103,7 @@ taketurns_result store(Value* out, const Get& get) noexcept {
 
 std::span<const std::byte> bytes_at(const void* bytes, size_t size);
 std::span<std::byte> bytes_at(void* bytes, size_t size);
-inline Cursor from_c(const taketurns_cursor& place) { return {place.messages, place.bytes, place.digest, place.ended}; }
+inline Cursor from_c(const taketurns_cursor& place) { return std::bit_cast<Cursor>(place); }
 Wait from_c(const taketurns_wait& wait);
 LogOptions log_options(const taketurns_endpoint_options& options);
 EndpointOptions from_c(const taketurns_endpoint_options& options);

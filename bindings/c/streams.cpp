@@ -11,7 +11,7 @@ using Owner = std::shared_ptr<const void>;
 
 constexpr taketurns_stream_options kDefaultOptions{};
 
-taketurns_cursor to_c(const Cursor& place) { return {place.messages, place.bytes, place.digest, place.ended}; }
+taketurns_cursor to_c(const Cursor& place) { return std::bit_cast<taketurns_cursor>(place); }
 
 template <typename Options>
 Options common_options(const taketurns_stream_options& given) {

@@ -32,6 +32,8 @@ Saved load(const fs::path& folder) {
   std::ifstream file(folder / "total");
   file.exceptions(std::ios::failbit);
   file >> saved.total >> saved.cursor.messages >> saved.cursor.bytes >> saved.cursor.digest >> saved.cursor.ended;
+  file.exceptions(std::ios::goodbit);  // A cursor resumes without its issuer too.
+  if (uint64_t issuer = 0; file >> issuer) saved.cursor.issuer = issuer & tt::Cursor::kMaxIssuer;
   return saved;
 }
 
@@ -39,7 +41,8 @@ void save(const fs::path& folder, const Saved& saved) {
   std::ofstream file(folder / "total.new");
   file.exceptions(std::ios::failbit | std::ios::badbit);
   const auto& [messages, bytes, digest, ended] = saved.cursor;
-  file << saved.total << ' ' << messages << ' ' << bytes << ' ' << digest << ' ' << ended << '\n';
+  file << saved.total << ' ' << messages << ' ' << bytes << ' ' << digest << ' ' << ended << ' ' << saved.cursor.issuer
+       << '\n';
   file.close();
   sync_path(folder / "total.new");
   fs::rename(folder / "total.new", folder / "total");

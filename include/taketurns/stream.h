@@ -7,6 +7,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "taketurns/address.h"
@@ -22,19 +23,34 @@ inline constexpr size_t kMaxStreamsPerPeer = 65'536;
 
 /// A place between two messages of a stream. Plain data, for an application to save beside its own state.
 struct Cursor {
+  static constexpr uint64_t kMaxIssuer = (uint64_t{1} << 56) - 1;
+
   uint64_t messages = 0;
   uint64_t bytes = 0;
   uint64_t digest = 0;  ///< Of all bytes so far, whatever the message sizes. Zero if ephemeral.
   bool ended = false;   ///< Past the stream's end, which counts as one last, empty message.
+  /// In a received message's end: which opening of the durable receiver issued it. A receiver that resumes beyond its
+  /// last commit thereby knows its state for its own. Without it the stream resumes, but forgets its earlier commits.
+  uint64_t issuer : 56 = 0;
 
-  bool operator==(const Cursor&) const = default;
+  /// The issuer is no part of the place, so comparisons and structured bindings leave it out.
+  bool operator==(const Cursor& other) const {
+    return messages == other.messages && bytes == other.bytes && digest == other.digest && ended == other.ended;
+  }
+  template <size_t Index>
+  const auto& get() const& {
+    return std::get<Index>(std::tie(messages, bytes, digest, ended));
+  }
+  template <size_t Index>
+  auto& get() & {
+    return std::get<Index>(std::tie(messages, bytes, digest, ended));
+  }
+  template <size_t Index>
+  auto&& get() && {
+    return std::move(get<Index>());
+  }
 };
-
-/// The function behind Cursor::digest.
-enum class DigestKind : uint8_t {
-  fingerprint,  ///< See Transport::extend_digest().
-  crc64,        ///< CRC-64/XZ. The cursors of a stream that carried bytes under state format 1 keep it.
-};
+static_assert(sizeof(Cursor) == 32, "applications save cursors as they lie in memory");
 
 /// Bytes, and whatever keeps them alive. With no owner, the caller does.
 struct Payload {
@@ -94,8 +110,9 @@ struct PeerDetails {
   bool is_telling_peer = false;
   /// At a receiver: how many bytes its sender had saved as acknowledged when it attached.
   uint64_t sender_acknowledged = 0;
-  /// It can change when the peer attaches, if this end's state folder did not know the stream.
-  DigestKind digest_kind = DigestKind::fingerprint;
+  /// If the stream began before release 0.3: its digest at this byte is a CRC-64/XZ, which Transport::extend_digest()
+  /// continues but cannot compute. A receiver that holds all the bytes may reopen at committed() with their digest.
+  uint64_t crc_bytes = 0;
   /// At a durable sender: its state is about the receiver that it dials. Releases before 0.3 saved no such name.
   bool knows_receiver = false;
   /// At a receiver: the `stated_size` of the last sender that attached, also in an earlier run.
@@ -124,9 +141,6 @@ struct StreamOptions {
   /// the label of its last one, and otherwise fails with Error(diverged) at its timeout. A receiver that had finished
   /// also waits for its sender again, until the timeout.
   uint64_t label = 0;
-  /// A durable receiver saves each message's place before it hands the message over. It may skip that sync if it never
-  /// resumes beyond its last commit, and its sender never repeats a flush between two commits.
-  bool saves_arrivals = true;
 };
 
 struct SenderOptions : StreamOptions {
@@ -250,3 +264,9 @@ class ReceiveStream : public Stream {
 };
 
 }  // namespace taketurns
+
+template <>
+struct std::tuple_size<taketurns::Cursor> : std::integral_constant<size_t, 4> {};
+template <size_t Index>
+struct std::tuple_element<Index, taketurns::Cursor>
+    : std::tuple_element<Index, std::tuple<uint64_t, uint64_t, uint64_t, bool>> {};

@@ -139,6 +139,7 @@ typedef struct taketurns_cursor {
   uint64_t bytes;
   uint64_t digest;
   bool ended;
+  uint8_t issuer[7];  ///< Which opening of a receiver issued it. Save it with the rest, but do not compare it.
 } taketurns_cursor;
 
 /// A cursor's digest continued over `bytes`. It starts at zero.

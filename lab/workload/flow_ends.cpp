@@ -95,7 +95,6 @@ Inflow::Inflow(const FlowHost& host, FlowContent content, uint32_t peer)
               {LogKind::committed, LogKind::receiver_stalled, LogKind::receiver_flowing, LogKind::receiver_failed}) {
   ReceiverOptions options;
   options.window = Bytes(0);
-  options.saves_arrivals = false;  // A worker resumes at its last commit.
   fill_in(options, [this] {
     const bool has_changed = watch(*stream_);
     if (take_messages() || has_changed) host_.on_change();

@@ -10,7 +10,6 @@
 #include "context/send_task.h"
 #include "context/spare_tasks.h"
 #include "control/burst_tracker.h"
-#include "durable/crc_bridge.h"
 #include "platform/event_log.h"
 #include "platform/timed_disk.h"
 #include "platform/timer.h"
@@ -76,7 +75,6 @@ struct Context {
   std::map<InboxTable*, Duration> offer_rounds;  ///< The longest Offer::round of each session that has had one.
   ClosedReceivers closed_receivers;
   DeclaredWaits waits;
-  const std::shared_ptr<CrcBridge> crc_bridge = std::make_shared<CrcBridge>();
 };
 
 }  // namespace taketurns

@@ -92,9 +92,8 @@ class EndpointCore final : public Core {
   }
 
   uint64_t extend_digest(uint64_t digest, ByteSpan bytes) const override {
-    return context_.crc_bridge->extend(context_.platform.crypto, digest, bytes);
+    return context_.platform.crypto.extend_digest(digest, bytes);
   }
-  std::shared_ptr<CrcBridge> crc_bridge() const override { return context_.crc_bridge; }
 
   void invite(const Address& peer, std::string_view stream) override {
     const auto known = flows_by_peer_.find({peer, std::nullopt});

@@ -4,7 +4,6 @@
 
 #include <memory>
 
-#include "durable/crc_bridge.h"
 #include "platform/platform.h"
 #include "taketurns/key.h"
 #include "taketurns/transport.h"
@@ -44,9 +43,6 @@ class Core : public Transport {
   /// of them, and returns whether any are left.
   virtual Statistics begin_statistics() const = 0;
   virtual bool add_streams(Statistics& statistics) const = 0;
-
-  /// With this, extend_digest() can be done on any thread.
-  virtual std::shared_ptr<CrcBridge> crc_bridge() const = 0;
 
   /// Until this is called, no events are kept.
   virtual void start_events(LogOptions options) = 0;

@@ -11,10 +11,10 @@ class KnownPrefix {
  public:
   KnownPrefix() = default;
   /// Unless it `holds_back`, bytes are sent at once, and checked as the digest passes them.
-  KnownPrefix(const Place& end, const CommitHistory& history, bool holds_back)
+  KnownPrefix(const Cursor& end, const CommitHistory& history, bool holds_back)
       : end_(end), history_(&history), holds_back_(holds_back) {}
 
-  const Place& end() const { return end_; }
+  const Cursor& end() const { return end_; }
   bool is_contradicted() const { return is_contradicted_; }
   /// Whether a message that starts at this byte must be digested as soon as it is queued.
   bool must_check(uint64_t start) const { return holds_back_ && (start < end_.bytes || end_.ended); }
@@ -22,11 +22,11 @@ class KnownPrefix {
   bool lets_pass(uint64_t bytes) const { return !holds_back_ || passed_ >= std::min(bytes, end_.bytes); }
 
   /// The queue now starts at `base`.
-  void start_at(const Place& base);
+  void start_at(const Cursor& base);
   /// The stream has come as far as `end`, and the queue starts at `base`.
-  void extend_to(const Place& end, const Place& base);
+  void extend_to(const Cursor& end, const Cursor& base);
   /// Moves `running` past the bytes, and checks it at the places among them.
-  void digest(const Digest& function, Place& running, ByteSpan bytes);
+  void digest(const Digest& function, Cursor& running, ByteSpan bytes);
   /// Nothing is known any more.
   void forget() { *this = {{}, *history_, holds_back_}; }
   void on_end(uint64_t bytes) { is_contradicted_ |= bytes < end_.bytes; }
@@ -34,11 +34,11 @@ class KnownPrefix {
   void skip_gap() { passed_ = next_place(passed_).bytes; }
 
  private:
-  void check_base(const Place& base);
+  void check_base(const Cursor& base);
   /// `bytes` must lie before the end.
-  const Place& next_place(uint64_t bytes) const;
+  const Cursor& next_place(uint64_t bytes) const;
 
-  Place end_;
+  Cursor end_;
   const CommitHistory* history_ = nullptr;  // This is set if the prefix has any bytes.
   bool holds_back_ = false;
   uint64_t passed_ = 0;  // The bytes before this one may be sent.

@@ -1,6 +1,6 @@
 #include "taketurns/endpoint.h"
 
-#include "crypto/system_crypto.h"
+#include "crypto/fingerprint.h"
 #include "endpoint/stream_handle_state.h"
 #include "engine/shared_reactor.h"
 #include "stream/inbox.h"
@@ -82,8 +82,7 @@ void Endpoint::declare_burst(Bytes size) {
 }
 
 uint64_t Endpoint::extend_digest(uint64_t digest, std::span<const std::byte> bytes) const {
-  const auto bridge = dynamic_cast<Core&>(Access(reactor(), Access::read).transport()).crc_bridge();
-  return bridge->extend(*make_system_crypto(), digest, bytes);
+  return extend_fingerprint(digest, bytes);
 }
 
 Statistics Endpoint::statistics() const { return Access(reactor(), Access::read).statistics(); }

@@ -18,9 +18,7 @@ std::shared_ptr<Delivery> take_on_change(StreamOptions& options) {
 void read_state_ahead(FolderDisk* disk, std::string_view stream, std::string_view role, const StreamOptions& options,
                       const FolderDisk::Meanwhile& meanwhile) {
   if (disk == nullptr || !options.durable || stream.size() > kMaxStreamNameLength) return;
-  std::vector files{CursorFile::name_for(stream, role)};
-  if (reads_arrivals(options, role)) files.push_back(CursorFile::name_for(stream, kArrivalsSuffix));
-  disk->read_ahead(files, timeout_of(options), meanwhile);
+  disk->read_ahead({CursorFile::name_for(stream, role)}, timeout_of(options), meanwhile);
 }
 
 template <typename Work>

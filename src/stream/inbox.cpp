@@ -21,10 +21,9 @@ constexpr int kRoundsToSpare = 4;
 
 Inbox::Inbox(Context& context, std::string name, const ReceiverOptions& options, uint64_t& ephemeral_epoch)
     : StreamEnd(context, std::move(name), options, "receiver"),
-      reassembly_(place_of(start_), options, digest_function()),
+      reassembly_(resumed_.start, options, digest_function()),
       committing_(reassembly_.handed_over()),
       committed_(committing_),
-      saves_arrivals_(options.durable && options.saves_arrivals),
       prompt_commits_(options.prompt_commits),
       ignored_label_bits_(options.ignored_label_bits),
       ignored_sender_label_bits_(options.ignored_sender_label_bits),
@@ -39,11 +38,8 @@ Inbox::Inbox(Context& context, std::string name, const ReceiverOptions& options,
   } else if (committed_.ended && file_.saved().finished && label_ == 0 && is_position_confirmed_) {
     mark_finished();
   }
-  if (arrivals_ && !arrivals_->history().has(start_)) {  // Its places may be of other bytes.
-    arrivals_->remember({});
-    arrivals_->remember(committing_);
-  }
-  if (durable_ && start_ == Cursor{} && file_.saved() == SavedState{})
+  if (!resumed_.is_linked) file_.remember({});
+  if (durable_ && resumed_.start == Cursor{} && file_.saved() == SavedState{})
     first_wait_.set(context.clock.now() + kFirstWait);
   predecessor_ = context.closed_receivers.take(name_);
   context.inboxes.emplace(name_, this);
@@ -95,27 +91,6 @@ void Inbox::save_first_addresses() {
   save(committing_);
 }
 
-void Inbox::follow_arrivals() {
-  if (!saves_arrivals_ && (!arrivals_ || digest_kind_ != DigestKind::crc64)) return reassembly_.hold_from(UINT64_MAX);
-  // The commits must reach the start first, or a kill would leave nothing that links the two files.
-  if (reassembly_.handed_over() == start_ && file_.saved().cursor != start_) return reassembly_.hold_from(0);
-  // The other half of the history is for messages that have been handed over.
-  const uint64_t end =
-      std::min(reassembly_.whole().messages, reassembly_.handed_over().messages + CommitHistory::kMaxCommits / 2);
-  next_arrival_ = std::max(next_arrival_, reassembly_.handed_over().messages);
-  // If each restart saved its backlog again, a few of them would fill the file.
-  const auto is_saved = [this](const Place& place) {
-    const std::optional<Place> saved = arrivals_->history().last_within(place.messages);
-    return saved && saved->matches(place) && saved->tail.length == place.tail.length;
-  };
-  while (next_arrival_ < end && is_saved(reassembly_.end_of(next_arrival_))) saved_earlier_ = ++next_arrival_;
-  const SavedState& saved = arrivals_->saved();
-  reassembly_.hold_from(saved.identity == fence_.credentials().incarnation ? saved.cursor.messages : saved_earlier_);
-  if (end <= next_arrival_) return;
-  while (next_arrival_ < end) arrivals_->remember(reassembly_.end_of(next_arrival_++));
-  save_arrival(reassembly_.end_of(end - 1));
-}
-
 void Inbox::confirm_position() {
   if (!std::exchange(is_position_confirmed_, true)) answer();
 }
@@ -139,10 +114,10 @@ std::optional<Message> Inbox::receive() {
   if (!reassembly_.has_message()) return std::nullopt;
   try {
     Message message = reassembly_.take();
+    if (durable_) message.end.issuer = issuer_ & Cursor::kMaxIssuer;
     uncommitted_.push_back(reassembly_.handed_over());
     context_.received += Bytes(message.payload.bytes.size());
     note_progress();
-    follow_arrivals();
     receives_while_sending_ |= context_.waits.sends > 0;
     is_used_during_waits_ |= context_.waits.sends + context_.waits.receives > blocked_threads_;
     if (message.end.ended) reassembly_.withdraw();  // Unused buffers return to the caller.
@@ -169,12 +144,7 @@ void Inbox::commit(const Cursor& end) {
     refuse("only the end of a received message can be committed");
   }
   committing_ = uncommitted_[count - 1];
-  for (uint64_t i = 0; i < count; ++i) {
-    const Place place = uncommitted_.pop_front();
-    if (!durable_) continue;
-    place.messages <= answer_.held.messages ? unknown_to_sender_.add(place) : unacknowledged_.push_back(place);
-    if (unacknowledged_.size() > Credit::kMaxMessagesAhead) unacknowledged_.pop_front();
-  }
+  for (uint64_t i = 0; i < count; ++i) uncommitted_.pop_front();
   note_progress();
   commits_while_waiting_ |= blocked_threads_ > 0;
   is_used_during_waits_ |= context_.waits.sends + context_.waits.receives > 0;
@@ -188,10 +158,9 @@ void Inbox::commit(const Cursor& end) {
 }
 
 void Inbox::on_saved() {
-  follow_arrivals();
   const SavedState& saved = file_.saved();
   if (saved.cursor.messages > committed_.messages && saved.cursor.messages <= committing_.messages) {
-    committed_ = place_of(saved.cursor);
+    committed_ = saved.cursor;
   }
   if (saved.finished && acknowledged_.ended) mark_finished();
   answer_accepted_ ? owe_status({}) : answer();
@@ -220,18 +189,11 @@ void Inbox::on_offer(InboxTable& session, const Offer& offer) {
   session_ = &session;
   binding_ = offer.binding;
   session.attach(binding_, *this);
-  const bool keeps_history = trusts_history(offer);
   known_peer_ = {offer.credentials.identity, offer.label, offer.receiver_name, offer.stated_size};
   first_wait_.cancel();
   first_addresses_ = {};
   sender_acknowledged_ = offer.acknowledged_bytes;
   peer_heard_ = true;
-  follow_digest_kind(offer);
-  if (!keeps_history && file_.wanted().cursor != committing_) file_.remember({});
-  const Place& whole = reassembly_.whole();
-  const uint64_t tail_start =
-      offer.tail_start >= whole.bytes && whole.tail.length == 0 ? offer.tail_start : whole.tail_start();
-  reassembly_.set_digest(digest_function(tail_start));
   reassembly_.forget_incomplete();
   answer_ = {.binding = binding_,
              .seekable = seekable_,
@@ -239,67 +201,14 @@ void Inbox::on_offer(InboxTable& session, const Offer& offer) {
              .held = reassembly_.whole(),
              .handed_over = reassembly_.handed_over().messages,
              .label = label_,
-             .digest_kind = digest_kind_,
              .age_at_offer = fence_.age(),
-             .tail_start = tail_start,
-             .before_first_message =
-                 offer.first_message > 0 ? file_.history().last_within(offer.first_message) : std::nullopt};
-  const std::optional<Place> commit = file_.history().last_within_bytes(offer.acknowledged_bytes);
+             .crc_bytes = crc_bytes_};
+  const std::optional<Cursor> commit = file_.history().last_within_bytes(offer.acknowledged_bytes);
   if (offer.acknowledged_bytes < committed_.bytes && commit && commit->messages > 0) answer_.last_acknowledged = commit;
-  while (!unacknowledged_.empty()) unknown_to_sender_.add(unacknowledged_.pop_front());
   answered_at_.reset();
   announced_ = {};
   save(committing_, file_.wanted().finished && committing_.ended);
   on_offer_repeated();
-}
-
-// Either file may have been restored from a run with other bytes, or copied at another time than the other. So the
-// commits need proof: arrivals that hold both the start and the last commit before it. After a kill they do, unless
-// the application had taken so many messages since that commit that it has left them.
-std::optional<bool> Inbox::commits_lead_to_start() const {
-  const std::optional<Place> commit = file_.history().last_within(start_.messages);
-  if (!commit || *commit == start_) return true;
-  const bool is_linked = saves_arrivals_ && arrivals_->history().has(start_);
-  if (!is_linked && is_before(start_, file_.saved().cursor)) return false;
-  if (!saves_arrivals_) return std::nullopt;
-  const CommitHistory& ends = arrivals_->history();
-  if (is_linked && ends.has(*commit)) return true;
-  const uint64_t missing = is_linked ? commit->messages : start_.messages;
-  const std::optional<Place> other = ends.last_within(missing);
-  const bool would_have_it = other && (other->messages == missing || *other == ends.places().back());
-  return would_have_it || arrivals_name_another_commit() ? std::optional(false) : std::nullopt;
-}
-
-// Where the files cannot tell, only the sender may show that this state is not the latest.
-bool Inbox::trusts_history(const Offer& offer) const {
-  if (file_.history().has(committing_)) return true;
-  if (commits_lead_to_start_) return *commits_lead_to_start_;
-  const bool is_another_sender = known_peer_.identity != 0 && known_peer_.identity != offer.credentials.identity;
-  return offer.acknowledged_bytes <= (is_another_sender ? 0 : file_.wanted().cursor.bytes);
-}
-
-// A digest that this end has saved keeps its kind. A small one that only the application has saved may be of either.
-// A sender without bytes names the fingerprint only by default. That counts only if neither state knows of a CRC: this
-// one has no bytes, and the sender's is lost.
-void Inbox::follow_digest_kind(const Offer& offer) {
-  const Place& whole = reassembly_.whole();
-  if (offer.fingerprinted == start_ && whole == start_) {
-    if (digest_kind_ == DigestKind::crc64) file_.restate(start_, DigestKind::fingerprint);
-    return set_digest_kind(DigestKind::fingerprint);
-  }
-  const DigestKind kind = offer.digest_kind;
-  if (whole.bytes == 0) return set_digest_kind(kind);
-  if (kind == digest_kind_ || whole.bytes != start_.bytes) return;
-  const bool has_saved_bytes = file_.wanted().cursor.bytes > 0;
-  const bool sender_decides =
-      offer.acknowledged_bytes > 0 || (!has_saved_bytes && offer.credentials.epoch_on_disk == 0);
-  if (kind == DigestKind::crc64) {
-    if (!has_saved_bytes) set_digest_kind(kind);
-  } else if (sender_decides && start_.digest < kFingerprintLimit && whole.tail.length == 0 &&
-             !file_.history().has(start_)) {
-    file_.restate(start_, kind);
-    set_digest_kind(kind);
-  }
 }
 
 // Returns whether the Offer is admitted, and sends the rejection if it is not.
@@ -382,7 +291,7 @@ bool Inbox::is_stranger(const Offer& offer) const {
 // Only the name says that a receiver which has never attached is the last one on an empty disk. So the name must have
 // been resolved, and a worker that has moved to the last one's address must wait until the name leads elsewhere.
 std::string_view Inbox::doubt_about_name(const Offer& offer) const {
-  const bool is_new = known_peer_.identity == 0 && start_ == Cursor{};
+  const bool is_new = known_peer_.identity == 0 && resumed_.start == Cursor{};
   if (!is_new || !offer.knows_receiver || offer.credentials.peer_identity == fence_.credentials().identity) return {};
   if (offer.name_is_unconfirmed) return "has another state than the last one, and the name server does not answer";
   if (!offer.same_address) return {};
@@ -399,7 +308,7 @@ std::string_view Inbox::doubt_about_name(const Offer& offer) const {
 Detached Inbox::detached(const Binding& binding, Detached::Cause cause) const {
   if (state_ == StreamState::finished && cause == Detached::Cause::closed) cause = Detached::Cause::finished;
   if (state_ == StreamState::failed && cause != Detached::Cause::foreign) cause = Detached::Cause::failed;
-  return {binding, cause, settled_epoch(), is_position_confirmed_ ? committed_ : Place{}};
+  return {binding, cause, settled_epoch(), is_position_confirmed_ ? committed_ : Cursor{}};
 }
 
 void Inbox::on_reset(const Reset& reset) {
@@ -426,7 +335,7 @@ void Inbox::answer() {
 
 void Inbox::send_keepalive() {
   session_->send(Status{.binding = binding_,
-                        .committed = is_position_confirmed_ ? committed_ : Place{},
+                        .committed = is_position_confirmed_ ? committed_ : Cursor{},
                         .waiting = WaitReport::of(waiting())});
 }
 
@@ -456,8 +365,6 @@ void Inbox::on_progress(const Progress& progress) {
   if (progress.acknowledged.messages > acknowledged_.messages &&
       progress.acknowledged.messages <= committed_.messages) {
     acknowledged_ = progress.acknowledged;
-    while (!unacknowledged_.empty() && unacknowledged_.front().messages <= acknowledged_.messages)
-      unacknowledged_.pop_front();
     notify();
   }
   save(committing_, acknowledged_.ended || (file_.wanted().finished && committing_.ended));
@@ -495,7 +402,6 @@ void Inbox::on_fragment(uint64_t message, const DataHeader& header, ByteSpan byt
   try {
     if (obstacle() == Waiting::For::nothing) note_progress();
     reassembly_.add(message, header, bytes);
-    follow_arrivals();
     if (reassembly_.has_message()) notify();
   } catch (const Error& error) {
     fail(error.code(), error.what());
@@ -521,20 +427,13 @@ std::optional<Status> Inbox::take_status() {
                 rest_left()};
 }
 
-std::optional<Place> Inbox::replayed_place() const {
+std::optional<Cursor> Inbox::replayed_place() const {
   if (replayed_ == 0 || replayed_ >= committed_.messages) return std::nullopt;
-  std::optional<Place> last = file_.history().last_within(replayed_);
-  const auto look_in = [&](const CommitHistory& ends) {
-    const std::optional<Place> end = ends.last_within(replayed_);
-    if (end && (!last || last->messages < end->messages)) last = end;
-  };
-  look_in(unknown_to_sender_);
-  if (saves_arrivals_) look_in(arrivals_->history());
-  return last;
+  return file_.history().last_within(replayed_);
 }
 
 bool Inbox::wants_more() const {
-  return blocked_threads_ > 0 && !commits_while_waiting_ && !uncommitted_.empty() && !is_writing();
+  return blocked_threads_ > 0 && !commits_while_waiting_ && !uncommitted_.empty() && !file_.is_writing();
 }
 
 WaitToken Inbox::blocked_send() const {

@@ -58,21 +58,15 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   Impasse impasse() const override { return impasse_; }
 
   bool admit(InboxTable& session, const Offer& offer);
-  /// Whether the saved commits are known to be of the bytes before `start_`, or nothing if no file could tell.
-  std::optional<bool> commits_lead_to_start() const;
-  bool trusts_history(const Offer& offer) const;
-  void follow_digest_kind(const Offer& offer);
   bool is_stranger(const Offer& offer) const;
   /// Why this receiver may be another worker than the one that the sender's name stands for, or nothing.
   std::string_view doubt_about_name(const Offer& offer) const;
   void leave_last_words();
   void save_first_addresses();
-  /// See StreamEnd::arrivals_.
-  void follow_arrivals();
   bool can_answer() const { return is_position_confirmed_ && settled_epoch() == fence_.credentials().peer_epoch; }
   bool wants_more() const;
-  /// The last remembered place within the messages that the sender has queued again, if it is behind the commit.
-  std::optional<Place> replayed_place() const;
+  /// The last remembered commit within the messages that the sender has queued again, if it is behind the commit.
+  std::optional<Cursor> replayed_place() const;
   WaitToken blocked_send() const;
   void pass_on(WaitToken token);
   /// `cause` is replaced if the stream is over.
@@ -87,17 +81,10 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   void owe_status(Duration within);
 
   Reassembly reassembly_;
-  Ring<Place> uncommitted_;  // The ends of the messages handed over since the last commit.
-  // A restarted sender may flush after any message, and its own history ends at its last acknowledgement. So these are
-  // the ends of the committed messages beyond that: from before the present attachment, and since. They are apart from
-  // the history, so that they push no commit out of it.
-  CommitHistory unknown_to_sender_{Credit::kMaxMessagesAhead};
-  Ring<Place> unacknowledged_;
-  Place committing_;
-  Place committed_;
+  Ring<Cursor> uncommitted_;  // The ends of the messages handed over since the last commit.
+  Cursor committing_;
+  Cursor committed_;
   Cursor acknowledged_;
-  const bool saves_arrivals_;
-  const std::optional<bool> commits_lead_to_start_ = commits_lead_to_start();
   const bool prompt_commits_;
   const uint64_t ignored_label_bits_;
   const uint64_t ignored_sender_label_bits_;
@@ -121,8 +108,6 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   bool caller_continues_posts_ = false;
   bool status_owed_ = false;
   Credit announced_;
-  uint64_t next_arrival_ = 0;                              // The first message that `arrivals_` has not been given.
-  uint64_t saved_earlier_ = 0;                             // An earlier incarnation gave it the messages before this.
   std::unique_ptr<ClosedReceivers::Failure> predecessor_;  // That of the last of this name to have a sender.
   uint64_t replayed_ = 0;                                  // The sender's latest Progress::replayed.
   Timer first_wait_{context_.clock, [this] { save_first_addresses(); }};

@@ -23,20 +23,17 @@ Outbox::Outbox(Context& context, StreamFlow& flow, std::string name, const Sende
       urgent_(options.urgent),
       awaits_confirmation_(options.durable && options.awaits_confirmation),
       stated_size_(std::min(options.stated_size, kMaxCount)),
-      queue_(place_of(start_), digest_function(), {place_of(saved()), file_.history(), !options.checks_source}),
+      queue_(resumed_.start, digest_function(), {saved(), file_.history(), !options.checks_source}),
       burst_(context.bursts, flow.burst_part()),
       resumed_at_(queue_.base()),
       acknowledged_(acknowledged_at_opening()),
       replayed_(kMaxReplayedEnds),
-      as_fingerprints_(kMaxReplayedEnds),
       request_timer_(context.clock, [this] { on_request_due(); }),
       early_request_timer_(context.clock, [this] { send_request(); }),
       digest_timer_(context.clock, [this] { continue_digest(); }) {
   if (context.outboxes.contains(name_)) refuse("a sender of this name is already open");
   if (has_another_receiver()) fence_.forget_holders_age();  // That one is no successor of this one.
-  if (digest_kind_ == DigestKind::crc64 && start_.bytes > saved().bytes && start_.digest < kFingerprintLimit)
-    as_fingerprints_.add({start_});
-  if (seeks_past_a_crc(options, file_.saved())) request_seek(place_of(start_));
+  if (crc_bytes_ != file_.saved().crc_bytes) forget_digests();
   binding_ = flow.add(*this);
   try {
     context.outboxes.emplace(name_, this);
@@ -113,12 +110,11 @@ void Outbox::enqueue(Payload message, bool is_end) {
   if (!queue_.has_unsent()) note_progress();
   last_queued_at_ = context_.clock.awake();
   mutual_wait_ = Impasse::Kind::none;
-  is_full_after_growing_ = false;
+  is_full_after_growing_ = has_found_queue_full_ = false;
   sends_while_blocked_ |= blocked_threads_ > 0;
   is_used_during_waits_ |= context_.waits.sends + context_.waits.receives > 0;
   if (handed_over() >= queue_.end().messages) unread_since_ = context_.clock.awake();
   if (heartbeat_slack_ > Duration{} || !has_answer()) request_timer_.set_by(context_.clock.now() + kHeartbeat);
-  continue_as_fingerprint(message.bytes, is_end);
   queue_.push(std::move(message), is_end);
   if (is_resting()) request_soon();
   on_more_queued();
@@ -142,7 +138,8 @@ void Outbox::on_more_queued() {
     request_soon();
   }
   on_queue_changed();
-  if (is_alone_ && !is_over() && may_rely_on_saved_end()) needs_no_peer() ? finish_alone() : void(replay_alone());
+  if (is_alone_ && !is_over() && may_rely_on_saved_end())
+    needs_no_peer() ? finish_alone() : queue_.release_before(queue_.digested());
   flow_.on_data_ready(*this);
 }
 
@@ -154,6 +151,7 @@ uint64_t Outbox::handed_over() const {
 
 Duration Outbox::note_full_queue(bool has_grown) {
   is_full_after_growing_ = has_grown;
+  has_found_queue_full_ = true;
   const bool is_cut_off = state_ == StreamState::stalled && impasse().kind != Impasse::Kind::all_are_sending;
   return is_cut_off || is_slow_save(peer_waiting()) ? Duration{} : context_.clock.awake() - unread_since_;
 }
@@ -174,13 +172,12 @@ std::optional<Cursor> Outbox::seek_request() const {
 void Outbox::seek(const Cursor& given) {
   throw_if_failed();
   if (!seek_request_) refuse("no seek has been requested");
-  const Place place = *seek_request_;
-  const auto is_answered = [&](const Cursor& request) {
-    return request == Cursor{given.messages, given.bytes, request.digest, given.ended} &&
-           context_.crc_bridge->are_of_same_bytes(given.digest, request.digest);
-  };
-  const bool is_late = std::ranges::any_of(std::exchange(replaced_requests_, {}), is_answered);
-  if (!is_answered(place)) return is_late ? request_seek(place) : diverge(place);
+  const Cursor place = *seek_request_;
+  if (given != place) return crc_bytes_of_request_ > 0 ? fail_before_crc() : diverge(place);
+  if (std::exchange(crc_bytes_, crc_bytes_of_request_) != crc_bytes_of_request_) {
+    resumed_at_ = {};
+    forget_digests();
+  }
   seek_request_.reset();
   queue_.reset(place);
   digested_from_ = place.bytes;
@@ -189,7 +186,6 @@ void Outbox::seek(const Cursor& given) {
   last_verified_commit_.reset();
   acknowledged_ = std::min<Cursor>(acknowledged_, place, is_before);
   handed_over_ = 0;
-  if (digest_kind_ == DigestKind::crc64 && context_.crc_bridge->is_fingerprint(place.digest)) report_fingerprint(place);
   if (is_replaying()) align();  // The receiver may have moved again meanwhile.
   on_queue_changed();
 }
@@ -220,7 +216,7 @@ void Outbox::prepare_to_finish_alone() {
 void Outbox::on_frame(const Answer& answer) {
   // A finished sender attaches again only to confirm the end.
   const bool confirms = state_ == StreamState::finished && telling_until_;
-  if (has_answer() || reported_failure_ || (is_over() && !confirms)) return;
+  if (has_answer() || reported_failure_ || !failure_after_saving_.empty() || (is_over() && !confirms)) return;
   if (confirms && answer.committed != last_verified_commit_) {
     doubt_saved_end(answer.committed);
     return stop_telling();
@@ -236,8 +232,8 @@ void Outbox::on_frame(const Answer& answer) {
   on_heartbeat({});
   note_progress();
   watch_wait();
-  adopt_digest();
-  if (state_ == StreamState::failed) return;
+  if (!seekable_ && queue_.base().bytes < answer.crc_bytes && answer.committed.bytes >= bytes_ever_acknowledged())
+    return fail_before_crc();
   const KnownPeer before =
       std::exchange(known_peer_, {answer.credentials.identity, answer.label, flow_.peer_name(), address_checksum()});
   take_position(before.identity == known_peer_.identity);

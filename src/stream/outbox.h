@@ -71,13 +71,6 @@ class Outbox final : public SendStream, public StreamEnd {
     verified,  ///< The queue continues the receiver's bytes, so data may be sent.
   };
 
-  /// What the saved history says of the messages that have been queued again.
-  enum class Replay : uint8_t {
-    acknowledged,  ///< It vouches for them all.
-    in_a_gap,      ///< It has no place where they end, so only later messages can show whether they match.
-    differs,
-  };
-
   std::optional<Address> peer() const override;
   std::string describe_peer() const override;
   void on_failed() override;
@@ -124,27 +117,21 @@ class Outbox final : public SendStream, public StreamEnd {
 
   // outbox_position.cpp compares the receiver's position with the sender's, and acknowledges.
   Cursor acknowledged_at_opening() const;
-  void adopt_digest();
+  void forget_digests();
+  void fail_before_crc();
   void take_position(bool is_same_receiver);
-  void find_shared_history();
   void doubt_saved_end(const Cursor& committed);
   void note_reported_loss();
   void align();
-  void request_seek(const Place& place);
+  void request_seek(const Cursor& place, uint64_t crc_bytes);
   void reconcile();
   bool verify_position();
-  bool has_fingerprint(const Place& place) const;
-  void continue_as_fingerprint(ByteSpan message, bool is_end);
-  void report_fingerprint(const Cursor& place);
   void save_verified_commit();
-  void check_replay(const Place& commit);
-  void check_replay_by_own_history();
-  void follow_commit(const Place& committed);
+  void check_replay(const Cursor& commit);
+  void follow_commit(const Cursor& committed);
   void follow_acknowledgement();
   void follow_hand_over(uint64_t messages);
   bool may_rely_on_saved_end() const;
-  /// Acknowledges the queued messages as far as the history shows that they were delivered.
-  Replay replay_alone();
   void warn_of_no_receiver();
   void diverge(const Cursor& place);
 
@@ -178,41 +165,33 @@ class Outbox final : public SendStream, public StreamEnd {
   const uint64_t stated_size_;
   SendQueue queue_;
   BurstAccount burst_;
-  Place resumed_at_;  // This is `start_`, unless that has another kind of digest than the receiver's.
-  std::optional<Place> seek_request_;
-  // Those that a change in the kind of digest has replaced since the last seek. The application may yet answer one.
-  std::vector<Cursor> replaced_requests_;
+  Cursor resumed_at_;  // This is where it resumed, until it forgets its digests.
+  std::optional<Cursor> seek_request_;
+  uint64_t crc_bytes_of_request_ = 0;
   // Where the queue ended when the request dropped it. This is cleared once the application has seen the request.
   mutable Cursor dropped_unseen_;
   std::optional<Cursor> last_verified_commit_;  // This keeps `verified_commit_` across changes of binding.
   Cursor acknowledged_;                         // This covers a queued message only if that very message was committed.
   CommitHistory replayed_;                      // The ends of messages that were let go before they could be verified.
-  std::optional<Cursor> fingerprinted_;         // See Offer.
-  // A small digest beyond a state with a CRC may be a fingerprint. These are the queue's places if it is one, until the
-  // receiver's position has been verified.
-  CommitHistory as_fingerprints_;
   uint64_t handed_over_ = 0;
-  uint64_t digested_from_ = start_.bytes;  // The application has given the digest of the bytes before this one.
+  uint64_t digested_from_ = resumed_.start.bytes;  // The application has given the digest of the bytes before this one.
   // For the present repair, the application has been asked to seek to the end of what was delivered. The stream cannot
   // go on unless it does.
   bool has_asked_for_proof_ = false;
-  bool is_alone_ = false;  // It has waited out its timeout, and relies on its saved end for each message.
+  bool is_alone_ = false;  // It has waited out its timeout, and only digests messages on the way to its saved end.
+  bool has_found_queue_full_ = false;  // Since the application last queued a message.
 
   uint64_t responder_ = 0;  // The identity of the endpoint that answered last.
   bool was_invited_elsewhere_ = false;
   std::optional<Address> misdirection_;
   std::optional<Error> reported_failure_;  // The receiver's Reset.
+  std::string failure_after_saving_;       // See fail_before_crc().
   Binding binding_;
   Attachment attachment_ = Attachment::offered;
-  Answer answer_;                  // This is valid once answered. Its `committed` follows each Status.
-  Cursor acknowledged_at_attach_;  // What had been acknowledged when the Answer arrived.
-  Place verified_commit_;          // The receiver's latest commit that is known to match this sender's bytes.
-  Cursor reported_commit_;         // The latest verified commit that is saved here. Progress frames carry it.
-  struct {
-    uint64_t first = 0;
-    uint64_t last = 0;
-  } shared_history_;  // Between these counts of messages, the receiver is known to have the places of this end's
-                      // history.
+  Answer answer_;                          // This is valid once answered. Its `committed` follows each Status.
+  Cursor acknowledged_at_attach_;          // What had been acknowledged when the Answer arrived.
+  Cursor verified_commit_;                 // The receiver's latest commit that is known to match this sender's bytes.
+  Cursor reported_commit_;                 // The latest verified commit that is saved here. Progress frames carry it.
   bool receiver_has_saved_bytes_ = false;  // It is known to have those up to this end's saved cursor.
   Credit credit_;
   std::optional<Time> offered_at_;

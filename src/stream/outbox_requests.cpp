@@ -151,7 +151,7 @@ void Outbox::prove_source_if_idle() {
     flow_.on_data_ready(*this);
   } else if (is_flushing_ || context_.clock.awake() - last_queued_at_ >= kIdleAfter) {
     has_asked_for_proof_ = true;
-    request_seek(queue_.known_prefix().end());
+    request_seek(queue_.known_prefix().end(), crc_bytes_);
     rebind();
   }
 }
@@ -168,13 +168,9 @@ Offer Outbox::offer() const {
           .receiver_label = known_peer_.label,
           .has_delivered_end = has_delivered_end(),
           .acknowledged_bytes = bytes_ever_acknowledged(),
-          .digest_kind = digest_kind_,
           .name_is_unconfirmed = !flow_.destination().is_confirmed(),
           .same_address = last_address != 0 && last_address == address_checksum() ? peer() : std::nullopt,
-          .tail_start = digest_kind_ == DigestKind::crc64 ? place_of(saved()).tail_start() : 0,
-          .first_message = digest_kind_ == DigestKind::crc64 ? queue_.base().messages : 0,
           .round = offer_round(),
-          .fingerprinted = fingerprinted_,
           .stated_size = stated_size_};
 }
 

@@ -197,8 +197,7 @@ void Reassembly::advance_whole() {
       digested_ = partial.prefix;
     }
     if (!whole) return;
-    partial.end = whole_ = {
-        {whole_.messages + 1, whole_.bytes + partial.buffer.size(), running_.digest, partial.is_end}, running_.tail};
+    partial.end = whole_ = {whole_.messages + 1, whole_.bytes + partial.buffer.size(), running_.digest, partial.is_end};
     digested_ = 0;
   }
 }

@@ -11,23 +11,18 @@ namespace taketurns {
 /// Puts a stream's fragments together into messages, in posted buffers or its own.
 class Reassembly {
  public:
-  Reassembly(const Place& start, const ReceiverOptions& options, Digest function)
+  Reassembly(const Cursor& start, const ReceiverOptions& options, Digest function)
       : handed_over_(start), window_(options.window), max_message_(options.max_message), function_(function) {
     forget_unreceived();
   }
 
-  const Place& handed_over() const { return handed_over_; }
+  const Cursor& handed_over() const { return handed_over_; }
   /// The end of the messages that are here whole.
-  const Place& whole() const { return whole_; }
-  void set_digest(const Digest& function) { function_ = function; }
+  const Cursor& whole() const { return whole_; }
   Bytes window() const { return window_; }
   Credit credit() const;
   Bytes arrived() const;
-  bool has_message() const { return std::min(whole_.messages, held_from_) > handed_over_.messages; }
-  /// No message from this one on is handed over.
-  void hold_from(uint64_t message) { held_from_ = message; }
-  /// The end of a message that is here whole.
-  const Place& end_of(uint64_t message) const { return partials_[message - handed_over_.messages].end; }
+  bool has_message() const { return whole_.messages > handed_over_.messages; }
 
   /// Returns where a fragment can be decrypted in place, or null. The bytes there are still missing, so a forged packet
   /// does no harm: the genuine one will overwrite it.
@@ -74,7 +69,7 @@ class Reassembly {
     bool was_withdrawn = false;  // It stays in `storage` until it is taken, or each deadline would copy it twice.
     std::shared_ptr<std::byte[]> next_storage;  // The place that it is being withdrawn to.
     uint64_t copied = 0;                        // So much of the prefix is in its next place already.
-    Place end;                                  // This is set once the message and all earlier ones are complete.
+    Cursor end;                                 // This is set once the message and all earlier ones are complete.
   };
 
   void start(Partial& partial, size_t index, const DataHeader& header);
@@ -90,11 +85,10 @@ class Reassembly {
   Ring<std::span<std::byte>> posted_;
   size_t posted_in_a_row_ = 0;   // Bytes posted since a message was last taken.
   bool outgrows_cache_ = false;  // So much was posted at once that the application cannot read it from the cache.
-  Place handed_over_;
-  Place whole_;            // The end of the consecutive messages that are complete.
+  Cursor handed_over_;
+  Cursor whole_;           // The end of the consecutive messages that are complete.
   uint64_t digested_ = 0;  // How many bytes of the message after `whole_` have been digested.
-  Place running_;          // This has the digest up to that byte.
-  uint64_t held_from_ = UINT64_MAX;
+  Cursor running_;         // This has the digest up to that byte.
   Bytes window_;
   Bytes max_message_;
   // The sender keeps its credit for buffers that were withdrawn, so it may still send messages that would have fitted.

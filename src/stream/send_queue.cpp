@@ -19,12 +19,12 @@ void SendQueue::push(Payload payload, bool is_end) {
   const Cursor start = end();
   const auto length = static_cast<uint32_t>(payload.bytes.size());
   const uint32_t unreceived = start.messages < next_.message ? 0 : length;
-  messages_.push_back({std::move(payload), {{start.messages + 1, start.bytes + length, 0, is_end}}, unreceived});
+  messages_.push_back({std::move(payload), {start.messages + 1, start.bytes + length, 0, is_end}, unreceived});
   unreceived_ += Bytes(unreceived);
   if (start.messages < next_.message || known_.must_check(start.bytes)) start_digest_until({start.messages + 1});
 }
 
-void SendQueue::reset(const Place& start) {
+void SendQueue::reset(const Cursor& start) {
   pins_.revoke_all();
   messages_.clear();
   lost_.clear();
@@ -34,17 +34,6 @@ void SendQueue::reset(const Place& start) {
   running_ = start;
   unreceived_ = {};
   known_.start_at(start);
-}
-
-void SendQueue::set_digest(const Digest& function, const std::optional<Place>& peers) {
-  const Digest before = std::exchange(function_, function);
-  const bool moves_tails = function.tail_start != before.tail_start && function.tail_start >= base_.bytes;
-  const bool gains_tail = peers && *peers == base_ && base_.tail.length == 0 && peers->tail.length > 0;
-  if (gains_tail) base_.tail = peers->tail;
-  if (function.kind == before.kind && !moves_tails && !gains_tail) return;
-  running_ = base_;
-  for (size_t i = 0; i < messages_.size(); ++i) messages_[i].end.digest = 0;
-  start_digest_until(std::exchange(digested_, {base_.messages}));
 }
 
 void SendQueue::send_from(uint64_t message) {
@@ -173,7 +162,6 @@ void SendQueue::digest_until(Position position) {
       digested_ = position;
     } else {
       queued.end.digest = running_.digest;
-      queued.end.tail = running_.tail;
       digested_ = {digested_.message + 1};
     }
   }

@@ -13,19 +13,19 @@ namespace taketurns {
 /// Holds a sender's messages until the receiver commits them. It chooses what to send next, and keeps their digest.
 class SendQueue {
  public:
-  SendQueue(const Place& start, Digest function, const KnownPrefix& known = {}) : function_(function), known_(known) {
+  SendQueue(const Cursor& start, Digest function, const KnownPrefix& known = {}) : function_(function), known_(known) {
     reset(start);
   }
 
   /// These are the cursors before the first message held and after the last. The digest of end() may still be zero.
-  const Place& base() const { return base_; }
-  Place end() const { return messages_.empty() ? base_ : messages_.back().end; }
+  const Cursor& base() const { return base_; }
+  Cursor end() const { return messages_.empty() ? base_ : messages_.back().end; }
   /// The number of messages whose end has its digest.
   uint64_t digested() const { return digested_.message; }
   /// Whether bytes that must be digested ahead of sending still wait for digest_some(). Nothing new is sent meanwhile.
   bool is_digesting() const { return digested_ < digest_due_; }
   /// The cursor before `message`, which must lie from base() to end().
-  const Place& before(uint64_t message) const { return message == base_.messages ? base_ : at(message - 1).end; }
+  const Cursor& before(uint64_t message) const { return message == base_.messages ? base_ : at(message - 1).end; }
   /// Payload that the receiving host does not yet have.
   Bytes unreceived() const { return unreceived_; }
   /// Recounts unreceived() from the messages, to check the running total.
@@ -44,15 +44,10 @@ class SendQueue {
   const KnownPrefix& known_prefix() const { return known_; }
 
   void push(Payload payload, bool is_end);
-  void reset(const Place& start);
-  /// Digests the queue again if this differs from its function so far. Call send_from() or reset() next.
-  /// If base() has no tail and is the `peers` place, it takes that one's.
-  void set_digest(const Digest& function, const std::optional<Place>& peers);
+  void reset(const Cursor& start);
   /// Sends from `message` on, which may not have been queued yet. Earlier ones are only digested.
   void send_from(uint64_t message);
   void release_before(uint64_t message);
-  /// Gives the base another kind of digest. set_digest() must follow.
-  void restate_base(const Cursor& cursor) { base_ = {cursor}; }
   /// Digests what is due, up to one step more than `allowance`, and returns how much of the allowance is left.
   size_t digest_some(size_t allowance);
 
@@ -90,7 +85,7 @@ class SendQueue {
 
   struct Queued {
     Payload payload;
-    Place end;
+    Cursor end;
     uint32_t unreceived = 0;
   };
   struct Position {
@@ -109,7 +104,7 @@ class SendQueue {
 
   Digest function_;
   KnownPrefix known_;
-  Place base_;
+  Cursor base_;
   Ring<Queued> messages_;
   Ring<Fragment> lost_;
   uint64_t losses_in_a_row_ = 0;
@@ -118,7 +113,7 @@ class SendQueue {
   Position next_;
   Position digested_;
   Position digest_due_;
-  Place running_;  // This has the bytes and the digest at `digested_`.
+  Cursor running_;  // This has the bytes and the digest at `digested_`.
   Bytes unreceived_;
   Bytes received_;
   Pins pins_;  // This is destroyed first, so that it waits for tasks before the messages are freed.

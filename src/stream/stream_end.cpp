@@ -28,30 +28,6 @@ Disk* disk_for(Context& context, const std::string& name, const StreamOptions& o
   return options.durable ? &context.disk : nullptr;
 }
 
-// A cursor from queued() may have no digest yet. Using it as it is would wrongly report that the stream has diverged.
-Cursor resume_position(const std::string& name, const std::optional<Cursor>& given, const Cursor& saved) {
-  if (!given || *given == Cursor{saved.messages, saved.bytes, 0, saved.ended}) return saved;
-  if (given->digest != 0 || given->bytes == 0) return *given;
-  throw Error(ErrorCode::invalid_argument,
-              fmt::format("cannot open stream \"{}\": the cursor to resume from has no digest. Save one from "
-                          "acknowledged(), from a received message, or from queued() after a flush",
-                          name));
-}
-
-// An application that has all the bytes can give the saved place with their fingerprint, and so be rid of the CRC.
-bool is_converted(const Cursor& start, const SavedState& saved) {
-  const Cursor& old = saved.cursor;
-  return saved.digest_kind == DigestKind::crc64 && start.digest < kFingerprintLimit && start != old &&
-         old == Cursor{start.messages, start.bytes, old.digest, start.ended};
-}
-
-DigestKind digest_kind_at(const Cursor& start, const SavedState& saved) {
-  if (start.digest >= kFingerprintLimit) return DigestKind::crc64;
-  if (is_converted(start, saved)) return DigestKind::fingerprint;
-  // A stream without bytes has no digest to keep.
-  return saved.cursor.bytes > 0 || start.bytes > 0 ? saved.digest_kind : DigestKind::fingerprint;
-}
-
 std::string_view cause_of(Impasse::Kind kind) {
   switch (kind) {
     case Impasse::Kind::no_commit:
@@ -87,14 +63,10 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
       heartbeat_slack_(std::chrono::milliseconds(options.slow_heartbeat ? 1400 : 0)),
       file_(
           disk_for(context, name_, options), CursorFile::name_for(name_, role),
-          [this](const std::optional<Error>& error) { on_written(file_, error); }, timeout_),
-      arrivals_(open_arrivals(options, role)),
-      start_(role == "sender" && seeks_past_a_crc(options, file_.saved())
-                 ? file_.saved().cursor
-                 : resume_position(name_, options.resume_from, file_.saved().cursor)),
+          [this](const std::optional<Error>& error) { on_written(error); }, timeout_),
+      resumed_(name_, options.resume_from, file_),
       fence_(new_incarnation(context.platform.crypto, file_.saved(), durable_), context.clock, timeout_),
       known_peer_(file_.saved().peer),
-      digest_kind_(digest_kind_at(start_, file_.saved())),
       is_in_doubt_(file_.saved().is_in_doubt),
       peer_role_(role == "sender" ? "receiver" : "sender"),
       last_heard_(context.clock.awake()),
@@ -106,35 +78,7 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
         if (has_callback_) context_.call_application(*std::shared_ptr(action));
       }) {
   if (holder_.incarnation != 0) fence_.recall_holder(holder_, context.disk.host_time());
-  if (is_converted(start_, file_.saved())) file_.restate(start_, digest_kind_);
-  show_digest(start_);
   watchdog_.set_now();
-}
-
-std::unique_ptr<CursorFile> StreamEnd::open_arrivals(const StreamOptions& options, std::string_view role) {
-  if (!reads_arrivals(options, role)) return nullptr;
-  return std::make_unique<CursorFile>(
-      &context_.disk, CursorFile::name_for(name_, kArrivalsSuffix),
-      [this](const std::optional<Error>& error) { on_written(*arrivals_, error); }, timeout_);
-}
-
-Place StreamEnd::place_of(const Cursor& cursor) const {
-  return (arrivals_ && !file_.history().has(cursor) ? *arrivals_ : file_).history().place_of(cursor);
-}
-
-void StreamEnd::show_digest(const Cursor& place) {
-  CrcBridge& bridge = *context_.crc_bridge;
-  if (digest_kind_ == DigestKind::crc64) {
-    shown_digests_[place == start_] = bridge.show(place.digest);
-  } else if (place.digest != 0) {
-    shown_digests_[place == start_] = bridge.show_fingerprint(place.digest);
-  }
-}
-
-void StreamEnd::set_digest_kind(DigestKind kind) {
-  if (std::exchange(digest_kind_, kind) == kind) return;
-  shown_digests_ = {};
-  show_digest(start_);
 }
 
 StreamEnd::~StreamEnd() {
@@ -160,7 +104,7 @@ StreamStatus StreamEnd::describe() const {
 
 Waiting StreamEnd::waiting() const {
   if (is_over()) return {};
-  if (is_writing() || reported_disk_wait_ > Duration{}) return {Waiting::For::disk, own_disk_wait()};
+  if (file_.is_writing() || reported_disk_wait_ > Duration{}) return {Waiting::For::disk, own_disk_wait()};
   const Waiting::For what = obstacle();
   return {what, what == Waiting::For::nothing ? Duration{} : context_.clock.awake() - last_progress_};
 }
@@ -258,9 +202,12 @@ void StreamEnd::fail(ErrorCode code, std::string_view cause) {
   enter_failure(code, cause);
 }
 
+void StreamEnd::fail_alone(ErrorCode code, std::string_view cause) {
+  if (!is_over()) enter_failure(code, cause);
+}
+
 void StreamEnd::fail(const Reset& reset) {
-  if (is_over()) return;
-  enter_failure(static_cast<ErrorCode>(reset.code), fmt::format("the {} says: {}", peer_role_, reset.reason));
+  fail_alone(static_cast<ErrorCode>(reset.code), fmt::format("the {} says: {}", peer_role_, reset.reason));
 }
 
 void StreamEnd::fail_with_endpoint(const Error& cause) noexcept {
@@ -301,43 +248,19 @@ void StreamEnd::refuse(std::string_view cause) const {
   throw Error(ErrorCode::invalid_argument, fmt::format("stream \"{}\": {}", name_, cause));
 }
 
-void StreamEnd::save(const Place& place, bool finished) {
+void StreamEnd::save(const Cursor& place, bool finished) {
   const Credentials& own = fence_.credentials();
-  save_to(file_,
-          {place, own.highest_epoch, own.peer_epoch, finished, own.identity, known_peer_, digest_kind_, is_in_doubt_,
-           holder_, first_addresses_, place.bytes < former_bytes_ ? former_bytes_ : 0},
-          place.tail);
-}
-
-// The identity tells this incarnation's saves from those of earlier ones, which may have been of other bytes.
-// A record has no room for another field, so the last commit stands in place of the peer.
-void StreamEnd::save_arrival(const Place& place) {
-  const Cursor& commit = file_.saved().cursor;
-  save_to(*arrivals_,
-          {.cursor = place,
-           .identity = fence_.credentials().incarnation,
-           .peer = {.identity = commit.digest, .label = commit.messages},
-           .digest_kind = digest_kind_},
-          place.tail);
-}
-
-bool StreamEnd::arrivals_name_another_commit() const {
-  const KnownPeer& named = arrivals_->saved().peer;
-  const std::optional<Place> own = file_.history().last_within(named.label);
-  return own && (own->messages != named.label || own->digest != named.identity);
-}
-
-void StreamEnd::save_to(CursorFile& file, const SavedState& state, const Tail& tail) {
-  const bool was_writing = file.is_writing();
-  file.save(state, tail);
-  if (was_writing || !file.is_writing()) return;
-  write_began_[&file != &file_] = context_.clock.awake();
+  const bool was_writing = file_.is_writing();
+  file_.save({place, own.highest_epoch, own.peer_epoch, finished, own.identity, known_peer_, is_in_doubt_, holder_,
+              first_addresses_, place.bytes < former_bytes_ ? former_bytes_ : 0, crc_bytes_, issuer_});
+  if (was_writing || !file_.is_writing()) return;
+  write_began_ = context_.clock.awake();
   watch_wait();
 }
 
-void StreamEnd::on_written(const CursorFile& file, const std::optional<Error>& error) {
+void StreamEnd::on_written(const std::optional<Error>& error) {
   if (error) return fail(ErrorCode::storage, error->what());
-  write_began_[&file != &file_] = context_.clock.awake();  // This times the next write, if one was queued.
+  write_began_ = context_.clock.awake();  // This times the next write, if one was queued.
   if (state_ != StreamState::failed) on_saved();
   notify();
 }
@@ -376,10 +299,7 @@ void StreamEnd::enter_failure(ErrorCode code, std::string_view cause) {
 }
 
 Duration StreamEnd::own_disk_wait() const {
-  const auto wait_of = [this](const CursorFile* file) {
-    return file != nullptr && file->is_writing() ? context_.disk.stuck_for(write_began_[file != &file_]) : Duration{};
-  };
-  return std::max({reported_disk_wait_, wait_of(&file_), wait_of(arrivals_.get())});
+  return std::max(reported_disk_wait_, file_.is_writing() ? context_.disk.stuck_for(write_began_) : Duration{});
 }
 
 // A peer that times out on its disk stops reporting, so a wait that had become a stall is assumed to continue.
@@ -422,7 +342,7 @@ void StreamEnd::watch() {
   watchdog_.set(context_.clock.now() + sleep);
   // Until it has an epoch, only its own report of a freeze keeps this end from taking a successor's place.
   if (durable_ && state_ == StreamState::opening) context_.clock.notice_short_freezes_until(watchdog_.due());
-  if (obstructed || is_writing() || impasse().time > Duration{}) watch_wait();
+  if (obstructed || file_.is_writing() || impasse().time > Duration{}) watch_wait();
 }
 
 void StreamEnd::fail_at_timeout() {

@@ -4,6 +4,7 @@
 #include "durable/cursor_file.h"
 #include "durable/digest.h"
 #include "durable/fence.h"
+#include "durable/resumption.h"
 #include "stream/session_watch.h"
 
 namespace taketurns {
@@ -12,20 +13,6 @@ namespace taketurns {
 inline Duration timeout_of(const StreamOptions& options) {
   return std::clamp<Duration>(options.timeout, std::chrono::milliseconds(options.slow_heartbeat ? 3000 : 500),
                               kForever);
-}
-
-inline constexpr std::string_view kArrivalsSuffix = "arrivals";
-/// Whether this end has a second state file, with that suffix.
-inline bool reads_arrivals(const StreamOptions& options, std::string_view role) {
-  return options.durable && (options.saves_arrivals || options.resume_from) && role == "receiver";
-}
-
-/// Whether the application's cursor has a CRC, of bytes that the state now has the fingerprint of. Only the bytes can
-/// link the two, so a seekable sender starts at its state, and asks for a seek there.
-inline bool seeks_past_a_crc(const StreamOptions& options, const SavedState& saved) {
-  const Cursor given = options.resume_from.value_or(Cursor{});
-  return options.seekable && saved.digest_kind == DigestKind::fingerprint && given.digest >= kFingerprintLimit &&
-         given.bytes <= saved.cursor.bytes;
 }
 
 /// What the two ends of a stream have in common: saved state, fencing, and the state that the application sees.
@@ -76,7 +63,7 @@ class StreamEnd : private SessionWatch::Member {
   StreamStatus describe() const;
   /// It lacks the fields that only one end has.
   PeerDetails details() const {
-    return {.peer_heard = peer_heard_, .is_telling_peer = telling_until_.has_value(), .digest_kind = digest_kind_};
+    return {.peer_heard = peer_heard_, .is_telling_peer = telling_until_.has_value(), .crc_bytes = crc_bytes_};
   }
   Waiting waiting() const;
   const Waiting& peer_waiting() const { return peer_waiting_; }
@@ -85,20 +72,12 @@ class StreamEnd : private SessionWatch::Member {
   Time end_of_reported_wait() const { return context_.clock.awake() + kHeartbeat * 5 / 2 + heartbeat_slack_; }
   bool is_over() const { return state_ == StreamState::finished || state_ == StreamState::failed; }
   Duration silence() const { return context_.clock.awake() - last_vouched_for(); }
-  Digest digest_function(uint64_t tail_start = 0) const {
-    return {durable_ ? &context_.platform.crypto : nullptr, digest_kind_, context_.crc_bridge.get(),
-            digest_kind_ == DigestKind::crc64 ? tail_start : 0};
-  }
-  Place place_of(const Cursor& cursor) const;
-  bool is_writing() const { return file_.is_writing() || (arrivals_ && arrivals_->is_writing()); }
+  Digest digest_function() const { return {durable_ ? &context_.platform.crypto : nullptr}; }
   /// Whether a failed stream's peer should still be told once the stream is closed.
   bool has_lasting_failure() const { return reason_for_peer_ && error_->code() != ErrorCode::peer_silent; }
   /// The Reset that the peer should get, if it should get one.
   std::optional<Reset> reset_for(const Binding& binding) const;
 
-  /// The application may compare this cursor with a digest of its own. See CrcBridge.
-  void show_digest(const Cursor& place);
-  void set_digest_kind(DigestKind kind);
   void notify();
   /// Restarts the timing of a wait for the application or for credit.
   void note_progress() { last_progress_ = context_.clock.awake(); }
@@ -125,6 +104,8 @@ class StreamEnd : private SessionWatch::Member {
   void stop_telling();
   void fail(ErrorCode code, std::string_view cause);
   void fail(const Reset& reset);
+  /// The peer is not told, and waits as after a crash.
+  void fail_alone(ErrorCode code, std::string_view cause);
   /// As Fence::admit(), but an older peer that has never slept is a standby, which may take over from a silent holder.
   Fence::Verdict admit_peer(const Credentials& peer, uint64_t floor = 0);
   /// As Fence::note_holders_age(). The next save keeps the result for later incarnations.
@@ -133,11 +114,7 @@ class StreamEnd : private SessionWatch::Member {
   void throw_if_failed() const;
   [[noreturn]] void refuse(std::string_view cause) const;
   /// Saves the cursor together with the fence's epochs, and the rest of a SavedState.
-  void save(const Place& place, bool finished = false);
-  /// Saves this place to `arrivals_`, after those that it has been told to remember.
-  void save_arrival(const Place& place);
-  /// Whether the history reaches back to the last commit before the last save of `arrivals_`, and lacks it.
-  bool arrivals_name_another_commit() const;
+  void save(const Cursor& place, bool finished = false);
 
   Context& context_;
   const std::string name_;
@@ -147,14 +124,12 @@ class StreamEnd : private SessionWatch::Member {
   const Duration timeout_;
   const Duration heartbeat_slack_;  // How much further apart than usual an idle stream's heartbeats are.
   CursorFile file_;
-  // An application may resume from any message that it was handed, so a receiver saves each place here before the
-  // hand-over. That links such a cursor to the commits, and gives it its tail if its digest is a CRC.
-  const std::unique_ptr<CursorFile> arrivals_;
-  const Cursor start_;  // The position from which this incarnation resumed.
+  const Resumption resumed_;
   Fence fence_;
+  const uint64_t issuer_ = fence_.credentials().incarnation & Cursor::kMaxIssuer;
   KnownPeer known_peer_;
-  DigestKind digest_kind_;
-  bool is_in_doubt_;  // See SavedState for these three.
+  bool is_in_doubt_;  // See SavedState for these four.
+  uint64_t crc_bytes_ = resumed_.crc_bytes;
   uint64_t former_bytes_ = file_.saved().former_bytes;
   HostSet first_addresses_ = file_.saved().first_addresses;
   bool peer_heard_ = false;
@@ -176,9 +151,7 @@ class StreamEnd : private SessionWatch::Member {
     Time end() const { return std::max(began, session->last_trouble()) + length; }
   };
 
-  std::unique_ptr<CursorFile> open_arrivals(const StreamOptions& options, std::string_view role);
-  void save_to(CursorFile& file, const SavedState& state, const Tail& tail);
-  void on_written(const CursorFile& file, const std::optional<Error>& error);
+  void on_written(const std::optional<Error>& error);
   Time last_vouched_for() const;
   void on_session_changed() override;
   void enter(StreamState state);
@@ -192,7 +165,6 @@ class StreamEnd : private SessionWatch::Member {
   void fail_at_timeout();
 
   const std::string_view peer_role_;
-  std::array<std::shared_ptr<const void>, 2> shown_digests_;  // The latest one, and the start's.
   DatedHolder holder_ = file_.saved().holder;
   uint64_t dated_holder_ = 0;  // The incarnation that this one has last dated.
   std::optional<Error> error_;
@@ -202,7 +174,7 @@ class StreamEnd : private SessionWatch::Member {
   std::optional<Rest> rest_;
   std::optional<Time> peer_deaf_since_;
   Time last_progress_;
-  std::array<Time, 2> write_began_;  // For `file_` and `arrivals_`, since either can hang alone.
+  Time write_began_;
   Duration reported_disk_wait_{};
   Waiting peer_waiting_;
   Time peer_waiting_heard_;

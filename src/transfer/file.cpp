@@ -26,8 +26,7 @@ void wait_for_next_tick() {
 }  // namespace
 
 DigestKind digest_kind_of(const Stream& stream) {
-  return stream.peer_details().digest_kind == taketurns::DigestKind::crc64 ? DigestKind::crc64
-                                                                           : DigestKind::fingerprint;
+  return stream.peer_details().crc_bytes > 0 ? DigestKind::crc64 : DigestKind::fingerprint;
 }
 
 uint64_t extend_digest(DigestKind kind, uint64_t digest, ByteSpan bytes) {

@@ -55,7 +55,6 @@ class FileReceiver {
     end_.set_stream_options(options, [this] { advance(); });
     options.resume_from = resume_from;
     options.checks_position = true;
-    options.saves_arrivals = false;
     options.window = Bytes(0);
     stream_.reset();
     stream_ = end_.transport().open_receiver(stream_name_, std::move(options));

@@ -21,6 +21,7 @@ class FileSender {
         receivers_(state_path(options, ReceiverList::kSuffix)) {
     open_stream({});
     const Cursor saved = stream_->queued();
+    const DigestKind kind = digest_kind_of(*stream_);
     Cursor start = saved;
     if (saved.ended) {
       const bool is_last_receiver = stream_->acknowledged().ended && stream_->peer_details().knows_receiver;
@@ -31,7 +32,6 @@ class FileSender {
     } else {
       receivers_.clear();
     }
-    const DigestKind kind = digest_kind_of(*stream_);
     reader_.run([this, saved, kind] { source_.confirm(saved, kind); },
                 [this, start, kind] {
                   end_.note_verified();
@@ -89,7 +89,7 @@ class FileSender {
     const bool is_heard = stream_->peer_details().peer_heard;
     if (is_heard && !std::exchange(is_unlisted_, true)) lister_.run([this] { receivers_.remove(options_.to); }, [] {});
     if (phase_ == Phase::verifying) return;
-    if (stream_->seek_request()) return continue_from(*stream_->seek_request(), digest_kind_of(*stream_));
+    if (stream_->seek_request()) return continue_from(*stream_->seek_request(), DigestKind::fingerprint);
     if (state == StreamState::failed || state == StreamState::finished) return end(stream_->status().error, is_heard);
     end_.report(*stream_, acknowledged(), source_.size());
     if (state != StreamState::opening) read_ahead();

@@ -3,7 +3,6 @@
 
 #include "wire/codec.h"
 #include "wire/packet.h"
-#include "wire/place.h"
 
 namespace taketurns {
 
@@ -52,20 +51,15 @@ struct Offer {
   uint64_t receiver_label = 0;
   bool has_delivered_end = false;  // That peer has acknowledged the end to this incarnation.
   uint64_t acknowledged_bytes = 0;
-  DigestKind digest_kind = DigestKind::fingerprint;
   bool name_is_unconfirmed = false;     // The name server has not answered since this endpoint took the address.
   std::optional<Address> same_address;  // The name leads here, as it did when the credentials' peer was reached.
-  uint64_t tail_start = 0;              // Where the tails of the sender's saved places start.
-  uint64_t first_message = 0;           // That of the sender's queue, if its digest is a CRC.
   Duration round{};                     // It may be repeated as rarely as this, unless it is Awaited.
-  std::optional<Cursor> fingerprinted;  // The receiver has taken this cursor's fingerprint for a CRC.
   uint64_t stated_size = 0;
 
   static void fields(auto& self, auto& codec) {
     codec(self.binding, self.name, self.durable, self.credentials, self.label, self.receiver_name, self.knows_receiver,
-          self.receiver_label, self.has_delivered_end, self.acknowledged_bytes, self.digest_kind,
-          self.name_is_unconfirmed, self.same_address, self.tail_start, self.first_message, self.round,
-          self.fingerprinted);
+          self.receiver_label, self.has_delivered_end, self.acknowledged_bytes, self.name_is_unconfirmed,
+          self.same_address, self.round);
     if (codec.has_more(self.stated_size != 0)) codec(self.stated_size);
   }
 };
@@ -86,20 +80,17 @@ struct Answer {
   Binding binding;
   Credentials credentials;
   bool seekable = false;
-  Place committed;
-  Place held;  // The application may yet commit up to here, so the sender goes on from here.
+  Cursor committed;
+  Cursor held;  // The application may yet commit up to here, so the sender goes on from here.
   uint64_t handed_over = 0;
   uint64_t label = 0;
-  DigestKind digest_kind = DigestKind::fingerprint;
   Duration age_at_offer{};
-  uint64_t tail_start = 0;                    // Where the tails of the receiver's later places will start.
-  std::optional<Place> before_first_message;  // This gives a sender that has lost its state the tail to go on from.
-  std::optional<Place> last_acknowledged;     // The last remembered commit within Offer::acknowledged_bytes.
+  uint64_t crc_bytes = 0;                   // See SavedState.
+  std::optional<Cursor> last_acknowledged;  // The last remembered commit within Offer::acknowledged_bytes.
 
   static void fields(auto& self, auto& codec) {
     codec(self.binding, self.credentials, self.seekable, self.committed, self.held, self.handed_over, self.label,
-          self.digest_kind, self.age_at_offer, self.tail_start, self.before_first_message);
-    if (codec.has_more(self.last_acknowledged.has_value())) codec(self.last_acknowledged);
+          self.age_at_offer, self.crc_bytes, self.last_acknowledged);
   }
 };
 
@@ -193,13 +184,13 @@ struct Status {
   static constexpr int kType = 19;
 
   Binding binding;
-  Place committed;
+  Cursor committed;
   Credit credit;
   bool finished = false;
   WaitReport waiting;
-  std::optional<Place> replayed;  // The last commit within Progress::replayed that is remembered.
-  Duration silence{};             // The time since anything came from the sender.
-  bool wants_more = false;        // The application waits for a message, and will not commit before it has one.
+  std::optional<Cursor> replayed;  // The last commit within Progress::replayed that is remembered.
+  Duration silence{};              // The time since anything came from the sender.
+  bool wants_more = false;         // The application waits for a message, and will not commit before it has one.
   WaitToken blocked_send;
   Duration rest{};  // What is left of the rest that the receiver has granted.
 

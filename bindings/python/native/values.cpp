@@ -30,7 +30,7 @@ py::object to_python(const Cursor& place) {
   // Every message needs one, so the type is looked up once. The GIL guards it; a static's own lock could deadlock.
   static PyObject* cursor_type = nullptr;
   if (cursor_type == nullptr) cursor_type = value_type("Cursor").release().ptr();
-  return py::handle(cursor_type)(place.messages, place.bytes, place.digest, place.ended);
+  return py::handle(cursor_type)(place.messages, place.bytes, place.digest, place.ended, uint64_t{place.issuer});
 }
 
 py::object to_python(const Error& error) {

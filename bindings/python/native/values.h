@@ -28,17 +28,23 @@ void set_exception(const pybind11::object& exception);
 
 }  // namespace taketurns::python
 
-/// Any sequence of four will do for a cursor, such as the list that it becomes in JSON.
+/// Any sequence will do for a cursor, such as the list that it becomes in JSON. It may lack the issuer.
 template <>
 struct pybind11::detail::type_caster<taketurns::Cursor> {
   PYBIND11_TYPE_CASTER(taketurns::Cursor, const_name("Cursor"));
 
   bool load(handle source, bool convert) {
-    using Fields = std::tuple<uint64_t, uint64_t, uint64_t, bool>;
-    make_caster<Fields> fields;
-    if (!fields.load(source, convert)) return false;
-    std::tie(value.messages, value.bytes, value.digest, value.ended) = cast_op<Fields>(std::move(fields));
-    return true;
+    uint64_t issuer = 0;
+    const auto load_into = [&]<class... Fields>(Fields&... fields) {
+      make_caster<std::tuple<Fields...>> caster;
+      if (!caster.load(source, convert)) return false;
+      std::tie(fields...) = cast_op<std::tuple<Fields...>>(std::move(caster));
+      return true;
+    };
+    const bool is_loaded = load_into(value.messages, value.bytes, value.digest, value.ended, issuer) ||
+                           load_into(value.messages, value.bytes, value.digest, value.ended);
+    value.issuer = issuer & taketurns::Cursor::kMaxIssuer;
+    return is_loaded;
   }
 
   static handle cast(const taketurns::Cursor& place, return_value_policy /*policy*/, handle /*parent*/) {

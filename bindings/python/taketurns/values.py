@@ -13,6 +13,19 @@ class Cursor(NamedTuple):
     bytes: int = 0
     digest: int = 0
     ended: bool = False
+    issuer: int = 0
+    """Which opening of a durable receiver issued it. Save it with the rest. It is no part of the place."""
+
+    def __eq__(self, other: object) -> bool:
+        if not isinstance(other, tuple):
+            return NotImplemented
+        return len(other) <= len(self) and self[:4] == other[:4]
+
+    def __ne__(self, other: object) -> bool:
+        return not self == other
+
+    def __hash__(self) -> int:
+        return hash(self[:4])
 
 
 @dataclass(frozen=True)

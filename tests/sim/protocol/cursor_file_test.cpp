@@ -4,20 +4,25 @@
 
 #include <fstream>
 
+#include "durable/digest.h"
 #include "protocol/state_copy.h"
 #include "sim/disk.h"
 #include "support/throws_error.h"
+#include "wire/packet.h"
 
 namespace taketurns {
 namespace {
 
 const std::string kName = CursorFile::name_for("golden", "receiver");
 constexpr SavedState kOlder{{7, 5'000'000'000, 0x0123456789abcdef}, 3, 200, false, 11, {12, 13, 14}};
-constexpr SavedState kNewer{
-    {8, 5'000'000'000, 0x0123456789abcdef, true}, 3, 201, true, 11, {15, 16, 17}, DigestKind::crc64, true};
+constexpr SavedState kNewer{{8, 5'000'000'000, 0x0123456789abcdef, true}, 3, 201, true, 11, {15, 16, 17}, true};
 
 SavedState as_version_1(const SavedState& state) {
-  return {state.cursor, state.highest_epoch, state.peer_epoch, state.finished, 0, {}, DigestKind::crc64};
+  return {.cursor = state.cursor,
+          .highest_epoch = state.highest_epoch,
+          .peer_epoch = state.peer_epoch,
+          .finished = state.finished,
+          .crc_bytes = state.cursor.bytes};
 }
 
 SavedState state_at(uint64_t messages) { return {{messages, messages << 32, ~messages}}; }
@@ -33,7 +38,7 @@ class CursorFileTest : public testing::Test {
     disk.put(name, std::move(contents));
     return CursorFile(&disk, name, nullptr).saved();
   }
-  static std::vector<std::byte> golden(int version = CursorFile::kVersion) {
+  static std::vector<std::byte> golden(int version = StateCopy::kVersion) {
     std::ifstream file(TAKETURNS_SOURCE_DIR "/tests/sim/protocol/state-version-" + std::to_string(version) + ".bin",
                        std::ios::binary);
     std::vector<std::byte> bytes;
@@ -47,9 +52,38 @@ class CursorFileTest : public testing::Test {
 
 TEST_F(CursorFileTest, ReadsVersion1) { EXPECT_EQ(load(golden(1)), as_version_1(kNewer)); }
 
-TEST_F(CursorFileTest, ReadsVersion2) { EXPECT_EQ(load(golden()), kNewer); }
+TEST_F(CursorFileTest, ReadsVersion2) {
+  SavedState with_a_crc = kNewer;
+  with_a_crc.crc_bytes = kNewer.cursor.bytes;
+  EXPECT_EQ(load(golden(2)), with_a_crc);
+}
 
-TEST_F(CursorFileTest, WritesVersion2) {
+TEST_F(CursorFileTest, RemembersNoEarlierCommitThatHasACrc) {
+  for (const int version : {1, 2}) {
+    load(golden(version));
+    EXPECT_FALSE(CursorFile(&disk, kName, nullptr).history().has(kOlder.cursor)) << version;
+  }
+}
+
+TEST_F(CursorFileTest, ReadsVersion3) { EXPECT_EQ(load(golden()), kNewer); }
+
+TEST_F(CursorFileTest, ReadsAStateWithFewerOrMoreFields) {
+  for (const bool has_more : {false, true}) {
+    std::array<std::byte, 1000> fields{};
+    Encoder state(fields);
+    has_more ? state(kNewer, std::string_view(std::string(800, 'x'))) : state(kNewer.cursor);
+    std::vector<std::byte> block = golden();
+    const std::span rest = std::span(block).subspan(kStateCopySize + sizeof(uint64_t));
+    Encoder body(rest);
+    body(ByteSpan(fields).first(state.size()), uint8_t{0});
+    const uint64_t sum = extend_crc(read_header<uint64_t>(block), rest.first(body.size()));
+    std::memcpy(&block[kStateCopySize], &sum, sizeof sum);
+    block.resize(CursorFile::kCopyStride);
+    EXPECT_EQ(load(block), has_more ? kNewer : SavedState{kNewer.cursor});
+  }
+}
+
+TEST_F(CursorFileTest, WritesVersion3) {
   save(kOlder);
   save(kNewer);
   EXPECT_EQ(disk.files().at(kName), golden());
@@ -86,24 +120,26 @@ TEST_F(CursorFileTest, DamageToAnyByteLeavesTheOtherCopy) {
 }
 
 TEST_F(CursorFileTest, MigrationThatIsCutShortAtAnyByteLosesNothing) {
-  const std::vector<std::byte> old = golden(1);
-  load(old);
-  save(state_at(9));
-  const std::vector<std::byte> migrated = disk.files().at(kName);
-  ASSERT_EQ(migrated.at(sizeof(uint64_t)), std::byte{2}) << "an earlier release must refuse the file";
-  for (size_t written = 0; written < CursorFile::kCopyStride; ++written) {
-    std::vector<std::byte> contents = old;
-    std::copy_n(migrated.begin(), written, contents.begin());
-    EXPECT_THAT(load(contents), testing::AnyOf(as_version_1(kNewer), state_at(9))) << written;
+  for (const int version : {1, 2}) {
+    const std::vector<std::byte> old = golden(version);
+    const SavedState before = load(old);
+    save(state_at(9));
+    const std::vector<std::byte> migrated = disk.files().at(kName);
+    ASSERT_EQ(migrated.at(sizeof(uint64_t)), std::byte{3}) << "an earlier release must refuse the file";
+    for (size_t written = 0; written < CursorFile::kCopyStride; ++written) {
+      std::vector<std::byte> contents = old;
+      std::copy_n(migrated.begin(), written, contents.begin());
+      EXPECT_THAT(load(contents), testing::AnyOf(before, state_at(9))) << version << " " << written;
+    }
   }
 }
 
 TEST_F(CursorFileTest, KeepsTheLatestCommitsInBoundedSpace) {
   // The worst batch leaves each page just over half full.
-  for (const uint64_t batch : {1, 73}) {
+  for (const uint64_t batch : {1, 66, 73}) {
     disk.replace({});
     CursorFile file(&disk, kName, [](const std::optional<Error>&) {});
-    constexpr uint64_t kCount = 73 * 300;
+    constexpr uint64_t kCount = 73 * 330;
     for (uint64_t messages = 1; messages <= kCount; ++messages) {
       if (messages % batch != 0) {
         file.remember({state_at(messages).cursor});
@@ -162,8 +198,7 @@ TEST_F(CursorFileTest, SavesAPlaceOnceThoughItWasRememberedToo) {
     file.save(state_at(messages));
     queue.run_until(queue.now() + std::chrono::seconds(1));
   }
-  // A page has room for 144 places.
-  EXPECT_LE(disk.files().at(kName).size(), (kCount / 144 + 1) * 2 * CursorFile::kCopyStride);
+  EXPECT_LE(disk.files().at(kName).size(), (kCount / StateCopy::kMaxPlaces + 1) * 2 * CursorFile::kCopyStride);
 }
 
 // A long save writes only one copy of each page, so the other stays from the ring's last lap.
@@ -179,30 +214,35 @@ TEST_F(CursorFileTest, RecallsNoForgottenPlaceFromAnEarlierLap) {
   for (uint64_t round = 0; round < 6; ++round) {
     save_run(5000, 9000 + round);
     const CursorFile loaded(&disk, kName, nullptr);
-    EXPECT_EQ(loaded.history().last_within(1000).value_or(Place{}), Cursor{}) << round;
+    EXPECT_EQ(loaded.history().last_within(1000).value_or(Cursor{}), Cursor{}) << round;
   }
 }
 
-// The ring of a stream with a CRC is longer, so its last pages are never written again.
-TEST_F(CursorFileTest, RecallsNoForgottenPlaceAfterAConversion) {
-  for (const uint64_t with_crc : {13'000, 16'000}) {  // The conversion comes in one of those pages, and before them.
-    disk.put(kName, {});
+// In format 2 the ring of a stream with a CRC was longer, so its last pages are never written again.
+TEST_F(CursorFileTest, RecallsNoForgottenPlaceFromALongerRing) {
+  for (const uint64_t pages : {150, 192 + 20}) {  // The last save lies in one of those pages, and before them.
+    std::vector<std::byte> contents(CursorFile::kMaxSize);
+    for (uint64_t page = 0; page < pages; ++page) {
+      const SavedState state = state_at(page + 1);
+      std::ranges::copy(write_copy(kName, {page + 1, state, {state.cursor}}),
+                        &contents[(page % 192 * 2 + page % 2) * CursorFile::kCopyStride]);
+    }
+    ASSERT_EQ(load(contents), state_at(pages));
     CursorFile file(&disk, kName, [](const std::optional<Error>&) {});
-    const auto save_run = [&](uint64_t first, uint64_t last, DigestKind kind = DigestKind::fingerprint) {
-      for (uint64_t messages = first; messages < last; ++messages) file.remember({state_at(messages).cursor});
-      file.save({.cursor = state_at(last).cursor, .digest_kind = kind});
+    const auto save_run = [&](uint64_t first, uint64_t last) {
+      for (uint64_t messages = first; messages < last; ++messages) file.remember(state_at(messages).cursor);
+      file.save(state_at(last));
       queue.run_until(queue.now() + std::chrono::seconds(1));
     };
-    for (uint64_t done = 0; done < with_crc; done += 1000) save_run(done + 1, done + 1000, DigestKind::crc64);
-    file.restate({}, DigestKind::fingerprint);
+    file.forget_places();
     for (uint64_t messages = 1; messages <= 1000; ++messages) save_run(messages, messages);
-    EXPECT_EQ(CursorFile(&disk, kName, nullptr).history().places().size(), 1001) << with_crc;
+    EXPECT_EQ(CursorFile(&disk, kName, nullptr).history().places().size(), 1001) << pages;
     file.remember({});
     for (uint64_t round = 0; round < 6; ++round) {
       save_run(5000, 9000 + round);
       const CursorFile loaded(&disk, kName, nullptr);
-      EXPECT_EQ(loaded.history().last_within(1000).value_or(Place{}), Cursor{}) << with_crc << " " << round;
-      EXPECT_TRUE(loaded.history().has(state_at(5000).cursor)) << with_crc << " " << round;
+      EXPECT_EQ(loaded.history().last_within(1000).value_or(Cursor{}), Cursor{}) << pages << " " << round;
+      EXPECT_TRUE(loaded.history().has(state_at(5000).cursor)) << pages << " " << round;
     }
   }
 }
@@ -213,9 +253,9 @@ TEST_F(CursorFileTest, AnotherStreamsFileCountsAsEmpty) {
 
 TEST_F(CursorFileTest, LaterVersionIsRefused) {
   std::vector<std::byte> contents = golden();
-  contents.at(sizeof(uint64_t)) = std::byte{3};
+  contents.at(sizeof(uint64_t)) = std::byte{4};
   fix_checksum(kName, contents);
-  EXPECT_THAT([&] { load(contents); }, throws_error(ErrorCode::storage, "format 3"));
+  EXPECT_THAT([&] { load(contents); }, throws_error(ErrorCode::storage, "format 4"));
 }
 
 TEST_F(CursorFileTest, AnyStreamNameMakesAPlainFileName) {

@@ -1,7 +1,6 @@
 // Which of its history an end may keep when it goes on from beyond its saved cursor.
 #include "durable/commit_history.h"
 #include "protocol/delivered_stream.h"
-#include "support/known_fault.h"
 
 namespace taketurns {
 namespace {
@@ -75,9 +74,9 @@ TEST_P(JumpAhead, LeavesNoPlaceOfOtherBytesToFailTheRightOnes) {
 
 TEST_P(JumpAhead, KeepsTheHistoryThatTheReceiverConfirms) {
   restore_and_finish(kOld);
-  b.restart();
-  rerun(kOld, 3);
-  EXPECT_EQ(sender->acknowledged().messages, 3);
+  a.restart();
+  const Cursor first{1, 1, a.transport->extend_digest(0, kOld)};
+  EXPECT_EQ(a.open_sender(b, {.durable = true, .resume_from = first}).acknowledged(), first);
 }
 
 /// Likewise for a receiver's application. The parameter says whether the sender returns with a state.
@@ -108,7 +107,7 @@ class ReceiverJumpsAhead : public JumpAhead {
     return ends;
   }
 
-  static constexpr size_t kBeyondTheArrivals = CommitHistory::kMaxCommits + 100;
+  static constexpr size_t kLongBacklog = CommitHistory::kMaxCommits + 100;
   sim::SimulatedDisk::Files senders_backup;
 };
 
@@ -146,7 +145,7 @@ TEST_P(ReceiverJumpsAhead, LetsNoStateOfAnotherRunVouchForItsBytes) {
   EXPECT_EQ(sender->acknowledged(), Cursor{});
 }
 
-TEST_P(ReceiverJumpsAhead, TakesNoNewerArrivalsForThoseOfARestoredState) {
+TEST_P(ReceiverJumpsAhead, LetsNoRestoredStateFailTheRightBytesOrPassOthers) {
   begin_a_run(kOld, 5);
   const std::vector<std::byte> backup = b.host.disk().files().at("73.receiver");
   begin_a_run(kNew, 6);
@@ -165,11 +164,10 @@ TEST_P(ReceiverJumpsAhead, TakesNoNewerArrivalsForThoseOfARestoredState) {
 
 TEST_P(ReceiverJumpsAhead, LetsNoStateOfALongerRunVouchForItsBytes) {
   begin_a_run(kOld, 9);
-  sim::SimulatedDisk::Files backup = b.host.disk().files();
-  if (GetParam()) backup.erase("73.arrivals");
+  const sim::SimulatedDisk::Files backup = b.host.disk().files();
   begin_a_run(kNew, 6);
   const Cursor place = sink->stream->committed();
-  wipe(a);
+  GetParam() ? a.restart() : wipe(a);
   replace_disk(b, backup);
   b.open_sink({.durable = true, .resume_from = place, .seekable = true});
   rerun(kOld, 3);
@@ -189,111 +187,29 @@ TEST_P(ReceiverJumpsAhead, KeepsNoMessageOfAnotherRunBesideLaterOnes) {
   EXPECT_EQ(sender->acknowledged(), Cursor{});
 }
 
-TEST_P(ReceiverJumpsAhead, ResumesIfItsArrivalsAreMissingOrDamaged) {
+// An earlier release left those bytes of a cursor as they were.
+TEST_P(ReceiverJumpsAhead, ResumesWithoutItsCommitsIfTheCursorHasNoIssuer) {
   begin_a_run(kOld, 5);
-  const Cursor place = hand_over(kOld, 1).back();
+  Cursor place = hand_over(kOld, 1).back();
+  place.issuer = GetParam() ? Cursor::kMaxIssuer : 0;
   wipe(a);
-  sim::SimulatedDisk::Files files = b.host.disk().files();
-  files.at("73.arrivals") = random_bytes(GetParam() ? 9000 : 0);
-  replace_disk(b, files);
+  b.restart();
   b.open_sink({.durable = true, .resume_from = place});
+  rerun(kOld, 3);
+  EXPECT_EQ(sender->acknowledged(), Cursor{});
   rerun(kOld, 8);
   EXPECT_EQ(sender->acknowledged().messages, 8);
 }
 
-TEST_P(ReceiverJumpsAhead, LetsNoStateWithoutArrivalsVouchForAnotherRun) {
-  const Cursor place = restore_from_another_run();
-  sim::SimulatedDisk::Files files = b.host.disk().files();
-  files.erase("73.arrivals");
-  replace_disk(b, files);
-  b.open_sink({.durable = true, .resume_from = place});
-  replace_disk(a, GetParam() ? senders_backup : sim::SimulatedDisk::Files{});
-  rerun(kOld, 3);
-  EXPECT_EQ(sender->acknowledged(), Cursor{});
-}
-
-TEST_P(ReceiverJumpsAhead, LetsNoBackupOfARunningReceiverVouchForItsRun) {
-  const std::string first_copied = GetParam() ? "73.arrivals" : "73.receiver";
-  begin_a_run(kOld, 5);
-  const std::vector<std::byte> first_copy = b.host.disk().files().at(first_copied);
-  deliver(kOld, 1);
-  sim::SimulatedDisk::Files backup = b.host.disk().files();
-  backup.at(first_copied) = first_copy;
-  begin_a_run(kNew, 9);
-  const Cursor place = sink->stream->committed();
-  wipe(a);
-  replace_disk(b, backup);
-  b.open_sink({.durable = true, .resume_from = place});
-  rerun(kOld, 3);
-  EXPECT_EQ(sender->acknowledged(), Cursor{});
-}
-
-// Otherwise a kill would leave arrivals that nothing links to the commits.
-TEST_P(ReceiverJumpsAhead, HandsNothingOverUntilItHasSavedWhereItResumes) {
-  begin_a_run(kOld, 5);
-  const Cursor place = hand_over(kOld, 2).front();
-  GetParam() ? b.host.lose_power() : b.host.kill();
-  b.restart();
-  b.host.disk().hang_file("73.receiver");
-  const ReceiveStream& receiver = b.open_receiver({{.durable = true, .resume_from = place}});
-  bed.run_for(2s);
-  EXPECT_GT(receiver.arrived(), Bytes(0));
-  EXPECT_FALSE(receiver.has_message());
-}
-
 TEST_P(ReceiverJumpsAhead, KeepsItsCommitsAfterAKillFarBeyondThem) {
-  for (const size_t last_used : {size_t{0}, kBeyondTheArrivals - 1}) {
+  for (const size_t last_used : {size_t{0}, kLongBacklog - 1}) {
     begin_a_run(kOld, 5);
-    const Cursor place = hand_over(kOld, kBeyondTheArrivals)[last_used];
+    const Cursor place = hand_over(kOld, kLongBacklog)[last_used];
     GetParam() ? a.restart() : wipe(a);
     b.restart();
     b.open_sink({.durable = true, .resume_from = place});
     rerun(kOld, 3);
     EXPECT_EQ(sender->acknowledged().messages, 3) << last_used;
-  }
-}
-
-TEST_P(ReceiverJumpsAhead, KeepsItsArrivalsThroughManyKillsBehindABacklog) {
-  begin_a_run(kOld, 0);
-  const Cursor place = hand_over(kOld, 6000).at(999);
-  for (int life = 0; life < 8; ++life) {
-    GetParam() ? b.host.lose_power() : b.host.kill();
-    b.restart();
-    const ReceiveStream& receiver = b.open_receiver({{.durable = true, .resume_from = place}});
-    bed.run_for(1s);
-    EXPECT_TRUE(receiver.has_message());
-  }
-  b.restart();
-  b.open_sink(kHasty);
-  wipe(a);
-  rerun(kOld, 500);
-  EXPECT_EQ(sender->acknowledged().messages, 500);
-}
-
-// The places of each backlog are forgotten at the next restart, but have taken their turn in the file's ring.
-TEST_P(ReceiverJumpsAhead, OpenBugManyKillsBehindOtherBacklogsPushItsArrivalsOffTheDisk) {
-  for (const int lives : {3, 8}) {
-    begin_a_run(kOld, 0);
-    const Cursor place = hand_over(kOld, 1000).back();
-    for (int life = 0; life < lives; ++life) {
-      GetParam() ? b.host.lose_power() : b.host.kill();
-      b.restart();
-      a.restart();
-      const ReceiveStream& receiver = b.open_receiver({{.durable = true, .resume_from = place}});
-      sender = &a.open_sender(b, {.durable = true, .resume_from = place});
-      for (int index = 0; index < 4096; ++index) sender->send({life % 2 == 0 ? kNew : kOld});
-      bed.run_for(1s);
-      ASSERT_TRUE(receiver.has_message());
-    }
-    b.restart();
-    b.open_sink(kHasty);
-    wipe(a);
-    rerun(kOld, 500);
-    if (lives == 3) {
-      EXPECT_EQ(sender->acknowledged().messages, 500);
-    } else {
-      expect_known_fault(sender->acknowledged().messages != 500, "a repeated step is not acknowledged");
-    }
   }
 }
 
@@ -315,11 +231,11 @@ TEST_P(ReceiverJumpsAhead, KeepsItsCommitsThroughManyKillsBehindABacklog) {
   }
 }
 
-TEST_P(ReceiverJumpsAhead, TakesNoArrivalsFarBeyondARestoredStateForItsOwn) {
+TEST_P(ReceiverJumpsAhead, TakesNoStateOfAnotherIssuerForItsOwn) {
   begin_a_run(kOld, 5);
   const std::vector<std::byte> backup = b.host.disk().files().at("73.receiver");
   begin_a_run(kNew, 6);
-  const std::vector<Cursor> ends = hand_over(kNew, kBeyondTheArrivals);
+  const std::vector<Cursor> ends = hand_over(kNew, kLongBacklog);
   wipe(a);
   sim::SimulatedDisk::Files files = b.host.disk().files();
   files.at("73.receiver") = backup;
@@ -329,18 +245,18 @@ TEST_P(ReceiverJumpsAhead, TakesNoArrivalsFarBeyondARestoredStateForItsOwn) {
   EXPECT_EQ(sender->acknowledged(), Cursor{});
 }
 
-// Both ends see just what they do after a kill far beyond the last commit.
-TEST_P(ReceiverJumpsAhead, OpenBugAStateOfAnotherRunVouchesForItsBytesIfItsArrivalsAreFarAhead) {
-  begin_a_run(kNew, 6);
-  const Cursor place = sink->stream->committed();
+// Only the cursor's issuer tells this from a kill far beyond the last commit.
+TEST_P(ReceiverJumpsAhead, LetsNoBackupFromBehindALongBacklogVouchForItsRun) {
+  begin_a_run(kNew, 5);
+  const Cursor place = hand_over(kNew, 1).back();
   begin_a_run(kOld, 5);
   senders_backup = a.host.disk().files();
-  hand_over(kOld, kBeyondTheArrivals);
+  hand_over(kOld, kLongBacklog);
   replace_disk(a, GetParam() ? senders_backup : sim::SimulatedDisk::Files{});
   b.restart();
   b.open_sink({.durable = true, .resume_from = place});
   rerun(kOld, 3);
-  expect_known_fault(sender->acknowledged() != Cursor{}, "bytes that the receiving application lacks are acknowledged");
+  EXPECT_EQ(sender->acknowledged(), Cursor{});
 }
 
 TEST_P(ReceiverJumpsAhead, KeepsItsCommitsForASendersBackupFromBeforeItLostItsState) {

@@ -1,7 +1,6 @@
 // What a sender may conclude from its saved cursor, and what it must check before it sends again.
 #include "durable/commit_history.h"
 #include "protocol/delivered_stream.h"
-#include "support/known_fault.h"
 
 namespace taketurns {
 namespace {
@@ -29,14 +28,12 @@ TEST_F(SavedEnd, CountsOnlyAfterTheWholeTimeoutAndWithAWarning) {
   EXPECT_THAT(a.transport->events(0), testing::Contains(testing::Field(&LogEvent::level, LogLevel::warning)));
 }
 
-TEST_F(SavedEnd, AcknowledgesEachStepThatIsRepeatedHoweverSlowly) {
+TEST_F(SavedEnd, CountsForStepsThatAreRepeatedOverSeveralTimeouts) {
   sender = &a.open_sender(b, kFromTheStart);
   for (const std::vector<std::byte>& message : messages) {
-    const bool is_first = sender->queued() == Cursor{};
     sender->send({message});
-    EXPECT_NEAR(to_seconds(bed.run_until([&] { return sender->acknowledged() == sender->queued(); })), is_first ? 3 : 0,
-                0.01);
-    bed.run_for(10s);
+    bed.run_for(2900ms);
+    EXPECT_EQ(sender->acknowledged(), Cursor{});
   }
   sender->finish();
   EXPECT_LT(bed.run_until([&] { return sender->state() == StreamState::finished; }), 10ms);
@@ -47,17 +44,21 @@ TEST_F(SavedEnd, AcknowledgesEachStepThatIsRepeatedHoweverSlowly) {
 TEST_F(SavedEnd, AcknowledgesNoStepThatDiffers) {
   sender = &a.open_sender(b, kFromTheStart);
   sender->send({messages[0]});
-  bed.run_for(4s);
+  bed.run_for(2s);
+  sender->send({messages[1]});
+  bed.run_for(2s);
   sender->send({messages[3]});
   bed.run_for(10s);
   EXPECT_EQ(sender->state(), StreamState::failed);
-  EXPECT_EQ(sender->acknowledged().messages, 1);
+  EXPECT_EQ(sender->acknowledged(), Cursor{});
 }
 
 TEST_F(SavedEnd, AcknowledgesNoMoreStepsOnceAReceiverHasLostThem) {
   sender = &a.open_sender(b, kFromTheStart);
   sender->send({messages[0]});
-  bed.run_for(4s);
+  bed.run_for(2s);
+  sender->send({messages[1]});
+  bed.run_for(2s);
   b.open_sink(kDurable);
   bed.run_for(1s);
   EXPECT_EQ(failure_of(*sender), ErrorCode::history_lost);
@@ -219,11 +220,12 @@ TEST_P(LongSavedEnd, DoesNotKeepASenderThatStopsShortOfItsHistoryFromFailing) {
   EXPECT_LT(bed.run_until([&] { return failure_of(*sender) == ErrorCode::peer_silent; }), 3100ms);
 }
 
-TEST_P(LongSavedEnd, OpenBugAFlushAtAPlaceThatItsHistoryLacksFails) {
-  sender->send({kRecord});
-  bed.run_for(4s);
-  expect_known_fault(sender->acknowledged() != sender->queued(),
-                     "the sender cannot repeat a flush without its receiver");
+TEST_P(LongSavedEnd, MakesRoomForASenderThatPolls) {
+  send_until(10);
+  sender->note_full_queue(false);
+  EXPECT_NEAR(to_seconds(bed.run_until([&] { return sender->handed_over() == 10; })), 3, 0.01);
+  bed.run_for(1s);
+  expect_that_the_rest_finishes();
 }
 
 class SavedPosition : public DeliveredStream {

@@ -42,13 +42,28 @@ class Upgrade : public testing::TestWithParam<std::string>, protected TwoMachine
     while (sender->queued().messages < 3) sender->send({ByteSpan(source).subspan(sender->queued().bytes, 1000)});
     if (!sender->queued().ended) sender->finish();
   }
-  void expect_whole(size_t new_messages) {
+  /// The stream's end, if the digest is continued from this place.
+  Cursor end_after(const Cursor& place) const {
+    return {4, source.size(), a.transport->extend_digest(place.digest, ByteSpan(source).subspan(place.bytes)), true};
+  }
+  void expect_a_refusal() {
+    bed.run_for(100ms);
+    ASSERT_EQ(failure_of(*sender), ErrorCode::diverged);
+    EXPECT_THAT(sender->status().error->what(), testing::HasSubstr(std::to_string(old_commit().digest)));
+    EXPECT_EQ(sender->acknowledged(), Cursor{});
+  }
+  void reopen_sender(const StreamOptions& options) {
+    a.restart();
+    sender = &a.open_sender(b, options, "file");
+    send_rest();
+  }
+  void expect_whole(size_t new_messages, const Cursor& end) {
     ASSERT_TRUE(finishes(*sender, *sink));
     EXPECT_EQ(sink->messages.size(), new_messages);
-    EXPECT_EQ(sender->acknowledged(), old_cursor(4));
-    EXPECT_EQ(sink->stream->committed(), old_cursor(4));
+    EXPECT_EQ(sender->acknowledged(), end);
+    EXPECT_EQ(sink->stream->committed(), end);
   }
-  void expect_the_rest() { expect_whole(had_finished() ? 0 : 1); }
+  void expect_the_rest() { expect_whole(had_finished() ? 0 : 1, end_after(old_commit())); }
 
   std::vector<std::byte> source = std::vector<std::byte>(3000);
   Sink* sink = nullptr;
@@ -61,9 +76,11 @@ TEST_P(Upgrade, Resumes) {
   expect_the_rest();
 }
 
-TEST_P(Upgrade, ChecksASenderThatStartsOver) {
+TEST_P(Upgrade, RefusesASenderThatStartsOverUntilItResumes) {
   restore_both();
   open({.durable = true, .resume_from = Cursor{}}, kDurable);
+  expect_a_refusal();
+  reopen_sender(kDurable);
   expect_the_rest();
 }
 
@@ -79,6 +96,8 @@ TEST_P(Upgrade, RefusesOtherBytes) {
 TEST_P(Upgrade, ResumesWithOnlyTheReceiversState) {
   restore(b, "receiver");
   open(kDurable, kDurable);
+  expect_a_refusal();
+  reopen_sender({.durable = true, .resume_from = old_commit()});
   expect_the_rest();
 }
 
@@ -90,6 +109,8 @@ TEST_P(Upgrade, ResumesWithOnlyTheSendersState) {
 
 TEST_P(Upgrade, ResumesWithOnlyTheApplicationsCursors) {
   open({.durable = true, .resume_from = old_cursor(1)}, {.durable = true, .resume_from = old_commit()});
+  expect_a_refusal();
+  reopen_sender({.durable = true, .resume_from = old_commit()});
   expect_the_rest();
 }
 
@@ -98,19 +119,24 @@ TEST_P(Upgrade, KeepsTheDigestOfCursorsThatAreEqual) {
   expect_the_rest();
 }
 
-TEST_P(Upgrade, LetsAProgramCheckItsSourceAndSeekAsBefore) {
-  restore(b, "receiver");
-  sink = &b.open_sink(kSeekable, "file");
-  sender = &a.open_sender(b, {.durable = true, .resume_from = old_cursor(1), .seekable = true}, "file");
-  const ByteSpan bytes(source);
-  EXPECT_EQ(a.transport->extend_digest(0, bytes.first(1000)), sender->queued().digest);
+TEST_P(Upgrade, LetsAProgramCheckItsSourceOnceTheReceiverHasConverted) {
+  restore_both();
   Cursor place = old_commit();
-  place.digest =
-      a.transport->extend_digest(a.transport->extend_digest(0, bytes.first(7)), bytes.first(place.bytes).subspan(7));
+  place.digest = a.transport->extend_digest(0, ByteSpan(source).first(place.bytes));
+  sink = &b.open_sink({.durable = true, .resume_from = place, .seekable = true}, "file");
+  sender = &a.open_sender(b, kSeekable, "file");
+  EXPECT_EQ(sender->peer_details().crc_bytes, place.bytes);
   bed.run_for(100ms);
   sender->seek(place);
   send_rest();
-  expect_the_rest();
+  expect_whole(had_finished() ? 0 : 1, end_after({}));
+}
+
+TEST_P(Upgrade, NeverFinishesAloneForBytesThatAreRepeated) {
+  restore(a, "sender");
+  reopen_sender({.durable = true, .timeout = 1s, .resume_from = Cursor{}});
+  bed.run_for(2s);
+  EXPECT_EQ(failure_of(*sender), ErrorCode::peer_silent);
 }
 
 TEST_P(Upgrade, FinishesAloneOnlyIfItHadFinished) {
@@ -144,7 +170,7 @@ TEST_P(Upgrade, RepairsAnEmptyReceiver) {
   bed.run_for(100ms);
   sender->seek({});
   send_rest();
-  expect_whole(3);
+  expect_whole(3, end_after({}));
 }
 
 TEST_P(Upgrade, OutlivesAPowerCutAtAnyMoment) {
@@ -153,10 +179,10 @@ TEST_P(Upgrade, OutlivesAPowerCutAtAnyMoment) {
     open(kDurable, kDurable);
     bed.run_for(delay);
     for (Machine* machine : {&a, &b}) machine->host.lose_power(), machine->restart();
-    open({.durable = true, .resume_from = Cursor{}}, kDurable);
+    open(kDurable, kDurable);
     ASSERT_TRUE(finishes(*sender, *sink)) << to_string(delay);
     EXPECT_LE(sink->messages.size(), had_finished() ? 0 : 1);
-    EXPECT_EQ(sink->stream->committed(), old_cursor(4));
+    EXPECT_EQ(sink->stream->committed(), end_after(old_commit()));
     for (Machine* machine : {&a, &b}) machine->host.kill(), machine->restart();
   }
 }

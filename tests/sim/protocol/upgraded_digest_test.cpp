@@ -1,5 +1,5 @@
-// Streams whose digest is the CRC of state format 1, and which carry records that end in that same CRC.
-#include <gtest/gtest-spi.h>
+// Streams that began with the CRC of state format 1 for a digest, and carry records that end in that same CRC.
+#include <fmt/format.h>
 
 #include "durable/cursor_file.h"
 #include "durable/digest.h"
@@ -29,6 +29,13 @@ class UpgradedDigest : public DeliveredStream {
     return {count, count * kRecordSize, a.transport->extend_digest(0, first(count))};
   }
 
+  /// The cursor of a stream that was upgraded after `old` records.
+  Cursor continued(uint64_t count, uint64_t old = kOld) const {
+    const std::vector<std::byte> bytes = first(count);
+    return {count, bytes.size(),
+            a.transport->extend_digest(crc_at(old).digest, ByteSpan(bytes).subspan(old * kRecordSize))};
+  }
+
   void reopen_sender(const Machine& peer, StreamOptions options, std::optional<Cursor> place) {
     a.restart();
     options.resume_from = place;
@@ -49,17 +56,25 @@ class UpgradedDigest : public DeliveredStream {
     sink = &b.open_sink(options);
     reopen_sender(b, options, crc_at(kOld));
     send_until(count);
-    ASSERT_EQ(sender->acknowledged(), crc_at(count));
+    ASSERT_EQ(sender->acknowledged(), continued(count));
   }
   void restart_receiver(const StreamOptions& options = kDurable) {
     b.restart();
     sink = &b.open_sink(options);
   }
-  bool resumes_at_a_small_crc() {
+  static Cursor small_crc() {
     Cursor small;
     while (small.messages <= kOld || small.digest >= kFingerprintLimit)
       small = {small.messages + 1, small.bytes + kRecordSize, extend_crc(small.digest, record(small.messages))};
-    return resumes_at(small);
+    return small;
+  }
+  /// Only the sender fails, and its error says where to go on.
+  void expect_a_referral_to(const Cursor& place) {
+    ASSERT_EQ(failure_of(*sender), ErrorCode::diverged);
+    EXPECT_THAT(
+        sender->status().error->what(),
+        testing::HasSubstr(fmt::format("messages {}, bytes {}, digest {}", place.messages, place.bytes, place.digest)));
+    EXPECT_EQ(failure_of(*sink->stream), std::nullopt);
   }
   bool resumes_at(const Cursor& place) {
     const std::vector<std::byte> bytes = first(place.messages + 1);
@@ -72,7 +87,7 @@ class UpgradedDigest : public DeliveredStream {
   }
   void put_old_state(Machine& machine, std::string_view role, const Cursor& cursor) {
     CursorFile file(&machine.host.disk(), CursorFile::name_for("s", role), [](const std::optional<Error>&) {});
-    file.save({.cursor = cursor, .highest_epoch = 1, .peer_epoch = 1, .digest_kind = DigestKind::crc64});
+    file.save({.cursor = cursor, .highest_epoch = 1, .peer_epoch = 1, .crc_bytes = cursor.bytes});
     bed.run_for(1s);
   }
 
@@ -80,17 +95,17 @@ class UpgradedDigest : public DeliveredStream {
 };
 
 TEST_F(UpgradedDigest, SenderThatRepeatsAChangedRecordDiverges) {
-  for (const uint64_t start : {0, 1, 2, 4}) {
+  for (const uint64_t start : {2, 4}) {
     changed = UINT64_MAX;
     wipe(a);
     wipe(b);
     upgrade_and_deliver(8);
     restart_receiver();
-    reopen_sender(b, kDurable, crc_at(start));
+    reopen_sender(b, kDurable, continued(start));
     send_until(8);
-    ASSERT_EQ(sender->acknowledged(), crc_at(8));
+    ASSERT_EQ(sender->acknowledged(), continued(8));
     changed = 5;
-    reopen_sender(b, kDurable, crc_at(start));
+    reopen_sender(b, kDurable, continued(start));
     send_until(8);
     EXPECT_EQ(failure_of(*sender), ErrorCode::diverged) << start;
     EXPECT_LE(sender->acknowledged().messages, changed);
@@ -102,7 +117,7 @@ TEST_F(UpgradedDigest, ReceiverAloneKnowsOfAChangedRecord) {
   restart_receiver();
   wipe(a);
   changed = kOld;
-  sender = &a.open_sender(b, kDurable);
+  reopen_sender(b, kDurable, crc_at(kOld));
   send_until(kOld + 1);
   EXPECT_EQ(failure_of(*sender), ErrorCode::diverged);
 }
@@ -112,7 +127,7 @@ TEST_F(UpgradedDigest, SenderOnAnEmptyDiskIsCheckedFromItsCheckpoint) {
   for (const bool is_changed : {false, true}) {
     wipe(a);
     if (is_changed) changed = 7;
-    reopen_sender(b, kDurable, crc_at(5));
+    reopen_sender(b, kDurable, continued(5));
     send_until(8);
     EXPECT_EQ(failure_of(*sender), is_changed ? std::optional(ErrorCode::diverged) : std::nullopt);
   }
@@ -125,7 +140,7 @@ TEST_F(UpgradedDigest, ReceiverThatResumesBeyondItsCommitKnowsOfAChangedRecord) 
     wipe(b);
     upgrade_and_deliver(4);
     b.restart();
-    ReceiveStream& receiver = b.open_receiver({{.durable = true, .resume_from = crc_at(4)}});
+    ReceiveStream& receiver = b.open_receiver({{.durable = true, .resume_from = continued(4)}});
     const std::vector<std::byte> bytes = first(7);
     for (size_t i = 4; i < 7; ++i)
       sender->send(Payload::copy_of(ByteSpan(bytes).subspan(i * kRecordSize, kRecordSize)));
@@ -134,16 +149,17 @@ TEST_F(UpgradedDigest, ReceiverThatResumesBeyondItsCommitKnowsOfAChangedRecord) 
     }
     b.host.kill();
     b.host.disk().lose_power();
+    const Cursor place = continued(6);
     if (is_changed) changed = 4;
-    reopen_sender(b, kDurable, crc_at(4));
-    restart_receiver({.durable = true, .resume_from = crc_at(6)});
+    reopen_sender(b, kDurable, continued(4));
+    restart_receiver({.durable = true, .resume_from = place});
     send_until(8);
     EXPECT_EQ(failure_of(*sender), is_changed ? std::optional(ErrorCode::diverged) : std::nullopt);
-    EXPECT_EQ(sender->acknowledged(), crc_at(is_changed ? 4 : 8));
+    EXPECT_EQ(sender->acknowledged(), continued(is_changed ? 4 : 8));
   }
 }
 
-TEST_F(UpgradedDigest, ReceiverWhoseDiskHangsBeforeAHandOverFails) {
+TEST_F(UpgradedDigest, ReceiverWhoseDiskHangsFails) {
   upgrade_and_deliver(4);
   b.host.disk().hang_until(bed.now() + 1h);
   send_until(5);
@@ -170,20 +186,14 @@ TEST_F(UpgradedDigest, SenderThatChangesItsKindOfDigestStillDetectsALoss) {
   }
 }
 
-TEST_F(UpgradedDigest, SenderAloneKeepsAChangedRecordOutOfARepair) {
+TEST_F(UpgradedDigest, RepairOfAnEmptyReceiverLeavesNoCrc) {
   upgrade_and_deliver(8, kSeekable);
   wipe(b);
   sink = &b.open_sink(kSeekable);
-  changed = 5;
-  reopen_sender(b, kSeekable, std::nullopt);
-  bed.run_for(50ms);
-  sender->seek({});
-  const std::vector<std::byte> bytes = first(8);
-  for (size_t i = 0; i < 8 && !failure_of(*sender); ++i)
-    sender->send({ByteSpan(bytes).subspan(i * kRecordSize, kRecordSize)});
-  bed.run_for(100ms);
-  EXPECT_EQ(failure_of(*sender), ErrorCode::diverged);
-  EXPECT_LE(sink->messages.size(), changed);
+  bed.run_for(1s);
+  send_until(8);
+  EXPECT_EQ(sender->acknowledged(), own_cursor(8));
+  EXPECT_EQ(sender->peer_details().crc_bytes, 0);
 }
 
 TEST_F(UpgradedDigest, SameRecordsPassWhicheverStatesAreLost) {
@@ -192,15 +202,15 @@ TEST_F(UpgradedDigest, SameRecordsPassWhicheverStatesAreLost) {
   for (const int lost : {1, 2, 3, 0, 2, 1}) {
     if (lost & 1) wipe(a);
     if (lost & 2) wipe(b);
-    restart_receiver({.durable = true, .resume_from = crc_at(count)});
-    reopen_sender(b, kDurable, crc_at(lost));
+    restart_receiver({.durable = true, .resume_from = continued(count)});
+    reopen_sender(b, kDurable, continued(kOld + lost));
     send_until(count += 2);
-    ASSERT_EQ(sender->acknowledged(), crc_at(count)) << lost;
+    ASSERT_EQ(sender->acknowledged(), continued(count)) << lost;
   }
 }
 
 TEST_F(UpgradedDigest, ProgramFollowsEachCursor) {
-  constexpr uint64_t kCount = 20'000;  // Among so many, some CRCs are as small as a fingerprint.
+  constexpr uint64_t kCount = 20'000;
   ReceiveStream& receiver = b.open_receiver({{.durable = true, .resume_from = crc_at(kOld)}});
   reopen_sender(b, kDurable, crc_at(kOld));
   for (uint64_t i = 0; i < kCount; ++i) sender->send(Payload::copy_of(random_bytes(8, i)));
@@ -213,7 +223,7 @@ TEST_F(UpgradedDigest, ProgramFollowsEachCursor) {
   bed.run_for(100ms);
 }
 
-TEST_F(UpgradedDigest, SenderServesReceiversOfBothKindsInTurn) {
+TEST_F(UpgradedDigest, SenderServesAnOldAndANewReceiverInTurn) {
   Machine& other = bed.add_machine();
   upgrade_and_deliver(4, kSeekable);
   wipe(a);
@@ -223,27 +233,66 @@ TEST_F(UpgradedDigest, SenderServesReceiversOfBothKindsInTurn) {
       receiver->restart();
       receiver->open_sink(kSeekable);
       reopen_sender(*receiver, kSeekable, start);
+      bed.run_for(50ms);
+      if (receiver == &b) sender->seek(continued(sender->seek_request().value().messages));
       send_until(count += 2);
       ASSERT_EQ(sender->acknowledged().messages, count);
     }
   }
 }
 
-TEST_F(UpgradedDigest, SenderThatCannotSeekIsToldToStartOver) {
-  Machine& other = bed.add_machine();
-  upgrade_and_deliver(4);
-  wipe(a);
-  other.open_sink(kDurable);
-  reopen_sender(other, kDurable, std::nullopt);
-  send_until(4);
-  reopen_sender(b, kDurable, std::nullopt);
-  bed.run_for(100ms);
-  ASSERT_EQ(failure_of(*sender), ErrorCode::diverged);
-  EXPECT_THAT(sender->status().error->what(), testing::HasSubstr("at the stream's start"));
-  restart_receiver();
-  reopen_sender(b, kDurable, Cursor{});
-  send_until(6);
-  EXPECT_EQ(sender->acknowledged(), crc_at(6));
+TEST_F(UpgradedDigest, NoRecordFromBeforeTheUpgradeIsAcknowledgedAgain) {
+  for (int variant = 0; variant < 16; ++variant) {
+    changed = UINT64_MAX;
+    wipe(a);
+    wipe(b);
+    const StreamOptions options = variant & 1 ? kSeekable : kDurable;
+    upgrade_and_deliver(4, options);
+    if (variant & 2) wipe(a);
+    if (variant & 4) changed = 1;
+    reopen_sender(b, options, crc_at(variant / 8));
+    send_until(6);
+    expect_a_referral_to(continued(4));
+    EXPECT_EQ(sender->acknowledged(), Cursor{}) << variant;
+    reopen_sender(b, options, continued(4));
+    send_until(6);
+    EXPECT_EQ(sender->acknowledged(), continued(6)) << variant;
+  }
+}
+
+TEST_F(UpgradedDigest, SenderThatWasKilledBehindItsReceiverResumesThereWhenItIsReopened) {
+  for (const StreamOptions& options : {kDurable, kSeekable}) {
+    for (const Cursor& place : {crc_at(4), small_crc()}) {
+      for (const uint64_t acknowledged : {uint64_t{0}, kOld}) {
+        wipe(a);
+        wipe(b);
+        put_old_state(a, "sender", crc_at(acknowledged));
+        put_old_state(b, "receiver", place);
+        restart_receiver(options);
+        reopen_sender(b, options, std::nullopt);
+        send_until(6);
+        expect_a_referral_to(place);
+        EXPECT_LE(sender->acknowledged().messages, acknowledged);
+        a.host.lose_power();
+        reopen_sender(b, options, std::nullopt);
+        ASSERT_EQ(sender->queued(), place);
+        send_until(place.messages + 2);
+        EXPECT_EQ(sender->acknowledged(), continued(place.messages + 2, place.messages));
+        EXPECT_EQ(sink->messages.size(), 2);
+      }
+    }
+  }
+}
+
+TEST_F(UpgradedDigest, SenderOnAnEmptyDiskNeverTakesTheReceiversPlaceByItself) {
+  put_old_state(b, "receiver", crc_at(4));
+  for (const StreamOptions& options : {kSeekable, kDurable, kSeekable}) {
+    restart_receiver(options);
+    reopen_sender(b, options, std::nullopt);
+    EXPECT_EQ(sender->queued(), Cursor{});
+    send_until(6);
+    expect_a_referral_to(crc_at(4));
+  }
 }
 
 TEST_F(UpgradedDigest, ReceiverThatConvertsItsCursorKnowsOfAChangeInTheOldRecords) {
@@ -285,15 +334,12 @@ TEST_F(UpgradedDigest, ConvertedReceiverResumesOnAStateFromBeforeItsConversion) 
   EXPECT_EQ(sender->acknowledged().messages, 10);
 }
 
-TEST_F(UpgradedDigest, SmallCrcBeyondTheCommitResumesThoughTheSenderHasLostItsState) {
-  put_old_state(b, "receiver", crc_at(kOld));
-  EXPECT_TRUE(resumes_at_a_small_crc());
-}
-
-TEST_F(UpgradedDigest, SmallCrcResumesThoughNothingWasCommitted) {
-  put_old_state(a, "sender", {});
-  put_old_state(b, "receiver", {});
-  EXPECT_TRUE(resumes_at_a_small_crc());
+TEST_F(UpgradedDigest, SmallCrcResumesThoughBothStatesAreLost) {
+  const Cursor place = small_crc();
+  restart_receiver({.durable = true, .resume_from = place});
+  reopen_sender(b, kDurable, place);
+  send_until(place.messages + 1);
+  EXPECT_EQ(sender->acknowledged(), continued(place.messages + 1, place.messages));
 }
 
 TEST_F(UpgradedDigest, FingerprintResumesOnAnOldStateWithoutBytesThoughTheSenderHasLostItsState) {
@@ -356,40 +402,6 @@ TEST_F(UpgradedDigest, SeekShowsThatACursorOnAnOldStateIsAFingerprint) {
   EXPECT_EQ(sender->acknowledged(), cursors[1]);
 }
 
-TEST_F(UpgradedDigest, NewStreamThatBeginsLikeAnOldOneIsMatchedRecordByRecord) {
-  constexpr uint64_t kCount = 8;
-  const std::vector<std::byte> bytes = first(kCount);
-  b.open_sink(kSeekable, "new");
-  SendStream& first_run = a.open_sender(b, kSeekable, "new");
-  for (size_t at = 0; at < bytes.size(); at += kRecordSize) first_run.send({ByteSpan(bytes).subspan(at, kRecordSize)});
-  bed.run_for(100ms);
-  upgrade_and_deliver(4);
-  const SendStream& second_run = a.open_sender(b, kSeekable, "new");
-  ASSERT_EQ(second_run.queued().messages, kCount);
-  uint64_t digest = 0;
-  for (uint64_t i = 0; i < kCount; ++i) {
-    digest = a.transport->extend_digest(digest, record(i));
-    if (i + 1 == 4) {
-      EXPECT_EQ(digest, sender->queued().digest);
-    }
-  }
-  EXPECT_EQ(digest, second_run.queued().digest);
-}
-
-TEST_F(UpgradedDigest, SourceIsMatchedRecordByRecordPastTheFingerprintAtWhichTheSenderWasOpened) {
-  constexpr uint64_t kCount = 8;
-  const Cursor start = own_cursor(4);
-  b.open_sink({.durable = true, .resume_from = crc_at(kCount), .seekable = true});
-  // The first run takes the receiver's kind of digest, and the second finds that in its state.
-  for (int run = 0; run < 2; ++run) {
-    reopen_sender(b, kSeekable, start);
-    bed.run_for(100ms);
-    uint64_t digest = 0;
-    for (uint64_t i = 0; i < kCount; ++i) digest = a.transport->extend_digest(digest, record(i));
-    EXPECT_EQ(sender->seek_request(), (Cursor{kCount, kCount * kRecordSize, digest}));
-  }
-}
-
 TEST_F(UpgradedDigest, SenderThatIsKilledWithItsOldCursorAfterAConversionSeeks) {
   for (const uint64_t changed_record : {UINT64_MAX, uint64_t{0}, uint64_t{5}}) {
     changed = UINT64_MAX;
@@ -431,6 +443,7 @@ TEST_F(UpgradedDigest, SeekToARequestThatARestoredReceiverHasReplacedLeadsToTheN
     reopen_sender(b, kSeekable, crc_at(4));
     send_until(6);
     reopen_sender(b, kSeekable, crc_at(4));
+    bed.run_for(100ms);
     ASSERT_EQ(sender->seek_request(), own_cursor(6));
     replace_disk(b, backup);
     restart_receiver(kSeekable);
@@ -439,36 +452,22 @@ TEST_F(UpgradedDigest, SeekToARequestThatARestoredReceiverHasReplacedLeadsToTheN
     sender->seek(own_cursor(6));
     ASSERT_EQ(failure_of(*sender), is_changed ? std::optional(ErrorCode::diverged) : std::nullopt);
     if (is_changed) continue;
-    ASSERT_EQ(sender->seek_request(), crc_at(4));
+    ASSERT_EQ(sender->seek_request(), continued(4));
     EXPECT_EQ(sender->acknowledged(), Cursor{});
+    sender->seek(continued(4));
     send_until(8);
-    EXPECT_EQ(sender->acknowledged(), crc_at(8));
+    EXPECT_EQ(sender->acknowledged(), continued(8));
     EXPECT_EQ(sink->messages.size(), 4);
   }
 }
 
-// Nothing then tells the cursor from a fingerprint.
-TEST_F(UpgradedDigest, OpenBugASmallCrcDivergesIfBothStatesAreLost) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(resumes_at_a_small_crc()), "");
-}
-
-// Nothing links a CRC to a fingerprint without the bytes.
-TEST_F(UpgradedDigest, OpenBugASendersCrcDivergesFromAFingerprintIfItCannotSeek) {
+TEST_F(UpgradedDigest, SenderWithACrcThatCannotSeekIsReferredToTheReceiversFingerprint) {
   sink = &b.open_sink(kDurable);
   reopen_sender(b, kDurable, Cursor{});
   send_until(6);
   reopen_sender(b, kDurable, crc_at(4));
   send_until(8);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_of(*sender), std::nullopt), "");
-}
-
-// All that is left of these records is their CRC.
-TEST_F(UpgradedDigest, OpenBugAChangeFromBeforeTheUpgradeIsUnseen) {
-  upgrade_and_deliver(4);
-  changed = 0;
-  reopen_sender(b, kDurable, Cursor{});
-  send_until(4);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_of(*sender), ErrorCode::diverged), "");
+  expect_a_referral_to(own_cursor(6));
 }
 
 }  // namespace

@@ -156,13 +156,8 @@ TEST_F(Waits, OfASenderThatFlushesEachStepEndAfterBothRestart) {
   for (const std::vector<std::byte>& message : messages) EXPECT_TRUE(flushes(message));
 }
 
-/// The parameter says whether the receiver saves its arrivals.
-class Replay : public Waits, public testing::WithParamInterface<bool> {};
-
-INSTANTIATE_TEST_SUITE_P(, Replay, testing::Bool());
-
-TEST_P(Replay, IsAcknowledgedAtTheLastSavedPlaceThatItHasPassed) {
-  ReceiveStream& receiver = b.open_receiver({{.durable = true, .timeout = 2s, .saves_arrivals = GetParam()}});
+TEST_F(Waits, OfAReplayEndAtTheLastCommitThatItHasPassed) {
+  ReceiveStream& receiver = b.open_receiver({kHasty});
   sender = &a.open_sender(b, kHasty);
   for (int i = 0; i < 9; ++i) sender->send({messages[3]});
   bed.run_for(50ms);
@@ -174,7 +169,7 @@ TEST_P(Replay, IsAcknowledgedAtTheLastSavedPlaceThatItHasPassed) {
   restart_on_empty_disk();
   for (int i = 0; i < 7; ++i) sender->send({messages[3]});
   bed.run_for(50ms);
-  EXPECT_EQ(sender->acknowledged().messages, GetParam() ? 7 : 6);
+  EXPECT_EQ(sender->acknowledged().messages, 6);
 }
 
 /// The receiver commits whole batches of messages, and a rerun of the sender flushes within them.
@@ -199,47 +194,39 @@ class FlushBetweenCommits : public Waits {
     a.restart();
     sender = &a.open_sender(b, {.durable = true, .timeout = 2s, .resume_from = Cursor{}});
   }
-  bool flushes_each_of_a_batch() {
-    return std::ranges::all_of(messages, [this](const auto& message) { return flushes(message); });
+  bool flushes_a_batch() {
+    for (const auto& message : std::span(messages).first(messages.size() - 1)) sender->send({message});
+    return flushes(messages.back());
   }
 
   ReceiveStream* receiver = &b.open_receiver({kHasty});
   Cursor received;
 };
 
-TEST_F(FlushBetweenCommits, IsCheckedByTheSendersOwnHistory) {
+TEST_F(FlushBetweenCommits, FailsAtTheTimeoutAndSaysWhy) {
   hand_over_a_batch();
+  commit();
+  rerun();
+  EXPECT_FALSE(flushes(messages[0]));
+  bed.run_for(2s);
+  EXPECT_THAT(error_of(*sender), HasSubstr("queued again"));
+  EXPECT_EQ(sender->acknowledged(), Cursor{});
+}
+
+TEST_F(FlushBetweenCommits, EndsAtTheNextOneThoughTheSenderNeverHeardOfIt) {
+  hand_over_a_batch();
+  commit();
+  hand_over_a_batch();
+  a.host.kill();
   commit();
   restart_receiver();
   rerun();
-  EXPECT_TRUE(flushes_each_of_a_batch());
+  EXPECT_TRUE(flushes_a_batch());
+  EXPECT_TRUE(flushes_a_batch());
 }
 
-TEST_F(FlushBetweenCommits, IsCheckedByTheReceiverIfTheSenderNeverHeardOfTheCommit) {
-  hand_over_a_batch();
-  commit();
-  hand_over_a_batch();
-  a.host.kill();
-  commit();
-  rerun();
-  EXPECT_TRUE(flushes_each_of_a_batch());
-  EXPECT_TRUE(flushes_each_of_a_batch());
-}
-
-TEST_F(FlushBetweenCommits, IsCheckedByARestartedReceiverIfTheSenderNeverHeardOfTheCommit) {
-  hand_over_a_batch();
-  a.host.kill();
-  commit();
-  // The second rerun has saved a cursor between two commits.
-  for (size_t steps = 1; steps <= messages.size(); ++steps) {
-    restart_receiver();
-    rerun();
-    for (size_t i = 0; i < steps; ++i) EXPECT_TRUE(flushes(messages[i]));
-  }
-}
-
-TEST_F(Waits, OfAReceiverForAFullDiskFailItBeforeTheHandOver) {
-  ReceiveStream& receiver = b.open_receiver({kHasty});
+TEST_F(Waits, OfAReceiverForAFullDiskFailItAtItsCommit) {
+  const ReceiveStream& receiver = *b.open_sink(kHasty).stream;
   sender = &a.open_sender(b, kHasty);
   bed.run_for(100ms);
   b.host.disk().set_full(true);
@@ -275,14 +262,14 @@ TEST_F(FlushBeforeAnEmptyMessage, IsCheckedIfThatIsTheLastCommit) {
   hand_over_a_batch();
   commit();
   commit_unheard({{}}, true);
-  EXPECT_TRUE(flushes_each_of_a_batch());
+  EXPECT_TRUE(flushes_a_batch());
 }
 
 TEST_F(FlushBeforeAnEmptyMessage, IsCheckedIfOtherCommitsFollow) {
   hand_over_a_batch();
   commit();
   commit_unheard(empty_first, true);
-  EXPECT_TRUE(flushes_each_of_a_batch());
+  EXPECT_TRUE(flushes_a_batch());
 }
 
 TEST_F(FlushBeforeAnEmptyMessage, IsCheckedIfOnlyEmptyOnesWereAcknowledged) {
@@ -291,7 +278,8 @@ TEST_F(FlushBeforeAnEmptyMessage, IsCheckedIfOnlyEmptyOnesWereAcknowledged) {
   for (int i = 0; i < 3; ++i) received = receiver->receive().value().end;
   commit();
   commit_unheard(empty_first, true);
-  for (int i = 0; i < 3; ++i) EXPECT_TRUE(flushes({}));
+  for (int i = 0; i < 2; ++i) sender->send({});
+  EXPECT_TRUE(flushes({}));
 }
 
 TEST_F(FlushBeforeAnEmptyMessage, IsCheckedAgainAfterASecondRestart) {
@@ -304,7 +292,7 @@ TEST_F(FlushBeforeAnEmptyMessage, IsCheckedAgainAfterASecondRestart) {
   bed.run_for(50ms);
   ASSERT_EQ(sender->acknowledged(), received);
   rerun();
-  EXPECT_TRUE(flushes_each_of_a_batch());
+  EXPECT_TRUE(flushes_a_batch());
 }
 
 TEST_F(FlushBetweenCommits, IsNotAcknowledgedIfTheReceiverHasOtherBytesThanThatHistory) {
@@ -393,9 +381,7 @@ TEST_F(Waits, OfARestartedSenderForASlowReceiverFlowAndEndAtEachStep) {
   sender = &a.open_sender(b, kHasty);
   EXPECT_FALSE(flushes(messages[0]));
   EXPECT_EQ(bed.run_until([&] { return sender->state() != StreamState::flowing; }), kForever);
-  Cursor end;
-  while (const std::optional<Message> message = receiver.receive()) end = message->end;
-  receiver.commit(end);
+  while (const std::optional<Message> message = receiver.receive()) receiver.commit(message->end);
   bed.run_for(500ms);
   EXPECT_EQ(sender->acknowledged().messages, 1);
   for (size_t i = 1; i < messages.size(); ++i) EXPECT_TRUE(flushes(messages[i]));

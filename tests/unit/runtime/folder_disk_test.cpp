@@ -42,16 +42,14 @@ TEST(FolderDisk, ReadsSeeEarlierWritesInOrder) {
 }
 
 TEST(FolderDisk, ReadsEveryPageOfAStateFile) {
-  for (const DigestKind kind : {DigestKind::fingerprint, DigestKind::crc64}) {
-    const TemporaryFolder folder;
-    FolderDisk disk(folder.path(), wake_nobody);
-    Cursor saved;
-    for (int save = 0; save < 8; ++save) {
-      CursorFile file(&disk, "cursor", expect_success);
-      ASSERT_EQ(file.saved().cursor, saved) << save;
-      for (int place = 0; place < 3000; ++place) file.remember({saved = {saved.messages + 1, saved.bytes + 1}});
-      file.save({.cursor = saved, .digest_kind = kind});
-    }
+  const TemporaryFolder folder;
+  FolderDisk disk(folder.path(), wake_nobody);
+  Cursor saved;
+  for (int save = 0; save < 8; ++save) {
+    CursorFile file(&disk, "cursor", expect_success);
+    ASSERT_EQ(file.saved().cursor, saved) << save;
+    for (int place = 0; place < 3000; ++place) file.remember({saved = {saved.messages + 1, saved.bytes + 1}});
+    file.save({.cursor = saved});
   }
 }
 
@@ -104,27 +102,6 @@ TEST(FolderDisk, ReadsAheadButMissesNoLaterWrite) {
   disk.read_ahead({"cursor"}, kForever);
   disk.write("cursor", 0, to_vector("x"), expect_success);
   EXPECT_EQ(disk.read("cursor", kForever), to_vector("x"));
-}
-
-// Each read syncs, so one after the other would double the time that a restart takes on a slow disk.
-TEST(FolderDisk, ReadsBothOfAReceiversFilesAtOnce) {
-  const TemporaryFolder folder;
-  for (const char* file : {"73.receiver", "73.arrivals"}) ASSERT_EQ(mkfifo((folder / file).c_str(), 0600), 0);
-  FolderDisk disk(folder.path(), wake_nobody);
-  const auto release = [&](const char* file) {
-    return static_cast<bool>(Descriptor(open((folder / file).c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC)));
-  };
-  bool has_read_second = false;
-  const auto meanwhile = [&] {
-    has_read_second |= release("73.arrivals");
-    if (has_read_second) release("73.receiver");
-    return Duration(std::chrono::milliseconds(1));
-  };
-  EXPECT_THROW(read_state_ahead(&disk, "s", "receiver", {.durable = true}, meanwhile), Error);
-  EXPECT_TRUE(has_read_second);
-  // The second read's failure is not kept for the next opening.
-  for (const char* file : {"73.receiver", "73.arrivals"}) std::filesystem::remove(folder / file);
-  EXPECT_NO_THROW(read_state_ahead(&disk, "s", "receiver", {.durable = true}));
 }
 
 TEST(FolderDisk, CannotBeShared) {

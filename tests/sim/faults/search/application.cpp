@@ -51,8 +51,7 @@ class SendingApplication final : public Application {
     calls_.emplace(*stream_, queue_limit, queue_limit);
     next_.reset();
     flush_.reset();
-    // A receiver that saves its arrivals seldom leaves such a flush waiting.
-    flushes_without_deadline_ = setup_.faults_are_on && setup_.random.chance(facts().saves_arrivals ? 0.3 : 0.9);
+    flushes_without_deadline_ = setup_.faults_are_on && setup_.random.chance(0.9);
     flush_chance_ = std::array{0.0, 0.0, 0.2, 1.0}[setup_.random.below(4)];
     if (setup_.random.chance(0.3)) setup_.transport.declare_burst(Bytes(1 + source_->bytes().size()));
     return saved;
@@ -139,6 +138,7 @@ class SendingApplication final : public Application {
     if (!calls_->is_ready_for({*copy, copy})) return false;
     setup_.findings.trace("{} sends after {}", incarnation_->label, describe(place));
     calls_->send({*copy, copy});
+    incarnation_->queued_at = setup_.queue.now();
     next_.reset();
     if (setup_.random.chance(flush_chance_)) start_flush();
     return true;
@@ -182,7 +182,6 @@ class ReceivingApplication final : public Application {
     posted_.clear();
     ReceiverOptions options{common};
     options.window = Bytes(std::array{0, 1, 5000, 16 << 20}[setup_.random.below(4)]);
-    options.saves_arrivals = facts().saves_arrivals;
     posts_ahead_ = options.window == Bytes(0) || setup_.random.chance(0.3) ? 1 + setup_.random.below(4) : 0;
     stream_ = setup_.transport.open_receiver(facts().name, options);
     calls_.emplace(*stream_, options);
@@ -327,7 +326,6 @@ void Application::observe() {
       acknowledged != seen.acknowledged && (acknowledged != Cursor{} || role_ == kSender)) {
     setup_.findings.trace("{} has {} acknowledged", seen.label, describe(acknowledged));
     setup_.stream.delivery.on_acknowledged(seen, acknowledged);
-    seen.acknowledged_at = setup_.queue.now();
     setup_.on_milestone();
   }
   if (status.state == seen.state) return;

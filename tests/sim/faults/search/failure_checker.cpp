@@ -106,9 +106,9 @@ void FailureChecker::on_silence(const Incarnation& end, Time since, Time now) {
   if (end.is_over() || silence <= std::chrono::seconds(1)) return;
   findings_.require(end.state != StreamState::flowing, end.label, "a stall shows within a second");
   const EndCase& own = stream_.ends[end.role];
-  // A sender whose end was delivered earlier relies on that from the timeout on, for each message that it repeats.
-  const bool goes_on_alone = end.role == kSender && own.acknowledged.ended && end.acknowledged_at > since &&
-                             end.acknowledged_at - end.opened >= own.timeout - std::chrono::milliseconds(10);
+  // A sender whose end was delivered earlier has a new timeout for each message that it repeats.
+  const bool goes_on_alone = end.role == kSender && own.acknowledged.ended &&
+                             now - end.queued_at <= own.timeout + std::chrono::milliseconds(10);
   findings_.require(goes_on_alone || silence <= own.timeout + std::chrono::milliseconds(10), end.label,
                     "a stream fails at its timeout");
 }

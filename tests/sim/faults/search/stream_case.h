@@ -30,7 +30,7 @@ struct Incarnation {
   Cursor start;
   Cursor handed_over;
   Cursor acknowledged;
-  Time acknowledged_at;
+  Time queued_at;
   /// The messages that had been acknowledged to the sender when it opened.
   uint64_t acknowledged_before = 0;
   /// Once a successor has flowed: the furthest commit that had been asked for by then.
@@ -69,7 +69,6 @@ struct StreamCase {
   std::string name;
   bool durable = false;
   bool varies_boundaries = false;  ///< Each sender chooses its own message boundaries.
-  bool saves_arrivals = true;
   std::array<EndCase, 2> ends;
   /// The last is the present one. Each sender of an ephemeral stream has its own.
   std::deque<Source> sources;

@@ -82,7 +82,6 @@ class Trial {
       set_timeout(end, random_.chance(0.8));
     }
     plan.varies_boundaries = plan.repairable() && random_.chance(0.5);
-    plan.saves_arrivals = random_.chance(0.6);
     if (plan.durable) plan.sources.emplace_back(random_);
     world_.findings.trace("{}: node {} to {}, durable {}, seekable {} {}, saves cursor {} {}, varies boundaries {}",
                           plan.name, sender.node, receiver.node, plan.durable, sender.seekable, receiver.seekable,

@@ -1,0 +1,46 @@
+#include "durable/resumption.h"
+
+#include <fmt/format.h>
+
+#include "durable/digest.h"
+
+namespace taketurns {
+namespace {
+
+// A cursor from queued() may have no digest yet. Using it as it is would wrongly report that the stream has diverged.
+Cursor start_of(std::string_view stream, const std::optional<Cursor>& given, const Cursor& saved) {
+  if (!given || *given == Cursor{saved.messages, saved.bytes, 0, saved.ended}) return saved;
+  if (given->digest != 0 || given->bytes == 0) return *given;
+  throw Error(ErrorCode::invalid_argument,
+              fmt::format("cannot open stream \"{}\": the cursor to resume from has no digest. Save one from "
+                          "acknowledged(), from a received message, or from queued() after a flush",
+                          stream));
+}
+
+// An incarnation saves only places among the bytes that it hands over, and commits that were linked to its own start.
+bool leads_to(const CursorFile& file, const Cursor& place) {
+  const std::optional<Cursor> known = file.history().last_within(place.messages);
+  if (known && known->messages == place.messages) return *known == place;
+  return place.issuer != 0 && place.issuer == file.saved().issuer;
+}
+
+// Only format 1 saved an epoch without an identity, which shows it even if no byte was acknowledged.
+bool has_only_a_crc(const SavedState& saved) {
+  return saved.crc_bytes > 0 ? saved.crc_bytes == saved.cursor.bytes : saved.identity == 0 && saved.peer_epoch > 0;
+}
+
+}  // namespace
+
+Resumption::Resumption(std::string_view stream, const std::optional<Cursor>& given, const CursorFile& file)
+    : start(start_of(stream, given, file.saved().cursor)),
+      is_linked(leads_to(file, start)),
+      is_just_migrated(has_only_a_crc(file.saved())) {
+  start.issuer = 0;
+  if (start.digest >= kFingerprintLimit) {
+    crc_bytes = start.bytes;
+  } else if (is_linked && start.bytes >= file.saved().crc_bytes) {
+    crc_bytes = file.saved().crc_bytes;
+  }
+}
+
+}  // namespace taketurns

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "durable/cursor_file.h"
+
+namespace taketurns {
+
+/// Where an end of a stream starts, and what its state file knows about that place.
+struct Resumption {
+  /// `given` is StreamOptions::resume_from. Throws Error(invalid_argument) if it lacks its digest.
+  Resumption(std::string_view stream, const std::optional<Cursor>& given, const CursorFile& file);
+
+  Cursor start;
+  /// The file's history is of the very bytes that lead to `start`. If not, the file may be a backup of another run.
+  bool is_linked;
+  /// As SavedState::crc_bytes, for `start`.
+  uint64_t crc_bytes = 0;
+  /// The file's cursor has a CRC, and nothing has been delivered since.
+  bool is_just_migrated;
+};
+
+}  // namespace taketurns
