@@ -1,24 +1,27 @@
 # A thin front for CMake. Each target first installs the Debian packages that it lacks.
 BUILD ?= build
 JOBS ?= $(shell nproc)
-# Many tests start several processes or threads of their own.
-TEST_JOBS ?= $(shell expr $(JOBS) / 5 + 2)
+# CLOCK=virtual or CLOCK=real picks the tests of that kind. One in real time has several processes or threads of its own.
+TEST_JOBS ?= $(if $(filter virtual,$(CLOCK)),$(JOBS),$(shell expr $(JOBS) / 2 + 1))
 # The interpreter that `make package` builds the wheel for.
 PYTHON ?= python3
 export BUILD JOBS PYTHON
-
-# These play many seeds, which takes minutes under a sanitizer. Their neighbours run the same code.
-MANY_SEEDS = Sharing.FairGivesEqualShares|NeighbourOnBuffer|SmallCollectives.*Three|Training.Styles
 
 OLDEST_TORCH = $(shell sed -n 's/^OLDEST = "\(.*\)"/\1/p' bindings/torch/taketurns_torch/compiler.py)
 NEWEST_TORCH = $(shell sed -n 's/^NEWEST = "\(.*\)"/\1/p' bindings/torch/taketurns_torch/compiler.py)
 TORCH_PYTHON ?= $(BUILD)/torch-$(NEWEST_TORCH)/bin/python
 
 CONFIGURE = cmake -S . -G Ninja --log-level=WARNING
-CTEST = ctest --output-on-failure --no-tests=error --progress -j $(TEST_JOBS)
+CONFIGURE_TESTS = $(CONFIGURE) -DTAKETURNS_TESTS=ON -DTAKETURNS_PRECOMPILE=ON
+# LONG=1 adds the independent checks. BESIDE names other build folders, whose tests then share the schedule.
+CTEST = TORCH_PYTHON=$(abspath $(wildcard $(TORCH_PYTHON))) BESIDE='$(abspath $(BESIDE))' \
+  ctest --output-on-failure --no-tests=error --progress -j $(TEST_JOBS) $(CLOCK_$(CLOCK)) $(if $(LONG),-C long)
+CLOCK_virtual = -L virtual-time
+CLOCK_real = -LE virtual-time
 
 .PHONY: build demo everything package test test-asan test-tsan test-fuzz test-packages lint clean
-.PHONY: build-asan build-tsan test-independent test-open-bugs test-torch test-torch-newest test-torch-oldest
+.PHONY: build-asan build-tsan test-independent test-reproducers
+.PHONY: torch-environments test-torch test-torch-newest test-torch-oldest
 .NOTPARALLEL:
 
 build:
@@ -37,7 +40,7 @@ package: build
 # The program, the libraries, the tests, the benchmarks and the examples.
 everything:
 	@tools/install-packages build test
-	$(CONFIGURE) -B $(BUILD) -DTAKETURNS_TESTS=ON
+	$(CONFIGURE_TESTS) -B $(BUILD)
 	cmake --build $(BUILD) -j $(JOBS)
 
 test: everything
@@ -47,11 +50,11 @@ build-asan: SANITIZERS = address,undefined
 build-tsan: SANITIZERS = thread
 build-asan build-tsan: build-%:
 	@tools/install-packages build test
-	$(CONFIGURE) -B $(BUILD)-$* -DTAKETURNS_SANITIZE=$(SANITIZERS)
+	$(CONFIGURE_TESTS) -B $(BUILD)-$* -DTAKETURNS_SANITIZE=$(SANITIZERS)
 	cmake --build $(BUILD)-$* -j $(JOBS) --target sanitized_tests
 
 test-asan test-tsan: test-%: build-%
-	$(CTEST) --test-dir $(BUILD)-$* -L gtest- -E '$(MANY_SEEDS)'
+	$(CTEST) --test-dir $(BUILD)-$*
 
 test-packages: package
 	@tools/install-packages test
@@ -61,6 +64,10 @@ test-fuzz:
 	@tools/install-packages build test fuzz
 	tests/fuzz/run
 
+torch-environments:
+	tests/system/torch/environment
+	TORCH_VERSION=$(OLDEST_TORCH) tests/system/torch/environment
+
 test-torch: test-torch-newest test-torch-oldest
 test-torch-oldest: export TORCH_VERSION = $(OLDEST_TORCH)
 test-torch-newest test-torch-oldest:
@@ -69,13 +76,20 @@ test-torch-newest test-torch-oldest:
 
 # Real processes under faults. Some of the checks need root or the PyTorch of test-torch-newest, and say so without it.
 test-independent: everything
-	/usr/bin/python3 -B tests/system/independent/check.py --program $(BUILD)/taketurns --steady --seconds 20 --jobs $(TEST_JOBS) \
-	  $(addprefix --torch-python ,$(abspath $(wildcard $(TORCH_PYTHON))))
+	$(CTEST) --test-dir $(BUILD) -C long -R '^independent[.]'
 
-# The bugs in the README's known issues. Their scripts are expected to fail.
-test-open-bugs:
-	@test -x $(TORCH_PYTHON) || { echo "Run make test test-torch-newest first" >&2; exit 1; }
-	TAKETURNS=$(abspath $(BUILD)/taketurns) TORCH_PYTHON=$(abspath $(TORCH_PYTHON)) tests/reproducers/run.py --open --cores 2
+# Release 0.2, from which the reproducers about upgrades start.
+$(BUILD)-0.2/build/taketurns:
+	mkdir -p $(BUILD)-0.2 && git archive 20deb52 | tar -x -C $(BUILD)-0.2
+	cd $(BUILD)-0.2 && $(CONFIGURE) -B build -DTAKETURNS_TESTS=OFF -DTAKETURNS_PYTHON=ON
+	cmake --build $(@D) -j $(JOBS)
+
+# Every fault that was ever found, on real processes. REPRODUCERS holds arguments for the runner, such as --only=open.
+test-reproducers: everything $(BUILD)-0.2/build/taketurns
+	@tools/install-packages package
+	tests/system/torch/run --version # This installs the wheel, and runs no test.
+	TAKETURNS=$(abspath $(BUILD)/taketurns) OLD_TAKETURNS=$(abspath $(BUILD)-0.2/build/taketurns) \
+	  TORCH_PYTHON=$(abspath $(TORCH_PYTHON)) tests/reproducers/run.py $(REPRODUCERS)
 
 lint:
 	@tools/install-packages build test lint
@@ -83,4 +97,4 @@ lint:
 	tools/lint --all
 
 clean:
-	rm -rf $(BUILD) $(BUILD)-asan $(BUILD)-tsan $(BUILD)-fuzz $(BUILD)-packages
+	rm -rf $(BUILD) $(BUILD)-asan $(BUILD)-tsan $(BUILD)-fuzz $(BUILD)-packages $(BUILD)-0.2 build-ci

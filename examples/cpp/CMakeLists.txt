@@ -3,7 +3,7 @@ foreach(example bursts event_loop running_total)
   target_link_libraries(example_${example} PRIVATE taketurns_endpoint)
 endforeach()
 
-add_test(NAME example_bursts COMMAND example_bursts)
-add_test(NAME example_event_loop COMMAND example_event_loop)
-set_tests_properties(example_bursts PROPERTIES PASS_REGULAR_EXPRESSION "received 3 bursts.*taketurns_flow_sent_bytes")
-set_tests_properties(example_event_loop PROPERTIES PASS_REGULAR_EXPRESSION "^one\ntwo\nthree\nfinished\n$")
+taketurns_program_test(example_bursts example_bursts
+                       PROPERTIES PASS_REGULAR_EXPRESSION "received 3 bursts.*taketurns_flow_sent_bytes")
+taketurns_program_test(example_event_loop example_event_loop
+                       PROPERTIES PASS_REGULAR_EXPRESSION "^one\ntwo\nthree\nfinished\n$")

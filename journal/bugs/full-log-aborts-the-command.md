@@ -6,7 +6,7 @@ The tester of the operator's tools.
 
 ## How it showed
 
-`send`, `recv`, `doctor` and `audit` died of SIGABRT: `lab/full-log-aborts-the-command`.
+`send`, `recv`, `doctor` and `audit` died of SIGABRT: `transfer/full-log-aborts-the-command`.
 
 ## Cause
 

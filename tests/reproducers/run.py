@@ -19,9 +19,12 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 LIMIT_SECONDS = 240
-OUTCOMES = {0: "passes", 1: "FAILS", 2: "NOT SET UP", None: "TIMED OUT"}
-# Some faults show only by chance, so an open bug's script may pass.
-OUTCOMES_IF_OPEN = {0: "open, passes", 1: "open, fails", 2: "open, not set up", None: "open, timed out"}
+OUTCOMES = {0: "passes", 1: "FAILS", 2: "NOT SET UP", 3: "NO VERDICT", None: "TIMED OUT"}
+MARKS = {
+    "open": "open.toml lists it, so it is expected to fail",
+    "quiet": "it measures rates, so it runs after the others",
+    "root": "it mounts a loop device, so it is skipped for other users",
+}
 
 
 def is_script(path):
@@ -35,7 +38,19 @@ def scripts_named(name):
     return sorted(filter(is_script, scripts)) or sys.exit(f"{name} names no script in {HERE}")
 
 
-def play(script, free_cores, is_open):
+def marks_of(script, open_scripts):
+    has = {
+        "open": script in open_scripts,
+        "quiet": script.parent.name == "sharing",
+        "root": "needs_root=True" in script.read_text(),
+    }
+    return {mark for mark in MARKS if has[mark]}
+
+
+def play(script, marks, free_cores):
+    if "root" in marks and os.geteuid() != 0:
+        print(f"{'needs root':16} {script.relative_to(HERE)}", flush=True)
+        return "needs root"
     cores, started = free_cores.get(), time.monotonic()
     with tempfile.TemporaryFile("w+", errors="replace") as output:
         command = ["taskset", "-c", cores, script]
@@ -48,7 +63,9 @@ def play(script, free_cores, is_open):
         free_cores.put(cores)
         output.seek(0)
         figure = (output.read().strip().splitlines() or [""])[-1][:200]
-    outcome = (OUTCOMES_IF_OPEN if is_open else OUTCOMES).get(code, f"open, exit {code}" if is_open else f"EXIT {code}")
+    outcome = OUTCOMES.get(code, f"EXIT {code}")
+    if "open" in marks:  # Some faults show only by chance, so it may also pass.
+        outcome = f"open, {outcome.lower()}"
     print(f"{outcome:16} {script.relative_to(HERE)} ({time.monotonic() - started:.0f} s): {figure}", flush=True)
     return outcome
 
@@ -56,23 +73,27 @@ def play(script, free_cores, is_open):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="scripts or folders of them (default: all)")
-    parser.add_argument("--open", action="store_true", help="run the scripts of the open bugs")
+    meanings = "; ".join(f"{mark}: {meaning}" for mark, meaning in MARKS.items())
+    parser.add_argument("--only", choices=MARKS, help=f"run only the scripts with this mark ({meanings})")
+    parser.add_argument("--skip", choices=MARKS, action="append", default=[], help="leave out those with this mark")
     parser.add_argument("--cores", type=int, default=4, help="for each script (default 4)")
     options = parser.parse_args()
     bugs = tomllib.loads((HERE / "open.toml").read_text())
     open_scripts = [script for names in bugs.values() for name in names for script in scripts_named(name)]
     scripts = [script for name in options.names for script in scripts_named(name)]
-    if options.open:
-        scripts += open_scripts
-    elif not scripts:
-        scripts = sorted(filter(is_script, set(HERE.glob("*/*")) - set(HERE.glob("lib/*"))))
+    scripts = scripts or sorted(filter(is_script, set(HERE.glob("*/*")) - set(HERE.glob("lib/*"))))
+    marks = {script: marks_of(script, open_scripts) for script in scripts}
+    scripts = [one for one in scripts if options.only in {None, *marks[one]} and marks[one].isdisjoint(options.skip)]
 
     cores = sorted(os.sched_getaffinity(0))
     free_cores = queue.Queue()
     for first in range(0, max(1, len(cores) - options.cores + 1), options.cores):
         free_cores.put(",".join(map(str, cores[first : first + options.cores])))
-    with ThreadPoolExecutor(free_cores.qsize()) as pool:
-        counts = Counter(pool.map(lambda script: play(script, free_cores, script in open_scripts), scripts))
+    counts = Counter()
+    for is_quiet in (False, True):
+        with ThreadPoolExecutor(free_cores.qsize()) as pool:
+            part = [script for script in scripts if ("quiet" in marks[script]) == is_quiet]
+            counts.update(pool.map(lambda script: play(script, marks[script], free_cores), part))
     print("; ".join(f"{count} {outcome.lower()}" for outcome, count in counts.most_common()))
     sys.exit(any(outcome.isupper() for outcome in counts))
 

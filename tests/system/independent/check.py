@@ -129,10 +129,15 @@ def main() -> int:
     parser.add_argument("--only", nargs="+", choices=NAMES, default=NAMES)
     steady = "all but the checks that fail now and then on a quiet machine"
     parser.add_argument("--steady", dest="only", action="store_const", const=STEADY, help=steady)
-    parser.add_argument("--torch-python", type=Path, help="an interpreter that has PyTorch and this build's wheel")
+    parser.add_argument("--list", action="store_true", help="only print the names of the chosen checks")
+    torch_python = "an interpreter that has PyTorch and this build's wheel (default: $TORCH_PYTHON)"
+    parser.add_argument("--torch-python", type=Path, default=os.environ.get("TORCH_PYTHON") or None, help=torch_python)
     parser.add_argument("--sanitized", type=Path, help="a sanitized build with the Python module, for the clients")
     parser.add_argument("--judge", type=Path, help="run as JUDGE SCENARIO DIR, it prints figures in place of the run's")
     arguments = parser.parse_args()
+    if arguments.list:
+        print(*arguments.only)
+        return 0
     programs = [program.resolve() for program in (arguments.program, arguments.older) if program]
     sanitized = arguments.sanitized and arguments.sanitized.resolve()
     tools = Tools(programs, arguments.judge, arguments.torch_python, sanitized)
