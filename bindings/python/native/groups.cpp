@@ -51,10 +51,12 @@ class Pending {
 
   /// The wait of a blocking call. Its caller cannot tell whether a call that raised took effect, so the group fails.
   void wait_or_abort() {
+    const pid_t process = getpid();
     try {
       wait(Deadline());
-      raise_ctrl_c();
+      run_signal_handlers();
     } catch (const py::error_already_set&) {
+      if (getpid() != process) throw;  // A handler has forked, and the group is the parent's.
       without_gil([this] { abort_and_wait(group_, operation_, "interrupted"); });
       is_overdue_ = false;
       loan_->give_back();

@@ -14,20 +14,17 @@ pair = dist.new_group([0, 1])
 dist.barrier()
 if rank == 2:
     dist.send(torch.ones(1), 0)
-    time.sleep(0.3 if CONTROL else 2)
+    time.sleep(2)
     dist.send(torch.ones(1), 1)
 else:
     small, large = torch.tensor([1]), torch.tensor([100])
-    def on_leader(_):
-        dist.all_reduce(small, group=pair)
-        print("the leader has the sum")
-    def on_follower(_):
-        dist.all_reduce(small, group=pair)
-    future = dist.irecv(torch.ones(1), 2).get_future().then(on_follower if rank else on_leader)
-    time.sleep(0.1)
-    dist.all_reduce(large, group=pair)
-    future.wait()
-    verdict((small.item(), large.item()) != (2, 200), f"rank {rank}: 1 + 1 = {small.item()}, 100 + 100 = {large.item()}")
+    future = dist.irecv(torch.ones(1), 2).get_future().then(lambda _: dist.all_reduce(small, group=pair))
+    future.wait() if CONTROL else time.sleep(0.1)
+    try:
+        dist.all_reduce(large, group=pair)
+        future.wait()
+        verdict((small.item(), large.item()) != (2, 200), f"rank {rank}: 1 + 1 = {small.item()}, 100 + 100 = {large.item()}")
+    except RuntimeError as error: verdict("the ranks differ" not in str(error), f"rank {rank}: {str(error).splitlines()[0]}")
 dist.barrier()
 dist.destroy_process_group()
 J

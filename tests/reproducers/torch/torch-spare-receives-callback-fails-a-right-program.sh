@@ -16,7 +16,7 @@ if rank == 0:
     stop = dist.irecv(torch.zeros(1), 1, tag=9).get_future()
     if not CONTROL: stop.then(lambda _: None)
 try:
-    dist.reduce(torch.ones(1), 0, async_op=True).get_future().then(fetch if rank else publish).wait()
+    dist.reduce(torch.ones(1), 0, async_op=True).get_future().then(lambda done: (fetch if rank else publish)(done)).wait()
     verdict(weights.item() != 2, f"rank {rank} has {weights.item()}")
 except RuntimeError as error: verdict(True, f"rank {rank}: {str(error).splitlines()[0]}")
 J

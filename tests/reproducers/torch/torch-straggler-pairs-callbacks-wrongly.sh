@@ -18,11 +18,12 @@ def summing(value):
         verdict(x.item() != 2 * value, f"rank {rank}: {value} + {value} = {x.item()}")
     return callback
 def start(group): return dist.all_reduce(torch.ones(1), group=group, async_op=True).get_future()
-if rank == 2: time.sleep(2 if CONTROL else 7)
-futures = [start(node).then(summing(1)), start(side).then(summing(100))] if rank < 2 else [start(node)]
+if rank == 2: time.sleep(7)
+def first(future): return (CONTROL and future.wait(), future)[1]
+futures = [first(start(node).then(summing(1))), start(side).then(summing(100))] if rank < 2 else [start(node)]
 for future in futures:
     try: future.wait()
-    except RuntimeError as error: verdict(True, f"rank {rank}: {str(error).splitlines()[0]}")
+    except RuntimeError as error: verdict("the ranks differ" not in str(error), f"rank {rank}: {str(error).splitlines()[0]}")
 dist.destroy_process_group()
 J
 WORLD_SIZE=4 local_ranks

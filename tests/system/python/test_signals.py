@@ -1,4 +1,4 @@
-"""A call that a signal handler ends has had no effect, and only Ctrl-C ends a wait for a group."""
+"""A call that a signal handler ends has had no effect, or has failed its group."""
 
 import asyncio
 import contextlib
@@ -144,12 +144,13 @@ def test_a_storm_of_signals_loses_and_doubles_nothing(ends, interface):
     assert state.caught == state.raised > 0
 
 
-def test_a_collective_that_is_interrupted_as_it_ends_fails_the_group():
+@pytest.mark.parametrize("how", [(interrupt, signal.SIGUSR1), (signal.default_int_handler, signal.SIGINT)])
+def test_a_collective_that_is_interrupted_as_it_ends_fails_the_group(how):
     for _ in range(TRIES):
         first, second = open_pair()
         values = np.ones(4)
         come = functools.partial(second.all_reduce, np.ones(4), wait=False)
-        with signal_then(come, signal.default_int_handler, signal.SIGINT), pytest.raises(KeyboardInterrupt):
+        with signal_then(come, *how), pytest.raises((InterruptError, KeyboardInterrupt)):
             first.all_reduce(values)
         assert isinstance(first.error, taketurns.AbortedError)
 
@@ -205,15 +206,12 @@ def test_a_handler_runs_once_a_wait_for_a_late_rank_has_returned(call, size, sha
     assert seen == [{21 if "reduce" in call else 4}]
 
 
-def test_a_handler_that_raises_after_a_blocking_call_leaves_the_group_usable():
+def test_a_handler_has_run_when_a_blocking_call_returns():
     first, second = open_pair()
-    values = np.ones(4)
-    with signal_then(lambda: (time.sleep(0.3), second.all_reduce(np.ones(4)))), pytest.raises(InterruptError):
-        done = first.all_reduce(values)
-        time.sleep(0)
-    second.barrier(wait=False)
-    first.barrier()
-    assert done.done and set(values) == {2}
+    values, seen = np.ones(4), []
+    with signal_then(lambda: (time.sleep(0.3), second.all_reduce(np.ones(4))), lambda *_: seen.extend(set(values))):
+        first.all_reduce(values)
+        assert seen == [2]
 
 
 def test_another_thread_can_end_a_wait_that_keeps_a_handler_back():
