@@ -1,9 +1,7 @@
 #!/bin/bash
-# B2, P1: callbacks' collectives are paired in the order of attachment, which is the same on both ranks here:
-# a = future.then(...); future.then(sum 1); a.then(sum 100). Rank 1's future is done before it attaches them, and both
-# ranks get a wrong sum. If neither future is done, the group is aborted, although the last release then succeeds.
-# Cause: PyTorch runs a's callbacks before the future's next one, Turn::holds_up lets that overtake
-# (runs_callbacks_here), and the peers do not compare whose turn it is. The control attaches depth first.
+# Both ranks run a = future.then(...); future.then(sum 1); a.then(sum 100). Rank 1's future is done before it attaches
+# them, so they run in another order there. The sums must be right, or fail because the ranks differ. The control
+# attaches depth first.
 . "$(dirname "$0")/../lib/jobs.sh"
 cat >job.py <<'J'
 import os, time, torch, torch.distributed as dist

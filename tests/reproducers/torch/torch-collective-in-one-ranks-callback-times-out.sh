@@ -1,7 +1,6 @@
 #!/bin/bash
-# Both ranks make the same two sums in the same order. Rank 0 starts the second in a callback of the first one's future,
-# and rank 1 starts it after a wait, outside any callback. The two are not paired, and time out.
-# The control starts it in a callback on both ranks.
+# Rank 0 starts a sum in a callback, and rank 1 outside any. Both must be told at once that they differ, and not time
+# out. The control starts it in a callback on both ranks.
 . "$(dirname "$0")/../lib/jobs.sh"
 cat >job.py <<'J'
 import datetime, os, torch, torch.distributed as dist

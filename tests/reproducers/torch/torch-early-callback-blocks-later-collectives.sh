@@ -1,9 +1,7 @@
 #!/bin/bash
-# P1: callbacks' collectives are paired in the order of attachment, "whenever the callbacks run". Both ranks attach the
-# same callback, a sum, to a future of their own, and then train. Rank 0 completes its future in step 2, and rank 1 in
-# step 5. The job hangs until its timeout.
-# Cause: Sequencer::submit() queues rank 0's next step behind its callback's sum, which needs rank 1 to reach step 5.
-# In the control both complete it in step 2.
+# Both ranks attach the same callback, a sum, to a future of their own, and then train. Rank 0 completes its future in
+# step 2, and rank 1 in step 5. The job must not hang. The sums must be right, or fail because the ranks differ. In the
+# control both complete it in step 2.
 . "$(dirname "$0")/../lib/jobs.sh"
 cat >job.py <<'J'
 import datetime, os, time, torch, torch.distributed as dist

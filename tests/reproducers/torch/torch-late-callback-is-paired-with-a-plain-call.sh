@@ -1,9 +1,7 @@
 #!/bin/bash
-# B2, P1: callbacks' collectives are paired in the order of attachment, "whenever the callbacks run". Each of two ranks
-# attaches one callback, a sum, to the future of a message, and then makes a plain sum. Rank 1's message is 2 s late.
-# The ranks' callbacks are different functions. All four sums are wrong, with no error.
-# Cause: after 1 s, is_made_outside() rules out a pending callback whose code differs, and takes the plain call for it.
-# In the control the message is 0.3 s late.
+# Each of two ranks attaches one callback, a sum, to the future of a message, and then makes a plain sum. Rank 1's
+# message is 2 s late. The sums must be right, or fail because the ranks differ. The control waits for the callback
+# first.
 . "$(dirname "$0")/../lib/jobs.sh"
 cat >job.py <<'J'
 import os, time, torch, torch.distributed as dist

@@ -1,8 +1,6 @@
 #!/bin/bash
-# B2, P1: callbacks' collectives are paired in the order of attachment, or the group fails. This is
-# torch-straggler-pairs-callbacks-wrongly.sh with a first callback that attaches the summing one. Both sums are wrong on
-# both ranks, and no error ever comes. Cause: a Turn that is made inside an overtaken one does not inherit overtaken_in_.
-# In the control rank 2 is 2 s late, and not 7 s.
+# This is torch-straggler-pairs-callbacks-wrongly.sh with a first callback that attaches the summing one. The sums must
+# be right, or fail because the ranks differ. The control waits for the first callback.
 . "$(dirname "$0")/../lib/jobs.sh"
 cat >job.py <<'J'
 import os, time, torch, torch.distributed as dist

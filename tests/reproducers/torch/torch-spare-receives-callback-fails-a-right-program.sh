@@ -1,9 +1,7 @@
 #!/bin/bash
-# P1, docs/pytorch.md#callbacks: both ranks attach one callback that starts a collective, so there is one order only. The
-# root's has its own code. The root also keeps a spare irecv, with a callback that starts no collective. The group is
-# aborted, since "the ranks' callbacks started their collectives in different orders". It worked in release 0.2.
-# Cause: Turn::Mark::agree fails if both the names and the counts of pending callbacks differ, as they rightly do here.
-# In the control the spare receive has no callback.
+# Both ranks attach one callback that starts a collective, so there is one order only. The root also keeps a spare
+# irecv, with a callback that starts no collective. That must not fail the group. In the control the spare receive has
+# no callback.
 . "$(dirname "$0")/../lib/jobs.sh"
 cat >job.py <<'J'
 import os, torch, torch.distributed as dist

@@ -1,9 +1,7 @@
 #!/bin/bash
-# B2, P1, P7: callbacks' collectives are paired in the order of attachment, and a slow rank has the whole timeout.
-# Ranks 0 and 1 each attach one callback to a subgroup's sum and another to a second group's, and both callbacks sum over
-# the two. Rank 2 is 7 s late for rank 0's subgroup, and both ranks get a wrong sum with no error from that call.
-# Cause: Turn::holds_up lets a later callback overtake after 5 s, and the peers do not compare whose turn it is.
-# In the control rank 2 is 2 s late.
+# Ranks 0 and 1 each attach one callback to a subgroup's sum and another to a second group's, and both callbacks sum
+# over the two. Rank 2 is 7 s late for rank 0's subgroup. The sums must be right, or fail because the ranks differ. The
+# control waits for the first callback.
 . "$(dirname "$0")/../lib/jobs.sh"
 cat >job.py <<'J'
 import os, time, torch, torch.distributed as dist
