@@ -43,12 +43,13 @@ def events(group: Any = None, after: int = 0) -> list[dict[str, Any]]:
     return list(_endpoint(group).events(after))
 
 
-def _create(request: Any, options: Options | None) -> Any:
+def _create(request: Any, options: object) -> Any:
     from .join import join
 
-    if not isinstance(options, Options | None):
+    # PyTorch gives a group's one pg_options to all its backends, so an object of another class is another backend's.
+    if options is not None and type(options).__module__ == "builtins":
         raise TypeError(f"taketurns: pg_options must be a taketurns_torch.Options, not {type(options).__name__}")
-    return join(request, options)
+    return join(request, options if isinstance(options, Options) else Options())
 
 
 def _endpoint(group: Any) -> Any:

@@ -4,9 +4,11 @@ from __future__ import annotations
 
 import dataclasses
 import hashlib
-import os
 import socket
+import time
 import warnings
+import weakref
+from collections.abc import Callable
 from typing import Any
 
 import torch
@@ -14,7 +16,7 @@ from torch._C._distributed_c10d import _resolve_process_group
 from torch.distributed import DistBackendError
 
 from . import callbacks, exiting, extension, interrupts, network, shims
-from .keys import KeyAgreement, KeyFile
+from .keys import Keys
 from .lookup import native_group
 from .options import Options
 from .rendezvous import Rendezvous, different_groups
@@ -22,6 +24,7 @@ from .watching import watched
 
 _GROUP_SETTINGS = ("silence", "trust_closed_ports")
 _MAX_LISTED = 8
+_TIME_TO_READ_THE_STORE = 1.0
 
 
 @dataclasses.dataclass
@@ -29,16 +32,12 @@ class _Job:
     """What later groups take over from the default group, so that they can share its endpoint."""
 
     options: Options = Options()
-    key: str | None = None
-    all_have_key: bool = False
-    key_files: dict[str, KeyFile] = dataclasses.field(default_factory=dict)
+    keys: Keys = dataclasses.field(default_factory=Keys)
     warnings: set[str] = dataclasses.field(default_factory=set)
-
-    def read_key(self, path: str) -> str:
-        return self.key_files.setdefault(path, KeyFile(path)).read()
+    world: Callable[[], Any] | None = None  # A weak reference to the default group, which may be another backend's.
 
     def warn_once(self, text: str) -> None:
-        if text not in self.warnings:
+        if text and text not in self.warnings:
             self.warnings.add(text)
             warnings.warn(f"taketurns: {text}", stacklevel=1)
 
@@ -63,18 +62,30 @@ def _check_same_ranks(own: str, cards: list[Any]) -> None:
             raise different_groups(own, card["ranks"])
 
 
-def join(request: Any, options: Options | None) -> Any:
-    """Returns the backend for PyTorch's `request`, once every rank has been reached."""
+def _job_for(is_subgroup: bool, options: Options) -> _Job:
     global _job
+    world = torch.distributed.group.WORLD
+    if world is None:
+        _job = _Job(options)
+    elif not is_subgroup:
+        # It has a store and members of its own, as a trainer's link to an inference engine does.
+        return _Job(options)
+    else:
+        if _job.world is not None and _job.world() is not world:
+            _job = _Job()
+        _job.world = weakref.ref(world)
+    return _job
+
+
+def join(request: Any, options: Options) -> Any:
+    """Returns the backend for PyTorch's `request`, once every rank has been reached."""
     is_subgroup = bool(request.global_ranks_in_group)
-    # A group with no global ranks beside a default group has a store and members of its own, as a trainer's link to an
-    # inference engine does.
-    job = _job if is_subgroup else _Job(options or Options())
-    if not is_subgroup and not torch.distributed.is_initialized():
-        _job = job
-    settings = (options or Options()).over(job.options).texts()
-    key_file, interface = settings.pop("key_file", None), settings.pop("interface", None)
-    group_settings = {name: settings.pop(name) for name in _GROUP_SETTINGS if name in settings}
+    job = _job_for(is_subgroup, options)
+    options = options.over(job.options)
+    settings = options.texts()
+    del settings["key_file"]  # The library reads that variable.
+    key_file, interface = str(options.key_file or "").strip(), settings.pop("interface")
+    group_settings = {name: settings.pop(name) for name in _GROUP_SETTINGS}
 
     native = extension.load()
     exiting.leave_with_this_worker(native)
@@ -83,8 +94,9 @@ def join(request: Any, options: Options | None) -> Any:
     shims.install()
     rank, timeout = request.group_rank, request.timeout.total_seconds()
     job_ranks = list(request.global_ranks_in_group or range(request.group_size))
-    keys = KeyAgreement(job.read_key(key_file) if key_file else None, job.key, job.all_have_key)
-    offer = network.offer_interface(interface) if interface else network.offer_toward_store(request.store)
+    key_offer = job.keys.offer(key_file, is_first=rank == 0)
+    job.warn_once(job.keys.warning(key_file))
+    offer = network.offer(interface, request.store, job.warn_once)
     machine = socket.gethostname()
 
     world = native_group() if is_subgroup else None
@@ -95,15 +107,14 @@ def join(request: Any, options: Options | None) -> Any:
 
     rendezvous = Rendezvous(request.store, rank, job_ranks, timeout, check_alive)
     description = _describe(job_ranks)
-    cards, wrapped_keys = rendezvous.exchange(
-        {"addresses": offer, "machine": machine, "key": keys.offer(), "ranks": description},
-        answer=lambda cards: keys.answer([card["key"] for card in cards]),
-    )
+    cards = rendezvous.exchange({"addresses": offer, "machine": machine, "key": key_offer, "ranks": description})
     _check_same_ranks(description, cards)
-    key = keys.conclude([card["key"] for card in cards], wrapped_keys[rank], job_ranks)
-    if not key_file:
-        job.key = job.key or key
-        job.all_have_key |= not is_subgroup
+    try:
+        key = job.keys.agree(key_file, dict(zip(job_ranks, cards, strict=True)))
+    except ValueError:
+        if rank == 0:  # The store may end with this process, and the others need it to learn the cause.
+            time.sleep(_TIME_TO_READ_THE_STORE)
+        raise
     others = sorted({card["machine"] for card in cards} - {machine})
     offers = {job_rank: network.Offer(*card["addresses"]) for job_rank, card in zip(job_ranks, cards, strict=True)}
     host = network.settle_address(offer, offers, others)
@@ -115,10 +126,10 @@ def join(request: Any, options: Options | None) -> Any:
             "If joining fails, set TAKETURNS_INTERFACE."
         )
     local_ranks = sum(card["machine"] == machine for card in cards)
-    local_ranks = max(local_ranks, int(os.environ.get("LOCAL_WORLD_SIZE") or 1))
+    local_ranks = max(local_ranks, native.launched_local_processes() or 1)
 
     endpoint = native.share_endpoint(key, network.with_port(host, 0), settings, local_ranks)
-    addresses, _ = rendezvous.exchange([host, endpoint.port])
+    addresses = rendezvous.exchange([host, endpoint.port])
     members = [network.with_port(network.as_seen_from(host, peer), port) for peer, port in addresses]
     carrier = native.join(
         request.group_id, endpoint, rendezvous.name, rank, members, job_ranks, timeout, group_settings

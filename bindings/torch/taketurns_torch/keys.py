@@ -1,63 +1,64 @@
-"""Gives all ranks of a group one key, which a reader of the rendezvous store cannot learn."""
+"""Gives all ranks of a group one key, which derives from the user's key and a public nonce. Neither key travels."""
 
 from __future__ import annotations
 
-import hashlib
-import os
+import dataclasses
+import hmac
+import secrets
 from typing import Any
 
 from . import extension
 
 
-class KeyFile:
-    """Each group reads it afresh. By then the job may have changed its folder, or removed the file."""
+@dataclasses.dataclass
+class Keys:
+    """What a job remembers, so that its later groups can share its endpoint, and outlive a change of the key file."""
 
-    def __init__(self, path: str) -> None:
-        self._path = os.path.abspath(path)
-        self._key = ""
+    _user_keys: dict[str, Any] = dataclasses.field(default_factory=dict)  # By the file that was named, if any.
+    _nonce: str | None = None
 
-    def read(self) -> str:
-        if not self._key or os.path.isfile(self._path):
-            self._key = extension.load().read_key(self._path)
-        return self._key
+    def offer(self, key_file: str, is_first: bool) -> dict[str, str]:
+        """What a rank tells the others. All take the first rank's nonce, and repeat its advice if the keys differ."""
+        if key_file not in self._user_keys:
+            self._user_keys[key_file] = extension.load().find_user_key(key_file)
+        own, nonce = self._user_keys[key_file], self._nonce or secrets.token_hex(16)
+        advice = {"advice": own.advice()} if is_first else {}
+        return {"nonce": nonce, "proof": _proof(own, nonce), "file": own.file, **advice}
+
+    def warning(self, key_file: str) -> str:
+        return str(self._user_keys[key_file].warning)
+
+    def agree(self, key_file: str, cards: dict[int, Any]) -> str:
+        """Returns the group's key, given each rank's card with its offer."""
+        own = self._user_keys[key_file]
+        for rank, card in cards.items():
+            if "proof" not in card["key"]:
+                raise ValueError(f"taketurns: rank {rank} runs another release. Install the same one for every rank")
+        first = next(iter(cards))
+        is_ours = {rank: _is_proven(own, card["key"]) for rank, card in cards.items()}
+        for rank in cards:
+            if is_ours[rank] != is_ours[first]:
+                raise ValueError(_describe_difference({first: cards[first], rank: cards[rank]}))
+        nonce = cards[first]["key"]["nonce"]
+        self._nonce = self._nonce or nonce
+        return str(own.derive(f"PyTorch launch {nonce}"))
 
 
-class KeyAgreement:
-    """Each rank makes an offer. Rank 0 answers with its key, wrapped for each rank under a secret of that pair."""
+def _proof(user_key: Any, nonce: str) -> str:
+    """It only makes the error prompt. Whoever copies one still fails the handshake."""
+    return str(user_key.derive(f"PyTorch proof {nonce}"))[:32]
 
-    def __init__(self, key_from_file: str | None, earlier_key: str | None, all_have_it: bool) -> None:
-        """A key that all of the job's ranks have is never sent again, since only a stranger could need it."""
-        native = extension.load()
-        self._from_file = bool(key_from_file)
-        self._may_travel = not key_from_file and not all_have_it
-        self._key: str = key_from_file or earlier_key or native.generate_key()
-        self._exchange = native.KeyExchange()
 
-    def offer(self) -> dict[str, Any]:
-        digest = hashlib.sha256(f"taketurns key {self._key}".encode()).hexdigest()
-        return {"digest": digest, "from_file": self._from_file, "share": self._exchange.share.hex()}
+def _is_proven(user_key: Any, offer: dict[str, str]) -> bool:
+    return hmac.compare_digest(offer["proof"], _proof(user_key, offer["nonce"]))
 
-    def answer(self, offers: list[dict[str, Any]]) -> list[str | None]:
-        """On rank 0. A key from a file never travels, and a rank that has the key already needs none."""
-        return [
-            self._mask(self._key, offer) if self._may_travel and offer["digest"] != offers[0]["digest"] else None
-            for offer in offers
-        ]
 
-    def conclude(self, offers: list[dict[str, Any]], wrapped: str | None, job_ranks: list[int]) -> str:
-        """Returns the group's key, given what rank 0 answered to this rank."""
-        first = offers[0]
-        for rank, offer in zip(job_ranks, offers, strict=True):
-            if offer["from_file"] != first["from_file"]:
-                cause = "only one has a key file"
-            elif not self._may_travel and offer["digest"] != first["digest"]:
-                cause = "their key files differ" if self._from_file else "one of them lacks the job's key"
-            else:
-                continue
-            raise ValueError(f"taketurns: rank {job_ranks[0]} and rank {rank} cannot talk, since {cause}")
-        return self._mask(wrapped, first) if wrapped else self._key
-
-    def _mask(self, key: str, peer: dict[str, Any]) -> str:
-        """Wraps or unwraps a key. The agreed secret is as long as the key, and serves only once."""
-        secret = self._exchange.agree(bytes.fromhex(peer["share"]))
-        return f"{int(key, 16) ^ int(secret, 16):064x}"
+def _describe_difference(two_cards: dict[int, Any]) -> str:
+    offers = [card["key"] for card in two_cards.values()]
+    sources = (
+        f"rank {rank} read {card['key']['file'] or 'TAKETURNS_KEY'} on {card['machine']}"
+        for rank, card in two_cards.items()
+    )
+    what = "key files" if all(offer["file"] for offer in offers) else "keys"
+    advice = offers[0]["advice"]
+    return f"taketurns: the ranks cannot talk, since their {what} differ: {', and '.join(sources)}. {advice}"

@@ -6,7 +6,9 @@ import contextlib
 import enum
 import ipaddress
 import itertools
+import os
 import socket
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from . import extension
@@ -30,7 +32,7 @@ def kind_of(host: str) -> Kind:
 class Offer(NamedTuple):
     """What a rank tells the others before any of them listens."""
 
-    hosts: list[str]  # The address that it would choose, and then the others of that interface.
+    hosts: list[str]  # The address that it would choose, and then the others that it may.
     named: bool = False  # Whether the user chose the interface.
     store: str | None = None  # The address at which it reached the store.
 
@@ -39,7 +41,39 @@ class Offer(NamedTuple):
         return _is_loopback(self.hosts[0]) or self.hosts[0] == self.store
 
 
-def offer_interface(interfaces: str) -> Offer:
+def offer(interfaces: str, store: Any, warn: Callable[[str], None]) -> Offer:
+    """Without an interface of its own, a job keeps to those that its site has chosen for Gloo or NCCL."""
+    if interfaces:
+        return offer_interface(interfaces, "TAKETURNS_INTERFACE")
+    if of_gloo := _stated("GLOO_SOCKET_IFNAME"):
+        return offer_interface(of_gloo, "GLOO_SOCKET_IFNAME")
+    toward_store = offer_toward_store(store)
+    if _stated("NCCL_SOCKET_IFNAME"):
+        try:
+            return _offer_among(extension.load().nccl_interfaces(), toward_store)
+        except ValueError as error:  # A site may set it for hosts that never run NCCL.
+            warn(f"{str(error).removeprefix('taketurns: ')}. The interface that leads to the store is used instead.")
+    return toward_store
+
+
+def _stated(variable: str) -> str:
+    """Gloo and NCCL both take a single character for no value."""
+    value = os.environ.get(variable, "").strip()
+    return value if len(value) > 1 else ""
+
+
+def _offer_among(is_ipv4: dict[str, bool], toward_store: Offer) -> Offer:
+    """NCCL's patterns often allow many interfaces. One that reaches the store is known to work."""
+    known = extension.load().addresses_by_interface()
+    hosts = [
+        host
+        for name, wanted in is_ipv4.items()
+        for host in sorted(known[name], key=lambda host: ((kind_of(host) == Kind.IPV4) != wanted, kind_of(host)))
+    ]
+    return toward_store if toward_store.hosts[0] in hosts else Offer(hosts, named=True)
+
+
+def offer_interface(interfaces: str, variable: str) -> Offer:
     """Takes an address, or names with commas between them, of which the first that this machine has is used."""
     with contextlib.suppress(ValueError):
         return Offer([str(ipaddress.ip_address(interfaces))], named=True)
@@ -47,7 +81,9 @@ def offer_interface(interfaces: str) -> Offer:
     for name in interfaces.split(","):
         if name.strip() in known:
             return Offer(sorted(known[name.strip()], key=kind_of), named=True)
-    raise ValueError(f"taketurns: no interface {interfaces!r} is up and has an address; there are {', '.join(known)}")
+    raise ValueError(
+        f"taketurns: no interface {interfaces!r} ({variable}) is up and has an address; there are {', '.join(known)}"
+    )
 
 
 def offer_toward_store(store: Any) -> Offer:
@@ -103,10 +139,10 @@ def settle_address(own: Offer, offers: dict[int, Offer], other_machines: list[st
     if own.named and own.is_tentative():
         return guess
     kind = _common_kind(firm)
-    if not own.is_tentative():
-        return _first_of(kind, own.hosts)
-    # This is the store's machine. The others have shown which of its addresses they can reach, unless there is NAT.
+    # The others have shown which addresses of the store's machine they can reach, unless there is NAT.
     reached = {_without_zone(offers[rank].store or "") for rank in firm}
+    if not own.is_tentative():
+        return _first_of(kind, sorted(own.hosts, key=lambda host: _without_zone(host) not in reached))
     ours = itertools.chain.from_iterable(extension.load().addresses_by_interface().values())
     proven: list[str] = [host for host in ours if _without_zone(host) in reached and kind_of(host) == kind]
     return proven[0] if proven else address_toward(_first_of(kind, next(iter(firm.values()))))

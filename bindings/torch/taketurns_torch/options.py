@@ -31,9 +31,9 @@ class Options:
         return dataclasses.replace(inherited, **named)
 
     def texts(self) -> dict[str, str]:
-        """The settings that are given here or in the environment."""
+        """Each setting as it is given here or in the environment. A blank one keeps its default."""
         found = {}
         for field in dataclasses.fields(self):
             value = getattr(self, field.name)
             found[field.name] = os.environ.get(f"TAKETURNS_{field.name.upper()}", "") if value is None else str(value)
-        return {name: text.strip() for name, text in found.items() if text.strip()}
+        return {name: text.strip() for name, text in found.items()}

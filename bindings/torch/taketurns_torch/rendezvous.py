@@ -57,13 +57,13 @@ class Rendezvous:
         if rank == 0:
             self._watch(self._open_meeting)
 
-    def exchange(self, value: Any, answer: Callable[[list[Any]], Any] = lambda _: None) -> tuple[list[Any], Any]:
-        """Returns every rank's value, by rank, and what `answer` made of them on rank 0."""
+    def exchange(self, value: Any) -> list[Any]:
+        """Returns every rank's value, by rank."""
         self._round += 1
         self._pause = 0.001
         entry = json.dumps([self._token, value])
-        result = self._watch(lambda: self._collect(entry, answer) if self._rank == 0 else self._contribute(entry))
-        return [value for _, value in result["entries"]], result["answer"]
+        result = self._watch(lambda: self._collect(entry) if self._rank == 0 else self._contribute(entry))
+        return [value for _, value in result["entries"]]
 
     def _watch(self, step: Callable[[], Result]) -> Result:
         def check() -> None:
@@ -87,7 +87,7 @@ class Rendezvous:
     def _current_meeting(self) -> str | None:
         return self._notes.find(_MEETING)
 
-    def _collect(self, entry: str, answer: Callable[[list[Any]], Any]) -> dict[str, Any]:
+    def _collect(self, entry: str) -> dict[str, Any]:
         keys = [self._key(rank) for rank in range(len(self._job_ranks))]
         self._notes.set(keys[0], entry)
         while not self._notes.has(*keys):
@@ -95,7 +95,7 @@ class Rendezvous:
             self._wait()
         entries = [json.loads(text) for text in self._store.multi_get(keys)]
         self._check_claims()
-        result = {"entries": entries, "answer": answer([value for _, value in entries])}
+        result = {"entries": entries}
         self._notes.set(self._key("all"), json.dumps(result))
         return result
 

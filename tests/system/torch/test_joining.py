@@ -16,13 +16,14 @@ import torch
 import torch.distributed as dist
 from taketurns_torch import Options, claims, network
 from taketurns_torch.claims import Claims
-from taketurns_torch.keys import KeyAgreement
+from taketurns_torch.keys import Keys
 from taketurns_torch.lookup import native_group
 from taketurns_torch.rendezvous import Rendezvous
 
 
 def give_a_subgroup_one_option(folder):
     rank = os.environ["RANK"]
+    os.environ["TAKETURNS_KEY"] = f"a{rank}" * 32  # A group that fell back on this would fail.
     os.chdir(folder)
     dist.init_process_group("taketurns", pg_options=Options(key_file=rank, paths=2, policy="mltcp"))
     os.chdir("/")
@@ -31,8 +32,7 @@ def give_a_subgroup_one_option(folder):
     assert (settings["policy"], settings["paths"]) == ("fair", 2)
     with open(f"{folder}/{rank}", "w") as file:
         file.write(rank * 64)
-    with pytest.raises(ValueError, match="their key files differ"):
-        dist.new_group(pg_options=Options(policy="fair"))
+    dist.barrier(dist.new_group(pg_options=Options(policy="fair")))
     dist.barrier()
 
 
@@ -215,7 +215,7 @@ def test_a_rank_that_restarts_while_joining_is_no_second_claimant(tmp_path):
 def restart_after_the_first_round(path):
     store, process = dist.FileStore(path), int(os.environ["RANK"])
     if process == 1:
-        KeyAgreement.conclude = lambda *_: (store.set("dead", ""), os._exit(1))
+        Keys.agree = lambda *_: (store.set("dead", ""), os._exit(1))
     elif process == 2:
         store.wait(["dead"])
     with pytest.raises(dist.DistStoreError, match="rank 1 has restarted, or two processes claim"):
@@ -241,31 +241,6 @@ def test_a_process_that_starts_again_is_no_second_claimant(tmp_path):
     ranks.run(start_again_on_one_store, 2, str(tmp_path / "store"))
 
 
-def test_the_job_s_key_is_not_given_out_in_a_subgroup():
-    own, strangers = KeyAgreement(None, "7" * 64, True), KeyAgreement(None, None, False)
-    offers = [own.offer(), strangers.offer()]
-    assert own.answer(offers) == [None, None]
-    with pytest.raises(ValueError, match="lacks the job's key"):
-        own.conclude(offers, None, [0, 1])
-
-
-def pose_as_a_rank():
-    """The two processes share nothing but the store, so the second stands for anybody who can write to it."""
-    try:
-        dist.init_process_group("taketurns", timeout=timedelta(seconds=60))
-        dist.broadcast(secret := torch.tensor(42 * (dist.get_rank() == 0)), 0)
-        print(f"read {secret.item()}")
-    except (dist.DistError, ValueError):
-        pass
-
-
-@pytest.mark.xfail(
-    strict=True, reason="without a key file, nothing tells a rank from a stranger who comes in its place"
-)
-def test_a_stranger_cannot_take_the_place_of_a_rank_that_never_comes():
-    assert "read 42" not in ranks.run(pose_as_a_rank, 2)[1]
-
-
 def be_frozen_while_waiting():
     store, pauses = dist.HashStore(), iter(range(3))
 
@@ -278,7 +253,7 @@ def be_frozen_while_waiting():
             store.set(f"taketurns/{rendezvous.name}/1/1", '["token", "late"]')
 
     rendezvous = Rendezvous(store, 0, [0, 1], 5, check)
-    assert rendezvous.exchange("early")[0] == ["early", "late"]
+    assert rendezvous.exchange("early") == ["early", "late"]
 
 
 def test_frozen_time_does_not_count_toward_the_timeout():

@@ -61,7 +61,19 @@ def test_ranks_find_their_interface_and_name_one_that_is_cut_off():
 # The commands that set up hosts a and b, on which %s is 1 or 2, the job's variables, and how the peer's address begins.
 IPV4 = "ip address add 192.168.0.%s/24 dev eth0"
 IPV6 = "ip address add fd00::%s/64 dev eth0 nodad"
+FAST = [IPV4, "ip link add fast0 link eth0 up type macvlan", "ip address add 10.9.0.%s/24 dev fast0"]
+STORE = {"MASTER_ADDR": "192.168.0.1"}
 LAYOUTS = {
+    "Gloo's list": (FAST, {**STORE, "GLOO_SOCKET_IFNAME": "fast0,eth0", "NCCL_SOCKET_IFNAME": "eth"}, "10.9.0."),
+    "ours before Gloo's": (FAST, {**STORE, "TAKETURNS_INTERFACE": "eth0", "GLOO_SOCKET_IFNAME": "fast0"}, "192.168.0."),
+    "NCCL's prefix": (FAST, {**STORE, "NCCL_SOCKET_IFNAME": "ib,fast"}, "10.9.0."),
+    "NCCL's exclusion": (FAST, {**STORE, "NCCL_SOCKET_IFNAME": "^=eth0"}, "10.9.0."),
+    "NCCL allows both": (
+        FAST,
+        {"MASTER_ADDR": "10.9.0.1", "RANK_0_MASTER_ADDR": "127.0.0.1", "NCCL_SOCKET_IFNAME": "^lo,docker"},
+        "10.9.0.",
+    ),
+    "NCCL's is absent": (FAST, {**STORE, "NCCL_SOCKET_IFNAME": "=fast"}, "192.168.0."),
     "named on IPv6": ([IPV6], {"MASTER_ADDR": "fd00::1", "TAKETURNS_INTERFACE": "eth0"}, "[fd00::"),
     "link-local": (["ip address add fe80::%s/64 dev eth0 nodad"], {"MASTER_ADDR": "fe80::1%eth0"}, "[fe80::"),
     "first address is wrong": (

@@ -2,7 +2,6 @@
 
 import fractions
 import os
-import re
 import socket
 import sys
 import threading
@@ -229,24 +228,6 @@ def test_sparse_all_reduce():
     ranks.run(sum_sparse_tensors, 3)
 
 
-def watch_the_store(path):
-    from taketurns_torch import join
-
-    dist.init_process_group("taketurns", f"file://{path}", world_size=3, rank=int(os.environ["RANK"]))
-    assert sum_of_ranks(dist.new_group()) == 3
-    with open(path, "rb") as store:
-        written = store.read()
-    assert b'"share"' in written
-    assert join._job.key.encode() not in written and bytes.fromhex(join._job.key) not in written
-    dist.barrier()
-    print(f"key {join._job.key}")
-
-
-def test_the_ranks_agree_on_a_key_that_the_store_never_holds(tmp_path):
-    outputs = ranks.run(watch_the_store, 3, str(tmp_path / "store"))
-    assert len({re.search("key (.{64})", output)[1] for output in outputs}) == 1
-
-
 def use_settings(folder):
     rank = int(os.environ["RANK"])
 
@@ -259,7 +240,7 @@ def use_settings(folder):
     for name, options, cause in [
         ("a", {"interface": "nonesuch0"}, "no interface 'nonesuch0'"),
         ("b", {"key_file": f"{folder}/key{rank}"}, "their key files differ"),
-        ("c", {"key_file": f"{folder}/key0" if rank else None}, "only one has a key file"),
+        ("c", {"key_file": f"{folder}/key0" if rank else None}, "rank 1 read .*/key0"),
         ("d", {"nic_rate": "fast"}, "the setting nic_rate"),
         ("e", {"lanes": -1}, "whole number"),
         ("g", {"ports": "9-1"}, "the setting ports"),

@@ -2,14 +2,12 @@
 #include <pybind11/functional.h>
 #include <pybind11/stl.h>
 #include <taketurns/fields.h>
-#include <taketurns/key_exchange.h>
 #include <taketurns/prometheus.h>
 #include <torch/csrc/Exceptions.h>
 #include <torch/csrc/distributed/c10d/GroupRegistry.hpp>
 
-#include <charconv>
-
 #include "backend.h"
+#include "environment.h"
 #include "futures.h"
 #include "host.h"
 #include "lazy_views.h"
@@ -23,36 +21,6 @@ using WithoutGil = pybind11::call_guard<SleepsAtExit, pybind11::gil_scoped_relea
 
 namespace py = pybind11;
 
-/// Settings by name, as the user typed them. One that is missing keeps its default.
-using Texts = std::map<std::string, std::string>;
-
-template <class Value, class Parser>
-void read_setting(const Texts& texts, const std::string& name, Value& value, Parser parse) {
-  const auto text = texts.find(name);
-  if (text == texts.end()) return;
-  try {
-    value = parse(text->second);
-  } catch (const Error& error) {
-    throw std::invalid_argument("taketurns: the setting " + name + ": " + error.what());
-  }
-}
-
-int parse_count(const std::string& text) {
-  int count = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), count);
-  if (error != std::errc() || *end != '\0' || count < 0) {
-    throw Error(ErrorCode::invalid_argument, "'" + text + "' is not a whole number");
-  }
-  return count;
-}
-
-bool parse_switch(std::string text) {
-  for (char& letter : text) letter = static_cast<char>(std::tolower(static_cast<unsigned char>(letter)));
-  if (text == "1" || text == "true") return true;
-  if (text == "0" || text == "false") return false;
-  throw Error(ErrorCode::invalid_argument, "'" + text + "' is none of 1, true, 0 and false");
-}
-
 /// Groups with the same key, address and settings get the same endpoint, and so share the NIC and their bursts.
 std::shared_ptr<GroupEndpoint> share_endpoint(const std::string& key, const std::string& listen, const Texts& texts,
                                               int local_processes) {
@@ -63,16 +31,9 @@ std::shared_ptr<GroupEndpoint> share_endpoint(const std::string& key, const std:
   GroupEndpointOptions options{{.listen = Address::resolve(listen), .key = Key::from_text(key)}};
   options.local_processes = local_processes;
   options.log.hook = log_event;
-  read_setting(texts, "lanes", options.lanes, parse_count);
-  read_setting(texts, "policy", options.settings.policy, parse_policy);
-  read_setting(texts, "nic_rate", options.settings.nic_rate, parse_rate);
-  read_setting(texts, "mtu", options.settings.mtu, parse_bytes);
-  read_setting(texts, "queue_budget", options.settings.queue_budget, parse_duration);
-  read_setting(texts, "ports", options.settings.ports, parse_port_range);
-  read_setting(texts, "paths", options.settings.paths, parse_count);
-  read_setting(texts, "ack_dscp", options.settings.ack_dscp, parse_count);
-  read_setting(texts, "gso", options.settings.gso, parse_switch);
-  read_setting(texts, "shared_memory", options.settings.shared_memory, parse_switch);
+  const JobSettings job = settings_from(texts);
+  options.settings = job.settings;
+  options.lanes = job.lanes;
   auto endpoint = std::make_shared<GroupEndpoint>(options);
   slot = endpoint;
   return endpoint;
@@ -104,8 +65,9 @@ std::unique_ptr<Carrier> join(const std::string& id, std::shared_ptr<GroupEndpoi
                               double timeout, const Texts& texts) {
   GroupOptions options{.rank = rank, .name = name, .timeout = from_seconds(timeout), .job_ranks = std::move(job_ranks)};
   for (const std::string& member : members) options.members.push_back(Address::resolve(member));
-  read_setting(texts, "silence", options.silence, parse_duration);
-  read_setting(texts, "trust_closed_ports", options.trust_closed_ports, parse_switch);
+  const JobSettings job = settings_from(texts);
+  options.silence = job.silence;
+  options.trust_closed_ports = job.trust_closed_ports;
   options.all_listening = true;                   // They have just told each other their ports.
   options.timeout_after_death = options.silence;  // A script that ends well closes its groups.
   return std::make_unique<Carrier>("taketurns " + name, c10::make_intrusive<Backend>(id, std::move(endpoint), options));
@@ -190,24 +152,13 @@ PYBIND11_MODULE(taketurns_torch_native, module) {
         return to_prometheus(endpoint.statistics(), labels);
       });
   py::class_<Carrier>(module, "Carrier", py::module_local()).def_property_readonly("name", &Carrier::name);
-  py::class_<KeyExchange>(module, "KeyExchange", py::module_local())
-      .def(py::init())
-      .def_property_readonly("share",
-                             [](const KeyExchange& self) {
-                               return py::bytes(reinterpret_cast<const char*>(self.share().data()),
-                                                self.share().size());
-                             })
-      .def("agree", [](const KeyExchange& self, const std::string& share) {
-        return self.agree(std::as_bytes(std::span(share))).to_text();
-      });
+  bind_environment(module);
   module.def("addresses_by_interface", addresses_by_interface);
   module.def("connections_to_port", connections_to_port);
   module.def("group_named", SharedGroup::named, without_gil);
   module.def("aborts_for_unfinished", aborts_for_unfinished, without_gil);
   module.def("announce_interrupts_to", announce_interrupts_to);
   module.def("interrupt_may_be_pending", interrupt_may_be_pending);
-  module.def("generate_key", [] { return Key::generate().to_text(); });
-  module.def("read_key", [](const std::string& path) { return Key::from_file(path).to_text(); });
   module.def("share_endpoint", share_endpoint);
   module.def("join", join, without_gil);
   module.def("exit_recorder", exit_recorder);
