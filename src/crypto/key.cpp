@@ -39,6 +39,12 @@ Key Key::from_text(std::string_view text) {
   return key;
 }
 
+Descriptor open_key_file(const std::filesystem::path& path, int flags) {
+  Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | flags));
+  if (!file) throw errno_error("cannot read the key file " + path.string(), ErrorCode::invalid_argument);
+  return file;
+}
+
 Key read_key(const Descriptor& file, const std::filesystem::path& path) {
   const std::string name = "the key file " + path.string();
   char text[4096];
@@ -55,11 +61,7 @@ Key read_key(const Descriptor& file, const std::filesystem::path& path) {
   }
 }
 
-Key Key::from_file(const std::filesystem::path& path) {
-  const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file) throw errno_error("cannot read the key file " + path.string(), ErrorCode::invalid_argument);
-  return read_key(file, path);
-}
+Key Key::from_file(const std::filesystem::path& path) { return read_key(open_key_file(path), path); }
 
 // The prefix keeps these keys apart from those that the handshake derives.
 Key Key::derive(std::string_view label) const {

@@ -5,7 +5,8 @@
 
 namespace taketurns {
 
-/// Reads the key in an open file, whose path is for errors. Throws Error(invalid_argument).
+/// These throw Error(invalid_argument), which gives the path.
+Descriptor open_key_file(const std::filesystem::path& path, int flags = 0);
 Key read_key(const Descriptor& file, const std::filesystem::path& path);
 
 }  // namespace taketurns

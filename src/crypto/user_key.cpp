@@ -32,14 +32,14 @@ UserKey found_in(const Path& path, const Key& key) {
 
 /// Returns nothing if there is no such file, or if it belongs to anyone but this user, root or `also_trusted`.
 std::optional<Key> read_trusted(const Path& path, uid_t also_trusted) {
-  const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOCTTY));
-  // Whoever owns a symbolic link has chosen the file, so both must be trusted.
-  struct stat name {};
   struct stat status {};
-  if (!file || fstat(file.get(), &status) != 0 || lstat(path.c_str(), &name) != 0) return std::nullopt;
-  for (const uid_t owner : {name.st_uid, status.st_uid}) {
-    if (owner != geteuid() && owner != 0 && owner != also_trusted) return std::nullopt;
-  }
+  const auto is_trusted = [&] {
+    return status.st_uid == geteuid() || status.st_uid == 0 || status.st_uid == also_trusted;
+  };
+  // Whoever owns a symbolic link has chosen the file, so both must be trusted.
+  if (lstat(path.c_str(), &status) != 0 || !is_trusted()) return std::nullopt;
+  const Descriptor file = open_key_file(path, O_NONBLOCK | O_NOCTTY);
+  if (fstat(file.get(), &status) != 0 || !is_trusted()) return std::nullopt;
   return read_key(file, path);
 }
 

@@ -96,6 +96,9 @@ TEST_F(UserKeyTest, ABadSourceIsAnErrorAndIsLeftAlone) {
   fs::resize_file(file_, 10);
   EXPECT_THAT([] { find_user_key(); }, refusal(file_));
   EXPECT_EQ(fs::file_size(file_), 10);
+  fs::remove(file_);
+  fs::create_symlink("unmounted", file_);
+  EXPECT_THAT([] { find_user_key(); }, refusal("cannot read the key file"));
   setenv("TAKETURNS_KEY", "password", 1);
   EXPECT_THAT([] { find_user_key(); }, refusal("TAKETURNS_KEY: a key is 64"));
   setenv("TAKETURNS_KEY_FILE", (home_ / "absent").c_str(), 1);
