@@ -1,9 +1,8 @@
 #include "taketurns/prometheus.h"
 
 #include <fmt/format.h>
+#include <utf8/core.h>
 
-#include <array>
-#include <bit>
 #include <cmath>
 
 #include "taketurns/fields.h"
@@ -11,35 +10,17 @@
 namespace taketurns {
 namespace {
 
-/// The length of the UTF-8 character that the text begins with, or zero if it begins with none.
-size_t character_length(std::string_view text) {
-  const auto first = static_cast<uint8_t>(text.front());
-  const size_t length = std::countl_one(first);
-  if (length == 0) return 1;
-  if (length == 1 || length > std::min<size_t>(4, text.size())) return 0;
-  uint32_t code = first & (0x7fU >> length);
-  for (const char next : text.substr(1, length - 1)) {
-    if (std::countl_one(static_cast<uint8_t>(next)) != 1) return 0;
-    code = code << 6 | (static_cast<uint8_t>(next) & 0x3fU);
-  }
-  constexpr std::array<uint32_t, 5> kLeast{0, 0, 0x80, 0x800, 0x10000};
-  const bool is_surrogate = code >= 0xd800 && code < 0xe000;
-  return code >= kLeast[length] && code <= 0x10ffff && !is_surrogate ? length : 0;
-}
-
 // The format must be UTF-8, and a stream's name need not be.
 std::string label(std::string_view name, std::string_view value) {
   std::string text = fmt::format("{}=\"", name);
   while (!value.empty()) {
-    const size_t length = character_length(value);
-    const char first = value.front();
-    if (length == 0) {
-      text += fmt::format(R"(\\x{:02x})", static_cast<uint8_t>(first));
-    } else {
-      if (first == '\\' || first == '"' || first == '\n') text += '\\';
-      text += first == '\n' ? "n" : value.substr(0, length);
+    const size_t valid = utf8::find_invalid(value.begin(), value.end()) - value.begin();
+    for (const char letter : value.substr(0, valid)) {
+      if (letter == '\\' || letter == '"' || letter == '\n') text += '\\';
+      text += letter == '\n' ? 'n' : letter;
     }
-    value.remove_prefix(std::max<size_t>(length, 1));
+    if (valid < value.size()) text += fmt::format(R"(\\x{:02x})", static_cast<uint8_t>(value[valid]));
+    value.remove_prefix(std::min(valid + 1, value.size()));
   }
   return text + '"';
 }
