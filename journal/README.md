@@ -44,7 +44,7 @@ To understand today's control law, read [why turns emerge](00-why-turns-emerge.m
 | Page | Decision | Status |
 | --- | --- | --- |
 | [own-udp-transport](own-udp-transport.md) | Build a transport on UDP, with one-way sessions and idempotent frames. | Stands |
-| [wire-version-2](wire-version-2.md) | Give frames a length and the handshake options, and refuse other versions explicitly. | Stands in version 3 |
+| [wire-version-2](wire-version-2.md) | Give frames a length and the handshake options, and refuse other versions explicitly. | Stands in version 4 |
 | [delivery](delivery.md) | Acknowledge only what both ends have saved, and fence old incarnations. | Stands |
 | [waits-that-cannot-end](waits-that-cannot-end.md) | Have each heartbeat say what its end is waiting for. | Stands |
 | [many-paths](many-paths.md) | Spread each flow over 32 source ports, and measure each path's detour. | Stands |
@@ -86,7 +86,8 @@ To understand today's control law, read [why turns emerge](00-why-turns-emerge.m
 | [waiting-on-many-streams](waiting-on-many-streams.md) | Offer a level-triggered watch for each blocking call. | Stands |
 | [statistics-and-events](statistics-and-events.md) | Describe each statistic once, keep a ring of events, and export only the public interface. | Stands |
 | [pytorch-backend](pytorch-backend.md) | Separate copying a result back from running the caller's callbacks. | Stands |
-| [nccl-plugin](nccl-plugin.md) | Use one endpoint for each process and interface, and agree keys through NCCL's handles. | Stands |
+| [nccl-plugin](nccl-plugin.md) | Use one endpoint for each process and interface, and agree keys through NCCL's handles. | Its keys are replaced by users-key |
+| [users-key](users-key.md) | Derive every job's key from a file that is made at first use, and keep NCCL's forward secrecy. | Stands |
 | [doctor](doctor.md) | Measure a fabric with the doctor's own probes, apart from the transport. | Stands |
 | [transfer-proofs](transfer-proofs.md) | Have `send` remember its receivers, and read the file again before it reports success. | Stands |
 | [named-transfers](named-transfers.md) | Have the user name each transfer, and guess nothing from paths. | Stands |

@@ -1,5 +1,7 @@
 # Whoever reads an NCCL handle can pose as a rank
 
+What this page left open was closed by [the user's key](../users-key.md).
+
 ## Found by
 
 The review of security. The tester of connectors wrote the script.

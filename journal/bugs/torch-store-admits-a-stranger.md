@@ -1,5 +1,7 @@
 # Whoever could write to PyTorch's store could pose as a rank, unnoticed
 
+What this page left open was closed by [the user's key](../users-key.md).
+
 ## Found by
 
 A reading of the security manual.
