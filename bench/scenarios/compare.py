@@ -125,7 +125,7 @@ def table(simulator: Simulator, arguments: argparse.Namespace) -> list[str]:
         slowdowns.append([case, *spreads, " / ".join(f"{time:.3f}" for time in lost)])
 
         ours = results[OURS]
-        settled = median(float("inf") if each is None else each for each in column(ours, "settled_after"))
+        settled = median(float("inf") if each is None else each for each in column(ours, "steady_after"))
         swaps, job = fmean(column(ours, "order_swaps")), worst_job_over(ours, results["fair"])
         p99 = " / ".join(f"{fmean(column(results[policy], 'p99_slowdown')):.2f}" for policy in policies)
         bounds = [f"{max(column(ours, f'worst_over_{form}')):.2f}" for form in ("replay", "equal_share")]
@@ -145,7 +145,7 @@ def table(simulator: Simulator, arguments: argparse.Namespace) -> list[str]:
     each = " / ".join(policies)
     print(f"Slowdown: the mean and range of {arguments.seeds} seeds.\n")
     print_table(["scenario", *policies, f"time lost: {each}"], slowdowns)
-    header = ["settled after", "order swaps", "worst over replay", "worst over equal share", "worst job over fair"]
+    header = ["steady after", "order swaps", "worst over replay", "worst over equal share", "worst job over fair"]
     print_table(["scenario", f"99th percentile: {each}", *header], details)
     print(f"A gain of under {MIN_GAIN}: {'; '.join(no_gain) or 'nowhere'}.\n")
     return misses
@@ -209,7 +209,7 @@ def pooled(results: list[Figures]) -> list[str]:
         return [figures[key] for figures in results if figures.get(key) is not None] or [math.nan]
 
     row = [str(len(results)), spread(known("slowdown")), f"{fmean(known('whole_run_slowdown')):.3f}"]
-    row += [f"{fmean(known('p99_slowdown')):.2f}", f"{min(known('settled_after'))}-{max(known('settled_after'))}"]
+    row += [f"{fmean(known('p99_slowdown')):.2f}", f"{min(known('steady_after'))}-{max(known('steady_after'))}"]
     row += [f"{fmean(known('order_swaps')):.1%}", str(sum(known("bursts_judged")))]
     for form in ("equal_share", "replay"):
         over, worst = known(f"over_{form}_bound"), max(known(f"worst_over_{form}"))
@@ -236,7 +236,7 @@ def named_cases(simulator: Simulator, arguments: argparse.Namespace) -> list[str
         for name, runs in groups.items()
         for policy in policies
     ]
-    header = ["cases", "policy", "runs", "slowdown", "whole run", "99th percentile", "settled after", "order swaps"]
+    header = ["cases", "policy", "runs", "slowdown", "whole run", "99th percentile", "steady after", "order swaps"]
     print_table([*header, "bursts", "over the equal-share bound", "over the replay bound"], rows)
     return [f"{run.name}: {broken}" for run in ours for broken in broken_promises([played[run]])]
 

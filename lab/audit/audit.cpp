@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cassert>
 
 #include "audit/checks.h"
 
@@ -25,19 +26,24 @@ bool is_baseline(const Scenario& scenario) {
   return std::ranges::none_of(scenario.jobs, [](const Job& job) { return job.policy == LabPolicy::taketurns; });
 }
 
+std::string describe_settling(const SteadyState& steady_state) {
+  if (!steady_state.took_turns()) {
+    return fmt::format("not in turns, since collisions lengthen bursts by {:.0f}%", 100 * steady_state.collision_time);
+  }
+  const std::optional<size_t> iterations = steady_state.settled_after();
+  return iterations ? fmt::format("settled after {} iterations", *iterations) : "never settled";
+}
+
 std::string describe(const std::optional<SteadyState>& steady_state) {
   if (!steady_state) return describe_slowdown(steady_state);
-  return fmt::format("{}; {}; order swaps {:.1f}%", describe_slowdown(steady_state),
-                     steady_state->settled_after
-                         ? fmt::format("settled after {} iterations", *steady_state->settled_after)
-                         : "never settled",
+  return fmt::format("{}; {}; order swaps {:.1f}%", describe_slowdown(steady_state), describe_settling(*steady_state),
                      100 * steady_state->order_swaps);
 }
 
 /// Takes back a verdict whose evidence is in doubt. What would have been its breaches become notes.
 void withhold(Verdict& verdict, const std::string& reason) {
   verdict.outcome = Verdict::Outcome::untested;
-  verdict.evidence = fmt::format("{}; {}", reason, verdict.evidence);
+  verdict.why_untested = reason;
   for (std::string& breach : std::exchange(verdict.breaches, {})) list(verdict.notes, std::move(breach));
 }
 
@@ -56,8 +62,20 @@ void add_breach(Verdict& verdict, std::string breach) {
 
 void add_note(Verdict& verdict, std::string note) { list(verdict.notes, std::move(note)); }
 
-void add_doubt(Verdict& verdict, std::string note) {
-  if (verdict.outcome == Verdict::Outcome::kept) verdict.outcome = Verdict::Outcome::untested;
+void leave_untested(Verdict& verdict, std::string reason) {
+  if (is_broken(verdict) || !verdict.why_untested.empty()) return;
+  verdict.outcome = Verdict::Outcome::untested;
+  verdict.why_untested = std::move(reason);
+}
+
+std::string Verdict::explanation() const {
+  if (outcome != Outcome::untested) return evidence;
+  assert(!why_untested.empty());
+  return evidence.empty() ? why_untested : fmt::format("{}; {}", why_untested, evidence);
+}
+
+void add_doubt(Verdict& verdict, std::string reason, std::string note) {
+  leave_untested(verdict, std::move(reason));
   add_note(verdict, std::move(note));
 }
 
@@ -103,8 +121,8 @@ std::string summarize(const Run& run, const Figures& figures, const Audit& audit
   for (const std::string& doubt : figures.doubts) text += fmt::format("The times are in doubt: {}.\n", doubt);
   for (size_t index = 0; index < audit.promises.size(); ++index) {
     const Verdict& verdict = audit.promises[index];
-    text +=
-        fmt::format("{}. {:<31} {:<8}  {}\n", index + 1, verdict.promise, to_string(verdict.outcome), verdict.evidence);
+    text += fmt::format("{}. {:<31} {:<8}  {}\n", index + 1, verdict.promise, to_string(verdict.outcome),
+                        verdict.explanation());
     for (const std::string& breach : verdict.breaches) text += fmt::format("     {}\n", breach);
     for (const std::string& note : verdict.notes) text += fmt::format("     note: {}\n", note);
   }

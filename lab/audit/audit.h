@@ -16,9 +16,13 @@ struct Verdict {
 
   std::string promise;  ///< In a few words.
   Outcome outcome = Outcome::untested;
-  std::string evidence;               ///< One line on what was checked, or why nothing could be.
+  std::string evidence;               ///< One line on what was checked.
   std::vector<std::string> breaches;  ///< The first few.
   std::vector<std::string> notes;     ///< What breaks no promise but should be known, such as a lost history.
+  std::string why_untested;
+
+  /// The evidence, after the reason if it is untested.
+  std::string explanation() const;
 };
 
 std::string_view to_string(Verdict::Outcome outcome);

@@ -12,7 +12,9 @@ Verdict check_gain(const Scenario& scenario, const Figures& figures, const Figur
 
 void add_breach(Verdict& verdict, std::string breach);
 void add_note(Verdict& verdict, std::string note);
+/// Does nothing to a verdict that is broken, or that has a reason already.
+void leave_untested(Verdict& verdict, std::string reason);
 /// A note on something that cannot be judged, after which the promise no longer counts as kept.
-void add_doubt(Verdict& verdict, std::string note);
+void add_doubt(Verdict& verdict, std::string reason, std::string note);
 
 }  // namespace taketurns

@@ -189,7 +189,7 @@ Verdict check_exactly_once(const Run& run) {
     note_generations(run, job, verdict);
   }
   verdict.evidence = fmt::format("{} acknowledged on {} streams", to_string(Bytes(acknowledged)), streams);
-  if (acknowledged == 0 && verdict.breaches.empty()) verdict.outcome = Verdict::Outcome::untested;
+  if (acknowledged == 0) leave_untested(verdict, "no byte was acknowledged, so there is none to check");
   return verdict;
 }
 

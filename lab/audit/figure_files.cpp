@@ -12,17 +12,18 @@ namespace {
 
 double rounded(double figure) { return std::round(figure * 1e4) / 1e4; }
 Json rounded(std::optional<double> figure) { return figure ? Json(rounded(*figure)) : Json(); }
+Json or_null(std::optional<size_t> count) { return count ? Json(*count) : Json(); }
 
 std::string bounds_csv(const Run& run, const Figures& figures) {
-  std::string text = "job,iteration,status,slowdown,over_equal_share,over_replay\n";
+  std::string text = "job,iteration,status,slowdown,over_equal_share,over_replay,absent\n";
   for (size_t row = 0; row < run.bursts.size(); ++row) {
     const Burst& burst = run.bursts[row];
     const BurstFigures& judged = figures.bursts[row];
     const Job& job = run.scenario.jobs[burst.job];
     const char* unexcused = job.is_guest() ? "own_policy" : "judged";
-    fmt::format_to(std::back_inserter(text), "{},{},{},{:.4f},{:.4f},{:.4f}\n", csv_field(job.name), burst.iteration,
-                   judged.excused ? "excused" : unexcused, judged.slowdown, judged.over_equal_share(),
-                   judged.over_replay());
+    fmt::format_to(std::back_inserter(text), "{},{},{},{:.4f},{:.4f},{:.4f},{:.6f}\n", csv_field(job.name),
+                   burst.iteration, judged.excused ? "excused" : unexcused, judged.slowdown, judged.over_equal_share(),
+                   judged.over_replay(), to_seconds(judged.absence.length));
   }
   return text;
 }
@@ -54,7 +55,9 @@ std::string to_json(const Figures& figures) {
   add_slowdowns(json, figures.whole_run, figures.rhythm);
   if (const std::optional<SteadyState>& steady_state = figures.rhythm) {
     json["slowdown_from_iteration_5"] = rounded(steady_state->slowdown_from_iteration_5);
-    json["settled_after"] = steady_state->settled_after ? Json(*steady_state->settled_after) : Json();
+    json["collision_time"] = rounded(steady_state->collision_time);
+    json["steady_after"] = or_null(steady_state->steady_after);
+    json["settled_after"] = or_null(steady_state->settled_after());
     json["order_swaps"] = rounded(steady_state->order_swaps);
   }
   json["part_of_workers_in_slowdown"] = rounded(figures.rhythm ? figures.rhythm->part_of_workers : 0);
@@ -65,6 +68,7 @@ std::string to_json(const Figures& figures) {
   json["worst_over_equal_share"] = rounded(bounds.worst_over_equal_share);
   json["worst_over_replay"] = rounded(bounds.worst_over_replay);
   json["over_equal_share_bound"] = bounds.over_equal_share_bound;
+  json["over_bound_within_absence"] = bounds.over_bound_within_absence;
   json["over_replay_bound"] = bounds.over_replay_bound;
   json["own_policy_worst_over_equal_share"] = rounded(bounds.own_policy_worst_over_equal_share);
   json["worst_job_slowdown"] = figures.rhythm ? Json(rounded(figures.rhythm->worst_job_slowdown)) : Json();

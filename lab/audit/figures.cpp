@@ -80,6 +80,18 @@ WholeRun measure_whole_run(const Evidence& evidence) {
   return whole_run;
 }
 
+void add_absences(const Run& run, Figures& figures) {
+  for (size_t row = 0; row < run.bursts.size(); ++row) {
+    const Burst& burst = run.bursts[row];
+    const Job& job = run.scenario.jobs[burst.job];
+    BurstFigures& judged = figures.bursts[row];
+    const bool was_held_back = judged.took + run.scenario.buffer > burst.end - burst.start;
+    const Duration from = was_held_back ? burst.compute_start : burst.start - judged.head_start;
+    judged.absence = longest_absence(run, job, from, burst.end);
+    figures.bounds.over_bound_within_absence += !judged.excused && !job.is_guest() && judged.absence_covers_breach();
+  }
+}
+
 Scenario played_until(Scenario scenario, Duration stop) {
   scenario.duration = std::min(scenario.duration, stop);
   for (Job& job : scenario.jobs) job.stop = std::min(job.stop, stop);
@@ -138,6 +150,7 @@ Figures compute_figures(const Run& run) {
   const Bypass bypass = run.mode == "kernel" ? Bypass::absent : Bypass::present;
   Figures figures = stop ? compute_figures(played_until(run.scenario, *stop), run.bursts, flows, bypass)
                          : compute_figures(run.scenario, run.bursts, flows, bypass);
+  add_absences(run, figures);
   figures.stopped_at = stop;
   figures.doubts = find_doubts(run);
   return figures;

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "audit/absences.h"
 #include "audit/outages.h"
 #include "workload/record.h"
 
@@ -23,11 +24,16 @@ struct BurstFigures {
   Duration replay{};
   /// It is over the bound, as even a burst at its equal share would be after delay, duplicates and noise.
   bool has_unreachable_bound = false;
+  Absence absence;  ///< During the burst, or during its whole iteration if it was held back.
 
   double over_equal_share() const { return to_seconds(took) / to_seconds(std::max(equal_share, Duration(1))); }
   double over_replay() const { return to_seconds(head_start + took) / to_seconds(std::max(replay, Duration(1))); }
   bool breaks_bound() const { return over_equal_share() > kShareBound; }
   bool is_late() const { return over_replay() > kShareBound; }
+  /// Whether it is over the bound by no more than one of its workers was absent.
+  bool absence_covers_breach() const {
+    return breaks_bound() && to_seconds(took - absence.length) <= kShareBound * to_seconds(equal_share);
+  }
 };
 
 /// Iterations in which a job is still learning its path.
@@ -42,9 +48,13 @@ struct Bounds {
   double worst_over_equal_share = 0;
   double worst_over_replay = 0;
   size_t over_equal_share_bound = 0;
+  size_t over_bound_within_absence = 0;  ///< Those of them for which absence_covers_breach().
   size_t over_replay_bound = 0;
   double own_policy_worst_over_equal_share = 0;
 };
+
+/// Jobs take turns if they lose no more than this to collisions. Two like jobs that always collide lose 1.
+inline constexpr double kMostCollisionTime = 0.25;
 
 /// The figures of the iterations after the last start, stop or event.
 struct SteadyState {
@@ -53,10 +63,15 @@ struct SteadyState {
   double part_of_workers = 0;  ///< The fraction of all workers that these figures cover.
   double slowdown_from_iteration_5 = 0;
   double p99_slowdown = 0;
-  std::optional<size_t> settled_after;
+  std::optional<size_t> steady_after;  ///< The iterations until the slowdown came near its final level.
+  double collision_time = 0;           ///< What bursts lost while they ran beside a neighbour's, in solo times.
   double order_swaps = 0;
   double worst_job_slowdown = 0;
   std::vector<std::optional<double>> job_slowdowns;  ///< By JobId. None for a job with under ten such iterations.
+
+  bool took_turns() const { return collision_time <= kMostCollisionTime; }
+  /// Jobs that always collide have a steady slowdown too, but they have not settled.
+  std::optional<size_t> settled_after() const { return took_turns() ? steady_after : std::nullopt; }
 };
 
 /// What some iterations took, and would have taken alone, summed over the workers that ran them.

@@ -62,7 +62,7 @@ class SilenceCheck {
       }
     }
     verdict_.evidence = fmt::format("{} stalls were due, and {} flows followed to their end", stalls_due_, flows_);
-    if (flows_ == 0 && verdict_.breaches.empty()) verdict_.outcome = Verdict::Outcome::untested;
+    if (flows_ == 0) leave_untested(verdict_, "no flow had a burst that could be followed to its end");
     return verdict_;
   }
 
@@ -177,7 +177,7 @@ class SilenceCheck {
     if (noise.empty()) {
       add_breach(verdict_, what);
     } else {
-      add_doubt(verdict_, fmt::format("{}, but {}", what, noise));
+      add_doubt(verdict_, noise, fmt::format("{}, but {}", what, noise));
     }
   }
 

@@ -1,11 +1,9 @@
 // Slowdown, settling and order, after the last change.
 #include <algorithm>
-#include <map>
-#include <set>
 
 #include "audit/figures.h"
 #include "audit/likeness.h"
-#include "scenario/ideal_routing.h"
+#include "audit/neighbours.h"
 
 namespace taketurns {
 namespace {
@@ -75,37 +73,46 @@ bool is_run_alone(const Run& alone, const Job& job, const Run& run) {
          std::ranges::equal(lone.steps, job.steps, same_solo) && unlike_transport(alone, run).empty();
 }
 
-/// For each job, the later ones that cross one of its links.
-std::vector<std::set<size_t>> later_neighbours(const Scenario& scenario, const std::vector<SteadyJob>& jobs) {
-  IdealRouting routing(scenario);
-  std::map<LinkId, std::vector<size_t>> users;
-  for (size_t index = 0; index < jobs.size(); ++index) {
-    for (const Flow& flow : jobs[index].job->flows) {
-      for (const LinkFraction& crossing : routing.possible(flow)) {
-        if (auto& list = users[crossing.link]; list.empty() || list.back() != index) list.push_back(index);
-      }
+/// How long the neighbours' bursts ran beside this one, summed over them, up to `most`.
+Duration overlap(const Record& record, const Burst& burst, const std::set<JobId>& neighbours, Duration most) {
+  Duration total{};
+  for (auto job = neighbours.begin(); job != neighbours.end() && total < most; ++job) {
+    const Bursts theirs = bursts_of(record, *job);
+    for (auto other = std::ranges::upper_bound(theirs, burst.start, {}, &Burst::end);
+         other != theirs.end() && other->start < burst.end; ++other) {
+      total += std::min(other->end, burst.end) - std::max(other->start, burst.start);
     }
   }
-  std::set<std::vector<size_t>> groups;
-  for (auto& [link, list] : users) groups.insert(std::move(list));
-  std::vector<std::set<size_t>> neighbours(jobs.size());
-  for (const std::vector<size_t>& group : groups) {
-    for (auto one = group.begin(); one != group.end(); ++one) neighbours[*one].insert(one + 1, group.end());
+  return std::min(total, most);
+}
+
+/// A burst that is slow by itself has not collided, and nor has one that had its full rate beside others.
+double collision_time(const Record& record, const Neighbours& neighbours, const std::vector<SteadyJob>& jobs) {
+  double lost = 0;
+  double alone = 0;
+  for (const SteadyJob& entry : jobs) {
+    if (neighbours[entry.id].empty()) continue;
+    for (const Burst& burst : entry.steady()) {
+      const Duration solo = entry.job->steps[burst.step].solo;
+      const Duration excess = std::max(burst.end - burst.start - solo, Duration());
+      lost += entry.job->worker_count * to_seconds(overlap(record, burst, neighbours[entry.id], excess));
+      alone += entry.job->worker_count * to_seconds(solo);
+    }
   }
-  return neighbours;
+  return alone > 0 ? lost / alone : 0;
 }
 
 /// Two jobs keep their order while each iteration of the one holds exactly one burst of the other.
-double order_swaps(const Scenario& scenario, const std::vector<SteadyJob>& jobs) {
+double order_swaps(const Neighbours& neighbours, const std::vector<SteadyJob>& jobs) {
   size_t iterations = 0;
   size_t swaps = 0;
-  const std::vector<std::set<size_t>> neighbours = later_neighbours(scenario, jobs);
-  for (size_t one = 0; one < jobs.size(); ++one) {
-    for (const size_t other : neighbours[one]) {
-      if (!are_alike(*jobs[one].job, *jobs[other].job)) continue;
-      const Bursts theirs = jobs[other].steady();
+  for (const SteadyJob& one : jobs) {
+    for (const JobId id : neighbours[one.id]) {
+      const auto other = std::ranges::lower_bound(jobs, id, {}, &SteadyJob::id);
+      if (id < one.id || other == jobs.end() || other->id != id || !are_alike(*one.job, *other->job)) continue;
+      const Bursts theirs = other->steady();
       size_t passed = 0;
-      for (const Burst& burst : jobs[one].steady()) {
+      for (const Burst& burst : one.steady()) {
         if (burst.end <= theirs.front().end || burst.end >= theirs.back().end) continue;
         const size_t before = passed;
         while (theirs[passed].end <= burst.end) ++passed;
@@ -118,7 +125,7 @@ double order_swaps(const Scenario& scenario, const std::vector<SteadyJob>& jobs)
   return iterations == 0 ? 0 : static_cast<double>(swaps) / static_cast<double>(iterations);
 }
 
-std::optional<size_t> settled_after(const std::vector<SteadyJob>& jobs, double steady_slowdown) {
+std::optional<size_t> steady_after(const std::vector<SteadyJob>& jobs, double steady_slowdown) {
   size_t min_bursts = SIZE_MAX;
   for (const SteadyJob& entry : jobs) min_bursts = std::min(min_bursts, entry.bursts.size());
   for (size_t first = 0; first < min_bursts; ++first) {
@@ -153,8 +160,10 @@ std::optional<SteadyState> compute_steady_state(const Scenario& scenario, const 
   steady_state.slowdown = mean_slowdown(jobs, [](const SteadyJob& entry) { return entry.steady(); });
   steady_state.slowdown_from_iteration_5 =
       mean_slowdown(jobs, [](const SteadyJob& entry) { return entry.from(kWarmUpIterations); });
-  steady_state.settled_after = settled_after(jobs, steady_state.slowdown);
-  steady_state.order_swaps = order_swaps(scenario, jobs);
+  steady_state.steady_after = steady_after(jobs, steady_state.slowdown);
+  const Neighbours neighbours = neighbours_of_jobs(scenario);
+  steady_state.collision_time = collision_time(record, neighbours, jobs);
+  steady_state.order_swaps = order_swaps(neighbours, jobs);
   steady_state.job_slowdowns.resize(scenario.jobs.size());
   std::vector<double> each;
   double workers = 0;

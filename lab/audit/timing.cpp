@@ -2,9 +2,9 @@
 #include <fmt/core.h>
 
 #include <cmath>
-#include <map>
 
 #include "audit/checks.h"
+#include "audit/neighbours.h"
 #include "scenario/ideal_routing.h"
 #include "scenario/load.h"
 
@@ -38,27 +38,33 @@ double min_slowdown(const Scenario& scenario) {
 }
 
 bool do_jobs_share_a_link(const Scenario& scenario) {
-  IdealRouting routing(scenario);
-  std::map<LinkId, JobId> first_users;
-  for (JobId id = 0; id < scenario.jobs.size(); ++id) {
-    for (const Flow& flow : scenario.jobs[id].flows) {
-      for (const auto [link, part] : routing.possible(flow)) {
-        if (first_users.try_emplace(link, id).first->second != id) return true;
-      }
-    }
-  }
-  return false;
+  return !std::ranges::all_of(neighbours_of_jobs(scenario), &std::set<JobId>::empty);
+}
+
+std::string why_none_is_judged(const Bounds& bounds) {
+  if (bounds.with_own_policy > 0) return "only jobs with a policy of their own had bursts that were not excused";
+  return bounds.excused > 0 ? "outages excused every burst" : "no job began a burst";
+}
+
+std::string describe_absence(const Scenario& scenario, const Absence& absence) {
+  if (absence.length == Duration()) return {};
+  return fmt::format(", and {} was kept off its core for {}", scenario.workers[absence.worker].name,
+                     to_string(absence.length));
 }
 
 }  // namespace
 
 Verdict check_share_bound(const Run& run, const Figures& figures) {
   const Bounds& bounds = figures.bounds;
-  Verdict verdict{.promise = "Within 1.5x of fair share",
-                  .outcome = bounds.judged > 0 ? Verdict::Outcome::kept : Verdict::Outcome::untested};
+  Verdict verdict{.promise = "Within 1.5x of fair share", .outcome = Verdict::Outcome::kept};
+  if (bounds.judged == 0) leave_untested(verdict, why_none_is_judged(bounds));
   verdict.evidence = fmt::format("{} bursts, {} excused; worst {:.2f}x equal share ({} over), {:.2f}x replay ({} late)",
                                  bounds.judged, bounds.excused, bounds.worst_over_equal_share,
                                  bounds.over_equal_share_bound, bounds.worst_over_replay, bounds.over_replay_bound);
+  if (bounds.over_bound_within_absence > 0) {
+    verdict.evidence +=
+        fmt::format("; {} over by less than a worker was kept off its core", bounds.over_bound_within_absence);
+  }
   if (bounds.with_own_policy > 0) {
     verdict.evidence += fmt::format("; {} more of jobs with their own policy are not judged, worst {:.2f}x equal share",
                                     bounds.with_own_policy, bounds.own_policy_worst_over_equal_share);
@@ -69,16 +75,19 @@ Verdict check_share_bound(const Run& run, const Figures& figures) {
     const BurstFigures& judged = figures.bursts[row];
     const Job& job = run.scenario.jobs[burst.job];
     const auto describe = [&](const std::string& what) {
-      return fmt::format("{} at {:.3f} s: burst {} {}", job.name, to_seconds(burst.start), burst.iteration, what);
+      return fmt::format("{} at {:.3f} s: burst {} {}{}", job.name, to_seconds(burst.start), burst.iteration, what,
+                         describe_absence(run.scenario, judged.absence));
     };
     if (judged.excused) continue;
     const bool outlasts_run = !burst.ok && burst.end >= run.scenario.duration + kGracePeriod;
     if (outlasts_run && (!judged.breaks_bound() || judged.has_unreachable_bound)) {
-      add_doubt(verdict, describe("was still under way when the run ended"));
+      add_doubt(verdict, "the run ended before a burst or its bound did",
+                describe("was still under way when the run ended"));
     } else if (!burst.ok) {
       add_breach(verdict, describe("failed without cause"));
     } else if (!job.is_guest() && judged.has_unreachable_bound) {
-      add_doubt(verdict, describe("had a bound that delay, duplicates or noise put out of reach"));
+      add_doubt(verdict, "no transport could be sure to keep some bursts' bounds",
+                describe("had a bound that delay, duplicates or noise put out of reach"));
     } else if (!job.is_guest() && judged.breaks_bound()) {
       add_breach(verdict, describe(fmt::format("took {:.2f}x its equal-share time", judged.over_equal_share())));
     } else if (!job.is_guest() && judged.is_late()) {
@@ -91,7 +100,7 @@ Verdict check_share_bound(const Run& run, const Figures& figures) {
 Verdict check_gain(const Scenario& scenario, const Figures& figures, const Figures* fair) {
   Verdict verdict{.promise = "Faster than fair sharing"};
   if (fair == nullptr) {
-    verdict.evidence = "needs a fair run to compare with: taketurns audit DIR --against FAIR_DIR";
+    leave_untested(verdict, "needs a fair run to compare with: taketurns audit DIR --against FAIR_DIR");
     return verdict;
   }
   const std::optional<double> whole = figures.whole_run.all.slowdown();
@@ -99,7 +108,7 @@ Verdict check_gain(const Scenario& scenario, const Figures& figures, const Figur
   const std::string whole_run =
       whole && fair_whole ? fmt::format("; whole run {:.3f} against {:.3f}", *whole, *fair_whole) : "";
   if (!figures.rhythm || !fair->rhythm) {
-    verdict.evidence = "no job has ten iterations after the last change" + whole_run;
+    leave_untested(verdict, "no job has ten iterations after the last change" + whole_run);
     return verdict;
   }
   const double slowdown = figures.rhythm->slowdown;
@@ -109,7 +118,7 @@ Verdict check_gain(const Scenario& scenario, const Figures& figures, const Figur
 
   // The jobs that the steady state leaves out may be the ones that pay for the others' gain.
   if (const double part = std::min(figures.rhythm->part_of_workers, fair->rhythm->part_of_workers); part < 1) {
-    verdict.evidence += fmt::format("; the steady state covers only {:.0f}% of the workers", std::floor(100 * part));
+    leave_untested(verdict, fmt::format("the steady state covers only {:.0f}% of the workers", std::floor(100 * part)));
     if (whole && fair_whole && is_slower(*whole, *fair_whole) && is_slower(slowdown, fair_slowdown)) {
       add_breach(verdict, "slower than fair sharing");
     }
@@ -117,8 +126,11 @@ Verdict check_gain(const Scenario& scenario, const Figures& figures, const Figur
     verdict.outcome = Verdict::Outcome::kept;
   } else if (is_slower(slowdown, fair_slowdown)) {
     add_breach(verdict, "slower than fair sharing");
-  } else if (fair_slowdown < kUncontended * min_slowdown(scenario) || !do_jobs_share_a_link(scenario)) {
-    verdict.evidence += "; there is nothing to gain";
+  } else if (!do_jobs_share_a_link(scenario)) {
+    leave_untested(verdict, "there is nothing to gain, since no two jobs share a link");
+  } else if (fair_slowdown < kUncontended * min_slowdown(scenario)) {
+    leave_untested(verdict,
+                   "there is nothing to gain, since fair sharing is within 5% of the best that the load allows");
   } else {
     add_breach(verdict, "no measurable gain over fair sharing");
   }

@@ -4,6 +4,7 @@
 
 #include "os/short_slice.h"
 #include "os/transport_clock.h"
+#include "workload/absence_log.h"
 #include "workload/worker.h"
 
 namespace taketurns {
@@ -32,7 +33,8 @@ void run_worker(const Scenario& scenario, Fabric& fabric, const WorkerLaunch& la
   status.is_ready = true;
   const Time origin = launch.await_origin();
   const auto scenario_time = [clock = TransportClock(launch.slow), origin] { return clock.now() - origin; };
-  FileLog log(launch.run_folder, launch.id, scenario_time);
+  FileLog file(launch.run_folder, launch.id, scenario_time);
+  AbsenceLog log(file, launch.slow);
 
   Transport& transport = loop->transport();
   std::optional<Duration> last_progress;

@@ -23,6 +23,12 @@ std::string slowdown_text(std::optional<double> slowdown) {
   return slowdown ? fmt::format("{:.3f}", *slowdown) : kNone;
 }
 
+std::string settling_text(const SteadyState& steady_state) {
+  if (!steady_state.took_turns()) return "not in turns";
+  const std::optional<size_t> iterations = steady_state.settled_after();
+  return iterations ? fmt::to_string(*iterations) : kNone;
+}
+
 std::string change_text(std::optional<double> slowdown, std::optional<double> before) {
   return slowdown && before ? fmt::format("{:+.1f}%", 100 * (*slowdown / *before - 1)) : kNone;
 }
@@ -54,8 +60,7 @@ Column figures_of(const JudgedRun& judged, const Report& report) {
       {"slowdown of the slowest job", steady(&SteadyState::worst_job_slowdown)},
       {"slowdown from iteration 5", steady(&SteadyState::slowdown_from_iteration_5)},
       {"time lost to contention", slowdown_text(judged.time_lost)},
-      {"settled after iteration",
-       steady_state && steady_state->settled_after ? fmt::to_string(*steady_state->settled_after) : kNone},
+      {"settled after iteration", steady_state ? settling_text(*steady_state) : kNone},
       {"order swaps", steady_state ? fmt::format("{:.1f}%", 100 * steady_state->order_swaps) : kNone},
       {"bursts judged", fmt::to_string(bounds.judged)},
       {"bursts excused", fmt::to_string(bounds.excused)},
@@ -153,7 +158,7 @@ std::string comparison_text(const Report& report) {
     const auto remark = [&](const std::string& line) { remarks += printable(judged.label + ": " + line) + '\n'; };
     for (const Verdict& verdict : judged.audit.promises) {
       if (verdict.outcome != Verdict::Outcome::broken) continue;
-      remark(verdict.promise + ": " + (verdict.breaches.empty() ? verdict.evidence : verdict.breaches.front()));
+      remark(verdict.promise + ": " + (verdict.breaches.empty() ? verdict.explanation() : verdict.breaches.front()));
     }
     if (!judged.audit.baseline_remark.empty()) remark(judged.audit.baseline_remark);
     std::ranges::for_each(judged.warnings, remark);

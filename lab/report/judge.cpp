@@ -123,7 +123,7 @@ Report judge_runs(std::span<const std::filesystem::path> folders) {
     if (judged.fair) {
       judged.savings = compute_savings(judged.figures.whole_run, report[*judged.fair].figures.whole_run);
     } else {
-      judged.audit.promises.back().evidence = why_not_compared(judged, report);
+      judged.audit.promises.back().why_untested = why_not_compared(judged, report);
     }
     judged.time_lost = time_lost(judged.run, runs);
   }

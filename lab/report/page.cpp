@@ -174,7 +174,7 @@ Json run_json(const JudgedRun& judged, Duration end) {
   if (judged.savings) json["savings"] = savings_json(*judged.savings, scenario);
   for (const Event& event : events) json["faults"].push_back(fault_json(scenario, event, crossing, end));
   for (const Verdict& verdict : judged.audit.promises) {
-    std::vector<std::string> details = {verdict.evidence};
+    std::vector<std::string> details = {verdict.explanation()};
     details.insert(details.end(), verdict.breaches.begin(), verdict.breaches.end());
     details.insert(details.end(), verdict.notes.begin(), verdict.notes.end());
     json["verdicts"].push_back({{"outcome", to_string(verdict.outcome)}, {"details", details}});

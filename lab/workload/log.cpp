@@ -14,11 +14,11 @@ namespace taketurns {
 namespace {
 
 constexpr std::string_view kHeader = "nanoseconds,life,kind,error,peer,generation,iteration,offset,digest";
-constexpr std::array<std::string_view, 20> kKindNames = {
-    "started",          "ephemeral",       "lost_disk", "generation",   "resumed",        "finished",
-    "closed",           "sender_opened",   "sent",      "acknowledged", "sender_stalled", "sender_flowing",
-    "sender_failed",    "receiver_opened", "held",      "committed",    "corrupt",        "receiver_stalled",
-    "receiver_flowing", "receiver_failed"};
+constexpr std::array<std::string_view, 21> kKindNames = {
+    "started",          "ephemeral",        "lost_disk",       "generation", "resumed",      "finished",
+    "closed",           "absent",           "sender_opened",   "sent",       "acknowledged", "sender_stalled",
+    "sender_flowing",   "sender_failed",    "receiver_opened", "held",       "committed",    "corrupt",
+    "receiver_stalled", "receiver_flowing", "receiver_failed"};
 static_assert(kKindNames.size() == static_cast<size_t>(LogKind::receiver_failed) + 1);
 constexpr size_t kKindColumn = 2;
 constexpr size_t kDigestDigits = 16;

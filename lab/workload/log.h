@@ -20,6 +20,7 @@ enum class LogKind : uint8_t {
   resumed,     ///< It began its first compute in this life or generation, that of `iteration`.
   finished,    ///< No burst may start any more, and all that it sent is acknowledged.
   closed,      ///< The last line of a whole file, which read_log() leaves out.
+  absent,      ///< Since the entry before, it had work to do but was on no core for `offset` nanoseconds.
 
   sender_opened,  ///< At `offset`, by the state folder.
   sent,           ///< It handed the flow's part of burst `iteration`, which ends at `offset`, to the transport.
@@ -47,6 +48,10 @@ struct LogEntry {
   uint64_t iteration = 0;
   uint64_t offset = 0;
   uint64_t digest = 0;  ///< Of the stream up to `offset`, where the transport gives one.
+
+  static LogEntry absence(Duration length) {
+    return {.kind = LogKind::absent, .offset = static_cast<uint64_t>(length.count())};
+  }
 
   bool operator==(const LogEntry&) const = default;
 };

@@ -320,7 +320,7 @@ TEST_F(TwoHosts, ABusyMachineNeitherKeepsNorBreaksTheFourthPromise) {
       baseline.rhythm->slowdown *= factor;
       const Verdict verdict = audit(run_, ours, &baseline).promises[3];
       EXPECT_EQ(verdict.outcome, Outcome::untested);
-      EXPECT_THAT(verdict.evidence, HasSubstr("too busy"));
+      EXPECT_THAT(verdict.explanation(), HasSubstr("too busy"));
     }
   }
 }

@@ -32,7 +32,9 @@ TEST(Figures, TwoJobsInLockstepTakeExactlyTheirFairShare) {
   const SteadyState steady_state = figures.rhythm.value_or(SteadyState{});
   EXPECT_NEAR(steady_state.slowdown, 1.1, 1e-9);
   EXPECT_NEAR(steady_state.p99_slowdown, 1.1, 1e-9);
-  EXPECT_EQ(steady_state.settled_after, 0);
+  EXPECT_EQ(steady_state.steady_after, 0);
+  EXPECT_NEAR(steady_state.collision_time, 1, 1e-9);
+  EXPECT_EQ(steady_state.settled_after(), std::nullopt);
   EXPECT_EQ(steady_state.order_swaps, 0);
   EXPECT_EQ(figures.bursts[0].equal_share, 20ms);
   EXPECT_NEAR(to_seconds(figures.bursts[0].replay), 0.020, 2e-4);
@@ -50,6 +52,27 @@ TEST(Figures, ABurstWithTheLinkToItselfIsHeldToItsReplay) {
   EXPECT_NEAR(bounds.worst_over_equal_share, 1, 1e-6);
   EXPECT_EQ(bounds.over_replay_bound, record.size());
   EXPECT_EQ(bounds.over_equal_share_bound, 0);
+}
+
+TEST(Figures, SlowBurstsThatKeepApartHaveSettled) {
+  const Scenario scenario = two_switches("10s", pair_jobs(2));
+  const auto steady_state = [&](Duration apart) {
+    Record record;
+    add_iterations(record, scenario, 0, 0s, 30ms);
+    add_iterations(record, scenario, 1, apart, 30ms);
+    return compute_steady_state(scenario, record).value_or(SteadyState{});
+  };
+  EXPECT_EQ(steady_state(60ms).settled_after(), 0);
+  EXPECT_EQ(steady_state(28ms).settled_after(), 0);
+  EXPECT_NEAR(steady_state(25ms).collision_time, 0.5, 0.01);
+  EXPECT_EQ(steady_state(25ms).settled_after(), std::nullopt);
+}
+
+TEST(Figures, BurstsThatFitSideBySideDoNotCollide) {
+  const Scenario scenario = two_switches("10s", pair_jobs(2) + R"(nic = "400Mbit")");
+  Record record;
+  for (const JobId job : {0, 1}) add_iterations(record, scenario, job, 0s, 20ms);
+  EXPECT_EQ(compute_steady_state(scenario, record).value_or(SteadyState{}).settled_after(), 0);
 }
 
 TEST(Figures, ALateHandOverCountsAgainstTheBurst) {
@@ -74,7 +97,7 @@ TEST(Figures, SettlingCountsTheSlowIterationsAtTheStart) {
   record.resize(7);
   add_iterations(record, scenario, 0, record.back().end, 10ms);
   const SteadyState steady_state = compute_steady_state(scenario, record).value_or(SteadyState{});
-  EXPECT_EQ(steady_state.settled_after, 7);
+  EXPECT_EQ(steady_state.settled_after(), 7);
   EXPECT_NEAR(steady_state.slowdown, 1, 1e-9);
 }
 
