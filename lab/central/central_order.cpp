@@ -18,7 +18,7 @@ constexpr Duration kNegligibleTime = 100us;
 
 /// A burst keeps its links to the end of a step, so steps must be short beside most bursts.
 Duration step_length(const Scenario& scenario) {
-  constexpr int kStepsPerBurst = 20;
+  constexpr int kStepsPerBurst = 200;
   constexpr int kMaxSteps = 200'000;
   Duration length = 500us;
   for (const Job& job : scenario.jobs) {
@@ -27,32 +27,25 @@ Duration step_length(const Scenario& scenario) {
   return std::max<Duration>({length, scenario.duration / kMaxSteps, 1us});
 }
 
-void add_active(std::vector<Transfer>& transfers, TimeStep step, std::vector<Transfer*>& active) {
-  for (Transfer& transfer : transfers) {
-    if (transfer.is_active(step)) active.push_back(&transfer);
-  }
-}
-
 /// Plays a copy of each burst under fair sharing as the run goes, so that the scheduler starves none.
 class FairReplay {
  public:
   explicit FairReplay(size_t jobs) : latest_(jobs) {}
 
-  void add(const FluidJob& job, Duration now) {
-    // A job that is served first gains on its copies with each burst, so an old copy gets only so much longer.
-    if (std::vector<Transfer>& last = latest_[job.id()]; part_left(last) > 0 && job.record().back().ok) {
-      const Burst& burst = job.record().back();
-      const Duration until = burst.end + 2 * (burst.end - burst.start);
-      if (until > now) earlier_.push_back({std::move(last), until});
-    }
-    latest_[job.id()] = job.transfers();
+  void add(const FluidJob& job) {
+    latest_[job.id()] = &copies_.emplace_back(Copy{&job, job.record().size(), job.transfers()});
   }
 
   void play(FluidLinks& links, TimeStep step) {
-    earlier_.remove_if([&](const Copy& copy) { return copy.until <= step.from; });
+    copies_.remove_if([&](const Copy& copy) { return copy.has_expired(step.from); });
     active_.clear();
-    for (std::vector<Transfer>& transfers : latest_) add_active(transfers, step, active_);
-    for (Copy& copy : earlier_) add_active(copy.transfers, step, active_);
+    for (Copy& copy : copies_) {
+      for (size_t flow = 0; flow < copy.transfers.size(); ++flow) {
+        // As in the audit's replay, a flow goes on taking its share for as long as it really sends.
+        const bool really_sends = !copy.is_over() && copy.job->transfers()[flow].is_active(step);
+        if (really_sends || copy.transfers[flow].is_active(step)) active_.push_back(&copy.transfers[flow]);
+      }
+    }
     if (active_.empty()) return;
     for (Transfer* transfer : active_) transfer->rate = {};
     links.free();
@@ -62,19 +55,30 @@ class FairReplay {
 
   /// The least that the fair-share time of the job's present burst can still be, in seconds.
   double least_time(const FluidJob& job, Duration now) const {
-    const double left = part_left(latest_[job.id()]);
-    if (left == 0) return to_seconds(last_end(latest_[job.id()]) - job.computed_at());
+    const std::vector<Transfer>& transfers = latest_[job.id()]->transfers;
+    const double left = part_left(transfers);
+    if (left == 0) return to_seconds(last_end(transfers) - job.computed_at());
     return to_seconds(now - job.computed_at()) + left * to_seconds(job.present_step().solo);
   }
 
  private:
   struct Copy {
+    const FluidJob* job;
+    size_t row;  // The real burst's, in the job's record.
     std::vector<Transfer> transfers;
-    Duration until;
+
+    bool is_over() const { return row < job->record().size(); }
+
+    /// A job that is served first gains on its copies with each burst, so an old copy gets only so much longer.
+    bool has_expired(Duration now) const {
+      if (!is_over()) return false;
+      const Burst& burst = job->record()[row];
+      return !burst.ok || now > burst.end + 2 * (burst.end - burst.start) || part_left(transfers) == 0;
+    }
   };
 
-  std::vector<std::vector<Transfer>> latest_;  // By JobId.
-  std::list<Copy> earlier_;
+  std::list<Copy> copies_;
+  std::vector<const Copy*> latest_;  // By JobId. Valid while the job's burst is under way.
   std::vector<Transfer*> active_;
 };
 
@@ -116,7 +120,7 @@ class Scheduler {
   void play(TimeStep step) {
     links_.set_time(step.from);
     for (FluidJob& job : jobs_) {
-      if (job.begin(step)) replay_.add(job, step.from);
+      if (job.begin(step)) replay_.add(job);
     }
     replay_.play(links_, step);
     queue_.clear();
@@ -131,7 +135,9 @@ class Scheduler {
     for (const auto& [priority, id] : queue_) links_.end_together(jobs_[id].transfers(), step);
     for (const auto& [priority, id] : queue_) {
       active_.clear();
-      add_active(jobs_[id].transfers(), step, active_);
+      for (Transfer& transfer : jobs_[id].transfers()) {
+        if (transfer.is_active(step)) active_.push_back(&transfer);
+      }
       links_.share_fairly(active_);
       jobs_[id].end(step);
     }
