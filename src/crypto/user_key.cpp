@@ -75,17 +75,31 @@ Path configuration_folder() {
   return stated.is_absolute() ? (stated / "").parent_path() : home_folder() / ".config";
 }
 
+/// Whether only root can have made this folder. A missing home in a place like /tmp can be made by anyone.
+bool is_granted_by_root(Path folder) {
+  while (folder.has_relative_path()) {
+    folder = folder.parent_path();
+    struct stat status {};
+    if (stat(folder.c_str(), &status) != 0 || status.st_uid != 0 || (status.st_mode & (S_IWGRP | S_IWOTH)) != 0) {
+      return false;
+    }
+  }
+  return true;
+}
+
 std::optional<UserKey> key_at_home(const Path& configuration) {
   struct stat home {};
   if (stat(configuration.parent_path().c_str(), &home) != 0) return std::nullopt;
   const Path path = configuration / "taketurns" / "key";
-  std::optional<Key> key = read_trusted(path, home.st_uid);
+  // In a container, or on a network file system, the user's own files may show another owner.
+  const uid_t owner = is_granted_by_root(configuration.parent_path()) ? home.st_uid : geteuid();
+  std::optional<Key> key = read_trusted(path, owner);
   // Under sudo the home may be another user's, whom root's private folders would lock out.
   if (!key && (geteuid() != 0 || home.st_uid == 0)) {
     mkdir(configuration.c_str(), S_IRWXU);
     mkdir(path.parent_path().c_str(), S_IRWXU);
     offer_new_key(path);
-    key = read_trusted(path, home.st_uid);
+    key = read_trusted(path, owner);
   }
   return key ? std::optional(found_in(path, *key)) : std::nullopt;
 }

@@ -153,6 +153,19 @@ TEST_F(HostKeyTest, WhatAnotherUserPutsInItsPlaceIsPassedOver) {
   });
 }
 
+TEST_F(HostKeyTest, AHomeOfAnotherOwnerCountsOnlyIfRootMustHaveMadeIt) {
+  on_a_bare_host(0, [] {
+    const fs::path file = "/var/tmp/home/.config/taketurns/key";
+    write_key(file);
+    for (fs::path path = file; path != "/var/tmp"; path = path.parent_path()) {
+      ASSERT_EQ(chown(path.c_str(), kOtherUser, kOtherUser), 0);
+    }
+    EXPECT_EQ(find_user_key().file, "/tmp/taketurns-key-0-0/key");
+    chmod("/var/tmp", 0755);
+    EXPECT_EQ(find_user_key().file, file);
+  });
+}
+
 TEST_F(HostKeyTest, SaysWhatToSetIfNothingCanBeWritten) {
   on_a_bare_host(MS_RDONLY, [] {
     EXPECT_THAT([] { find_user_key(); }, throws_error(ErrorCode::invalid_argument, "set TAKETURNS_KEY"));
