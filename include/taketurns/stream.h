@@ -115,8 +115,6 @@ struct PeerDetails {
   uint64_t crc_bytes = 0;
   /// At a durable sender: its state is about the receiver that it dials. Releases before 0.3 saved no such name.
   bool knows_receiver = false;
-  /// At a receiver: the `stated_size` of the last sender that attached, also in an earlier run.
-  std::optional<uint64_t> stated_size;
 };
 
 struct StreamOptions {
@@ -137,10 +135,6 @@ struct StreamOptions {
   /// Set this on each of thousands of streams if another stream monitors the peer. The stream then sends an eighth of
   /// the heartbeats, but silence takes over 2 s to show, and `timeout` is at least 3 s. Both ends must agree.
   bool slow_heartbeat = false;
-  /// Tells durable streams of one name apart, if both ends set it. An end then serves only a peer that has the state or
-  /// the label of its last one, and otherwise fails with Error(diverged) at its timeout. A receiver that had finished
-  /// also waits for its sender again, until the timeout.
-  uint64_t label = 0;
 };
 
 struct SenderOptions : StreamOptions {
@@ -159,8 +153,6 @@ struct SenderOptions : StreamOptions {
   /// message may go alone. Beyond it SendStream::send() throws Error(invalid_argument), and its default there is
   /// Transport::kDefaultQueueLimit. For a Sender, see Endpoint::open_sender().
   std::optional<Bytes> queue_limit;
-  /// How many bytes the sender means to send in all. A durable receiver saves it, and nothing holds the sender to it.
-  uint64_t stated_size = 0;
 };
 
 struct ReceiverOptions : StreamOptions {
@@ -174,12 +166,6 @@ struct ReceiverOptions : StreamOptions {
   bool prompt_commits = false;
   /// The sender is kept waiting until ReceiveStream::confirm_position(), while the application checks what it holds.
   bool checks_position = false;
-  /// This end stands in for a sender's last receiver even if these bits of their labels differ.
-  uint64_t ignored_label_bits = 0;
-  /// A sender stands in for the last one even if these bits of their labels differ.
-  uint64_t ignored_sender_label_bits = 0;
-  /// The same, but only while the stream is under way.
-  uint64_t sender_label_bits_ignored_under_way = 0;
 };
 
 /// Destroying an unfinished durable stream is like a crash, so it can be opened again. An ephemeral one is aborted.

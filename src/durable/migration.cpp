@@ -23,11 +23,12 @@ std::vector<Cursor> read_places(Decoder& body) {
 StateCopy migrate_copy(uint64_t version, Decoder& header, Decoder& body) {
   StateCopy copy;
   SavedState& state = copy.state;
+  uint64_t label = 0;
   bool kept_crc = false;
   header(copy.writes, state.cursor, state.highest_epoch, state.peer_epoch, state.finished, state.identity,
-         state.peer.identity, state.peer.label, state.peer.receiver_name, kept_crc, state.is_in_doubt,
-         state.holder.incarnation, state.holder.opened, state.peer.address_or_size, state.first_addresses,
-         state.holder.boot_date, state.former_bytes, state.holder.boot);
+         state.peer.identity, label, state.peer.receiver_name, kept_crc, state.is_in_doubt, state.holder.incarnation,
+         state.holder.opened, state.peer.address, state.first_addresses, state.holder.boot_date, state.former_bytes,
+         state.holder.boot);
   header.require(state.is_possible());
   if (version == 2) copy.places = read_places(body);
   if (version == 1 || kept_crc) {

@@ -9,11 +9,8 @@ namespace taketurns {
 /// What an end remembers of the last peer that attached. All are zero until then.
 struct KnownPeer {
   uint64_t identity = 0;
-  uint64_t label = 0;
   uint64_t receiver_name = 0;  // A checksum of the name or address by which the sender reached the receiver.
-  // At a sender, a checksum of the address that a name led to. At a receiver, the size that the sender stated. The
-  // record has no room for a field for each.
-  uint64_t address_or_size = 0;
+  uint64_t address = 0;        // At a sender, a checksum of the address that a name led to.
 
   bool operator==(const KnownPeer&) const = default;
 };
@@ -38,9 +35,9 @@ struct SavedState {
   bool operator==(const SavedState&) const = default;
   static void fields(auto& self, auto& codec) {
     codec(self.cursor, self.highest_epoch, self.peer_epoch, self.finished, self.identity, self.peer.identity,
-          self.peer.label, self.peer.receiver_name, self.is_in_doubt, self.holder.incarnation, self.holder.opened,
-          self.peer.address_or_size, self.first_addresses, self.holder.boot_date, self.former_bytes, self.holder.boot,
-          self.crc_bytes, self.issuer);
+          self.peer.receiver_name, self.is_in_doubt, self.holder.incarnation, self.holder.opened, self.peer.address,
+          self.first_addresses, self.holder.boot_date, self.former_bytes, self.holder.boot, self.crc_bytes,
+          self.issuer);
     codec.require(self.is_possible());
   }
 };

@@ -25,9 +25,6 @@ Inbox::Inbox(Context& context, std::string name, const ReceiverOptions& options,
       committing_(reassembly_.handed_over()),
       committed_(committing_),
       prompt_commits_(options.prompt_commits),
-      ignored_label_bits_(options.ignored_label_bits),
-      ignored_sender_label_bits_(options.ignored_sender_label_bits),
-      sender_label_bits_ignored_under_way_(options.sender_label_bits_ignored_under_way),
       ephemeral_epoch_(ephemeral_epoch),
       is_position_confirmed_(!options.checks_position) {
   if (options.window < Bytes(0) || options.max_message < Bytes(0)) refuse("a size is negative");
@@ -35,7 +32,7 @@ Inbox::Inbox(Context& context, std::string name, const ReceiverOptions& options,
   if (is_before(committed_, file_.saved().cursor) && !seekable_) {
     fail(ErrorCode::history_lost, fmt::format("the receiving application resumes at byte {}, but had committed {}",
                                               committed_.bytes, file_.saved().cursor.bytes));
-  } else if (committed_.ended && file_.saved().finished && label_ == 0 && is_position_confirmed_) {
+  } else if (committed_.ended && file_.saved().finished && is_position_confirmed_) {
     mark_finished();
   }
   if (!resumed_.is_linked) file_.remember({});
@@ -70,7 +67,6 @@ void Inbox::set_blocked(bool blocked) {
 PeerDetails Inbox::peer_details() const {
   PeerDetails peer = details();
   peer.sender_acknowledged = sender_acknowledged_;
-  if (known_peer_.identity != 0) peer.stated_size = known_peer_.address_or_size;
   return peer;
 }
 
@@ -157,6 +153,11 @@ void Inbox::commit(const Cursor& end) {
   notify();
 }
 
+void Inbox::save_commit() {
+  save(committing_, acknowledged_.ended || (file_.wanted().finished && committing_.ended));
+  if (acknowledged_.ended && file_.saved().finished) mark_finished();
+}
+
 void Inbox::on_saved() {
   const SavedState& saved = file_.saved();
   if (saved.cursor.messages > committed_.messages && saved.cursor.messages <= committing_.messages) {
@@ -189,7 +190,7 @@ void Inbox::on_offer(InboxTable& session, const Offer& offer) {
   session_ = &session;
   binding_ = offer.binding;
   session.attach(binding_, *this);
-  known_peer_ = {offer.credentials.identity, offer.label, offer.receiver_name, offer.stated_size};
+  known_peer_ = {offer.credentials.identity, offer.receiver_name};
   first_wait_.cancel();
   first_addresses_ = {};
   sender_acknowledged_ = offer.acknowledged_bytes;
@@ -200,14 +201,13 @@ void Inbox::on_offer(InboxTable& session, const Offer& offer) {
              .committed = committed_,
              .held = reassembly_.whole(),
              .handed_over = reassembly_.handed_over().messages,
-             .label = label_,
              .age_at_offer = fence_.age(),
              .crc_bytes = crc_bytes_};
   const std::optional<Cursor> commit = file_.history().last_within_bytes(offer.acknowledged_bytes);
   if (offer.acknowledged_bytes < committed_.bytes && commit && commit->messages > 0) answer_.last_acknowledged = commit;
   answered_at_.reset();
   announced_ = {};
-  save(committing_, file_.wanted().finished && committing_.ended);
+  save_commit();
   on_offer_repeated();
 }
 
@@ -230,13 +230,7 @@ bool Inbox::admit(InboxTable& session, const Offer& offer) {
                      fmt::format("the sender at {} was refused: {}", to_string(session.peer()), kCause));
     return reset(ErrorCode::incompatible, kCause);
   }
-  if (is_stranger(offer)) {
-    if (label_ != 0 && !peer_heard_) {
-      refusal_.emplace(ErrorCode::diverged,
-                       fmt::format("the sender at {} belongs to another transfer", to_string(session.peer())));
-    }
-    return reject(Detached{offer.binding, Detached::Cause::stranger});
-  }
+  if (is_stranger(offer)) return reject(Detached{offer.binding, Detached::Cause::stranger});
   if (const std::string_view doubt = doubt_about_name(offer); !doubt.empty()) {
     return reject(Detached{.binding = offer.binding, .cause = Detached::Cause::stranger, .reason = doubt});
   }
@@ -271,21 +265,10 @@ bool Inbox::admit(InboxTable& session, const Offer& offer) {
   return verdict == Fence::Verdict::admitted || reject(not_now);
 }
 
-// A peer with another state is taken for the last one on an empty disk, unless its label or its name differs too.
+// A receiver with another state is taken for the sender's last one on an empty disk, unless its name differs too.
 bool Inbox::is_stranger(const Offer& offer) const {
-  const auto differ = [](uint64_t a, uint64_t b) { return a != 0 && b != 0 && a != b; };
-  const bool has_another_label = differ(offer.receiver_label & ~ignored_label_bits_, label_ & ~ignored_label_bits_);
-  const bool has_labels = label_ != 0 && offer.label != 0;
-  const bool seeks_another = offer.knows_receiver && offer.credentials.peer_identity != fence_.credentials().identity &&
-                             (differ(known_peer_.receiver_name, offer.receiver_name) ||
-                              (has_labels && (offer.has_delivered_end || has_another_label)));
-  const bool is_under_way = !committed_.ended && (peer_heard_ || committed_.bytes > 0);
-  const uint64_t telling_bits =
-      ~ignored_sender_label_bits_ & ~(is_under_way ? sender_label_bits_ignored_under_way_ : 0);
-  const bool awaits_another =
-      has_labels && differ(known_peer_.identity, offer.credentials.identity) &&
-      (acknowledged_.ended || differ(known_peer_.label & telling_bits, offer.label & telling_bits));
-  return seeks_another || awaits_another;
+  const bool has_another_name = known_peer_.receiver_name != 0 && known_peer_.receiver_name != offer.receiver_name;
+  return offer.knows_receiver && offer.credentials.peer_identity != fence_.credentials().identity && has_another_name;
 }
 
 // Only the name says that a receiver which has never attached is the last one on an empty disk. So the name must have
@@ -309,6 +292,14 @@ Detached Inbox::detached(const Binding& binding, Detached::Cause cause) const {
   if (state_ == StreamState::finished && cause == Detached::Cause::closed) cause = Detached::Cause::finished;
   if (state_ == StreamState::failed && cause != Detached::Cause::foreign) cause = Detached::Cause::failed;
   return {binding, cause, settled_epoch(), is_position_confirmed_ ? committed_ : Cursor{}};
+}
+
+void Inbox::on_confirmation(const Confirmation& confirmation) {
+  const bool is_own = durable_ && confirmation.receiver_identity == fence_.credentials().identity;
+  if (!is_own || is_over() || !is_position_confirmed_ || !committed_.ended || confirmation.end != committed_) return;
+  peer_heard_ = true;
+  acknowledged_ = committed_;
+  save_commit();
 }
 
 void Inbox::on_reset(const Reset& reset) {
@@ -367,8 +358,7 @@ void Inbox::on_progress(const Progress& progress) {
     acknowledged_ = progress.acknowledged;
     notify();
   }
-  save(committing_, acknowledged_.ended || (file_.wanted().finished && committing_.ended));
-  if (acknowledged_.ended && file_.saved().finished) mark_finished();
+  save_commit();
   pass_on(progress.blocked);
   owe_status({});
 }

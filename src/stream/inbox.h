@@ -36,6 +36,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   void on_offer(InboxTable& session, const Offer& offer);
   void on_offer_repeated();
   void on_progress(const Progress& progress);
+  void on_confirmation(const Confirmation& confirmation);
   void on_reset(const Reset& reset);
   void on_detached();
 
@@ -63,6 +64,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   std::string_view doubt_about_name(const Offer& offer) const;
   void leave_last_words();
   void save_first_addresses();
+  void save_commit();
   bool can_answer() const { return is_position_confirmed_ && settled_epoch() == fence_.credentials().peer_epoch; }
   bool wants_more() const;
   /// The last remembered commit within the messages that the sender has queued again, if it is behind the commit.
@@ -86,9 +88,6 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   Cursor committed_;
   Cursor acknowledged_;
   const bool prompt_commits_;
-  const uint64_t ignored_label_bits_;
-  const uint64_t ignored_sender_label_bits_;
-  const uint64_t sender_label_bits_ignored_under_way_;
   uint64_t& ephemeral_epoch_;
   Time deaf_until_{};
   bool is_position_confirmed_;

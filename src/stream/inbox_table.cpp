@@ -20,6 +20,12 @@ void InboxTable::on_stream_frame(const Frame& frame) {
   } else if (const auto* reset = std::get_if<Reset>(&frame)) {
     Inbox* inbox = attached(reset->binding);
     inbox != nullptr ? inbox->on_reset(*reset) : send_detached(reset->binding);
+  } else if (const auto* confirmation = std::get_if<Confirmation>(&frame)) {
+    // A receiver that is not open may yet be opened, so the sender is left to repeat this.
+    const auto inbox = context_.inboxes.find(confirmation->name);
+    if (inbox == context_.inboxes.end()) return;
+    inbox->second->on_confirmation(*confirmation);
+    send(Detached{confirmation->binding});
   }
 }
 

@@ -22,7 +22,6 @@ Outbox::Outbox(Context& context, StreamFlow& flow, std::string name, const Sende
       flow_(flow),
       urgent_(options.urgent),
       awaits_confirmation_(options.durable && options.awaits_confirmation),
-      stated_size_(std::min(options.stated_size, kMaxCount)),
       queue_(resumed_.start, digest_function(), {saved(), file_.history(), !options.checks_source}),
       burst_(context.bursts, flow.burst_part()),
       resumed_at_(queue_.base()),
@@ -235,7 +234,7 @@ void Outbox::on_frame(const Answer& answer) {
   if (!seekable_ && queue_.base().bytes < answer.crc_bytes && answer.committed.bytes >= bytes_ever_acknowledged())
     return fail_before_crc();
   const KnownPeer before =
-      std::exchange(known_peer_, {answer.credentials.identity, answer.label, flow_.peer_name(), address_checksum()});
+      std::exchange(known_peer_, {answer.credentials.identity, flow_.peer_name(), address_checksum()});
   take_position(before.identity == known_peer_.identity);
   on_queue_changed();
   request_soon();
@@ -327,9 +326,7 @@ void Outbox::on_frame(const Detached& detached) {
     doubt_saved_end({});
     refusal_.emplace(ErrorCode::peer_silent, fmt::format("the receiver there {}", detached.reason));
   } else if (detached.cause == Cause::stranger) {
-    refusal_.emplace(label_ != 0 ? ErrorCode::diverged : ErrorCode::peer_silent,
-                     label_ != 0 ? "the receiver there belongs to another transfer"
-                                 : "the receiver there is not this stream's, and is known by another name");
+    refusal_.emplace(ErrorCode::peer_silent, "the receiver there is not this stream's, and is known by another name");
   }
   was_refused_ |= !has_answer();
   const bool news = has_answer() || detached.sender_epoch > fence_.credentials().highest_epoch;

@@ -92,7 +92,7 @@ class Outbox final : public SendStream, public StreamEnd {
   bool is_replaying() const { return attachment_ == Attachment::answered && !seek_request_; }
   /// Whether the saved peer was reached by the name that this incarnation was opened with.
   bool knows_receiver() const;
-  /// As KnownPeer::address_or_size, for the flow's session.
+  /// As KnownPeer::address, for the flow's session.
   uint32_t address_checksum() const;
   /// State format 1 named no receiver, so the first that is named after it is taken for the same.
   bool has_another_receiver() const { return known_peer_.receiver_name != 0 && !knows_receiver(); }
@@ -162,7 +162,6 @@ class Outbox final : public SendStream, public StreamEnd {
   StreamFlow& flow_;
   const bool urgent_;
   const bool awaits_confirmation_;
-  const uint64_t stated_size_;
   SendQueue queue_;
   BurstAccount burst_;
   Cursor resumed_at_;  // This is where it resumed, until it forgets its digests.

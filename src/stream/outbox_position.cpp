@@ -278,7 +278,7 @@ void Outbox::on_saved() {
 
 // Without a word from the receiver, a saved end counts only for the very same messages, toward the very same peer.
 bool Outbox::may_rely_on_saved_end() const {
-  return saved().ended && !has_another_receiver() && !is_in_doubt_ && !(refusal_ && label_ != 0) && !seek_request_;
+  return saved().ended && !has_another_receiver() && !is_in_doubt_ && !seek_request_;
 }
 
 bool Outbox::needs_no_peer() const {

@@ -157,21 +157,17 @@ void Outbox::prove_source_if_idle() {
 }
 
 Offer Outbox::offer() const {
-  const uint64_t last_address = known_peer_.address_or_size;
+  const uint64_t last_address = known_peer_.address;
   return {.binding = binding_,
           .name = name_,
           .durable = durable_,
           .credentials = fence_.present(),
-          .label = label_,
           .receiver_name = durable_ ? flow_.peer_name() : 0,
           .knows_receiver = durable_ && knows_receiver(),
-          .receiver_label = known_peer_.label,
-          .has_delivered_end = has_delivered_end(),
           .acknowledged_bytes = bytes_ever_acknowledged(),
           .name_is_unconfirmed = !flow_.destination().is_confirmed(),
           .same_address = last_address != 0 && last_address == address_checksum() ? peer() : std::nullopt,
-          .round = offer_round(),
-          .stated_size = stated_size_};
+          .round = offer_round()};
 }
 
 Progress Outbox::progress() const {
@@ -197,6 +193,8 @@ FrameWriter Outbox::last_words() const {
   if (has_lasting_failure()) {
     frames.add(offer());
     frames.add(reset_for(binding_).value());
+  } else if (durable_ && has_delivered_end()) {
+    frames.add(Confirmation{binding_, name_, known_peer_.identity, *last_verified_commit_});
   } else if (has_answer() && reported_commit_.ended) {
     frames.add(progress());
   }

@@ -58,7 +58,6 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
       name_(std::move(name)),
       durable_(options.durable),
       seekable_(options.seekable),
-      label_(options.durable ? options.label : 0),
       timeout_(timeout_of(options)),
       heartbeat_slack_(std::chrono::milliseconds(options.slow_heartbeat ? 1400 : 0)),
       file_(

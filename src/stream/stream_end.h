@@ -120,7 +120,6 @@ class StreamEnd : private SessionWatch::Member {
   const std::string name_;
   const bool durable_;
   const bool seekable_;
-  const uint64_t label_;
   const Duration timeout_;
   const Duration heartbeat_slack_;  // How much further apart than usual an idle stream's heartbeats are.
   CursorFile file_;

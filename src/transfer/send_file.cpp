@@ -62,7 +62,6 @@ class FileSender {
     options.resume_from = resume_from;
     options.checks_source = true;
     options.awaits_confirmation = false;
-    options.stated_size = source_.size();
     stream_.reset();
     stream_ = end_.transport().open_sender(options_.to, stream_name(options_.name), std::move(options));
   }

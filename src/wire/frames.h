@@ -106,7 +106,7 @@ struct Overflows {
 };
 
 using Frame = std::variant<Ack, Window, JobProgressReport, PathProbe, Close, Overflows, Offer, Answer, Progress, Status,
-                           Detached, Reset, Awaited>;
+                           Detached, Reset, Awaited, Confirmation>;
 using FrameWriter = TlvWriter;
 
 }  // namespace taketurns

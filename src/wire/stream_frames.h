@@ -45,22 +45,16 @@ struct Offer {
   std::string_view name;
   bool durable = false;
   Credentials credentials;
-  uint64_t label = 0;
   uint64_t receiver_name = 0;   // See KnownPeer.
-  bool knows_receiver = false;  // The credentials' peer was reached by that name, and had `receiver_label`.
-  uint64_t receiver_label = 0;
-  bool has_delivered_end = false;  // That peer has acknowledged the end to this incarnation.
+  bool knows_receiver = false;  // The credentials' peer was reached by that name.
   uint64_t acknowledged_bytes = 0;
   bool name_is_unconfirmed = false;     // The name server has not answered since this endpoint took the address.
   std::optional<Address> same_address;  // The name leads here, as it did when the credentials' peer was reached.
   Duration round{};                     // It may be repeated as rarely as this, unless it is Awaited.
-  uint64_t stated_size = 0;
 
   static void fields(auto& self, auto& codec) {
-    codec(self.binding, self.name, self.durable, self.credentials, self.label, self.receiver_name, self.knows_receiver,
-          self.receiver_label, self.has_delivered_end, self.acknowledged_bytes, self.name_is_unconfirmed,
-          self.same_address, self.round);
-    if (codec.has_more(self.stated_size != 0)) codec(self.stated_size);
+    codec(self.binding, self.name, self.durable, self.credentials, self.receiver_name, self.knows_receiver,
+          self.acknowledged_bytes, self.name_is_unconfirmed, self.same_address, self.round);
   }
 };
 
@@ -73,6 +67,19 @@ struct Awaited {
   static void fields(auto& self, auto& codec) { codec(self.name); }
 };
 
+/// A closed durable sender says that it has saved the end, to a receiver that may have restarted since it attached.
+/// The reply is a Detached, once there is no more use in repeating this.
+struct Confirmation {
+  static constexpr int kType = 23;
+
+  Binding binding;
+  std::string_view name;
+  uint64_t receiver_identity = 0;
+  Cursor end;
+
+  static void fields(auto& self, auto& codec) { codec(self.binding, self.name, self.receiver_identity, self.end); }
+};
+
 /// The receiver has attached the stream, and gives its position.
 struct Answer {
   static constexpr int kType = 17;
@@ -83,14 +90,13 @@ struct Answer {
   Cursor committed;
   Cursor held;  // The application may yet commit up to here, so the sender goes on from here.
   uint64_t handed_over = 0;
-  uint64_t label = 0;
   Duration age_at_offer{};
   uint64_t crc_bytes = 0;                   // See SavedState.
   std::optional<Cursor> last_acknowledged;  // The last remembered commit within Offer::acknowledged_bytes.
 
   static void fields(auto& self, auto& codec) {
-    codec(self.binding, self.credentials, self.seekable, self.committed, self.held, self.handed_over, self.label,
-          self.age_at_offer, self.crc_bytes, self.last_acknowledged);
+    codec(self.binding, self.credentials, self.seekable, self.committed, self.held, self.handed_over, self.age_at_offer,
+          self.crc_bytes, self.last_acknowledged);
   }
 };
 

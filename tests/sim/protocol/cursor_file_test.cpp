@@ -14,8 +14,8 @@ namespace taketurns {
 namespace {
 
 const std::string kName = CursorFile::name_for("golden", "receiver");
-constexpr SavedState kOlder{{7, 5'000'000'000, 0x0123456789abcdef}, 3, 200, false, 11, {12, 13, 14}};
-constexpr SavedState kNewer{{8, 5'000'000'000, 0x0123456789abcdef, true}, 3, 201, true, 11, {15, 16, 17}, true};
+constexpr SavedState kOlder{{7, 5'000'000'000, 0x0123456789abcdef}, 3, 200, false, 11, {12, 14}};
+constexpr SavedState kNewer{{8, 5'000'000'000, 0x0123456789abcdef, true}, 3, 201, true, 11, {15, 17}, true};
 
 SavedState as_version_1(const SavedState& state) {
   return {.cursor = state.cursor,
@@ -98,7 +98,7 @@ TEST_F(CursorFileTest, HasRoomForTheStateOfALongLife) {
                          .highest_epoch = 1 << 27,
                          .peer_epoch = 1 << 27,
                          .identity = kRandom,
-                         .peer = {kRandom, kRandom, kRandom, UINT32_MAX},
+                         .peer = {kRandom, kRandom, UINT32_MAX},
                          .holder = {kRandom, kDate, kDate, HostTime::kMaxBoot},
                          .former_bytes = kBytes};
   save(state);

@@ -166,5 +166,28 @@ TEST_F(FinishedSender, DoesNotWaitForAReceiverThatHasClosedButStillTellsItsSucce
   EXPECT_TRUE(finishes(sender, b.open_sink(kDurable)));
 }
 
+TEST_P(LastWords, ConfirmTheEndToAReceiverThatRestartsAfterCommittingIt) {
+  for (const Duration away : {Duration{}, Duration(5s)}) {
+    for (Machine* machine : {&a, &b}) machine->host.kill(), machine->host.disk().replace({}), machine->restart();
+    ReceiveStream& first = b.open_receiver({kDurable});
+    SenderOptions options{kDurable};
+    options.awaits_confirmation = false;
+    sender = a.transport->open_sender(b.host.address(), "s", options);
+    sender->finish();
+    bed.run_for(50ms);
+    bed.filter = [this](const sim::Datagram& packet) { return packet.to == a.host.id(); };
+    first.commit(first.receive().value().end);
+    ASSERT_NE(bed.run_until([&] { return sender->state() == StreamState::finished; }), kForever);
+    if (GetParam()) sender.reset();
+    b.host.kill();
+    bed.run_for(away + 1ms);
+    bed.filter = nullptr;
+    b.restart();
+    const ReceiveStream& second = b.open_receiver({kDurable});
+    EXPECT_LT(bed.run_until([&] { return second.state() == StreamState::finished; }), 2s);
+    sender.reset();
+  }
+}
+
 }  // namespace
 }  // namespace taketurns

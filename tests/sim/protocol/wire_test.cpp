@@ -39,20 +39,6 @@ TEST(Frames, UnknownTypesFieldsAndCodesAreSkipped) {
   EXPECT_FALSE(read_tlv(input, frame));
 }
 
-TEST(Frames, AnOfferNeedNotStateASize) {
-  std::vector<size_t> lengths;
-  for (const uint64_t size : {0, 7}) {
-    FrameWriter frames;
-    frames.add(Offer{.name = "s", .stated_size = size});
-    Decoder input(frames.bytes());
-    Frame frame;
-    ASSERT_TRUE(read_tlv(input, frame));
-    EXPECT_EQ(std::get<Offer>(frame).stated_size, size);
-    lengths.push_back(frames.bytes().size());
-  }
-  EXPECT_LT(lengths[0], lengths[1]);
-}
-
 TEST(Frames, TheLargestAckFitsAControlPacket) {
   Ack ack{.next = UINT64_MAX, .run_count = Ack::kMaxRuns, .timing_count = Ack::kMaxTimings};
   ack.runs.fill(UINT32_MAX);

@@ -1,0 +1,47 @@
+// What `send` and `recv` learn of their peer.
+#include "protocol/delivered_stream.h"
+
+namespace taketurns {
+namespace {
+
+const StreamOptions kHasty{.durable = true, .timeout = 2s, .seekable = true};
+
+class DetailsOfAPeer : public DeliveredStream {};
+
+TEST_F(DetailsOfAPeer, ReceiverAnswersOnlyOnceItHasCheckedItsPosition) {
+  deliver_and_finish(kHasty);
+  a.restart();
+  b.restart();
+  ReceiverOptions options{kHasty};
+  options.checks_position = true;
+  ReceiveStream& receiver = b.open_receiver(options);
+  sender = &a.open_sender(b, kHasty);
+  bed.run_for(5s);
+  EXPECT_EQ(sender->state(), StreamState::opening);
+  EXPECT_EQ(receiver.peer_details().sender_acknowledged, sender->queued().bytes);
+  receiver.confirm_position();
+  bed.run_for(100ms);
+  EXPECT_EQ(sender->state(), StreamState::finished);
+  EXPECT_EQ(receiver.state(), StreamState::finished);
+}
+
+TEST_F(DetailsOfAPeer, FailedReceiverLearnsThatItsSenderHasBeenTold) {
+  deliver_all(kHasty);
+  sink->stream->abort("on purpose");
+  bed.run_for(10ms);
+  EXPECT_FALSE(sink->stream->peer_details().is_telling_peer);
+}
+
+TEST_F(DetailsOfAPeer, FailedEndSaysWhenItsPeerHasBeenTold) {
+  sender = &a.open_sender(b, kHasty);
+  sender->abort("on purpose");
+  bed.run_for(1500ms);
+  EXPECT_TRUE(sender->peer_details().is_telling_peer);
+  sink = &b.open_sink(kHasty);
+  bed.run_for(300ms);
+  EXPECT_EQ(failure_of(*sink->stream), ErrorCode::aborted);
+  EXPECT_FALSE(sender->peer_details().is_telling_peer);
+}
+
+}  // namespace
+}  // namespace taketurns
