@@ -117,7 +117,8 @@ typedef struct taketurns_endpoint_options {
 
 typedef struct taketurns_endpoint taketurns_endpoint;
 
-taketurns_result taketurns_endpoint_open(const taketurns_endpoint_options* options, taketurns_endpoint** endpoint);
+taketurns_result taketurns_endpoint_open_sized(size_t options_size, const taketurns_endpoint_options* options,
+                                               taketurns_endpoint** endpoint);
 taketurns_result taketurns_endpoint_address(const taketurns_endpoint* endpoint, char address[TAKETURNS_ADDRESS_SIZE]);
 taketurns_result taketurns_endpoint_declare_burst(taketurns_endpoint* endpoint, uint64_t bytes);
 /// Serves the endpoint for one pass on this thread, and never sleeps. The endpoint's own thread pauses until half a
@@ -166,8 +167,9 @@ typedef struct taketurns_stream_options {
 typedef struct taketurns_sender taketurns_sender;
 
 /// `options` may be NULL.
-taketurns_result taketurns_sender_open(taketurns_endpoint* endpoint, const char* peer, const char* name,
-                                       const taketurns_stream_options* options, taketurns_sender** sender);
+taketurns_result taketurns_sender_open_sized(size_t options_size, taketurns_endpoint* endpoint, const char* peer,
+                                             const char* name, const taketurns_stream_options* options,
+                                             taketurns_sender** sender);
 /// Queues a copy of the message.
 taketurns_result taketurns_sender_send(taketurns_sender* sender, const void* bytes, size_t size, taketurns_wait wait);
 /// Queues the message with no copy. It must not change until `release(context)`, which is called exactly once,
@@ -209,8 +211,8 @@ void taketurns_message_release(taketurns_message* message);
 
 typedef struct taketurns_receiver taketurns_receiver;
 
-taketurns_result taketurns_receiver_open(taketurns_endpoint* endpoint, const char* name,
-                                         const taketurns_stream_options* options, taketurns_receiver** receiver);
+taketurns_result taketurns_receiver_open_sized(size_t options_size, taketurns_endpoint* endpoint, const char* name,
+                                               const taketurns_stream_options* options, taketurns_receiver** receiver);
 /// The next message, which must be released. The stream's end comes as a message too, and is committed like any other.
 taketurns_result taketurns_receiver_receive(taketurns_receiver* receiver, taketurns_wait wait,
                                             taketurns_message* message);
@@ -256,51 +258,17 @@ taketurns_result taketurns_selector_wait(taketurns_selector* selector, uint64_t*
 taketurns_result taketurns_selector_descriptor(taketurns_selector* selector, int* descriptor);
 void taketurns_selector_free(taketurns_selector* selector);
 
-// Statistics: see statistics.h. The commonest have typed fields, and all of them can be had by name.
+// Statistics: see statistics.h. Each is found by its name.
 
 /// The name is the value's path in Python's statistics, such as "flows[0].paths" or "settings.policy".
 typedef struct taketurns_statistic {
   const char* name;
   const char* text;  ///< NULL if the value is a number. Empty if there is no value.
-  double number;
+  double number;     ///< For an error, such as "senders[0].error", this is its taketurns_result.
 } taketurns_statistic;
 
-typedef struct taketurns_flow_statistics {
-  const char* peer;
-  const char* activity;  ///< "idle", "sending", "yielding", "receiver_limited" or "stalled".
-  double bits_per_second;
-  double weight;
-  double queueing_delay;
-  double round_trip;
-  uint64_t bytes_sent;
-  uint64_t bytes_retransmitted;
-} taketurns_flow_statistics;
-
-typedef struct taketurns_stream_status {
-  const char* name;
-  const char* state;  ///< "opening", "flowing", "stalled", "finished" or "failed".
-  const char* peer;   ///< Empty until a receiver has heard from its sender.
-  taketurns_result error;
-  const char* error_message;  ///< Empty unless it has failed.
-} taketurns_stream_status;
-
 typedef struct taketurns_statistics {
-  const taketurns_flow_statistics* flows;
-  size_t flow_count;
-  const taketurns_stream_status* senders;
-  size_t sender_count;
-  const taketurns_stream_status* receivers;
-  size_t receiver_count;
-  uint64_t bursts_completed;
-  uint64_t expected_burst_bytes;
-  double last_burst_time;
-  double last_burst_time_lost;
-  double total_time_lost;
-  double timer_lateness;
-  uint64_t packets_rejected;
-  const char* const* warnings;
-  size_t warning_count;
-  const taketurns_statistic* values;  ///< Every statistic, those above included.
+  const taketurns_statistic* values;
   size_t value_count;
 } taketurns_statistics;
 
@@ -346,8 +314,8 @@ typedef enum taketurns_reduction {
 typedef struct taketurns_group_endpoint taketurns_group_endpoint;
 
 /// `lanes`, unless it is zero, takes the place of the option of that name.
-taketurns_result taketurns_group_endpoint_open(const taketurns_endpoint_options* options, int lanes,
-                                               taketurns_group_endpoint** endpoint);
+taketurns_result taketurns_group_endpoint_open_sized(size_t options_size, const taketurns_endpoint_options* options,
+                                                     int lanes, taketurns_group_endpoint** endpoint);
 taketurns_result taketurns_group_endpoint_address(const taketurns_group_endpoint* endpoint,
                                                   char address[TAKETURNS_ADDRESS_SIZE]);
 taketurns_result taketurns_group_endpoint_declare_burst(taketurns_group_endpoint* endpoint, uint64_t bytes);
@@ -371,8 +339,8 @@ typedef struct taketurns_group_options {
 
 typedef struct taketurns_group taketurns_group;
 
-taketurns_result taketurns_group_open(taketurns_group_endpoint* endpoint, const taketurns_group_options* options,
-                                      taketurns_group** group);
+taketurns_result taketurns_group_open_sized(size_t options_size, taketurns_group_endpoint* endpoint,
+                                            const taketurns_group_options* options, taketurns_group** group);
 /// Fails the group on every rank, and so ends all its operations.
 taketurns_result taketurns_group_abort(taketurns_group* group, const char* reason);
 void taketurns_group_free(taketurns_group* group);
@@ -424,20 +392,7 @@ taketurns_result taketurns_group_receive(taketurns_group* group, void* data, siz
 
 // Options grow from release to release, so the library must know the size of the caller's structure. It takes the
 // fields that the caller lacks as zero, and refuses those that it does not know unless they are zero. The macros below
-// pass the size. A foreign-function interface calls these, or the plain names with the structures of release 0.1.
-
-taketurns_result taketurns_endpoint_open_sized(size_t options_size, const taketurns_endpoint_options* options,
-                                               taketurns_endpoint** endpoint);
-taketurns_result taketurns_sender_open_sized(size_t options_size, taketurns_endpoint* endpoint, const char* peer,
-                                             const char* name, const taketurns_stream_options* options,
-                                             taketurns_sender** sender);
-taketurns_result taketurns_receiver_open_sized(size_t options_size, taketurns_endpoint* endpoint, const char* name,
-                                               const taketurns_stream_options* options, taketurns_receiver** receiver);
-taketurns_result taketurns_group_endpoint_open_sized(size_t options_size, const taketurns_endpoint_options* options,
-                                                     int lanes, taketurns_group_endpoint** endpoint);
-taketurns_result taketurns_group_open_sized(size_t options_size, taketurns_group_endpoint* endpoint,
-                                            const taketurns_group_options* options, taketurns_group** group);
-
+// pass the size. A foreign-function interface calls the functions behind them.
 #define taketurns_endpoint_open(...) taketurns_endpoint_open_sized(sizeof(taketurns_endpoint_options), __VA_ARGS__)
 #define taketurns_sender_open(...) taketurns_sender_open_sized(sizeof(taketurns_stream_options), __VA_ARGS__)
 #define taketurns_receiver_open(...) taketurns_receiver_open_sized(sizeof(taketurns_stream_options), __VA_ARGS__)

@@ -56,7 +56,8 @@ TEST_F(CCollectives, ReduceAndBroadcast) {
   });
   OwnedStatistics statistics;
   ASSERT_OK(taketurns_group_endpoint_statistics(endpoints_[0], &statistics));
-  EXPECT_EQ(statistics->flow_count, 1);
+  ASSERT_NE(taketurns_statistics_find(statistics, "flows[0].peer"), nullptr);
+  EXPECT_EQ(taketurns_statistics_find(statistics, "flows[1].peer"), nullptr);
 }
 
 TEST_F(CCollectives, MoveEvenAndUnevenBlocks) {

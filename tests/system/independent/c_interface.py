@@ -8,6 +8,7 @@ import ctypes
 import itertools
 import math
 import os
+import re
 from ctypes import POINTER, Structure, byref, c_bool, c_char_p, c_double, c_int, c_size_t, c_uint64, c_void_p
 from types import SimpleNamespace
 from typing import Any, Self
@@ -26,10 +27,10 @@ def struct(**fields: Any) -> Any:
 
 
 Wait = struct(timeout=c_double, cancel=c_void_p)
-Place = struct(messages=c_uint64, bytes=c_uint64, digest=c_uint64, ended=c_bool)
+Place = struct(messages=c_uint64, bytes=c_uint64, digest=c_uint64, ended=c_bool, issuer=ctypes.c_uint8 * 7)
 Message = struct(bytes=c_void_p, size=c_size_t, end=Place, owner=c_void_p)
 Blocks = struct(bytes=c_void_p, size=c_size_t, block_sizes=c_void_p)
-Status = struct(name=c_char_p, state=c_char_p, peer=c_char_p, error=c_int, error_message=c_char_p)
+Statistic = struct(name=c_char_p, text=c_char_p, number=c_double)
 EndpointOptions = struct(
     key=c_void_p,
     listen=c_char_p,
@@ -53,14 +54,7 @@ StreamOptions = struct(
 GroupOptions = struct(
     rank=c_int, size=c_int, members=POINTER(c_char_p), name=c_char_p, timeout=c_double, silence=c_double
 )
-StatisticsHead = struct(
-    flows=c_void_p,
-    flow_count=c_size_t,
-    senders=POINTER(Status),
-    sender_count=c_size_t,
-    receivers=POINTER(Status),
-    receiver_count=c_size_t,
-)
+Statistics = struct(values=POINTER(Statistic), value_count=c_size_t)
 FOREVER = Wait(math.inf)
 
 
@@ -75,6 +69,10 @@ def create(name: str, *arguments: object) -> c_void_p:
     return handle
 
 
+def size_of(options: Any) -> c_size_t:
+    return c_size_t(ctypes.sizeof(options))
+
+
 def span(data: Buffer) -> tuple[Any, c_size_t]:
     """A bytearray is given in place, and anything else as a copy."""
     array = ctypes.c_char * len(data)
@@ -86,7 +84,11 @@ def blocks(array: Any) -> Any:
 
 
 def cursor(place: Any) -> Cursor:
-    return Cursor(place.messages, place.bytes, place.digest, place.ended)
+    return Cursor(place.messages, place.bytes, place.digest, place.ended, int.from_bytes(place.issuer, "little"))
+
+
+def c_cursor(place: Cursor) -> Any:
+    return Place(*place[:4], tuple(Cursor(*place).issuer.to_bytes(7, "little")))
 
 
 loans: dict[int, tuple["Sender", Any]] = {}
@@ -115,7 +117,7 @@ class Endpoint:
     def __init__(self, key: Any, listen: str, state_folder: str | None, mtu: int) -> None:
         folder = state_folder.encode() if state_folder else None
         options = EndpointOptions(ctypes.addressof(key), listen.encode(), folder, mtu=mtu)
-        self.handle = create("endpoint_open", byref(options))
+        self.handle = create("endpoint_open_sized", size_of(options), byref(options))
 
     def extend_digest(self, digest: int, data: Buffer) -> int:
         extended = c_uint64(digest)
@@ -123,19 +125,21 @@ class Endpoint:
         return extended.value
 
     def open_sender(self, peer: str, name: str, **options: object) -> "Sender":
-        handle = create("sender_open", self.handle, peer.encode(), name.encode(), byref(StreamOptions(**options)))
+        given = StreamOptions(**options)
+        handle = create("sender_open_sized", size_of(given), self.handle, peer.encode(), name.encode(), byref(given))
         return Sender(self, name, handle)
 
     def open_receiver(self, name: str, resume_from: Cursor | None, window: int, **options: object) -> "Receiver":
-        place = None if resume_from is None else ctypes.pointer(Place(*resume_from))
+        place = None if resume_from is None else ctypes.pointer(c_cursor(resume_from))
         given = StreamOptions(resume_from=place, window=window, posted_only=not window, **options)
-        return Receiver(self, name, create("receiver_open", self.handle, name.encode(), byref(given)))
+        return Receiver(self, name, create("receiver_open_sized", size_of(given), self.handle, name.encode(), byref(given)))
 
     def states(self) -> dict[str, str]:
         snapshot = create("endpoint_statistics", self.handle)
-        head = ctypes.cast(snapshot, POINTER(StatisticsHead)).contents
-        streams = head.senders[: head.sender_count] + head.receivers[: head.receiver_count]
-        states = {stream.name.decode(): stream.state.decode() for stream in streams}
+        head = ctypes.cast(snapshot, POINTER(Statistics)).contents
+        texts = {value.name.decode(): (value.text or b"").decode() for value in head.values[: head.value_count]}
+        streams = [found[1] for path in texts if (found := re.fullmatch(r"((senders|receivers)\[\d+\])\.name", path))]
+        states = {texts[f"{stream}.name"]: texts[f"{stream}.state"] for stream in streams}
         library.taketurns_statistics_free(snapshot)
         return states
 
@@ -166,7 +170,7 @@ class Sender(Stream):
             return None
 
     def seek(self, place: Cursor) -> None:
-        call("sender_seek", self.handle, Place(*place))
+        call("sender_seek", self.handle, c_cursor(place))
 
     def send(self, data: Buffer, copy: bool = True) -> None:
         array, size = span(bytes(data))
@@ -215,16 +219,16 @@ class Receiver(Stream):
         return SimpleNamespace(size=size, end=cursor(message.end))
 
     def start_commit(self, end: Cursor) -> None:
-        call("receiver_start_commit", self.handle, Place(*end))
+        call("receiver_start_commit", self.handle, c_cursor(end))
 
     def commit(self, end: Cursor) -> None:
-        call("receiver_commit", self.handle, Place(*end), FOREVER)
+        call("receiver_commit", self.handle, c_cursor(end), FOREVER)
 
 
 class GroupEndpoint:
     def __init__(self, key: Any, listen: str, lanes: int, mtu: int) -> None:
         options = EndpointOptions(ctypes.addressof(key), listen.encode(), mtu=mtu)
-        self.handle = create("group_endpoint_open", byref(options), lanes)
+        self.handle = create("group_endpoint_open_sized", size_of(options), byref(options), lanes)
 
 
 class Operation:
@@ -244,7 +248,7 @@ class Group:
     def __init__(self, endpoint: GroupEndpoint, rank: int, members: list[str], timeout: float, silence: float) -> None:
         addresses = (c_char_p * len(members))(*(member.encode() for member in members))
         options = GroupOptions(rank, len(members), addresses, timeout=timeout, silence=silence)
-        self.handle = create("group_open", endpoint.handle, byref(options))
+        self.handle = create("group_open_sized", size_of(options), endpoint.handle, byref(options))
 
     def __enter__(self) -> Self:
         return self

@@ -39,7 +39,7 @@ def test_the_library_exports_all_of_its_public_interface_and_nothing_else():
     assert [symbol for symbol in exported if not is_public(symbol)] == []
     archives = [*BUILD.glob("src/*/*.a"), *BUILD.glob("bindings/c/*.a")]
     assert {symbol for symbol in symbols(*archives, kinds="T") if is_public(symbol)} - exported == set()
-    assert {"taketurns_endpoint_open", "typeinfo for taketurns::Error", "taketurns::Endpoint::close()"} <= exported
+    assert {"taketurns_endpoint_free", "typeinfo for taketurns::Error", "taketurns::Endpoint::close()"} <= exported
 
 
 @pytest.mark.parametrize(
