@@ -1,4 +1,5 @@
-// Streams whose state files were written by `send` and `recv` of the releases with state format 1.
+// Streams whose state files were written by earlier releases: format 1 by `send` and `recv`, and format 2 by
+// old-state/write.py.
 #include <fstream>
 
 #include "durable/cursor_file.h"
@@ -189,7 +190,39 @@ TEST_P(Upgrade, OutlivesAPowerCutAtAnyMoment) {
 
 INSTANTIATE_TEST_SUITE_P(Releases, Upgrade,
                          testing::Values("20deb52-unfinished", "20deb52-finished", "1d80f44-unfinished",
-                                         "1d80f44-finished"));
+                                         "1d80f44-finished", "1d80f44-then-4e64cbff-unfinished"));
+
+/// The stream began with the fingerprint, so it loses nothing.
+class UpgradeFromFormat2 : public Upgrade {};
+
+TEST_P(UpgradeFromFormat2, Resumes) {
+  restore_both();
+  open(kDurable, kDurable);
+  expect_whole(had_finished() ? 0 : 1, end_after({}));
+}
+
+TEST_P(UpgradeFromFormat2, AcknowledgesEachStepThatIsRepeated) {
+  restore_both();
+  for (int run = 0; run < 2; ++run) {  // The second reads what the first has migrated.
+    for (Machine* machine : {&a, &b}) machine->restart();
+    sink = &b.open_sink(kDurable, "file");
+    sender = &a.open_sender(b, {.durable = true, .resume_from = Cursor{}}, "file");
+    for (uint64_t step = 1; step <= 3; ++step) {
+      sender->send({ByteSpan(source).subspan(sender->queued().bytes, 1000)});
+      EXPECT_NE(bed.run_until([&] { return sender->acknowledged().messages == step; }), kForever) << run << " " << step;
+    }
+  }
+}
+
+TEST_P(UpgradeFromFormat2, RefusesOtherBytes) {
+  restore(b, "receiver");
+  source[0] ^= std::byte{1};
+  open(kDurable, kDurable);
+  EXPECT_NE(bed.run_until([&] { return failure_of(*sender) == ErrorCode::diverged; }), kForever);
+  EXPECT_EQ(sender->acknowledged(), Cursor{});
+}
+
+INSTANTIATE_TEST_SUITE_P(Releases, UpgradeFromFormat2, testing::Values("4e64cbff-unfinished", "4e64cbff-finished"));
 
 }  // namespace
 }  // namespace taketurns
