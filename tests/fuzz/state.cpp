@@ -11,12 +11,16 @@
 namespace taketurns {
 namespace {
 
-constexpr size_t kHistorySize = 128;
+constexpr size_t kHistorySize = 256;
 
-// A few places with a sound checksum, as they follow the record in format 2.
+// A few places with a sound checksum, as they follow the header. From format 3 on, the state comes before them.
 void put_history(FuzzedDataProvider& input, std::span<std::byte> copy) {
   const std::span body = copy.subspan(kStateCopySize + sizeof(uint64_t));
   Encoder output(body);
+  if (copy[sizeof(uint64_t)] == std::byte{StateCopy::kVersion}) {
+    const std::vector state = input.ConsumeBytes<uint8_t>(input.ConsumeIntegralInRange<size_t>(0, 128));
+    output(std::as_bytes(std::span(state)));
+  }
   const auto count = input.ConsumeIntegralInRange<uint8_t>(0, 4);
   output(count);
   for (uint8_t i = 0; i < count; ++i) {
@@ -34,7 +38,8 @@ void put_state(FuzzedDataProvider& input, Machine& machine, std::string_view rol
   for (const size_t offset : {size_t{0}, CursorFile::kCopyStride}) {
     const std::span copy = std::span(contents).subspan(offset, kStateCopySize);
     input.ConsumeData(&copy[sizeof(uint64_t)], input.ConsumeIntegralInRange<size_t>(0, 64));
-    if (input.ConsumeBool()) copy[sizeof(uint64_t)] = std::byte{input.ConsumeIntegralInRange<uint8_t>(1, 2)};
+    if (input.ConsumeBool())
+      copy[sizeof(uint64_t)] = std::byte{input.ConsumeIntegralInRange<uint8_t>(1, StateCopy::kVersion)};
     if (input.ConsumeIntegral<uint8_t>() != 1) fix_checksum(name, copy);
     put_history(input, std::span(contents).subspan(offset, kStateCopySize + kHistorySize));
   }

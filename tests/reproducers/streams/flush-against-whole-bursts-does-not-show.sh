@@ -1,6 +1,6 @@
 #!/bin/bash
 # A sender flushes each message, and its receiver commits only whole bursts of four. Each blocks on the other for ever.
-# Neither call has a deadline. The stream shows as stalled, but does not fail at its timeout of 2 s. The control commits
+# Neither call has a deadline. The stream must show as stalled, with that cause, beyond its timeout. The control commits
 # every message.
 . "$(dirname "$0")/../lib/jobs.sh"
 "$TAKETURNS" keygen >key || exit 2
@@ -22,9 +22,9 @@ try:
     stream.flush()
     verdict(False, "the flush succeeded")
 except KeyboardInterrupt:
-    state = stream.status.state
-    verdict(True, f"after 8 s the flush still waits, and the stream is {state}")
-except tt.Error as error: verdict(False, f"the flush failed with {type(error).__name__}: {error}")
+    state, cause = stream.status.state, stream.status.stall_cause
+    verdict(state != "stalled" or "waits for a commit" not in cause, f"after 8 s the flush still waits, and the stream is {state}")
+except tt.Error as error: verdict(True, f"the flush failed with {type(error).__name__}: {error}")
 J
 RANK=1 "$PY" job.py 2>/dev/null &
 RANK=0 timeout --signal=INT 8 "$PY" job.py
