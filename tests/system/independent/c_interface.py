@@ -132,7 +132,9 @@ class Endpoint:
     def open_receiver(self, name: str, resume_from: Cursor | None, window: int, **options: object) -> "Receiver":
         place = None if resume_from is None else ctypes.pointer(c_cursor(resume_from))
         given = StreamOptions(resume_from=place, window=window, posted_only=not window, **options)
-        return Receiver(self, name, create("receiver_open_sized", size_of(given), self.handle, name.encode(), byref(given)))
+        return Receiver(
+            self, name, create("receiver_open_sized", size_of(given), self.handle, name.encode(), byref(given))
+        )
 
     def states(self) -> dict[str, str]:
         snapshot = create("endpoint_statistics", self.handle)
