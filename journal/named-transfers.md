@@ -34,6 +34,11 @@ The plan was to delete it, as one of the guesses. But a name says which file is 
 several hosts. Without the list, `send` either exits 0 toward a host that is down and never had the file, or fails when it is run again toward an earlier host.
 The list records facts, so it stays, with one for each name.
 
+## What remains
+
+An end that finished under release 0.1 or 0.2 has only a CRC of its file. With no peer it exits 0 if that matches, so it misses a change that keeps
+the CRC. Failing instead would break the rerun of every such transfer, and the file's times would be another guess.
+
 ## What was checked
 
 All the batch reproducers pass with a name for each file. `upgraded-transfer-resumes` passes with real builds of releases 0.1, 0.2 and 0.3,
