@@ -25,8 +25,7 @@ void AttentionMeter::begin(Operation::Counted counted) {
   const Time now = real_now();
   if (waiters_++ == 0) waiting_since_ = now;
   if (counted == Operation::Counted::yes && counted_waiters_++ == 0) counted_since_ = now;
-  polled_after_.reset();
-  polled_ = {};
+  polls_ = counted_polls_ = {};
 }
 
 void AttentionMeter::end(Operation::Counted counted) {
@@ -36,14 +35,19 @@ void AttentionMeter::end(Operation::Counted counted) {
   if (counted == Operation::Counted::yes && --counted_waiters_ == 0) waited_ += now - counted_since_;
 }
 
-void AttentionMeter::poll(uint64_t operations_ended) {
+void AttentionMeter::Polls::add(uint64_t operations_ended, Time now) {
+  const bool goes_on =
+      std::exchange(ended_by_then, operations_ended) == operations_ended && now - last < kMaxGlanceAway;
+  span = goes_on ? span + (now - last) : Duration(0);
+  last = now;
+}
+
+void AttentionMeter::poll(uint64_t operations_ended, Operation::Counted counted) {
   const std::lock_guard lock(mutex_);
   if (waiters_ > 0) return;
   const Time now = real_now();
-  const bool goes_on =
-      std::exchange(polled_after_, operations_ended) == operations_ended && now - last_poll_ < kMaxGlanceAway;
-  polled_ = goes_on ? polled_ + (now - last_poll_) : Duration(0);
-  last_poll_ = now;
+  polls_.add(operations_ended, now);
+  if (counted == Operation::Counted::yes) counted_polls_.add(operations_ended, now);
 }
 
 void AttentionMeter::extend(Duration more) {
@@ -54,8 +58,8 @@ void AttentionMeter::extend(Duration more) {
 Attention AttentionMeter::read() const {
   const std::lock_guard lock(mutex_);
   const Time now = real_now();
-  return {.waited = waited_ + polled_ + (counted_waiters_ > 0 ? now - counted_since_ : Duration(0)),
-          .waited_at_all = waited_at_all_ + polled_ + (waiters_ > 0 ? now - waiting_since_ : Duration(0))};
+  return {.waited = waited_ + counted_polls_.span + (counted_waiters_ > 0 ? now - counted_since_ : Duration(0)),
+          .waited_at_all = waited_at_all_ + polls_.span + (waiters_ > 0 ? now - waiting_since_ : Duration(0))};
 }
 
 }  // namespace taketurns::collective

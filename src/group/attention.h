@@ -26,11 +26,19 @@ class AttentionMeter {
   void wait_from_now_on();
   /// Polls count as a wait while they follow each other closely, and the number of ended operations stays the same. A
   /// job that looks for a rare message between its steps is not waiting for it.
-  void poll(uint64_t operations_ended);
+  void poll(uint64_t operations_ended, Operation::Counted counted = Operation::Counted::yes);
   void extend(Duration more);
   Attention read() const;
 
  private:
+  struct Polls {
+    void add(uint64_t operations_ended, Time now);
+
+    Time last;
+    std::optional<uint64_t> ended_by_then;
+    Duration span{};
+  };
+
   void begin(Operation::Counted counted);
   void end(Operation::Counted counted);
 
@@ -42,9 +50,9 @@ class AttentionMeter {
   int counted_waiters_ = 0;
   Time counted_since_;
   Duration waited_{};  // In all the waits before counted_since_, less any extension.
-  Time last_poll_;
-  std::optional<uint64_t> polled_after_;  // How many operations had ended by then, unless a wait has begun since.
-  Duration polled_{};
+  // These are since the last wait began.
+  Polls polls_;
+  Polls counted_polls_;
 };
 
 }  // namespace taketurns::collective

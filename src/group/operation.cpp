@@ -127,11 +127,11 @@ void Operation::State::spread_failure() const {
 
 void Operation::extend_timeout(Duration more) const { state_->attention_.extend(more); }
 
-bool Operation::done() const { return state_->poll(); }
+bool Operation::done() const { return state_->poll(Counted::yes); }
 
-bool Operation::State::poll() {
+bool Operation::State::poll(Counted counted) {
   if (is_done()) return true;
-  if (kind_ != Kind::collective) attention_.poll(operations_ended);
+  if (kind_ != Kind::collective) attention_.poll(operations_ended, counted);
   return false;
 }
 
@@ -139,7 +139,7 @@ bool Operation::wait_for(Duration limit, Counted counted) const { return state_-
 
 bool Operation::State::wait_for(Duration limit, Counted counted) {
   if (limit > Duration(0) && !is_done()) block(std::min(limit, kForever), counted);
-  if (!(limit <= Duration(0) && counted == Counted::yes ? poll() : is_done())) return false;
+  if (!(limit <= Duration(0) ? poll(counted) : is_done())) return false;
   if (limit > Duration(0) || counted == Counted::yes) spread_failure();
   return true;
 }

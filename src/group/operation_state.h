@@ -52,7 +52,7 @@ class Operation::State : public std::enable_shared_from_this<State> {
   /// As Operation::wait_for().
   bool wait_for(Duration limit, Counted counted);
   void block(Duration limit, Counted counted);
-  bool poll();
+  bool poll(Counted counted);
   void list_on(Deliveries& deliveries) noexcept;
   /// A send or receive that lacks its peer ends alone, and fails the group once the application waits for it.
   void spread_failure() const;

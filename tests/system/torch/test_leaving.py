@@ -9,6 +9,7 @@ import subprocess
 import sys
 import threading
 import time
+import types
 from datetime import timedelta
 
 import pytest
@@ -135,6 +136,26 @@ def run_in_a_worker(method, ending):
 )
 def test_a_forked_worker_leaves_as_a_script_does(method, ending):
     assert ("saved" in ranks.run(run_in_a_worker, 2, method, ending)[0]) == (ending == "callback")
+
+
+def be_ahead_in_one_group_each():
+    dist.init_process_group("taketurns")
+    groups = [dist.new_group() for _ in range(2)]
+    dist.barrier(groups[dist.get_rank()], async_op=True)
+    dist.barrier()
+    assert isinstance(vars(SystemExit)["code"], types.MemberDescriptorType)
+    assert isinstance(os._exit, types.BuiltinFunctionType)
+
+
+def be_ahead_in_a_worker():
+    (worker := multiprocessing.get_context("fork").Process(target=be_ahead_in_one_group_each)).start()
+    worker.join()
+    assert worker.exitcode == 0
+
+
+@pytest.mark.parametrize("job", [be_ahead_in_one_group_each, be_ahead_in_a_worker])
+def test_ranks_that_exit_with_calls_pending_in_different_groups_do_not_wait_for_each_other(job):
+    ranks.run(job, 2)
 
 
 def end_well_after_a_caught_exit(raises):

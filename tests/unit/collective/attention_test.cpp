@@ -17,6 +17,13 @@ TEST(Attention, RareGlancesAreNoWait) {
   EXPECT_EQ(meter.read().waited, 0s);
 }
 
+TEST(Attention, UncountedPollsCountOnlyForTheLog) {
+  AttentionMeter meter;
+  for (int poll = 0; poll < 1000 && meter.read().waited_at_all == 0s; ++poll) meter.poll(0, Operation::Counted::no);
+  EXPECT_GT(meter.read().waited_at_all, 0s);
+  EXPECT_EQ(meter.read().waited, 0s);
+}
+
 TEST(Attention, AWaitWithItsOwnLimitCountsOnlyForTheLog) {
   AttentionMeter meter;
   for (int slice = 0; slice < 2; ++slice) {

@@ -27,6 +27,8 @@ constexpr int kMaxGenerations = 16;
 /// where it stays.
 constexpr Duration kTimeToStopCalling = std::chrono::milliseconds(100);
 
+constexpr Duration kIdleCheck = std::chrono::milliseconds(50);
+
 std::atomic<bool> has_other_thread_called = false;
 
 Duration time_until(Time end) { return std::max(end - Clock::now(), Duration(0)); }
@@ -119,8 +121,6 @@ class Lingering {
     }
   }
 
-  static constexpr Duration kIdleCheck = std::chrono::milliseconds(50);
-
   std::list<Open> groups_;
   pid_t process_ = getpid();
 };
@@ -132,9 +132,25 @@ bool has_collectives_under_way(SharedGroup& group) {
                              [](const auto& task) { return task->is_collective() && !task->is_finished(); });
 }
 
+/// As Lingering::leave(), for a process that will end without the C library's exit().
+void close_each_once_idle(std::vector<std::shared_ptr<SharedGroup>> groups) {
+  const auto all_close_within = [&groups](Duration slice) {
+    std::erase_if(groups, [](const auto& group) {
+      if (has_collectives_under_way(*group)) return false;
+      group->close();
+      return true;
+    });
+    if (!groups.empty()) std::this_thread::sleep_for(std::min(slice, kIdleCheck));
+    return groups.empty();
+  };
+  while (!groups.empty()) wait_interruptibly(all_close_within, kForever);
+}
+
 void leave_after_success(const std::vector<std::shared_ptr<SharedGroup>>& groups, bool will_finalize) {
   const auto can_linger = [will_finalize](SharedGroup& group) { return will_finalize && !needs_python(group); };
   // A callback may start a collective in any group.
+  if (!will_finalize && std::ranges::none_of(groups, [](const auto& group) { return needs_python(*group); }))
+    return close_each_once_idle(groups);
   bool has_drained = true;
   for (int generation = 0; has_drained && generation < kMaxGenerations; ++generation) {
     has_drained = false;
