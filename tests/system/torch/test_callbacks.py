@@ -6,6 +6,7 @@ import random
 import signal
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 
 import pytest
@@ -145,7 +146,7 @@ def attach_in_time(note, callback, tensor=None):
 
 
 def wait_in_every_way():
-    start()
+    rank, count_calls = start(), dist.group.WORLD._get_sequence_number_for_group
 
     def poll(work):
         while not work.is_completed():
@@ -161,18 +162,22 @@ def wait_in_every_way():
     }
     for name, way in ways.items():
         began, second = threading.Event(), torch.ones(200, 200).t()
+        calls_before = count_calls() + 1 + ("barrier" in name)
 
-        def average(future, began=began, second=second):
+        def average(future, began=began, second=second, calls_before=calls_before):
             began.set()
             time.sleep(0.7)
             future.value()[0].div_(2)
+            while count_calls() < calls_before:
+                time.sleep(0.01)
             dist.all_reduce(second, async_op=True)
 
-        work, _ = attach_in_time(name, average, first := torch.ones(1))
-        began.wait()
-        way(work)
-        assert first == 1, name
-        assert name in ("wait", "poll") or second.min() == 2, name
+        with ThreadPoolExecutor(1) as attacher:  # On rank 1 the callback may run at once, and must follow the barrier.
+            attached = attacher.submit(attach_in_time, name, average, first := torch.ones(1))
+            began.wait()
+            way(None if "barrier" in name else attached.result()[0])
+            assert rank == 1 or first == 1, name
+            assert rank == 1 or name in ("wait", "poll") or second.min() == 2, name
 
 
 def test_every_wait_outlasts_the_callbacks():
