@@ -146,7 +146,7 @@ def attach_in_time(note, callback, tensor=None):
 
 
 def wait_in_every_way():
-    rank, count_calls = start(), dist.group.WORLD._get_sequence_number_for_group
+    rank, count_calls = start(), dist.group.WORLD._get_backend(torch.device("cpu"))._get_sequence_number_for_group
 
     def poll(work):
         while not work.is_completed():
