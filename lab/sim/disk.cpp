@@ -4,8 +4,12 @@
 
 namespace taketurns::sim {
 
-SimulatedDisk::SimulatedDisk(EventQueue& queue, DiskOptions options, Random random, Dispatch dispatch)
-    : queue_(queue), options_(options), random_(random), dispatch_(std::move(dispatch)) {}
+SimulatedDisk::SimulatedDisk(EventQueue& queue, uint32_t host, DiskOptions options, Random random, Dispatch dispatch)
+    : queue_(queue),
+      options_(options),
+      random_(random),
+      dispatch_(std::move(dispatch)),
+      boot_((uint64_t{host} << 32) + 1) {}
 
 std::vector<std::byte> SimulatedDisk::read(const std::string& file, Duration /*timeout*/) {
   for (PendingWrite& write : pending_) {
@@ -59,20 +63,19 @@ void SimulatedDisk::forget_writes() {
   queue_.cancel(*this);
 }
 
-HostTime SimulatedDisk::host_time() const {
-  const Duration now = queue_.now().time_since_epoch();
-  return {now + calendar_offset_, now + uptime_offset_, boot_};
-}
+Uptime SimulatedDisk::uptime() const { return {boot_, queue_.now().time_since_epoch() + uptime_offset_}; }
 
-void SimulatedDisk::skip_time(Duration step) {
-  calendar_offset_ += step;
-  uptime_offset_ += step;
+void SimulatedDisk::skip_time(Duration step) { step < Duration{} ? reboot() : void(uptime_offset_ += step); }
+
+void SimulatedDisk::reboot() {
+  ++boot_;
+  ++lock_;
+  uptime_offset_ = -queue_.now().time_since_epoch();
 }
 
 void SimulatedDisk::lose_power() {
   crash();
-  ++boot_;
-  uptime_offset_ = -queue_.now().time_since_epoch();
+  reboot();
   for (const auto& [file, written] : cached_) {
     const uint64_t fate = random_.below(3);
     if (fate == 0) durable_[file] = written;

@@ -22,15 +22,18 @@ class SimulatedDisk : public Disk, private Timer {
   /// Runs a report on the process that wrote, when that process can run.
   using Dispatch = std::function<void(std::function<void()>)>;
 
-  SimulatedDisk(EventQueue& queue, DiskOptions options, Random random, Dispatch dispatch);
+  /// Each host of a simulation must have another number.
+  SimulatedDisk(EventQueue& queue, uint32_t host, DiskOptions options, Random random, Dispatch dispatch);
   ~SimulatedDisk() override { queue_.cancel(*this); }
 
   std::vector<std::byte> read(const std::string& file, Duration timeout) override;
   void write(const std::string& file, size_t offset, std::vector<std::byte> bytes, Report report) override;
-  HostTime host_time() const override;
-  void step_calendar(Duration step) { calendar_offset_ += step; }
-  /// All of the host's clocks jump.
+  uint64_t lock() const override { return lock_; }
+  Uptime uptime() const override;
+  /// The host's clocks jump. Only a reboot can set them back.
   void skip_time(Duration step);
+  /// The files move to a folder that is made anew, and so has another lock.
+  void renew_folder() { ++lock_; }
 
   /// The process died. Its first few unreported writes reach the page cache, unsynced, and none reports.
   void crash();
@@ -66,6 +69,7 @@ class SimulatedDisk : public Disk, private Timer {
   };
 
   void fire() override;
+  void reboot();
   void write_to_cache(PendingWrite& write);
   void tear(const std::vector<std::byte>& written, std::vector<std::byte>& kept);
 
@@ -77,9 +81,9 @@ class SimulatedDisk : public Disk, private Timer {
   Time hung_until_;
   std::string hung_file_;
   Duration time_each_{};
-  Duration calendar_offset_ = std::chrono::years(1);
   Duration uptime_offset_{};
-  uint32_t boot_ = 1;
+  uint64_t boot_;
+  uint64_t lock_ = boot_;
   Files cached_;
   Files durable_;
   std::deque<PendingWrite> pending_;

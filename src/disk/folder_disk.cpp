@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "durable/digest.h"
 #include "os/background_thread.h"
 
 namespace taketurns {
@@ -25,6 +26,12 @@ std::optional<Error> storage_error(const std::exception_ptr& failure) {
   } catch (const std::exception& error) {
     return Error(ErrorCode::storage, error.what());
   }
+}
+
+// The kernel gives an inode's number to no other file while a process has it open, even if it has been removed.
+uint64_t name_of_lock(uint64_t boot, const StateFolder& folder) {
+  const std::array<uint64_t, 2> inode = folder.inode();
+  return extend_crc(boot, std::as_bytes(std::span(inode))) | 1;
 }
 
 }  // namespace
@@ -102,7 +109,8 @@ class FolderDisk::Queue {
 };
 
 FolderDisk::FolderDisk(std::filesystem::path folder, std::function<void()> wake)
-    : queue_(std::make_shared<Queue>(std::move(folder), std::move(wake))) {}
+    : queue_(std::make_shared<Queue>(std::move(folder), std::move(wake))),
+      lock_(name_of_lock(boot_, queue_->folder.value())) {}
 
 void FolderDisk::close() {
   Queue& queue = *queue_;

@@ -10,7 +10,7 @@
 #include <thread>
 
 #include "disk/state_folder.h"
-#include "os/host_time.h"
+#include "os/boot.h"
 #include "platform/platform.h"
 
 namespace taketurns {
@@ -24,7 +24,8 @@ class FolderDisk final : public Disk {
 
   std::vector<std::byte> read(const std::string& file, Duration timeout) override;
   void write(const std::string& file, size_t offset, std::vector<std::byte> bytes, Report report) override;
-  HostTime host_time() const override { return read_host_time(boot_); }
+  uint64_t lock() const override { return lock_; }
+  Uptime uptime() const override { return {boot_, time_since_boot()}; }
   /// Calls the reports of the writes that have ended.
   void report_finished();
 
@@ -47,8 +48,9 @@ class FolderDisk final : public Disk {
   std::shared_ptr<Job> finish_read(std::unique_lock<std::mutex>& lock, const std::string& file, Duration timeout,
                                    const Meanwhile& meanwhile = nullptr);
 
-  const uint32_t boot_ = read_boot();
+  const uint64_t boot_ = read_boot();
   const std::shared_ptr<Queue> queue_;  // The threads share it, and may outlive this object.
+  const uint64_t lock_;
   std::vector<std::jthread> threads_;
   std::map<std::string, std::shared_ptr<Job>> reads_;  // Reads that read() has not collected and no write has outdated.
 };

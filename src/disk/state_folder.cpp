@@ -86,6 +86,12 @@ void StateFolder::take_lock(const Descriptor& target, const std::string& file) {
   }
 }
 
+std::array<uint64_t, 2> StateFolder::inode() const {
+  struct stat status {};
+  require(fstat(folder_.get(), &status) == 0, "examine", "");
+  return {status.st_dev, status.st_ino};
+}
+
 std::vector<std::byte> StateFolder::read(const std::string& file) {
   const Descriptor source(openat(folder_.get(), file.c_str(), O_RDONLY | O_CLOEXEC));
   if (!source && errno == ENOENT) return {};

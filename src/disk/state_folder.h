@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <filesystem>
 #include <mutex>
 #include <set>
@@ -18,6 +19,8 @@ class StateFolder {
   ~StateFolder();
 
   const std::filesystem::path& path() const { return path_; }
+  /// The numbers of the folder's device and inode.
+  std::array<uint64_t, 2> inode() const;
   /// Makes the file's present contents durable and returns them; nothing if it is missing.
   std::vector<std::byte> read(const std::string& file);
   /// Creates the file if need be, writes and syncs.

@@ -1,34 +1,110 @@
 #include "durable/fence.h"
 
 #include <algorithm>
+#include <cassert>
 
 namespace taketurns {
 namespace {
 
-// A live holder finds a restarted peer within this time.
-constexpr Duration kHolderReturnsWithin = std::chrono::seconds(1);
-// Within this time it usually has. An heir is nearly always the true successor, and may have a short timeout.
-constexpr Duration kHeirsWait = std::chrono::milliseconds(300);
-
-// Two hosts' clocks may run at rates that differ by up to this part.
-constexpr int kClockDriftDivisor = 1000;
+// A live holder usually finds a restarted peer within this time.
+constexpr Duration kHolderReturnsWithin = std::chrono::milliseconds(300);
+// A peer that is kept waiting sends fresh credentials within this time.
+constexpr Duration kPeerRepeatsWithin = std::chrono::milliseconds(500);
+constexpr Duration kPatienceWithoutTimeout = std::chrono::seconds(10);
 
 }  // namespace
 
-Fence::Fence(const Credentials& own, const Clock& clock, Duration timeout)
-    : clock_(clock), timeout_(timeout), opened_(clock.now()), opened_awake_(clock.awake()), own_(own) {
-  own_.epoch_on_disk = own.highest_epoch;
+Fence::Fence(const Credentials& own, const SavedHolder& holder, const Clock& clock, const Disk* disk, Duration timeout)
+    : clock_(clock),
+      disk_(disk),
+      timeout_(timeout),
+      opened_(clock.now()),
+      opened_awake_(clock.awake()),
+      own_(own),
+      freezes_(clock),
+      holder_(holder),
+      is_holder_recalled_(holder.lock != 0) {
+  if (disk == nullptr) return;
+  const Uptime uptime = disk->uptime();
+  const std::optional<Duration> downtime = uptime.since(holder.confirmed);
+  own_.lock = disk->lock();
+  own_.peer_lock = holder.lock;
+  own_.downtime = downtime.value_or(kForever);
+  if (downtime) holder_opened_ = opened_ - with_drift(holder.max_age + *downtime);
+  if (const auto since = uptime.since(holder.admitted))
+    holder_opened_by_ = opened_ - less_drift(holder.min_age + *since);
+  if (holder.awaits_expiry) lease_expires_ = opened_awake_ + kSuccessorsWait;
 }
 
 Credentials Fence::present() const {
   Credentials credentials = own_;
   credentials.age = age();
-  credentials.was_frozen = clock_.awake() - opened_awake_ < age();
+  freezes_.describe(credentials);
+  if (is_retired_) credentials.since_freeze = {};
   return credentials;
 }
 
-Fence::Verdict Fence::admit(const Credentials& peer, uint64_t floor) {
+SavedHolder Fence::holder() const {
+  SavedHolder holder = holder_;
+  holder.awaits_expiry = awaits_expiry();
+  return holder;
+}
+
+Fence::Verdict Fence::admit(const Credentials& peer, std::optional<Time> made_after, uint64_t floor,
+                            Duration unserved) {
+  Verdict verdict = judge_own_lease(peer);
+  if (verdict == Verdict::admitted)
+    verdict = peer.longest_freeze > Duration{} ? judge_frozen_peer(peer, made_after) : judge_awake_peer(peer, unserved);
+  if (verdict == Verdict::admitted) verdict = exchange_epochs(peer, floor);
+  if (verdict == Verdict::admitted) make_holder(peer);
+  return verdict;
+}
+
+Duration Fence::patience() const { return timeout_ < kForever ? timeout_ / 2 : kPatienceWithoutTimeout; }
+
+// Credentials that have waited out this end's freeze in a socket understate the peer's age, so only later ones count.
+Fence::Verdict Fence::judge_own_lease(const Credentials& peer) {
+  if (!has_lapsed(present(), peer)) {
+    lapsed_since_.reset();
+    return Verdict::admitted;
+  }
+  lapsed_since_ = lapsed_since_.value_or(clock_.awake());
+  return clock_.awake() - *lapsed_since_ < kPeerRepeatsWithin ? Verdict::not_now : Verdict::lapsed;
+}
+
+// A peer that has been frozen replaces the holder only if it is certainly the later of the two.
+Fence::Verdict Fence::judge_frozen_peer(const Credentials& peer, std::optional<Time> made_after) {
   if (is_superseded(peer)) return Verdict::peer_is_superseded;
+  if (has_lapsed(peer, present())) return Verdict::peer_has_lapsed;
+  if (disk_ == nullptr || own_.peer_lock == 0 || peer.incarnation == holder_.incarnation) return Verdict::admitted;
+  if (may_be_older_than_holder(peer)) {
+    const auto is_later = [&](Time made) { return made - with_drift(peer.age) >= holder_opened_by_; };
+    if (!is_later(clock_.now())) return Verdict::peer_has_lapsed;
+    if (!made_after || !is_later(*made_after)) {  // It may seem so only because its packet was delayed.
+      if (doubted_.incarnation != peer.incarnation) doubted_ = {peer.incarnation, clock_.awake()};
+      return !made_after || clock_.awake() - doubted_.time < patience() ? Verdict::not_now : Verdict::peer_has_lapsed;
+    }
+  }
+  // This end may have forgotten a later holder, which is given time to come first.
+  const bool must_wait = is_holder_recalled_ && peer.age > age() &&
+                         clock_.awake() - opened_awake_ < std::min(kHolderReturnsWithin, timeout_ / 4);
+  return must_wait ? Verdict::not_now : Verdict::admitted;
+}
+
+// One that is older than the holder is a standby, and takes over once the holder has long been silent.
+Fence::Verdict Fence::judge_awake_peer(const Credentials& peer, Duration unserved) {
+  if (is_superseded(peer)) {
+    if (unserved < patience()) return Verdict::not_now;
+    holder_opened_.reset();
+    return Verdict::admitted;
+  }
+  // If this end cannot date its holder, that has the time to return for which a successor would wait anyway.
+  const bool must_wait = is_holder_recalled_ && !holder_opened_ && may_be_older_than_holder(peer) && peer.age > age() &&
+                         clock_.awake() - opened_awake_ < std::min(kSuccessorsWait, timeout_ / 2);
+  return must_wait ? Verdict::not_now : Verdict::admitted;
+}
+
+Fence::Verdict Fence::exchange_epochs(const Credentials& peer, uint64_t floor) {
   const bool known = peer.incarnation == own_.peer_incarnation;
   const bool foreign = is_foreign(peer);
   // Two incarnations hold the same epoch only if the issuer lost its disk. The second to arrive gets a new epoch.
@@ -36,8 +112,7 @@ Fence::Verdict Fence::admit(const Credentials& peer, uint64_t floor) {
   const bool newcomer = !known && (peer.epoch == 0 || clashes || foreign);
   // A new incarnation must quote the epoch that it replaces. This is a compare-and-swap, which a delayed packet from
   // a dead incarnation cannot win.
-  if (!known && (newcomer ? peer.highest_epoch : peer.epoch) < own_.peer_epoch) return Verdict::peer_is_stale;
-  if (newcomer && must_wait_for_holder(peer)) return Verdict::peer_is_stale;
+  if (!known && (newcomer ? peer.highest_epoch : peer.epoch) < own_.peer_epoch) return Verdict::not_now;
   if (peer.peer_incarnation == own_.incarnation) {
     adopt_epoch(peer.peer_epoch);
   } else {
@@ -45,44 +120,43 @@ Fence::Verdict Fence::admit(const Credentials& peer, uint64_t floor) {
     if (observe_epoch(peer.peer_epoch)) return Verdict::superseded;
   }
   own_.peer_epoch = newcomer ? std::max(peer.highest_epoch, floor) + 1 : std::max(own_.peer_epoch, peer.epoch);
-  own_.peer_incarnation = peer.incarnation;
-  if (std::exchange(own_.peer_identity, peer.identity) != peer.identity) own_.epoch_on_disk = 0;
   return Verdict::admitted;
 }
 
-// A state of format 1 names no holder, which is then known only by having the epoch.
-bool Fence::would_replace_holder(const Credentials& peer) const {
-  const bool has_name = own_.peer_incarnation != 0 || recalled_holder_ != 0;
-  const bool is_holder = has_name ? peer.incarnation == own_.peer_incarnation || peer.incarnation == recalled_holder_
-                                  : peer.epoch >= own_.peer_epoch;
-  return !is_holder && own_.peer_epoch != 0;
+void Fence::make_holder(const Credentials& peer) {
+  if (std::exchange(own_.peer_incarnation, peer.incarnation) == peer.incarnation) return;
+  freezes_.on_new_peer();
+  own_.peer_identity = peer.identity;
+  if (disk_ == nullptr) return;
+  if (own_.peer_lock != 0 && own_.peer_lock != peer.lock) {
+    // Nobody has served or confirmed a recalled holder since this end was opened, so its lease has been running out.
+    const Duration passed = is_holder_recalled_ ? std::min(clock_.awake() - opened_awake_, peer.age) : Duration{};
+    lease_expires_ = clock_.awake() - passed + kSuccessorsWait;
+  }
+  if (peer.lock != holder_.lock) own_.downtime = kForever;
+  holder_.incarnation = peer.incarnation;
+  holder_opened_by_ = clock_.now() - less_drift(peer.age);
+  holder_.admitted = disk_->uptime();
+  holder_.min_age = peer.age;
+  holder_.lock = own_.peer_lock = peer.lock;
 }
 
-// An incarnation that found the latest epoch on its disk was opened after that epoch's holder had attached, unless a
-// restore has made this end issue the epoch again. So it proves nothing, and only shortens a wait.
-bool Fence::is_heir(const Credentials& peer) const {
-  const uint64_t proven_epoch = std::max(peer.epoch_on_disk, own_.peer_incarnation == 0 ? peer.epoch : 0);
-  return peer.peer_identity == own_.identity && proven_epoch >= own_.peer_epoch;
+// Whoever has the holder's lock, or found a state that the holder saved, was opened after it.
+bool Fence::may_be_older_than_holder(const Credentials& peer) const {
+  const uint64_t holder = disk_ != nullptr ? holder_.incarnation : own_.peer_incarnation;
+  return holder != 0 && peer.incarnation != holder && peer.predecessor != (holder & Cursor::kMaxIssuer) &&
+         (peer.lock == 0 || peer.lock != own_.peer_lock);
 }
 
 // A packet's delay only makes its sender seem younger, so a true successor is never refused. Of several packets, the
 // least delayed one counts.
 bool Fence::is_superseded(const Credentials& peer) {
-  if (!would_replace_holder(peer) || !holder_opened_) return false;
-  const Time opened = clock_.now() - (peer.age - peer.age / kClockDriftDivisor);
-  if (peer.incarnation == elder_.incarnation && elder_.opened <= opened) return elder_.opened < *holder_opened_;
+  if (!may_be_older_than_holder(peer) || !holder_opened_) return false;
+  const Time opened = clock_.now() - less_drift(peer.age);
+  if (peer.incarnation == elder_.incarnation && elder_.time <= opened) return elder_.time < *holder_opened_;
   if (opened >= *holder_opened_) return false;
   elder_ = {peer.incarnation, opened};
   return true;
-}
-
-// After a restart, this end may have no date for its holder, or an old one's. So a peer that has slept lets the holder
-// come first.
-bool Fence::must_wait_for_holder(const Credentials& peer) const {
-  const Duration wait =
-      is_heir(peer) ? std::min(kHeirsWait, timeout_ / 4) : std::min(kHolderReturnsWithin, timeout_ / 2);
-  return would_replace_holder(peer) && (!holder_opened_ || recalled_holder_ != 0) && peer.was_frozen &&
-         peer.age > age() && clock_.awake() - opened_awake_ < wait;
 }
 
 bool Fence::is_foreign(const Credentials& peer) const {
@@ -90,16 +164,32 @@ bool Fence::is_foreign(const Credentials& peer) const {
          peer.peer_identity != own_.identity;
 }
 
-Duration Fence::note_holders_age(Time sent, Duration age) {
-  if (std::exchange(recalled_holder_, 0) != 0) holder_opened_.reset();
-  holder_opened_ = std::max(holder_opened_.value_or(Time::min()), sent - age - age / kClockDriftDivisor);
-  return clock_.now() - *holder_opened_;
+void Fence::note_holders_age(Time sent, Duration age) {
+  if (std::exchange(is_holder_recalled_, false)) holder_opened_.reset();
+  holder_opened_ = std::max(holder_opened_.value_or(Time::min()), sent - with_drift(age));
+  if (disk_ != nullptr && dated_.incarnation != holder_.incarnation) date_holder();
 }
 
-void Fence::recall_holder(const DatedHolder& holder, const HostTime& now) {
-  recalled_holder_ = holder.incarnation;
-  const std::optional<Duration> age = holder.age_at(now);
-  if (age) holder_opened_ = opened_ - *age - *age / kClockDriftDivisor;
+// An incarnation that has not met the holder cannot confirm it, since it may have been opened on a restored state.
+bool Fence::confirm_holder(Duration interval) {
+  const bool has_met_it = dated_.incarnation != 0 && dated_.incarnation == holder_.incarnation;
+  if (!has_met_it || !holder_opened_ || clock_.now() - dated_.time < interval) return false;
+  date_holder();
+  return true;
+}
+
+void Fence::date_holder() {
+  assert(holder_opened_);
+  dated_ = {holder_.incarnation, clock_.now()};
+  holder_.confirmed = disk_->uptime();
+  holder_.max_age = std::min(clock_.now() - holder_opened_.value_or(Time()), kForever);
+}
+
+void Fence::disregard_holder() {
+  holder_opened_.reset();
+  is_holder_recalled_ = false;
+  own_.peer_lock = 0;
+  lease_expires_ = Time::min();
 }
 
 void Fence::adopt_epoch(uint64_t epoch) {

@@ -25,10 +25,10 @@ StateCopy migrate_copy(uint64_t version, Decoder& header, Decoder& body) {
   SavedState& state = copy.state;
   uint64_t label = 0;
   bool kept_crc = false;
+  uint64_t of_holder = 0;  // The holder is dropped, since a process of an earlier release can never attach again.
   header(copy.writes, state.cursor, state.highest_epoch, state.peer_epoch, state.finished, state.identity,
-         state.peer.identity, label, state.peer.receiver_name, kept_crc, state.is_in_doubt, state.holder.incarnation,
-         state.holder.opened, state.peer.address, state.first_addresses, state.holder.boot_date, state.former_bytes,
-         state.holder.boot);
+         state.peer.identity, label, state.peer.receiver_name, kept_crc, state.is_in_doubt, of_holder, of_holder,
+         state.peer.address, state.first_addresses, of_holder, state.former_bytes, of_holder);
   header.require(state.is_possible());
   if (version == 2) copy.places = read_places(body);
   if (version == 1 || kept_crc) {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "durable/dated_holder.h"
 #include "durable/host_set.h"
+#include "durable/saved_holder.h"
 #include "wire/codec.h"
 
 namespace taketurns {
@@ -25,19 +25,18 @@ struct SavedState {
   uint64_t identity = 0;  // This is drawn at random by the first opening that finds none.
   KnownPeer peer;
   bool is_in_doubt = false;  // A sender sets this while its last receiver is not known to hold all up to `cursor`.
-  DatedHolder holder;
+  SavedHolder holder;
   HostSet first_addresses;    // Where a receiver first waited, until a sender has attached.
   uint64_t former_bytes = 0;  // A sender had so many acknowledged before it forgot its digests.
   uint64_t crc_bytes = 0;     // The digest continues from an earlier release's CRC of so many bytes.
   uint64_t issuer = 0;        // That of the incarnation which saved this.
 
-  bool is_possible() const { return holder.is_possible() && highest_epoch < kMaxCount && peer_epoch < kMaxCount; }
+  bool is_possible() const { return highest_epoch < kMaxCount && peer_epoch < kMaxCount; }
   bool operator==(const SavedState&) const = default;
   static void fields(auto& self, auto& codec) {
     codec(self.cursor, self.highest_epoch, self.peer_epoch, self.finished, self.identity, self.peer.identity,
-          self.peer.receiver_name, self.is_in_doubt, self.holder.incarnation, self.holder.opened, self.peer.address,
-          self.first_addresses, self.holder.boot_date, self.former_bytes, self.holder.boot, self.crc_bytes,
-          self.issuer);
+          self.peer.receiver_name, self.is_in_doubt, self.holder, self.peer.address, self.first_addresses,
+          self.former_bytes, self.crc_bytes, self.issuer);
     codec.require(self.is_possible());
   }
 };

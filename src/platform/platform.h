@@ -142,12 +142,16 @@ class Crypto {
   virtual std::optional<EphemeralKey> make_ephemeral_key() { return std::nullopt; }
 };
 
-struct HostTime {
-  static constexpr uint32_t kMaxBoot = (1 << 28) - 1;  // A state file has room for no more.
+/// The time since a host's boot. It outlasts a process, and unlike the wall clock it cannot be set.
+struct Uptime {
+  uint64_t boot = 0;  // This names the boot. It is never zero in a reading.
+  Duration time{};
 
-  Duration calendar{};  // The wall clock, which can be stepped.
-  Duration uptime{};
-  uint32_t boot = 0;  // Uptimes can be compared if this is the same. It is zero if it is unknown.
+  /// Empty if the two are not of one boot.
+  std::optional<Duration> since(const Uptime& earlier) const {
+    return boot == earlier.boot && time >= earlier.time ? std::optional(time - earlier.time) : std::nullopt;
+  }
+  bool operator==(const Uptime&) const = default;
 };
 
 /// A folder of small files. A crash may lose or tear any write that has not reported.
@@ -162,8 +166,10 @@ class Disk {
   /// Creates the file if need be, writes and syncs. Writes to one file take effect in order, and before a later
   /// read(). `report` is called later, on the core's thread, and must be followed by Core::poll().
   virtual void write(const std::string& file, size_t offset, std::vector<std::byte> bytes, Report report) = 0;
-  /// The clocks for dates in the files. Unlike the core's clock they outlast the process.
-  virtual HostTime host_time() const { return {}; }
+  /// Names the exclusive lock that this process has on the folder, and is not zero. No two live processes give the same
+  /// name, so a copy of the folder has another.
+  virtual uint64_t lock() const = 0;
+  virtual Uptime uptime() const = 0;
 };
 
 struct Platform {

@@ -24,7 +24,8 @@ class TimedDisk final : public Disk {
     unreported_->insert(number);
   }
 
-  HostTime host_time() const override { return disk_->host_time(); }
+  uint64_t lock() const override { return disk_->lock(); }
+  Uptime uptime() const override { return disk_->uptime(); }
 
   /// How long a write has waited without the disk completing the oldest one. `began` is measured by Clock::awake().
   Duration stuck_for(Time began) const { return clock_.awake() - std::max(began, oldest_reported_at_); }

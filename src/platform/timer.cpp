@@ -19,6 +19,7 @@ void Clock::advance(Time now) {
     const Duration late = now - wake_by_;
     if (late > kMinFreeze) {
       frozen_ += late;
+      freezes_ = {freezes_.at_most + (now - now_), now - now_, now};
     } else {
       absences_.add(late, now);
       if (asleep_) lateness_ += (late - lateness_) / kLatenessSmoothing;

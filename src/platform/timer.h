@@ -13,12 +13,19 @@ class Timer;
 /// An endpoint's present time, and its timers in the order that they are due.
 class Clock {
  public:
+  struct Freezes {
+    Duration at_most{};  // Their sum, if each began when the process was last seen to run.
+    Duration last{};
+    Time last_ended;
+  };
+
   explicit Clock(Time now) : now_(now) {}
 
   Time now() const { return now_; }
   /// The current time minus all the time that this process was frozen. Timeouts use it, so that a pause of this process
   /// is never blamed on a peer.
   Time awake() const { return now_ - frozen_; }
+  const Freezes& freezes() const { return freezes_; }
   /// How late timers have lately been run.
   Duration lateness() const { return lateness_; }
   /// The longest recent absence, which is a time when the thread had work due but was not running.
@@ -56,6 +63,7 @@ class Clock {
   Time sleeps_lightly_until_ = Time::min();
   bool asleep_ = false;
   Duration frozen_{};
+  Freezes freezes_;
   Duration lateness_{};
   Absences absences_;
   uint64_t scheduled_ = 0;

@@ -258,10 +258,10 @@ bool Inbox::admit(InboxTable& session, const Offer& offer) {
   // One new sender must get its Answer before another may replace it, or two would replace each other for ever.
   const bool answer_pending = session_ != nullptr && settled_epoch() != own.peer_epoch;
   if (answer_pending && offer.credentials.incarnation != own.peer_incarnation) return reject(not_now);
-  const Fence::Verdict verdict = admit_peer(offer.credentials, durable_ ? 0 : ephemeral_epoch_);
+  const auto made_after = offer.made_after != 0 ? std::optional(Time(Duration(offer.made_after))) : std::nullopt;
+  const Fence::Verdict verdict = admit_peer(offer.credentials, made_after, durable_ ? 0 : ephemeral_epoch_);
   if (!durable_) ephemeral_epoch_ = std::max(ephemeral_epoch_, own.peer_epoch);
-  if (verdict == Fence::Verdict::superseded) fail_as_superseded();
-  if (verdict == Fence::Verdict::peer_is_superseded) return reset(ErrorCode::fenced, "a later sender has taken over");
+  if (const std::string reason = reason_to_fence(verdict); !reason.empty()) return reset(ErrorCode::fenced, reason);
   return verdict == Fence::Verdict::admitted || reject(not_now);
 }
 
@@ -291,7 +291,12 @@ std::string_view Inbox::doubt_about_name(const Offer& offer) const {
 Detached Inbox::detached(const Binding& binding, Detached::Cause cause) const {
   if (state_ == StreamState::finished && cause == Detached::Cause::closed) cause = Detached::Cause::finished;
   if (state_ == StreamState::failed && cause != Detached::Cause::foreign) cause = Detached::Cause::failed;
-  return {binding, cause, settled_epoch(), is_position_confirmed_ ? committed_ : Cursor{}};
+  return {binding,
+          cause,
+          settled_epoch(),
+          is_position_confirmed_ ? committed_ : Cursor{},
+          {},
+          static_cast<uint64_t>(context_.clock.now().time_since_epoch().count())};
 }
 
 void Inbox::on_confirmation(const Confirmation& confirmation) {
@@ -327,7 +332,8 @@ void Inbox::answer() {
 void Inbox::send_keepalive() {
   session_->send(Status{.binding = binding_,
                         .committed = is_position_confirmed_ ? committed_ : Cursor{},
-                        .waiting = WaitReport::of(waiting())});
+                        .waiting = WaitReport::of(waiting()),
+                        .wakes = fence_.freezes().wake_counts()});
 }
 
 // An unsaved epoch could be issued again after a crash, and an old Offer that quoted it would then displace its holder.
@@ -341,8 +347,11 @@ void Inbox::on_progress(const Progress& progress) {
   last_arrival_ = context_.clock.awake();
   stop_telling();
   if (const std::optional<Reset> failure = reset_for(binding_)) return send_failure(*failure);
-  if (answered_at_ && progress.age_at_answer > Duration{}) note_holders_age(*answered_at_, progress.age_at_answer);
-  if (progress.receiver_epoch == 0) {
+  if (answered_at_ && progress.age_at_answer > Duration{})
+    fence_.note_holders_age(*answered_at_, progress.age_at_answer);
+  fence_.freezes().on_heartbeat(progress.wakes);
+  if (progress.receiver_epoch == 0 || fence_.awaits_expiry()) {
+    if (fence_.awaits_expiry()) save_holder();
     on_opening_heartbeat(progress.waiting.read());
     return send_keepalive();
   }
@@ -414,7 +423,8 @@ std::optional<Status> Inbox::take_status() {
                 is_resting() ? std::min(unheard, silence()) : unheard,
                 wants_more(),
                 blocked_send(),
-                rest_left()};
+                rest_left(),
+                fence_.freezes().wake_counts()};
 }
 
 std::optional<Cursor> Inbox::replayed_place() const {

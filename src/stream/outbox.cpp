@@ -31,7 +31,7 @@ Outbox::Outbox(Context& context, StreamFlow& flow, std::string name, const Sende
       early_request_timer_(context.clock, [this] { send_request(); }),
       digest_timer_(context.clock, [this] { continue_digest(); }) {
   if (context.outboxes.contains(name_)) refuse("a sender of this name is already open");
-  if (has_another_receiver()) fence_.forget_holders_age();  // That one is no successor of this one.
+  if (has_another_receiver()) fence_.disregard_holder();  // That one is no successor of this one.
   if (crc_bytes_ != file_.saved().crc_bytes) forget_digests();
   binding_ = flow.add(*this);
   try {
@@ -191,6 +191,7 @@ void Outbox::seek(const Cursor& given) {
 
 void Outbox::on_new_session() {
   was_refused_ = has_refused_receiver_ = false;
+  refusal_time_ = 0;
   rebind();
   request_soon();
 }
@@ -241,23 +242,18 @@ void Outbox::on_frame(const Answer& answer) {
 }
 
 bool Outbox::admit(const Answer& answer) {
-  switch (admit_peer(answer.credentials)) {
-    case Fence::Verdict::admitted:
-      has_refused_receiver_ = false;
-      if (offered_at_) note_holders_age(*offered_at_, answer.age_at_offer);
-      return true;
-    case Fence::Verdict::peer_is_superseded:
-      has_refused_receiver_ = true;
-      send_reset(static_cast<uint8_t>(ErrorCode::fenced), "a later receiver has taken over");
-      [[fallthrough]];
-    case Fence::Verdict::peer_is_stale:
-      rebind();
-      break;
-    case Fence::Verdict::superseded:
-      fail_as_superseded();
-      stop_telling();
-      break;
+  using Verdict = Fence::Verdict;
+  const Verdict verdict = admit_peer(answer.credentials, offered_at_);
+  if (verdict == Verdict::admitted) {
+    has_refused_receiver_ = false;
+    if (offered_at_) fence_.note_holders_age(*offered_at_, answer.age_at_offer);
+    return true;
   }
+  if (const std::string reason = reason_to_fence(verdict); !reason.empty()) {
+    has_refused_receiver_ = true;
+    send_reset(static_cast<uint8_t>(ErrorCode::fenced), reason);
+  }
+  verdict == Verdict::superseded || verdict == Verdict::lapsed ? stop_telling() : rebind();
   return false;
 }
 
@@ -266,9 +262,11 @@ void Outbox::on_frame(const Status& status) {
     if (state_ == StreamState::finished && status.finished) stop_telling();
     return;
   }
+  if (has_answer()) fence_.freezes().on_heartbeat(status.wakes);
   const Waiting receiver = status.waiting.read();
   if (status.credit.messages_below == 0) {
-    if (!has_answer()) doubt_saved_end(status.committed);
+    has_answer() ? note_progress() : doubt_saved_end(status.committed);
+    linger_until_.reset();
     if (!has_refused_receiver_) on_opening_heartbeat(receiver);
     return;
   }
@@ -329,6 +327,8 @@ void Outbox::on_frame(const Detached& detached) {
     refusal_.emplace(ErrorCode::peer_silent, "the receiver there is not this stream's, and is known by another name");
   }
   was_refused_ |= !has_answer();
+  refusal_time_ = detached.time;
+  refusal_heard_ = context_.clock.awake();
   const bool news = has_answer() || detached.sender_epoch > fence_.credentials().highest_epoch;
   // An ephemeral sender is not fenced, because the receiver decides which sender it accepts.
   if (fence_.observe_epoch(detached.sender_epoch) && durable_ && detached.cause != Cause::foreign) {

@@ -193,6 +193,8 @@ class Outbox final : public SendStream, public StreamEnd {
   Cursor reported_commit_;                 // The latest verified commit that is saved here. Progress frames carry it.
   bool receiver_has_saved_bytes_ = false;  // It is known to have those up to this end's saved cursor.
   Credit credit_;
+  uint64_t refusal_time_ = 0;  // The last Detached::time in this session.
+  Time refusal_heard_;
   std::optional<Time> offered_at_;
   Duration age_at_answer_{};
 

@@ -162,6 +162,8 @@ Offer Outbox::offer() const {
           .name = name_,
           .durable = durable_,
           .credentials = fence_.present(),
+          .made_after =
+              refusal_time_ != 0 ? refusal_time_ + less_drift(context_.clock.awake() - refusal_heard_).count() : 0,
           .receiver_name = durable_ ? flow_.peer_name() : 0,
           .knows_receiver = durable_ && knows_receiver(),
           .acknowledged_bytes = bytes_ever_acknowledged(),
@@ -172,8 +174,9 @@ Offer Outbox::offer() const {
 
 Progress Outbox::progress() const {
   const uint64_t epoch = fence_.credentials().peer_epoch;
+  const bool must_wait = fence_.awaits_expiry() && !is_over() && !is_closing_;
   return {.binding = binding_,
-          .receiver_epoch = file_.saved().peer_epoch == epoch ? epoch : 0,
+          .receiver_epoch = file_.saved().peer_epoch == epoch && !must_wait ? epoch : 0,
           .acknowledged = reported_commit_,
           .hears_receiver = is_over() || silence() < 2 * kHeartbeat + heartbeat_slack_,
           .waiting = WaitReport::of(waiting()),
@@ -183,7 +186,8 @@ Progress Outbox::progress() const {
           .rest = wanted_rest(),
           .blocked = handed_over() >= queue_.end().messages && !queue_.end().ended && !is_used_during_waits_
                          ? context_.waits.token(context_.clock.awake())
-                         : WaitToken{}};
+                         : WaitToken{},
+          .wakes = fence_.freezes().wake_counts()};
 }
 
 // What the flow goes on repeating once this stream is closed.

@@ -14,6 +14,12 @@ constexpr Duration kWaitCheckInterval = std::chrono::milliseconds(100);
 
 constexpr Duration kLongestWaitAlone = std::chrono::seconds(10);
 
+constexpr std::string_view kLapse =
+    "was frozen while its peer was away, so a successor may have taken over. If it has none, reopen the stream";
+
+// All of an endpoint's streams together confirm their silent holders at most once in this time, on average.
+constexpr Duration kConfirmationSpacing = std::chrono::milliseconds(5);
+
 // Checks the options, and returns the disk that they call for.
 Disk* disk_for(Context& context, const std::string& name, const StreamOptions& options) {
   const auto require = [&](bool condition, std::string_view cause) {
@@ -48,6 +54,7 @@ Credentials new_incarnation(Crypto& crypto, const SavedState& saved, bool durabl
   own.incarnation |= 1;
   own.identity = saved.identity != 0 || !durable ? saved.identity : own.incarnation;
   own.peer_identity = saved.peer.identity;
+  own.predecessor = saved.issuer;
   return own;
 }
 
@@ -64,7 +71,8 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
           disk_for(context, name_, options), CursorFile::name_for(name_, role),
           [this](const std::optional<Error>& error) { on_written(error); }, timeout_),
       resumed_(name_, options.resume_from, file_),
-      fence_(new_incarnation(context.platform.crypto, file_.saved(), durable_), context.clock, timeout_),
+      fence_(new_incarnation(context.platform.crypto, file_.saved(), durable_), file_.saved().holder, context.clock,
+             durable_ ? &context.disk : nullptr, timeout_),
       known_peer_(file_.saved().peer),
       is_in_doubt_(file_.saved().is_in_doubt),
       peer_role_(role == "sender" ? "receiver" : "sender"),
@@ -76,7 +84,6 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
         // The copy keeps the callback alive while it destroys this stream.
         if (has_callback_) context_.call_application(*std::shared_ptr(action));
       }) {
-  if (holder_.incarnation != 0) fence_.recall_holder(holder_, context.disk.host_time());
   watchdog_.set_now();
 }
 
@@ -220,21 +227,17 @@ void StreamEnd::fail_with_endpoint(const Error& cause) noexcept {
   if (observer_) observer_();  // The observer is called directly, since timers may never run again.
 }
 
-Fence::Verdict StreamEnd::admit_peer(const Credentials& peer, uint64_t floor) {
-  if (!peer.was_frozen && fence_.is_superseded(peer)) {
-    const Duration unserved = rest_ ? silence() : context_.clock.awake() - last_served_;
-    if (unserved < (timeout_ < kForever ? timeout_ / 2 : kLongestWaitAlone)) return Fence::Verdict::peer_is_stale;
-    fence_.forget_holders_age();
-  }
-  const Fence::Verdict verdict = fence_.admit(peer, floor);
-  if (durable_ && verdict == Fence::Verdict::admitted) holder_.incarnation = peer.incarnation;
+Fence::Verdict StreamEnd::admit_peer(const Credentials& peer, std::optional<Time> made_after, uint64_t floor) {
+  const Fence::Verdict verdict =
+      fence_.admit(peer, made_after, floor, rest_ ? silence() : context_.clock.awake() - last_served_);
+  if (verdict == Fence::Verdict::superseded) fail_as_superseded();
+  if (verdict == Fence::Verdict::lapsed) fail(ErrorCode::fenced, fmt::format("this end {}", kLapse));
   return verdict;
 }
 
-void StreamEnd::note_holders_age(Time sent, Duration age) {
-  const Duration at_most = fence_.note_holders_age(sent, age);
-  if (durable_ && std::exchange(dated_holder_, holder_.incarnation) != holder_.incarnation)
-    holder_ = DatedHolder::of(holder_.incarnation, at_most, context_.disk.host_time());
+std::string StreamEnd::reason_to_fence(Fence::Verdict verdict) const {
+  if (verdict == Fence::Verdict::peer_is_superseded) return fmt::format("a later {} has taken over", peer_role_);
+  return verdict == Fence::Verdict::peer_has_lapsed ? fmt::format("the {} {}", peer_role_, kLapse) : "";
 }
 
 void StreamEnd::fail_as_superseded() { fail(ErrorCode::fenced, "a later incarnation of this end has taken over"); }
@@ -249,9 +252,26 @@ void StreamEnd::refuse(std::string_view cause) const {
 
 void StreamEnd::save(const Cursor& place, bool finished) {
   const Credentials& own = fence_.credentials();
+  write({place, own.highest_epoch, own.peer_epoch, finished, own.identity, known_peer_, is_in_doubt_, fence_.holder(),
+         first_addresses_, place.bytes < former_bytes_ ? former_bytes_ : 0, crc_bytes_, issuer_});
+}
+
+// A silent holder may be frozen. These saves let this end vouch for it even after a quick restart.
+void StreamEnd::confirm_holder() {
+  const auto streams = std::ssize(context_.inboxes) + std::ssize(context_.outboxes);
+  const Duration interval = std::max(kStallAfter / 2, kConfirmationSpacing * streams);
+  if (!file_.wanted().cursor.ended && fence_.confirm_holder(interval)) save_holder();
+}
+
+void StreamEnd::save_holder() {
+  SavedState state = file_.wanted();
+  state.holder = fence_.holder();
+  write(state);
+}
+
+void StreamEnd::write(const SavedState& state) {
   const bool was_writing = file_.is_writing();
-  file_.save({place, own.highest_epoch, own.peer_epoch, finished, own.identity, known_peer_, is_in_doubt_, holder_,
-              first_addresses_, place.bytes < former_bytes_ ? former_bytes_ : 0, crc_bytes_, issuer_});
+  file_.save(state);
   if (was_writing || !file_.is_writing()) return;
   write_began_ = context_.clock.awake();
   watch_wait();
@@ -268,6 +288,7 @@ void StreamEnd::enter(StreamState state) {
   const StreamState earlier = std::exchange(state_, state);
   if (earlier == state) return;
   if (is_over()) end_rest();
+  if (state == StreamState::finished) fence_.retire();
   record_change(earlier);
   notify();
 }
@@ -315,6 +336,8 @@ std::string StreamEnd::stall_cause() const {
   if (own_disk_wait() >= kStallAfter) return "this end's disk does not answer";
   if (peer_disk_wait() >= kStallAfter) return fmt::format("the {}'s disk does not answer", peer_role_);
   if (state_ != StreamState::stalled) return {};
+  if (silence() < kStallAfter && fence_.awaits_expiry())
+    return fmt::format("a new {} waits for the last one's lease to expire", peer_role_);
   if (silence() < kStallAfter && impasse().time >= kStallAfter) return std::string(cause_of(impasse().kind));
   return is_blocked() ? "the data does not reach the receiver" : fmt::format("the {} is silent", peer_role_);
 }
@@ -325,6 +348,8 @@ void StreamEnd::watch() {
   if (telling_until_) watchdog_.set(context_.clock.now() + (*telling_until_ - context_.clock.awake()));
   if (is_over()) return;
   const Duration silent = silence();
+  fence_.freezes().note();
+  if (durable_ && silent >= kStallAfter + heartbeat_slack_) confirm_holder();
   on_watched(timeout_ - silent);
   const bool obstructed = is_obstructed();
   if (std::exchange(was_obstructed_, obstructed) != obstructed) notify();
@@ -339,8 +364,8 @@ void StreamEnd::watch() {
     sleep = std::min(timeout_ - silent, rest_->length);
   }
   watchdog_.set(context_.clock.now() + sleep);
-  // Until it has an epoch, only its own report of a freeze keeps this end from taking a successor's place.
-  if (durable_ && state_ == StreamState::opening) context_.clock.notice_short_freezes_until(watchdog_.due());
+  // No heartbeats wake this end now, and its lease depends on how long it is frozen.
+  if (durable_ && state_ != StreamState::flowing) context_.clock.notice_short_freezes_until(watchdog_.due());
   if (obstructed || file_.is_writing() || impasse().time > Duration{}) watch_wait();
 }
 

@@ -106,10 +106,12 @@ class StreamEnd : private SessionWatch::Member {
   void fail(const Reset& reset);
   /// The peer is not told, and waits as after a crash.
   void fail_alone(ErrorCode code, std::string_view cause);
-  /// As Fence::admit(), but an older peer that has never slept is a standby, which may take over from a silent holder.
-  Fence::Verdict admit_peer(const Credentials& peer, uint64_t floor = 0);
-  /// As Fence::note_holders_age(). The next save keeps the result for later incarnations.
-  void note_holders_age(Time sent, Duration age);
+  /// As Fence::admit(). It fails this end if the verdict is against it.
+  Fence::Verdict admit_peer(const Credentials& peer, std::optional<Time> made_after, uint64_t floor = 0);
+  /// What the peer is told with ErrorCode::fenced. It is empty unless the verdict is against the peer.
+  std::string reason_to_fence(Fence::Verdict verdict) const;
+  /// Saves what the fence knows of the holder, and leaves the rest of the state as it is.
+  void save_holder();
   void fail_as_superseded();
   void throw_if_failed() const;
   [[noreturn]] void refuse(std::string_view cause) const;
@@ -150,6 +152,8 @@ class StreamEnd : private SessionWatch::Member {
     Time end() const { return std::max(began, session->last_trouble()) + length; }
   };
 
+  void write(const SavedState& state);
+  void confirm_holder();
   void on_written(const std::optional<Error>& error);
   Time last_vouched_for() const;
   void on_session_changed() override;
@@ -164,8 +168,6 @@ class StreamEnd : private SessionWatch::Member {
   void fail_at_timeout();
 
   const std::string_view peer_role_;
-  DatedHolder holder_ = file_.saved().holder;
-  uint64_t dated_holder_ = 0;  // The incarnation that this one has last dated.
   std::optional<Error> error_;
   std::optional<std::string> reason_for_peer_;
   Time last_heard_;

@@ -27,14 +27,27 @@ struct Credentials {
   uint64_t peer_epoch = 0;
   uint64_t identity = 0;       // That of this end's state file. It is zero if the stream is ephemeral.
   uint64_t peer_identity = 0;  // That of the last peer, which issued this end's epochs.
-  uint64_t epoch_on_disk = 0;  // What `highest_epoch` was at the opening, if that peer issued it.
+  uint64_t predecessor = 0;    // The SavedState::issuer that this end found at its opening.
   Duration age{};              // The time since the opening, with any for which the process was frozen.
-  bool was_frozen = false;
+  uint64_t lock = 0;           // See Disk::lock(). It is zero if the stream is ephemeral.
+  uint64_t peer_lock = 0;      // That of the last peer.
+  Duration downtime{};         // For this long before the opening, that peer may have been replaced unnoticed.
+  Duration longest_freeze{};   // See Freezes for these two.
+  Duration since_freeze{};     // The time since the first long one began.
 
   static void fields(auto& self, auto& codec) {
     codec(self.incarnation, self.epoch, self.highest_epoch, self.peer_incarnation, self.peer_epoch, self.identity,
-          self.peer_identity, self.epoch_on_disk, self.age, self.was_frozen);
+          self.peer_identity, self.predecessor, self.age, self.lock, self.peer_lock, self.downtime, self.longest_freeze,
+          self.since_freeze);
   }
+};
+
+/// How often an end has woken from a freeze, and the last such count that it has had from its peer.
+struct WakeCounts {
+  uint32_t own = 0;
+  uint32_t echoed = 0;
+
+  static void fields(auto& self, auto& codec) { codec(self.own, self.echoed); }
 };
 
 /// The sender asks to attach a stream. The reply is an Answer, a Detached or a Reset.
@@ -45,6 +58,7 @@ struct Offer {
   std::string_view name;
   bool durable = false;
   Credentials credentials;
+  uint64_t made_after = 0;      // By the receiver's clock, going by its last Detached. It is zero before the first.
   uint64_t receiver_name = 0;   // See KnownPeer.
   bool knows_receiver = false;  // The credentials' peer was reached by that name.
   uint64_t acknowledged_bytes = 0;
@@ -53,8 +67,8 @@ struct Offer {
   Duration round{};                     // It may be repeated as rarely as this, unless it is Awaited.
 
   static void fields(auto& self, auto& codec) {
-    codec(self.binding, self.name, self.durable, self.credentials, self.receiver_name, self.knows_receiver,
-          self.acknowledged_bytes, self.name_is_unconfirmed, self.same_address, self.round);
+    codec(self.binding, self.name, self.durable, self.credentials, self.made_after, self.receiver_name,
+          self.knows_receiver, self.acknowledged_bytes, self.name_is_unconfirmed, self.same_address, self.round);
   }
 };
 
@@ -159,10 +173,11 @@ struct Progress {
   Duration age_at_answer{};  // This is zero once a Status has come.
   Duration rest{};           // An idle stream may ask to go so long without a heartbeat. See SessionWatch.
   WaitToken blocked;         // This is set if the receiver has all that is queued, and the application waits.
+  WakeCounts wakes;
 
   static void fields(auto& self, auto& codec) {
     codec(self.binding, self.receiver_epoch, self.acknowledged, self.hears_receiver, self.waiting, self.replayed,
-          self.impasse, self.age_at_answer, self.rest, self.blocked);
+          self.impasse, self.age_at_answer, self.rest, self.blocked, self.wakes);
   }
 };
 
@@ -184,8 +199,8 @@ struct Credit {
   static void fields(auto& self, auto& codec) { codec(self.posted_below, self.messages_below, self.starting_below); }
 };
 
-/// The receiver's position and credit. Until each end has saved the other's epoch, only `committed` and `waiting`
-/// are valid.
+/// The receiver's position and credit. Until each end has saved the other's epoch, only `committed`, `waiting`
+/// and `wakes` are valid.
 struct Status {
   static constexpr int kType = 19;
 
@@ -199,10 +214,11 @@ struct Status {
   bool wants_more = false;         // The application waits for a message, and will not commit before it has one.
   WaitToken blocked_send;
   Duration rest{};  // What is left of the rest that the receiver has granted.
+  WakeCounts wakes;
 
   static void fields(auto& self, auto& codec) {
     codec(self.binding, self.committed, self.credit, self.finished, self.waiting, self.replayed, self.silence,
-          self.wants_more, self.blocked_send, self.rest);
+          self.wants_more, self.blocked_send, self.rest, self.wakes);
   }
 };
 
@@ -224,9 +240,10 @@ struct Detached {
   uint64_t sender_epoch = 0;        // The latest epoch issued to a sender, if the stream is open here.
   std::optional<Cursor> committed;  // The receiver's last commit, in case its last Status was lost.
   std::string_view reason;          // Why the receiver is a stranger.
+  uint64_t time = 0;                // A reading of the receiver's clock, or zero.
 
   static void fields(auto& self, auto& codec) {
-    codec(self.binding, self.cause, self.sender_epoch, self.committed, self.reason);
+    codec(self.binding, self.cause, self.sender_epoch, self.committed, self.reason, self.time);
   }
 };
 

@@ -44,7 +44,7 @@ worker, receiver = receive()
 old.wake()
 attempt(lambda: stale.send(data=b"stale step 2") and stale.flush(wait=3))
 drop()
-result = attempt(lambda: successor.send(data=b"step 2") and successor.flush(wait=3))
+result = attempt(lambda: successor.send(data=b"step 2") and successor.flush(wait=3 + 3.25))  # A lease passes first.
 texts = receiver.texts()
 verdict(result is not True or "stale step 2" in texts, f"the receiver got {texts}; the successor's flush: {result}")
 PY

@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "faults/search/trial.h"
-#include "support/known_fault.h"
 
 namespace taketurns::faults {
 namespace {
@@ -26,19 +25,13 @@ TEST_P(FaultSearch, BreaksNoPromiseAndReachesTheRareCases) {
   for (const char* situation :
        {"sender failed: fenced", "sender resumed", "receiver resumed", "resumed after the end", "receiver repaired",
         "sender sought ahead", "stalled", "flushed", "flushed behind the receiver", "packet replayed",
-        "silent path set aside", "slow path set aside", "sought during a flush", "sleeper",
+        "silent path set aside", "slow path set aside", "sought during a flush", "sleeper", "replaced while frozen",
         "stranger took an address"}) {
     EXPECT_GT(counts[situation], 0) << situation;
   }
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FaultSearch, testing::Range<uint64_t>(0, 2000, FaultSearch::kSeedsEach));
-
-// To a sender whose state has gone back, that receiver looks just like a sleeper from before the restore.
-TEST(FaultSearchSeed, OpenBugAReceiverWhoseClockJumpsIsFencedAfterARestore) {
-  const std::string violation = run_trial(96950).violation;
-  expect_known_fault(!violation.empty(), violation);
-}
 
 TEST(FaultSearchSeed, ReplaysExactly) {
   const auto trace = [] {

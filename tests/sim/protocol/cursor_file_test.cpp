@@ -47,7 +47,7 @@ class CursorFileTest : public testing::Test {
   }
 
   sim::EventQueue queue;
-  sim::SimulatedDisk disk{queue, {}, Random(1), [](const std::function<void()>& report) { report(); }};
+  sim::SimulatedDisk disk{queue, 0, {}, Random(1), [](const std::function<void()>& report) { report(); }};
 };
 
 TEST_F(CursorFileTest, ReadsVersion1) { EXPECT_EQ(load(golden(1)), as_version_1(kNewer)); }
@@ -93,14 +93,14 @@ TEST_F(CursorFileTest, WritesVersion3) {
 TEST_F(CursorFileTest, HasRoomForTheStateOfALongLife) {
   constexpr uint64_t kRandom = UINT64_MAX;
   constexpr uint64_t kBytes = (uint64_t{1} << 56) - 1;
-  constexpr uint64_t kDate = (uint64_t{1} << 42) - 1;
-  const SavedState state{.cursor = {uint64_t{1} << 48, kBytes, kRandom},
-                         .highest_epoch = 1 << 27,
-                         .peer_epoch = 1 << 27,
-                         .identity = kRandom,
-                         .peer = {kRandom, kRandom, UINT32_MAX},
-                         .holder = {kRandom, kDate, kDate, HostTime::kMaxBoot},
-                         .former_bytes = kBytes};
+  const SavedState state{
+      .cursor = {uint64_t{1} << 48, kBytes, kRandom},
+      .highest_epoch = 1 << 27,
+      .peer_epoch = 1 << 27,
+      .identity = kRandom,
+      .peer = {kRandom, kRandom, UINT32_MAX},
+      .holder = {kRandom, kRandom, true, {kRandom, kForever}, kForever, {kRandom, kForever}, kForever},
+      .former_bytes = kBytes};
   save(state);
   EXPECT_EQ(load(disk.files().at(kName)), state);
 }

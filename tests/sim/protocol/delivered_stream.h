@@ -30,6 +30,16 @@ class DeliveredStream : public testing::Test, protected TwoMachines {
     copy.host.disk().replace(original.host.disk().files());
     return copy;
   }
+  /// From now on, what is sent to `from` reaches `to`.
+  void move_address(const Machine& from, const Machine& to) {
+    bed.filter = [this, from = from.host.id(), to = to.host.id()](const sim::Datagram& packet) {
+      sim::Datagram moved = packet;
+      if (packet.to == from) moved.to = to;
+      if (packet.from == to) moved.from = from;
+      bed.inject(moved, packet.bytes);
+      return false;
+    };
+  }
 
   Sink* sink = nullptr;
   SendStream* sender = nullptr;

@@ -1,5 +1,6 @@
 // Whoever answers at an address with the job's key need not be the peer that a stream is meant for.
 #include "base/host_and_port.h"
+#include "durable/lease.h"
 #include "protocol/no_network.h"
 #include "protocol/two_machines.h"
 #include "wire/handshake.h"
@@ -61,7 +62,7 @@ TEST_F(PeerIdentity, ANameThatIsGoneDoesNotLeadToItsOldAddress) {
   b.restart();
   EXPECT_EQ(time_to_deliver(sender, b.open_sink(kDurable)), kForever);
   addresses_ = {c_.host.address()};
-  EXPECT_LT(time_to_deliver(sender, c_.open_sink(kDurable)), 1s);
+  EXPECT_LT(time_to_deliver(sender, c_.open_sink(kDurable)), kSuccessorsWait + 1s);
 }
 
 TEST_F(PeerIdentity, AStreamResumesThroughAnOutageOfTheNameServer) {
@@ -121,7 +122,7 @@ TEST_F(MovedWorker, IsServedWhereTheNameHasMovedTo) {
   SendStream& sender = attach();
   Machine& elsewhere = bed.add_machine();
   addresses_ = {elsewhere.host.address()};
-  EXPECT_LT(time_to_deliver(sender, move_to(elsewhere)), 2s);
+  EXPECT_LT(time_to_deliver(sender, move_to(elsewhere)), kSuccessorsWait + 2s);
 }
 
 TEST_F(PeerIdentity, AWorkerOnAnEmptyDiskIsServedThoughItHasRestartedSince) {
@@ -142,7 +143,7 @@ TEST_F(PeerIdentity, AnUnansweredStreamFollowsTheName) {
   b.restart();
   bed.run_for(3s);
   addresses_ = {c_.host.address()};
-  EXPECT_LT(time_to_deliver(sender, c_.open_sink(kDurable)), 1200ms);
+  EXPECT_LT(time_to_deliver(sender, c_.open_sink(kDurable)), kSuccessorsWait + 1200ms);
 }
 
 TEST_F(PeerIdentity, ALaterStreamOfTheFlowFollowsTheName) {

@@ -1,6 +1,4 @@
 // Which of several processes and states may hold an end of a stream.
-#include <gtest/gtest-spi.h>
-
 #include "protocol/delivered_stream.h"
 
 namespace taketurns {
@@ -35,7 +33,7 @@ class Succession : public DeliveredStream {
   }
   /// For this long, the address of `b` leads to a receiver on `other`.
   void deliver_to_a_stand_in_for(Duration time) {
-    move_address_to_other();
+    move_address(b, other);
     other.open_sink(kSeekable);
     sender = &a.open_sender(b, kSeekable);
     send_all(*sender);
@@ -55,6 +53,7 @@ class Succession : public DeliveredStream {
     bed.run_for(20s);
     EXPECT_EQ(failure_of(*sleeper), ErrorCode::fenced);
     other.host.resume();
+    bed.filter = nullptr;
     expect_that_the_successor_finishes();
   }
   void cut_off(const Machine& machine) {
@@ -63,16 +62,6 @@ class Succession : public DeliveredStream {
   static void reboot(Machine& machine) {
     machine.host.disk().lose_power();
     machine.restart();
-  }
-  /// From now on, what is sent to `b` reaches `other`.
-  void move_address_to_other() {
-    bed.filter = [this](const sim::Datagram& packet) {
-      sim::Datagram moved = packet;
-      if (packet.to == b.host.id()) moved.to = other.host.id();
-      if (packet.from == other.host.id()) moved.from = b.host.id();
-      bed.inject(moved, packet.bytes);
-      return false;
-    };
   }
 
   Machine& other = bed.add_machine();
@@ -108,28 +97,10 @@ TEST_F(Succession, SenderThatWakesIsFencedThoughItsSuccessorIsAwayWhenTheReceive
   expect_that_the_sleeper_is_fenced_while_its_successor_is_away();
 }
 
-TEST_F(Succession, SenderThatWakesYieldsToTheHolderThoughTheWallClockWasSetForwardAtAReboot) {
-  open_two_senders_and_pause_both();
-  b.host.disk().step_calendar(1h);
-  reboot(b);
-  sink = &b.open_sink(kDurable);
-  a.host.resume();
-  bed.run_for(700ms);
-  EXPECT_EQ(sleeper->state(), StreamState::opening);
-  other.host.resume();
-  expect_that_the_successor_finishes();
-}
-
 TEST_F(Succession, SenderThatWakesIsFencedThoughItsSuccessorIsAwayWhenTheReceiversHostReboots) {
-  open_two_senders_and_pause_both();
+  open_two_senders(kDurable);
+  cut_off(other);
   reboot(b);
-  expect_that_the_sleeper_is_fenced_while_its_successor_is_away();
-}
-
-TEST_F(Succession, SenderThatWakesIsFencedThoughItsSuccessorIsAwayAfterAStepOfTheClock) {
-  open_two_senders_and_pause_both();
-  b.host.disk().step_calendar(std::chrono::years(1));
-  b.restart();
   expect_that_the_sleeper_is_fenced_while_its_successor_is_away();
 }
 
@@ -207,75 +178,100 @@ TEST_F(Succession, PausedSuccessorIsAdmittedWithinAShortTimeout) {
   }
 }
 
-// Only the wall clock spans a reboot.
-TEST_F(Succession, OpenBugASleeperReplacesASuccessorThatIsAwayAfterARebootWithAWrongClock) {
+// The successor has slept as long, so it may have one of its own.
+TEST_F(Succession, TwoSendersThatSleptThroughARebootAreBothFenced) {
   open_two_senders_and_pause_both();
-  b.host.disk().step_calendar(1h);
   reboot(b);
   b.open_sink(kDurable);
-  a.host.resume();
-  bed.run_for(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_of(*sleeper), ErrorCode::fenced), "");
+  for (Machine* machine : {&a, &other}) {
+    machine->host.resume();
+    bed.run_for(10s);
+  }
+  EXPECT_EQ(failure_of(*sleeper), ErrorCode::fenced);
+  EXPECT_EQ(failure_of(*sender), ErrorCode::fenced);
 }
 
-TEST_F(Succession, OpenBugAPausedSuccessorIsFencedAfterARebootWithAWrongClock) {
+TEST_F(Succession, SenderThatWakesDoesNotSeemYoungerForAnOfferThatIsDelayed) {
+  deliver_all(kDurable);
+  // The sleeper's first Offer will quote an epoch that is high enough.
+  wipe(b);
+  a.restart();
+  sleeper = &a.open_sender(b, kDurable);
+  bed.run_for(100ms);
+  a.host.pause();
+  bed.run_for(100ms);
+  sink = &b.open_sink(kDurable);
+  sender = &other.open_sender(b, kDurable);
+  bed.run_for(300ms);
+  b.host.pause();
+  a.host.resume();
+  bed.run_for(1s);
+  b.host.resume();
+  expect_that_the_successor_finishes();
+  EXPECT_EQ(failure_of(*sleeper), ErrorCode::fenced);
+}
+
+// No clock that can be trusted spans a reboot.
+TEST_F(Succession, SenderThatWakesFromAShortPauseIsFencedByARebootedReceiver) {
+  open_a_sender_that_is_paused(kDurable, 100ms, 100ms);
+  sleeper = sender;
+  b.open_sink(kDurable);
+  sender = &other.open_sender(b, kDurable);
+  bed.run_for(300ms);
+  cut_off(other);
+  reboot(b);
+  expect_that_the_sleeper_is_fenced_while_its_successor_is_away();
+}
+
+TEST_F(Succession, PausedSuccessorIsAdmittedByARebootedReceiverOnlyWithinItsLease) {
   for (const bool keeps_disk : {true, false}) {
-    wipe(a);
-    wipe(b);
-    deliver_and_lose_both_ends(keeps_disk);
-    open_a_sender_that_is_paused(kDurable, 100ms, 5s);
-    a.host.resume();
-    b.host.disk().step_calendar(-5s);
-    reboot(b);
-    b.open_sink(kDurable);
-    bed.run_for(2s);
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sender->state(), StreamState::flowing), "");
+    for (const Duration pause : {2900ms, 5000ms}) {
+      wipe(a);
+      wipe(b);
+      deliver_and_lose_both_ends(keeps_disk);
+      open_a_sender_that_is_paused(kDurable, 100ms, pause);
+      a.host.resume();
+      reboot(b);
+      b.open_sink(kDurable);
+      bed.run_for(2s);
+      EXPECT_EQ(sender->state(), pause < 3s ? StreamState::flowing : StreamState::failed);
+    }
   }
 }
 
 // Nothing that the receiver has tells it of the successor.
-TEST_F(Succession, OpenBugASleeperReplacesASuccessorThatIsAwayAfterARestore) {
+TEST_F(Succession, SenderThatWakesIsFencedThoughItsSuccessorIsAwayAfterARestore) {
   const sim::SimulatedDisk::Files backup = b.host.disk().files();
   open_two_senders_and_pause_both();
   replace_disk(b, backup);
-  b.open_sink(kDurable);
-  a.host.resume();
-  bed.run_for(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_of(*sleeper), ErrorCode::fenced), "");
+  expect_that_the_sleeper_is_fenced_while_its_successor_is_away();
 }
 
 TEST_F(Succession, PausedSuccessorOnAnEmptyDiskIsAdmittedByARestartedReceiver) {
-  for (const Duration step : {0h, -1h, 1h}) {
-    deliver_and_lose_both_ends(false);
-    open_a_sender_that_is_paused(kDurable, 100ms, 2s);
-    b.host.disk().step_calendar(step);
-    b.restart();
-    sink = &b.open_sink(kDurable);
-    a.host.resume();
-    bed.run_for(2s);
-    EXPECT_EQ(sender->state(), StreamState::flowing) << to_string(step);
-    wipe(a);
-    wipe(b);
-  }
+  deliver_and_lose_both_ends(false);
+  open_a_sender_that_is_paused(kDurable, 100ms, 2s);
+  b.restart();
+  sink = &b.open_sink(kDurable);
+  a.host.resume();
+  bed.run_for(2s);
+  EXPECT_EQ(sender->state(), StreamState::flowing);
 }
 
-TEST_F(Succession, PausedSuccessorIsAdmittedThoughTheWallClockWasSetBackByTheTimeAway) {
+TEST_F(Succession, PausedSuccessorIsAdmittedByAReceiverThatReturnsLongAfterThePause) {
   deliver_and_lose_both_ends(false);
   open_a_sender_that_is_paused(kDurable, 100ms, 1s);
   a.host.resume();
   bed.run_for(4s);
-  b.host.disk().step_calendar(-5s);
   b.restart();
   b.open_sink(kDurable);
   bed.run_for(2s);
   EXPECT_EQ(sender->state(), StreamState::flowing);
 }
 
-TEST_F(Succession, HolderIsKnownToARestartedReceiverWhoseWallClockWasSetBack) {
+TEST_F(Succession, HolderIsKnownToARestartedReceiverAfterALongPause) {
   deliver_all(kDurable);
   a.host.pause();
   bed.run_for(10s);
-  b.host.disk().step_calendar(-5s);
   b.restart();
   b.open_sink(kDurable);
   a.host.resume();
@@ -417,7 +413,7 @@ TEST_F(Succession, AnotherStreamsReceiverAtAReusedAddressIsRefused) {
   b.host.kill();
   its_sender.host.kill();
   a.restart();
-  move_address_to_other();
+  move_address(b, other);
   sender = &a.open_sender(b, {.durable = true, .timeout = 2s});
   send_all(*sender);
   bed.run_for(3s);

@@ -3,6 +3,7 @@
 
 #include "durable/cursor_file.h"
 #include "durable/digest.h"
+#include "durable/lease.h"
 #include "protocol/delivered_stream.h"
 
 namespace taketurns {
@@ -153,6 +154,7 @@ TEST_F(UpgradedDigest, ReceiverThatResumesBeyondItsCommitKnowsOfAChangedRecord) 
     if (is_changed) changed = 4;
     reopen_sender(b, kDurable, continued(4));
     restart_receiver({.durable = true, .resume_from = place});
+    bed.run_for(kSuccessorsWait);
     send_until(8);
     EXPECT_EQ(failure_of(*sender), is_changed ? std::optional(ErrorCode::diverged) : std::nullopt);
     EXPECT_EQ(sender->acknowledged(), continued(is_changed ? 4 : 8));
@@ -276,6 +278,7 @@ TEST_F(UpgradedDigest, SenderThatWasKilledBehindItsReceiverResumesThereWhenItIsR
         a.host.lose_power();
         reopen_sender(b, options, std::nullopt);
         ASSERT_EQ(sender->queued(), place);
+        bed.run_for(kSuccessorsWait);
         send_until(place.messages + 2);
         EXPECT_EQ(sender->acknowledged(), continued(place.messages + 2, place.messages));
         EXPECT_EQ(sink->messages.size(), 2);

@@ -152,7 +152,7 @@ class Transfer:
             self.relay.apply()
         self.ends[end] = self.start(end)
         beyond = self.out.stat().st_size + (110 << 20 if end == "send" else 0)
-        if wait_for(lambda: self.compare() > beyond, 3):
+        if wait_for(lambda: self.compare() > beyond, 3 + 3.25):  # The successor first waits out the lease.
             thaw(old)
             wait_for(lambda: old.poll() is not None, 12)
             fenced = old.returncode == 1 and re.search("fenced|peer_silent", self.error(old))

@@ -30,6 +30,15 @@ std::string outcome_of_write(FolderDisk& disk, const std::string& file) {
   return *outcome;
 }
 
+TEST(FolderDisk, LockKeepsItsNameOnlyInTheSameFolder) {
+  const TemporaryFolder folder;
+  const uint64_t first = FolderDisk(folder / "state", wake_nobody).lock();
+  const FolderDisk again(folder / "state/.", wake_nobody);
+  EXPECT_EQ(again.lock(), first);
+  std::filesystem::remove_all(folder / "state");
+  EXPECT_NE(FolderDisk(folder / "state", wake_nobody).lock(), first);
+}
+
 TEST(FolderDisk, ReadsSeeEarlierWritesInOrder) {
   const TemporaryFolder folder;
   FolderDisk disk(folder / "new/nested/", wake_nobody);

@@ -13,7 +13,7 @@ const std::vector<std::byte> kOld(16, std::byte{1});
 const std::vector<std::byte> kNew(16, std::byte{2});
 
 struct Rig {
-  explicit Rig(uint64_t seed) : disk(queue, {}, Random(seed), [](const auto& report) { report(); }) {
+  explicit Rig(uint64_t seed) : disk(queue, 0, {}, Random(seed), [](const auto& report) { report(); }) {
     disk.put("file", kOld);
   }
   void write() {

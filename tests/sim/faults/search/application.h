@@ -3,6 +3,7 @@
 
 #include "faults/search/delivery_checker.h"
 #include "faults/search/failure_checker.h"
+#include "platform/platform.h"
 #include "taketurns/transport.h"
 
 namespace taketurns::faults {
@@ -19,6 +20,7 @@ struct CheckedStream {
 struct ApplicationSetup {
   Transport& transport;
   const sim::EventQueue& queue;
+  const Disk& disk;
   Findings& findings;
   CheckedStream& stream;
   Address peer;
@@ -36,9 +38,9 @@ class Application {
 
   const Incarnation& incarnation() const { return *incarnation_; }
   CheckedStream& stream() { return setup_.stream; }
-  void note_clock_jump(Duration step) {
-    if (incarnation_->first_flowed == kNever) incarnation_->clock_jumps += step;
-  }
+  void note_clock_jump(Duration step);
+  void note_pause() { incarnation_->freezes.push_back({incarnation_->paused_at = setup_.queue.now()}); }
+  void note_resumption();
   void mark_superseded() { incarnation_->superseded = true; }
   /// Destroys the stream, if it is open, and opens it again.
   void open();

@@ -67,7 +67,7 @@ bool FailureChecker::really_happened(const Incarnation& end, ErrorCode cause) co
              (!stream_.durable && std::ranges::any_of(peer.incarnations, &Incarnation::is_over));
     case ErrorCode::fenced:
       return peer.has_two_histories() || (own.had_two_at_once && !is_clear_successor(end)) ||
-             (end.first_flowed == kNever && seems_older_than_another(end, own));
+             (end.first_flowed == kNever && seems_older_than_another(end, own)) || may_have_lapsed(end);
     case ErrorCode::history_lost:
       return stream_.may_have_lost_history();
     case ErrorCode::diverged:
@@ -77,6 +77,30 @@ bool FailureChecker::really_happened(const Incarnation& end, ErrorCode cause) co
     default:
       return false;
   }
+}
+
+// It was frozen, and for long enough no process of its peer can have seen whether a successor came. A process dates a
+// freeze from when it last ran, so the limits are those of the protocol, less its longest sleep.
+bool FailureChecker::may_have_lapsed(const Incarnation& end) const {
+  using namespace std::chrono_literals;
+  const auto& peers = stream_.ends[other(end.role)].incarnations;
+  const bool has_new_lock = std::ranges::any_of(stream_.ends[end.role].incarnations,
+                                                [&](const Incarnation& rival) { return rival.lock != end.lock; });
+  const bool has_a_twin = std::ranges::any_of(stream_.ends[end.role].incarnations, [&](const Incarnation& rival) {
+    return rival.lock != end.lock && abs(rival.opened - end.opened) < (stream_.ages_are_blurred ? 50ms : 5ms);
+  });
+  return stream_.durable && std::ranges::any_of(end.freezes, [&](const Freeze& freeze) {
+           const bool had_lease = end.first_flowed < freeze.ended;
+           const Duration limit = had_lease ? 2200ms : 750ms;
+           return std::ranges::any_of(peers, [&](const Incarnation& peer) {
+             if (peer.closed_at < freeze.ended) return false;
+             const bool cannot_date_holder = has_new_lock && peer.opened > freeze.began - (freeze.ended - end.opened) &&
+                                             peer.boot != peers.front().boot;
+             const bool was_away =
+                 peer.opened >= freeze.began + (had_lease ? limit : -50ms) || peer.lock != peers.front().lock;
+             return (freeze.lasts(limit) && was_away) || (freeze.lasts(250ms) && (cannot_date_holder || has_a_twin));
+           });
+         });
 }
 
 // It opened after every other incarnation had first flowed, and the peer remembers them. It is enough to have opened
@@ -106,9 +130,11 @@ void FailureChecker::on_silence(const Incarnation& end, Time since, Time now) {
   if (end.is_over() || silence <= std::chrono::seconds(1)) return;
   findings_.require(end.state != StreamState::flowing, end.label, "a stall shows within a second");
   const EndCase& own = stream_.ends[end.role];
-  // A sender whose end was delivered earlier has a new timeout for each message that it repeats.
-  const bool goes_on_alone = end.role == kSender && own.acknowledged.ended &&
-                             now - end.queued_at <= own.timeout + std::chrono::milliseconds(10);
+  // A sender whose end was delivered earlier has a new timeout for each message that it repeats. If its
+  // queue is full, it gets room only at the timeout, and the next one starts there.
+  const bool goes_on_alone =
+      end.role == kSender && own.acknowledged.ended &&
+      now - end.queued_at <= own.timeout * (end.awaits_room ? 2 : 1) + std::chrono::milliseconds(10);
   findings_.require(goes_on_alone || silence <= own.timeout + std::chrono::milliseconds(10), end.label,
                     "a stream fails at its timeout");
 }

@@ -62,6 +62,7 @@ std::shared_ptr<Node::Applications> Node::start_applications(Machine& machine, T
   for_each_end([&](CheckedStream& stream, Role role, const EndCase&) {
     applications->push_back(start_application({.transport = transport,
                                                .queue = world_.queue,
+                                               .disk = machine.host.disk(),
                                                .findings = world_.findings,
                                                .stream = stream,
                                                .peer = world_.addresses[stream.facts.ends[kReceiver].node],
@@ -82,10 +83,25 @@ void Node::lead_to(Machine& machine) {
   world_.wire.route_address(index_, machine.host.id(), machine.port, machine.masquerades, settings_.paths > 1);
 }
 
+void Node::tell_applications(const sim::Host& host, void (Application::*note)()) {
+  const auto applications = machines_[&host == &machines_[0].host ? 0 : 1].applications.lock();
+  for (const auto& application : *applications) std::invoke(note, application);
+}
+
+void Node::pause(sim::Host& host) {
+  if (host.is_alive() && !host.is_paused()) tell_applications(host, &Application::note_pause);
+  host.pause();
+}
+
+void Node::resume(sim::Host& host) {
+  if (host.is_paused()) tell_applications(host, &Application::note_resumption);
+  host.resume();
+}
+
 void Node::heal() {
   for (Machine& machine : machines_) {
     machine.host.disk().set_full(false);
-    machine.host.resume();
+    resume(machine.host);
   }
   route_address_back();
   start();
@@ -98,6 +114,7 @@ void Node::kill_both() {
 void Node::restore(const Image& image, bool with_application_state) {
   kill();
   host().disk().replace(image.files);
+  if (random_.branch("folder").chance(0.5)) host().disk().renew_folder();
   if (with_application_state) present().cursors = image.cursors;
   for_each_end([&](CheckedStream&, Role, EndCase& end) {
     ++end.states_lost;
@@ -174,7 +191,8 @@ void Node::abort_a_stream() { with_an_application(&Application::abort); }
 void Node::jump_clock() {
   const Duration step = random_.up_to(random_.chance(0.5) ? Duration(500ms) : 1h);
   host().jump_clock(host().is_alive() || random_.chance(0.5) ? step : -step);
-  present().last_seen_paused = world_.queue.now();
+  present().last_seen_paused = std::max(present().last_seen_paused, world_.queue.now());
+  for_each_end([](CheckedStream&, Role, EndCase& end) { end.clock_jumped = true; });
   if (const auto applications = present().applications.lock()) {
     for (const auto& application : *applications) application->note_clock_jump(step);
   }

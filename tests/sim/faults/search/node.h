@@ -31,6 +31,9 @@ class Node {
   /// Does nothing if its process is alive.
   void start();
   void kill() { present().host.kill(); }
+  /// These two take either of its machines.
+  void pause(sim::Host& host);
+  void resume(sim::Host& host);
   size_t index() const { return index_; }
   sim::Host& host() { return present().host; }
   /// Resumes both machines, frees their disks, routes the node's address to the present one, and starts it.
@@ -81,6 +84,7 @@ class Node {
   static Image image_of(Machine& machine) { return {machine.host.disk().files(), machine.cursors}; }
   std::shared_ptr<Applications> start_applications(Machine& machine, Transport& transport);
   void restore(const Image& image, bool with_application_state);
+  void tell_applications(const sim::Host& host, void (Application::*note)());
   void lead_to(Machine& machine);
   void with_an_application(const std::function<void(Application&)>& action);
   template <typename Action>

@@ -12,6 +12,14 @@ namespace taketurns::faults {
 enum Role : uint8_t { kSender, kReceiver };
 constexpr Role other(Role role) { return role == kSender ? kReceiver : kSender; }
 
+/// A pause of a process, or a jump of its clock, which no host can tell from a pause that has just ended.
+struct Freeze {
+  Time began;
+  Time ended = kNever;
+
+  bool lasts(Duration time) const { return ended >= began + time; }
+};
+
 /// One opening of one end.
 struct Incarnation {
   Role role = kSender;
@@ -19,6 +27,12 @@ struct Incarnation {
   Time opened;
   /// Before it first flowed, its clock jumped by this much. To every host that is the same as a freeze of an older one.
   Duration clock_jumps{};
+  uint64_t lock = 0;
+  uint64_t boot = 0;
+  /// Those after which it has flowed for a while are left out, since its peer has vouched for them.
+  std::vector<Freeze> freezes;
+  Time paused_at = kNever;
+  Time flowing_since = kNever;
   const Source* source = nullptr;  ///< A sender's.
   StreamState state = StreamState::opening;
   Time first_flowed = kNever;
@@ -31,10 +45,14 @@ struct Incarnation {
   Cursor handed_over;
   Cursor acknowledged;
   Time queued_at;
+  bool awaits_room = false;  ///< It has found its queue full since then.
   /// The messages that had been acknowledged to the sender when it opened.
   uint64_t acknowledged_before = 0;
   /// Once a successor has flowed: the furthest commit that had been asked for by then.
   std::optional<uint64_t> fenced_at_byte;
+  /// A successor was opened and delivered something during this freeze, up to that byte.
+  std::optional<Freeze> replaced_during;
+  uint64_t replaced_at_byte = 0;
 
   bool is_closed() const { return closed_at != kNever; }
   bool is_over() const { return is_closed() || state == StreamState::finished || state == StreamState::failed; }
@@ -50,6 +68,7 @@ struct EndCase {
   int states_lost = 0;           ///< How often its state folder was wiped, damaged, or replaced by a copy.
   bool lost_position = false;    ///< Whatever holds its cursor was lost too.
   bool had_two_at_once = false;  ///< Two incarnations were alive at once.
+  bool clock_jumped = false;
   bool disk_was_full = false;
   bool disk_hung = false;
   bool aborted = false;

@@ -68,7 +68,7 @@ class Trial {
     void (*inject)(Trial&, Node&);
     bool loses_state = false;
   };
-  static const std::array<Fault, 22> kFaults;
+  static const std::array<Fault, 23> kFaults;
 
   void add_stream(std::string name, size_t node_count) {
     StreamCase plan{.name = std::move(name), .durable = random_.chance(0.8)};
@@ -121,11 +121,15 @@ class Trial {
     });
   }
 
-  void pause(sim::Host& host) {
-    host.pause();
-    for (Node& node : nodes_) node.report_silences();
-    during_faults(random_delay(), [&host] { host.resume(); });
+  /// Returns what resumes it.
+  std::function<void()> freeze(Node& node) {
+    sim::Host& host = node.host();
+    node.pause(host);
+    for (Node& each : nodes_) each.report_silences();
+    return [&node, &host] { node.resume(host); };
   }
+
+  void pause(Node& node) { during_faults(random_delay(), freeze(node)); }
 
   void cut_link() {
     const size_t from = any_node();
@@ -156,7 +160,7 @@ class Trial {
   }
 
   void start_successor(Node& node) {
-    if (random_.chance(0.6)) pause(node.host());
+    if (random_.chance(0.6)) pause(node);
     node.move_to_other_machine();
     if (random_.chance(0.5)) return;
     const Duration delay = random_delay();
@@ -168,12 +172,29 @@ class Trial {
   void start_sleeper(Node& node) {
     node.kill();
     node.start();
-    sim::Host& sleeper = node.host();
-    sleeper.pause();
-    for (Node& each : nodes_) each.report_silences();
-    during_faults(random_delay(), [this, &node, &sleeper] {
+    during_faults(random_delay(), [this, &node, wake = freeze(node)] {
       node.move_to_other_machine();
-      during_faults(random_delay(), [&sleeper] { sleeper.resume(); });
+      during_faults(random_delay(), wake);
+    });
+  }
+
+  /// The node is paused, and a successor takes over. Then that is paused too, its peers forget it, and the first wakes.
+  void forget_a_successor(Node& node) {
+    if (random_.chance(0.5)) node.kill(), node.start();
+    for (Node& peer : nodes_) peer.take_backup();
+    const Duration moved = random_.up_to(300ms);
+    const Duration forgotten = moved + random_.up_to(std::min<Duration>(fault_phase_, 6s));
+    const Duration woken = forgotten + random_.up_to(300ms);
+    during_faults(woken, freeze(node));
+    during_faults(moved, [&node] { node.move_to_other_machine(); });
+    during_faults(forgotten, [this, &node] {
+      during_faults(300ms + random_delay(), freeze(node));
+      for (Node& peer : nodes_) {
+        if (&peer == &node) continue;
+        if (random_.chance(0.3)) peer.host().lose_power();
+        random_.chance(0.7) ? peer.roll_back() : peer.wipe();
+        restart_later(peer);
+      }
     });
   }
 
@@ -215,7 +236,7 @@ class Trial {
   int faults_left_ = 40;
 };
 
-const std::array<Trial::Fault, 22> Trial::kFaults = {{
+const std::array<Trial::Fault, 23> Trial::kFaults = {{
     {"kill", 0.6, [](Trial& trial, Node& node) { node.kill(), trial.restart_later(node); }},
     {"power cut", 0.6, [](Trial& trial, Node& node) { node.host().lose_power(), trial.restart_later(node); }},
     {"wipe", 0.15, [](Trial& trial, Node& node) { node.wipe(), trial.restart_later(node); }, true},
@@ -237,9 +258,10 @@ const std::array<Trial::Fault, 22> Trial::kFaults = {{
      [](Trial& trial, Node& node) {
        node.hang_disk_until(std::min(trial.world_.queue.now() + 2 * trial.random_delay(), Time() + trial.fault_phase_));
      }},
-    {"pause", 0.4, [](Trial& trial, Node& node) { trial.pause(node.host()); }},
+    {"pause", 0.4, [](Trial& trial, Node& node) { trial.pause(node); }},
     {"successor", 0.25, [](Trial& trial, Node& node) { trial.start_successor(node); }, true},
     {"sleeper", 0.15, [](Trial& trial, Node& node) { trial.start_sleeper(node); }, true},
+    {"forgotten successor", 0.15, [](Trial& trial, Node& node) { trial.forget_a_successor(node); }, true},
     {"reused address", 0.3, [](Trial& trial, Node& node) { trial.lend_address(node); }},
     {"stream reopened", 0.3, [](Trial&, Node& node) { node.reopen_a_stream(); }},
     {"stream aborted", 0.1, [](Trial&, Node& node) { node.abort_a_stream(); }},

@@ -1,7 +1,8 @@
-#include "os/host_time.h"
+#include "os/boot.h"
 
 #include <ctime>
 #include <fstream>
+#include <random>
 
 #include "durable/digest.h"
 
@@ -16,19 +17,21 @@ std::string read_text(const char* path) {
 
 }  // namespace
 
-uint32_t read_boot() {
+uint64_t read_boot() {
   const std::string id = read_text("/proc/sys/kernel/random/boot_id");
-  if (id.empty()) return 0;
+  if (id.empty()) {
+    std::random_device device;
+    return std::uniform_int_distribution<uint64_t>(1)(device);
+  }
   // A time namespace shifts the time since boot.
   const std::string name = id + read_text("/proc/self/timens_offsets");
-  return static_cast<uint32_t>(extend_crc(0, std::as_bytes(std::span(name))) % HostTime::kMaxBoot) + 1;
+  return extend_crc(0, std::as_bytes(std::span(name))) | 1;
 }
 
-HostTime read_host_time(uint32_t boot) {
+Duration time_since_boot() {
   timespec up{};
   ::clock_gettime(CLOCK_BOOTTIME, &up);
-  return {std::chrono::system_clock::now().time_since_epoch(),
-          std::chrono::seconds(up.tv_sec) + std::chrono::nanoseconds(up.tv_nsec), boot};
+  return std::chrono::seconds(up.tv_sec) + std::chrono::nanoseconds(up.tv_nsec);
 }
 
 }  // namespace taketurns

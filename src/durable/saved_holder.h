@@ -1,0 +1,24 @@
+#pragma once
+
+#include "platform/platform.h"
+
+namespace taketurns {
+
+/// What an end saves of the last incarnation of its peer that held the stream.
+struct SavedHolder {
+  uint64_t incarnation = 0;
+  uint64_t lock = 0;           // See Disk::lock().
+  bool awaits_expiry = false;  // The lease of an earlier holder may still run.
+  Uptime admitted;
+  Duration min_age{};  // When it was admitted, it was at least this old.
+  Uptime confirmed;    // No other incarnation had been admitted by then.
+  Duration max_age{};  // Then it was at most this old. Until it is dated, these two are its predecessor's.
+
+  bool operator==(const SavedHolder&) const = default;
+  static void fields(auto& self, auto& codec) {
+    codec(self.incarnation, self.lock, self.awaits_expiry, self.admitted.boot, self.admitted.time, self.min_age,
+          self.confirmed.boot, self.confirmed.time, self.max_age);
+  }
+};
+
+}  // namespace taketurns

@@ -1,0 +1,212 @@
+// What becomes of an end that was frozen while its peer restarted, and how long a successor waits.
+#include "protocol/delivered_stream.h"
+
+namespace taketurns {
+namespace {
+
+enum class Loss : uint8_t { none, reboot, restore, wipe };
+constexpr std::array kLosses{Loss::none, Loss::reboot, Loss::restore, Loss::wipe};
+
+class Lease : public DeliveredStream {
+ protected:
+  void start_afresh() {
+    bed.filter = nullptr;
+    for (Machine* machine : {&a, &b, &other}) wipe(*machine);
+    deliver_all(kSeekable);
+  }
+  static void restart_after(Loss loss, Machine& machine, const sim::SimulatedDisk::Files& backup) {
+    if (loss == Loss::restore) return replace_disk(machine, backup);
+    if (loss == Loss::reboot) machine.host.lose_power();
+    loss == Loss::wipe ? wipe(machine) : machine.restart();
+  }
+  /// Has the sender catch up, and returns how long it takes until one more message is acknowledged.
+  Duration deliver_more() {
+    const uint64_t wanted = std::max<uint64_t>(sender->queued().messages, messages.size()) + 1;
+    const Duration time = bed.run_until(
+        [&] {
+          if (sender->state() == StreamState::failed) return true;
+          if (const std::optional<Cursor> place = sender->seek_request()) sender->seek(*place);
+          while (sender->queued().messages < wanted)
+            sender->send({messages[sender->queued().messages % messages.size()]});
+          return sender->acknowledged().messages == wanted;
+        },
+        10s);
+    EXPECT_EQ(sender->acknowledged().messages, wanted);
+    return time;
+  }
+
+  Machine& other = bed.add_machine();
+};
+
+// Each step follows the last at once, so the sleeper is frozen for as short a time as can be.
+TEST_F(Lease, SenderThatWakesIsFencedWhateverTheReceiverHasForgotten) {
+  for (const Loss loss : kLosses) {
+    for (const Duration backup_after : {0s, 10s}) {
+      SCOPED_TRACE(testing::Message() << static_cast<int>(loss) << ' ' << to_string(backup_after));
+      start_afresh();
+      SendStream& sleeper = *sender;
+      a.host.pause();
+      bed.run_for(backup_after);
+      const sim::SimulatedDisk::Files backup = b.host.disk().files();
+      replace_disk(other, a.host.disk().files());
+      sender = &other.open_sender(b, kSeekable);
+      deliver_more();
+      other.host.pause();
+      restart_after(loss, b, backup);
+      sink = &b.open_sink(kSeekable);
+      a.host.resume();
+      sleeper.send({messages[2]});
+      bed.run_for(1s);
+      EXPECT_EQ(failure_of(sleeper), ErrorCode::fenced);
+      EXPECT_THAT(sink->messages, testing::IsEmpty());
+      other.host.resume();
+      deliver_more();
+    }
+  }
+}
+
+TEST_F(Lease, ReceiverThatWakesIsFencedWhateverTheSenderHasForgotten) {
+  for (const Loss loss : kLosses) {
+    SCOPED_TRACE(static_cast<int>(loss));
+    start_afresh();
+    b.host.pause();
+    bed.run_for(300ms);  // Heartbeats wait in its socket.
+    const sim::SimulatedDisk::Files backup = a.host.disk().files();
+    replace_disk(other, b.host.disk().files());
+    other.open_sink(kSeekable);
+    move_address(b, other);
+    deliver_more();
+    restart_after(loss, a, backup);
+    bed.filter = nullptr;
+    sender = &a.open_sender(b, kSeekable);
+    b.host.resume();
+    bed.run_for(1s);
+    EXPECT_EQ(failure_of(*sink->stream), ErrorCode::fenced);
+    EXPECT_EQ(sender->state(), StreamState::opening);
+    move_address(b, other);
+    deliver_more();
+    EXPECT_EQ(sink->messages, messages);
+  }
+}
+
+TEST_F(Lease, SuccessorWaitsThoughTheReceiverRestartsMeanwhile) {
+  start_afresh();
+  a.host.pause();
+  sender = &clone(a).open_sender(b, kSeekable);
+  bed.run_for(100ms);
+  b.restart();
+  b.open_sink(kSeekable);
+  EXPECT_GT(deliver_more(), 3s);
+}
+
+TEST_F(Lease, PlainRestartOfEitherEndIsImmediate) {
+  start_afresh();
+  a.restart();
+  sender = &a.open_sender(b, kSeekable);
+  EXPECT_LT(deliver_more(), 50ms);
+  b.restart();
+  b.open_sink(kSeekable);
+  EXPECT_LT(deliver_more(), 250ms);
+}
+
+TEST_F(Lease, SenderOnANewDiskDeliversWithinFourSecondsWhateverTheTimeout) {
+  for (const Duration timeout : {Duration(500ms), Duration(30s), kForever}) {
+    for (const bool receiver_reboots : {false, true}) {
+      const StreamOptions options{.durable = true, .timeout = timeout, .seekable = true};
+      for (Machine* machine : {&a, &b, &other}) wipe(*machine);
+      deliver_all(options);
+      a.host.kill();
+      sender = &other.open_sender(b, options);
+      if (receiver_reboots) {
+        b.host.lose_power();
+        bed.run_for(50ms);
+        b.restart();
+        b.open_sink(options);
+      }
+      EXPECT_LT(deliver_more(), 4s) << to_string(timeout) << receiver_reboots;
+    }
+  }
+}
+
+TEST_F(Lease, BothEndsOnNewDisksWaitSideBySide) {
+  start_afresh();
+  for (Machine* machine : {&a, &b}) {
+    machine->host.lose_power();
+    machine->restart();
+  }
+  sender = &a.open_sender(b, kSeekable);
+  bed.run_for(1s);
+  b.open_sink(kSeekable);
+  EXPECT_LT(deliver_more(), 4s);
+}
+
+TEST_F(Lease, EndThatWasNeverFrozenOutlastsAnyAbsenceOfItsPeer) {
+  for (const Loss loss : kLosses) {
+    start_afresh();
+    const sim::SimulatedDisk::Files backup = b.host.disk().files();
+    b.host.kill();
+    bed.run_for(25s);
+    restart_after(loss, b, backup);
+    b.open_sink(kSeekable);
+    deliver_more();
+  }
+}
+
+TEST_F(Lease, PeerThatRestartsQuicklyVouchesForALongFreeze) {
+  for (Machine* frozen : {&a, &b}) {
+    for (const Duration downtime : {2s, 4s}) {
+      start_afresh();
+      const Stream& sleeper = frozen == &a ? static_cast<Stream&>(*sender) : *sink->stream;
+      Machine& peer = frozen == &a ? b : a;
+      frozen->host.pause();
+      bed.run_for(10s);
+      peer.host.kill();
+      bed.run_for(downtime);
+      peer.restart();
+      frozen == &a ? void(b.open_sink(kSeekable)) : void(sender = &a.open_sender(b, kSeekable));
+      bed.run_for(10s);
+      frozen->host.resume();
+      bed.run_for(1s);
+      EXPECT_EQ(sleeper.state(), downtime < 3s ? StreamState::flowing : StreamState::failed);
+    }
+  }
+}
+
+TEST_F(Lease, EndThatHasLapsedResumesWhenItIsReopened) {
+  start_afresh();
+  a.host.pause();
+  b.host.kill();
+  bed.run_for(5s);
+  b.restart();
+  b.open_sink(kSeekable);
+  a.host.resume();
+  bed.run_for(1s);
+  ASSERT_EQ(failure_of(*sender), ErrorCode::fenced);
+  EXPECT_THAT(sender->status().error->what(), testing::HasSubstr("reopen"));
+  a.restart();
+  sender = &a.open_sender(b, kSeekable);
+  EXPECT_LT(deliver_more(), 50ms);
+}
+
+// A jump of the clock looks like a freeze, and makes the holder seem older than its predecessor.
+TEST_F(Lease, FreezeThatThePeerHasVouchedForIsNotHeldAgainstAnEndAfterARestore) {
+  for (Machine* jumper : {&a, &b}) {
+    start_afresh();
+    Machine& peer = jumper == &a ? b : a;
+    const auto open_on = [&](const Machine& machine) {
+      &machine == &b ? void(b.open_sink(kSeekable)) : void(sender = &a.open_sender(b, kSeekable));
+      bed.run_for(1s);
+    };
+    const sim::SimulatedDisk::Files backup = peer.host.disk().files();
+    jumper->restart();
+    open_on(*jumper);
+    jumper->host.jump_clock(1h);
+    bed.run_for(1s);
+    replace_disk(peer, backup);
+    open_on(peer);
+    deliver_more();
+  }
+}
+
+}  // namespace
+}  // namespace taketurns
