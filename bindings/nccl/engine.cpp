@@ -16,7 +16,8 @@ using Access = SharedReactor::Access;
 
 // Stream events are skipped, because the plugin reports failures itself and even an orderly close logs as one.
 void log_event(const LogEvent& event) {
-  if (event.kind != EventKind::stream) log(LogLevel::info, event.message.c_str());
+  if (event.kind != EventKind::stream)
+    log(event.kind == EventKind::peer ? LogLevel::warn : LogLevel::info, event.message.c_str());
 }
 
 Statistics statistics_of(SharedReactor& endpoint) { return Access(endpoint, Access::read).transport().statistics(); }
@@ -36,23 +37,30 @@ Engine::Engine(const Config& config, const Device& device)
   log(LogLevel::info,
       fmt::format("listening at {} on {}, with {} lanes", to_string(address_), device.name, lanes).c_str());
   for (const std::string& warning : statistics_of(endpoint_).warnings) log(LogLevel::info, warning.c_str());
-  start_witness();
+  start_monitor();
   with_transport([this](Transport& transport) {
     transport_ = &transport;
     check();
   });
 }
 
-// The job runs without a witness too, and a death then shows as a silence. check() polls it, so it need not call back.
-void Engine::start_witness() {
+// The job runs without a witness too, and a death then shows as a silence. All peers are probed, so it need not call
+// back.
+void Engine::start_monitor() {
+  std::unique_ptr<Witness> witness;
   try {
-    if (config_.trust_closed_ports) witness_ = make_witness(address_, config_.settings.ports, [] {});
+    if (config_.trust_closed_ports) witness = make_witness(address_, config_.settings.ports, [] {});
   } catch (const Error& error) {
     log(LogLevel::warn, fmt::format("a death will show only after TAKETURNS_SILENCE: {}", error.what()).c_str());
   }
   Witness::Card card;
   std::memcpy(&card.id, random_token().data(), sizeof card.id);
-  identity_ = Identity::of_this_process(address_, witness_ ? witness_->card() : card);
+  card.id |= 1;
+  if (witness) card = witness->card();
+  identity_ = Identity::of_this_process(address_, card);
+  endpoint_.change(Access::change, [&](Access& access) {
+    monitor_.emplace(access.transport(), card.id).set_witness(std::move(witness));
+  });
 }
 
 void Engine::with_transport(const std::function<void(Transport&)>& action) {

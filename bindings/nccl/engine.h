@@ -6,6 +6,7 @@
 #include "engine/shared_reactor.h"
 #include "nccl/config.h"
 #include "nccl/peer_watch.h"
+#include "peers/peer_monitor.h"
 
 namespace taketurns::nccl {
 
@@ -24,7 +25,7 @@ class Engine {
   const Address& address() const { return address_; }
   const Identity& identity() const { return identity_; }
   /// Null if deaths are to show only as silence. Any thread may use it.
-  Witness* witness() const { return witness_.get(); }
+  Witness* witness() const { return monitor_->witness(); }
   /// Returns the handle for a new listener.
   Handle make_handle() const;
   /// Returns the key for connecting to the handle's listener.
@@ -41,6 +42,7 @@ class Engine {
 
   /// Use the calls below only inside with_transport() and the transport's callbacks.
   Transport& transport() { return *transport_; }
+  PeerMonitor& monitor() { return *monitor_; }
   /// Connections to one peer that open together share a watch, whose other end their receivers share.
   std::shared_ptr<PeerWatch> watch_for(const Handle& handle);
   std::shared_ptr<PeerWatch> watch_for(const Introduction& sender);
@@ -49,13 +51,13 @@ class Engine {
   void remove(const std::shared_ptr<Connection>& connection) { connections_.erase(connection); }
 
  private:
-  void start_witness();
+  void start_monitor();
   void check();
 
   const Config config_;
   const KeyNonce nonce_ = KeyNonce::draw();
   Identity identity_;
-  std::unique_ptr<Witness> witness_;  // It outlives the endpoint, whose last words so arrive before its end shows.
+  std::optional<PeerMonitor> monitor_;  // It goes last, so that the endpoint's last words arrive before its end shows.
   Transport* transport_ = nullptr;
   std::set<std::shared_ptr<Connection>> connections_;
   // By the peer's endpoint for a sender, and by their own token for a receiver. The newest comes last.

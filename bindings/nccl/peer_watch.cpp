@@ -11,11 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// How long a stream's peer has been silent when the stream shows as stalled.
-constexpr Duration kSilenceBeforeStall = 800ms;
 constexpr Duration kSilenceBeforeWarning = 1500ms;
-// A peer whose stream still flows this long after its witness ended is alive.
-constexpr Duration kTimeToAcquit = 2s;
 // NCCL opens a communicator's connections to a peer together, so they still share one watch or a few.
 constexpr Duration kMaxSharingTime = 1s;
 
@@ -25,36 +21,41 @@ PeerWatch::PeerWatch(Engine& engine, const Handle& handle)
     : engine_(engine),
       peer_(handle.listener),
       token_(random_token()),
-      sender_(engine.transport().open_sender(peer_.address(engine.address()), stream_name(token_),
-                                             {{.timeout = kForever}, true, engine.key_for(handle)})) {
-  watch_process();
+      sender_(engine.transport().open_sender(
+          peer_.address(engine.address()), stream_name(token_),
+          {{.timeout = kForever, .slow_heartbeat = true}, true, engine.key_for(handle)})) {
+  subscribe_to_monitor(engine.key_for(handle));
 }
 
 PeerWatch::PeerWatch(Engine& engine, const Introduction& introduction)
     : engine_(engine),
       peer_(introduction.sender),
       token_(introduction.watch),
-      receiver_(engine.transport().open_receiver(stream_name(token_),
-                                                 {{.timeout = kForever, .on_change = [this] { read_receipts(); }}})) {
-  watch_process();
+      receiver_(engine.transport().open_receiver(
+          stream_name(token_),
+          {{.timeout = kForever, .on_change = [this] { read_receipts(); }, .slow_heartbeat = true}})) {
+  subscribe_to_monitor(std::nullopt);
 }
 
-void PeerWatch::watch_process() {
-  since_dialling_ = {};
-  if (Witness* witness = engine_.witness()) witness->watch(peer_.card(), peer_.address(engine_.address()));
-}
-
-// A box on the path can close the witness's connection too, so a peer whose packets still arrive lives.
-bool PeerWatch::has_process_ended() {
-  Witness* const witness = engine_.witness();
-  if (witness == nullptr || witness->sight_of(peer_.card()) != Witness::Sight::ended) {
-    heard_since_its_end_ = {};
-    return false;
-  }
-  if (silence_ >= kSilenceBeforeStall && !(receiver_ && receiver_->sender_is_deaf())) return true;
-  heard_since_its_end_ += kCheckInterval;
-  if (heard_since_its_end_ >= kTimeToAcquit) witness->acquit(peer_.card(), peer_.address(engine_.address()));
-  return false;
+// Only a sender has its peer's key, so it does the probing for both.
+void PeerWatch::subscribe_to_monitor(const std::optional<Key>& key) {
+  const Config& config = engine_.config();
+  const PeerRoute route{.address = peer_.address(engine_.address()), .key = key, .is_dialled = key.has_value()};
+  const auto on_change = [this](int, PeerState state) {
+    if (state == PeerState::replaced) give_up({ErrorCode::peer_restarted, "it has restarted"});
+    if (state == PeerState::ended)
+      give_up({ErrorCode::peer_silent, "it is dead or cut off: it is silent, and its port is closed"});
+  };
+  subscription_.emplace(
+      engine_.monitor(), 1, config.silence, config.trust_closed_ports,
+      Subscription::Callbacks{
+          .route_to = [route](int) { return route; },
+          .describe = [this](int) { return peer_.describe(); },
+          .on_change = on_change,
+          .on_unreachable = [this](int, bool) { give_up(silent_for(engine_.config().silence, has_answered_)); }});
+  subscription_->add(0, {std::bit_cast<PeerId>(peer_.endpoint), peer_.card()});
+  subscription_->watch(0, Watch::neighbour);
+  subscription_->expect(0);
 }
 
 // This clock runs on while the process is paused, as the peer's does.
@@ -82,34 +83,27 @@ void PeerWatch::read_receipts() {
 }
 
 void PeerWatch::check(bool in_use) {
-  const StreamState state = stream().state();
-  if (state == StreamState::failed) return give_up(stream().status().error.value());
-  if (state == StreamState::flowing) {
+  if (verdict_) return;
+  if (stream().state() == StreamState::failed) {
+    subscription_->excuse(0);
+    return give_up(stream().status().error.value());
+  }
+  if (subscription_->state(0) == PeerState::alive) {
     if (std::exchange(has_warned_, false)) log(LogLevel::warn, (peer_.describe() + " answers again").c_str());
     silence_ = {};
-    if ((since_dialling_ += kCheckInterval) >= Witness::kRedialInterval) watch_process();
   } else {
-    if (silence_ == Duration{} && state == StreamState::stalled) silence_ = kSilenceBeforeStall;
-    silence_ += kCheckInterval;
-    since_dialling_ = Witness::kRedialInterval;  // A cut may have broken the witness's connection too.
+    silence_ = std::max(silence_, PeerMonitor::kSilentAfter) + kCheckInterval;
   }
-  judge_silence();
-  if (verdict_ || !in_use || silence_ < kSilenceBeforeWarning || std::exchange(has_warned_, true)) return;
+  if (!in_use || silence_ < kSilenceBeforeWarning || std::exchange(has_warned_, true)) return;
   log(LogLevel::warn, fmt::format("{} is silent. It may be paused or cut off, or its host may be dead. Requests fail "
                                   "if that lasts for {} (TAKETURNS_SILENCE)",
                                   peer_.describe(), to_string(engine_.config().silence))
                           .c_str());
 }
 
-void PeerWatch::judge_silence() {
-  const Config& config = engine_.config();
-  if (silence_ >= config.silence) return give_up(silent_for(config.silence, has_answered_));
-  if (has_process_ended())
-    give_up({ErrorCode::peer_silent, "it is dead or cut off: it is silent, and its port is closed"});
-}
-
 void PeerWatch::give_up(const Error& error) {
   verdict_ = error;
+  subscription_->clear();
   sender_.reset();
   receiver_.reset();
 }

@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "nccl/handle.h"
-#include "taketurns/stream.h"
+#include "peers/subscription.h"
 
 namespace taketurns::nccl {
 
@@ -16,8 +16,8 @@ class Engine;
 /// does not count against others.
 inline constexpr Duration kCheckInterval = std::chrono::milliseconds(50);
 
-/// Detects a dead peer for connections to it, or for connections from it. It keeps an urgent stream with fast
-/// heartbeats, so the connections can have slow ones however many they are. That stream also carries their receipts.
+/// Gives the connections to a peer, or those from it, the verdict of the endpoint's monitor. It also keeps the urgent
+/// stream that carries their receipts.
 class PeerWatch {
  public:
   /// For connections to the handle's listener.
@@ -53,9 +53,7 @@ class PeerWatch {
  private:
   const Stream& stream() const { return sender_ ? static_cast<const Stream&>(*sender_) : *receiver_; }
   void read_receipts();
-  void watch_process();
-  bool has_process_ended();
-  void judge_silence();
+  void subscribe_to_monitor(const std::optional<Key>& key);
   void give_up(const Error& error);
 
   Engine& engine_;
@@ -65,9 +63,8 @@ class PeerWatch {
   std::unique_ptr<SendStream> sender_;
   std::unique_ptr<ReceiveStream> receiver_;
   std::map<Token, std::function<void(uint64_t)>> subscribers_;
+  std::optional<Subscription> subscription_;
   Duration silence_{};
-  Duration heard_since_its_end_{};
-  Duration since_dialling_{};
   bool has_answered_ = false;
   bool has_warned_ = false;
   std::optional<Error> verdict_;

@@ -1,9 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
+#include <span>
 #include <stdexcept>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace taketurns {
 
@@ -29,10 +32,17 @@ std::string_view to_string(ErrorCode code);
 class Error : public std::runtime_error {
  public:
   Error(ErrorCode code, const std::string& message) : std::runtime_error(message), code_(code) {}
+  Error(ErrorCode code, const std::string& message, std::vector<int> failed_ranks) : Error(code, message) {
+    failed_ranks_ = std::make_shared<const std::vector<int>>(std::move(failed_ranks));
+  }
+
   ErrorCode code() const { return code_; }
+  /// For an error of a group: its ranks that were known to have died, restarted, frozen or been cut off, in order.
+  std::span<const int> failed_ranks() const { return failed_ranks_ ? *failed_ranks_ : std::span<const int>(); }
 
  private:
   ErrorCode code_;
+  std::shared_ptr<const std::vector<int>> failed_ranks_;  // It is shared, so that a copy cannot throw.
 };
 
 }  // namespace taketurns

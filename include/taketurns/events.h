@@ -29,6 +29,7 @@ enum class EventKind : uint8_t {
   paths,             ///< Source ports have been set aside or taken back, or the MTU has changed.
   stream,            ///< A stream has stalled, recovered or failed.
   long_wait,         ///< A group's operation has waited for 30 s, or twice as long as at its last such event.
+  peer,              ///< A process of the job has died or is lost, or answers again.
 };
 
 std::string_view to_string(EventKind kind);

@@ -43,8 +43,8 @@ std::string_view to_string(LogLevel level) {
 }
 
 std::string_view to_string(EventKind kind) {
-  static constexpr std::array kNames = {"session", "yielding", "receiver_limited", "silence",  "guard", "loss",
-                                        "policer", "paths",    "stream",           "long_wait"};
+  static constexpr std::array kNames = {"session", "yielding", "receiver_limited", "silence",   "guard", "loss",
+                                        "policer", "paths",    "stream",           "long_wait", "peer"};
   return kNames.at(static_cast<size_t>(kind));
 }
 

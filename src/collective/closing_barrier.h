@@ -16,8 +16,6 @@ class ClosingBarrier {
   struct Token {
     ElementType element;
     int32_t stated_by = 0;  // The rank whose type that is.
-    int32_t unused = 0;
-    uint64_t attempt = 0;  // In a join, once rank 0's has been heard of.
   };
 
   ClosingBarrier(int rank, int size, const Signature& call);

@@ -22,6 +22,7 @@ Communicator::Communicator(Environment& environment, const GroupOptions& options
                   {.on_failure = [this](const Error& error) { stop(error); },
                    .on_departure = [this](int rank, uint64_t collectives) { on_departure(rank, collectives); },
                    .on_death = [this](int rank, const Error& error) { on_death(rank, error); },
+                   .on_lost = callbacks_.on_death,
                    .on_limit = [this](int rank, uint64_t collectives) { scheduler_.on_loss(rank, collectives); },
                    .collectives_closing = [this] { return scheduler_.closing(); },
                    .on_grace_period = std::bind_front(&Communicator::on_grace_period, this),
@@ -39,10 +40,8 @@ Communicator::Communicator(Environment& environment, const GroupOptions& options
         check_held_calls();
         continue_closing();
       }) {
-  submit(Planner(rank_, options.members).join(membership_.cards()),
+  submit(Planner(rank_, options.members).join(membership_.seats()),
          {options.timeout, [](const std::optional<Error>&, int) {}});
-  if (const std::optional<std::string> obstacle = environment.lost_places.obstacle_to(options))
-    membership_.fail(Error(ErrorCode::deadline, *obstacle));
 }
 
 void Communicator::submit(Plan plan, Completion completion, CallOrder::Id place) {
@@ -89,8 +88,7 @@ void Communicator::on_death(int rank, const Error& error) {
   point_to_point_.on_departure(rank);
 }
 
-void Communicator::on_grace_period(std::optional<int> silent_rank, const Error& error) {
-  if (silent_rank) callbacks_.on_death(*silent_rank, error);
+void Communicator::on_grace_period() {
   scheduler_.release_stalled_peers();
   point_to_point_.release_received_sends();
 }
@@ -122,17 +120,15 @@ void Communicator::stop(const Error& error) {
   order_.stop();
 }
 
-void Communicator::close(std::function<void()> on_closed, std::function<void()> on_gone) {
-  on_gone_ = std::move(on_gone);
+void Communicator::close(std::function<void()> on_closed) {
   phase_ = Phase::draining;
   on_closed_ = std::move(on_closed);
   closing_since_ = environment_.transport.awake();
   continue_closing();
 }
 
-bool Communicator::make_way_for(const GroupOptions& later) {
-  membership_.make_way_for(later);
-  return membership_.has_told_all();
+void Communicator::on_witness_change() {
+  if (!membership_.has_joined()) scheduler_.resume();
 }
 
 void Communicator::continue_closing() {
@@ -152,15 +148,11 @@ void Communicator::continue_closing() {
   }
   if (phase_ == Phase::leaving) {
     if (!membership_.deliver_last_notices() && waits_until(closing_since_ + 2 * kDrainTime)) return;
-    phase_ = Phase::lingering;
+    phase_ = Phase::closed;
     point_to_point_.close();
-    linger_ = membership_.linger();
+    membership_.close();
     environment_.post(std::move(on_closed_));
   }
-  if (phase_ != Phase::lingering || (!membership_.has_told_all() && waits_until(closing_since_ + linger_))) return;
-  phase_ = Phase::gone;
-  membership_.end_lingering();
-  environment_.post(std::move(on_gone_));
 }
 
 }  // namespace taketurns::collective

@@ -14,7 +14,7 @@ class Communicator {
  public:
   struct Callbacks {
     std::function<void(const Error&)> on_failure;
-    std::function<void(int rank, const Error&)> on_death;  // Also for a rank whose silence fails the group.
+    std::function<void(int rank, const Error&)> on_death;  // Also for one that is lost for the silence.
     std::function<void(int rank)> on_departure = [](int) {};
   };
 
@@ -36,28 +36,22 @@ class Communicator {
   void fail(const Error& error) { membership_.fail(error); }
   /// Fails the group on every rank, for a cause that lies in this process.
   void fail_locally(const Error& error);
-  void list_cards(std::set<uint64_t>& ids) { membership_.list_cards(ids); }
-  void on_witness_change() { membership_.on_witness_change(); }
-  /// `on_closed` is posted within two seconds, when every operation has been finished. Neighbours that are cut off or
-  /// late may not have had the farewell by then. `on_gone` is posted once they have, or once it is too late.
-  void close(std::function<void()> on_closed, std::function<void()> on_gone);
-  /// Call this on a closed group before another of its name is made. Returns whether it can be destroyed at once.
-  /// Otherwise a rank of both has yet to hear the farewell, and would take the new group for a restart. That group
-  /// then stays quiet until this one has been destroyed.
-  bool make_way_for(const GroupOptions& later);
+  void on_witness_change();
+  /// `on_closed` is posted within two seconds, when every operation has been finished. The endpoint goes on telling
+  /// ranks that are cut off or late.
+  void close(std::function<void()> on_closed);
 
  private:
   enum class Phase : uint8_t {
     open,
-    draining,   // close() was called, and the join or a receipt is still needed by other ranks.
-    leaving,    // The departure has been announced, and is still to be acknowledged.
-    lingering,  // Only the farewell is still being delivered.
-    gone,
+    draining,  // close() was called, and the join or a receipt is still needed by other ranks.
+    leaving,   // The departure has been announced, and is still to be acknowledged.
+    closed,
   };
 
   void on_departure(int rank, uint64_t collectives);
   void on_death(int rank, const Error& error);
-  void on_grace_period(std::optional<int> silent_rank, const Error& error);
+  void on_grace_period();
   void check_held_calls();
   void stop(const Error& error);
   void continue_closing();
@@ -76,9 +70,7 @@ class Communicator {
   std::optional<Error> stopped_;
   Phase phase_ = Phase::open;
   std::function<void()> on_closed_;
-  std::function<void()> on_gone_;
   Time closing_since_{};
-  Duration linger_{};
 };
 
 }  // namespace taketurns::collective

@@ -34,7 +34,7 @@ void EagerExchange::open(Call& call, uint64_t sequence, const Plan& plan) {
     return call.links_.try_emplace(peer, Call::Link{plan.call}).first->second;
   };
   if (plan.call.kind == CallKind::join) {
-    // The ring's order is not agreed yet. These streams have no attempt in their names, so the join uses every one.
+    // The ring's order is not agreed yet, and only these ranks' seats are known.
     for (const int peer : first_neighbours(ring_.rank(), ring_.size())) link_to(peer);
   } else {
     for (const int distance : {1, -1}) link_to(ring_.ahead(distance));

@@ -284,12 +284,14 @@ std::optional<Error> PointToPoint::absence(int peer, std::string_view verb) cons
     if (!membership_.is_alone()) return std::nullopt;
     const std::string effect =
         fmt::format("{} waits for a message, but no other rank is left in the group", membership_.name(rank_));
-    return membership_.is_whole() ? Error(ErrorCode::aborted, effect) : membership_.all_absences(effect);
+    return membership_.explain(membership_.is_whole() ? Error(ErrorCode::aborted, effect)
+                                                      : membership_.all_absences(effect));
   }
-  if (membership_.has_died(peer)) return membership_.death_of(peer);
+  if (membership_.has_died(peer)) return membership_.explain(membership_.death_of(peer));
   if (!membership_.has_left(peer)) return std::nullopt;
-  return Error(ErrorCode::aborted, fmt::format("{} has left the group, so {} cannot {} it", membership_.name(peer),
-                                               membership_.name(rank_), verb));
+  return membership_.explain(Error(
+      ErrorCode::aborted,
+      fmt::format("{} has left the group, so {} cannot {} it", membership_.name(peer), membership_.name(rank_), verb)));
 }
 
 void PointToPoint::check_deadlines() {

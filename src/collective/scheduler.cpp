@@ -67,6 +67,7 @@ void Scheduler::submit(Plan plan, Completion completion) {
 }
 
 void Scheduler::resume() {
+  if (!membership_.has_joined()) eager_.channels().open_deferred();
   guarded([this] { advance(); });
 }
 
@@ -170,7 +171,7 @@ void Scheduler::succeed_oldest() {
   for (Collective& later : active_) {
     if (later.prerequisite == &collective) later.prerequisite = nullptr;
   }
-  if (succeeded_++ == 0) membership_.on_joined(collective.eager.barrier().known().attempt);
+  if (succeeded_++ == 0) membership_.on_joined();
   collective.completion.finish(std::nullopt, -1);
 }
 
@@ -212,11 +213,10 @@ void Scheduler::check_deadline(const Collective& oldest) {
                           to_string(timeout), findings.empty() ? "" : ": ", findings));
 }
 
-// A rank that has taken this one for dead may have succeeded without delivering its token. The join's tokens carry the
-// attempt, so they are always needed.
+// A rank that has taken this one for dead may have succeeded without delivering its token.
 void Scheduler::on_departure(int rank, uint64_t collectives) {
   for (Collective& collective : active_) {
-    if (collective.sequence > 0 && collective.sequence < collectives) collective.eager.barrier().excuse(rank);
+    if (collective.sequence < collectives) collective.eager.barrier().excuse(rank);
   }
   finished_elsewhere_ = std::max(finished_elsewhere_, collectives);
   on_loss(rank, collectives);

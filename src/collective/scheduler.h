@@ -8,7 +8,6 @@
 #include "collective/completion.h"
 #include "collective/eager_exchange.h"
 #include "collective/wait_reporter.h"
-#include "membership/deadline_timer.h"
 #include "plan/footprint.h"
 
 namespace taketurns::collective {

@@ -5,6 +5,7 @@
 #include "context/declared_waits.h"
 #include "context/last_words.h"
 #include "context/nic.h"
+#include "context/notes.h"
 #include "context/open_task.h"
 #include "context/port_table.h"
 #include "context/send_task.h"
@@ -63,6 +64,7 @@ struct Context {
   BurstTracker bursts;
   Handshake handshake;
   EventLog events{clock};
+  NoteQueue notes{clock};
   Bytes received;  ///< Payload that the application has been handed.
   SpareTasks<SendTask> send_tasks;
   SpareTasks<OpenTask> open_tasks;

@@ -139,6 +139,17 @@ class EndpointCore final : public Core {
     context_.events.record(level, kind, {}, [&] { return message; });
   }
 
+  void set_note_handlers(NoteHandlers handlers) override { context_.notes.set_handlers(std::move(handlers)); }
+
+  void send_note(const Address& peer, const std::optional<Key>& peer_key, ByteSpan note) override {
+    flow_to(canonical(peer), peer_key).send_note(peer, note);
+  }
+
+  bool is_unanswered(const Address& peer) const override {
+    const auto known = flows_by_peer_.find({peer, std::nullopt});
+    return known != flows_by_peer_.end() && known->second.flow->statistics().activity == FlowActivity::stalled;
+  }
+
   std::optional<std::string_view> broken_invariant() const override {
     for (const auto& [id, flow] : flows_) {
       if (const auto broken = flow.broken_invariant()) return broken;

@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "context/notes.h"
 #include "platform/platform.h"
 #include "taketurns/key.h"
 #include "taketurns/transport.h"
@@ -46,6 +47,14 @@ class Core : public Transport {
 
   /// Until this is called, no events are kept.
   virtual void start_events(LogOptions options) = 0;
+
+  /// Without handlers, notes are dropped. They are called as callbacks are.
+  virtual void set_note_handlers(NoteHandlers handlers) = 0;
+  /// Sends a note once, in the flow that a sender with this `peer_key` would use. While that has no session, it keeps
+  /// only the last.
+  virtual void send_note(const Address& peer, const std::optional<Key>& peer_key, ByteSpan note) = 0;
+  /// Whether the address is being dialled, and no endpoint answers there.
+  virtual bool is_unanswered(const Address& peer) const = 0;
 
   /// Recounts the flows' running totals from their records, and returns the first invariant that does not hold. It is
   /// slow, so only tests call it, between other calls.

@@ -62,6 +62,7 @@ class GroupEndpoint::State : public std::enable_shared_from_this<State> {
     Member(std::shared_ptr<collective::GroupState> shared, collective::Environment& environment,
            const GroupOptions& options, collective::Communicator::Callbacks callbacks)
         : name(options.name),
+          generation(options.generation),
           rank(options.rank),
           size(options.members.size()),
           group(std::move(shared)),
@@ -71,15 +72,15 @@ class GroupEndpoint::State : public std::enable_shared_from_this<State> {
     ~Member() { group->communicator = nullptr; }
 
     std::string name;
+    std::optional<uint64_t> generation;
     int rank;
     size_t size;
     std::shared_ptr<collective::GroupState> group;
     collective::Communicator communicator;
   };
 
+  collective::Environment make_environment();
   void start_witness();
-  /// The ids on the cards of the ranks of all open groups.
-  std::set<uint64_t> witnessed_peers();
   void record_refusal(const Address& peer);
   bool was_refused(const Address& peer, Time since) const;
   void fail(const std::function<void()>& serve) noexcept;
@@ -89,7 +90,7 @@ class GroupEndpoint::State : public std::enable_shared_from_this<State> {
   std::atomic<bool> has_failed_ = false;
   std::optional<Error> failure_;  // It never changes once has_failed_ is set.
   const PortRange ports_;
-  std::unique_ptr<Witness> witness_;  // It goes last, so that the endpoint's last words arrive before its end shows.
+  std::optional<PeerMonitor> monitor_;  // It goes last, so that the endpoint's last words arrive before its end shows.
   SharedReactor reactor_;
 
   // These are used only under an Access to the reactor.
@@ -101,7 +102,7 @@ class GroupEndpoint::State : public std::enable_shared_from_this<State> {
   /// Whether the last operation was waited for as soon as it had begun. The next one then probably will be too, and
   /// waking the background thread for it would only add two hand-overs.
   bool caller_waits_promptly_ = false;
-  std::list<Member> groups_;  // It includes closed ones that are still delivering their farewells.
+  std::list<Member> groups_;
 };
 
 }  // namespace taketurns

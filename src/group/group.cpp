@@ -20,8 +20,6 @@ using OperationState = GroupEndpoint::State::OperationState;
 
 namespace {
 
-constexpr size_t kMaxNameLength = 64;
-
 void require(bool condition, const std::string& cause) {
   if (!condition) throw Error(ErrorCode::invalid_argument, cause);
 }
@@ -36,8 +34,8 @@ GroupOptions checked(GroupOptions options, const Address& own) {
   for (const std::string& member : options.member_names) options.members.push_back(collective::identity_of(member));
   require(!options.members.empty(), "a group needs at least one member");
   collective::check_rank(options.rank, static_cast<int>(options.members.size()), "rank");
-  require(options.name.size() <= kMaxNameLength,
-          fmt::format("a group's name may have {} bytes at most", kMaxNameLength));
+  require(options.name.size() <= collective::kMaxGroupNameLength,
+          fmt::format("a group's name may have {} bytes at most", collective::kMaxGroupNameLength));
   require(options.job_ranks.empty() || options.job_ranks.size() == options.members.size(),
           "job_ranks must have one number for each member");
   options.timeout = checked_timeout(options.timeout);

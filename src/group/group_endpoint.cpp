@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/despite_exceptions.h"
+#include "crypto/system_crypto.h"
 #include "group/endpoint_state.h"
 #include "membership/unreachable.h"
 #include "sockets/route.h"
@@ -49,6 +50,12 @@ Error current_failure() {
   }
 }
 
+PeerId random_peer_id() {
+  PeerId id = 0;
+  make_system_crypto()->randomize(std::as_writable_bytes(std::span(&id, 1)));
+  return id | 1;
+}
+
 // The address is looked for first, since a host may be set to let any address be bound.
 bool is_free_port_of_this_host(const Address& address) {
   const auto has_it = [&](const auto& entry) { return entry.second.host == address.host; };
@@ -66,23 +73,28 @@ GroupEndpoint::State::State(const GroupEndpointOptions& options)
         for (Address& address : addresses) address = collective::in_zone_of(own, address);
         return addresses;
       }),
-      environment_{Access(reactor_, Access::read).transport(), std::bind_front(&State::was_refused, this)} {
+      environment_(make_environment()) {
   const Access access(reactor_, Access::read);
-  environment_.has_left_this_host = [this](const Address& peer, Time since) {
-    return was_refused(peer, since) && is_free_port_of_this_host(peer);
-  };
-  environment_.look_up = std::bind_front(&Resolver::look_up, &resolver_);
   reactor_.on_refusal([this](const Address& peer) { record_refusal(peer); });
   reactor_.on_exception([this](const std::function<void()>& serve) { fail(serve); });
 }
 
 GroupEndpoint::State::~State() {
-  if (witness_) witness_->stop();
+  if (Witness* witness = monitor_->witness()) witness->stop();
   {
     const Access access(reactor_, Access::change);
-    groups_.clear();  // Those that linger have streams, which must not outlive the transport.
+    groups_.clear();  // Their streams must not outlive the transport.
   }
   reactor_.close();
+}
+
+collective::Environment GroupEndpoint::State::make_environment() {
+  const Access access(reactor_, Access::read);
+  monitor_.emplace(access.transport(), random_peer_id(), [this](const Address& peer, Time since) {
+    return was_refused(peer, since) && is_free_port_of_this_host(peer);
+  });
+  return {access.transport(), *monitor_, std::bind_front(&State::was_refused, this),
+          std::bind_front(&Resolver::look_up, &resolver_)};
 }
 
 // The job runs without a witness too, and a death then shows as a silence.
@@ -91,23 +103,16 @@ void GroupEndpoint::State::start_witness() {
     // The program may want that TCP port itself, unless it has set the number aside in a range.
     Address listen = address();
     if (ports_.first == 0) listen.port = 0;
-    witness_ = make_witness(listen, ports_, [this] {
+    monitor_->set_witness(make_witness(listen, ports_, [this] {
       call([this](Transport&) {
+        monitor_->on_witness_change();
         for (Member& member : groups_) member.communicator.on_witness_change();
       });
-    });
-    environment_.witness = witness_.get();
-  } catch (const Error&) {
-    environment_.witness = nullptr;
+    }));
+  } catch (const Error& error) {
+    environment_.transport.record_event(LogLevel::info, EventKind::peer,
+                                        fmt::format("a death will show only as a silence: {}", error.what()));
   }
-}
-
-std::set<uint64_t> GroupEndpoint::State::witnessed_peers() {
-  std::set<uint64_t> ids;
-  for (Member& member : groups_) {
-    if (member.group->communicator != nullptr) member.communicator.list_cards(ids);
-  }
-  return ids;
 }
 
 void GroupEndpoint::State::record_refusal(const Address& peer) {
@@ -130,15 +135,15 @@ void GroupEndpoint::State::call(const std::function<void(Transport&)>& action) {
 void GroupEndpoint::State::open(std::shared_ptr<collective::GroupState> group, const GroupOptions& options,
                                 collective::Communicator::Callbacks callbacks) {
   call([&](Transport&) {
-    if (!witness_ && options.trust_closed_ports && options.members.size() > 1) start_witness();
-    groups_.remove_if([&](Member& member) {
-      if (member.name != options.name) return false;
-      if (member.group->communicator == nullptr) return member.communicator.make_way_for(options);
-      if (member.rank != options.rank || options.members.size() == 1 || member.size == 1) return false;
-      throw Error(ErrorCode::invalid_argument, fmt::format("a group named \"{}\" is already open", options.name));
-    });
+    if (monitor_->witness() == nullptr && options.trust_closed_ports && options.members.size() > 1) start_witness();
+    for (const Member& member : groups_) {
+      const bool is_same =
+          member.name == options.name && member.generation == options.generation && member.rank == options.rank;
+      if (is_same && options.members.size() > 1 && member.size > 1)
+        throw Error(ErrorCode::invalid_argument, fmt::format("a group named \"{}\" is already open", options.name));
+    }
     groups_.emplace_back(std::move(group), environment_, options, std::move(callbacks));
-    if (witness_) witness_->make_room([this] { return witnessed_peers(); });
+    monitor_->make_room();
   });
 }
 
@@ -149,7 +154,6 @@ void GroupEndpoint::State::close(const std::shared_ptr<collective::GroupState>& 
       if (has_failed_) return;
       environment_.post([this, group] {
         group->communicator->close(
-            [group] { group->communicator = nullptr; },
             [this, group] { groups_.remove_if([&](const Member& member) { return member.group == group; }); });
       });
       access.allow_wait_in_callback();

@@ -16,13 +16,6 @@ constexpr std::string_view kLeft = "left the group at collective ";
 constexpr std::string_view kSeparator = ": ";
 constexpr std::string_view kEllipsis = "...";
 
-std::string shortened(std::string text) {
-  if (text.size() <= Reset::kMaxReason) return text;
-  size_t size = Reset::kMaxReason - kEllipsis.size();
-  while (size > 0 && (text[size] & 0xc0) == 0x80) --size;  // It must not end within a UTF-8 character.
-  return text.replace(size, std::string::npos, kEllipsis);
-}
-
 /// Removes the prefix and the number that follows it from `text`.
 std::optional<uint64_t> take_number(std::string_view& text, std::string_view prefix) {
   if (!text.starts_with(prefix)) return std::nullopt;
@@ -35,10 +28,25 @@ std::optional<uint64_t> take_number(std::string_view& text, std::string_view pre
 
 }  // namespace
 
+std::string shortened(std::string text, size_t limit) {
+  if (text.size() <= limit) return text;
+  size_t size = limit - kEllipsis.size();
+  while (size > 0 && (text[size] & 0xc0) == 0x80) --size;  // It must not end within a UTF-8 character.
+  return text.replace(size, std::string::npos, kEllipsis);
+}
+
 std::string to_reason(const Farewell& farewell) {
   const auto* failure = std::get_if<Error>(&farewell);
   if (failure == nullptr) return fmt::format("{}{}", kLeft, std::get<uint64_t>(farewell));
-  return shortened(fmt::format("{}{}{}{}", kFailed, static_cast<int>(failure->code()), kSeparator, failure->what()));
+  return shortened(fmt::format("{}{}{}{}", kFailed, static_cast<int>(failure->code()), kSeparator, failure->what()),
+                   Reset::kMaxReason);
+}
+
+std::optional<Farewell> parse_farewell(std::string_view reason) {
+  if (const std::optional<uint64_t> collectives = take_number(reason, kLeft)) return *collectives;
+  const std::optional<uint64_t> code = take_number(reason, kFailed);
+  if (!code || !reason.starts_with(kSeparator)) return std::nullopt;
+  return Error(static_cast<ErrorCode>(*code), std::string(reason.substr(kSeparator.size())));
 }
 
 std::optional<Farewell> find_farewell(const Error& stream_error) {
@@ -46,9 +54,7 @@ std::optional<Farewell> find_farewell(const Error& stream_error) {
   // The stream's name comes first, and may contain anything.
   for (size_t quote = text.find(kQuote); quote != std::string_view::npos; quote = text.find(kQuote)) {
     text.remove_prefix(quote + kQuote.size());
-    if (const std::optional<uint64_t> collectives = take_number(text, kLeft)) return *collectives;
-    if (const std::optional<uint64_t> code = take_number(text, kFailed); code && text.starts_with(kSeparator))
-      return Error(static_cast<ErrorCode>(*code), std::string(text.substr(kSeparator.size())));
+    if (std::optional<Farewell> farewell = parse_farewell(text)) return farewell;
   }
   return std::nullopt;
 }

@@ -1,5 +1,5 @@
-// A rank does not wait for a stalled neighbour before it closes its streams, and a closed stream drops the messages
-// that were not read. So the rank's last notice also travels as the reason with which its streams are aborted.
+// A rank's last word. It is the reason with which its streams are aborted, and its endpoint's answer to any rank that
+// asks for the group later.
 #pragma once
 
 #include <optional>
@@ -13,8 +13,12 @@ namespace taketurns::collective {
 /// The group's failure, or else the number of collectives after which the rank left.
 using Farewell = std::variant<Error, uint64_t>;
 
+/// Cuts the text to at most so many bytes, and marks the cut.
+std::string shortened(std::string text, size_t limit);
+
 /// A failure's text is shortened if a stream's reason cannot hold it.
 std::string to_reason(const Farewell& farewell);
+std::optional<Farewell> parse_farewell(std::string_view reason);
 /// Finds the peer's farewell in the error of a stream that the peer has aborted.
 std::optional<Farewell> find_farewell(const Error& stream_error);
 

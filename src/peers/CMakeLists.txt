@@ -1,1 +1,1 @@
-taketurns_module(peers taketurns_sockets taketurns_crypto)
+taketurns_module(peers taketurns_core taketurns_sockets taketurns_crypto)

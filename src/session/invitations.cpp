@@ -14,6 +14,8 @@ constexpr Duration kRound = 200ms;
 constexpr double kNamedPerRound = 256;
 // Another pair of ports is tried once a peer has been invited for this long.
 constexpr Duration kQueryAfter = 300ms;
+// With half of the paths dead, only a quarter of the pairs of ports work both ways.
+constexpr int kOffersPerQuery = 4;
 constexpr Duration kForgetAfter = 1s;
 
 }  // namespace
@@ -75,10 +77,11 @@ void Invitations::send(uint8_t kind, PortIndex from, const Address& to, const No
                            .responder = context_.handshake.identity()});
 }
 
-std::optional<PortIndex> Invitations::other_port() const {
+std::optional<PortIndex> Invitations::other_port(int per_round, int index) const {
   const int others = context_.ports.share() - 1;
   if (others == 0) return std::nullopt;
-  return static_cast<PortIndex>(1 + std::abs(context_.clock.now().time_since_epoch() / 1s % others));
+  return static_cast<PortIndex>(
+      1 + std::abs((context_.clock.now().time_since_epoch() / kRound * per_round + index) % others));
 }
 
 const Invitations::Sender* Invitations::opening_sender(const Nonce& token) const {
@@ -109,11 +112,13 @@ void Invitations::on_invitation(const Address& from, PortIndex port, const Hands
 }
 
 void Invitations::on_query(const Address& from, const HandshakePacket& query) {
-  const std::optional<PortIndex> port = other_port();
-  if (!port || unanswered_flows_for(query).empty()) return;
-  context_.ports.on_sent(*port);
-  if (const std::optional<uint16_t> number = context_.platform.network.number_of(*port, from))
-    send(kind::kPortOffer, kListeningPort, from, query.header.token, *number);
+  if (std::ranges::count_if(unanswered_flows_for(query), &OutboundFlow::on_port_query) == 0) return;
+  for (int index = 0; index < std::min(kOffersPerQuery, context_.ports.share() - 1); ++index) {
+    const PortIndex port = other_port(kOffersPerQuery, index).value();
+    context_.ports.on_sent(port);
+    if (const std::optional<uint16_t> number = context_.platform.network.number_of(port, from))
+      send(kind::kPortOffer, kListeningPort, from, query.header.token, *number);
+  }
 }
 
 void Invitations::on_offer(const Address& from, const HandshakePacket& offer) {

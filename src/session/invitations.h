@@ -8,8 +8,8 @@
 namespace taketurns {
 
 /// Opens the way to an endpoint behind NAT or a stateful firewall, at both ends. Only the pairs of ports that the
-/// endpoint has sent on lead there. If the path between the two listening ports is dead, it asks for another of the
-/// peer's ports, and invites that.
+/// endpoint has sent on lead there. If the path between the two listening ports is dead, it asks for others of the
+/// peer's ports, and invites those.
 class Invitations {
  public:
   using Flows = std::unordered_map<SessionId, OutboundFlow>;
@@ -38,8 +38,8 @@ class Invitations {
 
   bool has_turn(Invited& invited, bool names_stream, Time now);
   void send(uint8_t kind, PortIndex from, const Address& to, const Nonce& token, uint16_t offered_port = 0);
-  /// One of the source ports, and another each second in case its path is dead too.
-  std::optional<PortIndex> other_port() const;
+  /// One of the source ports, and another in each round in case its path is dead too.
+  std::optional<PortIndex> other_port(int per_round = 1, int index = 0) const;
   /// The sender that the token stands for, if that has never been answered.
   const Sender* opening_sender(const Nonce& token) const;
   std::vector<OutboundFlow*> unanswered_flows_for(const HandshakePacket& packet) const;

@@ -152,6 +152,14 @@ void OutboundFlow::on_invitation(const Address& from) {
   connect_timer_.set_now();
 }
 
+bool OutboundFlow::on_port_query() {
+  if (context_.clock.now() < next_port_query_) return false;
+  next_port_query_ = context_.clock.now() + kReconnectAfter;
+  hello_schedule_.hurry();
+  connect_timer_.set_now();
+  return true;
+}
+
 void OutboundFlow::try_port(PortIndex port) {
   if (port >= context_.ports.size()) return;
   hello_schedule_.prefer(port, context_.clock.now());
@@ -263,6 +271,7 @@ void OutboundFlow::begin(FlowSession& session, FlowTransport transport, const No
   destination_.on_answered(session.peer());
   outboxes_.for_each([](Outbox& outbox) { outbox.on_new_session(); });
   closed_senders_.repeat_soon();
+  if (!unanswered_note_.empty()) send_note(asked_, std::exchange(unanswered_note_, {}));
   if (context_.events.is_started()) monitor_.on_new_session(statistics());
 }
 
@@ -296,6 +305,9 @@ void OutboundFlow::on_replied(ByteSpan frames, Time arrived) {
       if (udp_) udp_->on_overflows(*overflows);
     } else if (const auto* report = std::get_if<JobProgressReport>(&frame)) {
       context_.bursts.on_report(this, report->least_by_hop, context_.clock.now());
+    } else if (const auto* note = std::get_if<Note>(&frame)) {
+      unanswered_note_.clear();
+      context_.notes.on_reply(asked_, note->bytes);
     } else if (const auto* awaited = std::get_if<Awaited>(&frame)) {
       const auto named = context_.outboxes.find(awaited->name);
       if (named != context_.outboxes.end()) named->second->on_awaited_by(*this);
@@ -392,6 +404,17 @@ void OutboundFlow::request(const FrameWriter& frames) {
     requests_.add_all(frames);
   }
   send_requests_.set_now();
+}
+
+void OutboundFlow::send_note(const Address& asked, ByteSpan note) {
+  assert(note.size() <= kMaxNoteSize);
+  if (outboxes_.empty()) unused_.set(context_.clock.now() + kUnusedLife);
+  asked_ = asked;
+  unanswered_note_.assign(note.begin(), note.end());
+  FrameWriter frames;
+  frames.add(Note{note});
+  request(frames);
+  send_requests();  // The process may end before the next poll.
 }
 
 void OutboundFlow::send_requests() {

@@ -47,10 +47,15 @@ class OutboundFlow final : public StreamFlow {
   bool on_reply(PortIndex port, ByteSpan packet, Time arrived);
 
   void on_invitation(const Address& from) override;
+  /// The peer lives, so further ports are tried soon. Returns false if this has just been said.
+  bool on_port_query();
   /// The peer has opened the way for this port, so the unanswered flow tries it at once.
   void try_port(PortIndex port);
   /// The port that carries the session's frames. It is empty without a session over UDP.
   std::optional<PortIndex> working_port() { return udp_ ? std::optional(udp_->working_port()) : std::nullopt; }
+
+  /// As Core::send_note(). Replies are reported as coming from `asked`.
+  void send_note(const Address& asked, ByteSpan note);
 
   Binding add(Outbox& outbox) override;
   Binding rebind(const Binding& old) override { return outboxes_.rebind(old.slot); }
@@ -108,6 +113,9 @@ class OutboundFlow final : public StreamFlow {
   Timer unused_;
   FrameWriter requests_;
   Timer send_requests_;
+  Time next_port_query_ = Time::min();
+  Address asked_;
+  std::vector<std::byte> unanswered_note_;  // The last one, which a new session sends again.
   LocalConnector local_;
   std::optional<OutboundSession> udp_;
   FlowSession* session_ = nullptr;  // This points to `udp_`, or to the shared-memory session.

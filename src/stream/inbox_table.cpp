@@ -6,6 +6,7 @@ namespace taketurns {
 
 InboxTable::~InboxTable() {
   context_.offer_rounds.erase(this);
+  context_.notes.forget(*this);
   for (const Slot& slot : slots_) {
     if (slot.inbox != nullptr) slot.inbox->on_detached();
   }
@@ -26,6 +27,9 @@ void InboxTable::on_stream_frame(const Frame& frame) {
     if (inbox == context_.inboxes.end()) return;
     inbox->second->on_confirmation(*confirmation);
     send(Detached{confirmation->binding});
+  } else if (const auto* note = std::get_if<Note>(&frame)) {
+    context_.notes.on_request(*this, peer_, note->bytes);
+    reply_.set(context_.clock.now());  // It now comes after the note's handler, so that they share a packet.
   }
 }
 

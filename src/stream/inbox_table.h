@@ -8,7 +8,7 @@ namespace taketurns {
 
 /// The part of a responder's session that is the same over UDP and shared memory. It attaches inboxes to slots, hands
 /// them their frames, and gathers their replies.
-class InboxTable {
+class InboxTable : private NoteQueue::Replier {
  public:
   InboxTable(const InboxTable&) = delete;
   virtual ~InboxTable();
@@ -43,7 +43,7 @@ class InboxTable {
   InboxTable(Context& context, const Address& peer)
       : context_(context), peer_(peer), reply_(context.clock, [this] { flush(); }) {}
 
-  /// Ignores a frame that is not about a stream.
+  /// Ignores a frame that is neither a note nor about a stream.
   void on_stream_frame(const Frame& frame);
   /// An end that has closed cannot attach again, so the last news of a stream's end can pass only in this session.
   bool has_news_of_an_end() const;
@@ -61,6 +61,7 @@ class InboxTable {
   virtual void append_session_frames() {}
   virtual void transmit_reply(ByteSpan frames) = 0;
 
+  void reply_with_note(ByteSpan note) override { send(Note{note}); }
   void on_offer(const Offer& offer);
   Inbox* attached(const Binding& binding);
   void send_detached(const Binding& binding);

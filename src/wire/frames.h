@@ -105,8 +105,17 @@ struct Overflows {
   static void fields(auto& self, auto& codec) { codec(self.count); }
 };
 
+/// Either end carries a datagram of the endpoint's failure detector; see context/notes.h.
+struct Note {
+  static constexpr int kType = 8;
+
+  ByteSpan bytes;
+
+  static void fields(auto& self, auto& codec) { codec(self.bytes); }
+};
+
 using Frame = std::variant<Ack, Window, JobProgressReport, PathProbe, Close, Overflows, Offer, Answer, Progress, Status,
-                           Detached, Reset, Awaited, Confirmation>;
+                           Detached, Reset, Awaited, Confirmation, Note>;
 using FrameWriter = TlvWriter;
 
 }  // namespace taketurns

@@ -135,7 +135,7 @@ class Event:
     """By `time.monotonic()`."""
     level: Literal["debug", "info", "warning"]
     kind: Literal[
-        "session", "yielding", "receiver_limited", "silence", "guard", "loss", "policer", "paths", "stream", "long_wait"
+        "session", "yielding", "receiver_limited", "silence", "guard", "loss", "policer", "paths", "stream", "long_wait", "peer"
     ]
     peer: str | None
     message: str

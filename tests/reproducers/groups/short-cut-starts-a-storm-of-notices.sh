@@ -12,7 +12,7 @@ int main() {
   constexpr int kRanks = 48;
   const auto members = loopback(kRanks);
   const auto ranks = start(kRanks, [&](int rank) {
-    GroupEndpointOptions options{{.listen = members[rank], .key = key}, 1};
+    GroupEndpointOptions options{{.listen = members[rank], .key = key, .lanes = 1}};
     options.settings.shared_memory = false;
     Group group(GroupEndpoint(options), {.rank = rank, .members = members, .timeout = 40s, .silence = 15s});
     long in[kRanks] = {}, out[kRanks];

@@ -12,7 +12,7 @@ int main() {
   constexpr int kHosts = 12, kWorkersOnHost = 50;
   const auto all = loopback(1 + kHosts * kWorkersOnHost);
   const auto open_endpoint = [&](int index) {
-    GroupEndpointOptions options{{.listen = all[index], .key = key}, 1};
+    GroupEndpointOptions options{{.listen = all[index], .key = key, .lanes = 1}};
     options.settings.shared_memory = false;
     return GroupEndpoint(options);
   };

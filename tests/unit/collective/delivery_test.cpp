@@ -93,20 +93,22 @@ TEST(Attempts, MessagesWaitForALateRankToJoin) {
   EXPECT_TRUE(job.has_succeeded(0) && job.has_succeeded(1) && job.data[0] == job.data[1]);
 }
 
-TEST(Attempts, AreInTheNameOfEveryStreamThatOpensAfterTheJoin) {
+TEST(Attempts, ShareNoNameOfAStream) {
   std::set<std::string> names;
-  for (int attempt = 0; attempt < 2; ++attempt) {
-    JoinedJob job(2);
-    const size_t at_join = job.transport->statistics().receivers.size();
-    for (const StreamStatus& stream : job.transport->statistics().receivers) names.insert(stream.name);
+  JoinedJob job(2);
+  job.lingers = true;
+  for (int attempt = 0; attempt < 4; ++attempt) {
     job.all_reduce_except(-1, 50'000);
     job.pass(1s);
     job.send(100'000);
     job.pass(1s);
-    size_t fresh = 0;
-    for (const StreamStatus& stream : job.transport->statistics().receivers) fresh += names.insert(stream.name).second;
-    EXPECT_GT(fresh, 0);
-    EXPECT_EQ(at_join + fresh, job.transport->statistics().receivers.size());
+    const Statistics statistics = job.transport->statistics();
+    EXPECT_GE(statistics.receivers.size(), 3);
+    for (const StreamStatus& stream : statistics.receivers)
+      EXPECT_TRUE(names.insert(stream.name).second) << stream.name;
+    for (const int rank : {0, 1}) job.close(rank);
+    job.pass(1s);
+    for (const int rank : {0, 1}) rank == attempt ? job.start(rank) : job.regroup(rank);
   }
 }
 

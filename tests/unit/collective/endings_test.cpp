@@ -124,7 +124,7 @@ TEST(FrozenRanks, AreNamedBeyondTheirNeighboursAfterAnAbort) {
   }
 }
 
-TEST(FrozenRanks, AreNamedBeyondTheirNeighboursThoughTheyHaveDeniedAnEarlierLoss) {
+TEST(FrozenRanks, AreLostToAllRanksOrToNone) {
   for (const bool was_paused : {false, true}) {
     EndingJob job(12);
     job.abort(3, "enough");
@@ -136,7 +136,8 @@ TEST(FrozenRanks, AreNamedBeyondTheirNeighboursThoughTheyHaveDeniedAnEarlierLoss
       job.is_cut = [](int, int) { return false; };
       if (was_paused) job.hosts[2].resume();
       job.pass(2 * kSilence);
-      EXPECT_THAT(job.process(7).deaths, testing::IsEmpty()) << was_paused;
+      for (int rank = 3; rank < job.size(); ++rank)
+        EXPECT_EQ(job.process(rank).deaths, was_paused ? std::set({2}) : std::set<int>()) << rank;
     }
     job.hosts[2].pause();
     job.pass(2 * kSilence + 1s);
@@ -261,13 +262,17 @@ TEST(ReusedNames, MeetNoRankThatWasLaterThanTheTimeout) {
   job.regroup(1);
   job.all_reduce(1, 10);
   job.pass(kTimeout + 1s);
-  EXPECT_THAT(job.error_of(0), HasSubstr("another name"));
-  EXPECT_TRUE(job.outcomes[1].error);
-  job.close(0);
-  job.pass(1s);
-  job.regroup(0);
-  job.all_reduce(0, 10);
-  EXPECT_THAT(job.error_of(0), HasSubstr("another name"));
+  EXPECT_THAT(job.error_of(0), HasSubstr("has made fewer groups of this name"));
+  EXPECT_THAT(job.error_of(1), HasSubstr("rank 0 left the group"));
+  for (const int rank : {0, 1, 1}) {
+    EXPECT_TRUE(job.outcomes[rank].error);
+    job.close(rank);
+    job.pass(2100ms);
+    job.regroup(rank);
+    job.all_reduce(rank, 10);
+    job.pass(500ms);
+  }
+  job.expect_sums(10);
 }
 
 TEST(ReusedNames, MeetNoLateRankThatAFailedJoinHasMissed) {
@@ -287,7 +292,7 @@ TEST(ReusedNames, MeetNoLateRankThatAFailedJoinHasMissed) {
       for (int rank = 0; rank < size; ++rank) job.regroup(rank);
       job.all_reduce_except(-1, 10);
       job.pass(kTimeout + 1s);
-      EXPECT_THAT(job.error_of(1), HasSubstr("another name"));
+      EXPECT_THAT(job.error_of(1), HasSubstr("has made fewer groups of this name"));
       for (const Outcome& outcome : job.outcomes) EXPECT_TRUE(outcome.error);
 
       for (int rank = 0; rank < size; ++rank) job.close(rank);
@@ -314,7 +319,14 @@ TEST(ReusedNames, MeetNoLateRankThatAGroupInBetweenLeftOut) {
   job.regroup(2);
   job.all_reduce_except(-1, 10);
   job.pass(2s);
-  for (const int rank : {0, 1}) EXPECT_THAT(job.error_of(rank), HasSubstr("another name"));
+  EXPECT_THAT(job.error_of(2), HasSubstr("left the group"));
+  for (const int rank : {0, 1}) EXPECT_FALSE(job.outcomes[rank].time) << job.error_of(rank);
+  job.close(2);
+  job.pass(100ms);
+  job.regroup(2);
+  job.all_reduce(2, 10);
+  job.pass(500ms);
+  job.expect_sums(10);
 }
 
 TEST(DeathsWithAllNeighbours, ShowInASmallGroupToARankThatNeverMetTheDeadOne) {

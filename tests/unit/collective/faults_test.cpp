@@ -204,12 +204,14 @@ TEST_P(PausedRank, LearnsTheReasonForAnAbort) {
   EXPECT_STREQ(error.what(), "rank 0 aborted the group: out of coffee");
 }
 
-TEST_P(PausedRank, LearnsTheStartOfALongReason) {
+TEST_P(PausedRank, LearnsALongReason) {
   std::string reason;
   for (int index = 0; index < 500; ++index) reason += "é";
   job.abort(0, std::string(count % 3, '.') + reason);
   job.pass(10ms);
-  EXPECT_THAT(wake_alone().what(), testing::MatchesRegex("rank 0 aborted the group: [.]*(é){70,}[.]{3}"));
+  const Error error = wake_alone();
+  EXPECT_THAT(error.what(), testing::MatchesRegex("rank 0 aborted the group: [.]*(é){500}"));
+  EXPECT_THAT(to_reason(error), testing::MatchesRegex(".*rank 0 aborted the group: [.]*(é){70,}[.]{3}"));
 }
 
 TEST_P(PausedRank, LearnsTheCodeOfAFailure) {
@@ -337,7 +339,7 @@ TEST(IdleGroups, NeverShowAStall) {
   for (int look = 0; look < 200; ++look) {
     job.pass(100ms);
     const Statistics statistics = job.transport->statistics();
-    ASSERT_EQ(statistics.senders.size(), 3);
+    ASSERT_EQ(statistics.senders.size(), 2);
     for (const auto* streams : {&statistics.senders, &statistics.receivers}) {
       for (const StreamStatus& stream : *streams) ASSERT_EQ(stream.state, StreamState::flowing) << stream.name;
     }

@@ -97,7 +97,7 @@ TEST(Firewalls, APausedRankWithoutTcpIsFoundAcrossAGap) {
       job.pass(2s);
       job.tcp.passes = false;
       for (const int rank : walled) {
-        const uint64_t id = job.process(rank).witness.card().id;
+        const uint64_t id = job.process(rank).monitor.card().id;
         std::erase_if(job.tcp.connections, [id](const auto& pair) { return pair.first == id || pair.second == id; });
         job.hosts[rank].pause();
       }
@@ -126,6 +126,35 @@ TEST(Firewalls, ASilentRankDrawsNoPacketsToRanksBeyondOneThatAnswers) {
   job.hosts[1].pause();
   job.pass(6s);
   EXPECT_EQ(addressed, first_neighbours(0, job.size()));
+}
+
+bool is_on_a_dead_path(const sim::Datagram& datagram, uint64_t seed) {
+  const uint64_t hosts = datagram.from << 8 | datagram.to;
+  return Random(seed).branch("path", (hosts << 16 | datagram.from_port) << 16 | datagram.to_port).chance(0.5);
+}
+
+TEST(HalfOfThePathsDead, FailNoJoin) {
+  for (uint64_t seed = 0; seed < 400; ++seed) {
+    SimulatedJob job(3, seed, {.timeout = 30s, .silence = 5s, .all_listening = true});
+    job.passes = [seed](const sim::Datagram& datagram) { return !is_on_a_dead_path(datagram, seed); };
+    job.all_reduce_except(-1, 10'000);
+    job.pass(6s);
+    EXPECT_TRUE(job.has_succeeded(0)) << seed << ": " << job.error_of(0);
+  }
+}
+
+TEST(HalfOfThePathsDead, FailNoRankBehindAFirewall) {
+  for (uint64_t seed = 0; seed < 400; ++seed) {
+    WalledJob job(seed);
+    job.start_apart(0, 100ms);
+    job.expect_to_sum(10'000);
+    job.passes = [seed, wall = job.passes](const sim::Datagram& datagram) {
+      return wall(datagram) && !is_on_a_dead_path(datagram, seed);
+    };
+    job.all_reduce_except(-1, 10'000);
+    job.pass(8s);
+    EXPECT_TRUE(job.has_succeeded(0)) << seed << ": " << job.error_of(0);
+  }
 }
 
 TEST(Firewalls, AGroupOutlivesOneThatForgetsItsFlows) {

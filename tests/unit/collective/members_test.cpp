@@ -128,10 +128,7 @@ TEST(Notices, DoNotSwampAGroupThatIsCutOffInItsFirstAllToAll) {
     job.is_cut = [](int, int) { return false; };
     job.pass(1500ms);
     for (int rank = 0; rank < job.size(); ++rank) EXPECT_TRUE(job.has_succeeded(rank)) << job.error_of(rank);
-    const auto carries_notices = [](const StreamStatus& stream) {
-      return stream.name.find("notices") != std::string::npos;
-    };
-    EXPECT_LT(std::ranges::count_if(job.transport->statistics().senders, carries_notices), job.size() / 2);
+    EXPECT_LT(job.process(job.size() - 1).monitor.links().neighbours().size(), job.size() / 2);
   }
 }
 

@@ -51,33 +51,33 @@ class SimulatedWitness : public Witness {
   Card card_;
 };
 
-/// As a GroupEndpoint, with one open group at a time.
+/// As a GroupEndpoint, whose calls go to its latest group.
 struct Process {
-  Process(Environment shared, SimulatedTcp& tcp, const Witness::Card& card)
-      : witness(tcp, card), environment(std::move(shared)) {
-    environment.witness = &witness;
+  Process(Core& core, SimulatedTcp& tcp, const Witness::Card& card)
+      : monitor(core, card.id), environment{core, monitor} {
+    monitor.set_witness(std::make_unique<SimulatedWitness>(tcp, card));
   }
 
-  /// The last group must have closed.
+  /// The last group stays open beside it, unless it has been closed.
   void open(const GroupOptions& options) {
-    if (communicator) closed.emplace_back(name, std::move(communicator));
-    closed.remove_if([&](auto& group) { return group.first == options.name && group.second->make_way_for(options); });
-    name = options.name;
+    if (communicator && !std::exchange(is_closed, false)) earlier.push_back(std::move(communicator));
+    communicator.reset();
     communicator = std::make_unique<Communicator>(
         environment, options,
         Communicator::Callbacks{[](const Error&) {}, [this](int rank, const Error&) { deaths.insert(rank); }});
   }
 
   void close(std::function<void()> on_closed) {
-    communicator->close(std::move(on_closed), [this, group = communicator.get()] {
-      closed.remove_if([group](const auto& entry) { return entry.second.get() == group; });
+    communicator->close([this, on_closed = std::move(on_closed)] {
+      is_closed = true;
+      on_closed();
     });
   }
 
-  SimulatedWitness witness;
+  PeerMonitor monitor;
   Environment environment;
-  std::list<std::pair<std::string, std::unique_ptr<Communicator>>> closed;
-  std::string name;
+  std::list<std::unique_ptr<Communicator>> earlier;
+  bool is_closed = false;
   std::set<int> deaths;  // As Group::death_of().
   std::unique_ptr<Communicator> communicator;
 };
@@ -127,8 +127,9 @@ class SimulatedJob {
                          };
                          process_ids_[rank] = ++processes_started_;
                          auto process = std::make_shared<Process>(
-                             Environment{transport, was_refused}, tcp,
+                             dynamic_cast<Core&>(transport), tcp,
                              Witness::Card{process_ids_[rank], 0, static_cast<uint64_t>(rank)});
+                         process->environment.was_refused = was_refused;
                          process->environment.look_up = [this](const std::string& name) { return look_up(name); };
                          process->open(options_);
                          ranks_[rank] = process.get();
@@ -146,7 +147,10 @@ class SimulatedJob {
     options_.members[rank] = identity_of(options_.member_names[rank]);
   }
   void list_all(const std::vector<Address>& members) { options_.members = members; }
-  void name_groups(const std::string& name) { options_.name = name; }
+  void name_groups(const std::string& name, std::optional<uint64_t> generation = {}) {
+    options_.name = name;
+    options_.generation = generation;
+  }
 
   /// Makes the rank's next group in the same process, once its last one has closed.
   void regroup(int rank) {
@@ -162,6 +166,7 @@ class SimulatedJob {
   void wake_witnesses() {
     for (int rank = 0; rank < size(); ++rank) {
       hosts[rank].run([this, rank] {
+        ranks_[rank]->monitor.on_witness_change();
         if (ranks_[rank]->communicator) ranks_[rank]->communicator->on_witness_change();
       });
     }

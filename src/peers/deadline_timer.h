@@ -5,7 +5,7 @@
 
 #include "taketurns/transport.h"
 
-namespace taketurns::collective {
+namespace taketurns {
 
 /// One timer for many deadlines. It fires at the earliest that was asked for, and its owner then asks again for those
 /// that remain. Transport::call_at() cannot be withdrawn, so one call for each operation would pile up.
@@ -36,4 +36,4 @@ class DeadlineTimer {
   std::shared_ptr<State> state_;
 };
 
-}  // namespace taketurns::collective
+}  // namespace taketurns

@@ -1,0 +1,74 @@
+// Notes are small datagrams within an endpoint's sessions. They belong to no stream, and may be lost or repeated.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <vector>
+
+#include "platform/platform.h"
+#include "platform/timer.h"
+
+namespace taketurns {
+
+/// A note of this size fills a control packet.
+inline constexpr size_t kMaxNoteSize = 480;
+
+struct NoteHandlers {
+  /// Returns the reply, or no bytes for none. It goes back within the asker's session, and so passes NAT.
+  std::function<std::vector<std::byte>(const Address& from, ByteSpan note)> on_request;
+  /// `asked` is the address that the request was sent to.
+  std::function<void(const Address& asked, ByteSpan note)> on_reply;
+};
+
+/// Keeps the notes that arrive until callbacks may run.
+class NoteQueue {
+ public:
+  class Replier {
+   public:
+    virtual void reply_with_note(ByteSpan note) = 0;
+
+   protected:
+    ~Replier() = default;
+  };
+
+  explicit NoteQueue(Clock& clock) : timer_(clock, [this] { deliver(); }) {}
+
+  void set_handlers(NoteHandlers handlers) { handlers_ = std::move(handlers); }
+
+  void on_request(Replier& replier, const Address& from, ByteSpan note) { add(&replier, from, note); }
+  void on_reply(const Address& asked, ByteSpan note) { add(nullptr, asked, note); }
+  void forget(const Replier& replier) {
+    std::erase_if(arrivals_, [&](const Arrival& arrival) { return arrival.replier == &replier; });
+  }
+
+ private:
+  struct Arrival {
+    Replier* replier;  // Null for a reply.
+    Address peer;
+    std::vector<std::byte> note;
+  };
+
+  void add(Replier* replier, const Address& peer, ByteSpan note) {
+    if (!handlers_.on_request) return;
+    arrivals_.push_back({replier, peer, {note.begin(), note.end()}});
+    timer_.set_now();
+  }
+
+  void deliver() {
+    while (!arrivals_.empty()) {
+      const Arrival arrival = std::move(arrivals_.front());
+      arrivals_.pop_front();
+      if (arrival.replier == nullptr) {
+        handlers_.on_reply(arrival.peer, arrival.note);
+      } else if (const auto reply = handlers_.on_request(arrival.peer, arrival.note); !reply.empty()) {
+        arrival.replier->reply_with_note(reply);
+      }
+    }
+  }
+
+  NoteHandlers handlers_;
+  std::deque<Arrival> arrivals_;
+  Timer timer_;
+};
+
+}  // namespace taketurns

@@ -1,0 +1,185 @@
+#include "membership/meeting.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/despite_exceptions.h"
+#include "durable/digest.h"
+#include "membership/control_message.h"
+#include "plan/ring.h"
+
+namespace taketurns::collective {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kFirstGreetingInterval = 20ms;
+constexpr Duration kMaxGreetingInterval = 200ms;
+/// Thousands of groups that join at once must leave their endpoint the time to do so.
+constexpr Duration kIntervalPerGroup = 400us;
+/// A rank that lists itself under another address answers at its listed one within this time.
+constexpr Duration kTimeToAnswer = 1500ms;
+
+/// A zone means nothing to another host.
+bool is_same(const Address& one, const Address& other) { return one.host == other.host && one.port == other.port; }
+
+uint64_t checksum_of(const std::vector<Address>& members) {
+  uint64_t checksum = 0;
+  for (const Address& member : members)
+    checksum = extend_crc(extend_crc(checksum, collective::bytes_of(member.host)), collective::bytes_of(member.port));
+  return checksum;
+}
+
+}  // namespace
+
+Meeting::Meeting(Environment& environment, const Roster& roster, const GroupOptions& options, Callbacks callbacks)
+    : environment_(environment),
+      roster_(roster),
+      ticket_{options.name, options.generation, checksum_of(options.members), options.rank},
+      all_listening_(options.all_listening),
+      trusts_closed_ports_(options.trust_closed_ports),
+      began_(roster.transport.awake()),
+      callbacks_(std::move(callbacks)),
+      series_(options.generation || roster.size() == 1 ? first_of_its_kind_ : environment.lobby.series_of(ticket_)),
+      own_{environment.monitor.card()},
+      timer_(roster.transport, [this] { greet_all(); }) {
+  if (!trusts_closed_ports_) own_.card.witness = {};
+  if (roster.size() == 1) return;
+  for (const int rank : first_neighbours(roster.rank, roster.size())) guests_[rank];
+  timer_.fire_by(began_);
+  own_.serial = environment.lobby.enter(
+      ticket_, {std::bind_front(&Meeting::on_greeting, this), std::bind_front(&Meeting::on_notice, this)});
+}
+
+Meeting::~Meeting() {
+  despite_exceptions([this] { close(); });
+}
+
+void Meeting::close() {
+  is_closed_ = true;
+  environment_.lobby.leave(own_.serial, roster_.farewell);
+}
+
+std::optional<Seat> Meeting::seat_of(int rank) const {
+  const auto guest = guests_.find(rank);
+  return guest != guests_.end() && guest->second.is_met ? guest->second.seat : std::nullopt;
+}
+
+std::optional<Address> Meeting::heard_from(int rank) const {
+  return guests_.contains(rank) ? guests_.at(rank).heard_from : std::nullopt;
+}
+
+std::vector<int> Meeting::unmet() const {
+  std::vector<int> ranks;
+  for (const auto& [rank, guest] : guests_) {
+    if (guest.is_awaited && !guest.is_met) ranks.push_back(rank);
+  }
+  return ranks;
+}
+
+void Meeting::give_up_on(int rank) {
+  if (guests_.contains(rank)) guests_.at(rank).is_awaited = false;
+}
+
+// A rank that has been met is still greeted now and then, in case it has accepted another process for this one since.
+void Meeting::greet_all() {
+  if (roster_.has_joined) return;
+  const Time now = roster_.transport.awake();
+  const Duration interval = std::max<Duration>(std::clamp((now - began_) / 2, kFirstGreetingInterval, kMaxGreetingInterval), kIntervalPerGroup * environment_.lobby.open_groups());
+  Directory& directory = roster_.directory;
+  for (const auto& [rank, guest] : guests_) {
+    if (is_closed_ || !guest.is_awaited || (guest.is_met && now < began_ + kTimeToAnswer)) continue;
+    timer_.fire_by(now + interval);
+    const std::optional<Address> last = directory.dialled(rank);
+    directory.review(rank, !last || roster_.transport.is_unanswered(*last));
+    if (const std::optional<Address> address = directory.dialled(rank))
+      environment_.monitor.links().greet(*address, greeting_for(rank));
+    if (all_listening_ && !guest.is_met) check_missing(rank);
+  }
+}
+
+void Meeting::check_missing(int rank) {
+  const Duration waited = roster_.transport.awake() - began_;
+  if (waited >= roster_.silence) return callbacks_.on_missing(rank, false);
+  timer_.fire_by(began_ + roster_.silence);
+  const std::optional<Address> address = roster_.directory.certain(rank);
+  if (trusts_closed_ports_ && waited >= PeerMonitor::kSilentAfter && address && !heard_from(rank) &&
+      environment_.monitor.is_vacant(*address, waited)) {
+    callbacks_.on_missing(rank, true);
+  }
+}
+
+Blob Meeting::greeting_for(int rank) const {
+  return encode(Greeting{.name = ticket_.name,
+                         .generation = ticket_.generation,
+                         .list = ticket_.list,
+                         .from = static_cast<uint32_t>(roster_.rank),
+                         .to = static_cast<uint32_t>(rank),
+                         .seat = own_,
+                         .listed = roster_.members[roster_.rank],
+                         .earlier = series_.earlier(rank),
+                         .partner = series_.partner(rank),
+                         .met = guests_.at(rank).seat.value_or(Seat()).serial,
+                         .farewell = series_.last_farewell()});
+}
+
+Blob Meeting::on_greeting(const Greeting& greeting, const Address& from, bool is_reply) {
+  const auto rank = static_cast<int>(greeting.from);
+  if (!guests_.contains(rank)) return {};
+  Guest& guest = guests_.at(rank);
+  if (greeting.is_refusal()) {
+    if (greeting.met == own_.serial) on_refusal(rank, greeting.farewell);
+    return {};
+  }
+  if (const std::optional<Seat> seat = seat_of(rank)) {
+    if (seat->card.id == greeting.seat.card.id) return seat->is(greeting.seat) ? greeting_for(rank) : Blob();
+    const std::optional<std::string> reason = callbacks_.on_claimed(rank);
+    return reason ? encode(greeting.refusal(*reason)) : Blob();
+  }
+  guest.heard_from = from;
+  // A rank behind NAT greets from another address too, but it has the same list.
+  if (is_reply || is_same(greeting.listed, roster_.members[rank])) return admit(greeting, guest);
+  guest.stranger_since = std::min(guest.stranger_since, roster_.transport.awake());
+  if (!guest.seat && roster_.transport.awake() >= guest.stranger_since + kTimeToAnswer) callbacks_.on_stranger(rank);
+  return greeting_for(rank);
+}
+
+Blob Meeting::admit(const Greeting& greeting, Guest& guest) {
+  const auto rank = static_cast<int>(greeting.from);
+  const Seat& seat = greeting.seat;
+  series_.on_seen(rank, seat.card.id);
+  const uint64_t its_earlier = environment_.lobby.earlier_in(greeting);
+  const std::optional<std::string> reason = series_.refusal(rank, its_earlier);
+  guest.is_behind = reason.has_value();
+  if (reason) return encode(greeting.refusal(*reason));
+  if (its_earlier > series_.earlier(rank)) {
+    on_refusal(rank, its_earlier == series_.earlier(rank) + 1 ? greeting.farewell : "");
+  } else if (!guest.seat || guest.seat->card.id != seat.card.id || guest.seat->serial <= seat.serial) {
+    guest.seat = seat;
+    if (greeting.partner == own_.card.id && greeting.met == own_.serial) confirm(rank);
+  }
+  return greeting_for(rank);
+}
+
+// A rank that has been met says goodbye by a notice, which tells how far it came.
+void Meeting::on_refusal(int rank, std::string_view reason) {
+  const std::optional<Farewell> farewell = parse_farewell(reason);
+  const bool has_failed = farewell && std::holds_alternative<Error>(*farewell);
+  if (!has_failed && seat_of(rank)) return;
+  give_up_on(rank);
+  callbacks_.on_refused(rank, has_failed ? *farewell : Farewell(uint64_t{0}));
+}
+
+void Meeting::on_notice(const Seat& seat, int sender, const Notice& notice) {
+  if (const auto guest = guests_.find(sender); guest != guests_.end()) {
+    if (!guest->second.seat.value_or(Seat()).is(seat)) return;
+    confirm(sender);
+  }
+  callbacks_.on_notice(seat, sender, notice);
+}
+
+void Meeting::confirm(int rank) {
+  if (!std::exchange(guests_.at(rank).is_met, true)) callbacks_.on_met(rank);
+}
+
+}  // namespace taketurns::collective

@@ -1,0 +1,203 @@
+// The part of PeerMonitor that judges the peers that miss probes, lose their witness, or are in the news.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "peers/peer_monitor.h"
+
+namespace taketurns {
+namespace {
+
+using namespace std::chrono_literals;
+using Sight = Witness::Sight;
+
+constexpr Duration kReviewInterval = 50ms;
+constexpr int kLeastMissed = 5;
+constexpr Duration kQuickProbes = 200ms;
+constexpr Duration kSlowProbes = 500ms;
+/// The goodbye of a peer that has left and exited has come by then, so that it need not be probed.
+constexpr Duration kTimeForGoodbye = 150ms;
+/// A peer that shows life this long after its witness ended is alive.
+constexpr Duration kTimeToAcquit = 2s;
+/// A peer that has never answered is asked to dial out after this time, or a tenth of the silence.
+constexpr Duration kTimeToAsk = 500ms;
+/// A suspected peer is probed for this long before the suspicion is believed.
+constexpr Duration kCheckTime = 400ms;
+/// An answer that comes this long after a suspicion was sent after it.
+constexpr Duration kMaxDelay = 1s;
+
+}  // namespace
+
+void PeerMonitor::review_soon(PeerId id) {
+  if (in_review_.insert(id).second || peer_of(id).news_came == core_.awake()) review_timer_.fire_by(core_.awake());
+}
+
+// A callback may change or destroy any subscription, so none is called until all peers have been judged.
+void PeerMonitor::review_all() {
+  std::vector<Report> reports;
+  for (const PeerId id : std::set(in_review_)) {
+    const auto peer = peers_.find(id);
+    if (peer == peers_.end() || !review(peer->second, reports)) in_review_.erase(id);
+  }
+  if (!in_review_.empty()) review_timer_.fire_by(core_.awake() + kReviewInterval);
+  for (const auto& [owner, member, state, may_have_ended] : reports) {
+    if (std::ranges::count(subscriptions_, owner) == 0 || !owner->has(member)) continue;
+    may_have_ended ? owner->callbacks_.on_unreachable(member, *may_have_ended)
+                   : owner->callbacks_.on_change(member, state);
+  }
+}
+
+bool PeerMonitor::review(Peer& peer, std::vector<Report>& reports) {
+  const Time now = core_.awake();
+  const PeerLinks::Contact contact = links_.contact(peer.card.id);
+  if (peer.news.kind == Kind::suspected && contact.reached > peer.news_came + kMaxDelay) peer.news.kind = Kind::excused;
+  if (peer.news.kind < Kind::ended && is_trusted(peer) && (has_ended(peer) || has_left_this_host(peer)))
+    announce(peer, Kind::ended);
+  suspect_if_due(peer);
+
+  const auto give_up = [&](Duration silence) {
+    mourn(peer, peer.news.label, fmt::format("is dead or cut off: it has been silent for {}", to_string(silence)));
+  };
+  const bool is_suspected = peer.news.kind == Kind::suspected;
+  if (is_suspected && peer.interests.empty() &&
+      now >= peer.news_came + std::max(peer.news.silence - peer.news.silent_for, peer.news.silence / 3)) {
+    give_up(peer.news.silence);
+  }
+  bool is_open = is_suspected && !peer.is_mourned;
+  peer.is_checked = false;
+  for (Interest& interest : peer.interests) {
+    const PeerState state = state_of(peer, interest);
+    if (state == PeerState::lost) give_up(interest.owner->silence_);
+    if (std::exchange(interest.state, state) != state) reports.push_back({interest.owner, interest.member, state});
+    const bool is_cut_off = is_unreachable(peer, interest);
+    if (!std::exchange(interest.is_unreachable, is_cut_off) && is_cut_off) {
+      const bool lives = (interest.owner->trusts_closed_ports_ && sight_of(peer.card) == Sight::connected) ||
+                         last_sign_of_life(peer) + kSilentAfter > now;
+      reports.push_back({interest.owner, interest.member, state, !lives});
+    }
+    is_open |=
+        state == PeerState::silent || (state == PeerState::alive && (is_suspected || peer.news.kind == Kind::ended));
+  }
+  update_probing(peer);
+  if (contact.missed == 0 && sight_of(peer.card) == Sight::none) dial_witness(peer);  // A cut may have broken it.
+  const bool doubts_witness = peer.witness_ended != kNever && peer.news.kind < Kind::ended && is_trusted(peer);
+  return is_open || doubts_witness || (peer.probed_since != kNever && contact.missed > 0);
+}
+
+void PeerMonitor::update_probing(Peer& peer) {
+  const Time now = core_.awake();
+  const bool doubts_witness =
+      peer.news.kind < Kind::ended && is_trusted(peer) && now - kTimeForGoodbye >= peer.witness_ended;
+  Duration interval = doubts_witness || (peer.is_checked && !peer.interests.empty()) ? kQuickProbes : kForever;
+  bool exchanges_news = false;
+  for (const Interest& interest : peer.interests) {
+    if (interest.watch == Watch::none || interest.state >= PeerState::ended) continue;
+    const Duration silence = interest.owner->silence_;
+    interval =
+        std::min({interval, std::max<Duration>(silence / 8, 1ms), std::clamp(silence / 16, kQuickProbes, kSlowProbes)});
+    exchanges_news |= interest.watch == Watch::neighbour;
+  }
+  links_.probe(peer.card.id, interval, exchanges_news);
+  if (interval == kForever) {
+    peer.probed_since = peer.expected_since = kNever;
+  } else {
+    peer.probed_since = std::min(peer.probed_since, now);
+  }
+}
+
+// A box on the path can close the witness's connection too, so a peer that still shows life has not ended.
+bool PeerMonitor::has_ended(Peer& peer) {
+  const Time now = core_.awake();
+  peer.witness_ended = sight_of(peer.card) == Sight::ended ? std::min(peer.witness_ended, now) : kNever;
+  if (peer.witness_ended == kNever) return false;
+  const Time last_sign = last_sign_of_life(peer);
+  if (last_sign >= peer.witness_ended + kTimeToAcquit) {
+    peer.witness_ended = kNever;
+    if (const std::optional<PeerRoute> route = route_to(peer.card.id))
+      witness_->acquit(peer.card.witness, route->address);
+    return false;
+  }
+  return misses_probes(peer) &&
+         now >= std::max(last_sign, std::min(peer.witness_ended, peer.probed_since)) + kSilentAfter;
+}
+
+// A peer on this host may have no witness. One that is still heard is elsewhere, behind a NAT with this host's address.
+bool PeerMonitor::has_left_this_host(Peer& peer) {
+  const Time now = core_.awake();
+  if (!misses_probes(peer) || now < peer.next_port_check) return false;
+  const Duration silence = now - std::max(last_sign_of_life(peer), peer.probed_since);
+  if (silence < kSilentAfter || sight_of(peer.card) == Sight::connected) return false;
+  peer.next_port_check = now + kQuickProbes;
+  const std::optional<PeerRoute> route = route_to(peer.card.id);
+  return route && route->is_certain && is_vacant(route->address, silence);
+}
+
+// In a wide cut or an overload every peer is silent, so a suspicion waits for half of the silence. That leaves the
+// other half for its refutation, and lets all endpoints give the peer up at the same time.
+void PeerMonitor::suspect_if_due(Peer& peer) {
+  if (!misses_probes(peer) || peer.news.kind == Kind::suspected || peer.news.kind >= Kind::ended) return;
+  const Time now = core_.awake();
+  const Duration silence = least_silence(peer);
+  if (const Time since = silent_since(peer); since != kNever) {
+    const Duration silent_for = now - std::max(since, peer.refuted);
+    if (silent_for >= silence / 2) announce(peer, Kind::suspected, silent_for);
+    return;
+  }
+  const Duration wait = peer.witness_ended != kNever ? kTimeToAsk / 2 : std::max(kTimeToAsk, silence / 10);
+  if (now >= std::max(peer.probed_since, peer.refuted) + wait) announce(peer, Kind::suspected);
+}
+
+PeerState PeerMonitor::state_of(Peer& peer, const Interest& interest) {
+  const Subscription& owner = *interest.owner;
+  const Kind kind = peer.news.kind;
+  if (interest.state == PeerState::replaced || kind == Kind::replaced) return PeerState::replaced;
+  if (interest.state == PeerState::ended || (kind == Kind::ended && owner.trusts_closed_ports_))
+    return PeerState::ended;
+  const Time now = core_.awake();
+  const Time reached = links_.contact(peer.card.id).reached;
+  if (kind == Kind::suspected || kind == Kind::ended) {
+    const Time since = std::max({peer.news_came - peer.news.silent_for, owner.created_, reached});
+    const Time due = std::max(since + owner.silence_, peer.news_came + owner.silence_ / 3);
+    if (now >= due && (interest.state == PeerState::lost || misses_probes(peer))) return PeerState::lost;
+    peer.is_checked |= now >= due - kCheckTime;
+  }
+  const bool is_silent = misses_probes(peer) && now >= std::max(reached, peer.probed_since) + kSilentAfter;
+  return is_silent ? PeerState::silent : PeerState::alive;
+}
+
+// A peer that refuted a suspicion some time ago may have finished since, so that alone does not show a cut.
+bool PeerMonitor::is_unreachable(const Peer& peer, const Interest& interest) const {
+  if (interest.watch == Watch::none || interest.state >= PeerState::ended || !misses_probes(peer)) return false;
+  const bool is_lost = interest.state == PeerState::lost;
+  const Time since = silent_since(peer);
+  if (since == kNever) return is_lost;
+  const Time due = std::max(since, interest.watched_since) + interest.owner->silence_;
+  return core_.awake() >= due &&
+         (is_lost || sight_of(peer.card) == Sight::connected || last_sign_of_life(peer) + kQuickProbes >= due);
+}
+
+bool PeerMonitor::misses_probes(const Peer& peer) const {
+  return peer.probed_since != kNever && links_.contact(peer.card.id).missed >= kLeastMissed;
+}
+
+Time PeerMonitor::silent_since(const Peer& peer) const {
+  const Time reached = links_.contact(peer.card.id).reached;
+  return reached >= peer.probed_since ? reached : peer.expected_since;
+}
+
+Time PeerMonitor::last_sign_of_life(const Peer& peer) const {
+  return std::max(links_.contact(peer.card.id).heard, peer.refuted);
+}
+
+bool PeerMonitor::is_trusted(const Peer& peer) {
+  return std::ranges::any_of(peer.interests, [](const Interest& each) { return each.owner->trusts_closed_ports_; });
+}
+
+Duration PeerMonitor::least_silence(const Peer& peer) {
+  Duration least = kForever;
+  for (const Interest& interest : peer.interests) least = std::min(least, interest.owner->silence_);
+  return least;
+}
+
+}  // namespace taketurns

@@ -1,0 +1,109 @@
+// Which groups of one name meet, in virtual time.
+#include "collective/simulated_job.h"
+
+namespace taketurns::collective {
+namespace {
+
+/// None of its ranks is running yet.
+struct RetryingJob : SimulatedJob {
+  explicit RetryingJob(int size, std::optional<uint64_t> generation, uint64_t seed = 1) : SimulatedJob(size, seed, {.timeout = 60s}) {
+    for (sim::Host& host : hosts) host.kill();
+    lingers = true;
+    name_groups("world", generation);
+  }
+
+  void retry(int rank) {
+    close(rank);
+    pass(2100ms);
+    regroup(rank);
+  }
+
+  void expect_to_sum() {
+    all_reduce_except(-1, 10);
+    pass(2s);
+    expect_sums(10);
+  }
+};
+
+TEST(Generations, MeetHoweverOftenARankHasGivenTheJoinUp) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    SCOPED_TRACE(seed);
+    RetryingJob job(2 + static_cast<int>(seed % 5), 7, seed);
+    job.loss = 0.05;
+    job.start(0);
+    for (uint64_t tries = 0; tries < seed % 4; ++tries) job.retry(0);
+    for (int rank = 1; rank < job.size(); ++rank) job.start(rank);
+    job.expect_to_sum();
+  }
+}
+
+TEST(Generations, ThatDifferNeverMeetAndTheEarlierIsToldAtOnce) {
+  RetryingJob job(2, 2);
+  job.start(0);
+  job.name_groups("world", 1);
+  job.start(1);
+  job.all_reduce_except(-1, 10);
+  job.pass(500ms);
+  EXPECT_FALSE(job.outcomes[0].time);
+  EXPECT_THAT(job.error_of(1), HasSubstr("rank 0 left the group"));
+  job.name_groups("world", 2);
+  job.retry(1);
+  job.all_reduce(1, 10);
+  job.pass(500ms);
+  job.expect_sums(10);
+}
+
+TEST(Generations, OfOneNameMayBeOpenTogether) {
+  RetryingJob job(3, 1);
+  job.start(0);
+  job.name_groups("world", 2);
+  job.regroup(0);
+  for (const int rank : {1, 2}) {
+    job.name_groups("world", 1);
+    job.start(rank);
+    job.pass(500ms);
+  }
+  job.send_to(1, 2);
+  job.receive_from(2, 1);
+  job.pass(500ms);
+  EXPECT_TRUE(job.has_succeeded(1)) << job.error_of(1);
+  job.name_groups("world", 2);
+  for (const int rank : {1, 2}) job.regroup(rank);
+  job.expect_to_sum();
+}
+
+// Its first process could be late for the first of those groups, and must not take a later one for that.
+TEST(ReusedNames, MeetARestartedRankHoweverManyWereGivenUp) {
+  RetryingJob job(2, std::nullopt);
+  job.start(0);
+  for (int tries = 0; tries < 5; ++tries) job.retry(0);
+  job.start(1);
+  job.all_reduce(1, 10);
+  job.pass(500ms);
+  EXPECT_THAT(job.error_of(1), HasSubstr("rank 0 left the group"));
+  job.hosts[1].kill();
+  job.retry(0);
+  job.start(1);
+  job.expect_to_sum();
+}
+
+// Ranks 0 and 3 are no neighbours, so rank 0 would not notice that the lists differ.
+TEST(ReusedNames, MeetNoLateRankThoughTheListHasChanged) {
+  RetryingJob job(8, std::nullopt);
+  job.list_at(3, job.hosts[3].address().with_port(9));
+  for (const int rank : {1, 2, 4, 5, 6, 7}) job.start(rank);
+  job.list_at(3, job.hosts[3].address());
+  for (const int rank : {1, 2, 4, 5, 6, 7}) job.retry(rank);
+  job.start(3);
+  job.list_at(3, job.hosts[3].address().with_port(9));
+  job.start(0);
+  job.call(0, [](const Planner& planner) { return planner.barrier(); });
+  job.pass(2s);
+  EXPECT_THAT(job.error_of(0), HasSubstr("left the group"));
+  job.list_at(3, job.hosts[3].address());
+  job.retry(0);
+  job.expect_to_sum();
+}
+
+}  // namespace
+}  // namespace taketurns::collective
