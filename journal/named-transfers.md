@@ -34,10 +34,11 @@ The plan was to delete it, as one of the guesses. But a name says which file is 
 several hosts. Without the list, `send` either exits 0 toward a host that is down and never had the file, or fails when it is run again toward an earlier host.
 The list records facts, so it stays, with one for each name.
 
-## What remains
+## Ends that finished with a CRC
 
-An end that finished under release 0.1 or 0.2 has only a CRC of its file. With no peer it exits 0 if that matches, so it misses a change that keeps
-the CRC. Failing instead would break the rerun of every such transfer, and the file's times would be another guess.
+An end that finished under release 0.1 or 0.2 has only a CRC of its file. At first we let it exit 0 with no peer if that matched, to keep the rerun
+of such transfers working. That missed a change that keeps the CRC, which is a wrong answer, and the file's times would be another guess. Such an end
+now needs its peer once, and fails with `peer_silent` without it.
 
 ## What was checked
 

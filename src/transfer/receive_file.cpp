@@ -21,7 +21,7 @@ class FileReceiver {
       // The sender will send everything again, and what remains of the file is compared with that.
       output_.disown();
       open_stream(Cursor{});
-    } else if (stream_->committed().ended) {
+    } else if (stream_->committed().ended && digest_kind() == DigestKind::fingerprint) {
       end_.set_past(was_confirmed() ? TransferEnd::Past::finished : TransferEnd::Past::unconfirmed);
       open_stream({});
     }
@@ -61,8 +61,10 @@ class FileReceiver {
   }
 
   /// An earlier release's cursor gets the output's fingerprint, so that checksums in the file cannot hide a change.
+  /// Nobody has compared that fingerprint yet, so the transfer has not ended until a sender has.
   void replace_crc() {
     const auto place = std::make_shared<Cursor>(stored_);
+    if (std::exchange(place->ended, false)) --place->messages;
     writer_.run([this, place] { place->digest = output_.fingerprint(place->bytes); },
                 [this, place] {
                   if (live()) open_stream(stored_ = *place);

@@ -25,7 +25,9 @@ class FileSender {
     Cursor start = saved;
     if (saved.ended) {
       const bool is_last_receiver = stream_->acknowledged().ended && stream_->peer_details().knows_receiver;
-      if (is_last_receiver || receivers_.has(options.to)) end_.set_past(TransferEnd::Past::finished);
+      // A CRC cannot show that the source is still the file that was delivered, so the receiver must.
+      if (kind == DigestKind::fingerprint && (is_last_receiver || receivers_.has(options.to)))
+        end_.set_past(TransferEnd::Past::finished);
       end_.note_earlier_end();
       // From the start, the stream cannot confirm the end to the receiver before the source has been checked.
       open_stream(start = {});

@@ -54,7 +54,7 @@ class Closing(TransferTest):
     def test_earlier_releases_finished_state_counts_only_for_a_listed_receiver(self):
         self.transfer.source.write_bytes(bytes(index * 7 % 251 for index in range(3000)))
         self.transfer.send_state.mkdir()
-        old = OLD_STATE / "1d80f44-finished.sender"
+        old = OLD_STATE / "4e64cbff-finished.sender"
         shutil.copy(old, self.transfer.send_state / f"{b'file'.hex()}.sender")
         listed = self.transfer.listen
         (self.transfer.send_state / "finished.receivers").write_text("{}:{}\n".format(*listed))
@@ -63,6 +63,43 @@ class Closing(TransferTest):
         self.assertEqual(self.transfer.events(), [])
         self.transfer.listen = listed
         self.assertRegex(self.succeeds(self.transfer.send("--timeout", "1s")), "no receiver was heard")
+
+    def finish_under(self, release):
+        """Returns the file that was delivered, and another with the same CRC-64."""
+        transfer = self.transfer
+        for folder, role in ((transfer.send_state, "sender"), (transfer.recv_state, "receiver")):
+            shutil.rmtree(folder, ignore_errors=True)
+            folder.mkdir()
+            shutil.copy(OLD_STATE / f"{release}-finished.{role}", folder / f"{b'file'.hex()}.{role}")
+        (transfer.send_state / "finished.receivers").write_text("{}:{}\n".format(*transfer.listen))
+        data = bytes(index * 7 % 251 for index in range(3000))
+        polynomial = (0xC96C5795D7870F42 << 1 | 1).to_bytes(len(data), "little")
+        return data, bytes(a ^ b for a, b in zip(data, polynomial, strict=True))
+
+    def test_a_crc_is_no_proof_for_a_finished_end(self):
+        transfer = self.transfer
+        for release in ("20deb52", "1d80f44"):
+            for end, file in ((transfer.send, transfer.source), (transfer.recv, transfer.out)):
+                data, twin = self.finish_under(release)
+                transfer.source.write_bytes(data)
+                transfer.out.write_bytes(data)
+                file.write_bytes(twin)
+                for _ in range(2):
+                    self.fails(end("--timeout", "1s"), "peer_silent")
+                for process in [transfer.recv(), transfer.send()]:
+                    self.fails(process, "diverged|aborted")
+
+    def test_ends_that_finished_with_a_crc_confirm_each_other_once(self):
+        transfer = self.transfer
+        for release in ("20deb52", "1d80f44"):
+            data, _ = self.finish_under(release)
+            transfer.source.write_bytes(data)
+            transfer.out.write_bytes(data)
+            for process in [transfer.recv(), transfer.send()]:
+                self.succeeds(process)
+            self.assertRegex(self.succeeds(transfer.send("--timeout", "1s")), "no receiver was heard")
+            self.assertRegex(self.succeeds(transfer.recv("--timeout", "1s")), "no sender was heard")
+            self.assertEqual(transfer.out.read_bytes(), data)
 
     def test_finished_state_is_no_proof_once_the_receiver_has_refused(self):
         self.completes()

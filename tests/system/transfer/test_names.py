@@ -95,7 +95,7 @@ class Names(TransferTest):
     def test_an_unnamed_state_takes_the_first_name_only(self):
         self.transfer.out.write_bytes(bytes(index * 7 % 251 for index in range(3000)))
         self.transfer.recv_state.mkdir()
-        shutil.copy(OLD_STATE / "1d80f44-finished.receiver", self.transfer.recv_state / f"{b'file'.hex()}.receiver")
+        shutil.copy(OLD_STATE / "4e64cbff-finished.receiver", self.transfer.recv_state / f"{b'file'.hex()}.receiver")
         for self.transfer.name in ("first", "file", "first"):
             receiver = self.transfer.recv("--timeout", "1s")
             if self.transfer.name == "first":
