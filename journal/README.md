@@ -46,6 +46,7 @@ To understand today's control law, read [why turns emerge](00-why-turns-emerge.m
 | [own-udp-transport](own-udp-transport.md) | Build a transport on UDP, with one-way sessions and idempotent frames. | Stands |
 | [wire-version-2](wire-version-2.md) | Give frames a length and the handshake options, and refuse other versions explicitly. | Stands in version 4 |
 | [delivery](delivery.md) | Acknowledge only what both ends have saved, and fence old incarnations. | Stands |
+| [fencing](fencing.md) | Make a successor wait out a lease, and fail an end that was frozen unwatched for longer. | Stands |
 | [resuming](resuming.md) | Keep one kind of digest, remember only commits, and let a cursor name its issuer. | Stands |
 | [waits-that-cannot-end](waits-that-cannot-end.md) | Have each heartbeat say what its end is waiting for. | Stands |
 | [many-paths](many-paths.md) | Spread each flow over 32 source ports, and measure each path's detour. | Stands |

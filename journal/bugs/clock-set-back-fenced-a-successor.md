@@ -1,5 +1,7 @@
 # A clock that was set back fenced the only living process
 
+[A lease](../fencing.md) has since replaced the wall clock and the heirs that this page describes.
+
 ## Found by
 
 The tester of the changes to streams.

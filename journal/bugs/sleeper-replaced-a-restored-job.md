@@ -1,5 +1,7 @@
 # A sender from before a restore replaced its successor
 
+[A lease](../fencing.md) has since replaced the wall clock and the heirs that this page describes.
+
 ## Found by
 
 The tester of the core.

@@ -1,5 +1,7 @@
 # A process that woke replaced its successor
 
+[A lease](../fencing.md) has since replaced the wall clock and the heirs that this page describes.
+
 ## Found by
 
 The tester of streams.

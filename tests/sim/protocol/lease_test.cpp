@@ -1,5 +1,6 @@
 // What becomes of an end that was frozen while its peer restarted, and how long a successor waits.
 #include "protocol/delivered_stream.h"
+#include "support/known_fault.h"
 
 namespace taketurns {
 namespace {
@@ -86,6 +87,27 @@ TEST_F(Lease, ReceiverThatWakesIsFencedWhateverTheSenderHasForgotten) {
     move_address(b, other);
     deliver_more();
     EXPECT_EQ(sink->messages, messages);
+  }
+}
+
+// To the receiver, these look like a healthy sender that has waited for it, or has had a hiccup.
+TEST_F(Lease, OpenBugAWipedReceiverServesAPredecessorThatWasCutOffOrBrieflyFrozen) {
+  for (const bool is_frozen : {false, true}) {
+    for (Machine* machine : {&a, &b, &other}) wipe(*machine);
+    const SendStream& predecessor = a.open_sender(b, kSeekable);
+    if (is_frozen) a.host.pause();
+    bed.filter = [this](const sim::Datagram& packet) { return packet.from != a.host.id(); };
+    bed.run_for(400ms);
+    b.open_sink(kSeekable);
+    sender = &other.open_sender(b, kSeekable);
+    deliver_more();
+    other.host.pause();
+    wipe(b);
+    b.open_sink(kSeekable);
+    bed.filter = nullptr;
+    a.host.resume();
+    bed.run_for(1s);
+    expect_known_fault(predecessor.state() == StreamState::flowing, "the predecessor holds the stream");
   }
 }
 

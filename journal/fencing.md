@@ -1,0 +1,82 @@
+# Fencing by a lease
+
+## The problem
+
+A process is frozen, a successor takes over, and their peer then forgets the successor: its state is lost or restored, or its
+host reboots with a wrong wall clock. The sleeper woke, was admitted and delivered stale messages. Two tests showed it. The same
+guesses also fenced healthy ends, in 18 of 150,000 seeds of the fault search.
+
+## What cannot be had
+
+Take a sender that is frozen while its receiver is down. In one world nothing else happens. In another, the receiver came back, served a
+successor, and was restored from a backup. Both ends then hold the same bytes and see the same packets. So a rule that stops the sleeper
+in the second world also fails the healthy end in the first. We fail it, with `fenced` and the advice to reopen the stream. The rest of the
+design makes the second world impossible as often as it can, so that few healthy ends fail.
+
+## The argument
+
+[The protocol](../docs/protocol.md#fencing) has the rules. Let S be frozen from before its successor N is opened until N has delivered something.
+S wakes and meets a peer P.
+
+- **P served N.** Then S has an old epoch, or it is a newcomer that has been frozen, which must prove that it was opened after N. It cannot have N's
+  lock or a state that N saved. Its age is compared across a round trip, so a delayed packet does not make it younger.
+- **P restarted, and its state names N.** The same holds, with N's age saved by the time since boot. After a reboot, S would have to be younger
+  than P, and it is not.
+- **P's state does not name N.** N had another lock than S, which is alive, so N waited 3.25 s after its admission. S was frozen throughout. P was
+  opened after that wait, and its state was saved before the wait began. So S has 3 s of freeze for which neither P's life nor P's state accounts, and it has lapsed.
+
+Only lengths of time are compared, each on one host's monotonic clock. Both ends make the last check. A delay can only make the peer's
+verdict too lenient, so that one is final when it says "lapsed". It can only make the sleeper's own too strict, so that one waits 0.5 s for fresh credentials.
+
+A freeze is forgiven once the peer has echoed the end's count of wakes. A mere heartbeat would not do, since one may have lain in the socket
+since before the successor. An end that was never frozen has no lease to lose, so its peer may be away for the whole timeout.
+
+## What it does not cover
+
+- N waits only if the peer that admits it knows a holder with another lock. So a sleeper that never attached has no lease, and any freeze of 0.8 s
+  that began before P was opened fails it. A shorter one passes, if the successor's start, its first delivery and the loss of the peer's state all fit into it.
+  For a sleeper that has attached, the limit is 3 s if the peer lost its state both before and after N.
+- A process that was only cut off looks just like a healthy one whose peer restarts late. Only a peer that remembers the successor stops it.
+- The clock must run during a freeze.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| A lease of one timeout, which any silence ends | A wiped disk would cost 30 s, a healthy end would fail when its peer restarts late, and a sleeper that never attached has no lease. |
+| No wait, and any freeze toward a new peer is fatal | A hiccup of 0.3 s during a plain restart of the peer would fail the stream. |
+| Every first attachment waits too | It would close the first gap above, and add 0.8 s to each new stream and each file. |
+| The wait counts from the holder's last packet | Most successors would not wait at all. But the peer could then vouch for nothing after a restart, so a pause of 3 s would fail at any plain restart of the peer. Waiting is the smaller harm. |
+| Tell a restored state by its inode or its times | A snapshot of a block device keeps both. |
+| A lock that outlasts a reboot | A cloned disk would have the same one. |
+
+None of these was built.
+
+## Costs
+
+| Case | Before | Now |
+| --- | --- | --- |
+| A restart in the same folder | At once | At once |
+| A new or copied folder, or a reboot | At once | 3.25 s |
+| A freeze of 3 s while the peer is down, or one across the peer's reboot or move | It went on. | `fenced` |
+| A silent peer | No saves | One save in 0.8 s for each stream, and at most 200 a second for an endpoint |
+
+## What the fault search found
+
+Each of the 18 false `fenced` and both false `peer_silent` had a jump of a monotonic clock. That looks like a freeze, and made an end seem older than its own dead
+predecessor for good. Now the lock proves the order, and a freeze that the peer has vouched for is dropped. A jump of over 3 s that no peer has vouched for still fails the end, as
+the freeze that it cannot be told from must. The checker allows `fenced` for such a freeze, by the true times of the pauses and of the peer's processes.
+
+The other two seeds were the checker's. It gave a finished sender that repeats its messages alone a new timeout only at an acknowledgement, and not for each
+message. Two more gaps showed then: such a sender gets room in a full queue only at the timeout, and a clock jump erased the checker's note of a pause.
+
+The search now plays a successor that its peers forget, and checks that a sleeper which was replaced neither attaches nor delivers. That check is not made if
+the peer's own monotonic clock has jumped. It found these faults in the first version of the lease:
+
+| Fault | Fix |
+| --- | --- |
+| A sleeper that was opened 1 ms before its successor fell within the allowance for drift, and was admitted. | A frozen newcomer must be certainly later, and not just possibly so. |
+| A sleeper that never attached passed, because less than 0.8 s of its long freeze was unwatched. | Any unwatched part counts. |
+| A receiver that had lapsed never failed, because two senders took turns to restart its wait for fresh credentials. | One wait for all peers |
+| A successor skipped its wait once the stream had ended, and a restore then let the sleeper in. | It always waits. |
+| A paused successor that was 30 ms younger than its predecessor could never prove it, since Offers are 50 ms apart. | An Offer adds the time since the last refusal to that refusal's clock reading. |
