@@ -91,7 +91,7 @@ class Pair:
             name = f"{self.kind} stream {stream}"
             first: dict[int, float] = {0: 0}
             for entry in self.lost[stream] + got:
-                count, _, _, ended = entry["end"]
+                count, _, _, ended = entry["end"][:4]
                 first[count] = min(first.get(count, entry["at"]), entry["at"])
                 extent = content.extent(stream, count - 1, self.largest, bool(self.plan["volleys"]))
                 offset, size = (0, 0) if ended else extent

@@ -16,7 +16,7 @@ foreach(script IN ITEMS
         source-replaced-by-rename-passes state-and-key-are-open-to-other-users unread-output-stops-the-transfer)
   taketurns_reproducer(transfer transfer/${script}.py)
 endforeach()
-taketurns_reproducer(transfer lab/full-log-aborts-the-command.py)
+taketurns_reproducer(transfer transfer/full-log-aborts-the-command.py)
 taketurns_reproducer(transfer transfer/batch-through-one-path-gets-the-wrong-file.py)
 taketurns_reproducer(transfer transfer/restored-recv-takes-the-next-file-after-the-source-grew.py)
 taketurns_reproducer(transfer transfer/copy-that-lacks-a-few-bytes-refuses-a-new-state-folder.py)
