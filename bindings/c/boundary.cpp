@@ -12,11 +12,19 @@ static_assert(static_cast<int>(ErrorCode::message_too_large) == TAKETURNS_MESSAG
 
 // The buffer has a fixed size, so that running out of memory can be reported too.
 thread_local std::array<char, 1024> last_error{};
+thread_local std::optional<Error> last_error_with_ranks;
 
 }  // namespace
 
 taketurns_result failure(taketurns_result result, std::string_view cause) noexcept {
   last_error[cause.copy(last_error.data(), last_error.size() - 1)] = '\0';
+  last_error_with_ranks.reset();
+  return result;
+}
+
+taketurns_result failure(const Error& error) noexcept {
+  const taketurns_result result = failure(static_cast<taketurns_result>(error.code()), error.what());
+  if (!error.failed_ranks().empty()) last_error_with_ranks = error;
   return result;
 }
 
@@ -61,3 +69,10 @@ EndpointOptions from_c(const taketurns_endpoint_options& options) {
 }  // namespace taketurns::capi
 
 const char* taketurns_last_error() { return taketurns::capi::last_error.data(); }
+
+size_t taketurns_last_failed_ranks(int* ranks, size_t capacity) {
+  const std::optional<taketurns::Error>& error = taketurns::capi::last_error_with_ranks;
+  const std::span<const int> failed = error ? error->failed_ranks() : std::span<const int>();
+  if (ranks != nullptr) std::ranges::copy(failed.first(std::min(capacity, failed.size())), ranks);
+  return failed.size();
+}

@@ -37,6 +37,7 @@ namespace taketurns::capi {
 
 /// Keeps `cause` for taketurns_last_error(), and returns `result`.
 taketurns_result failure(taketurns_result result, std::string_view cause) noexcept;
+taketurns_result failure(const Error& error) noexcept;
 
 /// As failure(), for the results that are not errors and have fixed messages.
 taketurns_result outcome(taketurns_result result) noexcept;
@@ -54,7 +55,7 @@ taketurns_result guarded(const Action& action) noexcept {
     }
     return TAKETURNS_OK;
   } catch (const Error& error) {
-    return failure(static_cast<taketurns_result>(error.code()), error.what());
+    return failure(error);
   } catch (const std::exception& error) {
     return failure(TAKETURNS_SYSTEM, error.what());
   }

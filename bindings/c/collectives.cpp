@@ -69,6 +69,9 @@ taketurns_result taketurns_group_open_sized(size_t options_size, taketurns_group
     for (int rank = 0; rank < given.size; ++rank) {
       chosen.member_names.emplace_back(required(required(given.members, "members")[rank], "a member"));
     }
+    if (given.generation) chosen.generation = *given.generation;
+    if (given.timeout_after_death != 0)
+      chosen.timeout_after_death = seconds_argument(given.timeout_after_death, "timeout_after_death");
     if (given.name) chosen.name = given.name;
     if (given.timeout != 0) chosen.timeout = seconds_argument(given.timeout, "timeout");
     if (given.silence != 0) chosen.silence = seconds_argument(given.silence, "silence");

@@ -39,6 +39,9 @@ typedef enum taketurns_result {
 
 /// The cause of this thread's last result other than TAKETURNS_OK. Valid until its next one.
 const char* taketurns_last_error(void);
+/// For that result, the ranks of its group that were known to have died, restarted, frozen or been cut off. Writes the
+/// first `capacity` of them in order, and returns how many there are.
+size_t taketurns_last_failed_ranks(int* ranks, size_t capacity);
 
 // Waiting
 
@@ -334,7 +337,9 @@ typedef struct taketurns_group_options {
   double timeout;
   double silence;
   bool all_listening;
-  bool ignore_closed_ports;  ///< Turns GroupOptions::trust_closed_ports off.
+  bool ignore_closed_ports;    ///< Turns GroupOptions::trust_closed_ports off.
+  const uint64_t* generation;  ///< NULL for none.
+  double timeout_after_death;
 } taketurns_group_options;
 
 typedef struct taketurns_group taketurns_group;

@@ -322,7 +322,7 @@ void PointToPoint::check_deadline(Pending& operation, std::string_view verb) {
     membership_.inquire(0);
     return timer_.fire_by(transport_.awake() + left);
   }
-  const std::string findings = membership_.findings(0, operation.peer == Group::kAnySource);
+  const std::string findings = membership_.findings(0, true);
   throw Error(ErrorCode::deadline,
               fmt::format("{} waited {} to {}{}{}", membership_.name(rank_), to_string(operation.completion.timeout),
                           describe(operation, verb), findings.empty() ? "" : ": ", findings));

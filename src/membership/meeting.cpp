@@ -85,7 +85,9 @@ void Meeting::give_up_on(int rank) {
 void Meeting::greet_all() {
   if (roster_.has_joined) return;
   const Time now = roster_.transport.awake();
-  const Duration interval = std::max<Duration>(std::clamp((now - began_) / 2, kFirstGreetingInterval, kMaxGreetingInterval), kIntervalPerGroup * environment_.lobby.open_groups());
+  const Duration interval =
+      std::max<Duration>(std::clamp((now - began_) / 2, kFirstGreetingInterval, kMaxGreetingInterval),
+                         kIntervalPerGroup * environment_.lobby.open_groups());
   Directory& directory = roster_.directory;
   for (const auto& [rank, guest] : guests_) {
     if (is_closed_ || !guest.is_awaited || (guest.is_met && now < began_ + kTimeToAnswer)) continue;

@@ -66,9 +66,9 @@ void Membership::on_stranger(int rank) {
                          name(roster_.rank), describe(rank), to_string(meeting_.heard_from(rank).value()))));
 }
 
-std::string Membership::findings(uint64_t sequence, bool needs_any_rank) {
+std::string Membership::findings(uint64_t sequence, bool names_absences) {
   const std::string answers = describe_answers(sequence);
-  if (needs_any_rank && !is_whole()) return answers + (answers.empty() ? "" : "; ") + all_absences().what();
+  if (names_absences && !is_whole()) return answers + (answers.empty() ? "" : "; ") + all_absences().what();
   return answers.empty() && has_deaths() ? all_deaths().what() : answers;
 }
 

@@ -37,7 +37,8 @@ void Subscription::change(int member, Action action) {
 void Subscription::set_silence(Duration silence) {
   silence_ = std::min(silence, kForever);
   for (const PeerCard& card : cards_) {
-    if (const auto peer = monitor_.peers_.find(card.id); peer != monitor_.peers_.end()) monitor_.update_probing(peer->second);
+    if (const auto peer = monitor_.peers_.find(card.id); peer != monitor_.peers_.end())
+      monitor_.update_probing(peer->second);
   }
 }
 

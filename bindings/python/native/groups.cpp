@@ -279,7 +279,8 @@ py::object receive(const ClosableGroup& self, py::handle data, std::optional<int
 
 Holder<ClosableGroup> open_group(const GroupEndpoint& endpoint, int rank, const std::vector<std::string>& members,
                                  const std::string& name, double timeout, double silence, bool all_listening,
-                                 bool trust_closed_ports) {
+                                 bool trust_closed_ports, std::optional<uint64_t> generation,
+                                 std::optional<double> timeout_after_death) {
   return Holder<ClosableGroup>(without_gil([&] {
     GroupOptions options{.rank = rank,
                          .name = name,
@@ -287,6 +288,9 @@ Holder<ClosableGroup> open_group(const GroupEndpoint& endpoint, int rank, const 
                          .silence = seconds_argument(silence, "silence")};
     options.all_listening = all_listening;
     options.trust_closed_ports = trust_closed_ports;
+    options.generation = generation;
+    if (timeout_after_death)
+      options.timeout_after_death = seconds_argument(*timeout_after_death, "timeout_after_death");
     options.member_names = members;
     return new ClosableGroup(endpoint, std::move(options));
   }));
@@ -323,7 +327,8 @@ void bind_groups(py::module_& module) {
       module, "Group", "Collective operations, which all ranks must call in the same order. They work in place.");
   type.def(py::init(&open_group), "endpoint"_a, "rank"_a, "members"_a, by_name, "name"_a = usual.name,
            "timeout"_a = to_seconds(usual.timeout), "silence"_a = to_seconds(usual.silence),
-           "all_listening"_a = usual.all_listening, "trust_closed_ports"_a = usual.trust_closed_ports)
+           "all_listening"_a = usual.all_listening, "trust_closed_ports"_a = usual.trust_closed_ports,
+           "generation"_a = py::none(), "timeout_after_death"_a = py::none())
       .def_property_readonly("rank", [](const ClosableGroup& self) { return self.rank(); })
       .def_property_readonly("size", [](const ClosableGroup& self) { return self.size(); })
       .def_property_readonly(

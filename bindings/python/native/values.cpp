@@ -34,7 +34,12 @@ py::object to_python(const Cursor& place) {
 }
 
 py::object to_python(const Error& error) {
-  return from_errors("BY_CODE").attr("get")(static_cast<int>(error.code()), from_errors("Error"))(text(error.what()));
+  py::object exception =
+      from_errors("BY_CODE").attr("get")(static_cast<int>(error.code()), from_errors("Error"))(text(error.what()));
+  py::list ranks;
+  for (const int rank : error.failed_ranks()) ranks.append(rank);
+  if (!ranks.empty()) exception.attr("failed_ranks") = py::tuple(ranks);
+  return exception;
 }
 
 py::object to_python(const Record& record) {

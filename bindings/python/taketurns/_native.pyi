@@ -200,6 +200,8 @@ class Group(_Closing):
         silence: float = ...,
         all_listening: bool = ...,
         trust_closed_ports: bool = ...,
+        generation: int | None = None,
+        timeout_after_death: float | None = None,
     ) -> None: ...
     @property
     def rank(self) -> int: ...

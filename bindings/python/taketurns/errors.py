@@ -7,6 +7,9 @@ class Error(Exception):
     code = 0
     """Its number in the C and C++ interfaces."""
 
+    failed_ranks: tuple[int, ...] = ()
+    """For an error of a group: its ranks that were known to have died, restarted, frozen or been cut off."""
+
 
 class InvalidArgumentError(Error, ValueError):
     """The call cannot be right. Nothing was changed."""

@@ -134,6 +134,24 @@ TEST_F(CCollectives, ACallThatIsRefusedInALogHandlerStartsNothing) {
   });
 }
 
+TEST_F(CCollectives, AnErrorGivesItsFailedRanks) {
+  char addresses[2][TAKETURNS_ADDRESS_SIZE];
+  for (const int rank : {0, 1}) ASSERT_OK(taketurns_group_endpoint_address(endpoints_[rank], addresses[rank]));
+  const char* const members[] = {addresses[0], addresses[1]};
+  const uint64_t generation = 1;  // Rank 1 never makes this one.
+  const taketurns_group_options place{
+      .size = 2, .members = members, .silence = 0.1, .all_listening = true, .generation = &generation};
+  Owned<taketurns_group, taketurns_group_free> group;
+  ASSERT_OK(taketurns_group_open(endpoints_[0], &place, &group));
+  EXPECT_THAT(taketurns_barrier(group, nullptr), FailsWith(TAKETURNS_PEER_SILENT, "rank 1 at"));
+  EXPECT_EQ(taketurns_last_failed_ranks(nullptr, 0), 1);
+  std::array ranks{-1, -1};
+  EXPECT_EQ(taketurns_last_failed_ranks(ranks.data(), ranks.size()), 1);
+  EXPECT_THAT(ranks, ElementsAre(1, -1));
+  EXPECT_EQ(taketurns_barrier(nullptr, nullptr), TAKETURNS_INVALID_ARGUMENT);
+  EXPECT_EQ(taketurns_last_failed_ranks(ranks.data(), ranks.size()), 0);
+}
+
 TEST_F(CCollectives, BlocksMustFillTheirBuffer) {
   std::array<int32_t, 3> all{};
   const int32_t one = 0;

@@ -1,3 +1,5 @@
+import subprocess
+import sys
 import weakref
 from concurrent.futures import ThreadPoolExecutor
 
@@ -146,3 +148,34 @@ def test_bytes_and_complex_numbers_can_be_named_real(groups):
 def test_a_buffer_is_split_only_between_its_elements(groups):
     with pytest.raises(taketurns.InvalidArgumentError, match="2 elements do not divide among 3 ranks"):
         groups[0].all_to_all(np.zeros(2, "i2,i2,i2"), np.zeros(2, "i2,i2,i2"), wait=False)
+
+
+DYING_RANK = """
+import os, sys, taketurns
+endpoint = taketurns.GroupEndpoint(taketurns.Key.from_text(sys.argv[1]), "127.0.0.1:0", lanes=1)
+print(endpoint.address, flush=True)
+group = taketurns.Group(endpoint, 2, [*sys.argv[2:], endpoint.address], generation=0)
+group.barrier()
+os._exit(0)
+"""
+
+
+def test_survivors_read_the_failed_ranks_and_make_the_next_generation():
+    key = taketurns.Key.generate()
+    endpoints = [taketurns.GroupEndpoint(key, "127.0.0.1:0", lanes=1) for _ in range(2)]
+    members = [endpoint.address for endpoint in endpoints]
+
+    def survive(rank):
+        with taketurns.Group(endpoints[rank], rank, members, generation=0, timeout_after_death=0) as group:
+            group.barrier()
+            with pytest.raises(taketurns.PeerSilentError) as raised:
+                group.receive(bytearray(1))
+            assert raised.value.failed_ranks == (2,)
+            with taketurns.Group(endpoints[rank], rank, members[:2], generation=1) as rest:
+                rest.all_reduce(total := np.ones(1))
+        return total[0], [event.message.split(" at ")[0] for event in endpoints[rank].events() if event.kind == "peer"]
+
+    command = [sys.executable, "-c", DYING_RANK, key.to_text(), *members]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as dying:
+        members.append(dying.stdout.readline().strip())
+        assert on_all([0, 1], survive) == [(2, ["rank 2"])] * 2

@@ -6,7 +6,8 @@ namespace {
 
 /// None of its ranks is running yet.
 struct RetryingJob : SimulatedJob {
-  explicit RetryingJob(int size, std::optional<uint64_t> generation, uint64_t seed = 1) : SimulatedJob(size, seed, {.timeout = 60s}) {
+  explicit RetryingJob(int size, std::optional<uint64_t> generation, uint64_t seed = 1)
+      : SimulatedJob(size, seed, {.timeout = 60s}) {
     for (sim::Host& host : hosts) host.kill();
     lingers = true;
     name_groups("world", generation);
