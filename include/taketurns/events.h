@@ -19,7 +19,7 @@ enum class LogLevel : uint8_t {
 std::string_view to_string(LogLevel level);
 
 enum class EventKind : uint8_t {
-  session,           ///< A flow has completed a handshake.
+  session,           ///< A flow has completed a handshake, or a peer's wire version has been refused.
   yielding,          ///< A queue on the path has begun or ceased to hold a flow back.
   receiver_limited,  ///< The receiver's window or credit has begun or ceased to hold a flow back.
   silence,           ///< A flow's peer has fallen silent, or answers again.

@@ -258,7 +258,11 @@ class EndpointCore final : public Core {
     Handshake& handshake = context_.handshake;
     const Address& from = metadata.from;
     const Nonce& nonce = hello.header.initiator_nonce;
-    if (hello.header.version != kWireVersion) return handshake.refuse_version(from, hello);
+    if (hello.header.version != kWireVersion) {
+      handshake.refuse_version(from, hello);
+      return context_.events.record(LogLevel::warning, EventKind::session, from,
+                                    [&] { return handshake.last_refusal(); });
+    }
     if (local_.includes(hello.header.replaces)) return;
     if (const auto known = sessions_by_nonce_.find(nonce); known != sessions_by_nonce_.end()) {
       handshake.send(kListeningPort, from, known->second->welcome());

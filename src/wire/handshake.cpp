@@ -1,5 +1,7 @@
 #include "wire/handshake.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <string_view>
 
@@ -97,6 +99,13 @@ void Handshake::refuse_version(const Address& to, const HandshakePacket& hello) 
   refusal.header.kind = kind::kVersionRefusal;
   refusal.header.version = kWireVersion;
   send(kListeningPort, to, refusal);
+  refused_.emplace(to, hello.header.version);
+}
+
+std::string Handshake::last_refusal(std::string_view prefix) const {
+  if (!refused_) return "";
+  return fmt::format("{}{} was refused, since it speaks wire version {} and this release version {}", prefix,
+                     to_string(refused_->first), refused_->second, kWireVersion);
 }
 
 std::optional<HandshakePacket> Handshake::read(ByteSpan packet) {

@@ -48,6 +48,8 @@ class Handshake {
   void send(PortIndex from, const Address& to, const HandshakePacket& handshake);
   /// Answers a Hello of another version by echoing its header with this release's version.
   void refuse_version(const Address& to, const HandshakePacket& hello);
+  /// Says after `prefix` whose version was last refused. It is empty if none was.
+  std::string last_refusal(std::string_view prefix = "") const;
   /// Returns nothing if the tag is wrong. Only the header is read from a packet of another version.
   std::optional<HandshakePacket> read(ByteSpan packet);
   static ByteSpan without_tag(ByteSpan packet) { return packet.first(packet.size() - sizeof(Nonce)); }
@@ -76,6 +78,7 @@ class Handshake {
   Secret name_key_;
   Secret cookie_key_;
   uint64_t identity_;
+  std::optional<std::pair<Address, int>> refused_;  // A peer, and its version.
 };
 
 }  // namespace taketurns
