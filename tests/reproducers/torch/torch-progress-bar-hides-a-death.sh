@@ -1,9 +1,9 @@
 #!/bin/bash
-# P7: the other ranks raise about 2 s after a kill. Rank 0 receives from any source, and rank 1 waits for its answer.
-# Rank 2 is killed. Rank 1 has a thread that wakes every 10 s, as tqdm's monitor does, so both wait for the whole timeout,
-# which is 30 minutes by default. SIDE=gloo shows the same with an unused Gloo group instead.
-# Cause: are_other_threads_idle() takes any timed wait for a thread that may yet send. The control has no such thread.
+# Rank 0 receives from any source, and rank 1 waits for its answer. Rank 2 is killed. The others should raise a silence
+# later, although rank 1 has a thread that wakes every 10 s, as tqdm's monitor does. SIDE=gloo has an unused Gloo group
+# instead. The control has no such thread.
 . "$(dirname "$0")/../lib/jobs.sh"
+export TAKETURNS_SILENCE=3s
 cat >job.py <<'J'
 import datetime, os, threading, time, torch, torch.distributed as dist
 from check import *
