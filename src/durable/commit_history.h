@@ -12,6 +12,11 @@ inline bool is_before(const Cursor& a, const Cursor& b) {
   return std::tie(a.bytes, a.ended, a.messages) < std::tie(b.bytes, b.ended, b.messages);
 }
 
+/// After a repair, the same bytes may end after another number of messages.
+inline bool stands_at(const Cursor& a, const Cursor& b) {
+  return a == b || (a.ended && b.ended && a.bytes == b.bytes && a.digest == b.digest);
+}
+
 /// The latest places that a stream has passed, in order. A sender that queues old messages again compares its digests
 /// with them.
 class CommitHistory {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "stream/mutual_waits.h"
 #include "stream/reassembly.h"
 #include "stream/stream_end.h"
 
@@ -30,7 +31,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   void commit(const Cursor& end) override;
   Cursor committed() const override { return committed_; }
   void confirm_position() override;
-  void set_blocked(bool blocked) override;
+  void set_blocked(bool blocked) override { waits_.set_blocked(blocked); }
 
   /// Handles an Offer whose binding `session` has not seen before.
   void on_offer(InboxTable& session, const Offer& offer);
@@ -79,6 +80,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   void send_keepalive();
   void send_failure(const Reset& failure);
   void detach();
+  void assert_invariants() const;
   void follow_rest(const Progress& progress);
   void owe_status(Duration within);
 
@@ -93,9 +95,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   bool is_position_confirmed_;
   uint64_t sender_acknowledged_ = 0;
   Time last_arrival_;  // Of anything from the attached sender. It is measured by Clock::awake().
-  // An application that has once done these has another thread, so its waits are no impasse.
-  bool commits_while_waiting_ = false;
-  bool receives_while_sending_ = false;
+  ReceiverWaits waits_{context_.waits};
   Impasse impasse_;
 
   InboxTable* session_ = nullptr;

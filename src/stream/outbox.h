@@ -1,6 +1,7 @@
 #pragma once
 
 #include "stream/burst_account.h"
+#include "stream/mutual_waits.h"
 #include "stream/send_queue.h"
 #include "stream/stream_end.h"
 
@@ -21,13 +22,13 @@ class Outbox final : public SendStream, public StreamEnd {
   Cursor acknowledged() const override { return acknowledged_; }
   void abort(std::string_view reason) override { fail(ErrorCode::aborted, reason); }
   void report_disk_wait(Duration time) override;
-  void set_blocked(bool blocked) override;
+  void set_blocked(bool blocked) override { waits_.set_blocked(blocked); }
   void send(Payload message) override { enqueue(std::move(message), false); }
   void finish() override { enqueue({}, true); }
   Cursor queued() const override { return queue_.end(); }
   uint64_t handed_over() const override;
   Bytes unreceived() const override { return queue_.unreceived(); }
-  void set_flushing(bool flushing) override;
+  void set_flushing(bool flushing) override { waits_.set_flushing(flushing); }
   Duration note_full_queue(bool has_grown) override;
   std::optional<Address> misdirection() const override { return misdirection_; }
   std::optional<Cursor> seek_request() const override;
@@ -86,8 +87,10 @@ class Outbox final : public SendStream, public StreamEnd {
 
   /// The position that this or an earlier incarnation saved as acknowledged. The queue may not have reached it yet, and
   /// may turn out to hold other bytes.
-  const Cursor& saved() const { return file_.saved().cursor; }
-  uint64_t bytes_ever_acknowledged() const { return std::max(file_.wanted().cursor.bytes, former_bytes_); }
+  const Cursor& saved() const { return ledger_.saved().cursor; }
+  static bool is_slow_save(const Waiting& waiting) {
+    return waiting.what == Waiting::For::disk && waiting.time >= std::chrono::milliseconds(100);
+  }
   bool is_verified() const { return attachment_ == Attachment::verified; }
   bool is_replaying() const { return attachment_ == Attachment::answered && !seek_request_; }
   /// Whether the saved peer was reached by the name that this incarnation was opened with.
@@ -95,7 +98,7 @@ class Outbox final : public SendStream, public StreamEnd {
   /// As KnownPeer::address, for the flow's session.
   uint32_t address_checksum() const;
   /// State format 1 named no receiver, so the first that is named after it is taken for the same.
-  bool has_another_receiver() const { return known_peer_.receiver_name != 0 && !knows_receiver(); }
+  bool has_another_receiver() const { return ledger_.peer.receiver_name != 0 && !knows_receiver(); }
   /// Whether a receiver has acknowledged the end to this very incarnation.
   bool has_delivered_end() const {
     return acknowledged_.ended && last_verified_commit_ && last_verified_commit_->ended;
@@ -105,22 +108,23 @@ class Outbox final : public SendStream, public StreamEnd {
   void enqueue(Payload message, bool is_end);
   void continue_digest();
   void on_more_queued();
+  void follow_credit(const Credit& credit);
+  void report_to_burst();
+  void assert_invariants() const;
+
+  // outbox_attachment.cpp attaches to a receiver, and takes its frames.
   void rebind();
-  void prepare_to_finish_alone();
   bool admit(const Answer& answer);
   void on_detached_when_over(const Detached& detached);
   void fail_as_reported();
   /// Returns for how long the receiver has not had what this end sends.
   Duration note_silence(Duration at_receiver);
-  void follow_credit(const Credit& credit);
-  void report_to_burst();
 
   // outbox_position.cpp compares the receiver's position with the sender's, and acknowledges.
   Cursor acknowledged_at_opening() const;
   void forget_digests();
   void fail_before_crc();
   void take_position(bool is_same_receiver);
-  void doubt_saved_end(const Cursor& committed);
   void note_reported_loss();
   void align();
   void request_seek(const Cursor& place, uint64_t crc_bytes);
@@ -131,9 +135,13 @@ class Outbox final : public SendStream, public StreamEnd {
   void follow_commit(const Cursor& committed);
   void follow_acknowledgement();
   void follow_hand_over(uint64_t messages);
+  void diverge(const Cursor& place);
+
+  // outbox_saved_end.cpp finishes a stream without its receiver, if an earlier run delivered the end.
+  void prepare_to_finish_alone();
+  void doubt_saved_end(const Cursor& committed);
   bool may_rely_on_saved_end() const;
   void warn_of_no_receiver();
-  void diverge(const Cursor& place);
 
   // outbox_requests.cpp decides when to ask the receiver, and what to say.
   void on_request_due();
@@ -173,12 +181,12 @@ class Outbox final : public SendStream, public StreamEnd {
   Cursor acknowledged_;                         // This covers a queued message only if that very message was committed.
   CommitHistory replayed_;                      // The ends of messages that were let go before they could be verified.
   uint64_t handed_over_ = 0;
-  uint64_t digested_from_ = resumed_.start.bytes;  // The application has given the digest of the bytes before this one.
+  uint64_t digested_from_ =
+      ledger_.resumed.start.bytes;  // The application has given the digest of the bytes before this one.
   // For the present repair, the application has been asked to seek to the end of what was delivered. The stream cannot
   // go on unless it does.
   bool has_asked_for_proof_ = false;
   bool is_alone_ = false;  // It has waited out its timeout, and only digests messages on the way to its saved end.
-  bool has_found_queue_full_ = false;  // Since the application last queued a message.
 
   uint64_t responder_ = 0;  // The identity of the endpoint that answered last.
   bool was_invited_elsewhere_ = false;
@@ -215,11 +223,8 @@ class Outbox final : public SendStream, public StreamEnd {
   Time last_reached_;  // The receiver is known to have heard this end then.
   Time unread_since_;  // Messages have waited since then, and none has been handed over.
   std::optional<Time> linger_until_;
-  Impasse::Kind mutual_wait_ = Impasse::Kind::none;
-  Time mutual_wait_began_;
-  Time mutual_wait_expires_;
-  bool is_full_after_growing_ = false;
-  bool sends_while_blocked_ = false;  // The application has another thread, which may end a wait for a commit.
+
+  SenderWaits waits_{context_.waits, kStallAfter};
 };
 
 }  // namespace taketurns

@@ -9,26 +9,21 @@
 namespace taketurns {
 namespace {
 
-// After a repair, the same bytes may end after another number of messages.
-bool stands_at(const Cursor& a, const Cursor& b) {
-  return a == b || (a.ended && b.ended && a.bytes == b.bytes && a.digest == b.digest);
-}
-
 bool falls_short_of(const Cursor& a, const Cursor& b) { return is_before(a, b) && !stands_at(a, b); }
 
 }  // namespace
 
 Cursor Outbox::acknowledged_at_opening() const {
-  if (is_in_doubt_ || has_another_receiver()) return {};
-  if (!is_before(resumed_.start, saved())) return saved();
-  return file_.history().has(resumed_.start) || !file_.history().last_within(resumed_.start.messages) ? resumed_.start
-                                                                                                      : Cursor{};
+  if (ledger_.is_in_doubt || has_another_receiver()) return {};
+  if (!is_before(ledger_.resumed.start, saved())) return saved();
+  return ledger_.history().has(ledger_.resumed.start) || !ledger_.history().last_within(ledger_.resumed.start.messages)
+             ? ledger_.resumed.start
+             : Cursor{};
 }
 
-// Digests that continue from different CRCs cannot be compared, so only the count of bytes is kept, to detect a loss.
+// Digests that continue from different CRCs cannot be compared.
 void Outbox::forget_digests() {
-  former_bytes_ = bytes_ever_acknowledged();
-  file_.forget_places();
+  ledger_.forget_digests();
   queue_.known_prefix().forget();
   acknowledged_ = acknowledged_at_attach_ = {};
 }
@@ -42,17 +37,13 @@ void Outbox::fail_before_crc() {
       "the stream began under a release before 0.3, so the sender's bytes cannot be compared with the receiver's. Open "
       "the sender at the receiver's cursor (messages {}, bytes {}, digest {}, ended {})",
       place.messages, place.bytes, place.digest, place.ended);
-  const bool has_delivered = file_.wanted().cursor.bytes > crc_bytes_;
-  if (resumed_.is_just_migrated && !has_delivered && !has_another_receiver() && has_answer()) {
+  const bool has_delivered = ledger_.wanted().cursor.bytes > ledger_.crc_bytes;
+  if (ledger_.resumed.is_just_migrated && !has_delivered && !has_another_receiver() && has_answer()) {
     failure_after_saving_ += ", which is now its saved one";
     seek_request_.reset();
     acknowledged_ = {};
     attachment_ = Attachment::behind;
-    former_bytes_ = bytes_ever_acknowledged();
-    crc_bytes_ = answer_.crc_bytes;
-    is_in_doubt_ = true;
-    file_.remember({});
-    file_.remember(place);
+    ledger_.move_to(place, answer_.crc_bytes);
     save(place);
   }
   on_saved();
@@ -61,12 +52,12 @@ void Outbox::fail_before_crc() {
 // Acts on a new Answer.
 void Outbox::take_position(bool is_same_receiver) {
   const Cursor& committed = answer_.committed;
-  acknowledged_at_attach_ = file_.wanted().cursor;
+  acknowledged_at_attach_ = ledger_.wanted().cursor;
   const bool has_lost_data = falls_short_of(committed, acknowledged_at_attach_);
   if (stands_at(committed, acknowledged_at_attach_)) {
-    is_in_doubt_ = false;
+    ledger_.is_in_doubt = false;
   } else if (has_lost_data || acknowledged_at_attach_.ended || !is_same_receiver) {
-    is_in_doubt_ = acknowledged_at_attach_ != Cursor{};
+    ledger_.is_in_doubt = acknowledged_at_attach_ != Cursor{};
   }
   save(acknowledged_at_attach_);
   const Cursor shared = answer_.last_acknowledged.value_or(committed);
@@ -75,26 +66,18 @@ void Outbox::take_position(bool is_same_receiver) {
   if (has_lost_data) {
     attachment_ = Attachment::behind;
     last_verified_commit_.reset();
-    const bool is_own = file_.history().has(committed);
+    const bool is_own = ledger_.history().has(committed);
     acknowledged_ = is_own ? std::min(acknowledged_, committed, is_before) : Cursor{};
     notify();
   }
-  if (attachment_ != Attachment::behind || file_.saved().is_in_doubt) align();
-}
-
-// A receiver that has not answered may still show that it lacks the end.
-void Outbox::doubt_saved_end(const Cursor& committed) {
-  const bool lacks_it = saved().ended ? !stands_at(committed, saved()) : committed.bytes < former_bytes_;
-  if (!durable_ || !lacks_it || is_in_doubt_) return;
-  is_in_doubt_ = true;
-  save(file_.wanted().cursor);
+  if (attachment_ != Attachment::behind || ledger_.saved().is_in_doubt) align();
 }
 
 // A receiving application that resumes before its own last commit does not say what it still has.
 void Outbox::note_reported_loss() {
-  if (!durable_ || file_.wanted().cursor == Cursor{}) return;
-  is_in_doubt_ = true;
-  save(file_.wanted().cursor);
+  if (!durable_ || ledger_.wanted().cursor == Cursor{}) return;
+  ledger_.is_in_doubt = true;
+  save(ledger_.wanted().cursor);
   if (is_over()) return;
   last_verified_commit_.reset();
   acknowledged_ = {};
@@ -112,20 +95,21 @@ void Outbox::align() {
                             answer_.committed.bytes, answer_.committed.messages, acknowledged_at_attach_.bytes,
                             acknowledged_at_attach_.messages));
   }
-  if (!can_repair && answer_.committed.bytes < former_bytes_) {
+  if (!can_repair && answer_.committed.bytes < ledger_.former_bytes()) {
     return fail(ErrorCode::history_lost, fmt::format("the receiver holds {} bytes, but had acknowledged {}",
-                                                     answer_.committed.bytes, former_bytes_));
+                                                     answer_.committed.bytes, ledger_.former_bytes()));
   }
-  if (seekable_ ? !can_repair && is_before(place, resumed_.start) : place.messages < queue_.base().messages) {
-    return fail(ErrorCode::history_lost, fmt::format("the receiver stands at byte {}, but the sender resumes at {}",
-                                                     place.bytes, std::max(resumed_.start.bytes, queue_.base().bytes)));
+  if (seekable_ ? !can_repair && is_before(place, ledger_.resumed.start) : place.messages < queue_.base().messages) {
+    return fail(ErrorCode::history_lost,
+                fmt::format("the receiver stands at byte {}, but the sender resumes at {}", place.bytes,
+                            std::max(ledger_.resumed.start.bytes, queue_.base().bytes)));
   }
   queue_.known_prefix().extend_to(acknowledged_at_attach_, queue_.base());
   if (seek_request_) return;
   const bool is_queued = place.messages >= queue_.base().messages && place.messages <= queue_.end().messages &&
                          queue_.before(place.messages).bytes == place.bytes &&
                          queue_.before(place.messages).ended == place.ended;
-  const bool is_comparable = crc_bytes_ == answer_.crc_bytes || place == queue_.base();
+  const bool is_comparable = ledger_.crc_bytes == answer_.crc_bytes || place == queue_.base();
   if (seekable_ && !(is_queued && is_comparable)) return request_seek(place, answer_.crc_bytes);
   queue_.send_from(place.messages);
   if (std::exchange(handed_over_, answer_.handed_over) != handed_over_) notify();
@@ -180,7 +164,7 @@ bool Outbox::verify_position() {
   const bool is_reached = queue_.digested() >= place.messages;
   if (!is_reached && (!queue_.end().ended || queue_.is_digesting())) return true;
   if (is_reached && queue_.before(place.messages) == place) {
-    crc_bytes_ = std::max(crc_bytes_, answer_.crc_bytes);
+    ledger_.crc_bytes = std::max(ledger_.crc_bytes, answer_.crc_bytes);
     attachment_ = Attachment::verified;
     return true;
   }
@@ -189,16 +173,16 @@ bool Outbox::verify_position() {
 }
 
 void Outbox::save_verified_commit() {
-  const Cursor before = file_.wanted().cursor;
+  const Cursor before = ledger_.wanted().cursor;
   if (falls_short_of(verified_commit_, before)) return;
-  is_in_doubt_ = false;
+  ledger_.is_in_doubt = false;
   if (!falls_short_of(verified_commit_, queue_.known_prefix().end())) has_asked_for_proof_ = false;
   // After a jump past the saved cursor, only the receiver can say that the history is of the same bytes. It may come
   // from a restored state of another run, and would then vouch for what was never delivered.
-  if (!std::exchange(receiver_has_saved_bytes_, true) && digested_from_ > before.bytes) file_.remember({});
+  if (!std::exchange(receiver_has_saved_bytes_, true) && digested_from_ > before.bytes) ledger_.remember({});
   // Each message can then be checked as soon as it is queued again.
   const auto remember = [&](const Cursor& place) {
-    if (is_before(before, place) && is_before(place, verified_commit_)) file_.remember(place);
+    if (is_before(before, place) && is_before(place, verified_commit_)) ledger_.remember(place);
   };
   const Ring<Cursor>& replayed = replayed_.places();
   const size_t first = replayed.partition_point([&](const Cursor& place) { return !is_before(before, place); });
@@ -248,7 +232,7 @@ void Outbox::follow_acknowledgement() {
 void Outbox::follow_hand_over(uint64_t messages) {
   if (!(is_verified() || is_replaying()) || messages <= handed_over_) return;
   handed_over_ = messages;
-  mutual_wait_ = Impasse::Kind::none;
+  waits_.end_impasse();
   unread_since_ = context_.clock.awake();
   if (!durable_) queue_.release_before(messages);
   notify();
@@ -257,11 +241,11 @@ void Outbox::follow_hand_over(uint64_t messages) {
 void Outbox::on_saved() {
   if (reported_failure_) return fail_as_reported();
   if (!failure_after_saving_.empty()) {
-    if (!file_.is_writing()) fail_alone(ErrorCode::diverged, failure_after_saving_);
+    if (!ledger_.is_writing()) fail_alone(ErrorCode::diverged, failure_after_saving_);
     return;
   }
   if (attachment_ == Attachment::behind) {
-    if (!file_.saved().is_in_doubt) return;
+    if (!ledger_.saved().is_in_doubt) return;
     align();
     on_queue_changed();
   }
@@ -276,49 +260,8 @@ void Outbox::on_saved() {
   if (starting || (reported_commit_ != before && (durable_ || reported_commit_.ended))) request_soon();
 }
 
-// Without a word from the receiver, a saved end counts only for the very same messages, toward the very same peer.
-bool Outbox::may_rely_on_saved_end() const {
-  return saved().ended && !has_another_receiver() && !is_in_doubt_ && !seek_request_;
-}
-
-bool Outbox::needs_no_peer() const {
-  return has_delivered_end() || (may_rely_on_saved_end() && queue_.end() == saved());
-}
-
-// A receiver that has finished exits at once, while its sender may have all its messages to repeat. They are let go
-// unacknowledged, so that the queue's limit cannot keep the application from reaching the end.
-std::optional<Time> Outbox::go_on_alone() {
-  if (!may_rely_on_saved_end() || queue_.end().messages == resumed_.start.messages || queue_.end().ended)
-    return std::nullopt;
-  if (!std::exchange(is_alone_, true)) warn_of_no_receiver();
-  const uint64_t first_held = queue_.base().messages;
-  queue_.release_before(queue_.digested());
-  if (queue_.base().messages == first_held) return last_queued_at_;
-  notify();
-  const bool unblocks_a_send = (blocked_threads_ > 0 || has_found_queue_full_) && !is_flushing_;
-  return unblocks_a_send ? context_.clock.awake() : last_queued_at_;
-}
-
-void Outbox::finish_alone() {
-  if (!has_delivered_end()) {
-    queue_.reset(saved());
-    acknowledged_ = saved();
-    last_verified_commit_.reset();
-    known_peer_.receiver_name = flow_.peer_name();
-    save(queue_.base());
-    if (!is_alone_) warn_of_no_receiver();
-  }
-  mark_finished();
-}
-
-void Outbox::warn_of_no_receiver() {
-  context_.events.record(LogLevel::warning, EventKind::stream, peer(), [this] {
-    return fmt::format("stream \"{}\" was delivered in an earlier run, but no receiver has confirmed it now", name_);
-  });
-}
-
 void Outbox::diverge(const Cursor& place) {
-  if (has_answer() && !is_verified() && crc_bytes_ > answer_.crc_bytes) return fail_before_crc();
+  if (has_answer() && !is_verified() && ledger_.crc_bytes > answer_.crc_bytes) return fail_before_crc();
   fail(ErrorCode::diverged,
        fmt::format("the sender's first {} bytes are not the ones that the stream has carried", place.bytes));
 }

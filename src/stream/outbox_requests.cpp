@@ -59,7 +59,7 @@ void Outbox::await_next_heartbeat(const Status& status) {
 // While the session is silent, its watch sends the heartbeats.
 void Outbox::on_request_due() {
   if (!is_resting() || !flow_.watch().is_silent()) return send_request();
-  request_timer_.set(context_.clock.now() + heartbeat_interval_in(rest_length()));
+  request_timer_.set(context_.clock.now() + heartbeat_interval_in(liveness_.rest_length()));
 }
 
 void Outbox::request_soon() {
@@ -94,7 +94,7 @@ void Outbox::send_request() {
   // The retries of thousands of streams would themselves keep a busy peer from answering.
   const bool is_pressing = context_.outboxes.size() < kManyStreams && !is_over();
   const Duration retry = std::min(retry_interval_, is_pressing ? kMaxRetry : kHeartbeat);
-  request_timer_.set(std::max(now + std::max(retry, rest_length() / 16), next_idle_offer()));
+  request_timer_.set(std::max(now + std::max(retry, liveness_.rest_length() / 16), next_idle_offer()));
 }
 
 // Thousands of Offers at each heartbeat would keep a receiver that is starting from answering any. So streams with
@@ -149,15 +149,15 @@ void Outbox::prove_source_if_idle() {
   if (has_asked_for_proof_) {
     queue_.known_prefix().skip_gap();
     flow_.on_data_ready(*this);
-  } else if (is_flushing_ || context_.clock.awake() - last_queued_at_ >= kIdleAfter) {
+  } else if (waits_.is_flushing() || context_.clock.awake() - last_queued_at_ >= kIdleAfter) {
     has_asked_for_proof_ = true;
-    request_seek(queue_.known_prefix().end(), crc_bytes_);
+    request_seek(queue_.known_prefix().end(), ledger_.crc_bytes);
     rebind();
   }
 }
 
 Offer Outbox::offer() const {
-  const uint64_t last_address = known_peer_.address;
+  const uint64_t last_address = ledger_.peer.address;
   return {.binding = binding_,
           .name = name_,
           .durable = durable_,
@@ -166,7 +166,7 @@ Offer Outbox::offer() const {
               refusal_time_ != 0 ? refusal_time_ + less_drift(context_.clock.awake() - refusal_heard_).count() : 0,
           .receiver_name = durable_ ? flow_.peer_name() : 0,
           .knows_receiver = durable_ && knows_receiver(),
-          .acknowledged_bytes = bytes_ever_acknowledged(),
+          .acknowledged_bytes = ledger_.bytes_ever_saved(),
           .name_is_unconfirmed = !flow_.destination().is_confirmed(),
           .same_address = last_address != 0 && last_address == address_checksum() ? peer() : std::nullopt,
           .round = offer_round()};
@@ -176,7 +176,7 @@ Progress Outbox::progress() const {
   const uint64_t epoch = fence_.credentials().peer_epoch;
   const bool must_wait = fence_.awaits_expiry() && !is_over() && !is_closing_;
   return {.binding = binding_,
-          .receiver_epoch = file_.saved().peer_epoch == epoch && !must_wait ? epoch : 0,
+          .receiver_epoch = ledger_.saved().peer_epoch == epoch && !must_wait ? epoch : 0,
           .acknowledged = reported_commit_,
           .hears_receiver = is_over() || silence() < 2 * kHeartbeat + heartbeat_slack_,
           .waiting = WaitReport::of(waiting()),
@@ -184,8 +184,8 @@ Progress Outbox::progress() const {
           .impasse = impasse(),
           .age_at_answer = credit_.messages_below == 0 ? age_at_answer_ : Duration{},
           .rest = wanted_rest(),
-          .blocked = handed_over() >= queue_.end().messages && !queue_.end().ended && !is_used_during_waits_
-                         ? context_.waits.token(context_.clock.awake())
+          .blocked = handed_over() >= queue_.end().messages && !queue_.end().ended
+                         ? waits_.token(context_.clock.awake())
                          : WaitToken{},
           .wakes = fence_.freezes().wake_counts()};
 }
@@ -198,7 +198,7 @@ FrameWriter Outbox::last_words() const {
     frames.add(offer());
     frames.add(reset_for(binding_).value());
   } else if (durable_ && has_delivered_end()) {
-    frames.add(Confirmation{binding_, name_, known_peer_.identity, *last_verified_commit_});
+    frames.add(Confirmation{binding_, name_, ledger_.peer.identity, *last_verified_commit_});
   } else if (has_answer() && reported_commit_.ended) {
     frames.add(progress());
   }

@@ -1,11 +1,9 @@
 #pragma once
 
 #include "context/context.h"
-#include "durable/cursor_file.h"
 #include "durable/digest.h"
-#include "durable/fence.h"
-#include "durable/resumption.h"
-#include "stream/session_watch.h"
+#include "durable/ledger.h"
+#include "stream/liveness.h"
 
 namespace taketurns {
 
@@ -63,7 +61,7 @@ class StreamEnd : private SessionWatch::Member {
   StreamStatus describe() const;
   /// It lacks the fields that only one end has.
   PeerDetails details() const {
-    return {.peer_heard = peer_heard_, .is_telling_peer = telling_until_.has_value(), .crc_bytes = crc_bytes_};
+    return {.peer_heard = peer_heard_, .is_telling_peer = telling_until_.has_value(), .crc_bytes = ledger_.crc_bytes};
   }
   Waiting waiting() const;
   const Waiting& peer_waiting() const { return peer_waiting_; }
@@ -71,7 +69,7 @@ class StreamEnd : private SessionWatch::Member {
   /// A wait that is made in slices has gaps, so one heartbeat that does not show it is not its end.
   Time end_of_reported_wait() const { return context_.clock.awake() + kHeartbeat * 5 / 2 + heartbeat_slack_; }
   bool is_over() const { return state_ == StreamState::finished || state_ == StreamState::failed; }
-  Duration silence() const { return context_.clock.awake() - last_vouched_for(); }
+  Duration silence() const { return liveness_.silence(); }
   Digest digest_function() const { return {durable_ ? &context_.platform.crypto : nullptr}; }
   /// Whether a failed stream's peer should still be told once the stream is closed.
   bool has_lasting_failure() const { return reason_for_peer_ && error_->code() != ErrorCode::peer_silent; }
@@ -94,10 +92,7 @@ class StreamEnd : private SessionWatch::Member {
   /// From now until `length` has passed, the session vouches for the peer.
   void rest(SessionWatch& session, Duration length);
   void end_rest();
-  bool is_resting() const { return rest_.has_value(); }
-  /// These two are zero unless it rests.
-  Duration rest_length() const { return rest_ ? rest_->length : Duration{}; }
-  Duration rest_left() const;
+  bool is_resting() const { return liveness_.is_resting(); }
   void mark_finished();
   /// These two bracket the time in which a stream that is over repeats its last words.
   void start_telling(Duration limit);
@@ -124,42 +119,24 @@ class StreamEnd : private SessionWatch::Member {
   const bool seekable_;
   const Duration timeout_;
   const Duration heartbeat_slack_;  // How much further apart than usual an idle stream's heartbeats are.
-  CursorFile file_;
-  const Resumption resumed_;
+  Ledger ledger_;
   Fence fence_;
-  const uint64_t issuer_ = fence_.credentials().incarnation & Cursor::kMaxIssuer;
-  KnownPeer known_peer_;
-  bool is_in_doubt_;  // See SavedState for these four.
-  uint64_t crc_bytes_ = resumed_.crc_bytes;
-  uint64_t former_bytes_ = file_.saved().former_bytes;
-  HostSet first_addresses_ = file_.saved().first_addresses;
+  Liveness liveness_{context_.clock};
   bool peer_heard_ = false;
   std::optional<Time> telling_until_;  // This is measured by Clock::awake().
   StreamState state_ = StreamState::opening;
-  bool is_flushing_ = false;
-  int blocked_threads_ = 0;
-  // The application has used this stream during one of its waits, so a wait on another stream does not hold it up.
-  bool is_used_during_waits_ = false;
   std::optional<Error> refusal_;  // Why a peer was rejected during the current silence.
 
  private:
-  struct Rest {
-    SessionWatch* session;
-    SessionWatch::Place place;
-    Time began;
-    Duration length;
-
-    Time end() const { return std::max(began, session->last_trouble()) + length; }
-  };
-
-  void write(const SavedState& state);
+  void time_write(bool was_writing);
   void confirm_holder();
   void on_written(const std::optional<Error>& error);
-  Time last_vouched_for() const;
-  void on_session_changed() override;
   void enter(StreamState state);
   void record_change(StreamState earlier) const;
   void enter_failure(ErrorCode code, std::string_view cause);
+
+  // stream_watchdog.cpp turns silence and waits into stalls and failures.
+  void on_session_changed() override;
   void note_peer_waiting(const Waiting& waiting);
   Duration peer_disk_wait() const;
   bool is_obstructed() const;
@@ -170,10 +147,6 @@ class StreamEnd : private SessionWatch::Member {
   const std::string_view peer_role_;
   std::optional<Error> error_;
   std::optional<std::string> reason_for_peer_;
-  Time last_heard_;
-  Time last_served_ = last_heard_;  // This leaves out opening heartbeats, which may be a standby's own.
-  std::optional<Rest> rest_;
-  std::optional<Time> peer_deaf_since_;
   Time last_progress_;
   Time write_began_;
   Duration reported_disk_wait_{};

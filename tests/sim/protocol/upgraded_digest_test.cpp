@@ -287,6 +287,15 @@ TEST_F(UpgradedDigest, SenderThatWasKilledBehindItsReceiverResumesThereWhenItIsR
   }
 }
 
+TEST_F(UpgradedDigest, SenderThatStartsOverAndMeetsNobodyKeepsItsSavedCursor) {
+  upgrade_and_deliver(4);
+  b.restart();
+  reopen_sender(b, kDurable, Cursor{});
+  bed.run_for(40s);
+  reopen_sender(b, kDurable, std::nullopt);
+  EXPECT_EQ(sender->queued(), continued(4));
+}
+
 TEST_F(UpgradedDigest, SenderOnAnEmptyDiskNeverTakesTheReceiversPlaceByItself) {
   put_old_state(b, "receiver", crc_at(4));
   for (const StreamOptions& options : {kSeekable, kDurable, kSeekable}) {

@@ -1,0 +1,192 @@
+// The part of Outbox that attaches to a receiver, and takes its frames.
+#include <fmt/format.h>
+
+#include "stream/outbox.h"
+#include "stream/stream_flow.h"
+
+namespace taketurns {
+
+bool Outbox::knows_receiver() const { return ledger_.peer.receiver_name == flow_.peer_name(); }
+
+uint32_t Outbox::address_checksum() const {
+  const std::optional<Address> address = peer();
+  if (!durable_ || !flow_.destination().has_name() || !address) return 0;
+  return static_cast<uint32_t>(checksum_of_host(*address)) | 1;
+}
+
+// One invitation proves nothing, since the session may be with a process that has only just been replaced.
+void Outbox::on_invitation(const Address& from, uint64_t identity) {
+  const bool is_elsewhere = flow_.is_answered() && flow_.responder() != identity;
+  const bool was_elsewhere = std::exchange(was_invited_elsewhere_, is_elsewhere);
+  misdirection_ = is_elsewhere && was_elsewhere ? std::optional(from) : std::nullopt;
+  flow_.on_invitation(from);
+}
+
+void Outbox::on_new_session() {
+  was_refused_ = has_refused_receiver_ = false;
+  refusal_time_ = 0;
+  rebind();
+  request_soon();
+}
+
+void Outbox::rebind() {
+  if (is_resting()) request_soon();
+  binding_ = flow_.rebind(binding_);
+  attachment_ = Attachment::offered;
+  reported_commit_ = verified_commit_ = {};
+  credit_ = {};
+  offered_at_.reset();
+  waits_.end_impasse();
+  prepare_to_finish_alone();
+}
+
+void Outbox::on_frame(const Answer& answer) {
+  // A finished sender attaches again only to confirm the end.
+  const bool confirms = state_ == StreamState::finished && telling_until_;
+  if (has_answer() || reported_failure_ || !failure_after_saving_.empty() || (is_over() && !confirms)) return;
+  if (confirms && answer.committed != last_verified_commit_) {
+    doubt_saved_end(answer.committed);
+    return stop_telling();
+  }
+  if (!admit(answer)) return;
+  attachment_ = Attachment::answered;
+  answer_ = answer;
+  responder_ = flow_.responder();
+  age_at_answer_ = fence_.age();
+  linger_until_.reset();
+  receiver_has_left_ = is_alone_ = false;
+  last_reached_ = context_.clock.awake();
+  on_heartbeat({});
+  note_progress();
+  watch_wait();
+  if (!seekable_ && queue_.base().bytes < answer.crc_bytes && answer.committed.bytes >= ledger_.bytes_ever_saved())
+    return fail_before_crc();
+  const KnownPeer before =
+      std::exchange(ledger_.peer, {answer.credentials.identity, flow_.peer_name(), address_checksum()});
+  take_position(before.identity == ledger_.peer.identity);
+  on_queue_changed();
+  request_soon();
+}
+
+bool Outbox::admit(const Answer& answer) {
+  using Verdict = Fence::Verdict;
+  const Verdict verdict = admit_peer(answer.credentials, offered_at_);
+  if (verdict == Verdict::admitted) {
+    has_refused_receiver_ = false;
+    if (offered_at_) fence_.note_holders_age(*offered_at_, answer.age_at_offer);
+    return true;
+  }
+  if (const std::string reason = reason_to_fence(verdict); !reason.empty()) {
+    has_refused_receiver_ = true;
+    send_reset(static_cast<uint8_t>(ErrorCode::fenced), reason);
+  }
+  verdict == Verdict::superseded || verdict == Verdict::lapsed ? stop_telling() : rebind();
+  return false;
+}
+
+void Outbox::on_frame(const Status& status) {
+  if (is_over()) {
+    if (state_ == StreamState::finished && status.finished) stop_telling();
+    return;
+  }
+  if (has_answer()) fence_.freezes().on_heartbeat(status.wakes);
+  const Waiting receiver = status.waiting.read();
+  if (status.credit.messages_below == 0) {
+    has_answer() ? note_progress() : doubt_saved_end(status.committed);
+    linger_until_.reset();
+    if (!has_refused_receiver_) on_opening_heartbeat(receiver);
+    return;
+  }
+  if (!has_answer() || attachment_ == Attachment::behind) return;
+  is_alone_ = false;
+  const uint64_t handed_over = status.credit.messages_below - Credit::kMaxMessagesAhead;
+  queue_.on_handed_over(handed_over);
+  on_heartbeat(receiver, note_silence(status.silence));
+  flow_.watch().on_heard(status.silence);
+  await_next_heartbeat(status);
+  follow_credit(status.credit);
+  follow_commit(status.committed);
+  if (status.replayed && is_replaying()) check_replay(*status.replayed);
+  // Messages must be kept until their commit is saved, so while the receiver's disk is slow they free no queue space.
+  if (!is_slow_save(receiver)) follow_hand_over(handed_over);
+  watch_for_impasse(status, handed_over);
+  if (status.finished && reported_commit_.ended) mark_finished();
+  on_queue_changed();
+}
+
+// A Status shows life only as far as heartbeats and data get through to the receiver. Its silence includes any time for
+// which this process was frozen, so it never undoes what an earlier Status has shown.
+Duration Outbox::note_silence(Duration at_receiver) {
+  const Time now = context_.clock.awake();
+  last_reached_ = std::max(last_reached_, now - at_receiver);
+  const std::optional<LostData> lost = queue_.blocked_since();
+  return std::max(now - last_reached_, lost ? flow_.blocked_for(*lost) : Duration{});
+}
+
+void Outbox::on_frame(const Detached& detached) {
+  using Cause = Detached::Cause;
+  if (is_over()) return on_detached_when_over(detached);
+  if (!durable_ && has_answer() && detached.committed) follow_commit({*detached.committed});
+  if (detached.committed) doubt_saved_end(*detached.committed);
+  receiver_has_left_ |= has_answer() && detached.committed;
+  // The receiver has closed after committing everything, or another one has its address by now.
+  if (has_delivered_end() && (!durable_ || detached.cause == Cause::finished || detached.cause == Cause::stranger)) {
+    mark_finished();
+  }
+  if (!durable_ && !is_over() && responder_ != 0 && responder_ != flow_.responder()) {
+    return on_frame(Reset{binding_, static_cast<uint8_t>(ErrorCode::peer_restarted), kEphemeralPeerRestarted});
+  }
+  if (!detached.reason.empty()) {
+    // It may be the right receiver after all.
+    peer_heard_ = true;
+    doubt_saved_end({});
+    refusal_.emplace(ErrorCode::peer_silent, fmt::format("the receiver there {}", detached.reason));
+  } else if (detached.cause == Cause::stranger) {
+    refusal_.emplace(ErrorCode::peer_silent, "the receiver there is not this stream's, and is known by another name");
+  }
+  was_refused_ |= !has_answer();
+  refusal_time_ = detached.time;
+  refusal_heard_ = context_.clock.awake();
+  const bool news = has_answer() || detached.sender_epoch > fence_.credentials().highest_epoch;
+  // An ephemeral sender is not fenced, because the receiver decides which sender it accepts.
+  if (fence_.observe_epoch(detached.sender_epoch) && durable_ && detached.cause != Cause::foreign) {
+    return fail_as_superseded();
+  }
+  rebind();
+  if (news) request_soon();
+}
+
+void Outbox::on_detached_when_over(const Detached& detached) {
+  using Cause = Detached::Cause;
+  const bool is_superseded =
+      durable_ && fence_.observe_epoch(detached.sender_epoch) && detached.cause != Cause::foreign;
+  // A durable receiver that has closed or failed may be opened again, and would then wait for the end's confirmation.
+  const bool is_gone =
+      (has_answer() || detached.cause == Cause::failed) && (state_ == StreamState::failed || !durable_);
+  if (is_superseded || is_gone || detached.cause == Cause::finished || detached.cause == Cause::stranger)
+    stop_telling();
+  rebind();
+}
+
+void Outbox::on_frame(const Reset& reset) {
+  if (has_answer() && !is_over()) send_reset(reset.code, {});  // The receiver then knows that it was heard.
+  const auto code = static_cast<ErrorCode>(reset.code);
+  if (code == ErrorCode::history_lost) note_reported_loss();
+  // A Reset does not fail a finished transfer if the receiver has shown that it holds the end.
+  if (has_delivered_end()) {
+    mark_finished();
+  } else if (!is_over()) {
+    if (code == ErrorCode::aborted || code == ErrorCode::diverged) doubt_saved_end({});
+    reported_failure_.emplace(code, std::string(reset.reason));
+    fail_as_reported();
+  }
+  stop_telling();
+}
+
+// The process may end as soon as the stream has failed, so a doubt is saved first.
+void Outbox::fail_as_reported() {
+  if (!reported_failure_ || (ledger_.is_in_doubt && !ledger_.saved().is_in_doubt)) return;
+  fail(Reset{binding_, static_cast<uint8_t>(reported_failure_->code()), reported_failure_->what()});
+}
+
+}  // namespace taketurns
