@@ -53,3 +53,11 @@ confirm, and that is a stated limit.
 
 Streams read `/proc/self/task` to prove that no thread could end a wait, and failed only then. Any timer, handler or second thread defeated that. Now a ring of declared waits
 shows as stalled whatever else the process has, and never fails. A program with a thread for each stream can show as stalled until that thread first uses its stream.
+
+## Checks
+
+`Backups.InAnyMix*` reopens a stream 30 times from random mixes of every disk and cursor that it has had, with CRCs, other runs and changed records. It passed 20,000 seeds.
+With the check of the issuer taken out, it failed at seed 32.
+
+`Outbox`, `Inbox` and `StreamEnd` were then divided, and gave up `Ledger`, `Liveness`, `SenderWaits` and `ReceiverWaits`. The fault search's traces of 300 seeds were
+the same before and after. Ephemeral streams still run through the same `Outbox` and `Inbox`, so durability is not yet a layer above them.

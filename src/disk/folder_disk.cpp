@@ -184,14 +184,13 @@ std::vector<std::byte> FolderDisk::read(const std::string& file, Duration timeou
   return job->bytes;
 }
 
-void FolderDisk::read_ahead(const std::vector<std::string>& files, Duration timeout, const Meanwhile& meanwhile) {
+void FolderDisk::read_ahead(const std::string& file, Duration timeout, const Meanwhile& meanwhile) {
   std::unique_lock lock(queue_->mutex);
   try {
-    for (const std::string& file : files) start_read(file);
-    for (const std::string& file : files) finish_read(lock, file, timeout, meanwhile);
+    finish_read(lock, file, timeout, meanwhile);
   } catch (...) {  // The next try must not find this one's failures.
     if (!lock) lock.lock();
-    for (const std::string& file : files) reads_.erase(file);
+    reads_.erase(file);
     throw;
   }
 }

@@ -31,9 +31,9 @@ class FolderDisk final : public Disk {
 
   /// Other work for a thread that waits. It returns how soon it wants to be called again.
   using Meanwhile = std::function<Duration()>;
-  /// Performs the next read() of each file ahead of time and side by side, so that it will not block. Any thread may
+  /// Performs the next read() of the file ahead of time, so that it will not block. Any thread may
   /// call this, even after close(). `meanwhile` may be null.
-  void read_ahead(const std::vector<std::string>& files, Duration timeout, const Meanwhile& meanwhile = nullptr);
+  void read_ahead(const std::string& file, Duration timeout, const Meanwhile& meanwhile = nullptr);
   /// Finishes the queued writes and unlocks the folder. Writes that hang are abandoned, as in a crash, and the folder
   /// then stays locked until they return.
   void close();

@@ -18,7 +18,7 @@ std::shared_ptr<Delivery> take_on_change(StreamOptions& options) {
 void read_state_ahead(FolderDisk* disk, std::string_view stream, std::string_view role, const StreamOptions& options,
                       const FolderDisk::Meanwhile& meanwhile) {
   if (disk == nullptr || !options.durable || stream.size() > kMaxStreamNameLength) return;
-  disk->read_ahead({CursorFile::name_for(stream, role)}, timeout_of(options), meanwhile);
+  disk->read_ahead(CursorFile::name_for(stream, role), timeout_of(options), meanwhile);
 }
 
 template <typename Work>

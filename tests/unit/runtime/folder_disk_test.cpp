@@ -108,7 +108,7 @@ TEST(FolderDisk, WaitsBeyondTheTimeoutForAQueueThatMoves) {
 TEST(FolderDisk, ReadsAheadButMissesNoLaterWrite) {
   const TemporaryFolder folder;
   FolderDisk disk(folder.path(), wake_nobody);
-  disk.read_ahead({"cursor"}, kForever);
+  disk.read_ahead("cursor", kForever);
   disk.write("cursor", 0, to_vector("x"), expect_success);
   EXPECT_EQ(disk.read("cursor", kForever), to_vector("x"));
 }
