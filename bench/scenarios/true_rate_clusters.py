@@ -25,7 +25,7 @@ class Trait(Enum):
 RATES_GBIT = (25, 50, 100, 200, 400, 800)
 CHANCE_OF_OTHER_TRAIT = 0.2
 
-MAX_CROSSINGS = 110e6  # of a link by a data packet. The simulator takes about a core-minute for these.
+MAX_CROSSINGS = 110e6  # of a link by a data packet. The simulator takes up to a core-minute for these.
 ITERATIONS = 24  # of the slowest job if it were alone, and more under overload
 MAX_PERIOD = 0.4
 MIN_BURST = 0.0015  # Other than tiny ones, shorter bursts would show little but how a flow starts.
