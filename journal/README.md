@@ -111,6 +111,10 @@ To understand today's control law, read [why turns emerge](00-why-turns-emerge.m
 | [lab-authentication](lab-authentication.md) | Tag the traffic between hosts with the user's key, and refuse replays. | Stands |
 | [crowded-machine](crowded-machine.md) | Pin processes to cores on a crowded machine, and rebalance during the run. | Stands |
 | [trusting-a-run](trusting-a-run.md) | Distrust a run if over 1% of its timers are late by a twentieth of the buffer. | Stands |
+| [measured-hosts](measured-hosts.md) | Simulate late wake-ups, interrupts, the cost of batches and a NIC that blocks, on request. | Stands |
+| [central-order](central-order.md) | Compare with a central scheduler in a fluid model. | Stands |
+| [true-rate-baseline](true-rate-baseline.md) | Record the law on the scorecard and on generated clusters at true rates. | A record |
+| [explaining-verdicts](explaining-verdicts.md) | Call only jobs in turns settled, name absent workers, and give each untested promise a reason. | Stands |
 | [judging-a-run](judging-a-run.md) | Judge from the logs, refuse unreadable lines, and report the jobs left out. | Stands |
 
 ## Checking and maintaining
