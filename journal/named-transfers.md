@@ -34,6 +34,11 @@ The plan was to delete it, as one of the guesses. But a name says which file is 
 several hosts. Without the list, `send` either exits 0 toward a host that is down and never had the file, or fails when it is run again toward an earlier host.
 The list records facts, so it stays, with one for each name.
 
+## When a finished end leaves early
+
+At first any end of another transfer let it leave. When both loops of a batch ran again after the outputs were lost, each `send` then heard the
+previous file's `recv` as it closed, and left before its own had started. Only an unfinished end keeps the address for long, so only that counts.
+
 ## Ends that finished with a CRC
 
 An end that finished under release 0.1 or 0.2 has only a CRC of its file. At first we let it exit 0 with no peer if that matched, to keep the rerun

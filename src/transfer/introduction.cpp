@@ -1,5 +1,7 @@
 #include "transfer/introduction.h"
 
+#include <fmt/format.h>
+
 #include "transfer/name.h"
 #include "wire/codec.h"
 
@@ -7,8 +9,9 @@ namespace taketurns::transfer {
 namespace {
 
 constexpr char kStreamName[] = "introduction";
-constexpr std::string_view kAnswerPrefix = "its transfer is named ";
-constexpr size_t kMaxShownLength = 170;  // With the prefix, this fits into the reason of an abort.
+constexpr std::string_view kAnswerPrefix = "transfer named ";
+constexpr std::string_view kUnfinished = "unfinished ";  // This goes before the prefix.
+constexpr size_t kMaxShownLength = 170;                  // With the prefix, this fits into the reason of an abort.
 constexpr size_t kMaxOfferSize = 512;
 
 struct NameOffer {
@@ -31,14 +34,14 @@ Introduction::Introduction(Transport& transport, const std::string& name, OnOthe
       shown_name_(shortened(name)),
       on_other_(std::move(on_other)) {}
 
-void Introduction::offer(const std::string& to, bool has_finished) {
+void Introduction::offer(const std::string& to) {
   if (sender_) return;
   SenderOptions options{{.timeout = kForever, .on_change = [this] { read_answer(); }}};
   options.urgent = true;
   sender_ = transport_.open_sender(to, kStreamName, std::move(options));
   std::array<std::byte, kMaxOfferSize> bytes{};
   Encoder output(bytes);
-  output(NameOffer{stream_name_, shown_name_, has_finished});
+  output(NameOffer{stream_name_, shown_name_, has_finished_});
   sender_->send(Payload::copy_of(std::span(bytes).first(output.size())));
 }
 
@@ -48,7 +51,8 @@ void Introduction::read_answer() {
   sender_.reset();
   const std::string text = error->what();
   const size_t start = text.find(kAnswerPrefix);
-  if (start != std::string::npos) on_other_({text.substr(start + kAnswerPrefix.size())});
+  if (start == std::string::npos) return;
+  on_other_({text.substr(start + kAnswerPrefix.size()), text.substr(0, start).ends_with(kUnfinished)});
 }
 
 void Introduction::listen() {
@@ -67,7 +71,7 @@ void Introduction::read_offer() {
   Decoder input(message->payload.bytes);
   input(offer);
   const bool is_other = input.ok() && offer.stream_name != stream_name_;
-  receiver_->abort(is_other ? std::string(kAnswerPrefix) + shown_name_ : "");
+  receiver_->abort(is_other ? fmt::format("{}{}{}", has_finished_ ? "" : kUnfinished, kAnswerPrefix, shown_name_) : "");
   if (is_other) on_other_({std::string(offer.shown_name), !offer.has_finished});
 }
 

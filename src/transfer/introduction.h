@@ -10,8 +10,8 @@
 namespace taketurns::transfer {
 
 struct OtherTransfer {
-  std::string name;            ///< A long one has lost its beginning.
-  bool is_unfinished = false;  ///< Only a sender says so.
+  std::string name;  ///< A long one has lost its beginning.
+  bool is_unfinished = false;
 };
 
 class Introduction {
@@ -21,9 +21,11 @@ class Introduction {
   Introduction(Transport& transport, const std::string& name, OnOther on_other);
 
   /// Introduces a sender, unless that is under way. Each call after an answer asks again.
-  void offer(const std::string& to, bool has_finished);
+  void offer(const std::string& to);
   /// Makes a receiver answer the next sender. Call it again from time to time.
   void listen();
+  /// Says from now on that this end will not wait for its peer for long.
+  void note_finished() { has_finished_ = true; }
 
  private:
   void read_answer();
@@ -33,6 +35,7 @@ class Introduction {
   const std::string stream_name_;
   const std::string shown_name_;
   const OnOther on_other_;
+  bool has_finished_ = false;
   std::unique_ptr<SendStream> sender_;
   std::unique_ptr<ReceiveStream> receiver_;
 };

@@ -59,8 +59,14 @@ void TransferEnd::warn_if_it_lasts() {
   });
 }
 
+void TransferEnd::set_past(Past past) {
+  past_ = past;
+  if (past == Past::finished) introduction_.note_finished();
+}
+
 void TransferEnd::conclude(const Stream& stream, const std::optional<Error>& error) {
   if (std::exchange(concluded_, true)) return;
+  introduction_.note_finished();
   if (error) error_ = explained(*error, stream.peer_details().peer_heard);
   stop_once_told(stream, transport().now());
 }
@@ -74,16 +80,16 @@ Error TransferEnd::explained(const Error& error, bool is_heard) const {
                       peer, other_->name)};
 }
 
-// Transfers use an address in turn, so an end of another one shows that this one's peer is not running. A finished
-// sender is no such sign to a receiver that awaits confirmation, since its script may be repeating earlier transfers.
+// Transfers use an address in turn, so an unfinished end of another one shows that this one's peer is not running.
+// A finished one is no such sign, since its script may be about to start this transfer.
 void TransferEnd::look_for_peer(const Stream& stream) {
   if (concluded_) return;
   const bool is_heard = stream.peer_details().peer_heard;
   if (stream.state() == StreamState::flowing) return other_.reset();
-  role_ == Role::sender ? introduction_.offer(to_, past_ == Past::finished) : introduction_.listen();
+  role_ == Role::sender ? introduction_.offer(to_) : introduction_.listen();
   if (is_heard || !is_verified_) return;
-  const bool has_waited = past_ == Past::finished && (other_ || transport().awake() - started_ >= kFinishedEndsWait);
-  if (has_waited || (past_ == Past::unconfirmed && other_ && other_->is_unfinished)) {
+  const bool has_waited = past_ == Past::finished && transport().awake() - started_ >= kFinishedEndsWait;
+  if (has_waited || (past_ != Past::unfinished && other_ && other_->is_unfinished)) {
     concluded_ = true;
     loop_.stop();  // If this end lingered, a peer could attach to it in vain.
   }

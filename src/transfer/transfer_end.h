@@ -34,7 +34,7 @@ class TransferEnd {
   void warn_if_it_lasts();
   /// Says that an earlier run had ended the stream, so the peer may rely on that unless it is told of a failure.
   void note_earlier_end() { has_earlier_end_ = true; }
-  void set_past(Past past) { past_ = past; }
+  void set_past(Past past);
   Past past() const { return past_; }
   /// Says that this end's file is as its state describes it. A finished end may then leave without its peer.
   void note_verified() { is_verified_ = true; }

@@ -4,6 +4,7 @@ import copy
 import os
 import shutil
 import tempfile
+import time
 
 from harness import Transfer, kill
 from transfer_test import SIZE, TransferTest
@@ -45,6 +46,20 @@ class Batches(TransferTest):
     def test_finished_transfer(self):
         self.completes()
         self.refuses_the_next_transfers_ends(finished=self.transfer)
+
+    def test_finished_sender_waits_for_its_receiver_behind_a_finished_one(self):
+        self.completes()
+        earlier, self.transfer = self.transfer, self.next_transfer()
+        self.completes()
+        self.transfer.out.unlink()
+        self.forget_log()
+        before = earlier.recv()
+        sender = self.transfer.send()
+        time.sleep(0.5)  # They hear each other meanwhile.
+        kill(before)
+        self.succeeds(self.transfer.recv())
+        self.assertNotIn("heard", self.succeeds(sender))
+        self.transfer.check_complete()
 
     def test_unfinished_transfer(self):
         self.interrupt_at(1_000_000)
