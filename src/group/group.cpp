@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <atomic>
 #include <tuple>
 
@@ -41,6 +42,8 @@ GroupOptions checked(GroupOptions options, const Address& own) {
   options.timeout = checked_timeout(options.timeout);
   options.silence = checked_timeout(options.silence);
   require(options.timeout_after_death >= Duration(0), "timeout_after_death must not be negative");
+  require(options.members.size() == 1 || std::ranges::count(options.members, 0, &Address::port) == 0,
+          "every member needs a port");
   for (Address& member : options.members) member = collective::in_zone_of(own, member);
   return options;
 }

@@ -134,19 +134,15 @@ void Channels::listen(int peer) {
 // A report may close any link, so it comes last.
 void Channels::check_links() {
   open_deferred();
-  const Time now = transport_.awake();
-  std::vector<std::pair<int, std::string>> blocked;
+  std::vector<std::function<void()>> reports;
   for (auto& [peer, link] : links_) {
     const bool invites = invite(peer, link);
-    if (check_sender(peer, link) || invites) timer_.fire_by(now + kInvitationInterval);
-    if (!link.blocked_since || now < *link.blocked_since + roster_.silence) continue;
-    blocked.emplace_back(peer,
-                         is_opening(link.sender.get()) ? "it cannot be dialled" : link.sender->status().stall_cause);
+    if (check_sender(peer, link, reports) || invites) timer_.fire_by(transport_.awake() + kInvitationInterval);
   }
-  for (const auto& [peer, cause] : blocked) roster_.on_blocked(peer, cause);
+  for (const auto& report : reports) report();
 }
 
-bool Channels::check_sender(int peer, Link& link) {
+bool Channels::check_sender(int peer, Link& link, std::vector<std::function<void()>>& reports) {
   const Time now = transport_.awake();
   const bool opens = is_opening(link.sender.get());
   if (opens) redirect(peer, link);
@@ -155,7 +151,12 @@ bool Channels::check_sender(int peer, Link& link) {
       (opens && link.receiver && !is_opening(link.receiver.get()) && roster_.transport.is_unanswered(link.dialled));
   link.blocked_since = is_blocked ? std::optional(link.blocked_since.value_or(now)) : std::nullopt;
   const bool is_new = opens || (!link.sender && link.wants_sender && roster_.has_joined);
-  if (is_new ? now >= link.wanted_since + kTimeToOpen : is_blocked) roster_.on_stuck(peer, !is_new);
+  if (is_new ? now >= link.wanted_since + kTimeToOpen : is_blocked)
+    reports.emplace_back([=, this] { roster_.on_stuck(peer, !is_new); });
+  if (link.blocked_since && now >= *link.blocked_since + roster_.silence) {
+    const std::string cause = opens ? "it cannot be dialled" : link.sender->status().stall_cause;
+    reports.emplace_back([=, this] { roster_.on_blocked(peer, cause); });
+  }
   return opens || is_blocked;
 }
 

@@ -84,7 +84,7 @@ class Channels {
   void follow_opening(int peer, Link& link);
   void check_links();
   /// These return whether to check again later.
-  bool check_sender(int peer, Link& link);
+  bool check_sender(int peer, Link& link, std::vector<std::function<void()>>& reports);
   bool invite(int peer, Link& link);
   void redirect(int peer, Link& link);
 

@@ -205,13 +205,26 @@ void Membership::on_stream_failed(int peer, const Error& error) {
 
 void Membership::on_stream_stuck(int peer, bool has_opened) {
   neighbours_.watch_briefly(peer);
-  if (has_opened) subscription_.expect(peer);
+  if (!has_opened) return;
+  subscription_.expect(peer);
+  // A stream shows a stall late, so the probes tell when a rank that can only dial out was last dialled.
+  const Time dialled = environment_.monitor.links().contact(seat_of(peer).value().card.id).dialled;
+  if (has_joined() && is_reached(peer) && dialled + roster_.silence <= roster_.transport.awake()) {
+    time_out({ErrorCode::peer_silent,
+              fmt::format("{} is dead or cut off: {} has been unable to dial it for {}", describe(peer),
+                          name(roster_.rank), to_string(roster_.silence)),
+              {peer}});
+  }
+}
+
+bool Membership::is_reached(int rank) const {
+  const Time reached = environment_.monitor.links().contact(seat_of(rank).value().card.id).reached;
+  return is_present(rank) && reached + PeerMonitor::kSilentAfter >= roster_.transport.awake();
 }
 
 // The monitor judges a rank that does not answer it. This is for one whose probes pass, but whose data does not.
 void Membership::on_stream_blocked(int peer, const std::string& cause) {
-  const Time reached = environment_.monitor.links().contact(seat_of(peer).value().card.id).reached;
-  if (!is_present(peer) || reached + PeerMonitor::kSilentAfter < roster_.transport.awake()) return;
+  if (!is_reached(peer)) return;
   if (!has_joined()) return time_out({ErrorCode::peer_silent, describe_unreached(peer), {peer}});
   time_out(
       {ErrorCode::peer_silent, fmt::format("{} is cut off from {}, whose data has not reached it for {}: {}",

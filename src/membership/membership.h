@@ -62,6 +62,8 @@ class Membership : public Attendance {
  private:
   const Seat& gathered_seat(int rank) const;
   std::optional<Seat> seat_of(int rank) const;
+  /// Whether probes have lately passed both ways.
+  bool is_reached(int rank) const;
   /// Such as "rank 3 at 10.0.0.4:7000".
   std::string describe(int rank) const;
   /// Explains why the rank has never answered.

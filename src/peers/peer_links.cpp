@@ -37,15 +37,19 @@ PeerLinks::Link& PeerLinks::link_to(PeerId peer) {
 void PeerLinks::probe(PeerId peer, Duration interval, bool exchanges_news) {
   if (interval == kForever && !links_.contains(peer)) return;
   Link& link = link_to(peer);
-  if (link.interval == kForever) link.contact.missed = 0;
+  if (link.interval == kForever) {
+    link.contact.missed = 0;
+    link.contact.dialled = core_.awake();
+  }
   if (interval < link.interval) timer_.fire_by(link.due = core_.awake());
   link.interval = interval;
   link.wants_news = exchanges_news;
 }
 
 void PeerLinks::call(PeerId peer) {
-  link_to(peer).calls_until = core_.awake() + kWishTime;
-  timer_.fire_by(core_.awake());
+  Link& link = link_to(peer);
+  link.calls_until = core_.awake() + kWishTime;
+  timer_.fire_by(link.due = core_.awake());
 }
 
 PeerLinks::Contact PeerLinks::contact(PeerId peer) const {
@@ -110,7 +114,10 @@ NoteHeader PeerLinks::header_for(PeerId peer, const Link& link) const {
 void PeerLinks::note_contact(Link& link, bool is_mutual) {
   const Time now = core_.awake();
   link.unheard = 0;
-  link.contact = is_mutual ? Contact{now, now} : Contact{now, link.contact.reached, link.contact.missed};
+  link.contact.heard = now;
+  if (!is_mutual) return;
+  link.contact.reached = now;
+  link.contact.missed = 0;
 }
 
 Blob PeerLinks::on_request(const Address& from, ByteSpan note) {
@@ -131,9 +138,9 @@ Blob PeerLinks::on_request(const Address& from, ByteSpan note) {
   for (const Blob& message : link.pipe.read(*header, note)) callbacks_.on_message(header->from, message);
   if (link.unanswered > 1 || !link.answered_at || !is_active(link)) link.pipe.rewind();
   if (!link.pipe.is_empty()) {
-    if (link.unanswered == 0) link.due = core_.awake() + kMessageRetry;
+    if (link.unanswered == 0 && link.due < core_.awake()) link.due = core_.awake() + kMessageRetry;
     timer_.fire_by(core_.awake());
-  } else if (header->hears && link.unanswered > 1 && link.interval != kForever) {
+  } else if (header->hears && link.route && !link.route->is_dialled && link.interval != kForever) {
     link.due = core_.awake() + link.interval + kProbeRetry;  // The peer's probes do the work of this end's.
   }
   // Pieces that went by two ways at once would overtake each other.
@@ -151,6 +158,7 @@ void PeerLinks::on_reply(const Address& asked, ByteSpan note) {
   const Time now = core_.awake();
   Link& link = link_to(header->from);
   note_contact(link, true);
+  link.contact.dialled = now;
   link.answered_at = asked;
   link.credit = kNotesPerReply;
   if (header->kind == Kind::greeting) return void(callbacks_.on_greeting(header->from, asked, true, note));
@@ -174,7 +182,8 @@ void PeerLinks::on_reply(const Address& asked, ByteSpan note) {
 }
 
 Duration PeerLinks::retry_time(const Link& link) const {
-  if (link.contact.missed > kQuickRounds) return kSlowRetry;
+  const bool dials = link.route && link.route->is_dialled;
+  if ((dials ? link.unanswered : link.contact.missed) > kQuickRounds) return kSlowRetry;
   return std::min(link.interval, link.unanswered <= 1 && !link.pipe.is_empty() ? kMessageRetry : kProbeRetry);
 }
 

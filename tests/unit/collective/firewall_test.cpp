@@ -128,6 +128,17 @@ TEST(Firewalls, ASilentRankDrawsNoPacketsToRanksBeyondOneThatAnswers) {
   EXPECT_EQ(addressed, first_neighbours(0, job.size()));
 }
 
+TEST(Firewalls, ThatLetARankOnlyDialOutFailTheGroupAtTheSilence) {
+  SimulatedJob job(3, 1, {.timeout = 60s, .silence = 3s});
+  job.pass(1s);
+  job.passes = [port = job.hosts[1].address().port](const sim::Datagram& datagram) {
+    return (datagram.to != 1 || datagram.to_port != port) && (datagram.from != 1 || datagram.from_port != port);
+  };
+  job.all_reduce_except(-1, 10);
+  job.pass(3300ms);
+  job.expect_others_name(1, "at");
+}
+
 bool is_on_a_dead_path(const sim::Datagram& datagram, uint64_t seed) {
   const uint64_t hosts = datagram.from << 8 | datagram.to;
   return Random(seed).branch("path", (hosts << 16 | datagram.from_port) << 16 | datagram.to_port).chance(0.5);
