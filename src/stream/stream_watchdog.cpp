@@ -170,7 +170,8 @@ void StreamEnd::fail_at_timeout() {
   } else {
     fail(ErrorCode::peer_silent,
          state_ == StreamState::opening
-             ? fmt::format("no {} with this key and stream answered in {}", peer_role_, time)
+             ? fmt::format("no {} with this key and stream answered in {}{}", peer_role_, time,
+                           context_.handshake.last_refusal("; "))
              : fmt::format("the {} {} for {}", peer_role_,
                            is_blocked() ? "has taken in none of the data" : "has been silent", time));
   }

@@ -84,6 +84,15 @@ TEST_F(Wire, ResponderRefusesAnotherVersionInNoMoreBytesThanItGot) {
   EXPECT_EQ(replies[0].initiator_nonce, hello.initiator_nonce);
 }
 
+// A sender of version 1 does not understand the refusal, so only this end can say what is wrong.
+TEST_F(Wire, AReceiverThatTimesOutNamesTheVersionThatItRefused) {
+  const Sink& sink = b.open_sink({.timeout = 1s});
+  const HandshakeHeader hello{.kind = kind::kHello, .version = 1};
+  send_tagged({a.host.id(), b.host.id(), 7000, 7000}, {bytes_of(hello).begin(), bytes_of(hello).end()});
+  bed.run_for(2s);
+  EXPECT_THAT(sink.stream->status().error.value().what(), HasSubstr("wire version 1"));
+}
+
 class OtherVersion : public Wire, public testing::WithParamInterface<uint8_t> {};
 
 TEST_P(OtherVersion, IsNamedInTheSendersError) {
