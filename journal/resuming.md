@@ -39,7 +39,7 @@ binds to its four old fields. Python's tuple could not both keep four items and 
 
 The sender still saves the ends of its acknowledged messages, to refuse changed bytes in a repair. They no longer acknowledge a repeated message.
 
-What users lose: a repeated flush between two commits, and any repeated flush of a finished sender without its receiver. Nineteen reproducers went with these usages, the old
+What users lose: a repeated flush between two commits, and any repeated flush of a finished sender without its receiver. Twenty reproducers went with these usages, the old
 digest and `.arrivals`. The 37 oldest scripts about streams pass unchanged.
 
 ## Confirming the end
