@@ -46,8 +46,7 @@ int main(void) {
 
   taketurns_statistics* statistics;
   check(taketurns_endpoint_statistics(here, &statistics));
-  printf("round trip to %s: %.0f us\n", taketurns_statistics_find(statistics, "flows[0].peer")->text,
-         taketurns_statistics_find(statistics, "flows[0].round_trip")->number * 1e6);
+  printf("round trip to %s: %.0f us\n", statistics->flows[0].peer, statistics->flows[0].round_trip * 1e6);
   taketurns_statistics_free(statistics);
 
   taketurns_sender_free(sender);

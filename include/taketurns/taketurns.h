@@ -261,17 +261,51 @@ taketurns_result taketurns_selector_wait(taketurns_selector* selector, uint64_t*
 taketurns_result taketurns_selector_descriptor(taketurns_selector* selector, int* descriptor);
 void taketurns_selector_free(taketurns_selector* selector);
 
-// Statistics: see statistics.h. Each is found by its name.
+// Statistics: see statistics.h. The commonest have typed fields, and all of them can be had by name.
 
 /// The name is the value's path in Python's statistics, such as "flows[0].paths" or "settings.policy".
 typedef struct taketurns_statistic {
   const char* name;
   const char* text;  ///< NULL if the value is a number. Empty if there is no value.
-  double number;     ///< For an error, such as "senders[0].error", this is its taketurns_result.
+  double number;
 } taketurns_statistic;
 
+typedef struct taketurns_flow_statistics {
+  const char* peer;
+  const char* activity;  ///< "idle", "sending", "yielding", "receiver_limited" or "stalled".
+  double bits_per_second;
+  double weight;
+  double queueing_delay;
+  double round_trip;
+  uint64_t bytes_sent;
+  uint64_t bytes_retransmitted;
+} taketurns_flow_statistics;
+
+typedef struct taketurns_stream_status {
+  const char* name;
+  const char* state;  ///< "opening", "flowing", "stalled", "finished" or "failed".
+  const char* peer;   ///< Empty until a receiver has heard from its sender.
+  taketurns_result error;
+  const char* error_message;  ///< Empty unless it has failed.
+} taketurns_stream_status;
+
 typedef struct taketurns_statistics {
-  const taketurns_statistic* values;
+  const taketurns_flow_statistics* flows;
+  size_t flow_count;
+  const taketurns_stream_status* senders;
+  size_t sender_count;
+  const taketurns_stream_status* receivers;
+  size_t receiver_count;
+  uint64_t bursts_completed;
+  uint64_t expected_burst_bytes;
+  double last_burst_time;
+  double last_burst_time_lost;
+  double total_time_lost;
+  double timer_lateness;
+  uint64_t packets_rejected;
+  const char* const* warnings;
+  size_t warning_count;
+  const taketurns_statistic* values;  ///< Every statistic, those above included.
   size_t value_count;
 } taketurns_statistics;
 

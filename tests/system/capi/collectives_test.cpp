@@ -56,8 +56,7 @@ TEST_F(CCollectives, ReduceAndBroadcast) {
   });
   OwnedStatistics statistics;
   ASSERT_OK(taketurns_group_endpoint_statistics(endpoints_[0], &statistics));
-  ASSERT_NE(taketurns_statistics_find(statistics, "flows[0].peer"), nullptr);
-  EXPECT_EQ(taketurns_statistics_find(statistics, "flows[1].peer"), nullptr);
+  EXPECT_EQ(statistics->flow_count, 1);
 }
 
 TEST_F(CCollectives, MoveEvenAndUnevenBlocks) {

@@ -56,10 +56,8 @@ TEST_F(COptions, LimitPortsAndPathsOfAGroup) {
   for (const auto& sum : sums) EXPECT_EQ(taketurns_operation_wait(sum, 120), TAKETURNS_OK);
   OwnedStatistics statistics;
   ASSERT_OK(taketurns_group_endpoint_statistics(endpoints[0], &statistics));
-  ASSERT_NE(taketurns_statistics_find(statistics, "flows[0].peer"), nullptr);
-  EXPECT_EQ(taketurns_statistics_find(statistics, "flows[1].peer"), nullptr);
-  EXPECT_THAT(taketurns_statistics_find(statistics, "flows[0].peer")->text,
-              testing::MatchesRegex("127.0.0.1:21[0-9]{3}"));
+  ASSERT_EQ(statistics->flow_count, 1);
+  EXPECT_THAT(statistics->flows[0].peer, testing::MatchesRegex("127.0.0.1:21[0-9]{3}"));
   double ports = 0;  // On a busy host, any may be set aside.
   for (const char* name : {"flows[0].paths", "flows[0].slow_paths", "flows[0].silent_paths"}) {
     ports += taketurns_statistics_find(statistics, name)->number;

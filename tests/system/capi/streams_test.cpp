@@ -192,11 +192,10 @@ TEST_F(CStreams, AnAbortReachesThePeerAndItsStatistics) {
   EXPECT_THAT(taketurns_receiver_receive(receiver_, kPatient, &message_), FailsWith(TAKETURNS_ABORTED, "out of data"));
   OwnedStatistics statistics;
   ASSERT_OK(taketurns_endpoint_statistics(there_, &statistics));
-  ASSERT_NE(taketurns_statistics_find(statistics, "receivers[0].peer"), nullptr);
-  EXPECT_EQ(taketurns_statistics_find(statistics, "receivers[1].peer"), nullptr);
-  EXPECT_STREQ(taketurns_statistics_find(statistics, "receivers[0].state")->text, "failed");
-  EXPECT_EQ(taketurns_statistics_find(statistics, "receivers[0].error")->number, TAKETURNS_ABORTED);
-  EXPECT_THAT(taketurns_statistics_find(statistics, "receivers[0].error")->text, HasSubstr("out of data"));
+  ASSERT_EQ(statistics->receiver_count, 1);
+  EXPECT_STREQ(statistics->receivers[0].state, "failed");
+  EXPECT_EQ(statistics->receivers[0].error, TAKETURNS_ABORTED);
+  EXPECT_THAT(statistics->receivers[0].error_message, HasSubstr("out of data"));
 }
 
 // The sanitizers see any later use of the buffers.
@@ -248,15 +247,14 @@ TEST_F(CStreams, ASeekRequestIsAResultOfItsOwn) {
   deliver("one");
 }
 
-TEST_F(CStreams, StatisticsComeByNameAndAsPrometheusText) {
+TEST_F(CStreams, StatisticsComeAsFieldsAndAsPrometheusText) {
   open();
   deliver(std::string(50'000, 'z'));
   OwnedStatistics statistics;
   ASSERT_OK(taketurns_endpoint_statistics(here_, &statistics));
-  ASSERT_NE(taketurns_statistics_find(statistics, "flows[0].peer"), nullptr);
-  EXPECT_EQ(taketurns_statistics_find(statistics, "flows[1].peer"), nullptr);
-  EXPECT_STREQ(taketurns_statistics_find(statistics, "flows[0].peer")->text, address_);
-  EXPECT_GE(taketurns_statistics_find(statistics, "flows[0].bytes_sent")->number, 50'000);
+  ASSERT_EQ(statistics->flow_count, 1);
+  EXPECT_STREQ(statistics->flows[0].peer, address_);
+  EXPECT_GE(statistics->flows[0].bytes_sent, 50'000);
   const char* const labels[] = {"job", "gpt", nullptr};
   char* text = nullptr;
   ASSERT_OK(taketurns_statistics_prometheus(statistics, labels, &text));

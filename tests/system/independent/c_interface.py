@@ -8,7 +8,6 @@ import ctypes
 import itertools
 import math
 import os
-import re
 from ctypes import POINTER, Structure, byref, c_bool, c_char_p, c_double, c_int, c_size_t, c_uint64, c_void_p
 from types import SimpleNamespace
 from typing import Any, Self
@@ -30,7 +29,7 @@ Wait = struct(timeout=c_double, cancel=c_void_p)
 Place = struct(messages=c_uint64, bytes=c_uint64, digest=c_uint64, ended=c_bool, issuer=ctypes.c_uint8 * 7)
 Message = struct(bytes=c_void_p, size=c_size_t, end=Place, owner=c_void_p)
 Blocks = struct(bytes=c_void_p, size=c_size_t, block_sizes=c_void_p)
-Statistic = struct(name=c_char_p, text=c_char_p, number=c_double)
+Status = struct(name=c_char_p, state=c_char_p, peer=c_char_p, error=c_int, error_message=c_char_p)
 EndpointOptions = struct(
     key=c_void_p,
     listen=c_char_p,
@@ -54,7 +53,14 @@ StreamOptions = struct(
 GroupOptions = struct(
     rank=c_int, size=c_int, members=POINTER(c_char_p), name=c_char_p, timeout=c_double, silence=c_double
 )
-Statistics = struct(values=POINTER(Statistic), value_count=c_size_t)
+StatisticsHead = struct(
+    flows=c_void_p,
+    flow_count=c_size_t,
+    senders=POINTER(Status),
+    sender_count=c_size_t,
+    receivers=POINTER(Status),
+    receiver_count=c_size_t,
+)
 FOREVER = Wait(math.inf)
 
 
@@ -138,10 +144,9 @@ class Endpoint:
 
     def states(self) -> dict[str, str]:
         snapshot = create("endpoint_statistics", self.handle)
-        head = ctypes.cast(snapshot, POINTER(Statistics)).contents
-        texts = {value.name.decode(): (value.text or b"").decode() for value in head.values[: head.value_count]}
-        streams = [found[1] for path in texts if (found := re.fullmatch(r"((senders|receivers)\[\d+\])\.name", path))]
-        states = {texts[f"{stream}.name"]: texts[f"{stream}.state"] for stream in streams}
+        head = ctypes.cast(snapshot, POINTER(StatisticsHead)).contents
+        streams = head.senders[: head.sender_count] + head.receivers[: head.receiver_count]
+        states = {stream.name.decode(): stream.state.decode() for stream in streams}
         library.taketurns_statistics_free(snapshot)
         return states
 
