@@ -16,6 +16,7 @@
 #include <thread>
 
 #include "os/descriptor.h"
+#include "support/eventually.h"
 #include "taketurns/units.h"
 
 namespace taketurns {
@@ -70,16 +71,6 @@ class Inherited {
  private:
   Object* object_;
 };
-
-/// Returns false only if the condition stays false for so long that something must hang.
-inline bool eventually(const std::function<bool()>& condition) {
-  const Time give_up = std::chrono::steady_clock::now() + std::chrono::seconds(60);
-  while (!condition()) {
-    if (std::chrono::steady_clock::now() > give_up) return false;
-    std::this_thread::sleep_for(std::chrono::microseconds(200));
-  }
-  return true;
-}
 
 inline void run_shell(const std::string& commands) {
   const std::string script = "set -e; PATH=$PATH:/usr/sbin:/sbin; " + commands;

@@ -7,6 +7,7 @@
 #include "inspection.h"
 #include "runtime/test_bytes.h"
 #include "shared_memory/link_memory.h"
+#include "support/eventually.h"
 #include "support/own_network.h"
 #include "support/throws_error.h"
 #include "taketurns/endpoint.h"
@@ -113,7 +114,7 @@ TEST_F(LocalStreams, KeepToTheReceiveWindowWithoutHoldingUpOtherStreams) {
   Sender held = from.open_sender(to.address(), "held");
   const Receiver unread = to.open_receiver("held", {{}, Bytes(2'000'000)});
   for (int count = 0; count < 8; ++count) held.send(ByteVector(1'000'000), kPatient);
-  while (from.statistics().flows.at(0).activity != FlowActivity::receiver_limited) std::this_thread::sleep_for(1ms);
+  ASSERT_TRUE(eventually([&] { return from.statistics().flows.at(0).activity == FlowActivity::receiver_limited; }));
   EXPECT_EQ(send_one(from, to, to.address()), FlowTransport::shared_memory);
   EXPECT_EQ(from.statistics().flows.at(0).sent, Bytes(2'300'000));
 }
@@ -233,8 +234,7 @@ TEST_F(LocalStreams, LeaveNoMemoryOnceTheirPeerHasClosed) {
     send_one(from, to, to.address());
     EXPECT_EQ(mapped_links().size(), 2);
   }
-  const auto give_up = std::chrono::steady_clock::now() + kPatient.timeout;
-  while (!mapped_links().empty() && std::chrono::steady_clock::now() < give_up) std::this_thread::sleep_for(1ms);
+  eventually([] { return mapped_links().empty(); }, kPatient.timeout);
   EXPECT_THAT(mapped_links(), testing::IsEmpty());
 }
 

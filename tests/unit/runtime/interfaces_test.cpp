@@ -6,6 +6,7 @@
 
 #include "endpoint_pair.h"
 #include "os/descriptor.h"
+#include "support/eventually.h"
 #include "support/own_network.h"
 
 namespace taketurns {
@@ -72,8 +73,8 @@ TEST_F(TwoHosts, OnePathPassesAStrictReversePathFilter) {
   expect_delivery();
   const auto paths = [&] { return on(near_, [&] { return source_->statistics(); }).flows.at(0).paths; };
   // A port is set aside while its ack is late.
-  int found = paths();
-  for (int look = 0; found == 0 && look < 20'000; ++look, found = paths()) std::this_thread::sleep_for(1ms);
+  int found = 0;
+  eventually([&] { return (found = paths()) != 0; });
   EXPECT_EQ(found, 1);
 }
 

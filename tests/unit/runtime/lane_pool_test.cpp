@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "lanes/lane_count.h"
+#include "support/eventually.h"
 
 namespace taketurns {
 namespace {
@@ -42,12 +43,7 @@ class LanesByATestClock : public testing::Test {
   }
   void TearDown() override { finish_all(); }
 
-  static void await(const std::function<bool()>& condition) {
-    for (int tries = 0; !condition(); ++tries) {
-      ASSERT_LT(tries, 60'000);
-      std::this_thread::sleep_for(1ms);
-    }
-  }
+  static void await(const std::function<bool()>& condition) { ASSERT_TRUE(eventually(condition, 60s)); }
   static void advance(Duration time) { test_time = test_time.load() + time; }
   /// Returns once the only lane has looked at the clock again, or sleeps.
   void let_the_lane_look() {

@@ -10,18 +10,12 @@
 #include "endpoint_pair.h"
 #include "engine/application_transport.h"
 #include "sockets/udp_socket.h"
+#include "support/eventually.h"
 
 namespace taketurns {
 namespace {
 
 constexpr size_t kLarge = 24 << 20;
-
-bool eventually(const std::function<bool()>& condition, Duration limit = 20s) {
-  for (const Time end = std::chrono::steady_clock::now() + limit; !condition(); std::this_thread::sleep_for(1ms)) {
-    if (std::chrono::steady_clock::now() > end) return false;
-  }
-  return true;
-}
 
 class LongCalls : public EndpointPair {
  protected:
