@@ -167,24 +167,31 @@ TEST(Witness, DialsOnceAnOldConnectionHasLetGoOfItsOnlyPort) {
   EXPECT_TRUE(comes_to(*own, other->card(), Sight::connected));
 }
 
-/// Drops all that comes to the sockets on a TCP port, or stops doing so.
-void set_cut(uint64_t port, bool is_cut) {
+/// Drops all that comes to a TCP socket, or stops doing so. Newer kernels allow this only to root.
+bool set_deaf(int socket, bool is_deaf) {
   sock_filter drop = BPF_STMT(BPF_RET | BPF_K, 0);
   const sock_fprog filter{1, &drop};
+  return setsockopt(socket, SOL_SOCKET, is_deaf ? SO_ATTACH_FILTER : SO_DETACH_FILTER, &filter, sizeof filter) == 0;
+}
+
+void set_cut(uint64_t port, bool is_cut) {
   for (const int socket : tcp_sockets()) {
     if (local_address(socket).port != port) continue;
-    ASSERT_EQ(setsockopt(socket, SOL_SOCKET, is_cut ? SO_ATTACH_FILTER : SO_DETACH_FILTER, &filter, sizeof filter), 0);
+    ASSERT_TRUE(set_deaf(socket, is_cut));
   }
 }
 
 // With its usual backoff, the kernel would send the end after 6.4 s and then after 13 s.
 TEST(Witness, SeesAnEndSoonAfterACutIsMended) {
   if (!std::filesystem::exists("/proc/sys/net/ipv4/tcp_rto_max_ms")) GTEST_SKIP() << "it needs Linux 6.15";
+  const Descriptor trial(socket(AF_INET, SOCK_STREAM, 0));
+  if (!set_deaf(trial.get(), true) && errno == EPERM) GTEST_SKIP() << "it needs the right to filter a TCP socket";
   std::unique_ptr<Witness> ending = make();
   const std::unique_ptr<Witness> staying = make();
   const Witness::Card card = ending->card();
   ending->watch(staying->card(), kLoopback);
   ASSERT_TRUE(comes_to(*ending, staying->card(), Sight::connected));
+  ASSERT_TRUE(comes_to(*staying, card, Sight::connected));
   set_cut(staying->card().port, true);
   ending.reset();
   std::this_thread::sleep_for(7500ms);

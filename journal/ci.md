@@ -1,0 +1,45 @@
+# Shortening CI
+
+## The problem
+
+CI took 33 to 40 minutes on 32 cores, though its work came to about ten minutes of them. The tests of three builds ran in turn, eight
+at a time, because some use real time. Then came the independent checks, beside 46 scripts whose results could not fail the run.
+
+All figures below were taken at loads of 25 to 100, so they overstate the costs. Each part was timed once.
+
+| Work | Core-minutes | Longest piece |
+| --- | --- | --- |
+| clang-tidy | 59 | |
+| PyTorch's tests, for each of two versions | 30 | 114 s |
+| Build with the address sanitizer | About 50 | 62 s |
+| Its virtual-time tests | Not timed to the end | Over 105 s |
+| Build with the thread sanitizer | 20 | |
+| Virtual-time tests | 22 | 111 s |
+| Real-time tests and independent checks | 23, in 44 minutes of waiting | 190 s |
+
+## What changed
+
+| Change | Gain by itself |
+| --- | --- |
+| The check of includes is a target of its own. | Its stamp was a source of each module, so no module compiled until those below it were linked. A sanitized build with eight jobs made 66 steps in 200 s. Now no object waits for another module. |
+| Virtual-time tests run beside the compilers. | They no longer hold up the real-time tests. |
+| The real-time tests of all builds and the independent checks share one schedule, 20 at a time, longest first. | Their 5,000 s or so should take four minutes. Each pytest file is now a test, so that no folder is the longest piece. |
+| The packages are built first, and ccache serves the other release builds. | Six builds of the library, of about 7 to 15 core-minutes each. |
+| The tests' headers are precompiled. | 26% of the time to compile a sample of release files. |
+| The linters run through both phases, on a third of the cores. | They use the cores that the real-time tests leave idle, which should save a minute. |
+| The open bugs' scripts moved to `make test-reproducers`. | Half the machine, in the last phase. |
+
+## What was tried and left
+
+- **Pinning each real-time test to its own cores.** An endpoint starts no more lanes than it has cores, and the lane pool's tests skip
+  themselves below four. Two cores each would have weakened the tests in silence, and four would have allowed only the old eight at a
+  time. So they stay unpinned. They use half a core each on average, and none failed by its timing at loads of 25 to 100.
+- **Precompiled headers for the library's sanitized builds.** GCC 12 crashed on `reduce_kernel.cpp`.
+- **clang-tidy 22,** which skips system headers, took 24 core-minutes. With the same checks it has 66 new findings, mostly of style.
+  It is the next minute to gain.
+- **A user namespace for each test,** so that every user gets a private network. The tests would then run with other rights than the user's.
+
+## Wrong guesses
+
+The sleeps in the C++ tests seemed to be waste. But the long ones are the faults themselves, such as a pause that must outlast a timeout, and most short
+ones are polls. Many of the simulated collective tests share a program with real-time ones, so they still run in the second phase.
