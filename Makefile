@@ -80,7 +80,7 @@ test-independent: everything
 
 # Release 0.2, from which the reproducers about upgrades start.
 $(BUILD)-0.2/build/taketurns:
-	mkdir -p $(BUILD)-0.2 && git archive 20deb52 | tar -x -C $(BUILD)-0.2
+	mkdir -p $(BUILD)-0.2 && git archive 1d80f44 | tar -x -C $(BUILD)-0.2
 	cd $(BUILD)-0.2 && $(CONFIGURE) -B build -DTAKETURNS_TESTS=OFF -DTAKETURNS_PYTHON=ON
 	cmake --build $(@D) -j $(JOBS)
 

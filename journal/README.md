@@ -123,6 +123,7 @@ To understand today's control law, read [why turns emerge](00-why-turns-emerge.m
 | --- | --- | --- |
 | [fault-search](fault-search.md) | Search seeded faults in the simulator, and demand a real cause for every failure. | Stands |
 | [independent-check](independent-check.md) | Check the promises on real processes, with no code shared with the other tests. | Stands |
+| [ci](ci.md) | Run CI in two phases: all that bears a busy machine, and then the tests in real time. | Stands |
 | [vocabulary](vocabulary.md) | Use the field's terms in the code, each with one meaning. | Stands |
 | [promises](promises.md) | List what release 0.2 promised, with the labels that the bugs and reproducers cite. | A record |
 | [bugs/](bugs) | Give each bug a page: how it showed, its cause, its fix, the cost and the test. | A record |

@@ -22,7 +22,7 @@ taketurns_reproducer(transfer transfer/restored-recv-takes-the-next-file-after-t
 taketurns_reproducer(transfer transfer/copy-that-lacks-a-few-bytes-refuses-a-new-state-folder.py)
 taketurns_reproducer(transfer transfer/old-mark-refuses-a-renamed-sender.py)
 taketurns_reproducer(transfer transfer/nearly-whole-copy-refuses-a-new-state-folder.py)
-taketurns_reproducer(transfer transfer/refused-transfer-takes-an-outputs-mark.py SKIP_RETURN_CODE 2)
+taketurns_reproducer(transfer transfer/refused-transfer-takes-an-outputs-mark.py)
 taketurns_reproducer(transfer transfer/power-cut-during-a-repair-cannot-resume.py)
 taketurns_reproducer(transfer transfer/upgraded-file-with-own-checksums-passes.py)
 taketurns_reproducer(transfer transfer/small-state-disk-cannot-resume-after-garbage.py SKIP_RETURN_CODE 2)
