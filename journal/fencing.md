@@ -50,7 +50,11 @@ since before the successor. An end that was never frozen has no lease to lose, s
 | Tell a restored state by its inode or its times | A snapshot of a block device keeps both. |
 | A lock that outlasts a reboot | A cloned disk would have the same one. |
 
-None of these was built.
+None of these was built. Nor was a pardon for an end without history that meets a peer without history, although a pause of 1 s before a first
+attachment now fails a healthy job: that is just what a sleeper and a wiped peer see. Waiting as a standby would only delay its stale messages.
+
+A tester on real processes found two more faults. A peer that restarted twice vouched for none of its second life, so it now passes its downtime on.
+A peer with an empty state and its application's cursor let a successor in with no wait, so it now presumes a holder.
 
 ## Costs
 
@@ -68,7 +72,7 @@ predecessor for good. Now the lock proves the order, and a freeze that the peer 
 the freeze that it cannot be told from must. The checker allows `fenced` for such a freeze, by the true times of the pauses and of the peer's processes.
 
 The other two seeds were the checker's. It gave a finished sender that repeats its messages alone a new timeout only at an acknowledgement, and not for each
-message. Two more gaps showed then: such a sender gets room in a full queue only at the timeout, and a clock jump erased the checker's note of a pause.
+message. Three more gaps showed then: such a sender gets room in a full queue only at the timeout, its end may be saved though no run was shown that, and a clock jump erased the checker's note of a pause.
 
 The search now plays a successor that its peers forget, and checks that a sleeper which was replaced neither attaches nor delivers. That check is not made if
 the peer's own monotonic clock has jumped. It found these faults in the first version of the lease:
@@ -78,5 +82,5 @@ the peer's own monotonic clock has jumped. It found these faults in the first ve
 | A sleeper that was opened 1 ms before its successor fell within the allowance for drift, and was admitted. | A frozen newcomer must be certainly later, and not just possibly so. |
 | A sleeper that never attached passed, because less than 0.8 s of its long freeze was unwatched. | Any unwatched part counts. |
 | A receiver that had lapsed never failed, because two senders took turns to restart its wait for fresh credentials. | One wait for all peers |
-| A successor skipped its wait once the stream had ended, and a restore then let the sleeper in. | It always waits. |
+| A successor skipped its wait once the stream had ended, and a restore then let the sleeper in. | Only a stream that had ended before the admission skips it. A wait there too made a rerun of five finished files take 17 s. |
 | A paused successor that was 30 ms younger than its predecessor could never prove it, since Offers are 50 ms apart. | An Offer adds the time since the last refusal to that refusal's clock reading. |

@@ -128,9 +128,12 @@ void Fence::make_holder(const Credentials& peer) {
   freezes_.on_new_peer();
   own_.peer_identity = peer.identity;
   if (disk_ == nullptr) return;
-  if (own_.peer_lock != 0 && own_.peer_lock != peer.lock) {
-    // Nobody has served or confirmed a recalled holder since this end was opened, so its lease has been running out.
-    const Duration passed = is_holder_recalled_ ? std::min(clock_.awake() - opened_awake_, peer.age) : Duration{};
+  const bool may_be_a_successor = std::exchange(is_holder_presumed_, false) && peer.epoch == 0;
+  if (may_be_a_successor || (own_.peer_lock != 0 && own_.peer_lock != peer.lock)) {
+    // If nobody has served or confirmed the holder since this end was opened, its lease has been running out.
+    const Duration passed = is_holder_recalled_ && !can_vouch_for_recalled_holder()
+                                ? std::min(clock_.awake() - opened_awake_, peer.age)
+                                : Duration{};
     lease_expires_ = clock_.awake() - passed + kSuccessorsWait;
   }
   if (peer.lock != holder_.lock) own_.downtime = kForever;
@@ -165,24 +168,27 @@ bool Fence::is_foreign(const Credentials& peer) const {
 }
 
 void Fence::note_holders_age(Time sent, Duration age) {
-  if (std::exchange(is_holder_recalled_, false)) holder_opened_.reset();
+  const bool was_recalled = std::exchange(is_holder_recalled_, false);
+  if (was_recalled) holder_opened_.reset();
   holder_opened_ = std::max(holder_opened_.value_or(Time::min()), sent - with_drift(age));
-  if (disk_ != nullptr && dated_.incarnation != holder_.incarnation) date_holder();
+  if (disk_ != nullptr && (was_recalled || dated_.incarnation != holder_.incarnation)) date_holder({});
 }
 
-// An incarnation that has not met the holder cannot confirm it, since it may have been opened on a restored state.
+// This end may have been opened on a restored state. So until it has met the holder, it passes its downtime on.
 bool Fence::confirm_holder(Duration interval) {
-  const bool has_met_it = dated_.incarnation != 0 && dated_.incarnation == holder_.incarnation;
-  if (!has_met_it || !holder_opened_ || clock_.now() - dated_.time < interval) return false;
-  date_holder();
+  const bool can_vouch = is_holder_recalled_ ? can_vouch_for_recalled_holder()
+                                             : dated_.incarnation != 0 && dated_.incarnation == holder_.incarnation;
+  if (!can_vouch || !holder_opened_ || clock_.now() - std::max(dated_.time, opened_) < interval) return false;
+  date_holder(is_holder_recalled_ ? own_.downtime : Duration{});
   return true;
 }
 
-void Fence::date_holder() {
+void Fence::date_holder(Duration unwatched) {
   assert(holder_opened_);
   dated_ = {holder_.incarnation, clock_.now()};
   holder_.confirmed = disk_->uptime();
-  holder_.max_age = std::min(clock_.now() - holder_opened_.value_or(Time()), kForever);
+  holder_.confirmed.time -= unwatched;
+  holder_.max_age = std::clamp(clock_.now() - unwatched - holder_opened_.value_or(Time()), Duration{}, kForever);
 }
 
 void Fence::disregard_holder() {

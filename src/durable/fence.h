@@ -49,6 +49,8 @@ class Fence {
   void note_holders_age(Time sent, Duration age);
   /// Notes in holder() that nobody has replaced it so far, at most once in `interval`. Returns whether it did.
   bool confirm_holder(Duration interval);
+  /// The state is empty, but the stream has been under way, so it has had a holder that this end has forgotten.
+  void presume_holder() { is_holder_presumed_ = true; }
   /// The next peer is no successor of the saved holder.
   void disregard_holder();
   /// The stream has finished, so this end can deliver nothing more, and needs no lease.
@@ -72,7 +74,9 @@ class Fence {
   Verdict judge_own_lease(const Credentials& peer);
   Verdict exchange_epochs(const Credentials& peer, uint64_t floor);
   void make_holder(const Credentials& peer);
-  void date_holder();
+  bool can_vouch_for_recalled_holder() const { return is_holder_recalled_ && own_.downtime < kLease; }
+  /// The date that is saved lies `unwatched` back.
+  void date_holder(Duration unwatched);
 
   const Clock& clock_;
   const Disk* const disk_;
@@ -85,6 +89,7 @@ class Fence {
   std::optional<Time> holder_opened_;  // An incarnation that has held the stream was opened no earlier than this.
   Time holder_opened_by_ = opened_;    // The holder was opened no later than this.
   bool is_holder_recalled_;            // Only the state file tells of it, and may be out of date.
+  bool is_holder_presumed_ = false;
   bool is_retired_ = false;
   Time lease_expires_ = Time::min();  // This is measured by Clock::awake().
   Sighting dated_;                    // The holder that this incarnation has last dated, and when.

@@ -192,7 +192,7 @@ void Inbox::on_progress(const Progress& progress) {
   if (answered_at_ && progress.age_at_answer > Duration{})
     fence_.note_holders_age(*answered_at_, progress.age_at_answer);
   fence_.freezes().on_heartbeat(progress.wakes);
-  if (progress.receiver_epoch == 0 || fence_.awaits_expiry()) {
+  if (progress.receiver_epoch == 0 || (fence_.awaits_expiry() && !answer_.committed.ended)) {
     if (fence_.awaits_expiry()) save_holder();
     on_opening_heartbeat(progress.waiting.read());
     return send_keepalive();

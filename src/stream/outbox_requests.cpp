@@ -174,7 +174,7 @@ Offer Outbox::offer() const {
 
 Progress Outbox::progress() const {
   const uint64_t epoch = fence_.credentials().peer_epoch;
-  const bool must_wait = fence_.awaits_expiry() && !is_over() && !is_closing_;
+  const bool must_wait = fence_.awaits_expiry() && !answer_.committed.ended && !is_over() && !is_closing_;
   return {.binding = binding_,
           .receiver_epoch = ledger_.saved().peer_epoch == epoch && !must_wait ? epoch : 0,
           .acknowledged = reported_commit_,

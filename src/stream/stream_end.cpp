@@ -59,6 +59,7 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
         // The copy keeps the callback alive while it destroys this stream.
         if (has_callback_) context_.call_application(*std::shared_ptr(action));
       }) {
+  if (ledger_.saved().peer_epoch == 0 && options.resume_from.value_or(Cursor{}).messages > 0) fence_.presume_holder();
   watchdog_.set_now();
 }
 

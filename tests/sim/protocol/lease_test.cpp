@@ -194,6 +194,46 @@ TEST_F(Lease, PeerThatRestartsQuicklyVouchesForALongFreeze) {
   }
 }
 
+TEST_F(Lease, PeerThatRestartsAgainAddsUpItsDowntimes) {
+  for (const Duration downtime : {0s, 2s}) {
+    start_afresh();
+    a.host.pause();
+    for (int restart = 0; restart < 2; ++restart) {
+      bed.run_for(5s);
+      b.host.kill();
+      bed.run_for(downtime);
+      b.restart();
+      b.open_sink(kSeekable);
+    }
+    a.host.resume();
+    bed.run_for(1s);
+    EXPECT_EQ(sender->state(), downtime == 0s ? StreamState::flowing : StreamState::failed);
+  }
+}
+
+TEST_F(Lease, SuccessorWaitsIfOnlyTheApplicationsCursorTellsOfAHolder) {
+  start_afresh();
+  a.host.pause();
+  const Cursor place = sink->stream->committed();
+  wipe(b);
+  b.open_sink({.durable = true, .resume_from = place, .seekable = true});
+  sender = &other.open_sender(b, kSeekable);
+  EXPECT_GT(deliver_more(), 3s);
+}
+
+TEST_F(Lease, StreamThatHadEndedWaitsForNone) {
+  for (Machine* moved : {&a, &b}) {
+    for (Machine* machine : {&a, &b}) wipe(*machine);
+    deliver_and_finish(kDurable);
+    moved->host.lose_power();
+    for (Machine* machine : {&a, &b}) machine->restart();
+    b.open_sink(kDurable);
+    sender = &a.open_sender(b, kDurable);
+    bed.run_for(100ms);
+    EXPECT_EQ(sender->state(), StreamState::finished);
+  }
+}
+
 TEST_F(Lease, EndThatHasLapsedResumesWhenItIsReopened) {
   start_afresh();
   a.host.pause();

@@ -43,7 +43,7 @@ class UpgradedDigest : public DeliveredStream {
     sender = &a.open_sender(peer, options);
   }
   void send_until(uint64_t count) {
-    bed.run_for(50ms);
+    bed.run_for(kSuccessorsWait + 50ms);
     if (sender->seek_request()) sender->seek(own_cursor(sender->seek_request()->messages));
     const std::vector<std::byte> bytes = first(count);
     while (sender->queued().messages < count && !failure_of(*sender)) {
@@ -154,7 +154,6 @@ TEST_F(UpgradedDigest, ReceiverThatResumesBeyondItsCommitKnowsOfAChangedRecord) 
     if (is_changed) changed = 4;
     reopen_sender(b, kDurable, continued(4));
     restart_receiver({.durable = true, .resume_from = place});
-    bed.run_for(kSuccessorsWait);
     send_until(8);
     EXPECT_EQ(failure_of(*sender), is_changed ? std::optional(ErrorCode::diverged) : std::nullopt);
     EXPECT_EQ(sender->acknowledged(), continued(is_changed ? 4 : 8));
@@ -278,7 +277,6 @@ TEST_F(UpgradedDigest, SenderThatWasKilledBehindItsReceiverResumesThereWhenItIsR
         a.host.lose_power();
         reopen_sender(b, options, std::nullopt);
         ASSERT_EQ(sender->queued(), place);
-        bed.run_for(kSuccessorsWait);
         send_until(place.messages + 2);
         EXPECT_EQ(sender->acknowledged(), continued(place.messages + 2, place.messages));
         EXPECT_EQ(sink->messages.size(), 2);
@@ -397,7 +395,7 @@ TEST_F(UpgradedDigest, SendersFingerprintResumesOnAnOldStateThoughItsReceiverIsF
     sender = &a.open_sender(b, {.durable = true, .resume_from = cursors[0], .seekable = is_seekable});
     for (size_t at = cursors[0].bytes; at < bytes.size(); at += kRecordSize)
       sender->send(Payload::copy_of(ByteSpan(bytes).subspan(at, kRecordSize)));
-    bed.run_for(1s);
+    bed.run_for(kSuccessorsWait + 1s);
     EXPECT_EQ(failure_of(*sender), is_changed ? std::optional(ErrorCode::diverged) : std::nullopt) << variant;
     EXPECT_EQ(sender->acknowledged() == cursors[2], !is_changed) << variant;
     EXPECT_EQ(sink->messages.size(), is_changed ? 0 : 2) << variant;
