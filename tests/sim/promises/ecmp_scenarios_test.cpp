@@ -3,9 +3,12 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <future>
+#include <numeric>
 #include <regex>
 
 #include "judged_run.h"
+#include "seeds.h"
 #include "support/scenarios.h"
 
 namespace taketurns {
@@ -19,15 +22,25 @@ struct Case {
   std::string_view name;
   std::string_view duration;  // Shorter than the file's, to keep the test quick.
   double most_slowdown;
-  size_t most_late = 0;  // By the replay. The most crowded may have one late burst in 10,000.
+  size_t most_late = 0;  // By the replay, in all of the test's runs together.
 
-  Scenario scenario() const {
+  Scenario scenario(const Overrides& overrides) const {
     std::string text = std::regex_replace(shipped_scenario(name).text, std::regex(R"(duration = "\w+")"),
                                           fmt::format(R"(duration = "{}")", duration));
     if (text.find("routing =") == std::string::npos) {
       text = std::regex_replace(text, std::regex(R"(\[fabric\])"), "$&\nrouting = \"ecmp\"");
     }
-    return parse_scenario(text, "ecmp.toml", {});
+    return parse_scenario(text, "ecmp.toml", overrides);
+  }
+
+  /// Checks one run's promises and slowdown, and returns its number of late bursts.
+  size_t play(const Overrides& overrides, size_t threads) const {
+    const JudgedRun played(scenario(overrides), {.threads = threads});
+    SCOPED_TRACE(played.summary());
+    for (const size_t promise : {0, 1, 2})
+      EXPECT_EQ(played.verdicts.promises.at(promise).outcome, Verdict::Outcome::kept);
+    EXPECT_LE(played.slowdown(), most_slowdown);
+    return played.figures.bounds.over_replay_bound;
   }
 };
 
@@ -38,19 +51,26 @@ std::ostream& operator<<(std::ostream& out, const Case& scenario) {
 
 class EcmpScenario : public testing::TestWithParam<Case> {};
 
-TEST_P(EcmpScenario, TakesTurnsWithinTheBound) {
-  const JudgedRun played(GetParam().scenario(), {.threads = kThreads});
-  SCOPED_TRACE(played.summary());
-  for (const size_t promise : {0, 1, 2})
-    EXPECT_EQ(played.verdicts.promises.at(promise).outcome, Verdict::Outcome::kept);
-  EXPECT_LE(played.slowdown(), GetParam().most_slowdown);
-  EXPECT_LE(played.figures.bounds.over_replay_bound, GetParam().most_late);
-}
+TEST_P(EcmpScenario, TakesTurnsWithinTheBound) { EXPECT_LE(GetParam().play({}, kThreads), GetParam().most_late); }
 
 INSTANTIATE_TEST_SUITE_P(, EcmpScenario,
                          testing::Values(Case{"rack-ecmp", "12s", 1.06}, Case{"busy-pod", "10s", 1.11},
-                                         Case{"crowded-pod", "10s", 1.30, 1}, Case{"mesh-200", "10s", 1.23, 1}),
+                                         Case{"crowded-pod", "10s", 1.30, 1}),
                          testing::PrintToStringParamName());
+
+// A run has about one late burst, but from none to four by chance, so one run cannot judge their rate. A law fails
+// this more often than not from a mean of 1.67 on, as it would a limit of one in a single run.
+TEST(EcmpMesh, TakesTurnsWithinTheBound) {
+  const Case mesh{"mesh-200", "10s", 1.23, 16};
+  std::vector<std::future<size_t>> runs;
+  for (const uint64_t seed : seeds(10)) {
+    if (runs.size() >= kThreads) runs[runs.size() - kThreads].wait();
+    runs.push_back(std::async(std::launch::async, [&mesh, seed] { return mesh.play({.seed = seed}, 1); }));
+  }
+  std::vector<size_t> late;
+  std::ranges::transform(runs, std::back_inserter(late), [](auto& run) { return run.get(); });
+  EXPECT_LE(std::reduce(late.begin(), late.end()), mesh.most_late) << testing::PrintToString(late);
+}
 
 TEST(SpineFailures, JobsKeepTakingTurnsThroughEachOutage) {
   const JudgedRun played(shipped_scenario("spine-failures"), {.threads = kThreads});
