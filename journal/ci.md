@@ -24,6 +24,7 @@ All figures below were taken at loads of 25 to 100, so they overstate the costs.
 | The check of includes is a target of its own. | Its stamp was a source of each module, so no module compiled until those below it were linked. A sanitized build with eight jobs made 66 steps in 200 s. Now no object waits for another module. |
 | Virtual-time tests run beside the compilers. | They no longer hold up the real-time tests. |
 | The real-time tests of all builds and the independent checks share one schedule, 20 at a time, longest first. | Their 5,000 s or so should take four minutes. Each pytest file is now a test, so that no folder is the longest piece. |
+| The simulated tests of groups are a program of their own. | They left the second phase. By strace they start no thread, so the thread sanitizer no longer runs them, where one took 164 s. |
 | The packages are built first, and ccache serves the other release builds. | Six builds of the library, of about 7 to 15 core-minutes each. |
 | The tests' headers are precompiled. | 26% of the time to compile a sample of release files. |
 | The linters run through both phases, on a third of the cores. | They use the cores that the real-time tests leave idle, which should save a minute. |
@@ -42,4 +43,4 @@ All figures below were taken at loads of 25 to 100, so they overstate the costs.
 ## Wrong guesses
 
 The sleeps in the C++ tests seemed to be waste. But the long ones are the faults themselves, such as a pause that must outlast a timeout, and most short
-ones are polls. Many of the simulated collective tests share a program with real-time ones, so they still run in the second phase.
+ones are polls.

@@ -25,7 +25,7 @@ costs what it did. Every collective now waits for all ranks to call it.
 
 ## Test
 
-`Success.*` in tests/unit/collective/delivery_test.cpp.
+`Success.*` in tests/sim/groups/delivery_test.cpp.
 
 ## Tried and failed
 

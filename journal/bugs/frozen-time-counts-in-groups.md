@@ -22,7 +22,7 @@ None.
 
 ## Test
 
-`HealthyJobs.SurviveASuspensionThatReachesOneRankFirst` in tests/unit/collective/delivery_test.cpp.
+`HealthyJobs.SurviveASuspensionThatReachesOneRankFirst` in tests/sim/groups/delivery_test.cpp.
 
 ## Tried and failed
 

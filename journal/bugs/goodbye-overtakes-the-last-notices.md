@@ -24,7 +24,7 @@ None.
 
 ## Test
 
-`Departures.LeaveNoRankWaiting*` in tests/unit/collective/endings_test.cpp.
+`Departures.LeaveNoRankWaiting*` in tests/sim/groups/endings_test.cpp.
 
 ## Tried and failed
 

@@ -26,7 +26,7 @@ the first join takes 0.25 s longer, and a death shows at the silence. So does th
 
 ## Test
 
-`HealthyJobs.SurviveAPauseBehindAFirewallThatRejects` in tests/unit/collective/delivery_test.cpp. `Witness.*` in
+`HealthyJobs.SurviveAPauseBehindAFirewallThatRejects` in tests/sim/groups/delivery_test.cpp. `Witness.*` in
 tests/unit/runtime/witness_test.cpp.
 
 ## Tried and failed

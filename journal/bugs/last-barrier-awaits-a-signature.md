@@ -24,7 +24,7 @@ None.
 
 ## Test
 
-`Success.OfABarrierNeedsNoRankThatHasPassedIt` in tests/unit/collective/delivery_test.cpp.
+`Success.OfABarrierNeedsNoRankThatHasPassedIt` in tests/sim/groups/delivery_test.cpp.
 
 ## Tried and failed
 

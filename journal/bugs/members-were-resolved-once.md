@@ -24,7 +24,7 @@ A misspelt name fails the join at the timeout, and not the constructor. Two name
 
 ## Test
 
-`MemberNames.*` in tests/unit/collective/members_test.cpp, and tests/reproducers/groups/group-member-must-resolve-at-the-start.sh.
+`MemberNames.*` in tests/sim/groups/members_test.cpp, and tests/reproducers/groups/group-member-must-resolve-at-the-start.sh.
 
 ## Tried and failed
 

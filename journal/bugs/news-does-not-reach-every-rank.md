@@ -27,7 +27,7 @@ A closed group keeps its senders for up to the silence, or the timeout if it nev
 
 ## Test
 
-`News.*` and `HealthyJobs.OutliveARankThatExitedWithoutAGoodbye` in tests/unit/collective/delivery_test.cpp.
+`News.*` and `HealthyJobs.OutliveARankThatExitedWithoutAGoodbye` in tests/sim/groups/delivery_test.cpp.
 `Joining.ASecondProcessThatClaimsARankIsTold` in tests/unit/collective/group_test.cpp.
 
 ## Tried and failed

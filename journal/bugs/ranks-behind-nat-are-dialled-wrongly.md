@@ -27,7 +27,7 @@ A new kind of handshake packet. A receive that names its source now opens the st
 
 ## Test
 
-`Firewalls.*` in tests/unit/collective/firewall_test.cpp.
+`Firewalls.*` in tests/sim/groups/firewall_test.cpp.
 
 ## Tried and failed
 

@@ -27,7 +27,7 @@ None while all ranks live.
 ## Test
 
 `Messages.ASpareReceive*` and `Messages.ABacklog*` in tests/unit/collective/group_test.cpp. `AnySource.*` in
-tests/unit/collective/delivery_test.cpp.
+tests/sim/groups/delivery_test.cpp.
 
 ## Tried and failed
 

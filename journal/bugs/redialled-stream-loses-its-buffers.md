@@ -23,7 +23,7 @@ None.
 
 ## Test
 
-`MemberNames.LoseNoBlockIfAStreamIsDialledAnew` in tests/unit/collective/members_test.cpp. It fails if the buffers are not posted again, but
+`MemberNames.LoseNoBlockIfAStreamIsDialledAnew` in tests/sim/groups/members_test.cpp. It fails if the buffers are not posted again, but
 passes on the code before this fix.
 
 ## Tried and failed

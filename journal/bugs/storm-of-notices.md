@@ -25,7 +25,7 @@ A cut between two ranks that have never exchanged data is named a tenth of the s
 
 ## Test
 
-`Notices.*` in tests/unit/collective/members_test.cpp, and tests/reproducers/groups/short-cut-starts-a-storm-of-notices.sh.
+`Notices.*` in tests/sim/groups/members_test.cpp, and tests/reproducers/groups/short-cut-starts-a-storm-of-notices.sh.
 
 ## Tried and failed
 

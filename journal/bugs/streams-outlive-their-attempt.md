@@ -26,7 +26,7 @@ The first message waits for the last rank to start.
 
 ## Test
 
-`Attempts.*` in tests/unit/collective/delivery_test.cpp. `Messages.OfAFailedGroupNeverReachALaterOneOfItsName` in
+`Attempts.*` in tests/sim/groups/delivery_test.cpp. `Messages.OfAFailedGroupNeverReachALaterOneOfItsName` in
 tests/unit/collective/group_test.cpp.
 
 ## Tried and failed

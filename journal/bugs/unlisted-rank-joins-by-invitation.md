@@ -22,7 +22,7 @@ A rank behind NAT must list itself as the others list it, which the manual alrea
 
 ## Test
 
-`Strangers.*` in tests/unit/collective/members_test.cpp, and tests/reproducers/groups/unlisted-rank-of-an-earlier-launch-joins.sh.
+`Strangers.*` in tests/sim/groups/members_test.cpp, and tests/reproducers/groups/unlisted-rank-of-an-earlier-launch-joins.sh.
 
 ## Tried and failed
 

@@ -1,0 +1,1 @@
+taketurns_test(groups taketurns_group taketurns_sim)
