@@ -6,7 +6,7 @@ function(takes seconds)
 endfunction()
 
 # In virtual time
-takes(150 Neighbour.AnOverloadOfTaketurnsFlowsIsNotMistakenForOne)
+takes(150 Neighbour.AnOverloadOfTaketurnsFlowsIsNotMistakenForOne EcmpMesh.TakesTurnsWithinTheBound)
 takes(110 ShippedScenario.KeepsAllFourPromises/relaunch Overload.LateStartersWaitTheirTurn BusyHost.FourJobsTakeTurns)
 takes(100 ReusedNames.MeetInTheirOrderThoughSomeAreClosedBeforeTheyHaveJoined)
 takes(60 NeighbourOnBuffer.BothSidesKeepTheirShare/1ms comparison.comparison comparison.robustness)
