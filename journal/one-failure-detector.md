@@ -28,7 +28,7 @@ any time. The first process at a rank may be late and is refused, while a second
 
 ## Measurements
 
-All are simulated, but for the last two rows, which ran on a busy machine.
+All are simulated, but for the last five rows, which ran on a busy machine.
 
 | What | Result |
 | --- | --- |
@@ -39,6 +39,9 @@ All are simulated, but for the last two rows, which ran on a busy machine.
 | A rank behind a firewall when half of the paths die | 47 of 400 sums took over 8 s, and none with four PortOffers in each round. |
 | A kill among nine processes of the plugin, or of PyTorch | The others fail after 0.4 to 0.8 s. |
 | 3,000 groups that join after a cut | 1.9 s |
+| 160 processes that sum on four cores, with a silence of 2 s | No false death in 15 s, and all fail 0.7 to 1.15 s after a kill. |
+| The CPU time of an idle rank with four groups of eight, in three runs each | 0.26 to 0.29%, against 0.69 to 0.76% in release 0.3 |
+| The median join and barrier of eight ranks, in those runs | 22 to 32 ms, against 13 to 22 ms. The greeting adds round trips. |
 
 ## What failed, and wrong guesses
 
@@ -47,5 +50,6 @@ All are simulated, but for the last two rows, which ran on a busy machine.
 - Greeting five times a second for each of 3,000 groups timed their joins out. The interval now grows with the number of open groups, and the lobby has an index.
 - A reply carried no messages while others were in flight on a flow that had never opened, so 55 of 69 leaving ranks waited for their heir.
 - When all ranks leave, the last could exit while another was still searching for an heir. It now stays for 0.4 ms for each rank.
+- A rank that could only dial out seemed alive, since its probes passed, and failed the group 2.2 s late. The independent check of partitions caught that.
 - The plugin lost its quick redial of the witness after a cut, which two tests caught.
 - In 7 of 4,000 runs of the groups' fault search, a receive from any source now waits out its timeout. That is the price of inspecting no threads.

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "collective/communicator.h"
+#include "durable/digest.h"
 #include "sim/host.h"
 
 namespace taketurns::collective {
@@ -23,6 +24,22 @@ struct Process {
   Communicator communicator;
 };
 
+void parse(const ByteSpan bytes) {
+  ByteSpan rest = bytes;
+  if (const std::optional<NoteHeader> header = take_record<NoteHeader>(rest)) {
+    MessagePipe pipe(0);
+    pipe.push(bytes);
+    pipe.read(*header, rest);
+    if (pipe.write(*header, true).size() > kMaxNoteSize) std::abort();
+  }
+  take_record<PeerNews>(rest = bytes);
+  if (const auto greeting = take_record<Greeting>(rest = bytes)) parse_farewell(greeting->farewell);
+  if (const auto envelope = take_record<Envelope>(rest = bytes)) {
+    const Blob once = encode(*envelope);
+    if (encode(take_record<Envelope>(rest = once).value()) != once) std::abort();
+  }
+}
+
 void play(FuzzedDataProvider input) {
   constexpr int kRanks = 3;
   const Random random(1);
@@ -39,7 +56,9 @@ void play(FuzzedDataProvider input) {
   // Without its last rank, the group is still joining.
   std::vector<Process*> processes;
   for (const int started = kRanks - input.ConsumeIntegralInRange(0, 1); options.rank < started; ++options.rank) {
-    hosts[options.rank].start({.key = Key::from_text(std::string(64, '7')), .make_application = [&](Transport& core) {
+    hosts[options.rank].start({.key = Key::from_text(std::string(64, '7')),
+                               .settings = {.nic_rate = Rate::bits_per_second(1e9), .mtu = Bytes(1500)},
+                               .make_application = [&](Transport& core) {
                                  auto process = std::make_shared<Process>(dynamic_cast<Core&>(core), options);
                                  processes.push_back(process.get());
                                  return process;
@@ -48,13 +67,20 @@ void play(FuzzedDataProvider input) {
   if (input.ConsumeBool()) hosts[0].run([&] { processes[0]->communicator.close([] {}); });
   while (input.remaining_bytes() > 0) {
     queue.run_until(queue.now() + 5ms);
-    const int layer = input.ConsumeIntegralInRange(0, 2);
-    const auto chosen = input.ConsumeBytes<uint8_t>(input.ConsumeIntegralInRange(1, 255));
+    const int layer = input.ConsumeIntegralInRange(0, 3);
+    auto chosen = input.ConsumeBytes<uint8_t>(input.ConsumeIntegralInRange(1, 64));
+    // Small numbers behind a right beginning get past the parsers.
+    if (input.ConsumeIntegralInRange(0, 3) > 0) {
+      static const std::array<std::vector<uint8_t>, 4> kBeginnings{
+          {{0, 2, 1}, {5, 'w', 'o', 'r', 'l', 'd', 0}, {0}, {1, 1, 1, 1}}};
+      for (uint8_t& byte : chosen) byte %= byte < 192 ? 3 : 12;
+      chosen.insert(chosen.begin(), kBeginnings[layer].begin(), kBeginnings[layer].end());
+    }
     const ByteSpan bytes = std::as_bytes(std::span(chosen));
     hosts[1].run([&] {
       if (layer == 0) processes[1]->environment.transport.send_note(options.members[0], std::nullopt, bytes);
       if (layer == 1) processes[1]->monitor.links().greet(options.members[0], bytes);
-      if (layer == 2 && !bytes.empty()) processes[1]->monitor.links().send(1, bytes);
+      if (layer >= 2 && !bytes.empty()) processes[1]->monitor.links().send(1, bytes);
     });
   }
   queue.run_until(queue.now() + 300ms);
@@ -64,6 +90,9 @@ void play(FuzzedDataProvider input) {
 }  // namespace taketurns::collective
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  taketurns::collective::play({data, size});
+  const taketurns::ByteSpan bytes = std::as_bytes(std::span(data, size));
+  taketurns::collective::parse(bytes);
+  // A whole job takes a thousand times as long.
+  if (taketurns::extend_crc(0, bytes) % 256 == 0) taketurns::collective::play({data, size});
   return 0;
 }

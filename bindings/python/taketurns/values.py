@@ -135,7 +135,17 @@ class Event:
     """By `time.monotonic()`."""
     level: Literal["debug", "info", "warning"]
     kind: Literal[
-        "session", "yielding", "receiver_limited", "silence", "guard", "loss", "policer", "paths", "stream", "long_wait", "peer"
+        "session",
+        "yielding",
+        "receiver_limited",
+        "silence",
+        "guard",
+        "loss",
+        "policer",
+        "paths",
+        "stream",
+        "long_wait",
+        "peer",
     ]
     peer: str | None
     message: str
