@@ -28,7 +28,7 @@ while True:
         before = b"".join(records[:count])
         sender.seek(tt.Cursor(count, len(before), endpoint.extend_digest(0, before)))
     except tt.Error as error:
-        if sys.argv[1] == "try": sys.exit(3)
+        if sys.argv[1] == "try" and not CONTROL and "is now its saved one" in str(error): sys.exit(3)
         sys.exit(verdict(True, f"with the same bytes: {type(error).__name__}: {error}"))
 J
 cat >receiver.py <<'J'

@@ -22,7 +22,7 @@ futures = [parent.then(summing(value)) for parent, value in (branches[::-1] if C
 tell("attached")
 for future in futures:
     try: future.wait()
-    except RuntimeError as error: verdict("the ranks differ" not in str(error), f"rank {rank}: {str(error).splitlines()[0]}")
+    except RuntimeError as error: verdict(CONTROL or "the ranks differ" not in str(error), f"rank {rank}: {str(error).splitlines()[0]}")
 dist.destroy_process_group()
 J
 local_ranks

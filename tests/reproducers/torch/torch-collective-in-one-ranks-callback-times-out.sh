@@ -15,7 +15,7 @@ first = dist.all_reduce(torch.ones(1), group=group, async_op=True)
 try:
     if rank == 0 or CONTROL: first.get_future().then(second_sum).wait()
     else: first.wait(); second_sum()
-except RuntimeError as error: verdict("the ranks differ" not in str(error), f"rank {rank}: {str(error).splitlines()[0]}")
+except RuntimeError as error: verdict(CONTROL or "the ranks differ" not in str(error), f"rank {rank}: {str(error).splitlines()[0]}")
 J
 local_ranks
 conclude

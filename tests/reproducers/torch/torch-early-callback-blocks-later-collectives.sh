@@ -18,7 +18,7 @@ try:
     summed.wait().wait()
     verdict(total.item() != 2, f"rank {rank}: 1 + 1 = {total.item()}")
 except RuntimeError as error:
-    verdict("the ranks differ" not in str(error), f"rank {rank}, step {step}: {str(error).splitlines()[0]}")
+    verdict(CONTROL or "the ranks differ" not in str(error), f"rank {rank}, step {step}: {str(error).splitlines()[0]}")
 J
 local_ranks
 conclude

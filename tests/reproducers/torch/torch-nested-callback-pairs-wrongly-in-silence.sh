@@ -22,7 +22,7 @@ if CONTROL: futures[0].wait()
 if rank < 2: futures.append(start(side).then(summing(100)))
 for future in futures:
     try: future.wait()
-    except RuntimeError as error: verdict("the ranks differ" not in str(error), f"rank {rank}: {str(error).splitlines()[0]}")
+    except RuntimeError as error: verdict(CONTROL or "the ranks differ" not in str(error), f"rank {rank}: {str(error).splitlines()[0]}")
 dist.destroy_process_group()
 J
 WORLD_SIZE=4 local_ranks

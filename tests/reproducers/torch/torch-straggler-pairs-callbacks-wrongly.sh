@@ -21,7 +21,7 @@ def first(future): return (CONTROL and future.wait(), future)[1]
 futures = [first(start(node).then(summing(1))), start(side).then(summing(100))] if rank < 2 else [start(node)]
 for future in futures:
     try: future.wait()
-    except RuntimeError as error: verdict("the ranks differ" not in str(error), f"rank {rank}: {str(error).splitlines()[0]}")
+    except RuntimeError as error: verdict(CONTROL or "the ranks differ" not in str(error), f"rank {rank}: {str(error).splitlines()[0]}")
 dist.destroy_process_group()
 J
 WORLD_SIZE=4 local_ranks

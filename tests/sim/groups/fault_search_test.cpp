@@ -158,14 +158,19 @@ bool names_any(const Error& error, const std::set<int>& ranks) {
 }
 
 /// A receive from any source cannot know that it needs a victim, so it waits for its whole timeout, and then names it.
-bool has_waited_for_a_victim(const RandomJob& job, const std::set<int>& victims) {
-  return std::ranges::any_of(job.records, [&](const Record& record) {
+/// Returns when the first such receive ended.
+std::optional<Time> end_of_wait_for_a_victim(const RandomJob& job, const std::set<int>& victims) {
+  std::optional<Time> first;
+  for (const Record& record : job.records) {
     const Step& step = job.step_of(record);
     const auto& [time, error] = record.outcome;
-    return step.kind == Step::Kind::message_from_anybody && record.rank == step.to && victims.contains(step.from) &&
-           error && error->code() == ErrorCode::deadline && *time <= record.began + RandomJob::kLongTimeout &&
-           names_any(*error, victims);
-  });
+    if (step.kind == Step::Kind::message_from_anybody && record.rank == step.to && victims.contains(step.from) &&
+        time && error && error->code() == ErrorCode::deadline && *time <= record.began + RandomJob::kLongTimeout &&
+        names_any(*error, victims)) {
+      first = std::min(first.value_or(kNever), *time);
+    }
+  }
+  return first;
 }
 
 // A rank learns of a fault through others only once those make a call, so the bound holds for the operations that need
@@ -185,12 +190,13 @@ TEST_P(FaultSearch, EveryFaultShowsInTimeAndNamesItsRank) {
     job.run(3 * RandomJob::kLongTimeout);
     SCOPED_TRACE(fmt::format("fault {} of ranks {} at {}\n{}", static_cast<int>(fault), victims,
                              to_string(struck.time_since_epoch()), job.history()));
-    if (has_waited_for_a_victim(job, victims)) return expect_success_from_stage(job, 2);
-    expect_success_from_stage(job, fault == Fault::cut ? 2 : 1);  // The cut may outlast the first stage.
+    const std::optional<Time> timed_out = end_of_wait_for_a_victim(job, victims);
+    const Time limit = timed_out ? *timed_out + 2s : struck + RandomJob::kLongTimeout;
+    expect_success_from_stage(job, fault == Fault::cut || timed_out ? 2 : 1);  // Either may outlast the first stage.
     for (const Record& record : job.records) {
       if (record.stage > 0 || (victims.contains(record.rank) && fault != Fault::abort && fault != Fault::cut)) continue;
       const auto& [time, error] = record.outcome;
-      ASSERT_TRUE(time && *time < struck + RandomJob::kLongTimeout) << job.describe(record);
+      ASSERT_TRUE(time && *time < limit) << job.describe(record);
       if (!error || error->code() == ErrorCode::cancelled || fault == Fault::cut) continue;
       // Survivors that the deaths have parted find each other only after the silence, and one may have exited by then.
       const bool may_be_parted = fault == Fault::kill_many && !tcp_passes;

@@ -187,6 +187,22 @@ TEST_F(UpgradedDigest, SenderThatChangesItsKindOfDigestStillDetectsALoss) {
   }
 }
 
+TEST_F(UpgradedDigest, SenderAloneKeepsAChangedRecordOutOfARepair) {
+  upgrade_and_deliver(8, kSeekable);
+  wipe(b);
+  sink = &b.open_sink({.durable = true, .resume_from = crc_at(kOld), .seekable = true});
+  changed = 5;
+  reopen_sender(b, kSeekable, std::nullopt);
+  bed.run_for(50ms);
+  sender->seek(crc_at(kOld));
+  const std::vector<std::byte> bytes = first(8);
+  for (size_t i = kOld; i < 8 && !failure_of(*sender); ++i)
+    sender->send({ByteSpan(bytes).subspan(i * kRecordSize, kRecordSize)});
+  bed.run_for(kSuccessorsWait + 1s);
+  EXPECT_EQ(failure_of(*sender), ErrorCode::diverged);
+  EXPECT_LE(sink->messages.size(), changed);
+}
+
 TEST_F(UpgradedDigest, RepairOfAnEmptyReceiverLeavesNoCrc) {
   upgrade_and_deliver(8, kSeekable);
   wipe(b);
@@ -342,6 +358,27 @@ TEST_F(UpgradedDigest, ConvertedReceiverResumesOnAStateFromBeforeItsConversion) 
   reopen_sender(b, kDurable, Cursor{});
   send_until(10);
   EXPECT_EQ(sender->acknowledged().messages, 10);
+}
+
+// Such a CRC looks like a fingerprint, so the first error cannot say where to go on.
+TEST_F(UpgradedDigest, SmallCrcBeyondTheCommitResumesOnceTheSenderIsOpenedThere) {
+  const Cursor place = small_crc();
+  for (const uint64_t committed : {uint64_t{0}, kOld}) {
+    for (const bool sender_has_state : {false, true}) {
+      wipe(a);
+      wipe(b);
+      if (sender_has_state) put_old_state(a, "sender", crc_at(committed));
+      put_old_state(b, "receiver", crc_at(committed));
+      EXPECT_FALSE(resumes_at(place));
+      EXPECT_EQ(failure_of(*sender), ErrorCode::diverged);
+      EXPECT_EQ(sender->acknowledged(), Cursor{});
+      restart_receiver({.durable = true, .resume_from = place});
+      reopen_sender(b, kDurable, place);
+      send_until(place.messages + 1);
+      EXPECT_EQ(sender->acknowledged(), continued(place.messages + 1, place.messages));
+      EXPECT_EQ(sink->messages.size(), 1);
+    }
+  }
 }
 
 TEST_F(UpgradedDigest, SmallCrcResumesThoughBothStatesAreLost) {
