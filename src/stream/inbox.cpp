@@ -194,6 +194,7 @@ void Inbox::on_progress(const Progress& progress) {
   fence_.freezes().on_heartbeat(progress.wakes);
   if (progress.receiver_epoch == 0 || (fence_.awaits_expiry() && !answer_.committed.ended)) {
     if (fence_.awaits_expiry()) save_holder();
+    note_held_back();
     on_opening_heartbeat(progress.waiting.read());
     return send_keepalive();
   }

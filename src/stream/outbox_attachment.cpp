@@ -92,7 +92,12 @@ void Outbox::on_frame(const Status& status) {
   if (has_answer()) fence_.freezes().on_heartbeat(status.wakes);
   const Waiting receiver = status.waiting.read();
   if (status.credit.messages_below == 0) {
-    has_answer() ? note_progress() : doubt_saved_end(status.committed);
+    if (has_answer()) {
+      note_progress();
+      note_held_back();
+    } else {
+      doubt_saved_end(status.committed);
+    }
     linger_until_.reset();
     if (!has_refused_receiver_) on_opening_heartbeat(receiver);
     return;

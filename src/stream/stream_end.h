@@ -87,6 +87,8 @@ class StreamEnd : private SessionWatch::Member {
   /// The peer is alive, but one end has yet to save the other's epoch. This ends the silence but leaves the state as it
   /// is.
   void on_opening_heartbeat(const Waiting& waiting);
+  /// Call this for such a heartbeat once both ends have attached. If it lasts, as a lease does, the stream stalls.
+  void note_held_back();
   /// The peer reports that it has not heard this end for half of kStallAfter. This does not end the silence.
   void on_deaf_heartbeat(const Waiting& waiting);
   /// From now until `length` has passed, the session vouches for the peer.
@@ -148,6 +150,7 @@ class StreamEnd : private SessionWatch::Member {
   std::optional<Error> error_;
   std::optional<std::string> reason_for_peer_;
   Time last_progress_;
+  std::optional<Time> held_back_since_;
   Time write_began_;
   Duration reported_disk_wait_{};
   Waiting peer_waiting_;

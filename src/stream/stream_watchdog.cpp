@@ -54,7 +54,14 @@ void StreamEnd::on_opening_heartbeat(const Waiting& waiting) {
   note_peer_waiting(waiting);
 }
 
+void StreamEnd::note_held_back() {
+  held_back_since_ = held_back_since_.value_or(context_.clock.awake());
+  if (state_ == StreamState::flowing)
+    watchdog_.set_by(context_.clock.now() + (*held_back_since_ + kStallAfter - context_.clock.awake()));
+}
+
 void StreamEnd::on_heartbeat(const Waiting& waiting, Duration unheard) {
+  held_back_since_.reset();
   on_opening_heartbeat(waiting);
   liveness_.on_heartbeat(unheard);
   const Duration time_left = kStallAfter + heartbeat_slack_ - unheard;
@@ -103,15 +110,15 @@ Duration StreamEnd::peer_disk_wait() const {
 }
 
 bool StreamEnd::is_obstructed() const {
-  return std::max({own_disk_wait(), peer_disk_wait(), impasse().time}) >= kStallAfter;
+  const Duration held_back = held_back_since_ ? context_.clock.awake() - *held_back_since_ : Duration{};
+  return std::max({own_disk_wait(), peer_disk_wait(), impasse().time, held_back}) >= kStallAfter;
 }
 
 std::string StreamEnd::stall_cause() const {
   if (own_disk_wait() >= kStallAfter) return "this end's disk does not answer";
   if (peer_disk_wait() >= kStallAfter) return fmt::format("the {}'s disk does not answer", peer_role_);
   if (state_ != StreamState::stalled) return {};
-  if (silence() < kStallAfter && fence_.awaits_expiry())
-    return fmt::format("a new {} waits for the last one's lease to expire", peer_role_);
+  if (silence() < kStallAfter && held_back_since_) return "a new process waits for its predecessor's lease to expire";
   if (silence() < kStallAfter && impasse().time >= kStallAfter) return std::string(cause_of(impasse().kind));
   return is_blocked() ? "the data does not reach the receiver" : fmt::format("the {} is silent", peer_role_);
 }

@@ -121,6 +121,19 @@ TEST_F(Lease, SuccessorWaitsThoughTheReceiverRestartsMeanwhile) {
   EXPECT_GT(deliver_more(), 3s);
 }
 
+TEST_F(Lease, WaitShowsAsAStall) {
+  start_afresh();
+  a.host.kill();
+  sender = &other.open_sender(b, kSeekable);
+  bed.run_for(1s);
+  for (const StreamStatus& status : {sender->status(), sink->stream->status()}) {
+    EXPECT_EQ(status.state, StreamState::stalled);
+    EXPECT_THAT(status.stall_cause, testing::HasSubstr("lease"));
+  }
+  deliver_more();
+  EXPECT_EQ(sender->state(), StreamState::flowing);
+}
+
 TEST_F(Lease, PlainRestartOfEitherEndIsImmediate) {
   start_afresh();
   a.restart();

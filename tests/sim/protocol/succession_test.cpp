@@ -1,4 +1,5 @@
 // Which of several processes and states may hold an end of a stream.
+#include "durable/lease.h"
 #include "protocol/delivered_stream.h"
 
 namespace taketurns {
@@ -133,7 +134,7 @@ TEST_F(Succession, SenderFromBeforeARestoreDoesNotReplaceItsSuccessor) {
         bed.run_for(3s);
         EXPECT_NE(sleeper->state(), StreamState::flowing);
         bed.filter = nullptr;
-        bed.run_for(1s);
+        bed.run_for(receiver == "reboots" ? kSuccessorsWait + 1s : 1s);
         EXPECT_EQ(sender->state(), StreamState::flowing);
       }
     }
@@ -158,7 +159,7 @@ TEST_F(Succession, SenderThatWakesYieldsToAHolderThatARestoredReceiverHasForgott
   bed.run_for(250ms);
   EXPECT_EQ(sleeper->state(), StreamState::opening);
   bed.filter = nullptr;
-  bed.run_for(2s);
+  bed.run_for(kSuccessorsWait + 2s);
   EXPECT_EQ(sender->state(), StreamState::flowing);
   EXPECT_EQ(failure_of(*sleeper), ErrorCode::fenced);
 }
@@ -233,7 +234,7 @@ TEST_F(Succession, PausedSuccessorIsAdmittedByARebootedReceiverOnlyWithinItsLeas
       a.host.resume();
       reboot(b);
       b.open_sink(kDurable);
-      bed.run_for(2s);
+      bed.run_for(kSuccessorsWait + 2s);
       EXPECT_EQ(sender->state(), pause < 3s ? StreamState::flowing : StreamState::failed);
     }
   }
