@@ -51,5 +51,6 @@ All are simulated, but for the last five rows, which ran on a busy machine.
 - A reply carried no messages while others were in flight on a flow that had never opened, so 55 of 69 leaving ranks waited for their heir.
 - When all ranks leave, the last could exit while another was still searching for an heir. It now stays for 0.4 ms for each rank.
 - A rank that could only dial out seemed alive, since its probes passed, and failed the group 2.2 s late. The independent check of partitions caught that.
+- Counting from the first sight of a restarted rank let retrying ranks fail for ever, since its neighbours first saw it in different groups. The count now starts at a join.
 - The plugin lost its quick redial of the witness after a cut, which two tests caught.
 - In 7 of 4,000 runs of the groups' fault search, a receive from any source now waits out its timeout. That is the price of inspecting no threads.

@@ -10,12 +10,28 @@ constexpr size_t kMaxFarewells = 1024;
 }  // namespace
 
 void Lobby::Series::on_seen(int rank, PeerId process) {
-  auto& partner = partners_.try_emplace(rank, process, 0).first->second;
-  if (partner.first != process) partner = {process, closed_};
+  Partner& partner = partners_.try_emplace(rank, Partner{process}).first->second;
+  if (partner.id != process) partner = {process, closed_, true};
+}
+
+void Lobby::Series::on_greeting(const Greeting& greeting, PeerId own) {
+  const auto rank = static_cast<int>(greeting.from);
+  on_seen(rank, greeting.seat.card.id);
+  partners_.at(rank).is_new |= greeting.sender_is_new;
+  is_new_ |= greeting.partner == own ? greeting.partner_is_new : greeting.partner != 0;
+}
+
+void Lobby::Series::on_accepted(int rank) {
+  if (!counts(rank)) partners_.at(rank).groups_before = closed_;
+}
+
+void Lobby::Series::on_joined() {
+  is_new_ = false;
+  for (auto& [rank, partner] : partners_) partner.is_new = false;
 }
 
 std::optional<std::string> Lobby::Series::refusal(int rank, uint64_t its_earlier) const {
-  if (its_earlier >= earlier(rank)) return std::nullopt;
+  if (!counts(rank) || its_earlier >= earlier(rank)) return std::nullopt;
   return its_earlier + 1 == earlier(rank) ? last_farewell_ : to_reason(uint64_t{0});
 }
 
@@ -68,7 +84,7 @@ std::optional<std::string> Lobby::refusal_of(const Greeting& greeting) {
     return to_reason(uint64_t{0});
   }
   const auto entry = series_.find({std::string(greeting.name), greeting.list, greeting.to});
-  if (entry == series_.end()) return std::nullopt;
+  if (entry == series_.end() || greeting.sender_is_new || greeting.partner_is_new) return std::nullopt;
   Series& series = entry->second;
   const auto rank = static_cast<int>(greeting.from);
   if (series.partner(rank) == 0) series.on_seen(rank, greeting.seat.card.id);

@@ -25,13 +25,23 @@ class Lobby {
   };
 
   /// The closed groups of one name and list that stated no generation. A pair of processes numbers those that both
-  /// took part in, so a new process at a rank starts from zero with each of its neighbours.
+  /// took part in, from their first join on if one has replaced another process. Its neighbours may first see
+  /// it in different groups, so any earlier start could differ between them for ever.
   class Series {
    public:
     /// The first process that is seen at a rank may be late for all groups so far.
     void on_seen(int rank, PeerId process);
-    PeerId partner(int rank) const { return partners_.contains(rank) ? partners_.at(rank).first : 0; }
-    uint64_t earlier(int rank) const { return closed_ - (partners_.contains(rank) ? partners_.at(rank).second : 0); }
+    /// Notes which of the two the greeting calls new.
+    void on_greeting(const Greeting& greeting, PeerId own);
+    /// The rank's group has been accepted for this endpoint's open one.
+    void on_accepted(int rank);
+    void on_joined();
+
+    PeerId partner(int rank) const { return partner_at(rank).id; }
+    uint64_t earlier(int rank) const { return closed_ - partner_at(rank).groups_before; }
+    bool is_new() const { return is_new_; }
+    bool is_new(int rank) const { return partner_at(rank).is_new; }
+    bool counts(int rank) const { return !is_new_ && !is_new(rank); }
     /// Why that rank's group with so many earlier ones comes too late, if it does.
     std::optional<std::string> refusal(int rank, uint64_t its_earlier) const;
     const std::string& last_farewell() const { return last_farewell_; }
@@ -39,9 +49,18 @@ class Lobby {
    private:
     friend class Lobby;
 
+    struct Partner {
+      PeerId id = 0;
+      uint64_t groups_before = 0;
+      bool is_new = false;
+    };
+
+    Partner partner_at(int rank) const { return partners_.contains(rank) ? partners_.at(rank) : Partner(); }
+
+    bool is_new_ = false;
     uint64_t closed_ = 0;
     std::string last_farewell_;
-    std::map<int, std::pair<PeerId, uint64_t>> partners_;  // With the number of groups before each one's time.
+    std::map<int, Partner> partners_;
   };
 
   explicit Lobby(PeerMonitor& monitor);

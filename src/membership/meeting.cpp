@@ -77,6 +77,11 @@ std::vector<int> Meeting::unmet() const {
   return ranks;
 }
 
+// Ranks that retry would otherwise hand one failure round for ever, from each one's last try to another's next.
+void Meeting::on_ended() {
+  is_spent_ = std::ranges::any_of(guests_, [](const auto& entry) { return entry.second.is_met; });
+}
+
 void Meeting::give_up_on(int rank) {
   if (guests_.contains(rank)) guests_.at(rank).is_awaited = false;
 }
@@ -122,6 +127,8 @@ Blob Meeting::greeting_for(int rank) const {
                          .earlier = series_.earlier(rank),
                          .partner = series_.partner(rank),
                          .met = guests_.at(rank).seat.value_or(Seat()).serial,
+                         .sender_is_new = series_.is_new(),
+                         .partner_is_new = series_.is_new(rank),
                          .farewell = series_.last_farewell()});
 }
 
@@ -149,15 +156,24 @@ Blob Meeting::on_greeting(const Greeting& greeting, const Address& from, bool is
 Blob Meeting::admit(const Greeting& greeting, Guest& guest) {
   const auto rank = static_cast<int>(greeting.from);
   const Seat& seat = greeting.seat;
-  series_.on_seen(rank, seat.card.id);
+  series_.on_greeting(greeting, own_.card.id);
   const uint64_t its_earlier = environment_.lobby.earlier_in(greeting);
   const std::optional<std::string> reason = series_.refusal(rank, its_earlier);
   guest.is_behind = reason.has_value();
   if (reason) return encode(greeting.refusal(*reason));
-  if (its_earlier > series_.earlier(rank)) {
+  // A rank that is behind must catch up without failing the others' groups by way of a new process.
+  const auto counts = [this](int other) { return series_.counts(other); };
+  const auto is_unproved = [&](const auto& entry) { return counts(entry.first) && !entry.second.is_met; };
+  if (is_spent_ && (ticket_.generation || !counts(rank)) && !guest.seat.value_or(Seat()).is(seat)) {
+    give_up_on(rank);
+    return {};
+  }
+  if (!counts(rank) && std::ranges::any_of(guests_, is_unproved)) return greeting_for(rank);
+  if (counts(rank) && its_earlier > series_.earlier(rank)) {
     on_refusal(rank, its_earlier == series_.earlier(rank) + 1 ? greeting.farewell : "");
   } else if (!guest.seat || guest.seat->card.id != seat.card.id || guest.seat->serial <= seat.serial) {
     guest.seat = seat;
+    series_.on_accepted(rank);
     if (greeting.partner == own_.card.id && greeting.met == own_.serial) confirm(rank);
   }
   return greeting_for(rank);

@@ -37,6 +37,9 @@ class Meeting {
   /// Those that are still awaited.
   std::vector<int> unmet() const;
   void give_up_on(int rank);
+  /// The group has failed, or this rank has left it.
+  void on_ended();
+  void on_joined() { series_.on_joined(); }
   /// Leaves the roster's farewell in the lobby. No callback is called after this.
   void close();
 
@@ -71,6 +74,7 @@ class Meeting {
   Seat own_;
   std::map<int, Guest> guests_;
   DeadlineTimer timer_;
+  bool is_spent_ = false;  // It meets no rank that could as well meet its successor.
   bool is_closed_ = false;
 };
 

@@ -120,6 +120,7 @@ void Membership::on_joined() {
   for (int rank = 0; rank < roster_.size(); ++rank)
     environment_.known_cards[roster_.members[rank]] = gathered_seat(rank).card;
   subscription_.forget_first_loss();
+  meeting_.on_joined();
   neighbours_.on_joined();
 }
 
@@ -133,6 +134,7 @@ void Membership::fail(const Error& error) {
   if (failure_) return;
   neighbours_.flood(notice_of(Kind::failure, error), true);
   failure_ = explain(error);
+  meeting_.on_ended();
   if (has_left(roster_.rank)) return;
   // The others see a silence for themselves.
   if (error.code() != ErrorCode::peer_silent) neighbours_.spread_failure();
@@ -144,7 +146,10 @@ void Membership::fail(const Error& error) {
 
 void Membership::leave(uint64_t collectives) {
   mark_left(roster_.rank);
-  if (!failure_) roster_.farewell = to_reason(collectives);
+  if (!failure_) {
+    meeting_.on_ended();
+    roster_.farewell = to_reason(collectives);
+  }
   neighbours_.leave(collectives, !failure_ && has_joined());
 }
 

@@ -28,6 +28,9 @@ struct Greeting {
   uint64_t earlier = 0;
   PeerId partner = 0;  // The process that it takes for rank `to`, or zero if it has never seen one.
   uint64_t met = 0;    // The serial of the recipient's group that it has accepted, or refuses.
+  // The process has replaced another, and no group has joined since. `earlier` then does not count.
+  bool sender_is_new = false;
+  bool partner_is_new = false;
   /// Why it refuses, or else how its last such group ended; see to_reason().
   std::string_view farewell;
 
@@ -39,7 +42,8 @@ struct Greeting {
   static void fields(auto& self, auto& codec) {
     auto& witness = self.seat.card.witness;
     codec(self.name, self.generation, self.list, self.from, self.to, witness.id, witness.proof, witness.port,
-          self.seat.serial, self.listed, self.earlier, self.partner, self.met, self.farewell);
+          self.seat.serial, self.listed, self.earlier, self.partner, self.met, self.sender_is_new, self.partner_is_new,
+          self.farewell);
     codec.require(self.name.size() <= kMaxGroupNameLength && self.from <= INT32_MAX && self.to <= INT32_MAX);
   }
 };

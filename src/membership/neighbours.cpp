@@ -19,6 +19,8 @@ constexpr Duration kLullPerRank = 100us;
 constexpr int kLullsOfTheLast = 4;
 /// So many ranks on each side are invited across a silence, every kGapDelay.
 constexpr int kInvitedPerRound = 32;
+/// A rank that has left may still be waiting for this one's answer or goodbye, which is sent twice within this time.
+constexpr Duration kTimeToRepeat = 45ms;
 constexpr Duration kBriefWatch = 1s;
 constexpr Duration kLeastDeliveryCheck = 200us;
 
@@ -91,7 +93,8 @@ void Neighbours::flood(const Notice& notice, bool lasts) {
 }
 
 void Neighbours::tell(int rank, const Notice& notice) {
-  if (const auto contact = contacts_.find(rank); contact != contacts_.end()) send(contact->second.seat, notice);
+  if (const auto contact = contacts_.find(rank); contact != contacts_.end())
+    contact->second.owed = send(contact->second.seat, notice);
 }
 
 void Neighbours::dismiss(int rank) {
@@ -123,6 +126,7 @@ bool Neighbours::deliver_last_notices() {
   return std::ranges::all_of(contacts_, [&](const auto& entry) {
     const auto& [rank, contact] = entry;
     if (contact.is_dismissed || monitor_.links().has_delivered(contact.seat.card.id, contact.owed)) return true;
+    if (attendance_.has_left(rank) && contact.is_heard) return now >= *leaving_since_ + kTimeToRepeat;
     return !watched_.contains(rank) || subscription_.state(rank) != PeerState::alive;
   });
 }

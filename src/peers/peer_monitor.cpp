@@ -152,6 +152,9 @@ void PeerMonitor::on_news(const PeerNews& news, PeerId from) {
     peer.refuted = peer.news_came;
     if (news.caller == id_ && peer.probed_since != kNever)
       peer.expected_since = std::min(peer.expected_since, peer.refuted);
+    for (Subscription* subscription : subscriptions_) {
+      if (subscription->first_loss_ && subscription->first_loss_->peer == news.peer) subscription->forget_first_loss();
+    }
     if (std::exchange(peer.is_mourned, false))
       core_.record_event(LogLevel::info, EventKind::peer, news.label + " answers again");
   } else if (news.kind >= Kind::ended && news.peer != id_) {

@@ -106,5 +106,63 @@ TEST(ReusedNames, MeetNoLateRankThoughTheListHasChanged) {
   job.expect_to_sum();
 }
 
+/// Each rank makes one group after another, while some restart and a pair is cut.
+struct RestartingJob : SimulatedJob {
+  RestartingJob(int size, uint64_t seed, std::optional<uint64_t> generation)
+      : SimulatedJob(size, seed, {.timeout = 8s, .silence = 2s}), random(seed), lives(size) {
+    name_groups("retried", generation);
+    for (int rank = 0; rank < size; ++rank) start(rank);
+    for (int rank = 0; rank < size; ++rank) sum(rank, 0);
+    for (int restarts = 0; restarts < 4; ++restarts) {
+      after(random.up_to(6s), [this, rank = static_cast<int>(random.below(size))] {
+        kill_visibly(rank);
+        later(rank, ++lives[rank], random.up_to(1s), [=, this] {
+          start(rank);
+          sum(rank, lives[rank]);
+        });
+      });
+    }
+    after(random.up_to(5s), [this] { cut(0, 1); });
+    after(7s, [this] { is_cut = [](int, int) { return false; }; });
+  }
+
+  void later(int rank, int life, Duration time, const std::function<void()>& action) {
+    after(time, [=, this] {
+      if (lives[rank] == life) action();
+    });
+  }
+
+  void sum(int rank, int life) {
+    all_reduce(rank, 1);
+    await(rank, life);
+  }
+
+  void await(int rank, int life) {
+    later(rank, life, random.up_to(600ms), [=, this] {
+      if (!outcomes[rank].time) return await(rank, life);
+      successes += has_succeeded(rank) ? 1 : 0;
+      const auto go_on = [=, this] {
+        regroup(rank);
+        sum(rank, life);
+      };
+      hosts[rank].run([=, this] { process(rank).close([=, this] { later(rank, life, 0s, go_on); }); });
+    });
+  }
+
+  Random random;
+  std::vector<int> lives;
+  int successes = 0;
+};
+
+TEST(ReusedNames, MeetAgainWhereverRanksHaveRestarted) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    RestartingJob job(std::array{2, 3, 4, 6}[seed % 4], seed, seed < 60 ? std::nullopt : std::optional<uint64_t>(7));
+    job.pass(20s);
+    job.successes = 0;
+    job.pass(3s);
+    EXPECT_GE(job.successes, job.size()) << seed;
+  }
+}
+
 }  // namespace
 }  // namespace taketurns::collective
