@@ -37,6 +37,7 @@ Each collective's signature has a label, which PyTorch sets to the callback that
 
 Counting all attachments of a function in the process was wrong twice. Ranks may use it in groups that they do not share, so a group counts its own futures apart.
 And the random programs showed that an attachment inside a callback races with the program's own, so it is numbered within its parent.
+A tester then swapped sums through two functions with one decorator, and through one function on different futures. So decorators are unwrapped, and the label names the future's collective.
 
 PowerSGD races by design, so inside a DDP hook a callback runs in place until it is known to start no collective. Doing so for all of `backward()`
 was rejected, since a pipeline's last stage could then wait for a sum that needs its own gradients. A callback that starts its first collective only in a later step can still race, and then fails.

@@ -9,6 +9,7 @@ from __future__ import annotations
 import contextlib
 import dataclasses
 import functools
+import inspect
 import weakref
 from collections.abc import Callable
 from typing import Any
@@ -44,7 +45,7 @@ def _origin_of(future: Any) -> _Origin | None:
 
 def _name_of(callback: Any) -> str:
     """It is the same in every process that runs this program."""
-    function = getattr(callback, "func", callback)
+    function = inspect.unwrap(getattr(callback, "func", callback))
     code = getattr(function, "__code__", None)
     name, line = (code.co_name, code.co_firstlineno) if code else (type(function).__name__, 0)
     return f"{name.encode()[:_MAX_NAME].decode(errors='ignore')}:{line}"

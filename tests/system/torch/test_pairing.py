@@ -126,3 +126,24 @@ def run_other_callbacks():
 
 def test_a_pending_callback_hides_no_wrong_pairing():
     ranks.run(run_other_callbacks, 2)
+
+
+def attach_differently(way):
+    rank = start()
+    torch.futures.wait_all(futures := [summed(0), summed(0)])
+
+    @torch.no_grad()
+    def small(_):
+        return summed(1).wait()
+
+    @torch.no_grad()
+    def large(_):
+        return summed(100).wait()
+
+    with pytest.raises(RuntimeError, match="in the same order"):
+        (futures[0].then([small, large][rank]) if way == "function" else futures[rank].then(small)).wait()
+
+
+@pytest.mark.parametrize("way", ["function", "future"])
+def test_decorated_callbacks_and_those_of_different_futures_are_told_apart(way):
+    ranks.run(attach_differently, 2, way)

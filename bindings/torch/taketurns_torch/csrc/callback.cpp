@@ -38,7 +38,10 @@ Callback::Callback(const std::string& function, const std::vector<Source>& sourc
   auto& process = per_process<Attachments::OfProcess>();
   const std::lock_guard lock(process.mutex);
   root_ = {function, sources.empty() ? nullptr : sources.back().attachments, ++process.counts[function]};
-  if (root_.home) root_.number_at_home = ++root_.home->to_own_futures_[function];
+  if (sources.empty()) return;
+  const Source& last = sources.back();
+  root_.place_at_home = last.is_collective ? c10::str(++(*last.to_this_work)[function], " of ", last.sequence)
+                                           : c10::str(++root_.home->to_own_messages_[function]);
 }
 
 void Callback::begin() { outer_ = std::exchange(running_callback, this); }
@@ -56,7 +59,7 @@ uint64_t Callback::stamp_now() { return running_callback != nullptr ? running_ca
 std::string Callback::label_collective(const Attachments& group) {
   is_local_ = false;
   const std::string path = path_.substr(0, kShownOfPath);
-  if (root_.home.get() == &group) return c10::str("callback ", root_.function, " #", root_.number_at_home, path);
+  if (root_.home.get() == &group) return c10::str("callback ", root_.function, " #", root_.place_at_home, path);
   const auto before = group.before_group_.find(root_.function);
   const int64_t number = root_.number_in_process - (before != group.before_group_.end() ? before->second : 0);
   return c10::str("outside callback ", root_.function, " #", number, path);

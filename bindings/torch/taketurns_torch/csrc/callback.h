@@ -15,17 +15,18 @@ class Task;
 /// How often each function has been attached to a future, as one group counts it. Every call is thread-safe.
 class Attachments {
  public:
+  using Counts = std::map<std::string, int64_t>;
+
   Attachments();
 
  private:
   friend class Callback;
-  using Counts = std::map<std::string, int64_t>;
   struct OfProcess {
     std::mutex mutex;  // It guards the groups' counts too.
     Counts counts;
   };
 
-  Counts to_own_futures_;
+  Counts to_own_messages_;
   Counts before_group_;  // A rank that has restarted lacks these, so they do not count.
 };
 
@@ -34,6 +35,8 @@ struct Source {
   std::weak_ptr<Task> task;
   std::shared_ptr<Attachments> attachments;  // Its group's.
   bool is_collective;
+  uint64_t sequence;  // A collective's number in its group.
+  std::shared_ptr<Attachments::Counts> to_this_work;
 };
 
 /// One attachment of a function to a future. A callback runs at another moment on each rank, so its collectives can
@@ -62,7 +65,7 @@ class Callback {
     std::string function;
     std::shared_ptr<Attachments> home;  // Those of its future's group, if it has one.
     int64_t number_in_process = 0;
-    int64_t number_at_home = 0;
+    std::string place_at_home;
   };
 
   Root root_;

@@ -118,6 +118,8 @@ std::optional<std::string> SharedGroup::loss_among(const std::vector<int>& ranks
   if (!membership_) return std::nullopt;
   for (const int rank : ranks) {
     if (const std::optional<Error> death = membership_->group.death_of(rank)) return death->what();
+  }
+  for (const int rank : ranks) {  // A death may be why it left.
     if (membership_->group.has_left(rank))
       return c10::str("rank ", options_.job_ranks.empty() ? rank : options_.job_ranks[rank], " has left the job");
   }

@@ -65,6 +65,7 @@ class Work final : public c10d::Work {
  private:
   std::shared_ptr<Task> task_;
   uint64_t sequence_;
+  const std::shared_ptr<Attachments::Counts> attachments_ = std::make_shared<Attachments::Counts>();
   std::atomic<bool> is_overdue_ = false;  // A wait has timed out, and the program has not seen the outcome since.
 };
 
