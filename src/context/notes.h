@@ -37,20 +37,24 @@ class NoteQueue {
 
   void on_request(Replier& replier, const Address& from, ByteSpan note) { add(&replier, from, note); }
   void on_reply(const Address& asked, ByteSpan note) { add(nullptr, asked, note); }
+  /// Its requests are still delivered, since a peer may end its session just after its last words.
   void forget(const Replier& replier) {
-    std::erase_if(arrivals_, [&](const Arrival& arrival) { return arrival.replier == &replier; });
+    for (Arrival& arrival : arrivals_) {
+      if (arrival.replier == &replier) arrival.replier = nullptr;
+    }
   }
 
  private:
   struct Arrival {
-    Replier* replier;  // Null for a reply.
+    bool is_reply;
+    Replier* replier;
     Address peer;
     std::vector<std::byte> note;
   };
 
   void add(Replier* replier, const Address& peer, ByteSpan note) {
     if (!handlers_.on_request) return;
-    arrivals_.push_back({replier, peer, {note.begin(), note.end()}});
+    arrivals_.push_back({replier == nullptr, replier, peer, {note.begin(), note.end()}});
     timer_.set_now();
   }
 
@@ -58,10 +62,10 @@ class NoteQueue {
     while (!arrivals_.empty()) {
       const Arrival arrival = std::move(arrivals_.front());
       arrivals_.pop_front();
-      if (arrival.replier == nullptr) {
+      if (arrival.is_reply) {
         handlers_.on_reply(arrival.peer, arrival.note);
       } else if (const auto reply = handlers_.on_request(arrival.peer, arrival.note); !reply.empty()) {
-        arrival.replier->reply_with_note(reply);
+        if (arrival.replier != nullptr) arrival.replier->reply_with_note(reply);
       }
     }
   }

@@ -125,9 +125,9 @@ bool Neighbours::deliver_last_notices() {
   if (heir_ == Heir::sought && now < last_gone_ + kLullsOfTheLast * kLullPerRank * roster_.size()) return false;
   return std::ranges::all_of(contacts_, [&](const auto& entry) {
     const auto& [rank, contact] = entry;
-    if (contact.is_dismissed || monitor_.links().has_delivered(contact.seat.card.id, contact.owed)) return true;
+    if (monitor_.links().has_delivered(contact.seat.card.id, contact.owed)) return true;
     if (attendance_.has_left(rank) && contact.is_heard) return now >= *leaving_since_ + kTimeToRepeat;
-    return !watched_.contains(rank) || subscription_.state(rank) != PeerState::alive;
+    return contact.is_dismissed || !watched_.contains(rank) || subscription_.state(rank) != PeerState::alive;
   });
 }
 
