@@ -4,6 +4,7 @@
 
 #include "durable/cursor_file.h"
 #include "durable/digest.h"
+#include "durable/lease.h"
 #include "protocol/state_copy.h"
 #include "protocol/testbed.h"
 #include "wire/packet.h"
@@ -51,6 +52,8 @@ bool is_over(const Stream& stream) {
   return stream.state() == StreamState::finished || stream.state() == StreamState::failed;
 }
 
+bool awaits_a_lease(const Stream& stream) { return stream.status().stall_cause.find("lease") != std::string::npos; }
+
 void play(FuzzedDataProvider& input) {
   Testbed bed;
   Machine& a = bed.add_machine();
@@ -60,7 +63,9 @@ void play(FuzzedDataProvider& input) {
   const StreamOptions options{.durable = true, .timeout = 500ms, .seekable = input.ConsumeBool()};
   const Sink& sink = b.open_sink(options);
   SendStream& sender = a.open_sender(b, options);
-  for (int step = 0; step < 30; ++step, bed.run_for(100ms)) {
+  bool has_awaited = false;
+  for (Duration time{}; time < 3s + (has_awaited ? kSuccessorsWait : 0s); time += 100ms, bed.run_for(100ms)) {
+    has_awaited |= awaits_a_lease(sender) || awaits_a_lease(*sink.stream);
     if (const std::optional<Cursor> place = sender.seek_request()) sender.seek(*place);
     if (is_over(sender) || sender.queued().ended) continue;
     sender.send(Payload::copy_of(random_bytes(10)));
