@@ -40,7 +40,13 @@ And the random programs showed that an attachment inside a callback races with t
 A tester then swapped sums through two functions with one decorator, and through one function on different futures. So decorators are unwrapped, and the label names the future's collective.
 
 PowerSGD races by design, so inside a DDP hook a callback runs in place until it is known to start no collective. Doing so for all of `backward()`
-was rejected, since a pipeline's last stage could then wait for a sum that needs its own gradients. A callback that starts its first collective only in a later step can still race, and then fails.
+was rejected, since a pipeline's last stage could then wait for a sum that needs its own gradients.
+
+History alone failed a hook that clips by a shared norm in every fifth step. So a callback also stays in place if its code names a collective. A miss still fails
+by the labels, and a false find only costs overlap. Matching every name against every object took `torch.gather` beside `dist.get_world_size` for a collective, so chains of attributes are followed.
+Putting off all callbacks until the last bucket would need no search. It was not tried, since a hook that waits for a work counts on its callbacks having run.
+
+Waiting in place also moved signal handlers between the buckets, where a handler's sum failed the job. They are now held from that wait until `backward()` returns.
 
 | Median step, 8 buckets, three alternating runs | 0.3 | Now |
 | --- | --- | --- |

@@ -17,7 +17,7 @@ from typing import Any
 import torch
 from torch._C._distributed_c10d import Work
 
-from . import ddp_hooks, extension
+from . import ddp_hooks, extension, held_signals
 
 _MAX_NAME = 20  # So that a collective's label has room for the rest.
 
@@ -82,7 +82,7 @@ def _announcing_callback(original: Callable[..., Any]) -> Callable[..., Any]:
         if not callable(callback) or (origin := _origin_of(future)) is None:
             return original(future, callback)
         attachment = extension.load().Callback(name := _name_of(callback), origin.sources)
-        history = ddp_hooks.history_of(name)
+        history = ddp_hooks.history_of(name, callback)
         exits: list[BaseException] = []
 
         def run(_: Any) -> Any:
@@ -96,6 +96,7 @@ def _announcing_callback(original: Callable[..., Any]) -> Callable[..., Any]:
                     history.note_run(attachment.is_local)
 
         if history is not None and history.may_start_collectives and origin.needs_only_collectives:
+            held_signals.hold()
             with contextlib.suppress(RuntimeError):  # The callback gets the future's error.
                 future.wait()
         derived = original(future, run)

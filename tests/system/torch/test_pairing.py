@@ -1,6 +1,7 @@
 """A callback's collective is paired by the order of the calls, and fails unless that finds its counterpart."""
 
 import random
+import signal
 import threading
 
 import pytest
@@ -147,3 +148,23 @@ def attach_differently(way):
 @pytest.mark.parametrize("way", ["function", "future"])
 def test_decorated_callbacks_and_those_of_different_futures_are_told_apart(way):
     ranks.run(attach_differently, 2, way)
+
+
+def wait_for_each_other():
+    rank, group = start(), ranks.world_with_timeout(3)
+    if rank == 1:
+        hear("attached")
+    works = [dist.all_reduce(torch.ones(1), group=group, async_op=True) for _ in range(2)]
+    signal.alarm(12)
+    if rank == 1:
+        return hear("over")
+    derived = [works[i].get_future().then(lambda _, other=works[1 - i]: other.wait()) for i in range(2)]
+    tell("attached")
+    with pytest.raises(RuntimeError):
+        torch.futures.wait_all(derived)
+    tell("over")
+
+
+@pytest.mark.xfail(reason="a known issue")  # Not strict, since on a busy host a sum can time out instead.
+def test_callbacks_that_wait_for_each_other_fail_at_the_timeout():
+    ranks.run(wait_for_each_other, 2)
