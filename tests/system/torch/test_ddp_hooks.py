@@ -5,6 +5,7 @@ import functools
 import signal
 import sys
 import tempfile
+import time
 
 import pytest
 import ranks
@@ -36,7 +37,7 @@ def check_gradients(model):
 
 
 def clip_in_some_steps(is_hidden):
-    """If the call is hidden, no callback of step 4 can run on rank 0 before it has started all its buckets."""
+    """In step 4, rank 0 starts all its buckets first unless `then` waits, and the others take one at a time."""
     rank, table = start(), {"sum": dist.all_reduce}
 
     def clip(future):
@@ -53,7 +54,7 @@ def clip_in_some_steps(is_hidden):
 
     def hook(_, bucket):
         future = dist.all_reduce(bucket.buffer(), async_op=True).get_future().then(hidden if is_hidden else clip)
-        if is_hidden and step == 4:
+        if step == 4:
             if rank != 0:
                 future.wait()
             elif bucket.is_last():
@@ -62,8 +63,8 @@ def clip_in_some_steps(is_hidden):
 
     model = model_with(hook)
     for step in range(12):
-        if is_hidden and step == 4 and rank != 0:
-            hear("started")
+        if step == 4 and rank != 0:
+            hear("started") if is_hidden else time.sleep(0.5)
         try:
             backward(model)
         except RuntimeError as error:
