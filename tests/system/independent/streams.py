@@ -12,6 +12,8 @@ from relay import Relay
 from rig import Child, Event, Rig, events, free_address, freeze, kill, replace_folder, thaw, wait_for, whole_lines
 
 ENDS = ("send", "recv")
+LONG_FREEZE = 0.7  # The limit is 0.8 s, and a process cannot tell a freeze from its own sleep just before.
+SLOWEST_START = 3
 
 
 @functools.cache
@@ -35,9 +37,12 @@ class Pair:
         self.plan |= {"kind": kind, "streams": streams, "largest": largest, "ledgers": str(self.folder / "ledgers")}
         self.only_for: dict[str, dict[str, object]] = {end: {} for end in ENDS}
         self.lost: list[list[Event]] = [[] for _ in range(streams)]
+        self.starts: list[tuple[str, float]] = []
+        self.long_freezes: list[tuple[str, int, float]] = []
         self.ends = {end: self.start(end) for end in ENDS}
 
     def start(self, end: str) -> Child:
+        self.starts.append((end, time.monotonic()))
         peer = self.relay.targets[0] if self.direct else self.relay.address
         return self.rig.start_client(
             self.script,
@@ -68,6 +73,20 @@ class Pair:
 
     def settled(self, end: str) -> bool:
         return len(self.log(end, "finished", True) + self.log(end, "failed", True)) == self.streams
+
+    def had_attached(self, failure: Event) -> bool:
+        pid, stream = failure["pid"], failure["stream"]
+        acked = {e["acked"] for e in self.log("send", "queued") if (e["pid"], e["stream"]) == (pid, stream)}
+        return len(acked) > 1 or any(e["pid"] == pid for e in self.lost[stream] + events(self.ledger(stream), "got"))
+
+    def may_be_fenced(self, failure: Event) -> bool:
+        """An end that had not attached cannot rule out a successor, if its peer opened after a long freeze began."""
+        if failure["error"] != "FencedError" or "was frozen" not in failure["text"] or self.had_attached(failure):
+            return False
+        return any(
+            pid == failure["pid"] and other != end and began - SLOWEST_START < started < failure["at"]
+            for (end, pid, began), (other, started) in itertools.product(self.long_freezes, self.starts)
+        )
 
     def judge(self, complete: bool) -> None:
         for child in self.ends.values():
@@ -120,10 +139,13 @@ class Pair:
         self.relay.cut = draw.choice(["both", "out", "back"]) if how == "cut" else "none"
         self.relay.apply(new_ports=how == "nat")
         if how in ("freeze", "cut"):
+            began = time.monotonic()
             if how == "freeze":
                 freeze(self.ends[end])
             time.sleep(draw.uniform(0.02, 1.2))
             thaw(self.ends[end])
+            if how == "freeze" and time.monotonic() - began > LONG_FREEZE:
+                self.long_freezes.append((end, self.ends[end].pid, began))
         elif how != "nat":
             kill(self.ends[end])
             state, old = self.states[end], self.folder / f"old-{end}"
@@ -181,7 +203,8 @@ def storm(
                 pair.strike()
             pair.finish()
             for failure in pair.log("send", "failed") + pair.log("recv", "failed"):
-                rig.expect(False, f"{kind}: {failure}")
+                rig.expect(pair.may_be_fenced(failure), f"{kind}: {failure}")
+                rig.counts["streams fenced after a freeze"] += 1
             pair.judge(complete=True)
             rig.counts["streams"] += streams
             rig.counts.update(relay.seen)

@@ -11,7 +11,7 @@ import tempfile
 import time
 from concurrent.futures import ProcessPoolExecutor
 
-from harness import PATIENCE, Transfer, kill, outcome
+from harness import PATIENCE, Transfer, kill, outcome, wait_until
 from loop_disk import LoopDisk
 
 ENDS = ("send", "recv")
@@ -62,9 +62,21 @@ def storm_one_file(transfer, disks, draw, max_signals, counts):
         burst = max(1, size // draw.choice([1, 7, 40, 300]))
         return transfer.send("--burst", f"{burst}B", "--every", f"{draw.choice([0, 1, 5, 20])}ms")
 
+    def rerun_fenced():
+        """An end that was stopped for long before it first attached is fenced if its peer opened later.
+        Returns whether all such ends have finished."""
+        for end, process in ends.items():
+            if process in stopped_unattached and process.poll():
+                assert "fenced" in (errors := outcome(process)[1]), f"{end} failed: {errors}"
+                counts["fenced before attaching"] += 1
+                ends[end] = start(end)
+        return all(process.poll() == 0 for process in stopped_unattached.intersection(ends.values()))
+
     ends = {end: start(end) for end in ENDS}
+    stopped_unattached = set()
     for _ in range(max_signals):
         time.sleep(draw.expovariate(1 / 0.04))
+        rerun_fenced()
         running = [end for end, process in ends.items() if process.poll() is None]
         if not running:
             break
@@ -74,7 +86,9 @@ def storm_one_file(transfer, disks, draw, max_signals, counts):
             counts["links cut"] += 1
         elif draw.random() < 0.3:
             ends[end].send_signal(signal.SIGSTOP)
-            time.sleep(draw.choice([0.01, 0.1, 0.1, 1.2]))
+            time.sleep(pause := draw.choice([0.01, 0.1, 0.1, 1.2]))
+            if pause > 0.8 and not transfer.highest("acked"):
+                stopped_unattached.add(ends[end])
             check_acknowledged_bytes(transfer)
             ends[end].send_signal(signal.SIGCONT)
             counts["SIGSTOP"] += 1
@@ -89,6 +103,7 @@ def storm_one_file(transfer, disks, draw, max_signals, counts):
                 transfer.move_receiver()
             check_acknowledged_bytes(transfer)
             ends[end] = start(end)
+    wait_until(rerun_fenced, "the ends that were stopped")
     for end, process in ends.items():
         code, errors = outcome(process)
         assert code == 0, f"{end} exited with {code}: {errors}"
