@@ -30,6 +30,9 @@ Fence::Fence(const Credentials& own, const SavedHolder& holder, const Clock& clo
   own_.lock = disk->lock();
   own_.peer_lock = holder.lock;
   own_.downtime = downtime.value_or(kForever);
+  const bool continues_watch = downtime && holder.watched > Duration{} && *downtime - holder.first_downtime < kLease;
+  own_.earlier_watch = continues_watch ? holder.watched : Duration{};
+  first_downtime_ = continues_watch ? holder.first_downtime : own_.downtime;
   if (downtime) holder_opened_ = opened_ - with_drift(holder.max_age + *downtime);
   if (const auto since = uptime.since(holder.admitted))
     holder_opened_by_ = opened_ - less_drift(holder.min_age + *since);
@@ -171,20 +174,23 @@ void Fence::note_holders_age(Time sent, Duration age) {
   const bool was_recalled = std::exchange(is_holder_recalled_, false);
   if (was_recalled) holder_opened_.reset();
   holder_opened_ = std::max(holder_opened_.value_or(Time::min()), sent - with_drift(age));
-  if (disk_ != nullptr && (was_recalled || dated_.incarnation != holder_.incarnation)) date_holder({});
+  if (disk_ != nullptr && (was_recalled || dated_.incarnation != holder_.incarnation)) date_holder();
 }
 
-// This end may have been opened on a restored state. So until it has met the holder, it passes its downtime on.
 bool Fence::confirm_holder(Duration interval) {
   const bool can_vouch = is_holder_recalled_ ? can_vouch_for_recalled_holder()
                                              : dated_.incarnation != 0 && dated_.incarnation == holder_.incarnation;
   if (!can_vouch || !holder_opened_ || clock_.now() - std::max(dated_.time, opened_) < interval) return false;
-  date_holder(is_holder_recalled_ ? own_.downtime : Duration{});
+  date_holder();
   return true;
 }
 
-void Fence::date_holder(Duration unwatched) {
+// This end may have been opened on a restored state. So until it has met the holder, it passes its downtime on.
+void Fence::date_holder() {
   assert(holder_opened_);
+  const Duration unwatched = is_holder_recalled_ ? own_.downtime : Duration{};
+  holder_.watched = is_holder_recalled_ ? own_.earlier_watch + age() : Duration{};
+  holder_.first_downtime = is_holder_recalled_ ? first_downtime_ : Duration{};
   dated_ = {holder_.incarnation, clock_.now()};
   holder_.confirmed = disk_->uptime();
   holder_.confirmed.time -= unwatched;

@@ -74,9 +74,8 @@ class Fence {
   Verdict judge_own_lease(const Credentials& peer);
   Verdict exchange_epochs(const Credentials& peer, uint64_t floor);
   void make_holder(const Credentials& peer);
-  bool can_vouch_for_recalled_holder() const { return is_holder_recalled_ && own_.downtime < kLease; }
-  /// The date that is saved lies `unwatched` back.
-  void date_holder(Duration unwatched);
+  bool can_vouch_for_recalled_holder() const { return is_holder_recalled_ && own_.downtime < kForever; }
+  void date_holder();
 
   const Clock& clock_;
   const Disk* const disk_;
@@ -89,6 +88,7 @@ class Fence {
   std::optional<Time> holder_opened_;  // An incarnation that has held the stream was opened no earlier than this.
   Time holder_opened_by_ = opened_;    // The holder was opened no later than this.
   bool is_holder_recalled_;            // Only the state file tells of it, and may be out of date.
+  Duration first_downtime_{};          // See SavedHolder.
   bool is_holder_presumed_ = false;
   bool is_retired_ = false;
   Time lease_expires_ = Time::min();  // This is measured by Clock::awake().

@@ -12,7 +12,8 @@ bool has_lapsed(const Credentials& end, const Credentials& peer) {
   Duration unwatched = std::min(end.longest_freeze, end.since_freeze);
   // A peer with another lock vouches for nothing, since the last one may have lived on and admitted a successor.
   if (end.peer_lock == 0 || end.peer_lock == peer.lock) {
-    unwatched = std::min({unwatched, end.since_freeze - peer.age, is_known ? peer.downtime : kForever});
+    const Duration watched = peer.age + (is_known ? peer.earlier_watch : Duration{});
+    unwatched = std::min({unwatched, end.since_freeze - watched, is_known ? peer.downtime : kForever});
   }
   return is_known || end.epoch != 0 ? unwatched >= kLease : unwatched > Duration{};
 }

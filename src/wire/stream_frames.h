@@ -32,13 +32,14 @@ struct Credentials {
   uint64_t lock = 0;           // See Disk::lock(). It is zero if the stream is ephemeral.
   uint64_t peer_lock = 0;      // That of the last peer.
   Duration downtime{};         // For this long before the opening, that peer may have been replaced unnoticed.
+  Duration earlier_watch{};    // See SavedHolder::watched.
   Duration longest_freeze{};   // See Freezes for these two.
   Duration since_freeze{};     // The time since the first long one began.
 
   static void fields(auto& self, auto& codec) {
     codec(self.incarnation, self.epoch, self.highest_epoch, self.peer_incarnation, self.peer_epoch, self.identity,
-          self.peer_identity, self.predecessor, self.age, self.lock, self.peer_lock, self.downtime, self.longest_freeze,
-          self.since_freeze);
+          self.peer_identity, self.predecessor, self.age, self.lock, self.peer_lock, self.downtime, self.earlier_watch,
+          self.longest_freeze, self.since_freeze);
   }
 };
 

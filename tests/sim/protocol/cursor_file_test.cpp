@@ -99,7 +99,8 @@ TEST_F(CursorFileTest, HasRoomForTheStateOfALongLife) {
       .peer_epoch = 1 << 27,
       .identity = kRandom,
       .peer = {kRandom, kRandom, UINT32_MAX},
-      .holder = {kRandom, kRandom, true, {kRandom, kForever}, kForever, {kRandom, kForever}, kForever},
+      .holder =
+          {kRandom, kRandom, true, {kRandom, kForever}, kForever, {kRandom, kForever}, kForever, kForever, kForever},
       .former_bytes = kBytes};
   save(state);
   EXPECT_EQ(load(disk.files().at(kName)), state);

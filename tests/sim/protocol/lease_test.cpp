@@ -224,6 +224,63 @@ TEST_F(Lease, PeerThatRestartsAgainAddsUpItsDowntimes) {
   }
 }
 
+TEST_F(Lease, TimeBeforeAFreezeIsNoDowntimeHoweverOftenThePeerRestarts) {
+  for (Machine* frozen : {&a, &b}) {
+    for (const Duration downtime : {300ms, 1200ms}) {
+      start_afresh();
+      const Stream& sleeper = frozen == &a ? static_cast<Stream&>(*sender) : *sink->stream;
+      Machine& peer = frozen == &a ? b : a;
+      bed.run_for(20s);
+      frozen->host.pause();
+      for (int restart = 0; restart < 3; ++restart) {
+        peer.host.kill();
+        bed.run_for(downtime);
+        peer.restart();
+        frozen == &a ? void(b.open_sink(kSeekable)) : void(sender = &a.open_sender(b, kSeekable));
+        bed.run_for(5s);
+      }
+      frozen->host.resume();
+      bed.run_for(1s);
+      EXPECT_EQ(sleeper.state(), 3 * downtime < 3s ? StreamState::flowing : StreamState::failed);
+    }
+  }
+}
+
+TEST_F(Lease, WatchOfSeveralIncarnationsDoesNotHideASuccessorBetweenThem) {
+  for (const int restarts_before : {0, 1, 2}) {
+    for (const int restarts_after : {0, 1, 2}) {
+      SCOPED_TRACE(testing::Message() << restarts_before << ' ' << restarts_after);
+      const auto restart = [&](int times) {
+        for (int i = 0; i < times; ++i) {
+          b.restart();
+          sink = &b.open_sink(kSeekable);
+          bed.run_for(5s);
+        }
+      };
+      start_afresh();
+      bed.run_for(20s);
+      SendStream& sleeper = *sender;
+      // It is cut off at first, so that the watch begins long before its freeze.
+      bed.filter = [this](const sim::Datagram& packet) { return packet.from != a.host.id(); };
+      restart(restarts_before);
+      a.host.pause();
+      bed.filter = nullptr;
+      const sim::SimulatedDisk::Files backup = b.host.disk().files();
+      sender = &other.open_sender(b, kSeekable);
+      deliver_more();
+      other.host.kill();
+      replace_disk(b, backup);
+      sink = &b.open_sink(kSeekable);
+      restart(restarts_after);
+      a.host.resume();
+      sleeper.send({messages[2]});
+      bed.run_for(1s);
+      EXPECT_EQ(failure_of(sleeper), ErrorCode::fenced);
+      EXPECT_THAT(sink->messages, testing::IsEmpty());
+    }
+  }
+}
+
 TEST_F(Lease, SuccessorWaitsIfOnlyTheApplicationsCursorTellsOfAHolder) {
   start_afresh();
   a.host.pause();
