@@ -108,6 +108,8 @@ Fence::Verdict Fence::judge_awake_peer(const Credentials& peer, Duration unserve
 }
 
 Fence::Verdict Fence::exchange_epochs(const Credentials& peer, uint64_t floor) {
+  // The state file could hold neither such an epoch nor its successor.
+  if (std::max({peer.epoch, peer.highest_epoch, peer.peer_epoch}) >= kMaxCount - 1) return Verdict::not_now;
   const bool known = peer.incarnation == own_.peer_incarnation;
   const bool foreign = is_foreign(peer);
   // Two incarnations hold the same epoch only if the issuer lost its disk. The second to arrive gets a new epoch.
@@ -210,7 +212,7 @@ void Fence::adopt_epoch(uint64_t epoch) {
 }
 
 bool Fence::observe_epoch(uint64_t epoch) {
-  own_.highest_epoch = std::max(own_.highest_epoch, epoch);
+  if (epoch < kMaxCount) own_.highest_epoch = std::max(own_.highest_epoch, epoch);
   return own_.epoch != 0 && epoch > own_.epoch;
 }
 
