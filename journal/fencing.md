@@ -56,6 +56,14 @@ attachment now fails a healthy job: that is just what a sleeper and a wiped peer
 A tester on real processes found two more faults. A peer that restarted twice vouched for none of its second life, so it now passes its downtime on.
 A peer with an empty state and its application's cursor let a successor in with no wait, so it now presumes a holder.
 
+The downtime that was passed on included all the healthy time before the first restart, since a holder is confirmed only while it is silent. So a peer that was
+down for 0.6 s, and later reopened, fenced its frozen holder. Confirming healthy holders too would cost each idle stream a sync every 0.8 s. Instead the peer
+also passes on how long its incarnations have watched, and that is subtracted from the time since the freeze began. The result is exact for a freeze that began
+before the watch. It is too lenient for a later one, so the watch starts afresh once its gaps add up to a lease. 100,000 seeds pass.
+
+A sender that has saved the end still waits for a receiver with an empty state, so five finished files take 18 s. It does not know that the last receiver has
+finished. Without the wait, that one could wake within its lease, meet a restored sender, and displace a successor in mid-repair.
+
 ## Costs
 
 | Case | Before | Now |
