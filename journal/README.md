@@ -114,6 +114,7 @@ To understand today's control law, read [why turns emerge](00-why-turns-emerge.m
 | [measured-hosts](measured-hosts.md) | Simulate late wake-ups, interrupts, the cost of batches and a NIC that blocks, on request. | Stands |
 | [central-order](central-order.md) | Compare with a central scheduler in a fluid model. | Stands |
 | [true-rate-baseline](true-rate-baseline.md) | Record the law on the scorecard and on generated clusters at true rates. | A record |
+| [price-law](price-law.md) | A law for true rates, with what each change gains and the tests that it fails. | Not merged |
 | [explaining-verdicts](explaining-verdicts.md) | Call only jobs in turns settled, name absent workers, and give each untested promise a reason. | Stands |
 | [judging-a-run](judging-a-run.md) | Judge from the logs, refuse unreadable lines, and report the jobs left out. | Stands |
 
