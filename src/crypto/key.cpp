@@ -41,8 +41,11 @@ Key Key::from_text(std::string_view text) {
 
 Descriptor open_key_file(const std::filesystem::path& path, int flags) {
   Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | flags));
-  if (!file) throw errno_error("cannot read the key file " + path.string(), ErrorCode::invalid_argument);
-  return file;
+  if (file) return file;
+  const std::string_view name = trimmed(path.native());
+  if (name.size() == 2 * Key{}.bytes.size() && name.find_first_not_of("0123456789abcdefABCDEF") == std::string::npos)
+    throw Error(ErrorCode::invalid_argument, "a key was given in place of a key file's name");
+  throw errno_error("cannot read the key file " + path.string(), ErrorCode::invalid_argument);
 }
 
 Key read_key(const Descriptor& file, const std::filesystem::path& path) {

@@ -19,6 +19,12 @@ TEST(Key, DerivesAsPythonsHmacDoes) {
   EXPECT_EQ(Key().derive("job").to_text(), "9600a250bc7cc8b81281fde929afb202b994b43a5915de74d9d92ce6c2b5cdb3");
 }
 
+TEST(KeyFileName, IsNotShownIfItIsAKey) {
+  const std::string text = Key::generate().to_text();
+  EXPECT_THAT([&] { Key::from_file(text); },
+              testing::ThrowsMessage<Error>(testing::StrEq("a key was given in place of a key file's name")));
+}
+
 TEST(Key, ReadsAFileAsAWindowsEditorSavesIt) {
   const TemporaryFolder folder;
   std::ofstream(folder / "key") << "\xef\xbb\xbf" << std::string(32, 'A') << std::string(32, 'f') << "\r\n\r\n";
