@@ -38,6 +38,7 @@ class Pair:
         self.only_for: dict[str, dict[str, object]] = {end: {} for end in ENDS}
         self.lost: list[list[Event]] = [[] for _ in range(streams)]
         self.starts: list[tuple[str, float]] = []
+        self.state_losses = [0.0]
         self.long_freezes: list[tuple[str, int, float]] = []
         self.ends = {end: self.start(end) for end in ENDS}
 
@@ -79,11 +80,19 @@ class Pair:
         acked = {e["acked"] for e in self.log("send", "queued") if (e["pid"], e["stream"]) == (pid, stream)}
         return len(acked) > 1 or any(e["pid"] == pid for e in self.lost[stream] + events(self.ledger(stream), "got"))
 
+    def knew_locks(self, failure: Event) -> bool:
+        """The ends know each other's lock once a sender that started after the last loss of state has attached."""
+        lost = max(at for at in self.state_losses if at < failure["at"])
+        since = min((at for end, at in self.starts if end == "send" and at > lost), default=failure["at"])
+        queued = [e for e in self.log("send", "queued") if since < e["at"] < failure["at"]]
+        acked = {(e["pid"], e["acked"]) for e in queued if e["stream"] == failure["stream"]}
+        return len(acked) > len({pid for pid, _ in acked})
+
     def may_be_fenced(self, failure: Event) -> bool:
-        """An end that had not attached cannot rule out a successor, if its peer opened after a long freeze began."""
+        """An unknown, unattached end cannot rule out a successor, if its peer opened after a long freeze began."""
         if failure["error"] != "FencedError" or "was frozen" not in failure["text"] or self.had_attached(failure):
             return False
-        return any(
+        return not self.knew_locks(failure) and any(
             pid == failure["pid"] and other != end and began - SLOWEST_START < started < failure["at"]
             for (end, pid, began), (other, started) in itertools.product(self.long_freezes, self.starts)
         )
@@ -152,6 +161,7 @@ class Pair:
             if how == "kill":
                 replace_folder(old, state)
             elif how in forgetful:
+                self.state_losses.append(time.monotonic())
                 replace_folder(state, old if how == "rollback" else None)
                 if self.kind == "seekable" and end == "recv":
                     self.forget(draw.randrange(self.streams))

@@ -67,13 +67,15 @@ def storm_one_file(transfer, disks, draw, max_signals, counts):
         Returns whether all such ends have finished."""
         for end, process in ends.items():
             if process in stopped_unattached and process.poll():
-                assert "fenced" in (errors := outcome(process)[1]), f"{end} failed: {errors}"
+                errors = (killed.get(process) or outcome(process))[1]
+                assert "fenced" in errors and "was frozen" in errors, f"{end} failed: {errors}"
                 counts["fenced before attaching"] += 1
                 ends[end] = start(end)
         return all(process.poll() == 0 for process in stopped_unattached.intersection(ends.values()))
 
     ends = {end: start(end) for end in ENDS}
     stopped_unattached = set()
+    killed = {}  # One may have exited just before the signal, and its outcome can be read only once.
     for _ in range(max_signals):
         time.sleep(draw.expovariate(1 / 0.04))
         rerun_fenced()
@@ -87,12 +89,12 @@ def storm_one_file(transfer, disks, draw, max_signals, counts):
         elif draw.random() < 0.3:
             ends[end].send_signal(signal.SIGSTOP)
             time.sleep(pause := draw.choice([0.01, 0.1, 0.1, 1.2]))
-            if pause > 0.8 and not transfer.highest("acked"):
+            if pause > 0.8 and all(event != "acked" for event, _ in transfer.events()):
                 stopped_unattached.add(ends[end])
             check_acknowledged_bytes(transfer)
             ends[end].send_signal(signal.SIGCONT)
             counts["SIGSTOP"] += 1
-        elif kill(ends[end])[0] == -signal.SIGKILL:
+        elif killed.setdefault(ends[end], kill(ends[end]))[0] == -signal.SIGKILL:
             counts["SIGKILL"] += 1
             if disks:
                 disks[end].cut_power()
