@@ -26,7 +26,7 @@ std::atomic<std::terminate_handler> usual_termination = &std::abort;
 /// Before 3.14, an ending Python unwinds any thread that asks for the GIL. In pybind11 that meets a destructor, and
 /// would abort the process. The thread then sleeps instead, as all threads do from 3.14 on.
 void sleep_or_terminate() {
-  while (reasons_to_sleep > 0 && !std::current_exception()) pause();
+  while (reasons_to_sleep > 0 && is_exiting_elsewhere() && !std::current_exception()) pause();
   usual_termination.load()();
 }
 

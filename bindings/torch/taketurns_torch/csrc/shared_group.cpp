@@ -68,8 +68,10 @@ bool SharedGroup::wait(const Awaited& awaited, Duration limit) {
 }
 
 // Python ends a daemon thread that wants the GIL during its shutdown by unwinding it, which PyTorch's bindings turn
-// into an abort. So closing the group must not wake one.
+// into an abort. So closing the group must not wake one. One that passes here just before the exit may still be on its
+// way back to the GIL when that begins.
 void SharedGroup::stay_out_of_the_way() const {
+  thread_local const SleepsAtExit sleeps;
   if (!is_exiting_elsewhere() || (is_open() && !is_for_finalizers_) || Completer::is_own_thread()) return;
   while (true) pause();
 }
