@@ -30,6 +30,10 @@ All figures below were taken at loads of 25 to 100, so they overstate the costs.
 | The linters run through both phases, on a third of the cores. | They use the cores that the real-time tests leave idle, which should save a minute. |
 | The open bugs' scripts moved to `make test-reproducers`. | Half the machine, in the last phase. |
 
+From a fresh clone with an empty compiler cache, the whole took 954 s beside other work, and 820 s on a nearly quiet machine. Debian's and conda-forge's
+packages had been downloaded before. The second run failed one PyTorch test, in which a rank aborted at its exit. The likely cause is a daemon thread that was returning from
+a call just as Python ended, so every other thread that has called the backend now sleeps there.
+
 ## What was tried and left
 
 - **Pinning each real-time test to its own cores.** An endpoint starts no more lanes than it has cores, and the lane pool's tests skip

@@ -109,6 +109,7 @@ which is 350 Gbit/s on a round trip of 90 µs.
 
 **A longer cable counts as a queue.** A detour is recognized only if three probes agree within 10%, which is less than the noise on a difference of 10 to 60 µs. A lone flow then fell to 18 of its 200 Gbit/s.
 A trial kept each port's least delay, one way and both ways, and subtracted it after four timings, both from the price and in the choice of ports.
+Its switches are in [price-law-trials.patch](alternatives/price-law-trials.patch), against 5202ea98.
 
 | Trial, on the variant with the fixed allowance | Six lone jobs from clusters 10, 17 and 21 | Among them, a ring at 800 Gbit/s | Eight whole clusters |
 | --- | --- | --- | --- |
