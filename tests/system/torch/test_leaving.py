@@ -57,6 +57,29 @@ def test_a_finalizer_at_exit_finds_the_group_open():
     assert all("total 2.0" in output for output in ranks.run(sum_in_a_finalizer, 2))
 
 
+class SlowFinalizer:
+    def __del__(self, sleep=time.sleep):
+        sleep(0.5)
+
+
+def come_back_for_the_gil_at_exit():
+    def call_and_linger():
+        dist.barrier()
+        has_called.set()
+        while True:  # This stands for a slow return from that call.
+            store.check(["key"])
+
+    dist.init_process_group("taketurns")
+    store, has_called = dist.HashStore(), threading.Event()
+    threading.Thread(target=call_and_linger, daemon=True).start()
+    has_called.wait()
+    sys.modules["__main__"].finalizer = SlowFinalizer()
+
+
+def test_a_daemon_thread_may_return_from_a_call_as_python_ends():
+    ranks.run(come_back_for_the_gil_at_exit, 2)
+
+
 def call_on_a_thread_before_a_finalizer():
     dist.init_process_group("taketurns")
     (thread := threading.Thread(target=dist.barrier)).start()
