@@ -1,4 +1,4 @@
-// A message there and back, between two processors. Nothing spins, and each message is committed.
+// A message there and back, between two processors. No application spins, and each message is committed.
 #include <fmt/format.h>
 
 #include <cstring>

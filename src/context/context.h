@@ -65,7 +65,8 @@ struct Context {
   Handshake handshake;
   EventLog events{clock};
   NoteQueue notes{clock};
-  Bytes received;  ///< Payload that the application has been handed.
+  Time polls_until = Time::min();  ///< A fast flow is sending, and a late wake-up would idle its link.
+  Bytes received;                  ///< Payload that the application has been handed.
   SpareTasks<SendTask> send_tasks;
   SpareTasks<OpenTask> open_tasks;
   size_t digest_allowance = 0;  ///< What this pass has left of kDigestedPerPass.

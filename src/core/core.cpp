@@ -191,6 +191,8 @@ class EndpointCore final : public Core {
     for (auto& [peer, known] : flows_by_peer_) known.takes_streams = false;
   }
 
+  Time polls_until() const override { return context_.polls_until; }
+
   bool is_pacing() const override {
     const Duration soon = std::min<Duration>(context_.settings.queue_budget / 16, std::chrono::milliseconds(1));
     // A send that the NIC expected may have been cancelled with its timer, so a timer must be due soon as well.

@@ -33,6 +33,8 @@ class Core : public Transport {
   /// Whether the caller may leave its sockets unread until the time that poll() returned. That is so when a paced batch
   /// is due within a small part of the queue budget, and it saves a wake-up for each arriving packet.
   virtual bool is_pacing() const = 0;
+  /// Until this time, a thread that has a core to spare should poll instead of sleeping.
+  virtual Time polls_until() const = 0;
 
   /// After poll() has thrown, returns whether the exception came from one of the application's callbacks.
   virtual bool take_application_threw() = 0;

@@ -53,7 +53,12 @@ class EventLoop::Implementation : private HeldEvents, public Reactor {
                                },
                            .on_release_due = [] {},
                            .fail = [this] { throw fail_streams(); },
-                           .serve_meanwhile = [this] { return serve_within_call(); }});
+                           .serve_meanwhile = [this] { return serve_within_call(); },
+                           // Messages that a timer sends would keep the loop polling, whether or not replies came.
+                           .on_sent =
+                               [this](Bytes unreceived) {
+                                 if (has_heard()) on_sent(unreceived, last_pass_);
+                               }});
   }
 
   /// Applies EventLoop::run()'s rules to the exceptions of `work`.
@@ -87,7 +92,6 @@ class EventLoop::Implementation : private HeldEvents, public Reactor {
   bool is_watched = false;  // The caller has asked for descriptor().
   std::atomic<bool> stopping = false;
   std::atomic<int> calls_of_stop = 0;  // Those under way. It is no mutex, so that a signal handler may stop the loop.
-  std::atomic<Time> awake_until;
 
  private:
   /// Serves the network if a pass is overdue, and leaves the callbacks listed. The call may come from a callback, since
@@ -149,7 +153,7 @@ void EventLoop::run() {
       loop.make_pass();
       if (loop.stopping.exchange(false)) return;
       if (loop.busy()) continue;
-      if (std::chrono::steady_clock::now() < loop.awake_until.load() && core_is_spare()) continue;
+      if (loop.expects_work_or_reply() && core_is_spare()) continue;
       loop.schedule();
       loop.poller().wait();
     }
@@ -182,9 +186,7 @@ void EventLoop::stop() {
   --loop.calls_of_stop;
 }
 
-void EventLoop::stay_awake(Duration time) {
-  implementation_->awake_until = std::chrono::steady_clock::now() + std::min(time, kForever);
-}
+void EventLoop::stay_awake(Duration time) { implementation_->stay_awake(time); }
 
 void EventLoop::post(std::function<void()> action) {
   implementation_->home().require_current();

@@ -51,8 +51,10 @@ bool queue(Access& access, State& state, Payload& message, Owner owner) {
   if (owner == Owner::application || Bytes(message.bytes.size()) > kSlowToFree)
     message.owner = state.reactor->deliveries().defer_release(std::move(message.owner));
   const bool is_queued = state.sending().send(std::move(message));
-  if (is_queued) access.will_await_releases(std::nullopt);
-  return is_queued;
+  if (!is_queued) return false;
+  access.will_await_releases(std::nullopt);
+  access.on_sent(state.open<SendStream>().unreceived());
+  return true;
 }
 
 bool send_to(State& state, Payload message, Owner owner, const Wait& wait) {

@@ -107,6 +107,7 @@ class ApplicationTransport::SendEnd final : public End<SendStream> {
                                  });
       }
       if (!calls_.send(std::move(message))) stream_->send({});  // The stream then throws its own refusal.
+      if (transport_.host_.on_sent) transport_.host_.on_sent(stream_->unreceived());
     });
   }
   void finish() override {

@@ -34,6 +34,8 @@ class ApplicationTransport final : public Transport {
     std::function<void(bool has_changed)> unlock;
     /// Any other host sets this, which is called between the parts of a long call. It must not call run_next().
     FolderDisk::Meanwhile serve_meanwhile;
+    /// This may be null. See Reactor::on_sent().
+    std::function<void(Bytes unreceived)> on_sent;
   };
 
   /// The core may be made later, and must be destroyed first, after drop_callbacks(). `disk` may be null.

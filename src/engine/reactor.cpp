@@ -108,6 +108,7 @@ void Reactor::serve_network() {
 }
 
 void Reactor::collect() {
+  has_heard_ = false;
   if (network_.follow_own_interface()) poller_.renew();
   if (lanes_.has_tasks()) {
     core_->set_time(clock_.now());
@@ -148,6 +149,20 @@ void Reactor::report_failures() noexcept {
 }
 
 bool Reactor::busy() const { return unread_ || due_ <= clock_.now() || lanes_.busy(); }
+
+// In slow motion a flow only seems fast.
+bool Reactor::expects_work() const {
+  const Time real = std::chrono::steady_clock::now();
+  return real < awake_until_.load() || (clock_.slow_motion() <= 1 && clock_.from_real(real) < core_->polls_until());
+}
+
+bool Reactor::expects_work_or_reply() {
+  return reply_polling_.polls(std::chrono::steady_clock::now()) || expects_work();
+}
+
+void Reactor::on_sent(Bytes unreceived, Time real) {
+  if (unreceived <= ReplyPolling::kMaxRequest) reply_polling_.on_request(real);
+}
 
 void Reactor::schedule(Time deadline) {
   if (local_peers_ && !local_peers_->may_sleep()) return poller_.wake();
@@ -198,6 +213,7 @@ void Reactor::take_in() {
 }
 
 void Reactor::ingest(const ReceivedBatch& batch, const BatchLoan& loan) {
+  has_heard_ = true;
   core_->ingest(clock_.now(), {batch.from, batch.arrived, batch.routers, batch.port, loan}, batch.datagrams,
                 batch.stride);
 }

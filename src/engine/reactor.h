@@ -8,6 +8,7 @@
 #include "core/core.h"
 #include "disk/folder_disk.h"
 #include "engine/application_transport.h"
+#include "engine/reply_polling.h"
 #include "lanes/lane_pool.h"
 #include "lanes/lane_reader.h"
 #include "os/poller.h"
@@ -45,8 +46,18 @@ class Reactor {
   void serve();
   /// As serve(), but leaves what was posted.
   void serve_network();
+  /// Whether the latest pass has taken in a datagram.
+  bool has_heard() const { return has_heard_; }
   /// Whether serve() has more to do at once.
   bool busy() const;
+  /// Whether work is due so soon that a thread with a spare core should serve again instead of sleeping.
+  bool expects_work() const;
+  /// The same, for a thread that the application waits for. It also polls for the reply to a request.
+  bool expects_work_or_reply();
+  /// Says that the application has queued a message on a stream, which now has `unreceived` on its way.
+  void on_sent(Bytes unreceived, Time real);
+  /// As EventLoop::stay_awake(). May be called from any thread.
+  void stay_awake(Duration time) { awake_until_ = std::chrono::steady_clock::now() + std::min(time, kForever); }
   /// Sets the poller to wake when the core next has work, or at `deadline` on the system's monotonic clock.
   void schedule(Time deadline = kNever);
 
@@ -83,7 +94,10 @@ class Reactor {
   ApplicationTransport application_{core_, disk_.get()};
   std::unique_ptr<Core> core_;
   Time due_{};
+  ReplyPolling reply_polling_;
+  std::atomic<Time> awake_until_;
   bool unread_ = false;
+  bool has_heard_ = false;
   bool posted_threw_ = false;
   const Error out_of_memory_{ErrorCode::system, "the endpoint ran out of memory"};
 };

@@ -213,11 +213,11 @@ void SharedReactor::sleep_on(const Poller& poller) {
 }
 
 bool SharedReactor::keeps_polling() {
-  if (real_now() >= awake_until_) return false;
+  const bool expects_work = server_ != nullptr ? reactor_->expects_work_or_reply() : reactor_->expects_work();
+  if (!expects_work || !may_poll()) return false;
   mutex_.unlock();
-  const bool is_spare = core_is_spare();
+  offer_core();
   mutex_.lock();
-  if (!is_spare) awake_until_ = {};
   return true;  // Another thread may have changed anything meanwhile.
 }
 

@@ -84,6 +84,8 @@ class SharedReactor : public std::enable_shared_from_this<SharedReactor> {
       purpose_ = std::max(purpose_, queue);
       bytes_ = bytes;
     }
+    /// As Reactor::on_sent().
+    void on_sent(Bytes unreceived) { shared_.reactor_->on_sent(unreceived, start_); }
 
    private:
     bool wait(Waiter& waiter);
@@ -139,7 +141,7 @@ class SharedReactor : public std::enable_shared_from_this<SharedReactor> {
 
   /// Use these under an Access too. The first two are as in EventLoop.
   void on_refusal(std::function<void(const Address&)> action) { reactor_->on_refusal(std::move(action)); }
-  void stay_awake(Duration time) { awake_until_ = std::chrono::steady_clock::now() + time; }
+  void stay_awake(Duration time) { reactor_->stay_awake(time); }
   /// As LanePool::expect_batches().
   void expect_batches(Duration time) { reactor_->expect_batches(time); }
   /// `action` is called in the handler of an exception that is about to stop the endpoint and fail its streams. It
@@ -209,7 +211,6 @@ class SharedReactor : public std::enable_shared_from_this<SharedReactor> {
   Time unread_since_;     // While it is paused: since when nobody has read or watched the socket.
   Time caught_up_at_;     // When a pass last left nothing unread or due.
   Time last_call_began_;  // That was before it waited for the lock.
-  Time awake_until_;
   std::function<void(const std::function<void()>&)> on_exception_;
   std::optional<Poller> external_;  // This watches the reactor for descriptor().
   bool external_is_signalled_ = false;

@@ -1,9 +1,9 @@
 // How many lanes an endpoint may use.
 #pragma once
 
-#include <filesystem>
 #include <optional>
 
+#include "os/cpu_quota.h"
 #include "taketurns/event_loop.h"
 
 namespace taketurns {
@@ -18,8 +18,6 @@ struct CoreBudget {
 };
 
 int cores_of_this_thread();
-/// The tightest CPU quota of the process's control groups and their ancestors. Tests give another `root`.
-std::optional<double> cpu_quota(const std::filesystem::path& root = "/");
 
 /// Throws Error(invalid_argument).
 int choose_lanes(const EndpointOptions& options, const CoreBudget& cores = CoreBudget::of_this_process());
