@@ -5,6 +5,8 @@ namespace taketurns {
 namespace {
 
 constexpr int kBatchesPerPoll = 4;
+// A fast flow may lead by this much even on a small queue budget, up to a quarter of its buffer.
+constexpr Duration kMaxFastLead = std::chrono::microseconds(200);
 
 void remove(Ring<Nic::Client*>& queue, const Nic::Client& client) {
   for (size_t left = queue.size(); left > 0; --left) {
@@ -13,6 +15,12 @@ void remove(Ring<Nic::Client*>& queue, const Nic::Client& client) {
 }
 
 }  // namespace
+
+Duration Nic::lead() const {
+  const Duration wanted = std::max(4 * clock_.lateness(), busy_lead());
+  if (buffer_ == Duration{}) return std::min(wanted, ahead_.blind_lead());
+  return std::min({std::max(wanted, fast_lead_), buffer_ / 4, std::max(ahead_.blind_lead(), kMaxFastLead)});
+}
 
 void Nic::request_send(Client& client, bool urgent) {
   if (!std::exchange(urgent ? client.urgent_ : client.waiting_, true)) (urgent ? urgent_ : waiting_).push_back(&client);

@@ -22,10 +22,12 @@ class Nic {
   };
 
   Nic(Clock& clock, const Params& params, Duration queue_budget)
-      : clock_(clock), ahead_(clock, params, queue_budget), wake_(clock, [] {}) {}
+      : clock_(clock), fast_lead_(params.fast_lead), ahead_(clock, params, queue_budget), wake_(clock, [] {}) {}
 
   /// How far a sender may run ahead of its pacer, to make up for late timers.
-  Duration lead() const { return std::min(std::max(4 * clock_.lateness(), busy_lead()), ahead_.blind_lead()); }
+  Duration lead() const;
+  /// A fast flow states its path's buffer, which then limits the lead in place of the queue budget.
+  void set_buffer(Duration buffer) { buffer_ = buffer; }
   SendAhead& ahead() { return ahead_; }
   /// Queues the client for on_can_send(). Urgent requests are served before all others.
   void request_send(Client& client, bool urgent);
@@ -52,10 +54,12 @@ class Nic {
   Time ready_at() const { return std::max(free_at_ - std::max(lead(), ahead_.lead()), ahead_.room_at()); }
 
   Clock& clock_;
+  const Duration fast_lead_;
   SendAhead ahead_;
   Timer wake_;  // This timer does nothing but cause another poll.
   Ring<Client*> waiting_;
   Ring<Client*> urgent_;
+  Duration buffer_{};  // Zero unless the latest flow to send was fast.
   Time free_at_;
   Time expected_;
 };

@@ -15,13 +15,14 @@ class Mltcp final : public Controller {
   void on_received(Bytes size, Time sent, Time now) override;
   void on_lost(Bytes size, Time sent, Time now) override;
   void on_spurious_loss(Time sent) override;
+  void on_nic_rate(Rate rate) override { setup_.nic_rate = rate; }
   Allowance allowance(Time now) const override;
   double weight() const override;
 
  private:
   static constexpr double kInitialPackets = 10;
 
-  const FlowSetup setup_;
+  FlowSetup setup_;
   FlowSample flow_;
   double packets_ = kInitialPackets;
   double slow_start_below_ = 1e18;

@@ -86,6 +86,12 @@ class EndpointCore final : public Core {
     return std::make_unique<Inbox>(context_, std::move(name), options, ephemeral_epoch_);
   }
 
+  void set_bids(const Bids& bids) override {
+    if (!(bids.each_flow > 0 && bids.each_flow <= 1 && bids.all_flows > 0))
+      throw Error(ErrorCode::invalid_argument, "bids must be above 0, and at most 1 for each flow");
+    context_.bursts.set_bids(bids);
+  }
+
   void declare_burst(Bytes size) override {
     if (size < Bytes(0)) throw Error(ErrorCode::invalid_argument, "a burst's size cannot be negative");
     context_.bursts.declare(size, now());

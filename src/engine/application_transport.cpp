@@ -272,4 +272,8 @@ void ApplicationTransport::declare_burst(Bytes size) {
   change([&] { core_->declare_burst(size); });
 }
 
+void ApplicationTransport::set_bids(const Bids& bids) {
+  change([&] { core_->set_bids(bids); });
+}
+
 }  // namespace taketurns

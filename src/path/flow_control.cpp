@@ -8,6 +8,9 @@ namespace {
 // About what one thread can seal and send. A flow whose thread is slower leaves no queue, and so is uncontended.
 constexpr Rate kRateOfOneLane = Rate::bits_per_second(15e9);
 
+// A fast sender polls for this long after it last had data to send, so a silent peer does not keep it awake.
+constexpr Duration kPollingLease = std::chrono::milliseconds(1);
+
 bool is_active(const FlowControl::Demand& demand) { return demand.has_data || demand.in_flight > Bytes(); }
 
 }  // namespace
@@ -23,7 +26,8 @@ FlowControl::FlowControl(Context& context, Rate nic_rate, Bytes packet, int rout
                                                     .nic_rate = nic_rate,
                                                     .nic_rate_is_stated = rate_is_stated_,
                                                     .queue_budget = context.settings.queue_budget,
-                                                    .routers = routers})),
+                                                    .routers = routers,
+                                                    .own_class = context.settings.own_class})),
       sizer_(context.platform.params),
       demand_{.packet = packet} {}
 
@@ -42,7 +46,10 @@ Duration FlowControl::grain() const {
 
 // Timers that are later still mean that the host is short of CPU, which fewer and larger batches relieve.
 Duration FlowControl::batch_grain() const {
-  return std::max(grain(), std::min(2 * context_.clock.lateness(), context_.nic.ahead().blind_lead()));
+  const Duration wanted = std::max(grain(), std::min(2 * context_.clock.lateness(), context_.nic.ahead().blind_lead()));
+  if (allowance_.buffer == Duration{}) return wanted;
+  // A batch lasts two grains.
+  return std::max(context_.platform.params.fast_batch_time / 2, std::min(wanted, allowance_.buffer / 16));
 }
 
 FlowSample FlowControl::sample() const {
@@ -55,7 +62,8 @@ FlowSample FlowControl::sample() const {
           .burst_number = context_.bursts.begun(),
           .grain = grain(),
           .reply_allowance = context_.nic.ahead().reply_allowance(),
-          .busy_flows = context_.bursts.busy_flows()};
+          .busy_flows = context_.bursts.busy_flows(),
+          .bid_part = context_.bursts.bid_part()};
 }
 
 void FlowControl::update(const Demand& demand) {
@@ -72,6 +80,8 @@ void FlowControl::update(const Demand& demand) {
   if (was_active || demand.has_data) last_active_ = now;
   if (!demand.has_data) return;
   allowance_ = controller_->allowance(now);
+  if (allowance_.wants_polling) context_.polls_until = now + kPollingLease;
+  context_.nic.set_buffer(allowance_.buffer);
   pacer_.set_rate(allowance_.rate, now);
   is_paced_ = !needs_no_pacing();
   send_ahead();

@@ -54,6 +54,8 @@ class FlowControl {
   void on_lost(Bytes size, Time sent) { controller_->on_lost(size, sent, context_.clock.now()); }
   void on_spurious_loss(Time sent) { controller_->on_spurious_loss(sent); }
   void on_receiver_overflow() { controller_->on_receiver_overflow(context_.clock.now()); }
+  /// Call this when the flow has gained or lost a NIC. The rate must be above zero.
+  void set_nic_rate(Rate rate) { controller_->on_nic_rate(nic_rate_ = rate); }
 
   const PathDelay& path() const { return path_; }
   Rate nic_rate() const { return nic_rate_; }
@@ -76,7 +78,7 @@ class FlowControl {
   bool watches_host_queue() const;
 
   Context& context_;
-  const Rate nic_rate_;
+  Rate nic_rate_;
   const bool rate_is_stated_;  // By the settings, or by a hardware driver.
   const BurstPart& part_;
   PathDelay path_;

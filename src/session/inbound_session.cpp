@@ -174,12 +174,22 @@ void InboundSession::acknowledge(const Address& from, Time arrived, const Arriva
     acks_.add_timing(packet.number, arrived);
     return reply_.set_now();
   }
+  earn_polling(Bytes(packet.sealed.size()));
   const uint8_t flags = packet.covered.header.packet.kind;
   if ((flags & kind::kTimed) != 0) {
     acks_.add_timing(packet.number, arrived);
     share_.on_batch(arrived);
   }
   reply_within((flags & kind::kAckNow) != 0 ? Duration{} : kMaxAckDelay);
+}
+
+// A receiver that sleeps lengthens a fast flow's round trip, and so its window. Only a sustained rate fills the bucket.
+void InboundSession::earn_polling(Bytes received) {
+  constexpr Duration kHalfBucket = 1ms;
+  const Time now = context_.clock.now();
+  const Duration earned = received / Rate::bits_per_second(1e9 * context_.platform.params.fast_gbits);
+  fast_until_ = std::min(std::max(fast_until_, now) + earned, now + 2 * kHalfBucket);
+  context_.polls_until = std::max(context_.polls_until, fast_until_ - kHalfBucket);
 }
 
 void InboundSession::on_frame(const Frame& frame) {

@@ -43,6 +43,7 @@ class InboundSession final : public InboxTable, private OpenTask::Owner {
   void transmit_reply(ByteSpan frames) override { transmit(frames, reply_to_); }
   void transmit(ByteSpan frames, const Address& to);
   void check_expiry();
+  void earn_polling(Bytes received);
 
   WindowAllocator::Share share_;
   bool window_owed_ = false;
@@ -58,6 +59,7 @@ class InboundSession final : public InboxTable, private OpenTask::Owner {
   AckTracker acks_;
   PacketNumber next_reply_ = 0;
   const Time opened_;
+  Time fast_until_;  // When a bucket that holds the bytes received, and leaks at a fast flow's least rate, is empty.
   Time last_heard_;
   bool is_closed_ = false;  // The initiator has sent a Close.
   Timer repeat_grant_;
