@@ -1,9 +1,21 @@
 #include "context/open_task.h"
 
 #include "base/despite_exceptions.h"
+#include "base/flagged_lines.h"
 #include "base/prefetch.h"
 
 namespace taketurns {
+
+bool Arrival::open(PacketKeys& keys) const {
+  Cipher& cipher = keys.cipher(number);
+  if (!is_watched) return cipher.open(number, bytes_of(covered), sealed, place);
+  alignas(kCacheLine) std::array<std::byte, kMaxBatchBytes> plain;
+  const size_t length = sealed.size() - kTagSize;
+  prefetch({place, length});
+  if (!cipher.open(number, bytes_of(covered), sealed, plain.data())) return false;
+  publish_lines(std::span(plain).first(length), place);
+  return true;
+}
 
 void OpenTask::begin(Owner& owner, LaneKeys& keys, const Address& from, Time arrived) {
   owner_ = &owner;
@@ -33,10 +45,7 @@ void OpenTask::run(LaneIndex lane) {
   prefetch(std::as_bytes(std::span(packets_)));
   for (; tried_ < packets_.size(); ++tried_) {
     Arrival& packet = packets_[tried_];
-    if (packet.kind == Arrival::Kind::reserved &&
-        !keys.cipher(packet.number).open(packet.number, bytes_of(packet.covered), packet.sealed, packet.place)) {
-      packet.kind = Arrival::Kind::forged;
-    }
+    if (packet.kind == Arrival::Kind::reserved && !packet.open(keys)) packet.kind = Arrival::Kind::forged;
   }
 }
 

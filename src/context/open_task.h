@@ -18,8 +18,12 @@ struct Arrival {
   PacketNumber number = 0;
   Kind kind = Kind::stored;
   DataContext covered{};  ///< Only a data packet has this.
-  ByteSpan sealed;        ///< These two are for a reserved packet.
+  ByteSpan sealed;        ///< These three are for a reserved packet.
   std::byte* place = nullptr;
+  bool is_watched = false;  ///< See Reassembly::places_lines().
+
+  /// Decrypts a data packet into `place`, and returns whether it is genuine. A watched place is untouched otherwise.
+  bool open(PacketKeys& keys) const;
 };
 
 /// Holds packets that arrived together, so that any lane can decrypt the reserved ones, which belong to one stream.

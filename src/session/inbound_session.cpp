@@ -84,7 +84,8 @@ bool InboundSession::on_data(const Address& from, PacketNumber number, ByteSpan 
   Arrival arrival{.number = number,
                   .covered = {header, slot.binding, message},
                   .sealed = packet.subspan(sizeof header),
-                  .place = reassembly.place_for(message, header.offset, length)};
+                  .place = reassembly.place_for(message, header.offset, length),
+                  .is_watched = reassembly.places_lines()};
 
   if (loan.owner && arrival.place != nullptr && length > 0) {
     if (!gathering(from, arrived).can_add(reassembly.pins())) openings_.back()->submit();
@@ -94,9 +95,12 @@ bool InboundSession::on_data(const Address& from, PacketNumber number, ByteSpan 
     task.add_reserved(arrival, loan, reassembly.pins());
     return true;
   }
-  std::byte* const place = arrival.place != nullptr ? arrival.place : context_.platform.network.batch_buffer().data();
-  if (!opener_.cipher(number).open(number, bytes_of(arrival.covered), arrival.sealed, place)) return false;
-  slot.inbox->on_fragment(message, header, {place, length});
+  if (arrival.place == nullptr) {
+    arrival.place = context_.platform.network.batch_buffer().data();
+    arrival.is_watched = false;
+  }
+  if (!arrival.open(opener_)) return false;
+  slot.inbox->on_fragment(message, header, {arrival.place, length});
   acknowledge_in_order(from, arrived, arrival);
   return true;
 }

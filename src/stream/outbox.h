@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/flagged_lines.h"
 #include "stream/burst_account.h"
 #include "stream/mutual_waits.h"
 #include "stream/send_queue.h"
@@ -52,6 +53,10 @@ class Outbox final : public SendStream, public StreamEnd {
   void on_frame(const Detached& detached);
   void on_frame(const Reset& reset);
 
+  /// See Reassembly::place_whole_lines(). Call it before the first message.
+  void send_whole_lines() { sends_lines_ = true; }
+  /// How much of this room a fragment may fill, unless it ends its message.
+  uint32_t usable(uint32_t room) const { return sends_lines_ ? whole_lines(room) : room; }
   /// Returns the next fragment that may be sent, if any.
   std::optional<Fragment> peek(uint32_t max_length) {
     return is_verified() && !queue_.contradicts_known_prefix() ? queue_.peek(max_length, credit_) : std::nullopt;
@@ -169,6 +174,7 @@ class Outbox final : public SendStream, public StreamEnd {
 
   StreamFlow& flow_;
   const bool urgent_;
+  bool sends_lines_ = false;
   const bool awaits_confirmation_;
   SendQueue queue_;
   BurstAccount burst_;

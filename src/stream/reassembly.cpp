@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/flagged_lines.h"
 #include "base/streaming_copy.h"
 
 namespace taketurns {
@@ -16,6 +17,12 @@ void require_room(size_t length, size_t room) {
   if (length <= room) return;
   throw Error(ErrorCode::message_too_large,
               fmt::format("a message has {} bytes, and the receiver has room for {}", length, room));
+}
+
+size_t last_line_of(ByteSpan message) { return message.empty() ? 0 : whole_lines(message.size() - 1); }
+
+bool is_whole_lines(uint64_t begin, uint64_t end, ByteSpan message) {
+  return begin == whole_lines(begin) && (end == whole_lines(end) || end == message.size());
 }
 
 }  // namespace
@@ -49,6 +56,10 @@ bool Reassembly::continue_post() {
   Partial& partial = partials_[index];
   const bool is_whole = partial.prefix == partial.buffer.size();
   if (!partial.storage || partial.was_withdrawn || is_whole || partial.buffer.size() > buffer.size()) return false;
+  if (places_lines_) {
+    move_lines(partial, buffer.data());
+    return false;
+  }
   if (copy_slice(partial, buffer.data())) return true;
   pins_.wait_for(handed_over_.messages + index, handed_over_.messages + index + 1);
   move_arrived(partial, buffer.data());
@@ -106,12 +117,34 @@ void Reassembly::move_arrived(Partial& partial, std::byte* to) {
   partial.buffer = {to, partial.buffer.size()};
 }
 
+void Reassembly::store_lines(Partial& partial, uint64_t offset, ByteSpan bytes) {
+  const size_t last_line = last_line_of(partial.buffer);
+  if (!bytes.empty() && offset + bytes.size() > last_line) {
+    if (!partial.last_line) partial.last_line = std::make_shared_for_overwrite<std::byte[]>(kFlaggedLine);
+    std::ranges::copy(bytes.subspan(last_line - offset), partial.last_line.get());
+    bytes = bytes.first(last_line - offset);
+  }
+  publish_lines(bytes, partial.buffer.data() + offset);
+}
+
+void Reassembly::move_lines(Partial& partial, std::byte* to) {
+  partial.reserved_in_former = partial.reserved;
+  partial.former_storage = std::move(partial.storage);
+  const ByteSpan former = std::exchange(partial.buffer, {to, partial.buffer.size()});
+  store_lines(partial, 0, former.first(partial.prefix));
+  for (const auto& [begin, end] : partial.beyond.ranges())
+    store_lines(partial, begin, former.subspan(begin, end - begin));
+  if (partial.reserved.empty()) partial.former_storage.reset();
+}
+
 std::byte* Reassembly::place_for(uint64_t message, uint32_t offset, size_t length) {
   const uint64_t index = message - handed_over_.messages;
   const uint64_t end = uint64_t{offset} + length;
   // Until a genuine fragment has given the message's length, any byte of a posted buffer may lie past its end.
   if (index >= partials_.size() || !partials_[index].started) return nullptr;
   const Partial& partial = partials_[index];
+  if (places_lines_ && (!is_whole_lines(offset, end, partial.buffer) || end > last_line_of(partial.buffer)))
+    return nullptr;
   const bool vacant = offset >= partial.prefix && end <= partial.buffer.size() && !partial.beyond.overlaps(offset, end);
   return vacant ? partial.buffer.data() + offset : nullptr;
 }
@@ -129,13 +162,16 @@ bool Reassembly::is_reserved(uint64_t message, uint32_t offset, size_t length) c
 ByteSpan Reassembly::end_reservation(uint64_t message, uint32_t offset, size_t length) {
   Partial& partial = partials_[message - handed_over_.messages];
   partial.reserved.erase(offset, offset + length);
-  return partial.buffer.subspan(offset, length);
+  if (!partial.reserved_in_former.overlaps(offset, offset + length)) return partial.buffer.subspan(offset, length);
+  partial.reserved_in_former.erase(offset, offset + length);
+  return {&partial.former_storage[offset], length};
 }
 
 void Reassembly::cancel_reservations() {
   if (pins_.empty()) return;
   pins_.revoke_all();
-  for (size_t index = 0; index < partials_.size(); ++index) partials_[index].reserved = {};
+  for (size_t index = 0; index < partials_.size(); ++index)
+    partials_[index].reserved = partials_[index].reserved_in_former = {};
 }
 
 void Reassembly::add(uint64_t message, const DataHeader& header, ByteSpan bytes) {
@@ -147,12 +183,15 @@ void Reassembly::add(uint64_t message, const DataHeader& header, ByteSpan bytes)
   while (partials_.size() <= index) partials_.push_back({});
   Partial& partial = partials_[index];
   if (!partial.started) start(partial, index, header);
-  if (header.message_length != partial.buffer.size() || end > partial.buffer.size()) {
+  if (header.message_length != partial.buffer.size() || end > partial.buffer.size() ||
+      (places_lines_ && !is_whole_lines(header.offset, end, partial.buffer))) {
     throw Error(ErrorCode::incompatible, "a fragment does not fit its message");
   }
   assert(!is_reserved(message, header.offset, bytes.size()));
   std::byte* place = partial.buffer.data() + header.offset;
-  if (place != bytes.data()) {
+  if (place != bytes.data() && places_lines_ && !partial.storage) {
+    store_lines(partial, header.offset, bytes);
+  } else if (place != bytes.data()) {
     // A digest reads the bytes at once, so they must then stay in the cache.
     const bool bypasses_cache = !function_ && (outgrows_cache_ || partial.buffer.size() >= kLargerThanCache);
     bypasses_cache ? streaming_copy(bytes, place) : void(std::copy(bytes.begin(), bytes.end(), place));
@@ -207,8 +246,11 @@ Message Reassembly::take() {
   posted_in_a_row_ = 0;
   if (!posted_.empty()) {
     const std::span<std::byte> buffer = posted_.pop_front();
-    if (partial.storage) {  // It was whole before the buffer was posted.
-      require_room(partial.buffer.size(), buffer.size());
+    require_room(partial.buffer.size(), buffer.size());
+    if (places_lines_ && !partial.storage) {
+      partial.buffer = {partial.last_line.get(), partial.buffer.size() - last_line_of(partial.buffer)};
+      partial.storage = std::move(partial.last_line);
+    } else if (!places_lines_ && partial.storage) {  // It was whole before the buffer was posted.
       move_arrived(partial, buffer.data());
       partial.storage.reset();
     }

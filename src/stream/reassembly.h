@@ -24,8 +24,15 @@ class Reassembly {
   Bytes arrived() const;
   bool has_message() const { return whole_.messages > handed_over_.messages; }
 
-  /// Returns where a fragment can be decrypted in place, or null. The bytes there are still missing, so a forged packet
-  /// does no harm: the genuine one will overwrite it.
+  /// Says that a device reads the posted buffers while they fill. They then get only genuine fragments of whole lines,
+  /// through publish_lines(), and never a message's last line. So a taken message's payload is only its part that is
+  /// not in the posted buffer yet, which ends it. The stream must be ephemeral, its buffers cannot be withdrawn, and
+  /// its sender needs Outbox::send_whole_lines().
+  void place_whole_lines() { places_lines_ = true; }
+  bool places_lines() const { return places_lines_; }
+
+  /// Returns where a fragment belongs, or null if only add() can put it there. The bytes there are still missing, so
+  /// unless places_lines(), a forged packet may be decrypted into them: the genuine one will overwrite it.
   std::byte* place_for(uint64_t message, uint32_t offset, size_t length);
   /// Takes a genuine fragment, and copies it unless it is in its place. Throws Error if its message cannot be held.
   void add(uint64_t message, const DataHeader& header, ByteSpan bytes);
@@ -34,7 +41,7 @@ class Reassembly {
   void reserve(uint64_t message, uint32_t offset, size_t length);
   /// Whether any of these bytes are reserved for a task. If so, nothing may be added there.
   bool is_reserved(uint64_t message, uint32_t offset, size_t length) const;
-  /// Ends a reservation whose task has run, and whose pin is still held. Returns the bytes, which may have moved.
+  /// Ends a reservation whose task has run, and whose pin is still held. Returns where its bytes are now, for add().
   ByteSpan end_reservation(uint64_t message, uint32_t offset, size_t length);
   /// Waits for the tasks, and revokes their pins.
   void cancel_reservations();
@@ -66,6 +73,10 @@ class Reassembly {
     uint64_t prefix = 0;                   // All the bytes below this offset have arrived.
     RangeSet beyond;                       // These ranges above the prefix have arrived too.
     RangeSet reserved;
+    // Under places_lines(), what was reserved when the message moved to a posted buffer stays behind for its tasks.
+    std::shared_ptr<std::byte[]> former_storage;
+    RangeSet reserved_in_former;
+    std::shared_ptr<std::byte[]> last_line;
     bool was_withdrawn = false;  // It stays in `storage` until it is taken, or each deadline would copy it twice.
     std::shared_ptr<std::byte[]> next_storage;  // The place that it is being withdrawn to.
     uint64_t copied = 0;                        // So much of the prefix is in its next place already.
@@ -79,12 +90,15 @@ class Reassembly {
   bool is_in_posted_buffer(size_t index) const { return partials_[index].started && !partials_[index].storage; }
   std::byte* next_storage_of(size_t index);
   void move_to_storage(size_t index);
+  static void store_lines(Partial& partial, uint64_t offset, ByteSpan bytes);
+  static void move_lines(Partial& partial, std::byte* to);
   void advance_whole();
 
   Ring<Partial> partials_;  // Index 0 of this and of `posted_` is the message at `handed_over_`.
   Ring<std::span<std::byte>> posted_;
   size_t posted_in_a_row_ = 0;   // Bytes posted since a message was last taken.
   bool outgrows_cache_ = false;  // So much was posted at once that the application cannot read it from the cache.
+  bool places_lines_ = false;
   Cursor handed_over_;
   Cursor whole_;           // The end of the consecutive messages that are complete.
   uint64_t digested_ = 0;  // How many bytes of the message after `whole_` have been digested.
