@@ -1,11 +1,15 @@
 taketurns_nccl_plugin(trace trace_plugin.cpp)
 target_link_libraries(nccl_net_trace PRIVATE ${CMAKE_DL_LIBS})
 
-taketurns_nccl_plugin(tcp tcp_plugin.cpp)
-target_link_libraries(nccl_net_tcp PRIVATE taketurns_endpoint)
+find_package(OpenSSL REQUIRED)
+foreach(name tcp tls)
+  taketurns_nccl_plugin(${name} tcp_plugin.cpp)
+  target_compile_definitions(nccl_net_${name} PRIVATE WITH_TLS=$<IF:$<STREQUAL:${name},tls>,true,false>)
+  target_link_libraries(nccl_net_${name} PRIVATE taketurns_endpoint OpenSSL::SSL)
+endforeach()
 
 find_package(CLI11 REQUIRED)
 add_executable(nccl_bench main.cpp)
 target_include_directories(nccl_bench PRIVATE ${PROJECT_SOURCE_DIR}/bindings ${test_folders})
 target_link_libraries(nccl_bench PRIVATE taketurns_endpoint CLI11::CLI11 ${CMAKE_DL_LIBS})
-add_dependencies(nccl_bench nccl_net_taketurns nccl_net_tcp)
+add_dependencies(nccl_bench nccl_net_taketurns nccl_net_tcp nccl_net_tls)

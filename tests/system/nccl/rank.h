@@ -83,13 +83,8 @@ inline void shell(const std::string& commands) {
   if (std::system(script.c_str()) != 0) throw std::runtime_error("failed: " + commands);
 }
 
-/// Adds a connection each way to the other rank, which does the same.
-inline void connect_both_ways(const Net& net, const Bootstrap& other, Channels& channels,
-                              const Channel::Options& options = {}, int device = 0) {
-  HandleBytes own;
-  void* listener = net.listen(own, device);
-  other.send(own);
-  HandleBytes theirs = other.receive();
+/// Returns the sender and the receiver, and closes the listener.
+inline std::pair<void*, void*> connect_and_accept(const Net& net, HandleBytes theirs, void* listener, int device = 0) {
   void *sender = nullptr, *receiver = nullptr;
   while (sender == nullptr || receiver == nullptr) {
     if (sender == nullptr) sender = net.try_connect(theirs, device);
@@ -97,6 +92,17 @@ inline void connect_both_ways(const Net& net, const Bootstrap& other, Channels& 
     std::this_thread::yield();
   }
   net.close_listener(listener);
+  return {sender, receiver};
+}
+
+/// Adds a connection each way to the other rank, which does the same.
+inline void connect_both_ways(const Net& net, const Bootstrap& other, Channels& channels,
+                              const Channel::Options& options = {}, int device = 0) {
+  HandleBytes own;
+  void* listener = net.listen(own, device);
+  other.send(own);
+  const HandleBytes theirs = other.receive();
+  const auto [sender, receiver] = connect_and_accept(net, theirs, listener, device);
   const auto seed = [](const HandleBytes& handle) {
     return std::hash<std::string_view>()({reinterpret_cast<const char*>(&handle), sizeof handle});
   };
