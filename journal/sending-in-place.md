@@ -62,3 +62,18 @@ before and after. [A second cipher](second-cipher.md) did more there.
 Several threads for one stream. The sender spends about half its time in the cipher and the receiver a little more, so
 helper threads at both ends might reach 35 to 40 Gbit/s, and would put locks into the core. Endpoints share nothing, so
 splitting a burst over several of them passes that with no new code.
+
+## Removed
+
+Splicing was later timed again, with OCB as the cipher and on Linux 7.3, and no longer paid. On a busy Zen 5, copying gave 1.05 times the rate
+of splicing for a stream and 1.08 for the NCCL plugin, in paired runs. On a quiet Zen 3 the two ran by turns, three times on each of two pairs of cores.
+Each figure is the median of five bursts of 1 GB on one lane, in Gbit/s.
+
+| MTU | splicing | copying |
+| --- | --- | --- |
+| 1,500 | 18.8, 18.1, 17.4, 17.6, 18.4, 17.5 | 18.1, 17.3, 18.4, 16.9, 18.5, 17.3 |
+| 9,000 | 21.7, 20.7, 19.5, 13.8, 20.6, 19.0 | 22.3, 20.6, 15.8, 21.9, 18.7, 21.1 |
+
+The likely reason is that the cipher writes to a cold pool what the kernel would have copied to cold pages, and a batch takes three system
+calls in place of one. So the pipe, the pool of 32 MB and the loans of its buffers are gone. Zero-copy sending from a small registered pool
+may pay on a real NIC, which loopback cannot show.

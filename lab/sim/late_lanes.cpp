@@ -16,7 +16,11 @@ class SimulatedTransmitter final : public Transmitter {
   // Not the Network's buffer, which the core may be using when it waits for a task.
   std::byte* buffer(LaneIndex /*lane*/) override { return buffer_.data(); }
   Time transmit(ByteSpan datagrams, size_t stride, std::atomic<Time>& sent) override {
-    return sent = network_.transmit_lent(from_, to_, datagrams, stride);
+    const auto batch = std::span(buffer_).first(datagrams.size());
+    std::ranges::swap_ranges(batch, network_.batch_buffer());
+    const Time time = sent = network_.transmit(from_, to_, batch.size(), stride);
+    std::ranges::swap_ranges(batch, network_.batch_buffer());
+    return time;
   }
   void finish() noexcept override {}
 

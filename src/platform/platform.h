@@ -75,14 +75,6 @@ class Network {
   virtual std::optional<uint16_t> number_of(PortIndex /*port*/, const Address& /*peer*/) { return std::nullopt; }
   /// Closes a port other than the listening one. The next use of its index opens another, with a different number.
   virtual void close_port(PortIndex /*port*/) {}
-  /// Returns a buffer of kMaxBatchBytes for a zero-copy send, or null. The kernel may read it while the batch is in
-  /// flight, so it must be given back only once its packets are received or lost.
-  virtual std::byte* lend_buffer() { return nullptr; }
-  /// As transmit(), for the start of a lent buffer.
-  virtual Time transmit_lent(PortIndex /*from*/, const Address& /*to*/, ByteSpan /*datagrams*/, size_t /*stride*/) {
-    return {};
-  }
-  virtual void give_back(std::byte* /*buffer*/) {}
   /// A platform with lanes must provide it.
   virtual std::unique_ptr<Transmitter> make_transmitter() { return nullptr; }
   /// These return the MTU and the NIC's rate on the route to `peer`. They are used where the Settings state none.

@@ -5,9 +5,6 @@
 namespace taketurns {
 namespace {
 
-// A zero-copy send takes more system calls, so it is used only for batches of at least this size.
-constexpr size_t kMinLoan = 32 << 10;
-
 /// Computes the offsets of the packets in a batch. The kernel cuts a batch into datagrams of one size, of which only
 /// the last may be shorter. So a short packet ends the batch unless another packet can fill the rest of its datagram.
 class Layout {
@@ -57,7 +54,6 @@ BatchWriter::BatchWriter(Context& context, const Address& peer, SessionId sessio
 
 BatchWriter::~BatchWriter() {
   for (SendTask* task : tasks_) context_.send_tasks.retire(*task);
-  give_back_below(UINT64_MAX);
 }
 
 BatchWriter::Sent BatchWriter::send(Route route, Outbox& outbox, Bytes budget, bool may_use_lanes,
@@ -75,8 +71,7 @@ BatchWriter::Sent BatchWriter::send(Route route, Outbox& outbox, Bytes budget, b
   const size_t expected = std::min(limit, queue.bytes_from(*next));
   Lanes* const lanes = uses_gso && may_use_lanes ? context_.platform.lanes : nullptr;
   SendTask* const task = lanes != nullptr && lanes->wants(Bytes(expected)) ? &begin_task() : nullptr;
-  std::byte* const loan = task == nullptr && uses_gso && expected >= kMinLoan ? network_.lend_buffer() : nullptr;
-  std::byte* const out = loan != nullptr ? loan : network_.batch_buffer().data();
+  std::byte* const out = network_.batch_buffer().data();
 
   Layout layout(stride, limit);
   size_t on_wire = 0;
@@ -107,14 +102,11 @@ BatchWriter::Sent BatchWriter::send(Route route, Outbox& outbox, Bytes budget, b
   }
 
   if (!uses_gso) return {transmit_singly(port, layout.length(), stride), Bytes(on_wire)};
-  if (loan != nullptr) loans_.push_back({loan, recovery_.next_number() - 1});
   if (task != nullptr) {
     task->submit(port, peer_, layout.length(), stride);
     return {context_.clock.now(), Bytes(on_wire), true};
   }
-  const Time sent = loan != nullptr ? network_.transmit_lent(port, peer_, {loan, layout.length()}, stride)
-                                    : network_.transmit(port, peer_, layout.length(), stride);
-  return {sent, Bytes(on_wire)};
+  return {network_.transmit(port, peer_, layout.length(), stride), Bytes(on_wire)};
 }
 
 // Returns the send time of the last datagram, because that is the one whose arrival the responder times.
@@ -168,10 +160,6 @@ void BatchWriter::on_finished(SendTask& task) {
   std::erase(tasks_, &task);
   context_.send_tasks.retire(task);
   mtu_.on_sent();
-}
-
-void BatchWriter::give_back_below(PacketNumber number) {
-  while (!loans_.empty() && loans_.front().last_packet < number) network_.give_back(loans_.pop_front().buffer);
 }
 
 }  // namespace taketurns

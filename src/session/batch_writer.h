@@ -37,20 +37,12 @@ class BatchWriter final : private SendTask::Owner {
   Sent send(Route route, Outbox& outbox, Bytes budget, bool may_use_lanes, const AsksForAck& asks_for_ack);
   /// Gives LossRecovery the actual send times of batches that lanes have sent but not yet reported.
   void note_departures();
-  /// Returns to the network the buffers whose packets have all been received or lost.
-  void give_back_settled() { give_back_below(recovery_.settled_below()); }
 
  private:
-  struct Loan {
-    std::byte* buffer = nullptr;
-    PacketNumber last_packet = 0;
-  };
-
   SendTask& begin_task();
   PlannedPacket plan(Outbox& outbox, const Fragment& fragment, uint8_t flags) const;
   void on_finished(SendTask& task) override;
   Time transmit_singly(PortIndex port, size_t length, size_t stride);
-  void give_back_below(PacketNumber number);
 
   Context& context_;
   Network& network_;
@@ -61,7 +53,6 @@ class BatchWriter final : private SendTask::Owner {
   LossRecovery& recovery_;
   MtuDiscovery& mtu_;
   FlowStatistics& totals_;
-  Ring<Loan> loans_;
   std::vector<SendTask*> tasks_;
 };
 

@@ -247,7 +247,6 @@ void OutboundSession::reschedule() {
   // The window is sized for the shortest path, and so excludes what takes a longer one.
   const Bytes in_window = recovery_.in_flight() - recovery_.urgent_in_flight() - recovery_.on_detours();
   assert(recovery_.urgent_in_flight() >= Bytes() && recovery_.on_detours() >= Bytes() && in_window >= Bytes());
-  writer_.give_back_settled();
   schedule_base_rtt_probe();
   const Time now = context_.clock.now();
   has_bulk_ = next_sender(false) != nullptr;

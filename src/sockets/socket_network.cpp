@@ -97,7 +97,7 @@ PortIndex SocketNetwork::socket_toward(const Address& peer, PortIndex port, Time
   return ports_.limit() == 1 ? ports_.twin_at(*source) : SourcePorts::routed_twin(port);
 }
 
-Time SocketNetwork::send(Send how, PortIndex from, Address to, ByteSpan datagrams, size_t stride, int dscp) {
+Time SocketNetwork::send(PortIndex from, Address to, ByteSpan datagrams, size_t stride, int dscp) {
   const Time now = std::chrono::steady_clock::now();
   to = zones_.current(to, now);
   from = socket_toward(to, from, now);
@@ -107,18 +107,18 @@ Time SocketNetwork::send(Send how, PortIndex from, Address to, ByteSpan datagram
   const TxOptions tx{egress_.interface_toward(to, now), dscp};
   // The clock is read first, since on loopback the batch gets its receive timestamp before the call returns.
   const Time sent = clock_.now();
-  (source->*how)(to, datagrams, stride, tx);
+  source->send(to, datagrams, stride, tx);
   exceeded_mtu_ = source->exceeded_mtu();
   may_hold_unsent_[from] = true;
   return sent;
 }
 
 Time SocketNetwork::transmit(PortIndex from, const Address& to, size_t length, size_t stride) {
-  return send(&UdpSocket::send, from, to, batch_buffer().first(length), stride);
+  return send(from, to, batch_buffer().first(length), stride);
 }
 
 void SocketNetwork::transmit_reply(const Address& to, size_t length, int dscp) {
-  send(&UdpSocket::send, kListeningPort, to, batch_buffer().first(length), length, dscp);
+  send(kListeningPort, to, batch_buffer().first(length), length, dscp);
 }
 
 std::optional<uint16_t> SocketNetwork::number_of(PortIndex port, const Address& peer) {
@@ -146,16 +146,6 @@ TransmitQueue SocketNetwork::transmit_queue() {
   }
   // Only half of the buffer counts, because Egress starts to refuse packets beyond that.
   return {.size = total, .capacity = total + socket().send_capacity() * 0.5 - fullest, .measured = clock_.now()};
-}
-
-// Splicing corks the socket, so a lane's concurrent batch would be appended to the open datagram.
-std::byte* SocketNetwork::lend_buffer() {
-  if (in_lanes_ > Bytes()) return nullptr;
-  return pool_.take(std::chrono::steady_clock::now());
-}
-
-Time SocketNetwork::transmit_lent(PortIndex from, const Address& to, ByteSpan datagrams, size_t stride) {
-  return send(&UdpSocket::send_in_place, from, to, datagrams, stride);
 }
 
 std::optional<HostRoute> SocketNetwork::route_toward(const Address& peer) {

@@ -5,7 +5,6 @@
 #include <map>
 #include <memory>
 
-#include "os/page_pool.h"
 #include "os/transport_clock.h"
 #include "platform/platform.h"
 #include "sockets/egress.h"
@@ -50,9 +49,6 @@ class SocketNetwork final : public Network {
   std::optional<uint16_t> number_of(PortIndex port, const Address& peer) override;
   bool needs_other_port(const Address& peer) override;
   void close_port(PortIndex port) override;
-  std::byte* lend_buffer() override;
-  Time transmit_lent(PortIndex from, const Address& to, ByteSpan datagrams, size_t stride) override;
-  void give_back(std::byte* buffer) override { pool_.give_back(buffer); }
   std::unique_ptr<Transmitter> make_transmitter() override;
   Bytes mtu_toward(const Address& peer) override;
   Rate nic_rate_toward(const Address& peer) override;
@@ -75,9 +71,8 @@ class SocketNetwork final : public Network {
   };
   class LaneTransmitter;
 
-  using Send = bool (UdpSocket::*)(const Address&, ByteSpan, size_t, TxOptions);
   PortIndex socket_toward(const Address& peer, PortIndex port, Time now);
-  Time send(Send how, PortIndex from, Address to, ByteSpan datagrams, size_t stride, int dscp = 0);
+  Time send(PortIndex from, Address to, ByteSpan datagrams, size_t stride, int dscp = 0);
   std::optional<ReceivedBatch> by_own_clock(std::optional<ReceivedBatch> batch) const;
   std::optional<HostRoute> route_toward(const Address& peer);
 
@@ -89,7 +84,6 @@ class SocketNetwork final : public Network {
   bool exceeded_mtu_ = false;
   TransportClock clock_;
   std::unique_ptr<Buffers> buffers_ = std::make_unique_for_overwrite<Buffers>();
-  PagePool pool_;
   std::array<std::unique_ptr<LaneBuffer>, kMaxLanes> lane_buffers_;  // Each lane makes its own.
   Bytes in_lanes_;  // Bytes that are prepared for lanes, and may not have reached a socket yet.
   std::bitset<SourcePorts::kMaxSockets> may_hold_unsent_;  // A set bit implies that the socket is open.

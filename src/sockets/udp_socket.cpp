@@ -168,37 +168,6 @@ void UdpSocket::finish(const PreparedSend& prepared) {
   exceeded_mtu_ = prepared.failure == EMSGSIZE;
 }
 
-bool UdpSocket::send_in_place(const Address& to, ByteSpan datagrams, size_t stride, TxOptions tx) {
-  exceeded_mtu_ = false;
-  const Time now = std::chrono::steady_clock::now();
-  if (kernel_segments_ && now >= pipe_->use_again) {
-    if (splice_batch(origin_for(to, tx), to, datagrams, stride)) return true;
-    *pipe_ = {.use_again = now + std::chrono::milliseconds(100)};  // It may hold a part of the batch.
-  }
-  return send(to, datagrams, stride, tx);
-}
-
-// splice() takes no address, so an empty send opens the datagram first. It names a segment size even for one segment,
-// or the kernel would checksum the pages itself.
-bool UdpSocket::splice_batch(Origin origin, const Address& to, ByteSpan datagrams, size_t segment) {
-  if (!pipe_->in) {
-    int ends[2];
-    if (pipe2(ends, O_CLOEXEC | O_NONBLOCK) != 0) return false;
-    pipe_->out = Descriptor(ends[0]);
-    pipe_->in = Descriptor(ends[1]);
-  }
-  const auto length = static_cast<ssize_t>(datagrams.size());
-  const iovec pages{const_cast<std::byte*>(datagrams.data()), datagrams.size()};
-  if (vmsplice(pipe_->in.get(), &pages, 1, SPLICE_F_NONBLOCK) != length) return false;
-  if (send_once(origin, to, {}, segment, MSG_MORE) != 0) return false;
-  const ssize_t spliced =
-      TEMP_FAILURE_RETRY(splice(pipe_->out.get(), nullptr, socket_.get(), nullptr, length, SPLICE_F_NONBLOCK));
-  if (spliced == length) return true;
-  errors_->may_wait = true;
-  set_option(socket_, SOL_UDP, UDP_CORK, 0);  // Ends the datagram, if it is still open, or the next would join it.
-  return false;
-}
-
 int UdpSocket::send_batch(Origin origin, const Address& to, std::span<const iovec> pieces, size_t stride) const {
   if (is_one_datagram(pieces, stride)) return send_once(origin, to, pieces, 0);
   if (kernel_segments_) {
@@ -229,12 +198,11 @@ int UdpSocket::send_singly(Origin origin, const Address& to, std::span<const iov
   return length > 0 ? send_once(origin, to, {datagram, count}, 0) : 0;
 }
 
-int UdpSocket::send_once(Origin origin, const Address& to, std::span<const iovec> pieces, size_t segment,
-                         int flags) const {
+int UdpSocket::send_once(Origin origin, const Address& to, std::span<const iovec> pieces, size_t segment) const {
   MessageParts parts;
   const msghdr message = parts.for_sending(family_, origin, to, pieces, segment);
   const auto attempt = [&] {
-    return TEMP_FAILURE_RETRY(options_.send_message(socket_.get(), &message, flags)) >= 0 ? 0 : errno;
+    return TEMP_FAILURE_RETRY(options_.send_message(socket_.get(), &message, 0)) >= 0 ? 0 : errno;
   };
   const int failure = attempt();
   if (failure == 0 || !errors_->are_reported) return failure;

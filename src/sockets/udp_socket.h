@@ -36,7 +36,7 @@ struct TxOptions {
   int dscp = 0;
 };
 
-/// Other threads may call only send_prepared() and read(). They must not call the first during send_in_place().
+/// Other threads may call only send_prepared() and read().
 class UdpSocket {
  public:
   /// Room for any batch that the kernel hands over by default.
@@ -94,9 +94,6 @@ class UdpSocket {
   bool send(const Address& to, ByteSpan datagrams, size_t stride, TxOptions tx = {});
   /// As above, for bytes in up to 1,024 pieces, whose boundaries need not match those of the datagrams.
   bool send(const Address& to, std::span<const iovec> pieces, size_t stride, TxOptions tx = {});
-  /// A zero-copy send(). The kernel keeps the caller's pages, and reads them for as long as the datagrams are in this
-  /// host. Where that is not possible, it copies. The bytes must lie within 16 pages.
-  bool send_in_place(const Address& to, ByteSpan datagrams, size_t stride, TxOptions tx = {});
 
   /// send() in three steps, of which any thread may take the second.
   PreparedSend prepare(const Address& to, TxOptions tx) const;
@@ -110,10 +107,9 @@ class UdpSocket {
   /// The next batch, in `buffer`, or nothing if none waits. One that does not fit is dropped.
   std::optional<ReceivedBatch> receive(std::span<std::byte> buffer);
 
-  /// Shares `other`'s splice pipe, arrival clock and refusal callback. Sockets that one thread serves need only one
-  /// pipe, and their arrival times must be comparable.
+  /// Shares `other`'s arrival clock and refusal callback. The arrival times of sockets that one thread serves must be
+  /// comparable.
   void join(const UdpSocket& other) {
-    pipe_ = other.pipe_;
     arrivals_ = other.arrivals_;
     if (other.on_refusal_) on_refusal(other.on_refusal_);
   }
@@ -134,13 +130,6 @@ class UdpSocket {
   int send_batch(Origin origin, const Address& to, std::span<const iovec> pieces, size_t stride) const;
 
  private:
-  /// Zero-copy sends splice their pages through this pipe.
-  struct Pipe {
-    Descriptor out;
-    Descriptor in;
-    Time use_again{};
-  };
-
   /// The kernel queues errors for the socket, and fails the next call of any thread.
   struct Errors {
     std::atomic<bool> are_reported = false;
@@ -151,9 +140,8 @@ class UdpSocket {
   Origin origin_for(const Address& to, TxOptions tx) const;
   void read_errors();
   // These return 0 or an errno.
-  int send_once(Origin origin, const Address& to, std::span<const iovec> pieces, size_t segment, int flags = 0) const;
+  int send_once(Origin origin, const Address& to, std::span<const iovec> pieces, size_t segment) const;
   int send_singly(Origin origin, const Address& to, std::span<const iovec> pieces, size_t stride) const;
-  bool splice_batch(Origin origin, const Address& to, ByteSpan datagrams, size_t segment);
   void compare_clocks(Time asked);
   std::optional<ReceivedBatch> describe(msghdr& message, size_t length);
 
@@ -169,7 +157,6 @@ class UdpSocket {
   bool exceeded_mtu_ = false;
   ReplySources reply_sources_;
   bool kernel_segments_ = false;
-  std::shared_ptr<Pipe> pipe_ = std::make_shared<Pipe>();
   std::function<void(const Address&)> on_refusal_;
   std::unique_ptr<Errors> errors_ = std::make_unique<Errors>();
   std::shared_ptr<ArrivalClock> arrivals_ = std::make_shared<ArrivalClock>();

@@ -274,7 +274,7 @@ def check_ephemeral(rig: Rig) -> None:
 
 
 def check_full_speed(rig: Rig) -> None:
-    """Large messages, sent in place. A frozen receiver's queue then holds pages that the sender is using again."""
+    """Large messages at full speed, while either end is frozen now and then."""
     for direct in itertools.cycle([True, False]):
         if not rig.running():
             return
@@ -288,8 +288,6 @@ def check_full_speed(rig: Rig) -> None:
                 time.sleep(rig.random.choice([0.002, 0.02, 0.2]))
                 thaw(victim)
                 rig.counts["freeze"] += 1
-            descriptors = Path(f"/proc/{pair.ends['send'].pid}/fd").iterdir()
-            rig.counts["senders seen to splice"] += any(path.is_fifo() for path in descriptors)
             rig.expect(not pair.log("send", "failed") + pair.log("recv", "failed"), "a stream failed")
             pair.judge(complete=False)
 

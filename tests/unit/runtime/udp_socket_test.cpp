@@ -90,40 +90,6 @@ TEST_F(UdpSocketTest, ReportsAClosedPortAndLosesNothingToOthers) {
   }
 }
 
-TEST_F(UdpSocketTest, SendsInPlaceToOnePeerAfterAnother) {
-  alignas(4096) static std::byte pages[2][65'536];
-  UdpSocket other(loopback());
-  for (const Address& local : {loopback(), Address::ipv4(0, 0)}) {
-    UdpSocket sender(local);
-    for (const size_t stride : {size_t{1472}, size_t{8972}, kMaxBatchBytes}) {
-      const ByteVector first = random_bytes(kMaxBatchBytes, stride);
-      const ByteVector second = random_bytes(40'000, stride + 1);
-      std::ranges::copy(first, pages[0]);
-      std::ranges::copy(second, pages[1]);
-      ASSERT_TRUE(sender.send_in_place(receiver_.address(), {pages[0], first.size()}, stride));
-      ASSERT_TRUE(sender.send_in_place(other.address(), {pages[1], second.size()}, stride));
-      EXPECT_TRUE(next_datagrams(receiver_, split(first, stride).size()) == split(first, stride));
-      EXPECT_TRUE(next_datagrams(other, split(second, stride).size()) == split(second, stride));
-    }
-  }
-}
-
-TEST_F(UdpSocketTest, CopiesWhatItCannotSendInPlace) {
-  alignas(4096) static std::byte pages[2 * 65'536];
-  std::ranges::copy(random_bytes(sizeof pages), pages);
-  const ByteSpan too_many_pages(&pages[4000], kMaxBatchBytes);
-  UdpSocket sender(loopback());
-  ASSERT_TRUE(sender.send_in_place(receiver_.address(), too_many_pages, 1472));
-  EXPECT_TRUE(next_datagrams(receiver_, 45) == split(too_many_pages, 1472));
-
-  // The kernel refuses these only once it has the pages.
-  const ByteSpan too_many_datagrams(pages, 2000);
-  UdpSocket refused(loopback());
-  ASSERT_TRUE(refused.send_in_place(receiver_.address(), too_many_datagrams, 10));
-  EXPECT_EQ(next_datagrams(receiver_, 200), split(too_many_datagrams, 10));
-  EXPECT_FALSE(receiver_.receive(buffer_));
-}
-
 TEST_F(UdpSocketTest, SendsSinglyWhileTheRouteCannotSegment) {
   for (const int failure : {EIO, EINVAL, EMSGSIZE}) {
     bool refusing = true;
