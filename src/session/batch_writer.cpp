@@ -61,7 +61,8 @@ BatchWriter::Sent BatchWriter::send(Route route, Outbox& outbox, Bytes budget, b
   const PortIndex port = route.port;
   SendQueue& queue = outbox.queue();
   const size_t framing = network_overhead(peer_);
-  const size_t stride = std::min(static_cast<size_t>(mtu_.current().count()) - framing, kMaxBatchBytes);
+  const size_t largest = std::min(static_cast<size_t>(mtu_.current().count()) - framing, kMaxBatchBytes);
+  const size_t stride = kDataOverhead + outbox.usable(largest - kDataOverhead);
   std::optional<Fragment> next = outbox.peek(stride - kDataOverhead);
   const auto allowed = static_cast<size_t>(budget.count());
   const size_t datagrams = std::min({allowed / (stride + framing), kMaxBatchDatagrams, kMaxBatchBytes / stride});
@@ -83,8 +84,9 @@ BatchWriter::Sent BatchWriter::send(Route route, Outbox& outbox, Bytes budget, b
     const auto padding_from = static_cast<uint32_t>(layout.length());
     const auto start = static_cast<uint32_t>(layout.next_start());
     layout.add(fragment.length, queue.ends_message(fragment));
-    next = outbox.peek(layout.room());
-    last = !next || layout.room() == 0;
+    const uint32_t room = outbox.usable(layout.room());
+    next = outbox.peek(room);
+    last = !next || room == 0;
 
     const size_t before = std::exchange(on_wire, layout.length() + layout.datagrams() * framing);
     const bool ack_now = last && asks_for_ack(Bytes(on_wire), next.has_value());
