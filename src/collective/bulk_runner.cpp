@@ -129,13 +129,15 @@ void BulkRunner::retire_tasks() {
   on_change_();
 }
 
+bool BulkRunner::has_result() const {
+  return tasks_.empty() && copies_.is_drained() &&
+         std::ranges::all_of(inbound_, [](const auto& entry) { return entry.second.is_drained(); });
+}
+
 bool BulkRunner::is_done() const {
-  const auto is_drained = [](const auto& entry) { return entry.second.is_drained(); };
-  const auto is_delivered = [&](const auto& entry) {
-    return is_drained(entry) && channels_.is_done_with_all(entry.first);
-  };
-  return tasks_.empty() && copies_.is_drained() && std::ranges::all_of(inbound_, is_drained) &&
-         std::ranges::all_of(outbound_, is_delivered);
+  return has_result() && std::ranges::all_of(outbound_, [this](const auto& entry) {
+           return entry.second.is_drained() && channels_.is_done_with_all(entry.first);
+         });
 }
 
 void BulkRunner::stop() {

@@ -29,6 +29,8 @@ class BulkRunner {
   void allow_receiving() { may_receive_ = true; }
   /// Does all that is possible now. Throws Error(incompatible).
   void advance();
+  /// Whether all that was due has arrived, and has been reduced. Sends may still be under way.
+  bool has_result() const;
   /// Whether all that was due has arrived, and no buffer is in use.
   bool is_done() const;
 

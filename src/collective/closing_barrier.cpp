@@ -1,35 +1,92 @@
 #include "collective/closing_barrier.h"
 
+#include <algorithm>
 #include <bit>
+#include <cassert>
+#include <numeric>
 
 namespace taketurns::collective {
+namespace {
 
-ClosingBarrier::ClosingBarrier(int rank, int size, const Signature& call)
-    : rank_(rank),
-      size_(size),
-      all_(std::bit_ceil<unsigned>(size) - 1),
-      known_{.element = call.element, .stated_by = rank} {}
+/// Sending seven tokens takes about as long as one crossing of a local network.
+constexpr size_t kMaxRadix = 8;
 
-unsigned ClosingBarrier::distance_from(int peer) const {
-  const auto distance = static_cast<unsigned>((rank_ - peer + size_) % size_);
-  return std::has_single_bit(distance) ? distance : 0;
+size_t rounds_for(size_t ranks, size_t radix) {
+  size_t rounds = 0;
+  for (size_t reach = 1; reach < ranks; reach *= radix) ++rounds;
+  return rounds;
+}
+
+void disseminate(BarrierPattern& pattern, const std::vector<int>& ranks, size_t own, size_t radix) {
+  const size_t size = ranks.size();
+  for (size_t stride = 1; stride < size; stride *= radix) {
+    const size_t earlier = pattern.sources.size();
+    for (size_t distance = stride; distance < std::min(size, stride * radix); distance += stride) {
+      pattern.recipients.push_back({ranks[(own + distance) % size], earlier});
+      pattern.sources.push_back(ranks[(own + size - distance) % size]);
+    }
+  }
+}
+
+}  // namespace
+
+BarrierPattern BarrierPattern::for_calls(const Ring& ring, const std::vector<Address>& members) {
+  const size_t most_in_cell = members.size() <= kMaxRadix ? 1 : kMaxRadix;
+  BarrierPattern pattern;
+  std::vector<int> speakers;
+  size_t in_cell = 0;
+  for (const int rank : ring.order()) {
+    if (speakers.empty() || in_cell == most_in_cell || members[rank].host != members[speakers.back()].host) {
+      speakers.push_back(rank);
+      in_cell = 0;
+    } else if (rank == ring.rank()) {
+      return {{speakers.back()}, {{speakers.back(), 0}}};
+    } else if (speakers.back() == ring.rank()) {
+      pattern.sources.push_back(rank);
+    }
+    ++in_cell;
+  }
+  const std::vector<int> cell = pattern.sources;
+  size_t radix = 2;
+  while (rounds_for(speakers.size(), radix) > rounds_for(speakers.size(), kMaxRadix)) ++radix;
+  disseminate(pattern, speakers, std::ranges::find(speakers, ring.rank()) - speakers.begin(), radix);
+  for (const int rank : cell) pattern.recipients.push_back({rank, pattern.sources.size()});
+  return pattern;
+}
+
+BarrierPattern BarrierPattern::for_join(int rank, int size) {
+  std::vector<int> ranks(size);
+  std::iota(ranks.begin(), ranks.end(), 0);
+  BarrierPattern pattern;
+  disseminate(pattern, ranks, rank, 2);
+  return pattern;
+}
+
+ClosingBarrier::ClosingBarrier(const BarrierPattern& pattern, int rank, const Signature& call)
+    : pattern_(pattern), known_{.element = call.element, .stated_by = rank} {
+  assert(pattern.sources.size() <= std::numeric_limits<decltype(heard_)>::digits);
+}
+
+uint64_t ClosingBarrier::bit_of(int peer) const {
+  const auto source = std::ranges::find(pattern_.sources, peer);
+  return source == pattern_.sources.end() ? 0 : uint64_t{1} << (source - pattern_.sources.begin());
+}
+
+bool ClosingBarrier::has_heard(size_t sources) const {
+  return is_excused_ || static_cast<size_t>(std::countr_one(heard_)) >= sources;
 }
 
 bool ClosingBarrier::take(int peer, const Token& token) {
-  if (!awaits(peer) || !known_.element.goes_with(token.element)) return false;
-  heard_ |= distance_from(peer);
-  if (known_.element.name().empty()) {
-    known_.element = token.element;
-    known_.stated_by = token.stated_by;
-  }
+  const uint64_t bit = bit_of(peer) & ~heard_;
+  if (bit == 0 || !known_.element.goes_with(token.element)) return false;
+  heard_ |= bit;
+  if (known_.element.name().empty()) known_ = token;
   return true;
 }
 
 std::optional<int> ClosingBarrier::next_to_tell() {
-  if (told_ == all_ || (heard_ & told_) != told_) return std::nullopt;
-  const unsigned distance = told_ + 1;
-  told_ |= distance;
-  return static_cast<int>((rank_ + distance) % size_);
+  if (told_ == pattern_.recipients.size() || !has_heard(pattern_.recipients[told_].after)) return std::nullopt;
+  return pattern_.recipients[told_++].rank;
 }
 
 }  // namespace taketurns::collective

@@ -3,14 +3,32 @@
 
 #include <optional>
 
+#include "plan/ring.h"
 #include "plan/signature.h"
 
 namespace taketurns::collective {
 
+/// Whom one rank exchanges a barrier's tokens with. Every rank hears from every other, directly or through others.
+struct BarrierPattern {
+  struct Recipient {
+    int rank;
+    size_t after;  // It is told once so many of the sources, from the first on, have been heard.
+  };
+
+  /// Up to eight ranks tell each other directly. In a larger group, one rank speaks for up to eight of its host, and
+  /// those disseminate among themselves with a radix of up to eight.
+  static BarrierPattern for_calls(const Ring& ring, const std::vector<Address>& members);
+  /// Dissemination among first_neighbours(), since no other seats are known yet, and the ring is not agreed.
+  static BarrierPattern for_join(int rank, int size);
+
+  std::vector<int> sources;
+  std::vector<Recipient> recipients;
+};
+
 /// A rank enters it once it holds its result, so passing it proves that all data was delivered. An acknowledgement
 /// could not: a lost one does not tell a rank that has finished and exited from one that was killed.
 ///
-/// It is a dissemination barrier by the ranks' numbers. Its tokens also tell every rank what any rank has stated.
+/// Its tokens also tell every rank what any rank has stated.
 class ClosingBarrier {
  public:
   struct Token {
@@ -18,28 +36,28 @@ class ClosingBarrier {
     int32_t stated_by = 0;  // The rank whose type that is.
   };
 
-  ClosingBarrier(int rank, int size, const Signature& call);
+  /// The pattern must outlive it.
+  ClosingBarrier(const BarrierPattern& pattern, int rank, const Signature& call);
 
   const Token& known() const { return known_; }
   /// Returns false if the token does not go with what is known, or is not due from this peer.
   bool take(int peer, const Token& token);
   /// The next peer that must be sent known(), if there is one now.
   std::optional<int> next_to_tell();
-  /// The peer has passed the barrier, so every rank has entered it. Its token is no longer needed.
-  void excuse(int peer) { heard_ |= distance_from(peer); }
-  bool is_passed() const { return told_ == all_ && heard_ == all_; }
-  bool awaits(int peer) const { return (distance_from(peer) & ~heard_) != 0; }
+  /// Another rank has passed the barrier, so every rank has entered it, and no token is needed any more.
+  void excuse_all() { is_excused_ = true; }
+  bool is_passed() const { return told_ == pattern_.recipients.size() && has_heard(pattern_.sources.size()); }
+  bool awaits(int peer) const { return !is_excused_ && (bit_of(peer) & ~heard_) != 0; }
 
  private:
   /// Zero for a peer that sends no token.
-  unsigned distance_from(int peer) const;
+  uint64_t bit_of(int peer) const;
+  bool has_heard(size_t sources) const;
 
-  int rank_;
-  int size_;
-  // Each round has its distance as a bit in these.
-  unsigned all_;
-  unsigned told_ = 0;
-  unsigned heard_ = 0;
+  const BarrierPattern& pattern_;
+  size_t told_ = 0;
+  uint64_t heard_ = 0;  // It has a bit for each source.
+  bool is_excused_ = false;
   Token known_;
 };
 

@@ -27,7 +27,8 @@ Communicator::Communicator(Environment& environment, const GroupOptions& options
                    .collectives_closing = [this] { return scheduler_.closing(); },
                    .on_grace_period = std::bind_front(&Communicator::on_grace_period, this),
                    .collectives_called = [this] { return scheduler_.submitted(); },
-                   .on_change = [this] { membership_.has_joined() ? continue_closing() : scheduler_.resume(); }}),
+                   .on_change = [this] { membership_.has_joined() ? continue_closing() : scheduler_.resume(); },
+                   .on_words = std::bind_front(&Communicator::on_witness_change, this)}),
       point_to_point_(membership_, options.timeout_after_death, [this] { continue_closing(); }),
       scheduler_(environment, membership_,
                  [this] {
@@ -127,9 +128,7 @@ void Communicator::close(std::function<void()> on_closed) {
   continue_closing();
 }
 
-void Communicator::on_witness_change() {
-  if (!membership_.has_joined()) scheduler_.resume();
-}
+void Communicator::on_witness_change() { scheduler_.read_words(); }
 
 void Communicator::continue_closing() {
   const auto waits_until = [this](Time limit) {

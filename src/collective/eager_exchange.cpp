@@ -16,8 +16,10 @@ namespace {
 
 }  // namespace
 
-EagerExchange::EagerExchange(const Membership& membership, std::function<void(int peer)> on_change)
+EagerExchange::EagerExchange(Membership& membership, std::function<void(int peer)> on_change)
     : ring_(membership.roster().rank, membership.roster().members),
+      join_pattern_(BarrierPattern::for_join(ring_.rank(), ring_.size())),
+      pattern_(BarrierPattern::for_calls(ring_, membership.roster().members)),
       membership_(membership),
       channels_(membership.roster(), {.kind = "eager", .urgent = true, .on_change = std::move(on_change)}) {}
 
@@ -27,7 +29,7 @@ void EagerExchange::open(Call& call, uint64_t sequence, const Plan& plan) {
   call.sequence_ = sequence;
   call.plan_ = &plan;
   calls_.emplace(sequence, &call);
-  call.barrier_.emplace(ring_.rank(), ring_.size(), plan.call);
+  call.barrier_.emplace(sequence == 0 ? join_pattern_ : pattern_, ring_.rank(), plan.call);
   if (ring_.size() == 1) return;
 
   const auto link_to = [&](int peer) -> Call::Link& {
@@ -50,6 +52,10 @@ void EagerExchange::open(Call& call, uint64_t sequence, const Plan& plan) {
   for (const auto& [peer, link] : call.links_) {
     channels_.open(peer);
     queue(call, peer, bytes_of(link.signature));
+  }
+  if (sequence == 1) {
+    for (const int peer : pattern_.sources) channels_.open(peer);
+    for (const auto& recipient : pattern_.recipients) channels_.open(recipient.rank);
   }
   while (!early_.empty() && early_.begin()->first == sequence) {
     auto [peer, message] = std::move(early_.extract(early_.begin()).mapped());
@@ -115,8 +121,8 @@ bool EagerExchange::run_step(Call& call, const Step& step) {
   if (step.size == 0) return true;
   if (step.kind == Step::Kind::send) {
     queue(call, step.peer, {step.from, step.size});
-  } else if (step.kind == Step::Kind::copy) {
-    apply(step, nullptr, 0, {step.from, step.size}, step.to);
+  } else if (!step.is_inbound()) {
+    apply(step, call.plan_->kernel, 0, {step.from, step.size}, step.to);
   } else {
     std::vector<Payload>& inbound = call.links_.at(step.peer).inbound;
     if (inbound.empty()) return false;
@@ -147,15 +153,33 @@ void EagerExchange::flush(Call& call) {
   call.unflushed_.clear();
 }
 
-bool EagerExchange::finish(Call& call) {
+bool EagerExchange::pass_barrier(Call& call) {
   assert(call.unflushed_.empty());
   while (const std::optional<int> peer = call.barrier_->next_to_tell()) {
     channels_.send(*peer, encode_message(Header{call.sequence_, 1}, bytes_of(call.barrier_->known())));
-    call.tokens_sent_.emplace_back(*peer, channels_.messages_sent(*peer));
+    call.tokens_at_risk_.emplace_back(*peer, channels_.messages_sent(*peer));
   }
-  return call.barrier_->is_passed() && std::ranges::all_of(call.tokens_sent_, [this](auto sent) {
-           return channels_.is_done_with(sent.first, sent.second);
-         });
+  return call.barrier_->is_passed();
+}
+
+// A peer that has its token gets the word too, since that tells it that its own token needs no acknowledgement.
+bool EagerExchange::secure_tokens(Call& call) {
+  assert(call.barrier_->is_passed() && &call == calls_.begin()->second);
+  Words& words = membership_.words();
+  const bool is_first_try = !std::exchange(call.has_left_words_, true);
+  std::erase_if(call.tokens_at_risk_, [&](const auto& token) {
+    const auto [peer, messages] = token;
+    return (is_first_try && words.leave(peer, Words::kPassed, call.sequence_ + 1)) ||
+           channels_.is_done_with(peer, messages) || words.of(peer, Words::kPassed) > call.sequence_;
+  });
+  return call.tokens_at_risk_.empty();
+}
+
+uint64_t EagerExchange::passed_elsewhere() const {
+  uint64_t most = 0;
+  for (const int peer : pattern_.sources)
+    most = std::max(most, membership_.words().of(peer, Words::kPassed).value_or(0));
+  return most;
 }
 
 }  // namespace taketurns::collective

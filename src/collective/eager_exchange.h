@@ -42,13 +42,15 @@ class EagerExchange {
     std::map<int, Link> links_;
     std::vector<int> unflushed_;  // Peers with outbound bytes.
     std::optional<ClosingBarrier> barrier_;
-    std::vector<std::pair<int, uint64_t>> tokens_sent_;  // Each peer, and its stream's count after the token.
+    // The peers that could miss their tokens if this process ended now, each with its stream's count after the token.
+    std::vector<std::pair<int, uint64_t>> tokens_at_risk_;
+    bool has_left_words_ = false;
     size_t unverified_ = 0;
     size_t next_step_ = 0;
   };
 
   /// `on_change` is called when a message or an acknowledgement has come from a peer. It should call read().
-  EagerExchange(const Membership& membership, std::function<void(int peer)> on_change);
+  EagerExchange(Membership& membership, std::function<void(int peer)> on_change);
 
   /// Calls must be opened in the order of their sequence numbers. The plan must outlive the call.
   void open(Call& call, uint64_t sequence, const Plan& plan);
@@ -61,8 +63,12 @@ class EagerExchange {
   void flush(Call& call);
   bool has_run_steps(const Call& call) const { return call.next_step_ == call.plan_->eager.size(); }
   /// Takes a call that holds its whole result through its closing barrier, as far as it can go now. Returns whether
-  /// every rank holds its result, and this one's peers have its tokens, so that its process may end.
-  bool finish(Call& call);
+  /// every rank holds its result.
+  bool pass_barrier(Call& call);
+  /// For the oldest call, once it has passed. Returns whether its peers will too, even if this process ends now.
+  bool secure_tokens(Call& call);
+  /// The most barriers that any peer has passed, by the words that it has left.
+  uint64_t passed_elsewhere() const;
 
   Channels& channels() { return channels_; }
 
@@ -77,7 +83,9 @@ class EagerExchange {
   bool run_step(Call& call, const Step& step);
 
   const Ring ring_;
-  const Membership& membership_;
+  const BarrierPattern join_pattern_;
+  const BarrierPattern pattern_;
+  Membership& membership_;
   Channels channels_;
   uint64_t opened_ = 0;
   std::map<uint64_t, Call*> calls_;

@@ -77,7 +77,7 @@ void Scheduler::on_bulk_change(size_t size_class) {
     const auto& [runner, owner] = size_classes_[size_class];
     if (owner == nullptr) return;
     runner->advance();
-    if (runner->is_done()) advance();
+    if (owner->state == Collective::State::closing ? runner->is_done() : runner->has_result()) advance();
   });
 }
 
@@ -89,7 +89,7 @@ void Scheduler::advance() {
       if (!admit()) break;
       collective = std::prev(active_.end());
     }
-    if (advance(*collective, earlier) && collective == active_.begin()) {
+    if (advance(*collective, earlier) && collective == active_.begin() && eager_.secure_tokens(collective->eager)) {
       succeed_oldest();
       collective = active_.begin();
       continue;
@@ -136,14 +136,23 @@ bool Scheduler::advance(Collective& collective, const Earlier& earlier) {
   }
   if (collective.state == State::eager_done && may_close(collective)) collective.state = State::closing;
   const bool is_abandoned = earliest_departure_ && earliest_departure_->collectives <= collective.sequence;
-  return collective.state == State::closing && eager_.finish(collective.eager) && !is_abandoned;
+  return collective.state == State::closing && eager_.pass_barrier(collective.eager) && collective.bulk_left.none() &&
+         !is_abandoned;
+}
+
+bool Scheduler::holds_result(const Collective& collective) const {
+  for (size_t index = 0; index < kSizeClasses; ++index) {
+    const auto& [runner, owner] = size_classes_[index];
+    if (collective.bulk_left[index] && (owner != &collective || !runner->has_result())) return false;
+  }
+  return true;
 }
 
 // A barrier need not wait for its signatures, since a rank that has made another call sends no token without them.
 bool Scheduler::may_close(const Collective& collective) const {
   const CallKind kind = collective.plan.call.kind;
   if (kind == CallKind::barrier) return true;
-  return collective.eager.is_verified() && collective.bulk_left.none() &&
+  return collective.eager.is_verified() && holds_result(collective) &&
          (kind != CallKind::join || membership_.may_join());
 }
 
@@ -215,17 +224,32 @@ void Scheduler::check_deadline(const Collective& oldest) {
 
 // A rank that has taken this one for dead may have succeeded without delivering its token.
 void Scheduler::on_departure(int rank, uint64_t collectives) {
+  on_finished_elsewhere(collectives);
+  on_loss(rank, collectives);
+}
+
+void Scheduler::on_finished_elsewhere(uint64_t collectives) {
   for (Collective& collective : active_) {
-    if (collective.sequence < collectives) collective.eager.barrier().excuse(rank);
+    if (collective.sequence < collectives) collective.eager.barrier().excuse_all();
   }
   finished_elsewhere_ = std::max(finished_elsewhere_, collectives);
-  on_loss(rank, collectives);
+}
+
+// The words are read last, since more may come until a line is seen to have closed.
+void Scheduler::read_words() {
+  std::erase_if(dying_, [this](int rank) {
+    if (membership_.words().may_come(rank)) return false;
+    dead_.push_back(rank);
+    return true;
+  });
+  if (!active_.empty()) on_finished_elsewhere(eager_.passed_elsewhere());
+  resume();
 }
 
 void Scheduler::on_loss(int rank, uint64_t collectives) {
   if (!earliest_departure_ || collectives < earliest_departure_->collectives) earliest_departure_ = {rank, collectives};
   for_each_channels([&](Channels& channels) { channels.close(rank); });
-  resume();
+  read_words();
 }
 
 uint64_t Scheduler::closing() const {

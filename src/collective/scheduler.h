@@ -39,10 +39,13 @@ class Scheduler {
   /// Call it when the membership may allow the join.
   void resume();
 
+  /// Call it when the witness has news.
+  void read_words();
+
   /// The rank has left after doing its part in so many collectives.
   void on_departure(int rank, uint64_t collectives);
   /// Follow this with on_loss().
-  void on_death(int rank) { dead_.push_back(rank); }
+  void on_death(int rank) { dying_.push_back(rank); }
   /// The rank has gone after at most so many collectives. Its last acknowledgements are not waited for.
   void on_loss(int rank, uint64_t collectives);
   /// For a group that is about to fail: the acknowledgements of silent peers are no longer waited for.
@@ -56,7 +59,7 @@ class Scheduler {
       blocked,     // It waits for an earlier one, and has only exchanged signatures.
       running,     // Its small steps are under way, and perhaps its large ones.
       eager_done,  // Only large steps, if any, remain.
-      closing,     // It holds its result, and has entered its closing barrier.
+      closing,     // It holds its result, and has entered its closing barrier. Large sends may be under way.
     };
 
     const Footprint& footprint();
@@ -100,6 +103,8 @@ class Scheduler {
   bool advance(Collective& collective, const Earlier& earlier);
   void advance_bulk(Collective& collective, size_t size_class);
   void succeed_oldest();
+  bool holds_result(const Collective& collective) const;
+  void on_finished_elsewhere(uint64_t collectives);
   bool may_close(const Collective& collective) const;
   void check_oldest();
   void check_deadline(const Collective& oldest);
@@ -120,6 +125,7 @@ class Scheduler {
   WaitReporter oldest_reporter_;
   std::optional<Departure> earliest_departure_;
   uint64_t finished_elsewhere_ = 0;  // Every rank holds the results of so many collectives.
+  std::vector<int> dying_;           // Dead ranks whose last words may still come.
   std::vector<int> dead_;
   std::optional<Error> failure_;
 };

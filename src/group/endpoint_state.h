@@ -90,6 +90,7 @@ class GroupEndpoint::State : public std::enable_shared_from_this<State> {
   std::atomic<bool> has_failed_ = false;
   std::optional<Error> failure_;  // It never changes once has_failed_ is set.
   const PortRange ports_;
+  const Key key_;
   std::optional<PeerMonitor> monitor_;  // It goes last, so that the endpoint's last words arrive before its end shows.
   SharedReactor reactor_;
 

@@ -67,6 +67,7 @@ bool is_free_port_of_this_host(const Address& address) {
 
 GroupEndpoint::State::State(const GroupEndpointOptions& options)
     : ports_(options.settings.ports),
+      key_(options.key),
       reactor_(transport_options(options)),
       resolver_([own = reactor_.address()](std::string_view name) {
         std::vector<Address> addresses = Address::resolve_all(name);
@@ -103,12 +104,13 @@ void GroupEndpoint::State::start_witness() {
     // The program may want that TCP port itself, unless it has set the number aside in a range.
     Address listen = address();
     if (ports_.first == 0) listen.port = 0;
-    monitor_->set_witness(make_witness(listen, ports_, [this] {
+    const auto on_change = [this] {
       call([this](Transport&) {
         monitor_->on_witness_change();
         for (Member& member : groups_) member.communicator.on_witness_change();
       });
-    }));
+    };
+    monitor_->set_witness(make_witness(listen, ports_, on_change, key_));
   } catch (const Error& error) {
     environment_.transport.record_event(LogLevel::info, EventKind::peer,
                                         fmt::format("a death will show only as a silence: {}", error.what()));

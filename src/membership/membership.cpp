@@ -58,6 +58,7 @@ Membership::Membership(Environment& environment, const GroupOptions& options, Ca
                      .describe = std::bind_front(&Membership::describe, this),
                      .on_change = std::bind_front(&Membership::on_peer_change, this),
                      .on_unreachable = std::bind_front(&Membership::on_unreachable, this)}),
+      words_(roster_, environment.monitor, subscription_, callbacks_.on_words),
       meeting_(environment, roster_, options,
                {.on_met = std::bind_front(&Membership::on_met, this),
                 .on_notice = std::bind_front(&Membership::on_notice, this),
@@ -288,6 +289,7 @@ void Membership::check_deadlines() {
 void Membership::record_departure(int rank, uint64_t collectives) {
   if (rank == roster_.rank || has_left(rank)) return;
   mark_left(rank);
+  words_.on_gone(rank);
   subscription_.excuse(rank);
   meeting_.give_up_on(rank);
   neighbours_.flood({Kind::departure, 0, rank, collectives}, true);
@@ -311,6 +313,7 @@ void Membership::record_death(int rank, const Error& error, uint64_t collectives
   notice.number = lowest;
   neighbours_.flood(notice, true);
   if (is_new) {
+    words_.on_gone(rank);
     subscription_.mourn(rank);
     subscription_.remove(rank);
     meeting_.give_up_on(rank);

@@ -3,6 +3,7 @@
 
 #include "membership/channels.h"
 #include "membership/inquiry.h"
+#include "membership/words.h"
 
 namespace taketurns::collective {
 
@@ -25,11 +26,14 @@ class Membership : public Attendance {
     std::function<void()> on_grace_period;
     std::function<uint64_t()> collectives_called;
     std::function<void()> on_change;
+    /// The words of a rank that has gone are no longer waited for.
+    std::function<void()> on_words;
   };
 
   Membership(Environment& environment, const GroupOptions& options, Callbacks callbacks);
 
   const Roster& roster() const { return roster_; }
+  Words& words() { return words_; }
   bool is_about_to_fail() const { return pending_failure_.has_value(); }
   /// Adds the failed ranks to an error, and the first loss in the whole job unless it is about that already.
   Error explain(const Error& error) const;
@@ -97,6 +101,7 @@ class Membership : public Attendance {
   Directory directory_;
   Roster roster_;
   Subscription subscription_;
+  Words words_;
   Meeting meeting_;
   Neighbours neighbours_;
   Inquiry inquiry_;

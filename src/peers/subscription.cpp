@@ -106,6 +106,16 @@ bool Subscription::is_connecting() const {
          });
 }
 
+bool Subscription::leave_word(int member, const Word& word) {
+  Witness* const witness = monitor_.witness();
+  const Witness::Card& card = cards_[member].witness;
+  if (!trusts_closed_ports_ || witness == nullptr || card.id == 0) return false;
+  if (witness->leave_word(card, word)) return true;
+  if (const std::optional<PeerRoute> route = callbacks_.route_to(member))
+    witness->open_line(card, route->address, route->key);
+  return false;
+}
+
 void Subscription::report_replaced(int member) {
   if (has(member)) monitor_.announce(monitor_.peer_of(cards_[member].id), PeerNews::Kind::replaced);
 }

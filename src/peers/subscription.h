@@ -71,6 +71,8 @@ class Subscription {
   void witness(int member, bool dials_now);
   /// Whether a witness is still being connected.
   bool is_connecting() const;
+  /// As Witness::leave_word(). If there is no line to the member, one is dialled for later words.
+  bool leave_word(int member, const Word& word);
   /// The subscriber has found that another process has taken the member's place.
   void report_replaced(int member);
   /// The subscriber has heard of the member's death by its own means, and has it logged unless it has been.

@@ -41,6 +41,8 @@ constexpr int kMaxSourcePortTries = 16;
 constexpr size_t kMaxUngreeted = 64;
 /// With more peers than this, those with no connection are forgotten.
 constexpr size_t kMaxPeers = 65'536;
+/// The words of a line that has closed are kept for at least this long.
+constexpr Duration kWordLife = 15min;
 
 Time real_now() { return std::chrono::steady_clock::now(); }
 
@@ -93,8 +95,10 @@ Descriptor listen_near(const Address& address, const PortRange& ports) {
 
 class TcpWitness : public Witness {
  public:
-  TcpWitness(const Address& listen, const PortRange& ports, std::function<void()> on_change)
+  TcpWitness(const Address& listen, const PortRange& ports, std::function<void()> on_change,
+             const std::optional<Key>& key)
       : on_change_(std::move(on_change)),
+        key_(key),
         ports_(ports),
         listener_(listen_near(listen, ports)),
         wake_(checked(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "cannot make an eventfd")) {
@@ -133,12 +137,61 @@ class TcpWitness : public Witness {
     const std::set<uint64_t> ids = needed();
     for (Connection& connection : connections_) {
       if (connection.stage != Stage::established || ids.contains(connection.peer.id)) continue;
+      if (connection.need == Need::words) {
+        close_line(connection);
+        continue;
+      }
       const linger at_once{.l_onoff = 1, .l_linger = 0};
       if (::setsockopt(connection.socket.get(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once) != 0) continue;
       connection.stage = Stage::closed;
       peers_.erase(connection.peer.id);
     }
     wake();
+  }
+
+  void open_line(const Card& card, const Address& host, const std::optional<Key>& key) override {
+    if (!key_ || card.id == 0) return;
+    const std::lock_guard lock(mutex_);
+    Lines& lines = lines_with(card.id);
+    if (real_now() < lines.next_dial || !has_room_for(Need::words)) return;
+    lines.next_dial = real_now() + kRedialInterval;
+    Address address = host;
+    address.port = static_cast<uint16_t>(card.port);
+    std::optional<Descriptor> socket = connect_to(address, Need::words);
+    if (!socket || !*socket) return;
+    lines.cipher = make_word_cipher(key.value_or(*key_), card_.id, card.id);
+    connections_.push_back({std::move(*socket), Stage::dialling, card, Need::words});
+    lines.next_dial = kNever;
+    wake();
+  }
+
+  bool leave_word(const Card& card, const Word& word) override {
+    const std::lock_guard lock(mutex_);
+    const auto entry = lines_.find(card.id);
+    if (entry == lines_.end() || entry->second.outbound == nullptr) return false;
+    Lines& lines = entry->second;
+    const auto send_rest = [&lines](int flags) {
+      const ByteSpan rest = std::span(lines.last).last(lines.unsent);
+      lines.unsent -=
+          std::max<ssize_t>(0, ::send(lines.outbound->get(), rest.data(), rest.size(), MSG_NOSIGNAL | flags));
+      return lines.unsent == 0;
+    };
+    if (lines.unsent > 0 && !send_rest(MSG_MORE)) return false;
+    lines.last = seal(*lines.cipher, words_sealed_++, word);
+    lines.unsent = lines.last.size();
+    return send_rest(word.is_urgent ? 0 : MSG_MORE);
+  }
+
+  std::optional<uint64_t> word_of(const Card& card, uint64_t topic) const override {
+    const std::lock_guard lock(mutex_);
+    const auto lines = lines_.find(card.id);
+    return lines != lines_.end() ? lines->second.words.find(topic) : std::nullopt;
+  }
+
+  bool hears_words(const Card& card) const override {
+    const std::lock_guard lock(mutex_);
+    const auto lines = lines_.find(card.id);
+    return lines != lines_.end() && lines->second.inbound > 0;
   }
 
   void stop() override {
@@ -148,7 +201,7 @@ class TcpWitness : public Witness {
   }
 
  private:
-  enum class Need : uint64_t { vital, spare };
+  enum class Need : uint64_t { vital, spare, words };
 
   struct Greeting {
     uint64_t to;
@@ -173,6 +226,18 @@ class TcpWitness : public Witness {
     std::optional<PendingDial> pending;
   };
 
+  /// Those to and from one peer.
+  struct Lines {
+    Time next_dial{};                      // It is kNever while this end's line is being dialled, or is open.
+    const Descriptor* outbound = nullptr;  // That line, once it is open.
+    std::unique_ptr<Cipher> cipher;
+    SealedWord last{};
+    size_t unsent = 0;  // So much of that found the socket full.
+    int inbound = 0;
+    Time inbound_closed{};
+    WordBook words;
+  };
+
   struct Connection {
     enum class Stage : uint8_t { dialling, awaits_proof, awaits_greeting, established, closed };
 
@@ -180,12 +245,24 @@ class TcpWitness : public Witness {
     Stage stage;
     Card peer;
     Need need = Need::vital;
+    std::optional<WordReader> reader;  // A line from the peer has one.
   };
   using Stage = Connection::Stage;
 
   void wake() const { ::eventfd_write(wake_.get(), 1); }
 
-  bool has_room_for(Need need) const { return need == Need::vital || connections_.size() < room_; }
+  bool has_room_for(Need need) const {
+    return need == Need::vital || connections_.size() < (need == Need::words ? room_ / 2 : room_);
+  }
+
+  Lines& lines_with(uint64_t id) {
+    if (const auto known = lines_.find(id); known != lines_.end()) return known->second;
+    std::erase_if(lines_, [now = real_now(), is_full = lines_.size() > kMaxPeers](const auto& entry) {
+      const Lines& lines = entry.second;
+      return lines.inbound == 0 && now >= lines.next_dial && (is_full || now >= lines.inbound_closed + kWordLife);
+    });
+    return lines_[id];
+  }
 
   void dial_if_due(const Card& card, const Address& host, Need need) {
     if (card.id == 0) return;
@@ -210,7 +287,7 @@ class TcpWitness : public Witness {
   void try_pending_dial(Peer& peer) {
     const auto [card, host, need, given_up] = *std::exchange(peer.pending, std::nullopt);
     if (peer.connections > 0 || peer.has_ended || real_now() >= given_up) return;
-    std::optional<Descriptor> socket = connect_to(host);
+    std::optional<Descriptor> socket = connect_to(host, need);
     if (!socket) peer.pending = {card, host, need, given_up};
     if (!socket || !*socket) return;
     connections_.push_back({std::move(*socket), Stage::dialling, card, need});
@@ -218,13 +295,13 @@ class TcpWitness : public Witness {
     peer.connecting_until = real_now() + kConnectingTime;
   }
 
-  // A source port serves any number of peers, but not two connections to one. The listener's own is the last resort.
-  // Returns nothing if all are taken, and an empty descriptor after any other failure.
-  std::optional<Descriptor> connect_to(const Address& peer) {
+  // A source port serves any number of peers, but not two connections to one. The listener's own is the last resort,
+  // and no line may take it. Returns nothing if all are taken, and an empty descriptor after any other failure.
+  std::optional<Descriptor> connect_to(const Address& peer, Need need) {
     const SocketAddress address(peer);
     const Address any = peer.is_ipv4() ? Address::ipv4(0, 0) : Address();
     const int size = ports_.first != 0 ? ports_.last - ports_.first + 1 : 0;
-    for (int left = std::min(size, kMaxSourcePortTries); left >= 0; --left) {
+    for (int left = std::min(size, kMaxSourcePortTries); left >= (size > 0 && need == Need::words ? 1 : 0); --left) {
       Descriptor socket = open_socket(address.family());
       if (!socket) return Descriptor();
       limit_backoff(socket);
@@ -326,10 +403,12 @@ class TcpWitness : public Witness {
       connection.stage = Stage::closed;
       if (!read(connection, greeting) || greeting.to != card_.id || !has_room_for(greeting.need)) return;
       connection.peer.id = greeting.from;
+      if (greeting.need == Need::words) return accept_line(connection);
       Peer& peer = peers_[greeting.from];
       if (write(connection, card_.proof)) establish(connection, peer);
       return;
     }
+    if (connection.need == Need::words) return advance_line(connection);
     Peer& peer = peers_[connection.peer.id];
     has_changed_ = true;
     if (connection.stage == Stage::established) {
@@ -340,11 +419,57 @@ class TcpWitness : public Witness {
     } else {
       peer.is_dialled = false;
       peer.connecting_until.reset();
-      uint64_t proof = 0;
-      if (connection.stage == Stage::awaits_proof && read(connection, proof) && proof == connection.peer.proof)
-        return establish(connection, peer);
+      if (reads_proof(connection)) return establish(connection, peer);
     }
     connection.stage = Stage::closed;
+  }
+
+  static bool reads_proof(const Connection& connection) {
+    uint64_t proof = 0;
+    return connection.stage == Stage::awaits_proof && read(connection, proof) && proof == connection.peer.proof;
+  }
+
+  void accept_line(Connection& connection) {
+    if (!key_) return;
+    Lines& lines = lines_with(connection.peer.id);
+    connection.need = Need::words;
+    connection.reader.emplace(make_word_cipher(*key_, connection.peer.id, card_.id));
+    if (!write(connection, card_.proof)) return;
+    connection.stage = Stage::established;
+    keep_alive(connection.socket);
+    ++lines.inbound;
+  }
+
+  void advance_line(Connection& connection) {
+    Lines& lines = lines_.at(connection.peer.id);
+    if (reads_proof(connection)) {
+      connection.stage = Stage::established;
+      keep_alive(connection.socket);
+      set_option(connection.socket, IPPROTO_TCP, TCP_NODELAY, 1);
+      lines.outbound = &connection.socket;
+      return;
+    }
+    std::array<std::byte, 16 << 10> bytes;
+    const ssize_t size = connection.reader ? ::recv(connection.socket.get(), bytes.data(), bytes.size(), 0) : 0;
+    const auto keep = [&](const Word& word) {
+      lines.words.add(word);
+      has_changed_ |= word.is_urgent;
+    };
+    if (size <= 0 || !connection.reader->read(std::span(bytes).first(size), keep)) close_line(connection);
+  }
+
+  void close_line(Connection& connection) {
+    Lines& lines = lines_.at(connection.peer.id);
+    connection.stage = Stage::closed;
+    if (connection.reader) {
+      --lines.inbound;
+      lines.inbound_closed = real_now();
+      has_changed_ = true;
+    } else {
+      lines.outbound = nullptr;
+      lines.unsent = 0;
+      lines.next_dial = real_now() + kRedialInterval;
+    }
   }
 
   void establish(Connection& connection, Peer& peer) {
@@ -356,15 +481,18 @@ class TcpWitness : public Witness {
   }
 
   const std::function<void()> on_change_;
+  const std::optional<Key> key_;
   const size_t room_ = quarter_of_descriptors();
   const PortRange ports_;
   const Descriptor listener_;
   const Descriptor wake_;
   Card card_;
   std::atomic<bool> is_stopping_ = false;
-  mutable std::mutex mutex_;  // It guards the next six.
+  mutable std::mutex mutex_;  // It guards the next eight.
   std::list<Connection> connections_;
   std::map<uint64_t, Peer> peers_;
+  std::map<uint64_t, Lines> lines_;
+  uint64_t words_sealed_ = 0;
   Time accept_from_{};
   Time next_retry_{};
   uint64_t next_source_port_ = 0;
@@ -374,8 +502,9 @@ class TcpWitness : public Witness {
 
 }  // namespace
 
-std::unique_ptr<Witness> make_witness(const Address& listen, const PortRange& ports, std::function<void()> on_change) {
-  return std::make_unique<TcpWitness>(listen, ports, std::move(on_change));
+std::unique_ptr<Witness> make_witness(const Address& listen, const PortRange& ports, std::function<void()> on_change,
+                                      const std::optional<Key>& key) {
+  return std::make_unique<TcpWitness>(listen, ports, std::move(on_change), key);
 }
 
 }  // namespace taketurns

@@ -1,10 +1,11 @@
-// Proof that a peer's process has ended.
+// Proof that a peer's process has ended, and its last words.
 #pragma once
 
 #include <functional>
 #include <memory>
 #include <set>
 
+#include "peers/last_words.h"
 #include "taketurns/address.h"
 #include "taketurns/settings.h"
 #include "taketurns/units.h"
@@ -16,6 +17,9 @@ namespace taketurns {
 ///
 /// A box on the path can still close it, so a peer is dead only if it is silent too. Where TCP passes in neither
 /// direction, nothing is proved. Any thread may make any call, and none blocks.
+///
+/// A line is a further connection, which carries words one way. They cannot share the first, because a process that
+/// ends with unread data resets the connection, and its own words are then dropped.
 class Witness {
  public:
   /// What a peer needs to watch this process. It must reach the peer by an authenticated way.
@@ -48,12 +52,24 @@ class Witness {
   /// If the connections take many descriptors, resets those with all but the cards whose ids `needed` returns. Their
   /// peers do not take that for an end.
   virtual void make_room(const std::function<std::set<uint64_t>()>& /*needed*/) {}
+
+  /// Dials a line to the peer, unless there is one, one was tried lately, or descriptors are scarce. `key` is the
+  /// peer's, if that is not this witness's own.
+  virtual void open_line(const Card& peer, const Address& host, const std::optional<Key>& key) = 0;
+  /// Returns whether the kernel has taken the word, and so delivers it even if this process is killed now.
+  virtual bool leave_word(const Card& peer, const Word& word) = 0;
+  virtual std::optional<uint64_t> word_of(const Card& peer, uint64_t topic) const = 0;
+  /// Whether a line from the peer is open. Once that of a process that has ended is not, all its words are here.
+  virtual bool hears_words(const Card& peer) const = 0;
+
   /// Waits until `on_change` is not running, and never calls it again. The connections last until destruction.
   virtual void stop() {}
 };
 
 /// Listens at the address's TCP port if that is not zero and is free, and takes all others from `ports`. A thread of
-/// its own calls `on_change` after a sight has changed, with no lock held. Throws Error(system).
-std::unique_ptr<Witness> make_witness(const Address& listen, const PortRange& ports, std::function<void()> on_change);
+/// its own calls `on_change` with no lock held, after a sight has changed, a peer's line has closed or an urgent word
+/// has come. Without the endpoint's key there are no lines. Throws Error(system).
+std::unique_ptr<Witness> make_witness(const Address& listen, const PortRange& ports, std::function<void()> on_change,
+                                      const std::optional<Key>& key = std::nullopt);
 
 }  // namespace taketurns

@@ -54,8 +54,7 @@ TEST(Success, OfARankThatHasLeftIsSharedEvenIfTheGroupThenFails) {
   job.all_reduce_except(-1, 10);
   job.closes_when_done = true;
   // Rank 1 hears no last token from rank 3, and does not hear it leave either.
-  while (job.data[1] != job.data[3] || job.data[1] == pattern(1, 10)) job.pass(1us);
-  job.is_cut = [](int from, int to) { return from == 3 && to == 1; };
+  job.is_cut = [&](int from, int to) { return from == 3 && to == 1 && job.data[3] != pattern(3, 10); };
   job.pass(100ms);
   ASSERT_FALSE(job.outcomes[1].time);
   job.closes_when_done = false;
@@ -67,7 +66,7 @@ TEST(Success, OfARankThatHasLeftIsSharedEvenIfTheGroupThenFails) {
 // Rank 1 sends rank 0 a signature, but no token.
 TEST(Success, OfABarrierNeedsNoRankThatHasPassedIt) {
   for (const bool exits : {false, true}) {
-    JoinedJob job(4);
+    JoinedJob job(9);
     job.exits_when_done = exits;
     job.is_cut = [](int from, int to) { return from == 1 && to == 0; };
     job.barrier();

@@ -10,7 +10,6 @@ constexpr Duration kSilence = 4s;
 struct EndingJob : SimulatedJob {
   explicit EndingJob(int size, bool tcp_passes = true)
       : SimulatedJob(size, 1, {.timeout = kTimeout, .silence = kSilence}, tcp_passes) {
-    barrier();
     pass(1s);
   }
 

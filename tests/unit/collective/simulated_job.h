@@ -30,6 +30,14 @@ struct SimulatedTcp {
   std::function<bool(const Witness::Card&)> is_running;
   std::function<bool(int watcher, const Witness::Card&)> has_ended;
   std::set<std::pair<uint64_t, uint64_t>> connections;
+  /// By writer and reader. As in the worst case, only an urgent word or the writer's end brings the earlier ones.
+  struct Line {
+    WordBook written;
+    WordBook flushed;
+  };
+  std::map<std::pair<uint64_t, uint64_t>, Line> lines;
+  std::function<bool(int from, int to)> is_cut;
+  std::function<void()> on_flush;
 };
 
 class SimulatedWitness : public Witness {
@@ -42,11 +50,36 @@ class SimulatedWitness : public Witness {
   }
   Sight sight_of(const Card& peer) const override {
     if (!tcp_.connections.contains(std::minmax(card_.id, peer.id))) return Sight::none;
-    return tcp_.has_ended(static_cast<int>(card_.port), peer) ? Sight::ended : Sight::connected;
+    return has_ended(peer) ? Sight::ended : Sight::connected;
   }
   void acquit(const Card&, const Address&) override {}
 
+  void open_line(const Card& peer, const Address&, const std::optional<Key>&) override {
+    if (tcp_.passes && tcp_.is_running(peer)) tcp_.lines[{card_.id, peer.id}];
+  }
+  bool leave_word(const Card& peer, const Word& word) override {
+    const auto line = tcp_.lines.find({card_.id, peer.id});
+    if (line == tcp_.lines.end() || has_ended(peer)) return false;
+    line->second.written.add(word);
+    if (word.is_urgent) {
+      line->second.flushed = line->second.written;
+      tcp_.on_flush();
+    }
+    return true;
+  }
+  std::optional<uint64_t> word_of(const Card& peer, uint64_t topic) const override {
+    const auto line = tcp_.lines.find({peer.id, card_.id});
+    if (line == tcp_.lines.end() || tcp_.is_cut(static_cast<int>(peer.port), static_cast<int>(card_.port)))
+      return std::nullopt;
+    return (has_ended(peer) ? line->second.written : line->second.flushed).find(topic);
+  }
+  bool hears_words(const Card& peer) const override {
+    return tcp_.lines.contains({peer.id, card_.id}) && !has_ended(peer);
+  }
+
  private:
+  bool has_ended(const Card& peer) const { return tcp_.has_ended(static_cast<int>(card_.port), peer); }
+
   SimulatedTcp& tcp_;
   Card card_;
 };
@@ -110,6 +143,8 @@ class SimulatedJob {
       const auto rank = static_cast<int>(card.port);
       return !tcp.is_running(card) && refuses(rank) && !is_cut(rank, watcher);
     };
+    tcp.is_cut = [this](int from, int to) { return is_cut(from, to); };
+    tcp.on_flush = [this] { after(100us, [this] { wake_witnesses(); }); };
     for (int rank = 0; rank < size; ++rank) start(rank);
     data.resize(size);
     outcomes.resize(size);
