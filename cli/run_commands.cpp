@@ -96,7 +96,6 @@ void add_run(CLI::App& program) {
     if (!cluster.hosts_file.empty()) cluster.secret = read_user_key({});
     exit_with([&] {
       const Scenario scenario = arguments->scenario.load();
-      scenario.refuse_simulated_classes();
       return run(scenario, arguments->run);
     });
   });

@@ -57,6 +57,8 @@ EndpointOptions from_c(const taketurns_endpoint_options& options) {
   if (options.queue_budget != 0) result.settings.queue_budget = seconds_argument(options.queue_budget, "queue_budget");
   result.settings.paths = options.paths;
   if (options.ack_dscp != 0) result.settings.ack_dscp = options.ack_dscp == -1 ? 0 : options.ack_dscp;
+  result.settings.dscp = options.dscp;
+  result.settings.own_class = options.own_class != 0;
   if (options.ports) result.settings.ports = parse_port_range(options.ports);
   if (options.local_processes != 0) result.local_processes = result.settings.ports.endpoints = options.local_processes;
   result.settings.gso = options.no_gso == 0;

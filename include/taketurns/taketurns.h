@@ -113,6 +113,8 @@ typedef struct taketurns_endpoint_options {
   taketurns_event_handler log;
   void* log_context;
   int64_t log_level;  ///< The least taketurns_log_level that `log` hears of. By default, TAKETURNS_LOG_INFO.
+  int dscp;           ///< Of data.
+  int own_class;      ///< Not zero to state that the switches give `dscp` a class that only Taketurns uses.
 } taketurns_endpoint_options;
 
 /// Room for any address and its final zero.

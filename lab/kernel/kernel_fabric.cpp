@@ -268,7 +268,8 @@ std::unique_ptr<WorkerLoop> KernelFabric::open(WorkerId worker, EndpointOptions 
   if (!is_tcp(policy)) return std::make_unique<UdpWorkerLoop>(options);
   const std::string_view name = to_string(policy);
   return std::make_unique<TcpWorkerLoop>(TcpOptions{options.listen, std::string(name.substr(name.find('-') + 1)),
-                                                    options.slow_motion, std::max(options.settings.paths, 1)});
+                                                    options.slow_motion, std::max(options.settings.paths, 1),
+                                                    options.settings.dscp});
 }
 
 Address KernelFabric::address_of(WorkerId from, WorkerId to) const {

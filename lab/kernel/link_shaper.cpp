@@ -62,23 +62,34 @@ std::string LinkShaper::queue_commands(LinkId link, Duration time) {
                                  (rate / slow_).bits_per_second(), within_tc_range(burst).count(), limit.count());
   // Kernels often lack tc's own policer. With a queue of one batch, tbf comes close.
   if (policer) return text + replace + " parent 1:1 handle 2: pfifo limit 1\n";
-  return scenario_.classes > 1 ? text + class_commands(link, limit, !had_tbf) : text;
+  return text + class_commands(link, limit, !had_tbf);
 }
 
-// Kernels often lack the prio queue too. htb, with rates that never bind, serves its classes in strict order.
+// htb serves a class at least one batch in each round, so a quantum below the largest batch would falsify the weights.
+Bytes LinkShaper::quantum_of(int weight) const {
+  const Rate fastest = std::ranges::max(scenario_.links, {}, &Link::rate).rate;
+  const Bytes batch = std::clamp(fastest / slow_ * kBurstTime, batch_at(fastest), kMaxBatch) + scenario_.mtu;
+  return batch * (static_cast<double>(weight) / std::ranges::min(scenario_.class_weights));
+}
+
+// Kernels often lack the prio and drr queues too. htb, with rates that never bind, serves its classes in order of
+// priority, and those of one priority by deficit round robin.
 std::string LinkShaper::class_commands(LinkId link, Bytes limit, bool is_new) const {
+  const bool is_weighted = !scenario_.class_weights.empty() && !scenario_.links[link].from.is_worker;
+  const int classes = is_weighted ? static_cast<int>(scenario_.class_weights.size()) : scenario_.classes;
+  if (classes == 1) return {};
   const std::string device = "dev " + interface_of(link);
   std::string text = is_new ? fmt::format("qdisc replace {} parent 1:1 handle 2: htb default 1\n", device) : "";
-  for (int number = 1; number <= scenario_.classes; ++number) {
+  for (int number = 1; number <= classes; ++number) {
     if (is_new) {
-      text +=
-          fmt::format("class add {} parent 2: classid 2:{} htb rate 10tbit burst 1g cburst 1g quantum 65536 prio {}\n",
-                      device, number, scenario_.classes - number);
+      const Bytes quantum = is_weighted ? quantum_of(scenario_.class_weights[number - 1]) : kMaxBatch;
+      text += fmt::format("class add {} parent 2: classid 2:{} htb rate 10tbit burst 1g cburst 1g quantum {} prio {}\n",
+                          device, number, quantum.count(), is_weighted ? 0 : classes - number);
     }
     text += fmt::format("qdisc replace {0} parent 2:{1} handle 1{1}: bfifo limit {2}\n", device, number, limit.count());
   }
   for (int dscp = 0; is_new && dscp <= kMaxDscp; dscp += 8) {
-    if (const int own = class_of(dscp, scenario_.classes); own > 0) {
+    if (const int own = class_of(dscp, classes); own > 0) {
       text += fmt::format("filter add {} parent 2: protocol ip pref 1 u32 match ip dsfield {:#x} 0xe0 flowid 2:{}\n",
                           device, dscp << 2, own + 1);
     }

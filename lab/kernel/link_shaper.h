@@ -37,6 +37,7 @@ class LinkShaper {
   Bytes batch_at(Rate rate) const;
 
  private:
+  Bytes quantum_of(int weight) const;
   std::string class_commands(LinkId link, Bytes limit, bool is_new) const;
 
   const Scenario& scenario_;

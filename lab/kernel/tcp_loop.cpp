@@ -44,6 +44,7 @@ Descriptor TcpLoop::make_socket() const {
   Descriptor socket(checked(::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "cannot make a socket"));
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kUnsentBytes);
+  set_option(socket, IPPROTO_IP, IP_TOS, options_.dscp << 2);
   const std::string& name = options_.congestion_control;
   if (setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) != 0) {
     throw errno_error("this kernel does not offer the TCP congestion control " + name);

@@ -19,6 +19,7 @@ struct TcpOptions {
   std::string congestion_control;  ///< The kernel's name for it.
   double slow_motion = 1;
   int connections = 1;  ///< For each stream that is not urgent. Its bytes are striped across them.
+  int dscp = 0;
 };
 
 /// A baseline, not a product: each stream has its own connections, in the clear. Streams are ephemeral, never show a

@@ -337,6 +337,10 @@ RunOutcome launch(const Scenario& scenario, const RunOptions& options) {
     throw Error(ErrorCode::invalid_argument,
                 fmt::format("job {} has a clock_step, which needs `taketurns sim`", job.name));
   }
+  if (!scenario.class_weights.empty() && options.fabric != "kernel") {
+    throw Error(ErrorCode::invalid_argument,
+                fmt::format("{} has class_weights, which need `--fabric kernel` or `taketurns sim`", scenario.name));
+  }
   allow_many_descriptors();
   return Launcher(scenario, options).run();
 }

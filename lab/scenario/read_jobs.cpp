@@ -58,7 +58,7 @@ ClockStep read_clock_step(const Field& field, const Job& job) {
 
 JobEntry read_entry(const Field& field, Draft& draft) {
   const Table table(field, {"name", "count", "workers", "pattern", "compute", "burst", "jitter", "skew", "start",
-                            "stop", "nic", "policy", "declare", "clock_step", "lanes", "dscp"});
+                            "stop", "nic", "policy", "declare", "clock_step", "lanes", "dscp", "own_class"});
   const Scenario& scenario = draft.scenario;
   JobEntry entry{.name = table.get("name"), .workers = table.get("workers")};
   Job& job = entry.job;
@@ -90,6 +90,10 @@ JobEntry read_entry(const Field& field, Draft& draft) {
   job.stop = std::min(table.time_or("stop", scenario.duration), scenario.duration);
   if (const auto lanes = table.find("lanes")) job.lanes = static_cast<int>(lanes->integer(1, kMaxLanes));
   if (const auto dscp = table.find("dscp")) job.dscp = static_cast<int>(dscp->integer(0, kMaxDscp));
+  if (const auto own_class = table.find("own_class")) {
+    job.own_class = own_class->flag();
+    if (job.own_class && job.dscp == 0) own_class->refuse("it needs the class's dscp");
+  }
   const std::optional<Field> policy = table.find("policy");
   job.has_own_policy = policy.has_value();
   job.policy = policy ? policy->choice<LabPolicy>(kLabPolicyNames) : scenario.overrides.policy;

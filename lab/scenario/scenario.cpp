@@ -91,6 +91,8 @@ Settings Scenario::settings(WorkerId worker) const {
   const LabPolicy policy = jobs[workers[worker].job].policy;
   Settings chosen{
       .policy = is_tcp(policy) ? Policy::fair : parse_policy(to_string(policy)), .mtu = mtu, .paths = overrides.paths};
+  chosen.dscp = jobs[workers[worker].job].dscp;
+  chosen.own_class = jobs[workers[worker].job].own_class;
   if (overrides.untuned && !is_tcp(policy)) return chosen;
   chosen.nic_rate = nic_of(worker);
   chosen.queue_budget = buffer;
@@ -105,12 +107,6 @@ void Scenario::refuse_policies(std::initializer_list<LabPolicy> policies) const 
                               to_string(job.policy)));
     }
   }
-}
-
-void Scenario::refuse_simulated_classes() const {
-  if (class_weights.empty() && std::ranges::all_of(jobs, [](const Job& job) { return job.dscp == 0; })) return;
-  throw Error(ErrorCode::invalid_argument, fmt::format("{} has the key {}, which only `taketurns sim` can play", name,
-                                                       class_weights.empty() ? "dscp" : "class_weights"));
 }
 
 std::vector<Change> Scenario::changes() const {

@@ -139,8 +139,9 @@ Record to_record(const Settings& settings) {
       field("gso", settings.gso, "setting_gso", "1 if the kernel is handed many datagrams at once."),
       field("shared_memory", settings.shared_memory, "setting_shared_memory",
             "1 if flows within this host use shared memory."),
+      field("dscp", settings.dscp, "setting_dscp", "The DSCP of data."),
       field("own_class", settings.own_class, "setting_own_class",
-            "1 if data is taken to have a switch class of its own."));
+            "1 if that DSCP is stated to have a switch class of its own."));
 }
 
 }  // namespace

@@ -354,11 +354,15 @@ void check_settings(const Settings& settings) {
   require(settings.queue_budget >= kLeastQueueBudget && settings.queue_budget <= kGreatestQueueBudget,
           "the queue budget must lie between 1us and 10s");
   require(settings.paths >= 0 && settings.paths <= kMaxPaths, "a flow can use at most 64 paths");
-  require(settings.ack_dscp >= 0 && settings.ack_dscp <= 63, "a DSCP must lie between 0 and 63");
+  for (const int dscp : {settings.dscp, settings.ack_dscp}) {
+    require(dscp >= 0 && dscp <= 63, "a DSCP must lie between 0 and 63");
+  }
+  require(settings.dscp != 0 || !settings.own_class, "own_class needs the class's dscp, since TCP is unmarked too");
 }
 
 std::unique_ptr<Core> make_core(const Platform& platform, const Key& key, const Settings& settings, Time now) {
   check_settings(settings);
+  platform.network.set_dscp(settings.dscp);
   return std::make_unique<EndpointCore>(platform, key, settings, now);
 }
 

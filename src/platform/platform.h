@@ -63,6 +63,8 @@ class Network {
   /// Sends the start of that buffer as datagrams of `stride` bytes, of which the last may be shorter. What cannot be
   /// sent is dropped. Returns the time of sending, which may be later than the time that the core was given.
   virtual Time transmit(PortIndex from, const Address& to, size_t length, size_t stride) = 0;
+  /// Marks all later datagrams with this DSCP, except for replies.
+  virtual void set_dscp(int /*dscp*/) {}
   /// As transmit(), for one datagram from the listening port, marked with this DSCP.
   virtual void transmit_reply(const Address& to, size_t length, int /*dscp*/) {
     transmit(kListeningPort, to, length, length);

@@ -16,7 +16,7 @@ class SocketNetwork::LaneTransmitter final : public Transmitter {
     from = network_.socket_toward(to, from, now);
     UdpSocket* const source = network_.ports_.find(from);
     if (source == nullptr || !network_.egress_.admits(*source, to, now)) return;
-    prepared_ = source->prepare(to, {network_.egress_.interface_toward(to, now)});
+    prepared_ = source->prepare(to, {network_.egress_.interface_toward(to, now), network_.dscp_});
     socket_ = network_.ports_.share(from);
     port_ = from;
     length_ = Bytes(length);
@@ -114,7 +114,7 @@ Time SocketNetwork::send(PortIndex from, Address to, ByteSpan datagrams, size_t 
 }
 
 Time SocketNetwork::transmit(PortIndex from, const Address& to, size_t length, size_t stride) {
-  return send(from, to, batch_buffer().first(length), stride);
+  return send(from, to, batch_buffer().first(length), stride, dscp_);
 }
 
 void SocketNetwork::transmit_reply(const Address& to, size_t length, int dscp) {

@@ -44,6 +44,7 @@ class SocketNetwork final : public Network {
 
   std::span<std::byte> batch_buffer() override { return buffers_->outgoing; }
   Time transmit(PortIndex from, const Address& to, size_t length, size_t stride) override;
+  void set_dscp(int dscp) override { dscp_ = dscp; }
   void transmit_reply(const Address& to, size_t length, int dscp) override;
   int port_limit() const override { return ports_.limit(); }
   std::optional<uint16_t> number_of(PortIndex port, const Address& peer) override;
@@ -72,7 +73,7 @@ class SocketNetwork final : public Network {
   class LaneTransmitter;
 
   PortIndex socket_toward(const Address& peer, PortIndex port, Time now);
-  Time send(PortIndex from, Address to, ByteSpan datagrams, size_t stride, int dscp = 0);
+  Time send(PortIndex from, Address to, ByteSpan datagrams, size_t stride, int dscp);
   std::optional<ReceivedBatch> by_own_clock(std::optional<ReceivedBatch> batch) const;
   std::optional<HostRoute> route_toward(const Address& peer);
 
@@ -81,6 +82,7 @@ class SocketNetwork final : public Network {
   Zones zones_;
   Time move_again_{};
   Resolver resolver_;
+  int dscp_ = 0;
   bool exceeded_mtu_ = false;
   TransportClock clock_;
   std::unique_ptr<Buffers> buffers_ = std::make_unique_for_overwrite<Buffers>();

@@ -133,6 +133,8 @@ class Endpoint(_AnyEndpoint, _Closing):
         ack_dscp: int = ...,
         gso: bool = ...,
         shared_memory: bool | None = ...,
+        dscp: int = ...,
+        own_class: bool = ...,
         state_folder: _Path | None = ...,
     ) -> None: ...
     def poll(self) -> bool: ...
@@ -179,6 +181,8 @@ class GroupEndpoint(_AnyEndpoint):
         ack_dscp: int = ...,
         gso: bool = ...,
         shared_memory: bool | None = ...,
+        dscp: int = ...,
+        own_class: bool = ...,
     ) -> None: ...
 
 class Operation:

@@ -108,6 +108,7 @@ class Settings:
     ports: str | None
     gso: bool
     shared_memory: bool | None
+    dscp: int
     own_class: bool
 
 

@@ -24,6 +24,8 @@ class Options:
     shared_memory: bool | None = None
     lanes: int | None = None
     key_file: str | os.PathLike[str] | None = None
+    dscp: int | None = None
+    own_class: bool | None = None
 
     def over(self, inherited: Options) -> Options:
         """These options, with those that they do not name taken from `inherited`."""

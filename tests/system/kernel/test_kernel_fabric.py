@@ -107,3 +107,26 @@ def test_policers_and_classes_keep_the_rate_through_events(play, link):
     bursts = play(text.replace("count = 5", "count = 1"))
     assert max(end for _, _, end in bursts) > 1.5
     assert min(end - start for _, start, end in bursts) > 0.043
+
+
+@pytest.mark.parametrize(("weights", "first"), [([1, 7], "marked"), ([7, 1], "plain")])
+def test_round_robin_classes_share_a_link_by_their_weights(play, weights, first):
+    text = f"""
+        duration = "0.3s"
+        [fabric]
+        nic = "100Mbit"
+        buffer = "50ms"
+        links = [{{ between = ["left", "right"], rate = "20Mbit" }}]
+        class_weights = {weights}
+    """
+    for name, dscp in [("plain", 0), ("marked", 34)]:
+        text += f"""
+            [[job]]
+            name = "{name}"
+            dscp = {dscp}
+            workers = ["left", "right"]
+            pattern = "pairs"
+            compute = "200ms"
+            burst = "{2 if name == first else 1}MB"
+        """
+    assert min(play(text, "tcp-cubic"), key=lambda burst: burst[2])[0] == first

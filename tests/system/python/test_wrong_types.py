@@ -17,6 +17,8 @@ SETTINGS = {
     "ports": None,
     "local_processes": 1,
     "ack_dscp": 0,
+    "dscp": 34,
+    "own_class": False,
     "gso": True,
     "shared_memory": False,
     "lanes": 1,

@@ -160,7 +160,7 @@ TEST(SocketNetwork, LetsTheRouteChooseTheSourceWhereAStrictFilterWouldDropReplie
   }
 }
 
-TEST(SocketNetwork, MarksRepliesAlone) {
+TEST(SocketNetwork, MarksRepliesAndEveryKindOfDataApart) {
   SocketNetwork network(Address::ipv4(0, 0), {}, TransportClock(1));
   const UdpSocket peer(loopback());
   const int on = 1;
@@ -181,6 +181,19 @@ TEST(SocketNetwork, MarksRepliesAlone) {
   EXPECT_EQ(dscp_seen(), 46);
   network.transmit(kListeningPort, peer.address(), 1, 1);
   EXPECT_EQ(dscp_seen(), 0);
+
+  network.set_dscp(34);
+  network.transmit(1, peer.address(), 1, 1);
+  EXPECT_EQ(dscp_seen(), 34);
+  network.transmit_reply(peer.address(), 1, 0);
+  EXPECT_EQ(dscp_seen(), 0);
+
+  const std::unique_ptr<Transmitter> lane = network.make_transmitter();
+  std::atomic<Time> sent;
+  lane->prepare(1, peer.address(), 1);
+  lane->transmit(network.batch_buffer().first(1), 1, sent);
+  lane->finish();
+  EXPECT_EQ(dscp_seen(), 34);
 }
 
 TEST(Egress, KeepsRoomForLivePeersHoweverManyHostsAreAbsent) {

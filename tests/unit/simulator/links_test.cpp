@@ -78,7 +78,7 @@ TEST(RoundRobin, NothingLeavesASwitchThatIsDownAndAllIsDeliveredAfterwards) {
   }
 }
 
-TEST(RoundRobin, BadWeightsAreRefusedAndSoIsARealRun) {
+TEST(RoundRobin, BadWeightsAndMarksAreRefused) {
   for (const auto& [keys, cause] : std::initializer_list<std::pair<std::string, std::string>>{
            {"class_weights = 3", "class_weights: it must list from 2 to 8 weights"},
            {"class_weights = [1, 1, 1, 1, 1, 1, 1, 1, 1]", "from 2 to 8 weights"},
@@ -87,7 +87,7 @@ TEST(RoundRobin, BadWeightsAreRefusedAndSoIsARealRun) {
     EXPECT_THAT([text = keys] { two_switches("1s", text + pair_jobs(1)); }, ThrowsMessage<Error>(HasSubstr(cause)));
   }
   EXPECT_THAT([] { two_switches("1s", pair_jobs(1) + "dscp = 64"); }, ThrowsMessage<Error>(HasSubstr("from 0 to 63")));
-  EXPECT_THAT([] { beside_tcp().refuse_simulated_classes(); }, ThrowsMessage<Error>(HasSubstr("class_weights")));
+  EXPECT_THAT([] { two_switches("1s", pair_jobs(1) + "own_class = true"); }, ThrowsMessage<Error>(HasSubstr("dscp")));
 }
 
 TEST(LinkDelay, ReplacesTheFabricsOnThatLinkAlone) {
