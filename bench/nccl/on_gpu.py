@@ -24,6 +24,7 @@ import torch.distributed as dist
 
 SETTINGS = {
     "NCCL_SOCKET_IFNAME": "lo",
+    "LOCAL_WORLD_SIZE": "2",
     "NCCL_DEBUG": "INFO",
     "NCCL_DEBUG_TIMESTAMP_FORMAT": "[%T.%3f] ",
     "TAKETURNS_SHARED_MEMORY": "0",  # Two real hosts would have none.

@@ -19,6 +19,10 @@ target_link_libraries(nccl_net_taketurns PRIVATE taketurns_endpoint)
 target_link_options(nccl_net_taketurns PRIVATE LINKER:--disable-new-dtags)
 taketurns_run_path(nccl_net_taketurns $ORIGIN)
 
+# AMD's RCCL looks for a plugin under its own prefix.
+file(CREATE_LINK libnccl-net-taketurns.so ${PROJECT_BINARY_DIR}/librccl-net-taketurns.so SYMBOLIC)
+
 install(TARGETS nccl_net_taketurns)
+install(FILES ${PROJECT_BINARY_DIR}/librccl-net-taketurns.so TYPE LIB)
 install(TARGETS nccl_net_taketurns LIBRARY DESTINATION taketurns/lib COMPONENT wheel EXCLUDE_FROM_ALL)
 install(FILES taketurns_nccl.py taketurns_nccl.pth DESTINATION . COMPONENT wheel EXCLUDE_FROM_ALL)

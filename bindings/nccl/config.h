@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "nccl/nccl_net.h"
 #include "sockets/route.h"
 #include "taketurns/environment.h"
 #include "taketurns/key.h"
@@ -22,6 +23,8 @@ struct Device {
 struct Config : JobSettings {
   /// Throws Error(invalid_argument), which names the variable.
   static Config from_environment();
+  /// A communicator's traffic class overrides the environment's DSCP.
+  void apply(const CommunicatorConfig& communicator);
 
   std::vector<Device> devices;
   UserKey user_key;

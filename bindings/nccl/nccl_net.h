@@ -8,7 +8,7 @@
 
 namespace taketurns::nccl {
 
-enum class Result : int { success = 0, system_error = 2, internal_error = 3, invalid_usage = 5 };
+enum class Result : int { success = 0, system_error = 2, internal_error = 3, invalid_usage = 5, remote_error = 6 };
 enum class LogLevel : int { warn = 2, info = 3 };
 
 inline constexpr size_t kHandleSize = 128;
@@ -57,6 +57,12 @@ struct PropertiesV11 {
   int max_requests_in_one;
 };
 
+struct CommunicatorConfig {
+  static constexpr int kNoTrafficClass = -1;
+
+  int traffic_class = kNoTrafficClass;  ///< An IP packet's whole type-of-service byte, as for RoCE.
+};
+
 /// A call that a plugin for host memory leaves null.
 using Unused = void (*)();
 
@@ -84,7 +90,8 @@ struct NetV8 {
 
 struct NetV11 {
   const char* name;
-  Result (*init)(void** context, uint64_t communicator, void* config, Logger logger, Unused profiler);
+  Result (*init)(void** context, uint64_t communicator, const CommunicatorConfig* config, Logger logger,
+                 Unused profiler);
   Result (*devices)(int* count);
   Result (*get_properties)(int device, PropertiesV11* properties);
   Result (*listen)(void* context, int device, void* handle, void** listener);

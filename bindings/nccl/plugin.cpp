@@ -13,6 +13,8 @@ namespace taketurns::nccl {
 namespace {
 
 constexpr size_t kMaxSlice = 1 << 30;
+// What a small slice takes between two hosts, beyond the network's own delay. NCCL adds it to each hop when it plans.
+constexpr float kLatencyUs = 15;
 
 }  // namespace
 
@@ -44,7 +46,7 @@ void Plugin::drain_at_exit() {
   despite_exceptions([] {
     Plugin& plugin = instance();
     std::unique_lock lock(plugin.mutex_);
-    const std::map<int, EngineSlot> engines = plugin.engines_;
+    const std::map<EngineKey, EngineSlot> engines = plugin.engines_;
     lock.unlock();
     for (const auto& [device, slot] : engines) {
       if (const std::shared_ptr<Engine> engine = slot.engine.lock()) {
@@ -56,7 +58,15 @@ void Plugin::drain_at_exit() {
   });
 }
 
-void* Plugin::init(bool will_be_finalized) {
+void* Plugin::new_token() {
+  return reinterpret_cast<void*>(++last_token_);  // NOLINT(performance-no-int-to-ptr): it is only compared.
+}
+
+void* Plugin::init(const std::optional<CommunicatorConfig>& config) {
+  if (config && (config->traffic_class < CommunicatorConfig::kNoTrafficClass || config->traffic_class > UINT8_MAX)) {
+    throw Error(ErrorCode::invalid_argument,
+                fmt::format("the communicator's trafficClass is {}, but must be from 0 to 255", config->traffic_class));
+  }
   const std::lock_guard lock(mutex_);
   std::set<std::string> environment = job_variables();
   const bool is_in_use = !contexts_.empty() || version_8_environment_ == environment ||
@@ -69,9 +79,9 @@ void* Plugin::init(bool will_be_finalized) {
   std::string text = fmt::format("policy {}, using", to_string(config_.settings.policy));
   for (size_t i = 0; i < config_.devices.size(); ++i) text += fmt::format(" [{}]{}", i, config_.devices[i].name);
   log(LogLevel::info, text.c_str());
-  void* context = reinterpret_cast<void*>(++last_context_);  // NOLINT(performance-no-int-to-ptr): it is only compared.
-  if (will_be_finalized) {
-    contexts_.insert(context);
+  void* context = new_token();
+  if (config) {
+    contexts_.emplace(context, *config);
   } else {
     version_8_environment_ = std::move(environment);
   }
@@ -86,6 +96,10 @@ void Plugin::finalize(void* context) {
     if (name.first == context) dropped.push_back(std::move(comm));
   }
   std::erase_if(connecting_, [](const auto& entry) { return !entry.second; });
+  for (auto& [token, listener] : listeners_) {
+    if (listener.context == context) dropped.push_back(std::move(listener.comm));
+  }
+  std::erase_if(listeners_, [](const auto& entry) { return !entry.second.comm; });
 }
 
 int Plugin::device_count() {
@@ -107,6 +121,7 @@ PropertiesV11 Plugin::properties(int device) {
           .guid = static_cast<uint64_t>(device),
           .memory_kinds = kHostMemory,
           .megabits_per_second = static_cast<int>(std::clamp(chosen.rate.bits_per_second() / 1e6, 1.0, 1e9)),
+          .latency_us = kLatencyUs,
           .max_connections = static_cast<int>(kMaxStreamsPerPeer),
           .max_grouped_receives = 1,
           .physical_device_count = 1,
@@ -127,28 +142,45 @@ int Plugin::device_toward(const Identity& peer, int preferred) {
   return found == config_.devices.end() ? preferred : static_cast<int>(found - config_.devices.begin());
 }
 
-std::shared_ptr<Engine> Plugin::engine_for(int device) {
+std::shared_ptr<Engine> Plugin::engine_for(void* context, int device) {
   const std::lock_guard lock(mutex_);
   const Device& chosen = device_at(device);
-  if (const auto known = engines_.find(device); known != engines_.end()) {
+  Config config = config_;
+  if (const auto known = contexts_.find(context); known != contexts_.end()) config.apply(known->second);
+  const EngineKey key(device, config.settings.dscp);
+  if (const auto known = engines_.find(key); known != engines_.end()) {
     if (std::shared_ptr<Engine> engine = known->second.engine.lock()) return engine;
     known->second.closed.wait();
   }
   const auto closing = std::make_shared<std::promise<void>>();
-  std::shared_ptr<Engine> engine(new Engine(config_, chosen), [closing](Engine* unused) {
+  std::shared_ptr<Engine> engine(new Engine(config, chosen), [closing](Engine* unused) {
     delete unused;
     closing->set_value();
   });
-  engines_[device] = {engine, closing->get_future().share()};
+  engines_[key] = {engine, closing->get_future().share()};
   return engine;
 }
 
-std::unique_ptr<Comm> Plugin::listen(int device, void* handle) {
-  const std::shared_ptr<Engine> engine = engine_for(device);
+void* Plugin::listen(void* context, int device, void* handle) {
+  const std::shared_ptr<Engine> engine = engine_for(context, device);
   const Handle own = engine->make_handle();
-  auto listener = std::make_unique<Comm>(engine, Connection::listen(*engine, own));
+  auto comm = std::make_unique<Comm>(engine, Connection::listen(*engine, own));
   own.write(handle);
-  return listener;
+  const std::lock_guard lock(mutex_);
+  return listeners_.emplace(new_token(), Listener{context, std::move(comm)}).first->first;
+}
+
+std::unique_ptr<Comm> Plugin::accept(void* listener) {
+  const std::lock_guard lock(mutex_);
+  const auto found = listeners_.find(listener);
+  if (found != listeners_.end()) return found->second.comm->accept();
+  throw Error(ErrorCode::invalid_argument, "the listener is closed, or belongs to the process that forked this one");
+}
+
+void Plugin::close_listener(void* listener) {
+  std::unique_lock lock(mutex_);
+  const auto dropped = listeners_.extract(listener);  // Closing may wait, so it follows the unlocking.
+  lock.unlock();
 }
 
 std::unique_ptr<Comm> Plugin::connect(void* context, int device, const void* handle) {
@@ -159,7 +191,7 @@ std::unique_ptr<Comm> Plugin::connect(void* context, int device, const void* han
   lock.unlock();
   std::unique_ptr<Comm> comm = earlier ? std::move(earlier.mapped()) : nullptr;
   if (!comm) {
-    const std::shared_ptr<Engine> engine = engine_for(device_toward(peer.listener, device));
+    const std::shared_ptr<Engine> engine = engine_for(context, device_toward(peer.listener, device));
     comm = std::make_unique<Comm>(engine, Connection::connect(*engine, peer));
   }
   if (comm->connection().is_established()) return comm;

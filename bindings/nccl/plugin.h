@@ -36,15 +36,20 @@ class Plugin {
   static Plugin& instance();
 
   /// Returns a token for the communicator. Communicators share the devices and the settings, so these are read only if
-  /// no other is alive. Under version 8, which has no finalize(), they are kept until the environment changes.
-  void* init(bool will_be_finalized);
-  /// Drops the communicator's connections that are not yet established.
+  /// no other is alive. Under version 8, which has no `config` and no finalize(), they are kept until the environment
+  /// changes.
+  void* init(const std::optional<CommunicatorConfig>& config);
+  /// Drops the communicator's listeners and the connections that are not yet established, as an abort leaves them.
   void finalize(void* context);
 
   int device_count();
   PropertiesV11 properties(int device);
 
-  std::unique_ptr<Comm> listen(int device, void* handle);
+  /// Returns a token for the listener.
+  void* listen(void* context, int device, void* handle);
+  /// Null until a sender has come.
+  std::unique_ptr<Comm> accept(void* listener);
+  void close_listener(void* listener);
   /// Null until the listener has answered.
   std::unique_ptr<Comm> connect(void* context, int device, const void* handle);
 
@@ -54,19 +59,27 @@ class Plugin {
     std::shared_future<void> closed;  // An engine holds its port for a while after its last user has gone.
   };
 
+  struct Listener {
+    void* context;
+    std::unique_ptr<Comm> comm;
+  };
+  using EngineKey = std::pair<int, int>;  // A device, and the DSCP of its data.
+
   static void drain_at_exit();
+  void* new_token();
   const Device& device_at(int index) const;
   int device_toward(const Identity& peer, int preferred);
-  std::shared_ptr<Engine> engine_for(int device);
+  std::shared_ptr<Engine> engine_for(void* context, int device);
 
   HomeProcess home_;
   std::mutex mutex_;
   Config config_;
-  std::map<int, EngineSlot> engines_;                                    // By device.
+  std::map<EngineKey, EngineSlot> engines_;
+  std::map<void*, Listener> listeners_;
   std::map<std::pair<void*, Token>, std::unique_ptr<Comm>> connecting_;  // By context and stream.
   std::set<std::string> lent_texts_;                                     // NCCL keeps the pointers.
-  uintptr_t last_context_ = 0;
-  std::set<void*> contexts_;  // Those that await finalize().
+  uintptr_t last_token_ = 0;
+  std::map<void*, CommunicatorConfig> contexts_;  // Those that await finalize().
   std::optional<std::set<std::string>> version_8_environment_;
 };
 

@@ -7,16 +7,28 @@
 namespace taketurns::nccl {
 namespace {
 
+Result result_of(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::invalid_argument:
+    case ErrorCode::incompatible:
+    case ErrorCode::message_too_large:
+      return Result::invalid_usage;
+    case ErrorCode::peer_silent:
+    case ErrorCode::peer_restarted:
+    case ErrorCode::aborted:
+      return Result::remote_error;
+    default:
+      return Result::system_error;
+  }
+}
+
 Result guarded(const auto& action) noexcept {
   try {
     action();
     return Result::success;
   } catch (const Error& error) {
     log(LogLevel::warn, error.what());
-    const ErrorCode code = error.code();
-    const bool is_misuse =
-        code == ErrorCode::invalid_argument || code == ErrorCode::incompatible || code == ErrorCode::message_too_large;
-    return is_misuse ? Result::invalid_usage : Result::system_error;
+    return result_of(error.code());
   } catch (const std::exception& error) {
     log(LogLevel::warn, error.what());
     return Result::system_error;
@@ -29,10 +41,11 @@ void require(bool condition, const char* cause) {
 
 Comm& comm_at(void* pointer) { return *static_cast<Comm*>(pointer); }
 
-Result init(void** context, uint64_t /*communicator*/, void* /*config*/, Logger write, Unused /*profiler*/) {
+Result init(void** context, uint64_t /*communicator*/, const CommunicatorConfig* config, Logger write,
+            Unused /*profiler*/) {
   logger = write;
   *context = nullptr;
-  return guarded([&] { *context = Plugin::instance().init(true); });
+  return guarded([&] { *context = Plugin::instance().init(config != nullptr ? *config : CommunicatorConfig{}); });
 }
 
 Result finalize(void* context) {
@@ -47,9 +60,9 @@ Result get_properties(int device, PropertiesV11* properties) {
   return guarded([&] { *properties = Plugin::instance().properties(device); });
 }
 
-Result listen(void* /*context*/, int device, void* handle, void** listener) {
+Result listen(void* context, int device, void* handle, void** listener) {
   *listener = nullptr;
-  return guarded([&] { *listener = Plugin::instance().listen(device, handle).release(); });
+  return guarded([&] { *listener = Plugin::instance().listen(context, device, handle); });
 }
 
 Result connect(void* context, int device, void* handle, void** sender, void** /*offload*/) {
@@ -59,7 +72,7 @@ Result connect(void* context, int device, void* handle, void** sender, void** /*
 
 Result accept(void* listener, void** receiver, void** /*offload*/) {
   *receiver = nullptr;
-  return guarded([&] { *receiver = comm_at(listener).accept().release(); });
+  return guarded([&] { *receiver = Plugin::instance().accept(listener).release(); });
 }
 
 Result register_memory(void* /*connection*/, void* data, size_t /*size*/, int kind, void** region) {
@@ -113,9 +126,13 @@ Result close(void* comm) {
   return Result::success;
 }
 
+Result close_listener(void* listener) {
+  return guarded([&] { Plugin::instance().close_listener(listener); });
+}
+
 Result init_v8(Logger write) {
   logger = write;
-  return guarded([] { Plugin::instance().init(false); });
+  return guarded([] { Plugin::instance().init(std::nullopt); });
 }
 
 Result get_properties_v8(int device, PropertiesV8* properties) {
@@ -126,6 +143,7 @@ Result get_properties_v8(int device, PropertiesV8* properties) {
                    .guid = all.guid,
                    .memory_kinds = all.memory_kinds,
                    .megabits_per_second = all.megabits_per_second,
+                   .latency_us = all.latency_us,
                    .max_connections = all.max_connections,
                    .max_grouped_receives = all.max_grouped_receives};
   });
@@ -152,7 +170,7 @@ extern "C" constinit const NetV11 ncclNetPlugin_v11{
     .test = test,
     .close_sender = close,
     .close_receiver = close,
-    .close_listener = close,
+    .close_listener = close_listener,
     .finalize = finalize,
 };
 
@@ -174,7 +192,7 @@ extern "C" constinit const NetV8 ncclNetPlugin_v8{
     .test = test,
     .close_sender = close,
     .close_receiver = close,
-    .close_listener = close,
+    .close_listener = close_listener,
 };
 
 }  // namespace taketurns::nccl

@@ -1,4 +1,5 @@
 // Chooses interfaces as NCCL's own sockets do.
+#include <arpa/inet.h>
 #include <fmt/format.h>
 #include <ifaddrs.h>
 #include <net/if.h>
@@ -102,6 +103,23 @@ std::vector<HostInterface> choose(std::vector<Candidate> candidates, const NameL
   return chosen;
 }
 
+std::string names_of(const std::vector<Candidate>& candidates) {
+  std::vector<std::string_view> names(candidates.size());
+  std::ranges::transform(candidates, names.begin(), &Candidate::name);
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+/// Nothing unless the text is one of this host's addresses.
+std::optional<HostInterface> interface_with(const std::string& text) {
+  in6_addr number{};
+  const bool is_ipv6 = inet_pton(AF_INET6, text.c_str(), &number) == 1;
+  if (!is_ipv6 && inet_pton(AF_INET, text.c_str(), &number) != 1) return std::nullopt;
+  const Address address = Address::resolve(is_ipv6 ? "[" + text + "]:0" : text + ":0");
+  std::array<char, IF_NAMESIZE> name{};
+  if (if_indextoname(interface_at(address), name.data()) == nullptr) return std::nullopt;
+  return HostInterface{name.data(), address};
+}
+
 }  // namespace
 
 std::vector<HostInterface> nccl_interfaces() {
@@ -113,13 +131,24 @@ std::vector<HostInterface> nccl_interfaces() {
   for (const std::string_view list : lists) {
     if (auto chosen = choose(running, NameList(list)); !chosen.empty()) return chosen;
   }
-  std::vector<std::string_view> names(running.size());
-  std::ranges::transform(running, names.begin(), &Candidate::name);
   const std::string under = family.empty() ? "" : fmt::format("under NCCL_SOCKET_FAMILY={}, ", family);
   throw Error(ErrorCode::invalid_argument,
               running.empty() ? under + "no network interface is up and has an address"
                               : fmt::format("{}NCCL_SOCKET_IFNAME={} matches none of this host's interfaces: {}", under,
-                                            stated, fmt::join(names, ", ")));
+                                            stated, names_of(running)));
+}
+
+std::vector<HostInterface> named_interfaces(std::string_view list) {
+  const std::vector<Candidate> running = running_interfaces(variable("NCCL_SOCKET_FAMILY"));
+  std::vector<HostInterface> chosen;
+  for (const std::string_view item : list_items(list)) {
+    const auto named = std::ranges::find(running, item, &Candidate::name);
+    const std::optional<HostInterface> found = named != running.end() ? *named : interface_with(std::string(item));
+    if (found && std::ranges::count(chosen, found->name, &HostInterface::name) == 0) chosen.push_back(*found);
+  }
+  if (!chosen.empty()) return chosen;
+  throw Error(ErrorCode::invalid_argument,
+              fmt::format("no interface '{}' is up and has an address; there are {}", list, names_of(running)));
 }
 
 }  // namespace taketurns

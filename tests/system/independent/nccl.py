@@ -15,7 +15,7 @@ from network import FastNetwork, Network
 from rig import Child, Rig, events, freeze, kill, lane_threads, thaw, wait_for, whole_lines
 from streams import pool
 
-SILENCE, SYSTEM_ERROR = 4, 2
+SILENCE, REMOTE_ERROR = 4, 6
 
 
 def judge(rig: Rig, log: Path, largest: int, receivers: list[int]) -> None:
@@ -64,7 +64,7 @@ def strike(rig: Rig, log: Path, ranks: list[Child], how: str, network: Network |
     wait_for(lambda: survivor.poll() is not None, 20)
     rig.expect(survivor.poll() == 0, f"after {how}, the other rank hangs or crashes: {survivor.poll()}")
     failures = [each for each in events(log, "failed") if each["rank"] != victim]
-    rig.expect({each["result"] for each in failures} == {SYSTEM_ERROR}, f"{how} gave {failures}")
+    rig.expect({each["result"] for each in failures} == {REMOTE_ERROR}, f"{how} gave {failures}")
     limit = {"kill": 2, "abort": SILENCE + 4}.get(how, SILENCE + 2)
     for each in failures:
         rig.measure(f"failure after {how}, with a silence of {SILENCE} s", each["at"] - struck, limit)

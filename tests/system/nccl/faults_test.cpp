@@ -62,7 +62,7 @@ TEST_P(OneEnd, NamesAKilledPeerWithinTwoSeconds) {
   kill(other_->process(), SIGKILL);
   const NetError error = error_of([&] { carry(channels_); });
   EXPECT_LT(Clock::now() - killed, 2s);
-  EXPECT_EQ(error.result, Result::system_error);
+  EXPECT_EQ(error.result, Result::remote_error);
   EXPECT_THAT(error.what(), AllOf(HasSubstr(fmt::format("process {} on ", other_->process())),
                                   HasSubstr("at 127.0.0.1:"), HasSubstr("its port is closed")));
 }

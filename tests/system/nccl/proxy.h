@@ -33,15 +33,15 @@ struct NetError : std::runtime_error {
 /// One communicator's use of a plugin.
 class Net {
  public:
-  explicit Net(const char* path, int version = 11) : library_(dlopen(path, RTLD_NOW | RTLD_LOCAL)) {
+  explicit Net(const char* path, int version = 11, const CommunicatorConfig& config = {})
+      : library_(dlopen(path, RTLD_NOW | RTLD_LOCAL)) {
     if (library_ == nullptr) throw std::runtime_error(dlerror());
     if (version == 8) {
       v8_ = static_cast<const NetV8*>(dlsym(library_, "ncclNetPlugin_v8"));
       check(v8_->init(write_log));
     } else {
       v11_ = static_cast<const NetV11*>(dlsym(library_, "ncclNetPlugin_v11"));
-      int traffic_class = -1;
-      check(v11_->init(&context_, 1, &traffic_class, write_log, nullptr));
+      check(v11_->init(&context_, 1, &config, write_log, nullptr));
     }
   }
   Net(const Net&) = delete;
@@ -60,6 +60,7 @@ class Net {
     std::string name;
     uint64_t guid;
     int memory_kinds, megabits_per_second, max_grouped_receives;
+    float latency_us;
   };
   std::vector<Device> devices() const {
     return v8_ != nullptr ? devices_of<PropertiesV8>(*v8_) : devices_of<PropertiesV11>(*v11_);
@@ -169,7 +170,8 @@ class Net {
     for (int i = 0; i < count; ++i) {
       Properties each{};
       check(table.get_properties(i, &each));
-      all.push_back({each.name, each.guid, each.memory_kinds, each.megabits_per_second, each.max_grouped_receives});
+      all.push_back({each.name, each.guid, each.memory_kinds, each.megabits_per_second, each.max_grouped_receives,
+                     each.latency_us});
     }
     return all;
   }

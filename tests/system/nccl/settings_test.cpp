@@ -53,6 +53,11 @@ TEST_F(Settings, ChoosesInterfacesAsNcclDoes) {
     set("NCCL_SOCKET_FAMILY", "");
     EXPECT_THAT(error_of([&] { chosen_by("ib0"); }).what(),
                 AllOf(HasSubstr("NCCL_SOCKET_IFNAME=ib0"), HasSubstr("ens3")));
+    set("TAKETURNS_INTERFACE", "eth1, absent0,192.0.2.3,eth1");
+    EXPECT_THAT(chosen_by("ens3"), ElementsAre("docker0", "eth1"));
+    set("TAKETURNS_INTERFACE", "eth");
+    EXPECT_THAT(error_of([&] { chosen_by("ens3"); }).what(),
+                AllOf(HasSubstr("TAKETURNS_INTERFACE"), HasSubstr("eth10")));
   });
   if (!permitted) GTEST_SKIP() << "no network namespaces";
 }
@@ -159,6 +164,23 @@ TEST_F(Settings, DataLeavesFromManyPortsUnlessOnePathIsAskedFor) {
     EXPECT_GT(source_ports_of_data(), 4);
     set("TAKETURNS_PATHS", "1");
     EXPECT_EQ(source_ports_of_data(), 1);
+  });
+  if (!permitted) GTEST_SKIP() << "no network namespaces";
+}
+
+TEST_F(Settings, EachCommunicatorsDataCarriesItsOwnTrafficClass) {
+  set("TAKETURNS_DSCP", "5");
+  const bool permitted = run_in_own_network([&] {
+    const Net plain(NCCL_PLUGIN), marked(NCCL_PLUGIN, 11, {.traffic_class = 106});
+    std::map<int, Channels> by_dscp;
+    add_link(plain, by_dscp[5]);
+    add_link(marked, by_dscp[26]);
+    for (auto& [dscp, channels] : by_dscp) {
+      drop_packets(fmt::format("udp length > 1000 ip dscp != {}", dscp));
+      carry(channels, mixed_slices());
+      shell("nft flush ruleset");
+    }
+    EXPECT_THAT(error_of([] { Net net(NCCL_PLUGIN, 11, {.traffic_class = 256}); }).what(), HasSubstr("trafficClass"));
   });
   if (!permitted) GTEST_SKIP() << "no network namespaces";
 }

@@ -23,6 +23,7 @@ TEST_P(Table, DescribesADeviceForHostMemory) {
   EXPECT_EQ(devices[0].memory_kinds, kHostMemory);
   EXPECT_EQ(devices[0].megabits_per_second, 25'000);
   EXPECT_EQ(devices[0].max_grouped_receives, 1);
+  EXPECT_GT(devices[0].latency_us, 0);
   HandleBytes handle;
   EXPECT_THAT(error_of([&] { net.listen(handle, 1); }).what(), HasSubstr("no device 1"));
 }
@@ -116,6 +117,48 @@ TEST_P(Table, AGpuThatPollsForFlagsNeverSeesOneBeforeItsData) {
   if (!permitted) GTEST_SKIP() << "no network namespaces";
 }
 
+/// Plays the GPU under LL128, where the last of each 16 words is a flag.
+size_t count_wrong_lines(std::span<uint64_t> received, std::span<const uint64_t> sent) {
+  constexpr size_t kWords = 16;
+  const auto is_right = [&](size_t i) {
+    return std::atomic_ref(received[i]).load(std::memory_order_acquire) == sent[i];
+  };
+  size_t wrong = 0;
+  for (size_t shown = 0; shown < received.size(); std::this_thread::yield()) {
+    shown = 0;
+    for (size_t line = 0; line < received.size(); line += kWords) {
+      if (!is_right(line + kWords - 1)) continue;
+      shown += kWords;
+      for (size_t i = line; i < line + kWords; ++i) wrong += !is_right(i);
+    }
+  }
+  return wrong;
+}
+
+TEST_P(Table, AGpuNeverSeesAWrongLineThoughPacketsAreLostAlteredAndRepeated) {
+  set("TAKETURNS_MTU", "1501B");
+  set("TAKETURNS_GSO", "0");
+  const bool permitted = run_in_own_network([&] {
+    drop_packets("numgen random mod 100 < 10");  // A lost acknowledgement has data sent twice.
+    shell(
+        "nft 'add rule ip faults in udp length > 1000 numgen random mod 100 < 10 @th,800,32 set 0 udp checksum set 0'");
+    const Net net(NCCL_PLUGIN, GetParam());
+    const Link link(net);
+    std::vector<uint64_t> sent(8192), received(sent.size());
+    for (uint64_t flag = 1; flag <= 20; ++flag) {
+      for (size_t i = 0; i < sent.size(); ++i) sent[i] = i % 16 == 15 ? flag : (flag + i) * 0x9e3779b97f4a7c15;
+      const std::jthread gpu([&] { EXPECT_EQ(count_wrong_lines(received, sent), 0); });
+      void* receive = net.irecv(link.receiver, std::as_writable_bytes(std::span(received)));
+      net.wait(net.isend(link.sender, std::as_writable_bytes(std::span(sent))));
+      EXPECT_EQ(std::atomic_ref(received.back()).load(), flag - 1) << "the GPU could finish before the request";
+      net.wait(receive);
+    }
+    net.close_sender(link.sender);
+    net.close_receiver(link.receiver);
+  });
+  if (!permitted) GTEST_SKIP() << "no network namespaces";
+}
+
 TEST_P(Table, LeavesNothingBehindWhenLoadedAndUnloadedAgainAndAgain) {
   const auto use = [&] {
     const Net net(NCCL_PLUGIN, GetParam());
@@ -146,6 +189,27 @@ TEST_F(Plugin, FinalizingDropsAConnectionThatWasStillConnecting) {
     EXPECT_EQ(net.try_connect(handle), nullptr);
   }
   EXPECT_EQ(entries_in("/proc/self/fd"), descriptors);
+}
+
+TEST_F(Plugin, FinalizingDropsAListenerThatAnAbortLeftOpen) {
+  set("TAKETURNS_SILENCE", "1s");
+  const long descriptors = entries_in("/proc/self/fd");
+  HandleBytes aborted, kept;
+  Net(NCCL_PLUGIN).listen(aborted);
+  EXPECT_EQ(entries_in("/proc/self/fd"), descriptors);
+
+  const Net net(NCCL_PLUGIN);
+  void* listener = net.listen(kept);
+  Net(NCCL_PLUGIN).listen(aborted);
+  EXPECT_EQ(error_of([&] { net.connect(aborted); }).result, Result::remote_error);
+  const auto [sender, receiver] = connect_and_accept(net, kept, listener);
+  net.close_sender(sender);
+  net.close_receiver(receiver);
+}
+
+TEST_F(Plugin, LoadsUnderRcclsNameToo) {
+  const auto path = std::filesystem::path(NCCL_PLUGIN).replace_filename("librccl-net-taketurns.so");
+  EXPECT_EQ(Net(path.c_str()).devices().size(), 1);
 }
 
 TEST_F(Plugin, ServesEightRanksFromEightThreads) {
