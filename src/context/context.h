@@ -9,8 +9,8 @@
 #include "context/open_task.h"
 #include "context/port_table.h"
 #include "context/send_task.h"
+#include "context/shared_state.h"
 #include "context/spare_tasks.h"
-#include "control/burst_tracker.h"
 #include "platform/event_log.h"
 #include "platform/timed_disk.h"
 #include "platform/timer.h"
@@ -32,16 +32,20 @@ inline constexpr size_t kDigestedPerPass = 4 << 20;
 
 /// What all the sessions and streams of one endpoint share.
 struct Context {
-  Context(const Platform& world, const Key& own_key, const Settings& chosen, Time now)
+  Context(const Platform& world, const Key& own_key, const Settings& chosen, Time now,
+          std::shared_ptr<SharedState> of_all_shards)
       : platform(world),
         key(own_key),
         settings(chosen),
+        shared(std::move(of_all_shards)),
         clock(now),
         disk(world.disk, clock),
-        nic(clock, platform.params, chosen.queue_budget),
+        nic(clock, platform.params, chosen.queue_budget, shared->nic_free_at),
         ports(world.network, clock, chosen),
-        bursts(chosen),
-        handshake(world.crypto, world.network, key) {}
+        bursts(shared->bursts),
+        handshake(world.crypto, world.network, key) {
+    handshake.set_identity(shared->identity_for(handshake.identity()));
+  }
 
   /// All of the application's callbacks go through here, so that their exceptions can be told from the library's own.
   void call_application(const std::function<void()>& callback) {
@@ -57,11 +61,12 @@ struct Context {
   Platform platform;
   Key key;
   Settings settings;
+  std::shared_ptr<SharedState> shared;
   Clock clock;
   TimedDisk disk;
   Nic nic;
   PortTable ports;
-  BurstTracker bursts;
+  SharedBursts& bursts;
   Handshake handshake;
   EventLog events{clock};
   NoteQueue notes{clock};

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "base/ring.h"
 #include "context/send_ahead.h"
 #include "platform/timer.h"
@@ -21,8 +23,13 @@ class Nic {
     bool urgent_ = false;
   };
 
-  Nic(Clock& clock, const Params& params, Duration queue_budget)
-      : clock_(clock), fast_lead_(params.fast_lead), ahead_(clock, params, queue_budget), wake_(clock, [] {}) {}
+  /// The shards of an endpoint book the NIC's time in turn, through `shared_free_at`.
+  Nic(Clock& clock, const Params& params, Duration queue_budget, std::atomic<Time>& shared_free_at)
+      : clock_(clock),
+        fast_lead_(params.fast_lead),
+        ahead_(clock, params, queue_budget),
+        wake_(clock, [] {}),
+        shared_free_at_(shared_free_at) {}
 
   /// How far a sender may run ahead of its pacer, to make up for late timers.
   Duration lead() const;
@@ -33,7 +40,12 @@ class Nic {
   void request_send(Client& client, bool urgent);
   void withdraw(Client& client);
   /// `occupied` is the time that a transmission takes at the NIC's rate.
-  void on_sent(Duration occupied, Time started) { free_at_ = std::max(free_at_, started) + occupied; }
+  void on_sent(Duration occupied, Time started) {
+    Time booked = shared_free_at_.load(std::memory_order_relaxed);
+    do {
+      free_at_ = std::max(booked, started) + occupied;
+    } while (!shared_free_at_.compare_exchange_weak(booked, free_at_, std::memory_order_relaxed));
+  }
   /// How long a packet sent now waits behind this endpoint's own.
   Duration backlog() const { return std::max(free_at_ - clock_.now(), Duration{}); }
   /// Announces that a client is waiting only for its pacer, and will request a send at `time`.
@@ -60,7 +72,8 @@ class Nic {
   Ring<Client*> waiting_;
   Ring<Client*> urgent_;
   Duration buffer_{};  // Zero unless the latest flow to send was fast.
-  Time free_at_;
+  std::atomic<Time>& shared_free_at_;
+  Time free_at_;  // When the last batch of this shard will have left.
   Time expected_;
 };
 

@@ -9,6 +9,8 @@ struct BurstPart {
   uint64_t burst = 0;  // The number of the burst that `delivered` belongs to.
   Bytes delivered;
   Bytes backlog;
+  uint64_t receiver = 0;  // The identity that the flow's session has reached. The flow sets this one.
+  double bid = 1;         // The part of a bid of the stream that last queued bulk data.
 };
 
 }  // namespace taketurns

@@ -47,8 +47,11 @@ bool add_statuses(const auto& streams, std::vector<StreamStatus>& statuses) {
 /// Owns an endpoint's sessions, and routes each incoming packet to the right one.
 class EndpointCore final : public Core {
  public:
-  EndpointCore(const Platform& platform, const Key& key, const Settings& settings, Time now)
-      : context_(platform, key, settings, now), windows_(platform.network, context_.clock), local_(context_) {
+  EndpointCore(const Platform& platform, const Key& key, const Settings& settings, Time now,
+               std::shared_ptr<SharedState> shared)
+      : context_(platform, key, settings, now, std::move(shared)),
+        windows_(platform.network, context_.clock),
+        local_(context_) {
     platform.crypto.randomize(std::as_writable_bytes(std::span(&last_id_, 1)));
   }
 
@@ -139,6 +142,17 @@ class EndpointCore final : public Core {
     return all;
   }
 
+  std::map<Address, uint64_t> peer_endpoints() const override {
+    std::map<Address, uint64_t> endpoints;
+    for (const auto& [id, flow] : flows_) {
+      if (flow.peer() && flow.responder() != 0) endpoints[*flow.peer()] = SharedState::endpoint_of(flow.responder());
+    }
+    return endpoints;
+  }
+
+  void add_event(const LogEvent& event) override {
+    context_.events.record(event.level, event.kind, event.peer, [&] { return event.message; });
+  }
   void start_events(LogOptions options) override { context_.events.start(std::move(options)); }
   std::vector<LogEvent> events(uint64_t after) const override { return context_.events.after(after); }
   void record_event(LogLevel level, EventKind kind, const std::string& message) override {
@@ -360,10 +374,12 @@ void check_settings(const Settings& settings) {
   require(settings.dscp != 0 || !settings.own_class, "own_class needs the class's dscp, since TCP is unmarked too");
 }
 
-std::unique_ptr<Core> make_core(const Platform& platform, const Key& key, const Settings& settings, Time now) {
+std::unique_ptr<Core> make_core(const Platform& platform, const Key& key, const Settings& settings, Time now,
+                                std::shared_ptr<SharedState> shared) {
   check_settings(settings);
   platform.network.set_dscp(settings.dscp);
-  return std::make_unique<EndpointCore>(platform, key, settings, now);
+  if (!shared) shared = std::make_shared<SharedState>(settings, 1);
+  return std::make_unique<EndpointCore>(platform, key, settings, now, std::move(shared));
 }
 
 }  // namespace taketurns

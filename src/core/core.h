@@ -2,6 +2,7 @@
 // and its next deadline.
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "context/notes.h"
@@ -10,6 +11,8 @@
 #include "taketurns/transport.h"
 
 namespace taketurns {
+
+class SharedState;
 
 /// Where, when and how a batch of datagrams was received.
 struct RxMetadata {
@@ -46,9 +49,13 @@ class Core : public Transport {
   /// of them, and returns whether any are left.
   virtual Statistics begin_statistics() const = 0;
   virtual bool add_streams(Statistics& statistics) const = 0;
+  /// SharedState::endpoint_of() each address that has answered a flow.
+  virtual std::map<Address, uint64_t> peer_endpoints() const = 0;
 
   /// Until this is called, no events are kept.
   virtual void start_events(LogOptions options) = 0;
+  /// Records an event of another shard, under a new number and time.
+  virtual void add_event(const LogEvent& event) = 0;
 
   /// Without handlers, notes are dropped. They are called as callbacks are.
   virtual void set_note_handlers(NoteHandlers handlers) = 0;
@@ -68,6 +75,8 @@ class Core : public Transport {
 
 /// These throw Error(invalid_argument) for impossible settings.
 void check_settings(const Settings& settings);
-std::unique_ptr<Core> make_core(const Platform& platform, const Key& key, const Settings& settings, Time now);
+/// The shards of one endpoint are given the same `shared`, key and settings.
+std::unique_ptr<Core> make_core(const Platform& platform, const Key& key, const Settings& settings, Time now,
+                                std::shared_ptr<SharedState> shared = nullptr);
 
 }  // namespace taketurns

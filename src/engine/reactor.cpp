@@ -32,7 +32,7 @@ const Key& checked_key(const Key& key) {
 
 }  // namespace
 
-Reactor::Reactor(const EndpointOptions& options, LogOptions log)
+Reactor::Reactor(const EndpointOptions& options, LogOptions log, std::shared_ptr<SharedState> shared)
     : clock_(checked_slow_motion(options.slow_motion)),
       network_(options.listen, options.settings.ports, clock_),
       poller_(network_.socket().descriptor(), network_.other_sockets()),
@@ -51,7 +51,7 @@ Reactor::Reactor(const EndpointOptions& options, LogOptions log)
                 .disk = disk_.get(),
                 .local_peers = local_peers_.get(),
                 .lanes = lanes_.count() > 1 ? &lanes_ : nullptr},
-      core_(make_core(platform_, checked_key(options.key), options.settings, clock_.now())) {
+      core_(make_core(platform_, checked_key(options.key), options.settings, clock_.now(), std::move(shared))) {
   warn_of_unknown_variables();
   core_->start_events(std::move(log));
   if (local_peers_) poller_.add(local_peers_->descriptor());
@@ -166,7 +166,7 @@ void Reactor::on_sent(Bytes unreceived, Time real) {
 
 void Reactor::schedule(Time deadline) {
   if (local_peers_ && !local_peers_->may_sleep()) return poller_.wake();
-  if (!lanes_.may_sleep()) return poller_.wake();
+  if (posted_count_ > 0 || !lanes_.may_sleep()) return poller_.wake();
   const bool listens = !core_->is_pacing();
   poller_.watch(listens && !reader_.has_reads_out(), listens);
   poller_.wake_by(std::min(clock_.to_real(due_), deadline));
@@ -175,8 +175,7 @@ void Reactor::schedule(Time deadline) {
 void Reactor::post(std::function<void()> action) {
   const std::lock_guard lock(posted_mutex_);
   posted_.push_back(std::move(action));
-  ++posted_count_;
-  poller_.wake();
+  if (posted_count_++ == 0) poller_.wake();
 }
 
 // Actions are taken one at a time, so that an exception loses none of the rest. Those that are posted meanwhile wait

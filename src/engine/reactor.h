@@ -21,7 +21,7 @@ namespace taketurns {
 class Reactor {
  public:
   /// The core calls `log`'s hook in the middle of its work, so that must not be the application's own.
-  explicit Reactor(const EndpointOptions& options, LogOptions log = {});
+  explicit Reactor(const EndpointOptions& options, LogOptions log = {}, std::shared_ptr<SharedState> shared = nullptr);
   ~Reactor();
 
   Address address() const { return network_.socket().address(); }

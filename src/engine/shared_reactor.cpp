@@ -34,7 +34,7 @@ Error cut_short(const Wait& wait, std::string_view call) {
   return {ErrorCode::deadline, fmt::format("{} did not end within {}", call, to_string(wait.timeout))};
 }
 
-SharedReactor::SharedReactor(const EndpointOptions& options)
+SharedReactor::SharedReactor(const EndpointOptions& options, std::shared_ptr<SharedState> shared)
     : close_later_(std::make_shared<Delivery>([this] { std::shared_ptr(std::move(closing_self_))->close(); })),
       transport_callback_(std::make_shared<Delivery>([this] { run_transport_callback(); })),
       deliveries_({.after_each = [this] { after_delivery(); },
@@ -43,7 +43,7 @@ SharedReactor::SharedReactor(const EndpointOptions& options)
                          const std::lock_guard lock(mutex_);
                          stop(true);
                        }}),
-      reactor_(std::in_place, options, deliveries_.defer_log(options.log)),
+      reactor_(std::in_place, options, deliveries_.defer_log(options.log), std::move(shared)),
       address_(reactor_->address()),
       disk_(reactor_->disk()),
       closed_error_(std::make_exception_ptr(closed_error())),
@@ -78,6 +78,9 @@ void SharedReactor::close() {
     if (external_) external_->wake();
     vacated_.wait(lock, [this] { return accesses_ == 0; });
     transport_callback_->is_cancelled = true;
+    posting_.lock();
+    takes_posts_ = false;
+    posting_.unlock();
     reactor_.reset();
     lock.unlock();
     background_.join();
@@ -132,6 +135,12 @@ void SharedReactor::run_transport_callback() {
     stop(true);
   }
   if (!closing_ && reactor_->application_transport().has_work()) deliveries_.add(transport_callback_);
+}
+
+void SharedReactor::post(std::function<void()> action) {
+  home_.require_current();
+  const std::lock_guard lock(posting_);
+  if (takes_posts_) reactor_->post(std::move(action));
 }
 
 bool SharedReactor::poll() {

@@ -102,7 +102,7 @@ class SharedReactor : public std::enable_shared_from_this<SharedReactor> {
     const void* awaited_source_ = nullptr;
   };
 
-  explicit SharedReactor(const EndpointOptions& options);
+  explicit SharedReactor(const EndpointOptions& options, std::shared_ptr<SharedState> shared = nullptr);
   ~SharedReactor() { close(); }
 
   Address address() const { return address_; }
@@ -128,6 +128,10 @@ class SharedReactor : public std::enable_shared_from_this<SharedReactor> {
       stop_and_throw();
     }
   }
+
+  /// Has the serving thread run the library's own `action`, in the order of these calls, unless the endpoint stops
+  /// first. It never waits for that thread.
+  void post(std::function<void()> action);
 
   /// See Endpoint::poll() and Endpoint::descriptor().
   bool poll();
@@ -202,6 +206,8 @@ class SharedReactor : public std::enable_shared_from_this<SharedReactor> {
   const std::shared_ptr<Delivery> close_later_;
   const std::shared_ptr<Delivery> transport_callback_;
   Deliveries deliveries_;
+  std::mutex posting_;  // It keeps the reactor alive for post().
+  bool takes_posts_ = true;
   std::optional<Reactor> reactor_;
   const Address address_;
   const std::shared_ptr<FolderDisk> disk_;

@@ -10,9 +10,6 @@
 namespace taketurns {
 namespace {
 
-// The serving thread cannot keep more lanes than this busy.
-constexpr int kMaxAutomaticLanes = 8;
-
 cpu_set_t affinity_of(pid_t process) {
   cpu_set_t cores;
   if (sched_getaffinity(process, sizeof cores, &cores) != 0) CPU_ZERO(&cores);
@@ -36,7 +33,7 @@ CoreBudget CoreBudget::of_this_process() {
 }
 
 // The NIC's rate plays no part. Virtual NICs state none or a false one, and a lane that is not needed never starts.
-int choose_lanes(const EndpointOptions& options, const CoreBudget& cores) {
+int choose_lanes(const EndpointOptions& options, const CoreBudget& cores, int max_automatic) {
   if (options.lanes < 0 || options.lanes > kMaxLanes) {
     throw Error(ErrorCode::invalid_argument,
                 fmt::format("lanes is {}, but must be from 0 to {}", options.lanes, kMaxLanes));
@@ -44,7 +41,7 @@ int choose_lanes(const EndpointOptions& options, const CoreBudget& cores) {
   if (options.lanes > 0) return std::min(options.lanes, cores.own);
   const double shared = std::min<double>(cores.launcher, cores.quota.value_or(cores.launcher));
   const auto share = static_cast<int>(shared / std::max(1, options.local_processes));
-  return std::clamp(share, 1, std::min(cores.own, kMaxAutomaticLanes));
+  return std::clamp(share, 1, std::min(cores.own, max_automatic));
 }
 
 }  // namespace taketurns

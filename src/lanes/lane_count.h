@@ -19,7 +19,11 @@ struct CoreBudget {
 
 int cores_of_this_thread();
 
+/// One serving thread cannot keep more lanes than this busy.
+inline constexpr int kMaxAutomaticLanes = 8;
+
 /// Throws Error(invalid_argument).
-int choose_lanes(const EndpointOptions& options, const CoreBudget& cores = CoreBudget::of_this_process());
+int choose_lanes(const EndpointOptions& options, const CoreBudget& cores = CoreBudget::of_this_process(),
+                 int max_automatic = kMaxAutomaticLanes);
 
 }  // namespace taketurns

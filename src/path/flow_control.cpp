@@ -20,6 +20,7 @@ FlowControl::FlowControl(Context& context, Rate nic_rate, Bytes packet, int rout
       nic_rate_(nic_rate),
       rate_is_stated_(context.settings.nic_rate > Rate() || nic_rate < kUnknownNicRate),
       part_(part),
+      whole_(*context.shared, part.receiver),
       path_(rate_is_stated_ ? nic_rate : Rate(), packet),
       controller_(context.platform.make_controller({.params = context.platform.params,
                                                     .policy = context.settings.policy,
@@ -30,10 +31,6 @@ FlowControl::FlowControl(Context& context, Rate nic_rate, Bytes packet, int rout
                                                     .own_class = context.settings.own_class})),
       sizer_(context.platform.params),
       demand_{.packet = packet} {}
-
-FlowControl::~FlowControl() {
-  if (is_active(demand_)) context_.bursts.on_flow_busy(false);
-}
 
 // Estimates the host's timer granularity. It allows for wake-ups that are several times later than the mean. Long
 // absences are left out, or a single pause would raise the flow's share.
@@ -56,20 +53,20 @@ FlowSample FlowControl::sample() const {
   return {.now = context_.clock.now(),
           .packet = demand_.packet,
           .is_active = is_active(demand_),
-          .backlog = part_.backlog,
+          .backlog = part_.backlog * whole_.count(),
           .path = path_.estimate(),
           .burst = context_.bursts.progress(part_),
           .burst_number = context_.bursts.begun(),
           .grain = grain(),
           .reply_allowance = context_.nic.ahead().reply_allowance(),
           .busy_flows = context_.bursts.busy_flows(),
-          .bid_part = context_.bursts.bid_part()};
+          .bid_part = context_.bursts.bid_part() * part_.bid};
 }
 
 void FlowControl::update(const Demand& demand) {
   const Time now = context_.clock.now();
   const bool was_active = is_active(std::exchange(demand_, demand));
-  if (was_active != is_active(demand)) context_.bursts.on_flow_busy(!was_active);
+  whole_.set_busy(is_active(demand));
   if (demand.has_data && !was_active) {
     if (const Duration pause = last_active_ ? now - *last_active_ : kForever; pause > demand.reply_time) {
       sizer_.on_resume();
@@ -80,6 +77,10 @@ void FlowControl::update(const Demand& demand) {
   if (was_active || demand.has_data) last_active_ = now;
   if (!demand.has_data) return;
   allowance_ = controller_->allowance(now);
+  if (const int parts = whole_.count(); parts > 1) {
+    allowance_.window = Bytes((allowance_.window.count() + parts - 1) / parts);
+    allowance_.rate = allowance_.rate / parts;
+  }
   if (allowance_.wants_polling) context_.polls_until = now + kPollingLease;
   context_.nic.set_buffer(allowance_.buffer);
   pacer_.set_rate(allowance_.rate, now);
@@ -95,7 +96,7 @@ void FlowControl::send_ahead() {
 }
 
 // Only a flow at the NIC's full rate builds a queue in the host. Framing keeps it a little below the nominal rate.
-bool FlowControl::fills_nic() const { return allowance_.rate * context_.bursts.busy_flows() >= nic_rate_ * 0.9; }
+bool FlowControl::fills_nic() const { return rate_of_all_flows() >= nic_rate_ * 0.9; }
 
 bool FlowControl::watches_host_queue() const { return context_.nic.ahead().host_is_busy() && fills_nic(); }
 
@@ -120,9 +121,7 @@ bool FlowControl::needs_no_pacing() const {
 
 // A thread that waits for its lanes polls, so it misses none of its pacer's deadlines. On a shared link that would take
 // share from senders that sleep and wake late. So there, lanes are used only for rates that need them.
-bool FlowControl::may_use_lanes() const {
-  return allowance_.is_uncontended || allowance_.rate * context_.bursts.busy_flows() > kRateOfOneLane;
-}
+bool FlowControl::may_use_lanes() const { return allowance_.is_uncontended || rate_of_all_flows() > kRateOfOneLane; }
 
 // A drain can shut the window on packets that asked for no Ack. The flow would then wait for a delayed one, and miss
 // the empty queue. So one more packet may go, and asks.
@@ -169,7 +168,7 @@ Duration FlowControl::on_timing(const DelaySample& timing) {
 }
 
 void FlowControl::on_received(Bytes size, Time sent) {
-  controller_->on_received(size, sent, context_.clock.now());
+  controller_->on_received(whole_.on_received(size), sent, context_.clock.now());
   context_.nic.ahead().on_delivered(size / nic_rate_);
 }
 

@@ -26,7 +26,6 @@ class FlowControl {
   FlowControl(Context& context, Rate nic_rate, Bytes packet, int routers, const BurstPart& part);
   FlowControl(const FlowControl&) = delete;
   FlowControl& operator=(const FlowControl&) = delete;
-  ~FlowControl();
 
   /// Call this after anything that may change the demand or the allowance, and before the queries below.
   void update(const Demand& demand);
@@ -51,7 +50,7 @@ class FlowControl {
   Duration on_timing(const DelaySample& timing);
   /// These three are for bulk data only.
   void on_received(Bytes size, Time sent);
-  void on_lost(Bytes size, Time sent) { controller_->on_lost(size, sent, context_.clock.now()); }
+  void on_lost(Bytes size, Time sent) { controller_->on_lost(size * whole_.count(), sent, context_.clock.now()); }
   void on_spurious_loss(Time sent) { controller_->on_spurious_loss(sent); }
   void on_receiver_overflow() { controller_->on_receiver_overflow(context_.clock.now()); }
   /// Call this when the flow has gained or lost a NIC. The rate must be above zero.
@@ -74,6 +73,7 @@ class FlowControl {
   bool owes_ack_request() const;
   bool needs_no_pacing() const;
   void send_ahead();
+  Rate rate_of_all_flows() const { return allowance_.rate * (whole_.count() * context_.bursts.busy_flows()); }
   bool fills_nic() const;
   bool watches_host_queue() const;
 
@@ -81,6 +81,7 @@ class FlowControl {
   Rate nic_rate_;
   const bool rate_is_stated_;  // By the settings, or by a hardware driver.
   const BurstPart& part_;
+  FlowPart whole_;  // The controller deals with the whole flow, and `allowance_` is this session's part.
   PathDelay path_;
   std::unique_ptr<Controller> controller_;
   Allowance allowance_;

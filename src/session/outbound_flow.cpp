@@ -238,6 +238,7 @@ bool OutboundFlow::on_handshake(PortIndex port, const HandshakePacket& reply, By
     ours.responder_session = theirs.responder_session;
     session_ = nullptr;
     local_.reset();
+    burst_part_.receiver = reply.responder;
     udp_.emplace(context_, port, *destination_.address(), reply, *secret, outboxes_, burst_part_, totals_);
     begin(*udp_, FlowTransport::udp, theirs.token, reply.responder);
   }

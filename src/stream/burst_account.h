@@ -1,6 +1,6 @@
 #pragma once
 
-#include "control/burst_tracker.h"
+#include "context/shared_bursts.h"
 
 namespace taketurns {
 
@@ -15,7 +15,7 @@ class BurstAccount {
     bool blocked = false;  ///< None of the backlog can move until the receiver acts.
   };
 
-  BurstAccount(BurstTracker& tracker, BurstPart& part) : tracker_(tracker), part_(part) {}
+  BurstAccount(SharedBursts& tracker, BurstPart& part) : tracker_(tracker), part_(part) {}
 
   /// Call this after each change to the stream, and periodically while it is blocked.
   void update(const Reading& reading, Time now);
@@ -32,7 +32,7 @@ class BurstAccount {
   void follow(const Reading& reading, Time now);
   void report(Bytes acknowledged, Bytes change, Time now);
 
-  BurstTracker& tracker_;
+  SharedBursts& tracker_;
   BurstPart& part_;
   State state_ = State::active;
   Bytes backlog_;

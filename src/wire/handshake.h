@@ -42,6 +42,7 @@ class Handshake {
 
   /// A random number, never zero, that tells this endpoint from any other, and from its own restarts.
   uint64_t identity() const { return identity_; }
+  void set_identity(uint64_t identity) { identity_ = identity; }
   Nonce fresh_nonce();
   /// Encodes a packet without its tag. A version refusal, or a packet of another version, has only its header.
   static std::vector<std::byte> encode(const HandshakePacket& handshake);

@@ -244,7 +244,7 @@ INSTANTIATE_TEST_SUITE_P(OnceOrForGood, FailedAllocation, testing::Bool());
 // The tracker allocates only after a pause, so the tests above seldom meet this.
 TEST(BurstAccountWithoutMemory, CountsWhatTheTrackerCounts) {
   is_test_thread = true;
-  BurstTracker tracker{Settings{}};
+  SharedBursts tracker(Settings{}, 1);
   BurstPart part;
   BurstAccount account(tracker, part);
   int failures = 0;
