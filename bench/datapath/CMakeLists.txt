@@ -2,6 +2,7 @@ find_package(CLI11 REQUIRED)
 find_package(OpenSSL REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(datapath_bench ${sources})
+target_include_directories(datapath_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(datapath_bench PRIVATE taketurns_endpoint OpenSSL::SSL CLI11::CLI11)
 
 # These check that the benchmarks run and get the right bytes. Only the memory figure is steady enough to assert.

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cstring>
 #include <future>
+#include <regex>
 
 #include "base/random.h"
 
@@ -30,6 +31,8 @@ std::span<std::byte> part_of(std::span<std::byte> all, size_t part, size_t count
 }
 
 }  // namespace
+
+bool Options::selects(const std::string& name) const { return std::regex_search(name, std::regex(only)); }
 
 EndpointOptions endpoint_options(int mtu) {
   static const Key kKey = Key::generate();
@@ -88,7 +91,7 @@ std::string spread(const std::vector<double>& values, int decimals) {
 }
 
 void compare_rates(std::vector<Carrier> carriers, Burst& burst, const Options& options) {
-  std::erase_if(carriers, [&](const Carrier& carrier) { return carrier.name.find(options.only) == std::string::npos; });
+  std::erase_if(carriers, [&](const Carrier& carrier) { return !options.selects(carrier.name); });
   const double gigabytes = static_cast<double>(burst.source().size()) / 1e9;
   std::vector<std::vector<double>> rates(carriers.size());
   std::vector<std::vector<double>> costs(carriers.size());

@@ -21,7 +21,9 @@ struct Options {
   int trips = 5000;
   int peers = 1000;
   bool polling_peers = false;
-  std::string only;  ///< If not empty, contenders whose names lack it are skipped.
+  std::string only;  ///< A regular expression for the names of the contenders to run.
+
+  bool selects(const std::string& name) const;
 };
 
 void measure_throughput(const Options& options);

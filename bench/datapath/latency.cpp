@@ -133,7 +133,7 @@ void compare_trips(const Options& options, int mtu) {
                                        {"TCP with TLS", [](Trips& trips) { over_tcp(trips, true); }},
                                        {"taketurns, event-driven", event_driven},
                                        {"taketurns, blocking", blocking}};
-  std::erase_if(contenders, [&](const Contender& one) { return one.name.find(options.only) == std::string::npos; });
+  std::erase_if(contenders, [&](const Contender& one) { return !options.selects(one.name); });
   for (int round = 0; round < options.rounds; ++round) {
     for (Contender& contender : contenders) {
       Trips trips(options.trips, options.ping, mtu);

@@ -29,7 +29,7 @@ int main(int argc, char** argv) {
   app.add_option("--peers", options.peers)->check(CLI::PositiveNumber)->capture_default_str();
   app.add_flag("--polling-peers", options.polling_peers,
                "Peers never sleep, so that the hub does not pay to wake them");
-  app.add_option("--only", options.only, "Run only the rows whose names hold this text");
+  app.add_option("--only", options.only, "Run only the rows whose names match this regular expression");
   app.add_subcommand("throughput", "One burst, beside TCP")->callback([&] { measure_throughput(options); });
   app.add_subcommand("latency", "Round trips, beside TCP")->callback([&] { measure_latency(options); });
   app.add_subcommand("peers", "Many peers, beside one")->callback([&] { measure_peers(options); });

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "harness.h"
+#include "support/temporary_folder.h"
 #include "tcp_pair.h"
 
 namespace taketurns::bench {
@@ -15,8 +16,10 @@ Carrier over_tcp(std::string name, Burst& burst, int mtu, bool with_tls) {
 }
 
 // An endpoint's threads inherit their maker's processors, so the endpoint uses just those.
-std::shared_ptr<Endpoint> endpoint_on(size_t first_processor, size_t lanes, int mtu) {
+std::shared_ptr<Endpoint> endpoint_on(size_t first_processor, size_t lanes, int mtu,
+                                      const std::filesystem::path& state) {
   EndpointOptions options = endpoint_options(mtu);
+  if (!state.empty()) options.state_folder = state / std::to_string(first_processor);
   options.lanes = static_cast<int>(lanes);
   std::shared_ptr<Endpoint> endpoint;
   run_pinned({[&] { endpoint = std::make_shared<Endpoint>(options); }}, first_processor, lanes);
@@ -24,14 +27,17 @@ std::shared_ptr<Endpoint> endpoint_on(size_t first_processor, size_t lanes, int 
 }
 
 /// Each stream runs between endpoints of its own, which have `lanes` each, and carries an equal part of the burst.
-Carrier over_taketurns(std::string name, Burst& burst, int mtu, size_t streams, size_t lanes, Bytes message) {
+/// With a `state` folder, the streams are durable.
+Carrier over_taketurns(std::string name, Burst& burst, int mtu, size_t streams, size_t lanes, Bytes message,
+                       const std::filesystem::path& state = {}) {
+  const StreamOptions stream_options{.durable = !state.empty()};
   const size_t each = std::max<size_t>(1, burst.source().size() / streams / message.count());
   const auto addresses = make_shared_memory<Address>(streams);
   const auto prepare_receiving = [&] {
     std::vector<Side::Job> jobs;
     for (size_t stream = 0; stream < streams; ++stream) {
-      const auto endpoint = endpoint_on((streams + stream) * lanes, lanes, mtu);
-      const auto receiver = std::make_shared<Receiver>(endpoint->open_receiver("burst"));
+      const auto endpoint = endpoint_on((streams + stream) * lanes, lanes, mtu, state);
+      const auto receiver = std::make_shared<Receiver>(endpoint->open_receiver("burst", {stream_options}));
       addresses[stream] = endpoint->address();
       jobs.emplace_back([&, stream, endpoint, receiver] {
         for (size_t i = 0; i < each; ++i) receiver->post(burst.target(stream * each + i, streams * each));
@@ -43,8 +49,8 @@ Carrier over_taketurns(std::string name, Burst& burst, int mtu, size_t streams, 
   const auto prepare_sending = [&] {
     std::vector<Side::Job> jobs;
     for (size_t stream = 0; stream < streams; ++stream) {
-      const auto endpoint = endpoint_on(stream * lanes, lanes, mtu);
-      const auto sender = std::make_shared<Sender>(endpoint->open_sender(addresses[stream], "burst"));
+      const auto endpoint = endpoint_on(stream * lanes, lanes, mtu, state);
+      const auto sender = std::make_shared<Sender>(endpoint->open_sender(addresses[stream], "burst", {stream_options}));
       jobs.emplace_back([&, stream, endpoint, sender] {
         endpoint->declare_burst(Bytes(burst.source().size() / streams));
         for (size_t i = 0; i < each; ++i) sender->send(Payload{burst.source(stream * each + i, streams * each)}, kWait);
@@ -63,12 +69,15 @@ void measure_throughput(const Options& options) {
   for (const int mtu : options.mtus) {
     fmt::print("A burst of {} at an MTU of {}\n", to_string(options.size), mtu);
     const std::string with_lanes = fmt::format("taketurns, {} lanes", options.threads);
+    const TemporaryFolder state;
     const std::string separate = fmt::format("taketurns, {} endpoints", options.threads);
-    compare_rates({over_tcp("TCP with TLS", burst, mtu, true), over_tcp("plain TCP", burst, mtu, false),
-                   over_taketurns("taketurns, one lane", burst, mtu, 1, 1, options.message),
-                   over_taketurns(with_lanes, burst, mtu, 1, options.threads, options.message),
-                   over_taketurns(separate, burst, mtu, options.threads, 1, options.message)},
-                  burst, options);
+    compare_rates(
+        {over_tcp("TCP with TLS", burst, mtu, true), over_tcp("plain TCP", burst, mtu, false),
+         over_taketurns("taketurns, one lane", burst, mtu, 1, 1, options.message),
+         over_taketurns(with_lanes, burst, mtu, 1, options.threads, options.message),
+         over_taketurns(with_lanes + ", durable", burst, mtu, 1, options.threads, options.message, state.path()),
+         over_taketurns(separate, burst, mtu, options.threads, 1, options.message)},
+        burst, options);
   }
 }
 

@@ -74,6 +74,7 @@ class HollowCrypto : public Crypto {
   }
   void randomize(std::span<std::byte> bytes) override { fill(bytes, random_); }
   uint64_t extend_digest(uint64_t digest, ByteSpan bytes) override { return digest + bytes.size(); }
+  uint64_t join_digests(uint64_t first, uint64_t second, uint64_t /*second_length*/) override { return first + second; }
 
  private:
   Random random_;
@@ -87,6 +88,9 @@ class SeededCrypto : public Crypto {
   Secret authenticate(const Secret& key, ByteSpan message) override { return real_->authenticate(key, message); }
   void randomize(std::span<std::byte> bytes) override { fill(bytes, random_); }
   uint64_t extend_digest(uint64_t digest, ByteSpan bytes) override { return real_->extend_digest(digest, bytes); }
+  uint64_t join_digests(uint64_t first, uint64_t second, uint64_t second_length) override {
+    return real_->join_digests(first, second, second_length);
+  }
 
  private:
   std::unique_ptr<Crypto> real_ = make_system_crypto();

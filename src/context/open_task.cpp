@@ -28,9 +28,12 @@ void OpenTask::begin(Owner& owner, LaneKeys& keys, const Address& from, Time arr
   tried_ = 0;
 }
 
-void OpenTask::add_reserved(const Arrival& packet, const BatchLoan& loan, Pins& pins) {
+void OpenTask::add_reserved(const Arrival& packet, const BatchLoan& loan, Pins& pins, DigestParts& digest) {
   assert(is_gathering() && can_add(pins));
-  if (std::exchange(reserved_in_, &pins) == nullptr) loan_ = loan;
+  if (std::exchange(reserved_in_, &pins) == nullptr) {
+    loan_ = loan;
+    digester_.begin(digest);
+  }
   hold(pins, packet.covered.message);
   packets_.push_back(packet);
 }
@@ -45,7 +48,13 @@ void OpenTask::run(LaneIndex lane) {
   prefetch(std::as_bytes(std::span(packets_)));
   for (; tried_ < packets_.size(); ++tried_) {
     Arrival& packet = packets_[tried_];
-    if (packet.kind == Arrival::Kind::reserved && !packet.open(keys)) packet.kind = Arrival::Kind::forged;
+    if (packet.kind != Arrival::Kind::reserved) continue;
+    if (packet.open(keys)) {
+      digester_.add({packet.covered.message, packet.covered.header.offset},
+                    {packet.place, packet.sealed.size() - kTagSize});
+    } else {
+      packet.kind = Arrival::Kind::forged;
+    }
   }
 }
 
@@ -58,6 +67,7 @@ void OpenTask::finish_with_buffers() {
 void OpenTask::on_finished() {
   state_ = State::done;
   loan_ = {};
+  if (is_held()) digester_.finish();
   owner_->on_opened();
 }
 

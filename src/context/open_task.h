@@ -1,6 +1,7 @@
 #pragma once
 
 #include "context/pins.h"
+#include "durable/digest_parts.h"
 #include "wire/session_keys.h"
 
 namespace taketurns {
@@ -40,7 +41,7 @@ class OpenTask final : public Task, public Pin {
   void begin(Owner& owner, LaneKeys& keys, const Address& from, Time arrived);
   /// Adds a packet that is not reserved, only to keep its place in the order of acknowledgement.
   void add(const Arrival& packet) { packets_.push_back(packet); }
-  void add_reserved(const Arrival& packet, const BatchLoan& loan, Pins& pins);
+  void add_reserved(const Arrival& packet, const BatchLoan& loan, Pins& pins, DigestParts& digest);
   /// Whether it can take a reserved packet of the stream with these pins.
   bool can_add(const Pins& pins) const { return reserved_in_ == nullptr || (reserved_in_ == &pins && is_held()); }
   /// Passes the task to the lanes. No more packets can be added.
@@ -74,6 +75,7 @@ class OpenTask final : public Task, public Pin {
   BatchLoan loan_;
   const Pins* reserved_in_ = nullptr;
   std::vector<Arrival> packets_;
+  PartDigester digester_;
   size_t tried_ = 0;  // The number of packets that run() has dealt with.
 };
 

@@ -15,11 +15,12 @@ SendTask::SendTask(Lanes& lanes, std::unique_ptr<Transmitter> transmitter)
   packets_.reserve(kMaxBatchDatagrams);
 }
 
-void SendTask::begin(Owner& owner, LaneKeys& keys) {
+void SendTask::begin(Owner& owner, LaneKeys& keys, DigestParts& digest) {
   owner_ = &owner;
   keys_ = &keys;
   packets_.clear();
   sent_.store(kNever, std::memory_order_relaxed);
+  digester_.begin(digest);
 }
 
 void SendTask::add(const PlannedPacket& packet, Pins& pins) {
@@ -39,7 +40,10 @@ void SendTask::run(LaneIndex lane) {
   prefetch(std::as_bytes(std::span(packets_)));
   std::byte* const batch = transmitter_->buffer(lane);
   PacketKeys& keys = keys_->on(lane);
-  for (const PlannedPacket& packet : packets_) packet.seal(keys, batch);
+  for (const PlannedPacket& packet : packets_) {
+    if (packet.needs_digest) digester_.add({packet.covered.message, packet.covered.header.offset}, packet.payload);
+    packet.seal(keys, batch);
+  }
   left_ = transmitter_->transmit({batch, length_}, stride_, sent_);
 }
 
@@ -56,6 +60,7 @@ void SendTask::finish_with_buffers() {
 
 void SendTask::on_finished() {
   is_submitted_ = false;
+  if (is_held()) digester_.finish();
   owner_->on_finished(*this);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "context/pins.h"
+#include "durable/digest_parts.h"
 #include "wire/session_keys.h"
 
 namespace taketurns {
@@ -14,6 +15,7 @@ struct PlannedPacket {
   ByteSpan payload;
   uint32_t padding_from = 0;  ///< The offset in the batch where the padding before this packet begins.
   uint32_t start = 0;         ///< The offset of the packet itself.
+  bool needs_digest = false;
 };
 
 /// Seals one batch and sends it, on any lane.
@@ -27,7 +29,7 @@ class SendTask final : public Task, public Pin {
 
   SendTask(Lanes& lanes, std::unique_ptr<Transmitter> transmitter);
 
-  void begin(Owner& owner, LaneKeys& keys);
+  void begin(Owner& owner, LaneKeys& keys, DigestParts& digest);
   void add(const PlannedPacket& packet, Pins& pins);
   void submit(PortIndex from, const Address& to, size_t length, size_t stride);
   /// Ends the task's use, whether or not on_finished() has been called.
@@ -50,6 +52,7 @@ class SendTask final : public Task, public Pin {
   Owner* owner_ = nullptr;
   LaneKeys* keys_ = nullptr;
   std::vector<PlannedPacket> packets_;
+  PartDigester digester_;
   size_t length_ = 0;
   size_t stride_ = 0;
   bool is_submitted_ = false;

@@ -57,6 +57,9 @@ class SystemCrypto final : public Crypto {
   }
 
   uint64_t extend_digest(uint64_t digest, ByteSpan bytes) override { return extend_fingerprint(digest, bytes); }
+  uint64_t join_digests(uint64_t first, uint64_t second, uint64_t second_length) override {
+    return join_fingerprints(first, second, second_length);
+  }
 
   std::optional<EphemeralKey> make_ephemeral_key() override {
     if (!exchange_ || exchange_->is_full()) exchange_ = std::make_shared<ReusedExchange>();

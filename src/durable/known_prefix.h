@@ -16,8 +16,10 @@ class KnownPrefix {
 
   const Cursor& end() const { return end_; }
   bool is_contradicted() const { return is_contradicted_; }
+  /// Whether nothing is known from this byte on, not even the stream's end.
+  bool ends_by(uint64_t bytes) const { return bytes >= end_.bytes && !end_.ended; }
   /// Whether a message that starts at this byte must be digested as soon as it is queued.
-  bool must_check(uint64_t start) const { return holds_back_ && (start < end_.bytes || end_.ended); }
+  bool must_check(uint64_t start) const { return holds_back_ && !ends_by(start); }
   /// Whether the bytes up to here may be sent.
   bool lets_pass(uint64_t bytes) const { return !holds_back_ || passed_ >= std::min(bytes, end_.bytes); }
 

@@ -71,7 +71,8 @@ BatchWriter::Sent BatchWriter::send(Route route, Outbox& outbox, Bytes budget, b
   const bool uses_gso = mtu_.uses_gso();
   const size_t expected = std::min(limit, queue.bytes_from(*next));
   Lanes* const lanes = uses_gso && may_use_lanes ? context_.platform.lanes : nullptr;
-  SendTask* const task = lanes != nullptr && lanes->wants(Bytes(expected)) ? &begin_task() : nullptr;
+  SendTask* const task =
+      lanes != nullptr && lanes->wants(Bytes(expected)) ? &begin_task(queue.digest_parts()) : nullptr;
   std::byte* const out = network_.batch_buffer().data();
 
   Layout layout(stride, limit);
@@ -80,7 +81,7 @@ BatchWriter::Sent BatchWriter::send(Route route, Outbox& outbox, Bytes budget, b
     const Fragment fragment = *next;
     totals_.sent += Bytes(fragment.length);
     if (queue.has_lost()) totals_.retransmitted += Bytes(fragment.length);
-    queue.take(fragment);
+    const bool needs_digest = queue.take(fragment, task != nullptr);
     const auto padding_from = static_cast<uint32_t>(layout.length());
     const auto start = static_cast<uint32_t>(layout.next_start());
     layout.add(fragment.length, queue.ends_message(fragment));
@@ -93,6 +94,7 @@ BatchWriter::Sent BatchWriter::send(Route route, Outbox& outbox, Bytes budget, b
     PlannedPacket packet = plan(outbox, fragment, (last ? kind::kTimed : 0) | (ack_now ? kind::kAckNow : 0));
     packet.padding_from = padding_from;
     packet.start = start;
+    packet.needs_digest = needs_digest;
     task != nullptr ? task->add(packet, queue.pins()) : packet.seal(sealer_, out);
     recovery_.on_packet_built({.fragment = fragment,
                                .binding = outbox.binding(),
@@ -135,14 +137,14 @@ PlannedPacket BatchWriter::plan(Outbox& outbox, const Fragment& fragment, uint8_
       number, {header, outbox.binding().number, fragment.message}, message.subspan(fragment.offset, fragment.length)};
 }
 
-SendTask& BatchWriter::begin_task() {
+SendTask& BatchWriter::begin_task(DigestParts& digest) {
   Lanes& lanes = *context_.platform.lanes;
   lane_keys_.ready_for(lanes);
   tasks_.reserve(std::bit_ceil(tasks_.size() + 1));
   SendTask& task =
       context_.send_tasks.take([&] { return std::make_unique<SendTask>(lanes, network_.make_transmitter()); });
   tasks_.push_back(&task);
-  task.begin(*this, lane_keys_);
+  task.begin(*this, lane_keys_, digest);
   return task;
 }
 

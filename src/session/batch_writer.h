@@ -39,7 +39,7 @@ class BatchWriter final : private SendTask::Owner {
   void note_departures();
 
  private:
-  SendTask& begin_task();
+  SendTask& begin_task(DigestParts& digest);
   PlannedPacket plan(Outbox& outbox, const Fragment& fragment, uint8_t flags) const;
   void on_finished(SendTask& task) override;
   Time transmit_singly(PortIndex port, size_t length, size_t stride);

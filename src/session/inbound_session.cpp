@@ -92,7 +92,7 @@ bool InboundSession::on_data(const Address& from, PacketNumber number, ByteSpan 
     arrival.kind = Arrival::Kind::reserved;
     OpenTask& task = gathering(from, arrived);
     reassembly.reserve(message, header.offset, length);
-    task.add_reserved(arrival, loan, reassembly.pins());
+    task.add_reserved(arrival, loan, reassembly.pins(), reassembly.digest_parts());
     return true;
   }
   if (arrival.place == nullptr) {

@@ -87,6 +87,7 @@ void Outbox::note_reported_loss() {
 void Outbox::align() {
   assert(has_answer());
   attachment_ = Attachment::answered;
+  queue_.settle_digest();
   const Cursor place = answer_.held;
   const bool can_repair = seekable_ && answer_.seekable;
   if (!can_repair && is_before(answer_.committed, acknowledged_at_attach_)) {
@@ -130,6 +131,7 @@ void Outbox::request_seek(const Cursor& place, uint64_t crc_bytes) {
 // Verifies the receiver's cursors against the queue's digests as far as those reach, and saves the verified commit.
 void Outbox::reconcile() {
   assert(has_answer());
+  queue_.settle_digest(answer_.committed.messages);
   if (!is_verified() && !verify_position()) return;
   const Cursor committed = answer_.committed;
   // A commit within the verified bytes is valid even if the queue splits them into other messages. An ephemeral stream

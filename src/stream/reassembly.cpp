@@ -170,6 +170,7 @@ ByteSpan Reassembly::end_reservation(uint64_t message, uint32_t offset, size_t l
 void Reassembly::cancel_reservations() {
   if (pins_.empty()) return;
   pins_.revoke_all();
+  parts_.clear();
   for (size_t index = 0; index < partials_.size(); ++index)
     partials_[index].reserved = partials_[index].reserved_in_former = {};
 }
@@ -193,7 +194,7 @@ void Reassembly::add(uint64_t message, const DataHeader& header, ByteSpan bytes)
     store_lines(partial, header.offset, bytes);
   } else if (place != bytes.data()) {
     // A digest reads the bytes at once, so they must then stay in the cache.
-    const bool bypasses_cache = !function_ && (outgrows_cache_ || partial.buffer.size() >= kLargerThanCache);
+    const bool bypasses_cache = !parts_.function() && (outgrows_cache_ || partial.buffer.size() >= kLargerThanCache);
     bypasses_cache ? streaming_copy(bytes, place) : void(std::copy(bytes.begin(), bytes.end(), place));
   }
 
@@ -231,8 +232,11 @@ void Reassembly::advance_whole() {
   for (size_t index = whole_.messages - handed_over_.messages; index < partials_.size() && !whole_.ended; ++index) {
     Partial& partial = partials_[index];
     const bool whole = partial.started && partial.prefix == partial.buffer.size();
-    if (function_ && (whole || partial.prefix >= digested_ + kDigestStep)) {
-      function_.advance(running_, partial.buffer.subspan(digested_, partial.prefix - digested_));
+    const MessagePosition reached{whole_.messages, static_cast<uint32_t>(partial.prefix)};
+    if (parts_.function() &&
+        (whole || (partial.prefix >= digested_ + kDigestStep && !parts_.has_part_across(reached)))) {
+      parts_.advance(running_, {whole_.messages, static_cast<uint32_t>(digested_)},
+                     partial.buffer.subspan(digested_, partial.prefix - digested_));
       digested_ = partial.prefix;
     }
     if (!whole) return;
@@ -276,6 +280,7 @@ void Reassembly::forget_unreceived() {
 
 void Reassembly::forget_incomplete() {
   pins_.revoke_all();
+  parts_.clear();
   while (partials_.size() > whole_.messages - handed_over_.messages) partials_.pop_back();
   digested_ = 0;
   running_ = whole_;

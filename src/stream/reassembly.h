@@ -3,7 +3,7 @@
 #include "base/range_set.h"
 #include "base/ring.h"
 #include "context/pins.h"
-#include "durable/digest.h"
+#include "durable/digest_parts.h"
 #include "wire/frames.h"
 
 namespace taketurns {
@@ -12,7 +12,7 @@ namespace taketurns {
 class Reassembly {
  public:
   Reassembly(const Cursor& start, const ReceiverOptions& options, Digest function)
-      : handed_over_(start), window_(options.window), max_message_(options.max_message), function_(function) {
+      : handed_over_(start), window_(options.window), max_message_(options.max_message), parts_(function) {
     forget_unreceived();
   }
 
@@ -46,6 +46,7 @@ class Reassembly {
   /// Waits for the tasks, and revokes their pins.
   void cancel_reservations();
   Pins& pins() { return pins_; }
+  DigestParts& digest_parts() { return parts_; }
 
   void post(std::span<std::byte> buffer);
   /// Requires has_message(). Throws Error(message_too_large).
@@ -108,7 +109,7 @@ class Reassembly {
   // The sender keeps its credit for buffers that were withdrawn, so it may still send messages that would have fitted.
   uint64_t withdrawn_below_ = 0;
   size_t largest_withdrawn_ = 0;
-  Digest function_;
+  DigestParts parts_;
   Pins pins_;  // This is destroyed first, so that it waits for tasks before the buffers are freed.
 };
 

@@ -30,7 +30,8 @@ void SendQueue::reset(const Cursor& start) {
   lost_.clear();
   losses_in_a_row_ = arrived_ = 0;
   base_ = start;
-  next_ = digested_ = digest_due_ = {start.messages};
+  next_ = digested_ = digest_due_ = left_to_tasks_ = {start.messages};
+  parts_.clear();
   running_ = start;
   unreceived_ = {};
   known_.start_at(start);
@@ -71,25 +72,53 @@ std::optional<Fragment> SendQueue::peek(uint32_t max_length, const Credit& credi
   return Fragment{next_.message, next_.offset, std::min(left, max_length)};
 }
 
-void SendQueue::take(const Fragment& fragment) {
+bool SendQueue::take(const Fragment& fragment, bool is_for_task) {
   if (!lost_.empty()) {
     Fragment& lost = lost_.front();
     lost.offset += fragment.length;
     lost.length -= fragment.length;
     if (lost.length == 0) lost_.pop_front();
-    return;
+    return false;
   }
   const size_t length = bytes_of(next_.message).size();
   assert(fragment.message == next_.message && fragment.offset == next_.offset &&
          fragment.length <= length - next_.offset);
   next_.offset += fragment.length;
   if (next_.offset == length) next_ = {next_.message + 1};
-  if (digested_ < next_) {
-    const uint64_t ahead = next_.offset + kDigestStep;
-    digest_until(next_.offset == 0 ? next_
-                 : ahead < length  ? Position{next_.message, static_cast<uint32_t>(ahead)}
-                                   : Position{next_.message + 1});
+  if (digested_ >= next_) return false;
+  if (parts_.function()) return digest_taken(fragment, is_for_task);
+  digested_ = next_;
+  return false;
+}
+
+// Bytes of the known prefix are checked before they leave, so they are never left to a task.
+bool SendQueue::digest_taken(const Fragment& fragment, bool is_for_task) {
+  const Position start{fragment.message, fragment.offset};
+  const bool has_part = known_.ends_by(running_.bytes) && (is_for_task ? digested_ <= start : digested_ < start);
+  if (!has_part) {
+    digest_until(is_for_task ? next_ : position_in(start.message, kDigestStep + start.offset + fragment.length));
+    return false;
   }
+  left_to_tasks_ = std::max(left_to_tasks_, next_);
+  if (!is_for_task) {
+    const ByteSpan bytes = bytes_of(fragment.message).subspan(fragment.offset, fragment.length);
+    parts_.add({start, fragment.length, parts_.function().crypto->extend_digest(0, bytes)});
+  }
+  join_parts();
+  return is_for_task;
+}
+
+// A task that has failed never gives its part, so only a limited number of later ones may wait for it.
+void SendQueue::join_parts() {
+  constexpr size_t kMaxWaitingParts = 4096;
+  for (auto part = parts_.first_from(digested_); part && (part->start == digested_ || parts_.size() > kMaxWaitingParts);
+       part = parts_.first_from(digested_)) {
+    digest_until(position_in(part->start.message, part->end()));
+  }
+}
+
+SendQueue::Position SendQueue::position_in(uint64_t message, uint64_t offset) const {
+  return offset < bytes_of(message).size() ? Position{message, static_cast<uint32_t>(offset)} : Position{message + 1};
 }
 
 void SendQueue::on_received(const Fragment& fragment) {
@@ -135,15 +164,14 @@ void SendQueue::on_lost(const Fragment& fragment, const LostData& packet) {
 
 void SendQueue::start_digest_until(Position position) {
   digest_due_ = std::max(digest_due_, position);
-  function_ ? void(digest_some(0)) : digest_until(digest_due_);
+  parts_.function() ? void(digest_some(0)) : digest_until(digest_due_);
 }
 
 size_t SendQueue::digest_some(size_t allowance) {
   size_t left = allowance + kDigestStep;
   while (is_digesting() && left > 0) {
     const size_t rest = bytes_of(digested_.message).size() - digested_.offset;
-    digest_until(rest <= left ? Position{digested_.message + 1}
-                              : Position{digested_.message, static_cast<uint32_t>(digested_.offset + left)});
+    digest_until(position_in(digested_.message, digested_.offset + left));
     left -= std::min(rest, left);
   }
   return std::min(left, allowance);
@@ -154,8 +182,10 @@ void SendQueue::digest_until(Position position) {
     Queued& queued = at(digested_.message);
     const ByteSpan bytes = queued.payload.bytes;
     const size_t stop = digested_.message == position.message ? position.offset : bytes.size();
-    if (function_) {
-      known_.digest(function_, running_, bytes.first(stop).subspan(digested_.offset));
+    if (parts_.function()) {
+      const ByteSpan step = bytes.first(stop).subspan(digested_.offset);
+      known_.ends_by(running_.bytes) ? parts_.advance(running_, digested_, step)
+                                     : known_.digest(parts_.function(), running_, step);
       if (queued.end.ended) known_.on_end(queued.end.bytes);
     }
     if (digested_.message == position.message) {

@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "context/pins.h"
-#include "durable/digest.h"
+#include "durable/digest_parts.h"
 #include "durable/known_prefix.h"
 #include "path/loss_recovery.h"
 #include "stream/data_passage.h"
@@ -13,14 +13,14 @@ namespace taketurns {
 /// Holds a sender's messages until the receiver commits them. It chooses what to send next, and keeps their digest.
 class SendQueue {
  public:
-  SendQueue(const Cursor& start, Digest function, const KnownPrefix& known = {}) : function_(function), known_(known) {
+  SendQueue(const Cursor& start, Digest function, const KnownPrefix& known = {}) : parts_(function), known_(known) {
     reset(start);
   }
 
   /// These are the cursors before the first message held and after the last. The digest of end() may still be zero.
   const Cursor& base() const { return base_; }
   Cursor end() const { return messages_.empty() ? base_ : messages_.back().end; }
-  /// The number of messages whose end has its digest.
+  /// The number of messages whose end has its digest. It may lag behind sending until settle_digest().
   uint64_t digested() const { return digested_.message; }
   /// Whether bytes that must be digested ahead of sending still wait for digest_some(). Nothing new is sent meanwhile.
   bool is_digesting() const { return digested_ < digest_due_; }
@@ -50,11 +50,14 @@ class SendQueue {
   void release_before(uint64_t message);
   /// Digests what is due, up to one step more than `allowance`, and returns how much of the allowance is left.
   size_t digest_some(size_t allowance);
+  /// Brings the digest up to what has been sent before `message`, without waiting for the tasks that it was left to.
+  void settle_digest(uint64_t message = UINT64_MAX) { digest_until(std::min(left_to_tasks_, Position{message})); }
+  DigestParts& digest_parts() { return parts_; }
 
   /// Lost fragments come first.
   std::optional<Fragment> peek(uint32_t max_length, const Credit& credit);
-  /// Takes what peek() gave.
-  void take(const Fragment& fragment);
+  /// Takes what peek() gave. Returns whether its digest is left to the task, which should add it to digest_parts().
+  bool take(const Fragment& fragment, bool is_for_task = false);
   bool has_lost() const { return !lost_.empty(); }
   bool has_unsent() const { return next_.message < base_.messages + messages_.size(); }
   bool lacks_credit(const Credit& credit) const {
@@ -88,21 +91,21 @@ class SendQueue {
     Cursor end;
     uint32_t unreceived = 0;
   };
-  struct Position {
-    uint64_t message = 0;
-    uint32_t offset = 0;
-    auto operator<=>(const Position&) const = default;
-  };
+  using Position = MessagePosition;
 
   Queued& at(uint64_t message) { return messages_[message - base_.messages]; }
   const Queued& at(uint64_t message) const { return messages_[message - base_.messages]; }
   bool has_arrived(const Fragment& fragment) const { return fragment.message < std::max(arrived_, base_.messages); }
   void drop_needless_losses();
   void count_as_received(const Fragment& fragment);
+  bool digest_taken(const Fragment& fragment, bool is_for_task);
+  void join_parts();
+  /// An offset at or past the end of the message gives the start of the next.
+  Position position_in(uint64_t message, uint64_t offset) const;
   void start_digest_until(Position position);
   void digest_until(Position position);
 
-  Digest function_;
+  DigestParts parts_;
   KnownPrefix known_;
   Cursor base_;
   Ring<Queued> messages_;
@@ -113,7 +116,8 @@ class SendQueue {
   Position next_;
   Position digested_;
   Position digest_due_;
-  Cursor running_;  // This has the bytes and the digest at `digested_`.
+  Position left_to_tasks_;  // The bytes from `digested_` up to here have been sent, and their parts are awaited.
+  Cursor running_;          // This has the bytes and the digest at `digested_`.
   Bytes unreceived_;
   Bytes received_;
   Pins pins_;  // This is destroyed first, so that it waits for tasks before the messages are freed.

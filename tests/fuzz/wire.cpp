@@ -25,6 +25,9 @@ class CredulousCrypto final : public Crypto {
   Secret authenticate(const Secret& /*key*/, ByteSpan /*message*/) override { return {}; }
   void randomize(std::span<std::byte> bytes) override { real_->randomize(bytes); }
   uint64_t extend_digest(uint64_t digest, ByteSpan bytes) override { return real_->extend_digest(digest, bytes); }
+  uint64_t join_digests(uint64_t first, uint64_t second, uint64_t second_length) override {
+    return real_->join_digests(first, second, second_length);
+  }
 
  private:
   std::unique_ptr<Crypto> real_ = sim::make_seeded_crypto(Random(1));

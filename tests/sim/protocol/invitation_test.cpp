@@ -91,6 +91,9 @@ class CountingCrypto : public Crypto {
   }
   void randomize(std::span<std::byte> bytes) override { real_->randomize(bytes); }
   uint64_t extend_digest(uint64_t digest, ByteSpan bytes) override { return real_->extend_digest(digest, bytes); }
+  uint64_t join_digests(uint64_t first, uint64_t second, uint64_t second_length) override {
+    return real_->join_digests(first, second, second_length);
+  }
 
  private:
   size_t& hashes_;

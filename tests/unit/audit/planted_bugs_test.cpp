@@ -70,6 +70,7 @@ class TrustingCrypto : public Crypto {
   Secret authenticate(const Secret& key, ByteSpan message) override { return real_->authenticate(key, message); }
   void randomize(std::span<std::byte> bytes) override { real_->randomize(bytes); }
   uint64_t extend_digest(uint64_t digest, ByteSpan bytes) override { return digest + bytes.size(); }
+  uint64_t join_digests(uint64_t first, uint64_t second, uint64_t /*second_length*/) override { return first + second; }
 
  private:
   std::unique_ptr<Crypto> real_ = sim::make_seeded_crypto(Random(1));

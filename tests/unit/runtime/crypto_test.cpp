@@ -130,5 +130,24 @@ TEST(SystemCrypto, DigestIsTheSameWhereverTheBytesArePartedAt) {
   EXPECT_EQ(crypto->extend_digest(42, {}), 42);
 }
 
+TEST(SystemCrypto, DigestAndItsJoinedPartsFollowTheDefinition) {
+  constexpr __uint128_t kPrime = 0xe'b3b5'd686'fa23;
+  constexpr __uint128_t kOffset = 0xe'148f'e141'd15d;
+  constexpr __uint128_t kScale = 0xa'dfff'9ee0'e79d;
+  constexpr __uint128_t kInverseOf256 = 0x6'b822'1b0b'b052;
+  const auto crypto = make_system_crypto();
+  for (const ByteVector& bytes : {random_bytes(13'000), ByteVector(13'000, std::byte{0xff})}) {
+    const uint64_t whole = crypto->extend_digest(0, bytes);
+    __uint128_t sum = kOffset;
+    for (size_t cut = 0; cut < bytes.size(); ++cut) {
+      const auto expected = static_cast<uint64_t>((sum + kPrime - kOffset) % kPrime);
+      sum = (sum + kScale * std::to_integer<unsigned>(bytes[cut])) * kInverseOf256 % kPrime;
+      const ByteSpan rest = ByteSpan(bytes).subspan(cut);
+      ASSERT_EQ(crypto->extend_digest(0, ByteSpan(bytes).first(cut)), expected) << cut;
+      ASSERT_EQ(crypto->join_digests(expected, crypto->extend_digest(0, rest), rest.size()), whole) << cut;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace taketurns
