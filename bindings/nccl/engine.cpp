@@ -27,7 +27,7 @@ Statistics statistics_of(SharedReactor& endpoint) { return Access(endpoint, Acce
 Engine::Engine(const Config& config, const Device& device)
     : config_(config),
       endpoint_({.listen = device.address,
-                 .key = nonce_.key_under(config.user_key.key),
+                 .key = key_for(nonce_),
                  .settings = config.settings,
                  .lanes = config.lanes,
                  .local_processes = config.local_processes,
@@ -49,7 +49,9 @@ Engine::Engine(const Config& config, const Device& device)
 void Engine::start_monitor() {
   std::unique_ptr<Witness> witness;
   try {
-    if (config_.trust_closed_ports) witness = make_witness(address_, config_.settings.ports, [] {});
+    if (config_.trust_closed_ports)
+      witness = make_witness(
+          address_, config_.settings.ports, [] {}, key_for(nonce_));
   } catch (const Error& error) {
     log(LogLevel::warn, fmt::format("a death will show only after TAKETURNS_SILENCE: {}", error.what()).c_str());
   }

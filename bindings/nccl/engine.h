@@ -30,6 +30,8 @@ class Engine {
   Handle make_handle() const;
   /// Returns the key for connecting to the handle's listener.
   Key key_for(const Handle& handle) const { return handle.listeners_key(config_.user_key); }
+  Key key_for(const KeyNonce& nonce) const { return nonce.key_under(config_.user_key.key); }
+  const KeyNonce& nonce() const { return nonce_; }
 
   /// Runs `action` on this thread, with the transport to itself.
   void with_transport(const std::function<void(Transport&)>& action);

@@ -124,7 +124,8 @@ struct Handle {
 /// A connection's first message.
 struct Introduction {
   Identity sender;
-  Token watch{};  ///< Names the stream of the sender's PeerWatch.
+  Token watch{};   ///< Names the stream of the sender's PeerWatch.
+  KeyNonce nonce;  ///< That of the sender's endpoint.
 };
 
 /// Tells a connection's receiver how many of its messages the sender knows to be delivered.

@@ -15,6 +15,8 @@ constexpr Duration kSilenceBeforeWarning = 1500ms;
 // NCCL opens a communicator's connections to a peer together, so they still share one watch or a few.
 constexpr Duration kMaxSharingTime = 1s;
 
+uint64_t topic_of(const Token& stream) { return read_header<uint64_t>(std::as_bytes(std::span(stream))); }
+
 }  // namespace
 
 PeerWatch::PeerWatch(Engine& engine, const Handle& handle)
@@ -33,8 +35,10 @@ PeerWatch::PeerWatch(Engine& engine, const Introduction& introduction)
       token_(introduction.watch),
       receiver_(engine.transport().open_receiver(
           stream_name(token_),
-          {{.timeout = kForever, .on_change = [this] { read_receipts(); }, .slow_heartbeat = true}})) {
+          {{.timeout = kForever, .on_change = [this] { read_receipts(); }, .slow_heartbeat = true}})),
+      senders_key_(engine.key_for(introduction.nonce)) {
   subscribe_to_monitor(std::nullopt);
+  open_line();
 }
 
 // Only a sender has its peer's key, so it does the probing for both.
@@ -69,6 +73,23 @@ uint64_t PeerWatch::send(const Receipt& receipt) {
   return sender_->queued().messages;
 }
 
+void PeerWatch::open_line() {
+  if (Witness* witness = engine_.witness())
+    witness->open_line(peer_.card(), peer_.address(engine_.address()), senders_key_);
+}
+
+bool PeerWatch::leave_word(const Token& stream, uint64_t messages) {
+  Witness* const witness = engine_.witness();
+  if (witness != nullptr && witness->leave_word(peer_.card(), {topic_of(stream), messages})) return true;
+  open_line();
+  return false;
+}
+
+uint64_t PeerWatch::word_on(const Token& stream) const {
+  const Witness* const witness = engine_.witness();
+  return witness != nullptr ? witness->word_of(peer_.card(), topic_of(stream)).value_or(0) : 0;
+}
+
 void PeerWatch::read_receipts() {
   try {
     while (const std::optional<Message> message = receiver_->receive()) {
@@ -84,9 +105,17 @@ void PeerWatch::read_receipts() {
 
 void PeerWatch::check(bool in_use) {
   if (verdict_) return;
-  if (stream().state() == StreamState::failed) {
+  const Witness* const witness = engine_.witness();
+  hears_words_ = !senders_key_ && witness != nullptr && witness->hears_words(peer_.card());
+  if (!cause_ && stream().state() == StreamState::failed) {
     subscription_->excuse(0);
-    return give_up(stream().status().error.value());
+    give_up(stream().status().error.value());
+  }
+  if (cause_) {
+    const bool words_may_come = hears_words_ && witness->sight_of(peer_.card()) == Witness::Sight::ended;
+    waited_for_words_ += kCheckInterval;
+    if (!words_may_come || waited_for_words_ >= engine_.config().silence) verdict_ = cause_;
+    return;
   }
   if (subscription_->state(0) == PeerState::alive) {
     if (std::exchange(has_warned_, false)) log(LogLevel::warn, (peer_.describe() + " answers again").c_str());
@@ -102,7 +131,7 @@ void PeerWatch::check(bool in_use) {
 }
 
 void PeerWatch::give_up(const Error& error) {
-  verdict_ = error;
+  cause_ = error;
   subscription_->clear();
   sender_.reset();
   receiver_.reset();

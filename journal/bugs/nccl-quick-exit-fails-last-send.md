@@ -26,7 +26,7 @@ receipt is lost, that receive succeeds only when the death is noticed. Ranks of 
 
 ## Test
 
-`Faults.AReceiverThatEndsWithoutExitHandlersDoesNotFailTheLastSend` and `Faults.AReceiveEndsWellIfItsSenderDiesBeforeTheReceipt`.
+`QuickExit.AReceiverThatEndsWithoutExitHandlersDoesNotFailTheLastSend` and `Faults.AReceiveEndsWellIfItsSenderDiesBeforeTheReceipt`.
 The independent check `nccl-exits` no longer excuses a failed send.
 
 ## Tried and failed

@@ -1,6 +1,7 @@
 // Late, slow, dead and departing peers.
 #include "fixture.h"
 #include "nccl/handle.h"
+#include "support/eventually.h"
 
 namespace taketurns::nccl {
 namespace {
@@ -389,9 +390,45 @@ TEST_F(Faults, ClosingGivesUpOnAFrozenReceiver) {
   EXPECT_LT(Clock::now() - began, 4s);
 }
 
-// The cut is longer than an orderly close would wait.
-TEST_F(Faults, AReceiverThatEndsWithoutExitHandlersDoesNotFailTheLastSend) {
+// Nothing that the receiver sends over UDP gets through, ever, so the slice can cross the network only once.
+TEST_F(Faults, AReceiveIsDoneAfterOneCrossingAndItsSendOutlastsTheReceiver) {
   const bool permitted = run_in_own_network([&] {
+    OtherRank other([](const Bootstrap& first) {
+      const Net net(NCCL_PLUGIN);
+      void* receiver = accept_from(net, first);
+      first.send();
+      std::array<std::byte, 100> buffer;
+      net.wait(net.irecv(receiver, buffer));
+      raise(SIGKILL);
+    });
+    const Net net(NCCL_PLUGIN);
+    const HandleBytes handle = other.bootstrap().receive();
+    void* sender = net.connect(handle);
+    other.bootstrap().receive();
+    // Both ends of two connections, which are probed once they have been greeted.
+    ASSERT_TRUE(eventually([] { return output_of("ss -Htno state established | grep -c keepalive") == "4\n"; }));
+    drop_packets(fmt::format("udp sport {}", Handle::read(&handle).listener.port));
+    drop_packets("meta l4proto tcp ip length > 80");  // The last word comes well after the news of the death.
+    std::array<std::byte, 100> bytes{};
+    void *received = net.isend(sender, bytes), *unreceived = net.isend(sender, bytes);
+    EXPECT_EQ(other.join(), SIGKILL);
+    shell("sleep 1.5; nft flush ruleset");
+    EXPECT_EQ(net.wait(received), bytes.size());
+    EXPECT_EQ(error_of([&] { net.wait(unreceived); }).result, Result::remote_error);
+    net.close_sender(sender);
+  });
+  if (!permitted) GTEST_SKIP() << "no network namespaces";
+}
+
+/// The parameter says whether TCP passes.
+class QuickExit : public PluginTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Faults, QuickExit, testing::Bool(),
+                         [](const auto& tcp) { return tcp.param ? "WithTcp" : "WithoutTcp"; });
+
+// The cut is longer than an orderly close would wait.
+TEST_P(QuickExit, AReceiverThatEndsWithoutExitHandlersDoesNotFailTheLastSend) {
+  const bool permitted = run_in_own_network([&] {
+    if (!GetParam()) drop_packets("meta l4proto tcp");
     OtherRank other([](const Bootstrap& first) {
       const Net net(NCCL_PLUGIN);
       void* receiver = accept_from(net, first);
