@@ -40,6 +40,10 @@ void add_job_settings(CLI::App& command, Settings& settings) {
   add_parsed(command, "--nic-rate", settings.nic_rate, parse_rate, "RATE", "(default: the driver's)")->group(group);
   add_parsed(command, "--mtu", settings.mtu, parse_bytes, "SIZE", "Such as 1500B (default: the route's)")->group(group);
   command.add_option("--ack-dscp", settings.ack_dscp, "(default 48)")->transform(decimal())->group(group);
+  command.add_option("--dscp", settings.dscp, "(default 0)")->transform(decimal())->group(group);
+  command
+      .add_flag("--own-class", settings.own_class, "That DSCP has a switch class of its own, which is tried beside TCP")
+      ->group(group);
   command.add_flag("!--no-gso", settings.gso, "Hand the kernel one datagram at a time")->group(group);
 }
 

@@ -35,10 +35,17 @@ std::string wrapped(const std::string& text) {
   return lines + '\n';
 }
 
+Section judge_end(std::string_view role, const End& end, const End& peer) {
+  Section section{fmt::format("The {} host, {}", role, end.host.address), judge_host(end, peer)};
+  std::ranges::move(judge_nic(end, peer), std::back_inserter(section.findings));
+  return section;
+}
+
 Section judge_direction(const End& from, const End& to) {
   Section section{fmt::format("From {} to {}", from.host.address, to.host.address), judge_paths(from)};
   if (std::ranges::any_of(from.outbound.ports, &Port::answered)) {
     std::ranges::move(judge_load(from), std::back_inserter(section.findings));
+    if (from.settings.own_class) section.findings.push_back(judge_class(from));
   }
   return section;
 }
@@ -58,10 +65,8 @@ std::string setting(std::string_view name, std::string_view value) {
 
 std::vector<Section> judge(const Measurements& measurements) {
   const auto& [connecting, listening] = measurements;
-  return {{"The connecting host, " + connecting.host.address, judge_host(connecting, listening)},
-          {"The listening host, " + listening.host.address, judge_host(listening, connecting)},
-          judge_direction(connecting, listening),
-          judge_direction(listening, connecting)};
+  return {judge_end("connecting", connecting, listening), judge_end("listening", listening, connecting),
+          judge_direction(connecting, listening), judge_direction(listening, connecting)};
 }
 
 int count(const std::vector<Section>& sections, Verdict verdict) {

@@ -28,12 +28,19 @@ struct Section {
   std::vector<Finding> findings;
 };
 
-/// Judges the buffers, offloads and timing of the host `end`.
+/// A full buffer that drains sooner cannot be told from a policer, which has none.
+inline constexpr Duration kShortestBuffer = std::chrono::microseconds(100);
+
+/// Judges the offloads, interrupts and limits of the interface of `end`.
+std::vector<Finding> judge_nic(const End& end, const End& peer);
+/// Judges the buffers, cores and timing of the host `end`.
 std::vector<Finding> judge_host(const End& end, const End& peer);
 /// Judges which ports and packets get from one end to the other.
 std::vector<Finding> judge_paths(const End& from);
 /// Judges the rate and the buffer on that way.
 std::vector<Finding> judge_load(const End& from);
+/// Judges the statement that data has a class of its own on that way.
+Finding judge_class(const End& from);
 
 /// Returns a section for each host, and one for each direction.
 std::vector<Section> judge(const Measurements& measurements);

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "sockets/socket_address.h"
+
 namespace taketurns::doctor {
 namespace {
 
@@ -83,9 +85,18 @@ void Conversation::serve(const Incoming& request) {
   } else if (const auto* swap = std::get_if<Swap>(&message)) {
     take(*swap);
     link_.answer(request, next_swap());
+  } else if (std::holds_alternative<TakeTcp>(message)) {
+    link_.answer(request, TakeTcp{allows_load_ && take_tcp()});
   } else if (std::holds_alternative<Bye>(message)) {
     heard_bye_ = true;
   }
+}
+
+bool Conversation::take_tcp() try {
+  if (!sink_) sink_.emplace(local_address(link_.network().socket().descriptor()), link_.peer());
+  return true;
+} catch (const Error&) {
+  return false;  // Another program has the port, and the peer must not load that one.
 }
 
 Swap Conversation::next_swap() const {

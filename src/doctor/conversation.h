@@ -2,6 +2,7 @@
 
 #include "doctor/link.h"
 #include "doctor/load_meter.h"
+#include "doctor/tcp_rival.h"
 
 namespace taketurns::doctor {
 
@@ -42,6 +43,7 @@ class Conversation {
   Message ask(const Message& request);
   void serve(const Incoming& request);
   void serve_until(const std::function<bool()>& done);
+  bool take_tcp();
   Intro own_intro();
   Swap next_swap() const;
   void take(const Swap& swap);
@@ -49,6 +51,7 @@ class Conversation {
 
   Link& link_;
   LoadMeter meter_;
+  std::optional<TcpSink> sink_;
   bool allows_load_;
   PortIndex port_;
   bool listens_ = false;

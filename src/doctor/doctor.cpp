@@ -61,16 +61,19 @@ Direction measure_direction(Conversation& conversation, const Settings& settings
   compare_packet_kinds(conversation, ports, packet_size, settings.ack_dscp, direction);
   if (settings.gso) direction.batches = check_batches(conversation, ports, packet_size);
   if (conversation.allows_load()) {
-    direction.load = measure_load(conversation, {.ports = ports,
-                                                 .packet_size = packet_size,
-                                                 .in_batches = direction.batches && direction.batches->arrive,
-                                                 .dscp = settings.ack_dscp});
+    const LoadShape shape{.ports = ports,
+                          .packet_size = packet_size,
+                          .in_batches = direction.batches && direction.batches->arrive,
+                          .data_dscp = settings.dscp,
+                          .mark = settings.ack_dscp != 0 ? std::optional(settings.ack_dscp) : std::nullopt};
+    measure_loads(conversation, shape, settings.own_class, direction);
   }
   return direction;
 }
 
 End measure_end(Conversation& conversation, const Settings& settings) {
-  return {{settings.queue_budget, settings.nic_rate, settings.mtu, settings.ack_dscp, settings.gso},
+  return {{settings.queue_budget, settings.nic_rate, settings.mtu, settings.ack_dscp, settings.gso, settings.dscp,
+           settings.own_class},
           measure_host(conversation),
           measure_direction(conversation, settings)};
 }

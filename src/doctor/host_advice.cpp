@@ -36,51 +36,6 @@ Finding judge_buffers(const End& end, const End& peer) {
                       wanted.count())};
 }
 
-Finding judge_gso(const End& end) {
-  const std::optional<Batches>& batches = end.outbound.batches;
-  if (!end.settings.gso) return {"GSO", Verdict::note, "It is turned off, which costs several times the CPU."};
-  if (!batches) return {"GSO", Verdict::unknown, "No batch could be tried, since the path did not answer."};
-  if (!batches->accepted) {
-    return {"GSO", Verdict::change,
-            "The kernel refuses batches of datagrams on this route, so sending costs several times the CPU.",
-            fmt::format("Use Linux 4.18 or later, with checksum offload: `ethtool -K {} tx on`. IPsec routes may take "
-                        "no batches at all.",
-                        end.host.interface)};
-  }
-  if (!batches->arrive) {
-    return {"GSO", Verdict::change,
-            "Batches of datagrams vanish while single ones pass. Each sender loses some round trips to find that out.",
-            fmt::format("Try `ethtool -K {} tx-udp-segmentation off`. If they still vanish, set {}.",
-                        end.host.interface, setting("gso", "0"))};
-  }
-  if (end.host.udp_segmentation == false) {
-    return {"GSO", Verdict::note, "Batches arrive, but the kernel splits them although the interface could.",
-            fmt::format("To save CPU, run `ethtool -K {} tx-udp-segmentation on`.", end.host.interface)};
-  }
-  return {"GSO", Verdict::ok, "The kernel takes datagrams in batches, and they arrive."};
-}
-
-Finding judge_gro(const End& end, const End& peer) {
-  const std::optional<Load>& load = peer.outbound.load;
-  if (load && load->datagrams_per_read >= 1.5) {
-    return {"GRO", Verdict::ok,
-            fmt::format("Under load, each read brought {:.1f} datagrams.", load->datagrams_per_read)};
-  }
-  if (end.host.gro == false && end.host.nic_rate) {
-    return {"GRO", Verdict::change,
-            fmt::format("{} does not merge datagrams, so receiving costs several times the CPU.", end.host.interface),
-            fmt::format("Run `ethtool -K {} gro on`.", end.host.interface)};
-  }
-  if (end.host.gro == false) {
-    return {"GRO", Verdict::note, fmt::format("It is off on {}, which is a virtual interface.", end.host.interface),
-            fmt::format("If receiving is short of CPU, try `ethtool -K {} gro on`.", end.host.interface)};
-  }
-  return {"GRO", Verdict::unknown,
-          load ? fmt::format("No datagrams were merged at {}. They may have come too far apart.",
-                             to_string(load->delivery_rate))
-               : "No load came this way, so it is not known whether datagrams are merged."};
-}
-
 Finding judge_cores(const Host& host) {
   const std::string cores = fmt::format("This process may run on {} core{}", host.cores, host.cores == 1 ? "" : "s");
   if (!host.cpu_quota || *host.cpu_quota >= host.cores) return {"CPU", Verdict::ok, cores + ", and no quota stops it."};
@@ -114,8 +69,7 @@ Finding judge_timing(const Host& host) {
 }  // namespace
 
 std::vector<Finding> judge_host(const End& end, const End& peer) {
-  return {judge_buffers(end, peer), judge_gso(end), judge_gro(end, peer), judge_cores(end.host),
-          judge_timing(end.host)};
+  return {judge_buffers(end, peer), judge_cores(end.host), judge_timing(end.host)};
 }
 
 }  // namespace taketurns::doctor

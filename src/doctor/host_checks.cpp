@@ -1,10 +1,8 @@
 #include "doctor/host_checks.h"
 
-#include <linux/ethtool.h>
-#include <linux/sockios.h>
 #include <net/if.h>
-#include <sys/ioctl.h>
 
+#include "doctor/nic_checks.h"
 #include "doctor/percentile.h"
 #include "lanes/lane_count.h"
 #include "os/short_slice.h"
@@ -17,34 +15,6 @@ using namespace std::chrono_literals;
 constexpr Duration kSleepSpan = 600ms;
 constexpr Duration kTimerInterval = 1ms;
 constexpr Duration kSpinSpan = 250ms;
-
-/// Returns whether a feature that `ethtool -k` lists is on, or nothing if the interface lacks it.
-std::optional<bool> interface_feature(int socket, const std::string& interface, std::string_view name) {
-  constexpr uint32_t kMaxFeatures = 1024;  // The kernel ignores the length of the room for names. It has under 100.
-  constexpr uint32_t kBlockBits = 32;
-  const auto ask = [&](std::vector<uint32_t>& command) {
-    ifreq request{};
-    interface.copy(request.ifr_name, IFNAMSIZ - 1);
-    request.ifr_data = reinterpret_cast<char*>(command.data());
-    return ioctl(socket, SIOCETHTOOL, &request) == 0;
-  };
-  std::vector<uint32_t> names_command{ETHTOOL_GSTRINGS, ETH_SS_FEATURES};
-  std::vector<uint32_t> states_command{ETHTOOL_GFEATURES, kMaxFeatures / kBlockBits};
-  names_command.resize((sizeof(ethtool_gstrings) + kMaxFeatures * ETH_GSTRING_LEN) / sizeof(uint32_t));
-  states_command.resize((sizeof(ethtool_gfeatures) + kMaxFeatures / kBlockBits * sizeof(ethtool_get_features_block)) /
-                        sizeof(uint32_t));
-  if (!ask(names_command) || !ask(states_command)) return std::nullopt;
-
-  const auto& names = *reinterpret_cast<const ethtool_gstrings*>(names_command.data());
-  const auto& states = *reinterpret_cast<const ethtool_gfeatures*>(states_command.data());
-  for (uint32_t i = 0; i < names.len; ++i) {
-    if (name != reinterpret_cast<const char*>(&names.data[i * ETH_GSTRING_LEN])) continue;
-    const ethtool_get_features_block& block = states.features[i / kBlockBits];
-    const uint32_t bit = 1U << i % kBlockBits;
-    if (((block.available | block.active) & bit) != 0) return (block.active & bit) != 0;
-  }
-  return std::nullopt;
-}
 
 double absent_fraction(const std::vector<Duration>& delays, Duration span) {
   Duration absent{};
@@ -92,8 +62,7 @@ Host measure_host(Conversation& conversation) {
   char name[IF_NAMESIZE];
   if (if_indextoname(egress_interface(link.peer(), socket.address()), name) != nullptr) host.interface = name;
   if (const Rate rate = link.network().nic_rate_toward(link.peer()); rate != kUnknownNicRate) host.nic_rate = rate;
-  host.gro = interface_feature(socket.descriptor(), host.interface, "rx-gro");
-  host.udp_segmentation = interface_feature(socket.descriptor(), host.interface, "tx-udp-segmentation");
+  read_nic_settings(socket.descriptor(), link.peer().is_ipv4(), host);
   host.receive_buffer = socket.receive_capacity();
   host.send_buffer = socket.send_capacity() * 0.5;  // The kernel doubles what it grants, for its bookkeeping.
   host.cores = cores_of_this_thread();

@@ -5,12 +5,8 @@
 namespace taketurns::doctor {
 namespace {
 
-using namespace std::chrono_literals;
-
 // The rate is measured to about a tenth, and other traffic lowers it.
 constexpr double kRateTolerance = 1.25;
-// A full buffer that drains sooner cannot be told from a policer, which has none.
-constexpr Duration kShortestBuffer = 100us;
 constexpr double kLossThatHidesOverflow = 0.05;
 
 /// Returns why the load shows neither the path's rate nor its buffer, if so.
@@ -80,6 +76,27 @@ Finding judge_buffer(const End& from, const Load& load) {
           fmt::format("On every sender of this fabric, set {}.", setting("queue_budget", to_string(load.queue)))};
 }
 
+// Data is not ECN-capable, so a queue that would mark TCP's packets drops it instead.
+std::optional<Finding> judge_early_drops(const Load& load) {
+  if (!load.drops_from || load.queue < 4 * kShortestBuffer || *load.drops_from > load.queue / 4) return std::nullopt;
+  return Finding{"drops", Verdict::note,
+                 fmt::format("Packets were lost from a queue of {}, although it grew to {}. So a switch drops early, "
+                             "as with RED or an ECN threshold, or one path has a smaller buffer.",
+                             to_string(*load.drops_from), to_string(load.queue)),
+                 "Let the data's class drop only when its buffer is full."};
+}
+
+std::optional<Finding> judge_packet_limit(const Direction& way, const Load& load) {
+  const std::optional<Load>& half = way.half_size_load;
+  if (!half || !half->saturated() || half->overran_receiver || half->was_interrupted ||
+      half->delivery_rate > load.delivery_rate * (0.5 * kRateTolerance))
+    return std::nullopt;
+  return Finding{"packets", Verdict::change,
+                 fmt::format("Packets of half the size carry only {}, so the path limits packets and not bytes.",
+                             to_string(half->delivery_rate)),
+                 "Use the largest MTU that the fabric allows, or have the limit raised. Acks may count toward it too."};
+}
+
 }  // namespace
 
 std::vector<Finding> judge_load(const End& from) {
@@ -89,7 +106,11 @@ std::vector<Finding> judge_load(const End& from) {
              "No buffer was filled. Set queue_budget to a switch port's buffer divided by its rate."}};
   }
   const Load& load = from.outbound.load.value();
-  return {judge_rate(from, load.delivery_rate), judge_buffer(from, load)};
+  std::vector findings{judge_rate(from, load.delivery_rate), judge_buffer(from, load)};
+  for (const std::optional<Finding>& finding : {judge_early_drops(load), judge_packet_limit(from.outbound, load)}) {
+    if (finding) findings.push_back(*finding);
+  }
+  return findings;
 }
 
 }  // namespace taketurns::doctor

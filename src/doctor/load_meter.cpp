@@ -14,10 +14,25 @@ void LoadMeter::add(const Filler& filler, const Incoming& incoming) {
   if (incoming.begins_batch || reads_.empty()) {
     reads_.push_back({.arrived = incoming.arrived,
                       .delay = incoming.arrived.time_since_epoch() - from_wire(filler.due),
-                      .marked = filler.marked});
+                      .marked = filler.marked,
+                      .first = incoming.number});
   }
   reads_.back().size += incoming.size;
+  reads_.back().last = incoming.number;
   ++datagrams_;
+}
+
+// The median of a few, since a stray loss may come first.
+std::optional<Duration> LoadMeter::delay_at_first_gaps() const {
+  constexpr size_t kGaps = 7;
+  std::vector<Read> in_order = reads_;
+  std::ranges::sort(in_order, {}, &Read::first);
+  std::vector<Duration> delays;
+  for (size_t i = 1; i < in_order.size() && delays.size() < kGaps; ++i) {
+    const Read& before = in_order[i - 1];
+    if (in_order[i].first > before.last + 1) delays.push_back(std::max(before.delay, in_order[i].delay));
+  }
+  return delays.size() == kGaps ? std::optional(percentile(delays, 50)) : std::nullopt;
 }
 
 Tally LoadMeter::tally(uint32_t spell) const {
@@ -45,6 +60,11 @@ Tally LoadMeter::tally(uint32_t spell) const {
   tally.queue = to_wire(percentile(queues, 50));
   tally.has_marked = !marked_queues.empty();
   tally.marked_queue = to_wire(percentile(marked_queues, 50));
+  tally.has_plain = !queues.empty();
+  tally.least_delay = to_wire(floor);
+  const std::optional<Duration> at_gaps = delay_at_first_gaps();
+  tally.has_gaps = at_gaps.has_value();
+  tally.drops_from = to_wire(at_gaps.value_or(floor) - floor);
   return tally;
 }
 

@@ -19,7 +19,11 @@ class LoadMeter {
     Duration delay;
     Bytes size;
     bool marked = false;
+    PacketNumber first = 0;
+    PacketNumber last = 0;
   };
+
+  std::optional<Duration> delay_at_first_gaps() const;
 
   const UdpSocket& socket_;
   uint32_t spell_ = 0;

@@ -1,5 +1,7 @@
 #include "doctor/load_ramp.h"
 
+#include "sockets/socket_address.h"
+
 namespace taketurns::doctor {
 namespace {
 
@@ -16,13 +18,16 @@ constexpr Duration kBatchTime = 250us;
 constexpr Duration kMaxCatchUp = 10ms;
 constexpr Duration kMarkInterval = 2ms;
 constexpr Duration kDrainMargin = 5ms;
+constexpr Duration kTcpStart = 500ms;
+constexpr double kNearlyFull = 0.85;
+constexpr double kLightLoad = 0.02;
 constexpr double kKeptPace = 0.7;       // Of the intended rate. A sender below this is itself the limit.
 constexpr double kNotableDrops = 0.02;  // Of what was sent. Fewer hardly change the measured rate.
 
 class Ramp {
  public:
-  Ramp(Conversation& conversation, const LoadShape& shape)
-      : conversation_(conversation), link_(conversation.link()), shape_(shape) {}
+  Ramp(Conversation& conversation, LoadShape shape)
+      : conversation_(conversation), link_(conversation.link()), shape_(std::move(shape)) {}
 
   // A late thread can make a short spell look like the limit, so only a long one ends the search.
   Load run() {
@@ -36,6 +41,33 @@ class Ramp {
         load = send_spell(overload, kLongSpell);
       if (reached_limit(load, overload) || ++long_spells == kMaxLongSpells) return load;
     }
+  }
+
+  Load in_half_size_packets(Rate path_rate) {
+    const Bytes full = std::exchange(shape_.packet_size, shape_.packet_size * 0.5);
+    const Load load = send_spell(path_rate * kNearlyFull, kLongSpell);
+    shape_.packet_size = full;
+    return load;
+  }
+
+  // Plain packets show TCP's queue. That never empties, so delays count from those of a spell just before TCP starts.
+  BesideTcp beside_tcp(Rate path_rate) {
+    if (!conversation_.ask(TakeTcp{}).listens) return {};
+    shape_.mark = 0;
+    const Rate light = std::max(path_rate * kLightLoad, shape_.packet_size / (kLongSpell / 20));
+    send_spell(light, kShortSpell);
+    const Duration empty = from_wire(tally_.least_delay);
+    const TcpSource source(local_address(link_.network().socket().descriptor()), link_.peer());
+    conversation_.wait(now() + kTcpStart);
+    if (!source.is_sending()) return {};
+
+    BesideTcp result{.connected = true};
+    const Load load = send_spell(light, kLongSpell);
+    const Duration standing = std::max(from_wire(tally_.least_delay) - empty, Duration());
+    if (load.marked_queue) result.plain_queue = *load.marked_queue + standing;
+    if (tally_.has_plain) result.data_queue = load.queue + standing;
+    result.data_rate = send_spell(std::max(path_rate, light), kLongSpell).delivery_rate;
+    return result;
   }
 
  private:
@@ -57,11 +89,11 @@ class Ramp {
       if (next > now()) conversation_.wait(next);
       load.was_interrupted |= now() - std::max(last_sent, next) > kMaxGap;
       last_sent = now();
-      if (shape_.dscp != 0 && now() >= next_mark) {
+      if (shape_.mark && now() >= next_mark) {
         next_mark = now() + kMarkInterval;
-        send({.dscp = shape_.dscp});
+        send({.dscp = *shape_.mark}, /*is_mark=*/true);
       }
-      send({.size = shape_.packet_size, .count = count});
+      send({.size = shape_.packet_size, .count = count, .dscp = shape_.data_dscp}, /*is_mark=*/false);
       load.sent += batch;
     }
     load.was_interrupted |= now() - std::max(last_sent, began + span) > kMaxGap;
@@ -72,21 +104,22 @@ class Ramp {
     return load;
   }
 
-  void send(SendOptions options) {
-    const WorkingPort& port = shape_.ports[(options.dscp != 0 ? marks_++ : batches_++) % shape_.ports.size()];
+  void send(SendOptions options, bool is_mark) {
+    const WorkingPort& port = shape_.ports[(is_mark ? marks_++ : batches_++) % shape_.ports.size()];
     options.port = port.index;
-    link_.send(Filler{spell_, to_wire(now().time_since_epoch() + port.least_delay), options.dscp != 0}, options);
+    link_.send(Filler{spell_, to_wire(now().time_since_epoch() + port.least_delay), is_mark}, options);
   }
 
   // The first request waits behind one path's queue. The others' may be as long again.
   void add_tally(Load& load) {
     const Tally early = conversation_.ask(Tally{spell_});
     conversation_.wait(now() + std::min(from_wire(early.queue), kLongSpell) + kDrainMargin);
-    const Tally tally = conversation_.ask(Tally{spell_});
+    const Tally& tally = tally_ = conversation_.ask(Tally{spell_});
     load.arrived = Bytes(tally.bytes);
     load.delivery_rate = Rate::bytes_per_second(static_cast<double>(tally.bytes_per_second));
     load.queue = from_wire(tally.queue);
     if (tally.has_marked) load.marked_queue = from_wire(tally.marked_queue);
+    if (tally.has_gaps) load.drops_from = from_wire(tally.drops_from);
     const auto reads = static_cast<double>(std::max<uint64_t>(tally.reads, 1));
     load.datagrams_per_read = static_cast<double>(tally.datagrams) / reads;
     // A socket counts its drops in reads, not in datagrams.
@@ -97,7 +130,8 @@ class Ramp {
 
   Conversation& conversation_;
   Link& link_;
-  const LoadShape& shape_;
+  LoadShape shape_;
+  Tally tally_;  // Of the last spell.
   uint32_t spell_ = 0;
   uint32_t socket_drops_ = 0;
   size_t batches_ = 0;
@@ -106,6 +140,12 @@ class Ramp {
 
 }  // namespace
 
-Load measure_load(Conversation& conversation, const LoadShape& shape) { return Ramp(conversation, shape).run(); }
+void measure_loads(Conversation& conversation, const LoadShape& shape, bool own_class, Direction& direction) {
+  Ramp ramp(conversation, shape);
+  const Load& load = direction.load.emplace(ramp.run());
+  if (load.saturated() && !load.overran_receiver && load.delivery_rate > kFirstRate)
+    direction.half_size_load = ramp.in_half_size_packets(load.delivery_rate);
+  if (own_class) direction.beside_tcp = ramp.beside_tcp(load.delivery_rate);
+}
 
 }  // namespace taketurns::doctor

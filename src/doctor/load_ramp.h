@@ -8,11 +8,13 @@ struct LoadShape {
   std::vector<WorkingPort> ports;
   Bytes packet_size;
   bool in_batches = true;
-  int dscp = 0;  ///< If it is not zero, a few small packets carry it.
+  int data_dscp = 0;
+  std::optional<int> mark;  ///< The DSCP of a few small packets among the data.
 };
 
 /// Doubles the rate in short spells until the path or the sender falls behind, and then sends one longer spell at twice
 /// what got through, to fill the buffer. The path is never offered much more than twice its rate.
-Load measure_load(Conversation& conversation, const LoadShape& shape);
+/// It then tries smaller packets, and TCP beside the data if that has `own_class`.
+void measure_loads(Conversation& conversation, const LoadShape& shape, bool own_class, Direction& direction);
 
 }  // namespace taketurns::doctor

@@ -29,6 +29,28 @@ struct Timing {
   }
 };
 
+/// How long a NIC holds packets back to save interrupts. The kernel stamps their arrival afterwards.
+struct Moderation {
+  Duration hold{};
+  bool is_adaptive = false;  ///< The driver then chooses the time by the load.
+
+  static void fields(auto& self, auto& visit) { TAKETURNS_FIELD(hold), TAKETURNS_FIELD(is_adaptive); }
+};
+
+struct NicSettings {
+  std::optional<Moderation> moderation;
+  Duration deferred_polling{};               ///< How long the kernel itself holds packets back.
+  std::optional<bool> hashes_ports;          ///< Empty unless there are several receive queues.
+  std::vector<std::string> exceeded_limits;  ///< The counters by which a cloud's NIC says that it has enforced one.
+  int64_t tracked_connections = 0;
+  int64_t max_tracked_connections = 0;
+
+  static void fields(auto& self, auto& visit) {
+    TAKETURNS_FIELD(moderation), TAKETURNS_FIELD(deferred_polling), TAKETURNS_FIELD(hashes_ports);
+    TAKETURNS_FIELD(exceeded_limits), TAKETURNS_FIELD(tracked_connections), TAKETURNS_FIELD(max_tracked_connections);
+  }
+};
+
 struct Host {
   std::string address;
   std::string interface;
@@ -36,6 +58,7 @@ struct Host {
   /// Whether these features of the interface are on. They are empty if it lacks them.
   std::optional<bool> gro;
   std::optional<bool> udp_segmentation;
+  NicSettings nic;
   Bytes receive_buffer;
   Bytes send_buffer;
   int cores = 0;
@@ -45,7 +68,8 @@ struct Host {
 
   static void fields(auto& self, auto& visit) {
     TAKETURNS_FIELD(address), TAKETURNS_FIELD(interface), TAKETURNS_FIELD(nic_rate), TAKETURNS_FIELD(gro);
-    TAKETURNS_FIELD(udp_segmentation), TAKETURNS_FIELD(receive_buffer), TAKETURNS_FIELD(send_buffer);
+    TAKETURNS_FIELD(udp_segmentation), TAKETURNS_FIELD(nic);
+    TAKETURNS_FIELD(receive_buffer), TAKETURNS_FIELD(send_buffer);
     TAKETURNS_FIELD(cores), TAKETURNS_FIELD(cpu_quota), TAKETURNS_FIELD(has_short_slice), TAKETURNS_FIELD(timing);
   }
 };
@@ -130,6 +154,7 @@ struct Load {
   Rate delivery_rate;                    ///< In the second half, when any burst allowance has been spent.
   Duration queue{};                      ///< The median queueing delay near the end.
   std::optional<Duration> marked_queue;  ///< The same for packets with the acks' DSCP.
+  std::optional<Duration> drops_from;    ///< The queueing delay at which the first packets were lost.
   Bytes held_by_sender;                  ///< What waited in the sender's own transmit queue at the end.
   bool overran_receiver = false;         ///< The receiving socket dropped a notable part.
   bool was_interrupted = false;          ///< The sender lost its core for long enough to lower the rate.
@@ -142,8 +167,20 @@ struct Load {
 
   static void fields(auto& self, auto& visit) {
     TAKETURNS_FIELD(duration), TAKETURNS_FIELD(sent), TAKETURNS_FIELD(arrived), TAKETURNS_FIELD(delivery_rate);
-    TAKETURNS_FIELD(queue), TAKETURNS_FIELD(marked_queue), TAKETURNS_FIELD(held_by_sender);
+    TAKETURNS_FIELD(queue), TAKETURNS_FIELD(marked_queue), TAKETURNS_FIELD(drops_from), TAKETURNS_FIELD(held_by_sender);
     TAKETURNS_FIELD(overran_receiver), TAKETURNS_FIELD(was_interrupted), TAKETURNS_FIELD(datagrams_per_read);
+  }
+};
+
+/// How packets with the data's DSCP fare while TCP fills the path.
+struct BesideTcp {
+  bool connected = false;
+  std::optional<Duration> plain_queue;  ///< These two are empty if no such packet arrived.
+  std::optional<Duration> data_queue;
+  Rate data_rate;  ///< What arrives of a load at the path's rate.
+
+  static void fields(auto& self, auto& visit) {
+    TAKETURNS_FIELD(connected), TAKETURNS_FIELD(plain_queue), TAKETURNS_FIELD(data_queue), TAKETURNS_FIELD(data_rate);
   }
 };
 
@@ -158,7 +195,9 @@ struct Direction {
   std::optional<Batches> batches;
   std::optional<Marks> marks;
   std::optional<PacketKinds> kinds;
-  std::optional<Load> load;  ///< The heaviest that was sent.
+  std::optional<Load> load;            ///< The heaviest that was sent.
+  std::optional<Load> half_size_load;  ///< A little under the rate that it found, in packets of half the size.
+  std::optional<BesideTcp> beside_tcp;
 
   /// These count the probes of the working ports.
   int probes_sent() const {
@@ -181,7 +220,7 @@ struct Direction {
     TAKETURNS_FIELD(ports), TAKETURNS_FIELD(dropped_by_socket);
     TAKETURNS_FIELD(round_trip), TAKETURNS_FIELD(jitter), TAKETURNS_FIELD(hops);
     TAKETURNS_FIELD(mtu), TAKETURNS_FIELD(batches), TAKETURNS_FIELD(marks), TAKETURNS_FIELD(kinds);
-    TAKETURNS_FIELD(load);
+    TAKETURNS_FIELD(load), TAKETURNS_FIELD(half_size_load), TAKETURNS_FIELD(beside_tcp);
   }
 };
 
@@ -192,10 +231,12 @@ struct JobSettings {
   Bytes mtu;
   int ack_dscp = 0;
   bool gso = true;
+  int dscp = 0;
+  bool own_class = false;
 
   static void fields(auto& self, auto& visit) {
     TAKETURNS_FIELD(queue_budget), TAKETURNS_FIELD(nic_rate), TAKETURNS_FIELD(mtu), TAKETURNS_FIELD(ack_dscp);
-    TAKETURNS_FIELD(gso);
+    TAKETURNS_FIELD(gso), TAKETURNS_FIELD(dscp), TAKETURNS_FIELD(own_class);
   }
 };
 

@@ -82,10 +82,15 @@ struct Tally {
   uint32_t socket_drops = 0;  ///< Since the socket was opened.
   uint64_t datagrams = 0;
   uint64_t reads = 0;
+  bool has_plain = false;
+  bool has_gaps = false;
+  uint64_t drops_from = 0;
+  uint64_t least_delay = 0;  ///< Beyond the Fillers' due times. The queues are measured from it.
 
   static void fields(auto& self, auto& codec) {
     codec(self.spell, self.bytes, self.bytes_per_second, self.queue, self.has_marked, self.marked_queue,
-          self.socket_drops, self.datagrams, self.reads);
+          self.socket_drops, self.datagrams, self.reads, self.has_plain, self.has_gaps, self.drops_from,
+          self.least_delay);
   }
 };
 
@@ -110,7 +115,16 @@ struct Bye {
   static void fields(auto&, auto&) {}
 };
 
-using Message = std::variant<Intro, Probe, Echo, ProbeCounts, Filler, Tally, Swap, Bye>;
+/// Asks the peer to take TCP at the number of its listening port, and its answer.
+struct TakeTcp {
+  static constexpr int kType = 9;
+
+  bool listens = false;
+
+  static void fields(auto& self, auto& codec) { codec(self.listens); }
+};
+
+using Message = std::variant<Intro, Probe, Echo, ProbeCounts, Filler, Tally, Swap, Bye, TakeTcp>;
 
 /// Precedes the message in each packet.
 struct Envelope {

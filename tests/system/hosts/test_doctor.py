@@ -275,6 +275,39 @@ def test_dscp_that_has_priority(world):
     assert "no priority" in report.finding("DSCP", BACK)["text"]
 
 
+def test_stated_class_is_tried_beside_tcp(world):
+    router, a, b = world.routed(2)
+    router.run("""tc qdisc add dev port2 root handle 1: htb default 3
+                  tc class add dev port2 parent 1: classid 1:1 htb rate 100mbit quantum 1500
+                  tc class add dev port2 parent 1:1 classid 1:2 htb rate 80mbit ceil 100mbit quantum 1500
+                  tc class add dev port2 parent 1:1 classid 1:3 htb rate 20mbit ceil 100mbit quantum 1500
+                  tc qdisc add dev port2 parent 1:2 bfifo limit 200000
+                  tc qdisc add dev port2 parent 1:3 bfifo limit 200000""")
+    router.filter("forward", ["ip dscp 34 meta priority set 1:2"])
+    shape(router, "port1", "100mbit", 300_000)
+    report = examine(a, b, "--dscp", "34", "--own-class", load=True)
+    assert "The class kept" in report.finding("class")["text"]
+    assert "They share a class" in report.finding("class", BACK)["text"]
+
+
+def test_stated_class_is_unknown_where_no_tcp_passes(world):
+    router, a, b = world.routed(2)
+    router.filter("forward", ["ip protocol tcp drop"])
+    for port in "port1", "port2":
+        shape(router, port, "20mbit", 100_000)
+    report = examine(a, b, "--dscp", "34", "--own-class", load=True)
+    assert {report.verdict("class"), report.verdict("class", BACK)} == {"unknown"}
+
+
+def test_limit_on_packets_is_told_from_one_on_bytes(world):
+    router, a, b = world.routed(2)
+    router.filter("forward", ["iifname port1 limit rate over 8000/second burst 100 packets drop"])
+    shape(router, "port1", "100mbit", 300_000)
+    report = examine(a, b, "--no-gso", load=True)
+    assert [each["section"] for each in report.all["findings"] if each["topic"] == "packets"] == [FORWARD]
+    assert report.back["load"]["drops_from"] > 15e6, "the shaper drops only when its 24 ms are full"
+
+
 def test_core_that_is_shared_with_busy_processes(world):
     host = world.host()
     one_core = ("taskset", "-c", str(max(os.sched_getaffinity(0))))

@@ -22,6 +22,7 @@ End sound_end() {
                    .interface = "eth0",
                    .nic_rate = kLinkRate,
                    .gro = true,
+                   .udp_segmentation = true,
                    .receive_buffer = Bytes(32 << 20),
                    .send_buffer = Bytes(32 << 20),
                    .cores = 8,
@@ -71,8 +72,79 @@ class Advice : public testing::Test {
 };
 
 TEST_F(Advice, SoundHostsAreAllOk) {
-  EXPECT_EQ(count(judge(both), Verdict::ok), 2 * (5 + 8));
+  EXPECT_EQ(count(judge(both), Verdict::ok), 2 * (7 + 8));
   EXPECT_THAT(to_text(judge(both)), testing::EndsWith("To change: 0. Not measured: 0.\n"));
+}
+
+TEST_F(Advice, NicThatCannotSplitBatchesIsNoted) {
+  host.udp_segmentation.reset();
+  EXPECT_THAT(on("GSO"), says(Verdict::note, "eth0 cannot split them", "MTU"));
+}
+
+TEST_F(Advice, ModerationIsJudgedByTheBufferOnTheWayIn) {
+  host.nic.moderation = Moderation{8us, /*is_adaptive=*/true};
+  EXPECT_THAT(on("IRQs"), says(Verdict::ok, "up to 256us"));
+  both.listening.outbound.load.reset();
+  host.nic_rate = Rate::bits_per_second(200e9);
+  EXPECT_THAT(on("IRQs"), says(Verdict::change, "about 100us", "`ethtool -C eth0 adaptive-rx off rx-usecs 12`"));
+  host.nic.moderation = Moderation{12us};
+  EXPECT_EQ(on("IRQs").verdict, Verdict::ok);
+  host.nic.deferred_polling = 200us;
+  EXPECT_THAT(on("IRQs"), says(Verdict::change, "up to 200us", "Run `echo 0 > /sys/class/net/eth0/gro_flush"));
+  host.nic_rate.reset();
+  EXPECT_THAT(on("IRQs"), says(Verdict::note, "buffers of under 800us"));
+}
+
+TEST_F(Advice, ReceiveQueuesMustBeChosenByPort) {
+  host.nic.hashes_ports = false;
+  EXPECT_THAT(on("RSS"), says(Verdict::change, "one receive queue", "rx-flow-hash udp4 sdfn"));
+  host.address = "[2001:db8::1]";
+  EXPECT_THAT(on("RSS").remedy, HasSubstr("udp6"));
+  host.nic.hashes_ports = true;
+  EXPECT_EQ(on("RSS").verdict, Verdict::ok);
+}
+
+TEST_F(Advice, LimitsOfACloudAndOfConnectionTrackingAreNamed) {
+  host.nic.exceeded_limits = {"pps_allowance_exceeded"};
+  EXPECT_THAT(on("limits"), says(Verdict::note, "pps_allowance_exceeded", "ethtool -S eth0"));
+  host.nic.tracked_connections = 60'000;
+  host.nic.max_tracked_connections = 65'536;
+  EXPECT_THAT(on("limits"), says(Verdict::change, "60000 of at most 65536", "nf_conntrack_max=240000"));
+}
+
+TEST_F(Advice, LossLongBeforeTheBufferIsFullIsNoted) {
+  load.drops_from = 7ms;
+  EXPECT_EQ(on("drops").text, "absent");
+  load.drops_from = 1ms;
+  EXPECT_THAT(on("drops"), says(Verdict::note, "from a queue of 1ms"));
+}
+
+TEST_F(Advice, ReceiverThatFallsBehindIsNoLimitOnPackets) {
+  Load& half = way.half_size_load.emplace(load);
+  half.delivery_rate = kLinkRate / 2;
+  EXPECT_THAT(on("packets"), says(Verdict::change, "limits packets", "MTU"));
+  half.overran_receiver = true;
+  EXPECT_EQ(on("packets").text, "absent");
+}
+
+TEST_F(Advice, StatedClassMustKeepDataOutOfTcpsQueueAndGiveItAShare) {
+  EXPECT_EQ(on("class").text, "absent");
+  settings.own_class = true;
+  EXPECT_THAT(on("class"), says(Verdict::unknown, "No load"));
+  BesideTcp& trial = way.beside_tcp.emplace();
+  EXPECT_THAT(on("class"), says(Verdict::unknown, "No TCP connection"));
+  trial = {true, 4ms, 20us, kLinkRate * 0.75};
+  EXPECT_THAT(on("class"), says(Verdict::ok, "75%"));
+  trial.data_rate = kLinkRate;
+  EXPECT_THAT(on("class"), says(Verdict::note, "strict priority"));
+  trial.data_rate = kLinkRate / 10;
+  EXPECT_THAT(on("class"), says(Verdict::change, "10%", "weight"));
+  trial.data_queue = 3ms;
+  EXPECT_THAT(on("class"), says(Verdict::change, "share a class", "TAKETURNS_OWN_CLASS=0"));
+  trial.plain_queue = trial.data_queue = 10us;
+  EXPECT_THAT(on("class"), says(Verdict::unknown, "no queue"));
+  trial.data_queue.reset();
+  EXPECT_THAT(on("class"), says(Verdict::change, "no packet"));
 }
 
 TEST_F(Advice, BuffersMustHoldWhatThePeerHasInFlight) {
