@@ -128,7 +128,10 @@ void Communicator::close(std::function<void()> on_closed) {
   continue_closing();
 }
 
-void Communicator::on_witness_change() { scheduler_.read_words(); }
+void Communicator::on_witness_change() {
+  point_to_point_.read_words();
+  scheduler_.read_words();
+}
 
 void Communicator::continue_closing() {
   const auto waits_until = [this](Time limit) {
@@ -142,6 +145,7 @@ void Communicator::continue_closing() {
     const bool is_needed = scheduler_.succeeded() == 0 || !point_to_point_.settled();
     if (!stopped_ && is_needed && waits_until(closing_since_ + kDrainTime)) return;
     phase_ = Phase::leaving;
+    point_to_point_.end_words();
     membership_.leave(scheduler_.succeeded());
     stop(closed_error());
   }

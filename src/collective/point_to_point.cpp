@@ -55,6 +55,7 @@ PointToPoint::PointToPoint(Membership& membership, Duration timeout_after_death,
       rendezvous_(membership.roster(), {.kind = "p2p-bulk",
                                         .window = Bytes(0),
                                         .on_change = [this](int peer) { guarded([&] { advance_rendezvous(peer); }); }}),
+      receipt_words_(membership.words(), control_),
       timer_(transport_, [this] { guarded([&] { check_deadlines(); }); }) {}
 
 PointToPoint::Pending PointToPoint::pending(int peer, int tag, ElementType type, Completion completion) {
@@ -73,9 +74,11 @@ void PointToPoint::send(Input data, int destination, int tag, ElementType type, 
   if (const std::optional<Error> error = absence(destination, "send to")) return completion.finish(error, -1);
   const Protocol protocol = protocol_for(data.size());
   if (protocol == Protocol::eager) eager_bytes_ += data.size();
-  const auto send =
-      sends_.emplace(sends_made_++, Send{pending(destination, tag, type, std::move(completion)), data, protocol}).first;
-  if (has_joined_) guarded([&] { announce(send->first, send->second); });
+  const auto send = sends_
+                        .emplace(std::pair(destination, sends_made_++),
+                                 Send{pending(destination, tag, type, std::move(completion)), data, protocol})
+                        .first;
+  if (has_joined_) guarded([&] { announce(send->first.second, send->second); });
 }
 
 void PointToPoint::announce(uint64_t number, const Send& send) {
@@ -87,16 +90,15 @@ void PointToPoint::announce(uint64_t number, const Send& send) {
 
 void PointToPoint::receive(Output data, int source, int tag, ElementType type, Completion completion) {
   if (const std::optional<Error> error = absence(source, "receive from")) return completion.finish(error, -1);
-  const auto receive = receives_.insert(receives_.end(), {pending(source, tag, type, std::move(completion)), data});
+  const Ticket ticket = next_ticket_++;
+  tickets_by_id_.emplace(completion.id, ticket);
+  const auto receive =
+      receives_.emplace_hint(receives_.end(), ticket, Receive{pending(source, tag, type, std::move(completion)), data});
+  const Ticket request = announced_.first(source, tag);
+  if (request == TagIndex::kNone) posted_.add(source, tag, ticket);
   if (!has_joined_) return;
   guarded([&] {
-    const auto request = std::ranges::find_if(unmatched_, [&](const Request& made) {
-      return made.header.tag == tag && (source == Group::kAnySource || made.peer == source);
-    });
-    if (request != unmatched_.end()) {
-      match(receive, *request);
-      unmatched_.erase(request);
-    }
+    if (request != TagIndex::kNone) match(receive, take_unmatched(request));
     listen_to(source);
   });
   if (source == Group::kAnySource && first_death_) timer_.fire_by(transport_.awake());
@@ -118,14 +120,31 @@ void PointToPoint::listen_to(int source) {
 void PointToPoint::on_joined() {
   if (std::exchange(has_joined_, true)) return;
   guarded([&] {
-    for (const auto& [number, send] : sends_) announce(number, send);
-    for (const Receive& receive : receives_) listen_to(receive.peer);
+    for (const auto& [key, send] : sends_) announce(key.second, send);
+    for (const auto& [ticket, receive] : receives_) listen_to(receive.peer);
   });
 }
 
 bool PointToPoint::withdraw(uint64_t id) {
-  return receives_.remove_if([id](const Receive& receive) { return receive.completion.id == id && !receive.number; }) >
-         0;
+  const auto entry = tickets_by_id_.lower_bound({id, 0});
+  if (entry == tickets_by_id_.end() || entry->first != id) return false;
+  const auto receive = receives_.find(entry->second);
+  if (receive->second.number) return false;
+  take_receive(receive);
+  return true;
+}
+
+Completion PointToPoint::take_receive(Receives::iterator receive) {
+  const auto node = receives_.extract(receive);
+  posted_.remove(node.mapped().peer, node.mapped().tag, node.key());
+  tickets_by_id_.erase({node.mapped().completion.id, node.key()});
+  return std::move(node.mapped().completion);
+}
+
+PointToPoint::Request PointToPoint::take_unmatched(Ticket ticket) {
+  Request request = std::move(unmatched_.extract(ticket).mapped());
+  for (const int source : {request.peer, Group::kAnySource}) announced_.remove(source, request.header.tag, ticket);
+  return request;
 }
 
 void PointToPoint::read_control(int peer) {
@@ -133,13 +152,11 @@ void PointToPoint::read_control(int peer) {
     const auto header = take_header<Header>(message->payload.bytes);
     if (header.kind == Kind::request_to_send) {
       peers_[peer].arriving.push_back({peer, header, std::move(message->payload)});
-    } else if (const auto entry = sends_.find(header.number); entry != sends_.end()) {
-      if (header.kind == Kind::clear_to_send) {
-        on_clear_to_send(header.number, entry->second);
-      } else {
-        entry->second.has_receipt = true;
-        finish_send_if_done(header.number);
-      }
+    } else if (header.kind != Kind::clear_to_send) {
+      if (header.kind == Kind::copied_receipt) receipt_words_.expect_from(peer);
+      on_receipt(peer, header.number);
+    } else if (const auto send = sends_.find({peer, header.number}); send != sends_.end()) {
+      on_clear_to_send(header.number, send->second);
     }
   }
   control_.commit(peer);
@@ -173,57 +190,65 @@ void PointToPoint::advance_rendezvous(int peer) {
     const std::optional<Message> piece = rendezvous_.receive(peer);
     if (!piece) break;
     const Receives::iterator receive = receives.front();
-    receive->missing -= piece->payload.bytes.size();
-    if (receive->missing > 0) continue;
+    receive->second.missing -= piece->payload.bytes.size();
+    if (receive->second.missing > 0) continue;
     receives.pop_front();
     send_receipt(receive);
   }
   rendezvous_.commit(peer);
   for (auto& sends = peers_[peer].rendezvous_sends; !sends.empty(); sends.pop_front()) {
-    Send& send = sends_.at(sends.front());
-    if (!rendezvous_.is_done_with(peer, send.messages_sent)) break;
-    send.messages_sent = 0;
-    finish_send_if_done(sends.front());
+    const auto send = sends_.find({peer, sends.front()});
+    if (!rendezvous_.is_done_with(peer, send->second.messages_sent)) break;
+    send->second.messages_sent = 0;
+    finish_send_if_done(send);
   }
 }
 
 void PointToPoint::on_request(Request request) {
-  const auto receive = std::ranges::find_if(receives_, [&](const Receive& waiting) {
-    return !waiting.number && waiting.tag == request.header.tag &&
-           (waiting.peer == Group::kAnySource || waiting.peer == request.peer);
-  });
-  if (receive == receives_.end()) return unmatched_.push_back(std::move(request));
-  match(receive, request);
+  const int tag = request.header.tag;
+  const Ticket earliest = std::min(posted_.first(request.peer, tag), posted_.first(Group::kAnySource, tag));
+  if (const auto receive = receives_.find(earliest); receive != receives_.end()) {
+    posted_.remove(receive->second.peer, tag, earliest);
+    return match(receive, request);
+  }
+  for (const int source : {request.peer, Group::kAnySource}) announced_.add(source, tag, next_ticket_);
+  unmatched_.emplace(next_ticket_++, std::move(request));
 }
 
-void PointToPoint::match(Receives::iterator receive, const Request& request) {
-  if (request.header.size != receive->data.size()) {
+void PointToPoint::match(Receives::iterator entry, const Request& request) {
+  Receive& receive = entry->second;
+  if (request.header.size != receive.data.size()) {
     throw Error(ErrorCode::incompatible,
                 fmt::format("{} sent {} bytes with tag {}, but {} expects {}", membership_.name(request.peer),
-                            request.header.size, request.header.tag, membership_.name(rank_), receive->data.size()));
+                            request.header.size, request.header.tag, membership_.name(rank_), receive.data.size()));
   }
-  if (!receive->type.goes_with(request.header.type)) {
-    throw Error(
-        ErrorCode::incompatible,
-        fmt::format("{} sent {} with tag {}, but {} expects {}", membership_.name(request.peer),
-                    request.header.type.name(), request.header.tag, membership_.name(rank_), receive->type.name()));
+  if (!receive.type.goes_with(request.header.type)) {
+    throw Error(ErrorCode::incompatible, fmt::format("{} sent {} with tag {}, but {} expects {}",
+                                                     membership_.name(request.peer), request.header.type.name(),
+                                                     request.header.tag, membership_.name(rank_), receive.type.name()));
   }
-  receive->peer = request.peer;
-  receive->number = request.header.number;
+  receive.peer = request.peer;
+  receive.number = request.header.number;
   if (request.data.bytes.size() == request.header.size) {
-    std::copy(request.data.bytes.begin(), request.data.bytes.end(), receive->data.begin());
-    return send_receipt(receive);
+    std::ranges::copy(request.data.bytes, receive.data.begin());
+    return send_receipt(entry);
   }
-  receive->missing = receive->data.size();
-  for_each_piece(receive->data, [&](Output piece) { rendezvous_.post(request.peer, piece); });
-  peers_[request.peer].rendezvous_receives.push_back(receive);
+  receive.missing = receive.data.size();
+  for_each_piece(receive.data, [&](Output piece) { rendezvous_.post(request.peer, piece); });
+  peers_[request.peer].rendezvous_receives.push_back(entry);
   control_.send(request.peer, encode_message(Header{.kind = Kind::clear_to_send, .number = request.header.number}));
 }
 
+// Receives from one peer end in the order of their receipts.
 void PointToPoint::send_receipt(Receives::iterator receive) {
-  control_.send(receive->peer, encode_message(Header{.kind = Kind::receipt, .number = *receive->number}));
-  peers_[receive->peer].receipts.push_back({control_.messages_sent(receive->peer), std::move(receive->completion)});
-  receives_.erase(receive);
+  const int peer = receive->second.peer;
+  const uint64_t number = receive->second.number.value();
+  const bool is_copied = receipt_words_.copy(peer, number);
+  control_.send(peer,
+                encode_message(Header{.kind = is_copied ? Kind::copied_receipt : Kind::receipt, .number = number}));
+  const bool is_safe = is_copied && receipt_words_.are_expected_by(peer);
+  peers_[peer].receipts.push_back({is_safe ? 0 : control_.messages_sent(peer), take_receive(receive)});
+  finish_receives(peer);
 }
 
 void PointToPoint::finish_receives(int peer) {
@@ -232,12 +257,21 @@ void PointToPoint::finish_receives(int peer) {
     receipts.front().completion.finish(std::nullopt, peer);
 }
 
-void PointToPoint::finish_send_if_done(uint64_t number) {
-  const Send& send = sends_.at(number);
-  if (!send.has_receipt || send.messages_sent > 0) return;
-  if (send.protocol == Protocol::eager) eager_bytes_ -= send.data.size();
-  send.completion.finish(std::nullopt, rank_);
-  sends_.erase(number);
+void PointToPoint::on_receipt(int peer, uint64_t number) {
+  const auto send = sends_.find({peer, number});
+  if (send == sends_.end()) return;
+  send->second.has_receipt = true;
+  finish_send_if_done(send);
+}
+
+void PointToPoint::finish_send_if_done(Sends::iterator send) {
+  if (send->second.has_receipt && send->second.messages_sent == 0) finish_send(send, std::nullopt);
+}
+
+void PointToPoint::finish_send(Sends::iterator send, const std::optional<Error>& error) {
+  if (send->second.protocol == Protocol::eager) eager_bytes_ -= send->second.data.size();
+  send->second.completion.finish(error, error ? -1 : rank_);
+  sends_.erase(send);
 }
 
 void PointToPoint::on_departure(int rank) {
@@ -245,32 +279,36 @@ void PointToPoint::on_departure(int rank) {
     for (Channels* channels : {&control_, &eager_, &rendezvous_}) channels->close(rank);
     finish_receives(rank);
     advance_rendezvous(rank);
+    for (const Receives::iterator receive : peers_[rank].rendezvous_receives)
+      take_receive(receive).finish(absence(rank, "receive from").value(), -1);
     peers_.erase(rank);
-    unmatched_.remove_if([&](const Request& request) { return request.peer == rank; });
-    end_abandoned();
+    for (const Ticket request : announced_.all_of(rank)) take_unmatched(request);
+    if (!end_sends_to(rank)) departing_.insert(rank);
+    for (const int source : {rank, Group::kAnySource}) end_receives_from(source);
   });
   if (!first_death_ && membership_.has_deaths()) timer_.fire_by(*(first_death_ = transport_.awake()));
 }
 
-void PointToPoint::end_abandoned() {
-  std::erase_if(sends_, [this](const auto& entry) {
-    const Send& send = entry.second;
-    const std::optional<Error> error = absence(send.peer, "send to");
-    if (!error) return false;
-    if (send.protocol == Protocol::eager) eager_bytes_ -= send.data.size();
-    send.completion.finish(error, -1);
-    return true;
-  });
-  receives_.remove_if([this](const Receive& receive) {
-    const std::optional<Error> error = absence(receive.peer, "receive from");
-    if (error) receive.completion.finish(error, -1);
-    return error.has_value();
-  });
+void PointToPoint::end_receives_from(int source) {
+  const std::optional<Error> error = absence(source, "receive from");
+  if (!error) return;
+  for (const Ticket ticket : posted_.all_of(source)) take_receive(receives_.find(ticket)).finish(error, -1);
+}
+
+void PointToPoint::read_words() { std::erase_if(departing_, std::bind_front(&PointToPoint::end_sends_to, this)); }
+
+bool PointToPoint::end_sends_to(int rank) {
+  const bool awaits_words = receipt_words_.may_come(rank);
+  for (const uint64_t number : receipt_words_.read(rank)) on_receipt(rank, number);
+  if (awaits_words) return false;
+  for (auto send = sends_.lower_bound({rank, 0}); send != sends_.end() && send->second.peer == rank;)
+    finish_send(send++, absence(rank, "send to").value());
+  return true;
 }
 
 void PointToPoint::release_received_sends() {
   std::set<int> peers;
-  for (const auto& [number, send] : sends_) {
+  for (const auto& [key, send] : sends_) {
     if (send.has_receipt) peers.insert(send.peer);
   }
   for (const int peer : peers) {
@@ -295,8 +333,8 @@ std::optional<Error> PointToPoint::absence(int peer, std::string_view verb) cons
 }
 
 void PointToPoint::check_deadlines() {
-  for (auto& [number, send] : sends_) check_deadline(send, "send to");
-  for (Receive& receive : receives_) check_deadline(receive, "receive from");
+  for (auto& [key, send] : sends_) check_deadline(send, "send to");
+  for (auto& [ticket, receive] : receives_) check_deadline(receive, "receive from");
 }
 
 std::string PointToPoint::describe(const Pending& operation, std::string_view verb) const {
@@ -344,11 +382,13 @@ void PointToPoint::stop(const Error& error) {
   rendezvous_.close_all();
   eager_.close_all();
   unmatched_.clear();
+  posted_ = announced_ = {};
+  tickets_by_id_.clear();
   for (const auto& [rank, peer] : std::exchange(peers_, {})) {
     for (const Receipt& receipt : peer.receipts) receipt.completion.finish(std::nullopt, rank);
   }
-  for (const auto& [number, send] : std::exchange(sends_, {})) send.completion.finish(error, -1);
-  for (const Receive& receive : std::exchange(receives_, {})) receive.completion.finish(error, -1);
+  for (const auto& [key, send] : std::exchange(sends_, {})) send.completion.finish(error, -1);
+  for (const auto& [ticket, receive] : std::exchange(receives_, {})) receive.completion.finish(error, -1);
 }
 
 }  // namespace taketurns::collective

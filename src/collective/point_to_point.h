@@ -2,10 +2,11 @@
 #pragma once
 
 #include <deque>
-#include <list>
 #include <map>
 
 #include "collective/completion.h"
+#include "collective/receipt_words.h"
+#include "collective/tag_index.h"
 #include "collective/wait_reporter.h"
 #include "membership/membership.h"
 
@@ -28,6 +29,10 @@ class PointToPoint {
   void on_joined();
   /// The rank has left or died.
   void on_departure(int rank);
+  /// Call it when the witness has news.
+  void read_words();
+  /// This rank is about to say goodbye.
+  void end_words() { receipt_words_.end(); }
   /// For a group that is about to fail: sends whose receipts have come wait for no further acknowledgement.
   void release_received_sends();
   /// Ends every operation with the error.
@@ -36,7 +41,9 @@ class PointToPoint {
   bool settled() const { return control_.settled(); }
 
  private:
-  enum class Kind : int32_t { request_to_send, clear_to_send, receipt };
+  using Ticket = TagIndex::Ticket;
+
+  enum class Kind : int32_t { request_to_send, clear_to_send, receipt, copied_receipt };
 
   enum class Protocol : int64_t {
     inlined,     // The data follows the header of the request.
@@ -84,13 +91,15 @@ class PointToPoint {
     Payload data;
   };
 
-  /// A receive that holds its message. It ends once the sender has the receipt, since this process may then exit.
+  /// A receive that holds its message. It ends once the sender is sure to get the receipt, since this process may then
+  /// exit.
   struct Receipt {
     uint64_t messages_sent;
     Completion completion;
   };
 
-  using Receives = std::list<Receive>;
+  using Sends = std::map<std::pair<int, uint64_t>, Send>;  // By destination and number.
+  using Receives = std::map<Ticket, Receive>;
 
   /// Each queue is in the order of its stream.
   struct Peer {
@@ -112,17 +121,23 @@ class PointToPoint {
   void advance_rendezvous(int peer);
   void on_clear_to_send(uint64_t number, Send& send);
   void on_request(Request request);
-  void match(Receives::iterator receive, const Request& request);
+  Request take_unmatched(Ticket ticket);
+  Completion take_receive(Receives::iterator receive);
+  void match(Receives::iterator entry, const Request& request);
   void send_receipt(Receives::iterator receive);
   void finish_receives(int peer);
-  void finish_send_if_done(uint64_t number);
+  void on_receipt(int peer, uint64_t number);
+  void finish_send_if_done(Sends::iterator send);
+  void finish_send(Sends::iterator send, const std::optional<Error>& error);
   void check_deadlines();
   /// Such as "send to rank 3 with tag 0".
   std::string describe(const Pending& operation, std::string_view verb) const;
   void check_deadline(Pending& operation, std::string_view verb);
   /// Why no message can ever be exchanged with this rank, or with any, if that is so.
   std::optional<Error> absence(int peer, std::string_view verb) const;
-  void end_abandoned();
+  void end_receives_from(int source);
+  /// For a rank that has gone. Returns false if its words may yet tell of more receipts.
+  bool end_sends_to(int rank);
   void check_wait_after_death(const Pending& receive, bool is_waited_for);
 
   Duration timeout_after_death_;
@@ -134,15 +149,21 @@ class PointToPoint {
   Channels control_;
   Channels eager_;
   Channels rendezvous_;
+  ReceiptWords receipt_words_;
   DeadlineTimer timer_;
   bool has_joined_ = false;
   bool listens_to_all_ = false;
   std::optional<Time> first_death_;
   uint64_t sends_made_ = 0;
-  std::map<uint64_t, Send> sends_;
+  Sends sends_;
+  std::set<int> departing_;  // Ranks that have gone, and whose sends have yet to be ended.
+  Ticket next_ticket_ = 0;
   Receives receives_;
+  std::set<std::pair<uint64_t, Ticket>> tickets_by_id_;
+  TagIndex posted_;  // The receives that have matched no message.
   std::map<int, Peer> peers_;
-  std::list<Request> unmatched_;
+  std::map<Ticket, Request> unmatched_;
+  TagIndex announced_;      // It lists each of those under its sender, and under kAnySource.
   size_t eager_bytes_ = 0;  // Sent and not yet received.
 };
 

@@ -80,6 +80,39 @@ TEST(LastWords, GiveWayToAcknowledgementsWhereNoTcpPasses) {
   EXPECT_TRUE(job.has_succeeded(0) && job.has_succeeded(1));
 }
 
+TEST(LastWords, TellWhichSendsARankHadReceivedBeforeItWent) {
+  constexpr int kSends = 200;
+  for (const bool is_killed : {true, false}) {
+    WarmJob job(3);
+    job.lingers = true;
+    std::array<std::set<int>, 2> succeeded;
+    int sends_ended = 0;
+    const auto completion = [&](int rank, int tag) {
+      const auto finish = [&, rank, tag](const std::optional<Error>& error, int) {
+        if (!error) succeeded[rank].insert(tag);
+        sends_ended += rank == 0 ? 1 : 0;
+      };
+      return Completion{kTimeout, finish, [] { return Attention(); }};
+    };
+    for (int tag = 0; tag < kSends; ++tag)
+      job.hosts[0].run([&, tag] { job.process(0).communicator->send({}, 1, tag, {}, completion(0, tag)); });
+    job.pass(20ms);
+    job.is_cut = [](int from, int to) { return from == 1 && to == 0; };
+    // More receives wait for their receipts than words have room for, unless a goodbye would end them all.
+    for (int tag = kSends - 1; tag >= 0; tag -= is_killed ? 2 : 5)
+      job.hosts[1].run([&, tag] { job.process(1).communicator->receive({}, 0, tag, {}, completion(1, tag)); });
+    job.pass(20ms);
+    EXPECT_GE(succeeded[1].size(), kSends / 5);
+    is_killed ? job.kill_visibly(1) : job.close(1);
+    job.pass(1800ms);
+    EXPECT_EQ(sends_ended, 0);
+    job.repair();
+    job.pass(1ms);
+    EXPECT_EQ(sends_ended, kSends);
+    EXPECT_EQ(succeeded[0], succeeded[1]);
+  }
+}
+
 /// Plays a barrier that all but one rank may enter, and returns the crossings after which each rank has passed it.
 std::map<int, int> crossings_to_pass(const std::vector<Address>& members, int absent) {
   std::deque<BarrierPattern> patterns;
