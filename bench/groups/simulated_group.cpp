@@ -1,9 +1,8 @@
 // Plays one large group in virtual time, checks every answer, and prints each call's time over its limit. The limit is
 // one one-way delay, plus the time of the bytes that the busiest NIC must carry.
+#include <CLI/CLI.hpp>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
-
-#include <CLI/CLI.hpp>
 
 #include "plans/checked_call.h"
 #include "plans/cluster.h"

@@ -206,6 +206,9 @@ class SendStream : public Stream {
   /// How much of the queued payload has yet to reach the receiving host.
   virtual Bytes unreceived() const { return {}; }
 
+  /// For a transfer that is split over several flows: while this stream is the last to have queued data in its flow,
+  /// that has only this part of its bid; see Bids. Throws Error(invalid_argument) unless it is above 0 and at most 1.
+  virtual void set_bid_part(double /*part*/) {}
   /// Says whether the application is waiting for an acknowledgement, and queues nothing meanwhile. If none can come
   /// until more is queued, the stream then fails at its timeout. Otherwise it would only show as stalled.
   virtual void set_flushing(bool /*flushing*/) {}

@@ -7,83 +7,113 @@
 
 #include "membership/channels.h"
 #include "membership/environment.h"
-#include "plan/plan.h"
-#include "plan/ring.h"
+#include "plan/bulk_plan.h"
+#include "plan/topology.h"
 
 namespace taketurns::collective {
 
-/// Steps flow into each other chunk by chunk, so a ring is a pipeline. Chunks arrive straight in their destination,
-/// except those to be reduced, which arrive in staging buffers. Reductions and local copies run as tasks on any lane.
+/// Each step runs as soon as those that it needs are done, so every plan is a pipeline. Chunks arrive straight in their
+/// destination if they have one. Reductions and local copies run as tasks on any lane.
 ///
 /// A destination may be posted while its old contents are still to be sent, as in an all-reduce in place. That is safe
 /// because a stream writes nothing into a buffer before an authentic packet of that message has arrived, and the plan
 /// makes that message depend on the old contents having been received.
 class BulkRunner {
  public:
+  /// Beyond the earliest round that is unfinished, steps take scratch buffers for at most this many bytes.
+  static constexpr size_t kMaxScratchAhead = 64 << 20;
+
   /// `on_change` is called after any event that may let the steps go on. It should call advance().
   BulkRunner(Environment& environment, const Roster& roster, std::string kind, std::function<void()> on_change);
 
-  /// The steps must last until they are done, or until stop().
-  void start(const Steps& steps, ReduceKernel kernel);
+  /// The plan must last until it is done, or until stop().
+  void start(const BulkPlan& plan, ReduceKernel kernel, const Topology& topology);
   /// Until this is called, the runner sends but takes no data, since that could belong to another call.
-  void allow_receiving() { may_receive_ = true; }
+  void allow_receiving();
   /// Does all that is possible now. Throws Error(incompatible).
   void advance();
-  /// Whether all that was due has arrived, and has been reduced. Sends may still be under way.
-  bool has_result() const;
-  /// Whether all that was due has arrived, and no buffer is in use.
-  bool is_done() const;
+  /// Whether this rank's result is whole. Some of what it has to send may still be on its way.
+  bool has_result() const { return unfinished_ == unfinished_sends_; }
+  /// Whether no buffer is in use any more, too.
+  bool is_done() const { return unfinished_ == 0; }
 
   /// Stops for good. No buffer is touched after this.
   void stop();
 
+  /// Call review_links() after closing any of them.
   Channels& channels() { return channels_; }
+  /// Makes the next advance() look at every peer.
+  void review_links();
 
  private:
-  /// The part of a step that travels as one message, or is copied by one task.
-  struct Chunk {
+  struct Progress {
+    int waits = 0;    // For steps that it needs, for scratch memory and for the budget.
+    int readers = 0;  // Unfinished steps that need this one.
+    int first_dependent = kNoStep;
+    bool is_done = false;
+    ChunkPool::Buffer buffer;
+  };
+
+  /// An entry in a step's list of those that need it.
+  struct Dependent {
     int step;
-    size_t offset;
-    size_t size;
-    ChunkPool::Buffer staging;
+    int next;
   };
 
-  /// The chunks of one stream or of the local copies, in order.
+  /// The steps of one stream, in order. Those from `done` up to `begun` have been queued or posted.
   struct Queue {
-    bool is_drained() const { return next == chunks.size(); }
-
-    std::vector<Chunk> chunks;
-    size_t next = 0;
-    size_t posted = 0;  // An inbound queue has posted buffers for the chunks from `next` up to here.
-    size_t staged = 0;  // So many of those are staging buffers.
+    std::vector<int> steps;
+    size_t done = 0;
+    size_t begun = 0;
   };
 
-  struct Task {
-    Chunk chunk;
-    TaskHandle handle;
-    bool is_finished = false;
+  struct Link {
+    Queue sends;
+    Queue receives;
+    size_t staged = 0;  // So many of the posted buffers are scratch buffers.
+    double bid_part = 1;
+    bool is_metered = false;
+    bool is_pending = false;
   };
 
-  void send_chunks(int peer, Queue& queue);
-  void post_buffers(int peer, Queue& queue);
-  void receive_chunks(int peer, Queue& queue);
-  void copy_chunks();
-  void start_task(Chunk chunk, Input source);
-  void retire_tasks();
+  void divide_bid(const BulkPlan& plan, const Topology& topology);
+  void mark(int peer);
+  void release(int step);
+  void finish(int step);
+  void grant_scratch();
+  void grant_budget();
+  void send_chunks(int peer, Link& link);
+  void post_buffers(int peer, Link& link);
+  void receive_chunks(int peer, Link& link);
+  void start_tasks(std::deque<int>& ready, size_t limit);
+  std::byte* address_of(const Piece& piece) const;
+  void work(int number) const;
 
   Environment& environment_;
   std::function<void()> on_change_;
-  bool is_on_one_host_;
 
-  std::span<const Step> steps_;
+  std::span<const BulkStep> steps_;
   ReduceKernel kernel_ = nullptr;
+  bool is_on_one_host_ = false;
   bool may_receive_ = false;
-  std::vector<size_t> produced_;  // By step: the bytes that are in its destination, with none missing before them.
-  std::map<int, Queue> outbound_;
-  std::map<int, Queue> inbound_;
-  Queue copies_;
-  std::deque<Task> tasks_;  // Lanes finish them in any order, and they are retired in this one.
-  std::deque<ChunkPool::Buffer> partial_results_;
+  std::vector<Progress> progress_;  // By step.
+  std::vector<Dependent> dependents_;
+  size_t unfinished_ = 0;
+  size_t unfinished_sends_ = 0;
+  std::map<int, Link> links_;
+  std::deque<int> pending_peers_;
+
+  size_t first_unfinished_ = 0;
+  size_t scratch_horizon_ = 0;  // Steps before this may take scratch buffers.
+  size_t scratch_ahead_ = 0;    // What those from the first unfinished one on take.
+  std::deque<int> unbudgeted_;
+  size_t budget_ = 0;
+  size_t in_flight_ = 0;
+
+  std::deque<int> ready_tasks_;
+  std::deque<int> own_copies_;  // Nothing waits for these.
+  bool bypasses_cache_ = false;
+  std::map<int, TaskHandle> tasks_;
   Channels channels_;  // Last, so that its streams are destroyed before the buffers that are posted to them.
 };
 

@@ -30,18 +30,18 @@ void disseminate(BarrierPattern& pattern, const std::vector<int>& ranks, size_t 
 
 }  // namespace
 
-BarrierPattern BarrierPattern::for_calls(const Ring& ring, const std::vector<Address>& members) {
-  const size_t most_in_cell = members.size() <= kMaxRadix ? 1 : kMaxRadix;
+BarrierPattern BarrierPattern::for_calls(const Topology& topology) {
+  const size_t most_in_cell = topology.order().size() <= kMaxRadix ? 1 : kMaxRadix;
   BarrierPattern pattern;
   std::vector<int> speakers;
   size_t in_cell = 0;
-  for (const int rank : ring.order()) {
-    if (speakers.empty() || in_cell == most_in_cell || members[rank].host != members[speakers.back()].host) {
+  for (const int rank : topology.order()) {
+    if (speakers.empty() || in_cell == most_in_cell || topology.host_of(rank) != topology.host_of(speakers.back())) {
       speakers.push_back(rank);
       in_cell = 0;
-    } else if (rank == ring.rank()) {
+    } else if (rank == topology.rank()) {
       return {{speakers.back()}, {{speakers.back(), 0}}};
-    } else if (speakers.back() == ring.rank()) {
+    } else if (speakers.back() == topology.rank()) {
       pattern.sources.push_back(rank);
     }
     ++in_cell;
@@ -49,7 +49,7 @@ BarrierPattern BarrierPattern::for_calls(const Ring& ring, const std::vector<Add
   const std::vector<int> cell = pattern.sources;
   size_t radix = 2;
   while (rounds_for(speakers.size(), radix) > rounds_for(speakers.size(), kMaxRadix)) ++radix;
-  disseminate(pattern, speakers, std::ranges::find(speakers, ring.rank()) - speakers.begin(), radix);
+  disseminate(pattern, speakers, std::ranges::find(speakers, topology.rank()) - speakers.begin(), radix);
   for (const int rank : cell) pattern.recipients.push_back({rank, pattern.sources.size()});
   return pattern;
 }

@@ -3,8 +3,8 @@
 
 #include <optional>
 
-#include "plan/ring.h"
 #include "plan/signature.h"
+#include "plan/topology.h"
 
 namespace taketurns::collective {
 
@@ -17,8 +17,8 @@ struct BarrierPattern {
 
   /// Up to eight ranks tell each other directly. In a larger group, one rank speaks for up to eight of its host, and
   /// those disseminate among themselves with a radix of up to eight.
-  static BarrierPattern for_calls(const Ring& ring, const std::vector<Address>& members);
-  /// Dissemination among first_neighbours(), since no other seats are known yet, and the ring is not agreed.
+  static BarrierPattern for_calls(const Topology& topology);
+  /// Dissemination among first_neighbours(), since no other seats are known yet, and nor are the hosts.
   static BarrierPattern for_join(int rank, int size);
 
   std::vector<int> sources;

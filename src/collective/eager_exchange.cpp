@@ -17,11 +17,16 @@ namespace {
 }  // namespace
 
 EagerExchange::EagerExchange(Membership& membership, std::function<void(int peer)> on_change)
-    : ring_(membership.roster().rank, membership.roster().members),
-      join_pattern_(BarrierPattern::for_join(ring_.rank(), ring_.size())),
-      pattern_(BarrierPattern::for_calls(ring_, membership.roster().members)),
+    : rank_(membership.roster().rank),
+      size_(membership.roster().size()),
+      join_pattern_(BarrierPattern::for_join(rank_, size_)),
       membership_(membership),
       channels_(membership.roster(), {.kind = "eager", .urgent = true, .on_change = std::move(on_change)}) {}
+
+void EagerExchange::set_topology(const Topology& topology) {
+  pattern_ = BarrierPattern::for_calls(topology);
+  ring_neighbours_ = {topology.ahead(1), topology.ahead(-1)};
+}
 
 void EagerExchange::open(Call& call, uint64_t sequence, const Plan& plan) {
   assert(sequence == opened_);
@@ -29,17 +34,17 @@ void EagerExchange::open(Call& call, uint64_t sequence, const Plan& plan) {
   call.sequence_ = sequence;
   call.plan_ = &plan;
   calls_.emplace(sequence, &call);
-  call.barrier_.emplace(sequence == 0 ? join_pattern_ : pattern_, ring_.rank(), plan.call);
-  if (ring_.size() == 1) return;
+  call.barrier_.emplace(sequence == 0 ? join_pattern_ : pattern_, rank_, plan.call);
+  if (size_ == 1) return;
 
   const auto link_to = [&](int peer) -> Call::Link& {
     return call.links_.try_emplace(peer, Call::Link{plan.call}).first->second;
   };
   if (plan.call.kind == CallKind::join) {
     // The ring's order is not agreed yet, and only these ranks' seats are known.
-    for (const int peer : first_neighbours(ring_.rank(), ring_.size())) link_to(peer);
+    for (const int peer : first_neighbours(rank_, size_)) link_to(peer);
   } else {
-    for (const int distance : {1, -1}) link_to(ring_.ahead(distance));
+    for (const int peer : ring_neighbours_) link_to(peer);
   }
   plan.for_each_step([&](const Step& step) {
     if (step.kind == Step::Kind::send) link_to(step.peer).signature.sent += step.size;
@@ -78,7 +83,7 @@ void EagerExchange::read(int peer) {
 
 void EagerExchange::deliver(int peer, Payload message) {
   const auto [sequence, is_token] = take_header<Header>(message.bytes);
-  const auto self = [this] { return membership_.name(ring_.rank()); };
+  const auto self = [this] { return membership_.name(rank_); };
   const auto entry = calls_.find(sequence);
   // All ranks agreed on a call that has finished. Only a barrier finishes without its signatures, and this is one of
   // them.
@@ -122,13 +127,13 @@ bool EagerExchange::run_step(Call& call, const Step& step) {
   if (step.kind == Step::Kind::send) {
     queue(call, step.peer, {step.from, step.size});
   } else if (!step.is_inbound()) {
-    apply(step, call.plan_->kernel, 0, {step.from, step.size}, step.to);
+    apply(step, call.plan_->kernel, {step.from, step.size});
   } else {
     std::vector<Payload>& inbound = call.links_.at(step.peer).inbound;
     if (inbound.empty()) return false;
     Input& bytes = inbound.front().bytes;
     if (bytes.size() < step.size) throw Error(ErrorCode::incompatible, "a peer sent a truncated message");
-    apply(step, call.plan_->kernel, 0, bytes.first(step.size), step.to);
+    apply(step, call.plan_->kernel, bytes.first(step.size));
     bytes = bytes.subspan(step.size);
     if (bytes.empty()) inbound.erase(inbound.begin());
   }

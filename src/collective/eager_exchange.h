@@ -7,7 +7,7 @@
 #include "membership/channels.h"
 #include "membership/membership.h"
 #include "plan/plan.h"
-#include "plan/ring.h"
+#include "plan/topology.h"
 
 namespace taketurns::collective {
 
@@ -52,6 +52,8 @@ class EagerExchange {
   /// `on_change` is called when a message or an acknowledgement has come from a peer. It should call read().
   EagerExchange(Membership& membership, std::function<void(int peer)> on_change);
 
+  /// Call it once, between the join and the next call.
+  void set_topology(const Topology& topology);
   /// Calls must be opened in the order of their sequence numbers. The plan must outlive the call.
   void open(Call& call, uint64_t sequence, const Plan& plan);
   void close(const Call& call) { calls_.erase(call.sequence_); }
@@ -82,9 +84,11 @@ class EagerExchange {
   void deliver(int peer, Payload message);
   bool run_step(Call& call, const Step& step);
 
-  const Ring ring_;
+  const int rank_;
+  const int size_;
   const BarrierPattern join_pattern_;
-  const BarrierPattern pattern_;
+  BarrierPattern pattern_;
+  std::vector<int> ring_neighbours_;
   Membership& membership_;
   Channels channels_;
   uint64_t opened_ = 0;

@@ -35,7 +35,10 @@ void Scheduler::guarded(Action action) {
 template <class Action>
 void Scheduler::for_each_channels(Action action) {
   action(eager_.channels());
-  for (const SizeClass& size_class : size_classes_) action(size_class.runner->channels());
+  for (const SizeClass& size_class : size_classes_) {
+    action(size_class.runner->channels());
+    size_class.runner->review_links();
+  }
 }
 
 Scheduler::Scheduler(Environment& environment, Membership& membership, std::function<void()> on_change)
@@ -43,6 +46,7 @@ Scheduler::Scheduler(Environment& environment, Membership& membership, std::func
       rank_(membership.roster().rank),
       membership_(membership),
       on_change_(std::move(on_change)),
+      survey_(environment, membership.roster()),
       eager_(membership,
              [this](int peer) {
                guarded([&] {
@@ -60,9 +64,7 @@ Scheduler::Scheduler(Environment& environment, Membership& membership, std::func
 void Scheduler::submit(Plan plan, Completion completion) {
   if (failure_) return completion.finish(failure_, -1);
   assert((submitted_ == 0) == (plan.call.kind == CallKind::join));
-  Collective& collective = queued_.emplace_back(Collective{submitted_++, std::move(plan), std::move(completion)});
-  for (size_t index = 0; index < kSizeClasses; ++index)
-    collective.bulk_left[index] = !collective.plan.bulk[index].empty();
+  queued_.push_back({submitted_++, std::move(plan), std::move(completion)});
   guarded([this] { advance(); });
 }
 
@@ -106,6 +108,9 @@ bool Scheduler::admit() {
   if (queued_.empty() || active_.size() >= limit || membership_.is_about_to_fail()) return false;
   const auto collective = queued_.begin();
   active_.splice(active_.end(), queued_, collective);
+  layout_ ? layout_->add_steps(collective->plan) : survey_.add_steps(collective->plan);
+  for (size_t index = 0; index < kSizeClasses; ++index)
+    collective->bulk_left[index] = !collective->plan.bulk[index].steps.empty();
   find_prerequisite(collective);
   eager_.open(collective->eager, collective->sequence, collective->plan);
   return true;
@@ -126,6 +131,7 @@ bool Scheduler::advance(Collective& collective, const Earlier& earlier) {
       earlier.eager_running < kMaxEagerRunning) {
     collective.state = State::running;
   }
+  if (collective.state == State::running && !layout_) survey_.measure();
   if (collective.state == State::running) eager_.run_steps(collective.eager);
   eager_.flush(collective.eager);
   if (collective.state == State::blocked) return false;
@@ -160,7 +166,7 @@ void Scheduler::advance_bulk(Collective& collective, size_t size_class) {
   auto& [runner, owner] = size_classes_[size_class];
   if (owner == nullptr) {
     owner = &collective;
-    runner->start(collective.plan.bulk[size_class], collective.plan.kernel);
+    runner->start(collective.plan.bulk[size_class], collective.plan.kernel, layout_->topology());
   }
   assert(owner == &collective);
   if (collective.eager.is_verified()) runner->allow_receiving();
@@ -180,6 +186,7 @@ void Scheduler::succeed_oldest() {
   for (Collective& later : active_) {
     if (later.prerequisite == &collective) later.prerequisite = nullptr;
   }
+  if (!layout_) eager_.set_topology(layout_.emplace(survey_.result()).topology());
   if (succeeded_++ == 0) membership_.on_joined();
   collective.completion.finish(std::nullopt, -1);
 }

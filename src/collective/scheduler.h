@@ -7,6 +7,7 @@
 #include "collective/bulk_runner.h"
 #include "collective/completion.h"
 #include "collective/eager_exchange.h"
+#include "collective/survey.h"
 #include "collective/wait_reporter.h"
 #include "plan/footprint.h"
 
@@ -113,6 +114,8 @@ class Scheduler {
   int rank_;
   Membership& membership_;
   std::function<void()> on_change_;
+  Survey survey_;
+  std::optional<Layout> layout_;  // Once the group has joined.
   Collectives queued_;
   Collectives active_;  // Those that have sent their signatures.
   EagerExchange eager_;

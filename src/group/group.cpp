@@ -119,7 +119,8 @@ class Group::Implementation {
   }
 
   Operation submit(Plan plan, ElementType type = {}) {
-    plan.for_each_step([&](const collective::Step& step) { collective::check_whole_elements(step.size, type); });
+    for (const Input& input : plan.inputs) collective::check_whole_elements(input.size(), type);
+    for (const Output& output : plan.outputs) collective::check_whole_elements(output.size(), type);
     plan.call.element = type;
     plan.call.label = label();
     plan.call.is_from_callback = Operation::State::is_in_callback() ? 1 : 0;

@@ -5,6 +5,7 @@
 #include "base/despite_exceptions.h"
 #include "crypto/system_crypto.h"
 #include "group/endpoint_state.h"
+#include "group/host_id.h"
 #include "membership/unreachable.h"
 #include "sockets/route.h"
 #include "sockets/socket_address.h"
@@ -76,6 +77,8 @@ GroupEndpoint::State::State(const GroupEndpointOptions& options)
       }),
       environment_(make_environment()) {
   const Access access(reactor_, Access::read);
+  if (options.settings.shared_memory.value_or(true)) environment_.host_id = collective::host_id();
+  environment_.queue_budget = options.settings.queue_budget;
   reactor_.on_refusal([this](const Address& peer) { record_refusal(peer); });
   reactor_.on_exception([this](const std::function<void()>& serve) { fail(serve); });
 }

@@ -179,12 +179,14 @@ void Channels::redirect(int peer, Link& link) {
   open_sender(peer, address);
 }
 
-void Channels::send(int peer, Payload message) {
+void Channels::send(int peer, Payload message, double bid_part) {
   SendStream* stream = sender(peer);
   Link& link = links_[peer];
   ++link.sent;
   if (link.sender ? is_opening(stream) : link.wants_sender) link.unanswered.push_back(message);
-  if (stream) stream->send(std::move(message));
+  if (stream == nullptr) return;
+  stream->set_bid_part(bid_part);
+  stream->send(std::move(message));
 }
 
 void Channels::post(int peer, std::span<std::byte> buffer) {

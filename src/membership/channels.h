@@ -34,7 +34,8 @@ class Channels {
   void listen(int peer);
   /// Opens the streams that were waiting for their peers' seats or addresses.
   void open_deferred();
-  void send(int peer, Payload message);
+  /// See SendStream::set_bid_part().
+  void send(int peer, Payload message, double bid_part = 1);
   void post(int peer, std::span<std::byte> buffer);
   std::optional<Message> receive(int peer);
   /// Acknowledges all that has been received from the peer.

@@ -23,6 +23,10 @@ struct Environment {
   Lobby lobby{monitor};
   /// The cards of the ranks of earlier groups, by their listed addresses.
   std::map<Address, PeerCard> known_cards;
+  /// As in a Site.
+  uint64_t host_id = 0;
+  uint64_t nic_id = 0;
+  Duration queue_budget = Settings().queue_budget;
   ChunkPool chunks;
   /// Counts the events of large transfers within this host. The next one is never far off, so it is worth polling for.
   uint64_t local_events = 0;

@@ -6,7 +6,7 @@
 #include "base/despite_exceptions.h"
 #include "durable/digest.h"
 #include "membership/control_message.h"
-#include "plan/ring.h"
+#include "plan/topology.h"
 
 namespace taketurns::collective {
 namespace {

@@ -5,14 +5,12 @@
 namespace taketurns::collective {
 
 Footprint::Footprint(const Plan& plan) {
-  plan.for_each_step([this](const Step& step) {
-    const auto add = [&step](Ranges& ranges, const std::byte* start) {
-      const auto begin = reinterpret_cast<uintptr_t>(start);
-      if (start != nullptr && step.size > 0) ranges.push_back({begin, begin + step.size});
-    };
-    add(read_, step.from);
-    add(written_, step.to);
-  });
+  const auto add = [](Ranges& ranges, Input buffer) {
+    const auto begin = reinterpret_cast<uintptr_t>(buffer.data());
+    if (!buffer.empty()) ranges.push_back({begin, begin + buffer.size()});
+  };
+  for (const Input& input : plan.inputs) add(read_, input);
+  for (const Output& output : plan.outputs) add(written_, output);
   merge(read_);
   merge(written_);
 }

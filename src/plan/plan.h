@@ -1,4 +1,4 @@
-// A collective as one rank sees it: lists of steps that move bytes.
+// A collective as one rank sees it: the call, its buffers, and the steps that move its bytes.
 #pragma once
 
 #include <algorithm>
@@ -7,8 +7,7 @@
 #include <memory>
 #include <vector>
 
-#include "base/streaming_copy.h"
-#include "plan/reduce_kernel.h"
+#include "plan/bulk_plan.h"
 #include "plan/signature.h"
 
 namespace taketurns::collective {
@@ -21,19 +20,15 @@ inline constexpr size_t kMaxEagerBytes = 32 << 10;
 inline constexpr std::array<size_t, 2> kSizeClassLimits{1 << 20, 32 << 20};
 inline constexpr size_t kSizeClasses = kSizeClassLimits.size() + 1;
 
-/// A local copy of this size would not stay in the core's cache, so it bypasses the cache.
-inline constexpr size_t kMinStreamedBytes = 512 << 10;
-
-/// A bulk reduction with no `to` makes a partial result. That stays in its staging buffers until a send with no `from`
-/// has forwarded it. Partial results are forwarded in the order in which they are made.
+/// A small step.
 struct Step {
   enum class Kind : uint8_t {
     send,     // `from` goes to the peer.
     receive,  // The peer's bytes go to `to`.
-    reduce,   // The peer's bytes are combined with `from`, and the result goes to `to`.
+    reduce,   // `from` is combined with the peer's bytes, in that order, and the result goes to `to`.
     copy,     // `from` goes to `to`.
+    combine,  // As reduce, with `left` in place of `from`, and `from` in place of the peer's bytes.
   };
-  static constexpr int kNone = -1;
 
   bool is_inbound() const { return kind == Kind::receive || kind == Kind::reduce; }
 
@@ -42,44 +37,63 @@ struct Step {
   size_t size;
   const std::byte* from = nullptr;
   std::byte* to = nullptr;
-  int forwards = kNone;    // In a bulk send, the earlier step that produces its bytes.
-  bool own_first = false;  // The order of a reduction's operands, which can change the result's bits.
   Operands operands;
+  const std::byte* left = nullptr;
 };
 
 using Steps = std::vector<Step>;
 
-/// Does the local work of a step that is not a send, for the bytes from `offset` on. `source` holds those that arrived,
-/// or those to be copied. The result goes to `out`, which may be the source itself in a reduction.
-inline void apply(const Step& step, ReduceKernel kernel, size_t offset, Input source, std::byte* out) {
-  if (step.kind != Step::Kind::reduce) {
-    step.size >= kMinStreamedBytes ? streaming_copy(source, out) : void(std::memcpy(out, source.data(), source.size()));
-    return;
+/// Does the work of a step that is not a send. `source` holds the bytes that arrived, or else those at `from`.
+inline void apply(const Step& step, ReduceKernel kernel, Input source) {
+  if (step.kind == Step::Kind::reduce || step.kind == Step::Kind::combine) {
+    kernel(step.to, step.is_inbound() ? step.from : step.left, source.data(), source.size(), step.operands);
+  } else {
+    std::memcpy(step.to, source.data(), source.size());
   }
-  const std::byte* own = step.from + offset;
-  kernel(out, step.own_first ? own : source.data(), step.own_first ? source.data() : own, source.size(), step.operands);
 }
 
+/// One of `count` parts of whole elements, whose sizes differ by one element at most.
+template <class Buffer>
+Buffer part_of(Buffer data, size_t element_size, size_t part, size_t count) {
+  const auto edge = [&](size_t index) { return data.size() / element_size * index / count * element_size; };
+  return data.subspan(edge(part), edge(part + 1) - edge(part));
+}
+
+/// Planner fills in the call and its buffers. Layout adds the steps, once the group knows where its ranks are.
 struct Plan {
-  /// The list for a transfer of this size. The two ends of a link must choose by the same size.
-  Steps& steps_for(size_t size) {
-    if (size <= kMaxEagerBytes) return eager;
+  /// The two ends of a link must choose by the same size.
+  BulkPlan& bulk_for(size_t size) {
     return bulk[std::ranges::lower_bound(kSizeClassLimits, size) - kSizeClassLimits.begin()];
   }
 
+  void copy_own_block(Input from, Output to) {
+    if (from.size() > kMaxEagerBytes) return bulk_for(from.size()).copy_block(from, to);
+    if (from.data() != to.data()) eager.push_back({Step::Kind::copy, -1, from.size(), from.data(), to.data()});
+  }
+
+  /// Of a large step, the action sees only the kind, the peer and the size, and only if it has a peer.
   template <class Action>
   void for_each_step(Action action) const {
     std::ranges::for_each(eager, action);
-    for (const Steps& steps : bulk) std::ranges::for_each(steps, action);
+    for (const BulkPlan& part : bulk) {
+      for (const BulkStep& step : part.steps) {
+        if (step.kind == BulkStep::Kind::send) action(Step{Step::Kind::send, step.peer, step.size});
+        if (step.kind == BulkStep::Kind::receive) action(Step{Step::Kind::receive, step.peer, step.size});
+      }
+    }
   }
 
   Signature call;
   ReduceKernel kernel = nullptr;
+  /// What this rank reads and writes. Each list is empty, or has one buffer, or a block for each rank.
+  std::vector<Input> inputs;
+  std::vector<Output> outputs;
+
   /// Small steps, which run strictly in this order. They pass bulk data at the sender and count toward no burst.
   Steps eager;
-  /// Large steps by size class. They are sent from where they lie, and keep their order only on each stream.
-  std::array<Steps, kSizeClasses> bulk;
-  std::unique_ptr<std::byte[]> scratch;
+  std::unique_ptr<std::byte[]> scratch;  // For those.
+  /// Large steps by size class.
+  std::array<BulkPlan, kSizeClasses> bulk;
 };
 
 }  // namespace taketurns::collective

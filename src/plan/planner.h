@@ -1,8 +1,7 @@
-// The algorithms. docs/collectives.md gives the cost of each.
+// Checks the arguments of collectives.
 #pragma once
 
 #include "plan/plan.h"
-#include "plan/ring.h"
 
 namespace taketurns::collective {
 
@@ -12,10 +11,10 @@ void check_rank(int rank, int size, std::string_view role);
 /// Throws Error(invalid_argument) if the type is a DataType, and so many bytes are no whole number of it.
 void check_whole_elements(size_t size, const ElementType& element);
 
-/// Plans one rank's part. The calls are Group's, and throw Error(invalid_argument) as those do.
+/// Makes one rank's plans, as yet without steps. The calls are Group's, and throw Error(invalid_argument) as those do.
 class Planner {
  public:
-  Planner(int rank, const std::vector<Address>& members) : ring_(rank, members), rank_(rank), size_(ring_.size()) {}
+  Planner(int rank, const std::vector<Address>& members);
 
   /// Gathers an equal block from each rank. `blocks` holds this rank's first, and takes the others round by number.
   Plan join(Output blocks) const;
@@ -30,16 +29,11 @@ class Planner {
   Plan all_to_all(const std::vector<Input>& inputs, const std::vector<Output>& outputs) const;
 
  private:
-  int ahead(int distance) const { return ring_.ahead(distance); }
   void check_blocks(size_t count) const;
-  void double_recursively(Plan& plan, Output data) const;
-  size_t segments_for(size_t block_size) const;
-  void reduce_round_ring(Steps& steps, Output data, size_t element_size) const;
-  void circulate(Steps& steps, const std::vector<Output>& blocks, Input own, int own_ready) const;
 
-  Ring ring_;
   int rank_;
   int size_;
+  uint64_t placement_ = 0;  // A hash of which ranks share an address.
 };
 
 }  // namespace taketurns::collective

@@ -2,7 +2,7 @@
 #include <set>
 
 #include "collective/simulated_job.h"
-#include "plan/ring.h"
+#include "plan/topology.h"
 
 namespace taketurns::collective {
 namespace {

@@ -3,7 +3,6 @@
 
 #include <map>
 #include <numeric>
-#include <ranges>
 #include <string>
 
 #include "base/random.h"
@@ -15,9 +14,9 @@ namespace taketurns::collective {
 class CheckedCall {
  public:
   /// "experts" is an uneven all-to-all. Some ranks are sent up to three times the mean, and each block varies by half.
-  static inline const std::vector<std::string> kNames{"all_reduce", "all_gather", "reduce_scatter", "all_to_all",
-                                                      "experts",    "broadcast",  "reduce",         "gather",
-                                                      "scatter"};
+  static inline const std::vector<std::string> kNames{"all_reduce", "all_gather", "reduce_scatter",
+                                                      "all_to_all", "experts",    "broadcast",
+                                                      "reduce",     "gather",     "scatter"};
 
   /// `size` is that of the largest buffer that a rank passes, on average.
   CheckedCall(std::string name, size_t size, int ranks, Random random)
@@ -91,13 +90,14 @@ class CheckedCall {
 
   /// The bytes that the busiest NIC must carry in one direction. `placement` gives each rank's machine.
   double least_bytes(const std::vector<int>& placement) const {
+    const auto value = [](const auto& entry) { return entry.second; };
     std::map<int, int> ranks_on;
     for (const int machine : placement) ++ranks_on[machine];
     const auto machines = static_cast<double>(ranks_on.size());
     const auto size = static_cast<double>(whole() * sizeof(Number));
     if (is_in_place()) return name_ == "all_reduce" ? 2 * size * (machines - 1) / machines : machines > 1 ? size : 0;
     if (name_ == "all_gather" || name_ == "reduce_scatter")
-      return size - size * std::ranges::min(std::views::values(ranks_on)) / ranks_;
+      return size - size * std::ranges::min_element(ranks_on, {}, value)->second / ranks_;
     std::map<int, size_t> loads{{0, 0}};
     for (int from = 0; from < ranks_; ++from) {
       for (int to = 0; to < ranks_; ++to) {
@@ -105,7 +105,7 @@ class CheckedCall {
         for (const int way : {2 * placement[from], 2 * placement[to] + 1}) loads[way] += moved(from, to).size_bytes();
       }
     }
-    return static_cast<double>(std::ranges::max(std::views::values(loads)));
+    return static_cast<double>(std::ranges::max_element(loads, {}, value)->second);
   }
 
  private:

@@ -35,6 +35,9 @@ class CopyingCrypto final : public Crypto {
   Secret authenticate(const Secret& key, ByteSpan message) override { return rest_->authenticate(key, message); }
   void randomize(std::span<std::byte> bytes) override { rest_->randomize(bytes); }
   uint64_t extend_digest(uint64_t digest, ByteSpan bytes) override { return rest_->extend_digest(digest, bytes); }
+  uint64_t join_digests(uint64_t first, uint64_t second, uint64_t length) override {
+    return rest_->join_digests(first, second, length);
+  }
 
  private:
   struct Copier final : Cipher {
@@ -61,11 +64,16 @@ class Cluster {
  public:
   /// One process with one group. A failure of the group is thrown out of the event queue.
   struct Rank {
-    Rank(Core& core, sim::Host& own_host, const GroupOptions& options, const std::vector<Address>& placed)
+    Rank(Core& core, sim::Host& own_host, const GroupOptions& options, uint64_t machine, Duration queue_budget)
         : host(own_host),
-          planner(options.rank, placed),
+          planner(options.rank, options.members),
           monitor(core, host.id() + 1),
-          environment{core, monitor, [](const Address&, Time) { return false; }},
+          environment{.transport = core,
+                      .monitor = monitor,
+                      .was_refused = [](const Address&, Time) { return false; },
+                      .host_id = machine + 1,
+                      .nic_id = 1,
+                      .queue_budget = queue_budget},
           communicator(environment, options,
                        {[](const Error& error) { throw std::runtime_error(error.what()); }, [](int, const Error&) {}}) {
     }
@@ -97,7 +105,6 @@ class Cluster {
   /// Starts a rank on each of these machines.
   Job add_job(const std::vector<int>& placement) {
     GroupOptions group{.trust_closed_ports = false};
-    std::vector<Address> placed;  // Each simulated process has an address of its own, which would hide the machines.
     const size_t first = hosts_.size();
     for (const int machine : placement) {
       const sim::HostOptions host{.timer_lateness = 5us,
@@ -107,7 +114,6 @@ class Cluster {
       memories_.emplace_back(queue_, hosts_.back(), machines_[machine].memory, options_.memory);
       machine_of_.push_back(&machines_[machine]);
       group.members.push_back(hosts_.back().address());
-      placed.push_back(sim::address_of(machine, placed.size()));
     }
     Job job;
     for (; group.rank < std::ssize(placement); ++group.rank) {
@@ -116,7 +122,8 @@ class Cluster {
       process.settings = {.policy = options_.policy, .mtu = options_.mtu, .queue_budget = options_.buffer};
       process.local_peers = &memories_[host.id()];
       process.make_application = [&](Transport& transport) {
-        auto rank = std::make_shared<Rank>(dynamic_cast<Core&>(transport), host, group, placed);
+        auto rank =
+            std::make_shared<Rank>(dynamic_cast<Core&>(transport), host, group, placement[group.rank], options_.buffer);
         job.push_back(rank.get());
         return rank;
       };
@@ -128,8 +135,8 @@ class Cluster {
   /// `on_done` is called from the event queue.
   void submit(Rank& rank, Plan plan, const std::function<void()>& on_done) {
     rank.host.run([&] {
-      rank.communicator.submit(
-          std::move(plan), {60s, [this, on_done](const std::optional<Error>&, int) { queue_.after(0s, on_done); }});
+      rank.communicator.submit(std::move(plan),
+                               {60s, [this, on_done](const std::optional<Error>&, int) { queue_.after(0s, on_done); }});
     });
   }
 

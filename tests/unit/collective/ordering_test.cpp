@@ -1,12 +1,8 @@
-// Which collectives may pass each other, and which route a ring takes.
+// Which collectives may pass each other.
 #include <gmock/gmock.h>
-
-#include <map>
-#include <set>
 
 #include "base/random.h"
 #include "collective/local_job.h"
-#include "plan/planner.h"
 
 namespace taketurns::collective {
 namespace {
@@ -85,32 +81,6 @@ TEST_P(Order, ThousandsOfSmallCallsEndInTheOrderInWhichTheyWereMade) {
   EXPECT_TRUE(data == std::vector(job.size, sum));
   EXPECT_EQ(ended.size(), sum.size());
   EXPECT_TRUE(std::ranges::is_sorted(ended));
-}
-
-std::vector<Address> on_hosts(const std::vector<uint32_t>& hosts) {
-  std::vector<Address> members;
-  members.reserve(hosts.size());
-  for (const uint32_t host : hosts) members.push_back(Address::ipv4(0x7f000001 + host, 7000 + members.size()));
-  return members;
-}
-
-TEST(Rings, LeaveEachHostOnceWhateverTheOrderOfRanks) {
-  const std::vector<uint32_t> hosts{2, 0, 1, 2, 0, 1, 1, 2};
-  Numbers data(1'000'000);
-  for (const bool is_broadcast : {false, true}) {
-    std::map<uint32_t, std::set<std::pair<int, int>>> links_out;
-    for (int rank = 0; rank < std::ssize(hosts); ++rank) {
-      const Planner planner(rank, on_hosts(hosts));
-      const Plan plan = is_broadcast ? planner.broadcast(bytes(data), 4)
-                                     : planner.all_reduce(bytes(data), DataType::int32, Reduction::sum);
-      plan.for_each_step([&](const Step& step) {
-        if (step.kind == Step::Kind::send && hosts[step.peer] != hosts[rank])
-          links_out[hosts[rank]].emplace(rank, step.peer);
-      });
-    }
-    EXPECT_GE(links_out.size(), 2);
-    for (const auto& [host, links] : links_out) EXPECT_EQ(links.size(), 1) << host;
-  }
 }
 
 }  // namespace

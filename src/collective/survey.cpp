@@ -1,0 +1,43 @@
+#include "collective/survey.h"
+
+#include "base/nic_rate.h"
+#include "plan/small_steps.h"
+
+namespace taketurns::collective {
+
+Survey::Survey(const Environment& environment, const Roster& roster)
+    : roster_(roster),
+      queue_budget_(environment.queue_budget),
+      own_{environment.host_id, environment.nic_id},
+      sites_(roster.size()) {}
+
+// The sites follow the seats, by when some round trips have been timed.
+void Survey::add_steps(Plan& join) {
+  const Output sites = std::as_writable_bytes(std::span(sites_));
+  add_join_steps(join.eager, roster_.rank, roster_.size(), join.outputs[0]);
+  join.copy_own_block(std::as_bytes(std::span(&own_, 1)), sites.first(sizeof own_));
+  add_join_steps(join.eager, roster_.rank, roster_.size(), sites);
+}
+
+// Queues and busy hosts only ever add to a round trip, so the least one is the best.
+void Survey::measure() {
+  for (const FlowStatistics& flow : roster_.transport.begin_statistics().flows) {
+    const bool leaves_host =
+        flow.transport == FlowTransport::udp && flow.peer.host != roster_.members[roster_.rank].host;
+    if (!leaves_host || flow.round_trip <= Duration()) continue;
+    const auto round_trip =
+        static_cast<uint32_t>(std::chrono::ceil<std::chrono::microseconds>(flow.round_trip).count());
+    if (own_.round_trip_us != 0 && own_.round_trip_us <= round_trip) continue;
+    own_.round_trip_us = round_trip;
+    if (flow.nic_rate != kUnknownNicRate)
+      own_.megabits_per_second = static_cast<uint32_t>(flow.nic_rate / Rate::bits_per_second(1e6));
+  }
+}
+
+Layout Survey::result() const {
+  std::vector<Site> by_rank(sites_.size());
+  std::ranges::rotate_copy(sites_, sites_.end() - roster_.rank, by_rank.begin());
+  return {Topology(roster_.rank, by_rank, roster_.members), queue_budget_};
+}
+
+}  // namespace taketurns::collective

@@ -1,0 +1,122 @@
+#include "plan/direct_steps.h"
+
+#include <numeric>
+
+#include "plan/chunk_pool.h"
+#include "plan/nesting.h"
+
+namespace taketurns::collective {
+namespace {
+
+/// A NIC may have the bytes of so many round trips in flight,
+constexpr double kRoundTripsInFlight = 2;
+/// and of this part of the queue budget, so that it keeps its share behind the queue of other jobs.
+constexpr double kQueueInFlight = 0.25;
+
+struct Block {
+  int peer;
+  Input bytes;
+};
+
+size_t budget_of_rank(const Topology& topology, Duration queue_budget) {
+  const PathModel& path = topology.measured_path();
+  const double of_nic = kRoundTripsInFlight * 2 * path.bytes_per_hop() +
+                        kQueueInFlight * to_seconds(queue_budget) * path.rate.bytes_per_second();
+  return static_cast<size_t>(of_nic / topology.ranks_on_nic()) + 1;
+}
+
+/// The order in which this rank sends to the others. It goes from host to host, and a host's ranks begin evenly spaced.
+/// So what a NIC has in flight is spread over many hosts, and little of it meets at any one.
+std::vector<int> peers_in_order(const Topology& topology) {
+  const std::vector<int>& own_host = topology.own_host();
+  const size_t index = std::ranges::find(own_host, topology.rank()) - own_host.begin();
+  const size_t hosts = topology.hosts().size();
+  const size_t first = topology.host_of(topology.rank()) + index * hosts / own_host.size();
+  std::vector<int> peers;
+  for (int pass = 0; pass < topology.most_on_a_host(); ++pass) {
+    for (size_t step = 0; step < hosts; ++step) {
+      const std::vector<int>& host = topology.hosts()[(first + step) % hosts];
+      if (pass < std::ssize(host)) peers.push_back(host[(index + pass) % host.size()]);
+    }
+  }
+  std::erase(peers, topology.rank());
+  return peers;
+}
+
+/// Each block's chunks are spread evenly over the call, so the rank that is sent the most is kept busy throughout.
+void add_sends(Plan& plan, const std::vector<Block>& blocks) {
+  struct Chunk {
+    double due;
+    const Block* block;
+    size_t offset;
+  };
+  std::vector<Chunk> chunks;
+  for (const Block& block : blocks) {
+    const double phase = static_cast<double>(&block - blocks.data()) / static_cast<double>(blocks.size());
+    const size_t count = divide_up(block.bytes.size(), kChunkSize);
+    for (size_t index = 0; index < count; ++index)
+      chunks.push_back({(static_cast<double>(index) + phase) / static_cast<double>(count), &block, index * kChunkSize});
+  }
+  std::ranges::stable_sort(chunks, {}, &Chunk::due);
+  for (const auto& [due, block, offset] : chunks)
+    plan.bulk_for(block->bytes.size()).send(block->peer, chunk_at(block->bytes, offset));
+}
+
+}  // namespace
+
+void add_direct_steps(Plan& plan, const Topology& topology, Duration queue_budget) {
+  const int rank = topology.rank();
+  const CallKind kind = plan.call.kind;
+  const auto moves = [&](int from, int to) {
+    return kind == CallKind::all_to_all || (kind == CallKind::gather ? to : from) == plan.call.root;
+  };
+  const auto input_for = [&](int peer) { return plan.inputs[kind == CallKind::gather ? 0 : peer]; };
+  const auto output_for = [&](int peer) { return plan.outputs[kind == CallKind::scatter ? 0 : peer]; };
+  // Both ends must decide alike, and know only their own block. So it is small if all the blocks that could pass
+  // through one NIC with it would be small together, or if it adds little to the signature that goes anyway.
+  const size_t blocks_on_nic = (topology.size() - 1) * (kind == CallKind::all_to_all ? topology.most_on_a_host() : 1);
+  const auto is_small = [&](int peer, size_t size) {
+    return size <= sizeof(Signature) || size * (topology.is_remote(peer) ? blocks_on_nic : 1) <= kMaxEagerBytes;
+  };
+
+  const std::vector<int> peers = peers_in_order(topology);
+  std::vector<Block> large;
+  for (const int peer : peers) {
+    if (!moves(rank, peer)) continue;
+    const Input block = input_for(peer);
+    is_small(peer, block.size()) ? plan.eager.push_back({Step::Kind::send, peer, block.size(), block.data()})
+                                 : large.push_back({peer, block});
+  }
+  add_sends(plan, large);
+  for (const int peer : peers) {
+    if (!moves(peer, rank)) continue;
+    const Output block = output_for(peer);
+    if (is_small(peer, block.size())) {
+      plan.eager.push_back({Step::Kind::receive, peer, block.size(), nullptr, block.data()});
+      continue;
+    }
+    for (size_t offset = 0; offset < block.size(); offset += kChunkSize)
+      plan.bulk_for(block.size()).receive(peer, chunk_at(block, offset));
+  }
+  if (moves(rank, rank)) plan.copy_own_block(input_for(rank), output_for(rank));
+
+  // The flows of a gather all meet at the root's link.
+  const size_t bidders = kind == CallKind::all_to_all ? topology.own_host().size()
+                         : kind == CallKind::gather
+                             ? topology.size() - topology.hosts()[topology.host_of(plan.call.root)].size()
+                             : 1;
+  std::array<double, kSizeClasses> sent{};
+  for (const Block& block : large) {
+    if (topology.is_remote(block.peer))
+      sent[&plan.bulk_for(block.bytes.size()) - plan.bulk.data()] += static_cast<double>(block.bytes.size());
+  }
+  for (size_t index = 0; index < kSizeClasses; ++index) {
+    if (sent[index] == 0) continue;
+    const double part = sent[index] / std::reduce(sent.begin(), sent.end());
+    plan.bulk[index].bid = part / static_cast<double>(bidders);
+    plan.bulk[index].budget =
+        static_cast<size_t>(part * static_cast<double>(budget_of_rank(topology, queue_budget))) + 1;
+  }
+}
+
+}  // namespace taketurns::collective

@@ -1,0 +1,95 @@
+// journal/plans.md has the measurements behind these choices.
+#include "plan/chunk_pool.h"
+#include "plan/grid_steps.h"
+
+namespace taketurns::collective {
+namespace {
+
+/// A ring keeps a NIC busy if each hop has this many times the bytes that the NIC sends during a hop's delay.
+constexpr double kRingMargin = 2;
+/// Below this, a direct exchange is faster. The gap between the two allows for errors in the measurement.
+constexpr double kLeastRingMargin = 1.3;
+/// A ring of fewer hosts would save the spine nothing that is worth another level.
+constexpr int kShortestRing = 4;
+/// A direct exchange in a longer row costs more in messages than it saves in hops.
+constexpr int kLongestRow = 16;
+/// But a row that was meant for a ring is exchanged directly up to this length, if the path turns out to be long.
+constexpr int kLongestDirectRow = 64;
+constexpr int kLongestDirectRowInHost = 8;
+/// With blocks of this size, one ring through all ranks hides its hops within the hosts too.
+constexpr size_t kLeastBlockOfFlatRing = 1e9;
+
+constexpr size_t kLeastHopOfSegment = 64'000;
+constexpr size_t kSegmentsForOverlap = 4;
+/// In chunks. Within one host a chunk should still be in the cache when it is passed on. Across a network, the window
+/// must not limit the bytes in flight.
+constexpr size_t kWindowInHost = 2;
+constexpr size_t kWindowBetweenHosts = 64;
+
+/// A ring leaves each rack once, so the first rows are as long as a ring can afford to be. The other levels then carry
+/// only a small part of the bytes.
+Nesting nest_hosts(int hosts, size_t size, const PathModel& path) {
+  const double longest_ring = static_cast<double>(size) / (kRingMargin * path.bytes_per_hop());
+  if (longest_ring >= hosts) return {{hosts, 1}};
+  if (longest_ring < kShortestRing) return nest(hosts, kLongestRow);
+  const Partition rings{hosts, divide_up(hosts, static_cast<int>(longest_ring))};
+  Nesting nesting = nest(rings.rows, kLongestRow);
+  nesting.insert(nesting.begin(), rings);
+  return nesting;
+}
+
+/// The fewest segments in which no block's part is larger than a chunk.
+size_t least_segments(const Plan& plan, size_t blocks) {
+  if (plan.call.kind == CallKind::all_reduce) return divide_up<size_t>(plan.call.size, blocks * kChunkSize);
+  const size_t largest = std::max(std::ranges::max(plan.inputs, {}, &Input::size).size(),
+                                  std::ranges::max(plan.outputs, {}, &Output::size).size());
+  return divide_up(largest, kChunkSize);
+}
+
+// A direct gather reads each block from memory only once.
+GridRoute route_within_host(const Plan& plan, int ranks) {
+  return {.shape = {.nesting = {{ranks, 1}}},
+          .is_ring = {plan.call.kind != CallKind::all_gather || ranks > kLongestDirectRowInHost},
+          .segments = least_segments(plan, ranks),
+          .window = kWindowInHost,
+          .batch = kWindowInHost};
+}
+
+}  // namespace
+
+GridRoute choose_route(const Plan& plan, const Topology& topology) {
+  const int hosts = topology.host_count();
+  if (hosts == 1) return route_within_host(plan, topology.size());
+  const size_t size = plan.call.size;
+  const size_t per_host = topology.most_on_a_host();
+  if (per_host > 1 && size / topology.size() >= kLeastBlockOfFlatRing) {
+    return {{.nesting = {{topology.size(), 1}}},
+            {true},
+            least_segments(plan, topology.size()),
+            kWindowBetweenHosts,
+            kWindowBetweenHosts};
+  }
+  const PathModel& path = topology.measured_path();
+  GridRoute route{{.has_host_level = per_host > 1,
+                   .nesting = nest_hosts(hosts, size, plan.kernel != nullptr ? kNominalPath : path),
+                   .has_owners = plan.call.kind != CallKind::all_reduce}};
+  auto bytes = static_cast<double>(size);
+  for (const Partition& level : route.shape.nesting) {
+    bytes /= level.longest();
+    route.is_ring.push_back(bytes >= kLeastRingMargin * path.bytes_per_hop() || level.longest() > kLongestDirectRow);
+  }
+  const bool starts_with_ring = route.is_ring.front();
+  route.shape.feeds_ring = route.shape.has_host_level && starts_with_ring;
+  if (route.shape.has_host_level) route.is_ring.insert(route.is_ring.begin(), topology.most_on_a_host() > kLongestRow);
+
+  const size_t first_hop =
+      size /
+      (size >= kShortestRing * kRingMargin * kNominalPath.bytes_per_hop() ? route.shape.nesting.front().longest() : 4);
+  route.segments =
+      std::max(least_segments(plan, hosts * per_host), std::min(first_hop / kLeastHopOfSegment, kSegmentsForOverlap));
+  route.batch = kWindowBetweenHosts;
+  route.window = starts_with_ring ? std::max(kWindowBetweenHosts / per_host, kSegmentsForOverlap) : 1;
+  return route;
+}
+
+}  // namespace taketurns::collective

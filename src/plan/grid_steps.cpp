@@ -1,0 +1,210 @@
+#include "plan/grid_steps.h"
+
+#include "plan/chunk_pool.h"
+
+namespace taketurns::collective {
+namespace {
+
+/// Blocks that may lie apart in memory must be copied to share a message. From this size on, that does not pay.
+constexpr size_t kLeastLoneBlock = 32'000;
+
+/// A part of every block.
+struct Segment {
+  Pieces latest;   // By block: where this rank's latest value of it is. Its size is always right.
+  Pieces results;  // Where its final value belongs, if this rank has a place for it.
+};
+
+/// Blocks of one bundle and segment that travel as one message.
+struct Parcel {
+  Pieces pick(const Pieces& all) const {
+    Pieces pieces(blocks.size());
+    std::ranges::transform(blocks, pieces.begin(), [&](int block) { return all[block]; });
+    return pieces;
+  }
+  Pieces latest() const { return pick(segment.latest); }
+  Pieces results() const { return pick(segment.results); }
+  void update(const Pieces& pieces) const {
+    for (size_t index = 0; index < blocks.size(); ++index) segment.latest[blocks[index]] = pieces[index];
+  }
+
+  Segment& segment;
+  const Grid::Bundle& bundle;
+  std::span<const int> blocks;
+};
+
+class GridWriter {
+ public:
+  GridWriter(Plan& plan, const Topology& topology, const GridRoute& route, const Grid& grid)
+      : plan_(plan), bulk_(plan.bulk_for(plan.call.size)), topology_(topology), route_(route), grid_(grid) {}
+
+  void write_batch(size_t first, size_t end) {
+    std::vector<Segment> segments;
+    for (size_t index = first; index < end; ++index) segments.push_back(make_segment(index));
+    const auto for_each_window = [&](auto action) {
+      for (std::span rest(segments); !rest.empty(); rest = rest.subspan(window_.size())) {
+        window_ = rest.first(std::min(route_.window, rest.size()));
+        action();
+      }
+    };
+    const size_t lowest = route_.shape.feeds_ring ? 1 : 0;
+    for_each_window([&] {
+      for (size_t level = lowest; level < grid_.levels().size() && plan_.kernel != nullptr; ++level) reduce(level, 0);
+    });
+    if (plan_.call.kind == CallKind::reduce_scatter) return;
+    for_each_window([&] {
+      for (size_t level = grid_.levels().size(); level-- > lowest;) gather(level, 0);
+    });
+  }
+
+ private:
+  /// Stands for a part that this rank's row is too short to have. Its rounds must be counted all the same.
+  static constexpr int kAbsent = -1;
+
+  Segment make_segment(size_t index) const {
+    const size_t element_size = size_of(plan_.call.type);
+    const auto part = [&](Input buffer) { return part_of(buffer, element_size, index, route_.segments); };
+    const std::vector<int>& owners = grid_.owners();
+    Segment segment{Pieces(owners.size()), Pieces(owners.size())};
+    for (size_t block = 0; block < owners.size(); ++block) {
+      const int owner = owners[block];
+      Piece& latest = segment.latest[block];
+      Piece& result = segment.results[block];
+      if (plan_.call.kind == CallKind::all_reduce) {
+        latest = result = Piece::of(part_of(part(plan_.inputs[0]), element_size, block, owners.size()));
+      } else if (plan_.call.kind == CallKind::reduce_scatter) {
+        latest = Piece::of(part(plan_.inputs[owner]));
+        if (owner == topology_.rank()) result = Piece::of(part(plan_.outputs[0]));
+      } else {
+        result = Piece::of(part(plan_.outputs[owner]));
+        latest = owner == topology_.rank() ? Piece::of(part(plan_.inputs[0])) : result;
+      }
+    }
+    return segment;
+  }
+
+  /// For the window's blocks whose target is `places` before this rank.
+  template <class Action>
+  void for_each_parcel(const Grid::Level& level, int part, int places, Action action) {
+    const size_t lone = plan_.call.kind == CallKind::all_reduce ? kChunkSize : kLeastLoneBlock;
+    for (Segment& segment : window_) {
+      for (const Grid::Bundle& bundle : level.parts[part][places]) {
+        for (std::span rest(bundle.blocks); !rest.empty();) {
+          size_t count = 1;
+          for (size_t total = segment.latest[rest[0]].size; count < rest.size(); ++count) {
+            const size_t next = segment.latest[rest[count]].size;
+            total += next;
+            if (total > kChunkSize || std::max(segment.latest[rest[0]].size, next) >= lone) break;
+          }
+          action(Parcel{segment, bundle, rest.first(count)});
+          rest = rest.subspan(count);
+        }
+      }
+    }
+  }
+
+  /// Adds the value of the member that is `places` after the target, to the sum of those between.
+  Pieces add(const Grid::Level& level, const Parcel& parcel, int places, const Pieces& sum, const Pieces& value) {
+    const int before = level.ranks_in(parcel.bundle.target + 1, places - 1);
+    const int own = level.ranks_in(parcel.bundle.target + places, 1);
+    const bool completes = before + own == topology_.size();
+    return bulk_.reduce(sum, value, {before, own, completes}, completes ? parcel.results() : Pieces());
+  }
+
+  void reduce(size_t level, int part) {
+    route_.is_ring[level] ? reduce_round_ring(level, part) : reduce_directly(grid_.levels()[level], part);
+  }
+
+  void gather(size_t level, int part) {
+    route_.is_ring[level] ? gather_round_ring(level, part) : gather_directly(grid_.levels()[level], part);
+  }
+
+  void reduce_round_ring(size_t index, int part) {
+    const Grid::Level& level = grid_.levels()[index];
+    const int length = part == kAbsent ? 0 : level.length();
+    const auto reduce_in_host = [&](int places) {
+      if (index == 1 && route_.shape.feeds_ring) reduce(0, places <= length ? places % length : kAbsent);
+    };
+    reduce_in_host(1);
+    for (int hop = 1; hop < level.longest; ++hop) {
+      reduce_in_host(hop + 1);
+      ++bulk_.round;
+      if (hop >= length) continue;
+      for_each_parcel(level, part, hop,
+                      [&](const Parcel& parcel) { bulk_.send(parcel.bundle.holder(hop + 1), parcel.latest()); });
+      for_each_parcel(level, part, (hop + 1) % length, [&](const Parcel& parcel) {
+        const Pieces own = parcel.latest();
+        parcel.update(add(level, parcel, hop + 1, bulk_.receive_like(parcel.bundle.holder(hop), own), own));
+      });
+    }
+  }
+
+  void gather_round_ring(size_t index, int part) {
+    const Grid::Level& level = grid_.levels()[index];
+    const int length = part == kAbsent ? 0 : level.length();
+    const auto gather_in_host = [&](int places) {
+      if (index == 1 && route_.shape.feeds_ring) gather(0, places < length ? places : kAbsent);
+    };
+    gather_in_host(0);
+    for (int hop = 1; hop < level.longest; ++hop) {
+      ++bulk_.round;
+      if (hop < length) {
+        for_each_parcel(level, part, hop - 1,
+                        [&](const Parcel& parcel) { bulk_.send(parcel.bundle.holder(hop), parcel.latest()); });
+        for_each_parcel(level, part, hop, [&](const Parcel& parcel) {
+          parcel.update(bulk_.receive(parcel.bundle.holder(hop - 1), parcel.results()));
+        });
+      }
+      gather_in_host(hop);
+    }
+  }
+
+  void reduce_directly(const Grid::Level& level, int part) {
+    ++bulk_.round;
+    if (part == kAbsent || level.length() == 1) return;
+    for (int places = level.length() - 1; places > 0; --places) {
+      for_each_parcel(level, part, places,
+                      [&](const Parcel& parcel) { bulk_.send(parcel.bundle.holder(0), parcel.latest()); });
+    }
+    for_each_parcel(level, part, 0, [&](const Parcel& parcel) {
+      const Pieces own = parcel.latest();
+      Pieces sum = bulk_.receive_like(parcel.bundle.holder(1), own);
+      for (int places = 2; places < level.length(); ++places)
+        sum = add(level, parcel, places, sum, bulk_.receive_like(parcel.bundle.holder(places), own));
+      parcel.update(add(level, parcel, level.length(), sum, own));
+    });
+  }
+
+  void gather_directly(const Grid::Level& level, int part) {
+    ++bulk_.round;
+    if (part == kAbsent) return;
+    for_each_parcel(level, part, 0, [&](const Parcel& parcel) {
+      const Pieces packed = level.length() > 1 ? bulk_.packed(parcel.latest()) : Pieces();
+      for (int places = 1; places < level.length(); ++places) bulk_.send(parcel.bundle.holder(places), packed);
+    });
+    for (int places = 1; places < level.length(); ++places) {
+      for_each_parcel(level, part, places, [&](const Parcel& parcel) {
+        parcel.update(bulk_.receive(parcel.bundle.holder(0), parcel.results()));
+      });
+    }
+  }
+
+  const Plan& plan_;
+  BulkPlan& bulk_;
+  const Topology& topology_;
+  const GridRoute& route_;
+  const Grid& grid_;
+  std::span<Segment> window_;
+};
+
+}  // namespace
+
+void add_grid_steps(Plan& plan, const Topology& topology, const GridRoute& route, const Grid& grid) {
+  GridWriter writer(plan, topology, route, grid);
+  for (size_t first = 0; first < route.segments; first += route.batch)
+    writer.write_batch(first, std::min(first + route.batch, route.segments));
+  BulkPlan& bulk = plan.bulk_for(plan.call.size);
+  if (plan.call.kind == CallKind::all_gather) bulk.copy_block(plan.inputs[0], plan.outputs[topology.rank()]);
+  if (route.shape.has_host_level) bulk.bid = 1.0 / static_cast<double>(topology.own_host().size());
+}
+
+}  // namespace taketurns::collective

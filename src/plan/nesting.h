@@ -1,0 +1,44 @@
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+#include <vector>
+
+namespace taketurns::collective {
+
+template <class Number>
+constexpr Number divide_up(Number dividend, Number divisor) {
+  return (dividend + divisor - 1) / divisor;
+}
+
+/// Cuts the numbers below `items` into `rows` runs, whose lengths differ by one at most. The longer ones come first.
+struct Partition {
+  int first_of(int row) const { return row * (items / rows) + std::min(row, items % rows); }
+  int length_of(int row) const { return first_of(row + 1) - first_of(row); }
+  int longest() const { return length_of(0); }
+  int row_of(int item) const {
+    return item < first_of(items % rows) ? item / longest() : (item - items % rows) / (items / rows);
+  }
+  auto operator<=>(const Partition&) const = default;
+
+  int items;
+  int rows;
+};
+
+/// The rows of each level are the items of the next, and the last level has one row.
+using Nesting = std::vector<Partition>;
+
+/// The fewest levels whose rows are no longer than `limit`, with rows about as long on each.
+inline Nesting nest(int items, int limit) {
+  int levels = 0;
+  for (int left = items; left > 1; left = divide_up(left, limit)) ++levels;
+  Nesting nesting;
+  for (; levels > 0; --levels) {
+    int length = 2;
+    while (std::pow(length, levels) < items - 0.5) ++length;
+    items = nesting.emplace_back(Partition{items, divide_up(items, length)}).rows;
+  }
+  return nesting;
+}
+
+}  // namespace taketurns::collective

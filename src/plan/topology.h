@@ -1,0 +1,79 @@
+// Where a group's ranks are, and what the network between them is like. All ranks know the same.
+#pragma once
+
+#include <set>
+#include <span>
+#include <vector>
+
+#include "taketurns/address.h"
+#include "taketurns/units.h"
+
+namespace taketurns::collective {
+
+/// What a rank tells the others when it joins. It travels as it lies in memory, and zero means that it does not know.
+struct Site {
+  uint64_t host = 0;  // Equal for ranks that can share memory.
+  uint64_t nic = 0;   // Equal for the ranks of a host that send through one interface.
+  uint32_t round_trip_us = 0;
+  uint32_t megabits_per_second = 0;
+};
+static_assert(std::has_unique_object_representations_v<Site>);
+
+/// The way from one host to another.
+struct PathModel {
+  /// What a NIC sends in the time that a message takes to reach the next rank and be passed on.
+  double bytes_per_hop() const;
+
+  Duration round_trip;
+  Rate rate;
+};
+
+/// The order of a reduction must not depend on a measurement, so it is chosen for this path. The faster fabrics have
+/// shorter round trips, and so hold about as many bytes.
+inline constexpr PathModel kNominalPath{std::chrono::microseconds(100), Rate::bits_per_second(25e9)};
+
+/// The ranks whose numbers are a power of two away, in either direction round the group. A join needs only these.
+std::set<int> first_neighbours(int rank, int size);
+
+/// Lists of ranks.
+using Hosts = std::vector<std::vector<int>>;
+
+class Topology {
+ public:
+  /// Both lists are by rank. A rank's address stands in for an identifier that its site lacks.
+  Topology(int rank, std::span<const Site> sites, std::span<const Address> members);
+  /// As far as the addresses tell.
+  Topology(int rank, std::span<const Address> members) : Topology(rank, std::vector<Site>(members.size()), members) {}
+
+  int rank() const { return rank_; }
+  int size() const { return static_cast<int>(host_of_.size()); }
+  /// They are in the order of their lowest ranks, which is taken to follow the racks.
+  const Hosts& hosts() const { return hosts_; }
+  int host_count() const { return static_cast<int>(hosts_.size()); }
+  int host_of(int rank) const { return host_of_[rank]; }
+  const std::vector<int>& own_host() const { return hosts_[host_of(rank_)]; }
+  bool is_remote(int rank) const { return host_of(rank) != host_of(rank_); }
+  /// Every rank, host after host.
+  const std::vector<int>& order() const { return order_; }
+  /// This rank's index in that order.
+  int place() const { return place_; }
+  /// The rank that is `distance` places further round that order. The distance must not be below -size().
+  int ahead(int distance) const { return order_[(place_ + distance + size()) % size()]; }
+  int most_on_a_host() const { return most_on_a_host_; }
+  /// How many ranks send through this one's NIC, itself included.
+  int ranks_on_nic() const { return ranks_on_nic_; }
+  /// The medians of what the ranks measured as they joined. It may differ from run to run.
+  const PathModel& measured_path() const { return measured_path_; }
+
+ private:
+  int rank_;
+  Hosts hosts_;
+  std::vector<int> host_of_;
+  std::vector<int> order_;
+  int place_ = 0;
+  int most_on_a_host_ = 0;
+  int ranks_on_nic_ = 0;
+  PathModel measured_path_;
+};
+
+}  // namespace taketurns::collective

@@ -1,0 +1,1 @@
+taketurns_test(plans taketurns_group taketurns_sim)

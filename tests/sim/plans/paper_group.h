@@ -1,0 +1,152 @@
+// Lays out a call for every rank of a group, and carries the steps out with no network.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "base/random.h"
+#include "plan/layout.h"
+#include "plan/planner.h"
+
+namespace taketurns::collective {
+
+/// Ranks take turns at random, and are as short of memory as they can be: each takes scratch buffers only for its
+/// earliest unfinished round. A large send reads its bytes only when they are received.
+class PaperGroup {
+ public:
+  using Call = std::function<Plan(const Planner&, int rank)>;
+
+  /// `placement` gives each rank's host. All ranks have measured the path that `measured` describes.
+  PaperGroup(const std::vector<int>& placement, Site measured, const Call& call) : ranks_(placement.size()) {
+    std::vector<Site> sites;
+    for (const int host : placement) sites.emplace_back(measured).host = host + 1;
+    const std::vector<Address> members(placement.size());
+    for (int rank = 0; rank < std::ssize(placement); ++rank) {
+      Layout({rank, sites, members}, Settings().queue_budget)
+          .add_steps(plans.emplace_back(call(Planner(rank, members), rank)));
+    }
+  }
+
+  void run(Random random) {
+    for (size_t rank = 0; rank < plans.size(); ++rank) list_bulk_steps(static_cast<int>(rank));
+    for (bool has_moved = true; has_moved;) {
+      has_moved = false;
+      const size_t first = random.below(plans.size());
+      for (size_t turn = 0; turn < plans.size(); ++turn) {
+        const auto rank = static_cast<int>((first + turn) % plans.size());
+        while (run_eager_step(rank)) has_moved = true;
+        for (size_t size_class = 0; size_class < kSizeClasses; ++size_class)
+          has_moved |= run_bulk_steps(rank, size_class);
+      }
+    }
+    for (size_t rank = 0; rank < plans.size(); ++rank) {
+      ASSERT_EQ(ranks_[rank].next_eager, plans[rank].eager.size()) << rank;
+      for (const std::vector<State>& states : ranks_[rank].states)
+        ASSERT_TRUE(std::ranges::all_of(states, &State::is_done)) << rank;
+    }
+    for (const auto& [link, bytes] : eager_) EXPECT_TRUE(bytes.empty());
+  }
+
+  std::vector<Plan> plans;
+
+ private:
+  using Buffer = std::vector<std::byte>;
+  using Stream = std::tuple<size_t, int, int>;  // The size class, the sender and the receiver.
+  struct State {
+    bool is_done = false;
+    Buffer buffer;
+  };
+  struct Rank {
+    size_t next_eager = 0;
+    std::array<std::vector<State>, kSizeClasses> states;
+  };
+
+  void list_bulk_steps(int rank) {
+    for (size_t size_class = 0; size_class < kSizeClasses; ++size_class) {
+      const std::vector<BulkStep>& steps = plans[rank].bulk[size_class].steps;
+      ranks_[rank].states[size_class].resize(steps.size());
+      for (size_t index = 0; index < steps.size(); ++index) {
+        const BulkStep& step = steps[index];
+        if (step.kind == BulkStep::Kind::send) sends_[{size_class, rank, step.peer}].push_back(index);
+        if (step.kind == BulkStep::Kind::receive) receives_[{size_class, step.peer, rank}].push_back(index);
+        EXPECT_TRUE(step.size > 0 && step.size <= kChunkSize);
+      }
+    }
+  }
+
+  bool run_eager_step(int rank) {
+    if (ranks_[rank].next_eager == plans[rank].eager.size()) return false;
+    const Step& step = plans[rank].eager[ranks_[rank].next_eager];
+    if (step.kind == Step::Kind::send) {
+      Buffer& bytes = eager_[{rank, step.peer}];
+      bytes.insert(bytes.end(), step.from, step.from + step.size);
+    } else if (step.is_inbound() && step.size > 0) {
+      Buffer& bytes = eager_[{step.peer, rank}];
+      if (bytes.size() < step.size) return false;
+      apply(step, plans[rank].kernel, Input(bytes).first(step.size));
+      bytes.erase(bytes.begin(), bytes.begin() + static_cast<ptrdiff_t>(step.size));
+    } else if (step.size > 0) {
+      apply(step, plans[rank].kernel, {step.from, step.size});
+    }
+    ++ranks_[rank].next_eager;
+    return true;
+  }
+
+  static bool is_ready(const BulkStep& step, const std::vector<State>& states) {
+    return std::ranges::all_of(step.needs, [&](int needed) { return states[needed].is_done; });
+  }
+
+  static Buffer read(const BulkStep& step, const std::vector<State>& states) {
+    Buffer bytes;
+    for (const Piece& piece : step.from) {
+      const std::byte* start = piece.is_scratch() ? &states[piece.maker].buffer.at(piece.offset) : piece.memory;
+      bytes.insert(bytes.end(), start, start + piece.size);
+    }
+    return bytes;
+  }
+
+  std::optional<Buffer> receive(const Stream& stream, size_t index, const BulkStep& step) {
+    const auto [size_class, sender, receiver] = stream;
+    if (receives_[stream].front() != index || sends_[stream].empty()) return std::nullopt;
+    std::vector<State>& states = ranks_[sender].states[size_class];
+    const BulkStep& send = plans[sender].bulk[size_class].steps[sends_[stream].front()];
+    if (!is_ready(send, states) || send.size != step.size || send.round != step.round) return std::nullopt;
+    states[sends_[stream].front()].is_done = true;
+    sends_[stream].pop_front();
+    receives_[stream].pop_front();
+    return read(send, states);
+  }
+
+  bool run_bulk_steps(int rank, size_t size_class) {
+    const std::vector<BulkStep>& steps = plans[rank].bulk[size_class].steps;
+    std::vector<State>& states = ranks_[rank].states[size_class];
+    const size_t first = std::ranges::find(states, false, &State::is_done) - states.begin();
+    bool has_moved = false;
+    for (size_t index = first; index < steps.size(); ++index) {
+      const BulkStep& step = steps[index];
+      if (states[index].is_done || step.kind == BulkStep::Kind::send || !is_ready(step, states)) continue;
+      if (step.takes_new_buffer() && step.round > steps[first].round) continue;
+      std::optional<Buffer> bytes = step.kind == BulkStep::Kind::receive
+                                        ? receive({size_class, step.peer, rank}, index, step)
+                                        : read(step, states);
+      if (!bytes) continue;
+      if (step.kind == BulkStep::Kind::reduce) {
+        const Buffer left = std::move(states[step.left].buffer);
+        plans[rank].kernel(bytes->data(), &left.at(0), bytes->data(), step.size, step.operands);
+      }
+      const std::byte* next = bytes->data();
+      for (const Piece& piece : step.to) std::memcpy(piece.memory, std::exchange(next, next + piece.size), piece.size);
+      if (step.to.empty()) states[index].buffer = *std::move(bytes);
+      has_moved = states[index].is_done = true;
+    }
+    return has_moved;
+  }
+
+  std::vector<Rank> ranks_;
+  std::map<std::pair<int, int>, Buffer> eager_;
+  std::map<Stream, std::deque<size_t>> sends_;
+  std::map<Stream, std::deque<size_t>> receives_;
+};
+
+}  // namespace taketurns::collective
