@@ -6,7 +6,6 @@
 #include <unistd.h>
 
 #include <thread>
-#include <vector>
 
 #include "crypto/system_crypto.h"
 #include "transfer/disk_watchdog.h"
@@ -142,16 +141,6 @@ bool File::has_byte_at(uint64_t offset) const {
   const ssize_t count = TEMP_FAILURE_RETRY(::pread(descriptor_.get(), &byte, 1, offset));
   if (count < 0) fail("read");
   return count > 0;
-}
-
-uint64_t File::digest_range(DigestKind kind, uint64_t digest, uint64_t begin, uint64_t end) const {
-  std::vector<std::byte> buffer(256 << 10);  // Stays in the processor's cache between the copy and the digest.
-  for (; begin < end; begin += buffer.size()) {
-    const std::span piece(buffer.data(), std::min<uint64_t>(buffer.size(), end - begin));
-    read(begin, piece);
-    digest = extend_digest(kind, digest, piece);
-  }
-  return digest;
 }
 
 void File::write(uint64_t offset, ByteSpan bytes) {

@@ -53,8 +53,6 @@ class File {
 
   void read(uint64_t offset, std::span<std::byte> bytes) const;
   bool has_byte_at(uint64_t offset) const;
-  /// `digest` continued over the bytes from `begin` to `end`.
-  uint64_t digest_range(DigestKind kind, uint64_t digest, uint64_t begin, uint64_t end) const;
 
   /// Also starts the write-back, so that a later sync() has less to wait for.
   void write(uint64_t offset, ByteSpan bytes);

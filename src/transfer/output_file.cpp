@@ -130,7 +130,7 @@ void OutputFile::finish(const Cursor& end, DigestKind kind) {
 }
 
 void OutputFile::require_digest(const Cursor& place, DigestKind kind) {
-  if (file_.digest_range(kind, 0, 0, place.bytes) != place.digest) {
+  if (digest_range(file_, kind, 0, 0, place.bytes) != place.digest) {
     refuse(fmt::format("its first {} bytes differ from those received", place.bytes));
   }
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "taketurns/stream.h"
+#include "transfer/file_digest.h"
 #include "transfer/output_claim.h"
 #include "transfer/transfer.h"
 
@@ -24,7 +25,7 @@ class OutputFile {
   /// Throws Error(diverged) unless the file holds what lies before `place`. Storing continues from there.
   void resume_at(const Cursor& place, DigestKind kind);
   /// Of the file's first bytes.
-  uint64_t fingerprint(uint64_t bytes) const { return file_.digest_range(DigestKind::fingerprint, 0, 0, bytes); }
+  uint64_t fingerprint(uint64_t bytes) const { return digest_range(file_, DigestKind::fingerprint, 0, 0, bytes); }
   /// Takes the stream's next message, or its end. Throws Error(diverged) or Error(storage).
   void store(const Message& message, DigestKind kind);
   /// Throws Error(diverged) if the file was resized, moved or removed.

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "transfer/file_digest.h"
+
 namespace taketurns::transfer {
 
 SourceFile::SourceFile(const std::filesystem::path& path) : file_(File::open_to_read(path)), opened_as_(file_.stamp()) {
@@ -19,9 +21,10 @@ void SourceFile::confirm(const Cursor& place, DigestKind kind) {
     throw refuse(fmt::format("it has {} bytes, and {} were delivered", size(), place.bytes));
   }
   if (place.bytes < place_.bytes) place_ = {};
-  place_.digest = file_.digest_range(DigestKind::fingerprint, place_.digest, place_.bytes, place.bytes);
+  place_.digest = digest_range(file_, DigestKind::fingerprint, place_.digest, place_.bytes, place.bytes);
   place_.bytes = place.bytes;
-  const uint64_t digest = kind == DigestKind::fingerprint ? place_.digest : file_.digest_range(kind, 0, 0, place.bytes);
+  const uint64_t digest =
+      kind == DigestKind::fingerprint ? place_.digest : digest_range(file_, kind, 0, 0, place.bytes);
   require_unchanged();
   require_no_writer();
   if (digest != place.digest) throw refuse(fmt::format("its first {} bytes differ from those delivered", place.bytes));
@@ -37,7 +40,7 @@ void SourceFile::read(std::span<std::byte> bytes) {
 // No stamp shows every write, so the file is read again. If that gives the same digest, it held these bytes meanwhile.
 void SourceFile::confirm_end() {
   const auto compare = [&] {
-    if (file_.digest_range(DigestKind::fingerprint, 0, 0, size()) != place_.digest) fail_as_changed();
+    if (digest_range(file_, DigestKind::fingerprint, 0, 0, size()) != place_.digest) fail_as_changed();
   };
   if (!file_.read_at_rest(compare)) fail_as_changed();
   require_unchanged();
