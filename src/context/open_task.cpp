@@ -75,6 +75,7 @@ void OpenTask::retire() {
   if (std::exchange(state_, State::done) == State::submitted) lanes_.withdraw(*this);
   loan_ = {};
   release();
+  prefetch_to_write(std::as_bytes(std::span(packets_)));
 }
 
 }  // namespace taketurns

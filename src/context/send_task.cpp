@@ -68,6 +68,7 @@ void SendTask::retire() {
   if (std::exchange(is_submitted_, false)) lanes_.withdraw(*this);
   transmitter_->finish();
   release();
+  prefetch_to_write(std::as_bytes(std::span(packets_)));
 }
 
 }  // namespace taketurns

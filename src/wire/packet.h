@@ -55,6 +55,7 @@ struct [[gnu::packed]] DataContext {
   DataHeader header;
   uint32_t binding;
   uint64_t message;
+  uint16_t padding = 0;  ///< The cipher is faster on whole blocks of 16 bytes.
 };
 
 static_assert(sizeof(PacketHeader) == 6 && sizeof(DataHeader) == 18);
