@@ -201,6 +201,13 @@ LanePool::Lane* LanePool::least_loaded() {
   return best;
 }
 
+LaneIndex LanePool::first_with_room() const {
+  const auto found = std::ranges::find_if(
+      lanes_, [](const auto& lane) { return lane->load < kLongQueue && lane->state == Lane::awake; });
+  return found == lanes_.end() || is_eager(last_change_) ? kAnyLane
+                                                         : static_cast<LaneIndex>(found - lanes_.begin() + 1);
+}
+
 bool LanePool::give(Task& task, Lane& lane) {
   Task* vacant = nullptr;
   if (!lane.mailbox[lane.next_slot].compare_exchange_strong(vacant, &task)) return false;

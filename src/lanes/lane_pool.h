@@ -48,6 +48,9 @@ class LanePool final : public Lanes {
   /// Asks to be woken for the next report. Returns false if there is work already.
   bool may_sleep();
   int awake_count() const;
+  /// Returns the first lane that is awake and has a short queue, or kAnyLane. Tasks that go there leave the lanes that
+  /// are not needed without work, so that they sleep instead of polling.
+  LaneIndex first_with_room() const;
 
  private:
   struct Lane {

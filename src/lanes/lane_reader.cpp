@@ -43,7 +43,7 @@ void LaneReader::replenish() {
   for (Read& read : reads_) {
     if (reading_ >= read_ahead_) return;
     if (read.state != Read::State::idle) continue;
-    lanes_.submit(read, kAnyLane);
+    lanes_.submit(read, lanes_.first_with_room());
     read.state = Read::State::submitted;
     ++reading_;
   }
