@@ -50,6 +50,7 @@ EndpointOptions from_c(const taketurns_endpoint_options& options) {
   EndpointOptions result;
   std::memcpy(result.key.bytes.data(), required(options.key, "the key")->bytes, result.key.bytes.size());
   if (options.listen) result.listen = Address::resolve(options.listen);
+  if (options.interfaces) result.interfaces = options.interfaces;
   if (options.state_folder) result.state_folder = options.state_folder;
   if (options.policy) result.settings.policy = parse_policy(options.policy);
   result.settings.nic_rate = Rate::bits_per_second(not_negative(options.nic_bits_per_second, "nic_bits_per_second"));

@@ -10,6 +10,9 @@
 
 namespace taketurns {
 
+/// How many NICs an endpoint can use.
+inline constexpr size_t kMaxNics = 16;
+
 /// A UDP address. IPv4 is held in its IPv6-mapped form.
 struct Address {
   std::array<uint8_t, 16> host{};
@@ -36,7 +39,8 @@ std::string to_string(const Address& address);
 
 /// The endpoint that a sender connects to: an address, or text as Address::resolve() reads it. A name is looked up in
 /// the background, and again whenever the peer is silent, and each of its addresses is tried. So it need not resolve
-/// yet.
+/// yet. Text such as "10.0.0.1:7000,10.0.1.1:7000" lists the NICs of one endpoint, which is then reached even if the
+/// first is dead from the start.
 using Peer = std::variant<Address, std::string>;
 
 }  // namespace taketurns

@@ -28,6 +28,10 @@ struct EndpointOptions {
   /// How many of the job's processes share this machine's cores. It limits the automatic number of lanes.
   int local_processes = 1;
   LogOptions log{};
+  /// The NICs to use, such as "eth0,eth1". Each flow is spread over them, and outlives the loss of all but one.
+  /// `listen` then gives the port on all of them, and its host must be a wildcard or an address of one. If this is
+  /// empty, TAKETURNS_INTERFACE stands in for it, unless `listen` is an address of another interface.
+  std::string interfaces{};
 };
 
 /// After fork() it belongs to the parent. The child may destroy it and its streams, but a call that would change or

@@ -30,6 +30,7 @@ enum class EventKind : uint8_t {
   stream,            ///< A stream has stalled, recovered or failed.
   long_wait,         ///< A group's operation has waited for 30 s, or twice as long as at its last such event.
   peer,              ///< A process of the job has died or is lost, or answers again.
+  nic,               ///< A NIC of this host or of a peer has failed, or works again.
 };
 
 std::string_view to_string(EventKind kind);

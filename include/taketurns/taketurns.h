@@ -112,9 +112,10 @@ typedef struct taketurns_endpoint_options {
   /// Called for each event, in order, on the endpoint's callback thread. A call that would wait is refused there.
   taketurns_event_handler log;
   void* log_context;
-  int64_t log_level;  ///< The least taketurns_log_level that `log` hears of. By default, TAKETURNS_LOG_INFO.
-  int dscp;           ///< Of data.
-  int own_class;      ///< Not zero to state that the switches give `dscp` a class that only Taketurns uses.
+  int64_t log_level;       ///< The least taketurns_log_level that `log` hears of. By default, TAKETURNS_LOG_INFO.
+  int dscp;                ///< Of data.
+  int own_class;           ///< Not zero to state that the switches give `dscp` a class that only Taketurns uses.
+  const char* interfaces;  ///< The NICs to use all at once, such as "eth0,eth1". By default, TAKETURNS_INTERFACE.
 } taketurns_endpoint_options;
 
 /// Room for any address and its final zero.

@@ -9,7 +9,7 @@ class SimulatedTransmitter final : public Transmitter {
  public:
   explicit SimulatedTransmitter(Network& network) : network_(network) {}
 
-  void prepare(PortIndex from, const Address& to, size_t /*length*/) override {
+  void prepare(PortIndex from, const Rail& to, size_t /*length*/) override {
     from_ = from;
     to_ = to;
   }
@@ -27,7 +27,7 @@ class SimulatedTransmitter final : public Transmitter {
  private:
   Network& network_;
   PortIndex from_ = kListeningPort;
-  Address to_;
+  Rail to_;
   std::array<std::byte, kMaxBatchBytes> buffer_;
 };
 

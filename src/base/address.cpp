@@ -55,6 +55,16 @@ HostAndPort::HostAndPort(std::string_view text) {
   const auto require = [text](bool condition, std::string_view cause) {
     if (!condition) throw unusable_address(text, cause);
   };
+  if (const std::vector<std::string_view> items = list_items(text); items.size() > 1) {
+    require(items.size() <= kMaxNics, fmt::format("a list holds at most {} addresses", kMaxNics));
+    for (const std::string_view item : items) {
+      const std::optional<Address> each = HostAndPort(item).address;
+      require(each && each->port != 0, "each item of a list must be a numeric address with a port");
+      others.push_back(each.value_or(Address()));
+    }
+    others.erase(others.begin());
+    text = items.front();
+  }
   const size_t colon = text.rfind(':');
   require(colon != std::string_view::npos && !text.ends_with(']'), "write HOST:PORT or [IPV6]:PORT");
   const auto number = parse_number<uint16_t>(text.substr(colon + 1));

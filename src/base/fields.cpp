@@ -33,6 +33,7 @@ Record record(std::string_view type, Fields... fields) {
 }
 
 Record to_record(const FlowStatistics& flow);
+Record to_record(const NicStatistics& nic);
 Record to_record(const Histogram& histogram);
 Record to_record(const BurstStatistics& bursts);
 Record to_record(const Settings& settings);
@@ -106,7 +107,17 @@ Record to_record(const FlowStatistics& flow) {
       field("nic_bits_per_second", flow.nic_rate, "flow_nic_bytes_per_second",
             "The NIC's rate, as stated or as the interface gives it."),
       field("mtu", flow.mtu, "flow_mtu_bytes", "The largest IP packet that the flow sends now."),
-      field("timeouts", flow.timeouts, "flow_timeouts_total", "Times that no ack came for the data in flight."));
+      field("timeouts", flow.timeouts, "flow_timeouts_total", "Times that no ack came for the data in flight."),
+      field("rails", flow.rails, "flow_rails", "Pairs of a NIC and an address of the peer that carry the flow."));
+}
+
+Record to_record(const NicStatistics& nic) {
+  return record<NicStatistics>(
+      "NicStatistics", field("name", nic.name), field("address", nic.address),
+      field("state", nic.state, "nic_state", "1 for each NIC, labelled with its state."),
+      field("bits_per_second", nic.rate, "nic_rate_bytes_per_second", "The rate that the NIC states, or 0."),
+      field("bytes_sent", nic.sent, "nic_sent_bytes_total", "IP packets that this endpoint has sent by the NIC."),
+      field("bytes_received", nic.received, "nic_received_bytes_total", "IP packets that have come to its addresses."));
 }
 
 Record to_record(const Histogram& histogram) {
@@ -163,7 +174,7 @@ Record to_record(const Statistics& statistics) {
       field("timer_lateness", statistics.timer_lateness, "timer_lateness_seconds", "How late timers have lately run."),
       field("packets_rejected", statistics.packets_rejected, "packets_rejected_total",
             "Packets malformed, replayed, or sealed with another key."),
-      field("warnings", statistics.warnings));
+      field("warnings", statistics.warnings), field("nics", statistics.nics));
 }
 
 Record to_record(const LogEvent& event) {

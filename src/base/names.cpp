@@ -37,6 +37,11 @@ std::string_view to_string(FlowTransport transport) {
   return kNames.at(static_cast<size_t>(transport));
 }
 
+std::string_view to_string(NicState state) {
+  static constexpr std::array kNames = {"up", "silent", "no_address", "down", "missing"};
+  return kNames.at(static_cast<size_t>(state));
+}
+
 std::string_view to_string(LogLevel level) {
   static constexpr std::array kNames = {"debug", "info", "warning"};
   return kNames.at(static_cast<size_t>(level));
@@ -44,7 +49,7 @@ std::string_view to_string(LogLevel level) {
 
 std::string_view to_string(EventKind kind) {
   static constexpr std::array kNames = {"session", "yielding", "receiver_limited", "silence",   "guard", "loss",
-                                        "policer", "paths",    "stream",           "long_wait", "peer"};
+                                        "policer", "paths",    "stream",           "long_wait", "peer",  "nic"};
   return kNames.at(static_cast<size_t>(kind));
 }
 

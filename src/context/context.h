@@ -2,9 +2,11 @@
 
 #include <map>
 
+#include "context/address_book.h"
 #include "context/declared_waits.h"
 #include "context/last_words.h"
 #include "context/nic.h"
+#include "context/nic_table.h"
 #include "context/notes.h"
 #include "context/open_task.h"
 #include "context/port_table.h"
@@ -40,7 +42,7 @@ struct Context {
         shared(std::move(of_all_shards)),
         clock(now),
         disk(world.disk, clock),
-        nic(clock, platform.params, chosen.queue_budget, shared->nic_free_at),
+        nic(clock, platform.params, chosen.queue_budget, shared->nic_free_at, world.network.nics().size()),
         ports(world.network, clock, chosen),
         bursts(shared->bursts),
         handshake(world.crypto, world.network, key) {
@@ -69,6 +71,8 @@ struct Context {
   SharedBursts& bursts;
   Handshake handshake;
   EventLog events{clock};
+  NicTable nics{platform.network, clock, events};
+  AddressBook peers;
   NoteQueue notes{clock};
   Time polls_until = Time::min();  ///< A fast flow is sending, and a late wake-up would idle its link.
   Bytes received;                  ///< Payload that the application has been handed.

@@ -22,7 +22,31 @@ Duration Nic::lead() const {
   return std::min({std::max(wanted, fast_lead_), buffer_ / 4, std::max(ahead_.blind_lead(), kMaxFastLead)});
 }
 
-void Nic::request_send(Client& client, bool urgent) {
+Time Nic::ready_at() const {
+  Time free_at = count_ == 1 ? free_at_[0] : kNever;
+  for (size_t nic = 0; count_ > 1 && nic < count_; ++nic)
+    free_at = wanted_[nic] ? std::min(free_at, free_at_[nic]) : free_at;
+  return std::max(free_at - std::max(lead(), ahead_.lead()), ahead_.room_at());
+}
+
+// Among several NICs, one can fall behind while another lets flows send. That backlog is a queue like any other: it
+// moves data to the other NICs, and makes a flow pay one price on all of them.
+Duration Nic::on_sent(const Use& use, Bytes size, Time started) {
+  Time& free_at = free_at_[index_of(use.nic)];
+  const Duration backlog = std::max(free_at - clock_.now(), Duration{});
+  const Duration occupied = size / use.rate;
+  std::atomic<Time>& shared = shared_free_at_[index_of(use.nic)];
+  Time booked = shared.load(std::memory_order_relaxed);
+  do {
+    free_at = std::max(booked, started) + occupied;
+  } while (!shared.compare_exchange_weak(booked, free_at, std::memory_order_relaxed));
+  if (count_ == 1) return backlog;
+  return std::min(backlog, std::max(lead(), ahead_.lead()) + occupied) + occupied -
+         size / std::max(use.fastest, use.rate);
+}
+
+void Nic::request_send(Client& client, bool urgent, NicSet nics) {
+  wanted_ = has_clients() ? wanted_ | nics : nics;
   if (!std::exchange(urgent ? client.urgent_ : client.waiting_, true)) (urgent ? urgent_ : waiting_).push_back(&client);
 }
 

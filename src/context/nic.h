@@ -4,11 +4,13 @@
 
 #include "base/ring.h"
 #include "context/send_ahead.h"
+#include "platform/rail.h"
 #include "platform/timer.h"
 
 namespace taketurns {
 
-/// Shares an endpoint's NIC round robin among the flows that want to send, one batch at a time.
+/// Shares an endpoint's NICs round robin among the flows that want to send, one batch at a time. A batch may go once
+/// any NIC that those flows use is free. Its flow then chooses the NIC.
 class Nic {
  public:
   class Client {
@@ -23,9 +25,20 @@ class Nic {
     bool urgent_ = false;
   };
 
-  /// The shards of an endpoint book the NIC's time in turn, through `shared_free_at`.
-  Nic(Clock& clock, const Params& params, Duration queue_budget, std::atomic<Time>& shared_free_at)
+  /// The NIC that a transmission takes.
+  struct Use {
+    NicIndex nic = kAnyNic;
+    Rate rate;
+    Rate fastest;  ///< Of all that its flow uses.
+  };
+
+  static size_t index_of(NicIndex nic) { return nic == kAnyNic ? 0 : nic; }
+
+  /// The shards of an endpoint book each NIC's time in turn, through `shared_free_at`.
+  Nic(Clock& clock, const Params& params, Duration queue_budget, std::span<std::atomic<Time>> shared_free_at,
+      size_t count)
       : clock_(clock),
+        count_(std::max<size_t>(count, 1)),
         fast_lead_(params.fast_lead),
         ahead_(clock, params, queue_budget),
         wake_(clock, [] {}),
@@ -37,17 +50,10 @@ class Nic {
   void set_buffer(Duration buffer) { buffer_ = buffer; }
   SendAhead& ahead() { return ahead_; }
   /// Queues the client for on_can_send(). Urgent requests are served before all others.
-  void request_send(Client& client, bool urgent);
+  void request_send(Client& client, bool urgent, NicSet nics);
   void withdraw(Client& client);
-  /// `occupied` is the time that a transmission takes at the NIC's rate.
-  void on_sent(Duration occupied, Time started) {
-    Time booked = shared_free_at_.load(std::memory_order_relaxed);
-    do {
-      free_at_ = std::max(booked, started) + occupied;
-    } while (!shared_free_at_.compare_exchange_weak(booked, free_at_, std::memory_order_relaxed));
-  }
-  /// How long a packet sent now waits behind this endpoint's own.
-  Duration backlog() const { return std::max(free_at_ - clock_.now(), Duration{}); }
+  /// Books a transmission. Returns how long it waits behind this endpoint's own, as far as that is no sign of a queue.
+  Duration on_sent(const Use& use, Bytes size, Time started);
   /// Announces that a client is waiting only for its pacer, and will request a send at `time`.
   void expect_send(Time time) { expected_ = expected_ > clock_.now() ? std::min(expected_, time) : time; }
   /// When the next batch is due to go out, or kNever if that depends on what arrives.
@@ -63,17 +69,19 @@ class Nic {
   // several batches together.
   Duration busy_lead() const { return waiting_.size() > kLongQueue ? kLeadInLongQueue : Duration{}; }
   bool has_clients() const { return !waiting_.empty() || !urgent_.empty(); }
-  Time ready_at() const { return std::max(free_at_ - std::max(lead(), ahead_.lead()), ahead_.room_at()); }
+  Time ready_at() const;
 
   Clock& clock_;
+  const size_t count_;
   const Duration fast_lead_;
   SendAhead ahead_;
   Timer wake_;  // This timer does nothing but cause another poll.
   Ring<Client*> waiting_;
   Ring<Client*> urgent_;
   Duration buffer_{};  // Zero unless the latest flow to send was fast.
-  std::atomic<Time>& shared_free_at_;
-  Time free_at_;  // When the last batch of this shard will have left.
+  NicSet wanted_;      // By the clients since there last were none.
+  std::span<std::atomic<Time>> shared_free_at_;
+  std::array<Time, kMaxNics> free_at_{};  // When the last batch of this shard will have left.
   Time expected_;
 };
 

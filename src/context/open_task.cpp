@@ -17,7 +17,7 @@ bool Arrival::open(PacketKeys& keys) const {
   return true;
 }
 
-void OpenTask::begin(Owner& owner, LaneKeys& keys, const Address& from, Time arrived) {
+void OpenTask::begin(Owner& owner, LaneKeys& keys, const Rail& from, Time arrived) {
   owner_ = &owner;
   keys_ = &keys;
   state_ = State::gathering;

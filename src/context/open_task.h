@@ -22,6 +22,7 @@ struct Arrival {
   ByteSpan sealed;        ///< These three are for a reserved packet.
   std::byte* place = nullptr;
   bool is_watched = false;  ///< See Reassembly::places_lines().
+  uint64_t token = 0;       ///< A path probe's.
 
   /// Decrypts a data packet into `place`, and returns whether it is genuine. A watched place is untouched otherwise.
   bool open(PacketKeys& keys) const;
@@ -38,7 +39,7 @@ class OpenTask final : public Task, public Pin {
 
   explicit OpenTask(Lanes& lanes) : lanes_(lanes) { packets_.reserve(kMaxBatchDatagrams); }
 
-  void begin(Owner& owner, LaneKeys& keys, const Address& from, Time arrived);
+  void begin(Owner& owner, LaneKeys& keys, const Rail& from, Time arrived);
   /// Adds a packet that is not reserved, only to keep its place in the order of acknowledgement.
   void add(const Arrival& packet) { packets_.push_back(packet); }
   void add_reserved(const Arrival& packet, const BatchLoan& loan, Pins& pins, DigestParts& digest);
@@ -51,7 +52,7 @@ class OpenTask final : public Task, public Pin {
 
   bool is_gathering() const { return state_ == State::gathering; }
   bool is_done() const { return state_ == State::done; }
-  const Address& from() const { return from_; }
+  const Rail& from() const { return from_; }
   Time arrived() const { return arrived_; }
   std::span<const Arrival> packets() const { return packets_; }
   /// Whether a reserved packet has been authenticated.
@@ -70,7 +71,7 @@ class OpenTask final : public Task, public Pin {
   Owner* owner_ = nullptr;
   LaneKeys* keys_ = nullptr;
   State state_ = State::done;
-  Address from_;
+  Rail from_;
   Time arrived_;
   BatchLoan loan_;
   const Pins* reserved_in_ = nullptr;

@@ -14,6 +14,8 @@ constexpr PortIndex kSparePort = 1;
 constexpr Duration kReplacementInterval = 1s;
 constexpr Duration kBetweenHeartbeats = 250ms;
 constexpr Duration kSweepInterval = 60s;
+// A firewall forgets an unused pair after about half a minute, and a flow is counted for up to two of these periods.
+constexpr Duration kCensusPeriod = 15s;
 
 int wanted_ports(const Settings& settings) {
   if (settings.paths > 0) return settings.paths;
@@ -32,6 +34,17 @@ PortTable::PortTable(Network& network, Clock& clock, const Settings& settings)
 std::optional<PortIndex> PortTable::spare_toward(const Address& peer) const {
   const bool is_needed = size_ == 1 && network_.needs_other_port(peer);
   return is_needed ? std::optional(kSparePort) : std::nullopt;
+}
+
+int PortTable::bulk_share(uint32_t& counted_in) {
+  if (const Time now = clock_.now(); now >= census_ends_) {
+    bulk_flows_before_ = now - kCensusPeriod < census_ends_ ? bulk_flows_ : 0;
+    bulk_flows_ = 0;
+    census_ends_ = now + kCensusPeriod;
+    ++census_;
+  }
+  if (std::exchange(counted_in, census_) != census_) ++bulk_flows_;
+  return share_among(std::max(bulk_flows_, bulk_flows_before_));
 }
 
 void PortTable::on_sent(PortIndex port) {

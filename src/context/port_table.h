@@ -23,8 +23,11 @@ class PortTable {
   bool includes(PortIndex port) const { return port < ports_.size(); }
   /// An endpoint with one path uses this in the listening port's place, if the peer's replies may not reach that.
   std::optional<PortIndex> spare_toward(const Address& peer) const;
-  /// How many working ports one flow may use.
-  int share() const { return std::min(size(), std::max(kPairBudget / std::max(flows_, 1), kMinPerFlow)); }
+  /// How many ports one flow may try in order to reach its peer.
+  int share() const { return share_among(flows_); }
+  /// How many working ports a flow may spread its bulk data over. Only the flows that have lately asked this divide the
+  /// budget, since the others use a port or two. `counted_in` is the flow's own, and begins at zero.
+  int bulk_share(uint32_t& counted_in);
   /// The generation changes whenever the index is given another UDP port.
   uint32_t generation(PortIndex port) const { return ports_[port].generation; }
   uint64_t replaced() const { return replaced_; }
@@ -51,6 +54,7 @@ class PortTable {
     Time last_reply = Time::min();
   };
 
+  int share_among(int flows) const { return std::min(size(), std::max(kPairBudget / std::max(flows, 1), kMinPerFlow)); }
   void close(PortIndex port);
   void replace(PortIndex port, Time& allowed_from);
   void sweep();
@@ -60,6 +64,10 @@ class PortTable {
   const int size_;
   std::vector<Port> ports_;
   int flows_ = 0;
+  uint32_t census_ = 0;  // This numbers the periods in which flows with bulk data are counted.
+  Time census_ends_ = Time::min();
+  int bulk_flows_ = 0;
+  int bulk_flows_before_ = 0;
   uint64_t replaced_ = 0;
   Time next_replacement_ = Time::min();
   Time next_fresh_port_ = Time::min();

@@ -28,7 +28,7 @@ void SendTask::add(const PlannedPacket& packet, Pins& pins) {
   packets_.push_back(packet);
 }
 
-void SendTask::submit(PortIndex from, const Address& to, size_t length, size_t stride) {
+void SendTask::submit(PortIndex from, const Rail& to, size_t length, size_t stride) {
   length_ = length;
   stride_ = stride;
   transmitter_->prepare(from, to, length);

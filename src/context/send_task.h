@@ -31,7 +31,7 @@ class SendTask final : public Task, public Pin {
 
   void begin(Owner& owner, LaneKeys& keys, DigestParts& digest);
   void add(const PlannedPacket& packet, Pins& pins);
-  void submit(PortIndex from, const Address& to, size_t length, size_t stride);
+  void submit(PortIndex from, const Rail& to, size_t length, size_t stride);
   /// Ends the task's use, whether or not on_finished() has been called.
   void retire();
 

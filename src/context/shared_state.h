@@ -21,8 +21,8 @@ class SharedState {
   static uint64_t endpoint_of(uint64_t identity) { return identity / kMaxShards; }
 
   SharedBursts bursts;
-  /// When the NIC will have sent all that it has been given.
-  alignas(64) std::atomic<Time> nic_free_at;
+  /// When each NIC will have sent all that it has been given.
+  alignas(64) std::array<std::atomic<Time>, kMaxNics> nic_free_at;
 
  private:
   friend class FlowPart;

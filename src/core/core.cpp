@@ -7,6 +7,7 @@
 
 #include "base/host_and_port.h"
 #include "context/application_task.h"
+#include "path/rail_plan.h"
 #include "session/inbound_session.h"
 #include "session/invitations.h"
 #include "session/local_sessions.h"
@@ -79,6 +80,7 @@ class EndpointCore final : public Core {
   std::unique_ptr<SendStream> open_sender(const Peer& peer, std::string name, SenderOptions options) override {
     if (options.queue_limit.value_or(Bytes(0)) < Bytes(0))
       throw Error(ErrorCode::invalid_argument, "a sender's queue limit cannot be negative");
+    if (const auto* text = std::get_if<std::string>(&peer)) introduce(*text);
     OutboundFlow& flow = flow_to(canonical(peer), options.peer_key);
     auto outbox = std::make_unique<Outbox>(context_, flow, std::move(name), options);
     invitations_.on_sender_opened(outbox->name(), flow);
@@ -130,7 +132,8 @@ class EndpointCore final : public Core {
                    .packets_rejected = context_.packets_rejected,
                    .warnings = context_.platform.network.warnings(),
                    .settings = context_.settings,
-                   .received = context_.received};
+                   .received = context_.received,
+                   .nics = context_.nics.statistics()};
     if (const LocalPeers* local_peers = context_.platform.local_peers) {
       if (const std::optional<std::string> warning = local_peers->warning()) all.warnings.push_back(*warning);
     }
@@ -165,6 +168,29 @@ class EndpointCore final : public Core {
     flow_to(canonical(peer), peer_key).send_note(peer, note);
   }
 
+  void introduce(std::string_view peer) override {
+    if (const HostAndPort parts(peer); parts.address) context_.peers.introduce(*parts.address, parts.others);
+  }
+
+  bool has_several_nics(const Address& peer) const override {
+    const auto& [introduced, listed] = context_.peers.find(peer);
+    return !context_.nics.addresses().empty() || !introduced.empty() || !listed.empty();
+  }
+
+  std::vector<NamedRail> rails_toward(const Address& peer) override {
+    const auto known = flows_by_peer_.lower_bound({peer, std::nullopt});
+    const bool has_flow = known != flows_by_peer_.end() && known->first.first == Peer(peer);
+    std::vector<Rail> rails = has_flow ? known->second.flow->validate_rails() : std::vector<Rail>();
+    if (rails.size() < 2) {
+      rails.clear();
+      for (const auto& [rail, reach] :
+           plan_rails(context_.platform.network, peer, context_.peers.find(peer).introduced)) {
+        if (reach == Reach::direct) rails.push_back(rail);
+      }
+    }
+    return covering_rails(context_.platform.network, rails);
+  }
+
   bool is_unanswered(const Address& peer) const override {
     const auto known = flows_by_peer_.find({peer, std::nullopt});
     return known != flows_by_peer_.end() && known->second.flow->statistics().activity == FlowActivity::stalled;
@@ -182,6 +208,7 @@ class EndpointCore final : public Core {
     while (!datagrams.empty()) {
       const ByteSpan datagram = stride == 0 ? datagrams : datagrams.first(std::min(stride, datagrams.size()));
       datagrams = datagrams.subspan(datagram.size());
+      context_.nics.on_received(metadata.from, datagram.size());
       if (!take_in(metadata, datagram)) ++context_.packets_rejected;
     }
     if (last_session_ != nullptr) last_session_->end_batch();
@@ -256,7 +283,7 @@ class EndpointCore final : public Core {
     }
     if (header.kind == kind::kReply) {
       const auto flow = flows_.find(id);
-      return flow != flows_.end() && flow->second.on_reply(port, packet, arrived);
+      return flow != flows_.end() && flow->second.on_reply(from, port, packet, arrived);
     }
     if (header.kind == kind::kHello) {
       const std::optional<HandshakePacket> handshake = context_.handshake.read(packet);
@@ -273,12 +300,12 @@ class EndpointCore final : public Core {
     const std::optional<HandshakePacket> handshake =
         flow != flows_.end() ? flow->second.handshake().read(packet) : std::nullopt;
     return handshake && !flow->second.is_misrouted(*handshake, from) &&
-           flow->second.on_handshake(port, *handshake, Handshake::without_tag(packet));
+           flow->second.on_handshake(from, port, *handshake, Handshake::without_tag(packet));
   }
 
   void on_hello(const RxMetadata& metadata, const HandshakePacket& hello, ByteSpan bytes) {
     Handshake& handshake = context_.handshake;
-    const Address& from = metadata.from;
+    const Rail& from = metadata.from;
     const Nonce& nonce = hello.header.initiator_nonce;
     if (hello.header.version != kWireVersion) {
       handshake.refuse_version(from, hello);
@@ -292,7 +319,7 @@ class EndpointCore final : public Core {
                old != sessions_.end() && old->second.welcome().header.token == hello.header.replaces) {
       return;
     } else if (!handshake.has_fresh_cookie(hello, now())) {
-      handshake.send(kListeningPort, from, handshake.challenge(hello, now()));
+      handshake.send(kListeningPort, from, handshake.challenge(hello, now(), context_.nics.addresses()));
     } else if (sessions_.size() < kMaxSessions) {
       const SessionId id = free_id(sessions_);
       HandshakePacket welcome{hello.header, hello.features & kFeatures, static_cast<uint32_t>(metadata.routers)};
@@ -300,6 +327,7 @@ class EndpointCore final : public Core {
       welcome.header.responder_session = id;
       welcome.header.token = handshake.fresh_nonce();
       welcome.responder = handshake.identity();
+      welcome.addresses = Handshake::list_for(hello, context_.nics.addresses());
       const auto forget = [this, id, nonce] {
         if (last_session_ != nullptr && last_session_->id() == id) last_session_ = nullptr;
         sessions_by_nonce_.erase(nonce);
@@ -311,7 +339,7 @@ class EndpointCore final : public Core {
           &sessions_.try_emplace(id, context_, windows_, from, welcome, *secret, forget).first->second;
       handshake.send(kListeningPort, from, welcome);
       // A peer that opens a new session has often restarted, so check at once whether it still knows ours.
-      if (const auto flow = flows_by_peer_.find({from, std::nullopt}); flow != flows_by_peer_.end())
+      if (const auto flow = flows_by_peer_.find({from.peer(), std::nullopt}); flow != flows_by_peer_.end())
         flow->second.flow->send_hello();
     }
   }

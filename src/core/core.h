@@ -16,7 +16,7 @@ class SharedState;
 
 /// Where, when and how a batch of datagrams was received.
 struct RxMetadata {
-  Address from;
+  Rail from;
   Time arrived;     ///< The time is on the core's clock.
   int routers = 0;  ///< The number of routers that the batch crossed, or 0 if unknown.
   PortIndex port = kListeningPort;
@@ -62,6 +62,13 @@ class Core : public Transport {
   /// Sends a note once, in the flow that a sender with this `peer_key` would use. While that has no session, it keeps
   /// only the last.
   virtual void send_note(const Address& peer, const std::optional<Key>& peer_key, ByteSpan note) = 0;
+  /// Takes note of all the addresses in a Peer's text, for the flows to the first of them.
+  virtual void introduce(std::string_view peer) = 0;
+  /// Whether this endpoint or the peer is known to have several NICs.
+  virtual bool has_several_nics(const Address& peer) const = 0;
+  /// Rails that cover the NICs of both ends, to those of the peer's addresses that the application has given or a probe
+  /// has validated. Asking starts such probes.
+  virtual std::vector<NamedRail> rails_toward(const Address& peer) = 0;
   /// Whether the address is being dialled, and no endpoint answers there.
   virtual bool is_unanswered(const Address& peer) const = 0;
 

@@ -143,6 +143,9 @@ std::string to_prometheus(const Statistics& statistics, const std::map<std::stri
   }
   for (const Value& stream : get<List>(all["senders"])) page.add_stream(get<Record>(stream), "sender");
   for (const Value& stream : get<List>(all["receivers"])) page.add_stream(get<Record>(stream), "receiver");
+  const std::string_view nic_label = labels.contains("nic") ? "taketurns_nic" : "nic";
+  for (const Value& nic : get<List>(all["nics"]))
+    page.add(get<Record>(nic), label(nic_label, text_of(get<Record>(nic)["name"])));
   page.add(all);
   return page.text();
 }

@@ -34,7 +34,7 @@ const Key& checked_key(const Key& key) {
 
 Reactor::Reactor(const EndpointOptions& options, LogOptions log, std::shared_ptr<SharedState> shared)
     : clock_(checked_slow_motion(options.slow_motion)),
-      network_(options.listen, options.settings.ports, clock_),
+      network_(options.listen, options.settings.ports, clock_, chosen_interfaces(options.interfaces, options.listen)),
       poller_(network_.socket().descriptor(), network_.other_sockets()),
       crypto_(make_system_crypto()),
       disk_(options.state_folder.empty()
@@ -213,8 +213,8 @@ void Reactor::take_in() {
 
 void Reactor::ingest(const ReceivedBatch& batch, const BatchLoan& loan) {
   has_heard_ = true;
-  core_->ingest(clock_.now(), {batch.from, batch.arrived, batch.routers, batch.port, loan}, batch.datagrams,
-                batch.stride);
+  core_->ingest(clock_.now(), {{batch.from, batch.nic}, batch.arrived, batch.routers, batch.port, loan},
+                batch.datagrams, batch.stride);
 }
 
 }  // namespace taketurns

@@ -24,7 +24,7 @@ class Reactor {
   explicit Reactor(const EndpointOptions& options, LogOptions log = {}, std::shared_ptr<SharedState> shared = nullptr);
   ~Reactor();
 
-  Address address() const { return network_.socket().address(); }
+  Address address() const { return network_.address(); }
   void on_refusal(std::function<void(const Address&)> action);
   void expect_batches(Duration time) { lanes_.expect_batches(time); }
   const HomeProcess& home() const { return home_; }

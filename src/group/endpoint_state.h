@@ -33,6 +33,9 @@ class GroupEndpoint::State : public std::enable_shared_from_this<State> {
 
   /// Runs an action at once, with sole use of the transport. Throws its Error, or the endpoint's.
   void call(const std::function<void(Transport&)>& action);
+  void introduce(std::string_view addresses) {
+    call([&](Transport&) { monitor_->introduce(addresses); });
+  }
   /// Makes the group's Communicator.
   void open(std::shared_ptr<collective::GroupState> group, const GroupOptions& options,
             collective::Communicator::Callbacks callbacks);

@@ -26,6 +26,7 @@ constexpr Duration kPollTime = 500us;
 Rate stated_rate(const EndpointOptions& options) {
   if (options.settings.nic_rate > Rate()) return options.settings.nic_rate;
   if (collective::is_loopback(options.listen)) return kUnknownNicRate;
+  if (!chosen_interfaces(options.interfaces, options.listen).empty()) return {};  // Each NIC has its own.
   const Rate rate = nic_rate_at(options.listen);
   return rate == kUnknownNicRate ? Rate() : rate;
 }
@@ -107,6 +108,7 @@ void GroupEndpoint::State::start_witness() {
     // The program may want that TCP port itself, unless it has set the number aside in a range.
     Address listen = address();
     if (ports_.first == 0) listen.port = 0;
+    if (!environment_.transport.statistics().nics.empty()) listen = Address().with_port(listen.port);
     const auto on_change = [this] {
       call([this](Transport&) {
         monitor_->on_witness_change();
@@ -147,6 +149,7 @@ void GroupEndpoint::State::open(std::shared_ptr<collective::GroupState> group, c
       if (is_same && options.members.size() > 1 && member.size > 1)
         throw Error(ErrorCode::invalid_argument, fmt::format("a group named \"{}\" is already open", options.name));
     }
+    for (const std::string& member : options.member_names) monitor_->introduce(member);
     groups_.emplace_back(std::move(group), environment_, options, std::move(callbacks));
     monitor_->make_room();
   });
@@ -251,6 +254,8 @@ GroupEndpoint::GroupEndpoint(const GroupEndpointOptions& options)
 
 Address GroupEndpoint::address() const { return state_->address(); }
 int GroupEndpoint::lanes() const { return state_->lanes(); }
+
+void GroupEndpoint::introduce(std::string_view addresses) const { state_->introduce(addresses); }
 
 Statistics GroupEndpoint::statistics() const {
   Statistics statistics;

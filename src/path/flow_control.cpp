@@ -146,12 +146,11 @@ BatchSizer::Limits FlowControl::limits() const {
           .is_grant = demand_.is_grant};
 }
 
-Duration FlowControl::on_sent(Traffic traffic, Bytes size, Time sent) {
+Duration FlowControl::on_sent(Traffic traffic, Bytes size, Time sent, const Nic::Use& nic) {
   context_.clock.advance(sent);
   SendAhead& ahead = context_.nic.ahead();
-  const Duration nic_wait = ahead.own_wait(context_.nic.backlog());
+  const Duration nic_wait = ahead.own_wait(context_.nic.on_sent(nic, size, sent));
   if (traffic == Traffic::bulk && watches_host_queue()) ahead.on_sent(size / nic_rate_);
-  context_.nic.on_sent(size / nic_rate_, sent);
   if (traffic == Traffic::bulk && is_paced_) pacer_.on_sent(size, sent);
   return nic_wait;
 }

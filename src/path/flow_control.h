@@ -45,7 +45,7 @@ class FlowControl {
   Duration probe_interval() const { return allowance_.probe_interval; }
 
   /// Call this for everything that the session sends. Returns how long it waits behind the endpoint's own packets.
-  Duration on_sent(Traffic traffic, Bytes size, Time sent);
+  Duration on_sent(Traffic traffic, Bytes size, Time sent, const Nic::Use& nic);
   /// Returns the queueing delay that the sample met.
   Duration on_timing(const DelaySample& timing);
   /// These three are for bulk data only.

@@ -97,6 +97,7 @@ void LossRecovery::on_sent(const SentBatch& batch, bool is_in_lane) {
     runs_[left - 1].is_in_lane = is_in_lane;
     runs_[left - 1].all.sent = batch.sent;
     runs_[left - 1].all.port = batch.port;
+    runs_[left - 1].all.rail = batch.rail;
     runs_[left - 1].all.batch_size = static_cast<uint32_t>(batch.size.count());
   }
   batch_begins_ = next_;
@@ -173,8 +174,9 @@ Time LossRecovery::detect_losses(Time now) {
     const bool is_older = !run.is_in_lane && run.all.sent <= newest_received_sent_;
     const uint64_t overtaken =
         is_older ? run.outstanding & bits_below(std::max(received_below_, run.first) - run.first) : 0;
-    const Duration wait =
-        overtaken != 0 ? latest_round_trip_ * 9 / 8 + reorder_window_ : std::max(kLossTimeout, extended_timeout_);
+    const Duration wait = overtaken != 0
+                              ? latest_round_trip_ * 9 / 8 + reorder_window_ + observer_.patience_for(run.all)
+                              : std::max(kLossTimeout, extended_timeout_);
     if (run.is_in_lane || now < run.all.sent + wait) {
       next_check = (run.is_in_lane ? now : run.all.sent) + wait;
       break;

@@ -8,6 +8,9 @@ namespace taketurns {
 /// The reordering window never grows past this, so a packet that is overtaken by more is always declared lost.
 inline constexpr Duration kMaxReorderWindow = std::chrono::milliseconds(20);
 
+/// Numbers the rails of one session.
+using RailIndex = uint8_t;
+
 /// A part of one message.
 struct Fragment {
   uint64_t message = 0;
@@ -27,6 +30,7 @@ struct SentPacket {
   bool segmented = false;     // Its batch was sent with GSO, as several datagrams.
   bool takes_detour = false;  // It is bulk data on a longer path than the shortest.
   PortIndex port = kListeningPort;
+  RailIndex rail = 0;
 
   bool is_data() const { return binding.number != 0; }
 };
@@ -38,6 +42,7 @@ struct SentBatch {
   Bytes size;
   PortIndex port = kListeningPort;
   bool is_path_probe = false;
+  RailIndex rail = 0;
 };
 
 /// Keeps the packets that a session has sent until each is known to be received or lost. As in RFC 9002, a packet is
@@ -54,6 +59,8 @@ class LossRecovery {
     virtual void on_lost(const SentPacket& packet) = 0;
     /// A packet of bulk data that was declared lost has arrived after all.
     virtual void on_spurious_loss(Time sent) = 0;
+    /// How much longer an overtaken packet is awaited, because only those of other rails have overtaken it.
+    virtual Duration patience_for(const SentPacket& /*packet*/) const { return {}; }
   };
 
   explicit LossRecovery(Observer& observer) : observer_(observer) {}

@@ -33,11 +33,10 @@ bool is_acked(const Ack& ack, PacketNumber number) {
 
 }  // namespace
 
-MtuDiscovery::MtuDiscovery(Context& context, const Address& peer, Prober& prober)
+MtuDiscovery::MtuDiscovery(Context& context, const Rail& peer, Prober& prober)
     : context_(context),
       peer_(peer),
       prober_(prober),
-      follows_route_(context.settings.mtu == Bytes()),
       max_size_(query_max_size()),
       current_(max_size_),
       uses_gso_(context.settings.gso),
@@ -45,9 +44,10 @@ MtuDiscovery::MtuDiscovery(Context& context, const Address& peer, Prober& prober
       retry_interval_(kFirstRetry),
       next_retry_(context.clock.now() + kMaxRetry) {}
 
-Bytes MtuDiscovery::query_max_size() {
-  const Bytes stated = context_.settings.mtu > Bytes() ? std::min(context_.settings.mtu, kMaxPacket) : kMaxPacket;
-  return follows_route_ ? std::clamp(context_.platform.network.mtu_toward(peer_), kMinRouteMtu, stated) : stated;
+Bytes MtuDiscovery::max_size_toward(Context& context, const Rail& peer, bool follows_route) {
+  const bool is_stated = context.settings.mtu > Bytes();
+  const Bytes most = is_stated ? std::min(context.settings.mtu, kMaxPacket) : kMaxPacket;
+  return is_stated && !follows_route ? most : std::clamp(context.platform.network.mtu_toward(peer), kMinRouteMtu, most);
 }
 
 Bytes MtuDiscovery::safe_size() const {

@@ -24,7 +24,10 @@ class MtuDiscovery {
     virtual PortIndex live_port() = 0;
   };
 
-  MtuDiscovery(Context& context, const Address& peer, Prober& prober);
+  /// The size that a session begins with. The route has a say only if `follows_route`, or if no MTU is stated.
+  static Bytes max_size_toward(Context& context, const Rail& peer, bool follows_route = false);
+
+  MtuDiscovery(Context& context, const Rail& peer, Prober& prober);
 
   /// The largest IP packet to send now. Once a probe of the current size has been lost, data uses a safe size until
   /// probing ends, or each round trip would lose another window.
@@ -59,7 +62,7 @@ class MtuDiscovery {
     int unanswered = 0;  // Probes that were lost together with their companion.
   };
 
-  Bytes query_max_size();
+  Bytes query_max_size() { return max_size_toward(context_, peer_, follows_route_); }
   Bytes safe_size() const;
   void start_probing(Goal goal, Bytes size);
   int packets_in_probe() const;
@@ -70,9 +73,9 @@ class MtuDiscovery {
   void stop_probing();
 
   Context& context_;
-  const Address peer_;
+  const Rail peer_;
   Prober& prober_;
-  bool follows_route_;
+  bool follows_route_ = false;
   Bytes max_size_;  // The upper limit from the settings and the route.
   Bytes current_;
   Bytes too_large_;  // The smallest size that the current search has found to be dropped.

@@ -14,6 +14,8 @@ constexpr int kTimingsPerReply = 16;
 // Each path probe that does not bring a port back into use doubles the wait for the next, up to this.
 constexpr Duration kMaxProbeInterval = std::chrono::seconds(1);
 constexpr int kProbesBeforeReplacement = 7;
+// More ports than this hardly spread a flow any better.
+constexpr size_t kEnoughPorts = 16;
 // A busy peer often answers later than a round trip, but seldom this late.
 constexpr Duration kReplaceAfterSilence = std::chrono::milliseconds(250);
 constexpr double kMaxFailedProbes = 11;
@@ -50,6 +52,12 @@ PathSet::PathSet(Context& context, const PathEstimate& estimate, PortIndex first
       last_answered_(first),
       control_(first) {
   on_reply(first);
+}
+
+void PathSet::restart(PortIndex port) {
+  for (Path& path : paths_) path = {.generation = path.generation};
+  recycled_.clear();
+  on_reply(port);
 }
 
 PathSet::Path& PathSet::path_at(PortIndex port) {
@@ -109,10 +117,16 @@ std::optional<PortIndex> PathSet::for_path_probe() {
   batches_until_probe_ = std::max(batches_until_probe_ - 1, 0);
   if (batches_until_probe_ > 0 || now < next_review_) return std::nullopt;
   std::optional<PortIndex> due;
-  int wanted = ports_.share();
+  const int share = ports_.bulk_share(counted_in_);
+  int wanted = std::max(share / rails_, std::min(share, PortTable::kMinPerFlow));
+  size_t dead = 0;
   for (ports_in_use_ = 0; ports_in_use_ < paths_.size() && wanted > 0; ++ports_in_use_) {
     const auto port = static_cast<PortIndex>(ports_in_use_);
-    if (const State state = state_of(port); state != State::silent && state != State::lossy) --wanted;
+    if (const State state = state_of(port); state == State::silent || state == State::lossy) {
+      ++dead;
+    } else {
+      --wanted;
+    }
     if (!due && probe_is_due(port)) due = port;
   }
   if (!due) {
@@ -121,7 +135,10 @@ std::optional<PortIndex> PathSet::for_path_probe() {
   }
   Path& path = path_at(*due);
   if (!is_usable(*due, kForever)) path.failed_probes = std::min(path.failed_probes + 1, kMaxFailedProbes);
-  if (path.failed_probes > kProbesBeforeReplacement && state_of(*due) == State::silent) ports_.replace_if_useless(*due);
+  // A silent port is all that can show the repair of its path, so it is kept while enough others work.
+  const bool has_too_few = ports_in_use_ - dead < std::min(kEnoughPorts, ports_in_use_ - ports_in_use_ / 4);
+  if (has_too_few && path.failed_probes > kProbesBeforeReplacement && state_of(*due) == State::silent)
+    ports_.replace_if_useless(*due);
   batches_until_probe_ = kBatchesPerProbe;
   return due;
 }
@@ -203,12 +220,12 @@ void PathSet::lower_shortest(Duration delay) {
   }
 }
 
-void PathSet::on_timing(const SentBatch& batch, Duration delay, Duration in_network) {
+void PathSet::on_timing(const SentBatch& batch, Duration delay, Duration in_network, bool is_own_reply) {
   Path& path = path_at(batch.port);
   path.unanswered_since = path.last_sent > batch.sent ? path.last_sent : kNever;
   follow_detour(path, delay, batch.is_path_probe);
   const Duration queue = delay - path.detour;
-  if (batch.port == last_answered_) {
+  if (is_own_reply && batch.port == last_answered_) {
     path.min_round_trip.add(in_network - batch.nic_wait - estimate_.min_round_trip, params_.least_delay_timings);
     if (state_of(batch.port) == State::good) control_ = batch.port;
   } else if (path.timings_left > 0) {

@@ -11,7 +11,7 @@
 
 namespace taketurns {
 
-/// Chooses the source port, and so the ECMP path, of each packet of one session.
+/// Chooses the source port, and so the ECMP path, of each packet on one of a session's rails.
 ///
 /// A port is reused when its batch has been acknowledged with a timing, unless that batch was slow. So fast paths carry
 /// more, and dead ones drop out. The flow keeps one window and one rate over all its paths, so more ports give it no
@@ -20,6 +20,11 @@ class PathSet {
  public:
   /// The handshake went through `first`.
   PathSet(Context& context, const PathEstimate& estimate, PortIndex first, uint64_t seed);
+
+  /// Forgets what an outage of the whole rail has taught it. A reply has come to `port`.
+  void restart(PortIndex port);
+  /// This many rails of the session leave by one NIC, and divide the flow's share of the ports.
+  void set_part(int rails) { rails_ = rails; }
 
   /// Chooses a port for bulk data. The flow will send for `time_left`, so a shorter detour does not delay its end.
   PortIndex for_data(Duration time_left);
@@ -42,8 +47,8 @@ class PathSet {
   void on_received(const SentPacket& packets);
   void on_lost(const SentPacket& packet);
   /// Takes a timing from the latest reply. `delay` is the batch's one-way delay above the minimum, and `in_network` is
-  /// its round trip without the ack delay.
-  void on_timing(const SentBatch& batch, Duration delay, Duration in_network);
+  /// its round trip without the ack delay. `is_own_reply` says that the reply came on this rail.
+  void on_timing(const SentBatch& batch, Duration delay, Duration in_network, bool is_own_reply);
 
   void describe(FlowStatistics& statistics) const;
 
@@ -105,6 +110,8 @@ class PathSet {
   Random random_;
   std::vector<Path> paths_;  // Indexed by port.
   size_t ports_in_use_ = 0;  // The flow uses ports below this index. It uses only one until it probes for more.
+  int rails_ = 1;
+  uint32_t counted_in_ = 0;  // See PortTable::bulk_share().
   Ring<PortIndex> recycled_;
   double mean_queue_ = 0;    // The mean queueing delay, in seconds.
   Duration max_shortest_{};  // No port with a detour has a higher `shortest`.

@@ -15,6 +15,8 @@ constexpr std::byte kOther{1};
 
 /// By then no copy of some news is still on its way.
 constexpr Duration kNewsLife = std::chrono::minutes(15);
+/// By then a peer has echoed the first probes of its other addresses.
+constexpr Duration kTimeToValidate = std::chrono::milliseconds(250);
 
 }  // namespace
 
@@ -29,12 +31,16 @@ PeerMonitor::PeerMonitor(Core& core, PeerId id, IsVacant is_vacant)
               .on_missed = std::bind_front(&PeerMonitor::review_soon, this),
               .on_replaced = [this](PeerId peer) { announce(peer_of(peer), Kind::replaced); }}),
       review_timer_(core, [this] { review_all(); }),
-      upkeep_timer_(core, [this] {
-        std::erase_if(peers_, [this](const auto& entry) {
-          return entry.second.interests.empty() && entry.second.news_came + kNewsLife < core_.awake();
-        });
-        redial_witnesses();
-        if (!peers_.empty()) upkeep_timer_.fire_by(core_.awake() + Witness::kRedialInterval);
+      upkeep_timer_(core,
+                    [this] {
+                      std::erase_if(peers_, [this](const auto& entry) {
+                        return entry.second.interests.empty() && entry.second.news_came + kNewsLife < core_.awake();
+                      });
+                      redial_witnesses();
+                      if (!peers_.empty()) upkeep_timer_.fire_by(core_.awake() + Witness::kRedialInterval);
+                    }),
+      rails_timer_(core, [this] {
+        for (const auto& [id, peer] : peers_) dial_rails(peer);
       }) {
   assert(id != 0);
 }
@@ -72,24 +78,39 @@ void PeerMonitor::on_witness_change() {
   }
 }
 
-void PeerMonitor::dial_witness(const Peer& peer) {
-  const auto any = [&](auto condition) {
-    return std::ranges::any_of(peer.interests, [&](const Interest& interest) {
-      return interest.owner->trusts_closed_ports_ && condition(interest);
-    });
-  };
-  const bool is_vital = any([](const Interest& interest) { return interest.watch == Watch::neighbour; });
-  const bool is_wanted = is_vital || any([](const Interest& interest) { return interest.wants_witness; });
-  if (!witness_ || !is_wanted || peer.card.witness.id == 0 || peer.news.kind >= Kind::ended) return;
+std::optional<Address> PeerMonitor::witness_address(const Peer& peer) const {
+  const bool is_wanted = std::ranges::any_of(peer.interests, [](const Interest& interest) {
+    return interest.owner->trusts_closed_ports_ && (interest.watch == Watch::neighbour || interest.wants_witness);
+  });
+  if (!witness_ || !is_wanted || peer.card.witness.id == 0 || peer.news.kind >= Kind::ended) return std::nullopt;
   const std::optional<PeerRoute> route = route_to(peer.card.id);
-  if (!route) return;
-  is_vital ? witness_->watch(peer.card.witness, route->address)
-           : witness_->watch_if_room(peer.card.witness, route->address);
+  return route ? std::optional(route->address) : std::nullopt;
+}
+
+void PeerMonitor::dial_witness(const Peer& peer) {
+  const std::optional<Address> address = witness_address(peer);
+  if (!address) return;
+  const bool is_vital = std::ranges::any_of(peer.interests, [](const Interest& interest) {
+    return interest.owner->trusts_closed_ports_ && interest.watch == Watch::neighbour;
+  });
+  is_vital ? witness_->watch(peer.card.witness, *address) : witness_->watch_if_room(peer.card.witness, *address);
+  if (core_.has_several_nics(*address) && !std::exchange(peers_.at(peer.card.id).has_rails, true)) {
+    dial_rails(peer);
+    rails_timer_.fire_by(core_.awake() + kTimeToValidate);
+  }
+}
+
+// The end of a process must show although a NIC has died before it.
+void PeerMonitor::dial_rails(const Peer& peer) {
+  const std::optional<Address> address = witness_address(peer);
+  if (address && core_.has_several_nics(*address))
+    witness_->watch_rails(peer.card.witness, core_.rails_toward(*address));
 }
 
 void PeerMonitor::redial_witnesses() {
   for (const auto& [id, peer] : peers_) {
     if (sight_of(peer.card) == Witness::Sight::none) dial_witness(peer);
+    dial_rails(peer);
   }
 }
 

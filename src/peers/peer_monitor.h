@@ -39,6 +39,8 @@ class PeerMonitor {
   /// Without these calls, only the witnesses of peers that miss a probe are looked at.
   void on_witness_change();
   Witness::Sight sight_of(const PeerCard& peer) const;
+  /// As Core::introduce().
+  void introduce(std::string_view peer) { core_.introduce(peer); }
   /// See Witness::make_room().
   void make_room();
   bool is_vacant(const Address& address, Duration silence) const;
@@ -76,6 +78,7 @@ class PeerMonitor {
     Time news_came = Time::min();
     Time refuted = Time::min();
     bool is_mourned = false;
+    bool has_rails = false;  // The witness has been told of them.
   };
 
   /// A subscriber's callback that is due.
@@ -100,7 +103,10 @@ class PeerMonitor {
   /// Returns whether the peer needs another review.
   bool review(Peer& peer, std::vector<Report>& reports);
   void update_probing(Peer& peer);
+  /// Returns the peer's address if a witness is wanted.
+  std::optional<Address> witness_address(const Peer& peer) const;
   void dial_witness(const Peer& peer);
+  void dial_rails(const Peer& peer);
   void redial_witnesses();
   bool has_ended(Peer& peer);
   bool has_left_this_host(Peer& peer);
@@ -127,6 +133,7 @@ class PeerMonitor {
   std::set<PeerId> in_review_;
   DeadlineTimer review_timer_;
   DeadlineTimer upkeep_timer_;
+  DeadlineTimer rails_timer_;
 };
 
 }  // namespace taketurns

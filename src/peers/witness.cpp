@@ -15,6 +15,7 @@
 #include "crypto/system_crypto.h"
 #include "os/background_thread.h"
 #include "os/descriptor.h"
+#include "sockets/route.h"
 #include "sockets/socket_address.h"
 
 namespace taketurns {
@@ -81,6 +82,7 @@ bool bind_to(const Descriptor& socket, Address address, int port) {
 
 Descriptor listen_near(const Address& address, const PortRange& ports) {
   Descriptor socket = open_socket(SocketAddress(address).family());
+  if (!socket && address.host == Address().host) return listen_near(Address::ipv4(0, address.port), ports);
   checked(socket.get(), "cannot open a TCP socket");
   set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
   if (!address.is_ipv4()) set_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
@@ -116,10 +118,22 @@ class TcpWitness : public Witness {
   void watch(const Card& card, const Address& host) override { dial_if_due(card, host, Need::vital); }
   void watch_if_room(const Card& card, const Address& host) override { dial_if_due(card, host, Need::spare); }
 
+  void watch_rails(const Card& card, const std::vector<NamedRail>& rails) override {
+    const std::lock_guard lock(mutex_);
+    for (const NamedRail& rail : rails) {
+      const auto is_it = [&](const Connection& each) { return each.peer.id == card.id && each.rail == rail; };
+      if (peers_[card.id].has_ended || !has_room_for(Need::rail) || std::ranges::any_of(connections_, is_it)) continue;
+      auto socket = connect_to(rail.peer.with_port(static_cast<uint16_t>(card.port)), Need::rail, rail.interface);
+      if (socket && *socket) connections_.push_back({std::move(*socket), Stage::dialling, card, Need::rail, {}, rail});
+    }
+    wake();
+  }
+
   Sight sight_of(const Card& card) const override {
     const std::lock_guard lock(mutex_);
     const auto peer = peers_.find(card.id);
     if (peer == peers_.end()) return Sight::none;
+    if (peer->second.has_ended && peer->second.has_rails) return Sight::ended;
     if (peer->second.connections > 0) return Sight::connected;
     return peer->second.has_ended ? Sight::ended : peer->second.connecting_until ? Sight::connecting : Sight::none;
   }
@@ -201,7 +215,7 @@ class TcpWitness : public Witness {
   }
 
  private:
-  enum class Need : uint64_t { vital, spare, words };
+  enum class Need : uint64_t { vital, spare, words, rail };
 
   struct Greeting {
     uint64_t to;
@@ -220,6 +234,7 @@ class TcpWitness : public Witness {
   struct Peer {
     int connections = 0;  // Those that are established.
     bool has_ended = false;
+    bool has_rails = false;  // Some of its connections may outlast it, because their NIC is dead.
     bool is_dialled = false;
     std::optional<Time> connecting_until;
     Time next_dial{};
@@ -246,13 +261,14 @@ class TcpWitness : public Witness {
     Card peer;
     Need need = Need::vital;
     std::optional<WordReader> reader;  // A line from the peer has one.
+    NamedRail rail{};
   };
   using Stage = Connection::Stage;
 
   void wake() const { ::eventfd_write(wake_.get(), 1); }
 
   bool has_room_for(Need need) const {
-    return need == Need::vital || connections_.size() < (need == Need::words ? room_ / 2 : room_);
+    return need == Need::vital || connections_.size() < (need >= Need::words ? room_ / 2 : room_);
   }
 
   Lines& lines_with(uint64_t id) {
@@ -297,14 +313,16 @@ class TcpWitness : public Witness {
 
   // A source port serves any number of peers, but not two connections to one. The listener's own is the last resort,
   // and no line may take it. Returns nothing if all are taken, and an empty descriptor after any other failure.
-  std::optional<Descriptor> connect_to(const Address& peer, Need need) {
+  std::optional<Descriptor> connect_to(const Address& peer, Need need, const std::string& interface = {}) {
     const SocketAddress address(peer);
     const Address any = peer.is_ipv4() ? Address::ipv4(0, 0) : Address();
     const int size = ports_.first != 0 ? ports_.last - ports_.first + 1 : 0;
-    for (int left = std::min(size, kMaxSourcePortTries); left >= (size > 0 && need == Need::words ? 1 : 0); --left) {
+    for (int left = std::min(size, kMaxSourcePortTries); left >= (size > 0 && need >= Need::words ? 1 : 0); --left) {
       Descriptor socket = open_socket(address.family());
       if (!socket) return Descriptor();
       limit_backoff(socket);
+      if (!interface.empty())
+        ::setsockopt(socket.get(), SOL_SOCKET, SO_BINDTODEVICE, interface.data(), interface.size());
       if (size > 0) {
         set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
         set_option(socket, SOL_SOCKET, SO_REUSEPORT, left == 0 ? 1 : 0);
@@ -404,6 +422,7 @@ class TcpWitness : public Witness {
       if (!read(connection, greeting) || greeting.to != card_.id || !has_room_for(greeting.need)) return;
       connection.peer.id = greeting.from;
       if (greeting.need == Need::words) return accept_line(connection);
+      if (greeting.need == Need::rail) accept_rail(connection);
       Peer& peer = peers_[greeting.from];
       if (write(connection, card_.proof)) establish(connection, peer);
       return;
@@ -417,8 +436,8 @@ class TcpWitness : public Witness {
       --peer.connections;
       peer.has_ended |= ::recv(connection.socket.get(), &byte, 1, 0) == 0;
     } else {
-      peer.is_dialled = false;
-      peer.connecting_until.reset();
+      peer.is_dialled &= connection.need == Need::rail;
+      if (!peer.is_dialled) peer.connecting_until.reset();
       if (reads_proof(connection)) return establish(connection, peer);
     }
     connection.stage = Stage::closed;
@@ -427,6 +446,16 @@ class TcpWitness : public Witness {
   static bool reads_proof(const Connection& connection) {
     uint64_t proof = 0;
     return connection.stage == Stage::awaits_proof && read(connection, proof) && proof == connection.peer.proof;
+  }
+
+  // On a subnet with several NICs, the route would send every connection's end by the first.
+  static void accept_rail(Connection& connection) {
+    connection.need = Need::rail;
+    SocketAddress peer;
+    if (::getpeername(connection.socket.get(), peer.get(), &peer.length) != 0) return;
+    const Address own = local_address(connection.socket.get());
+    if (const InterfaceIndex interface = interface_at(own); must_name_interface(to_address(peer.get()), own, interface))
+      set_option(connection.socket, SOL_SOCKET, SO_BINDTOIFINDEX, static_cast<int>(interface));
   }
 
   void accept_line(Connection& connection) {
@@ -476,6 +505,7 @@ class TcpWitness : public Witness {
     connection.stage = Stage::established;
     keep_alive(connection.socket);
     ++peer.connections;
+    peer.has_rails |= connection.need == Need::rail;
     peer.has_ended = false;
     has_changed_ = true;
   }

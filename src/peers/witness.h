@@ -6,7 +6,7 @@
 #include <set>
 
 #include "peers/last_words.h"
-#include "taketurns/address.h"
+#include "platform/rail.h"
 #include "taketurns/settings.h"
 #include "taketurns/units.h"
 
@@ -46,6 +46,8 @@ class Witness {
   virtual void watch(const Card& peer, const Address& host) = 0;
   /// The same, unless the connections of either process take a quarter of its descriptors already.
   virtual void watch_if_room(const Card& peer, const Address& host) { watch(peer, host); }
+  /// Keeps a further connection on each of these rails, as far as there is room. The end of any is the peer's.
+  virtual void watch_rails(const Card& /*peer*/, const std::vector<NamedRail>& /*rails*/) {}
   virtual Sight sight_of(const Card& peer) const = 0;
   /// The peer has been heard well after its connection ended. Forgets that end, and connects again.
   virtual void acquit(const Card& peer, const Address& host) = 0;

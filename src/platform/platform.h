@@ -15,6 +15,7 @@
 #include "control/controller.h"
 #include "platform/lanes.h"
 #include "platform/local_peers.h"
+#include "platform/rail.h"
 #include "taketurns/address.h"
 #include "taketurns/error.h"
 #include "taketurns/key_exchange.h"
@@ -46,7 +47,7 @@ struct TransmitQueue {
 class Transmitter {
  public:
   virtual ~Transmitter() = default;
-  virtual void prepare(PortIndex from, const Address& to, size_t length) = 0;
+  virtual void prepare(PortIndex from, const Rail& to, size_t length) = 0;
   /// Returns the lane's own buffer of kMaxBatchBytes.
   virtual std::byte* buffer(LaneIndex lane) = 0;
   /// As Network::transmit(), for that buffer. Sets `sent` just before the system call, and returns the time after it.
@@ -62,11 +63,11 @@ class Network {
   virtual std::span<std::byte> batch_buffer() = 0;
   /// Sends the start of that buffer as datagrams of `stride` bytes, of which the last may be shorter. What cannot be
   /// sent is dropped. Returns the time of sending, which may be later than the time that the core was given.
-  virtual Time transmit(PortIndex from, const Address& to, size_t length, size_t stride) = 0;
+  virtual Time transmit(PortIndex from, const Rail& to, size_t length, size_t stride) = 0;
   /// Marks all later datagrams with this DSCP, except for replies.
   virtual void set_dscp(int /*dscp*/) {}
   /// As transmit(), for one datagram from the listening port, marked with this DSCP.
-  virtual void transmit_reply(const Address& to, size_t length, int /*dscp*/) {
+  virtual void transmit_reply(const Rail& to, size_t length, int /*dscp*/) {
     transmit(kListeningPort, to, length, length);
   }
   /// How many ports the endpoint may have open at once, the listening one included. Each PortIndex is below it.
@@ -80,8 +81,14 @@ class Network {
   /// A platform with lanes must provide it.
   virtual std::unique_ptr<Transmitter> make_transmitter() { return nullptr; }
   /// These return the MTU and the NIC's rate on the route to `peer`. They are used where the Settings state none.
-  virtual Bytes mtu_toward(const Address& peer) = 0;
-  virtual Rate nic_rate_toward(const Address& peer) = 0;
+  virtual Bytes mtu_toward(const Rail& peer) = 0;
+  virtual Rate nic_rate_toward(const Rail& peer) = 0;
+  /// The NICs that the endpoint was given, whose number never changes. It is empty if the host chooses.
+  virtual std::span<const NicStatus> nics() const { return {}; }
+  /// Brings those up to date. Returns whether they, or the host's routes, may have changed.
+  virtual bool refresh_nics() { return false; }
+  /// It also gives a link-local address the zone of the rail's NIC.
+  virtual Reach reach_of(Rail& /*rail*/) { return Reach::direct; }
   /// Whether the last batch was refused for being beyond the MTU that mtu_toward() would now give.
   virtual bool exceeded_mtu() const { return false; }
   /// Starts Address::resolve_all() without blocking. The caller polls for the result, and may abandon it.

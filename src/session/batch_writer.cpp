@@ -40,39 +40,36 @@ class Layout {
 
 }  // namespace
 
-BatchWriter::BatchWriter(Context& context, const Address& peer, SessionId session, PacketKeys& sealer,
-                         LossRecovery& recovery, MtuDiscovery& mtu, FlowStatistics& totals)
+BatchWriter::BatchWriter(Context& context, SessionId session, PacketKeys& sealer, LossRecovery& recovery,
+                         FlowStatistics& totals)
     : context_(context),
       network_(context.platform.network),
-      peer_(peer),
       session_(session),
       sealer_(sealer),
       lane_keys_(sealer),
       recovery_(recovery),
-      mtu_(mtu),
       totals_(totals) {}
 
 BatchWriter::~BatchWriter() {
-  for (SendTask* task : tasks_) context_.send_tasks.retire(*task);
+  for (const auto& [task, mtu] : tasks_) context_.send_tasks.retire(*task);
 }
 
 BatchWriter::Sent BatchWriter::send(Route route, Outbox& outbox, Bytes budget, bool may_use_lanes,
                                     const AsksForAck& asks_for_ack) {
-  const PortIndex port = route.port;
   SendQueue& queue = outbox.queue();
-  const size_t framing = network_overhead(peer_);
-  const size_t largest = std::min(static_cast<size_t>(mtu_.current().count()) - framing, kMaxBatchBytes);
+  const size_t framing = network_overhead(route.rail);
+  const size_t largest = std::min(static_cast<size_t>(route.mtu.current().count()) - framing, kMaxBatchBytes);
   const size_t stride = kDataOverhead + outbox.usable(largest - kDataOverhead);
   std::optional<Fragment> next = outbox.peek(stride - kDataOverhead);
   const auto allowed = static_cast<size_t>(budget.count());
   const size_t datagrams = std::min({allowed / (stride + framing), kMaxBatchDatagrams, kMaxBatchBytes / stride});
   const size_t limit =
       datagrams > 0 ? datagrams * stride : std::max(allowed, next->length + kDataOverhead + framing) - framing;
-  const bool uses_gso = mtu_.uses_gso();
+  const bool uses_gso = route.mtu.uses_gso();
   const size_t expected = std::min(limit, queue.bytes_from(*next));
   Lanes* const lanes = uses_gso && may_use_lanes ? context_.platform.lanes : nullptr;
   SendTask* const task =
-      lanes != nullptr && lanes->wants(Bytes(expected)) ? &begin_task(queue.digest_parts()) : nullptr;
+      lanes != nullptr && lanes->wants(Bytes(expected)) ? &begin_task(queue.digest_parts(), route.mtu) : nullptr;
   std::byte* const out = network_.batch_buffer().data();
 
   Layout layout(stride, limit);
@@ -105,22 +102,22 @@ BatchWriter::Sent BatchWriter::send(Route route, Outbox& outbox, Bytes budget, b
                                .takes_detour = route.is_detour});
   }
 
-  if (!uses_gso) return {transmit_singly(port, layout.length(), stride), Bytes(on_wire)};
+  if (!uses_gso) return {transmit_singly(route, layout.length(), stride), Bytes(on_wire)};
   if (task != nullptr) {
-    task->submit(port, peer_, layout.length(), stride);
+    task->submit(route.port, route.rail, layout.length(), stride);
     return {context_.clock.now(), Bytes(on_wire), true};
   }
-  return {network_.transmit(port, peer_, layout.length(), stride), Bytes(on_wire)};
+  return {network_.transmit(route.port, route.rail, layout.length(), stride), Bytes(on_wire)};
 }
 
 // Returns the send time of the last datagram, because that is the one whose arrival the responder times.
-Time BatchWriter::transmit_singly(PortIndex port, size_t length, size_t stride) {
+Time BatchWriter::transmit_singly(const Route& route, size_t length, size_t stride) {
   std::byte* const batch = network_.batch_buffer().data();
   Time sent;
   for (size_t start = 0; start < length; start += stride) {
     const size_t size = std::min(stride, length - start);
     std::memmove(batch, batch + start, size);
-    sent = network_.transmit(port, peer_, size, size);
+    sent = network_.transmit(route.port, route.rail, size, size);
     if (network_.exceeded_mtu()) break;
   }
   return sent;
@@ -137,19 +134,19 @@ PlannedPacket BatchWriter::plan(Outbox& outbox, const Fragment& fragment, uint8_
       number, {header, outbox.binding().number, fragment.message}, message.subspan(fragment.offset, fragment.length)};
 }
 
-SendTask& BatchWriter::begin_task(DigestParts& digest) {
+SendTask& BatchWriter::begin_task(DigestParts& digest, MtuDiscovery& mtu) {
   Lanes& lanes = *context_.platform.lanes;
   lane_keys_.ready_for(lanes);
   tasks_.reserve(std::bit_ceil(tasks_.size() + 1));
   SendTask& task =
       context_.send_tasks.take([&] { return std::make_unique<SendTask>(lanes, network_.make_transmitter()); });
-  tasks_.push_back(&task);
+  tasks_.push_back({&task, &mtu});
   task.begin(*this, lane_keys_, digest);
   return task;
 }
 
 void BatchWriter::note_departures() {
-  for (const SendTask* task : tasks_) {
+  for (const auto& [task, mtu] : tasks_) {
     if (const std::optional<Time> sent = task->sent()) {
       recovery_.on_leaving(task->first_number(), task->last_number(), *sent);
     }
@@ -161,9 +158,11 @@ void BatchWriter::on_finished(SendTask& task) {
   const Time now = context_.clock.now();
   const std::optional<Time> sent = task.sent();
   recovery_.on_left(task.first_number(), task.last_number(), sent.value_or(now), sent ? task.left() : now);
-  std::erase(tasks_, &task);
+  const auto entry = std::ranges::find(tasks_, &task, &InLane::task);
+  MtuDiscovery& mtu = *entry->mtu;
+  tasks_.erase(entry);
   context_.send_tasks.retire(task);
-  mtu_.on_sent();
+  mtu.on_sent();
 }
 
 }  // namespace taketurns

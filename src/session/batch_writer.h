@@ -18,6 +18,8 @@ class BatchWriter final : private SendTask::Owner {
   /// Says whether a batch should be acknowledged at once, from its size on the wire and whether more data waits.
   using AsksForAck = std::function<bool(Bytes batch, bool has_more)>;
   struct Route {
+    const Rail& rail;
+    MtuDiscovery& mtu;  ///< It must outlast the writer.
     PortIndex port = kListeningPort;
     bool is_detour = false;
   };
@@ -27,8 +29,7 @@ class BatchWriter final : private SendTask::Owner {
     bool is_in_lane = false;  ///< A lane has yet to send the batch, so `time` is provisional.
   };
 
-  BatchWriter(Context& context, const Address& peer, SessionId session, PacketKeys& sealer, LossRecovery& recovery,
-              MtuDiscovery& mtu, FlowStatistics& totals);
+  BatchWriter(Context& context, SessionId session, PacketKeys& sealer, LossRecovery& recovery, FlowStatistics& totals);
   BatchWriter(const BatchWriter&) = delete;
   ~BatchWriter() override;
 
@@ -39,21 +40,24 @@ class BatchWriter final : private SendTask::Owner {
   void note_departures();
 
  private:
-  SendTask& begin_task(DigestParts& digest);
+  struct InLane {
+    SendTask* task;
+    MtuDiscovery* mtu;
+  };
+
+  SendTask& begin_task(DigestParts& digest, MtuDiscovery& mtu);
   PlannedPacket plan(Outbox& outbox, const Fragment& fragment, uint8_t flags) const;
   void on_finished(SendTask& task) override;
-  Time transmit_singly(PortIndex port, size_t length, size_t stride);
+  Time transmit_singly(const Route& route, size_t length, size_t stride);
 
   Context& context_;
   Network& network_;
-  const Address peer_;
   const SessionId session_;
   PacketKeys& sealer_;
   LaneKeys lane_keys_;
   LossRecovery& recovery_;
-  MtuDiscovery& mtu_;
   FlowStatistics& totals_;
-  std::vector<SendTask*> tasks_;
+  std::vector<InLane> tasks_;
 };
 
 }  // namespace taketurns

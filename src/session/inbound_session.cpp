@@ -1,6 +1,7 @@
 #include "session/inbound_session.h"
 
 #include "stream/inbox.h"
+#include "wire/address_list.h"
 
 namespace taketurns {
 namespace {
@@ -11,6 +12,7 @@ constexpr Duration kSessionLife = 10s;
 static_assert(kSessionLife > Handshake::kCookieLife);
 constexpr Duration kClosedSessionLife = 1s;  // A closed session still accepts the packets that its Close overtook.
 constexpr Duration kReorderingMemory = 1s;
+constexpr Duration kAddressInterval = 1s;
 // A grant is repeated, with backoff, until the initiator is heard. After that, the initiator's heartbeat fetches it.
 constexpr Duration kFirstGrantInterval = 4ms;
 constexpr Duration kMaxGrantInterval = 100ms;
@@ -22,7 +24,7 @@ Window window_of(Bytes share) {
 
 }  // namespace
 
-InboundSession::InboundSession(Context& context, WindowAllocator& windows, const Address& peer,
+InboundSession::InboundSession(Context& context, WindowAllocator& windows, const Rail& peer,
                                const HandshakePacket& welcome, const Secret& secret, std::function<void()> on_expired)
     : InboxTable(context, peer),
       share_(windows, [this] { send_grant(kFirstGrantInterval); }),
@@ -45,7 +47,7 @@ InboundSession::~InboundSession() {
   while (!openings_.empty()) context_.open_tasks.retire(*openings_.pop_front());
 }
 
-bool InboundSession::on_packet(const Address& from, ByteSpan packet, Time arrived, const BatchLoan& loan) {
+bool InboundSession::on_packet(const Rail& from, ByteSpan packet, Time arrived, const BatchLoan& loan) {
   const auto header = read_header<PacketHeader>(packet);
   const PacketNumber number = acks_.seen().number_of(header);
   if (acks_.seen().has(number) || std::ranges::count(waiting_requests_, number) > 0) return false;
@@ -59,10 +61,10 @@ bool InboundSession::on_packet(const Address& from, ByteSpan packet, Time arrive
 
 // Replies go to the port that was last heard, so each of the initiator's ports selects both a forward and a reverse
 // path. Only the highest-numbered packet can move the session to another host, as a relay may do.
-void InboundSession::note_arrival(const Address& from, PacketNumber number) {
+void InboundSession::note_arrival(const Rail& from, PacketNumber number) {
   const PacketNumber expected = acks_.seen().next();
-  if (from.host != reply_to_.host && number >= expected) peer_ = from;
-  if (from.host == peer_.host) reply_to_ = from;
+  if (from.host != reply_to_.host && number >= expected && !has_rails_) peer_ = from.peer();
+  if (from.host == reply_to_.host || number >= expected) reply_to_ = from;
   // If the path has not reordered packets lately, a gap means loss, which is reported at once.
   if (number < expected) reorders_until_ = context_.clock.now() + kReorderingMemory;
   if (number > expected && context_.clock.now() >= reorders_until_) reply_.set_now();
@@ -70,7 +72,7 @@ void InboundSession::note_arrival(const Address& from, PacketNumber number) {
   acks_.add(number);
 }
 
-bool InboundSession::on_data(const Address& from, PacketNumber number, ByteSpan packet, Time arrived,
+bool InboundSession::on_data(const Rail& from, PacketNumber number, ByteSpan packet, Time arrived,
                              const BatchLoan& loan) {
   if (packet.size() < kDataOverhead || packet.size() > kMaxBatchBytes) return false;
   const auto header = read_header<DataHeader>(packet);
@@ -105,7 +107,7 @@ bool InboundSession::on_data(const Address& from, PacketNumber number, ByteSpan 
   return true;
 }
 
-bool InboundSession::on_request(const Address& from, PacketNumber number, ByteSpan packet, Time arrived) {
+bool InboundSession::on_request(const Rail& from, PacketNumber number, ByteSpan packet, Time arrived) {
   const std::optional<ByteSpan> frames = opener_.open_frames(number, packet, context_.frames_in);
   if (!frames) return false;
   Decoder input(*frames);
@@ -113,12 +115,16 @@ bool InboundSession::on_request(const Address& from, PacketNumber number, ByteSp
   bool has_frame = read_tlv(input, frame);
   const bool is_path_probe = has_frame && std::holds_alternative<PathProbe>(frame);
   if (!openings_.empty()) waiting_requests_.push_back(number);
-  acknowledge_in_order(from, arrived, {number, is_path_probe ? Arrival::Kind::path_probe : Arrival::Kind::request});
+  const uint64_t token = is_path_probe ? std::get<PathProbe>(frame).token : 0;
+  has_rails_ |= token != 0;
+  acknowledge_in_order(
+      from, arrived,
+      {.number = number, .kind = is_path_probe ? Arrival::Kind::path_probe : Arrival::Kind::request, .token = token});
   for (; has_frame && !is_path_probe; has_frame = read_tlv(input, frame)) on_frame(frame);
   return true;
 }
 
-OpenTask& InboundSession::gathering(const Address& from, Time arrived) {
+OpenTask& InboundSession::gathering(const Rail& from, Time arrived) {
   if (!openings_.empty() && openings_.back()->is_gathering()) return *openings_.back();
   Lanes& lanes = *context_.platform.lanes;
   lane_keys_.ready_for(lanes);
@@ -162,14 +168,15 @@ void InboundSession::take_in(const OpenTask& task) {
   }
 }
 
-void InboundSession::acknowledge_in_order(const Address& from, Time arrived, const Arrival& packet) {
+void InboundSession::acknowledge_in_order(const Rail& from, Time arrived, const Arrival& packet) {
   openings_.empty() ? acknowledge(from, arrived, packet) : gathering(from, arrived).add(packet);
 }
 
-void InboundSession::acknowledge(const Address& from, Time arrived, const Arrival& packet) {
+void InboundSession::acknowledge(const Rail& from, Time arrived, const Arrival& packet) {
   last_heard_ = context_.clock.awake();
   if (packet.kind == Arrival::Kind::path_probe) {
     FrameWriter reply;
+    if (packet.token != 0) reply.add(PathEcho{packet.token});
     reply.add(acks_.add_path_probe(packet.number, arrived, context_.clock.now()));
     return transmit(reply.bytes(), from);
   }
@@ -216,19 +223,24 @@ void InboundSession::append_session_frames() {
   if (acks_.ack_owed()) {
     if (const auto report = context_.bursts.progress_report(now)) append(JobProgressReport{*report});
     if (share_.overflows() != 0) append(Overflows{share_.overflows()});
+    if (!context_.nics.addresses().empty() && now >= list_addresses_at_) {
+      list_addresses_at_ = now + kAddressInterval;
+      append(Addresses{encode_addresses(context_.nics.addresses(), Addresses::kMaxSize)});
+    }
     acks_.take_acks(now, [this](const Ack& ack) { append(ack); });
   }
 }
 
-void InboundSession::transmit(ByteSpan frames, const Address& to) {
+void InboundSession::transmit(ByteSpan frames, const Rail& to) {
   Network& network = context_.platform.network;
   const size_t size =
       sealer_.seal_frames(welcome_.header.initiator_session, next_reply_++, frames, network.batch_buffer());
   network.transmit_reply(to, size, context_.settings.ack_dscp);
+  const Bytes on_wire(size + network_overhead(to));
+  context_.nics.on_sent(to.nic, on_wire);
   // In a ring, replies share the NIC with this end's own data.
-  if (const Rate rate = context_.settings.nic_rate; rate > Rate()) {
-    context_.nic.on_sent(Bytes(size + network_overhead(peer_)) / rate, context_.clock.now());
-  }
+  const Rate rate = context_.settings.nic_rate > Rate() ? context_.settings.nic_rate : context_.nics.rate(to.nic);
+  if (rate > Rate()) context_.nic.on_sent({to.nic, rate, rate}, on_wire, context_.clock.now());
 }
 
 void InboundSession::check_expiry() {

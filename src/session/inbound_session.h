@@ -12,7 +12,7 @@ namespace taketurns {
 class InboundSession final : public InboxTable, private OpenTask::Owner {
  public:
   /// `on_expired` is called when the initiator has long been silent, and should destroy the session.
-  InboundSession(Context& context, WindowAllocator& windows, const Address& peer, const HandshakePacket& welcome,
+  InboundSession(Context& context, WindowAllocator& windows, const Rail& peer, const HandshakePacket& welcome,
                  const Secret& secret, std::function<void()> on_expired);
   ~InboundSession() override;
 
@@ -20,7 +20,7 @@ class InboundSession final : public InboxTable, private OpenTask::Owner {
   SessionId id() const { return welcome_.header.responder_session; }
 
   /// Returns false if the packet is known to be malformed, forged or replayed.
-  bool on_packet(const Address& from, ByteSpan packet, Time arrived, const BatchLoan& loan);
+  bool on_packet(const Rail& from, ByteSpan packet, Time arrived, const BatchLoan& loan);
   /// Call this after the last packet of a received batch.
   void end_batch() {
     if (!openings_.empty()) submit_gathered();
@@ -28,20 +28,20 @@ class InboundSession final : public InboxTable, private OpenTask::Owner {
 
  private:
   void send_grant(Duration repeat_after);
-  void note_arrival(const Address& from, PacketNumber number);
-  bool on_data(const Address& from, PacketNumber number, ByteSpan packet, Time arrived, const BatchLoan& loan);
-  bool on_request(const Address& from, PacketNumber number, ByteSpan packet, Time arrived);
+  void note_arrival(const Rail& from, PacketNumber number);
+  bool on_data(const Rail& from, PacketNumber number, ByteSpan packet, Time arrived, const BatchLoan& loan);
+  bool on_request(const Rail& from, PacketNumber number, ByteSpan packet, Time arrived);
   /// Returns the task that collects this batch's packets, and starts one if there is none.
-  OpenTask& gathering(const Address& from, Time arrived);
+  OpenTask& gathering(const Rail& from, Time arrived);
   void submit_gathered();
   void on_opened() override;
   void take_in(const OpenTask& task);
-  void acknowledge_in_order(const Address& from, Time arrived, const Arrival& packet);
-  void acknowledge(const Address& from, Time arrived, const Arrival& packet);
+  void acknowledge_in_order(const Rail& from, Time arrived, const Arrival& packet);
+  void acknowledge(const Rail& from, Time arrived, const Arrival& packet);
   void on_frame(const Frame& frame);
   void append_session_frames() override;
   void transmit_reply(ByteSpan frames) override { transmit(frames, reply_to_); }
-  void transmit(ByteSpan frames, const Address& to);
+  void transmit(ByteSpan frames, const Rail& to);
   void check_expiry();
   void earn_polling(Bytes received);
 
@@ -49,7 +49,9 @@ class InboundSession final : public InboxTable, private OpenTask::Owner {
   bool window_owed_ = false;
   Duration grant_interval_{};
   Time reorders_until_ = Time::min();
-  Address reply_to_;
+  Rail reply_to_;
+  bool has_rails_ = false;  // The initiator sends from several addresses at once.
+  Time list_addresses_at_ = Time::min();
   HandshakePacket welcome_;
   PacketKeys opener_;
   PacketKeys sealer_;

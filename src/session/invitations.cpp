@@ -35,10 +35,11 @@ void Invitations::invite(const Address& peer, std::string_view stream, OutboundF
   invited.last = now;
   if (!has_turn(invited, !stream.empty(), now)) return;
   const Nonce token = stream.empty() ? Nonce{} : context_.handshake.token_for(stream);
-  send(kind::kInvitation, kListeningPort, to, token);
+  const Rail rail = flow != nullptr ? flow->working_rail().value_or(to) : to;
+  send(kind::kInvitation, kListeningPort, rail, token);
   if (now - invited.since < kQueryAfter) return;
   const PortIndex working = (flow != nullptr ? flow->working_port() : other_port()).value_or(kListeningPort);
-  if (working != kListeningPort) send(kind::kPortQuery, working, to, token);
+  if (working != kListeningPort) send(kind::kPortQuery, working, rail, token);
 }
 
 // Streams ask in the same order in every round, so those that are named are drawn by lot.
@@ -70,7 +71,7 @@ bool Invitations::on_packet(const Address& from, PortIndex port, ByteSpan packet
   return true;
 }
 
-void Invitations::send(uint8_t kind, PortIndex from, const Address& to, const Nonce& token, uint16_t offered_port) {
+void Invitations::send(uint8_t kind, PortIndex from, const Rail& to, const Nonce& token, uint16_t offered_port) {
   context_.ports.on_sent(from);
   context_.handshake.send(from, to,
                           {.header = {.kind = kind, .initiator_session = offered_port, .token = token},

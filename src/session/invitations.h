@@ -37,7 +37,7 @@ class Invitations {
   };
 
   bool has_turn(Invited& invited, bool names_stream, Time now);
-  void send(uint8_t kind, PortIndex from, const Address& to, const Nonce& token, uint16_t offered_port = 0);
+  void send(uint8_t kind, PortIndex from, const Rail& to, const Nonce& token, uint16_t offered_port = 0);
   /// One of the source ports, and another in each round in case its path is dead too.
   std::optional<PortIndex> other_port(int per_round = 1, int index = 0) const;
   /// The sender that the token stands for, if that has never been answered.

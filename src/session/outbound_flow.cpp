@@ -7,6 +7,7 @@
 #include "base/despite_exceptions.h"
 #include "base/wildcard.h"
 #include "stream/outbox.h"
+#include "wire/address_list.h"
 
 namespace taketurns {
 namespace {
@@ -117,12 +118,14 @@ void OutboundFlow::connect() {
     return connect_timer_.set(context_.clock.now() + kReconnectAfter);
   }
   if (local_.on_unanswered(*destination_.address())) return;
+  const bool is_repeat = hello_schedule_.is_under_way();
   HelloSchedule::Attempt attempt = hello_schedule_.next(context_.clock.now(), session_token_ != Nonce{});
   if (!attempt.other_port && hello_schedule_.has_backed_off())
     attempt.other_port = context_.ports.spare_toward(*destination_.address());
   if (attempt.uses_listening_port) send_hello();
   if (attempt.other_port) send_hello(*attempt.other_port);
   greet_fallback(attempt);
+  if (is_repeat) greet_other_rails(attempt);
   connect_timer_.set(context_.clock.now() + attempt.wait);
 }
 
@@ -135,8 +138,21 @@ void OutboundFlow::greet_fallback(const HelloSchedule::Attempt& attempt) {
   hello.header.initiator_nonce = *fallback_nonce_;
   hello.header.replaces = peer() == fallback ? session_token_ : Nonce{};
   hello.header.token = {};
-  if (attempt.uses_listening_port) handshake().send(kListeningPort, *fallback, hello);
-  if (attempt.other_port) handshake().send(*attempt.other_port, *fallback, hello);
+  greet(*fallback, hello, attempt);
+}
+
+void OutboundFlow::greet_other_rails(const HelloSchedule::Attempt& attempt) {
+  for (const auto& [rail, nonce] : hello_rails_.next(*destination_.address())) {
+    HandshakePacket hello = hello_;
+    hello.header.initiator_nonce = nonce;
+    hello.header.token = {};
+    greet(rail, hello, attempt);
+  }
+}
+
+void OutboundFlow::greet(const Rail& rail, const HandshakePacket& hello, const HelloSchedule::Attempt& attempt) {
+  if (attempt.uses_listening_port) handshake().send(kListeningPort, rail, hello);
+  if (attempt.other_port) handshake().send(*attempt.other_port, rail, hello);
 }
 
 bool OutboundFlow::name_vouches(Time opened, Duration patience) {
@@ -200,16 +216,18 @@ void OutboundFlow::on_destination_moved() {
   ours.initiator_nonce = context_.handshake.fresh_nonce();
   ours.token = {};
   ours.replaces = peer() == destination_.address() ? session_token_ : Nonce{};
+  hello_rails_.forget();
+  hello_rail_.reset();
   local_.stop();
   connect_timer_.set_now();
 }
 
 void OutboundFlow::send_hello(PortIndex port) {
   context_.ports.on_sent(port);
-  handshake().send(port, *destination_.address(), hello_);
+  handshake().send(port, hello_rail_.value_or(*destination_.address()), hello_);
 }
 
-bool OutboundFlow::on_handshake(PortIndex port, const HandshakePacket& reply, ByteSpan bytes) {
+bool OutboundFlow::on_handshake(const Rail& from, PortIndex port, const HandshakePacket& reply, ByteSpan bytes) {
   const HandshakeHeader& theirs = reply.header;
   HandshakeHeader& ours = hello_.header;
   if (theirs.initiator_nonce == fallback_nonce_) {
@@ -217,7 +235,14 @@ bool OutboundFlow::on_handshake(PortIndex port, const HandshakePacket& reply, By
     destination_.return_to_fallback();
     return true;
   }
-  if (theirs.initiator_nonce != ours.initiator_nonce) return false;
+  if (theirs.initiator_nonce != ours.initiator_nonce) {
+    const std::optional<Address>& dialled = destination_.address();
+    const std::optional<Rail> rail = dialled ? hello_rails_.answered_by(reply, *dialled) : std::nullopt;
+    if (!rail) return false;
+    hello_rail_ = rail;
+    ours.initiator_nonce = theirs.initiator_nonce;
+  }
+  hello_rails_.forget();
   if (theirs.version != kWireVersion) {
     on_other_version(theirs.version);
   } else if (theirs.kind == kind::kChallenge) {
@@ -239,7 +264,10 @@ bool OutboundFlow::on_handshake(PortIndex port, const HandshakePacket& reply, By
     session_ = nullptr;
     local_.reset();
     burst_part_.receiver = reply.responder;
-    udp_.emplace(context_, port, *destination_.address(), reply, *secret, outboxes_, burst_part_, totals_);
+    const Address& dialled = *destination_.address();
+    context_.peers.on_listed(dialled, decode_addresses(reply.addresses, dialled.port));
+    udp_.emplace(context_, dialled, hello_rail_.value_or(Rail(dialled, from.nic)), port, reply, *secret, outboxes_,
+                 burst_part_, totals_);
     begin(*udp_, FlowTransport::udp, theirs.token, reply.responder);
   }
   return true;
@@ -266,6 +294,8 @@ void OutboundFlow::begin(FlowSession& session, FlowTransport transport, const No
   ours.initiator_nonce = context_.handshake.fresh_nonce();
   ours.replaces = session_token_ = token;
   ours.token = {};
+  hello_rails_.forget();
+  hello_rail_.reset();
   requests_.clear();
   hello_schedule_.reset();
   if (std::exchange(responder_, responder) != responder) destination_.on_new_responder();
@@ -289,8 +319,8 @@ void OutboundFlow::on_other_version(int version) {
   });
 }
 
-bool OutboundFlow::on_reply(PortIndex port, ByteSpan packet, Time arrived) {
-  const std::optional<ByteSpan> frames = udp_ ? udp_->open_reply(port, packet) : std::nullopt;
+bool OutboundFlow::on_reply(const Rail& from, PortIndex port, ByteSpan packet, Time arrived) {
+  const std::optional<ByteSpan> frames = udp_ ? udp_->open_reply(from, port, packet) : std::nullopt;
   if (frames) on_replied(*frames, arrived);
   return frames.has_value();
 }
@@ -304,6 +334,10 @@ void OutboundFlow::on_replied(ByteSpan frames, Time arrived) {
       if (udp_) udp_->on_window(*window);
     } else if (const auto* overflows = std::get_if<Overflows>(&frame)) {
       if (udp_) udp_->on_overflows(*overflows);
+    } else if (const auto* echo = std::get_if<PathEcho>(&frame)) {
+      if (udp_) udp_->on_echo(*echo);
+    } else if (const auto* addresses = std::get_if<Addresses>(&frame)) {
+      if (udp_) udp_->on_addresses(*addresses);
     } else if (const auto* report = std::get_if<JobProgressReport>(&frame)) {
       context_.bursts.on_report(this, report->least_by_hop, context_.clock.now());
     } else if (const auto* note = std::get_if<Note>(&frame)) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "path/destination.h"
+#include "path/hello_rails.h"
 #include "path/hello_schedule.h"
 #include "session/flow_monitor.h"
 #include "session/local_connector.h"
@@ -43,8 +44,8 @@ class OutboundFlow final : public StreamFlow {
   std::optional<std::string_view> broken_invariant() const;
 
   /// These return false if the packet is malformed, forged or replayed.
-  bool on_handshake(PortIndex port, const HandshakePacket& reply, ByteSpan bytes);
-  bool on_reply(PortIndex port, ByteSpan packet, Time arrived);
+  bool on_handshake(const Rail& from, PortIndex port, const HandshakePacket& reply, ByteSpan bytes);
+  bool on_reply(const Rail& from, PortIndex port, ByteSpan packet, Time arrived);
 
   void on_invitation(const Address& from) override;
   /// The peer lives, so further ports are tried soon. Returns false if this has just been said.
@@ -53,6 +54,10 @@ class OutboundFlow final : public StreamFlow {
   void try_port(PortIndex port);
   /// The port that carries the session's frames. It is empty without a session over UDP.
   std::optional<PortIndex> working_port() { return udp_ ? std::optional(udp_->working_port()) : std::nullopt; }
+  /// The same for its rail.
+  std::optional<Rail> working_rail() const { return udp_ ? std::optional(udp_->working_rail()) : std::nullopt; }
+  /// As RailSet::validate().
+  std::vector<Rail> validate_rails() { return udp_ ? udp_->validate_rails() : std::vector<Rail>(); }
 
   /// As Core::send_note(). Replies are reported as coming from `asked`.
   void send_note(const Address& asked, ByteSpan note);
@@ -79,6 +84,8 @@ class OutboundFlow final : public StreamFlow {
   void connect();
   bool name_vouches(Time opened, Duration patience);
   void greet_fallback(const HelloSchedule::Attempt& attempt);
+  void greet_other_rails(const HelloSchedule::Attempt& attempt);
+  void greet(const Rail& rail, const HandshakePacket& hello, const HelloSchedule::Attempt& attempt);
   void on_destination_moved();
   void on_other_version(int version);
   void on_local_session_changed(LocalOutbound* session);
@@ -108,6 +115,8 @@ class OutboundFlow final : public StreamFlow {
   Time next_review_;                // When to check again whether any stream has an Answer.
   const uint32_t heartbeat_phase_;  // A random fraction of 2^32 that spreads the heartbeats of different flows.
   HelloSchedule hello_schedule_;
+  HelloRails hello_rails_{context_};
+  std::optional<Rail> hello_rail_;  // The handshake goes on here, since this rail has answered first.
   Timer connect_timer_;
   std::function<void()> on_unused_;
   Timer unused_;

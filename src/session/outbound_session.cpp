@@ -3,6 +3,7 @@
 #include <cassert>
 
 #include "stream/outbox.h"
+#include "wire/address_list.h"
 
 namespace taketurns {
 namespace {
@@ -17,16 +18,11 @@ constexpr Duration kMaxWaitBeforePathProbes = std::chrono::milliseconds(200);
 // Bulk data stops after this much silence, since retransmitting to a dead peer would only crowd out probes and Hellos.
 constexpr Duration kSilenceThatStopsData = std::chrono::milliseconds(500);
 
-template <class Quantity>
-Quantity chosen_or(Quantity chosen, auto ask) {
-  return chosen > Quantity() ? chosen : ask();
-}
-
 }  // namespace
 
-OutboundSession::OutboundSession(Context& context, PortIndex port, const Address& peer, const HandshakePacket& welcome,
-                                 const Secret& secret, OutboxTable& outboxes, const BurstPart& part,
-                                 FlowStatistics& totals)
+OutboundSession::OutboundSession(Context& context, const Address& peer, const Rail& rail, PortIndex port,
+                                 const HandshakePacket& welcome, const Secret& secret, OutboxTable& outboxes,
+                                 const BurstPart& part, FlowStatistics& totals)
     : context_(context),
       peer_(peer),
       outboxes_(outboxes),
@@ -36,19 +32,16 @@ OutboundSession::OutboundSession(Context& context, PortIndex port, const Address
       sealer_(context.platform.crypto, secret, kind::kRequest),
       opener_(context.platform.crypto, secret, kind::kReply),
       recovery_(*this),
-      writer_(context, peer, responder_session_, sealer_, recovery_, mtu_, totals),
-      mtu_(context, peer, *this),
-      control_(context,
-               chosen_or(context.settings.nic_rate, [&] { return context.platform.network.nic_rate_toward(peer); }),
-               mtu_.current(), routers_, part),
+      control_(context, RailSet::rate_of(context, rail), MtuDiscovery::max_size_toward(context, rail), routers_, part),
       probes_(context.clock, control_.path(), context.settings.queue_budget),
-      paths_(context, control_.path().estimate(), port, read_header<uint64_t>(welcome.header.token)),
+      rails_(context, *this, control_.path().estimate(), peer, rail, port, read_header<uint64_t>(welcome.header.token)),
+      writer_(context, responder_session_, sealer_, recovery_, totals),
       timer_(context.clock, [this] { on_timer(); }),
       base_rtt_timer_(context.clock, [this] { send_base_rtt_probe(); }) {}
 
 OutboundSession::~OutboundSession() { context_.nic.withdraw(*this); }
 
-std::optional<ByteSpan> OutboundSession::open_reply(PortIndex port, ByteSpan packet) {
+std::optional<ByteSpan> OutboundSession::open_reply(const Rail& from, PortIndex port, ByteSpan packet) {
   PacketNumber number = replies_.number_of(read_header<PacketHeader>(packet));
   std::optional<ByteSpan> frames =
       replies_.has(number) ? std::nullopt : opener_.open_frames(number, packet, context_.frames_in);
@@ -62,7 +55,7 @@ std::optional<ByteSpan> OutboundSession::open_reply(PortIndex port, ByteSpan pac
   wraps_tried_ = 0;
   replies_.add(number);
   latest_reply_ = number;
-  paths_.on_reply(port);
+  rails_.on_reply(from, port);
   return frames;
 }
 
@@ -84,12 +77,20 @@ void OutboundSession::on_overflows(const Overflows& overflows) {
   if (std::exchange(overflows_, overflows.count) != overflows.count) control_.on_receiver_overflow();
 }
 
+void OutboundSession::on_addresses(const Addresses& addresses) {
+  if (latest_reply_ < addresses_reply_) return;
+  addresses_reply_ = latest_reply_;
+  const AddressList list = decode_addresses(addresses.list, peer_.port);
+  context_.peers.on_listed(peer_, list);
+  rails_.set_addresses(list);
+}
+
 void OutboundSession::on_ack(const Ack& ack, Time arrived) {
   probes_.on_ack();
   writer_.note_departures();
   for (const Ack::Timing& timing : std::span(ack.timings).first(ack.timing_count)) on_timing(ack, timing, arrived);
   recovery_.on_ack(ack, context_.clock.now());
-  mtu_.on_ack(ack);
+  rails_.on_ack(ack);
   detect_losses();
 }
 
@@ -112,7 +113,7 @@ void OutboundSession::on_timing(const Ack& ack, const Ack::Timing& timing, Time 
   const Duration in_network = std::max<Duration>(arrived - timed.sent - Tick(timing.hold), {});
   // A path probe may measure a path that carries no data, so congestion control ignores it unless it is the first
   // sample.
-  const bool is_priced = !control_.path().has_samples() || !timed.is_path_probe;
+  const bool is_priced = !control_.path().has_samples() || (!timed.is_path_probe && rails_.is_priced(timed.rail));
   const Duration queue = control_.on_timing({.sent = timed.sent,
                                              .batch = timed.size,
                                              .one_way = Tick(ack.arrival_of(timing) - to_ticks(timed.sent)),
@@ -120,14 +121,13 @@ void OutboundSession::on_timing(const Ack& ack, const Ack::Timing& timing, Time 
                                              .in_network = in_network,
                                              .round_trip = now - timed.sent,
                                              .nic_wait = timed.nic_wait,
-                                             .detour = paths_.detour(timed.port),
+                                             .detour = rails_.detour({timed.rail, timed.port}),
                                              .is_priced = is_priced});
-  paths_.on_timing(timed, queue, in_network);
+  rails_.on_timing(timed, queue, in_network);
 }
 
 void OutboundSession::on_received(const SentPacket& packets) {
-  mtu_.on_received(packets);
-  paths_.on_received(packets);
+  rails_.on_received(packets);
   probes_.on_data_received();
   passage_.on_arrival(packets.datagram_size);
   if (!packets.urgent) control_.on_received(Bytes(packets.size), packets.sent);
@@ -138,38 +138,55 @@ void OutboundSession::on_received(const SentPacket& packets) {
 }
 
 void OutboundSession::on_lost(const SentPacket& packet) {
+  const bool rail_works = rails_.on_lost(packet);
   Outbox* outbox = outboxes_.find(packet.binding);
   if (outbox == nullptr) return;  // The receiver drops packets of detached streams, so this loss is not congestion.
   // The time of sending may precede a freeze of this process, which must not count.
   const Duration age = std::clamp(context_.clock.now() - packet.sent, {}, StreamEnd::kStallAfter / 2);
   outbox->queue().on_lost(packet.fragment, {context_.clock.awake() - age, packet.datagram_size, passage_.paused_for()});
   outboxes_.mark_ready(*outbox);
-  if (mtu_.explains_loss_of(packet)) return;
-  probes_.on_data_lost();
-  if (!packet.urgent) control_.on_lost(Bytes(packet.size), packet.sent);
-  if (!probes_.path_is_silent()) mtu_.on_lost(packet);
-  paths_.on_lost(packet);
+  MtuDiscovery& mtu = rails_.mtu(packet.rail);
+  if (mtu.explains_loss_of(packet)) return;
+  if (rail_works) probes_.on_data_lost();
+  if (rail_works && !packet.urgent) control_.on_lost(Bytes(packet.size), packet.sent);
+  if (!probes_.path_is_silent()) mtu.on_lost(packet);
+  rails_.ports(packet.rail).on_lost(packet);
 }
 
 // What was lost at a larger MTU will be sent again at the present one.
 Duration OutboundSession::blocked_for(const LostData& lost) const {
-  const uint32_t datagram = std::min(lost.datagram, static_cast<uint32_t>(mtu_.current().count()));
+  const uint32_t datagram = std::min(lost.datagram, static_cast<uint32_t>(rails_.largest_packet().count()));
   return passage_.blocked_for({lost.first_sent, datagram, lost.paused_by_last});
 }
 
-PacketNumber OutboundSession::send_size_probe(PortIndex port, Bytes size, int count) {
-  std::vector<std::byte> frames(size.count() - network_overhead(peer_) - kControlOverhead);
+PacketNumber OutboundSession::send_size_probe(PathId path, Bytes size, int count) {
+  std::vector<std::byte> frames(size.count() - network_overhead(rails_[path.rail]) - kControlOverhead);
   // The zeros that follow the long Padding frame decode as empty Padding frames.
   constexpr size_t kRoomForHeaders = 8;
   const std::vector<std::byte> padding(frames.size() - kRoomForHeaders);
   Encoder{frames}(uint64_t{PathProbe::kType}, ByteSpan(), uint64_t{Padding::kType}, ByteSpan(padding));
-  transmit_frames(port, frames, true, count);
-  probe_path(port);
+  transmit_frames(path, frames, true, count);
+  send_path_probe(path, 0);
   return recovery_.next_number() - 1;
 }
 
-void OutboundSession::request_from(PortIndex port, ByteSpan frames) {
-  probes_.on_sent(transmit_frames(port, frames, false), false);
+void OutboundSession::request(ByteSpan frames) {
+  rails_.explore(false);
+  if (rails_.is_plural() && !frames.empty()) {
+    last_request_.assign(frames.begin(), frames.end());
+    last_request_sent_ = context_.clock.now();
+  }
+  request_from(rails_.for_control(), frames);
+}
+
+// Frames are idempotent, and their owners would repeat them only at the next heartbeat. Even an empty request moves the
+// responder's replies to the new rail.
+void OutboundSession::on_control_moved(Time since) {
+  transmit_frames(rails_.for_control(), last_request_sent_ + kMaxAckDelay >= since ? last_request_ : ByteSpan(), false);
+}
+
+void OutboundSession::request_from(PathId path, ByteSpan frames) {
+  probes_.on_sent(transmit_frames(path, frames, false), false);
   probe_paths_if_silent();
   detect_losses();
 }
@@ -177,10 +194,10 @@ void OutboundSession::request_from(PortIndex port, ByteSpan frames) {
 void OutboundSession::close() {
   FrameWriter frames;
   frames.add(Close{});
-  transmit_frames(paths_.for_control(), frames.bytes(), false);
+  transmit_frames(rails_.for_control(), frames.bytes(), false);
 }
 
-Time OutboundSession::transmit_frames(PortIndex port, ByteSpan frames, bool is_path_probe, int copies) {
+Time OutboundSession::transmit_frames(PathId path, ByteSpan frames, bool is_path_probe, int copies) {
   Network& network = context_.platform.network;
   const size_t length = frames.size() + kControlOverhead;
   for (int copy = 0; copy < copies; ++copy) {
@@ -188,30 +205,33 @@ Time OutboundSession::transmit_frames(PortIndex port, ByteSpan frames, bool is_p
                         network.batch_buffer().subspan(copy * length));
     recovery_.on_packet_built({});
   }
-  const Bytes size(copies * (length + network_overhead(peer_)));
-  const Time sent = network.transmit(port, peer_, copies * length, length);
-  recovery_.on_sent({sent, control_.on_sent(FlowControl::Traffic::control, size, sent), size, port, is_path_probe});
-  paths_.on_sent(port, sent);
+  const Bytes size(copies * (length + network_overhead(rails_[path.rail])));
+  const Time sent = network.transmit(path.port, rails_[path.rail], copies * length, length);
+  recovery_.on_sent({sent, control_.on_sent(FlowControl::Traffic::control, size, sent, rails_.nic_of(path.rail)), size,
+                     path.port, is_path_probe, path.rail});
+  rails_.on_sent(path, size, sent);
   return sent;
 }
 
 // ProbeSchedule is not told of a path probe, because its loss does not mean that the peer is silent.
-void OutboundSession::probe_path(PortIndex port) {
+void OutboundSession::send_path_probe(PathId path, uint64_t token) {
   FrameWriter frames;
-  frames.add(PathProbe{});
-  transmit_frames(port, frames.bytes(), true);
+  frames.add(PathProbe{token});
+  transmit_frames(path, frames.bytes(), true);
 }
 
-void OutboundSession::probe_paths_if_due(bool has_much) {
-  if (!has_much && !paths_.needs_another_port()) return;
-  if (const std::optional<PortIndex> port = paths_.for_path_probe()) probe_path(*port);
+void OutboundSession::probe_paths_if_due(RailIndex rail, bool has_much) {
+  PathSet& ports = rails_.ports(rail);
+  if (!has_much && !ports.needs_another_port()) return;
+  if (const std::optional<PortIndex> port = ports.for_path_probe()) send_path_probe({rail, *port}, 0);
 }
 
 // The first probe to be answered selects the port for frames and urgent data, and its Ack shows what was lost.
 void OutboundSession::probe_paths_if_silent() {
   if (probes_.unanswered_for() <= std::min(2 * reply_time() + kMaxAckDelay, kMaxWaitBeforePathProbes)) return;
+  PathSet& ports = rails_.ports(rails_.control_rail());
   for (int count = 0; count < kPathProbesInSilence; ++count) {
-    if (const std::optional<PortIndex> port = paths_.for_path_probe_in_silence(unanswered_for())) probe_path(*port);
+    if (const std::optional<PortIndex> port = ports.for_path_probe_in_silence(unanswered_for())) probe_path(*port);
   }
 }
 
@@ -220,7 +240,7 @@ void OutboundSession::send_base_rtt_probe() {
     FrameWriter frames;
     if (probes_.base_rtt_probe_is_large())
       frames.add(Padding{sizeof(FrameBuffer) - 3});  // Its type and length take the rest.
-    request(frames.bytes());
+    request_from(rails_.for_control(), frames.bytes());
     probes_.on_base_rtt_probe_sent();
   }
   schedule_base_rtt_probe();
@@ -238,7 +258,7 @@ void OutboundSession::on_timer() {
   if (now >= urgent_due()) recovery_.declare_urgent_lost();
   if (now >= probe_due()) {
     if (recovery_.in_flight() > Bytes()) ++totals_.timeouts;
-    request_from(paths_.for_any_probe(), {});
+    request_from(rails_.for_any_probe(), {});
   }
   reschedule();
 }
@@ -251,16 +271,16 @@ void OutboundSession::reschedule() {
   const Time now = context_.clock.now();
   has_bulk_ = next_sender(false) != nullptr;
   control_.update({.has_data = has_bulk_,
-                   .in_flight = in_window,
+                   .in_flight = std::max(in_window - rails_.on_longer_rails(), Bytes()),
                    .receiver_window = window_state_ == WindowState::paused || unanswered_for() > kSilenceThatStopsData
                                           ? Bytes()
-                                          : std::max(receiver_window_, mtu_.current() * 2),
+                                          : std::max(receiver_window_, rails_.largest_packet() * 2),
                    .is_grant = window_state_ == WindowState::granted,
-                   .packet = mtu_.current(),
+                   .packet = rails_.largest_packet(),
                    .reply_time = reply_time()});
   const Time bulk = control_.next_batch_at();
   if (const bool urgent = next_sender(true) != nullptr; urgent || bulk <= now) {
-    context_.nic.request_send(*this, urgent);
+    context_.nic.request_send(*this, urgent, rails_.nics());
     timer_.cancel();
   } else {
     context_.nic.expect_send(bulk);
@@ -281,12 +301,16 @@ Time OutboundSession::probe_due() const {
 
 void OutboundSession::on_can_send() {
   if (Outbox* urgent = next_sender(true)) {
-    probe_paths_if_due(false);
-    send_batch(paths_.for_control(), *urgent, kUrgentWindow - recovery_.urgent_in_flight());
+    rails_.explore(false);
+    probe_paths_if_due(rails_.control_rail(), false);
+    send_batch(rails_.for_control(), *urgent, kUrgentWindow - recovery_.urgent_in_flight());
     probe_paths_if_silent();  // Urgent retransmissions keep postponing the tail probe, which would otherwise do this.
   } else if (Outbox* bulk = next_sender(false); bulk != nullptr && control_.next_batch_at() <= context_.clock.now()) {
-    probe_paths_if_due(control_.backlog() >= mtu_.current() * kMinPacketsToProbePaths);
-    send_batch(paths_.for_data(control_.backlog() / control_.rate()), *bulk, control_.next_batch());
+    rails_.explore(true);
+    const RailIndex rail = rails_.data_rail();
+    probe_paths_if_due(rail, control_.backlog() >= rails_.largest_packet() * kMinPacketsToProbePaths);
+    send_batch({rail, rails_.ports(rail).for_data(control_.backlog() / control_.rate())}, *bulk,
+               rails_.batch_on(rail, control_.next_batch()));
   }
   reschedule();
 }
@@ -295,20 +319,24 @@ Outbox* OutboundSession::next_sender(bool urgent) {
   return urgent && recovery_.urgent_in_flight() >= kUrgentWindow ? nullptr : outboxes_.next_ready(urgent);
 }
 
-void OutboundSession::send_batch(PortIndex port, Outbox& outbox, Bytes budget) {
+void OutboundSession::send_batch(PathId path, Outbox& outbox, Bytes budget) {
   const auto asks_for_ack = [&](Bytes batch, bool has_more) {
     return outbox.urgent() ? control_.asks_for_urgent_ack(batch, kUrgentWindow)
                            : control_.asks_for_ack(batch, has_more);
   };
   const bool may_use_lanes = !outbox.urgent() && control_.may_use_lanes();
-  const bool takes_detour = !outbox.urgent() && paths_.detour(port) > Duration{};
+  const bool takes_detour = !outbox.urgent() && rails_.ports(path.rail).detour(path.port) > Duration{};
+  MtuDiscovery& mtu = rails_.mtu(path.rail);
   const auto [sent, on_wire, is_in_lane] =
-      writer_.send({port, takes_detour}, outbox, budget, may_use_lanes, asks_for_ack);
+      writer_.send({rails_[path.rail], mtu, path.port, takes_detour}, outbox, budget, may_use_lanes, asks_for_ack);
   const auto traffic = outbox.urgent() ? FlowControl::Traffic::urgent : FlowControl::Traffic::bulk;
-  if (!is_in_lane) mtu_.on_sent();
-  recovery_.on_sent({sent, control_.on_sent(traffic, on_wire, sent), on_wire, port}, is_in_lane);
+  if (!is_in_lane) mtu.on_sent();
+  recovery_.on_sent(
+      {sent, control_.on_sent(traffic, on_wire, sent, rails_.nic_of(path.rail)), on_wire, path.port, false, path.rail},
+      is_in_lane);
   probes_.on_sent(sent, outbox.urgent());
-  paths_.on_sent(port, sent);
+  rails_.on_sent(path, on_wire, sent);
+  if (!outbox.urgent()) rails_.on_bulk_sent(path.rail, on_wire);
   outboxes_.rotate(outbox.urgent());
   outbox.on_queue_changed();
 }
@@ -325,8 +353,7 @@ std::optional<std::string_view> OutboundSession::broken_invariant() const {
 void OutboundSession::describe(FlowStatistics& statistics) const {
   control_.describe(statistics);
   statistics.routers = routers_;
-  statistics.mtu = mtu_.current();
-  paths_.describe(statistics);
+  rails_.describe(statistics);
   bool lacks_credit = false;
   outboxes_.for_each([&](Outbox& outbox) { lacks_credit |= outbox.waits_for_credit(); });
   if (!has_bulk_ && lacks_credit) statistics.activity = FlowActivity::receiver_limited;

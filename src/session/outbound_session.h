@@ -3,9 +3,8 @@
 #include "context/context.h"
 #include "path/flow_control.h"
 #include "path/loss_recovery.h"
-#include "path/mtu_discovery.h"
-#include "path/path_set.h"
 #include "path/probe_schedule.h"
+#include "path/rail_set.h"
 #include "session/batch_writer.h"
 #include "session/flow_session.h"
 #include "stream/outbox_table.h"
@@ -18,21 +17,26 @@ namespace taketurns {
 class OutboundSession final : public FlowSession,
                               private Nic::Client,
                               private LossRecovery::Observer,
-                              private MtuDiscovery::Prober {
+                              private RailSet::Owner {
  public:
-  /// `port` is the one at which the Welcome arrived.
-  OutboundSession(Context& context, PortIndex port, const Address& peer, const HandshakePacket& welcome,
-                  const Secret& secret, OutboxTable& outboxes, const BurstPart& part, FlowStatistics& totals);
+  /// `peer` is the address that was dialled. The Welcome arrived at `port`, by `rail`.
+  OutboundSession(Context& context, const Address& peer, const Rail& rail, PortIndex port,
+                  const HandshakePacket& welcome, const Secret& secret, OutboxTable& outboxes, const BurstPart& part,
+                  FlowStatistics& totals);
   ~OutboundSession() override;
 
   /// Returns a reply's frames, if it is genuine and new.
-  std::optional<ByteSpan> open_reply(PortIndex port, ByteSpan packet);
+  std::optional<ByteSpan> open_reply(const Rail& from, PortIndex port, ByteSpan packet);
   void on_ack(const Ack& ack, Time arrived);
   void on_window(const Window& window);
   void on_overflows(const Overflows& overflows);
-  void request(ByteSpan frames) override { request_from(paths_.for_control(), frames); }
-  void probe_path(PortIndex port);
-  PortIndex working_port() { return paths_.for_control(); }
+  void on_echo(const PathEcho& echo) { rails_.on_echo(echo.token); }
+  void on_addresses(const Addresses& addresses);
+  void request(ByteSpan frames) override;
+  void probe_path(PortIndex port) { send_path_probe({rails_.control_rail(), port}, 0); }
+  PortIndex working_port() { return rails_.for_control().port; }
+  const Rail& working_rail() const { return rails_[rails_.control_rail()]; }
+  std::vector<Rail> validate_rails() { return rails_.validate(); }
   void close();
   void reschedule() override;
 
@@ -55,8 +59,11 @@ class OutboundSession final : public FlowSession,
   void on_can_send() override;
   void on_received(const SentPacket& packets) override;
   void on_lost(const SentPacket& packet) override;
-  PacketNumber send_size_probe(PortIndex port, Bytes size, int count) override;
-  PortIndex live_port() override { return paths_.for_control(); }
+  PacketNumber send_size_probe(PathId path, Bytes size, int count) override;
+  void send_path_probe(PathId path, uint64_t token) override;
+  void on_nic_rate(Rate rate) override { control_.set_nic_rate(rate); }
+  void on_control_moved(Time since) override;
+  Duration patience_for(const SentPacket& packet) const override { return rails_.patience_for(packet); }
   void on_spurious_loss(Time sent) override { control_.on_spurious_loss(sent); }
 
   void on_timing(const Ack& ack, const Ack::Timing& timing, Time arrived);
@@ -64,9 +71,9 @@ class OutboundSession final : public FlowSession,
   /// run.
   void on_queue_changed(std::optional<Binding> stream);
   void detect_losses();
-  void request_from(PortIndex port, ByteSpan frames);
-  Time transmit_frames(PortIndex port, ByteSpan frames, bool is_path_probe, int copies = 1);
-  void probe_paths_if_due(bool has_much);
+  void request_from(PathId path, ByteSpan frames);
+  Time transmit_frames(PathId path, ByteSpan frames, bool is_path_probe, int copies = 1);
+  void probe_paths_if_due(RailIndex rail, bool has_much);
   void probe_paths_if_silent();
   void send_base_rtt_probe();
   void schedule_base_rtt_probe();
@@ -74,7 +81,7 @@ class OutboundSession final : public FlowSession,
   Outbox* next_sender(bool urgent);
   Time probe_due() const;
   Time urgent_due() const;
-  void send_batch(PortIndex port, Outbox& outbox, Bytes budget);
+  void send_batch(PathId path, Outbox& outbox, Bytes budget);
 
   Context& context_;
   const Address peer_;
@@ -86,17 +93,19 @@ class OutboundSession final : public FlowSession,
   PacketKeys opener_;
   ReplayWindow replies_;
   LossRecovery recovery_;
-  BatchWriter writer_;
-  MtuDiscovery mtu_;
   FlowControl control_;
   ProbeSchedule probes_;
-  PathSet paths_;
+  RailSet rails_;
+  BatchWriter writer_;
   DataPassage passage_{context_.clock};
   Timer timer_;
   Timer base_rtt_timer_;
 
   PacketNumber latest_reply_ = 0;  // The number of the reply that was opened last.
   PacketNumber window_reply_ = 0;  // The number of the reply that carried the current window.
+  PacketNumber addresses_reply_ = 0;
+  std::vector<std::byte> last_request_;  // It is kept only if there may be another rail to repeat it on.
+  Time last_request_sent_ = Time::min();
   uint32_t overflows_ = 0;
   int64_t wraps_tried_ = 0;
   Bytes receiver_window_;

@@ -53,9 +53,16 @@ std::optional<Address> Egress::routed_source(const Address& peer, Time now) {
 
 bool Egress::admits(UdpSocket& socket, const Address& peer, Time now) {
   const double used = socket.send_buffer_use(now);
-  if (used < kFillingPart || now < entry_for(peer).ask_next_hop_again) return true;
-  const NextHop hop = next_hop_toward(peer, local_, interface_toward(peer, now));
-  if (hop == NextHop::known) entry_for(peer).ask_next_hop_again = now + kNextHopMemory;
+  if (used < kFillingPart) return true;
+  const InterfaceIndex interface = interface_toward(peer, now);
+  return admits_toward(peer, local_, interface, used, entry_for(peer).ask_next_hop_again, now);
+}
+
+bool admits_toward(const Address& peer, const Address& from, InterfaceIndex by, double used, Time& known_until,
+                   Time now) {
+  if (used < kFillingPart || now < known_until) return true;
+  const NextHop hop = next_hop_toward(peer, from, by);
+  if (hop == NextHop::known) known_until = now + kNextHopMemory;
   return hop == NextHop::known || (hop == NextHop::unknown && used < kReservedFrom);
 }
 

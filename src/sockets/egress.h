@@ -8,6 +8,12 @@
 
 namespace taketurns {
 
+/// Returns whether a packet may be sent. One for an unreachable host waits seconds for ARP and holds send buffer space
+/// meanwhile, so a few such hosts could block all others. Those packets are refused once the buffer begins to fill.
+/// `used` is the part of it that is full, and `known_until` keeps the kernel's answer for this peer.
+bool admits_toward(const Address& peer, const Address& from, InterfaceIndex by, double used, Time& known_until,
+                   Time now);
+
 /// Decides how an endpoint's packets leave this host: by which interface, and whether at all. It remembers the
 /// kernel's answers for a while, or until the host's routes change.
 class Egress {
@@ -22,9 +28,7 @@ class Egress {
   InterfaceIndex interface_toward(const Address& peer, Time now);
   /// The route's source address, if the peer's replies could not reach the endpoint's own. See is_filtered().
   std::optional<Address> routed_source(const Address& peer, Time now);
-  /// Returns whether a packet may be sent. One for an unreachable host waits seconds for ARP and holds send buffer
-  /// space meanwhile, so a few such hosts could block all others. Those packets are refused once the buffer begins to
-  /// fill.
+  /// As admits_toward().
   bool admits(UdpSocket& socket, const Address& peer, Time now);
 
  private:

@@ -134,6 +134,19 @@ bool is_filtered(const Address& peer, const Address& from, InterfaceIndex own) {
          std::max(reverse_path_filter_of(own), reverse_path_filter_of(NETCONFA_IFINDEX_ALL)) == kStrict;
 }
 
+// A host may have a table of routes for each source address, so the best route is asked for without one.
+Reach reach_by(const Address& peer, const Address& from, InterfaceIndex own) {
+  const std::optional<NetlinkMessage> by_own = ask_route(peer, from, own, RTM_F_FIB_MATCH);
+  if (!by_own || by_own->header<rtmsg>().rtm_type != RTN_UNICAST ||
+      value_in<uint32_t>(by_own->find(RTA_OIF)).value_or(own) != own) {
+    return Reach::none;
+  }
+  const auto best = is_link_local(peer) ? std::nullopt : ask_route(peer, Address(), 0, RTM_F_FIB_MATCH);
+  if (best && best->header<rtmsg>().rtm_type == RTN_LOCAL) return Reach::none;
+  return best && best->header<rtmsg>().rtm_dst_len > by_own->header<rtmsg>().rtm_dst_len ? Reach::indirect
+                                                                                         : Reach::direct;
+}
+
 InterfaceIndex egress_interface(const Address& peer, const Address& from) {
   if (const InterfaceIndex own = interface_at(from); must_name_interface(peer, from, own)) return own;
   const std::optional<NetlinkMessage> route = ask_route(peer, from, 0, 0);

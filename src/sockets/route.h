@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/nic_rate.h"
-#include "taketurns/address.h"
+#include "platform/rail.h"
 #include "taketurns/units.h"
 
 namespace taketurns {
@@ -35,6 +35,9 @@ bool must_name_interface(const Address& peer, const Address& from, InterfaceInde
 /// Whether `own` drops the peer's packets, because it filters strictly by reverse path (rp_filter=1), and the route to
 /// the peer leaves by another interface.
 bool is_filtered(const Address& peer, const Address& from, InterfaceIndex own);
+
+/// How the interface `own`, which has the address `from`, reaches a peer on another host.
+Reach reach_by(const Address& peer, const Address& from, InterfaceIndex own);
 
 /// The interface by which an endpoint at `from` sends to `peer`. Zero if there is no route.
 InterfaceIndex egress_interface(const Address& peer, const Address& from);

@@ -84,6 +84,7 @@ Address Address::of_interface(std::string_view name, uint16_t port) {
 
 std::vector<Address> Address::resolve_all(std::string_view text) {
   const HostAndPort parts(text);
+  if (!parts.others.empty()) throw unusable_address(text, "only one address can be given here");
   if (parts.address) return {*parts.address};
   const addrinfo hints{.ai_socktype = SOCK_DGRAM};
   addrinfo* first = nullptr;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/despite_exceptions.h"
+#include "wire/packet.h"
 
 namespace taketurns {
 
@@ -10,15 +11,12 @@ class SocketNetwork::LaneTransmitter final : public Transmitter {
  public:
   explicit LaneTransmitter(SocketNetwork& network) : network_(network), clock_(network.clock_) {}
 
-  void prepare(PortIndex from, const Address& peer, size_t length) override {
-    const Time now = std::chrono::steady_clock::now();
-    const Address to = network_.zones_.current(peer, now);
-    from = network_.socket_toward(to, from, now);
-    UdpSocket* const source = network_.ports_.find(from);
-    if (source == nullptr || !network_.egress_.admits(*source, to, now)) return;
-    prepared_ = source->prepare(to, {network_.egress_.interface_toward(to, now), network_.dscp_});
-    socket_ = network_.ports_.share(from);
-    port_ = from;
+  void prepare(PortIndex from, const Rail& rail, size_t length) override {
+    const auto [source, port, to, tx] = network_.depart(from, rail, network_.dscp_);
+    if (source == nullptr) return;
+    prepared_ = source->prepare(to, tx);
+    socket_ = network_.ports_.share(port);
+    port_ = port;
     length_ = Bytes(length);
     network_.in_lanes_ += length_;
   }
@@ -55,20 +53,35 @@ class SocketNetwork::LaneTransmitter final : public Transmitter {
   Bytes length_;
 };
 
+SocketNetwork::SocketNetwork(const Address& listen, const PortRange& ports, TransportClock clock,
+                             const std::vector<std::string>& interfaces)
+    : ports_(interfaces.empty() ? listen : Address::ipv4(0, listen.port), ports, !interfaces.empty()),
+      listen_(listen.with_port(socket().address().port)),
+      egress_(interfaces.empty() ? listen : socket().address()),
+      clock_(clock) {
+  zones_.current(listen, std::chrono::steady_clock::now());
+  if (!interfaces.empty()) nics_.emplace(interfaces, listen_, clock.slow_motion());
+}
+
 std::unique_ptr<Transmitter> SocketNetwork::make_transmitter() { return std::make_unique<LaneTransmitter>(*this); }
 
-std::optional<ReceivedBatch> SocketNetwork::receive() { return by_own_clock(ports_.receive(buffers_->incoming)); }
+std::optional<ReceivedBatch> SocketNetwork::receive() { return completed(ports_.receive(buffers_->incoming)); }
 
 std::optional<ReceivedBatch> SocketNetwork::receive_at_other_ports() {
-  return by_own_clock(ports_.receive_at_others(buffers_->incoming));
+  return completed(ports_.receive_at_others(buffers_->incoming));
 }
 
 std::optional<ReceivedBatch> SocketNetwork::finish(UdpSocket::Reading& reading) {
-  return by_own_clock(socket().finish(reading));
+  return completed(socket().finish(reading));
 }
 
-std::optional<ReceivedBatch> SocketNetwork::by_own_clock(std::optional<ReceivedBatch> batch) const {
+std::optional<ReceivedBatch> SocketNetwork::completed(std::optional<ReceivedBatch> batch) const {
   if (batch) batch->arrived = clock_.from_real(batch->arrived);
+  if (!batch || !nics_) return batch;
+  batch->nic = nics_->nic_at({batch->to, 0, batch->from.zone});
+  // The socket hears every interface, but sessions begin only on those that were asked for.
+  if (batch->nic == kAnyNic && !is_wildcard(listen_) && batch->datagrams[0] == std::byte{kind::kHello})
+    batch->datagrams = {};
   return batch;
 }
 
@@ -97,27 +110,52 @@ PortIndex SocketNetwork::socket_toward(const Address& peer, PortIndex port, Time
   return ports_.limit() == 1 ? ports_.twin_at(*source) : SourcePorts::routed_twin(port);
 }
 
-Time SocketNetwork::send(PortIndex from, Address to, ByteSpan datagrams, size_t stride, int dscp) {
+SocketNetwork::Departure SocketNetwork::depart(PortIndex from, const Rail& rail, int dscp) {
+  if (nics_) return depart_by_nic(from, rail, dscp);
   const Time now = std::chrono::steady_clock::now();
-  to = zones_.current(to, now);
+  const Address to = zones_.current(rail, now);
   from = socket_toward(to, from, now);
   UdpSocket* const source = ports_.find(from);
+  if (source == nullptr || !egress_.admits(*source, to, now)) return {};
+  return {source, from, to, {egress_.interface_toward(to, now), dscp}};
+}
+
+SocketNetwork::Departure SocketNetwork::depart_by_nic(PortIndex from, const Rail& rail, int dscp) {
+  const Time now = std::chrono::steady_clock::now();
+  Rail to(rail.nic == kAnyNic ? zones_.current(rail, now) : rail.peer(), rail.nic);
+  HostNics::Way& way = nics_->way_of(to);
+  if (is_link_local(to) && way.interface != 0) to.zone = way.interface;
+  UdpSocket* const source = ports_.find(from);
+  if (source == nullptr || (rail.nic != kAnyNic && !way.source) ||
+      !admits_toward(to, way.source.value_or(Address()), way.interface, source->send_buffer_use(now),
+                     way.ask_next_hop_again, now)) {
+    return {};
+  }
+  TxOptions tx{way.interface, dscp, way.source ? std::optional(way.source->host) : std::nullopt};
+  // A reply must come from the address that the peer wrote to, and a NIC may have several.
+  const ReplySources::Host* const written_to = source->reply_source(to);
+  if (written_to != nullptr && *written_to != tx.source && nics_->nic_at({*written_to, 0, to.zone}) == rail.nic)
+    tx = rail.nic == kAnyNic ? TxOptions{.dscp = dscp} : TxOptions{way.interface, dscp, *written_to};
+  return {source, from, to.peer(), tx};
+}
+
+Time SocketNetwork::send(PortIndex from, const Rail& rail, ByteSpan datagrams, size_t stride, int dscp) {
+  const auto [source, port, to, tx] = depart(from, rail, dscp);
   exceeded_mtu_ = false;
-  if (source == nullptr || !egress_.admits(*source, to, now)) return clock_.now();
-  const TxOptions tx{egress_.interface_toward(to, now), dscp};
+  if (source == nullptr) return clock_.now();
   // The clock is read first, since on loopback the batch gets its receive timestamp before the call returns.
   const Time sent = clock_.now();
   source->send(to, datagrams, stride, tx);
   exceeded_mtu_ = source->exceeded_mtu();
-  may_hold_unsent_[from] = true;
+  may_hold_unsent_[port] = true;
   return sent;
 }
 
-Time SocketNetwork::transmit(PortIndex from, const Address& to, size_t length, size_t stride) {
+Time SocketNetwork::transmit(PortIndex from, const Rail& to, size_t length, size_t stride) {
   return send(from, to, batch_buffer().first(length), stride, dscp_);
 }
 
-void SocketNetwork::transmit_reply(const Address& to, size_t length, int dscp) {
+void SocketNetwork::transmit_reply(const Rail& to, size_t length, int dscp) {
   send(kListeningPort, to, batch_buffer().first(length), length, dscp);
 }
 
@@ -148,10 +186,27 @@ TransmitQueue SocketNetwork::transmit_queue() {
   return {.size = total, .capacity = total + socket().send_capacity() * 0.5 - fullest, .measured = clock_.now()};
 }
 
-std::optional<HostRoute> SocketNetwork::route_toward(const Address& peer) {
+std::optional<HostRoute> SocketNetwork::route_toward(const Rail& peer) {
   const Time now = std::chrono::steady_clock::now();
   const Address to = zones_.current(peer, now);
-  return find_route(to, socket().address(), egress_.interface_toward(to, now));
+  if (!nics_) return find_route(to, socket().address(), egress_.interface_toward(to, now));
+  const HostNics::Way& way = nics_->way_of({to, peer.nic});
+  return find_route(to, way.source.value_or(socket().address()), way.interface);
+}
+
+Reach SocketNetwork::reach_of(Rail& rail) {
+  if (nics_) {
+    const HostNics::Way& way = nics_->way_of(rail);
+    if (is_link_local(rail) && way.interface != 0) rail.zone = way.interface;
+    return way.reach;
+  }
+  const Address own = socket().address();
+  if (is_link_local(rail) && rail.zone == 0) rail.zone = own.zone;
+  const bool has_family =
+      own.is_ipv4() == rail.is_ipv4() || local_address(socket().descriptor()).host == Address().host;
+  if (!has_family || !route_toward(rail)) return Reach::none;
+  if (is_on_this_host(rail)) return Reach::indirect;
+  return is_wildcard(own) ? Reach::direct : std::max(reach_by(rail, own, interface_at(own)), Reach::indirect);
 }
 
 bool SocketNetwork::listens_at(const Address& address) const {
@@ -163,8 +218,11 @@ std::vector<Address> SocketNetwork::own_addresses() const {
   const Address own = socket().address();
   if (!is_wildcard(own)) return {own};
   std::vector<Address> all;
+  const bool takes_all = !nics_ || is_wildcard(listen_);
   for (const auto& [interface, address] : interface_addresses()) {
-    if (address.zone == 0 && (address.is_ipv4() || !own.is_ipv4())) all.push_back(address.with_port(own.port));
+    const bool is_heard =
+        (address.is_ipv4() || !own.is_ipv4() || nics_) && (takes_all || nics_->nic_at(address) != kAnyNic);
+    if (address.zone == 0 && is_heard) all.push_back(address.with_port(own.port));
   }
   return all;
 }
@@ -178,15 +236,16 @@ std::vector<std::string> SocketNetwork::warnings() const {
                   to_string(receive_capacity()), fmt::arg("size", UdpSocket::Options().buffer.count()))};
 }
 
-Bytes SocketNetwork::mtu_toward(const Address& peer) {
+Bytes SocketNetwork::mtu_toward(const Rail& peer) {
   constexpr Bytes kEthernetMtu{1500};
   const std::optional<HostRoute> route = route_toward(peer);
   return route ? route->mtu : kEthernetMtu;
 }
 
-Rate SocketNetwork::nic_rate_toward(const Address& peer) {
+Rate SocketNetwork::nic_rate_toward(const Rail& peer) {
   const std::optional<HostRoute> route = route_toward(peer);
   if (!route || route->source.host == peer.host) return kUnknownNicRate;  // Traffic within a host crosses no NIC.
+  if (nics_) return nics_->rate_of(nics_->nic_at(route->source));
   const auto [entry, is_new] = nic_rates_.try_emplace(route->source);
   if (is_new) entry->second = nic_rate_at(route->source) * clock_.slow_motion();
   return entry->second;

@@ -8,6 +8,7 @@
 #include "os/transport_clock.h"
 #include "platform/platform.h"
 #include "sockets/egress.h"
+#include "sockets/host_nics.h"
 #include "sockets/resolver.h"
 #include "sockets/source_ports.h"
 #include "sockets/zones.h"
@@ -20,10 +21,12 @@ inline constexpr size_t kMaxReceivedBytes = kMaxBatchDatagrams * 9216;
 
 class SocketNetwork final : public Network {
  public:
-  SocketNetwork(const Address& listen, const PortRange& ports, TransportClock clock)
-      : ports_(listen, ports), egress_(listen), clock_(clock) {
-    zones_.current(listen, std::chrono::steady_clock::now());
-  }
+  /// `interfaces` is as chosen_interfaces() gives it.
+  SocketNetwork(const Address& listen, const PortRange& ports, TransportClock clock,
+                const std::vector<std::string>& interfaces = {});
+
+  /// Where the endpoint was asked to listen, with the port that it got.
+  Address address() const { return nics_ ? listen_ : socket().address(); }
 
   /// Returns the listening socket.
   const UdpSocket& socket() const { return ports_.listening(); }
@@ -43,16 +46,19 @@ class SocketNetwork final : public Network {
   bool follow_own_interface();
 
   std::span<std::byte> batch_buffer() override { return buffers_->outgoing; }
-  Time transmit(PortIndex from, const Address& to, size_t length, size_t stride) override;
+  Time transmit(PortIndex from, const Rail& to, size_t length, size_t stride) override;
   void set_dscp(int dscp) override { dscp_ = dscp; }
-  void transmit_reply(const Address& to, size_t length, int dscp) override;
+  void transmit_reply(const Rail& to, size_t length, int dscp) override;
   int port_limit() const override { return ports_.limit(); }
   std::optional<uint16_t> number_of(PortIndex port, const Address& peer) override;
   bool needs_other_port(const Address& peer) override;
   void close_port(PortIndex port) override;
   std::unique_ptr<Transmitter> make_transmitter() override;
-  Bytes mtu_toward(const Address& peer) override;
-  Rate nic_rate_toward(const Address& peer) override;
+  Bytes mtu_toward(const Rail& peer) override;
+  Rate nic_rate_toward(const Rail& peer) override;
+  std::span<const NicStatus> nics() const override { return nics_ ? nics_->statuses() : Network::nics(); }
+  bool refresh_nics() override { return nics_ && nics_->refresh(); }
+  Reach reach_of(Rail& rail) override;
   bool exceeded_mtu() const override { return exceeded_mtu_; }
   std::future<std::vector<Address>> look_up(const std::string& name) override { return resolver_.look_up(name); }
   bool listens_at(const Address& address) const override;
@@ -71,13 +77,24 @@ class SocketNetwork final : public Network {
     alignas(64) std::byte bytes[kMaxBatchBytes];
   };
   class LaneTransmitter;
+  /// How a batch leaves this host.
+  struct Departure {
+    UdpSocket* socket = nullptr;  // Null if the batch is to be dropped.
+    PortIndex port = kListeningPort;
+    Address to;
+    TxOptions tx;
+  };
 
+  Departure depart(PortIndex from, const Rail& rail, int dscp);
+  Departure depart_by_nic(PortIndex from, const Rail& rail, int dscp);
   PortIndex socket_toward(const Address& peer, PortIndex port, Time now);
-  Time send(PortIndex from, Address to, ByteSpan datagrams, size_t stride, int dscp);
-  std::optional<ReceivedBatch> by_own_clock(std::optional<ReceivedBatch> batch) const;
-  std::optional<HostRoute> route_toward(const Address& peer);
+  Time send(PortIndex from, const Rail& rail, ByteSpan datagrams, size_t stride, int dscp);
+  std::optional<ReceivedBatch> completed(std::optional<ReceivedBatch> batch) const;
+  std::optional<HostRoute> route_toward(const Rail& peer);
 
   SourcePorts ports_;
+  const Address listen_;
+  std::optional<HostNics> nics_;  // With these, the sockets are bound to no address.
   Egress egress_;
   Zones zones_;
   Time move_again_{};

@@ -33,8 +33,9 @@ int limit_for(const PortRange& range) {
 /// The lowest quarter of a range is left for listening ports, since an endpoint cannot start without one.
 uint16_t first_source_port(const PortRange& range) { return range.first + (size_of(range) + 3) / 4; }
 
-UdpSocket::Options options_with(const PortRange& ports) {
+UdpSocket::Options options_with(const PortRange& ports, bool any_family = false) {
   UdpSocket::Options options;
+  options.any_family = any_family;
   options.may_fragment = false;
   options.is_private = true;
   options.ports = ports;
@@ -43,18 +44,21 @@ UdpSocket::Options options_with(const PortRange& ports) {
 
 }  // namespace
 
-SourcePorts::SourcePorts(const Address& listen, const PortRange& range)
-    : range_(range), limit_(limit_for(range)), epoll_(checked(epoll_create1(EPOLL_CLOEXEC), "cannot create an epoll")) {
+SourcePorts::SourcePorts(const Address& listen, const PortRange& range, bool any_family)
+    : range_(range),
+      limit_(limit_for(range)),
+      any_family_(any_family),
+      epoll_(checked(epoll_create1(EPOLL_CLOEXEC), "cannot create an epoll")) {
   sockets_[kListeningPort] = open_listening(listen);
 }
 
 std::unique_ptr<UdpSocket> SourcePorts::open_listening(const Address& listen) const {
-  if (range_.first == 0) return std::make_unique<UdpSocket>(listen, options_with({}));
+  if (range_.first == 0) return std::make_unique<UdpSocket>(listen, options_with({}, any_family_));
   try {
     const PortRange lowest{range_.first, static_cast<uint16_t>(first_source_port(range_) - 1)};
-    return std::make_unique<UdpSocket>(listen, options_with(lowest));
+    return std::make_unique<UdpSocket>(listen, options_with(lowest, any_family_));
   } catch (const Error&) {
-    return std::make_unique<UdpSocket>(listen, options_with(range_));
+    return std::make_unique<UdpSocket>(listen, options_with(range_, any_family_));
   }
 }
 

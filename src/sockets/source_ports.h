@@ -27,7 +27,7 @@ class SourcePorts {
   PortIndex twin_at(const Address& source);
 
   /// Throws Error(system) or Error(invalid_argument).
-  SourcePorts(const Address& listen, const PortRange& range);
+  SourcePorts(const Address& listen, const PortRange& range, bool any_family = false);
 
   const UdpSocket& listening() const { return *sockets_[kListeningPort]; }
   UdpSocket& listening() { return *sockets_[kListeningPort]; }
@@ -57,6 +57,7 @@ class SourcePorts {
 
   PortRange range_;
   int limit_;
+  bool any_family_;  // As in UdpSocket::Options.
   Descriptor epoll_;
   std::array<std::shared_ptr<UdpSocket>, kMaxSockets> sockets_;
   std::array<uint16_t, kMaxSockets> last_numbers_{};

@@ -33,8 +33,7 @@ Descriptor open_socket(int family, bool is_private) {
 }  // namespace
 
 UdpSocket::UdpSocket(const Address& listen, Options options) : options_(std::move(options)) {
-  const bool anywhere = listen == Address::ipv4(0, 0);
-  if (anywhere || !listen.is_ipv4()) socket_ = open_socket(AF_INET6, options_.is_private);
+  if (is_anywhere(listen) || !listen.is_ipv4()) socket_ = open_socket(AF_INET6, options_.is_private);
   if (socket_) {
     family_ = AF_INET6;
     set_option(socket_, SOL_IPV6, IPV6_V6ONLY, 0);
@@ -79,9 +78,13 @@ UdpSocket::UdpSocket(const Address& listen, Options options) : options_(std::mov
   address_ = listen.with_port(local_address(socket_.get()).port);
 }
 
+bool UdpSocket::is_anywhere(const Address& listen) const {
+  return listen == Address::ipv4(0, options_.any_family ? listen.port : 0);
+}
+
 // The search starts at a random port, so that processes do not race for one, and switches hash varied ports.
 void UdpSocket::bind_to(const Address& listen) {
-  const Address host = listen == Address::ipv4(0, 0) && family_ == AF_INET6 ? Address() : listen;
+  const Address host = is_anywhere(listen) && family_ == AF_INET6 ? Address() : listen;
   const bool searches = listen.port == 0 && options_.ports.first != 0;
   const auto [first, last, endpoints] = searches ? options_.ports : PortRange{listen.port, listen.port};
   const uint32_t count = last - first + 1;
@@ -151,15 +154,17 @@ bool UdpSocket::send(const Address& to, std::span<const iovec> pieces, size_t st
 }
 
 UdpSocket::PreparedSend UdpSocket::prepare(const Address& to, TxOptions tx) const {
+  if (tx.source) return {to, tx.source, tx};
   const Origin origin = origin_for(to, tx);
   return {to, origin.source != nullptr ? std::optional(*origin.source) : std::nullopt, tx};
 }
 
 void UdpSocket::send_prepared(PreparedSend& prepared, std::span<const iovec> pieces, size_t stride) const {
-  const auto [interface, dscp] = prepared.tx;
+  const auto& [interface, dscp, named_source] = prepared.tx;
   const Origin origin{.source = prepared.source ? &*prepared.source : nullptr, .interface = interface, .dscp = dscp};
   prepared.failure = send_batch(origin, prepared.to, pieces, stride);
-  prepared.lost_source = prepared.source && (prepared.failure == ENETUNREACH || prepared.failure == EINVAL);
+  prepared.lost_source =
+      prepared.source && !named_source && (prepared.failure == ENETUNREACH || prepared.failure == EINVAL);
   if (prepared.lost_source) prepared.failure = send_batch({.dscp = dscp}, prepared.to, pieces, stride);
 }
 

@@ -28,12 +28,14 @@ struct ReceivedBatch {
   int routers = 0;  ///< The number that it crossed, judging by its hop limit.
   PortIndex port = kListeningPort;
   int dscp = 0;  ///< This is set only with Options::reads_dscp.
+  NicIndex nic = kAnyNic;
 };
 
 /// Options for sending one batch.
 struct TxOptions {
-  uint32_t interface = 0;  ///< Only a socket with one address may set this. With zero, the route decides.
+  uint32_t interface = 0;  ///< It needs a `source`, or a socket with one address. With zero, the route decides.
   int dscp = 0;
+  std::optional<ReplySources::Host> source{};  ///< If the host has lost this address, the batch is dropped.
 };
 
 /// Other threads may call only send_prepared() and read().
@@ -49,6 +51,7 @@ class UdpSocket {
     bool remember_reply_sources = true;  ///< Whether send() answers each peer from the address that it wrote to.
     bool may_fragment = true;            ///< If not, a datagram beyond the path's known MTU is refused.
     bool is_private = false;             ///< Whether forked children lose it; see Descriptor::open_private().
+    bool any_family = false;             ///< Whether 0.0.0.0 stands for IPv6 too, as it always does with port 0.
     PortRange ports{};                   ///< Where to find a free port, if the address has none.
     std::function<ssize_t(int, const msghdr*, int)> send_message = ::sendmsg;  ///< Tests inject errors here.
   };
@@ -95,6 +98,9 @@ class UdpSocket {
   /// As above, for bytes in up to 1,024 pieces, whose boundaries need not match those of the datagrams.
   bool send(const Address& to, std::span<const iovec> pieces, size_t stride, TxOptions tx = {});
 
+  /// The address of this host that the peer last wrote to, or null.
+  const ReplySources::Host* reply_source(const Address& peer) const { return reply_sources_.find(peer); }
+
   /// send() in three steps, of which any thread may take the second.
   PreparedSend prepare(const Address& to, TxOptions tx) const;
   void send_prepared(PreparedSend& prepared, std::span<const iovec> pieces, size_t stride) const;
@@ -136,6 +142,7 @@ class UdpSocket {
     std::atomic<bool> may_wait = false;
   };
 
+  bool is_anywhere(const Address& listen) const;
   void bind_to(const Address& listen);
   Origin origin_for(const Address& to, TxOptions tx) const;
   void read_errors();

@@ -83,7 +83,11 @@ struct JobProgressReport {
 struct PathProbe {
   static constexpr int kType = 4;
 
-  static void fields(auto& /*self*/, auto& /*codec*/) {}
+  uint64_t token = 0;  // If it is not zero, the reply begins with a PathEcho.
+
+  static void fields(auto& self, auto& codec) {
+    if (codec.has_more(self.token != 0)) codec(self.token);
+  }
 };
 
 /// The initiator has ended the session. Packets that this frame overtook are still accepted.
@@ -114,8 +118,27 @@ struct Note {
   static void fields(auto& self, auto& codec) { codec(self.bytes); }
 };
 
+/// The responder returns a PathProbe's random token, which proves that it receives at the probed address.
+struct PathEcho {
+  static constexpr int kType = 9;
+
+  uint64_t token = 0;
+
+  static void fields(auto& self, auto& codec) { codec(self.token); }
+};
+
+/// A responder with several NICs lists their addresses; see address_list.h.
+struct Addresses {
+  static constexpr int kType = 10;
+  static constexpr size_t kMaxSize = 448;
+
+  ByteSpan list;
+
+  static void fields(auto& self, auto& codec) { codec(self.list); }
+};
+
 using Frame = std::variant<Ack, Window, JobProgressReport, PathProbe, Close, Overflows, Offer, Answer, Progress, Status,
-                           Detached, Reset, Awaited, Confirmation, Note>;
+                           Detached, Reset, Awaited, Confirmation, Note, PathEcho, Addresses>;
 using FrameWriter = TlvWriter;
 
 }  // namespace taketurns

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/constant_time.h"
+#include "wire/address_list.h"
 #include "wire/tlv.h"
 
 namespace taketurns {
@@ -26,6 +27,14 @@ struct HopCount {
   }
 };
 
+struct AddressOption {
+  static constexpr int kType = 2;
+
+  ByteSpan list;
+
+  static void fields(auto& self, auto& codec) { codec(self.list); }
+};
+
 struct KeyShare {
   static constexpr int kType = 3;
 
@@ -42,7 +51,7 @@ struct ResponderIdentity {
   static void fields(auto& self, auto& codec) { codec(self.identity); }
 };
 
-using Option = std::variant<HopCount, KeyShare, ResponderIdentity>;
+using Option = std::variant<HopCount, AddressOption, KeyShare, ResponderIdentity>;
 
 bool is_header_alone(const HandshakeHeader& header) {
   return header.version != kWireVersion || header.kind == kind::kVersionRefusal;
@@ -82,19 +91,20 @@ std::vector<std::byte> Handshake::encode(const HandshakePacket& handshake) {
   if (handshake.routers > 0) options.add(HopCount{handshake.routers});
   if (handshake.share) options.add(KeyShare{*handshake.share});
   if (handshake.responder != 0) options.add(ResponderIdentity{handshake.responder});
+  if (!handshake.addresses.empty()) options.add(AddressOption{handshake.addresses});
   append(bytes, options.bytes());
   if (handshake.header.kind == kind::kHello) bytes.resize(kHelloSize - sizeof(Nonce));  // Zeros are empty options.
   return bytes;
 }
 
-void Handshake::send(PortIndex from, const Address& to, const HandshakePacket& handshake) {
+void Handshake::send(PortIndex from, const Rail& to, const HandshakePacket& handshake) {
   std::vector<std::byte> packet = encode(handshake);
   append(packet, tag(tag_key_, packet));
   std::ranges::copy(packet, network_.batch_buffer().begin());
   network_.transmit(from, to, packet.size(), packet.size());
 }
 
-void Handshake::refuse_version(const Address& to, const HandshakePacket& hello) {
+void Handshake::refuse_version(const Rail& to, const HandshakePacket& hello) {
   HandshakePacket refusal{hello.header};
   refusal.header.kind = kind::kVersionRefusal;
   refusal.header.version = kWireVersion;
@@ -123,17 +133,27 @@ std::optional<HandshakePacket> Handshake::read(ByteSpan packet) {
   Decoder options(body.subspan(kOptionsOffset));
   for (Option option; read_tlv(options, option);) {
     if (const auto* hops = std::get_if<HopCount>(&option)) handshake.routers = hops->routers;
+    if (const auto* more = std::get_if<AddressOption>(&option))
+      handshake.addresses.assign(more->list.begin(), more->list.end());
     if (const auto* key = std::get_if<KeyShare>(&option)) handshake.share = key->share;
     if (const auto* responder = std::get_if<ResponderIdentity>(&option)) handshake.responder = responder->identity;
   }
   return handshake;
 }
 
-HandshakePacket Handshake::challenge(const HandshakePacket& hello, Time now) {
+std::vector<std::byte> Handshake::list_for(const HandshakePacket& hello, const AddressList& addresses) {
+  constexpr size_t kTypeAndLength = 3;
+  if (addresses.empty()) return {};
+  const HandshakePacket fullest{{.kind = kind::kWelcome}, kFeatures, UINT8_MAX, hello.share, UINT64_MAX};
+  return encode_addresses(addresses, kHelloSize - sizeof(Nonce) - encode(fullest).size() - kTypeAndLength);
+}
+
+HandshakePacket Handshake::challenge(const HandshakePacket& hello, Time now, const AddressList& addresses) {
   HandshakePacket reply{hello.header};
   reply.header.kind = kind::kChallenge;
   reply.header.token = cookie(hello, now);
   reply.responder = identity_;
+  reply.addresses = list_for(hello, addresses);
   return reply;
 }
 

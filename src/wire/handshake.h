@@ -29,6 +29,7 @@ struct HandshakePacket {
   uint32_t routers = 0;                     ///< A Welcome gives the number that the Hello crossed, or 0 if unknown.
   std::optional<KeyExchange::Share> share;  ///< A Welcome has one if its Hello has.
   uint64_t responder = 0;                   ///< A Challenge, Welcome or Invitation gives its endpoint's identity.
+  std::vector<std::byte> addresses;         ///< A Challenge or Welcome lists those of its NICs; see address_list.h.
 };
 
 class Handshake {
@@ -46,16 +47,18 @@ class Handshake {
   Nonce fresh_nonce();
   /// Encodes a packet without its tag. A version refusal, or a packet of another version, has only its header.
   static std::vector<std::byte> encode(const HandshakePacket& handshake);
-  void send(PortIndex from, const Address& to, const HandshakePacket& handshake);
+  void send(PortIndex from, const Rail& to, const HandshakePacket& handshake);
   /// Answers a Hello of another version by echoing its header with this release's version.
-  void refuse_version(const Address& to, const HandshakePacket& hello);
+  void refuse_version(const Rail& to, const HandshakePacket& hello);
   /// Says after `prefix` whose version was last refused. It is empty if none was.
   std::string last_refusal(std::string_view prefix = "") const;
   /// Returns nothing if the tag is wrong. Only the header is read from a packet of another version.
   std::optional<HandshakePacket> read(ByteSpan packet);
   static ByteSpan without_tag(ByteSpan packet) { return packet.first(packet.size() - sizeof(Nonce)); }
 
-  HandshakePacket challenge(const HandshakePacket& hello, Time now);
+  HandshakePacket challenge(const HandshakePacket& hello, Time now, const AddressList& addresses = {});
+  /// Encodes as many as a reply to this Hello has room for.
+  static std::vector<std::byte> list_for(const HandshakePacket& hello, const AddressList& addresses);
   /// Stands for a stream's name in an Invitation, and tells nothing to anyone who lacks the key.
   Nonce token_for(std::string_view stream);
   bool has_fresh_cookie(const HandshakePacket& hello, Time now);

@@ -13,7 +13,7 @@ namespace {
 EndpointOptions options_of(const Key& key, const std::string& listen, int lanes, const std::string& policy,
                            double nic_bits_per_second, uint32_t mtu, double queue_budget, int paths,
                            const std::optional<std::string>& ports, int local_processes, int ack_dscp, bool gso,
-                           std::optional<bool> shared_memory, int dscp, bool own_class) {
+                           std::optional<bool> shared_memory, int dscp, bool own_class, const std::string& interfaces) {
   Settings settings{.policy = parse_policy(policy),
                     .nic_rate = Rate::bits_per_second(not_negative(nic_bits_per_second, "nic_bits_per_second")),
                     .mtu = Bytes(mtu),
@@ -31,7 +31,8 @@ EndpointOptions options_of(const Key& key, const std::string& listen, int lanes,
           .key = key,
           .settings = settings,
           .lanes = lanes,
-          .local_processes = local_processes};
+          .local_processes = local_processes,
+          .interfaces = interfaces};
 }
 
 StreamOptions stream_options(bool durable, bool seekable, double timeout, const std::optional<Cursor>& resume_from) {
@@ -111,7 +112,7 @@ py::class_<Self, Holder<Self>> endpoint_class(py::module_& module, const char* n
            "policy"_a = to_string(usual.policy), "nic_bits_per_second"_a = 0, "mtu"_a = 0,
            "queue_budget"_a = to_seconds(usual.queue_budget), "paths"_a = usual.paths, "ports"_a = py::none(),
            "local_processes"_a = 1, "ack_dscp"_a = usual.ack_dscp, "gso"_a = usual.gso, "shared_memory"_a = py::none(),
-           "dscp"_a = usual.dscp, "own_class"_a = usual.own_class, own...)
+           "dscp"_a = usual.dscp, "own_class"_a = usual.own_class, "interfaces"_a = "", own...)
       .def_property_readonly("lanes", [](Self& self) { return without_gil([&] { return self.lanes(); }); })
       .def_property_readonly("address",
                              [](Self& self) { return without_gil([&] { return to_string(self.address()); }); })

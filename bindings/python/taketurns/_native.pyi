@@ -135,6 +135,7 @@ class Endpoint(_AnyEndpoint, _Closing):
         shared_memory: bool | None = ...,
         dscp: int = ...,
         own_class: bool = ...,
+        interfaces: str = ...,
         state_folder: _Path | None = ...,
     ) -> None: ...
     def poll(self) -> bool: ...
@@ -183,6 +184,7 @@ class GroupEndpoint(_AnyEndpoint):
         shared_memory: bool | None = ...,
         dscp: int = ...,
         own_class: bool = ...,
+        interfaces: str = ...,
     ) -> None: ...
 
 class Operation:

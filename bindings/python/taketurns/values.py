@@ -75,6 +75,19 @@ class FlowStatistics:
     nic_bits_per_second: float
     mtu: int
     timeouts: int
+    rails: int
+    """The pairs of a NIC and an address of the peer that carry the flow now."""
+
+
+@dataclass(frozen=True)
+class NicStatistics:
+    name: str
+    address: str | None
+    state: Literal["up", "silent", "no_address", "down", "missing"]
+    bits_per_second: float
+    """Zero if the interface states no rate."""
+    bytes_sent: int
+    bytes_received: int
 
 
 @dataclass(frozen=True)
@@ -125,6 +138,8 @@ class Statistics:
     packets_rejected: int
     warnings: list[str]
     """Settings of this host that may hold the endpoint back, each with its remedy."""
+    nics: list[NicStatistics]
+    """Empty unless the endpoint was given its interfaces by name."""
 
 
 @dataclass(frozen=True)
@@ -148,6 +163,7 @@ class Event:
         "stream",
         "long_wait",
         "peer",
+        "nic",
     ]
     peer: str | None
     message: str

@@ -128,9 +128,10 @@ def join(request: Any, options: Options) -> Any:
     local_ranks = sum(card["machine"] == machine for card in cards)
     local_ranks = max(local_ranks, native.launched_local_processes() or 1)
 
-    endpoint = native.share_endpoint(key, network.with_port(host, 0), settings, local_ranks)
-    addresses = rendezvous.exchange([host, endpoint.port])
-    members = [network.with_port(network.as_seen_from(host, peer), port) for peer, port in addresses]
+    interfaces = network.interfaces_at(host, offer)
+    endpoint = native.share_endpoint(key, network.with_port(host, 0), interfaces, settings, local_ranks)
+    addresses = rendezvous.exchange([host, endpoint.port, network.other_addresses(endpoint, host) if "," in interfaces else []])
+    members = [",".join([network.with_port(network.as_seen_from(host, peer), port), *more]) for peer, port, more in addresses]
     carrier = native.join(
         request.group_id, endpoint, rendezvous.name, rank, members, job_ranks, timeout, group_settings
     )

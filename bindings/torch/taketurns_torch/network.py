@@ -7,6 +7,7 @@ import enum
 import ipaddress
 import itertools
 import os
+import re
 import socket
 from collections.abc import Callable
 from typing import Any, NamedTuple
@@ -14,6 +15,7 @@ from typing import Any, NamedTuple
 from . import extension
 
 LOOPBACK = "127.0.0.1"
+_MAX_NICS = 16
 
 
 class Kind(enum.IntEnum):
@@ -35,6 +37,7 @@ class Offer(NamedTuple):
     hosts: list[str]  # The address that it would choose, and then the others that it may.
     named: bool = False  # Whether the user chose the interface.
     store: str | None = None  # The address at which it reached the store.
+    interfaces: str = ""  # Those that the rank should use all at once, with commas between them.
 
     def is_tentative(self) -> bool:
         """A host reaches itself by any of its addresses, so that says nothing of how others can reach it."""
@@ -63,24 +66,25 @@ def _stated(variable: str) -> str:
 
 
 def _offer_among(is_ipv4: dict[str, bool], toward_store: Offer) -> Offer:
-    """NCCL's patterns often allow many interfaces. One that reaches the store is known to work."""
+    """NCCL's patterns often allow many interfaces. All are used, and one that reaches the store comes first."""
     known = extension.load().addresses_by_interface()
     hosts = [
         host
         for name, wanted in is_ipv4.items()
         for host in sorted(known[name], key=lambda host: ((kind_of(host) == Kind.IPV4) != wanted, kind_of(host)))
     ]
-    return toward_store if toward_store.hosts[0] in hosts else Offer(hosts, named=True)
+    first = toward_store if toward_store.hosts[0] in hosts else Offer(hosts, named=True)
+    return first._replace(interfaces=",".join(sorted(is_ipv4, key=lambda name: first.hosts[0] not in known[name])[:_MAX_NICS]))
 
 
 def offer_interface(interfaces: str, variable: str) -> Offer:
-    """Takes an address, or names with commas between them, of which the first that this machine has is used."""
+    """Takes an address, or names with commas between them, of which all that this machine has are used."""
     with contextlib.suppress(ValueError):
         return Offer([str(ipaddress.ip_address(interfaces))], named=True)
     known = extension.load().addresses_by_interface()
     for name in interfaces.split(","):
         if name.strip() in known:
-            return Offer(sorted(known[name.strip()], key=kind_of), named=True)
+            return Offer(sorted(known[name.strip()], key=kind_of), named=True, interfaces=interfaces)
     raise ValueError(
         f"taketurns: no interface {interfaces!r} ({variable}) is up and has an address; there are {', '.join(known)}"
     )
@@ -146,6 +150,18 @@ def settle_address(own: Offer, offers: dict[int, Offer], other_machines: list[st
     ours = itertools.chain.from_iterable(extension.load().addresses_by_interface().values())
     proven: list[str] = [host for host in ours if _without_zone(host) in reached and kind_of(host) == kind]
     return proven[0] if proven else address_toward(_first_of(kind, next(iter(firm.values()))))
+
+
+def interfaces_at(host: str, own: Offer) -> str:
+    """The offered interfaces, unless the rank has settled on an address of another."""
+    known = extension.load().addresses_by_interface()
+    return own.interfaces if any(host in known.get(name.strip(), []) for name in own.interfaces.split(",")) else ""
+
+
+def other_addresses(endpoint: Any, host: str) -> list[str]:
+    """Where else the endpoint can be reached, so that the ranks can join although a NIC is dead."""
+    addresses = [nic["address"] for nic in endpoint.statistics()["nics"]]
+    return [re.sub("%.*]", "]", each) for each in addresses if each not in (None, with_port(host, endpoint.port))]
 
 
 def as_seen_from(own: str, peer: str) -> str:

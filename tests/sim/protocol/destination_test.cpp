@@ -40,9 +40,9 @@ class DestinationTest : public testing::Test, private Network {
     return promise_.get_future();
   }
   std::span<std::byte> batch_buffer() override { return {}; }
-  Time transmit(PortIndex /*from*/, const Address& /*to*/, size_t /*length*/, size_t /*stride*/) override { return {}; }
-  Bytes mtu_toward(const Address& /*peer*/) override { return {}; }
-  Rate nic_rate_toward(const Address& /*peer*/) override { return {}; }
+  Time transmit(PortIndex /*from*/, const Rail& /*to*/, size_t /*length*/, size_t /*stride*/) override { return {}; }
+  Bytes mtu_toward(const Rail& /*peer*/) override { return {}; }
+  Rate nic_rate_toward(const Rail& /*peer*/) override { return {}; }
   Bytes receive_capacity() const override { return {}; }
 
   std::promise<std::vector<Address>> promise_;

@@ -82,7 +82,7 @@ TEST_P(Paths, HandshakesBarriersAndHeartbeatsSurviveEachDeadOneInEitherDirection
   }
 }
 
-TEST_P(Paths, DeadOnesShowAndTheirPortsAreReplaced) {
+TEST_P(Paths, DeadOnesShowAndAreUsedAgainOnceRepaired) {
   const SpineRig::Link link = rig.connect_new_pair();
   const Duration sound = rig.deliver(link, 50);
   rig.filter = [&](const sim::Datagram& packet) { return rig.spine_of(packet) != 0; };
@@ -91,6 +91,28 @@ TEST_P(Paths, DeadOnesShowAndTheirPortsAreReplaced) {
   const int silent = link.from.flow().silent_paths;
   EXPECT_GE(silent, 7) << "it takes 7 of 16 ports, there or back";
   EXPECT_LT(rig.deliver(link, 1000), sound * 20 * 1.03);
+  double all = 0;
+  double repaired = 0;
+  rig.filter = [&](const sim::Datagram& packet) {
+    all += packet.from == 0;
+    repaired += packet.from == 0 && rig.spine_of(packet) == 0;
+    return true;
+  };
+  rig.deliver(link, 200);
+  EXPECT_EQ(link.from.flow().silent_paths, 0);
+  all = repaired = 0;
+  rig.deliver(link, 200);
+  EXPECT_GT(repaired / all, 0.05);
+}
+
+TEST_P(Paths, PortsAreReplacedWhileMostAreDead) {
+  const SpineRig::Link link = rig.connect_new_pair();
+  rig.deliver(link, 50);
+  rig.filter = [&](const sim::Datagram& packet) { return rig.spine_of(packet) > 1; };
+  rig.deliver(link, 100);
+  const int silent = link.from.flow().silent_paths;
+  EXPECT_GT(silent, 16);
+  rig.deliver(link, 2000);
   EXPECT_LT(link.from.flow().silent_paths, silent);
 }
 

@@ -45,9 +45,9 @@ class WindowAllocatorTest : public testing::Test, private Network {
 
  private:
   std::span<std::byte> batch_buffer() override { return {}; }
-  Time transmit(PortIndex /*from*/, const Address&, size_t, size_t) override { return {}; }
-  Bytes mtu_toward(const Address&) override { return {}; }
-  Rate nic_rate_toward(const Address&) override { return {}; }
+  Time transmit(PortIndex /*from*/, const Rail&, size_t, size_t) override { return {}; }
+  Bytes mtu_toward(const Rail&) override { return {}; }
+  Rate nic_rate_toward(const Rail&) override { return {}; }
   Bytes receive_capacity() const override { return kCapacity; }
 };
 

@@ -22,14 +22,15 @@ using WithoutGil = pybind11::call_guard<SleepsAtExit, pybind11::gil_scoped_relea
 namespace py = pybind11;
 
 /// Groups with the same key, address and settings get the same endpoint, and so share the NIC and their bursts.
-std::shared_ptr<GroupEndpoint> share_endpoint(const std::string& key, const std::string& listen, const Texts& texts,
-                                              int local_processes) {
-  static std::map<std::tuple<pid_t, std::string, std::string, Texts>, std::weak_ptr<GroupEndpoint>> shared;
+std::shared_ptr<GroupEndpoint> share_endpoint(const std::string& key, const std::string& listen,
+                                              const std::string& interfaces, const Texts& texts, int local_processes) {
+  static std::map<std::tuple<pid_t, std::string, std::string, std::string, Texts>, std::weak_ptr<GroupEndpoint>> shared;
   std::erase_if(shared, [](const auto& entry) { return entry.second.expired(); });
-  std::weak_ptr<GroupEndpoint>& slot = shared[{getpid(), key, listen, texts}];
+  std::weak_ptr<GroupEndpoint>& slot = shared[{getpid(), key, listen, interfaces, texts}];
   if (auto endpoint = slot.lock()) return endpoint;
   GroupEndpointOptions options{{.listen = Address::resolve(listen), .key = Key::from_text(key)}};
   options.local_processes = local_processes;
+  options.interfaces = interfaces;
   options.log.hook = log_event;
   const JobSettings job = settings_from(texts);
   options.settings = job.settings;
@@ -64,7 +65,11 @@ std::unique_ptr<Carrier> join(const std::string& id, std::shared_ptr<GroupEndpoi
                               int rank, const std::vector<std::string>& members, std::vector<int> job_ranks,
                               double timeout, const Texts& texts) {
   GroupOptions options{.rank = rank, .name = name, .timeout = from_seconds(timeout), .job_ranks = std::move(job_ranks)};
-  for (const std::string& member : members) options.members.push_back(Address::resolve(member));
+  for (const std::string& member : members) {
+    const size_t comma = member.find(',');
+    options.members.push_back(Address::resolve(member.substr(0, comma)));
+    if (comma != std::string::npos) endpoint->introduce(member);
+  }
   const JobSettings job = settings_from(texts);
   options.silence = job.silence;
   options.trust_closed_ports = job.trust_closed_ports;

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+
+#include "platform/rail.h"
+
+namespace taketurns {
+
+/// The further addresses of peers with several NICs, by the address that each is dialled at. They outlast a flow, so
+/// that a new one can connect while the NIC of that address is dead.
+class AddressBook {
+ public:
+  struct Entry {
+    AddressList introduced;  ///< By the application. It includes the dialled address.
+    AddressList listed;      ///< By the peer, in its last session.
+  };
+
+  const Entry& find(const Address& dialled) const {
+    const auto entry = entries_.find(dialled);
+    return entry != entries_.end() ? entry->second : blank_;
+  }
+
+  void introduce(const Address& dialled, const std::vector<Address>& others) {
+    if (others.empty()) return;
+    AddressList list{{0, dialled}};
+    for (const Address& other : others) list.push_back({static_cast<NicIndex>(list.size() % kMaxNics), other});
+    entry_for(dialled).introduced = std::move(list);
+  }
+
+  void on_listed(const Address& dialled, const AddressList& list) {
+    if (!list.empty() || entries_.contains(dialled)) entry_for(dialled).listed = list;
+  }
+
+ private:
+  static constexpr size_t kMaxEntries = 65'536;
+
+  Entry& entry_for(const Address& dialled) {
+    if (entries_.size() >= kMaxEntries && !entries_.contains(dialled)) entries_.erase(entries_.begin());
+    return entries_[dialled];
+  }
+
+  std::map<Address, Entry> entries_;
+  Entry blank_;
+};
+
+}  // namespace taketurns

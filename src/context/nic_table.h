@@ -1,0 +1,61 @@
+#pragma once
+
+#include <set>
+
+#include "platform/event_log.h"
+#include "wire/packet.h"
+
+namespace taketurns {
+
+/// The NICs that an endpoint was given. It follows what the host and the flows say of them, and logs each change once,
+/// however many flows meet it. Calls about kAnyNic do nothing.
+class NicTable {
+ public:
+  NicTable(Network& network, Clock& clock, EventLog& events);
+
+  size_t size() const { return nics_.size(); }
+  /// It changes whenever a NIC, an address or a route may have.
+  uint32_t generation() const { return generation_; }
+  /// What the endpoint tells its peers. It is empty unless several NICs have had an address.
+  const AddressList& addresses() const { return addresses_; }
+  /// Zero if the NIC states none.
+  Rate rate(NicIndex nic) const { return nic < size() ? nics_[nic].status.rate : Rate(); }
+
+  void on_sent(NicIndex nic, Bytes bytes) {
+    if (nic < size()) nics_[nic].sent += bytes;
+  }
+  void on_received(const Rail& from, size_t datagram) {
+    if (from.nic < size()) nics_[from.nic].received += Bytes(datagram + network_overhead(from));
+  }
+  /// A packet that left by this NIC has been acknowledged through it.
+  void on_answered(NicIndex nic);
+  /// The rail has gone unanswered from `since` on, although its peer answers on another.
+  void on_rail_silent(const Rail& rail, Time since);
+  void on_rail_answered(const Rail& rail);
+
+  std::vector<NicStatistics> statistics() const;
+
+ private:
+  struct Entry {
+    NicStatus status;
+    NicState logged = NicState::up;
+    Time answered = Time::min();
+    Bytes sent;
+    Bytes received;
+  };
+
+  void read();
+  void poll();
+  void log_state(Entry& nic, NicState state, const std::string& what);
+
+  Network& network_;
+  Clock& clock_;
+  EventLog& events_;
+  std::vector<Entry> nics_;
+  AddressList addresses_;
+  std::set<Address> silent_hosts_;  // The peers' addresses that have been logged as silent, without ports.
+  uint32_t generation_ = 0;
+  Timer poll_;
+};
+
+}  // namespace taketurns

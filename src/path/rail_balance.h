@@ -1,0 +1,76 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "path/loss_recovery.h"
+
+namespace taketurns {
+
+/// Divides a session's bulk data among the rails that are in use, so that all meet the same queueing delay. It needs to
+/// know no rate, and the flow's one controller then sees them as one link. See journal/many-nics.md.
+class RailBalance {
+ public:
+  struct Usable {
+    RailIndex rail = 0;
+    Rate rate;            ///< Of its NIC.
+    uint8_t own_nic = 0;  ///< These two are below kMaxNics.
+    uint8_t peers_nic = 0;
+  };
+
+  /// Replaces the rails in use, of which there is at least one. Those that stay keep their proportions.
+  void use(std::span<const Usable> rails);
+  /// The rail has lost its data although it passes probes. When it is next used, it gets half of its last share.
+  void distrust(RailIndex rail) { loads_[rail].is_distrusted = true; }
+  /// Whether the rail carries next to nothing. Its delays and losses then say little of the flow's way.
+  bool is_marginal(RailIndex rail) const;
+  /// Chooses the rail of the next batch.
+  RailIndex next() const;
+  /// The part of the flow that the rail's NIC carries, at the end where that is less.
+  double part_at_nics(RailIndex rail) const;
+  /// The bytes in flight that would have arrived if all rails were as short as the shortest, and those on marginal
+  /// rails with a long queue.
+  Bytes on_longer_rails() const;
+  /// A rail's length is its extra one-way delay over the shortest, without any queue.
+  Duration length(RailIndex rail) const { return rail < loads_.size() ? loads_[rail].length : Duration{}; }
+
+  /// These are for bulk data only.
+  void on_sent(RailIndex rail, Bytes size);
+  void on_settled(RailIndex rail, Bytes size);
+  void on_lost(RailIndex rail, Bytes size);
+  /// `delay` is a batch's one-way delay above the least of all rails, and `rest` is the round trip with no queue.
+  void on_timing(const SentBatch& batch, Duration delay, Duration rest);
+  /// As above, for a batch of at least one full packet. A smaller one crosses a slow rail too quickly to measure it.
+  void measure_length(const SentBatch& batch, Duration delay);
+
+ private:
+  struct Load {
+    double share = 0;   // Its part of the bytes in flight. Zero if it is not in use.
+    double stated = 0;  // The share that the NICs' rates suggest.
+    double last_share = 0;
+    bool is_distrusted = false;
+    double credit = 0;  // The bytes by which it has lately been given less than its share.
+    uint8_t own_nic = 0;
+    uint8_t peers_nic = 0;
+    Bytes in_flight;
+    Seconds queue{};
+    Time timed = Time::min();  // When the latest of its timed batches was sent.
+    Duration length{};
+    Duration least = kForever;  // The least delay in this round of measuring, and the number of timings.
+    int timings = 0;
+    bool was_measured = false;
+  };
+
+  void suggest_shares(std::span<const Usable> rails);
+  double counted(const Load& load) const;
+  void normalize();
+  void begin_round(Time ends);
+
+  std::vector<Load> loads_;  // By rail.
+  std::vector<RailIndex> in_use_;
+  Seconds trip_{};  // The round trip of the shortest rail, with the usual queue.
+  double top_share_ = 1;
+  Time round_ends_ = kNever;
+};
+
+}  // namespace taketurns

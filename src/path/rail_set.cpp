@@ -1,0 +1,391 @@
+#include "path/rail_set.h"
+
+#include "base/nic_rate.h"
+#include "path/rail_plan.h"
+
+namespace taketurns {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A deep buffer or one pause of the peer must not make a dead NIC stall a job for long.
+constexpr Duration kMaxTimeout = 100ms;
+// The waits between probes double up to these. Rails that do not connect are never answered, and get the second.
+constexpr Duration kMaxProbeInterval = 250ms;
+constexpr Duration kMaxUntriedInterval = 2s;
+constexpr int kMaxDoublings = 16;
+// Later probes of a silent rail go only with other packets, so an idle flow stays idle.
+constexpr Duration kEagerTime = 1s;
+// While no rail is answered, this many are probed in each round.
+constexpr size_t kRailsPerSearch = 4;
+constexpr Duration kMaxSearchInterval = 100ms;
+// Congestion seldom takes this many whole batches in a row from one rail.
+constexpr int kLostBatches = 3;
+// A busy host or a full queue often sets a rail aside for a moment, which is not worth logging.
+constexpr Duration kLogAfter = 250ms;
+constexpr int kMissedToLog = 4;
+// A new rail may first have to wait for ARP, or for IPv6 to check its address.
+constexpr Duration kTimeToResolve = 3s;
+
+}  // namespace
+
+Rate RailSet::rate_of(Context& context, const Rail& rail) {
+  const Rate stated = context.settings.nic_rate;
+  return stated > Rate() ? stated : context.platform.network.nic_rate_toward(rail);
+}
+
+RailSet::Carrier::Carrier(RailSet& set, RailIndex index, PortIndex port)
+    : owner(set.owner_),
+      rail(index),
+      mtu(set.context_, set[index], *this),
+      ports(set.context_, set.estimate_, port, set.seed_ + index) {}
+
+RailSet::RailSet(Context& context, Owner& owner, const PathEstimate& estimate, const Address& dialled,
+                 const Rail& first, PortIndex port, uint64_t seed)
+    : context_(context),
+      owner_(owner),
+      estimate_(estimate),
+      dialled_(dialled),
+      first_port_(port),
+      seed_(seed),
+      rate_(rate_of(context, first)),
+      fastest_(rate_),
+      last_answer_(context.clock.now()),
+      review_(context.clock, [this] { review(); }) {
+  members_.push_back({.rail = first, .state = State::working, .rate = rate_});
+  members_[0].carrier = std::make_unique<Carrier>(*this, 0, port);
+  nics_.set(Nic::index_of(first.nic));
+  const AddressBook::Entry& known = context.peers.find(dialled);
+  set_addresses(known.listed.empty() ? known.introduced : known.listed);
+}
+
+Bytes RailSet::largest_packet() const {
+  Bytes largest;
+  for (const RailIndex rail : in_use_) largest = std::max(largest, members_[rail].carrier->mtu.current());
+  return largest;
+}
+
+PathId RailSet::for_any_probe() {
+  const RailIndex rail = in_use_[probe_turn_++ % in_use_.size()];
+  return {rail, ports(rail).for_any_probe()};
+}
+
+Bytes RailSet::batch_on(RailIndex rail, Bytes whole) const {
+  if (in_use_.size() == 1) return whole;
+  return std::max(whole * balance_.part_at_nics(rail), members_[rail].carrier->mtu.current());
+}
+
+Duration RailSet::patience_for(const SentPacket& packet) const {
+  const Member& member = members_[packet.rail];
+  if (in_use_.size() == 1 || member.state != State::working || member.last_arrived >= packet.sent) return {};
+  return std::min(context_.settings.queue_budget / 4, kMaxTimeout) + 2 * balance_.length(packet.rail);
+}
+
+Duration RailSet::detour(PathId path) const {
+  const Carrier* const carrier = members_[path.rail].carrier.get();
+  return carrier != nullptr ? balance_.length(path.rail) + carrier->ports.detour(path.port) : Duration{};
+}
+
+void RailSet::set_addresses(const AddressList& addresses) {
+  is_plural_ |= context_.nics.size() > 0 || !addresses.empty();
+  if (addresses == addresses_) return;
+  addresses_ = addresses;
+  planned_for_.reset();
+}
+
+// Planning asks the kernel about each pair, so a flow that needs only one rail never does it.
+void RailSet::plan_if_stale() {
+  if (planned_for_ == context_.nics.generation()) return;
+  const std::vector<PlannedRail> plan = plan_rails(context_.platform.network, dialled_, addresses_);
+  members_.reserve(std::max(members_.size(), plan.size()));
+  for (Member& member : members_) {
+    if (std::exchange(member.reach, Reach::none) == Reach::none)
+      member.logs_from = context_.clock.now() + kTimeToResolve;
+  }
+  for (const auto& [rail, reach] : plan) {
+    auto member = std::ranges::find_if(members_, [&rail = rail](const Member& each) { return each.rail.is(rail); });
+    if (member == members_.end() && members_.size() == kNoRail) continue;
+    if (member == members_.end())
+      member =
+          members_.insert(member, {.rail = rail, .rate = fastest_, .logs_from = context_.clock.now() + kTimeToResolve});
+    member->reach = reach;
+    if (member->state == State::working) member->rate = rate_of(context_, rail);
+  }
+  planned_for_ = context_.nics.generation();
+  next_exploration_ = Time::min();
+  choose_rails();
+}
+
+void RailSet::choose_rails() {
+  Reach best = Reach::none;
+  for (const Member& member : members_) best = member.state == State::working ? std::max(best, member.reach) : best;
+  std::vector<RailBalance::Usable> usable;
+  for (size_t index = 0; index < members_.size(); ++index) {
+    Member& member = members_[index];
+    if (member.state != State::working) continue;
+    if (member.reach < best) {
+      member.state = State::untried;  // It must prove itself again before it is next used.
+      member.unanswered_since = kNever;
+      continue;
+    }
+    usable.push_back({static_cast<RailIndex>(index)});
+  }
+  assert(!usable.empty());
+  in_use_.resize(usable.size());
+  std::ranges::transform(usable, in_use_.begin(), &RailBalance::Usable::rail);
+  nics_.reset();
+  Rate total = fastest_ = {};
+  for (auto& [rail, rate, nic, peers_nic] : usable) {
+    const Member& member = members_[rail];
+    nic = static_cast<uint8_t>(Nic::index_of(member.rail.nic));
+    for (const NicAddress& listed : addresses_)
+      peers_nic = listed.address.host == member.rail.host ? listed.nic : peers_nic;
+    rate = member.rate;
+    fastest_ = std::max(fastest_, member.rate);
+    if (!nics_.test(nic)) total = total + member.rate;
+    nics_.set(nic);
+  }
+  if (members_[control_].state != State::working) control_ = in_use_.front();
+  balance_.use(usable);
+  for (const RailIndex rail : in_use_) ports(rail).set_part(static_cast<int>(in_use_.size() / nics_.count()));
+  const bool is_unknown = fastest_ == kUnknownNicRate && context_.settings.nic_rate == Rate() &&
+                          context_.nics.rate(members_[control_].rail.nic) != kUnknownNicRate;
+  if (is_unknown) total = kUnknownNicRate;
+  if (std::exchange(rate_, total) != total) owner_.on_nic_rate(total);
+}
+
+void RailSet::take_up(RailIndex rail, PortIndex port) {
+  Member& member = members_[rail];
+  member.probes > 1 ? member.carrier->ports.restart(port) : member.carrier->ports.on_reply(port);
+  if (member.state == State::untried || member.is_logged) member.rate = rate_of(context_, member.rail);
+  member.state = State::working;
+  if (member.probes <= 1 && member.lost_batches == kLostBatches) balance_.distrust(rail);
+  member.lost_batches = 0;
+  member.last_settled = context_.clock.now();
+  member.is_logged = false;
+  context_.nics.on_rail_answered(member.rail);
+  choose_rails();
+}
+
+void RailSet::set_aside(Member& member) {
+  const Time now = context_.clock.now();
+  member.state = State::silent;
+  member.unanswered_since = std::min(member.unanswered_since, now);
+  next_exploration_ = Time::min();
+  review_.set_now();
+  choose_rails();
+}
+
+Duration RailSet::timeout() const {
+  const Duration usual = 3 * estimate_.smoothed_round_trip + context_.settings.queue_budget + kMaxAckDelay;
+  return std::min(usual, std::max(kMaxTimeout, 2 * estimate_.min_round_trip));
+}
+
+Time RailSet::probe_due(const Member& member) const {
+  if (member.probes == 0) return Time::min();
+  const Duration longest = std::max(member.carrier ? kMaxProbeInterval : kMaxUntriedInterval, timeout());
+  return member.last_probe + std::min(timeout() * (1 << std::min(member.probes - 1, kMaxDoublings)), longest);
+}
+
+// Every second probe leaves from another port, since only one path of the rail may be dead.
+void RailSet::probe(RailIndex rail) {
+  Member& member = members_[rail];
+  const Time now = context_.clock.now();
+  if (member.token == 0) member.token = read_header<uint64_t>(context_.handshake.fresh_nonce()) | 1;
+  member.unanswered_since = std::min(member.unanswered_since, now);
+  member.missed += member.probes > 0 && last_answer_ > member.last_probe ? 1 : 0;
+  const bool is_missed =
+      member.missed >= kMissedToLog && now >= std::max(member.unanswered_since + kLogAfter, member.logs_from);
+  if (is_missed && member.reach == Reach::direct && !std::exchange(member.is_logged, true)) {
+    // Two NICs that both work with others are only not connected.
+    const auto has_peer = [&](RailIndex other) { return members_[other].rail.host == member.rail.host; };
+    if (!nics_.test(Nic::index_of(member.rail.nic)) || std::ranges::none_of(in_use_, has_peer))
+      context_.nics.on_rail_silent(member.rail, member.unanswered_since + kLogAfter / 2);
+  }
+  member.last_probe = now;
+  const int earlier = member.probes++;
+  const int port = earlier % 2 == 1 ? (first_port_ + 1 + earlier / 2) % context_.ports.share()
+                   : member.carrier ? member.carrier->ports.for_control()
+                                    : first_port_;
+  owner_.send_path_probe({rail, static_cast<PortIndex>(port)}, member.token);
+}
+
+void RailSet::explore_rails(bool has_bulk) {
+  if (has_bulk && !std::exchange(has_had_bulk_, true)) next_exploration_ = Time::min();
+  if (!has_had_bulk_ && members_.size() == 1) return;
+  plan_if_stale();
+  const Time now = context_.clock.now();
+  if (now < next_exploration_) return;
+  const bool wants_more = has_had_bulk_ || members_[control_].reach != Reach::direct;
+  next_exploration_ = kNever;
+  for (size_t index = 0; index < members_.size(); ++index) {
+    const Member& member = members_[index];
+    if (member.reach != Reach::direct || member.state == State::working) continue;
+    if (member.state == State::untried && !wants_more) continue;
+    if (probe_due(member) <= now) probe(static_cast<RailIndex>(index));
+    next_exploration_ = std::min(next_exploration_, probe_due(member));
+  }
+}
+
+std::vector<Rail> RailSet::validate() {
+  const bool had_bulk = has_had_bulk_;
+  explore(true);
+  has_had_bulk_ = had_bulk;
+  std::vector<Rail> rails(in_use_.size());
+  std::ranges::transform(in_use_, rails.begin(), [this](RailIndex rail) { return members_[rail].rail; });
+  return rails;
+}
+
+// Acks take the rail of the last packet to arrive, so even a healthy rail may need a probe to get one of its own.
+void RailSet::review() {
+  const Time now = context_.clock.now();
+  const Duration patience = timeout();
+  Time silent_since = kNever;
+  for (size_t index = 0; index < members_.size(); ++index) {
+    Member& member = members_[index];
+    const Time since = member.unanswered_since;
+    if (since == kNever || member.state == State::untried) continue;
+    if (member.state == State::silent) {
+      if (now > since + kEagerTime || member.reach == Reach::none) continue;
+      if (probe_due(member) <= now) probe(static_cast<RailIndex>(index));
+      review_.set_by(probe_due(member));
+    } else if (now < since + patience) {
+      review_.set_by(since + patience);
+    } else {
+      if (member.probes == 0) probe(static_cast<RailIndex>(index));
+      const bool is_overdue = now >= member.last_probe + patience;
+      if (is_overdue && last_answer_ > member.last_probe && in_use_.size() > 1) {
+        const bool had_control = index == control_;
+        set_aside(member);
+        if (had_control) owner_.on_control_moved(since);
+        continue;
+      }
+      if (!is_overdue) review_.set_by(member.last_probe + patience);
+      if (is_overdue || member.probes > 1 || last_answer_ <= since) silent_since = std::min(silent_since, since);
+    }
+  }
+  if (silent_since != kNever) search(now - silent_since);
+}
+
+void RailSet::search(Duration silence) {
+  const Time now = context_.clock.now();
+  if (now >= next_search_) {
+    plan_if_stale();
+    if (now > next_search_ + kMaxSearchInterval) search_turn_ = 0;
+    next_search_ = now + std::min(std::max(silence / 4, timeout()), kMaxSearchInterval);
+    for (size_t left = members_.size(), probed = 0; left > 0 && probed < kRailsPerSearch; --left) {
+      const auto rail = static_cast<RailIndex>(search_turn_++ % members_.size());
+      const Member& member = members_[rail];
+      if ((member.reach == Reach::none && member.state != State::working) || member.last_probe >= now) continue;
+      probe(rail);
+      ++probed;
+    }
+  }
+  review_.set_by(next_search_);
+}
+
+void RailSet::on_sent(PathId path, Bytes size, Time sent) {
+  Member& member = members_[path.rail];
+  context_.nics.on_sent(member.rail.nic, size);
+  member.carrier ? member.carrier->ports.on_sent(path.port, sent) : context_.ports.on_sent(path.port);
+  if (!is_plural_ || member.unanswered_since != kNever) return;
+  member.unanswered_since = sent;
+  review_.set_by(sent + timeout());
+}
+
+void RailSet::on_reply(const Rail& from, PortIndex port) {
+  replied_ = {members_.size() == 1 ? RailIndex{0} : kNoRail, port};
+  for (size_t index = 0; members_.size() > 1 && index < in_use_.size(); ++index) {
+    const Rail& rail = members_[in_use_[index]].rail;
+    if (rail.host == from.host && (rail.nic == from.nic || rail.nic == kAnyNic)) replied_.rail = in_use_[index];
+  }
+  if (replied_.rail != kNoRail) ports(replied_.rail).on_reply(port);
+}
+
+void RailSet::on_echo(uint64_t token) {
+  const auto member = std::ranges::find(members_, token, &Member::token);
+  if (token == 0 || member == members_.end()) return;
+  replied_.rail = static_cast<RailIndex>(member - members_.begin());
+  if (member->state == State::working) return;
+  // A spare takes over only from rails that are all overdue.
+  const Time overdue = context_.clock.now() - timeout();
+  const auto is_overdue = [&](RailIndex rail) { return members_[rail].unanswered_since <= overdue; };
+  const bool is_spare = member->reach < members_[control_].reach;
+  if (is_spare && !std::ranges::all_of(in_use_, is_overdue)) return;
+  const Time since = members_[control_].unanswered_since;
+  const bool moves_control = is_overdue(control_);
+  if (!member->carrier) member->carrier = std::make_unique<Carrier>(*this, replied_.rail, replied_.port);
+  if (is_spare) {
+    for (const RailIndex rail : in_use_) members_[rail].state = State::silent;
+    next_exploration_ = Time::min();
+  }
+  take_up(replied_.rail, replied_.port);
+  if (!moves_control) return;
+  control_ = replied_.rail;
+  owner_.on_control_moved(since);
+}
+
+void RailSet::on_ack(const Ack& ack) {
+  for (const Member& member : members_) {
+    if (member.carrier) member.carrier->mtu.on_ack(ack);
+  }
+  if (!is_plural_) return;
+  last_answer_ = context_.clock.now();
+  if (replied_.rail == kNoRail) return;
+  Member& member = members_[replied_.rail];
+  member.unanswered_since = kNever;
+  member.probes = member.missed = 0;
+  member.logs_from = Time::min();
+  context_.nics.on_answered(member.rail.nic);
+}
+
+void RailSet::on_timing(const SentBatch& batch, Duration delay, Duration in_network) {
+  Carrier* const carrier = members_[batch.rail].carrier.get();
+  if (carrier == nullptr) return;
+  if (in_use_.size() > 1 && batch.size >= carrier->mtu.current() && !batch.is_path_probe) {
+    balance_.measure_length(batch, delay);
+    balance_.on_timing(batch, delay, estimate_.min_round_trip);
+  }
+  const Duration length = balance_.length(batch.rail);
+  carrier->ports.on_timing(batch, std::max(delay - length, Duration{}), in_network - 2 * length,
+                           batch.rail == replied_.rail);
+}
+
+void RailSet::on_received(const SentPacket& packets) {
+  Member& member = members_[packets.rail];
+  member.carrier->mtu.on_received(packets);
+  member.carrier->ports.on_received(packets);
+  if (!packets.urgent) balance_.on_settled(packets.rail, Bytes(packets.size));
+  member.last_arrived = std::max(member.last_arrived, packets.sent);
+  if (packets.sent < member.last_settled) return;
+  member.lost_batches = 0;
+  member.last_settled = packets.sent;
+}
+
+bool RailSet::on_lost(const SentPacket& packet) {
+  Member& member = members_[packet.rail];
+  if (!packet.urgent) {
+    balance_.on_settled(packet.rail, Bytes(packet.size));
+    balance_.on_lost(packet.rail, Bytes(packet.size));
+  }
+  if (member.state != State::working) return false;
+  const bool counts = is_priced(packet.rail);
+  if (in_use_.size() == 1 || packet.sent <= member.last_settled) return counts;
+  member.last_settled = packet.sent;
+  if (++member.lost_batches == kLostBatches) set_aside(member);
+  return counts;
+}
+
+void RailSet::describe(FlowStatistics& statistics) const {
+  statistics.mtu = largest_packet();
+  statistics.rails = static_cast<int>(in_use_.size());
+  for (const RailIndex rail : in_use_) {
+    FlowStatistics own;
+    members_[rail].carrier->ports.describe(own);
+    statistics.paths += own.paths;
+    statistics.slow_paths += own.slow_paths;
+    statistics.silent_paths += own.silent_paths;
+  }
+}
+
+}  // namespace taketurns

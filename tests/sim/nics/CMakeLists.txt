@@ -1,0 +1,1 @@
+taketurns_test(nics taketurns_sim taketurns_endpoint)

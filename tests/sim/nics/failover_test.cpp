@@ -1,0 +1,235 @@
+// NICs that fail and come back, at either end.
+#include <gmock/gmock.h>
+
+#include "nics/nic_rig.h"
+#include "wire/address_list.h"
+#include "wire/packet.h"
+
+namespace taketurns {
+namespace {
+
+using Fault = NicRig::Fault;
+using Node = NicRig::Node;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr double kScale = 0.05;
+constexpr Duration kLongestStall = 250ms;
+constexpr double kBothInUse = 1.6;
+
+class Failover : public testing::TestWithParam<std::tuple<Fault, bool, bool>> {
+ protected:
+  const Fault fault = std::get<0>(GetParam());
+  const NicRig::Nics nics = std::get<1>(GetParam()) ? NicRig::rails(2) : NicRig::Nics(2);
+  NicRig rig{1, kScale};
+  Node& from = rig.add_node(nics);
+  Node& to = rig.add_node(nics);
+  Node& victim = std::get<2>(GetParam()) ? from : to;
+};
+
+TEST_P(Failover, CostsBulkDataOnlyThatNicAndIsLoggedOnce) {
+  NicRig::Transfer& transfer = rig.transfer(from, to);
+  rig.run_for(300ms);
+  for (const NicIndex nic : {0, 1}) {
+    const size_t logged = from.nic_events().size();
+    rig.set(victim, nic, fault);
+    EXPECT_LT(rig.stall_of(transfer, 500ms), kLongestStall);
+    EXPECT_GT(rig.gigabits_of(transfer, 1s), 0.9);
+    EXPECT_THAT(from.nic_events(), testing::SizeIs(logged + 1));
+    rig.set(victim, nic, Fault::none);
+    EXPECT_LT(rig.stall_of(transfer, 1s), kLongestStall);
+    EXPECT_GT(rig.gigabits_of(transfer, 500ms), kBothInUse);
+    EXPECT_THAT(from.nic_events(), testing::SizeIs(logged + 2));
+  }
+}
+
+TEST_P(Failover, HardlyDelaysSmallMessages) {
+  constexpr Duration kInterval = 30ms;
+  NicRig::Transfer& transfer = rig.transfer(from, to, {}, kInterval);
+  rig.run_for(300ms);
+  for (const NicIndex nic : {0, 1, 0}) {
+    rig.set(victim, nic, fault);
+    EXPECT_LT(rig.stall_of(transfer, 15s), kInterval + kLongestStall);
+    rig.set(victim, nic, Fault::none);
+  }
+}
+
+TEST_P(Failover, LosesNoReplyToNotes) {
+  int replies = 0;
+  const std::vector<std::byte> note(8);
+  to.host.run([&] { to.core->set_note_handlers({[&](const Address&, ByteSpan) { return note; }, {}}); });
+  from.host.run([&] {
+    from.core->set_note_handlers(
+        {[&](const Address&, ByteSpan) { return note; }, [&](const Address&, ByteSpan) { ++replies; }});
+  });
+  for (int round = 0; round < 40; ++round) {
+    if (round % 5 == 1) {
+      rig.set(victim, 1 - round / 5 % 2, Fault::none);
+      rig.set(victim, round / 5 % 2, fault);
+    }
+    replies = 0;
+    from.host.run([&] { from.core->send_note(to.host.address(), {}, note); });
+    rig.run_for(kLongestStall);
+    EXPECT_GT(replies, 0) << round;
+  }
+}
+
+TEST_P(Failover, ThatFlapsNeverStallsTheFlow) {
+  NicRig::Transfer& transfer = rig.transfer(from, to);
+  rig.run_for(100ms);
+  Random random(1);
+  for (int flap = 0; flap < 60; ++flap) {
+    rig.set(victim, 0, flap % 2 == 0 ? fault : Fault::none);
+    EXPECT_LT(rig.stall_of(transfer, random.up_to(flap < 40 ? 30ms : 400ms)), kLongestStall);
+  }
+  rig.run_for(1s);
+  EXPECT_GT(rig.gigabits_of(transfer, 500ms), kBothInUse);
+}
+
+TEST_P(Failover, OfTheFirstNicBeforeTheStartDelaysNothing) {
+  rig.set(victim, 0, fault);
+  NicRig::Transfer& transfer = rig.transfer(from, to, to.host.addresses());
+  EXPECT_LT(rig.stall_of(transfer, 5s), kLongestStall);
+  rig.set(victim, 0, Fault::none);
+  rig.run_for(3s);
+  EXPECT_GT(rig.gigabits_of(transfer, 500ms), kBothInUse);
+  EXPECT_THAT(from.nic_events(), testing::SizeIs(2));
+}
+
+TEST_P(Failover, LetsARestartedPeerBeFoundAtItsOtherAddress) {
+  rig.transfer(from, to, {}, 30ms);
+  rig.run_for(100ms);
+  from.host.run([&] { from.streams->clear(); });
+  rig.run_for(80s);
+  ASSERT_THAT(from.statistics().flows, testing::IsEmpty());
+  rig.set(victim, 0, fault);
+  rig.restart(to);
+  EXPECT_LT(rig.stall_of(rig.transfer(from, to), 1s), kLongestStall);
+}
+
+INSTANTIATE_TEST_SUITE_P(Nics, Failover,
+                         testing::Combine(testing::Values(Fault::down, Fault::no_address, Fault::drops_all,
+                                                          Fault::drops_sent, Fault::drops_received),
+                                          testing::Bool(), testing::Bool()));
+
+class TwoHosts : public testing::Test {
+ protected:
+  NicRig rig{1, kScale};
+};
+
+TEST_F(TwoHosts, OnOneSubnetGoOnWithAnyOneNicEach) {
+  Node& from = rig.add_node(NicRig::Nics(8));
+  Node& to = rig.add_node(NicRig::Nics(8));
+  NicRig::Transfer& transfer = rig.transfer(from, to);
+  rig.run_for(100ms);
+  for (NicIndex nic = 0; nic < 8; ++nic) {
+    if (nic != 2) rig.set(from, nic, Fault::drops_all);
+    EXPECT_LT(rig.stall_of(transfer, 500ms), 500ms);
+    if (nic != 6) rig.set(to, nic, Fault::drops_all);
+    EXPECT_LT(rig.stall_of(transfer, 500ms), 500ms);
+  }
+  EXPECT_GT(rig.gigabits_of(transfer, 500ms), 0.9);
+}
+
+TEST_F(TwoHosts, KeepMostOfAGoodNicsRateBesideABadOne) {
+  for (const Impairment& fault : {Impairment{.loss = 0.02},
+                                  {.loss = 0.3},
+                                  {.loss = 0.9},
+                                  {.delay = 100ms},
+                                  {.rate = Rate::bits_per_second(1e6)}}) {
+    Node& from = rig.add_node(NicRig::rails(2));
+    NicRig::Transfer& transfer = rig.transfer(from, rig.add_node(NicRig::rails(2)));
+    rig.run_for(100ms);
+    rig.impair(from, 0, fault, fault);
+    EXPECT_LT(rig.stall_of(transfer, 1s), kLongestStall) << fault.loss;
+    EXPECT_GT(rig.gigabits_of(transfer, 1s), 0.8) << fault.loss << ' ' << to_string(fault.delay);
+    from.host.kill();
+  }
+}
+
+TEST_F(TwoHosts, KeepTheRateOfAGoodNicBesideOneThatPassesOnlyProbes) {
+  Node& from = rig.add_node(NicRig::rails(2));
+  NicRig::Transfer& transfer = rig.transfer(from, rig.add_node(NicRig::rails(2)));
+  rig.run_for(100ms);
+  rig.filter = [&](const sim::Datagram& packet) { return packet.from != from.nics[0] || packet.bytes.size() < 200; };
+  EXPECT_LT(rig.stall_of(transfer, 1s), kLongestStall);
+  EXPECT_GT(rig.gigabits_of(transfer, 2s), 0.9);
+}
+
+TEST_F(TwoHosts, BlameNoNicForAPause) {
+  Node& from = rig.add_node(NicRig::Nics(2));
+  Node& to = rig.add_node(NicRig::Nics(2));
+  const NicRig::Transfer& transfer = rig.transfer(from, to);
+  for (Node* node : {&to, &from}) {
+    rig.run_for(200ms);
+    node->host.pause();
+    rig.run_for(3s);
+    node->host.resume();
+  }
+  rig.run_for(500ms);
+  EXPECT_GT(rig.gigabits_of(transfer, 500ms), kBothInUse);
+  EXPECT_THAT(from.nic_events(), testing::IsEmpty());
+}
+
+TEST_F(TwoHosts, AmongManyLogWhoseNicHasFailed) {
+  Node& hub = rig.add_node(NicRig::rails(2));
+  std::vector<Node*> peers(6);
+  for (Node*& peer : peers) rig.transfer(hub, *(peer = &rig.add_node(NicRig::rails(2))));
+  for (Node* victim : {&hub, peers[3]}) {
+    rig.run_for(1s);
+    rig.set(*victim, 1, Fault::drops_all);
+    rig.run_for(1s);
+    EXPECT_EQ(hub.statistics().nics[1].state, victim == &hub ? NicState::silent : NicState::up);
+    rig.set(*victim, 1, Fault::none);
+  }
+  rig.run_for(1s);
+  const std::string address = to_string(sim::address_of(peers[3]->nics[1], 7000));
+  EXPECT_THAT(hub.nic_events(),
+              ElementsAre(HasSubstr("eth1 gets no answer"), HasSubstr("eth1 is answered again"),
+                          HasSubstr(address + " does not answer"), HasSubstr(address + " answers again")));
+}
+
+TEST_F(TwoHosts, SendOnlyAFewSmallProbesToAListedAddressThatDoesNotEcho) {
+  Node& from = rig.add_node(NicRig::rails(2));
+  Node& to = rig.add_node(NicRig::rails(2));
+  size_t bytes = 0;
+  rig.filter = [&](const sim::Datagram& packet) {
+    bytes += packet.to == to.nics[1] ? packet.bytes.size() : 0;
+    // The probes arrive, so the other rail's Acks cover them, as those of a lying peer could.
+    return packet.from != to.nics[1];
+  };
+  EXPECT_GT(rig.gigabits_of(rig.transfer(from, to), 10s), 0.9);
+  EXPECT_THAT(bytes, testing::AllOf(testing::Gt(0), testing::Lt(1000)));
+}
+
+TEST_F(TwoHosts, DoNotTakeAnotherWorkerAtTheSecondAddressForThePeer) {
+  Node& from = rig.add_node(NicRig::rails(2));
+  Node& to = rig.add_node(NicRig::rails(2));
+  Node& stranger = rig.add_node(NicRig::rails(2));
+  rig.transfer(from, to, {}, 30ms);
+  rig.run_for(100ms);
+  to.host.kill();
+  std::set<uint8_t> answers;
+  rig.filter = [&](const sim::Datagram& packet) {
+    if (packet.from == stranger.nics[1]) answers.insert(static_cast<uint8_t>(packet.bytes[0]));
+    if (packet.to == to.nics[1]) rig.redirect(packet, stranger.nics[1]);
+    return true;
+  };
+  rig.run_for(2s);
+  EXPECT_THAT(answers, ElementsAre(kind::kChallenge));
+}
+
+TEST(AddressList, HoldsOnlyOtherHostsAtTheDialledPort) {
+  AddressList list;
+  for (const char* text : {"127.0.0.1:1", "0.0.0.0:1", "224.0.0.1:1", "255.255.255.255:1", "[::1]:1", "[::]:1",
+                           "[ff02::1]:1", "10.0.0.1:53", "10.0.0.1:54", "[fd00::1]:53"})
+    list.push_back({3, Address::resolve(text)});
+  const NicAddress first{3, Address::resolve("10.0.0.1:7000")};
+  std::vector<std::byte> bytes = encode_addresses(list, 500);
+  EXPECT_THAT(decode_addresses(bytes, 7000), ElementsAre(first, NicAddress{3, Address::resolve("[fd00::1]:7000")}));
+  bytes.pop_back();
+  EXPECT_THAT(decode_addresses(bytes, 7000), ElementsAre(first));
+}
+
+}  // namespace
+}  // namespace taketurns
