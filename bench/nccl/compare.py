@@ -85,6 +85,8 @@ def direct_link(mtu: int) -> Iterator[list[str]]:
     with namespaces("a", "b") as hosts:
         set_up([f"ip -n {hosts[0]} link add eth0 mtu {mtu} type veth peer name eth0 mtu {mtu} netns {hosts[1]}"])
         bring_up(hosts, ["10.0.0.1", "10.0.0.2"])
+        # BBR's pacing would cost the baselines a third of their rate.
+        set_up([f"ip -n {host} route replace 10.0.0.0/24 dev eth0 congctl cubic" for host in hosts])
         yield hosts
 
 

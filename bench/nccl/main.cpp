@@ -138,15 +138,18 @@ void poll_until(std::list<Transfer>& transfers, Clock::time_point until) {
   }
 }
 
-// NCCL posts a collective's receives at once, and its sends only when the GPU has filled them.
+// NCCL listens on all channels before it connects. It posts a collective's receives at once, and its sends only when
+// the GPU has filled them.
 std::list<Transfer> connect_to_partner(const Job& job, const Net& net, const Meeting& meeting, int host, size_t rank) {
+  std::vector<void*> listeners(job.channels);
+  for (size_t channel = 0; channel < job.channels; ++channel)
+    listeners[channel] = net.listen(meeting.handle(meeting.number_of(host, rank, channel)));
+  meeting.wait_for_all();
   std::list<Transfer> transfers;
   for (size_t channel = 0; channel < job.channels; ++channel) {
-    const size_t own = meeting.number_of(host, rank, channel), theirs = meeting.number_of(1 - host, rank, channel);
-    void* listener = net.listen(meeting.handle(own));
-    meeting.wait_for_all();
-    const auto [sender, receiver] = connect_and_accept(net, meeting.handle(theirs), listener);
-    transfers.emplace_front(job, net, false, receiver, own);
+    const size_t theirs = meeting.number_of(1 - host, rank, channel);
+    const auto [sender, receiver] = connect_and_accept(net, meeting.handle(theirs), listeners[channel]);
+    transfers.emplace_front(job, net, false, receiver, meeting.number_of(host, rank, channel));
     transfers.emplace_back(job, net, true, sender, theirs);
   }
   return transfers;

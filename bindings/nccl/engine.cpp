@@ -14,29 +14,10 @@ namespace {
 
 using Access = SharedReactor::Access;
 
-// Stream events are skipped, because the plugin reports failures itself and even an orderly close logs as one.
-void log_event(const LogEvent& event) {
-  if (event.kind != EventKind::stream)
-    log(event.kind == EventKind::peer ? LogLevel::warn : LogLevel::info, event.message.c_str());
-}
-
-Statistics statistics_of(SharedReactor& endpoint) { return Access(endpoint, Access::read).transport().statistics(); }
-
 }  // namespace
 
-Engine::Engine(const Config& config, const Device& device)
-    : config_(config),
-      endpoint_({.listen = device.address,
-                 .key = key_for(nonce_),
-                 .settings = config.settings,
-                 .lanes = config.lanes,
-                 .local_processes = config.local_processes,
-                 .log = {log_event}}),
-      address_(endpoint_.address()) {
-  const int lanes = Access(endpoint_, Access::read).transport().lanes();
-  log(LogLevel::info,
-      fmt::format("listening at {} on {}, with {} lanes", to_string(address_), device.name, lanes).c_str());
-  for (const std::string& warning : statistics_of(endpoint_).warnings) log(LogLevel::info, warning.c_str());
+Engine::Engine(const Config& config, const KeyNonce& nonce, SharedReactor& shard, bool is_home)
+    : config_(config), nonce_(nonce), shard_(shard), is_home_(is_home), address_(shard.address()) {
   start_monitor();
   with_transport([this](Transport& transport) {
     transport_ = &transport;
@@ -60,24 +41,39 @@ void Engine::start_monitor() {
   card.id |= 1;
   if (witness) card = witness->card();
   identity_ = Identity::of_this_process(address_, card);
-  endpoint_.change(Access::change, [&](Access& access) {
-    monitor_.emplace(access.transport(), card.id).set_witness(std::move(witness));
-  });
+  shard_.change(Access::change,
+                [&](Access& access) { monitor_.emplace(access.transport(), card.id).set_witness(std::move(witness)); });
+}
+
+void Engine::start(Request& request) {
+  std::unique_lock lock(started_mutex_);
+  started_.push_back(&request);
+  const bool is_first = started_.size() == 1;
+  bulk_requests_ += request.is_bulk ? 1 : 0;
+  lock.unlock();
+  if (is_served_by_caller()) return with_transport([](Transport&) {});
+  if (is_first) shard_.post([this] { submit_started(); });
+}
+
+void Engine::finish(Request& request) { bulk_requests_ -= std::exchange(request.is_bulk, false) ? 1 : 0; }
+
+void Engine::submit_started() {
+  submitting_.clear();
+  std::unique_lock lock(started_mutex_);
+  started_.swap(submitting_);
+  lock.unlock();
+  for (Request* request : submitting_) request->connection->submit(*request);
 }
 
 void Engine::with_transport(const std::function<void(Transport&)>& action) {
-  endpoint_.change(Access::change, [&](Access& access) { action(access.transport()); });
+  shard_.change(Access::change, [&](Access& access) {
+    Transport& transport = access.transport();
+    submit_started();
+    action(transport);
+  });
 }
 
-Engine::~Engine() {
-  drain();
-  despite_exceptions([this] {
-    const BurstStatistics bursts = statistics_of(endpoint_).bursts;
-    log(LogLevel::info, fmt::format("closing {} after {} bursts. It expected {} in each, and lost {} to other traffic",
-                                    to_string(address_), bursts.completed, to_string(bursts.expected_size),
-                                    to_string(bursts.total_time_lost))
-                            .c_str());
-  });
+void Engine::drop_connections() {
   with_transport([this](Transport&) {
     for (const auto& connection : std::exchange(connections_, {})) connection->drop_streams();
     watches_.clear();
@@ -92,8 +88,10 @@ Handle Engine::make_handle() const {
 
 void Engine::wait_while(const std::function<bool()>& condition) {
   despite_exceptions([&] {
-    Access access(endpoint_, Access::change);
-    access.wait_for_core(std::not_fn(condition), access.deadline_of(kForever), {});
+    shard_.change(Access::change, [&](Access& access) {
+      submit_started();
+      access.wait_for_core(std::not_fn(condition), access.deadline_of(kForever), {});
+    });
   });
 }
 

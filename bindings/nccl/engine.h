@@ -11,16 +11,22 @@
 namespace taketurns::nccl {
 
 class Connection;
+struct Request;
 
-/// A process's endpoint on one device. All channels and communicators share it, so their traffic is one burst.
-/// NCCL's proxy serves it through poll(), and the endpoint's own thread does while the proxy is idle.
+/// One shard of an endpoint, with the connections that live on it. The plugin's callbacks are the library's own code,
+/// so they run on the serving thread, as a group's do.
+///
+/// NCCL's proxy spins on a core anyway, so it serves the home shard through poll(). It serves another only while that
+/// has no bulk request, since a small slice takes less time than passing it to the shard's own thread would.
 class Engine {
  public:
-  Engine(const Config& config, const Device& device);
+  /// Call drop_connections() and close the shard before destroying this. The witness goes with it, so the shard's last
+  /// packets arrive before its end shows.
+  Engine(const Config& config, const KeyNonce& nonce, SharedReactor& shard, bool is_home);
   Engine(const Engine&) = delete;
-  /// Calls drain() first.
-  ~Engine();
+  void drop_connections();
 
+  bool runs_on(const SharedReactor& shard) const { return &shard == &shard_; }
   const Config& config() const { return config_; }
   const Address& address() const { return address_; }
   const Identity& identity() const { return identity_; }
@@ -33,10 +39,15 @@ class Engine {
   Key key_for(const KeyNonce& nonce) const { return nonce.key_under(config_.user_key.key); }
   const KeyNonce& nonce() const { return nonce_; }
 
-  /// Runs `action` on this thread, with the transport to itself.
+  /// Has the request's connection submit it, now or on the shard's own thread. finish() must follow once it is over.
+  void start(Request& request);
+  void finish(Request& request);
+  /// Runs `action` on this thread, with the transport to itself and all requests submitted.
   void with_transport(const std::function<void(Transport&)>& action);
-  /// Serves the transport for one pass, unless another thread is doing so.
-  void poll() { endpoint_.poll(); }
+  /// Serves the transport for one pass, unless another thread is doing so or should.
+  void poll() {
+    if (is_served_by_caller()) shard_.poll();
+  }
   /// Serves the transport until `condition` no longer holds, or the endpoint has failed.
   void wait_while(const std::function<bool()>& condition);
   /// Waits until no connection is lingering.
@@ -55,19 +66,26 @@ class Engine {
  private:
   void start_monitor();
   void check();
+  bool is_served_by_caller() const { return is_home_ || bulk_requests_ == 0; }
+  void submit_started();
 
-  const Config config_;
-  const KeyNonce nonce_ = KeyNonce::draw();
+  const Config& config_;
+  const KeyNonce nonce_;
+  SharedReactor& shard_;
+  const bool is_home_;
+  const Address address_;
   Identity identity_;
-  std::optional<PeerMonitor> monitor_;  // It goes last, so that the endpoint's last words arrive before its end shows.
+  std::atomic<int> bulk_requests_ = 0;
+  std::mutex started_mutex_;
+  std::vector<Request*> started_;
+
+  // The members below need the transport's lock.
+  std::vector<Request*> submitting_;
+  std::optional<PeerMonitor> monitor_;
   Transport* transport_ = nullptr;
   std::set<std::shared_ptr<Connection>> connections_;
   // By the peer's endpoint for a sender, and by their own token for a receiver. The newest comes last.
   std::multimap<Token, std::shared_ptr<PeerWatch>> watches_;
-  // The plugin's callbacks are the library's own code, so they run on the serving thread, as a group's do. This comes
-  // after the members that its thread uses, so that it stops before they go.
-  SharedReactor endpoint_;
-  const Address address_;
 };
 
 }  // namespace taketurns::nccl

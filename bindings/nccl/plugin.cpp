@@ -29,7 +29,7 @@ Connection& Comm::connection() const {
 }
 
 std::unique_ptr<Comm> Comm::accept() {
-  return connection().is_established() ? std::make_unique<Comm>(engine_, std::move(connection_)) : nullptr;
+  return connection().is_established() ? std::make_unique<Comm>(engines_, std::move(connection_)) : nullptr;
 }
 
 Plugin& Plugin::instance() {
@@ -49,7 +49,7 @@ void Plugin::drain_at_exit() {
     const std::map<EngineKey, EngineSlot> engines = plugin.engines_;
     lock.unlock();
     for (const auto& [device, slot] : engines) {
-      if (const std::shared_ptr<Engine> engine = slot.engine.lock()) {
+      if (const std::shared_ptr<Engines> engine = slot.engine.lock()) {
         engine->drain();
       } else {
         slot.closed.wait();
@@ -142,18 +142,18 @@ int Plugin::device_toward(const Identity& peer, int preferred) {
   return found == config_.devices.end() ? preferred : static_cast<int>(found - config_.devices.begin());
 }
 
-std::shared_ptr<Engine> Plugin::engine_for(void* context, int device) {
+std::shared_ptr<Engines> Plugin::engines_for(void* context, int device) {
   const std::lock_guard lock(mutex_);
   const Device& chosen = device_at(device);
   Config config = config_;
   if (const auto known = contexts_.find(context); known != contexts_.end()) config.apply(known->second);
   const EngineKey key(device, config.settings.dscp);
   if (const auto known = engines_.find(key); known != engines_.end()) {
-    if (std::shared_ptr<Engine> engine = known->second.engine.lock()) return engine;
+    if (std::shared_ptr<Engines> engine = known->second.engine.lock()) return engine;
     known->second.closed.wait();
   }
   const auto closing = std::make_shared<std::promise<void>>();
-  std::shared_ptr<Engine> engine(new Engine(config, chosen), [closing](Engine* unused) {
+  std::shared_ptr<Engines> engine(new Engines(config, chosen), [closing](Engines* unused) {
     delete unused;
     closing->set_value();
   });
@@ -162,9 +162,10 @@ std::shared_ptr<Engine> Plugin::engine_for(void* context, int device) {
 }
 
 void* Plugin::listen(void* context, int device, void* handle) {
-  const std::shared_ptr<Engine> engine = engine_for(context, device);
-  const Handle own = engine->make_handle();
-  auto comm = std::make_unique<Comm>(engine, Connection::listen(*engine, own));
+  const std::shared_ptr<Engines> engines = engines_for(context, device);
+  Engine& engine = engines->next();
+  const Handle own = engine.make_handle();
+  auto comm = std::make_unique<Comm>(engines, Connection::listen(engine, own));
   own.write(handle);
   const std::lock_guard lock(mutex_);
   return listeners_.emplace(new_token(), Listener{context, std::move(comm)}).first->first;
@@ -191,8 +192,8 @@ std::unique_ptr<Comm> Plugin::connect(void* context, int device, const void* han
   lock.unlock();
   std::unique_ptr<Comm> comm = earlier ? std::move(earlier.mapped()) : nullptr;
   if (!comm) {
-    const std::shared_ptr<Engine> engine = engine_for(context, device_toward(peer.listener, device));
-    comm = std::make_unique<Comm>(engine, Connection::connect(*engine, peer));
+    const std::shared_ptr<Engines> engines = engines_for(context, device_toward(peer.listener, device));
+    comm = std::make_unique<Comm>(engines, Connection::connect(engines->next(), peer));
   }
   if (comm->connection().is_established()) return comm;
   const std::lock_guard relock(mutex_);

@@ -4,16 +4,17 @@
 #include <mutex>
 
 #include "nccl/connection.h"
+#include "nccl/engines.h"
 #include "os/home_process.h"
 
 namespace taketurns::nccl {
 
-/// The object that NCCL holds as a listener, sender or receiver. A device's engine stops when its last one is
+/// The object that NCCL holds as a listener, sender or receiver. A device's engines stop when their last one is
 /// destroyed.
 class Comm {
  public:
-  Comm(std::shared_ptr<Engine> engine, std::shared_ptr<Connection> connection)
-      : engine_(std::move(engine)), connection_(std::move(connection)) {}
+  Comm(std::shared_ptr<Engines> engines, std::shared_ptr<Connection> connection)
+      : engines_(std::move(engines)), connection_(std::move(connection)) {}
   Comm(const Comm&) = delete;
   ~Comm();
 
@@ -25,7 +26,7 @@ class Comm {
 
  private:
   HomeProcess home_;
-  std::shared_ptr<Engine> engine_;
+  std::shared_ptr<Engines> engines_;
   std::shared_ptr<Connection> connection_;
 };
 
@@ -55,7 +56,7 @@ class Plugin {
 
  private:
   struct EngineSlot {
-    std::weak_ptr<Engine> engine;
+    std::weak_ptr<Engines> engine;
     std::shared_future<void> closed;  // An engine holds its port for a while after its last user has gone.
   };
 
@@ -69,7 +70,7 @@ class Plugin {
   void* new_token();
   const Device& device_at(int index) const;
   int device_toward(const Identity& peer, int preferred);
-  std::shared_ptr<Engine> engine_for(void* context, int device);
+  std::shared_ptr<Engines> engines_for(void* context, int device);
 
   HomeProcess home_;
   std::mutex mutex_;

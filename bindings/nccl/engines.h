@@ -1,0 +1,34 @@
+#pragma once
+
+#include <deque>
+
+#include "engine/shards.h"
+#include "nccl/engine.h"
+
+namespace taketurns::nccl {
+
+/// A process's endpoint on one device, with an engine for each shard. All channels and communicators share it, so their
+/// traffic is one burst.
+class Engines {
+ public:
+  Engines(const Config& config, const Device& device);
+  Engines(const Engines&) = delete;
+  /// Calls drain() first.
+  ~Engines();
+
+  /// Returns the engine for a new connection. NCCL opens together the connections that it will use together, such as a
+  /// ring's, so taking the shards by turns spreads those evenly.
+  Engine& next();
+  /// Waits until no connection is lingering.
+  void drain();
+
+ private:
+  const Config config_;
+  const KeyNonce nonce_ = KeyNonce::draw();
+  std::mutex mutex_;  // It guards the next two.
+  std::deque<Engine> engines_;
+  int next_ = 0;
+  Shards shards_;  // Their threads use the engines, so they stop first.
+};
+
+}  // namespace taketurns::nccl
