@@ -135,6 +135,9 @@ struct StreamOptions {
   /// Set this on each of thousands of streams if another stream monitors the peer. The stream then sends an eighth of
   /// the heartbeats, but silence takes over 2 s to show, and `timeout` is at least 3 s. Both ends must agree.
   bool slow_heartbeat = false;
+  /// For an ephemeral stream whose peer is monitored otherwise: it sends nothing while all is acknowledged. Once it has
+  /// opened, only a sender with data notices a silence, after 1.4 s. Both ends must agree.
+  bool sleeps_when_idle = false;
 };
 
 struct SenderOptions : StreamOptions {
@@ -244,6 +247,8 @@ class ReceiveStream : public Stream {
   /// Declares everything up to `end`, the end of a received message, delivered. The commit is saved and then reported
   /// to the sender, and is complete once acknowledged() reaches it.
   virtual void commit(const Cursor& end) = 0;
+  /// Reports the commits so far at once, as ReceiverOptions::prompt_commits does for all.
+  virtual void hurry_commits() {}
   /// The last commit that is safe on this end's disk. On opening, the place where the stream resumes.
   virtual Cursor committed() const = 0;
   /// Whether the sender's packets still arrive, but say that it does not hear this end.

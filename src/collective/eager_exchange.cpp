@@ -69,20 +69,22 @@ void EagerExchange::open(Call& call, uint64_t sequence, const Plan& plan) {
 }
 
 void EagerExchange::read(int peer) {
+  bool is_awaited = false;
   while (std::optional<Message> message = channels_.receive(peer)) {
     Input bytes = message->payload.bytes;
-    const uint64_t sequence = take_header<Header>(bytes).sequence;
+    const auto [sequence, is_token, awaits_commit] = take_header<Header>(bytes);
+    is_awaited |= awaits_commit != 0;
     if (sequence < opened_) {
       deliver(peer, std::move(message->payload));
     } else {
       early_.emplace(sequence, std::pair(peer, std::move(message->payload)));
     }
   }
-  channels_.commit(peer);
+  channels_.commit(peer, is_awaited);
 }
 
 void EagerExchange::deliver(int peer, Payload message) {
-  const auto [sequence, is_token] = take_header<Header>(message.bytes);
+  const auto [sequence, is_token, awaits_commit] = take_header<Header>(message.bytes);
   const auto self = [this] { return membership_.name(rank_); };
   const auto entry = calls_.find(sequence);
   // All ranks agreed on a call that has finished. Only a barrier finishes without its signatures, and this is one of
@@ -161,7 +163,8 @@ void EagerExchange::flush(Call& call) {
 bool EagerExchange::pass_barrier(Call& call) {
   assert(call.unflushed_.empty());
   while (const std::optional<int> peer = call.barrier_->next_to_tell()) {
-    channels_.send(*peer, encode_message(Header{call.sequence_, 1}, bytes_of(call.barrier_->known())));
+    const Header header{call.sequence_, 1, have_lines_.contains(*peer) ? 0U : 1U};
+    channels_.send(*peer, encode_message(header, bytes_of(call.barrier_->known())));
     call.tokens_at_risk_.emplace_back(*peer, channels_.messages_sent(*peer));
   }
   return call.barrier_->is_passed();
@@ -174,10 +177,29 @@ bool EagerExchange::secure_tokens(Call& call) {
   const bool is_first_try = !std::exchange(call.has_left_words_, true);
   std::erase_if(call.tokens_at_risk_, [&](const auto& token) {
     const auto [peer, messages] = token;
-    return (is_first_try && words.leave(peer, Words::kPassed, call.sequence_ + 1)) ||
-           channels_.is_done_with(peer, messages) || words.of(peer, Words::kPassed) > call.sequence_;
+    if (is_first_try && words.leave(peer, Words::kPassed, call.sequence_ + 1)) {
+      have_lines_.insert(peer);
+      return true;
+    }
+    have_lines_.erase(peer);
+    return channels_.is_done_with(peer, messages) || words.of(peer, Words::kPassed) > call.sequence_;
   });
   return call.tokens_at_risk_.empty();
+}
+
+void EagerExchange::remind(const Call& call) {
+  constexpr size_t kMaxAtOnce = 16;
+  std::set<int> awaited;
+  for (const int peer : pattern_.sources) {
+    if (call.barrier_->awaits(peer)) awaited.insert(peer);
+  }
+  for (const auto& [peer, link] : call.links_) {
+    if (link.missing > 0 || (link.signature.expected > 0 && call.tokens_at_risk_.empty())) awaited.insert(peer);
+  }
+  for (size_t left = std::min(awaited.size(), kMaxAtOnce); left > 0; --left) {
+    const auto next = awaited.upper_bound(last_reminded_);
+    channels_.remind(last_reminded_ = *(next != awaited.end() ? next : awaited.begin()));
+  }
 }
 
 uint64_t EagerExchange::passed_elsewhere() const {

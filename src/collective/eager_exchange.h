@@ -69,6 +69,8 @@ class EagerExchange {
   bool pass_barrier(Call& call);
   /// For the oldest call, once it has passed. Returns whether its peers will too, even if this process ends now.
   bool secure_tokens(Call& call);
+  /// As Channels::remind(), for those that may yet send to this rank in the call. Many take turns.
+  void remind(const Call& call);
   /// The most barriers that any peer has passed, by the words that it has left.
   uint64_t passed_elsewhere() const;
 
@@ -77,7 +79,8 @@ class EagerExchange {
  private:
   struct Header {
     uint64_t sequence;
-    uint64_t is_token = 0;
+    uint32_t is_token = 0;
+    uint32_t awaits_commit = 0;
   };
 
   void queue(Call& call, int peer, Input bytes);
@@ -91,6 +94,8 @@ class EagerExchange {
   std::vector<int> ring_neighbours_;
   Membership& membership_;
   Channels channels_;
+  std::set<int> have_lines_;  // The peers for which the last word could be left.
+  int last_reminded_ = -1;
   uint64_t opened_ = 0;
   std::map<uint64_t, Call*> calls_;
   std::multimap<uint64_t, std::pair<int, Payload>> early_;  // Messages for calls that this rank has yet to open.

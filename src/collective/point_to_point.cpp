@@ -20,6 +20,8 @@ constexpr size_t kMaxUnreceivedEagerBytes = 4 << 20;
 constexpr size_t kMaxPieceBytes = 64 << 20;
 /// How often an operation that is near its timeout, and that nobody waits for, is looked at.
 constexpr Duration kWaiterCheck = std::chrono::milliseconds(50);
+/// See Channels::remind(). It is long, since a spare receive may stay posted for ever.
+constexpr Duration kReminderInterval = std::chrono::milliseconds(800);
 
 template <class Buffer, class Action>
 void for_each_piece(Buffer buffer, Action action) {
@@ -56,11 +58,13 @@ PointToPoint::PointToPoint(Membership& membership, Duration timeout_after_death,
                                         .window = Bytes(0),
                                         .on_change = [this](int peer) { guarded([&] { advance_rendezvous(peer); }); }}),
       receipt_words_(membership.words(), control_),
-      timer_(transport_, [this] { guarded([&] { check_deadlines(); }); }) {}
+      timer_(transport_, [this] { guarded([&] { check_deadlines(); }); }),
+      reminder_timer_(transport_, [this] { remind_peers(); }) {}
 
 PointToPoint::Pending PointToPoint::pending(int peer, int tag, ElementType type, Completion completion) {
   timer_.fire_by(transport_.awake() + completion.timeout - Membership::inquiry_lead(completion.timeout));
   timer_.fire_by(transport_.awake() + WaitReporter().time_left({}));
+  reminder_timer_.fire_by(transport_.awake() + kReminderInterval);
   return {peer, tag, type, std::move(completion), {}, {}, transport_.now() - transport_.awake()};
 }
 
@@ -148,8 +152,11 @@ PointToPoint::Request PointToPoint::take_unmatched(Ticket ticket) {
 }
 
 void PointToPoint::read_control(int peer) {
+  bool is_awaited = false;
   while (std::optional<Message> message = control_.receive(peer)) {
     const auto header = take_header<Header>(message->payload.bytes);
+    is_awaited |= header.kind == Kind::receipt || header.kind == Kind::copied_receipt;
+    peers_[peer].has_spoken = true;
     if (header.kind == Kind::request_to_send) {
       peers_[peer].arriving.push_back({peer, header, std::move(message->payload)});
     } else if (header.kind != Kind::clear_to_send) {
@@ -159,7 +166,7 @@ void PointToPoint::read_control(int peer) {
       on_clear_to_send(header.number, send->second);
     }
   }
-  control_.commit(peer);
+  control_.commit(peer, is_awaited);
   finish_receives(peer);
   read_eager(peer);
 }
@@ -330,6 +337,16 @@ std::optional<Error> PointToPoint::absence(int peer, std::string_view verb) cons
   return membership_.explain(Error(
       ErrorCode::aborted,
       fmt::format("{} has left the group, so {} cannot {} it", membership_.name(peer), membership_.name(rank_), verb)));
+}
+
+void PointToPoint::remind_peers() {
+  for (auto& [rank, peer] : peers_) {
+    const auto send = sends_.lower_bound({rank, 0});
+    const bool is_awaited =
+        posted_.has(rank) || !peer.rendezvous_receives.empty() || (send != sends_.end() && send->second.peer == rank);
+    if (is_awaited) reminder_timer_.fire_by(transport_.awake() + kReminderInterval);
+    if (!std::exchange(peer.has_spoken, false) && is_awaited) control_.remind(rank);
+  }
 }
 
 void PointToPoint::check_deadlines() {

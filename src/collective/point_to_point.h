@@ -43,7 +43,13 @@ class PointToPoint {
  private:
   using Ticket = TagIndex::Ticket;
 
-  enum class Kind : int32_t { request_to_send, clear_to_send, receipt, copied_receipt };
+  enum class Kind : int32_t {
+    request_to_send,
+    clear_to_send,
+    receipt,         // The receive ends once this is acknowledged.
+    copied_receipt,  // The same, and later receipts may come only as words.
+    safe_receipt,    // The receive has ended, and a word says so too.
+  };
 
   enum class Protocol : int64_t {
     inlined,     // The data follows the header of the request.
@@ -107,6 +113,7 @@ class PointToPoint {
     std::deque<Receives::iterator> rendezvous_receives;
     std::deque<uint64_t> rendezvous_sends;
     std::deque<Receipt> receipts;
+    bool has_spoken = false;  // Since the last round of reminders.
   };
 
   template <class Action>
@@ -129,6 +136,7 @@ class PointToPoint {
   void on_receipt(int peer, uint64_t number);
   void finish_send_if_done(Sends::iterator send);
   void finish_send(Sends::iterator send, const std::optional<Error>& error);
+  void remind_peers();
   void check_deadlines();
   /// Such as "send to rank 3 with tag 0".
   std::string describe(const Pending& operation, std::string_view verb) const;
@@ -151,6 +159,7 @@ class PointToPoint {
   Channels rendezvous_;
   ReceiptWords receipt_words_;
   DeadlineTimer timer_;
+  DeadlineTimer reminder_timer_;
   bool has_joined_ = false;
   bool listens_to_all_ = false;
   std::optional<Time> first_death_;

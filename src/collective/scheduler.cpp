@@ -13,6 +13,9 @@ namespace {
 constexpr size_t kMaxActive = 1024;
 /// Small steps pass bulk data and count toward no burst, so only a few collectives at a time may send them.
 constexpr size_t kMaxEagerRunning = 16;
+/// See Channels::remind().
+constexpr Duration kFirstReminder = std::chrono::seconds(1);
+constexpr Duration kReminderInterval = std::chrono::milliseconds(200);
 
 }  // namespace
 
@@ -208,7 +211,12 @@ void Scheduler::check_oldest() {
 
 void Scheduler::check_deadline(const Collective& oldest) {
   const Time now = transport_.awake();
-  if (!oldest_since_) oldest_since_ = now;
+  if (!oldest_since_) next_reminder_ = oldest_since_.emplace(now) + kFirstReminder;
+  if (now >= next_reminder_) {
+    next_reminder_ = now + kReminderInterval;
+    eager_.remind(oldest.eager);
+  }
+  timer_.fire_by(next_reminder_);
   const Duration waited = now - *oldest_since_;
   oldest_reporter_.check(waited, membership_, oldest.sequence, [&oldest] {
     return oldest.sequence == 0 ? "to join"

@@ -126,6 +126,7 @@ class Scheduler {
   uint64_t succeeded_ = 0;
   std::optional<Time> oldest_since_;  // When the first active collective became the first.
   WaitReporter oldest_reporter_;
+  Time next_reminder_;
   std::optional<Departure> earliest_departure_;
   uint64_t finished_elsewhere_ = 0;  // Every rank holds the results of so many collectives.
   std::vector<int> dying_;           // Dead ranks whose last words may still come.

@@ -21,6 +21,11 @@ class TagIndex {
     return entry != entries_.end() && entry->peer == peer && entry->tag == tag ? entry->ticket : kNone;
   }
 
+  bool has(int peer) const {
+    const auto entry = entries_.lower_bound({peer, INT_MIN, 0});
+    return entry != entries_.end() && entry->peer == peer;
+  }
+
   std::set<Ticket> all_of(int peer) const {
     std::set<Ticket> tickets;
     for (auto entry = entries_.lower_bound({peer, INT_MIN, 0}); entry != entries_.end() && entry->peer == peer; ++entry)

@@ -44,7 +44,7 @@ std::string Channels::stream_name(int from, int to) const {
 }
 
 StreamOptions Channels::stream_options(int peer) {
-  return {.timeout = kForever, .on_change = [this, peer] { on_change(peer); }, .slow_heartbeat = true};
+  return {.timeout = kForever, .on_change = [this, peer] { on_change(peer); }, .sleeps_when_idle = true};
 }
 
 // Either call may close the link, and destroy the stream that has changed.
@@ -56,7 +56,6 @@ void Channels::on_change(int peer) {
   Link& link = entry->second;
   if (link.sender && link.sender->state() == StreamState::flowing) link.blocked_since.reset();
   if (is_stalled(link.sender.get()) && !link.blocked_since) timer_.fire_by(transport_.awake());
-  if (is_stalled(link.receiver.get())) timer_.fire_by(transport_.awake() + kInvitationInterval);
   for (const Stream* stream : std::array<const Stream*, 2>{link.receiver.get(), link.sender.get()}) {
     if (stream != nullptr && stream->state() == StreamState::failed)
       return roster_.on_failed(peer, stream->status().error.value());
@@ -104,7 +103,7 @@ ReceiveStream* Channels::receiver(int peer) {
     timer_.fire_by(transport_.awake() + kInvitationInterval);
     if (!roster_.seat_of(peer)) return nullptr;
     ReceiverOptions options{stream_options(peer), options_.window};
-    options.prompt_commits = true;
+    options.prompt_commits = !options_.urgent;
     const std::optional<Address> address = roster_.directory.listed(peer);
     if (options_.shared_memory_window && address && transport_.shares_memory_with(*address))
       options.window = *options_.shared_memory_window;
@@ -161,11 +160,16 @@ bool Channels::check_sender(int peer, Link& link, std::vector<std::function<void
 }
 
 bool Channels::invite(int peer, Link& link) {
-  const bool names_stream = link.is_awaited && is_opening(link.receiver.get());
-  if (!names_stream && !is_stalled(link.receiver.get())) return false;
+  if (!link.is_awaited || !is_opening(link.receiver.get())) return false;
   if (const std::optional<Address> address = roster_.directory.dialled(peer))
-    transport_.invite(*address, names_stream ? stream_name(peer, roster_.rank) : "");
+    transport_.invite(*address, stream_name(peer, roster_.rank));
   return true;
+}
+
+void Channels::remind(int peer) {
+  const auto link = links_.find(peer);
+  if (link == links_.end() || !if_working(link->second.receiver) || is_opening(link->second.receiver.get())) return;
+  if (const std::optional<Address> address = roster_.directory.dialled(peer)) transport_.invite(*address, "");
 }
 
 void Channels::redirect(int peer, Link& link) {
@@ -205,9 +209,12 @@ std::optional<Message> Channels::receive(int peer) {
   return message;
 }
 
-void Channels::commit(int peer) {
+void Channels::commit(int peer, bool is_awaited) {
   Link& link = links_[peer];
-  if (link.uncommitted && if_working(link.receiver)) link.receiver->commit(*link.uncommitted);
+  if (link.uncommitted && if_working(link.receiver)) {
+    link.receiver->commit(*link.uncommitted);
+    if (is_awaited) link.receiver->hurry_commits();
+  }
   link.uncommitted.reset();
 }
 

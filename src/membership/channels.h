@@ -16,7 +16,7 @@ namespace taketurns::collective {
 /// Their names include both ranks' seats, so no rank of another group can attach to one.
 ///
 /// A rank behind NAT or a stateful firewall can dial out but cannot be dialled. So a receiver that is slow to open, or
-/// has stalled, invites its sender.
+/// has been waited for, invites its sender. An idle stream sends nothing.
 class Channels {
  public:
   struct Options {
@@ -38,8 +38,11 @@ class Channels {
   void send(int peer, Payload message, double bid_part = 1);
   void post(int peer, std::span<std::byte> buffer);
   std::optional<Message> receive(int peer);
-  /// Acknowledges all that has been received from the peer.
-  void commit(int peer);
+  /// Acknowledges all that has been received from the peer. On urgent streams, that waits for up to a millisecond to
+  /// share a packet, unless the peer waits for it.
+  void commit(int peer, bool is_awaited = false);
+  /// Call it more than once a second while a message is overdue, in case a firewall has forgotten the idle peer.
+  void remind(int peer);
 
   uint64_t messages_sent(int peer) const;
   /// Whether the transport is done with the first `messages` that were sent to the peer. That holds for a closed link

@@ -61,9 +61,7 @@ void Neighbours::on_met(int rank, const Seat& seat) {
   subscription_.expect(rank);
 }
 
-void Neighbours::on_joined() {
-  if (!attendance_.is_whole()) on_gone();
-}
+void Neighbours::on_joined() { attendance_.is_whole() ? void(refresh()) : on_gone(); }
 
 void Neighbours::on_heard(int rank, const Seat& seat) { adopt(rank, seat).is_heard = true; }
 
@@ -80,7 +78,8 @@ void Neighbours::on_state_change() {
 void Neighbours::watch_briefly(int rank) {
   if (is_closed_ || !attendance_.is_present(rank)) return;
   timer_.fire_by(brief_watches_[rank] = roster_.transport.awake() + kBriefWatch);
-  subscription_.watch(rank, watched_.try_emplace(rank, Watch::probe).first->second);
+  Watch& watch = watched_.try_emplace(rank, Watch::probe).first->second;
+  subscription_.watch(rank, watch = std::min(watch, Watch::neighbour));
 }
 
 void Neighbours::flood(const Notice& notice, bool lasts) {
@@ -171,8 +170,11 @@ bool Neighbours::refresh() {
     wanted[rank] = Watch::probe;
     timer_.fire_by(until);
   }
+  const bool is_calm = roster_.has_joined && lasting_notices_.empty() && unanswering().empty();
   for (const auto& [rank, contact] : contacts_) {
-    if (contact.is_first || (leaving_since_ && contact.is_heard)) wanted[rank] = Watch::neighbour;
+    if (!contact.is_first && (!leaving_since_ || !contact.is_heard)) continue;
+    const Watch calm_watch = rank == rank_at(1) ? Watch::next : Watch::distant;
+    wanted[rank] = is_calm && !brief_watches_.contains(rank) ? calm_watch : Watch::neighbour;
   }
   bool goes_further = false;
   for (const int direction : {1, -1}) goes_further |= search(direction, wanted);

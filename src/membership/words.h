@@ -18,7 +18,8 @@ class Words {
   /// `on_change` is called when the words of a rank that has gone are no longer waited for.
   Words(const Roster& roster, PeerMonitor& monitor, Subscription& subscription, std::function<void()> on_change);
 
-  /// Returns false if there is no line to the rank yet.
+  /// Returns false if there is no line to the rank yet. One that shares memory with this rank never gets one, since
+  /// its acknowledgement costs no more than a word.
   bool leave(int rank, Topic topic, uint64_t value, bool is_urgent = false);
   std::optional<uint64_t> of(int rank, Topic topic) const;
 
@@ -30,11 +31,14 @@ class Words {
  private:
   static uint64_t topic_of(const Seat& writer, Topic topic) { return writer.serial << 8 | topic; }
 
+  bool shares_memory_with(int rank);
+
   const Roster& roster_;
   PeerMonitor& monitor_;
   Subscription& subscription_;
   DeadlineTimer timer_;
   std::map<int, Time> gone_;
+  std::map<int, bool> shares_memory_;
 };
 
 }  // namespace taketurns::collective

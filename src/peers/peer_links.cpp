@@ -205,6 +205,7 @@ void PeerLinks::serve(PeerId peer, Link& link) {
       link.credit = 1;
     }
     if (now >= link.due || link.unanswered == 0) {
+      if (link.unanswered == 0) link.contact.asked = link.contact.dialled = now;
       ++link.unanswered;
       ++link.unheard;
       link.due = now + retry_time(link);

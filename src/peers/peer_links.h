@@ -24,7 +24,8 @@ class PeerLinks {
     Time heard = Time::min();    // The last note from the peer.
     Time reached = Time::min();  // The last that showed that notes pass both ways.
     int missed = 0;              // How many probes have gone unanswered since that one.
-    Time dialled = Time::min();  // The last reply to a probe of this end's, or when those began.
+    Time asked{};                // When the first of them was sent.
+    Time dialled = Time::min();  // The last reply to a probe of this end's, or the first probe since.
   };
 
   struct Callbacks {

@@ -73,14 +73,15 @@ Witness::Sight PeerMonitor::sight_of(const PeerCard& peer) const {
 }
 
 void PeerMonitor::on_witness_change() {
-  for (const auto& [id, peer] : peers_) {
+  for (auto& [id, peer] : peers_) {
+    if (peer.probed_since != kNever) update_probing(peer);
     if (sight_of(peer.card) == Witness::Sight::ended) review_soon(id);
   }
 }
 
 std::optional<Address> PeerMonitor::witness_address(const Peer& peer) const {
   const bool is_wanted = std::ranges::any_of(peer.interests, [](const Interest& interest) {
-    return interest.owner->trusts_closed_ports_ && (interest.watch == Watch::neighbour || interest.wants_witness);
+    return interest.owner->trusts_closed_ports_ && (interest.watch >= Watch::neighbour || interest.wants_witness);
   });
   if (!witness_ || !is_wanted || peer.card.witness.id == 0 || peer.news.kind >= Kind::ended) return std::nullopt;
   const std::optional<PeerRoute> route = route_to(peer.card.id);
@@ -91,7 +92,7 @@ void PeerMonitor::dial_witness(const Peer& peer) {
   const std::optional<Address> address = witness_address(peer);
   if (!address) return;
   const bool is_vital = std::ranges::any_of(peer.interests, [](const Interest& interest) {
-    return interest.owner->trusts_closed_ports_ && interest.watch == Watch::neighbour;
+    return interest.owner->trusts_closed_ports_ && interest.watch >= Watch::neighbour;
   });
   is_vital ? witness_->watch(peer.card.witness, *address) : witness_->watch_if_room(peer.card.witness, *address);
   if (core_.has_several_nics(*address) && !std::exchange(peers_.at(peer.card.id).has_rails, true)) {

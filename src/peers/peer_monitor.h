@@ -102,6 +102,7 @@ class PeerMonitor {
   void review_all();
   /// Returns whether the peer needs another review.
   bool review(Peer& peer, std::vector<Report>& reports);
+  Duration probe_interval(const Peer& peer, const Interest& interest) const;
   void update_probing(Peer& peer);
   /// Returns the peer's address if a witness is wanted.
   std::optional<Address> witness_address(const Peer& peer) const;
@@ -118,6 +119,8 @@ class PeerMonitor {
   bool misses_probes(const Peer& peer) const;
   /// When a probed peer was last reached, or could first have been. It is kNever if it may be behind NAT, and not know.
   Time silent_since(const Peer& peer) const;
+  /// No silence before this counts, since the peer was asked too seldom, or not at all.
+  Time asked_since(const Peer& peer) const;
   Time last_sign_of_life(const Peer& peer) const;
   static bool is_trusted(const Peer& peer);
   static Duration least_silence(const Peer& peer);

@@ -16,6 +16,9 @@ constexpr Duration kReviewInterval = 50ms;
 constexpr int kLeastMissed = 5;
 constexpr Duration kQuickProbes = 200ms;
 constexpr Duration kSlowProbes = 500ms;
+constexpr Duration kProbesOfNext = 1s;
+/// A firewall or NAT remembers a pair of ports for twice this.
+constexpr Duration kProbesOfDistant = 15s;
 /// The goodbye of a peer that has left and exited has come by then, so that it need not be probed.
 constexpr Duration kTimeForGoodbye = 150ms;
 /// A peer that shows life this long after its witness ended is alive.
@@ -26,6 +29,10 @@ constexpr Duration kTimeToAsk = 500ms;
 constexpr Duration kCheckTime = 400ms;
 /// An answer that comes this long after a suspicion was sent after it.
 constexpr Duration kMaxDelay = 1s;
+
+Duration usual_interval(Duration silence, Duration most = kSlowProbes) {
+  return std::min(std::max<Duration>(silence / 8, 1ms), std::clamp(silence / 16, kQuickProbes, most));
+}
 
 }  // namespace
 
@@ -85,6 +92,16 @@ bool PeerMonitor::review(Peer& peer, std::vector<Report>& reports) {
   return is_open || doubts_witness || (peer.probed_since != kNever && contact.missed > 0);
 }
 
+// The longest interval is a multiple of the next, so that those probes leave together.
+Duration PeerMonitor::probe_interval(const Peer& peer, const Interest& interest) const {
+  const Duration silence = interest.owner->silence_;
+  if (interest.watch < Watch::next || !interest.owner->trusts_closed_ports_ || sight_of(peer.card) != Sight::connected)
+    return usual_interval(silence);
+  const Duration next = usual_interval(silence, kProbesOfNext);
+  return interest.watch == Watch::next ? next
+                                       : next * std::max<int64_t>(1, std::min(silence / 4, kProbesOfDistant) / next);
+}
+
 void PeerMonitor::update_probing(Peer& peer) {
   const Time now = core_.awake();
   const bool doubts_witness =
@@ -93,10 +110,8 @@ void PeerMonitor::update_probing(Peer& peer) {
   bool exchanges_news = false;
   for (const Interest& interest : peer.interests) {
     if (interest.watch == Watch::none || interest.state >= PeerState::ended) continue;
-    const Duration silence = interest.owner->silence_;
-    interval =
-        std::min({interval, std::max<Duration>(silence / 8, 1ms), std::clamp(silence / 16, kQuickProbes, kSlowProbes)});
-    exchanges_news |= interest.watch == Watch::neighbour;
+    interval = std::min(interval, probe_interval(peer, interest));
+    exchanges_news |= interest.watch >= Watch::neighbour;
   }
   links_.probe(peer.card.id, interval, exchanges_news);
   if (interval == kForever) {
@@ -119,14 +134,14 @@ bool PeerMonitor::has_ended(Peer& peer) {
     return false;
   }
   return misses_probes(peer) &&
-         now >= std::max(last_sign, std::min(peer.witness_ended, peer.probed_since)) + kSilentAfter;
+         now >= std::max(last_sign, std::min(peer.witness_ended, asked_since(peer))) + kSilentAfter;
 }
 
 // A peer on this host may have no witness. One that is still heard is elsewhere, behind a NAT with this host's address.
 bool PeerMonitor::has_left_this_host(Peer& peer) {
   const Time now = core_.awake();
   if (!misses_probes(peer) || now < peer.next_port_check) return false;
-  const Duration silence = now - std::max(last_sign_of_life(peer), peer.probed_since);
+  const Duration silence = now - std::max(last_sign_of_life(peer), asked_since(peer));
   if (silence < kSilentAfter || sight_of(peer.card) == Sight::connected) return false;
   peer.next_port_check = now + kQuickProbes;
   const std::optional<PeerRoute> route = route_to(peer.card.id);
@@ -162,7 +177,7 @@ PeerState PeerMonitor::state_of(Peer& peer, const Interest& interest) {
     if (now >= due && (interest.state == PeerState::lost || misses_probes(peer))) return PeerState::lost;
     peer.is_checked |= now >= due - kCheckTime;
   }
-  const bool is_silent = misses_probes(peer) && now >= std::max(reached, peer.probed_since) + kSilentAfter;
+  const bool is_silent = misses_probes(peer) && now >= std::max(reached, asked_since(peer)) + kSilentAfter;
   return is_silent ? PeerState::silent : PeerState::alive;
 }
 
@@ -183,7 +198,11 @@ bool PeerMonitor::misses_probes(const Peer& peer) const {
 
 Time PeerMonitor::silent_since(const Peer& peer) const {
   const Time reached = links_.contact(peer.card.id).reached;
-  return reached >= peer.probed_since ? reached : peer.expected_since;
+  return reached >= peer.probed_since ? std::max(reached, asked_since(peer)) : peer.expected_since;
+}
+
+Time PeerMonitor::asked_since(const Peer& peer) const {
+  return std::max(peer.probed_since, links_.contact(peer.card.id).asked - usual_interval(least_silence(peer)));
 }
 
 Time PeerMonitor::last_sign_of_life(const Peer& peer) const {

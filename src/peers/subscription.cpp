@@ -82,7 +82,7 @@ void Subscription::watch(int member, Watch watch) {
     if (interest.watch == watch) return;
     if (std::exchange(interest.watch, watch) == Watch::none) interest.watched_since = monitor_.core_.awake();
     monitor_.update_probing(peer);
-    if (watch == Watch::neighbour) monitor_.dial_witness(peer);
+    if (watch >= Watch::neighbour) monitor_.dial_witness(peer);
   });
 }
 

@@ -184,16 +184,17 @@ class TcpWitness : public Witness {
     const auto entry = lines_.find(card.id);
     if (entry == lines_.end() || entry->second.outbound == nullptr) return false;
     Lines& lines = entry->second;
-    const auto send_rest = [&lines](int flags) {
+    const auto send_rest = [&lines] {
       const ByteSpan rest = std::span(lines.last).last(lines.unsent);
-      lines.unsent -=
-          std::max<ssize_t>(0, ::send(lines.outbound->get(), rest.data(), rest.size(), MSG_NOSIGNAL | flags));
+      lines.unsent -= std::max<ssize_t>(0, ::send(lines.outbound->get(), rest.data(), rest.size(), MSG_NOSIGNAL));
       return lines.unsent == 0;
     };
-    if (lines.unsent > 0 && !send_rest(MSG_MORE)) return false;
+    if (lines.unsent > 0 && !send_rest()) return false;
     lines.last = seal(*lines.cipher, words_sealed_++, word);
     lines.unsent = lines.last.size();
-    return send_rest(word.is_urgent ? 0 : MSG_MORE);
+    if (!send_rest()) return false;
+    if (word.is_urgent) set_option(*lines.outbound, IPPROTO_TCP, TCP_NODELAY, 1);  // This flushes a corked socket.
+    return true;
   }
 
   std::optional<uint64_t> word_of(const Card& card, uint64_t topic) const override {
@@ -474,7 +475,7 @@ class TcpWitness : public Witness {
     if (reads_proof(connection)) {
       connection.stage = Stage::established;
       keep_alive(connection.socket);
-      set_option(connection.socket, IPPROTO_TCP, TCP_NODELAY, 1);
+      set_option(connection.socket, IPPROTO_TCP, TCP_CORK, 1);
       lines.outbound = &connection.socket;
       return;
     }

@@ -29,6 +29,8 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   std::optional<Message> receive() override;
   bool has_message() const override { return reassembly_.has_message(); }
   void commit(const Cursor& end) override;
+  void hurry_commits() override { owe_status({}); }
+  bool is_asleep() const override { return may_sleep(); }
   Cursor committed() const override { return committed_; }
   void confirm_position() override;
   void set_blocked(bool blocked) override { waits_.set_blocked(blocked); }

@@ -52,7 +52,9 @@ void InboxTable::on_offer(const Offer& offer) {
 }
 
 bool InboxTable::has_news_of_an_end() const {
-  const auto is_ending = [](const Slot& slot) { return slot.inbox != nullptr && slot.inbox->is_ending(); };
+  const auto is_ending = [](const Slot& slot) {
+    return slot.inbox != nullptr && (slot.inbox->is_ending() || slot.inbox->is_asleep());
+  };
   return context_.clock.awake() < kept_until_ || std::ranges::any_of(slots_, is_ending);
 }
 

@@ -46,6 +46,7 @@ class InboxTable : private NoteQueue::Replier {
   /// Ignores a frame that is neither a note nor about a stream.
   void on_stream_frame(const Frame& frame);
   /// An end that has closed cannot attach again, so the last news of a stream's end can pass only in this session.
+  /// A stream that sleeps counts too, since its next message would be late if the session had expired.
   bool has_news_of_an_end() const;
   void reply_within(Duration delay) { reply_.set_by(context_.clock.now() + delay); }
   /// Adds a frame to the next reply.

@@ -88,6 +88,7 @@ void Outbox::enqueue(Payload message, bool is_end) {
     throw Error(ErrorCode::message_too_large,
                 fmt::format("a message has {} bytes, and the limit is {}", size.count(), kMaxMessageSize.count()));
   }
+  wake_if_asleep();
   // An application that sends again after being idle may know that the peer is back, so reconnect at once.
   if (queue_.unreceived() == Bytes()) flow_.connect_soon();
   if (!queue_.has_unsent()) note_progress();

@@ -98,6 +98,8 @@ class Outbox final : public SendStream, public StreamEnd {
     return waiting.what == Waiting::For::disk && waiting.time >= std::chrono::milliseconds(100);
   }
   bool is_verified() const { return attachment_ == Attachment::verified; }
+  bool is_asleep() const override;
+  void wake_if_asleep();
   bool is_replaying() const { return attachment_ == Attachment::answered && !seek_request_; }
   /// Whether the saved peer was reached by the name that this incarnation was opened with.
   bool knows_receiver() const;

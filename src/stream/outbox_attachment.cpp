@@ -30,6 +30,7 @@ void Outbox::on_new_session() {
 }
 
 void Outbox::rebind() {
+  wake_if_asleep();
   if (is_resting()) request_soon();
   binding_ = flow_.rebind(binding_);
   attachment_ = Attachment::offered;

@@ -34,8 +34,19 @@ void Outbox::request_early_if_blocked() {
   early_request_timer_.set_by(context_.clock.now() + retry_interval_);
 }
 
+bool Outbox::is_asleep() const {
+  return may_sleep() && is_verified() && credit_.messages_below > 0 && !queue_.end().ended &&
+         verified_commit_.messages == queue_.end().messages;
+}
+
+void Outbox::wake_if_asleep() {
+  if (!is_asleep()) return;
+  last_reached_ = context_.clock.awake();
+  wake();
+}
+
 Duration Outbox::wanted_rest() const {
-  if (context_.outboxes.size() <= kMaxStreamsWithoutRest || is_closing_ || !is_verified()) return {};
+  if (may_sleep() || context_.outboxes.size() <= kMaxStreamsWithoutRest || is_closing_ || !is_verified()) return {};
   const Duration length = std::min(kRestForEachStream * std::ssize(context_.outboxes), timeout_ / 2);
   if (heartbeat_interval_in(length) <= kHeartbeat + heartbeat_slack_) return {};
   const bool is_idle = reported_commit_.messages == queue_.end().messages && !queue_.end().ended &&
@@ -71,6 +82,7 @@ void Outbox::request_soon() {
 
 void Outbox::send_request() {
   early_request_timer_.cancel();
+  if (is_asleep()) return;
   prove_source_if_idle();
   report_to_burst();
   linger();

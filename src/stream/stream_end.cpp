@@ -44,8 +44,11 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
       name_(std::move(name)),
       durable_(options.durable),
       seekable_(options.seekable),
+      sleeps_when_idle_(options.sleeps_when_idle && !durable_),
       timeout_(timeout_of(options)),
-      heartbeat_slack_(std::chrono::milliseconds(options.slow_heartbeat ? 1400 : 0)),
+      heartbeat_slack_(std::chrono::milliseconds(options.slow_heartbeat ? 1400
+                                                 : sleeps_when_idle_    ? 600
+                                                                        : 0)),
       ledger_(
           disk_for(context, name_, options), name_, role, options.resume_from,
           [this](const std::optional<Error>& error) { on_written(error); }, timeout_),

@@ -29,6 +29,8 @@ class StreamEnd : private SessionWatch::Member {
   void set_observer(std::function<void()> observer) { observer_ = std::move(observer); }
   /// Fails the stream because its endpoint has stopped. This works even if no memory can be allocated.
   void fail_with_endpoint(const Error& cause) noexcept;
+  /// Whether it expects no heartbeat, and so knows no silence.
+  virtual bool is_asleep() const = 0;
 
  protected:
   /// `role` is "sender" or "receiver".
@@ -69,7 +71,10 @@ class StreamEnd : private SessionWatch::Member {
   /// A wait that is made in slices has gaps, so one heartbeat that does not show it is not its end.
   Time end_of_reported_wait() const { return context_.clock.awake() + kHeartbeat * 5 / 2 + heartbeat_slack_; }
   bool is_over() const { return state_ == StreamState::finished || state_ == StreamState::failed; }
-  Duration silence() const { return liveness_.silence(); }
+  Duration silence() const { return is_asleep() ? Duration{} : liveness_.silence(); }
+  bool may_sleep() const { return sleeps_when_idle_ && state_ == StreamState::flowing; }
+  /// Call it just before a sleep ends.
+  void wake();
   Digest digest_function() const { return {durable_ ? &context_.platform.crypto : nullptr}; }
   /// Whether a failed stream's peer should still be told once the stream is closed.
   bool has_lasting_failure() const { return reason_for_peer_ && error_->code() != ErrorCode::peer_silent; }
@@ -119,6 +124,7 @@ class StreamEnd : private SessionWatch::Member {
   const std::string name_;
   const bool durable_;
   const bool seekable_;
+  const bool sleeps_when_idle_;
   const Duration timeout_;
   const Duration heartbeat_slack_;  // How much further apart than usual an idle stream's heartbeats are.
   Ledger ledger_;

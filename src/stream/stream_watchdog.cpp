@@ -75,7 +75,7 @@ void StreamEnd::on_heartbeat(const Waiting& waiting, Duration unheard) {
 // This end noticed the silence later than the peer did, so it stalls after half the usual time, together with the peer.
 void StreamEnd::on_deaf_heartbeat(const Waiting& waiting) {
   note_peer_waiting(waiting);
-  if (is_resting()) return;  // Its session is judged instead, and nothing would end this stream's own stall.
+  if (is_resting() || is_asleep()) return;  // Nothing would end such a stream's stall.
   const bool lasting = liveness_.on_deaf_heartbeat() >= kStallAfter / 2;
   if (lasting && state_ == StreamState::flowing) enter(StreamState::stalled);
 }
@@ -83,6 +83,11 @@ void StreamEnd::on_deaf_heartbeat(const Waiting& waiting) {
 void StreamEnd::rest(SessionWatch& session, Duration length) {
   liveness_.rest(session, *this, length);
   watchdog_.set_by(context_.clock.now() + length);
+}
+
+void StreamEnd::wake() {
+  liveness_.on_heartbeat({});
+  watchdog_.set_by(context_.clock.now() + kStallAfter + heartbeat_slack_);
 }
 
 void StreamEnd::end_rest() {
@@ -127,7 +132,7 @@ void StreamEnd::watch() {
   fail_at_timeout();
   if (telling_until_ && context_.clock.awake() >= *telling_until_) stop_telling();
   if (telling_until_) watchdog_.set(context_.clock.now() + (*telling_until_ - context_.clock.awake()));
-  if (is_over()) return;
+  if (is_over() || is_asleep()) return;
   const Duration silent = silence();
   fence_.freezes().note();
   if (durable_ && silent >= kStallAfter + heartbeat_slack_) confirm_holder();

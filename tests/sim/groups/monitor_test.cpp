@@ -144,8 +144,8 @@ TEST(Monitors, TellADeathToALargeJobWithinASecond) {
   const int64_t busy = job.packets_in(1s) / job.size();
   job.expect_others_name(77, "at");
   EXPECT_EQ(std::ranges::count(job.losses, std::multiset{77}), job.size() - 1);
-  EXPECT_LT(idle, 16 * std::bit_width<unsigned>(job.size()));
-  EXPECT_LT(busy, 10 * idle);
+  EXPECT_LT(idle, 4 * std::bit_width<unsigned>(job.size()));
+  EXPECT_LT(busy, 64 * std::bit_width<unsigned>(job.size()));
   RecordProperty("packets", fmt::format("{} when idle, and {} in the second of a death", idle, busy));
 }
 
