@@ -83,6 +83,8 @@ void add_run(CLI::App& program) {
   command.add_option("--fabric", options.fabric, "What carries the packets")
       ->transform(CLI::IsMember({"software", "kernel"}, CLI::ignore_case))
       ->capture_default_str();
+  command.add_option("--links", options.links, "What times the kernel fabric's links; polled from 4Gbit, by default")
+      ->transform(CLI::IsMember({"tbf", "polled"}, CLI::ignore_case));
   command.add_option("--state", options.state, "Where the workers keep their state; by default, under --out")
       ->type_name("DIR");
   command.add_flag("--ephemeral{false}", options.durable,

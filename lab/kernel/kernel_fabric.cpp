@@ -50,7 +50,7 @@ class TcpWorkerLoop : public WorkerLoop {
 
 }  // namespace
 
-KernelFabric::KernelFabric(const Scenario& scenario, double slow)
+KernelFabric::KernelFabric(const Scenario& scenario, double slow, bool polls_links)
     : scenario_(scenario),
       slow_(slow),
       shaper_(scenario, slow),
@@ -71,7 +71,7 @@ KernelFabric::KernelFabric(const Scenario& scenario, double slow)
   for (LinkId link = 0; link < scenario.links.size(); ++link) {
     const Node from = scenario.links[link].from;
     const bool is_tcp_nic = from.is_worker && is_tcp(scenario.jobs[scenario.workers[from.id].job].policy);
-    const Bytes batch = is_tcp_nic ? shaper_.batch_at(scenario.links[link].rate) : kMaxBatch * 2;
+    const Bytes batch = is_tcp_nic && !polls_links ? shaper_.batch_at(scenario.links[link].rate) : kMaxBatch * 2;
     commands[index_of(from)] += fmt::format(
         "link set link{0} addrgenmode none\n"
         "link set link{0} address {1} mtu {2} gso_max_segs {4} up\n"
@@ -81,6 +81,10 @@ KernelFabric::KernelFabric(const Scenario& scenario, double slow)
   }
   add_routes(commands);
   for (size_t node = 0; node < spaces_.size(); ++node) spaces_[node].run_batch("ip", commands[node]);
+  if (polls_links) {
+    polled_.emplace(scenario, spaces_, addresses_);
+    return;
+  }
   std::vector<LinkId> links(scenario.links.size());
   std::iota(links.begin(), links.end(), 0);
   shape(links, -1ns);
@@ -179,6 +183,7 @@ void KernelFabric::shape(const std::vector<LinkId>& links, Duration time) {
 }
 
 void KernelFabric::apply(const Change& change) {
+  if (polled_) return;  // The pollers follow the scenario's events themselves.
   const Event& event = scenario_.events[change.event];
   std::vector<LinkId> links = event.links;
   for (const SwitchId id : event.switches) {
@@ -190,6 +195,7 @@ void KernelFabric::apply(const Change& change) {
 }
 
 std::vector<SwitchId> KernelFabric::switch_processes() const {
+  if (polled_) return std::vector(polled_->poller_count(), kNoSwitch);
   std::vector<SwitchId> switches(scenario_.switches.size());
   std::iota(switches.begin(), switches.end(), 0);
   for (const auto& [id, links] : delayed_) switches.push_back(id);
@@ -197,6 +203,7 @@ std::vector<SwitchId> KernelFabric::switch_processes() const {
 }
 
 void KernelFabric::run_switch(size_t process, Time origin) {
+  if (polled_) polled_->run(process, TransportClock(slow_), origin, samples_, counters_[process]);
   const SwitchId id = switch_processes()[process];
   process < scenario_.switches.size() ? sample_queues(id, origin) : delay_packets(id, origin);
 }
@@ -215,10 +222,10 @@ void KernelFabric::delay_packets(SwitchId id, Time origin) {
 
 FabricCounters KernelFabric::counters() const {
   FabricCounters all;
-  for (const auto& [id, links] : delayed_) {
-    all.lateness += counters_[id].lateness;
-    all.delivered += counters_[id].delivered;
-    all.overflowed += counters_[id].overflowed;
+  for (const FabricCounters& each : counters_) {
+    all.lateness += each.lateness;
+    all.delivered += each.delivered;
+    all.overflowed += each.overflowed;
   }
   return all;
 }
@@ -262,6 +269,7 @@ void KernelFabric::write_links(const std::filesystem::path& folder) const {
 }
 
 std::unique_ptr<WorkerLoop> KernelFabric::open(WorkerId worker, EndpointOptions options) {
+  if (polled_) polled_->bind_worker(worker);
   spaces_[index_of({true, worker})].enter();
   options.listen = Address::ipv4(0, kPort);
   const LabPolicy policy = scenario_.jobs[scenario_.workers[worker].job].policy;

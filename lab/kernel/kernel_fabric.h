@@ -1,5 +1,5 @@
 // A scenario's fabric made of the kernel's own parts: a network namespace for each worker and switch, a veth pair for
-// each cable, and a tbf queue for each port.
+// each cable, and either a tbf queue for each port or PolledLinks.
 #pragma once
 
 #include <map>
@@ -7,6 +7,7 @@
 
 #include "kernel/link_shaper.h"
 #include "kernel/network_namespace.h"
+#include "kernel/polled_links.h"
 #include "scenario/link_samples.h"
 #include "util/shared_array.h"
 #include "workload/fabric.h"
@@ -17,7 +18,7 @@ class KernelFabric : public Fabric {
  public:
   /// Takes this process off the machine's network for good. Throws Error(invalid_argument) for a scenario that the
   /// kernel cannot play, or Error(system).
-  KernelFabric(const Scenario& scenario, double slow);
+  KernelFabric(const Scenario& scenario, double slow, bool polls_links);
 
   std::unique_ptr<WorkerLoop> open(WorkerId worker, EndpointOptions options) override;
   Address address_of(WorkerId from, WorkerId to) const override;
@@ -48,9 +49,10 @@ class KernelFabric : public Fabric {
   std::vector<NetworkNamespace> spaces_;             // The switches', then the workers'.
   // A worker has an address for each of its peers to send to, so that plain routes by destination can give each pair
   // its own path. By sender and receiver.
-  std::map<std::pair<WorkerId, WorkerId>, uint32_t> addresses_;
+  PairAddresses addresses_;
   SharedArray<LinkSample> samples_;       // By interval, then by link. Those never taken have no time.
-  SharedArray<FabricCounters> counters_;  // The DelayLines' counters, by switch.
+  SharedArray<FabricCounters> counters_;  // The DelayLines' counters by switch, or the pollers'.
+  std::optional<PolledLinks> polled_;
 };
 
 }  // namespace taketurns::kernel

@@ -36,6 +36,13 @@ Bytes within_tc_range(Bytes size) { return std::min(size, Bytes(INT32_MAX)); }
 
 std::string interface_of(LinkId link) { return fmt::format("link{}", link); }
 
+Impairment impairment_or_outage(const Scenario& scenario, LinkId link, Duration time) {
+  const Node owner = scenario.links[link].from;
+  Impairment impairment = scenario.impairment(link, time);
+  impairment.cut |= !owner.is_worker && (scenario.is_dead(owner, time) || scenario.is_paused(owner, time));
+  return impairment;
+}
+
 Bytes LinkShaper::batch_at(Rate rate) const {
   return std::clamp(rate * (scenario_.buffer / kBatchesPerBuffer), scenario_.mtu, kMaxBatch);
 }
@@ -47,10 +54,8 @@ Rate LinkShaper::charged_rate(LinkId link, Duration time) const {
 
 std::string LinkShaper::queue_commands(LinkId link, Duration time) {
   const std::string replace = "qdisc replace dev " + interface_of(link);
-  const Node owner = scenario_.links[link].from;
-  const bool is_switch_down = !owner.is_worker && (scenario_.is_dead(owner, time) || scenario_.is_paused(owner, time));
   const bool had_tbf = has_tbf_[link];
-  has_tbf_[link] = !scenario_.impairment(link, time).cut && !is_switch_down;
+  has_tbf_[link] = !impairment_or_outage(scenario_, link, time).cut;
   if (!has_tbf_[link]) return replace + " root handle 9: pfifo limit 0\n";
 
   const Rate rate = charged_rate(link, time);

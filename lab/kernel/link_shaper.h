@@ -14,6 +14,8 @@ inline constexpr Bytes kMaxBatch{65'536};
 
 /// The name of the interface that the link leaves by.
 std::string interface_of(LinkId link);
+/// As Scenario::impairment(), but a link is cut as well while the switch that it leaves is dead or paused.
+Impairment impairment_or_outage(const Scenario& scenario, LinkId link, Duration time);
 
 class LinkShaper {
  public:

@@ -53,6 +53,10 @@ std::string NetworkNamespace::path() const { return fmt::format("/proc/self/fd/{
 
 void NetworkNamespace::run_batch(const char* program, std::string_view commands) const {
   if (commands.empty()) return;
+  run(fmt::format("{} -batch -", program), commands, "the kernel fabric needs iproute2, veth and tbf");
+}
+
+void NetworkNamespace::run(const std::string& program, std::string_view commands, std::string_view needs) const {
   enter();
   const Descriptor input = memory_file(commands);
   const Descriptor errors = memory_file("");
@@ -61,7 +65,7 @@ void NetworkNamespace::run_batch(const char* program, std::string_view commands)
   posix_spawn_file_actions_adddup2(&actions, input.get(), STDIN_FILENO);
   posix_spawn_file_actions_adddup2(&actions, errors.get(), STDERR_FILENO);
   // An ordinary user's PATH lacks the folders of ip and tc.
-  const std::array<const char*, 5> arguments{"sh", "-c", R"(PATH="$PATH:/usr/sbin:/sbin" exec "$0" -batch -)", program};
+  const std::array<const char*, 5> arguments{"sh", "-c", R"(PATH="$PATH:/usr/sbin:/sbin" exec $0)", program.c_str()};
   pid_t child = 0;
   const int problem = posix_spawn(&child, "/bin/sh", &actions, nullptr, const_cast<char**>(arguments.data()), environ);
   posix_spawn_file_actions_destroy(&actions);
@@ -71,8 +75,8 @@ void NetworkNamespace::run_batch(const char* program, std::string_view commands)
   if (status == 0) return;
   std::string complaint(1000, '\0');
   complaint.resize(std::max<ssize_t>(pread(errors.get(), complaint.data(), complaint.size(), 0), 0));
-  throw Error(ErrorCode::system, fmt::format("the kernel fabric needs iproute2, veth and tbf, and {} failed: {}",
-                                             program, trimmed(complaint)));
+  throw Error(ErrorCode::system,
+              fmt::format("{}, and {} failed: {}", needs, program.substr(0, program.find(' ')), trimmed(complaint)));
 }
 
 void NetworkNamespace::set(const std::string& name, const std::string& value) const {

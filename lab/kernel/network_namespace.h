@@ -22,6 +22,8 @@ class NetworkNamespace {
 
   /// These enter it too. `program` is ip or tc, and `commands` has one a line.
   void run_batch(const char* program, std::string_view commands) const;
+  /// The same for any program, which may be followed by arguments. `needs` begins the message of its failure.
+  void run(const std::string& program, std::string_view commands, std::string_view needs) const;
   /// `name` is a path under /proc/sys/net.
   void set(const std::string& name, const std::string& value) const;
   bool has(const std::string& name) const;

@@ -150,7 +150,9 @@ class Launcher {
     }
     if (options_.fabric == "kernel") {
       if (cluster_) throw Error(ErrorCode::invalid_argument, "the kernel fabric is for one machine, without --hosts");
-      return std::make_unique<kernel::KernelFabric>(scenario_, options_.slow);
+      const bool polls = options_.links.empty() ? kernel::polling_pays(scenario_, options_.slow, machine_.cores)
+                                                : options_.links == "polled";
+      return std::make_unique<kernel::KernelFabric>(scenario_, options_.slow, polls);
     }
     throw Error(ErrorCode::invalid_argument, fmt::format("there is no fabric \"{}\"", options_.fabric));
   }
@@ -340,6 +342,9 @@ RunOutcome launch(const Scenario& scenario, const RunOptions& options) {
   if (!scenario.class_weights.empty() && options.fabric != "kernel") {
     throw Error(ErrorCode::invalid_argument,
                 fmt::format("{} has class_weights, which need `--fabric kernel` or `taketurns sim`", scenario.name));
+  }
+  if (!options.links.empty() && options.fabric != "kernel") {
+    throw Error(ErrorCode::invalid_argument, "--links needs --fabric kernel");
   }
   allow_many_descriptors();
   return Launcher(scenario, options).run();

@@ -15,6 +15,7 @@ struct RunOptions {
   std::filesystem::path state;  ///< Where the workers' disks go. By default, under `out`.
   double slow = 1;
   std::string fabric = "software";
+  std::string links;  ///< On the kernel fabric, "tbf" or "polled". By default it depends on the rates.
   bool durable = true;
   ClusterOptions cluster;
 };

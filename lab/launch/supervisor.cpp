@@ -32,7 +32,8 @@ Supervisor::Supervisor(const Scenario& scenario, std::vector<WorkerId> workers, 
                  [this, launch, index] { run_worker(scenario_, fabric_, launch, statuses_[index]); });
   }
   for (size_t index = 0; index < switches_.size(); ++index) {
-    children.add("taketurns-net", "switch " + scenario.switches[switches_[index]],
+    const SwitchId id = switches_[index];
+    children.add("taketurns-net", id == kNoSwitch ? "the fabric" : "switch " + scenario.switches[id],
                  [this, index] { fabric_.run_switch(index, await_origin()); });
   }
 

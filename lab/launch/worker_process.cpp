@@ -5,6 +5,7 @@
 #include "os/short_slice.h"
 #include "os/transport_clock.h"
 #include "workload/absence_log.h"
+#include "workload/checker.h"
 #include "workload/worker.h"
 
 namespace taketurns {
@@ -16,6 +17,14 @@ Key job_key(uint64_t run, JobId job) {
   Key key;
   for (std::byte& byte : key.bytes) byte = static_cast<std::byte>(random.next());
   return key;
+}
+
+/// A worker with one lane is taken to have one core.
+std::unique_ptr<Checker> make_checker(const Scenario& scenario, const WorkerLaunch& launch) {
+  constexpr Rate kRateOfOneThread = Rate::bits_per_second(40e9);
+  const double threads = scenario.nic_of(launch.id) / launch.slow / kRateOfOneThread;
+  if (scenario.jobs[scenario.workers[launch.id].job].lanes == 1 || threads < 0.2) return nullptr;
+  return std::make_unique<Checker>(static_cast<int>(std::ceil(threads)));
 }
 
 }  // namespace
@@ -49,10 +58,12 @@ void run_worker(const Scenario& scenario, Fabric& fabric, const WorkerLaunch& la
     last_progress = now;
     status.iteration = iteration;
   };
+  const std::unique_ptr<Checker> checker = make_checker(scenario, launch);
   const SyntheticWorker worker(scenario, transport, log,
                                {.id = launch.id,
                                 .origin = origin,
                                 .address_of = [&](WorkerId peer) { return fabric.address_of(launch.id, peer); },
+                                .checker = checker.get(),
                                 .generation = SavedGeneration::in_folder(launch.state_folder),
                                 .durable = launch.durable && !is_tcp(scenario.jobs[job].policy),
                                 .lost_disk = lost_disk,

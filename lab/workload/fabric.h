@@ -39,6 +39,8 @@ struct FabricCounters {
   uint64_t overflowed = 0;  ///< Batches that the kernel dropped on the way to a switch.
 };
 
+inline constexpr SwitchId kNoSwitch = UINT32_MAX;
+
 /// It is made in the launcher, which has one thread and forks every other process. So each of those has a copy.
 class Fabric {
  public:
@@ -49,7 +51,8 @@ class Fabric {
   /// Where `from` must send to reach `to`.
   virtual Address address_of(WorkerId from, WorkerId to) const = 0;
 
-  /// The switch that each of the fabric's own processes on this host belongs to. Events kill and pause them with it.
+  /// The switch that each of the fabric's own processes on this host belongs to, or kNoSwitch. Events kill and pause
+  /// them with it.
   virtual std::vector<SwitchId> switch_processes() const { return {}; }
   /// The body of one of those processes. `origin` is scenario time zero, on the clock of the workers' transports.
   virtual void run_switch(size_t /*process*/, Time /*origin*/) {}

@@ -107,6 +107,12 @@ Inflow::Inflow(const FlowHost& host, FlowContent content, uint32_t peer)
   post_buffers();
 }
 
+Inflow::~Inflow() {
+  for (const MessageCheck& check : checks_) {
+    if (!check.is_done) host_.checker->finish(check);
+  }
+}
+
 /// Posts buffers for a whole burst and the start of the next, so that no sender waits for one.
 void Inflow::post_buffers() {
   const uint64_t size = std::min(content_.largest_burst(), FlowContent::kMaxMessage);
@@ -126,20 +132,31 @@ bool Inflow::take_messages() {
     const std::optional<Message> message = stream_->receive();
     if (!message) break;
     const std::span<const std::byte> bytes = message->payload.bytes;
-    if (message->end.bytes != received_ + bytes.size() || !content_.matches(received_, bytes)) {
-      record_event(LogKind::corrupt, {.bytes = received_});
-    }
+    MessageCheck& check = checks_.emplace_back(content_, received_, bytes);
+    check.is_done = message->end.bytes != received_ + bytes.size();
+    if (!check.is_done) host_.checker != nullptr ? host_.checker->start(check) : check.run();
     received_ += content_.message_at(received_).size();
-    posted_.push_back(posted_.front());
-    posted_.pop_front();
-    stream_->post(posted_.back());
-    if (received_ == content_.offset_of(next_iteration_ + 1)) {
+    const bool ends_burst = received_ == content_.offset_of(next_iteration_ + 1);
+    settle_checks(ends_burst ? 0 : posted_.size() / 3);
+    if (ends_burst) {
       ++next_iteration_;
       record_event(LogKind::held, {.bytes = received_, .digest = message->end.digest});
       stream_->commit(message->end);
     }
   }
   return next_iteration_ != before;
+}
+
+/// Logs the messages that were found wrong, and posts the buffers of all that were checked again.
+void Inflow::settle_checks(size_t max_pending) {
+  for (; !checks_.empty() && (checks_.front().is_done || checks_.size() > max_pending); checks_.pop_front()) {
+    const MessageCheck& check = checks_.front();
+    if (!check.is_done) host_.checker->finish(check);
+    if (!check.has_passed) record_event(LogKind::corrupt, {.bytes = check.offset});
+    posted_.push_back(posted_.front());
+    posted_.pop_front();
+    stream_->post(posted_.back());
+  }
 }
 
 }  // namespace taketurns

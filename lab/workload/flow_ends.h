@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 
+#include "workload/checker.h"
 #include "workload/flow_content.h"
 #include "workload/log.h"
 
@@ -16,6 +17,7 @@ struct FlowHost {
   bool durable;
   /// Called after an end's accessors have changed. It must not destroy the end.
   std::function<void()> on_change;
+  Checker* checker = nullptr;  ///< Without one, each message is checked as it arrives.
 };
 
 class FlowEnd {
@@ -71,6 +73,7 @@ class Outflow : public FlowEnd {
 class Inflow : public FlowEnd {
  public:
   Inflow(const FlowHost& host, FlowContent content, uint32_t peer);
+  ~Inflow();
 
   /// The first iteration whose burst it does not hold.
   uint64_t next_iteration() const { return next_iteration_; }
@@ -78,9 +81,11 @@ class Inflow : public FlowEnd {
  private:
   void post_buffers();
   bool take_messages();
+  void settle_checks(size_t max_pending);
 
   std::vector<std::byte> memory_;
-  std::deque<std::span<std::byte>> posted_;
+  std::deque<std::span<std::byte>> posted_;  // In the order of their use. The first ones are being checked.
+  std::deque<MessageCheck> checks_;
   std::unique_ptr<ReceiveStream> stream_;
   uint64_t received_ = 0;
   uint64_t next_iteration_ = 0;

@@ -12,6 +12,8 @@
 
 namespace taketurns {
 
+class Checker;
+
 enum class Payloads : uint8_t {
   real,    ///< Seeded, and checked byte by byte.
   hollow,  ///< Neither written nor read. All messages share one small mapping, and all posted buffers another.
@@ -35,6 +37,7 @@ struct WorkerSetup {
   std::function<Duration()> clock_jump;
   std::function<Address(WorkerId)> address_of;
   Payloads payloads = Payloads::real;
+  Checker* checker = nullptr;  ///< Optional. It must outlive the worker.
   SavedGeneration generation;
   /// Off only to measure what durability costs. The job then needs no disk, and any restart loses its history.
   bool durable = true;

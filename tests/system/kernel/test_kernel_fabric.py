@@ -32,8 +32,8 @@ burst = "250KB"
 """
 
 
-@pytest.fixture
-def play():
+@pytest.fixture(params=["tbf", "polled"])
+def play(request):
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
         folder.chmod(0o777)
@@ -42,6 +42,7 @@ def play():
         def run(text, policy="taketurns", *more):
             (folder / "case.toml").write_text(text)
             command = [program, "run", "case.toml", "--out", "out", "--fabric", "kernel", "--policy", policy, *more]
+            command += ["--links", request.param]
             result = subprocess.run(command, cwd=folder, capture_output=True, text=True, timeout=120, **NOBODY)
             if "this kernel does not offer" in result.stderr:
                 pytest.skip(result.stderr)

@@ -1,1 +1,1 @@
-taketurns_test(lab taketurns_workload)
+taketurns_test(lab taketurns_kernel)

@@ -9,7 +9,7 @@
 
 #include "scenario/port.h"
 
-namespace taketurns::sim {
+namespace taketurns {
 
 /// Deficit round robin (Shreedhar and Varghese, 1996).
 template <class Packet>
@@ -64,4 +64,4 @@ class RoundRobin {
   size_t packets_ = 0;
 };
 
-}  // namespace taketurns::sim
+}  // namespace taketurns
