@@ -76,7 +76,8 @@ TEST(LinkModel, ClassesShareALinkByTheirWeights) {
 }
 
 TEST(LinkModel, ADeadSwitchDropsEverythingUntilItIsBack) {
-  const Scenario scenario = two_jobs("", "[[event]]\nat = \"1ms\"\nfor = \"1ms\"\ndo = \"kill\"\nswitch = \"right\"");
+  const Scenario scenario =
+      two_jobs("", "[[event]]\nat = \"1ms\"\nfor = \"1ms\"\ndo = \"kill\"\nswitches = [\"right\"]");
   const Route route = scenario.route(0, 1);
   LinkModel model(scenario);
   for (const int id : {500, 1500, 2500}) model.add({static_cast<uint64_t>(id), &route, kBatch}, Time(id * 1us));
