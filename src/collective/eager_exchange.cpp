@@ -10,6 +10,9 @@
 namespace taketurns::collective {
 namespace {
 
+/// This exceeds the neighbours of a join, who must all be able to compare their lists at once.
+constexpr size_t kMaxOpening = 32;
+
 [[noreturn]] void throw_mismatch(uint64_t sequence, const std::string& cause) {
   throw Error(ErrorCode::incompatible, fmt::format("the ranks differ in collective {}: {}", sequence, cause));
 }
@@ -21,7 +24,8 @@ EagerExchange::EagerExchange(Membership& membership, std::function<void(int peer
       size_(membership.roster().size()),
       join_pattern_(BarrierPattern::for_join(rank_, size_)),
       membership_(membership),
-      channels_(membership.roster(), {.kind = "eager", .urgent = true, .on_change = std::move(on_change)}) {}
+      channels_(membership.roster(),
+                {.kind = "eager", .urgent = true, .on_change = std::move(on_change), .max_opening = kMaxOpening}) {}
 
 void EagerExchange::set_topology(const Topology& topology) {
   pattern_ = BarrierPattern::for_calls(topology);
@@ -54,13 +58,17 @@ void EagerExchange::open(Call& call, uint64_t sequence, const Plan& plan) {
     if (step.is_inbound()) link_to(step.peer).missing += step.size;
   }
   call.unverified_ = call.links_.size();
-  for (const auto& [peer, link] : call.links_) {
-    channels_.open(peer);
-    queue(call, peer, bytes_of(link.signature));
-  }
+  // Streams open a few at a time. Those that every call has come first, and each rank begins the rest with its next.
   if (sequence == 1) {
+    for (const int peer : ring_neighbours_) channels_.open(peer);
     for (const int peer : pattern_.sources) channels_.open(peer);
     for (const auto& recipient : pattern_.recipients) channels_.open(recipient.rank);
+  }
+  auto link = call.links_.upper_bound(rank_);
+  for (size_t left = call.links_.size(); left > 0; --left, ++link) {
+    if (link == call.links_.end()) link = call.links_.begin();
+    channels_.open(link->first);
+    queue(call, link->first, bytes_of(link->second.signature));
   }
   while (!early_.empty() && early_.begin()->first == sequence) {
     auto [peer, message] = std::move(early_.extract(early_.begin()).mapped());

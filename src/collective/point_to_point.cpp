@@ -187,6 +187,7 @@ void PointToPoint::read_eager(int peer) {
 // The receiver posts buffers in the order in which it clears sends, and the sender queues data in that same order, so
 // the data needs no header.
 void PointToPoint::on_clear_to_send(uint64_t number, Send& send) {
+  if (!membership_.roster().directory.shares_memory_with(send.peer)) transport_.suggest_burst(Bytes(send.data.size()));
   for_each_piece(send.data, [&](Input piece) { rendezvous_.send(send.peer, {piece}); });
   send.messages_sent = rendezvous_.messages_sent(send.peer);
   peers_[send.peer].rendezvous_sends.push_back(number);

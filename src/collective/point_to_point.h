@@ -149,7 +149,7 @@ class PointToPoint {
   void check_wait_after_death(const Pending& receive, bool is_waited_for);
 
   Duration timeout_after_death_;
-  Transport& transport_;
+  Core& transport_;
   int rank_;
   int size_;
   Membership& membership_;

@@ -14,6 +14,7 @@ class SharedBursts {
   SharedBursts(const Settings& settings, int shards) : is_shared_(shards > 1), tracker_(settings) {}
 
   void declare(Bytes size, Time now) { locked()->declare(size, latest(now)); }
+  void suggest(Bytes size, Time now) { locked()->suggest(size, latest(now)); }
   void on_queued(BurstPart& part, Bytes size, Time now) { locked()->on_queued(part, size, latest(now)); }
   void on_acknowledged(BurstPart& part, Bytes size, Time now) { locked()->on_acknowledged(part, size, latest(now)); }
   void on_discarded(BurstPart& part, Bytes size, Time now) { locked()->on_discarded(part, size, latest(now)); }

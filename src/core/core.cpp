@@ -102,6 +102,8 @@ class EndpointCore final : public Core {
     context_.bursts.declare(size, now());
   }
 
+  void suggest_burst(Bytes size) override { context_.bursts.suggest(size, now()); }
+
   uint64_t extend_digest(uint64_t digest, ByteSpan bytes) const override {
     return context_.platform.crypto.extend_digest(digest, bytes);
   }

@@ -52,6 +52,10 @@ class Core : public Transport {
   /// SharedState::endpoint_of() each address that has answered a flow.
   virtual std::map<Address, uint64_t> peer_endpoints() const = 0;
 
+  /// Says that a large message is about to be queued, which its receiver waits for. After a pause it is a burst of its
+  /// own, with any others that overlap it. It does not cut short a burst that is under way, or has been declared.
+  virtual void suggest_burst(Bytes size) = 0;
+
   /// Until this is called, no events are kept.
   virtual void start_events(LogOptions options) = 0;
   /// Records an event of another shard, under a new number and time.

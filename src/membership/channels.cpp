@@ -64,6 +64,7 @@ void Channels::on_change(int peer) {
 
 // The abort of a sender that has been opened again can reach this rank too, if it answers at both addresses.
 void Channels::follow_opening(int peer, Link& link) {
+  if (link.sender && !is_opening(link.sender.get())) end_turn(link);
   if (link.sender && !is_opening(link.sender.get()) && !link.unanswered.empty()) {
     link.unanswered = {};
     roster_.directory.settle(peer);
@@ -85,10 +86,30 @@ void Channels::open_sender(int peer, const Address& address) {
   for (const Payload& message : link.unanswered) link.sender->send(message);
 }
 
+void Channels::take_turn(Link& link) {
+  link.turn = Turn::taken;
+  link.wanted_since = transport_.awake();
+  ++turns_taken_;
+}
+
+void Channels::end_turn(Link& link) {
+  if (std::exchange(link.turn, Turn::over) != Turn::taken) return;
+  for (--turns_taken_; !waiting_.empty() && turns_taken_ < options_.max_opening; waiting_.pop_front()) {
+    Link& next = links_.at(waiting_.front());
+    if (next.turn != Turn::waiting) continue;
+    take_turn(next);
+    sender(waiting_.front());
+  }
+}
+
 SendStream* Channels::sender(int peer) {
   Link& link = links_[peer];
   if (!link.sender && may_open(link)) {
-    if (!std::exchange(link.wants_sender, true)) link.wanted_since = transport_.awake();
+    if (link.turn == Turn::none) {
+      link.turn = Turn::waiting;
+      waiting_.empty() && turns_taken_ < options_.max_opening ? take_turn(link) : waiting_.push_back(peer);
+    }
+    if (link.turn == Turn::waiting) return nullptr;
     const std::optional<Address> address = roster_.directory.dialled(peer);
     if (address && roster_.seat_of(peer)) open_sender(peer, *address);
     timer_.fire_by(transport_.awake() + kInvitationInterval);
@@ -114,7 +135,7 @@ ReceiveStream* Channels::receiver(int peer) {
 
 void Channels::open_deferred() {
   for (const auto& [peer, link] : links_) {
-    if (link.wants_sender) sender(peer);
+    if (link.turn == Turn::taken) sender(peer);
     if (link.wants_receiver) receiver(peer);
   }
 }
@@ -133,10 +154,10 @@ void Channels::listen(int peer) {
 // A report may close any link, so it comes last.
 void Channels::check_links() {
   open_deferred();
+  invite_some();
   std::vector<std::function<void()>> reports;
   for (auto& [peer, link] : links_) {
-    const bool invites = invite(peer, link);
-    if (check_sender(peer, link, reports) || invites) timer_.fire_by(transport_.awake() + kInvitationInterval);
+    if (check_sender(peer, link, reports)) timer_.fire_by(transport_.awake() + kInvitationInterval);
   }
   for (const auto& report : reports) report();
 }
@@ -149,7 +170,7 @@ bool Channels::check_sender(int peer, Link& link, std::vector<std::function<void
       is_stalled(link.sender.get()) ||
       (opens && link.receiver && !is_opening(link.receiver.get()) && roster_.transport.is_unanswered(link.dialled));
   link.blocked_since = is_blocked ? std::optional(link.blocked_since.value_or(now)) : std::nullopt;
-  const bool is_new = opens || (!link.sender && link.wants_sender && roster_.has_joined);
+  const bool is_new = opens || (!link.sender && link.turn == Turn::taken && roster_.has_joined);
   if (is_new ? now >= link.wanted_since + kTimeToOpen : is_blocked)
     reports.emplace_back([=, this] { roster_.on_stuck(peer, !is_new); });
   if (link.blocked_since && now >= *link.blocked_since + roster_.silence) {
@@ -159,11 +180,17 @@ bool Channels::check_sender(int peer, Link& link, std::vector<std::function<void
   return opens || is_blocked;
 }
 
-bool Channels::invite(int peer, Link& link) {
-  if (!link.is_awaited || !is_opening(link.receiver.get())) return false;
-  if (const std::optional<Address> address = roster_.directory.dialled(peer))
-    transport_.invite(*address, stream_name(peer, roster_.rank));
-  return true;
+void Channels::invite_some() {
+  std::vector<int> peers;
+  for (const auto& [peer, link] : links_) {
+    if (link.is_awaited && is_opening(link.receiver.get())) peers.push_back(peer);
+  }
+  for (size_t left = std::min(peers.size(), options_.max_opening); left > 0; --left) {
+    const int peer = peers[invitations_++ % peers.size()];
+    if (const std::optional<Address> address = roster_.directory.dialled(peer))
+      transport_.invite(*address, stream_name(peer, roster_.rank));
+  }
+  if (!peers.empty()) timer_.fire_by(transport_.awake() + kInvitationInterval);
 }
 
 void Channels::remind(int peer) {
@@ -187,7 +214,7 @@ void Channels::send(int peer, Payload message, double bid_part) {
   SendStream* stream = sender(peer);
   Link& link = links_[peer];
   ++link.sent;
-  if (link.sender ? is_opening(stream) : link.wants_sender) link.unanswered.push_back(message);
+  if (link.sender ? is_opening(stream) : link.turn != Turn::none) link.unanswered.push_back(message);
   if (stream == nullptr) return;
   stream->set_bid_part(bid_part);
   stream->send(std::move(message));
@@ -243,6 +270,7 @@ void Channels::close(int peer) {
   Link& link = links_[peer];
   if (link.sender) link.sender->abort(roster_.farewell);
   if (link.receiver) link.receiver->abort(roster_.farewell);
+  end_turn(link);
   link = {.closed = true};
 }
 
@@ -253,6 +281,7 @@ void Channels::close_stalled() {
 }
 
 void Channels::close_all() {
+  waiting_.clear();
   for (const auto& [peer, link] : links_) close(peer);
   links_.clear();
   closed_ = true;

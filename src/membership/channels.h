@@ -1,6 +1,7 @@
 // A group's streams of one kind, to and from any rank.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -25,6 +26,9 @@ class Channels {
     Bytes window = ReceiverOptions().window;
     std::optional<Bytes> shared_memory_window;  // It replaces `window` for a peer that shares memory with this rank.
     std::function<void(int peer)> on_change;
+    /// Further senders wait in line, since the retries of hundreds would leave a busy host no time to answer any. One
+    /// that opens late holds up the rest, so this suits only calls that need all their peers.
+    size_t max_opening = SIZE_MAX;
   };
 
   Channels(const Roster& roster, Options options);
@@ -59,6 +63,9 @@ class Channels {
   void close_all();
 
  private:
+  /// Where a sender stands in the line of those that open.
+  enum class Turn : uint8_t { none, waiting, taken, over };
+
   struct Link {
     std::unique_ptr<SendStream> sender;
     std::unique_ptr<ReceiveStream> receiver;
@@ -70,7 +77,7 @@ class Channels {
 
     // The rest is used only until the sender has opened, and the receiver has given a message.
     bool has_received = false;
-    bool wants_sender = false;
+    Turn turn = Turn::none;
     bool wants_receiver = false;
     bool is_awaited = true;
     Address dialled;
@@ -85,17 +92,22 @@ class Channels {
   std::string stream_name(int from, int to) const;
   void on_change(int peer);
   void open_sender(int peer, const Address& address);
+  void take_turn(Link& link);
+  void end_turn(Link& link);
   void follow_opening(int peer, Link& link);
   void check_links();
-  /// These return whether to check again later.
+  /// Returns whether to check again later.
   bool check_sender(int peer, Link& link, std::vector<std::function<void()>>& reports);
-  bool invite(int peer, Link& link);
+  void invite_some();
   void redirect(int peer, Link& link);
 
   const Roster& roster_;
   Transport& transport_;
   Options options_;
   std::map<int, Link> links_;
+  std::deque<int> waiting_;
+  size_t turns_taken_ = 0;
+  size_t invitations_ = 0;
   DeadlineTimer timer_;
   bool closed_ = false;  // No more streams are opened.
 };

@@ -66,6 +66,12 @@ void Directory::move(Name& name, const Address& address) {
   name.next_move = transport_.awake() + kTimeForAnAddress;
 }
 
+bool Directory::shares_memory_with(int rank) {
+  if (const auto known = shares_memory_.find(rank); known != shares_memory_.end()) return known->second;
+  const std::optional<Address> address = listed(rank);
+  return address && shares_memory_.emplace(rank, transport_.shares_memory_with(*address)).first->second;
+}
+
 std::optional<Address> Directory::listed(int rank) {
   const auto entry = names_.find(rank);
   if (entry == names_.end()) return members_[rank];

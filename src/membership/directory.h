@@ -31,6 +31,8 @@ class Directory {
   std::optional<Address> certain(int rank) const;
   /// As listed(), unless the rank has been diverted.
   std::optional<Address> dialled(int rank);
+  /// As Transport::shares_memory_with(), which is asked only once for a rank that has an address.
+  bool shares_memory_with(int rank);
   /// Another endpoint answers at the listed address, and the rank has been heard from this one.
   void divert(int rank, const Address& address) { diverted_[rank] = address; }
   /// Call this now and then while a stream to the rank is opening. It may change the address.
@@ -63,6 +65,7 @@ class Directory {
   std::vector<Address> members_;
   std::map<int, Name> names_;
   std::map<int, Address> diverted_;
+  std::map<int, bool> shares_memory_;
 };
 
 }  // namespace taketurns::collective

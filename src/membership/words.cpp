@@ -5,15 +5,8 @@ namespace taketurns::collective {
 Words::Words(const Roster& roster, PeerMonitor& monitor, Subscription& subscription, std::function<void()> on_change)
     : roster_(roster), monitor_(monitor), subscription_(subscription), timer_(roster.transport, std::move(on_change)) {}
 
-bool Words::shares_memory_with(int rank) {
-  const auto [entry, is_new] = shares_memory_.try_emplace(rank, false);
-  if (!is_new) return entry->second;
-  const std::optional<Address> address = roster_.directory.listed(rank);
-  return entry->second = address && roster_.transport.shares_memory_with(*address);
-}
-
 bool Words::leave(int rank, Topic topic, uint64_t value, bool is_urgent) {
-  return roster_.has_joined && !shares_memory_with(rank) &&
+  return roster_.has_joined && !roster_.directory.shares_memory_with(rank) &&
          subscription_.leave_word(rank, {topic_of(roster_.seat_of(roster_.rank).value(), topic), value, is_urgent});
 }
 

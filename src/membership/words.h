@@ -31,14 +31,11 @@ class Words {
  private:
   static uint64_t topic_of(const Seat& writer, Topic topic) { return writer.serial << 8 | topic; }
 
-  bool shares_memory_with(int rank);
-
   const Roster& roster_;
   PeerMonitor& monitor_;
   Subscription& subscription_;
   DeadlineTimer timer_;
   std::map<int, Time> gone_;
-  std::map<int, bool> shares_memory_;
 };
 
 }  // namespace taketurns::collective

@@ -8,8 +8,9 @@
 namespace taketurns {
 namespace {
 
-// Urgent data bypasses congestion control, so no more than this may be in flight.
-constexpr Bytes kUrgentWindow{16 << 10};
+// Urgent data bypasses congestion control, so no more than this may be in flight. It holds the largest small step of
+// a collective, with the headers of its packets.
+constexpr Bytes kUrgentWindow{36 << 10};
 // A flow with fewer packets than this to send gains nothing from more paths, and opens no sockets for them.
 constexpr int kMinPacketsToProbePaths = 16;
 constexpr int kPathProbesInSilence = 2;
@@ -17,6 +18,8 @@ constexpr int kPathProbesInSilence = 2;
 constexpr Duration kMaxWaitBeforePathProbes = std::chrono::milliseconds(200);
 // Bulk data stops after this much silence, since retransmitting to a dead peer would only crowd out probes and Hellos.
 constexpr Duration kSilenceThatStopsData = std::chrono::milliseconds(500);
+// The base RTT is no longer probed after so long without bulk data, so that a thousand idle flows cost nothing.
+constexpr Duration kIdleThatStopsProbes = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -248,7 +251,8 @@ void OutboundSession::send_base_rtt_probe() {
 
 // Only bulk data needs the base RTT. The hub of a barrier may have a thousand flows without any, which skip the probes.
 void OutboundSession::schedule_base_rtt_probe() {
-  if (outboxes_.has_bulk_stream() && base_rtt_timer_.due() == kNever)
+  if (outboxes_.has_bulk_stream() && base_rtt_timer_.due() == kNever &&
+      context_.clock.now() < last_bulk_ + kIdleThatStopsProbes)
     base_rtt_timer_.set(probes_.schedule_base_rtt_probe());
 }
 
@@ -270,6 +274,7 @@ void OutboundSession::reschedule() {
   schedule_base_rtt_probe();
   const Time now = context_.clock.now();
   has_bulk_ = next_sender(false) != nullptr;
+  if (has_bulk_) last_bulk_ = now;
   control_.update({.has_data = has_bulk_,
                    .in_flight = std::max(in_window - rails_.on_longer_rails(), Bytes()),
                    .receiver_window = window_state_ == WindowState::paused || unanswered_for() > kSilenceThatStopsData

@@ -111,6 +111,7 @@ class OutboundSession final : public FlowSession,
   Bytes receiver_window_;
   std::optional<Binding> changed_;  // An exception may leave it set after that stream is gone.
   bool has_bulk_ = false;
+  Time last_bulk_ = context_.clock.now();
   WindowState window_state_ = WindowState::open;
   Time loss_check_ = kNever;
 };

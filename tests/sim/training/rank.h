@@ -5,7 +5,7 @@
 #include <deque>
 
 #include "base/random.h"
-#include "taketurns/transport.h"
+#include "core/core.h"
 #include "training/job.h"
 
 namespace taketurns::training {
@@ -21,7 +21,7 @@ struct Iteration {
   Duration blocked{};  ///< The part of that time for which the rank did not compute.
 };
 
-/// Runs a program again and again, and tells the transport nothing about it.
+/// Runs a program again and again, and tells the transport no more about it than a Group would.
 class Rank {
  public:
   struct Setup {
@@ -110,6 +110,7 @@ class Rank {
   bool run(const Wait& step) const { return collectives_.size() <= step.pending; }
 
   bool run(const Send& step) {
+    dynamic_cast<Core&>(transport_).suggest_burst(step.size);
     stages_[static_cast<size_t>(step.to)].sender->send(zeros(step.size));
     return true;
   }
