@@ -21,6 +21,22 @@ void carry(BurstTracker& tracker, Time& now, Bytes size, Rate path) {
   }
 }
 
+TEST(BurstTracker, TakesASuggestionOnlyAfterAPauseAndNeverOverADeclaration) {
+  constexpr Bytes kSize{1'000'000};
+  BurstTracker tracker({.nic_rate = kGigabit});
+  Time now;
+  for (int message = 0; message < 2; ++message) tracker.suggest(kSize, now);
+  EXPECT_EQ(tracker.progress().value().size, kSize * 2);
+  carry(tracker, now, kSize * 2, kGigabit);
+  tracker.suggest(kSize, now += 1ms);
+  EXPECT_EQ(tracker.begun(), 1);
+  tracker.suggest(kSize, now += 10ms);
+  EXPECT_EQ(tracker.progress().value().size, kSize);
+  tracker.declare(kSize * 5, now);
+  tracker.suggest(kSize, now += 10ms);
+  EXPECT_EQ(tracker.progress().value().size, kSize * 5);
+}
+
 TEST(BurstTracker, FollowsADeclaredBurstButNotThroughAnOutage) {
   BurstTracker tracker({.nic_rate = kGigabit});
   BurstPart part;
