@@ -22,6 +22,7 @@ class Case(NamedTuple):
     ranks: int = 1
     mtu: int = 9000
     shape: str = "--slice 1048576 --in-flight 4"  # That of NCCL's rings.
+    size: int = 1_000_000_000
 
 
 CASES = {
@@ -33,7 +34,8 @@ CASES = {
     "mtu-4096": Case(6, mtu=4096),
     "mtu-1500": Case(6, mtu=1500),
     "128KB": Case(6, shape="--slice 131072 --in-flight 8"),
-    "4KB": Case(6, shape="--slice 4096 --in-flight 8"),
+    "4KB": Case(6, shape="--slice 4096 --in-flight 8", size=50_000_000),
+    "32-channels": Case(6, shape="--channels 32"),
 }
 # Four of these load 1 Gbit/s to 84%.
 JOB = "--compute-ms 250 --bytes 8400000 --iterations 60"
@@ -110,7 +112,7 @@ def shaped_link() -> Iterator[list[str]]:
 
 def compare_rates(build: Path, case: Case) -> str:
     """The baselines get a thread on each core by running as many ranks, which share nothing."""
-    size = 50_000_000 if "--slice 4096" in case.shape else 1_000_000_000
+    size = case.size
     contenders = [("taketurns", case.ranks), ("tcp", case.ranks), ("tcp", case.cores), ("tls", case.cores)]
     with direct_link(case.mtu) as hosts:
         options = f"--cores {case.cores} {case.shape} --bytes {size}"

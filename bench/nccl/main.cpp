@@ -99,7 +99,7 @@ class Transfer {
 
   void add_bucket() { ready_ += bucket_; }
 
-  /// Starts a slice, or else tests the oldest, as NCCL does. Returns whether any is left.
+  /// Starts a slice, or else tests the oldest, as NCCL does. Returns whether one has started or finished.
   bool progress() {
     if (started_ < ready_ && requests_.size() < job_.in_flight) {
       const std::span slice =
@@ -110,9 +110,12 @@ class Transfer {
     } else if (const int size = requests_.empty() ? -1 : net_.test(requests_.front().first); size >= 0) {
       if (std::cmp_not_equal(size, requests_.front().second)) throw std::logic_error("a slice has the wrong size");
       requests_.pop_front();
+    } else {
+      return false;
     }
-    return started_ < ready_ || !requests_.empty();
+    return true;
   }
+  bool is_done() const { return started_ == ready_ && requests_.empty(); }
 
  private:
   uint64_t word_at(size_t index) const { return (seed_ + index) * 0x9e3779b97f4a7c15; }
@@ -130,11 +133,13 @@ class Transfer {
   std::deque<std::pair<void*, size_t>> requests_;
 };
 
+// NCCL's proxy yields after an idle round, and after every eighth.
 void poll_until(std::list<Transfer>& transfers, Clock::time_point until) {
-  for (; Clock::now() < until; std::this_thread::yield()) {
-    bool busy = false;
-    for (Transfer& each : transfers) busy |= each.progress();
-    if (!busy) return;
+  for (int round = 1; Clock::now() < until && !std::ranges::all_of(transfers, &Transfer::is_done);
+       round = (round + 1) % 8) {
+    bool has_moved = false;
+    for (Transfer& each : transfers) has_moved |= each.progress();
+    if (!has_moved || round == 0) std::this_thread::yield();
   }
 }
 

@@ -29,6 +29,8 @@ SETTINGS = {
     "NCCL_DEBUG_TIMESTAMP_FORMAT": "[%T.%3f] ",
     "TAKETURNS_SHARED_MEMORY": "0",  # Two real hosts would have none.
 }
+# Two processes take turns on the GPU, and each moves only what its buffers hold in a turn. More channels hold more.
+CHANNELS: list[dict[str, str]] = [{}, {"NCCL_MIN_NCHANNELS": "32"}]
 TRANSPORTS = {
     "sockets": {"NCCL_NET_PLUGIN": "none", "NCCL_NET": "Socket"},
     "taketurns": {"NCCL_NET_PLUGIN": "taketurns", "NCCL_NET": "Taketurns"},
@@ -135,7 +137,7 @@ def run_rank(job: str, rank: int, folder: str) -> None:
     print("RESULT", json.dumps(result), flush=True)
 
 
-def launch(job: str, transport: str, out: Path) -> list[str]:
+def launch(job: str, transport: str, out: Path, **variables: str) -> list[str]:
     """Returns each rank's output."""
     with tempfile.TemporaryDirectory() as folder:
         logs = [Path(folder, f"{rank}.log") for rank in range(2)]
@@ -144,7 +146,7 @@ def launch(job: str, transport: str, out: Path) -> list[str]:
             own = {"NCCL_HOSTID": f"host{rank}", "TRACE_FILE": str(out / f"trace{rank}.txt")}
             command = ["timeout", "-s", "KILL", "60", sys.executable, __file__, "--rank", job, str(rank), folder]
             with log.open("w") as file:
-                environment = os.environ | SETTINGS | own | TRANSPORTS[transport]
+                environment = os.environ | SETTINGS | own | TRANSPORTS[transport] | variables
                 ranks.append(subprocess.Popen(command, env=environment, stdout=file, stderr=file))
         codes = [each.wait() for each in ranks]
         outputs = [log.read_text() for log in logs]
@@ -157,8 +159,8 @@ def launch(job: str, transport: str, out: Path) -> list[str]:
     return outputs
 
 
-def results(job: str, transport: str, out: Path) -> list[dict[str, Any]]:
-    outputs = launch(job, transport, out)
+def results(job: str, transport: str, out: Path, **variables: str) -> list[dict[str, Any]]:
+    outputs = launch(job, transport, out, **variables)
     assert all("RESULT" in output for output in outputs), f"{job} over {transport} failed: see log.txt"
     return [json.loads(output.split("RESULT")[1].splitlines()[0]) for output in outputs]
 
@@ -168,14 +170,21 @@ def compare_ddp(out: Path) -> None:
     assert len({rank["parameters"] for rank in ranks}) == 1, "DDP's parameters differ"
 
 
+def compare_speed(out: Path) -> None:
+    for channels in CHANNELS:
+        print(f"=== {channels or 'default channels'}")
+        for transport in ("taketurns", "sockets") * 3:
+            results("speed", transport, out, **channels)
+
+
 def name_a_dead_rank(out: Path) -> None:
     assert "its port is closed" in launch("kill", "taketurns", out)[0], "the dead rank was not named"
 
 
 STEPS: dict[str, Callable[[Path], object]] = {
-    "check": lambda out: results("check", "taketurns", out),
+    "check": lambda out: [results("check", "taketurns", out, **channels) for channels in CHANNELS],
     "ddp": compare_ddp,
-    "speed": lambda out: [results("speed", transport, out) for transport in ("taketurns", "sockets")],
+    "speed": compare_speed,
     "trace": lambda out: results("trace", "trace", out),
     "kill": name_a_dead_rank,
 }
