@@ -10,10 +10,9 @@ bool Arrival::open(PacketKeys& keys) const {
   Cipher& cipher = keys.cipher(number);
   if (!is_watched) return cipher.open(number, bytes_of(covered), sealed, place);
   alignas(kCacheLine) std::array<std::byte, kMaxBatchBytes> plain;
-  const size_t length = sealed.size() - kTagSize;
-  prefetch({place, length});
+  prefetch({place, length()});
   if (!cipher.open(number, bytes_of(covered), sealed, plain.data())) return false;
-  publish_lines(std::span(plain).first(length), place);
+  publish_lines(std::span(plain).first(length()), place);
   return true;
 }
 
@@ -50,12 +49,23 @@ void OpenTask::run(LaneIndex lane) {
     Arrival& packet = packets_[tried_];
     if (packet.kind != Arrival::Kind::reserved) continue;
     if (packet.open(keys)) {
-      digester_.add({packet.covered.message, packet.covered.header.offset},
-                    {packet.place, packet.sealed.size() - kTagSize});
+      digester_.add({packet.covered.message, packet.covered.header.offset}, {packet.place, packet.length()});
     } else {
       packet.kind = Arrival::Kind::forged;
     }
   }
+}
+
+std::span<const Arrival> OpenTask::run_from(size_t first) const {
+  const auto is_followed = [this](const Arrival& packet, const Arrival& next) {
+    const DataHeader& header = packet.covered.header;
+    return has_opened(packet) && has_opened(next) && header.packet.kind == kind::kData &&
+           next.number == packet.number + 1 && next.covered.message == packet.covered.message &&
+           next.covered.header.offset == packet.end() && next.covered.header.message_length == header.message_length;
+  };
+  size_t end = first + 1;
+  while (end < packets_.size() && is_followed(packets_[end - 1], packets_[end])) ++end;
+  return packets().subspan(first, end - first);
 }
 
 // A packet that could not be opened stays unacknowledged, and is sent again.

@@ -26,6 +26,8 @@ struct Arrival {
 
   /// Decrypts a data packet into `place`, and returns whether it is genuine. A watched place is untouched otherwise.
   bool open(PacketKeys& keys) const;
+  size_t length() const { return sealed.size() - kTagSize; }
+  size_t end() const { return covered.header.offset + length(); }
 };
 
 /// Holds packets that arrived together, so that any lane can decrypt the reserved ones, which belong to one stream.
@@ -59,6 +61,9 @@ class OpenTask final : public Task, public Pin {
   bool has_opened(const Arrival& packet) const {
     return &packet < packets_.data() + tried_ && packet.kind == Arrival::Kind::reserved;
   }
+  /// Returns the packets from `first` on that can be taken in as one. They have all been opened, follow each other in
+  /// number and in one message, and only the last asks for anything. Any other packet is a run by itself.
+  std::span<const Arrival> run_from(size_t first) const;
 
  private:
   enum class State : uint8_t { gathering, submitted, done };

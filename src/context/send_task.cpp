@@ -23,9 +23,9 @@ void SendTask::begin(Owner& owner, LaneKeys& keys, DigestParts& digest) {
   digester_.begin(digest);
 }
 
-void SendTask::add(const PlannedPacket& packet, Pins& pins) {
-  hold(pins, packet.covered.message);
-  packets_.push_back(packet);
+PlannedPacket& SendTask::add(uint64_t message, Pins& pins) {
+  hold(pins, message);
+  return packets_.emplace_back();
 }
 
 void SendTask::submit(PortIndex from, const Rail& to, size_t length, size_t stride) {

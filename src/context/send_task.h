@@ -30,7 +30,8 @@ class SendTask final : public Task, public Pin {
   SendTask(Lanes& lanes, std::unique_ptr<Transmitter> transmitter);
 
   void begin(Owner& owner, LaneKeys& keys, DigestParts& digest);
-  void add(const PlannedPacket& packet, Pins& pins);
+  /// Pins the message, and returns a new packet for the caller to fill in.
+  PlannedPacket& add(uint64_t message, Pins& pins);
   void submit(PortIndex from, const Rail& to, size_t length, size_t stride);
   /// Ends the task's use, whether or not on_finished() has been called.
   void retire();

@@ -103,7 +103,8 @@ Task* LanePool::await_task(Lane& lane, LaneIndex index, std::atomic<Task*>& slot
     idle_since = std::min(idle_since, now);
     earned = std::clamp(patience - (now - idle_since), Duration{}, earned);
     if (now - idle_since < kSpin || earned > Duration{} || more_will_come_ || (is_eager(now) && core_is_spare())) {
-      pause_briefly();
+      // After a longer gap, the thread that would end it may be waiting for this core.
+      now - idle_since < kSpin ? pause_briefly() : std::this_thread::yield();
       continue;
     }
     placement_.on_sleep(index);

@@ -74,6 +74,7 @@ BatchWriter::Sent BatchWriter::send(Route route, Outbox& outbox, Bytes budget, b
 
   Layout layout(stride, limit);
   size_t on_wire = 0;
+  PlannedPacket own_packet;
   for (bool last = false; !last;) {
     const Fragment fragment = *next;
     totals_.sent += Bytes(fragment.length);
@@ -88,11 +89,12 @@ BatchWriter::Sent BatchWriter::send(Route route, Outbox& outbox, Bytes budget, b
 
     const size_t before = std::exchange(on_wire, layout.length() + layout.datagrams() * framing);
     const bool ack_now = last && asks_for_ack(Bytes(on_wire), next.has_value());
-    PlannedPacket packet = plan(outbox, fragment, (last ? kind::kTimed : 0) | (ack_now ? kind::kAckNow : 0));
+    PlannedPacket& packet = task != nullptr ? task->add(fragment.message, queue.pins()) : own_packet;
+    plan(packet, outbox, fragment, (last ? kind::kTimed : 0) | (ack_now ? kind::kAckNow : 0));
     packet.padding_from = padding_from;
     packet.start = start;
     packet.needs_digest = needs_digest;
-    task != nullptr ? task->add(packet, queue.pins()) : packet.seal(sealer_, out);
+    if (task == nullptr) packet.seal(sealer_, out);
     recovery_.on_packet_built({.fragment = fragment,
                                .binding = outbox.binding(),
                                .size = static_cast<uint32_t>(on_wire - before),
@@ -123,15 +125,22 @@ Time BatchWriter::transmit_singly(const Route& route, size_t length, size_t stri
   return sent;
 }
 
-PlannedPacket BatchWriter::plan(Outbox& outbox, const Fragment& fragment, uint8_t flags) const {
+// The fields are written in their final place. A wide copy of them would stall until every earlier store is done.
+void BatchWriter::plan(PlannedPacket& packet, Outbox& outbox, const Fragment& fragment, uint8_t flags) const {
   const PacketNumber number = recovery_.next_number();
   const ByteSpan message = outbox.queue().bytes_of(fragment.message);
   if (outbox.queue().is_end(fragment.message)) flags |= kind::kEnd;
-  const DataHeader header{packet_header(kind::kData | flags, session_, number), outbox.binding().slot,
-                          static_cast<uint16_t>(fragment.message), static_cast<uint32_t>(message.size()),
-                          fragment.offset};
-  return {
-      number, {header, outbox.binding().number, fragment.message}, message.subspan(fragment.offset, fragment.length)};
+  const Binding binding = outbox.binding();
+  packet.number = number;
+  packet.payload = message.subspan(fragment.offset, fragment.length);
+  packet.covered.binding = binding.number;
+  packet.covered.message = fragment.message;
+  DataHeader& header = packet.covered.header;
+  header.packet = packet_header(kind::kData | flags, session_, number);
+  header.slot = binding.slot;
+  header.message = static_cast<uint16_t>(fragment.message);
+  header.message_length = static_cast<uint32_t>(message.size());
+  header.offset = fragment.offset;
 }
 
 SendTask& BatchWriter::begin_task(DigestParts& digest, MtuDiscovery& mtu) {

@@ -46,7 +46,7 @@ class BatchWriter final : private SendTask::Owner {
   };
 
   SendTask& begin_task(DigestParts& digest, MtuDiscovery& mtu);
-  PlannedPacket plan(Outbox& outbox, const Fragment& fragment, uint8_t flags) const;
+  void plan(PlannedPacket& packet, Outbox& outbox, const Fragment& fragment, uint8_t flags) const;
   void on_finished(SendTask& task) override;
   Time transmit_singly(const Route& route, size_t length, size_t stride);
 

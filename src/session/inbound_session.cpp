@@ -148,24 +148,42 @@ void InboundSession::on_opened() {
 }
 
 void InboundSession::take_in(const OpenTask& task) {
-  for (const Arrival& packet : task.packets()) {
-    if (packet.kind == Arrival::Kind::reserved || packet.kind == Arrival::Kind::forged) {
+  for (size_t next = 0; next < task.packets().size();) {
+    const std::span<const Arrival> run = task.run_from(next);
+    next += run.size();
+    const Arrival& first = run.front();
+    if (first.kind == Arrival::Kind::reserved || first.kind == Arrival::Kind::forged) {
       if (!task.is_held()) continue;  // Its stream has failed, closed or changed its sender.
-      const DataHeader header = packet.covered.header;
+      const DataHeader header = first.covered.header;
       Inbox& inbox = *slots_[header.slot].inbox;
       const ByteSpan bytes =
-          inbox.reassembly().end_reservation(packet.covered.message, header.offset, packet.sealed.size() - kTagSize);
-      if (!task.has_opened(packet)) {
+          inbox.reassembly().end_reservation(first.covered.message, header.offset, run.back().end() - header.offset);
+      if (!task.has_opened(first)) {
         ++context_.packets_rejected;
         continue;
       }
-      inbox.on_fragment(packet.covered.message, header, bytes);
+      inbox.on_fragment(first.covered.message, header, bytes);
     }
-    std::erase(waiting_requests_, packet.number);
-    if (acks_.seen().has(packet.number)) continue;  // A duplicate was acknowledged first.
-    acknowledge(task.from(), task.arrived(), packet);
-    if (!acks_.has_room_for_timing()) flush();
+    std::erase(waiting_requests_, first.number);
+    acknowledge_run(task, run);
   }
+}
+
+// Once a packet of the run has been acknowledged, the others before the last need only be counted.
+void InboundSession::acknowledge_run(const OpenTask& task, std::span<const Arrival> run) {
+  bool has_begun = false;
+  size_t counted = 0;
+  for (const Arrival& packet : run) {
+    if (acks_.seen().has(packet.number)) continue;  // A duplicate was acknowledged first.
+    if (std::exchange(has_begun, true) && &packet != &run.back()) {
+      acks_.add(packet.number);
+      counted += packet.sealed.size();
+    } else {
+      acknowledge(task.from(), task.arrived(), packet);
+    }
+  }
+  if (counted > 0) earn_polling(Bytes(counted));
+  if (!acks_.has_room_for_timing()) flush();
 }
 
 void InboundSession::acknowledge_in_order(const Rail& from, Time arrived, const Arrival& packet) {

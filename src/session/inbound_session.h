@@ -36,6 +36,7 @@ class InboundSession final : public InboxTable, private OpenTask::Owner {
   void submit_gathered();
   void on_opened() override;
   void take_in(const OpenTask& task);
+  void acknowledge_run(const OpenTask& task, std::span<const Arrival> run);
   void acknowledge_in_order(const Rail& from, Time arrived, const Arrival& packet);
   void acknowledge(const Rail& from, Time arrived, const Arrival& packet);
   void on_frame(const Frame& frame);
