@@ -164,8 +164,8 @@ struct ReceiverOptions : StreamOptions {
   Bytes window{16 << 20};
   /// The largest message that the transport will allocate for. It does not limit posted buffers.
   Bytes max_message = kMaxMessageSize;
-  /// On an ephemeral stream, the commit of a few small messages waits up to 1 ms to share a packet. This sends it at
-  /// once, for a sender that waits for it.
+  /// On an ephemeral stream, the commit of a few small messages waits up to 1 ms to share a packet. A sender that
+  /// flushes ends that wait. This ends it too, for a sender that only watches acknowledged().
   bool prompt_commits = false;
   /// The sender is kept waiting until ReceiveStream::confirm_position(), while the application checks what it holds.
   bool checks_position = false;

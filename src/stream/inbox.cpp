@@ -10,8 +10,6 @@
 namespace taketurns {
 namespace {
 
-// A commit of fewer bytes than this cannot be blocking the sender, so its Status is delayed and coalesced.
-constexpr uint64_t kSmallCommitBytes = 4096;
 // A sender that is up attaches within this time, and need not wait for an extra save.
 constexpr Duration kFirstWait = std::chrono::milliseconds(100);
 // A receiver asks for its Offer once it has fewer of a sender's rounds left than this, since Offers can be lost.
@@ -132,7 +130,8 @@ void Inbox::commit(const Cursor& end) {
   waits_.on_committed();
   save(committing_);
   if (durable_) return;
-  const bool small = end.bytes - committed_.bytes < kSmallCommitBytes && !end.ended && !prompt_commits_;
+  const bool small = end.bytes - committed_.bytes < Progress::kSmallCommitBytes && !end.ended && !prompt_commits_ &&
+                     !sender_awaits_commits_;
   committed_ = committing_;
   if (!end.ended) acknowledged_ = end;  // An ephemeral commit is final, since no later incarnation can resume.
   owe_status(small ? kMaxAckDelay : Duration{});
@@ -201,6 +200,7 @@ void Inbox::on_progress(const Progress& progress) {
   answer_accepted_ = true;
   replayed_ = progress.replayed;
   impasse_ = progress.impasse;
+  sender_awaits_commits_ = progress.awaits_commits;
   fence_.adopt_epoch(progress.receiver_epoch);
   deaf_until_ = progress.hears_receiver ? Time() : context_.clock.now() + kStallAfter;
   progress.hears_receiver ? on_heartbeat(progress.waiting.read()) : on_deaf_heartbeat(progress.waiting.read());

@@ -92,6 +92,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   Cursor committed_;
   Cursor acknowledged_;
   const bool prompt_commits_;
+  bool sender_awaits_commits_ = false;
   uint64_t& ephemeral_epoch_;
   Time deaf_until_{};
   bool is_position_confirmed_;

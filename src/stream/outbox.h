@@ -30,7 +30,7 @@ class Outbox final : public SendStream, public StreamEnd {
   Cursor queued() const override { return queue_.end(); }
   uint64_t handed_over() const override;
   Bytes unreceived() const override { return queue_.unreceived(); }
-  void set_flushing(bool flushing) override { waits_.set_flushing(flushing); }
+  void set_flushing(bool flushing) override;
   Duration note_full_queue(bool has_grown) override;
   std::optional<Address> misdirection() const override { return misdirection_; }
   std::optional<Cursor> seek_request() const override;
@@ -218,6 +218,7 @@ class Outbox final : public SendStream, public StreamEnd {
   Timer request_timer_;
   Timer early_request_timer_;  // This sends a request early, unless a new commit is heard first.
   Timer digest_timer_;
+  Time awaits_commits_until_ = Time::min();
   Duration retry_interval_{};
   bool awaits_status_ = false;
   bool was_refused_ = false;  // The present session has turned down one of its Offers.

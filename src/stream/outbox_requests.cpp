@@ -199,7 +199,8 @@ Progress Outbox::progress() const {
           .blocked = handed_over() >= queue_.end().messages && !queue_.end().ended
                          ? waits_.token(context_.clock.awake())
                          : WaitToken{},
-          .wakes = fence_.freezes().wake_counts()};
+          .wakes = fence_.freezes().wake_counts(),
+          .awaits_commits = context_.clock.now() < awaits_commits_until_};
 }
 
 // What the flow goes on repeating once this stream is closed.

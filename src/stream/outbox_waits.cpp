@@ -3,6 +3,18 @@
 
 namespace taketurns {
 
+// An application that flushes small messages will likely do so again, so the receiver is told only the first time.
+void Outbox::set_flushing(bool flushing) {
+  waits_.set_flushing(flushing);
+  const Cursor end = queue_.end();
+  if (!flushing || durable_ || is_over() || end.ended || end.messages <= verified_commit_.messages) return;
+  // The receiver may commit the last message alone. Once that is released, its size is unknown.
+  const bool is_held = end.messages > queue_.base().messages;
+  if (is_held && queue_.bytes_of(end.messages - 1).size() >= Progress::kSmallCommitBytes) return;
+  const Time now = context_.clock.now();
+  if (std::exchange(awaits_commits_until_, now + kHeartbeat) <= now && has_answer()) request_soon();
+}
+
 Waiting::For Outbox::obstacle() const {
   if (seek_request_) return Waiting::For::application;
   // Beyond the receiver's commit, it is the receiving application that has yet to act.

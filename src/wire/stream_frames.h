@@ -163,6 +163,8 @@ struct WaitToken {
 /// The sender's heartbeat. The reply is a Status, a Detached or a Reset.
 struct Progress {
   static constexpr int kType = 18;
+  /// An ephemeral stream's commit of fewer bytes frees little of the sender's queue, so its Status may be delayed.
+  static constexpr uint64_t kSmallCommitBytes = 4096;
 
   Binding binding;
   uint64_t receiver_epoch = 0;  // Zero until the sender has saved it. Only `waiting` counts until then.
@@ -175,10 +177,11 @@ struct Progress {
   Duration rest{};           // An idle stream may ask to go so long without a heartbeat. See SessionWatch.
   WaitToken blocked;         // This is set if the receiver has all that is queued, and the application waits.
   WakeCounts wakes;
+  bool awaits_commits = false;  // The application has lately waited for a small commit, so none is to be delayed.
 
   static void fields(auto& self, auto& codec) {
     codec(self.binding, self.receiver_epoch, self.acknowledged, self.hears_receiver, self.waiting, self.replayed,
-          self.impasse, self.age_at_answer, self.rest, self.blocked, self.wakes);
+          self.impasse, self.age_at_answer, self.rest, self.blocked, self.wakes, self.awaits_commits);
   }
 };
 
