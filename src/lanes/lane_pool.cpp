@@ -203,10 +203,10 @@ LanePool::Lane* LanePool::least_loaded() {
 }
 
 LaneIndex LanePool::first_with_room() const {
+  if (lanes_.size() < 2 || is_eager(last_change_)) return kAnyLane;
   const auto found = std::ranges::find_if(
       lanes_, [](const auto& lane) { return lane->load < kLongQueue && lane->state == Lane::awake; });
-  return found == lanes_.end() || is_eager(last_change_) ? kAnyLane
-                                                         : static_cast<LaneIndex>(found - lanes_.begin() + 1);
+  return found == lanes_.end() ? kAnyLane : static_cast<LaneIndex>(found - lanes_.begin() + 1);
 }
 
 bool LanePool::give(Task& task, Lane& lane) {

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "context/context.h"
 #include "two_machines.h"
 
 namespace taketurns {
