@@ -61,7 +61,9 @@ To understand today's control law, read [why turns emerge](00-why-turns-emerge.m
 | --- | --- | --- |
 | [lanes](lanes.md) | Keep the protocol on one thread, and hand encryption and system calls to others. | Stands |
 | [shared-memory](shared-memory.md) | Carry the streams of one host in a session over shared rings. | Stands |
-| [sending-in-place](sending-in-place.md) | Lend batches to the kernel with `vmsplice`. | Stands |
+| [sending-in-place](sending-in-place.md) | Lend batches to the kernel with `vmsplice`. | Removed |
+| [cost-of-a-byte](cost-of-a-byte.md) | Prefetch around the cipher and a task's records, and read on as few lanes as keep up. | Stands |
+| [digest-on-lanes](digest-on-lanes.md) | Let lanes digest parts of a durable stream, and check a cached file on several threads. | Stands |
 | [second-cipher](second-cipher.md) | Use only Libgcrypt's AES-OCB, since a second library gained under 20%. | Stands |
 | [small-messages](small-messages.md) | Put several packets in one datagram. | Stands |
 | [wake-ups](wake-ups.md) | Let a blocked caller serve the socket. | Stands |

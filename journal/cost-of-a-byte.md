@@ -88,3 +88,35 @@ C costs what C++ costs. Python adds 5 µs to a call, and asyncio as much again, 
 
 AEGIS-128X4 gained 28% in a prototype, but neither Debian 12 nor conda-forge had its library, and FIPS does not approve it. Libsodium's AEGIS-128L is no faster
 than OCB on jumbo packets, and intel-ipsec-mb builds only for x86-64.
+
+## Together
+
+8e6626ed and the later code ran by turns, three times each, on a quiet Zen 3 with Linux 6.18. The later code also has [the digest on the lanes](digest-on-lanes.md), busy polling and
+several NICs, and no splicing. Streams carry 640 MB, and each figure is a run's median in Gbit/s.
+
+| | before | after |
+| --- | --- | --- |
+| TCP at 1,500 | 23, 27, 25 | 40, 27, 30 |
+| TCP at 4,096 | 27, 17, 13 | 25, 17, 24 |
+| TCP at 9,000 | 28, 23, 46 | 39, 39, 49 |
+| One lane at 1,500 | 17.8, 16.1, 15.9 | 18.4, 14.9, 18.4 |
+| One lane at 4,096 | 20.0, 18.9, 17.4 | 16.9, 22.1, 16.2 |
+| One lane at 9,000 | 19.5, 18.4, 19.8 | 17.7, 20.2, 16.6 |
+| Its best bursts | 20.3, 19.0, 20.8 | 23.8, 24.0, 23.8 |
+| Three lanes at 9,000 | 46, 35, 40 | 45, 56, 43 |
+| The same, durable | 31, 25, 27 | 38, 43, 34 |
+| Eight lanes at 1,500 | 44, 38, 38 | 47, 46, 47 |
+| Eight lanes at 4,096 | 70, 67, 65 | 73, 74, 68 |
+| Eight lanes at 9,000 | 79, 72, 75 | 82, 71, 73 |
+| The same, durable | 32, 26, 27 | 67, 62, 68 |
+| `send` of 1.5 GB on tmpfs | 7.3, 6.8, 6.8 | 11.0, 10.6, 10.2 |
+| `dd` beside it | 13.7, 11.8, 12.3 | 13.5, 12.5, 13.4 |
+| `send` of 700 MB on a disk | 7.0, 6.8, 6.9 | 10.0, 9.3, 9.5 |
+| `dd` beside it | 2.6, 15.6, 16.6 | 17.6, 14.8, 17.4 |
+| 500 bytes sent, committed and flushed, µs | 1,127, 1,136, 1,128 | 94, 117, 96 |
+
+**One lane misses its target** of 0.75 of TCP at 9,000. It has 0.34 to 0.52 here, and had 0.71 on the busy Zen 5. Its best bursts gained a fifth, but its median fell by 9%.
+The likely cause is that splicing did pay while the host kept the two ends in different caches, as when it was first built. The trial that removed it showed no such loss, and neither
+run recorded where the cores lay. That cost is loopback's own, since between hosts no receiver reads the sender's pages. Eight lanes at 9,000 gained neither rate nor CPU time.
+
+The next steps are to sort one lane's bursts by the distance between its cores, to send without a copy on a real NIC, and to plan and reserve a run of packets as one record.

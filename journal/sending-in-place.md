@@ -65,7 +65,7 @@ splitting a burst over several of them passes that with no new code.
 
 ## Removed
 
-Splicing was later timed again, with OCB as the cipher and on Linux 7.3, and no longer paid. On a busy Zen 5, copying gave 1.05 times the rate
+Splicing was later timed again, with OCB as the cipher, and showed no gain. On a busy Zen 5, copying gave 1.05 times the rate
 of splicing for a stream and 1.08 for the NCCL plugin, in paired runs. On a quiet Zen 3 the two ran by turns, three times on each of two pairs of cores.
 Each figure is the median of five bursts of 1 GB on one lane, in Gbit/s.
 
@@ -76,4 +76,4 @@ Each figure is the median of five bursts of 1 GB on one lane, in Gbit/s.
 
 The likely reason is that the cipher writes to a cold pool what the kernel would have copied to cold pages, and a batch takes three system
 calls in place of one. So the pipe, the pool of 32 MB and the loans of its buffers are gone. Zero-copy sending from a small registered pool
-may pay on a real NIC, which loopback cannot show.
+may pay on a real NIC, which loopback cannot show. [A later run](cost-of-a-byte.md#together) on Zen 3 was less favourable to copying.
