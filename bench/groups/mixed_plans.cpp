@@ -15,7 +15,8 @@ const std::map<std::string, JobShape> kShapes{
     {"8-ranks-a-host", {.ranks_per_host = 8, .size = 8'000'000}},
     {"small-buckets", {.hosts_per_rack = 2, .size = 660'000, .calls = 8}},
     {"grid", {.hosts_per_rack = 9, .size = 2'000'000, .calls = 2}},
-    {"all-to-all", {.call = "all_to_all", .ranks_per_host = 4, .size = 4'000'000}},
+    {"all-to-all", {.call = "all_to_all", .hosts_per_rack = 2, .size = 8'000'000}},
+    {"deep-all-to-all", {.call = "all_to_all", .ranks_per_host = 4, .size = 4'000'000}},
     {"wide-all-to-all", {.call = "all_to_all", .hosts_per_rack = 4, .ranks_per_host = 2, .size = 2'000'000}},
     {"broadcast", {.call = "broadcast", .hosts_per_rack = 6, .size = 4'000'000}},
 };
@@ -54,7 +55,7 @@ double share_of(const Options& options, const JobShape& shape, const Alone& alon
   return alone.uplink_bytes / to_seconds(job.mean_burst(1, kBursts)) / fair.uplink_rate.bytes_per_second();
 }
 
-/// The two start together, and have the same period when alone. Only the second half of the iterations counts.
+/// The two start almost together, and have the same period when alone. Only the second half of the iterations counts.
 std::string slowdowns(const Options& options, Policy policy, const std::array<JobShape, 2>& shapes,
                       const std::array<Duration, 2>& alone) {
   ClusterOptions shared = options.cluster;
@@ -62,7 +63,10 @@ std::string slowdowns(const Options& options, Policy policy, const std::array<Jo
   Cluster cluster(shared);
   std::array jobs{TrainingJob(cluster, shapes[0]), TrainingJob(cluster, shapes[1])};
   const Duration period = (alone[0] + alone[1]) * 5 / 4;
-  for (size_t index = 0; index < 2; ++index) jobs[index].start(period - alone[index], INT_MAX);
+  for (size_t index = 0; index < 2; ++index) {
+    jobs[index].start(period - alone[index], INT_MAX);
+    cluster.pass(period / 50);
+  }
   std::string text;
   for (size_t index = 0; index < 2; ++index) {
     jobs[index].await(options.iterations);

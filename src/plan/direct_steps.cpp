@@ -13,16 +13,17 @@ constexpr double kRoundTripsInFlight = 2;
 /// and of this part of the queue budget, so that it keeps its share behind the queue of other jobs.
 constexpr double kQueueInFlight = 0.25;
 
+/// The control law alone copes with so many flows through one NIC.
+constexpr size_t kMaxFlowsWithoutBudget = 16;
+
 struct Block {
   int peer;
   Input bytes;
 };
 
-size_t budget_of_rank(const Topology& topology, Duration queue_budget) {
-  const PathModel& path = topology.measured_path();
-  const double of_nic = kRoundTripsInFlight * 2 * path.bytes_per_hop() +
+double budget_of_nic(const PathModel& path, Duration queue_budget) {
+  return kRoundTripsInFlight * 2 * path.bytes_per_hop() +
                         kQueueInFlight * to_seconds(queue_budget) * path.rate.bytes_per_second();
-  return static_cast<size_t>(of_nic / topology.ranks_on_nic()) + 1;
 }
 
 /// The order in which this rank sends to the others. It goes from host to host, and a host's ranks begin evenly spaced.
@@ -106,16 +107,20 @@ void add_direct_steps(Plan& plan, const Topology& topology, Duration queue_budge
                              ? topology.size() - topology.hosts()[topology.host_of(plan.call.root)].size()
                              : 1;
   std::array<double, kSizeClasses> sent{};
+  const int senders = kind == CallKind::scatter ? 1 : topology.ranks_on_nic();
+  size_t flows = 0;
   for (const Block& block : large) {
-    if (topology.is_remote(block.peer))
+    if (!topology.is_remote(block.peer)) continue;
+    ++flows;
       sent[&plan.bulk_for(block.bytes.size()) - plan.bulk.data()] += static_cast<double>(block.bytes.size());
   }
   for (size_t index = 0; index < kSizeClasses; ++index) {
     if (sent[index] == 0) continue;
     const double part = sent[index] / std::reduce(sent.begin(), sent.end());
     plan.bulk[index].bid = part / static_cast<double>(bidders);
+    if (flows * senders <= kMaxFlowsWithoutBudget) continue;
     plan.bulk[index].budget =
-        static_cast<size_t>(part * static_cast<double>(budget_of_rank(topology, queue_budget))) + 1;
+        static_cast<size_t>(part * budget_of_nic(topology.measured_path(), queue_budget) / senders) + 1;
   }
 }
 

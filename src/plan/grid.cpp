@@ -16,7 +16,7 @@ class Rows {
   /// members, starting with its own first item's. So each member gets about as many, and each item gets its own.
   using Block = std::vector<int>;
 
-  Rows(const Topology& topology, const GridShape& shape) : order_(topology.order()) {
+  Rows(const Topology& topology, const GridShape& shape) : topology_(topology), has_gateways_(shape.has_gateways) {
     if (shape.has_host_level) {
       std::vector<int>& firsts = firsts_.emplace_back(1, 0);
       for (const std::vector<int>& host : topology.hosts())
@@ -58,18 +58,23 @@ class Rows {
 
   int holder(int level, int item, const Block& block) const {
     while (level-- > 0) item = first(level, item) + target(level, item, block);
-    return order_[item];
+    return topology_.order()[item];
   }
+
+  int stand_in_for(int rank) const { return has_gateways_ ? topology_.gateway_of(rank) : rank; }
 
   std::vector<int> holders(int level, int row, const Block& block) const {
     std::vector<int> ranks(length(level, row));
-    for (int member = 0; member < std::ssize(ranks); ++member)
-      ranks[member] = holder(level, first(level, row) + member, block);
+    for (int member = 0; member < std::ssize(ranks); ++member) {
+      const int rank = holder(level, first(level, row) + member, block);
+      ranks[member] = level > 0 ? stand_in_for(rank) : rank;
+    }
     return ranks;
   }
 
  private:
-  const std::vector<int>& order_;
+  const Topology& topology_;
+  bool has_gateways_;
   std::vector<std::vector<int>> firsts_;  // By level and row, with one more at the end.
 };
 
@@ -123,7 +128,7 @@ Grid::Grid(const Topology& topology, const GridShape& shape) {
       if (bundle == bundles.end()) bundle = bundles.insert(bundle, {holders, rows.target(index, row, blocks[block])});
       bundle->blocks.push_back(block);
     }
-    std::erase_if(held, [&](int block) { return places_after_target(index, block) != 0; });
+    std::erase_if(held, [&](int block) { return rows.stand_in_for(rows.holder(index + 1, row, blocks[block])) != topology.rank(); });
   }
 }
 

@@ -18,6 +18,8 @@ struct GridShape {
   bool has_owners = false;
   /// Whether a host's ranks handle their blocks in parts, one for each hop of a ring on the next level.
   bool feeds_ring = false;
+  /// Whether a rank hands the blocks that it holds for its host to its gateway, which takes its place between hosts.
+  bool has_gateways = false;
 };
 
 /// One rank's view of a grid. In each member of a row, one rank holds a block. A level reduces the block from those
@@ -55,7 +57,7 @@ class Grid {
   Grid(const Topology& topology, const GridShape& shape);
 
   const std::vector<Level>& levels() const { return levels_; }
-  /// By block, the rank that holds it after the last level. A bundle's blocks are adjacent if all rows are alike.
+  /// By block, the rank where it ends up. A bundle's blocks are adjacent if all rows are alike.
   const std::vector<int>& owners() const { return owners_; }
 
  private:

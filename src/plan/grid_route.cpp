@@ -16,9 +16,11 @@ constexpr int kLongestRow = 16;
 /// But a row that was meant for a ring is exchanged directly up to this length, if the path turns out to be long.
 constexpr int kLongestDirectRow = 64;
 constexpr int kLongestDirectRowInHost = 8;
-/// With blocks of this size, one ring through all ranks hides its hops within the hosts too.
-constexpr size_t kLeastBlockOfFlatRing = 1e9;
+/// One rank sends for all that share its NIC, since flows from many endpoints hardly fall into turns with other jobs.
+/// But one rank could not fill a NIC that is faster than this.
+constexpr double kMostGigabitsOfGateway = 40;
 
+/// A call is cut into up to so many segments, as long as a host still sends this much for each in its first hop.
 constexpr size_t kLeastHopOfSegment = 64'000;
 constexpr size_t kSegmentsForOverlap = 4;
 /// In chunks. Within one host a chunk should still be in the cache when it is passed on. Across a network, the window
@@ -62,13 +64,6 @@ GridRoute choose_route(const Plan& plan, const Topology& topology) {
   if (hosts == 1) return route_within_host(plan, topology.size());
   const size_t size = plan.call.size;
   const size_t per_host = topology.most_on_a_host();
-  if (per_host > 1 && size / topology.size() >= kLeastBlockOfFlatRing) {
-    return {{.nesting = {{topology.size(), 1}}},
-            {true},
-            least_segments(plan, topology.size()),
-            kWindowBetweenHosts,
-            kWindowBetweenHosts};
-  }
   const PathModel& path = topology.measured_path();
   GridRoute route{{.has_host_level = per_host > 1,
                    .nesting = nest_hosts(hosts, size, plan.kernel != nullptr ? kNominalPath : path),
@@ -80,7 +75,10 @@ GridRoute choose_route(const Plan& plan, const Topology& topology) {
   }
   const bool starts_with_ring = route.is_ring.front();
   route.shape.feeds_ring = route.shape.has_host_level && starts_with_ring;
-  if (route.shape.has_host_level) route.is_ring.insert(route.is_ring.begin(), topology.most_on_a_host() > kLongestRow);
+  if (route.shape.has_host_level) {
+    route.is_ring.insert(route.is_ring.begin(), topology.most_on_a_host() > kLongestDirectRow);
+    route.shape.has_gateways = !route.is_ring[0] && path.rate <= Rate::bits_per_second(1e9 * kMostGigabitsOfGateway);
+  }
 
   const size_t first_hop =
       size /

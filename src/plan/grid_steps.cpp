@@ -49,6 +49,7 @@ class GridWriter {
     const size_t lowest = route_.shape.feeds_ring ? 1 : 0;
     for_each_window([&] {
       for (size_t level = lowest; level < grid_.levels().size() && plan_.kernel != nullptr; ++level) reduce(level, 0);
+      if (route_.shape.has_gateways && route_.shape.has_owners) link_owners_and_gateways();
     });
     if (plan_.call.kind == CallKind::reduce_scatter) return;
     for_each_window([&] {
@@ -82,19 +83,26 @@ class GridWriter {
     return segment;
   }
 
+  /// Both ends must cut alike, and only in an all-reduce do they know which blocks are adjacent in the other's memory.
+  size_t blocks_in_next_parcel(const Segment& segment, std::span<const int> blocks) const {
+    size_t count = 1;
+    for (size_t total = segment.latest[blocks[0]].size, run = total; count < blocks.size(); ++count) {
+      const size_t next = segment.latest[blocks[count]].size;
+      const bool is_adjacent = plan_.call.kind == CallKind::all_reduce && blocks[count] == blocks[count - 1] + 1;
+      total += next;
+      if (total > kChunkSize || (!is_adjacent && std::max(run, next) >= kLeastLoneBlock)) break;
+      run = is_adjacent ? run + next : next;
+    }
+    return count;
+  }
+
   /// For the window's blocks whose target is `places` before this rank.
   template <class Action>
   void for_each_parcel(const Grid::Level& level, int part, int places, Action action) {
-    const size_t lone = plan_.call.kind == CallKind::all_reduce ? kChunkSize : kLeastLoneBlock;
     for (Segment& segment : window_) {
       for (const Grid::Bundle& bundle : level.parts[part][places]) {
         for (std::span rest(bundle.blocks); !rest.empty();) {
-          size_t count = 1;
-          for (size_t total = segment.latest[rest[0]].size; count < rest.size(); ++count) {
-            const size_t next = segment.latest[rest[count]].size;
-            total += next;
-            if (total > kChunkSize || std::max(segment.latest[rest[0]].size, next) >= lone) break;
-          }
+          const size_t count = blocks_in_next_parcel(segment, rest);
           action(Parcel{segment, bundle, rest.first(count)});
           rest = rest.subspan(count);
         }
@@ -107,15 +115,69 @@ class GridWriter {
     const int before = level.ranks_in(parcel.bundle.target + 1, places - 1);
     const int own = level.ranks_in(parcel.bundle.target + places, 1);
     const bool completes = before + own == topology_.size();
-    return bulk_.reduce(sum, value, {before, own, completes}, completes ? parcel.results() : Pieces());
+    const bool is_home = !(route_.shape.has_gateways && route_.shape.has_owners);
+    return bulk_.reduce(sum, value, {before, own, completes}, completes && is_home ? parcel.results() : Pieces());
   }
 
   void reduce(size_t level, int part) {
     route_.is_ring[level] ? reduce_round_ring(level, part) : reduce_directly(grid_.levels()[level], part);
+    if (level == 0 && route_.shape.has_gateways) hand_to_gateways(part);
   }
 
   void gather(size_t level, int part) {
+    if (level == 0 && route_.shape.has_gateways) take_from_gateways(part);
     route_.is_ring[level] ? gather_round_ring(level, part) : gather_directly(grid_.levels()[level], part);
+  }
+
+  /// For the parcels of the hosts' level whose target is not its own gateway.
+  template <class Action>
+  void for_each_handover(int part, Action action) {
+    ++bulk_.round;
+    const Grid::Level& level = grid_.levels()[0];
+    for (int places = 0; places < level.length() && part != kAbsent; ++places) {
+      for_each_parcel(level, part, places, [&](const Parcel& parcel) {
+        const int target = parcel.bundle.holder(0);
+        if (topology_.gateway_of(target) != target) action(parcel, target, topology_.gateway_of(target));
+      });
+    }
+  }
+
+  void hand_to_gateways(int part) {
+    for_each_handover(part, [this](const Parcel& parcel, int target, int gateway) {
+      if (topology_.rank() == target) bulk_.send(gateway, parcel.latest());
+      if (topology_.rank() == gateway) parcel.update(bulk_.receive_like(target, parcel.latest()));
+    });
+  }
+
+  void take_from_gateways(int part) {
+    for_each_handover(part, [this](const Parcel& whole, int target, int gateway) {
+      std::vector<int> lacking(whole.blocks.begin(), whole.blocks.end());
+      if (route_.shape.has_owners) std::erase_if(lacking, [&](int block) { return grid_.owners()[block] == target; });
+      const Parcel parcel{whole.segment, whole.bundle, lacking};
+      if (topology_.rank() == gateway) bulk_.send(target, parcel.latest());
+      if (topology_.rank() == target) parcel.update(bulk_.receive(gateway, parcel.results()));
+    });
+  }
+
+  /// A reduce-scatter ends by moving each block from the gateway to its owner, and a gather begins the other way round.
+  void link_owners_and_gateways() {
+    ++bulk_.round;
+    for (Segment& segment : window_) {
+      for (size_t block = 0; block < grid_.owners().size(); ++block) {
+        int from = grid_.owners()[block];
+        int to = topology_.gateway_of(from);
+        if (topology_.rank() != from && topology_.rank() != to) continue;
+        if (plan_.kernel != nullptr) std::swap(from, to);
+        Piece& latest = segment.latest[block];
+        if (from == to) {
+          if (plan_.kernel != nullptr) bulk_.copy({latest}, {segment.results[block]});
+        } else if (topology_.rank() == from) {
+          bulk_.send(to, {latest});
+        } else {
+          latest = bulk_.receive(from, {segment.results[block]})[0];
+        }
+      }
+    }
   }
 
   void reduce_round_ring(size_t index, int part) {
@@ -177,13 +239,20 @@ class GridWriter {
   void gather_directly(const Grid::Level& level, int part) {
     ++bulk_.round;
     if (part == kAbsent) return;
+    const auto lacks = [this](const Parcel& parcel, int rank) {
+      return !route_.shape.has_gateways || rank != topology_.gateway_of(parcel.bundle.holder(0));
+    };
     for_each_parcel(level, part, 0, [&](const Parcel& parcel) {
-      const Pieces packed = level.length() > 1 ? bulk_.packed(parcel.latest()) : Pieces();
-      for (int places = 1; places < level.length(); ++places) bulk_.send(parcel.bundle.holder(places), packed);
+      Pieces pieces = parcel.latest();
+      for (int places = 1; places < level.length(); ++places) {
+        if (!lacks(parcel, parcel.bundle.holder(places))) continue;
+        pieces = bulk_.packed(pieces);
+        bulk_.send(parcel.bundle.holder(places), pieces);
+      }
     });
     for (int places = 1; places < level.length(); ++places) {
       for_each_parcel(level, part, places, [&](const Parcel& parcel) {
-        parcel.update(bulk_.receive(parcel.bundle.holder(0), parcel.results()));
+        if (lacks(parcel, topology_.rank())) parcel.update(bulk_.receive(parcel.bundle.holder(0), parcel.results()));
       });
     }
   }
@@ -204,7 +273,8 @@ void add_grid_steps(Plan& plan, const Topology& topology, const GridRoute& route
     writer.write_batch(first, std::min(first + route.batch, route.segments));
   BulkPlan& bulk = plan.bulk_for(plan.call.size);
   if (plan.call.kind == CallKind::all_gather) bulk.copy_block(plan.inputs[0], plan.outputs[topology.rank()]);
-  if (route.shape.has_host_level) bulk.bid = 1.0 / static_cast<double>(topology.own_host().size());
+  const auto leaves_host = [&](int rank) { return !route.shape.has_gateways || topology.gateway_of(rank) == rank; };
+  bulk.bid = 1.0 / static_cast<double>(std::ranges::count_if(topology.own_host(), leaves_host));
 }
 
 }  // namespace taketurns::collective

@@ -42,21 +42,24 @@ Topology::Topology(int rank, std::span<const Site> sites, std::span<const Addres
           std::chrono::microseconds(median_of_known(sites, &Site::round_trip_us, 0)),
           Rate::bits_per_second(1e6 * median_of_known(sites, &Site::megabits_per_second, kUnstatedMegabits))} {
   assert(sites.size() == members.size() && rank >= 0 && rank < std::ssize(sites));
-  std::map<decltype(identifier_or_address(0, {})), int> numbers;
+  using Key = decltype(identifier_or_address(0, {}));
+  std::map<Key, int> numbers;
+  std::map<std::pair<int, Key>, int> gateways;
   for (int member = 0; member < std::ssize(sites); ++member) {
     const auto [entry, is_new] =
         numbers.try_emplace(identifier_or_address(sites[member].host, members[member]), host_count());
     if (is_new) hosts_.emplace_back();
     hosts_[entry->second].push_back(member);
     host_of_.push_back(entry->second);
+    const Key nic = identifier_or_address(sites[member].nic, members[member]);
+    gateway_of_.push_back(gateways.try_emplace({entry->second, nic}, member).first->second);
   }
   for (const std::vector<int>& host : hosts_) {
     order_.insert(order_.end(), host.begin(), host.end());
     most_on_a_host_ = std::max(most_on_a_host_, static_cast<int>(host.size()));
   }
   place_ = static_cast<int>(std::ranges::find(order_, rank) - order_.begin());
-  const auto nic_of = [&](int member) { return identifier_or_address(sites[member].nic, members[member]); };
-  ranks_on_nic_ = static_cast<int>(std::ranges::count(own_host(), nic_of(rank), nic_of));
+  ranks_on_nic_ = static_cast<int>(std::ranges::count(gateway_of_, gateway_of(rank)));
 }
 
 }  // namespace taketurns::collective

@@ -60,7 +60,9 @@ class Topology {
   /// The rank that is `distance` places further round that order. The distance must not be below -size().
   int ahead(int distance) const { return order_[(place_ + distance + size()) % size()]; }
   int most_on_a_host() const { return most_on_a_host_; }
-  /// How many ranks send through this one's NIC, itself included.
+  /// The first of the ranks that send through the same NIC as this one.
+  int gateway_of(int rank) const { return gateway_of_[rank]; }
+  /// How many ranks send through this rank's NIC, itself included.
   int ranks_on_nic() const { return ranks_on_nic_; }
   /// The medians of what the ranks measured as they joined. It may differ from run to run.
   const PathModel& measured_path() const { return measured_path_; }
@@ -69,6 +71,7 @@ class Topology {
   int rank_;
   Hosts hosts_;
   std::vector<int> host_of_;
+  std::vector<int> gateway_of_;
   std::vector<int> order_;
   int place_ = 0;
   int most_on_a_host_ = 0;
