@@ -20,7 +20,7 @@ uint64_t setting(const char* name, uint64_t otherwise) {
 class FaultSearch : public testing::TestWithParam<int> {
  protected:
   static void for_each_seed(const std::function<void(uint64_t seed, Random& random)>& check) {
-    const uint64_t first = setting("GROUP_SEARCH_FIRST", 0);
+    const uint64_t first = setting("GROUP_SEARCH_FIRST", 0) + (GetParam() < kShards ? 0 : RandomJob::kFirstSeedWithSharedHosts);
     for (uint64_t seed = first + GetParam(); seed < first + setting("GROUP_SEARCH_SEEDS", 200); seed += kShards) {
       SCOPED_TRACE(testing::Message() << "seed " << seed);
       Random random = Random(seed).branch("faults");
@@ -208,6 +208,7 @@ TEST_P(FaultSearch, EveryFaultShowsInTimeAndNamesItsRank) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Shards, FaultSearch, testing::Range(0, kShards));
+INSTANTIATE_TEST_SUITE_P(SharedHosts, FaultSearch, testing::Values(kShards));
 
 }  // namespace
 }  // namespace taketurns::collective

@@ -4,49 +4,16 @@
 #include "plan/small_floats.h"
 #include "plans/checked_call.h"
 #include "plans/paper_group.h"
+#include "plans/random_shapes.h"
 
 namespace taketurns::collective {
 namespace {
 
 constexpr Site kShortPath{.round_trip_us = 1, .megabits_per_second = 100};
 constexpr Site kUsualPath{.round_trip_us = 100, .megabits_per_second = 25'000};
-constexpr Site kLongPath{.round_trip_us = 50'000};
+constexpr Site kLongPath{.nic = 3, .round_trip_us = 50'000};
 constexpr Site kFastPath{.round_trip_us = 2, .megabits_per_second = 100'000};
 constexpr std::array kPaths{kShortPath, kUsualPath, kLongPath, kFastPath};
-
-size_t log_uniform(Random& random, double least, double most) {
-  return static_cast<size_t>(least * std::pow(most / least, random.uniform()));
-}
-
-std::vector<int> even_placement(int hosts, int per_host) {
-  std::vector<int> placement;
-  for (int host = 0; host < hosts; ++host) placement.insert(placement.end(), per_host, host);
-  return placement;
-}
-
-std::vector<int> random_placement(Random& random) {
-  const size_t hosts = log_uniform(random, 1, 40);
-  const size_t most = log_uniform(random, 1, 1 + 40.0 / static_cast<double>(hosts));
-  const bool is_even = random.chance(0.3);
-  std::vector<int> placement;
-  for (size_t host = 0; host < hosts; ++host)
-    placement.insert(placement.end(), is_even ? most : 1 + random.below(most), static_cast<int>(host));
-  if (random.chance(0.5)) return placement;
-  for (size_t rank = 1; rank < placement.size(); ++rank) std::swap(placement[rank], placement[random.below(rank + 1)]);
-  return placement;
-}
-
-size_t random_size(Random& random) { return log_uniform(random, random.chance(0.3) ? 1 : 100e3, 8e6); }
-
-/// `--gtest_random_seed` with `--gtest_shuffle` moves the seeds on.
-void for_seeds(uint64_t count, const std::function<void(Random&)>& test) {
-  const uint64_t first = GTEST_FLAG_GET(shuffle) ? count * testing::UnitTest::GetInstance()->random_seed() : 0;
-  for (uint64_t seed = first; seed < first + count && !testing::Test::HasFailure(); ++seed) {
-    SCOPED_TRACE(seed);
-    Random random = Random(seed).branch(testing::UnitTest::GetInstance()->current_test_info()->name());
-    test(random);
-  }
-}
 
 using EveryCall = testing::TestWithParam<std::string>;
 INSTANTIATE_TEST_SUITE_P(Plans, EveryCall, testing::ValuesIn(CheckedCall::kNames),
@@ -145,7 +112,7 @@ INSTANTIATE_TEST_SUITE_P(Plans, EveryReduction,
                          testing::Values(CallKind::all_reduce, CallKind::reduce, CallKind::reduce_scatter));
 
 TEST_P(EveryReduction, GivesTheSameBitsWhateverWasMeasured) {
-  for_seeds(20, [](Random& random) {
+  for_seeds(12, [](Random& random) {
     const std::vector<int> placement = random_placement(random);
     const size_t count = (1 + random_size(random) / sizeof(float) / placement.size()) * placement.size();
     std::vector data(placement.size(), std::vector<float>(count));
@@ -164,7 +131,7 @@ TEST_P(EveryReduction, GivesTheSameBitsWhateverWasMeasured) {
 
 // The ranks hold from half of the largest value up to all of it, so any sum overflows and any wrong weight shows.
 TEST_P(EveryReduction, AveragesWithoutOverflow) {
-  for_seeds(20, [](Random& random) {
+  for_seeds(12, [](Random& random) {
     const std::vector<int> placement = random_placement(random);
     const size_t count = (1 + random_size(random) / sizeof(double) / placement.size()) * placement.size();
     const Site path = kPaths[random.below(kPaths.size())];

@@ -17,10 +17,14 @@ class PaperGroup {
  public:
   using Call = std::function<Plan(const Planner&, int rank)>;
 
-  /// `placement` gives each rank's host. All ranks have measured the path that `measured` describes.
+  /// `placement` gives each rank's host. All ranks have measured the path that `measured` describes, and
+  /// its `nic` says among how many NICs a host's ranks are spread.
   PaperGroup(const std::vector<int>& placement, Site measured, const Call& call) : ranks_(placement.size()) {
     std::vector<Site> sites;
-    for (const int host : placement) sites.emplace_back(measured).host = host + 1;
+    for (const int host : placement) {
+      sites.emplace_back(measured).host = host + 1;
+      sites.back().nic = 1 + Random(sites.size()).below(std::max<uint64_t>(measured.nic, 1));
+    }
     const std::vector<Address> members(placement.size());
     for (int rank = 0; rank < std::ssize(placement); ++rank) {
       Layout({rank, sites, members}, Settings().queue_budget)

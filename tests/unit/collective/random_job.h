@@ -14,6 +14,7 @@ class RandomJob : public SimulatedJob {
  public:
   static constexpr Duration kSilence = 4s;
   static constexpr Duration kLongTimeout = 120s;
+  static constexpr uint64_t kFirstSeedWithSharedHosts = 1'000'000'000;
 
   struct Step {
     enum class Kind : uint8_t { barrier, all_reduce, broadcast, all_to_all, message, message_from_anybody };
@@ -50,7 +51,7 @@ class RandomJob : public SimulatedJob {
   };
 
   RandomJob(uint64_t seed, int size, bool tcp_passes, size_t stage_count)
-      : SimulatedJob(size, seed, {.name = "world", .timeout = kLongTimeout, .silence = kSilence}, tcp_passes),
+      : SimulatedJob(size, seed, {.name = "world", .timeout = kLongTimeout, .silence = kSilence}, tcp_passes, seed >= kFirstSeedWithSharedHosts ? 1 + seed % 3 : 0),
         random(Random(seed).branch("program")),
         is_over(size),
         progress_(size) {

@@ -117,9 +117,11 @@ struct Process {
 
 class SimulatedJob {
  public:
+  /// With `machines`, the ranks claim to be on so many in rotation, and are planned for as such.
   explicit SimulatedJob(int size, uint64_t seed = 1, const GroupOptions& options = {.timeout = kTimeout},
-                        bool tcp_passes = true)
+                        bool tcp_passes = true, uint64_t machines = 0)
       : random_(seed),
+        machines_(machines),
         options_(options),
         crypto_(sim::make_seeded_crypto(random_.branch("crypto"))),
         fabric_(queue_, {.route = [](sim::HostId, sim::HostId to) { return std::vector<sim::PortId>{to}; },
@@ -166,6 +168,7 @@ class SimulatedJob {
                              Witness::Card{process_ids_[rank], 0, static_cast<uint64_t>(rank)});
                          process->environment.was_refused = was_refused;
                          process->environment.look_up = [this](const std::string& name) { return look_up(name); };
+                         process->environment.host_id = process->environment.nic_id = machines_ > 0 ? 1 + rank % machines_ : 0;
                          process->open(options_);
                          ranks_[rank] = process.get();
                          this->transport = &transport;
@@ -365,6 +368,7 @@ class SimulatedJob {
   }
 
   Random random_;
+  uint64_t machines_;
   Key key_ = Key::from_text(std::string(64, '7'));
   GroupOptions options_;
   sim::EventQueue queue_;

@@ -1,0 +1,90 @@
+// The plans on whole simulated endpoints: their answers, their memory, and what they do to a fabric and to other jobs.
+#include <malloc.h>
+
+#include "plans/random_shapes.h"
+#include "plans/training_job.h"
+
+namespace taketurns::collective {
+namespace {
+
+Cluster::Job place(Cluster& cluster, const std::vector<int>& placement) {
+  for (int machine = 0; machine <= std::ranges::max(placement); ++machine) cluster.add_machine();
+  return cluster.add_job(placement);
+}
+
+Duration time_checked(Cluster& cluster, const Cluster::Job& job, CheckedCall& call) {
+  call.prepare();
+  const Duration time = cluster.time_call(job, std::bind_front(&CheckedCall::plan, &call));
+  EXPECT_TRUE(call.is_right());
+  return time;
+}
+
+// The calls are made before the group has joined, and overlap.
+TEST(Cluster, GivesRightAnswersToLateRanksOnLossyPaths) {
+  for_seeds(16, [](Random& random) {
+    const std::vector<int> placement = random_placement(random);
+    std::deque<CheckedCall> calls;
+    Cluster cluster({.nic_rate = Rate::bits_per_second(static_cast<double>(log_uniform(random, 1e9, 200e9))),
+                     .states_rate = random.chance(0.7),
+                     .round_trip = Duration(log_uniform(random, 1e4, 1e7)),
+                     .loss = random.chance(0.5) ? 0.01 : 0,
+                     .seed = random.next()});
+    const Cluster::Job job = place(cluster, placement);
+    while (calls.size() < 5) {
+      calls.emplace_back(CheckedCall::kNames[random.below(CheckedCall::kNames.size())], random_size(random) / 2,
+                         static_cast<int>(job.size()), random);
+      calls.back().prepare();
+    }
+    size_t left = calls.size() * job.size();
+    for (int rank = 0; rank < std::ssize(job); ++rank) {
+      cluster.after(random.up_to(random.chance(0.2) ? 100ms : 0ms), [&, rank] {
+        for (CheckedCall& call : calls) cluster.submit(*job[rank], call.plan(job[rank]->planner, rank), [&] { --left; });
+      });
+    }
+    while (left > 0) cluster.pass(1ms);
+    EXPECT_TRUE(std::ranges::all_of(calls, &CheckedCall::is_right));
+  });
+}
+
+TEST(Cluster, AnAllReduceOnALongPathTakesFewerCrossingsThanARing) {
+  constexpr int kHosts = 6;
+  Cluster cluster({.round_trip = 20ms});
+  const Cluster::Job job = place(cluster, even_placement(kHosts, 1));
+  CheckedCall call("all_reduce", 5'000'000, kHosts, Random(1));
+  time_checked(cluster, job, call);
+  EXPECT_LT(time_checked(cluster, job, call), (kHosts - 1) * 20ms / 2);
+}
+
+TEST(Cluster, AnAllToAllDoesNotOverflowShallowBuffers) {
+  Cluster cluster({.buffer = 500us});
+  const Cluster::Job job = place(cluster, even_placement(6, 8));
+  CheckedCall call("all_to_all", 1'500'000, static_cast<int>(job.size()), Random(1));
+  for (int repeat = 0; repeat < 2; ++repeat) time_checked(cluster, job, call);
+  EXPECT_LT(cluster.packets_dropped(), cluster.packets_sent() / 1000);
+}
+
+// Rank 1 is sent its host's data far faster than the root takes the sums.
+TEST(Cluster, PartialResultsWaitInBoundedMemory) {
+  const auto heap = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
+  Cluster cluster({});
+  const Cluster::Job job = place(cluster, {0, 1, 1, 1});
+  cluster.time_barrier(job);
+  constexpr size_t kCount = 3 * BulkRunner::kMaxScratchAhead / sizeof(uint64_t);
+  std::vector<uint64_t> sums(kCount, 1);
+  std::vector<uint64_t> terms(kCount, 2);
+  const size_t before = heap();
+  size_t left = job.size();
+  for (Cluster::Rank* rank : job) {
+    const Output data = std::as_writable_bytes(std::span(rank == job[0] ? sums : terms));
+    cluster.after(rank == job[0] ? 50ms : 0ms, [&, rank, data] {
+      cluster.submit(*rank, rank->planner.reduce(data, DataType::uint64, Reduction::sum, 0), [&] { --left; });
+    });
+  }
+  cluster.pass(49ms);
+  EXPECT_LT(heap(), before + BulkRunner::kMaxScratchAhead * 9 / 4);  // Two ranks make partial results.
+  while (left > 0) cluster.pass(1ms);
+  EXPECT_EQ(std::ranges::count(sums, 7), kCount);
+}
+
+}  // namespace
+}  // namespace taketurns::collective
