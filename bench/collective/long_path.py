@@ -1,4 +1,4 @@
-"""Times collectives over a path with a rate, a delay and random loss, on Taketurns and on Gloo, and checks every answer.
+"""Times collectives over a path with a rate, a delay and random loss, on Taketurns and Gloo, and checks every answer.
 
 Run it as root with a Python that has PyTorch and the taketurns wheel. It needs cc, ip, tc and /dev/net/tun. Each host
 is a network namespace whose NIC is a tbf, and long_path_wire.c is the switch.
@@ -72,7 +72,7 @@ def network(wire: str, peer: str, round_trip: float, loss: float, options: argpa
     cables = [cable for _, cable in hosts]
     figures = [options.gbits * 1e9, round_trip / 2e3, options.jitter / 1e3, options.buffer / 1e3, loss / 100]
     command = [wire, *map(str, [*figures, options.coalesce, *cables])]
-    counts = sys.stderr if options.verbose else subprocess.DEVNULL
+    counts = sys.stderr.fileno() if options.verbose else subprocess.DEVNULL
     with subprocess.Popen(command, pass_fds=cables, stdin=subprocess.PIPE, stdout=counts) as switch:
         os.setpriority(os.PRIO_PROCESS, switch.pid, -20)
         yield [space for space, _ in hosts]
@@ -90,10 +90,12 @@ def play_rank(backend: str, rank: int, space: int, store: str, orders: Connectio
     torch.set_num_threads(1)
     dist.init_process_group(backend, f"file://{store}", rank=rank, world_size=ranks)
     base = x = y = torch.empty(0)
-    for turn, (name, size) in zip(itertools.cycle(range(100)), iter(orders.recv, None), strict=False):
+    shifts = itertools.cycle([1] * 99 + [-99])  # So that no call's answer is the last one's.
+    while cell := orders.recv():
+        name, size = cell
         if len(base) != (count := size // 4 // ranks * ranks):
             base, x, y = (torch.arange(count, dtype=torch.int32) % 1009).float(), torch.zeros(count), torch.zeros(count)
-        base.add_(1 if turn else -99)
+        base.add_(next(shifts))
         torch.add(base, rank, out=x)
         call = calls_for(rank, ranks)[name]
         orders.send(None)
@@ -162,7 +164,7 @@ def time_peer(wire: str, peer: str, round_trip: float, loss: float, options: arg
             own.send(None)
         for process in processes:
             process.join(5)
-        return medians
+    return medians
 
 
 def limit(cell: Cell, round_trip: float, options: argparse.Namespace) -> float:

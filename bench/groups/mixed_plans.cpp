@@ -1,8 +1,7 @@
 // Plays pairs of jobs with different plans across one uplink in virtual time, and checks every answer. It prints the
 // share that each plan takes beside a plain ring under Policy::fair, and how much two jobs slow each other down.
-#include <fmt/format.h>
-
 #include <CLI/CLI.hpp>
+#include <fmt/format.h>
 
 #include "plans/training_job.h"
 

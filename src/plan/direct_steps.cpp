@@ -23,7 +23,7 @@ struct Block {
 
 double budget_of_nic(const PathModel& path, Duration queue_budget) {
   return kRoundTripsInFlight * 2 * path.bytes_per_hop() +
-                        kQueueInFlight * to_seconds(queue_budget) * path.rate.bytes_per_second();
+         kQueueInFlight * to_seconds(queue_budget) * path.rate.bytes_per_second();
 }
 
 /// The order in which this rank sends to the others. It goes from host to host, and a host's ranks begin evenly spaced.
@@ -112,7 +112,7 @@ void add_direct_steps(Plan& plan, const Topology& topology, Duration queue_budge
   for (const Block& block : large) {
     if (!topology.is_remote(block.peer)) continue;
     ++flows;
-      sent[&plan.bulk_for(block.bytes.size()) - plan.bulk.data()] += static_cast<double>(block.bytes.size());
+    sent[&plan.bulk_for(block.bytes.size()) - plan.bulk.data()] += static_cast<double>(block.bytes.size());
   }
   for (size_t index = 0; index < kSizeClasses; ++index) {
     if (sent[index] == 0) continue;

@@ -128,7 +128,9 @@ Grid::Grid(const Topology& topology, const GridShape& shape) {
       if (bundle == bundles.end()) bundle = bundles.insert(bundle, {holders, rows.target(index, row, blocks[block])});
       bundle->blocks.push_back(block);
     }
-    std::erase_if(held, [&](int block) { return rows.stand_in_for(rows.holder(index + 1, row, blocks[block])) != topology.rank(); });
+    std::erase_if(held, [&](int block) {
+      return rows.stand_in_for(rows.holder(index + 1, row, blocks[block])) != topology.rank();
+    });
   }
 }
 

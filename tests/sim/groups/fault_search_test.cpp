@@ -20,7 +20,8 @@ uint64_t setting(const char* name, uint64_t otherwise) {
 class FaultSearch : public testing::TestWithParam<int> {
  protected:
   static void for_each_seed(const std::function<void(uint64_t seed, Random& random)>& check) {
-    const uint64_t first = setting("GROUP_SEARCH_FIRST", 0) + (GetParam() < kShards ? 0 : RandomJob::kFirstSeedWithSharedHosts);
+    const uint64_t first =
+        setting("GROUP_SEARCH_FIRST", 0) + (GetParam() < kShards ? 0 : RandomJob::kFirstSeedWithSharedHosts);
     for (uint64_t seed = first + GetParam(); seed < first + setting("GROUP_SEARCH_SEEDS", 200); seed += kShards) {
       SCOPED_TRACE(testing::Message() << "seed " << seed);
       Random random = Random(seed).branch("faults");

@@ -38,7 +38,8 @@ TEST(Cluster, GivesRightAnswersToLateRanksOnLossyPaths) {
     size_t left = calls.size() * job.size();
     for (int rank = 0; rank < std::ssize(job); ++rank) {
       cluster.after(random.up_to(random.chance(0.2) ? 100ms : 0ms), [&, rank] {
-        for (CheckedCall& call : calls) cluster.submit(*job[rank], call.plan(job[rank]->planner, rank), [&] { --left; });
+        for (CheckedCall& call : calls)
+          cluster.submit(*job[rank], call.plan(job[rank]->planner, rank), [&] { --left; });
       });
     }
     while (left > 0) cluster.pass(1ms);

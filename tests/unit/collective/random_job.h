@@ -51,7 +51,8 @@ class RandomJob : public SimulatedJob {
   };
 
   RandomJob(uint64_t seed, int size, bool tcp_passes, size_t stage_count)
-      : SimulatedJob(size, seed, {.name = "world", .timeout = kLongTimeout, .silence = kSilence}, tcp_passes, seed >= kFirstSeedWithSharedHosts ? 1 + seed % 3 : 0),
+      : SimulatedJob(size, seed, {.name = "world", .timeout = kLongTimeout, .silence = kSilence}, tcp_passes,
+                     seed >= kFirstSeedWithSharedHosts ? 1 + seed % 3 : 0),
         random(Random(seed).branch("program")),
         is_over(size),
         progress_(size) {

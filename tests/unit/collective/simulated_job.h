@@ -154,26 +154,26 @@ class SimulatedJob {
 
   void start(int rank) {
     options_.rank = rank;
-    hosts[rank].start({.key = key_,
-                       .settings = {.nic_rate = kNicRate, .mtu = Bytes(9000)},
-                       .make_application = [this, rank](Transport& transport) {
-                         const auto was_refused = [this](const Address& peer, Time since) {
-                           const std::vector<Address>& all = options_.members;
-                           const auto rank = static_cast<int>(std::ranges::find(all, peer) - all.begin());
-                           return since <= last_refusal && rank < size() && refuses(rank);
-                         };
-                         process_ids_[rank] = ++processes_started_;
-                         auto process = std::make_shared<Process>(
-                             dynamic_cast<Core&>(transport), tcp,
-                             Witness::Card{process_ids_[rank], 0, static_cast<uint64_t>(rank)});
-                         process->environment.was_refused = was_refused;
-                         process->environment.look_up = [this](const std::string& name) { return look_up(name); };
-                         process->environment.host_id = process->environment.nic_id = machines_ > 0 ? 1 + rank % machines_ : 0;
-                         process->open(options_);
-                         ranks_[rank] = process.get();
-                         this->transport = &transport;
-                         return process;
-                       }});
+    hosts[rank].start(
+        {.key = key_,
+         .settings = {.nic_rate = kNicRate, .mtu = Bytes(9000)},
+         .make_application = [this, rank](Transport& transport) {
+           const auto was_refused = [this](const Address& peer, Time since) {
+             const std::vector<Address>& all = options_.members;
+             const auto rank = static_cast<int>(std::ranges::find(all, peer) - all.begin());
+             return since <= last_refusal && rank < size() && refuses(rank);
+           };
+           process_ids_[rank] = ++processes_started_;
+           auto process = std::make_shared<Process>(dynamic_cast<Core&>(transport), tcp,
+                                                    Witness::Card{process_ids_[rank], 0, static_cast<uint64_t>(rank)});
+           process->environment.was_refused = was_refused;
+           process->environment.look_up = [this](const std::string& name) { return look_up(name); };
+           process->environment.host_id = process->environment.nic_id = machines_ > 0 ? 1 + rank % machines_ : 0;
+           process->open(options_);
+           ranks_[rank] = process.get();
+           this->transport = &transport;
+           return process;
+         }});
   }
 
   /// For the ranks that start from now on.
