@@ -119,4 +119,7 @@ several NICs, and no splicing. Streams carry 640 MB, and each figure is a run's 
 The likely cause is that splicing did pay while the host kept the two ends in different caches, as when it was first built. The trial that removed it showed no such loss, and neither
 run recorded where the cores lay. That cost is loopback's own, since between hosts no receiver reads the sender's pages. Eight lanes at 9,000 gained neither rate nor CPU time.
 
+Three last runs by turns on the busy Zen 5 gave one lane 17.7, 21.9 and 18.7 Gbit/s before, and 20.5, 12.9 and 19.2 after. Those were 0.79, 0.71 and 0.74 of TCP beside them.
+So one lane now rises and falls with TCP, which also copies into fresh pages.
+
 The next steps are to sort one lane's bursts by the distance between its cores, to send without a copy on a real NIC, and to plan and reserve a run of packets as one record.
