@@ -23,8 +23,8 @@ Rate rate_for_planning(const HostInterface& interface) {
 Device describe(const HostInterface& chosen, Rate stated) {
   const auto& [name, address] = chosen;
   std::error_code is_virtual;
-  return {name, std::filesystem::canonical("/sys/class/net/" + name + "/device", is_virtual), interface_at(address),
-          address, stated > Rate() ? stated : rate_for_planning(chosen)};
+  return {name, std::filesystem::canonical("/sys/class/net/" + name + "/device", is_virtual), address,
+          stated > Rate() ? stated : rate_for_planning(chosen)};
 }
 
 }  // namespace
@@ -42,6 +42,7 @@ Config Config::from_environment() {
   const std::vector<HostInterface> interfaces =
       named.empty() ? nccl_interfaces() : reading("TAKETURNS_INTERFACE", [&] { return named_interfaces(named); });
   for (const HostInterface& each : interfaces) config.devices.push_back(describe(each, settings.nic_rate));
+  config.interfaces = named.empty() ? nccl_interface_list() : std::string(named);
   return config;
 }
 

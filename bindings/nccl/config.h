@@ -15,7 +15,6 @@ namespace taketurns::nccl {
 struct Device {
   std::string name;
   std::string pci_path;  ///< Empty for a virtual interface.
-  InterfaceIndex interface = 0;
   Address address;
   Rate rate;
 };
@@ -27,6 +26,7 @@ struct Config : JobSettings {
   void apply(const CommunicatorConfig& communicator);
 
   std::vector<Device> devices;
+  std::string interfaces;  ///< As in EndpointOptions. Whichever device NCCL chooses, its connection uses them all.
   UserKey user_key;
   /// It means the same as in EndpointOptions.
   int local_processes = 1;

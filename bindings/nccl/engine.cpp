@@ -28,11 +28,17 @@ Engine::Engine(const Config& config, const KeyNonce& nonce, SharedReactor& shard
 // The job runs without a witness too, and a death then shows as a silence. All peers are probed, so it need not call
 // back.
 void Engine::start_monitor() {
+  std::vector<NicStatistics> nics;
+  shard_.change(Access::read, [&](Access& access) { nics = access.transport().statistics().nics; });
+  AddressList others;
+  for (const NicStatistics& nic : nics) {
+    if (nic.address && nic.address != address_ && nic.state == NicState::up) others.push_back({0, *nic.address});
+  }
   std::unique_ptr<Witness> witness;
   try {
     if (config_.trust_closed_ports)
       witness = make_witness(
-          address_, config_.settings.ports, [] {}, key_for(nonce_));
+          nics.empty() ? address_ : Address().with_port(address_.port), config_.settings.ports, [] {}, key_for(nonce_));
   } catch (const Error& error) {
     log(LogLevel::warn, fmt::format("a death will show only after TAKETURNS_SILENCE: {}", error.what()).c_str());
   }
@@ -40,7 +46,7 @@ void Engine::start_monitor() {
   std::memcpy(&card.id, random_token().data(), sizeof card.id);
   card.id |= 1;
   if (witness) card = witness->card();
-  identity_ = Identity::of_this_process(address_, card);
+  identity_ = Identity::of_this_process(address_, others, card);
   shard_.change(Access::change,
                 [&](Access& access) { monitor_.emplace(access.transport(), card.id).set_witness(std::move(witness)); });
 }

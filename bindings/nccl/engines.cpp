@@ -11,22 +11,24 @@ namespace {
 // Stream events are skipped, because the plugin reports failures itself and even an orderly close logs as one.
 void log_event(const LogEvent& event) {
   if (event.kind != EventKind::stream)
-    log(event.kind == EventKind::peer ? LogLevel::warn : LogLevel::info, event.message.c_str());
+    log(event.kind == EventKind::peer || event.kind == EventKind::nic ? LogLevel::warn : LogLevel::info,
+        event.message.c_str());
 }
 
 }  // namespace
 
-Engines::Engines(const Config& config, const Device& device)
+Engines::Engines(const Config& config)
     : config_(config),
-      shards_({.listen = device.address,
+      shards_({.listen = config.devices.front().address,
                .key = nonce_.key_under(config.user_key.key),
                .settings = config.settings,
                .lanes = config.lanes,
                .local_processes = config.local_processes,
-               .log = {log_event}},
+               .log = {log_event},
+               .interfaces = config.interfaces},
               1) {
   log(LogLevel::info, fmt::format("listening at {} on {}, with up to {} shards of {} lanes",
-                                  to_string(shards_.home().address()), device.name, shards_.count(),
+                                  to_string(shards_.home().address()), config.interfaces, shards_.count(),
                                   shards_.home().change(SharedReactor::Access::read,
                                                         [](auto& access) { return access.transport().lanes(); }))
                           .c_str());

@@ -7,11 +7,11 @@
 
 namespace taketurns::nccl {
 
-/// A process's endpoint on one device, with an engine for each shard. All channels and communicators share it, so their
-/// traffic is one burst.
+/// A process's endpoint on all its devices, with an engine for each shard. All channels and communicators share it, so
+/// their traffic is one burst.
 class Engines {
  public:
-  Engines(const Config& config, const Device& device);
+  Engines(const Config& config);
   Engines(const Engines&) = delete;
   /// Calls drain() first.
   ~Engines();

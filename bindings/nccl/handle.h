@@ -15,6 +15,7 @@
 #include "taketurns/error.h"
 #include "taketurns/key.h"
 #include "taketurns/stream.h"
+#include "wire/address_list.h"
 #include "wire/packet.h"
 
 namespace taketurns::nccl {
@@ -32,10 +33,11 @@ inline std::string stream_name(const Token& token) { return fmt::format("nccl/{:
 
 /// Which process is at one end of a connection. NCCL does not tell a plugin its ranks.
 struct Identity {
-  using Word = std::array<uint8_t, 8>;  // A handle has no room for alignment.
+  using Word = std::array<uint8_t, 8>;             // A handle has no room for alignment.
+  static constexpr size_t kRoomForAddresses = 20;  // That is four of IPv4, or one of IPv6.
 
   /// Without a witness, the card has a port of zero and an id that is still random.
-  static Identity of_this_process(const Address& listening, const Witness::Card& card) {
+  static Identity of_this_process(const Address& listening, const AddressList& others, const Witness::Card& card) {
     Identity own{.host = listening.host,
                  .port = listening.port,
                  .witness_port = static_cast<uint16_t>(card.port),
@@ -43,6 +45,11 @@ struct Identity {
                  .endpoint = std::bit_cast<Word>(card.id),
                  .witness_proof = std::bit_cast<Word>(card.proof)};
     gethostname(own.host_name.data(), own.host_name.size());  // A longer name is cut short.
+    const std::vector<std::byte> list = encode_addresses(others, kRoomForAddresses);
+    if (list.empty()) return own;
+    const size_t length = std::min(own.name().size(), own.host_name.size() - list.size() - 1);
+    std::fill(own.host_name.begin() + length, own.host_name.end(), 0);
+    std::memcpy(&own.host_name[length + 1], list.data(), list.size());
     return own;
   }
 
@@ -56,15 +63,23 @@ struct Identity {
     return {std::bit_cast<uint64_t>(endpoint), std::bit_cast<uint64_t>(witness_proof), witness_port};
   }
 
+  /// The same with those of further NICs, as a Peer's text. A session tells of the rest.
+  std::string addresses(const Address& own) const {
+    std::string text = to_string(address(own));
+    const ByteSpan rest = std::as_bytes(std::span(host_name)).subspan(std::min(name().size() + 1, host_name.size()));
+    for (const NicAddress& other : decode_addresses(rest, port)) text += ',' + to_string(other.address);
+    return text;
+  }
+
+  std::string_view name() const { return {host_name.data(), strnlen(host_name.data(), host_name.size())}; }
   std::string describe() const {
-    const std::string_view name(host_name.data(), strnlen(host_name.data(), host_name.size()));
-    return fmt::format("process {} on {} at {}", process, name, to_string(Address{host, port}));
+    return fmt::format("process {} on {} at {}", process, name(), to_string(Address{host, port}));
   }
 
   std::array<uint8_t, 16> host{};
   uint16_t port = 0;
   uint16_t witness_port = 0;
-  std::array<char, 32> host_name{};
+  std::array<char, 32> host_name{};  ///< After its final zero come the addresses of further NICs.
   uint32_t process = 0;
   Word endpoint{};  ///< Tells the endpoint from an earlier one at its address.
   Word witness_proof{};

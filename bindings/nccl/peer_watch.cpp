@@ -44,6 +44,7 @@ PeerWatch::PeerWatch(Engine& engine, const Introduction& introduction)
 // Only a sender has its peer's key, so it does the probing for both.
 void PeerWatch::subscribe_to_monitor(const std::optional<Key>& key) {
   const Config& config = engine_.config();
+  engine_.monitor().introduce(peer_.addresses(engine_.address()));
   const PeerRoute route{.address = peer_.address(engine_.address()), .key = key, .is_dialled = key.has_value()};
   const auto on_change = [this](int, PeerState state) {
     if (state == PeerState::replaced) give_up({ErrorCode::peer_restarted, "it has restarted"});
@@ -74,8 +75,7 @@ uint64_t PeerWatch::send(const Receipt& receipt) {
 }
 
 void PeerWatch::open_line() {
-  if (Witness* witness = engine_.witness())
-    witness->open_line(peer_.card(), peer_.address(engine_.address()), senders_key_);
+  engine_.monitor().open_line(peer_.card(), peer_.address(engine_.address()), senders_key_);
 }
 
 bool PeerWatch::leave_word(const Token& stream, uint64_t messages) {

@@ -48,7 +48,7 @@ void Plugin::drain_at_exit() {
     std::unique_lock lock(plugin.mutex_);
     const std::map<EngineKey, EngineSlot> engines = plugin.engines_;
     lock.unlock();
-    for (const auto& [device, slot] : engines) {
+    for (const auto& [key, slot] : engines) {
       if (const std::shared_ptr<Engines> engine = slot.engine.lock()) {
         engine->drain();
       } else {
@@ -73,7 +73,7 @@ void* Plugin::init(const std::optional<CommunicatorConfig>& config) {
                          std::ranges::any_of(engines_, [](const auto& each) { return !each.second.engine.expired(); });
   if (!is_in_use) {
     config_ = Config::from_environment();
-    for (const auto& [device, slot] : std::exchange(engines_, {})) slot.closed.wait();
+    for (const auto& [key, slot] : std::exchange(engines_, {})) slot.closed.wait();
     version_8_environment_.reset();
   }
   std::string text = fmt::format("policy {}, using", to_string(config_.settings.policy));
@@ -131,29 +131,18 @@ PropertiesV11 Plugin::properties(int device) {
           .max_requests_in_one = 1};
 }
 
-// NCCL may pair devices on different subnets. Packets with one device's address would then leave by another's
-// interface, where reverse-path filters drop them. So that other device connects, as it does with NCCL's own sockets.
-int Plugin::device_toward(const Identity& peer, int preferred) {
-  const std::lock_guard lock(mutex_);
-  const Address& own = device_at(preferred).address;
-  if (config_.devices.size() == 1) return preferred;
-  const InterfaceIndex egress = egress_interface(peer.address(own), own);
-  const auto found = std::ranges::find(config_.devices, egress, &Device::interface);
-  return found == config_.devices.end() ? preferred : static_cast<int>(found - config_.devices.begin());
-}
-
 std::shared_ptr<Engines> Plugin::engines_for(void* context, int device) {
   const std::lock_guard lock(mutex_);
-  const Device& chosen = device_at(device);
+  device_at(device);
   Config config = config_;
   if (const auto known = contexts_.find(context); known != contexts_.end()) config.apply(known->second);
-  const EngineKey key(device, config.settings.dscp);
+  const EngineKey key = config.settings.dscp;
   if (const auto known = engines_.find(key); known != engines_.end()) {
     if (std::shared_ptr<Engines> engine = known->second.engine.lock()) return engine;
     known->second.closed.wait();
   }
   const auto closing = std::make_shared<std::promise<void>>();
-  std::shared_ptr<Engines> engine(new Engines(config, chosen), [closing](Engines* unused) {
+  std::shared_ptr<Engines> engine(new Engines(config), [closing](Engines* unused) {
     delete unused;
     closing->set_value();
   });
@@ -192,7 +181,7 @@ std::unique_ptr<Comm> Plugin::connect(void* context, int device, const void* han
   lock.unlock();
   std::unique_ptr<Comm> comm = earlier ? std::move(earlier.mapped()) : nullptr;
   if (!comm) {
-    const std::shared_ptr<Engines> engines = engines_for(context, device_toward(peer.listener, device));
+    const std::shared_ptr<Engines> engines = engines_for(context, device);
     comm = std::make_unique<Comm>(engines, Connection::connect(engines->next(), peer));
   }
   if (comm->connection().is_established()) return comm;

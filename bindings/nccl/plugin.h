@@ -64,12 +64,11 @@ class Plugin {
     void* context;
     std::unique_ptr<Comm> comm;
   };
-  using EngineKey = std::pair<int, int>;  // A device, and the DSCP of its data.
+  using EngineKey = int;  // The DSCP.
 
   static void drain_at_exit();
   void* new_token();
   const Device& device_at(int index) const;
-  int device_toward(const Identity& peer, int preferred);
   std::shared_ptr<Engines> engines_for(void* context, int device);
 
   HomeProcess home_;

@@ -41,6 +41,8 @@ struct HostInterface {
 /// Links to containers are left out, unless they are named in full or nothing else is left. Throws
 /// Error(invalid_argument) if there is none.
 std::vector<HostInterface> nccl_interfaces();
+/// Their names, for EndpointOptions::interfaces. It adds those that NCCL_SOCKET_IFNAME allows and whose links are down.
+std::string nccl_interface_list();
 /// The running interfaces in a list of whole names or addresses with commas between them, in its order. Throws
 /// Error(invalid_argument) if there is none.
 std::vector<HostInterface> named_interfaces(std::string_view list);

@@ -38,7 +38,9 @@ bool has_path(const Scenario& scenario, const Route& route, const EventList& in_
 std::vector<Blackout> blackouts_between(const Scenario& scenario, const std::vector<Change>& changes, WorkerId source,
                                         WorkerId target) {
   if (changes.empty()) return {};
-  const Route route = scenario.route(source, target);
+  const bool has_rails = scenario.jobs[scenario.workers[source].job].has_rails;
+  const std::vector<Route> routes =
+      has_rails ? scenario.rails(source, target) : std::vector<Route>{scenario.route(source, target)};
   std::vector<Blackout> blackouts;
   EventList in_force;
   // Where one event ends as another begins, a packet may pass between the two. Ends come first, so that shows here.
@@ -47,7 +49,8 @@ std::vector<Blackout> blackouts_between(const Scenario& scenario, const std::vec
     if (!stops_every_packet(event)) continue;
     change.begins ? in_force.push_back(&event) : void(std::erase(in_force, &event));
     const bool is_dark = !blackouts.empty() && blackouts.back().until == kForever;
-    if (is_dark == change.begins || has_path(scenario, route, in_force) != is_dark) continue;
+    const auto is_open = [&](const Route& route) { return has_path(scenario, route, in_force); };
+    if (is_dark == change.begins || std::ranges::any_of(routes, is_open) != is_dark) continue;
     if (is_dark) {
       blackouts.back().until = change.at;
     } else {

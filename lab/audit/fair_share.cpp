@@ -45,7 +45,7 @@ Rate reduced_rate(const Scenario& scenario, LinkId link, const EventList& degrad
 
 /// The outages of links and switches that spread flows must route around during the burst.
 EventList detours(const Scenario& scenario, Duration from, Duration to) {
-  if (scenario.routing != Routing::ecmp) return {};
+  if (scenario.routing != Routing::ecmp && scenario.nic_count == scenario.workers.size()) return {};
   return events_that(scenario, [&](const Event& event) {
     return event.workers.empty() && is_outage(event) && event.at < to && from < end_of(event) + kDetourTime;
   });
@@ -72,7 +72,8 @@ Replay plan_replay(const Evidence& evidence, std::span<const Duration> equal_sha
   for (uint32_t row = 0; row < evidence.record.size(); ++row) {
     const Burst& burst = evidence.record[row];
     const Job& job = scenario.jobs[burst.job];
-    const EventList avoided = balancing == Balancing::spread ? detours(scenario, burst.start, burst.end) : EventList();
+    const EventList avoided =
+        balancing == Balancing::spread || job.has_rails ? detours(scenario, burst.start, burst.end) : EventList();
     const auto [first_flow, is_new] = first_flows.try_emplace({burst.job, avoided}, replay.flows.size());
     if (is_new) {
       for (const Flow& flow : job.flows) replay.flows.push_back(routing.of(flow, balancing, avoided));

@@ -13,13 +13,17 @@ constexpr double kHeavyLoss = 0.05;
 /// One stand-in flow for each two switches between which the job's barrier sends messages through the fabric.
 std::vector<Flow> barrier_flows(const Scenario& scenario, const Job& job, Bypass bypass) {
   const bool is_ecmp = scenario.routing == Routing::ecmp;
-  if (!is_ecmp && bypass == Bypass::present) return {};
+  if (!is_ecmp && bypass == Bypass::present && !job.has_rails) return {};
   std::vector<Flow> flows;
   std::set<std::pair<SwitchId, SwitchId>> joined;
   for (uint32_t rank = 0; rank < job.worker_count; ++rank) {
     for (const uint32_t other : barrier_neighbours(job, rank)) {
       const WorkerId from = job.first_worker + rank;
       const WorkerId to = job.first_worker + other;
+      if (job.has_rails) {
+        flows.push_back({rank, other, 1, scenario.route(from, to), scenario.rails(from, to)});
+        continue;
+      }
       // Fixed routes differ from one pair of workers to the next.
       if (is_ecmp && !joined.emplace(scenario.workers[from].attached_to, scenario.workers[to].attached_to).second) {
         continue;
@@ -87,7 +91,9 @@ std::vector<Outage> outages_of(const Scenario& scenario, IdealRouting& routing, 
   flows.insert(flows.end(), job.flows.begin(), job.flows.end());
   std::set<LinkId> routes;
   std::set<LinkId> paths;
-  for (const Flow& flow : job.flows) routes.insert(flow.route.begin(), flow.route.end());
+  for (const Flow& flow : job.flows) {
+    if (flow.rails.empty()) routes.insert(flow.route.begin(), flow.route.end());
+  }
   for (const Flow& flow : flows) {
     for (const LinkFraction& crossing : routing.possible(flow)) paths.insert(crossing.link);
   }

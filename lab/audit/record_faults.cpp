@@ -209,7 +209,7 @@ std::vector<Bottleneck> find_bottlenecks(const Scenario& scenario) {
       }
       const SwitchId first = scenario.links[flow.route.front()].to.id;
       const SwitchId last = scenario.links[flow.route.back()].from.id;
-      if (first == last) continue;
+      if (first == last || !flow.rails.empty()) continue;
       cross(out_of(first));
       cross(into(last));
     }

@@ -25,12 +25,20 @@ std::string dotted(uint32_t address) {
   return fmt::format("{}.{}.{}.{}", address >> 24, address >> 16 & 0xff, address >> 8 & 0xff, address & 0xff);
 }
 
+/// In a job with rails, each NIC has one address for all peers.
+uint32_t nic_address(LinkId uplink) { return 0x0a80'0001 + uplink / 2; }
+
 void refuse_what_cannot_be_played(const Scenario& scenario) {
   const auto refuse = [](const std::string& what) {
     throw Error(ErrorCode::invalid_argument, "the kernel fabric cannot play " + what + "; use the software fabric");
   };
   if (scenario.switches.size() + scenario.workers.size() > kMaxNodes) {
     refuse(fmt::format("more than {} workers and switches", kMaxNodes));
+  }
+  for (const Job& job : scenario.jobs) {
+    if (job.has_rails && is_tcp(job.policy))
+      throw Error(ErrorCode::invalid_argument,
+                  fmt::format("job {} has several NICs, which the kernel's TCP cannot use", job.name));
   }
   for (const Event& event : scenario.events) {
     const Impairment& fault = event.impairment;
@@ -57,7 +65,10 @@ KernelFabric::KernelFabric(const Scenario& scenario, double slow, bool polls_lin
       samples_(scenario.duration / link_sample_interval(scenario) * scenario.trunk_count() + 1),
       counters_(scenario.switches.size()) {
   refuse_what_cannot_be_played(scenario);
+  if (polls_links && scenario.nic_count > scenario.workers.size())
+    throw Error(ErrorCode::invalid_argument, "polled links cannot serve a worker with several NICs");
   for (WorkerId worker = 0; worker < scenario.workers.size(); ++worker) {
+    if (scenario.jobs[scenario.workers[worker].job].has_rails) continue;
     for (const WorkerId peer : peers_of(scenario, worker)) {
       addresses_.emplace(std::pair(worker, peer), kFirstAddress + addresses_.size());
     }
@@ -130,6 +141,16 @@ void KernelFabric::lay_cables() const {
 }
 
 void KernelFabric::add_routes(std::vector<std::string>& commands) const {
+  for (WorkerId id = 0; id < scenario_.workers.size(); ++id) {
+    const Worker& worker = scenario_.workers[id];
+    if (!scenario_.jobs[worker.job].has_rails) continue;
+    for (uint32_t nic = 0; nic < worker.nics; ++nic) {
+      const LinkId uplink = worker.uplink_of(nic);
+      commands[index_of({true, id})] +=
+          fmt::format("address add {}/32 dev link{}\n", dotted(nic_address(uplink)), uplink);
+    }
+    for (const WorkerId peer : peers_of(scenario_, id)) add_rails(id, peer, commands);
+  }
   for (const auto& [pair, address] : addresses_) {
     commands[index_of({true, pair.second})] += fmt::format("address add {}/32 dev lo\n", dotted(address));
   }
@@ -138,7 +159,8 @@ void KernelFabric::add_routes(std::vector<std::string>& commands) const {
   for (const auto& [pair, address] : addresses_) {
     Route route = scenario_.route(pair.first, pair.second);
     if (scenario_.routing == Routing::ecmp) {
-      add_multipath_routes(pair.first, pair.second, commands);
+      add_multipath_routes(scenario_.workers[pair.first].attached_to, scenario_.workers[pair.second].attached_to,
+                           address, commands);
       route = {route.front(), route.back()};
     }
     for (const LinkId link : route) {
@@ -154,12 +176,23 @@ void KernelFabric::add_routes(std::vector<std::string>& commands) const {
   }
 }
 
-void KernelFabric::add_multipath_routes(WorkerId from, WorkerId to, std::vector<std::string>& commands) const {
-  const SwitchId last = scenario_.workers[to].attached_to;
-  for (std::set<SwitchId> tier{scenario_.workers[from].attached_to}; !tier.contains(last);) {
+void KernelFabric::add_rails(WorkerId from, WorkerId to, std::vector<std::string>& commands) const {
+  for (const Route& rail : scenario_.rails(from, to)) {
+    const uint32_t address = nic_address(rail.back());
+    add_multipath_routes(scenario_.links[rail.front()].to.id, scenario_.links[rail.back()].from.id, address, commands);
+    for (const LinkId link : {rail.front(), rail.back()}) {
+      commands[index_of(scenario_.links[link].from)] +=
+          fmt::format("route replace {0}/32 via {1} dev link{2} onlink metric {2}\n", dotted(address), kGateway, link);
+    }
+  }
+}
+
+void KernelFabric::add_multipath_routes(SwitchId first, SwitchId last, uint32_t address,
+                                        std::vector<std::string>& commands) const {
+  for (std::set<SwitchId> tier{first}; !tier.contains(last);) {
     for (const SwitchId here : std::exchange(tier, {})) {
       std::string& text = commands[here];
-      text += fmt::format("route add {}/32", dotted(addresses_.at({from, to})));
+      text += fmt::format("route replace {}/32", dotted(address));
       for (const LinkId link : scenario_.next_hops(here, last)) {
         text += fmt::format(" nexthop via {} dev link{} onlink", kGateway, link);
         tier.insert(scenario_.links[link].to.id);
@@ -272,6 +305,9 @@ std::unique_ptr<WorkerLoop> KernelFabric::open(WorkerId worker, EndpointOptions 
   if (polled_) polled_->bind_worker(worker);
   spaces_[index_of({true, worker})].enter();
   options.listen = Address::ipv4(0, kPort);
+  const Worker& own = scenario_.workers[worker];
+  for (uint32_t nic = 0; scenario_.jobs[own.job].has_rails && nic < own.nics; ++nic)
+    options.interfaces += interface_of(own.uplink_of(nic)) + ',';
   const LabPolicy policy = scenario_.jobs[scenario_.workers[worker].job].policy;
   if (!is_tcp(policy)) return std::make_unique<UdpWorkerLoop>(options);
   const std::string_view name = to_string(policy);
@@ -280,8 +316,13 @@ std::unique_ptr<WorkerLoop> KernelFabric::open(WorkerId worker, EndpointOptions 
                                                     options.settings.dscp});
 }
 
-Address KernelFabric::address_of(WorkerId from, WorkerId to) const {
-  return Address::ipv4(addresses_.at({from, to}), kPort);
+Peer KernelFabric::address_of(WorkerId from, WorkerId to) const {
+  const Worker& peer = scenario_.workers[to];
+  if (!scenario_.jobs[peer.job].has_rails) return Address::ipv4(addresses_.at({from, to}), kPort);
+  std::string text;
+  for (uint32_t nic = 0; nic < peer.nics; ++nic)
+    text += fmt::format("{}{}:{}", nic > 0 ? "," : "", dotted(nic_address(peer.uplink_of(nic))), kPort);
+  return text;
 }
 
 }  // namespace taketurns::kernel

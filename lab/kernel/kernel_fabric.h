@@ -21,7 +21,7 @@ class KernelFabric : public Fabric {
   KernelFabric(const Scenario& scenario, double slow, bool polls_links);
 
   std::unique_ptr<WorkerLoop> open(WorkerId worker, EndpointOptions options) override;
-  Address address_of(WorkerId from, WorkerId to) const override;
+  Peer address_of(WorkerId from, WorkerId to) const override;
   /// The kernel does the switching. Each switch has a process that samples its queues, and may have one for delays.
   std::vector<SwitchId> switch_processes() const override;
   void run_switch(size_t process, Time origin) override;
@@ -35,8 +35,9 @@ class KernelFabric : public Fabric {
   void set_up_hashing(SwitchId id) const;
   void lay_cables() const;
   void add_routes(std::vector<std::string>& commands) const;
+  void add_rails(WorkerId from, WorkerId to, std::vector<std::string>& commands) const;
   /// On each switch of any shortest path, but the last.
-  void add_multipath_routes(WorkerId from, WorkerId to, std::vector<std::string>& commands) const;
+  void add_multipath_routes(SwitchId first, SwitchId last, uint32_t address, std::vector<std::string>& commands) const;
   /// Gives these links the queues that they should have at `time`.
   void shape(const std::vector<LinkId>& links, Duration time);
   [[noreturn]] void sample_queues(SwitchId id, Time origin);

@@ -14,6 +14,7 @@ namespace taketurns::kernel {
 bool polling_pays(const Scenario& scenario, double slow, double cores) {
   constexpr Rate kLeastRate = Rate::bits_per_second(4e9);
   constexpr double kLeastCores = 4;
+  if (scenario.nic_count > scenario.workers.size()) return false;  // The poller knows one NIC for each worker.
   return cores >= kLeastCores && std::ranges::min(scenario.links, {}, &Link::rate).rate / slow >= kLeastRate;
 }
 

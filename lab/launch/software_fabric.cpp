@@ -48,6 +48,8 @@ SoftwareFabric::SoftwareFabric(const Scenario& scenario, const Placement& placem
       switch_counters_(parts_.size()),
       link_samples_(scenario.trunk_count() * (scenario.duration / link_sample_interval(scenario))) {
   scenario.refuse_policies({LabPolicy::tcp_cubic, LabPolicy::tcp_reno, LabPolicy::tcp_bbr});
+  if (scenario.nic_count > scenario.workers.size())
+    throw Error(ErrorCode::invalid_argument, "a worker with several NICs needs `taketurns run --fabric kernel`");
   const HostIndex host = cluster != nullptr ? cluster->index : 0;
   if (const auto plan = is_crowded ? plan_cores(scenario, placement, host, allowed_cores()) : std::nullopt) {
     cores_.emplace(scenario, placement, host, *plan, slow);
@@ -74,7 +76,7 @@ std::unique_ptr<WorkerLoop> SoftwareFabric::open(WorkerId worker, EndpointOption
   return std::make_unique<UdpWorkerLoop>(options);
 }
 
-Address SoftwareFabric::address_of(WorkerId from, WorkerId to) const {
+Peer SoftwareFabric::address_of(WorkerId from, WorkerId to) const {
   const Part& edge = placement_.parts[placement_.owners[scenario_.workers[from].uplink]];
   return worker_address(to, sockets_[edge.number_on_host].edge.address().port);
 }

@@ -19,7 +19,7 @@ class SoftwareFabric : public Fabric {
                  double slow, bool is_crowded);
 
   std::unique_ptr<WorkerLoop> open(WorkerId worker, EndpointOptions options) override;
-  Address address_of(WorkerId from, WorkerId to) const override;
+  Peer address_of(WorkerId from, WorkerId to) const override;
   std::vector<SwitchId> switch_processes() const override;
   void run_switch(size_t process, Time origin) override;
   void between_bursts(WorkerId worker) override;

@@ -24,6 +24,7 @@ class Field {
   [[noreturn]] void refuse(std::string_view cause) const;
 
   bool is_number() const { return node_->is_number(); }
+  bool is_list() const { return node_->is_array(); }
   const std::string& text() const;
   /// Text that is fit to name a job or a switch.
   const std::string& name() const;

@@ -23,7 +23,31 @@ bool hits_link(const Scenario& scenario, const Event& event, LinkId link) {
          (!next.is_worker && std::ranges::binary_search(event.switches, next.id));
 }
 
+FlowLinks IdealRouting::over_rails(const Flow& flow, Balancing balancing, const EventList& avoided) {
+  std::vector<Route> rails = flow.rails;
+  std::erase_if(rails, [&](const Route& rail) { return !can_avoid({.route = rail}, avoided); });
+  if (rails.empty()) rails = flow.rails;
+  const auto rate = [&](LinkId link) { return scenario_.links[link].rate.bits_per_second(); };
+  std::map<LinkId, double> partners;  // The rate of all the NICs that each one has a rail to.
+  for (const Route& rail : rails) {
+    partners[rail.front()] += rate(rail.back());
+    partners[rail.back()] += rate(rail.front());
+  }
+  std::map<LinkId, double> carried;
+  double total = 0;
+  for (const Route& rail : rails) {
+    const double weight =
+        rate(rail.front()) * rate(rail.back()) / std::max(partners[rail.front()], partners[rail.back()]);
+    total += weight;
+    for (const auto [link, part] : of({.route = rail}, balancing, avoided)) carried[link] += part * weight;
+  }
+  FlowLinks links;
+  for (const auto& [link, weight] : carried) links.push_back({link, weight / total});
+  return links;
+}
+
 FlowLinks IdealRouting::of(const Flow& flow, Balancing balancing, const EventList& avoided) {
+  if (!flow.rails.empty()) return over_rails(flow, balancing, avoided);
   FlowLinks links{{flow.route.front()}};
   if (balancing == Balancing::fixed_route) {
     for (const LinkId link : std::span(flow.route).subspan(1)) links.push_back({link});
@@ -38,6 +62,8 @@ FlowLinks IdealRouting::of(const Flow& flow, Balancing balancing, const EventLis
 }
 
 bool IdealRouting::can_avoid(const Flow& flow, const EventList& events) {
+  if (!flow.rails.empty())
+    return std::ranges::any_of(flow.rails, [&](const Route& rail) { return can_avoid({.route = rail}, events); });
   const auto is_hit = [&](LinkId link) {
     return std::ranges::any_of(events, [&](const Event* event) { return hits_link(scenario_, *event, link); });
   };
@@ -71,7 +97,7 @@ FlowLinks IdealRouting::spread_over(const Flow& flow, const FlowLinks& trunks, c
     return std::ranges::any_of(avoided,
                                [&](const Event* event) { return hits_link(scenario_, *event, crossing.link); });
   };
-  if (is_hit({flow.route.front()})) return {};
+  if (is_hit({flow.route.front()}) || is_hit({flow.route.back()})) return {};
   paths_from_first_.resize(scenario_.switches.size());
   paths_to_last_.resize(scenario_.switches.size());
   const auto from = [&](const LinkFraction& crossing) { return scenario_.links[crossing.link].from.id; };

@@ -14,7 +14,7 @@ struct LinkFraction {
   double part = 1;  ///< The fraction of the flow's bytes that the link carries.
 };
 
-/// The links that carry a flow, in order of their distance from its sender.
+/// The links that carry a flow, in order of their distance from its sender unless it has rails.
 using FlowLinks = std::vector<LinkFraction>;
 
 enum class Balancing : uint8_t {
@@ -35,7 +35,8 @@ class IdealRouting {
  public:
   explicit IdealRouting(const Scenario& scenario) : scenario_(scenario) {}
 
-  /// A spread flow uses only the paths that none of `avoided` hits, if there are any.
+  /// A spread flow uses only the paths that none of `avoided` hits, if there are any. A flow with rails is
+  /// spread over those under either balancing, by the rates of their NICs.
   FlowLinks of(const Flow& flow, Balancing balancing, const EventList& avoided = {});
   /// Every link that the flow may cross.
   FlowLinks possible(const Flow& flow) { return of(flow, balancings(scenario_).back()); }
@@ -43,6 +44,7 @@ class IdealRouting {
   bool can_avoid(const Flow& flow, const EventList& events);
 
  private:
+  FlowLinks over_rails(const Flow& flow, Balancing balancing, const EventList& avoided);
   /// The flow's even spread between its first switch and its last.
   const FlowLinks& trunks_of(const Flow& flow);
   /// The even spread over the paths within `trunks` that none of `avoided` hits. Empty if there are none.

@@ -27,7 +27,7 @@ void refuse_keys(const Table& table, Action action, std::initializer_list<std::s
 }
 
 void read_processes(const Table& table, const Draft& draft, Quota& targets, Event& event) {
-  refuse_keys(table, event.action, {"link", "one_way"});
+  refuse_keys(table, event.action, {"link", "nic", "one_way"});
   const bool has_disk = event.action == Action::wipe || event.action == Action::rollback;
   if (has_disk) refuse_keys(table, event.action, {"switches"});
   for (const Field& field : table.items("jobs")) {
@@ -44,7 +44,7 @@ void read_processes(const Table& table, const Draft& draft, Quota& targets, Even
   sort_unique(event.switches);
 }
 
-LinkId find_link(const Field& field, const Draft& draft) {
+LinkId find_link(const Field& field, const std::optional<Field>& nic, const Draft& draft) {
   const std::vector<Field> ends = field.items();
   if (ends.size() != 2) field.refuse("it must list the link's two ends");
   const auto node = [&](const Field& end) {
@@ -55,8 +55,18 @@ LinkId find_link(const Field& field, const Draft& draft) {
   const Node to = node(ends[1]);
   const Scenario& scenario = draft.scenario;
   if (from.is_worker || to.is_worker) {
-    const LinkId id = from.is_worker ? scenario.workers[from.id].uplink : scenario.workers[to.id].downlink;
-    if (scenario.links[id].from == from && scenario.links[id].to == to) return id;
+    const Worker& worker = scenario.workers[from.is_worker ? from.id : to.id];
+    std::vector<LinkId> found;
+    for (uint32_t index = 0; index < worker.nics; ++index) {
+      const LinkId id = worker.uplink_of(index) + (from.is_worker ? 0 : 1);
+      const bool is_meant = !nic || nic->integer(0, worker.nics - 1) == index;
+      if (is_meant && scenario.links[id].from == from && scenario.links[id].to == to) found.push_back(id);
+    }
+    if (found.size() > 1)
+      field.refuse(fmt::format("{} has several NICs there, so say which, as with nic = 0", worker.name));
+    if (!found.empty()) return found.front();
+  } else if (nic) {
+    nic->refuse("only a worker's link has one");
   } else if (const auto trunk = draft.trunks.find({from.id, to.id}); trunk != draft.trunks.end()) {
     return trunk->second;
   }
@@ -65,7 +75,7 @@ LinkId find_link(const Field& field, const Draft& draft) {
 
 void read_links(const Table& table, const Draft& draft, Event& event) {
   refuse_keys(table, event.action, {"jobs", "workers", "switches"});
-  event.links.push_back(find_link(table.get("link"), draft));
+  event.links.push_back(find_link(table.get("link"), table.find("nic"), draft));
   const std::optional<Field> one_way = table.find("one_way");
   if (!one_way || !one_way->flag()) event.links.push_back(event.links.front() ^ 1);
 }
@@ -100,8 +110,8 @@ void read_events(std::span<const Field> events, Draft& draft) {
   Quota targets(scenario_limits::kEventTargets, "workers over all its events");
   for (const Field& field : events) {
     count.spend(1, field);
-    const Table table(field, {"at", "do", "for", "jobs", "workers", "switches", "link", "one_way", "rate", "loss",
-                              "corrupt", "duplicate", "reorder", "delay"});
+    const Table table(field, {"at", "do", "for", "jobs", "workers", "switches", "link", "nic", "one_way", "rate",
+                              "loss", "corrupt", "duplicate", "reorder", "delay"});
     Event event{.action = table.get("do").choice<Action>(kActionNames), .at = table.get("at").time()};
     if (const auto length = table.find("for")) event.until = event.at + length->positive_time();
     if (event.action == Action::cut || event.action == Action::degrade) {

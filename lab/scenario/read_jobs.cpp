@@ -15,8 +15,8 @@ namespace {
 struct JobEntry {
   Job job;
   std::optional<size_t> count;
-  std::vector<SwitchId> switches;  // By rank.
-  Rate nic;
+  std::vector<std::vector<SwitchId>> switches;  // By rank, and then by NIC.
+  std::vector<Rate> rates;                      // By NIC, or one for all.
   Field name;
   Field workers;
 };
@@ -56,9 +56,31 @@ ClockStep read_clock_step(const Field& field, const Job& job) {
   return step;
 }
 
+void read_nics(const Table& table, Draft& draft, JobEntry& entry) {
+  for (const Field& rate : table.items("nic")) entry.rates.push_back(rate.rate(draft.scenario.scale));
+  if (const auto nic = table.find("nic"); nic && (entry.rates.empty() || entry.rates.size() > kMaxNics))
+    nic->refuse(fmt::format("it needs from 1 to {} rates", kMaxNics));
+  if (entry.rates.empty()) entry.rates.push_back(draft.scenario.nic);
+  const std::optional<Field> stated = table.find("nics");
+  const size_t count = stated ? stated->integer(1, kMaxNics) : entry.rates.size();
+  for (const Field& worker : entry.workers.items()) {
+    std::vector<SwitchId>& switches = entry.switches.emplace_back();
+    for (const Field& name : worker.items()) {
+      const std::optional<SwitchId> known = draft.switches.find(name.name());
+      switches.push_back(known ? *known : draft.switch_named(name.name(), name));
+    }
+    if (switches.empty() || switches.size() > kMaxNics)
+      worker.refuse(fmt::format("a worker needs from 1 to {} NICs", kMaxNics));
+    if (!worker.is_list()) switches.resize(count, switches.front());
+    if (entry.rates.size() > 1 && entry.rates.size() < switches.size())
+      table.get("nic").refuse(fmt::format("it needs one rate, or one for each of a worker's {} NICs", switches.size()));
+    entry.job.has_rails |= switches.size() > 1;
+  }
+}
+
 JobEntry read_entry(const Field& field, Draft& draft) {
   const Table table(field, {"name", "count", "workers", "pattern", "compute", "burst", "jitter", "skew", "start",
-                            "stop", "nic", "policy", "declare", "clock_step", "lanes", "dscp", "own_class"});
+                            "stop", "nic", "nics", "policy", "declare", "clock_step", "lanes", "dscp", "own_class"});
   const Scenario& scenario = draft.scenario;
   JobEntry entry{.name = table.get("name"), .workers = table.get("workers")};
   Job& job = entry.job;
@@ -69,10 +91,7 @@ JobEntry read_entry(const Field& field, Draft& draft) {
   if (const auto count = table.find("count")) entry.count = count->integer(1, scenario_limits::kWorkers / 2);
   if (entry.workers.is_number())
     entry.workers.refuse(R"(it must list each worker's switch, such as ["left", "right"])");
-  for (const Field& worker : entry.workers.items()) {
-    const std::optional<SwitchId> known = draft.switches.find(worker.name());
-    entry.switches.push_back(known ? *known : draft.switch_named(worker.name(), worker));
-  }
+  read_nics(table, draft, entry);
   job.worker_count = entry.switches.size();
   job.pattern = table.get("pattern").choice<Pattern>(kPatternNames);
   if (job.worker_count < 2) entry.workers.refuse("a job needs at least two workers");
@@ -82,8 +101,6 @@ JobEntry read_entry(const Field& field, Draft& draft) {
   job.steps = read_steps(table, scenario.scale);
   if (const auto declare = table.find("declare")) read_declarations(*declare, scenario.scale, job.steps);
   for (const Field& step : table.items("clock_step")) job.clock_steps.push_back(read_clock_step(step, job));
-  const std::optional<Field> nic = table.find("nic");
-  entry.nic = nic ? nic->rate(scenario.scale) : scenario.nic;
   job.jitter = table.time_or("jitter", {});
   job.skew = table.time_or("skew", {});
   job.start = table.time_or("start", {});
@@ -100,13 +117,32 @@ JobEntry read_entry(const Field& field, Draft& draft) {
   return entry;
 }
 
+// One network must join all the workers.
 void check_reach(const JobEntry& entry, const Scenario& scenario) {
-  const SwitchId first = entry.switches.front();
+  std::vector<SwitchId> common = entry.switches.front();
   for (size_t rank = 1; rank < entry.switches.size(); ++rank) {
-    if (scenario.routes->connects(entry.switches[rank], first)) continue;
+    const std::vector<SwitchId>& own = entry.switches[rank];
+    const SwitchId first = common.front();
+    std::erase_if(common, [&](SwitchId to) {
+      return std::ranges::none_of(own, [&](SwitchId from) { return scenario.routes->connects(from, to); });
+    });
+    if (!common.empty()) continue;
     entry.workers.items()[rank].refuse(
         fmt::format(R"(worker {} of {} is unreachable: no links lead from switch "{}" to switch "{}")", rank,
-                    entry.job.name, scenario.switches[first], scenario.switches[entry.switches[rank]]));
+                    entry.job.name, scenario.switches[first], scenario.switches[own.front()]));
+  }
+}
+
+void add_rails(const JobEntry& entry, const Scenario& scenario, Quota& hops, Flow& flow) {
+  const WorkerId first = scenario.jobs.back().first_worker;
+  flow.rails = scenario.rails(first + flow.source, first + flow.target);
+  flow.route = flow.rails.front();
+  for (const Route& rail : flow.rails) {
+    hops.spend(rail.size(), entry.workers);
+    for (size_t hop = 1; scenario.routing == Routing::fixed && hop + 1 < rail.size(); ++hop) {
+      if (scenario.next_hops(scenario.links[rail[hop]].from.id, scenario.links[rail.back()].from.id).size() > 1)
+        entry.workers.refuse(R"(several NICs on a fabric with equal paths need routing = "ecmp")");
+    }
   }
 }
 
@@ -119,12 +155,21 @@ void add_job(const JobEntry& entry, const std::string& name, Quota& hops, Draft&
   job.first_worker = scenario.workers.size();
   for (uint32_t rank = 0; rank < job.worker_count; ++rank) {
     const WorkerId worker = job.first_worker + rank;
-    const LinkId uplink = draft.add_cable({true, worker}, {false, entry.switches[rank]}, entry.nic);
-    scenario.workers.push_back({fmt::format("{}/{}", name, rank), id, rank, entry.switches[rank], uplink, uplink + 1});
+    const std::vector<SwitchId>& switches = entry.switches[rank];
+    const LinkId uplink = scenario.links.size();
+    for (size_t nic = 0; nic < switches.size(); ++nic)
+      draft.add_cable({true, worker}, {false, switches[nic]}, entry.rates[nic % entry.rates.size()]);
+    scenario.nic_count += switches.size();
+    scenario.workers.push_back({fmt::format("{}/{}", name, rank), id, rank, switches.front(), uplink, uplink + 1,
+                                static_cast<uint32_t>(switches.size())});
     draft.workers.add(scenario.workers.back().name, worker);
   }
   for (uint32_t index = 0; index < count_flows(job.pattern, job.worker_count); ++index) {
     Flow& flow = job.flows.emplace_back(nth_flow(job.pattern, job.worker_count, index));
+    if (job.has_rails) {
+      add_rails(entry, scenario, hops, flow);
+      continue;
+    }
     flow.route = scenario.routes->for_flow(scenario.workers[job.first_worker + flow.source],
                                            scenario.workers[job.first_worker + flow.target]);
     hops.spend(flow.route.size(), entry.workers);

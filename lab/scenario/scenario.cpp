@@ -21,6 +21,17 @@ bool hits(const Event& event, Node node) {
 
 double either(double probability, double other) { return probability + other - probability * other; }
 
+Route route_by_hash(const Scenario& scenario, LinkId from, LinkId to, const Random& packet) {
+  const SwitchId last = scenario.links[to].to.id;
+  Route route{from};
+  for (SwitchId here = scenario.links[from].to.id; here != last; here = scenario.links[route.back()].to.id) {
+    const std::vector<LinkId> choices = scenario.next_hops(here, last);
+    route.push_back(choices[packet.branch("switch", here).below(choices.size())]);
+  }
+  route.push_back(to ^ 1);
+  return route;
+}
+
 }  // namespace
 
 size_t choose_name(std::string_view word, std::span<const std::string_view> names) {
@@ -58,10 +69,23 @@ Duration Scenario::shortest_delay() const {
 }
 
 std::string Scenario::link_name(LinkId link) const {
-  return fmt::format("{}>{}", name_of(links[link].from), name_of(links[link].to));
+  const auto name = [&](Node node) {
+    if (!node.is_worker || workers[node.id].nics == 1) return name_of(node);
+    return fmt::format("{}:{}", name_of(node), (link - workers[node.id].uplink) / 2);
+  };
+  return fmt::format("{}>{}", name(links[link].from), name(links[link].to));
 }
 
-Route Scenario::route(WorkerId from, WorkerId to) const { return routes->between(*this, workers[from], workers[to]); }
+Rate Scenario::nic_of(WorkerId worker) const {
+  Rate total;
+  for (uint32_t nic = 0; nic < workers[worker].nics; ++nic) total = total + links[workers[worker].uplink_of(nic)].rate;
+  return total;
+}
+
+Route Scenario::route(WorkerId from, WorkerId to) const {
+  return jobs[workers[from].job].has_rails ? rails(from, to).front()
+                                           : routes->between(*this, workers[from], workers[to]);
+}
 
 Route Scenario::route_or_bypass(WorkerId from, WorkerId to) const {
   return routes->or_bypass(*this, workers[from], workers[to]);
@@ -72,13 +96,29 @@ std::vector<LinkId> Scenario::next_hops(SwitchId here, SwitchId to) const { retu
 Route Scenario::hashed_route(WorkerId from, WorkerId to, uint16_t from_port, uint16_t to_port) const {
   const Random packet =
       Random(seed).branch("hosts", uint64_t{from} << 32 | to).branch("ports", uint32_t{from_port} << 16 | to_port);
-  Route route{workers[from].uplink};
-  for (SwitchId here = workers[from].attached_to; here != workers[to].attached_to; here = links[route.back()].to.id) {
-    const std::vector<LinkId> choices = next_hops(here, workers[to].attached_to);
-    route.push_back(choices[packet.branch("switch", here).below(choices.size())]);
+  return route_by_hash(*this, workers[from].uplink, workers[to].uplink, packet);
+}
+
+Route Scenario::route_between_nics(LinkId from, LinkId to, uint16_t from_port, uint16_t to_port) const {
+  const Random packet =
+      Random(seed).branch("NICs", uint64_t{from} << 32 | to).branch("ports", uint32_t{from_port} << 16 | to_port);
+  return route_by_hash(*this, from, to, packet);
+}
+
+bool Scenario::connects_nics(LinkId from, LinkId to) const {
+  return routes->connects(links[from].to.id, links[to].to.id);
+}
+
+std::vector<Route> Scenario::rails(WorkerId from, WorkerId to) const {
+  std::vector<Route> all;
+  for (uint32_t own = 0; own < workers[from].nics; ++own) {
+    for (uint32_t other = 0; other < workers[to].nics; ++other) {
+      const LinkId first = workers[from].uplink_of(own);
+      const LinkId last = workers[to].uplink_of(other);
+      if (connects_nics(first, last)) all.push_back(route_between_nics(first, last));
+    }
   }
-  route.push_back(workers[to].downlink);
-  return route;
+  return all;
 }
 
 Port Scenario::make_port(LinkId link) const {
@@ -94,7 +134,10 @@ Settings Scenario::settings(WorkerId worker) const {
   chosen.dscp = jobs[workers[worker].job].dscp;
   chosen.own_class = jobs[workers[worker].job].own_class;
   if (overrides.untuned && !is_tcp(policy)) return chosen;
-  chosen.nic_rate = nic_of(worker);
+  chosen.nic_rate = links[workers[worker].uplink].rate;
+  for (uint32_t nic = 1; nic < workers[worker].nics; ++nic) {
+    if (links[workers[worker].uplink_of(nic)].rate != chosen.nic_rate) chosen.nic_rate = {};  // The drivers must say.
+  }
   chosen.queue_budget = buffer;
   return chosen;
 }

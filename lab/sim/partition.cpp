@@ -32,7 +32,10 @@ std::vector<ShardId> place_links(const Scenario& scenario, const Partition& part
   std::vector<ShardId> places(scenario.links.size());
   for (WorkerId id = 0; id < scenario.workers.size(); ++id) {
     const Worker& worker = scenario.workers[id];
-    homes[worker.attached_to] = places[worker.uplink] = places[worker.downlink] = partition.workers[id];
+    for (uint32_t nic = 0; nic < worker.nics; ++nic) {
+      const LinkId uplink = worker.uplink_of(nic);
+      homes[scenario.links[uplink].to.id] = places[uplink] = places[uplink + 1] = partition.workers[id];
+    }
   }
   for (LinkId id = 0; id < scenario.trunk_count(); ++id) {
     const Link& link = scenario.links[id];

@@ -49,7 +49,7 @@ class Fabric {
   /// Called in the worker's own process, at each of its starts. `options` lacks only the address to listen on.
   virtual std::unique_ptr<WorkerLoop> open(WorkerId worker, EndpointOptions options) = 0;
   /// Where `from` must send to reach `to`.
-  virtual Address address_of(WorkerId from, WorkerId to) const = 0;
+  virtual Peer address_of(WorkerId from, WorkerId to) const = 0;
 
   /// The switch that each of the fabric's own processes on this host belongs to, or kNoSwitch. Events kill and pause
   /// them with it.

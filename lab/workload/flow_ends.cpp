@@ -58,7 +58,7 @@ bool FlowEnd::watch(const Stream& stream) {
   return true;
 }
 
-Outflow::Outflow(const FlowHost& host, FlowContent content, uint32_t peer, const Address& address)
+Outflow::Outflow(const FlowHost& host, FlowContent content, uint32_t peer, const Peer& address)
     : FlowEnd(host, std::move(content), peer,
               {LogKind::acknowledged, LogKind::sender_stalled, LogKind::sender_flowing, LogKind::sender_failed}) {
   SenderOptions options;

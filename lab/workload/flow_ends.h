@@ -55,7 +55,7 @@ class FlowEnd {
 
 class Outflow : public FlowEnd {
  public:
-  Outflow(const FlowHost& host, FlowContent content, uint32_t peer, const Address& address);
+  Outflow(const FlowHost& host, FlowContent content, uint32_t peer, const Peer& address);
 
   /// The first iteration whose burst is not queued.
   uint64_t next_iteration() const { return content_.iteration_at(queued_); }

@@ -35,7 +35,7 @@ struct WorkerSetup {
   Time origin{};
   /// Optional. How far that clock has jumped since. The worker keeps to scenario time all the same.
   std::function<Duration()> clock_jump;
-  std::function<Address(WorkerId)> address_of;
+  std::function<Peer(WorkerId)> address_of;
   Payloads payloads = Payloads::real;
   Checker* checker = nullptr;  ///< Optional. It must outlive the worker.
   SavedGeneration generation;

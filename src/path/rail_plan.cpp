@@ -46,7 +46,7 @@ class Planner {
         const auto [own, their] = own_.size() < theirs.size() ? std::pair(shifted, step) : std::pair(step, shifted);
         bool is_wanted = !is_sparse || std::min(own_rails[own], their_rails[their]) < kRailsPerNic;
         for (const Address& address : theirs[their]) {
-          if (add({address, own_[own]}, is_wanted ? Reach::direct : Reach::indirect) != Reach::direct) continue;
+          if (add({address, own_[own]}, is_wanted ? Reach::direct : Reach::standby) != Reach::direct) continue;
           is_wanted = false;
           ++own_rails[own];
           ++their_rails[their];

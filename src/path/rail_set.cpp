@@ -216,12 +216,12 @@ void RailSet::explore_rails(bool has_bulk) {
   plan_if_stale();
   const Time now = context_.clock.now();
   if (now < next_exploration_) return;
-  const bool wants_more = has_had_bulk_ || members_[control_].reach != Reach::direct;
+  const Reach present = members_[control_].reach;
   next_exploration_ = kNever;
   for (size_t index = 0; index < members_.size(); ++index) {
     const Member& member = members_[index];
-    if (member.reach != Reach::direct || member.state == State::working) continue;
-    if (member.state == State::untried && !wants_more) continue;
+    if (member.reach < std::max(present, Reach::standby) || member.state == State::working) continue;
+    if (member.state == State::untried && member.reach == present && !has_had_bulk_) continue;
     if (probe_due(member) <= now) probe(static_cast<RailIndex>(index));
     next_exploration_ = std::min(next_exploration_, probe_due(member));
   }

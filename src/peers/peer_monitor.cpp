@@ -115,6 +115,11 @@ void PeerMonitor::redial_witnesses() {
   }
 }
 
+// A line takes one NIC, and would swallow words if that died while the job went on.
+void PeerMonitor::open_line(const Witness::Card& peer, const Address& host, const std::optional<Key>& key) {
+  if (witness_ && !core_.has_several_nics(host)) witness_->open_line(peer, host, key);
+}
+
 void PeerMonitor::make_room() {
   if (!witness_) return;
   witness_->make_room([this] {

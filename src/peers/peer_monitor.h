@@ -39,6 +39,8 @@ class PeerMonitor {
   /// Without these calls, only the witnesses of peers that miss a probe are looked at.
   void on_witness_change();
   Witness::Sight sight_of(const PeerCard& peer) const;
+  /// As Witness::open_line(), if there is a witness and each end has one NIC.
+  void open_line(const Witness::Card& peer, const Address& host, const std::optional<Key>& key);
   /// As Core::introduce().
   void introduce(std::string_view peer) { core_.introduce(peer); }
   /// See Witness::make_room().

@@ -111,9 +111,8 @@ bool Subscription::leave_word(int member, const Word& word) {
   const Witness::Card& card = cards_[member].witness;
   if (!trusts_closed_ports_ || witness == nullptr || card.id == 0) return false;
   if (witness->leave_word(card, word)) return true;
-  // A line takes one NIC, and would swallow words if that died while the job went on.
-  if (const auto route = callbacks_.route_to(member); route && !monitor_.core_.has_several_nics(route->address))
-    witness->open_line(card, route->address, route->key);
+  if (const std::optional<PeerRoute> route = callbacks_.route_to(member))
+    monitor_.open_line(card, route->address, route->key);
   return false;
 }
 

@@ -39,6 +39,7 @@ struct NamedRail {
 enum class Reach : uint8_t {
   none,
   indirect,  ///< The NIC has a route to the address, but another has a more specific one.
+  standby,   ///< A plan says this of a direct rail that it needs only if the chosen ones do not work.
   direct,
 };
 

@@ -53,14 +53,14 @@ bool confuses_nics_on_a_subnet(const std::string& interface) {
 }
 
 /// One address of each family. A link-local one is tied to its NIC, and so stands in for an IPv4 address that is not.
-std::vector<Address> addresses_for_peers(const std::vector<Address>& all, bool is_ipv4_ambiguous) {
+std::vector<Address> addresses_for_peers(const std::vector<Address>& all, bool is_ipv4_ambiguous, bool prefers_ipv4) {
   std::vector<Address> chosen;
   const auto add_first = [&](auto is_of_kind) {
     if (const auto found = std::ranges::find_if(all, is_of_kind); found != all.end()) chosen.push_back(*found);
   };
   if (is_ipv4_ambiguous || std::ranges::all_of(all, is_link_local)) add_first(is_link_local);
-  add_first(std::mem_fn(&Address::is_ipv4));
-  add_first([](const Address& each) { return !each.is_ipv4() && !is_link_local(each); });
+  for (const bool is_ipv4 : {prefers_ipv4, !prefers_ipv4})
+    add_first([is_ipv4](const Address& each) { return each.is_ipv4() == is_ipv4 && !is_link_local(each); });
   return chosen;
 }
 
@@ -151,9 +151,9 @@ void HostNics::read() {
       status.rate = rate != kUnknownNicRate ? rate * slow_motion_ : Rate();
     }
     status.state = state;
+    interface.is_ipv4_ambiguous = shares_subnet && confuses_nics_on_a_subnet(status.name);
     if (state == NicState::up || status.addresses.empty())
-      status.addresses =
-          addresses_for_peers(interface.addresses, shares_subnet && confuses_nics_on_a_subnet(status.name));
+      status.addresses = addresses_for_peers(interface.addresses, interface.is_ipv4_ambiguous, listen_.is_ipv4());
   }
   is_stale_ = false;
 }
@@ -180,7 +180,7 @@ HostNics::Way HostNics::find_way(const Rail& rail) {
     }
     return {is_link_local(rail) && rail.zone == 0 ? Reach::none : Reach::indirect};
   }
-  const auto& [index, addresses] = interfaces_[rail.nic];
+  const auto& [index, addresses, is_ipv4_ambiguous] = interfaces_[rail.nic];
   const auto likeness = [&](const Address& own) {
     return own.is_ipv4() == rail.is_ipv4() && is_link_local(own) == is_link_local(rail) ? common_prefix(own, rail) : -1;
   };
@@ -200,6 +200,18 @@ NicIndex HostNics::nic_at(const Address& local) const {
     if (std::ranges::any_of(interfaces_[nic].addresses, is_it)) return static_cast<NicIndex>(nic);
   }
   return kAnyNic;
+}
+
+std::vector<std::string> HostNics::warnings() const {
+  const auto is_confused = [](const Interface& each) {
+    return each.is_ipv4_ambiguous && std::ranges::none_of(each.addresses, is_link_local);
+  };
+  if (std::ranges::count_if(interfaces_, is_confused) < 2) return {};
+  return {
+      "this host's NICs share an IPv4 subnet and have no IPv6, so Linux may take in all packets by one of them, and "
+      "lose "
+      "them with it. To part them: sysctl -w net.ipv4.conf.all.arp_ignore=1 net.ipv4.conf.all.arp_announce=2 "
+      "net.ipv4.conf.all.rp_filter=2"};
 }
 
 Rate HostNics::rate_of(NicIndex nic) const {

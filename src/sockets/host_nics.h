@@ -35,6 +35,8 @@ class HostNics {
   Way& way_of(const Rail& rail);
   /// The NIC that has this address, or kAnyNic.
   NicIndex nic_at(const Address& local) const;
+  /// As Statistics::warnings.
+  std::vector<std::string> warnings() const;
   /// It is kUnknownNicRate unless all the NICs state theirs, since a flow's rate is their sum.
   Rate rate_of(NicIndex nic) const;
 
@@ -42,6 +44,7 @@ class HostNics {
   struct Interface {
     InterfaceIndex index = 0;
     std::vector<Address> addresses;
+    bool is_ipv4_ambiguous = false;
   };
 
   void read();

@@ -69,7 +69,7 @@ Reach reach_of(const ifaddrs& entry, const Address& address) {
 }
 
 /// Each running interface, with its best address of a family that NCCL_SOCKET_FAMILY allows.
-std::vector<Candidate> running_interfaces(std::string_view only_family) {
+std::vector<Candidate> running_interfaces(std::string_view only_family, bool or_down = false) {
   ifaddrs* first = nullptr;
   checked(getifaddrs(&first), "getifaddrs");
   const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first, freeifaddrs);
@@ -81,7 +81,7 @@ std::vector<Candidate> running_interfaces(std::string_view only_family) {
     const int family = entry->ifa_addr != nullptr ? entry->ifa_addr->sa_family : AF_UNSPEC;
     const bool is_allowed =
         (family == AF_INET && only_family != "AF_INET6") || (family == AF_INET6 && only_family != "AF_INET");
-    if (!is_allowed || (entry->ifa_flags & IFF_RUNNING) == 0) continue;
+    if (!is_allowed || ((entry->ifa_flags & IFF_RUNNING) == 0 && !or_down)) continue;
     const Address address = to_address(entry->ifa_addr);
     const Candidate found{{entry->ifa_name, address}, reach_of(*entry, address)};
     if (const auto known = std::ranges::find(running, found.name, &Candidate::name); known == running.end()) {
@@ -136,6 +136,18 @@ std::vector<HostInterface> nccl_interfaces() {
               running.empty() ? under + "no network interface is up and has an address"
                               : fmt::format("{}NCCL_SOCKET_IFNAME={} matches none of this host's interfaces: {}", under,
                                             stated, names_of(running)));
+}
+
+std::string nccl_interface_list() {
+  std::vector<HostInterface> all = nccl_interfaces();
+  if (const std::string_view stated = variable("NCCL_SOCKET_IFNAME"); stated.size() > 1)
+    std::ranges::move(choose(running_interfaces(variable("NCCL_SOCKET_FAMILY"), true), NameList(stated)),
+                      std::back_inserter(all));
+  std::vector<std::string_view> names;
+  for (const HostInterface& each : all) {
+    if (names.size() < kMaxNics && std::ranges::count(names, each.name) == 0) names.push_back(each.name);
+  }
+  return fmt::to_string(fmt::join(names, ","));
 }
 
 std::vector<HostInterface> named_interfaces(std::string_view list) {

@@ -229,11 +229,13 @@ std::vector<Address> SocketNetwork::own_addresses() const {
 
 std::vector<std::string> SocketNetwork::warnings() const {
   constexpr Bytes kAmpleBuffer{4'000'000};
-  if (receive_capacity() >= kAmpleBuffer) return {};
-  return {
+  std::vector<std::string> all = nics_ ? nics_->warnings() : std::vector<std::string>();
+  if (receive_capacity() >= kAmpleBuffer) return all;
+  all.push_back(
       fmt::format("this host grants a socket {} to receive in, and no more than that can arrive in each round trip. "
                   "To lift that: sysctl -w net.core.rmem_max={size} net.core.wmem_max={size}",
-                  to_string(receive_capacity()), fmt::arg("size", UdpSocket::Options().buffer.count()))};
+                  to_string(receive_capacity()), fmt::arg("size", UdpSocket::Options().buffer.count())));
+  return all;
 }
 
 Bytes SocketNetwork::mtu_toward(const Rail& peer) {

@@ -5,7 +5,9 @@
 
 #include <cstdlib>
 
+#include "base/host_and_port.h"
 #include "base/variables.h"
+#include "sockets/host_nics.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace taketurns;
@@ -24,7 +26,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     });
     read_job_settings();
     if (launched_local_processes().value_or(1) < 1) std::abort();
-    if (entry.starts_with("NCCL_")) nccl_interfaces();
+    if (entry.starts_with("NCCL_")) nccl_interface_list();
+    if (chosen_interfaces("", Address()).size() > kMaxNics || HostAndPort(text).others.size() >= kMaxNics) std::abort();
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): this is the right way to fail.
   }
   environ = saved;

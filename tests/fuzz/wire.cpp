@@ -69,7 +69,10 @@ void play(FuzzedDataProvider& input) {
   Machine& a = bed.add_machine();
   Machine& b = bed.add_machine();
   a.policy = static_cast<Policy>(input.ConsumeIntegral<uint8_t>() % 3);
-  a.restart();
+  for (Machine* machine : {&a, &b}) {
+    bed.add_nics(*machine, input.ConsumeIntegral<uint8_t>() % 4);
+    machine->restart();
+  }
   const bool durable = input.ConsumeBool();
   const StreamOptions options{.durable = durable, .seekable = durable && input.ConsumeBool()};
   const Sink& sink = b.open_sink(options);

@@ -15,7 +15,6 @@ from typing import Any, NamedTuple
 from . import extension
 
 LOOPBACK = "127.0.0.1"
-_MAX_NICS = 16
 
 
 class Kind(enum.IntEnum):
@@ -74,7 +73,7 @@ def _offer_among(is_ipv4: dict[str, bool], toward_store: Offer) -> Offer:
         for host in sorted(known[name], key=lambda host: ((kind_of(host) == Kind.IPV4) != wanted, kind_of(host)))
     ]
     first = toward_store if toward_store.hosts[0] in hosts else Offer(hosts, named=True)
-    return first._replace(interfaces=",".join(sorted(is_ipv4, key=lambda name: first.hosts[0] not in known[name])[:_MAX_NICS]))
+    return first._replace(interfaces=extension.load().nccl_interface_list())
 
 
 def offer_interface(interfaces: str, variable: str) -> Offer:

@@ -33,6 +33,18 @@ TEST_P(FaultSearch, BreaksNoPromiseAndReachesTheRareCases) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FaultSearch, testing::Range<uint64_t>(0, 2000, FaultSearch::kSeedsEach));
 
+TEST(FaultSearchWithNics, BreaksNoPromise) {
+  Counts counts;
+  for (uint64_t seed = 0; seed < FaultSearch::kSeedsEach; ++seed) {
+    const TrialResult result = run_trial(seed, false, true);
+    EXPECT_EQ(result.violation, "") << "replay it with: fault_search --nics --trace --seed " << seed;
+    for (const auto& [situation, times] : result.counts) counts[situation] += times;
+  }
+  for (const char* situation :
+       {"several rails in use", "NIC goes down", "NIC drops what it receives", "sender resumed"})
+    EXPECT_GT(counts[situation], 0) << situation;
+}
+
 TEST(FaultSearchSeed, ReplaysExactly) {
   const auto trace = [] {
     testing::internal::CaptureStdout();

@@ -42,6 +42,14 @@ INSTANTIATE_TEST_SUITE_P(, ShippedScenario,
                                          Case{"rack-scale", 1.04}),
                          testing::PrintToStringParamName());
 
+TEST(NicFailures, StallNoJobAndBreakNoPromise) {
+  const JudgedRun played(shipped_scenario("nic-failures", {.scale = 4000}));
+  SCOPED_TRACE(played.summary());
+  for (const size_t promise : {0, 1, 2})
+    EXPECT_EQ(played.verdicts.promises.at(promise).outcome, Verdict::Outcome::kept);
+  for (const BurstFigures& burst : played.figures.bursts) EXPECT_LT(burst.took, std::chrono::milliseconds(500));
+}
+
 TEST(Overload, LateStartersWaitTheirTurn) {
   for (const uint64_t seed : seeds(12)) {
     const JudgedRun played(shipped_scenario("overload", {.seed = seed, .random_starts = true}));

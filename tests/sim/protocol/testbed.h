@@ -96,6 +96,13 @@ class Testbed {
     return machines_.emplace_back(fabric_, *crypto_, timer_lateness, lanes);
   }
 
+  /// Gives the machine's next process this many NICs.
+  void add_nics(Machine& machine, int count) {
+    for (int nic = 0; nic < count; ++nic) {
+      if (machine.host.add_nic({}) == routes_.size()) routes_.push_back({add_port()});
+    }
+  }
+
   Time now() const { return queue_.now(); }
   void run_for(Duration time) {
     serve();

@@ -50,8 +50,8 @@ class Host:
     def counter(self, name):
         return json.loads(self.run(f"nstat --json -asz {name}"))["kernel"][name]
 
-    def recv(self, listen="0.0.0.0:9000"):
-        return self.start(PROGRAM, "recv", "--listen", listen, *TRANSFER, "--state", "r", "--out", "copy")
+    def recv(self, listen="0.0.0.0:9000", *options):
+        return self.start(PROGRAM, "recv", "--listen", listen, *TRANSFER, "--state", "r", "--out", "copy", *options)
 
     def send(self, to, *options):
         return self.start(PROGRAM, "send", "--to", to, *TRANSFER, "--state", "s", *options, "data")

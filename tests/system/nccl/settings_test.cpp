@@ -114,7 +114,7 @@ void set_up_nics(const std::array<std::string, 2>& addresses, int reverse_path_f
   shell(setup + "echo 1 >/proc/sys/net/ipv4/conf/all/arp_ignore;" + wait_for_link("nic0") + wait_for_link("nic1"));
 }
 
-TEST_F(Settings, EachOfTwoNicsOnOneSubnetCarriesItsOwnDevicesBytes) {
+TEST_F(Settings, BothOfTwoNicsOnOneSubnetCarryEachDevicesBytes) {
   set("NCCL_SOCKET_IFNAME", "nic");
   const bool permitted = run_on_two_hosts([](int host, const Bootstrap& other) {
     set_up_nics({fmt::format("192.0.2.{}0", host), fmt::format("192.0.2.{}1", host)}, 0);
@@ -124,11 +124,30 @@ TEST_F(Settings, EachOfTwoNicsOnOneSubnetCarriesItsOwnDevicesBytes) {
     for (int device = 0; device < 2; ++device) {
       Channels channels;
       connect_both_ways(net, other, channels, {}, device);
-      const long before = bytes_sent_by(devices[device].name);
-      carry(channels, mixed_slices());
-      if (bytes_sent_by(devices[device].name) - before < 2 << 20)
-        throw std::logic_error("a device sent by another NIC");
+      const long first = bytes_sent_by("nic0");
+      const long second = bytes_sent_by("nic1");
+      for (int round = 0; round < 4; ++round) carry(channels, mixed_slices());
+      if (std::min(bytes_sent_by("nic0") - first, bytes_sent_by("nic1") - second) < 2 << 20)
+        throw std::logic_error("a NIC was left out");
     }
+  });
+  if (!permitted) GTEST_SKIP() << "no network namespaces";
+}
+
+TEST_F(Settings, ConnectionsOutliveTheFirstNicAndNewOnesOpenWithoutIt) {
+  set("NCCL_SOCKET_IFNAME", "nic");
+  set("TAKETURNS_SILENCE", "3s");
+  const bool permitted = run_on_two_hosts([](int host, const Bootstrap& other) {
+    set_up_nics({fmt::format("192.0.2.{}", host), fmt::format("198.51.100.{}", host)}, 1);
+    const Net net(NCCL_PLUGIN);
+    Channels channels;
+    connect_both_ways(net, other, channels, {}, 0);
+    carry(channels, mixed_slices());
+    if (host == 1) shell(fmt::format("tc qdisc add dev {} root pfifo limit 0", net.devices().at(0).name));
+    carry(channels, mixed_slices());
+    Channels later;
+    connect_both_ways(net, other, later, {}, 0);
+    carry(later, mixed_slices());
   });
   if (!permitted) GTEST_SKIP() << "no network namespaces";
 }

@@ -35,6 +35,7 @@ void bind_environment(py::module_& module) {
   module.def("find_user_key",
              [](const std::string& file) { return or_value_error([&] { return find_user_key(file); }); });
   module.def("launched_local_processes", [] { return or_value_error(launched_local_processes); });
+  module.def("nccl_interface_list", [] { return or_value_error(nccl_interface_list); });
   module.def("nccl_interfaces", [] {
     py::dict is_ipv4;  // By name, in NCCL's order.
     for (const auto& [name, address] : or_value_error(nccl_interfaces)) is_ipv4[py::str(name)] = address.is_ipv4();

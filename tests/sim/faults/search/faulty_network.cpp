@@ -32,7 +32,34 @@ FaultyNetwork::FaultyNetwork(sim::EventQueue& queue, Random random, Findings& fi
 
 Address FaultyNetwork::add_node() {
   machine_of_node_.push_back(0);
-  return sim::address_of(fabric_.add_host(*this), kNodePort);
+  addresses_.push_back({fabric_.add_host(*this)});
+  return sim::address_of(addresses_.back()[0], kNodePort);
+}
+
+void FaultyNetwork::add_addresses(size_t node, size_t count) {
+  for (std::vector<sim::HostId>& own = addresses_[node]; own.size() < count;) {
+    own.push_back(fabric_.add_host(*this));
+    nics_[own.back()] = {own[0], static_cast<NicIndex>(own.size() - 1)};
+  }
+}
+
+void FaultyNetwork::add_nics(size_t node, sim::Host& machine, bool on_rails) {
+  for (const sim::HostId address : addresses_[node]) {
+    const NicIndex index = nic_at(address).index;
+    const auto has_route = [=, this](sim::HostId to) { return !on_rails || nic_at(to).index == index; };
+    const sim::HostId id = machine.add_nic({.has_route = has_route, .listed_as = sim::address_of(address, kNodePort)});
+    nics_[id] = {machine.id(), index};
+    nics_of_machines_[{machine.id(), index}] = id;
+  }
+}
+
+std::vector<std::string> FaultyNetwork::address_lists() const {
+  std::vector<std::string> lists;
+  for (const std::vector<sim::HostId>& own : addresses_) {
+    std::string& list = lists.emplace_back();
+    for (const sim::HostId id : own) list += (list.empty() ? "" : ",") + to_string(sim::address_of(id, kNodePort));
+  }
+  return lists;
 }
 
 void FaultyNetwork::route_address(size_t node, sim::HostId machine, uint16_t port, bool masquerade,
@@ -49,11 +76,13 @@ void FaultyNetwork::repair_all(bool keeps_one_path_faulty) {
 }
 
 void FaultyNetwork::take(const sim::Datagram& datagram) {
-  const Machine& machine = machines_.at(datagram.from);
+  const Machine& machine = machines_.at(nic_at(datagram.from).first);
   Packet packet{machine.node, datagram, {datagram.bytes.begin(), datagram.bytes.end()}};
   if (machine.masquerades) {
-    packet.envelope.from = machine.node;
+    packet.envelope.from = addresses_[machine.node][nic_at(datagram.from).index];
     packet.envelope.from_port = kNodePort;
+  } else if (nics_of(machine.node) > 1 && packet.bytes[0] == std::byte{kind::kReply}) {
+    packet.envelope.from = addresses_[machine.node][nic_at(datagram.from).index];
   }
   if (!kind::is_data(static_cast<uint8_t>(packet.bytes[0])) || random_.chance(0.1)) {
     (recording_.size() < kRecordedPackets ? recording_.emplace_back() : recording_[random_.below(kRecordedPackets)]) =
@@ -79,7 +108,7 @@ PathFault FaultyNetwork::fault_on_path_of(const sim::Datagram& datagram) const {
   const auto first_byte = static_cast<uint8_t>(datagram.bytes[0]);
   const bool is_from_initiator =
       first_byte == kind::kHello || first_byte == kind::kRequest || kind::is_data(first_byte);
-  const auto initiator = machines_.find(is_from_initiator ? datagram.from : datagram.to);
+  const auto initiator = machines_.find(nic_at(is_from_initiator ? datagram.from : datagram.to).first);
   const bool has_other_paths = initiator != machines_.end() && initiator->second.has_many_ports;
   if (is_repaired_ && !has_other_paths) return {};
   const uint64_t hosts = uint64_t{datagram.from} << 48U | uint64_t{datagram.to} << 32U;
@@ -97,17 +126,23 @@ void FaultyNetwork::replay() {
 void FaultyNetwork::deliver(Packet packet) {
   sim::Datagram& datagram = packet.envelope;
   datagram.bytes = packet.bytes;
+  const NicIndex nic = nic_at(datagram.to).index;
+  datagram.to = nic_at(datagram.to).first;
   if (datagram.to < machine_of_node_.size()) {
     datagram.to = machine_of_node_[datagram.to];
     if (datagram.to == 0) return;  // The node has yet to start.
     datagram.to_port = machines_.at(datagram.to).port;
   }
-  const bool is_cut = cuts_[{packet.from_node, machines_.at(datagram.to).node}] > 0;
+  const size_t to_node = machines_.at(datagram.to).node;
+  const bool is_cut = cuts_[{packet.from_node, to_node}] > 0 || nic_cuts_[{to_node, nic, false}] > 0 ||
+                      nic_cuts_[{packet.from_node, nic_at(datagram.from).index, true}] > 0 ||
+                      (nic > 0 && !nics_of_machines_.contains({datagram.to, nic}));
   findings_.trace("      {} > {}: kind {:#x}, {} bytes{}", datagram.from, datagram.to,
                   packet.bytes.empty() ? 0 : static_cast<int>(packet.bytes[0]), packet.bytes.size(),
                   is_cut ? ", cut" : "");
   if (is_cut) return;
   arrivals_[{packet.from_node, datagram.to}] = queue_.now() + buffer_ + delay_;
+  if (nic > 0) datagram.to = nics_of_machines_.at({datagram.to, nic});
   delivering_ = true;
   fabric_.send(datagram);
   delivering_ = false;

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "faults/search/findings.h"
-#include "sim/fabric.h"
+#include "sim/host.h"
 
 namespace taketurns::faults {
 
@@ -37,6 +37,15 @@ class FaultyNetwork : private sim::Receiver {
   sim::Fabric& fabric() { return fabric_; }
   /// Returns the address to connect to. Nodes are numbered from 0, and all are added before any machine.
   Address add_node();
+  /// Gives the node this many addresses in all, which move together. Call it after the last add_node().
+  void add_addresses(size_t node, size_t count);
+  /// Gives one of the node's machines a NIC for each address. On rails, only NICs of one index connect.
+  void add_nics(size_t node, sim::Host& machine, bool on_rails);
+  /// A node's addresses, as the text of a Peer.
+  std::vector<std::string> address_lists() const;
+  size_t nics_of(size_t node) const { return addresses_[node].size(); }
+  /// Adds `change` to the number of faults that make one of a node's NICs drop what it sends, or what it receives.
+  void cut_nic(size_t node, NicIndex nic, bool outbound, int change) { nic_cuts_[{node, nic, outbound}] += change; }
   /// Routes the node's address to the machine's process. With `masquerade`, that process also sends from the node's
   /// address.
   void route_address(size_t node, sim::HostId machine, uint16_t port, bool masquerade, bool has_many_ports);
@@ -62,6 +71,12 @@ class FaultyNetwork : private sim::Receiver {
     bool has_many_ports = false;
   };
 
+  struct Nic {
+    sim::HostId first = 0;  // The first NIC of its machine, or the first address of its node.
+    NicIndex index = 0;
+  };
+
+  Nic nic_at(sim::HostId id) const { return nics_.contains(id) ? nics_.at(id) : Nic{id}; }
   void receive(const sim::Datagram& /*datagram*/) override {}
   void take(const sim::Datagram& datagram);
   void replay();
@@ -82,6 +97,10 @@ class FaultyNetwork : private sim::Receiver {
   bool is_repaired_ = false;
   std::vector<sim::HostId> machine_of_node_;
   std::map<sim::HostId, Machine> machines_;
+  std::vector<std::vector<sim::HostId>> addresses_;  // By node.
+  std::map<sim::HostId, Nic> nics_;
+  std::map<std::pair<sim::HostId, NicIndex>, sim::HostId> nics_of_machines_;
+  std::map<std::tuple<size_t, NicIndex, bool>, int> nic_cuts_;
   std::map<std::pair<size_t, size_t>, int> cuts_;
   std::map<std::pair<size_t, sim::HostId>, Time> arrivals_;
   std::vector<Packet> recording_;

@@ -31,6 +31,7 @@ Node::Node(World& world, size_t index, Random random)
                 .paths = std::array{1, 32, 32, 64}[random_.below(4)]} {
   for (uint64_t machine = 0; machine < 2; ++machine) {
     machines_.emplace_back(world, *crypto_, random.branch("machine", machine));
+    if (world.wire.nics_of(index) > 1) world.wire.add_nics(index, machines_.back().host, world.has_rails);
   }
 }
 
@@ -58,6 +59,7 @@ void Node::start() {
 }
 
 std::shared_ptr<Node::Applications> Node::start_applications(Machine& machine, Transport& transport) {
+  for (const std::string& list : world_.wire.address_lists()) dynamic_cast<Core&>(transport).introduce(list);
   auto applications = std::make_shared<Applications>();
   for_each_end([&](CheckedStream& stream, Role role, const EndCase&) {
     applications->push_back(start_application({.transport = transport,
@@ -169,6 +171,10 @@ sim::Host& Node::move_to_other_machine() {
   return predecessor.host;
 }
 
+void Node::set_nic_state(NicIndex nic, NicState state) {
+  for (Machine& machine : machines_) machine.host.set_nic_state(nic, state);
+}
+
 void Node::change_a_source() {
   for_each_end([&](CheckedStream& stream, Role role, const EndCase&) {
     std::deque<Source>& sources = stream.facts.sources;
@@ -205,6 +211,7 @@ void Node::check_invariants() {
     if (broken) world_.findings.require(false, fmt::format("node {}", index_), *broken);
     for (const FlowStatistics& flow : machine.core->statistics().flows) {
       if (flow.paths > 1 && flow.silent_paths > 0) world_.findings.reach("silent path set aside");
+      if (flow.rails > 1) world_.findings.reach("several rails in use");
       if (flow.paths > 1 && flow.slow_paths > 0) world_.findings.reach("slow path set aside");
     }
   }

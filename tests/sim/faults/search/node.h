@@ -19,6 +19,7 @@ struct World {
   std::vector<Address> addresses;
   Address unused_address;  ///< That of a node that never starts.
   std::deque<CheckedStream> streams;
+  bool has_rails = false;
   bool faults_are_on = true;
   std::function<void(size_t node)> on_milestone;
 };
@@ -52,6 +53,7 @@ class Node {
   sim::Host& move_to_other_machine();
   void route_address_to_predecessor() { lead_to(machines_[1 - present_]); }
   void route_address_back() { lead_to(present()); }
+  void set_nic_state(NicIndex nic, NicState state);
   void change_a_source();
   void reopen_a_stream();
   void abort_a_stream();

@@ -11,6 +11,6 @@ struct TrialResult {
 };
 
 /// The same seed gives the same run. `traced` prints all that happens.
-TrialResult run_trial(uint64_t seed, bool traced = false);
+TrialResult run_trial(uint64_t seed, bool traced = false, bool with_nics = false);
 
 }  // namespace taketurns::faults
