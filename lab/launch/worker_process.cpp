@@ -5,7 +5,6 @@
 #include "os/short_slice.h"
 #include "os/transport_clock.h"
 #include "workload/absence_log.h"
-#include "workload/checker.h"
 #include "workload/worker.h"
 
 namespace taketurns {
@@ -19,15 +18,12 @@ Key job_key(uint64_t run, JobId job) {
   return key;
 }
 
-/// A worker with one lane is taken to have one core.
-std::unique_ptr<Checker> make_checker(const Scenario& scenario, const WorkerLaunch& launch) {
-  constexpr Rate kRateOfOneThread = Rate::bits_per_second(40e9);
-  const double threads = scenario.nic_of(launch.id) / launch.slow / kRateOfOneThread;
-  if (scenario.jobs[scenario.workers[launch.id].job].lanes == 1 || threads < 0.2) return nullptr;
-  return std::make_unique<Checker>(static_cast<int>(std::ceil(threads)));
-}
-
 }  // namespace
+
+// At 10 Gbit/s, checking each message as it arrives takes a third of the thread that serves the transport.
+bool checks_after_burst(const Scenario& scenario, WorkerId worker, double slow) {
+  return scenario.nic_of(worker) / slow >= Rate::bits_per_second(4e9);
+}
 
 void run_worker(const Scenario& scenario, Fabric& fabric, const WorkerLaunch& launch, WorkerStatus& status) {
   if (const sched_param none{}; launch.low_priority) ::sched_setscheduler(0, SCHED_IDLE, &none);
@@ -58,12 +54,11 @@ void run_worker(const Scenario& scenario, Fabric& fabric, const WorkerLaunch& la
     last_progress = now;
     status.iteration = iteration;
   };
-  const std::unique_ptr<Checker> checker = make_checker(scenario, launch);
   const SyntheticWorker worker(scenario, transport, log,
                                {.id = launch.id,
                                 .origin = origin,
                                 .address_of = [&](WorkerId peer) { return fabric.address_of(launch.id, peer); },
-                                .checker = checker.get(),
+                                .checks_after_burst = checks_after_burst(scenario, launch.id, launch.slow),
                                 .generation = SavedGeneration::in_folder(launch.state_folder),
                                 .durable = launch.durable && !is_tcp(scenario.jobs[job].policy),
                                 .lost_disk = lost_disk,

@@ -107,17 +107,13 @@ Inflow::Inflow(const FlowHost& host, FlowContent content, uint32_t peer)
   post_buffers();
 }
 
-Inflow::~Inflow() {
-  for (const MessageCheck& check : checks_) {
-    if (!check.is_done) host_.checker->finish(check);
-  }
-}
-
 /// Posts buffers for a whole burst and the start of the next, so that no sender waits for one.
 void Inflow::post_buffers() {
   const uint64_t size = std::min(content_.largest_burst(), FlowContent::kMaxMessage);
-  const uint64_t count =
-      std::min(content_.largest_burst() / size + 3, content_.is_hollow() ? kMaxHollowBuffers : kMaxRealBuffers);
+  const uint64_t for_a_burst = content_.largest_burst() / size + 3;
+  const uint64_t count = host_.checks_after_burst
+                             ? for_a_burst + kMaxRealBuffers
+                             : std::min(for_a_burst, content_.is_hollow() ? kMaxHollowBuffers : kMaxRealBuffers);
   if (!content_.is_hollow()) memory_.resize(count * size);
   for (uint64_t index = 0; index < count && stream_->state() != StreamState::failed; ++index) {
     posted_.push_back(content_.is_hollow() ? hollow_buffer() : std::span(memory_).subspan(index * size, size));
@@ -131,32 +127,41 @@ bool Inflow::take_messages() {
   while (stream_->state() != StreamState::failed) {
     const std::optional<Message> message = stream_->receive();
     if (!message) break;
-    const std::span<const std::byte> bytes = message->payload.bytes;
-    MessageCheck& check = checks_.emplace_back(content_, received_, bytes);
-    check.is_done = message->end.bytes != received_ + bytes.size();
-    if (!check.is_done) host_.checker != nullptr ? host_.checker->start(check) : check.run();
-    received_ += content_.message_at(received_).size();
+    const uint64_t offset = std::exchange(received_, received_ + content_.message_at(received_).size());
     const bool ends_burst = received_ == content_.offset_of(next_iteration_ + 1);
-    settle_checks(ends_burst ? 0 : posted_.size() / 3);
+    unchecked_.push_back({offset, *message, ends_burst});
     if (ends_burst) {
       ++next_iteration_;
       record_event(LogKind::held, {.bytes = received_, .digest = message->end.digest});
-      stream_->commit(message->end);
     }
+    if (unchecked_.size() > (host_.checks_after_burst ? posted_.size() - kMaxRealBuffers : 0)) check_oldest();
+    if (ends_burst) check_between_passes();
   }
   return next_iteration_ != before;
 }
 
-/// Logs the messages that were found wrong, and posts the buffers of all that were checked again.
-void Inflow::settle_checks(size_t max_pending) {
-  for (; !checks_.empty() && (checks_.front().is_done || checks_.size() > max_pending); checks_.pop_front()) {
-    const MessageCheck& check = checks_.front();
-    if (!check.is_done) host_.checker->finish(check);
-    if (!check.has_passed) record_event(LogKind::corrupt, {.bytes = check.offset});
-    posted_.push_back(posted_.front());
-    posted_.pop_front();
-    stream_->post(posted_.back());
+/// A burst is committed only once all of it has been checked.
+void Inflow::check_oldest() {
+  const auto [offset, message, ends_burst] = unchecked_.front();
+  unchecked_.pop_front();
+  const std::span<const std::byte> bytes = message.payload.bytes;
+  if (message.end.bytes != offset + bytes.size() || !content_.matches(offset, bytes)) {
+    record_event(LogKind::corrupt, {.bytes = offset});
   }
+  if (stream_->state() == StreamState::failed) return;
+  posted_.push_back(posted_.front());
+  posted_.pop_front();
+  stream_->post(posted_.back());
+  if (ends_burst) stream_->commit(message.end);
+}
+
+void Inflow::check_between_passes() {
+  if (unchecked_.empty()) return;
+  host_.transport.call_at(host_.transport.now(), [this, lifetime = std::weak_ptr(lifetime_)] {
+    if (lifetime.expired() || unchecked_.empty()) return;
+    check_oldest();
+    check_between_passes();
+  });
 }
 
 }  // namespace taketurns

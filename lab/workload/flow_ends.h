@@ -5,7 +5,6 @@
 #include <functional>
 #include <memory>
 
-#include "workload/checker.h"
 #include "workload/flow_content.h"
 #include "workload/log.h"
 
@@ -17,7 +16,7 @@ struct FlowHost {
   bool durable;
   /// Called after an end's accessors have changed. It must not destroy the end.
   std::function<void()> on_change;
-  Checker* checker = nullptr;  ///< Without one, each message is checked as it arrives.
+  bool checks_after_burst = false;  ///< As in WorkerSetup.
 };
 
 class FlowEnd {
@@ -73,22 +72,29 @@ class Outflow : public FlowEnd {
 class Inflow : public FlowEnd {
  public:
   Inflow(const FlowHost& host, FlowContent content, uint32_t peer);
-  ~Inflow();
 
   /// The first iteration whose burst it does not hold.
   uint64_t next_iteration() const { return next_iteration_; }
 
  private:
+  struct Unchecked {
+    uint64_t offset = 0;
+    Message message;
+    bool ends_burst = false;
+  };
+
   void post_buffers();
   bool take_messages();
-  void settle_checks(size_t max_pending);
+  void check_oldest();
+  void check_between_passes();
 
   std::vector<std::byte> memory_;
-  std::deque<std::span<std::byte>> posted_;  // In the order of their use. The first ones are being checked.
-  std::deque<MessageCheck> checks_;
+  std::deque<std::span<std::byte>> posted_;  // In the order of their use. The first ones hold `unchecked_`.
+  std::deque<Unchecked> unchecked_;
   std::unique_ptr<ReceiveStream> stream_;
   uint64_t received_ = 0;
   uint64_t next_iteration_ = 0;
+  const std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();  // A timer may outlive the flow.
 };
 
 }  // namespace taketurns

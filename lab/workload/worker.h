@@ -12,8 +12,6 @@
 
 namespace taketurns {
 
-class Checker;
-
 enum class Payloads : uint8_t {
   real,    ///< Seeded, and checked byte by byte.
   hollow,  ///< Neither written nor read. All messages share one small mapping, and all posted buffers another.
@@ -37,7 +35,8 @@ struct WorkerSetup {
   std::function<Duration()> clock_jump;
   std::function<Peer(WorkerId)> address_of;
   Payloads payloads = Payloads::real;
-  Checker* checker = nullptr;  ///< Optional. It must outlive the worker.
+  /// Keeps each burst in memory and checks it while the job computes, as a real job uses its gradients only then.
+  bool checks_after_burst = false;
   SavedGeneration generation;
   /// Off only to measure what durability costs. The job then needs no disk, and any restart loses its history.
   bool durable = true;

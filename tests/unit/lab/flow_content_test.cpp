@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "support/scenarios.h"
-#include "workload/checker.h"
 
 namespace taketurns {
 namespace {
@@ -48,20 +47,6 @@ TEST_F(FlowContentTest, BytesDifferByStreamGenerationAndOffset) {
   damaged.back() ^= std::byte{1};
   EXPECT_FALSE(flow.matches(0, damaged));
   EXPECT_FALSE(flow.matches(0, first.first(first.size() - 1)));
-}
-
-TEST_F(FlowContentTest, CheckingThreadsFindJustTheDamagedMessages) {
-  const FlowContent flow = content(0, 0);
-  const std::span<const std::byte> sound = flow.message_at(0);
-  std::vector<std::byte> damaged(sound.begin(), sound.end());
-  damaged.back() ^= std::byte{1};
-  std::deque<MessageCheck> checks;
-  Checker checker(2);
-  for (int index = 0; index < 100; ++index) checker.start(checks.emplace_back(flow, 0, index % 7 == 0 ? damaged : sound));
-  for (int index = 0; index < 100; ++index) {
-    checker.finish(checks[index]);
-    EXPECT_EQ(checks[index].has_passed, index % 7 != 0);
-  }
 }
 
 }  // namespace
