@@ -30,9 +30,9 @@ struct alignas(NLA_ALIGNTO) Attribute {
 
 }  // namespace
 
-void hold_packets_from(const NetworkNamespace& space, std::span<const std::string> interfaces) {
+void hold_packets_for(const NetworkNamespace& space, std::span<const std::string> interfaces) {
   std::string rules = "*filter\n";
-  for (const std::string& name : interfaces) rules += fmt::format("-A FORWARD -i {} -j NFQUEUE\n", name);
+  for (const std::string& name : interfaces) rules += fmt::format("-A FORWARD -o {} -j NFQUEUE\n", name);
   space.run("iptables-restore", rules + "COMMIT\n", "polled links need iptables and NFQUEUE, unlike --links tbf");
 }
 

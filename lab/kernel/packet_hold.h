@@ -1,4 +1,4 @@
-// Holds packets in the kernel as they enter a switch from its workers, until they are released or dropped. It uses
+// Holds packets in the kernel as they leave a switch for its workers, until they are released or dropped. It uses
 // netfilter's NFQUEUE, and copies only their headers.
 #pragma once
 
@@ -22,8 +22,8 @@ struct HeldBatch {
   Bytes payload;  ///< That of all its packets.
 };
 
-/// Makes the namespace's packets from these interfaces wait for a PacketHold. Without one, they are dropped.
-void hold_packets_from(const NetworkNamespace& space, std::span<const std::string> interfaces);
+/// Makes the namespace's packets for these interfaces wait for a PacketHold. Without one, they are dropped.
+void hold_packets_for(const NetworkNamespace& space, std::span<const std::string> interfaces);
 
 /// No call blocks. All throw Error(system).
 class PacketHold {

@@ -114,7 +114,7 @@ PolledLinks::PolledLinks(const Scenario& scenario, std::span<const NetworkNamesp
     : scenario_(scenario), switches_(switches), addresses_(addresses) {
   std::map<SwitchId, std::vector<bool>> crossed;
   for (const auto& [pair, address] : addresses) {
-    std::vector<bool>& links = crossed[scenario.workers[pair.first].attached_to];
+    std::vector<bool>& links = crossed[scenario.workers[pair.second].attached_to];
     links.resize(scenario.links.size(), scenario.routing == Routing::ecmp);
     for (const LinkId link : scenario.route(pair.first, pair.second)) links[link] = true;
   }
@@ -123,13 +123,13 @@ PolledLinks::PolledLinks(const Scenario& scenario, std::span<const NetworkNamesp
     for (const Worker& worker : scenario.workers) {
       if (worker.attached_to == id) interfaces.push_back(interface_of(worker.downlink));
     }
-    hold_packets_from(switches[id], interfaces);
+    hold_packets_for(switches[id], interfaces);
     add_part({{id}, std::move(links)});
   }
 }
 
 void PolledLinks::add_part(Part part) {
-  constexpr size_t kCoresPerPoller = 8;
+  constexpr size_t kCoresPerPoller = 4;
   const bool has_spare_core = parts_.size() < cores_.size() / kCoresPerPoller;
   std::erase_if(parts_, [&](const Part& other) {
     const auto is_apart = [](bool one, bool another) { return !(one && another); };

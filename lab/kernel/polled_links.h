@@ -20,7 +20,7 @@ using PairAddresses = std::map<std::pair<WorkerId, WorkerId>, uint32_t>;
 /// Whether every link is so fast that tbf's timers would load the workers, and there is a core to spare for polling.
 bool polling_pays(const Scenario& scenario, double slow, double cores);
 
-/// Each packet waits in the kernel at its first switch until it would have reached its receiver.
+/// Each packet waits in the kernel at its last switch until it would have reached its receiver.
 class PolledLinks {
  public:
   /// `switches` are the switches' namespaces. Throws Error(system).
@@ -35,7 +35,7 @@ class PolledLinks {
                         FabricCounters& counters) const;
 
  private:
-  /// Some switches, and the links that their workers' packets may cross.
+  /// Some switches, and the links that packets for their workers may cross.
   struct Part {
     std::vector<SwitchId> switches;
     std::vector<bool> links;

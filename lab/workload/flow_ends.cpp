@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/fresh_memory.h"
+
 namespace taketurns {
 namespace {
 
@@ -114,9 +116,12 @@ void Inflow::post_buffers() {
   const uint64_t count = host_.checks_after_burst
                              ? for_a_burst + kMaxRealBuffers
                              : std::min(for_a_burst, content_.is_hollow() ? kMaxHollowBuffers : kMaxRealBuffers);
-  if (!content_.is_hollow()) memory_.resize(count * size);
+  if (!content_.is_hollow()) {
+    memory_ = fresh_memory(count * size);
+    std::fill_n(memory_.get(), count * size, std::byte{});  // No page fault is left for the first burst.
+  }
   for (uint64_t index = 0; index < count && stream_->state() != StreamState::failed; ++index) {
-    posted_.push_back(content_.is_hollow() ? hollow_buffer() : std::span(memory_).subspan(index * size, size));
+    posted_.push_back(content_.is_hollow() ? hollow_buffer() : std::span(&memory_[index * size], size));
     stream_->post(posted_.back());
   }
 }

@@ -88,7 +88,7 @@ class Inflow : public FlowEnd {
   void check_oldest();
   void check_between_passes();
 
-  std::vector<std::byte> memory_;
+  std::unique_ptr<std::byte[]> memory_;
   std::deque<std::span<std::byte>> posted_;  // In the order of their use. The first ones hold `unchecked_`.
   std::deque<Unchecked> unchecked_;
   std::unique_ptr<ReceiveStream> stream_;
