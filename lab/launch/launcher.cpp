@@ -138,15 +138,9 @@ class Launcher {
     }
   }
 
-  /// The time that workers need to open their streams, which takes a few syncs and round trips, and fresh memory.
+  /// The time that workers need to open their streams, which takes a few syncs and round trips.
   Duration time_to_connect(size_t workers, double cores) const {
-    constexpr Rate kFreshMemory = Rate::bits_per_second(8e9);
-    Bytes most;
-    for (WorkerId id = 0; id < scenario_.workers.size(); ++id) {
-      if (checks_after_burst(scenario_, id, options_.slow)) most = std::max(most, memory_of(scenario_, id));
-    }
-    return 200ms + most / kFreshMemory +
-           from_seconds(0.05 * options_.slow + 0.02 * static_cast<double>(workers) / cores);
+    return 200ms + from_seconds(0.05 * options_.slow + 0.02 * static_cast<double>(workers) / cores);
   }
 
   std::unique_ptr<Fabric> make_fabric() const {

@@ -18,12 +18,13 @@ Key job_key(uint64_t run, JobId job) {
   return key;
 }
 
-}  // namespace
-
 // At 10 Gbit/s, checking each message as it arrives takes a third of the thread that serves the transport.
-bool checks_after_burst(const Scenario& scenario, WorkerId worker, double slow) {
-  return scenario.nic_of(worker) / slow >= Rate::bits_per_second(4e9);
+BurstBuffers buffers_if_fast(const Scenario& scenario, const WorkerLaunch& launch) {
+  const bool is_fast = scenario.nic_of(launch.id) / launch.slow >= Rate::bits_per_second(4e9);
+  return is_fast ? make_burst_buffers(scenario, launch.id) : BurstBuffers();
 }
+
+}  // namespace
 
 void run_worker(const Scenario& scenario, Fabric& fabric, const WorkerLaunch& launch, WorkerStatus& status) {
   if (const sched_param none{}; launch.low_priority) ::sched_setscheduler(0, SCHED_IDLE, &none);
@@ -35,6 +36,7 @@ void run_worker(const Scenario& scenario, Fabric& fabric, const WorkerLaunch& la
                                                                    .state_folder = launch.state_folder,
                                                                    .slow_motion = launch.slow,
                                                                    .lanes = scenario.jobs[job].lanes});
+  const BurstBuffers buffers = buffers_if_fast(scenario, launch);
   status.is_ready = true;
   const Time origin = launch.await_origin();
   const auto scenario_time = [clock = TransportClock(launch.slow), origin] { return clock.now() - origin; };
@@ -58,7 +60,7 @@ void run_worker(const Scenario& scenario, Fabric& fabric, const WorkerLaunch& la
                                {.id = launch.id,
                                 .origin = origin,
                                 .address_of = [&](WorkerId peer) { return fabric.address_of(launch.id, peer); },
-                                .checks_after_burst = checks_after_burst(scenario, launch.id, launch.slow),
+                                .burst_buffers = buffers,
                                 .generation = SavedGeneration::in_folder(launch.state_folder),
                                 .durable = launch.durable && !is_tcp(scenario.jobs[job].policy),
                                 .lost_disk = lost_disk,

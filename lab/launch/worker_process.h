@@ -35,7 +35,4 @@ struct WorkerLaunch {
 /// Returns only by throwing.
 void run_worker(const Scenario& scenario, Fabric& fabric, const WorkerLaunch& launch, WorkerStatus& status);
 
-/// As WorkerSetup::checks_after_burst.
-bool checks_after_burst(const Scenario& scenario, WorkerId worker, double slow);
-
 }  // namespace taketurns

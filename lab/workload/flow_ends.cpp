@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/fresh_memory.h"
-
 namespace taketurns {
 namespace {
 
@@ -15,6 +13,9 @@ std::span<std::byte> hollow_buffer() {
   thread_local std::vector<std::byte> buffer(FlowContent::kMaxMessage);
   return buffer;
 }
+
+uint64_t buffer_size(const FlowContent& content) { return std::min(content.largest_burst(), FlowContent::kMaxMessage); }
+uint64_t buffers_for_burst(const FlowContent& content) { return content.largest_burst() / buffer_size(content) + 3; }
 
 }  // namespace
 
@@ -92,9 +93,11 @@ void Outflow::hand_over(uint64_t iteration) {
   queue_before(iteration + 1);
 }
 
-Inflow::Inflow(const FlowHost& host, FlowContent content, uint32_t peer)
+Inflow::Inflow(const FlowHost& host, FlowContent content, uint32_t peer, std::shared_ptr<std::byte[]> burst_buffer)
     : FlowEnd(host, std::move(content), peer,
-              {LogKind::committed, LogKind::receiver_stalled, LogKind::receiver_flowing, LogKind::receiver_failed}) {
+              {LogKind::committed, LogKind::receiver_stalled, LogKind::receiver_flowing, LogKind::receiver_failed}),
+      checks_after_burst_(burst_buffer != nullptr),
+      memory_(std::move(burst_buffer)) {
   ReceiverOptions options;
   options.window = Bytes(0);
   fill_in(options, [this] {
@@ -109,19 +112,19 @@ Inflow::Inflow(const FlowHost& host, FlowContent content, uint32_t peer)
   post_buffers();
 }
 
+size_t Inflow::burst_buffer_size(const FlowContent& content) {
+  return (buffers_for_burst(content) + kMaxRealBuffers) * buffer_size(content);
+}
+
 /// Posts buffers for a whole burst and the start of the next, so that no sender waits for one.
 void Inflow::post_buffers() {
-  const uint64_t size = std::min(content_.largest_burst(), FlowContent::kMaxMessage);
-  const uint64_t for_a_burst = content_.largest_burst() / size + 3;
-  const uint64_t count = host_.checks_after_burst
-                             ? for_a_burst + kMaxRealBuffers
-                             : std::min(for_a_burst, content_.is_hollow() ? kMaxHollowBuffers : kMaxRealBuffers);
-  if (!content_.is_hollow()) {
-    memory_ = fresh_memory(count * size);
-    std::fill_n(memory_.get(), count * size, std::byte{});  // No page fault is left for the first burst.
-  }
+  const uint64_t size = buffer_size(content_);
+  const uint64_t most = content_.is_hollow() ? kMaxHollowBuffers : kMaxRealBuffers;
+  const uint64_t count =
+      checks_after_burst_ ? burst_buffer_size(content_) / size : std::min(buffers_for_burst(content_), most);
+  if (!memory_ && !content_.is_hollow()) memory_ = std::make_unique<std::byte[]>(count * size);
   for (uint64_t index = 0; index < count && stream_->state() != StreamState::failed; ++index) {
-    posted_.push_back(content_.is_hollow() ? hollow_buffer() : std::span(&memory_[index * size], size));
+    posted_.push_back(content_.is_hollow() ? hollow_buffer() : std::span(memory_.get() + index * size, size));
     stream_->post(posted_.back());
   }
 }
@@ -139,7 +142,7 @@ bool Inflow::take_messages() {
       ++next_iteration_;
       record_event(LogKind::held, {.bytes = received_, .digest = message->end.digest});
     }
-    if (unchecked_.size() > (host_.checks_after_burst ? posted_.size() - kMaxRealBuffers : 0)) check_oldest();
+    if (unchecked_.size() > (checks_after_burst_ ? posted_.size() - kMaxRealBuffers : 0)) check_oldest();
     if (ends_burst) check_between_passes();
   }
   return next_iteration_ != before;

@@ -16,7 +16,6 @@ struct FlowHost {
   bool durable;
   /// Called after an end's accessors have changed. It must not destroy the end.
   std::function<void()> on_change;
-  bool checks_after_burst = false;  ///< As in WorkerSetup.
 };
 
 class FlowEnd {
@@ -71,7 +70,10 @@ class Outflow : public FlowEnd {
 
 class Inflow : public FlowEnd {
  public:
-  Inflow(const FlowHost& host, FlowContent content, uint32_t peer);
+  /// With a `burst_buffer`, it checks each burst once it holds all of it. Otherwise it checks each message at once.
+  Inflow(const FlowHost& host, FlowContent content, uint32_t peer, std::shared_ptr<std::byte[]> burst_buffer = nullptr);
+
+  static size_t burst_buffer_size(const FlowContent& content);
 
   /// The first iteration whose burst it does not hold.
   uint64_t next_iteration() const { return next_iteration_; }
@@ -88,7 +90,8 @@ class Inflow : public FlowEnd {
   void check_oldest();
   void check_between_passes();
 
-  std::unique_ptr<std::byte[]> memory_;
+  const bool checks_after_burst_;
+  std::shared_ptr<std::byte[]> memory_;
   std::deque<std::span<std::byte>> posted_;  // In the order of their use. The first ones hold `unchecked_`.
   std::deque<Unchecked> unchecked_;
   std::unique_ptr<ReceiveStream> stream_;

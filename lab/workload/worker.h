@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -27,6 +28,11 @@ struct SavedGeneration {
   static SavedGeneration in_folder(const std::filesystem::path& state_folder);
 };
 
+/// Memory for a whole burst of each flow into a worker, by the source's rank.
+using BurstBuffers = std::map<uint32_t, std::shared_ptr<std::byte[]>>;
+/// It touches every page, which can take seconds.
+BurstBuffers make_burst_buffers(const Scenario& scenario, WorkerId worker);
+
 struct WorkerSetup {
   WorkerId id = 0;
   /// Scenario time zero on the transport's clock. A worker may be made before it, and connects to its peers at once.
@@ -35,8 +41,8 @@ struct WorkerSetup {
   std::function<Duration()> clock_jump;
   std::function<Peer(WorkerId)> address_of;
   Payloads payloads = Payloads::real;
-  /// Keeps each burst in memory and checks it while the job computes, as a real job uses its gradients only then.
-  bool checks_after_burst = false;
+  /// Optional. With these, each burst is checked while the job computes, as a real job uses its gradients only then.
+  BurstBuffers burst_buffers;
   SavedGeneration generation;
   /// Off only to measure what durability costs. The job then needs no disk, and any restart loses its history.
   bool durable = true;
