@@ -113,7 +113,7 @@ void add_demo(CLI::App& program) {
   command
       .add_option_function<std::string>(
           "--duration", [options](const std::string& time) { options->duration = parse_duration(time); },
-          "Of each run; 25s by default")
+          "Of each run; 20s by default")
       ->type_name("TIME");
   command.callback([options] { exit_with([&] { return play_demo(*options); }); });
 }

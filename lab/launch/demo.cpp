@@ -3,56 +3,23 @@
 #include <fmt/core.h>
 
 #include "audit/audit.h"
-#include "launch/children.h"
-#include "launch/demand.h"
-#include "launch/launcher.h"
+#include "launch/demo_link.h"
 #include "launch/timeline.h"
 
 namespace taketurns {
 namespace {
 
-constexpr std::string_view kScenario = R"(# Four jobs that together need 92% of one link.
-seed = 1
-duration = "{:.3f}s"
-scale = {}
-
-[fabric]
-nic = "200Gbit"
-links = [{{ between = ["left", "right"], rate = "200Gbit" }}]
-
-[[job]]
-name = "job"
-count = 4
-workers = ["left", "right"]
-pattern = "pairs"
-compute = "200ms"
-burst = "1.5GB"
-jitter = "2ms"
-)";
-
-/// Leaves the rest of the machine to whatever else its owner is doing.
-constexpr double kMaxCpuShare = 0.15;
 constexpr Duration kTimeDrawn = std::chrono::milliseconds(2000);
-
-/// With the fastest link that this machine carries easily.
-Scenario sized_scenario(LabPolicy policy, Duration duration) {
-  Scenario scenario;
-  for (const int scale : {400, 1000, 2000}) {
-    scenario = parse_scenario(fmt::format(kScenario, to_seconds(duration), scale), "demo.toml", {.policy = policy});
-    if (cpu_demand(scenario).total() <= kMaxCpuShare * Machine::here().cores) break;
-  }
-  return scenario;
-}
 
 struct Result {
   std::optional<SteadyState> rhythm;
   bool is_delivered = false;
 };
 
-Result play(const Scenario& scenario, const std::filesystem::path& folder, const TimelineStyle& style) {
+Result play(const DemoLink& link, const Scenario& scenario, const std::filesystem::path& folder,
+            const TimelineStyle& style) {
   std::fflush(stdout);
-  const RunOutcome outcome = launch(scenario, {.out = folder});
-  if (outcome.interruption) throw Interrupted(*outcome.interruption);
+  const bool kept_time = link.play(scenario, folder);
   const Run run = load_run(folder);
   const Figures figures = compute_figures(run);
   write_record(folder, run);
@@ -66,7 +33,8 @@ Result play(const Scenario& scenario, const std::filesystem::path& folder, const
     fmt::print("  An iteration takes {} in the end: a slowdown of {:.2f}.\n",
                to_string(from_seconds(rhythm->slowdown * to_seconds(solo))), rhythm->slowdown);
   }
-  if (outcome.overload) fmt::print("  The machine was busy, so these figures are worse than the transport's own.\n");
+  if (!kept_time)
+    fmt::print("  The machine ran processes late, so these figures are worse than the transport's own.\n");
   const Audit verdicts = audit(run, figures);
   if (!verdicts.delivery_kept()) fmt::print("{}", summarize(run, figures, verdicts));
   return {figures.rhythm, verdicts.delivery_kept()};
@@ -76,18 +44,20 @@ Result play(const Scenario& scenario, const std::filesystem::path& folder, const
 
 int play_demo(const DemoOptions& options) {
   const TimelineStyle style = TimelineStyle::of_terminal();
-  const Scenario scenario = sized_scenario(LabPolicy::fair, options.duration);
+  const DemoLink link = choose_demo_link(options.out / "fair");
+  const Scenario scenario = link.scenario(LabPolicy::fair, options.duration);
   const Step& step = scenario.jobs.front().steps.front();
   fmt::print(
-      "Four jobs share one {}/s link, as 8 worker processes and 2 switch processes on real UDP sockets.\n"
+      "Four jobs share one {}/s link with {} of buffer, as 8 processes on real UDP sockets with default settings.\n"
       "Each computes for {} and then sends {}, so alone an iteration takes {}. All start at once.\n{}\n",
-      to_string(scenario.nic), to_string(step.compute), to_string(step.burst), to_string(step.compute + step.solo),
-      style.legend());
+      to_string(scenario.nic), to_string(scenario.buffer), to_string(step.compute), to_string(step.burst),
+      to_string(step.compute + step.solo), style.legend());
 
   fmt::print("\nSharing fairly, as the baseline, for {}:\n", to_string(options.duration));
-  const Result fair = play(scenario, options.out / "fair", style);
+  const Result fair = play(link, scenario, options.out / "fair", style);
   fmt::print("\nTaking turns, for {}:\n", to_string(options.duration));
-  const Result turns = play(sized_scenario(LabPolicy::taketurns, options.duration), options.out / "taketurns", style);
+  const Result turns =
+      play(link, link.scenario(LabPolicy::taketurns, options.duration), options.out / "taketurns", style);
 
   if (fair.rhythm && turns.rhythm) {
     const double saved = 1 - turns.rhythm->slowdown / fair.rhythm->slowdown;

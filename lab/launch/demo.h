@@ -11,7 +11,7 @@ namespace taketurns {
 struct DemoOptions {
   std::string program;  ///< As it was invoked, since it may not be on the PATH.
   std::filesystem::path out = "out/demo";
-  Duration duration = std::chrono::seconds(25);  ///< Of each of the two runs.
+  Duration duration = std::chrono::seconds(20);  ///< Of each of the two runs.
 };
 
 /// Returns the exit code.

@@ -103,11 +103,16 @@ class Launcher {
                               "use more hosts, or use `taketurns sim`",
                               workers_.size(), memory / 1e9, to_string(machine_.memory)));
     }
-    if (hosts_ > 1) return;
+    if (hosts_ > 1 || polls_links()) return;  // The estimate is for workers that sleep between batches.
     const int min_slow = estimate_run(scenario_, machine_).min_slow;
     if (options_.slow < min_slow) {
       print_diagnostic("This machine may not keep up: it is likely to need --slow {}.\n", min_slow);
     }
+  }
+
+  bool polls_links() const {
+    if (!options_.links.empty()) return options_.links == "polled";
+    return options_.fabric == "kernel" && kernel::polling_pays(scenario_, options_.slow, machine_.cores);
   }
 
   bool is_crowded() const {
@@ -150,9 +155,7 @@ class Launcher {
     }
     if (options_.fabric == "kernel") {
       if (cluster_) throw Error(ErrorCode::invalid_argument, "the kernel fabric is for one machine, without --hosts");
-      const bool polls = options_.links.empty() ? kernel::polling_pays(scenario_, options_.slow, machine_.cores)
-                                                : options_.links == "polled";
-      return std::make_unique<kernel::KernelFabric>(scenario_, options_.slow, polls);
+      return std::make_unique<kernel::KernelFabric>(scenario_, options_.slow, polls_links());
     }
     throw Error(ErrorCode::invalid_argument, fmt::format("there is no fabric \"{}\"", options_.fabric));
   }
