@@ -131,3 +131,10 @@ def test_round_robin_classes_share_a_link_by_their_weights(play, weights, first)
             burst = "{2 if name == first else 1}MB"
         """
     assert min(play(text, "tcp-cubic"), key=lambda burst: burst[2])[0] == first
+
+
+def test_a_fast_job_that_checks_bursts_later_survives_a_restart(play):
+    fast = SCENARIO.replace("100Mbit", "10Gbit").replace("40Mbit", "10Gbit").replace("count = 5", "count = 1")
+    event = '[[event]]\nat = "1s"\nfor = "0.2s"\ndo = "kill"\nworkers = ["job0/1"]'
+    bursts = play(fast.replace("250KB", "5MB").replace("250ms", "1ms") + event)
+    assert max(start for _, start, _ in bursts) > 1.2

@@ -343,6 +343,26 @@ def test_a_missing_host_is_named(tmp_path, start):
         assert copy.returncode == 1 and not family(copy)
 
 
+def test_the_software_fabric_refuses_what_only_the_kernels_can_play(tmp_path):
+    text = """
+        duration = "1s"
+        [fabric]
+        nic = "1Gbit"
+        links = [{ between = ["left", "right"], rate = "1Gbit" }]
+        %s
+        [[job]]
+        name = "job"
+        workers = ["left", "right"]
+        pattern = "pairs"
+        compute = "100ms"
+        burst = "1MB"
+    """
+    for keys, options in [("class_weights = [1, 3]", []), ("", ["--links", "polled"])]:
+        (tmp_path / "case.toml").write_text(text % keys)
+        result = run("run", tmp_path / "case.toml", "--out", tmp_path / "out", *options)
+        assert result.returncode != 0 and "--fabric kernel" in result.stderr
+
+
 def test_the_demo_draws_both_runs(tmp_path):
     result = run("demo", "--out", tmp_path, "--duration", "1500ms")
     assert result.returncode == 0, result.stderr
