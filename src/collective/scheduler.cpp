@@ -101,7 +101,8 @@ void Scheduler::advance() {
     }
     earlier.bulk_left |= collective->bulk_left;
     earlier.eager_running += collective->state == Collective::State::running ? 1 : 0;
-    ++collective;
+    const bool rest_is_blocked = earlier.eager_running >= kMaxEagerRunning && collective->sequence >= started_;
+    collective = rest_is_blocked ? active_.end() : std::next(collective);
   }
   check_oldest();
 }
@@ -124,15 +125,16 @@ void Scheduler::find_prerequisite(Collectives::iterator collective) {
     return collective->plan.call.kind == CallKind::barrier ||
            collective->footprint().conflicts_with(earlier.footprint());
   });
-  collective->prerequisite = blocker == active_.rend() ? nullptr : &*blocker;
+  collective->prerequisites = blocker == active_.rend() ? 0 : blocker->sequence + 1;
 }
 
 /// Returns whether the collective has done all its work.
 bool Scheduler::advance(Collective& collective, const Earlier& earlier) {
   using State = Collective::State;
-  if (collective.state == State::blocked && collective.prerequisite == nullptr &&
+  if (collective.state == State::blocked && collective.prerequisites <= succeeded_ &&
       earlier.eager_running < kMaxEagerRunning) {
     collective.state = State::running;
+    started_ = std::max(started_, collective.sequence + 1);
   }
   if (collective.state == State::running && !layout_) survey_.measure();
   if (collective.state == State::running) eager_.run_steps(collective.eager);
@@ -186,9 +188,6 @@ void Scheduler::succeed_oldest() {
   finished.splice(finished.end(), active_, active_.begin());
   const Collective& collective = finished.front();
   eager_.close(collective.eager);
-  for (Collective& later : active_) {
-    if (later.prerequisite == &collective) later.prerequisite = nullptr;
-  }
   if (!layout_) eager_.set_topology(layout_.emplace(survey_.result()).topology());
   if (succeeded_++ == 0) membership_.on_joined();
   collective.completion.finish(std::nullopt, -1);
@@ -213,7 +212,7 @@ void Scheduler::check_deadline(const Collective& oldest) {
   const Time now = transport_.awake();
   if (!oldest_since_) next_reminder_ = oldest_since_.emplace(now) + kFirstReminder;
   if (now >= next_reminder_) {
-    next_reminder_ = now + kReminderInterval;
+    next_reminder_ = now + kReminderInterval + membership_.roster().transport.patience();
     eager_.remind(oldest.eager);
   }
   timer_.fire_by(next_reminder_);

@@ -72,7 +72,7 @@ class Scheduler {
     std::bitset<kSizeClasses> bulk_left;
     EagerExchange::Call eager;
     std::optional<Footprint> cached_footprint;
-    const Collective* prerequisite = nullptr;  // The latest earlier one that blocks it.
+    uint64_t prerequisites = 0;  // It is blocked until so many have succeeded.
   };
   using Collectives = std::list<Collective>;
 
@@ -124,6 +124,7 @@ class Scheduler {
 
   uint64_t submitted_ = 0;
   uint64_t succeeded_ = 0;
+  uint64_t started_ = 0;              // All from this one on are blocked.
   std::optional<Time> oldest_since_;  // When the first active collective became the first.
   WaitReporter oldest_reporter_;
   Time next_reminder_;

@@ -102,6 +102,7 @@ class EndpointCore final : public Core {
     context_.bursts.declare(size, now());
   }
 
+  Duration patience() const override { return context_.clock.patience(); }
   void suggest_burst(Bytes size) override { context_.bursts.suggest(size, now()); }
 
   uint64_t extend_digest(uint64_t digest, ByteSpan bytes) const override {

@@ -56,6 +56,9 @@ class Core : public Transport {
   /// own, with any others that overlap it. It does not cut short a burst that is under way, or has been declared.
   virtual void suggest_burst(Bytes size) = 0;
 
+  /// See Overload.
+  virtual Duration patience() const = 0;
+
   /// Until this is called, no events are kept.
   virtual void start_events(LogOptions options) = 0;
   /// Records an event of another shard, under a new number and time.

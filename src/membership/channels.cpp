@@ -157,7 +157,8 @@ void Channels::check_links() {
   invite_some();
   std::vector<std::function<void()>> reports;
   for (auto& [peer, link] : links_) {
-    if (check_sender(peer, link, reports)) timer_.fire_by(transport_.awake() + kInvitationInterval);
+    if (check_sender(peer, link, reports))
+      timer_.fire_by(transport_.awake() + kInvitationInterval + 2 * roster_.transport.patience());
   }
   for (const auto& report : reports) report();
 }
@@ -190,7 +191,7 @@ void Channels::invite_some() {
     if (const std::optional<Address> address = roster_.directory.dialled(peer))
       transport_.invite(*address, stream_name(peer, roster_.rank));
   }
-  if (!peers.empty()) timer_.fire_by(transport_.awake() + kInvitationInterval);
+  if (!peers.empty()) timer_.fire_by(transport_.awake() + kInvitationInterval + 2 * roster_.transport.patience());
 }
 
 void Channels::remind(int peer) {

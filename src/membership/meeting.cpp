@@ -96,7 +96,7 @@ void Meeting::greet_all() {
   Directory& directory = roster_.directory;
   for (const auto& [rank, guest] : guests_) {
     if (is_closed_ || !guest.is_awaited || (guest.is_met && now < began_ + kTimeToAnswer)) continue;
-    timer_.fire_by(now + interval);
+    timer_.fire_by(now + interval + roster_.transport.patience());
     const std::optional<Address> last = directory.dialled(rank);
     directory.review(rank, !last || roster_.transport.is_unanswered(*last));
     if (const std::optional<Address> address = directory.dialled(rank))

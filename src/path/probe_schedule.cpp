@@ -50,7 +50,7 @@ Duration ProbeSchedule::backoff() const {
 Time ProbeSchedule::tail_probe_due(bool has_more, bool ack_is_delayed) const {
   const Duration timeout = reply_time_behind(has_more ? 2 * queue_budget_ : queue_budget_ / 4) +
                            (ack_is_delayed ? kMaxAckDelay : Duration{});
-  return last_sent_ + std::min(std::max(timeout, backoff()), kMaxProbeInterval);
+  return last_sent_ + std::min(std::max(timeout, backoff()), kMaxProbeInterval) + clock_.patience();
 }
 
 Time ProbeSchedule::queue_probe_due(Duration interval, Time next_batch) const {
@@ -64,7 +64,8 @@ Time ProbeSchedule::urgent_resend_due() const {
   // before its Ack could arrive.
   const Duration timeout =
       path_.has_samples() ? std::max(path_.min_round_trip() + queue_budget_, path_.round_trip()) : reply_time();
-  return last_urgent_ + std::max(timeout + 2 * kMaxAckDelay, std::min(unanswered_for() / 4, kMaxProbeInterval));
+  return last_urgent_ + std::max(timeout + 2 * kMaxAckDelay, std::min(unanswered_for() / 4, kMaxProbeInterval)) +
+         clock_.patience();
 }
 
 Time ProbeSchedule::schedule_base_rtt_probe() {

@@ -184,7 +184,8 @@ void PeerLinks::on_reply(const Address& asked, ByteSpan note) {
 Duration PeerLinks::retry_time(const Link& link) const {
   const bool dials = link.route && link.route->is_dialled;
   if ((dials ? link.unanswered : link.contact.missed) > kQuickRounds) return kSlowRetry;
-  return std::min(link.interval, link.unanswered <= 1 && !link.pipe.is_empty() ? kMessageRetry : kProbeRetry);
+  const Duration usual = link.unanswered <= 1 && !link.pipe.is_empty() ? kMessageRetry : kProbeRetry;
+  return std::min({link.interval, kSlowRetry, usual + core_.patience()});
 }
 
 void PeerLinks::serve_all() {

@@ -17,6 +17,7 @@ constexpr size_t kChildren = 4;
 void Clock::advance(Time now) {
   if (now >= wake_by_) {
     const Duration late = now - wake_by_;
+    overload_.on_absence(late, now);
     if (late > kMinFreeze) {
       frozen_ += late;
       freezes_ = {freezes_.at_most + (now - now_), now - now_, now};

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "platform/absences.h"
+#include "platform/overload.h"
 #include "taketurns/units.h"
 
 namespace taketurns {
@@ -32,6 +33,8 @@ class Clock {
   Duration longest_absence() const { return absences_.longest(); }
   /// The fraction of recent time that the thread was absent.
   double absent_part() const { return absences_.part(); }
+  /// See Overload.
+  Duration patience() const { return overload_.patience(now_); }
 
   Time next_due() const { return heap_.empty() ? kNever : heap_.front().due; }
 
@@ -66,6 +69,7 @@ class Clock {
   Freezes freezes_;
   Duration lateness_{};
   Absences absences_;
+  Overload overload_;
   uint64_t scheduled_ = 0;
   std::vector<Entry> heap_;
 };

@@ -104,18 +104,18 @@ std::optional<std::string_view> OutboundFlow::broken_invariant() const {
 // A responder that still knows the session ignores these Hellos, so the session survives a slow or broken path.
 void OutboundFlow::connect() {
   monitor();
-  const Duration time_left = session_ ? kReconnectAfter - session_->unanswered_for() : Duration{};
+  const Duration limit = kReconnectAfter + 2 * context_.clock.patience();
+  const Duration time_left = session_ ? limit - session_->unanswered_for() : Duration{};
   if (time_left <= Duration{}) {
     destination_.on_unanswered();
   } else if (!destination_.is_leaving()) {
-    return time_left == kReconnectAfter ? hello_schedule_.reset()
-                                        : connect_timer_.set(context_.clock.now() + time_left);
+    return time_left == limit ? hello_schedule_.reset() : connect_timer_.set(context_.clock.now() + time_left);
   }
   if (!destination_.address()) return;
   // A local peer gets a moment to answer the first Hello, since further ones would open more sockets.
   if (session_ == nullptr && local_.start(*destination_.address())) {
     send_hello();
-    return connect_timer_.set(context_.clock.now() + kReconnectAfter);
+    return connect_timer_.set(context_.clock.now() + limit);
   }
   if (local_.on_unanswered(*destination_.address())) return;
   const bool is_repeat = hello_schedule_.is_under_way();
@@ -126,7 +126,7 @@ void OutboundFlow::connect() {
   if (attempt.other_port) send_hello(*attempt.other_port);
   greet_fallback(attempt);
   if (is_repeat) greet_other_rails(attempt);
-  connect_timer_.set(context_.clock.now() + attempt.wait);
+  connect_timer_.set(context_.clock.now() + attempt.wait + context_.clock.patience());
 }
 
 // These Hellos have a nonce of their own, and a Challenge to one only brings the search back to that address.
@@ -252,7 +252,7 @@ bool OutboundFlow::on_handshake(const Rail& from, PortIndex port, const Handshak
       if (!awaits_memory) send_hello(port);
       destination_.on_challenged();
       hello_schedule_.reset();  // The responder is alive, so a lost Hello should be repeated soon.
-      connect_timer_.set(context_.clock.now() + kReplyTimeWithoutSession);
+      connect_timer_.set(context_.clock.now() + kReplyTimeWithoutSession + context_.clock.patience());
     }
   } else if (theirs.kind == kind::kWelcome) {
     const std::vector<std::byte> hello = Handshake::encode(hello_);

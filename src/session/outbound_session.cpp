@@ -231,7 +231,9 @@ void OutboundSession::probe_paths_if_due(RailIndex rail, bool has_much) {
 
 // The first probe to be answered selects the port for frames and urgent data, and its Ack shows what was lost.
 void OutboundSession::probe_paths_if_silent() {
-  if (probes_.unanswered_for() <= std::min(2 * reply_time() + kMaxAckDelay, kMaxWaitBeforePathProbes)) return;
+  if (probes_.unanswered_for() <=
+      std::min(2 * reply_time() + kMaxAckDelay, kMaxWaitBeforePathProbes) + 2 * context_.clock.patience())
+    return;
   PathSet& ports = rails_.ports(rails_.control_rail());
   for (int count = 0; count < kPathProbesInSilence; ++count) {
     if (const std::optional<PortIndex> port = ports.for_path_probe_in_silence(unanswered_for())) probe_path(*port);

@@ -29,8 +29,7 @@ LinkMemory::Mapping LinkMemory::map(const Descriptor& file) {
   if ((seals & kSeals) != kSeals || fstat(file.get(), &status) != 0 || status.st_size != sizeof(LinkMemory)) {
     throw Error(ErrorCode::system, "a neighbour sent memory that is not sealed at the right size");
   }
-  void* const start =
-      mmap(nullptr, sizeof(LinkMemory), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, file.get(), 0);
+  void* const start = mmap(nullptr, sizeof(LinkMemory), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
   if (start == MAP_FAILED) throw errno_error("cannot map a memfd");
   madvise(start, sizeof(LinkMemory), MADV_DONTFORK);
   return Mapping(static_cast<LinkMemory*>(start));
