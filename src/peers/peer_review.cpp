@@ -98,7 +98,8 @@ Duration PeerMonitor::probe_interval(const Peer& peer, const Interest& interest)
   if (interest.watch < Watch::next || !interest.owner->trusts_closed_ports_ || sight_of(peer.card) != Sight::connected)
     return usual_interval(silence);
   const Duration next = usual_interval(silence, kProbesOfNext);
-  return interest.watch == Watch::next ? next : next * (kProbesOfDistant / next);
+  return interest.watch == Watch::next ? next
+                                       : next * std::max<int64_t>(1, std::min(silence / 4, kProbesOfDistant) / next);
 }
 
 void PeerMonitor::update_probing(Peer& peer) {

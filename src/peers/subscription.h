@@ -28,7 +28,7 @@ enum class Watch : uint8_t {
   neighbour,  // It also has a witness, and news is exchanged with it. Neighbours must connect the whole job.
   // These two are neighbours that are probed less while their witness is connected, so its changes must be reported.
   next,     // Up to a second apart. Every member should be this for some other.
-  distant,  // Many seconds apart.
+  distant,  // Up to a quarter of the silence apart.
 };
 
 struct PeerLoss {

@@ -265,7 +265,9 @@ void InboundSession::check_expiry() {
   const Time ends = is_closed_ ? opened_ + Handshake::kCookieLife : last_heard_ + kSessionLife;
   const Duration left = ends - context_.clock.awake();
   if (left > Duration{}) return expiry_.set(context_.clock.now() + left);
-  if (!is_closed_ && has_news_of_an_end()) return expiry_.set(context_.clock.now() + kSessionLife);
+  // Sessions that are kept are all looked at in one wake-up.
+  const Time next_look(kSessionLife * (context_.clock.now().time_since_epoch() / kSessionLife + 1));
+  if (!is_closed_ && has_news_of_an_end()) return expiry_.set(next_look);
   std::exchange(on_expired_, nullptr)();
 }
 

@@ -353,6 +353,7 @@ void OutboundFlow::on_replied(ByteSpan frames, Time arrived) {
   if (is_answered()) {
     destination_.on_answered(session_->peer());
     if (!destination_.is_leaving()) hello_schedule_.reset();
+    if (!destination_.is_leaving() && session_->unanswered_for() == Duration{}) connect_timer_.cancel();
   }
   assert(burst_part_.delivered <= totals_.sent && burst_part_.backlog >= Bytes());
   session_->reschedule();
