@@ -14,6 +14,9 @@ namespace {
 
 using Access = SharedReactor::Access;
 
+// This is well short of the time after which the shard's own thread takes over.
+constexpr Duration kMaxTimeBetweenPasses = std::chrono::microseconds(100);
+
 }  // namespace
 
 Engine::Engine(const Config& config, const KeyNonce& nonce, SharedReactor& shard, bool is_home)
@@ -51,17 +54,40 @@ void Engine::start_monitor() {
                 [&](Access& access) { monitor_.emplace(access.transport(), card.id).set_witness(std::move(witness)); });
 }
 
+// A caller that is making passes submits its requests in the next one, where they share system calls. One that only
+// entered the shard for each would leave the shard's own thread serving, and wait for that each time.
 void Engine::start(Request& request) {
+  request.steps_seen = ++steps_;
   std::unique_lock lock(started_mutex_);
   started_.push_back(&request);
   const bool is_first = started_.size() == 1;
   bulk_requests_ += request.is_bulk ? 1 : 0;
   lock.unlock();
-  if (is_served_by_caller()) return with_transport([](Transport&) {});
-  if (is_first) shard_.post([this] { submit_started(); });
+  if (is_served_by_caller() && is_pass_due()) {
+    with_transport([](Transport&) {});
+    make_pass();
+  } else if (is_first) {
+    shard_.post([this] { submit_started(); });
+  }
 }
 
-void Engine::finish(Request& request) { bulk_requests_ -= std::exchange(request.is_bulk, false) ? 1 : 0; }
+void Engine::finish(Request& request) {
+  bulk_requests_ -= std::exchange(request.is_bulk, false) ? 1 : 0;
+  ++steps_;
+}
+
+// NCCL takes one step on each connection by turns. If passes came between those, slices would outrun their buffers and
+// have to be copied.
+void Engine::poll(Request& tested) {
+  const uint64_t steps = steps_;
+  const bool is_idle = std::exchange(tested.steps_seen, steps) == steps;
+  if (is_served_by_caller() && (is_idle || is_pass_due())) make_pass();
+}
+
+void Engine::make_pass() {
+  shard_.poll();
+  next_pass_ = std::chrono::steady_clock::now() + kMaxTimeBetweenPasses;
+}
 
 void Engine::submit_started() {
   submitting_.clear();

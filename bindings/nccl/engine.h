@@ -39,15 +39,14 @@ class Engine {
   Key key_for(const KeyNonce& nonce) const { return nonce.key_under(config_.user_key.key); }
   const KeyNonce& nonce() const { return nonce_; }
 
-  /// Has the request's connection submit it, now or on the shard's own thread. finish() must follow once it is over.
+  /// Has the request's connection submit it, now or in the next pass. finish() must follow once it is over.
   void start(Request& request);
   void finish(Request& request);
   /// Runs `action` on this thread, with the transport to itself and all requests submitted.
   void with_transport(const std::function<void(Transport&)>& action);
-  /// Serves the transport for one pass, unless another thread is doing so or should.
-  void poll() {
-    if (is_served_by_caller()) shard_.poll();
-  }
+  /// Serves the transport for one pass, unless another thread is doing so or should, or the caller has had other work
+  /// since it last tested this request.
+  void poll(Request& tested);
   /// Serves the transport until `condition` no longer holds, or the endpoint has failed.
   void wait_while(const std::function<bool()>& condition);
   /// Waits until no connection is lingering.
@@ -67,6 +66,8 @@ class Engine {
   void start_monitor();
   void check();
   bool is_served_by_caller() const { return is_home_ || bulk_requests_ == 0; }
+  bool is_pass_due() const { return std::chrono::steady_clock::now() >= next_pass_.load(); }
+  void make_pass();
   void submit_started();
 
   const Config& config_;
@@ -76,6 +77,8 @@ class Engine {
   const Address address_;
   Identity identity_;
   std::atomic<int> bulk_requests_ = 0;
+  std::atomic<uint64_t> steps_ = 0;  // The number of starts and finishes.
+  std::atomic<Time> next_pass_;
   std::mutex started_mutex_;
   std::vector<Request*> started_;
 

@@ -15,22 +15,32 @@ void log_event(const LogEvent& event) {
         event.message.c_str());
 }
 
+// A ring of two channels has four connections. They would load three shards unevenly, and leave a fifth one's cores
+// idle.
+int shards_for(const EndpointOptions& options) {
+  constexpr unsigned kMaxShards = 4;
+  const auto affordable = static_cast<unsigned>(choose_shards(options, 0, HomeRole::carries_its_part).shards);
+  return static_cast<int>(std::min(std::bit_floor(affordable), kMaxShards));
+}
+
+Shards open_shards(const Config& config, const KeyNonce& nonce) {
+  const EndpointOptions options{.listen = config.devices.front().address,
+                                .key = nonce.key_under(config.user_key.key),
+                                .settings = config.settings,
+                                .lanes = config.lanes,
+                                .local_processes = config.local_processes,
+                                .log = {log_event},
+                                .interfaces = config.interfaces};
+  return Shards(options, shards_for(options));
+}
+
 }  // namespace
 
-Engines::Engines(const Config& config)
-    : config_(config),
-      shards_({.listen = config.devices.front().address,
-               .key = nonce_.key_under(config.user_key.key),
-               .settings = config.settings,
-               .lanes = config.lanes,
-               .local_processes = config.local_processes,
-               .log = {log_event},
-               .interfaces = config.interfaces},
-              1) {
-  log(LogLevel::info, fmt::format("listening at {} on {}, with up to {} shards of {} lanes",
-                                  to_string(shards_.home().address()), config.interfaces, shards_.count(),
-                                  shards_.home().change(SharedReactor::Access::read,
-                                                        [](auto& access) { return access.transport().lanes(); }))
+Engines::Engines(const Config& config) : config_(config), shards_(open_shards(config, nonce_)) {
+  SharedReactor& home = shards_.home();
+  const int lanes = home.change(SharedReactor::Access::read, [](auto& access) { return access.transport().lanes(); });
+  log(LogLevel::info, fmt::format("listening at {} on {}, with up to {} shards of {} lanes", to_string(home.address()),
+                                  config.interfaces, shards_.count(), lanes)
                           .c_str());
   for (const std::string& warning : shards_.statistics().warnings) log(LogLevel::info, warning.c_str());
 }

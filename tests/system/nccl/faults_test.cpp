@@ -420,6 +420,39 @@ TEST_F(Faults, AReceiveIsDoneAfterOneCrossingAndItsSendOutlastsTheReceiver) {
   if (!permitted) GTEST_SKIP() << "no network namespaces";
 }
 
+TEST_F(Faults, WithoutTcpOnlyTheLastPostedReceiveAwaitsItsReceipt) {
+  const bool permitted = run_in_own_network([&] {
+    drop_packets("meta l4proto tcp");
+    OtherRank other([](const Bootstrap& first) {
+      const Net net(NCCL_PLUGIN);
+      void* sender = net.connect(first.receive());
+      first.receive();
+      std::vector bytes(200, std::byte{7});
+      for (void* request : {net.isend(sender, bytes), net.isend(sender, bytes)}) net.wait(request);
+      net.close_sender(sender);
+    });
+    const Net net(NCCL_PLUGIN);
+    HandleBytes handle;
+    void* listener = net.listen(handle);
+    other.bootstrap().send(handle);
+    void* receiver = net.accept(listener);
+    drop_packets(fmt::format("udp sport {}", Handle::read(&handle).listener.port));
+    std::array<std::byte, 200> first{}, second{};
+    void *earlier = net.irecv(receiver, first), *last = net.irecv(receiver, second);
+    other.bootstrap().send();
+    EXPECT_EQ(net.wait(earlier), first.size());
+    std::this_thread::sleep_for(200ms);
+    EXPECT_EQ(net.test(last), -1);
+    EXPECT_EQ(second.back(), std::byte{0});
+    shell("nft flush ruleset");
+    EXPECT_EQ(net.wait(last), second.size());
+    EXPECT_EQ(first, second);
+    EXPECT_EQ(other.join(), 0);
+    net.close_receiver(receiver);
+  });
+  if (!permitted) GTEST_SKIP() << "no network namespaces";
+}
+
 /// The parameter says whether TCP passes.
 class QuickExit : public PluginTest, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(Faults, QuickExit, testing::Bool(),
