@@ -120,9 +120,10 @@ Handle Engine::make_handle() const {
 
 void Engine::wait_while(const std::function<bool()>& condition) {
   despite_exceptions([&] {
-    shard_.change(Access::change, [&](Access& access) {
+    shard_.wait_for_core({kForever}, [&](Access& access) {
+      access.will_change();
       submit_started();
-      access.wait_for_core(std::not_fn(condition), access.deadline_of(kForever), {});
+      return !condition();
     });
   });
 }

@@ -18,6 +18,7 @@ struct JobSettings {
   int lanes = 0;
   Duration silence = std::chrono::seconds(60);
   bool trust_closed_ports = true;
+  int shards = 0;
 };
 
 /// Takes each setting from `given`, by a name such as "nic_rate", or else from its variable, such as

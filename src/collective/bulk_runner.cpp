@@ -25,15 +25,19 @@ constexpr Bytes kSharedMemoryWindow{kChunkSize};
 
 }  // namespace
 
-BulkRunner::BulkRunner(Environment& environment, const Roster& roster, std::string kind,
+BulkRunner::BulkRunner(Environment& environment, const Roster& roster, std::string kind, Dealer* dealer,
                        std::function<void()> on_change)
     : environment_(environment),
+      dealer_(dealer),
       on_change_(std::move(on_change)),
-      channels_(roster,
-                {.kind = std::move(kind), .shared_memory_window = kSharedMemoryWindow, .on_change = [this](int peer) {
-                   mark(peer);
-                   on_change_();
-                 }}) {}
+      channels_(roster, {.kind = std::move(kind),
+                         .shared_memory_window = kSharedMemoryWindow,
+                         .on_change =
+                             [this](int peer) {
+                               mark(peer);
+                               on_change_();
+                             },
+                         .dealer = dealer}) {}
 
 void BulkRunner::start(const BulkPlan& plan, ReduceKernel kernel, const Topology& topology) {
   assert(is_done() && in_flight_ == 0 && tasks_.empty());
@@ -107,7 +111,7 @@ void BulkRunner::mark(int peer) {
 }
 
 void BulkRunner::advance() {
-  environment_.local_events += is_on_one_host_ ? 1 : 0;
+  environment_.local_events += is_on_one_host_ && width() == 1 ? 1 : 0;
   for (;;) {
     grant_scratch();
     grant_budget();
@@ -119,8 +123,8 @@ void BulkRunner::advance() {
     receive_chunks(peer, link);
     send_chunks(peer, link);
   }
-  start_tasks(ready_tasks_, kMaxTasks);
-  start_tasks(own_copies_, kMaxTasksForCopy);
+  start_tasks(ready_tasks_, kMaxTasks * width());
+  start_tasks(own_copies_, kMaxTasksForCopy * width());
 }
 
 void BulkRunner::release(int step) {
@@ -182,7 +186,7 @@ void BulkRunner::post_buffers(int peer, Link& link) {
     const BulkStep& step = steps_[queue.steps[queue.begun]];
     Progress& progress = progress_[queue.steps[queue.begun]];
     if (step.to.empty()) {
-      if (progress.waits > 0 || link.staged == kStagedAhead) return;
+      if (progress.waits > 0 || link.staged >= kStagedAhead * width()) return;
       progress.buffer = environment_.chunks.take(step.size);
       ++link.staged;
     }
@@ -213,12 +217,14 @@ void BulkRunner::start_tasks(std::deque<int>& ready, size_t limit) {
           step.takes_new_buffer() ? environment_.chunks.take(step.size) : progress_[step.left].buffer;
     }
     TaskHandle& handle = tasks_[number];
-    handle = environment_.transport.start_task([this, number] { work(number); },
-                                               [this, number] {
-                                                 tasks_.erase(number);
-                                                 finish(number);
-                                                 on_change_();
-                                               });
+    const auto run = [this, number] { work(number); };
+    const auto done = [this, number] {
+      tasks_.erase(number);
+      finish(number);
+      on_change_();
+    };
+    handle = dealer_ != nullptr ? dealer_->start_task(steps_[number].size, run, done)
+                                : environment_.transport.start_task(run, done);
   }
 }
 

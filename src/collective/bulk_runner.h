@@ -24,7 +24,8 @@ class BulkRunner {
   static constexpr size_t kMaxScratchAhead = 64 << 20;
 
   /// `on_change` is called after any event that may let the steps go on. It should call advance().
-  BulkRunner(Environment& environment, const Roster& roster, std::string kind, std::function<void()> on_change);
+  BulkRunner(Environment& environment, const Roster& roster, std::string kind, Dealer* dealer,
+             std::function<void()> on_change);
 
   /// The plan must last until it is done, or until stop().
   void start(const BulkPlan& plan, ReduceKernel kernel, const Topology& topology);
@@ -82,6 +83,7 @@ class BulkRunner {
   void finish(int step);
   void grant_scratch();
   void grant_budget();
+  size_t width() const { return dealer_ != nullptr ? dealer_->width() : 1; }
   void send_chunks(int peer, Link& link);
   void post_buffers(int peer, Link& link);
   void receive_chunks(int peer, Link& link);
@@ -90,6 +92,7 @@ class BulkRunner {
   void work(int number) const;
 
   Environment& environment_;
+  Dealer* const dealer_;  // Null if all stays on this shard.
   std::function<void()> on_change_;
 
   std::span<const BulkStep> steps_;

@@ -59,8 +59,11 @@ Scheduler::Scheduler(Environment& environment, Membership& membership, std::func
              }),
       timer_(transport_, [this] { guarded([this] { check_oldest(); }); }) {
   for (size_t index = 0; index < kSizeClasses; ++index) {
-    size_classes_[index].runner = std::make_unique<BulkRunner>(
-        environment, membership.roster(), fmt::format("bulk{}", index), [this, index] { on_bulk_change(index); });
+    // The smallest transfers would be over before another shard had woken.
+    Dealer* const dealer = index > 0 ? environment.dealer : nullptr;
+    size_classes_[index].runner =
+        std::make_unique<BulkRunner>(environment, membership.roster(), fmt::format("bulk{}", index), dealer,
+                                     [this, index] { on_bulk_change(index); });
   }
 }
 

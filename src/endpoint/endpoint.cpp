@@ -1,7 +1,7 @@
 #include "taketurns/endpoint.h"
 
 #include "crypto/fingerprint.h"
-#include "endpoint/stream_handle_state.h"
+#include "endpoint/stream_watch.h"
 #include "engine/shared_reactor.h"
 #include "stream/inbox.h"
 
@@ -26,6 +26,10 @@ std::shared_ptr<StreamHandle::State> open_stream(SharedReactor& reactor, const s
     options.on_change = nullptr;
     state->stream = stream.get();
     reactor.streams.emplace(state->stream, std::move(stream));
+    dynamic_cast<StreamEnd&>(*state->stream).set_observer([&state = *state] {
+      state.reactor->on_change(state.subject);
+      update_watches(state);
+    });
   });
   return state;
 }
@@ -85,15 +89,15 @@ uint64_t Endpoint::extend_digest(uint64_t digest, std::span<const std::byte> byt
   return extend_fingerprint(digest, bytes);
 }
 
-Statistics Endpoint::statistics() const { return Access(reactor(), Access::read).statistics(); }
+Statistics Endpoint::statistics() const { return reactor().statistics(); }
 
 std::vector<LogEvent> Endpoint::events(uint64_t after) const {
-  return Access(reactor(), Access::read).transport().events(after);
+  return reactor().use(Access::read, [&](Access& access) { return access.transport().events(after); });
 }
 
 void Endpoint::with_transport(const std::function<void(Transport&)>& action) {
   const std::shared_ptr<SharedReactor> kept = reactor_;  // The action may destroy the Endpoint.
-  Access(reactor(), Access::change).act(action);
+  reactor().act(action);
 }
 
 bool Endpoint::poll() { return reactor().poll(); }
@@ -101,16 +105,23 @@ bool Endpoint::poll() { return reactor().poll(); }
 int Endpoint::descriptor() { return reactor().descriptor(); }
 
 void Endpoint::on_refusal(std::function<void(const Address&)> action) {
-  const Access access(reactor(), Access::read);
-  access.transport();  // Throws once closed.
-  reactor_->on_refusal(reactor_->deliveries().defer_refusal(std::move(action)));
+  reactor().use(Access::read, [&](Access& access) {
+    access.transport();  // Throws once closed.
+    reactor_->on_refusal(reactor_->deliveries().defer_refusal(std::move(action)));
+  });
 }
 
-int Endpoint::lanes() const { return Access(reactor(), Access::read).transport().lanes(); }
+int Endpoint::lanes() const {
+  return reactor().use(Access::read, [](Access& access) { return access.transport().lanes(); });
+}
 
 void Endpoint::wait_until(const std::function<bool()>& done, const Wait& wait) {
-  Access access(reactor(), Access::change);
-  if (!access.wait_until(done, access.deadline_of(wait), wait.stop)) throw cut_short(wait, "the wait");
+  const std::shared_ptr<SharedReactor> kept = reactor_;  // A callback may destroy the Endpoint meanwhile.
+  const auto attempt = [&](Access& access) {
+    access.will_change();
+    return done();
+  };
+  if (!reactor().wait_until(wait, attempt)) throw cut_short(wait, "the wait");
 }
 
 }  // namespace taketurns

@@ -9,141 +9,129 @@ using State = StreamHandle::State;
 
 Reassembly& reassembly_of(const State& state) { return state.open<Inbox>().reassembly(); }
 
-/// Repeats one of Reassembly's sliced copies to its end, unless the stream is closed first.
-void copy_in_slices(Access& access, const State& state, bool (Reassembly::*copy_slice)()) {
-  while (state.is_open() && (reassembly_of(state).*copy_slice)()) access.yield();
+/// Repeats `slice` while it returns true, unless the stream is closed. The network is served in between.
+void in_slices(State& state, const auto& slice) {
+  while (state.change(Access::change, [&](Access&) { return state.is_open() && slice(); })) {
+  }
 }
 
-/// One call's attempts to take the next message. It must outlive the Access, so that a large message's first place is
-/// freed with the lock released.
+/// Returns whether another slice must follow.
+bool withdraw_slice(State& state) {
+  if (reassembly_of(state).prepare_withdraw()) return true;
+  state.receiving().withdraw();
+  return false;
+}
+
+/// One call's attempts to take the next message. A message that has arrived is copied to its posted buffer whatever the
+/// deadline, since a later call would have to begin that again.
 class Taking {
  public:
-  /// Only the call that has set State::receiving_into may take a message while that is set.
-  Taking(State& state, bool is_receiving_into) : state_(state), is_receiving_into_(is_receiving_into) {}
+  explicit Taking(State& state, std::optional<std::span<std::byte>> buffer = {}) : state_(state), buffer_(buffer) {}
 
-  /// A message that has arrived is copied to its posted buffer whatever the deadline, since a later call would have to
-  /// begin that again.
-  std::optional<Message> now(Access& access) {
-    while (!try_to_take() && needs_copy_) access.yield();
+  std::optional<Message> now() {
+    while (!message_ && state_.change(Access::read, [this](Access& access) { return advance(access); })) {
+    }
     return std::move(message_);
   }
 
-  Message wait(Access& access, const Wait& wait) {
-    const auto progresses = [this] { return try_to_take() || needs_copy_; };
-    while (true) {
-      state_.wait_until(access, progresses, wait, access.deadline_of(wait), "receive");
-      if (message_) return std::move(*message_);
-      if (std::optional<Message> message = now(access)) return std::move(*message);
-    }
+  Message wait(const WaitLimit& limit) {
+    while (!message_) state_.wait_until(limit, "receive", [this](Access& access) { return advance(access); });
+    return std::move(*message_);
+  }
+
+  void withdraw() {
+    if (has_posted_) in_slices(state_, [this] { return state_.receiving_into = withdraw_slice(state_); });
   }
 
  private:
-  bool try_to_take() {
-    needs_copy_ = false;
-    if (state_.receiving_into && !is_receiving_into_) return false;
+  /// Returns whether it took the message, or copied a slice of it.
+  bool advance(Access& access) {
+    if (state_.open(); state_.receiving_into && !has_posted_) return false;
+    if (buffer_ && !has_posted_ && state_.receiving().post_next(*buffer_)) {
+      state_.receiving_into = has_posted_ = is_moving_ = true;
+      access.will_queue(0);
+    }
     Reassembly& reassembly = reassembly_of(state_);
-    needs_copy_ = reassembly.prepare_take();
-    if (needs_copy_) {
-      first_place_ = reassembly.storage_of_next();
-      return false;
+    is_moving_ = is_moving_ && reassembly.continue_post();
+    if (is_moving_ || reassembly.prepare_take()) {
+      if (!is_moving_) first_place_ = reassembly.storage_of_next();
+      access.will_change();
+      return true;
     }
     message_ = state_.receiving().take();
-    return message_.has_value();
+    if (!message_) return false;
+    state_.receiving_into = false;
+    access.will_queue(0);
+    return true;
   }
 
   State& state_;
-  const bool is_receiving_into_;
-  bool needs_copy_ = false;
+  const std::optional<std::span<std::byte>> buffer_;
+  bool has_posted_ = false;  // This call has set State::receiving_into.
+  bool is_moving_ = false;   // What had arrived before that is being moved into the buffer.
   std::optional<Message> message_;
-  std::shared_ptr<const void> first_place_;
+  std::shared_ptr<const void> first_place_;  // This is slow to free, so the caller's thread does that.
 };
 
 }  // namespace
 
-Message Receiver::receive(const Wait& wait) {
-  Taking taking(state(), false);
-  return state().reactor->change(Access::read, [&](Access& access) {
-    Message message = taking.wait(access, wait);
-    access.will_queue(0);
-    return message;
-  });
-}
+Message Receiver::receive(const Wait& wait) { return Taking(state()).wait({wait}); }
 
-std::optional<Message> Receiver::try_receive() {
-  Taking taking(state(), false);
-  return state().reactor->change(Access::read, [&](Access& access) {
-    std::optional<Message> message = taking.now(access);
-    if (message) access.will_queue(0);
-    return message;
-  });
-}
+std::optional<Message> Receiver::try_receive() { return Taking(state()).now(); }
 
 void Receiver::wait_for_message(const Wait& wait) const {
   State& own = state();
-  own.reactor->change(Access::read, [&](Access& access) {
-    const auto is_ready = [&] { return !own.receiving_into && own.receiving().is_ready(); };
-    own.wait_until(access, is_ready, wait, access.deadline_of(wait), "receive");
-  });
+  own.wait_until({wait}, "receive", [&](Access&) { return own.receiving().is_ready() && !own.receiving_into; });
 }
 
 Message Receiver::receive_into(std::span<std::byte> buffer, const Wait& wait) {
-  State& own = state();
-  Taking taking(own, true);
-  return own.reactor->change(Access::queue, [&](Access& access) {
-    const auto is_free = [&] { return !own.receiving_into; };
-    while (!is_free()) own.wait_until(access, is_free, wait, access.deadline_of(wait), "receive");
-    if (!own.receiving().post_next(buffer)) return *own.receiving().take();
-    own.receiving_into = true;
-    const auto end_turn = [](State* state) { state->receiving_into = false; };
-    const std::unique_ptr<State, decltype(end_turn)> turn(&own);
-    try {
-      copy_in_slices(access, own, &Reassembly::continue_post);
-      return taking.wait(access, wait);
-    } catch (const Error&) {  // Any other exception fails the stream, which gives the buffer back too.
-      copy_in_slices(access, own, &Reassembly::prepare_withdraw);
-      if (own.is_open()) own.receiving().withdraw();
-      throw;
-    }
-  });
+  Taking taking(state(), buffer);
+  try {
+    return taking.wait({wait});
+  } catch (...) {
+    taking.withdraw();
+    throw;
+  }
 }
 
 void Receiver::post(std::span<std::byte> buffer) {
-  state().reactor->change(Access::queue, [&](Access& access) {
-    if (state().receiving_into) {
+  State& own = state();
+  const auto move_slice = [&] { return reassembly_of(own).continue_post(); };
+  const bool is_moving = own.change(Access::queue, [&](Access&) {
+    if (own.receiving_into) {
       throw Error(ErrorCode::invalid_argument, "a buffer cannot be posted while receive_into() waits");
     }
-    state().receiving().post(buffer);
-    copy_in_slices(access, state(), &Reassembly::continue_post);
+    own.receiving().post(buffer);
+    return move_slice();
   });
+  if (is_moving) in_slices(own, move_slice);
 }
 
+// Between the slices, other threads may take the posted buffers' messages and begin a receive_into().
 void Receiver::withdraw() {
   State& own = state();
-  own.reactor->change(Access::change, [&](Access& access) {
-    // While this yields, other threads may take the posted buffers' messages and begin a receive_into().
-    while (own.is_open() && !own.receiving_into && reassembly_of(own).prepare_withdraw()) access.yield();
-    if (own.is_open() && !own.receiving_into) own.receiving().withdraw();
-  });
+  in_slices(own, [&] { return !own.receiving_into && withdraw_slice(own); });
 }
 
 void Receiver::commit(const Cursor& end, const Wait& wait) {
   State& own = state();
-  own.reactor->change(Access::queue, [&](Access& access) {
-    // A call that cannot wait is refused before it has changed anything. Only these two kinds of commit take time.
-    if (!access.may_wait() && (own.is_durable || end.ended) && !own.receiving().holds(end)) access.require_may_wait();
-    own.receiving().commit(end);
-    own.wait_until(
-        access, [&] { return own.receiving().holds(end); }, wait, access.deadline_of(wait), "commit");
+  own.wait_until({wait}, "commit", [&](Access& access) {
+    if (!access.has_changed()) {
+      // A call that cannot wait is refused before it has changed anything. Only these two kinds of commit take time.
+      if (!access.may_wait() && (own.is_durable || end.ended) && !own.receiving().holds(end)) return false;
+      access.will_queue(0);
+      own.receiving().commit(end);
+    }
+    return own.receiving().holds(end);
   });
 }
 
 void Receiver::start_commit(const Cursor& end) {
-  state().reactor->change(Access::queue, [&](Access&) { state().open<ReceiveStream>().commit(end); });
+  state().change(Access::queue, [&](Access&) { state().open<ReceiveStream>().commit(end); });
 }
 
 Cursor Receiver::committed() const {
-  const Access access(*state().reactor, Access::read);
-  return state().open<ReceiveStream>().committed();
+  return state().reactor->use(Access::read, [&](Access&) { return state().open<ReceiveStream>().committed(); });
 }
 
 }  // namespace taketurns

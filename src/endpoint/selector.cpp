@@ -8,7 +8,7 @@ namespace taketurns {
 
 using Access = SharedReactor::Access;
 
-/// Its mutex is never held while an endpoint's is taken, so an endpoint's callbacks may use a selector.
+/// Its mutex is never held around a call of an endpoint, so an endpoint's callbacks may use a selector.
 class Selector::Watches {
  public:
   void add(StreamHandle::State& stream, const StreamWatch::Call& call, Token token) {
@@ -41,7 +41,7 @@ class Selector::Watches {
   const HomeProcess home;
 
  private:
-  /// A StreamWatch that takes its endpoint's mutex to begin and to end.
+  /// A StreamWatch that calls its endpoint to begin and to end.
   struct Watch {
     Watch(StreamHandle::State& watched, const StreamWatch::Call& call, ReadyList& list, Token token)
         : stream(watched.shared_from_this()) {
@@ -52,8 +52,7 @@ class Selector::Watches {
     Watch(const Watch&) = delete;
     Watch& operator=(const Watch&) = delete;
     ~Watch() {
-      const Access access(*stream->reactor, Access::read);
-      watch.reset();
+      stream->reactor->use(Access::read, [this](Access&) { watch.reset(); });
     }
 
     const std::shared_ptr<StreamHandle::State> stream;
@@ -72,10 +71,11 @@ class Selector::Watches {
     std::vector<Token> ready;
     for (auto next = watches.begin(); next != watches.end();) {
       SharedReactor& endpoint = *next->second->stream->reactor;
-      const Access access(endpoint, Access::read);
-      for (; next != watches.end() && next->second->stream->reactor.get() == &endpoint; ++next) {
-        if (next->second->watch->update()) ready.push_back(next->first);
-      }
+      endpoint.use(Access::read, [&](Access&) {
+        for (; next != watches.end() && next->second->stream->reactor.get() == &endpoint; ++next) {
+          if (next->second->watch->update()) ready.push_back(next->first);
+        }
+      });
     }
     return ready;
   }

@@ -1,4 +1,4 @@
-// The state that a Sender or a Receiver refers to. Use it only while holding an Access.
+// The state that a Sender or a Receiver refers to. Use it only within a call of its endpoint.
 #pragma once
 
 #include <variant>
@@ -11,6 +11,8 @@ namespace taketurns {
 class StreamWatch;
 
 struct StreamHandle::State : std::enable_shared_from_this<State> {
+  using Access = SharedReactor::Access;
+
   bool is_open() const { return stream != nullptr && !reactor->closed(); }
 
   /// Throws Error(cancelled) once the stream or its endpoint is closed.
@@ -29,16 +31,32 @@ struct StreamHandle::State : std::enable_shared_from_this<State> {
     return std::get<ReceiveCalls>(calls);
   }
 
-  /// Access::wait_for_core(), with the stream's name, state and peer in the error of a wait that is cut short.
-  template <typename Done>
-  void wait_until(SharedReactor::Access& access, const Done& done, const Wait& wait, Time deadline,
-                  std::string_view call) const {
-    const auto unblock = [](const State* state) {
-      if (state->is_open()) state->stream->set_blocked(false);
+  /// SharedReactor::change(), after which the calls that wait on this stream are tried again.
+  template <typename Work>
+  auto change(Access::Purpose purpose, const Work& work) {
+    return reactor->change(purpose, [&](Access& access) {
+      reactor->on_change(subject);
+      return work(access);
+    });
+  }
+
+  /// SharedReactor::wait_for_core(), which throws if the wait is cut short. The error gives the stream's name, state
+  /// and peer. The stream counts as blocked between the attempts.
+  template <typename Attempt>
+  void wait_until(const WaitLimit& limit, std::string_view call, const Attempt& attempt) {
+    const auto tell_others = [](const State* state) { state->reactor->on_change(state->subject); };
+    bool is_blocked = false;
+    const auto blocked_attempt = [&](Access& access) {
+      if (std::exchange(is_blocked, false)) open().set_blocked(false);
+      std::unique_ptr<const State, decltype(tell_others)> ending(this);
+      if (attempt(access)) return true;
+      access.require_may_wait();
+      if (access.is_out_of_time()) throw cut_short(limit.wait, describe(call));
+      open().set_blocked(is_blocked = true);
+      std::ignore = ending.release();
+      return false;
     };
-    open().set_blocked(true);
-    const std::unique_ptr<const State, decltype(unblock)> blocked(this);
-    if (!access.wait_for_core(std::cref(done), deadline, wait.stop)) throw cut_short(wait, describe(call));
+    reactor->wait_for_core(limit, std::cref(blocked_attempt), &subject);
   }
 
   std::string describe(std::string_view call) const;
@@ -49,6 +67,7 @@ struct StreamHandle::State : std::enable_shared_from_this<State> {
   Stream* stream = nullptr;  // Owned by the reactor.
   std::variant<std::monostate, SendCalls, ReceiveCalls> calls;
   bool receiving_into = false;  // A call of receive_into() has the next message.
+  WaitSubject subject;
   std::vector<StreamWatch*> watches;
   bool update_is_due = false;  // A timer will update the watches.
 };

@@ -10,37 +10,45 @@ using Access = SharedReactor::Access;
 using Patience = Deliveries::Patience;
 using State = StreamHandle::State;
 
-// A copy of this size that may be wasted costs less than taking the mutex twice to check for room first.
+// A copy of this size that may be wasted costs less than a further call to check for room first.
 constexpr Bytes kCheapCopy{4096};
 // Giving back so many pages takes milliseconds, which the network must not wait for.
 constexpr Bytes kSlowToFree{64 << 20};
 
-bool wait_for_acknowledgement(Access& access, State& state, const Cursor& place, const Wait& wait) {
-  access.will_await_releases();
-  state.sending().begin_flush();
+/// `choose_place` is called once, and returns nothing if a seek is requested.
+bool wait_for_acknowledgement(State& state, const Wait& wait, const auto& choose_place) {
+  std::optional<Cursor> place;
+  uint64_t seeks = 0;
+  std::optional<bool> result;
   const auto end_flush = [](State* flushed) {
     if (flushed->is_open()) flushed->sending().end_flush();
   };
-  const std::unique_ptr<State, decltype(end_flush)> flushing(&state);
-  std::optional<bool> result;
-  const uint64_t seeks = state.sending().seeks();
-  const auto settled = [&] { return (result = state.sending().acknowledgement_of(place, seeks)).has_value(); };
-  try {
-    state.wait_until(access, settled, wait, access.deadline_of(wait), "waiting for an acknowledgement");
-  } catch (const Error& error) {
-    if (error.code() != ErrorCode::deadline || !place.ended || wait.rest > Duration{}) throw;
-    state.open<Outbox>().stop_lingering();  // A stream that was delivered must not seem to have failed.
-    if (!settled()) throw;
-  }
-  return *result;
+  state.wait_until({wait}, "waiting for an acknowledgement", [&](Access& access) {
+    if (!place) {
+      place = choose_place(access);
+      if (!place) return true;
+      access.will_await_releases();
+      seeks = state.sending().seeks();
+      state.sending().begin_flush();
+    }
+    std::unique_ptr<State, decltype(end_flush)> flushing(&state);
+    // A stream that was delivered must not seem to have failed.
+    if (access.is_out_of_time() && place->ended && wait.rest <= Duration{} && !wait.stop.stop_requested())
+      state.open<Outbox>().stop_lingering();
+    result = state.sending().acknowledgement_of(*place, seeks);
+    if (!result && access.may_wait() && !access.is_out_of_time()) std::ignore = flushing.release();
+    return result.has_value();
+  });
+  return result.value_or(false);
 }
 
-/// The Access of a call that may show a sender's messages as acknowledged or dropped, and so their owners as released.
-struct Query : Access {
-  explicit Query(const State& state) : Access(*state.reactor, Access::read) {
-    if (std::holds_alternative<SendCalls>(state.calls)) will_await_releases(Patience::of_query);
-  }
-};
+/// A call that may show a sender's messages as acknowledged or dropped, and so their owners as released.
+auto query(const State& state, const auto& read) {
+  return state.reactor->use(Access::read, [&](Access& access) {
+    if (std::holds_alternative<SendCalls>(state.calls)) access.will_await_releases(Patience::of_query);
+    return read();
+  });
+}
 
 /// Who made a payload's owner. The application's may run any code when it is released.
 enum class Owner : uint8_t { library, application };
@@ -58,22 +66,21 @@ bool queue(Access& access, State& state, Payload& message, Owner owner) {
 }
 
 bool send_to(State& state, Payload message, Owner owner, const Wait& wait) {
-  return state.reactor->change(Access::read, [&](Access& access) {
+  std::optional<uint64_t> seeks;
+  bool is_queued = false;
+  state.wait_until({wait}, "send", [&](Access& access) {
     access.will_await_releases();
-    const uint64_t seeks = state.sending().seeks();
-    const auto has_sought = [&] { return state.sending().seeks() != seeks; };
-    const auto ready = [&] { return state.sending().is_ready_for(message) || has_sought(); };
-    // Another thread may take the room before this one wakes.
-    const Time deadline = access.deadline_of(wait);
-    do {
-      state.wait_until(access, ready, wait, deadline, "send");
-    } while (!ready());
-    return !has_sought() && queue(access, state, message, owner);
+    if (!seeks) seeks = state.sending().seeks();
+    const bool is_ready = state.sending().is_ready_for(message);
+    if (state.sending().seeks() != seeks) return true;
+    is_queued = is_ready && queue(access, state, message, owner);
+    return is_ready;
   });
+  return is_queued;
 }
 
 SendResult try_send_to(State& state, Payload message, Owner owner) {
-  return state.reactor->change(Access::read, [&](Access& access) {
+  return state.change(Access::read, [&](Access& access) {
     if (!state.sending().is_ready_for(message)) return SendResult::would_block;
     if (state.sending().is_seek_requested()) return SendResult::seek_requested;
     return queue(access, state, message, owner) ? SendResult::queued : SendResult::seek_requested;
@@ -104,9 +111,10 @@ StreamHandle::~StreamHandle() { close(); }
 void StreamHandle::close() {
   if (!state_ || state_->reactor->is_inherited()) return;
   const std::shared_ptr<State> own = state_;  // A release that this waits for may destroy the handle.
-  Access access(*own->reactor, Access::change);
-  access.will_await_releases(Patience::of_blocking_call, own.get());
-  own->reactor->streams.erase(std::exchange(own->stream, nullptr));
+  own->reactor->use(Access::change, [&](Access& access) {
+    access.will_await_releases(Patience::of_blocking_call, own.get());
+    own->reactor->streams.erase(std::exchange(own->stream, nullptr));
+  });
 }
 
 State& StreamHandle::state() const {
@@ -115,24 +123,23 @@ State& StreamHandle::state() const {
 }
 
 StreamStatus StreamHandle::status() const {
-  const Query query(state());
-  return state().open().status();
+  return query(state(), [&] { return state().open().status(); });
 }
 
 Cursor StreamHandle::acknowledged() const {
-  const Query query(state());
-  return state().open().acknowledged();
+  return query(state(), [&] { return state().open().acknowledged(); });
 }
 
 bool StreamHandle::is_acknowledged(const Cursor& place) const {
-  const Query query(state());
-  if (std::holds_alternative<ReceiveCalls>(state().calls)) return state().receiving().holds(place);
-  return state().sending().acknowledgement_of(place).value_or(false);
+  return query(state(), [&] {
+    if (std::holds_alternative<ReceiveCalls>(state().calls)) return state().receiving().holds(place);
+    return state().sending().acknowledgement_of(place).value_or(false);
+  });
 }
 
 void StreamHandle::abort(std::string_view reason) {
   const std::shared_ptr<State> own = state().shared_from_this();  // As in close().
-  own->reactor->change(Access::change, [&](Access& access) {
+  own->change(Access::change, [&](Access& access) {
     access.will_await_releases();
     own->open().abort(reason);
   });
@@ -157,57 +164,50 @@ SendResult Sender::try_send(std::span<const std::byte> message) {
 }
 
 bool Sender::has_room_for(Bytes size) const {
-  const Access access(*state().reactor, Access::read);
-  return state().sending().is_ready_for(std::min(size, kMaxMessageSize));
+  return state().reactor->use(Access::read,
+                              [&](Access&) { return state().sending().is_ready_for(std::min(size, kMaxMessageSize)); });
 }
 
 void Sender::wait_for_room(Bytes size, const Wait& wait) const {
   State& own = state();
-  own.reactor->change(Access::read, [&](Access& access) {
-    const auto has_room = [&] { return own.sending().is_ready_for(std::min(size, kMaxMessageSize)); };
-    own.wait_until(access, has_room, wait, access.deadline_of(wait), "send");
-  });
+  own.wait_until({wait}, "send", [&](Access&) { return own.sending().is_ready_for(std::min(size, kMaxMessageSize)); });
 }
 
 std::optional<Cursor> Sender::start_finish() {
-  return state().reactor->change(Access::change, [&](Access&) {
+  return state().change(Access::change, [&](Access&) {
     SendCalls& calls = state().sending();
     return calls.finish() ? std::optional(calls.queued()) : std::nullopt;
   });
 }
 
 bool Sender::wait_acknowledged(const Cursor& place, const Wait& wait) {
-  return state().reactor->change(
-      Access::read, [&](Access& access) { return wait_for_acknowledgement(access, state(), place, wait); });
+  return wait_for_acknowledgement(state(), wait, [&](Access&) { return place; });
 }
 
 bool Sender::flush(const Wait& wait) {
-  return state().reactor->change(Access::read, [&](Access& access) {
-    return wait_for_acknowledgement(access, state(), state().sending().last_queued(), wait);
-  });
+  return wait_for_acknowledgement(state(), wait, [&](Access&) { return state().sending().last_queued(); });
 }
 
 bool Sender::finish(const Wait& wait) {
-  return state().reactor->change(Access::change, [&](Access& access) {
+  return wait_for_acknowledgement(state(), wait, [&](Access& access) {
     SendCalls& calls = state().sending();
     // A call that cannot wait is refused before it has changed anything.
     if (!access.may_wait() && !calls.acknowledgement_of({.ended = true})) access.require_may_wait();
-    return calls.finish() && wait_for_acknowledgement(access, state(), calls.last_queued(), wait);
+    access.will_change();
+    return calls.finish() ? std::optional(calls.last_queued()) : std::nullopt;
   });
 }
 
 Cursor Sender::queued() const {
-  const Access access(*state().reactor, Access::read);
-  return state().sending().queued();
+  return state().reactor->use(Access::read, [&](Access&) { return state().sending().queued(); });
 }
 
 std::optional<Cursor> Sender::seek_request() const {
-  const Query query(state());
-  return state().sending().seek_request();
+  return query(state(), [&] { return state().sending().seek_request(); });
 }
 
 void Sender::seek(const Cursor& place) {
-  state().reactor->change(Access::change, [&](Access&) { state().sending().seek(place); });
+  state().change(Access::change, [&](Access&) { state().sending().seek(place); });
 }
 
 }  // namespace taketurns

@@ -2,17 +2,11 @@
 
 #include <sys/eventfd.h>
 
-#include "stream/stream_end.h"
-
 namespace taketurns {
 namespace {
 
 // A queue limit can grow, and a receive can time out, with no change to the stream. So those watches are polled.
 constexpr Duration kClockCheckInterval = std::chrono::milliseconds(200);
-
-void observe(StreamHandle::State& stream, std::function<void()> observer) {
-  if (stream.is_open()) dynamic_cast<StreamEnd&>(*stream.stream).set_observer(std::move(observer));
-}
 
 uint64_t seeks_of(const StreamHandle::State& stream) {
   const auto* calls = std::get_if<SendCalls>(&stream.calls);
@@ -59,7 +53,6 @@ int ReadyList::descriptor() {
 StreamWatch::StreamWatch(StreamHandle::State& stream, const Call& call, ReadyList& list, Selector::Token token)
     : stream_(stream), call_(call), seeks_(seeks_of(stream)), list_(list), entry_{token} {
   stream.watches.push_back(this);
-  observe(stream, [&stream] { update_watches(stream); });
   update();
 }
 
@@ -67,7 +60,6 @@ StreamWatch::~StreamWatch() {
   if (entry_.empty()) list_.remove(place_, entry_);
   set_waiting(false);
   std::erase(stream_.watches, this);
-  if (stream_.watches.empty()) observe(stream_, nullptr);
 }
 
 bool StreamWatch::is_flush() const {
@@ -114,8 +106,8 @@ void StreamWatch::update_later() {
   const bool depends_on_clock = std::holds_alternative<Send>(call_) ||
                                 (std::holds_alternative<Receive>(call_) && stream_.receiving().lacks_any_room());
   if (!depends_on_clock || stream_.update_is_due) return;
-  const SharedReactor::Access access(*stream_.reactor, SharedReactor::Access::read);
-  Transport& transport = access.transport();
+  Transport& transport =
+      *stream_.reactor->use(SharedReactor::Access::read, [](auto& access) { return &access.transport(); });
   transport.call_at(transport.now() + kClockCheckInterval, [weak = stream_.weak_from_this()] {
     if (const std::shared_ptr<StreamHandle::State> stream = weak.lock()) {
       stream->update_is_due = false;

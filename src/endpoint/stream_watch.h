@@ -12,7 +12,7 @@
 namespace taketurns {
 
 /// The watches that have become ready, and that no wait has since found otherwise. An endpoint's thread takes this
-/// list's mutex while it holds its own, so nothing here may call an endpoint.
+/// list's mutex while it owns its core, so nothing here may call an endpoint.
 class ReadyList {
  public:
   using Token = Selector::Token;
@@ -32,7 +32,7 @@ class ReadyList {
   Descriptor event_;  // Made on demand. It is readable while the list is not empty.
 };
 
-/// Make, use and destroy it under an Access to its stream's endpoint.
+/// Make, use and destroy it within a call of its stream's endpoint.
 class StreamWatch {
  public:
   struct Receive {};

@@ -8,8 +8,9 @@ namespace taketurns {
 namespace {
 
 constexpr int kMinCoresForShards = 6;
-constexpr int kLanesPerShard = 2;
-constexpr int kMaxAutomaticShards = 8;
+// More shards with fewer lanes are no faster, and each is a further session to every peer.
+constexpr int kLanesPerShard = 3;
+constexpr int kMaxAutomaticShards = 6;
 // With fewer ports than this, a shard would have fewer paths than an endpoint has by default.
 constexpr int kPortsPerShard = 32;
 

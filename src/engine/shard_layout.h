@@ -8,6 +8,9 @@ namespace taketurns {
 /// One shard carries at least this much each way, so more gain nothing below it.
 inline constexpr Rate kRateOfOneShard = Rate::bits_per_second(25e9);
 
+/// An endpoint that has delivered at this rate may be held back by its serving thread.
+inline constexpr Rate kRateWorthShards = Rate::bits_per_second(15e9);
+
 enum class HomeRole : uint8_t {
   carries_its_part,
   /// The home carries everything until that is too fast for it, and then only deals the data among the others. So it

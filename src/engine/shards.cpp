@@ -65,8 +65,7 @@ std::unique_ptr<SharedReactor> Shards::start_shard() {
 }
 
 void Shards::record_at_home(const LogEvent& event) {
-  home_.post(
-      [this, event] { home_.change(Access::read, [&](Access& access) { access.transport().add_event(event); }); });
+  home_.post([this, event] { home_.use(Access::read, [&](Access& access) { access.transport().add_event(event); }); });
 }
 
 std::vector<SharedReactor*> Shards::started_others() {
@@ -79,9 +78,8 @@ std::vector<SharedReactor*> Shards::started_others() {
 Statistics Shards::statistics() {
   std::map<Address, uint64_t> endpoints;
   const auto read = [&](SharedReactor& shard) {
-    Access access(shard, Access::read);
-    Statistics statistics = access.statistics();
-    endpoints.merge(access.transport().peer_endpoints());
+    Statistics statistics = shard.statistics();
+    shard.use(Access::read, [&](Access& access) { endpoints.merge(access.transport().peer_endpoints()); });
     return statistics;
   };
   Statistics all = read(home_);
@@ -94,6 +92,10 @@ Statistics Shards::statistics() {
     all.timer_lateness = std::max(all.timer_lateness, part.timer_lateness);
     all.packets_rejected += part.packets_rejected;
     all.received += part.received;
+    for (size_t index = 0; index < std::min(all.nics.size(), part.nics.size()); ++index) {
+      all.nics[index].sent += part.nics[index].sent;
+      all.nics[index].received += part.nics[index].received;
+    }
   }
   std::map<uint64_t, size_t> places;
   for (const FlowStatistics& flow : std::exchange(all.flows, {})) {

@@ -6,7 +6,7 @@
 #include <set>
 
 #include "collective/communicator.h"
-#include "engine/shared_reactor.h"
+#include "engine/threaded_shard_set.h"
 #include "group/operation_state.h"
 #include "sockets/resolver.h"
 
@@ -29,6 +29,7 @@ class GroupEndpoint::State : public std::enable_shared_from_this<State> {
   /// Why the endpoint has stopped, if it has.
   std::optional<Error> failure() const { return has_failed_ ? failure_ : std::nullopt; }
 
+  Statistics statistics();
   Deliveries& deliveries() { return reactor_.deliveries(); }
 
   /// Runs an action at once, with sole use of the transport. Throws its Error, or the endpoint's.
@@ -82,7 +83,7 @@ class GroupEndpoint::State : public std::enable_shared_from_this<State> {
     collective::Communicator communicator;
   };
 
-  collective::Environment make_environment();
+  std::unique_ptr<collective::Environment> make_environment();
   void start_witness();
   void record_refusal(const Address& peer);
   bool was_refused(const Address& peer, Time since) const;
@@ -95,11 +96,15 @@ class GroupEndpoint::State : public std::enable_shared_from_this<State> {
   const PortRange ports_;
   const Key key_;
   std::optional<PeerMonitor> monitor_;  // It goes last, so that the endpoint's last words arrive before its end shows.
-  SharedReactor reactor_;
+  Shards shards_;
+  SharedReactor& reactor_ = shards_.home();
 
-  // These are used only under an Access to the reactor.
+  // These are used only within a call of the reactor.
   Resolver resolver_;
-  collective::Environment environment_;
+  const std::unique_ptr<collective::Environment> owned_environment_;
+  collective::Environment& environment_ = *owned_environment_;
+  ThreadedShardSet shard_set_;
+  Dealer dealer_{environment_.transport, shard_set_};
   std::map<Address, Time> refusals_;  // The latest for each address.
   std::set<OperationState, InOrderOfCalls> unfinished_;
   Time last_start_;

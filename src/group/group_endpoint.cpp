@@ -70,36 +70,37 @@ bool is_free_port_of_this_host(const Address& address) {
 GroupEndpoint::State::State(const GroupEndpointOptions& options)
     : ports_(options.settings.ports),
       key_(options.key),
-      reactor_(transport_options(options)),
+      shards_(transport_options(options), options.shards, HomeRole::deals),
       resolver_([own = reactor_.address()](std::string_view name) {
         std::vector<Address> addresses = Address::resolve_all(name);
         for (Address& address : addresses) address = collective::in_zone_of(own, address);
         return addresses;
       }),
-      environment_(make_environment()) {
-  const Access access(reactor_, Access::read);
-  if (options.settings.shared_memory.value_or(true)) environment_.host_id = collective::host_id();
-  environment_.queue_budget = options.settings.queue_budget;
-  reactor_.on_refusal([this](const Address& peer) { record_refusal(peer); });
-  reactor_.on_exception([this](const std::function<void()>& serve) { fail(serve); });
+      owned_environment_(make_environment()),
+      shard_set_(shards_, options.shards > 0 ? Rate() : kRateWorthShards) {
+  environment_.dealer = &dealer_;
+  reactor_.use(Access::read, [&](Access&) {
+    reactor_.on_refusal([this](const Address& peer) { record_refusal(peer); });
+    reactor_.on_exception([this](const std::function<void()>& serve) { fail(serve); });
+  });
 }
 
 GroupEndpoint::State::~State() {
   if (Witness* witness = monitor_->witness()) witness->stop();
-  {
-    const Access access(reactor_, Access::change);
-    groups_.clear();  // Their streams must not outlive the transport.
-  }
-  reactor_.close();
+  // Their streams must not outlive the transport.
+  reactor_.use(Access::change, [this](Access&) { groups_.clear(); });
+  shards_.close();
 }
 
-collective::Environment GroupEndpoint::State::make_environment() {
-  const Access access(reactor_, Access::read);
-  monitor_.emplace(access.transport(), random_peer_id(), [this](const Address& peer, Time since) {
-    return was_refused(peer, since) && is_free_port_of_this_host(peer);
+std::unique_ptr<collective::Environment> GroupEndpoint::State::make_environment() {
+  return reactor_.use(Access::read, [&](Access& access) {
+    monitor_.emplace(access.transport(), random_peer_id(), [this](const Address& peer, Time since) {
+      return was_refused(peer, since) && is_free_port_of_this_host(peer);
+    });
+    return std::make_unique<collective::Environment>(access.transport(), *monitor_,
+                                                     std::bind_front(&State::was_refused, this),
+                                                     std::bind_front(&Resolver::look_up, &resolver_));
   });
-  return {access.transport(), *monitor_, std::bind_front(&State::was_refused, this),
-          std::bind_front(&Resolver::look_up, &resolver_)};
 }
 
 // The job runs without a witness too, and a death then shows as a silence.
@@ -139,6 +140,11 @@ void GroupEndpoint::State::call(const std::function<void(Transport&)>& action) {
   });
 }
 
+Statistics GroupEndpoint::State::statistics() {
+  if (has_failed_) throw Error(*failure_);
+  return shards_.statistics();
+}
+
 void GroupEndpoint::State::open(std::shared_ptr<collective::GroupState> group, const GroupOptions& options,
                                 collective::Communicator::Callbacks callbacks) {
   call([&](Transport&) {
@@ -158,14 +164,16 @@ void GroupEndpoint::State::open(std::shared_ptr<collective::GroupState> group, c
 // An exception stops the endpoint, which ends the operations too.
 void GroupEndpoint::State::close(const std::shared_ptr<collective::GroupState>& group) noexcept {
   despite_exceptions([&] {
-    reactor_.change(Access::change, [&](Access& access) {
+    reactor_.change(Access::change, [&](Access&) {
       if (has_failed_) return;
       environment_.post([this, group] {
         group->communicator->close(
             [this, group] { groups_.remove_if([&](const Member& member) { return member.group == group; }); });
       });
+    });
+    reactor_.wait_for_core({kForever}, [&group](Access& access) {
       access.allow_wait_in_callback();
-      access.wait_for_core([&group] { return group->communicator == nullptr; }, access.deadline_of({kForever}), {});
+      return group->communicator == nullptr;
     });
   });
 }
@@ -183,7 +191,7 @@ void GroupEndpoint::State::post(std::shared_ptr<collective::GroupState> group,
 Operation GroupEndpoint::State::start(OperationState operation, std::function<void(const OperationState&)> action) {
   // It is not done before this callback has returned, or a chain of callbacks would nest without end.
   if (Deliveries::in_callback()) Operation(operation).notify([] {});
-  reactor_.change(Access::change, [&](Access& access) {
+  const auto begin = [&](Access& access) {
     if (has_failed_) return operation->end(deliveries(), failure_);
     try {
       unfinished_.insert(operation);
@@ -197,8 +205,13 @@ Operation GroupEndpoint::State::start(OperationState operation, std::function<vo
     });
     reactor_.stay_awake(kPollTime);
     last_start_ = environment_.transport.now();
-    if (!Deliveries::in_callback() && std::exchange(caller_waits_promptly_, false)) access.will_return();
-  });
+    if (access.may_wait() && std::exchange(caller_waits_promptly_, false)) access.will_return();
+  };
+  try {
+    reactor_.change(Access::change, begin);
+  } catch (const Error&) {
+    if (!operation->has_ended()) throw;  // Otherwise it holds the cause.
+  }
   return Operation(std::move(operation));
 }
 
@@ -209,25 +222,28 @@ void GroupEndpoint::State::finish(const OperationState& operation, const std::op
 }
 
 bool GroupEndpoint::State::withdraw(const OperationState& operation, const collective::GroupState& group) {
-  const Access access(reactor_, Access::change);
-  if (!unfinished_.contains(operation)) return false;
-  if (operation->has_begun && (group.communicator == nullptr || !group.communicator->withdraw(operation->id())))
-    return false;
-  unfinished_.erase(operation);
-  operation->end(deliveries(), withdrawn_);
-  return true;
+  return reactor_.use(Access::change, [&](Access&) {
+    if (!unfinished_.contains(operation)) return false;
+    if (operation->has_begun && (group.communicator == nullptr || !group.communicator->withdraw(operation->id())))
+      return false;
+    unfinished_.erase(operation);
+    operation->end(deliveries(), withdrawn_);
+    return true;
+  });
 }
 
 void GroupEndpoint::State::wait_for(const Operation::State& operation, Duration limit) {
-  Access access(reactor_, Access::read);
-  caller_waits_promptly_ |= environment_.transport.now() - last_start_ < kPollTime;
-  const auto is_done = [&, events = environment_.local_events]() mutable {
-    if (std::exchange(events, environment_.local_events) != environment_.local_events) reactor_.stay_awake(kPollTime);
-    return operation.is_done();
+  std::optional<uint64_t> events;
+  const auto is_done = [&](Access& access) {
+    if (!events) caller_waits_promptly_ |= environment_.transport.now() - last_start_ < kPollTime;
+    if (events && events != environment_.local_events) reactor_.stay_awake(kPollTime);
+    events = environment_.local_events;
+    const bool done = operation.is_done();
+    if (done && unfinished_.empty()) access.will_return();
+    return done;
   };
   try {
-    access.wait_until(is_done, access.deadline_of({limit}), {});
-    if (unfinished_.empty()) access.will_return();
+    reactor_.wait_until(limit, std::cref(is_done));
   } catch (...) {
     if (!has_failed_) throw;  // Otherwise the operation holds the cause.
   }
@@ -257,11 +273,7 @@ int GroupEndpoint::lanes() const { return state_->lanes(); }
 
 void GroupEndpoint::introduce(std::string_view addresses) const { state_->introduce(addresses); }
 
-Statistics GroupEndpoint::statistics() const {
-  Statistics statistics;
-  state_->call([&](Transport& transport) { statistics = transport.statistics(); });
-  return statistics;
-}
+Statistics GroupEndpoint::statistics() const { return state_->statistics(); }
 
 std::vector<LogEvent> GroupEndpoint::events(uint64_t after) const {
   std::vector<LogEvent> events;

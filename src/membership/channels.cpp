@@ -81,8 +81,10 @@ void Channels::follow_opening(int peer, Link& link) {
 void Channels::open_sender(int peer, const Address& address) {
   Link& link = links_[peer];
   link.dialled = address;
-  link.sender =
-      transport_.open_sender(link.dialled, stream_name(roster_.rank, peer), {stream_options(peer), options_.urgent});
+  const std::string name = stream_name(roster_.rank, peer);
+  const SenderOptions options{stream_options(peer), options_.urgent};
+  link.sender = options_.dealer != nullptr ? options_.dealer->open_sender(address, name, options)
+                                           : transport_.open_sender(address, name, options);
   for (const Payload& message : link.unanswered) link.sender->send(message);
 }
 
@@ -128,7 +130,10 @@ ReceiveStream* Channels::receiver(int peer) {
     const std::optional<Address> address = roster_.directory.listed(peer);
     if (options_.shared_memory_window && address && transport_.shares_memory_with(*address))
       options.window = *options_.shared_memory_window;
-    link.receiver = transport_.open_receiver(stream_name(peer, roster_.rank), options);
+    const std::string name = stream_name(peer, roster_.rank);
+    const auto dialled = [this, peer] { return roster_.directory.dialled(peer); };
+    link.receiver = options_.dealer != nullptr ? options_.dealer->open_receiver(dialled, name, options)
+                                               : transport_.open_receiver(name, options);
   }
   return if_working(link.receiver);
 }

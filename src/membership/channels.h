@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "dealing/dealer.h"
 #include "membership/roster.h"
 #include "peers/deadline_timer.h"
 
@@ -29,6 +30,7 @@ class Channels {
     /// Further senders wait in line, since the retries of hundreds would leave a busy host no time to answer any. One
     /// that opens late holds up the rest, so this suits only calls that need all their peers.
     size_t max_opening = SIZE_MAX;
+    Dealer* dealer = nullptr;  // With one, the streams are dealt, and its rules hold for their messages.
   };
 
   Channels(const Roster& roster, Options options);

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 
+#include "dealing/dealer.h"
 #include "membership/directory.h"
 #include "membership/lobby.h"
 #include "plan/chunk_pool.h"
@@ -28,6 +29,7 @@ struct Environment {
   uint64_t nic_id = 0;
   Duration queue_budget = Settings().queue_budget;
   ChunkPool chunks;
+  Dealer* dealer = nullptr;  ///< Null in a simulation.
   /// Counts the events of large transfers within this host. The next one is never far off, so it is worth polling for.
   uint64_t local_events = 0;
 };

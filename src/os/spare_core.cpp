@@ -15,11 +15,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A shorter yield found no other thread, or one that is polling too.
-constexpr Duration kIdleYield = 20us;
-// Losses are forgiven at this fraction of the time that passes, and polling stops when more than kMaxLost remains.
-constexpr int kTimePerLoss = 30;
-constexpr Duration kMaxLost = 300us;
+// A thread that returns the core sooner is one of this process, or polls too. Two that poll on one core must stay
+// runnable, or the scheduler would never part them.
+constexpr Duration kMaxYield = 300us;
+constexpr int kRestPerLoss = 30;
 // A core that is always busy then costs one time slice in about a thousand.
 constexpr Duration kMaxRest = 3s;
 // A loss this soon after a rest shows that the core is still wanted.
@@ -62,11 +61,8 @@ bool quota_is_spare(Time now) {
 
 void CoreContention::on_loss(Duration lost, Time now) {
   const Time began = now - lost;
-  const Duration forgiven = (began - std::exchange(last_loss_, now)) / kTimePerLoss;
-  recently_lost_ = std::max(recently_lost_ - forgiven, Duration{}) + lost;
-  if (recently_lost_ < kMaxLost) return;
   const Duration repeated = began - resting_until_ < std::min(kTrial, rest_ / 4) ? 4 * rest_ : Duration{};
-  rest_ = std::min(std::max(kTimePerLoss * std::exchange(recently_lost_, {}), repeated), kMaxRest);
+  rest_ = std::min(std::max(kRestPerLoss * lost, repeated), kMaxRest);
   resting_until_ = now + rest_;
 }
 
@@ -86,7 +82,7 @@ void offer_core() {
   const Time before = real_now();
   std::this_thread::yield();
   const Time after = real_now();
-  if (after - before > kIdleYield && has_been_switched_out()) contention.on_loss(after - before, after);
+  if (after - before > kMaxYield && has_been_switched_out()) contention.on_loss(after - before, after);
 }
 
 }  // namespace taketurns

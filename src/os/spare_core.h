@@ -28,8 +28,6 @@ class CoreContention {
   void on_loss(Duration lost, Time now);
 
  private:
-  Duration recently_lost_{};
-  Time last_loss_;
   Duration rest_{};
   Time resting_until_;
 };

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "collective/communicator.h"
+#include "dealing/agreement.h"
 #include "durable/digest.h"
 #include "sim/host.h"
 
@@ -32,6 +33,8 @@ void parse(const ByteSpan bytes) {
     pipe.read(*header, rest);
     if (pipe.write(*header, true).size() > kMaxNoteSize) std::abort();
   }
+  if (const auto ports = read_offer(bytes); !ports.empty() && !std::ranges::equal(write_offer(ports).bytes, bytes))
+    std::abort();
   take_record<PeerNews>(rest = bytes);
   if (const auto greeting = take_record<Greeting>(rest = bytes)) parse_farewell(greeting->farewell);
   if (const auto envelope = take_record<Envelope>(rest = bytes)) {

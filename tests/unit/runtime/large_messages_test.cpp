@@ -85,12 +85,15 @@ TEST_F(LargeMessages, AreLetGoOfBeforeACallSeesTheEndpointClosed) {
 // Otherwise a loop of such waits, which keeps the endpoint's own thread away, would receive nothing.
 TEST(WaitWithNoTime, StillReadsTheSocket) {
   SharedReactor reactor({.listen = loopback(), .key = Key::generate()});
-  SharedReactor::Access access(reactor, SharedReactor::Access::read);
-  UdpSocket(loopback()).send(reactor.address(), ByteVector(100), 100);
-  const auto has_read = [&] { return access.transport().statistics().packets_rejected > 0; };
-  for (int tries = 0; tries < 1000 && !access.wait_until(has_read, Time(), {}); ++tries)
-    std::this_thread::sleep_for(1ms);
-  EXPECT_TRUE(has_read());
+  bool has_sent = false;
+  const auto has_read = [&](SharedReactor::Access& access) {
+    if (!std::exchange(has_sent, true)) {
+      UdpSocket(loopback()).send(reactor.address(), ByteVector(100), 100);
+      std::this_thread::sleep_for(100ms);
+    }
+    return access.transport().statistics().packets_rejected > 0;
+  };
+  EXPECT_TRUE(reactor.wait_until(0s, has_read));
 }
 
 TEST(Reassembly, AWithdrawnMessageIsNotCopiedBackUntilItIsTaken) {

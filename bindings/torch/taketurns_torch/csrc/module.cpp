@@ -35,6 +35,7 @@ std::shared_ptr<GroupEndpoint> share_endpoint(const std::string& key, const std:
   const JobSettings job = settings_from(texts);
   options.settings = job.settings;
   options.lanes = job.lanes;
+  options.shards = job.shards;
   auto endpoint = std::make_shared<GroupEndpoint>(options);
   slot = endpoint;
   return endpoint;

@@ -1,0 +1,1 @@
+taketurns_module(dealing taketurns_core taketurns_peers)

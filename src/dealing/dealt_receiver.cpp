@@ -1,0 +1,189 @@
+#include "dealing/dealt_receiver.h"
+
+#include <algorithm>
+#include <cassert>
+
+namespace taketurns {
+namespace {
+
+// Each report wakes the home. So one waits for the next message if that is arriving, and enough buffers remain.
+constexpr size_t kMaxUntold = 8;
+constexpr size_t kBuffersLeftPerUntold = 3;
+
+}  // namespace
+
+bool DealtReceiver::End::follow() {
+  for (; arrived < posted && stream->state() != StreamState::failed; ++arrived) {
+    const std::optional<Message> message = stream->receive();
+    if (!message) break;
+    uncommitted.push_back(message->end);
+    untold.push_back(message->payload.bytes.size());
+  }
+  if (status.follow(*stream)) return true;
+  if (untold.empty()) return false;
+  return untold.size() >= std::min<size_t>(kMaxUntold, (posted - arrived) / kBuffersLeftPerUntold) ||
+         stream->arrived() == Bytes();
+}
+
+void DealtReceiver::End::commit(uint64_t messages) {
+  for (; !uncommitted.empty() && uncommitted.front().messages <= messages; uncommitted.pop_front()) {
+    if (stream->state() != StreamState::failed) stream->commit(uncommitted.front());
+  }
+}
+
+DealtReceiver::DealtReceiver(Dealer& dealer, std::function<std::optional<Address>()> sender, std::string name,
+                             ReceiverOptions options)
+    : dealer_(dealer),
+      sender_(std::move(sender)),
+      on_change_(std::exchange(options.on_change, nullptr)),
+      options_(options),
+      attempts_(name) {
+  options.on_change = on_change_;
+  first_ = dealer.home_.open_receiver(std::move(name), std::move(options));
+}
+
+StreamState DealtReceiver::state() const {
+  return is_dealing() ? std::max(first_->state(), worst_stripe()->state) : first_->state();
+}
+
+StreamStatus DealtReceiver::status() const {
+  return state() > first_->state() ? *worst_stripe()->trouble : first_->status();
+}
+
+const StripeStatus* DealtReceiver::worst_stripe() const {
+  return &std::ranges::max_element(stripes_, {}, [](const Stripe& stripe) { return stripe.status.state; })->status;
+}
+
+void DealtReceiver::abort(std::string_view reason) {
+  first_->abort(reason);
+  if (offer_) offer_->abort(reason);
+  for (Stripe& stripe : stripes_) {
+    stripe.end.call([&](End& end) {
+      if (end.stream) end.stream->abort(reason);
+    });
+  }
+}
+
+void DealtReceiver::post(std::span<std::byte> buffer) {
+  is_dealing() ? post_to_stripe(buffer) : first_->post(buffer);
+  buffers_.push_back(buffer);
+}
+
+void DealtReceiver::post_to_stripe(std::span<std::byte> buffer) {
+  uncommitted_.push_back(&stripes_[rotation_.stripe_for(buffer.size(), stripes_.size())]);
+  uncommitted_.back()->end.post([buffer](auto& there, Transport&) {
+    End& end = there.value;
+    if (end.stream->state() == StreamState::failed) return;
+    end.stream->post(buffer);
+    ++end.posted;
+    end.on_change();
+  });
+}
+
+bool DealtReceiver::has_message() const {
+  if (!is_dealing()) return first_->has_message();
+  return !buffers_.empty() && !uncommitted_[received_ - committed_]->arrived.empty();
+}
+
+std::optional<Message> DealtReceiver::receive() {
+  if (!is_dealing()) {
+    std::optional<Message> message = first_->receive();
+    if (!message) return message;
+    assert(!buffers_.empty());
+    if (message->payload.bytes.empty()) {
+      start_dealing(message->end);
+      return std::nullopt;
+    }
+    buffers_.pop_front();
+    delivered_by_first_ = message->end.bytes;
+    follow_attempt();
+    return message;
+  }
+  if (!has_message()) return std::nullopt;
+  std::deque<size_t>& arrived = uncommitted_[received_++ - committed_]->arrived;
+  const Message message{{buffers_.front().first(arrived.front())}, {*first_dealt_ + received_}};
+  arrived.pop_front();
+  buffers_.pop_front();
+  return message;
+}
+
+// A caller that expects nothing more may end its process, so the last commits must have been sent when this returns.
+void DealtReceiver::commit(const Cursor& end) {
+  if (!is_dealing() || end.messages <= *first_dealt_) return first_->commit(end);
+  for (; *first_dealt_ + committed_ < end.messages; ++committed_, uncommitted_.pop_front()) {
+    Stripe& stripe = *uncommitted_.front();
+    stripe.may_owe_commit = true;
+    ++stripe.committed;
+    if (!buffers_.empty())
+      stripe.end.post([messages = stripe.committed](auto& there, Transport&) { there.value.commit(messages); });
+  }
+  if (!buffers_.empty()) return;
+  for (Stripe& stripe : stripes_) {
+    if (std::exchange(stripe.may_owe_commit, false))
+      stripe.end.call([&](End& there) { there.commit(stripe.committed); });
+  }
+}
+
+void DealtReceiver::follow_attempt() {
+  if (is_dealing()) return;
+  if (offer_ && offer_->state() == StreamState::failed) give_up_attempt();
+  if (offer_ && offer_->state() != StreamState::opening) return stripes_.empty() ? offer_stripes() : void();
+  if (!attempts_.is_due(delivered_by_first_)) return;
+  give_up_attempt();
+  const std::optional<Address> sender = sender_();
+  if (!sender) return;
+  SenderOptions options{options_, true};
+  options.on_change = [this] { follow_attempt(); };
+  offer_ = dealer_.home_.open_sender(*sender, attempts_.name_of_offer(), options);
+  patience_.emplace(dealer_.home_, [this] {
+    if (stripes_.empty()) give_up_attempt();  // Otherwise only the sender knows whether it will use them.
+  });
+  patience_->fire_by(dealer_.home_.awake() + Attempts::kPatience);
+}
+
+void DealtReceiver::offer_stripes() {
+  std::vector<uint16_t> ports;
+  open_stripe(ShardSet::kHome);
+  for (int shard = 1; shard < dealer_.shards_.count(); ++shard) {
+    const std::optional<uint16_t> port = dealer_.shards_.start(shard);
+    if (!port) return give_up_attempt();
+    ports.push_back(*port);
+    open_stripe(shard);
+  }
+  offer_->send(write_offer(ports));
+}
+
+void DealtReceiver::open_stripe(int shard) {
+  const std::string name = attempts_.name_of_stripe(stripes_.size());
+  Stripe* const stripe = &stripes_.emplace_back(dealer_.shards_, shard);
+  stripe->end.post([this, stripe, name, options = options_](auto& there, Transport& transport) mutable {
+    there.value.on_change = options.on_change = [this, stripe, &there] {
+      End& end = there.value;
+      if (!end.follow()) return;
+      there.tell_home([this, stripe, status = end.status, sizes = std::exchange(end.untold, {})] {
+        stripe->status = status;
+        stripe->arrived.insert(stripe->arrived.end(), sizes.begin(), sizes.end());
+        if (const auto callback = on_change_; callback && is_dealing()) callback();  // It may destroy this.
+      });
+    };
+    there.value.stream = transport.open_receiver(name, options);
+  });
+}
+
+void DealtReceiver::give_up_attempt() {
+  stripes_.clear();
+  patience_.reset();
+  offer_.reset();
+}
+
+// The empty message has written nothing into the buffer that it took, and no other follows it.
+void DealtReceiver::start_dealing(const Cursor& end_of_first) {
+  if (stripes_.empty()) return first_->abort("the sender has moved to stripes that the receiver does not have");
+  first_->withdraw();
+  first_->commit(end_of_first);
+  first_dealt_ = end_of_first.messages - 1;
+  ++dealer_.dealing_receivers_;
+  for (const std::span<std::byte> buffer : buffers_) post_to_stripe(buffer);
+}
+
+}  // namespace taketurns

@@ -1,0 +1,1 @@
+taketurns_test(shards taketurns_sim taketurns_dealing)
