@@ -86,6 +86,21 @@ TEST(PlantedBug, NoIntegrityCheck) {
               Contains(HasSubstr("is not what was sent")));
 }
 
+TEST(PlantedBug, NoIntegrityCheckWhereBurstsAreCheckedAfterwards) {
+  const Scenario scenario = two_switches(
+      "2s", pair_jobs(1) + event("degrade", "link = [\"a\", \"b\"]\none_way = true\ncorrupt = 0.002", "500ms"));
+  const auto make_worker = [&](Transport& transport, LogSink& log, WorkerSetup setup, sim::Host&) {
+    setup.burst_buffers = make_burst_buffers(scenario, setup.id);
+    return std::make_shared<SyntheticWorker>(scenario, transport, log, std::move(setup));
+  };
+  sim::PlayOptions options{.payloads = Payloads::real, .make_worker = make_worker};
+  EXPECT_TRUE(audit_of(scenario, options).delivery_kept());
+
+  TrustingCrypto crypto;
+  options.crypto = &crypto;
+  EXPECT_THAT(audit_of(scenario, options).promises[0].breaches, Contains(HasSubstr("is not what was sent")));
+}
+
 /// Lets any number of openers of one receiver each have every message, and commit it. It can also hide stalls.
 class CarelessTransport : public Transport {
  public:
