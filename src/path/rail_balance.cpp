@@ -8,18 +8,26 @@ namespace taketurns {
 namespace {
 
 // A share moves by this part of its error in each round trip.
-constexpr double kGain = 0.25;
+constexpr double kGain = 0.1;
 // A rail's own excess counts this much beside those of its two NICs.
 constexpr double kOwnWeight = 0.25;
 // Rails that meet one bottleneck have one delay, and their shares would wander. So in each round trip, a share also
 // moves this part of the way to the stated one.
-constexpr double kLeak = 0.005;
+constexpr double kLeak = 0.003;
 // Every rail carries enough to show when it has become better.
 constexpr double kMinShare = 1.0 / 256;
-// A rail that carries little is seldom timed, so one timing may stand for this many round trips.
+// A rail that carries little is seldom timed, so one timing may raise its share by the step of this many round trips.
 constexpr double kMaxTrips = 8;
 // A rail is marginal with less than this part of the largest share.
 constexpr double kMarginalPart = 1.0 / 16;
+// A token bucket's queue swings between none and milliseconds. So a round trip counts with the longest queue, which is
+// forgotten in this many times its length.
+constexpr double kPeakTrips = 32;
+// Differences that are small beside this are the hosts' noise.
+constexpr double kNoiseSeconds = 100e-6;
+// An error that keeps its sign is a real difference in rate, and raises the gain by up to this factor.
+constexpr double kMaxSpeedUp = 8;
+constexpr double kSpeedUpPerError = 4;
 // The least of fewer delays may all be a queue's.
 constexpr int kTimingsForLength = 4;
 // A length can grow only this often, as the floor of a path's delay can.
@@ -135,8 +143,21 @@ double RailBalance::part_at_nics(RailIndex rail) const {
   return std::min(own_nic, peers_nic);
 }
 
+Duration RailBalance::mean_queue(RailIndex rail, Duration own) const {
+  double weights = std::max(loads_[rail].share, kMinShare);
+  Seconds sum = weights * own;
+  for (const RailIndex other : in_use_) {
+    const Load& load = loads_[other];
+    if (other == rail || !load.is_current || load.in_flight == Bytes() || is_marginal(other)) continue;
+    weights += load.share;
+    sum += load.share * load.queue;
+  }
+  return to_duration(sum / weights);
+}
+
 void RailBalance::on_sent(RailIndex rail, Bytes size) {
   if (rail >= loads_.size()) return;
+  loads_[rail].is_current &= loads_[rail].in_flight > Bytes();
   loads_[rail].in_flight += size;
   for (const RailIndex each : in_use_) {
     Load& load = loads_[each];
@@ -162,49 +183,53 @@ void RailBalance::on_timing(const SentBatch& batch, Duration delay, Duration res
   Load& load = loads_[batch.rail];
   if (batch.sent <= load.timed) return;
   load.queue = std::max(delay - load.length, Duration{});
+  load.is_current = true;
   Seconds mean{};
   for (const RailIndex rail : in_use_) mean += loads_[rail].share * loads_[rail].queue;
   trip_ = rest + mean;
-  const Seconds trip = rest + std::max({mean, load.queue, Seconds(Duration(1))});
-  const Time last = std::max(std::exchange(load.timed, batch.sent), batch.sent - to_duration(trip * kMaxTrips));
-  const double error =
-      kGain * ((mean - load.queue) / trip) + kLeak * (load.stated - load.share) / std::max(load.stated, load.share);
-  load.share *= std::exp(error * ((batch.sent - last) / trip));
+  const Seconds elapsed = std::max(batch.sent - peak_time_, Duration{});
+  peak_time_ = std::max(peak_time_, batch.sent);
+  peak_queue_ = std::max({peak_queue_ - elapsed / kPeakTrips, load.queue});
+  const Seconds trip = rest + peak_queue_ + Seconds(kNoiseSeconds);
+  const double error = (mean - load.queue) / trip;
+  const double most_trips = error > 0 ? std::clamp(top_share_ / load.share / 2, 1.0, kMaxTrips) : 1;
+  const Time last = std::max(std::exchange(load.timed, batch.sent), batch.sent - to_duration(trip * most_trips));
+  const double trips = (batch.sent - last) / trip;
+  load.persistence = (load.persistence * error > 0 ? load.persistence : 0) + error * std::min(trips, 1.0);
+  const double gain = kGain * std::clamp(std::abs(load.persistence) * kSpeedUpPerError, 1.0, kMaxSpeedUp);
+  const double leak = kLeak * (load.stated - load.share) / std::max(load.stated, load.share);
+  load.share *= std::exp(std::min((gain * error + leak) * trips, 1.0));
   normalize();
 }
 
-void RailBalance::begin_round(Time ends) {
-  round_ends_ = ends;
-  for (Load& load : loads_) {
-    load.least = kForever;
-    load.timings = 0;
-  }
-}
-
-// Lengths are differences between the least delays of one round. So a queue that all rails share is never taken for a
-// length, even by a rail that is first used while it stands.
+// Lengths are differences between the least delays over one period. So a queue that all rails share is never taken for
+// a length, even by a rail that is first used while it stands.
 void RailBalance::measure_length(const SentBatch& batch, Duration delay) {
   if (batch.rail >= loads_.size()) return;
   Load& load = loads_[batch.rail];
-  if (load.stated > kMinShare && !std::exchange(load.was_measured, true)) begin_round(batch.sent);
+  const bool is_new = load.stated > kMinShare && !std::exchange(load.was_measured, true);
+  if (is_new || batch.sent >= round_ends_) {
+    round_ends_ = batch.sent + kRoundTime;
+    for (Load& each : loads_) {
+      each.least_before = is_new ? kForever : each.least;
+      each.least = kForever;
+      if (each.least_before == kForever) each.timings = 0;
+    }
+  }
   load.length = std::min(load.length, delay);
+  if (load.timings == kTimingsForLength && delay >= load.least) return;
   load.least = std::min(load.least, delay);
   load.timings = std::min(load.timings + 1, kTimingsForLength);
-  if (batch.sent < round_ends_) return;
-  Duration shortest = kForever;
-  for (const RailIndex rail : in_use_) {
-    if (loads_[rail].timings < kTimingsForLength && loads_[rail].stated > kMinShare) return;
-    shortest = std::min(shortest, loads_[rail].least);
-  }
+  const auto least_of = [](const Load& each) { return std::min(each.least, each.least_before); };
+  const Duration shortest = least_of(*std::ranges::min_element(loads_, {}, least_of));
   for (const RailIndex rail : in_use_) {
     Load& each = loads_[rail];
     if (each.timings < kTimingsForLength) continue;
+    const Duration length = least_of(each) - shortest;
     // Its length has been taken for a queue, which has cost it its share.
-    if (each.least - shortest > each.length + trip_ / 4) each.share = std::max(each.share, each.stated);
-    each.length = each.least - shortest;
+    if (length > std::exchange(each.length, length) + trip_ / 4) each.share = std::max(each.share, each.stated);
   }
   normalize();
-  begin_round(batch.sent + kRoundTime);
 }
 
 }  // namespace taketurns

@@ -31,6 +31,8 @@ class RailBalance {
   /// The bytes in flight that would have arrived if all rails were as short as the shortest, and those on marginal
   /// rails with a long queue.
   Bytes on_longer_rails() const;
+  /// The mean queue of the rails that have data in flight, if this one's is `own`.
+  Duration mean_queue(RailIndex rail, Duration own) const;
   /// A rail's length is its extra one-way delay over the shortest, without any queue.
   Duration length(RailIndex rail) const { return rail < loads_.size() ? loads_[rail].length : Duration{}; }
 
@@ -54,9 +56,12 @@ class RailBalance {
     uint8_t peers_nic = 0;
     Bytes in_flight;
     Seconds queue{};
+    bool is_current = false;   // It has had data in flight ever since `queue` was measured.
+    double persistence = 0;    // Its error, summed over the round trips since that last changed its sign.
     Time timed = Time::min();  // When the latest of its timed batches was sent.
     Duration length{};
-    Duration least = kForever;  // The least delay in this round of measuring, and the number of timings.
+    Duration least = kForever;  // The least delays in this round of measuring and in the last.
+    Duration least_before = kForever;
     int timings = 0;
     bool was_measured = false;
   };
@@ -64,11 +69,12 @@ class RailBalance {
   void suggest_shares(std::span<const Usable> rails);
   double counted(const Load& load) const;
   void normalize();
-  void begin_round(Time ends);
 
   std::vector<Load> loads_;  // By rail.
   std::vector<RailIndex> in_use_;
-  Seconds trip_{};  // The round trip of the shortest rail, with the usual queue.
+  Seconds trip_{};        // The round trip of the shortest rail, with the usual queue.
+  Seconds peak_queue_{};  // The longest recent queue of any rail, as of `peak_time_`.
+  Time peak_time_;
   double top_share_ = 1;
   Time round_ends_ = kNever;
 };

@@ -77,7 +77,7 @@ Bytes RailSet::batch_on(RailIndex rail, Bytes whole) const {
 
 Duration RailSet::patience_for(const SentPacket& packet) const {
   const Member& member = members_[packet.rail];
-  if (in_use_.size() == 1 || member.state != State::working || member.last_arrived >= packet.sent) return {};
+  if (in_use_.size() == 1 || member.state != State::working || member.last_arrived > packet.sent) return {};
   return std::min(context_.settings.queue_budget / 4, kMaxTimeout) + 2 * balance_.length(packet.rail);
 }
 
@@ -368,9 +368,16 @@ bool RailSet::on_lost(const SentPacket& packet) {
     balance_.on_settled(packet.rail, Bytes(packet.size));
     balance_.on_lost(packet.rail, Bytes(packet.size));
   }
+  member.last_lost = std::max(member.last_lost, packet.sent);
+  if (in_use_.size() == 1 && member.state == State::working) return true;
+  // A full queue that the rails share takes from them all.
+  const auto is_spared = [&](RailIndex rail) {
+    return is_priced(rail) && members_[rail].last_lost < packet.sent - timeout();
+  };
+  if (std::ranges::none_of(in_use_, is_spared)) return true;
   if (member.state != State::working) return false;
   const bool counts = is_priced(packet.rail);
-  if (in_use_.size() == 1 || packet.sent <= member.last_settled) return counts;
+  if (packet.sent <= member.last_settled) return counts;
   member.last_settled = packet.sent;
   if (++member.lost_batches == kLostBatches) set_aside(member);
   return counts;

@@ -67,6 +67,9 @@ class RailSet {
   Duration patience_for(const SentPacket& packet) const;
   /// Whether the controller should hear of the rail's delays.
   bool is_priced(RailIndex rail) const { return !balance_.is_marginal(rail); }
+  bool uses_several() const { return in_use_.size() > 1; }
+  /// As in RailBalance.
+  Duration mean_queue(RailIndex rail, Duration own) const { return balance_.mean_queue(rail, own); }
   /// The part of a path's delay that is no queue.
   Duration detour(PathId path) const;
 
@@ -124,6 +127,7 @@ class RailSet {
     int lost_batches = 0;             // In a row.
     Time last_settled = Time::min();  // When the latest batch that has arrived or is lost was sent.
     Time last_arrived = Time::min();
+    Time last_lost = Time::min();
     Time logs_from = Time::min();
     bool is_logged = false;
   };

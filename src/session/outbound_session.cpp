@@ -117,16 +117,31 @@ void OutboundSession::on_timing(const Ack& ack, const Ack::Timing& timing, Time 
   // A path probe may measure a path that carries no data, so congestion control ignores it unless it is the first
   // sample.
   const bool is_priced = !control_.path().has_samples() || (!timed.is_path_probe && rails_.is_priced(timed.rail));
-  const Duration queue = control_.on_timing({.sent = timed.sent,
-                                             .batch = timed.size,
-                                             .one_way = Tick(ack.arrival_of(timing) - to_ticks(timed.sent)),
-                                             .one_way_period = Tick(int64_t{1} << 32),
-                                             .in_network = in_network,
-                                             .round_trip = now - timed.sent,
-                                             .nic_wait = timed.nic_wait,
-                                             .detour = rails_.detour({timed.rail, timed.port}),
-                                             .is_priced = is_priced});
+  const Duration queue = take_sample(timed.rail, {.sent = timed.sent,
+                                                  .batch = timed.size,
+                                                  .one_way = Tick(ack.arrival_of(timing) - to_ticks(timed.sent)),
+                                                  .one_way_period = Tick(int64_t{1} << 32),
+                                                  .in_network = in_network,
+                                                  .round_trip = now - timed.sent,
+                                                  .nic_wait = timed.nic_wait,
+                                                  .detour = rails_.detour({timed.rail, timed.port}),
+                                                  .is_priced = is_priced});
   rails_.on_timing(timed, queue, in_network);
+}
+
+// A rail with no queue has a short round trip, and would speed the flow up faster than the others could slow it. So the
+// controller is given the rails' mean, as if they were one link.
+Duration OutboundSession::take_sample(RailIndex rail, DelaySample sample) {
+  if (!sample.is_priced || !rails_.uses_several()) return control_.on_timing(sample);
+  sample.is_priced = false;
+  const Duration delay = control_.on_timing(sample);
+  const Duration own = std::max(delay - sample.detour, Duration{});
+  const Duration mean = rails_.mean_queue(rail, own);
+  sample.is_priced = true;
+  sample.detour = delay - mean;
+  sample.round_trip += mean - own;
+  control_.on_timing(sample);
+  return delay;
 }
 
 void OutboundSession::on_received(const SentPacket& packets) {

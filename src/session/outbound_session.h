@@ -67,6 +67,8 @@ class OutboundSession final : public FlowSession,
   void on_spurious_loss(Time sent) override { control_.on_spurious_loss(sent); }
 
   void on_timing(const Ack& ack, const Ack::Timing& timing, Time arrived);
+  /// Returns the sample's own delay, as FlowControl::on_timing() does.
+  Duration take_sample(RailIndex rail, DelaySample sample);
   /// Notifies streams of changes to their queues, once for each run of changes to one stream. No stream ends the
   /// run.
   void on_queue_changed(std::optional<Binding> stream);
