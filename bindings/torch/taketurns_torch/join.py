@@ -130,8 +130,11 @@ def join(request: Any, options: Options) -> Any:
 
     interfaces = network.interfaces_at(host, offer)
     endpoint = native.share_endpoint(key, network.with_port(host, 0), interfaces, settings, local_ranks)
-    addresses = rendezvous.exchange([host, endpoint.port, network.other_addresses(endpoint, host) if "," in interfaces else []])
-    members = [",".join([network.with_port(network.as_seen_from(host, peer), port), *more]) for peer, port, more in addresses]
+    others = network.other_addresses(endpoint, host) if "," in interfaces else []
+    addresses = rendezvous.exchange([host, endpoint.port, others])
+    members = [
+        ",".join([network.with_port(network.as_seen_from(host, peer), port), *more]) for peer, port, more in addresses
+    ]
     carrier = native.join(
         request.group_id, endpoint, rendezvous.name, rank, members, job_ranks, timeout, group_settings
     )

@@ -38,7 +38,9 @@ class Pair:
         for (number, host), nic in itertools.product(enumerate(self.hosts), (0, 1)):
             master = f"switch{0 if is_shared else nic}"
             host.run(f"sysctl -qw net.ipv4.conf.all.{setting} net.ipv6.conf.default.accept_dad=0")
-            self.switch.run(f"ip link add port{number}{nic} up master {master} type veth peer eth{nic} netns {host.pid}")
+            self.switch.run(
+                f"ip link add port{number}{nic} up master {master} type veth peer eth{nic} netns {host.pid}"
+            )
             host.run(f"ip link set eth{nic} up; ip address add {self.form.format(nic, number + 1)} dev eth{nic}")
 
     def addresses(self, number):

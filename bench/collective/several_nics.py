@@ -9,15 +9,11 @@ import argparse
 import contextlib
 import multiprocessing
 import os
-import sys
 import time
 from multiprocessing.connection import Connection
-from pathlib import Path
 
-import taketurns
-
-sys.path.insert(0, str(Path(__file__).parents[1] / "collective"))
 import namespaces
+import taketurns
 
 MESSAGE = os.urandom(500_000)
 MESSAGES_AHEAD = 64
@@ -78,7 +74,7 @@ def play(text: str, mtu: int) -> None:
     first, last = ((megabits, len(ends) == 1, mtu) for megabits in (ends[0], ends[-1]))
     context = multiprocessing.get_context("fork")
     sender = context.Process(target=send, args=(key, first, near), daemon=True)
-    receiver = context.Process(target=receive, args=(key, last, far, min(map(sum, ends))), daemon=True)
+    receiver = context.Process(target=receive, args=(key, last, far, min(sum(end) for end in ends)), daemon=True)
     print(f"{text}: ", end="", flush=True)
     sender.start()
     receiver.start()
@@ -89,7 +85,9 @@ def play(text: str, mtu: int) -> None:
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("layouts", nargs="+", help="Mbit/s, as 1000+250 for two rails, or 1000+250>250+1000 for one subnet")
+    parser.add_argument(
+        "layouts", nargs="+", help="Mbit/s, as 1000+250 for two rails, or 1000+250>250+1000 for one subnet"
+    )
     parser.add_argument("--mtu", type=int, default=1500)
     arguments = parser.parse_args()
     namespaces.become_switch()
