@@ -8,8 +8,10 @@
 namespace taketurns::collective {
 namespace {
 
-/// Sending seven tokens takes about as long as one crossing of a local network.
 constexpr size_t kMaxRadix = 8;
+/// On a short path, sending more than three tokens at once takes longer than the crossings that it saves.
+constexpr size_t kRadixOnShortPaths = 4;
+constexpr Duration kShortRoundTrip = std::chrono::microseconds(500);
 
 size_t rounds_for(size_t ranks, size_t radix) {
   size_t rounds = 0;
@@ -47,8 +49,9 @@ BarrierPattern BarrierPattern::for_calls(const Topology& topology) {
     ++in_cell;
   }
   const std::vector<int> cell = pattern.sources;
+  const size_t most = topology.measured_path().round_trip < kShortRoundTrip ? kRadixOnShortPaths : kMaxRadix;
   size_t radix = 2;
-  while (rounds_for(speakers.size(), radix) > rounds_for(speakers.size(), kMaxRadix)) ++radix;
+  while (rounds_for(speakers.size(), radix) > rounds_for(speakers.size(), most)) ++radix;
   disseminate(pattern, speakers, std::ranges::find(speakers, topology.rank()) - speakers.begin(), radix);
   for (const int rank : cell) pattern.recipients.push_back({rank, pattern.sources.size()});
   return pattern;

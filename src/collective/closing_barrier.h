@@ -15,8 +15,8 @@ struct BarrierPattern {
     size_t after;  // It is told once so many of the sources, from the first on, have been heard.
   };
 
-  /// Up to eight ranks tell each other directly. In a larger group, one rank speaks for up to eight of its host, and
-  /// those disseminate among themselves with a radix of up to eight.
+  /// Dissemination with a radix of up to four, or eight on a long path. In a group of over eight, one rank speaks for
+  /// up to eight of its host.
   static BarrierPattern for_calls(const Topology& topology);
   /// Dissemination among first_neighbours(), since no other seats are known yet, and nor are the hosts.
   static BarrierPattern for_join(int rank, int size);

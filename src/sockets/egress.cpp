@@ -1,5 +1,7 @@
 #include "sockets/egress.h"
 
+#include "sockets/netlink.h"
+
 namespace taketurns {
 namespace {
 
@@ -39,6 +41,7 @@ InterfaceIndex Egress::interface_toward(const Address& peer, Time now) {
   if (own_ == 0) return 0;
   Entry& known = entry_for(peer);
   if (now >= known.ask_interface_again) {
+    const NetlinkSocketUse use(netlink_);
     known.interface = must_name_interface(peer, local_, own_) ? own_ : 0;
     const std::optional<HostRoute> route = is_filtered(peer, local_, own_) ? find_route(peer) : std::nullopt;
     known.routed_source = route ? std::optional(route->source) : std::nullopt;

@@ -43,6 +43,7 @@ class Egress {
 
   Address local_;
   std::optional<RouteChanges> changes_;  // Empty for a wildcard, which leaves routing to the kernel.
+  Descriptor netlink_;
   InterfaceIndex own_ = 0;
   std::map<Address, Entry> peers_;  // By host.
 };

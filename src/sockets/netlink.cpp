@@ -5,9 +5,16 @@
 
 #include <algorithm>
 
-#include "os/descriptor.h"
-
 namespace taketurns {
+namespace {
+
+thread_local Descriptor* socket_in_use = nullptr;
+
+}  // namespace
+
+NetlinkSocketUse::NetlinkSocketUse(Descriptor& socket) : outer_(std::exchange(socket_in_use, &socket)) {}
+
+NetlinkSocketUse::~NetlinkSocketUse() { socket_in_use = outer_; }
 
 std::optional<ByteSpan> find_attribute(ByteSpan attributes, uint16_t type) {
   while (const std::optional<rtattr> head = value_in<rtattr>(attributes)) {
@@ -32,9 +39,12 @@ void NetlinkMessage::add(uint16_t type, ByteSpan value) {
 
 std::optional<NetlinkMessage> NetlinkMessage::ask(uint16_t type) const {
   constexpr size_t kMaxAnswer = 8192;
-  const Descriptor kernel(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE));
+  Descriptor own;
+  Descriptor& kernel = socket_in_use != nullptr ? *socket_in_use : own;
+  if (!kernel) kernel = Descriptor(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE));
   nlmsghdr head{static_cast<uint32_t>(sizeof(nlmsghdr) + body_.size()), type, NLM_F_REQUEST};
   NetlinkMessage answer = *this;
+  answer.body_.reserve(kMaxAnswer);  // A later failure would leave the answer for the next query to read.
   iovec parts[] = {{&head, sizeof head}, {answer.body_.data(), body_.size()}};
   if (writev(kernel.get(), parts, 2) < 0) return std::nullopt;
 

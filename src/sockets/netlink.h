@@ -7,9 +7,22 @@
 #include <optional>
 #include <vector>
 
+#include "os/descriptor.h"
 #include "platform/platform.h"
 
 namespace taketurns {
+
+/// While it lives, this thread's queries use the given socket, which the first of them opens. Opening and closing one
+/// takes a lock that all the host's processes share, and costs far more than a query when many start together.
+class NetlinkSocketUse {
+ public:
+  explicit NetlinkSocketUse(Descriptor& socket);
+  NetlinkSocketUse(const NetlinkSocketUse&) = delete;
+  ~NetlinkSocketUse();
+
+ private:
+  Descriptor* outer_;
+};
 
 /// A value of fixed layout from the front of `bytes`, if they are long enough.
 template <typename Value>

@@ -36,6 +36,7 @@ void parse(const ByteSpan bytes) {
   if (const auto ports = read_offer(bytes); !ports.empty() && !std::ranges::equal(write_offer(ports).bytes, bytes))
     std::abort();
   take_record<PeerNews>(rest = bytes);
+  WordReader(make_word_cipher({}, 1, 2)).read(bytes, [](const Word&) { std::abort(); });
   if (const auto greeting = take_record<Greeting>(rest = bytes)) parse_farewell(greeting->farewell);
   if (const auto envelope = take_record<Envelope>(rest = bytes)) {
     const Blob once = encode(*envelope);

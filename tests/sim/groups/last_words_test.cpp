@@ -25,7 +25,7 @@ struct WarmJob : SimulatedJob {
 };
 
 TEST(LastWords, LetARankBeKilledThoughNoneOfItsTokensHasArrived) {
-  for (const int size : {2, 4, 8}) {
+  for (const int size : {2, 3, 4}) {
     WarmJob job(size);
     job.all_reduce_except(-1, 10);
     job.is_cut = [&](int from, int) { return from == 1 && job.data[1] != pattern(1, 10); };
@@ -140,7 +140,8 @@ TEST(ClosingBarrier, NeedsEveryRankAndFewCrossings) {
       SCOPED_TRACE(testing::Message() << size << " ranks on " << hosts << " hosts");
       std::vector<Address> members(size);
       for (int rank = 0; rank < size; ++rank) members[rank] = Address::ipv4(1 + rank % hosts, 1 + rank);
-      const int most = size <= 8 ? 1 : (size <= 64 ? 2 : 3) + (hosts < size ? 2 : 0);
+      const int most =
+          static_cast<int>(std::bit_width<unsigned>(size - 1) + 1) / 2 + (size > 8 && hosts < size ? 2 : 0);
       const std::map<int, int> passed = crossings_to_pass(members, -1);
       EXPECT_EQ(std::ssize(passed), size);
       EXPECT_THAT(passed, testing::Each(testing::Pair(testing::_, testing::Le(most))));
