@@ -61,7 +61,8 @@ void Engine::start(Request& request) {
   std::unique_lock lock(started_mutex_);
   started_.push_back(&request);
   const bool is_first = started_.size() == 1;
-  bulk_requests_ += request.is_bulk ? 1 : 0;
+  if (request.is_bulk) load_.on_bulk_started();
+  follow_load();
   lock.unlock();
   if (is_served_by_caller() && is_pass_due()) {
     with_transport([](Transport&) {});
@@ -72,8 +73,17 @@ void Engine::start(Request& request) {
 }
 
 void Engine::finish(Request& request) {
-  bulk_requests_ -= std::exchange(request.is_bulk, false) ? 1 : 0;
   ++steps_;
+  if (!std::exchange(request.is_bulk, false)) return;
+  const std::lock_guard lock(started_mutex_);
+  load_.on_bulk_finished(Bytes(request.buffer.size()), std::chrono::steady_clock::now());
+  follow_load();
+}
+
+void Engine::follow_load() {
+  if (is_home_) return;
+  const bool needs = load_.needs_own_thread(std::chrono::steady_clock::now());
+  if (!needs_own_thread_.exchange(needs) && needs) shard_.end_polling();
 }
 
 // NCCL takes one step on each connection by turns. If passes came between those, slices would outrun their buffers and

@@ -6,6 +6,7 @@
 #include "engine/shared_reactor.h"
 #include "nccl/config.h"
 #include "nccl/peer_watch.h"
+#include "nccl/shard_load.h"
 #include "peers/peer_monitor.h"
 
 namespace taketurns::nccl {
@@ -16,8 +17,8 @@ struct Request;
 /// One shard of an endpoint, with the connections that live on it. The plugin's callbacks are the library's own code,
 /// so they run on the serving thread, as a group's do.
 ///
-/// NCCL's proxy spins on a core anyway, so it serves the home shard through poll(). It serves another only while that
-/// has no bulk request, since a small slice takes less time than passing it to the shard's own thread would.
+/// NCCL's proxy spins on a core anyway, so it serves the home shard through poll(). It serves another too, unless
+/// that has enough work for its own thread.
 class Engine {
  public:
   /// Call drop_connections() and close the shard before destroying this. The witness goes with it, so the shard's last
@@ -65,8 +66,9 @@ class Engine {
  private:
   void start_monitor();
   void check();
-  bool is_served_by_caller() const { return is_home_ || bulk_requests_ == 0; }
+  bool is_served_by_caller() const { return !needs_own_thread_; }
   bool is_pass_due() const { return std::chrono::steady_clock::now() >= next_pass_.load(); }
+  void follow_load();
   void make_pass();
   void submit_started();
 
@@ -76,10 +78,11 @@ class Engine {
   const bool is_home_;
   const Address address_;
   Identity identity_;
-  std::atomic<int> bulk_requests_ = 0;
+  std::atomic<bool> needs_own_thread_ = false;
   std::atomic<uint64_t> steps_ = 0;  // The number of starts and finishes.
   std::atomic<Time> next_pass_;
-  std::mutex started_mutex_;
+  std::mutex started_mutex_;  // It guards the next two.
+  ShardLoad load_;
   std::vector<Request*> started_;
 
   // The members below need the transport's lock.

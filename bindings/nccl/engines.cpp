@@ -15,12 +15,10 @@ void log_event(const LogEvent& event) {
         event.message.c_str());
 }
 
-// A ring of two channels has four connections. They would load three shards unevenly, and leave a fifth one's cores
-// idle.
+// With one shard for each direction, all that goes to a peer is still one flow. More shards can be faster, but split
+// it, and jobs then take turns less well. See journal/nccl-speed.md.
 int shards_for(const EndpointOptions& options) {
-  constexpr unsigned kMaxShards = 4;
-  const auto affordable = static_cast<unsigned>(choose_shards(options, 0, HomeRole::carries_its_part).shards);
-  return static_cast<int>(std::min(std::bit_floor(affordable), kMaxShards));
+  return std::min(choose_shards(options, 0, HomeRole::carries_its_part).shards, 2);
 }
 
 Shards open_shards(const Config& config, const KeyNonce& nonce) {
@@ -31,7 +29,7 @@ Shards open_shards(const Config& config, const KeyNonce& nonce) {
                                 .local_processes = config.local_processes,
                                 .log = {log_event},
                                 .interfaces = config.interfaces};
-  return Shards(options, shards_for(options));
+  return Shards(options, config.shards > 0 ? config.shards : shards_for(options));
 }
 
 }  // namespace
@@ -57,9 +55,11 @@ Engines::~Engines() {
   for (Engine& engine : engines_) engine.drop_connections();
 }
 
-Engine& Engines::next() {
+Engine& Engines::next(bool is_sender) {
   const std::lock_guard lock(mutex_);
-  SharedReactor& shard = shards_.at(std::exchange(next_, (next_ + 1) % shards_.count()));
+  const int first = is_sender && shards_.count() > 1 ? 1 : 0;
+  const int choices = (shards_.count() - first + 1) / 2;
+  SharedReactor& shard = shards_.at(first + 2 * static_cast<int>(opened_[first]++ % choices));
   const auto known = std::ranges::find_if(engines_, [&](const Engine& each) { return each.runs_on(shard); });
   return known != engines_.end() ? *known : engines_.emplace_back(config_, nonce_, shard, &shard == &shards_.home());
 }

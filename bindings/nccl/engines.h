@@ -16,9 +16,9 @@ class Engines {
   /// Calls drain() first.
   ~Engines();
 
-  /// Returns the engine for a new connection. NCCL opens together the connections that it will use together, such as a
-  /// ring's, so taking the shards by turns spreads those evenly.
-  Engine& next();
+  /// Returns the engine for a new connection. Receivers take the even shards by turns, and senders the odd ones. NCCL
+  /// opens together the connections that it will use together, such as a ring's, so that spreads those evenly.
+  Engine& next(bool is_sender);
   /// Waits until no connection is lingering.
   void drain();
 
@@ -27,8 +27,8 @@ class Engines {
   const KeyNonce nonce_ = KeyNonce::draw();
   std::mutex mutex_;  // It guards the next two.
   std::deque<Engine> engines_;
-  int next_ = 0;
-  Shards shards_;  // Their threads use the engines, so they stop first.
+  std::array<size_t, 2> opened_{};  // Receivers and senders.
+  Shards shards_;                   // Their threads use the engines, so they stop first.
 };
 
 }  // namespace taketurns::nccl

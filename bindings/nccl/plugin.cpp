@@ -152,7 +152,7 @@ std::shared_ptr<Engines> Plugin::engines_for(void* context, int device) {
 
 void* Plugin::listen(void* context, int device, void* handle) {
   const std::shared_ptr<Engines> engines = engines_for(context, device);
-  Engine& engine = engines->next();
+  Engine& engine = engines->next(false);
   const Handle own = engine.make_handle();
   auto comm = std::make_unique<Comm>(engines, Connection::listen(engine, own));
   own.write(handle);
@@ -182,7 +182,7 @@ std::unique_ptr<Comm> Plugin::connect(void* context, int device, const void* han
   std::unique_ptr<Comm> comm = earlier ? std::move(earlier.mapped()) : nullptr;
   if (!comm) {
     const std::shared_ptr<Engines> engines = engines_for(context, device);
-    comm = std::make_unique<Comm>(engines, Connection::connect(engines->next(), peer));
+    comm = std::make_unique<Comm>(engines, Connection::connect(engines->next(true), peer));
   }
   if (comm->connection().is_established()) return comm;
   const std::lock_guard relock(mutex_);
