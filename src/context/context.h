@@ -71,7 +71,7 @@ struct Context {
   SharedBursts& bursts;
   Handshake handshake;
   EventLog events{clock};
-  NicTable nics{platform.network, clock, events};
+  NicTable nics{platform.network, clock, events, *shared};
   AddressBook peers;
   NoteQueue notes{clock};
   Time polls_until = Time::min();  ///< A fast flow is sending, and a late wake-up would idle its link.

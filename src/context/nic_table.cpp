@@ -11,7 +11,6 @@ namespace {
 
 // Flows find a dead NIC by its silence, so this bounds only how late a repair is seen.
 constexpr Duration kPollInterval = std::chrono::milliseconds(100);
-constexpr size_t kMaxSilentHosts = 65'536;
 
 std::string change_to(NicState state) {
   constexpr const char* kChanges[] = {"is up", "gets no answer", "has no address", "is down", "does not exist"};
@@ -20,10 +19,13 @@ std::string change_to(NicState state) {
 
 }  // namespace
 
-NicTable::NicTable(Network& network, Clock& clock, EventLog& events)
-    : network_(network), clock_(clock), events_(events), nics_(network.nics().size()), poll_(clock, [this] {
-        poll();
-      }) {
+NicTable::NicTable(Network& network, Clock& clock, EventLog& events, SharedState& shared)
+    : network_(network),
+      clock_(clock),
+      events_(events),
+      shared_(shared),
+      nics_(network.nics().size()),
+      poll_(clock, [this] { poll(); }) {
   if (nics_.empty()) return;
   read();
   poll_.set_now();
@@ -53,7 +55,7 @@ void NicTable::poll() {
 }
 
 void NicTable::log_state(Entry& nic, NicState state, const std::string& what) {
-  if (std::exchange(nic.logged, state) == state) return;
+  if (std::exchange(nic.logged, state) == state || !shared_.note_nic_state(&nic - nics_.data(), state)) return;
   // One list may serve hosts that have different interfaces.
   const bool never_existed = state == NicState::missing && nic.status.addresses.empty();
   events_.record(state == NicState::up || never_existed ? LogLevel::info : LogLevel::warning, EventKind::nic, {},
@@ -74,14 +76,14 @@ void NicTable::on_rail_silent(const Rail& rail, Time since) {
     if (nic.answered < since)
       return log_state(nic, NicState::silent, fmt::format("gets no answer from {}", to_string(rail)));
   }
-  if (silent_hosts_.size() >= kMaxSilentHosts) silent_hosts_.clear();
-  if (!silent_hosts_.insert({rail.host}).second) return;
+  if (silent_hosts_.size() >= SharedState::kMaxSilentHosts) silent_hosts_.clear();
+  if (!silent_hosts_.insert({rail.host}).second || !shared_.note_silence({rail.host}, true)) return;
   events_.record(LogLevel::warning, EventKind::nic, rail.peer(),
                  [&] { return fmt::format("the peer's NIC at {} does not answer", to_string(rail)); });
 }
 
 void NicTable::on_rail_answered(const Rail& rail) {
-  if (silent_hosts_.erase({rail.host}) == 0) return;
+  if (silent_hosts_.erase({rail.host}) == 0 || !shared_.note_silence({rail.host}, false)) return;
   events_.record(LogLevel::info, EventKind::nic, rail.peer(),
                  [&] { return fmt::format("the peer's NIC at {} answers again", to_string(rail)); });
 }

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "context/shared_state.h"
 #include "platform/event_log.h"
 #include "wire/packet.h"
 
@@ -11,7 +12,7 @@ namespace taketurns {
 /// however many flows meet it. Calls about kAnyNic do nothing.
 class NicTable {
  public:
-  NicTable(Network& network, Clock& clock, EventLog& events);
+  NicTable(Network& network, Clock& clock, EventLog& events, SharedState& shared);
 
   size_t size() const { return nics_.size(); }
   /// It changes whenever a NIC, an address or a route may have.
@@ -51,6 +52,7 @@ class NicTable {
   Network& network_;
   Clock& clock_;
   EventLog& events_;
+  SharedState& shared_;
   std::vector<Entry> nics_;
   AddressList addresses_;
   std::set<Address> silent_hosts_;  // The peers' addresses that have been logged as silent, without ports.

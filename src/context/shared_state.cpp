@@ -10,6 +10,12 @@ uint64_t SharedState::identity_for(uint64_t drawn) {
   return first_identity_ ^ (identities_++ % kMaxShards);
 }
 
+bool SharedState::note_silence(const Address& host, bool is_silent) {
+  const std::lock_guard lock(mutex_);
+  if (silent_hosts_.size() >= kMaxSilentHosts) silent_hosts_.clear();
+  return is_silent ? silent_hosts_.insert(host).second : silent_hosts_.erase(host) > 0;
+}
+
 FlowPart::FlowPart(SharedState& shared, uint64_t receivers_identity) : shared_(shared) {
   const std::lock_guard lock(shared_.mutex_);
   whole_ = shared_.flows_.try_emplace(SharedState::endpoint_of(receivers_identity)).first;

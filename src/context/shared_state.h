@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "context/shared_bursts.h"
 
@@ -11,6 +12,7 @@ namespace taketurns {
 class SharedState {
  public:
   static constexpr int kMaxShards = 64;
+  static constexpr size_t kMaxSilentHosts = 65'536;
 
   SharedState(const Settings& settings, int shards) : bursts(settings, shards) {}
 
@@ -19,6 +21,10 @@ class SharedState {
   uint64_t identity_for(uint64_t drawn);
   /// The same number for all the shards of an endpoint.
   static uint64_t endpoint_of(uint64_t identity) { return identity / kMaxShards; }
+
+  /// Each shard watches the NICs by itself. These return whether a change is news, so that only the first logs it.
+  bool note_nic_state(size_t nic, NicState state) { return nic_states_[nic].exchange(state) != state; }
+  bool note_silence(const Address& host, bool is_silent);
 
   SharedBursts bursts;
   /// When each NIC will have sent all that it has been given.
@@ -33,7 +39,9 @@ class SharedState {
   };
   using WholeFlows = std::map<uint64_t, WholeFlow>;
 
-  std::mutex mutex_;
+  std::array<std::atomic<NicState>, kMaxNics> nic_states_;
+  std::mutex mutex_;  // It guards the rest.
+  std::set<Address> silent_hosts_;
   uint64_t first_identity_ = 0;
   uint64_t identities_ = 0;
   WholeFlows flows_;  // By endpoint_of() their receiver.

@@ -10,7 +10,8 @@ namespace {
 constexpr int kMinCoresForShards = 6;
 // More shards with fewer lanes are no faster, and each is a further session to every peer.
 constexpr int kLanesPerShard = 3;
-constexpr int kMaxAutomaticShards = 6;
+constexpr int kMaxAutomaticShards = 4;
+constexpr int kMaxAutomaticThreads = 16;
 // With fewer ports than this, a shard would have fewer paths than an endpoint has by default.
 constexpr int kPortsPerShard = 32;
 
@@ -26,11 +27,12 @@ ShardLayout choose_shards(const EndpointOptions& options, int wanted, HomeRole r
                 fmt::format("shards is {}, but must be from 0 to {}", wanted, SharedState::kMaxShards - 1));
   }
   const int alone = choose_lanes(options, cores);
-  const int threads = choose_lanes(options, cores, kMaxAutomaticShards * kLanesPerShard);
+  const int threads = choose_lanes(options, cores, kMaxAutomaticThreads);
   const int dealers = role == HomeRole::deals ? 1 : 0;
   const Rate stated = options.settings.nic_rate;
   if (wanted == 0 && threads >= kMinCoresForShards && (stated == Rate() || stated > kRateOfOneShard))
-    wanted = std::min(threads / kLanesPerShard, ports_of(options.settings.ports) / kPortsPerShard - dealers);
+    wanted = std::min(
+        {kMaxAutomaticShards, threads / kLanesPerShard, ports_of(options.settings.ports) / kPortsPerShard - dealers});
   if (wanted <= 1) return {.home_lanes = alone};
   const int lanes = std::max(threads / wanted, 1);
   return {.shards = wanted + dealers, .home_lanes = dealers > 0 ? alone : lanes, .other_lanes = lanes};

@@ -3,12 +3,14 @@
 #include <thread>
 
 #include "base/despite_exceptions.h"
+#include "base/variables.h"
 #include "crypto/system_crypto.h"
 #include "group/endpoint_state.h"
 #include "group/host_id.h"
 #include "membership/unreachable.h"
 #include "sockets/route.h"
 #include "sockets/socket_address.h"
+#include "taketurns/environment.h"
 
 namespace taketurns {
 namespace {
@@ -41,6 +43,10 @@ EndpointOptions transport_options(const GroupEndpointOptions& options) {
   return result;
 }
 
+int wanted_shards(const GroupEndpointOptions& options) {
+  return options.shards != 0 || variable("TAKETURNS_SHARDS").empty() ? options.shards : read_job_settings().shards;
+}
+
 /// Describes the exception that is being handled.
 Error current_failure() {
   try {
@@ -70,14 +76,14 @@ bool is_free_port_of_this_host(const Address& address) {
 GroupEndpoint::State::State(const GroupEndpointOptions& options)
     : ports_(options.settings.ports),
       key_(options.key),
-      shards_(transport_options(options), options.shards, HomeRole::deals),
+      shards_(transport_options(options), wanted_shards(options), HomeRole::deals),
       resolver_([own = reactor_.address()](std::string_view name) {
         std::vector<Address> addresses = Address::resolve_all(name);
         for (Address& address : addresses) address = collective::in_zone_of(own, address);
         return addresses;
       }),
       owned_environment_(make_environment()),
-      shard_set_(shards_, options.shards > 0 ? Rate() : kRateWorthShards) {
+      shard_set_(shards_, wanted_shards(options) > 0 ? Rate() : kRateWorthShards) {
   environment_.dealer = &dealer_;
   reactor_.use(Access::read, [&](Access&) {
     reactor_.on_refusal([this](const Address& peer) { record_refusal(peer); });

@@ -26,6 +26,7 @@ class Options:
     key_file: str | os.PathLike[str] | None = None
     dscp: int | None = None
     own_class: bool | None = None
+    shards: int | None = None
 
     def over(self, inherited: Options) -> Options:
         """These options, with those that they do not name taken from `inherited`."""

@@ -105,5 +105,27 @@ TEST(GroupShards, ARankMayLeaveAsSoonAsItsOwnCallIsDone) {
   EXPECT_TRUE(job.sums[0] == job.sums[1]);
 }
 
+TEST(ShardLayout, SmallHostsSlowNicsAndFewPortsGetOneShard) {
+  const auto shards = [](const EndpointOptions& options, int cores, std::optional<double> quota = {}) {
+    return choose_shards(options, 0, HomeRole::deals, {cores, cores, quota}).shards;
+  };
+  EXPECT_EQ(shards({}, 5), 1);
+  EXPECT_EQ(shards({}, 64, 4), 1);
+  EXPECT_EQ(shards({.local_processes = 8}, 32), 1);
+  EXPECT_EQ(shards({.lanes = 2}, 64), 1);
+  EXPECT_EQ(shards({.settings = {.nic_rate = kRateOfOneShard}}, 64), 1);
+  EXPECT_EQ(shards({.settings = {.ports = {7000, 7063}}}, 64), 1);
+}
+
+TEST(ShardLayout, DividesTheCores) {
+  EXPECT_EQ(choose_shards({}, 0, HomeRole::carries_its_part, {9, 9}), (ShardLayout{3, 3, 3}));
+  EXPECT_EQ(choose_shards({}, 0, HomeRole::deals, {9, 9}), (ShardLayout{4, 8, 3}));
+  EXPECT_EQ(choose_shards({}, 0, HomeRole::deals, {64, 64}), (ShardLayout{5, 8, 4}));
+  EXPECT_EQ(choose_shards({}, 3, HomeRole::deals, {2, 2}), (ShardLayout{4, 2, 1}));
+  for (const int wanted : {-1, 64})
+    EXPECT_THAT([&] { choose_shards({}, wanted, HomeRole::deals); },
+                throws_error(ErrorCode::invalid_argument, "shards"));
+}
+
 }  // namespace
 }  // namespace taketurns
