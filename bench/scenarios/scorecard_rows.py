@@ -116,6 +116,14 @@ def greedy(rng: Random, seed: int) -> Case:
     return scenario(6, one_link(rng, 400, (1, 1, 4)), jobs), perhaps_untuned(rng)
 
 
+def long_bursts(rng: Random, seed: int) -> Case:
+    """Equal jobs whose bursts take 0.2 to 2 s, as those of large models do."""
+    count, solo = rng.randint(2, 5), 200 * 10 ** rng.random()
+    period = solo * count / rng.uniform(0.6, 0.9)
+    jobs = [job(100, period - solo, solo, count=count)]
+    return scenario(round(15 * period / 1000), one_link(rng, 100), jobs), perhaps_untuned(rng)
+
+
 def long_trip(rng: Random, seed: int) -> Case:
     fabric = one_link(rng, 400, (1, 1, 4), delay=ms(rng.uniform(1, 8) / 6))
     return scenario(10, fabric, unlike_jobs(rng, 400) if seed % 2 else [equal_jobs(rng, 400)]), perhaps_untuned(rng)
@@ -231,6 +239,7 @@ ROWS: dict[str, Row] = {
     "crowd": crowd,
     "unlike": unlike,
     "greedy": greedy,
+    "long-bursts": long_bursts,
     "long-trip": long_trip,
     "route-change": route_change,
     "tcp-1ms": partial(beside_tcp, "1ms"),

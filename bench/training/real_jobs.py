@@ -90,6 +90,7 @@ def start_job(number: int, job: Job, contender: Contender, folder: Path) -> list
         "GLOO_SOCKET_IFNAME": "eth0",
         "OMP_NUM_THREADS": "1",
         "TORCH_CPP_LOG_LEVEL": "ERROR",
+        "PYTHONWARNINGS": "ignore:FSDP2-wrapped",
         "TAKETURNS_POLICY": contender.policy,
     }
     script = str(Path(__file__).with_name("transformer.py"))

@@ -32,6 +32,9 @@ inline std::map<std::string, Cluster> clusters() {
   const Model wide{.layers = 6, .forward = 20ms, .size = megabytes(1.6), .ranks = 4, .optimizer = 10ms};
   return {
       {"example", {std::vector(4, example), gbit(3)}},
+      {"long-bursts",
+       {.jobs = std::vector(4, job({{430, 2.8}, {400, 27.5}})), .link = gbit(1), .jitter = {.step = 0.005}}},
+      {"longer-bursts", {.jobs = std::vector(3, job({{2000, 20}})), .link = gbit(0.2), .jitter = {.step = 0.005}}},
       {"slower", {std::vector(4, slower), gbit(3)}},
       {"jittery", {.jobs = std::vector(4, slower), .link = gbit(3), .jitter = {.step = 0, .iteration = 0.1}}},
       {"jittery-one-bucket",
