@@ -51,6 +51,8 @@ exchanges cost what the saved crossings gain. These are microseconds for 4 KB in
 | 4 on one host | 21 to 57 | 37 to 55 | 42 to 43 | 38 to 37 |
 | 8 on one host | 46 to 83 | 73 to 81 | 69 to 71 | 41 to 51 |
 
+The bindings add little. Between four hosts, in one run, that all-reduce took 214 us from Python and 199 from PyTorch, where Gloo took 1,220. Gloo came nearest in a gather, at 245 against 152.
+
 The next things to try are a radix of two within a host, and fewer peers at once in the small all-reduce on a short path.
 
 ## Wrong guesses
