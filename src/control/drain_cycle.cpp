@@ -66,7 +66,7 @@ DrainCycle::Outcome DrainCycle::on_sample(const GuardSample& sample, bool is_cla
   }
   switch (stage_) {
     case Stage::standing:
-      stand(sample, is_claiming);
+      if (is_enabled_) stand(sample, is_claiming);
       break;
     case Stage::falling:
       return fall(sample, is_claiming);
@@ -184,6 +184,7 @@ DrainCycle::Outcome DrainCycle::fall(const GuardSample& sample, bool is_claiming
 
 bool DrainCycle::has_waited(const GuardSample& sample, bool is_claiming) const {
   const Seconds waited = sample.sent - entered_;
+  if (sample.is_patient && !is_claiming && is_due_ && waited <= period_) return false;
   const Seconds trip = sample.round_trip();
   const bool is_full = follows_flood_ && fell_ == Time::min() && waited < params_.flood_trips * trip;
   const bool is_falling =

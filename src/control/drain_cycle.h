@@ -41,6 +41,8 @@ class DrainCycle {
   /// In the latest drain, the queue was so short that it held no competing traffic.
   bool has_proof(const GuardSample& sample) const { return is_proof(least_queue_, sample); }
 
+  /// The queue is then only watched.
+  void disable() { is_enabled_ = false; }
   void on_resume();
   /// Another burst follows the last without a pause. A drain begins afresh, since the flow has not watched all of it.
   void on_burst() { was_interrupted_ = true; }
@@ -72,6 +74,7 @@ class DrainCycle {
 
   const Params& params_;
   const int trunks_;
+  bool is_enabled_ = true;
   Stage stage_ = Stage::standing;
   Time entered_;
   double overflows_ = 0;  // Their count, which fades.

@@ -34,6 +34,11 @@ class Suspicion {
   void on_overflow(double levels);
   /// The queue has been too short to hold the flow back, for this many periods between drains.
   void on_short_queue(double periods);
+  /// The claims have turned out to be against other Taketurns flows.
+  void on_own_flood() {
+    evidence_ = 0;
+    crowding_ = 1;
+  }
   /// The delay has turned out to be part of the route.
   void dismiss() { evidence_ = 0; }
 

@@ -83,6 +83,9 @@ void FlowControl::update(const Demand& demand) {
   }
   if (allowance_.wants_polling) context_.polls_until = now + kPollingLease;
   context_.nic.set_buffer(allowance_.buffer);
+  if (now < spreads_window_until_ && window() > Bytes() && !demand.is_grant) {
+    allowance_.rate = std::min(allowance_.rate, window() * 2 / path_.smoothed_round_trip());
+  }
   pacer_.set_rate(allowance_.rate, now);
   is_paced_ = !needs_no_pacing();
   send_ahead();
@@ -129,6 +132,12 @@ bool FlowControl::owes_ack_request() const {
   return allowance_.is_draining && sizer_.ack_is_delayed() && demand_.in_flight >= allowance_.window;
 }
 
+// The last batches may overtake each other, and then no later one asks for the Ack of the one that comes last.
+bool FlowControl::asks_for_ack(Bytes batch, bool has_more) {
+  const bool is_near_end = part_.backlog < demand_.in_flight * 1.5;
+  return sizer_.asks_for_ack(batch, has_more && !is_near_end && !owes_ack_request(), limits());
+}
+
 Time FlowControl::next_batch_at() const {
   if (demand_.has_data && owes_ack_request() && demand_.in_flight < demand_.receiver_window)
     return context_.clock.now();
@@ -169,6 +178,14 @@ Duration FlowControl::on_timing(const DelaySample& timing) {
 void FlowControl::on_received(Bytes size, Time sent) {
   controller_->on_received(whole_.on_received(size), sent, context_.clock.now());
   context_.nic.ahead().on_delivered(size / nic_rate_);
+}
+
+// Senders that answered each Ack with a whole window would refill the socket at once. One that has lost all its packets
+// would then find no room even for a probe.
+void FlowControl::on_receiver_overflow() {
+  constexpr Duration kMemory = std::chrono::milliseconds(100);
+  if (path_.smoothed_round_trip() > Duration{}) spreads_window_until_ = context_.clock.now() + kMemory;
+  controller_->on_receiver_overflow(context_.clock.now());
 }
 
 void FlowControl::describe(FlowStatistics& statistics) const {

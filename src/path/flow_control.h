@@ -36,9 +36,7 @@ class FlowControl {
   /// Whether other lanes may send the flow's batches.
   bool may_use_lanes() const;
   /// Counts a batch, and says whether it should be acknowledged at once.
-  bool asks_for_ack(Bytes batch, bool has_more) {
-    return sizer_.asks_for_ack(batch, has_more && !owes_ack_request(), limits());
-  }
+  bool asks_for_ack(Bytes batch, bool has_more);
   bool asks_for_urgent_ack(Bytes batch, Bytes window) { return sizer_.asks_for_urgent_ack(batch, window); }
   bool ack_is_delayed() const { return sizer_.ack_is_delayed(); }
   /// How often to probe the path's delay while the flow waits with nothing in flight.
@@ -52,7 +50,7 @@ class FlowControl {
   void on_received(Bytes size, Time sent);
   void on_lost(Bytes size, Time sent) { controller_->on_lost(size * whole_.count(), sent, context_.clock.now()); }
   void on_spurious_loss(Time sent) { controller_->on_spurious_loss(sent); }
-  void on_receiver_overflow() { controller_->on_receiver_overflow(context_.clock.now()); }
+  void on_receiver_overflow();
   /// Call this when the flow has gained or lost a NIC. The rate must be above zero.
   void set_nic_rate(Rate rate) { controller_->on_nic_rate(nic_rate_ = rate); }
 
@@ -89,6 +87,7 @@ class FlowControl {
   BatchSizer sizer_;
   Demand demand_;
   bool is_paced_ = true;
+  Time spreads_window_until_ = Time::min();
   std::optional<Time> last_active_;  // When bulk data was last waiting or in flight.
 };
 

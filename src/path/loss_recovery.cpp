@@ -102,6 +102,8 @@ void LossRecovery::on_sent(const SentBatch& batch, bool is_in_lane) {
   }
   batch_begins_ = next_;
   pending_timings_.push_back({next_ - 1, batch});
+  if (!batch.is_path_probe)
+    pending_timings_.back().batch->since_last = batch.sent - std::exchange(last_sent_, batch.sent);
 }
 
 void LossRecovery::on_leaving(PacketNumber first, PacketNumber last, Time sent) {
@@ -123,6 +125,8 @@ void LossRecovery::on_left(PacketNumber first, PacketNumber last, Time sent, Tim
 
 void LossRecovery::on_ack(const Ack& ack, Time now) {
   if (ack.next > next_) return;
+  spread_ -= spread_ / 128;
+  overtaken_below_ = received_below_;
   if (ack.next > received_below_ && ack.next > settled_below()) {
     received_below_ = ack.next;
     const Time sent = runs_[run_at(ack.next - 1)].all.sent;
@@ -141,18 +145,24 @@ void LossRecovery::on_ack(const Ack& ack, Time now) {
   }
 }
 
+void LossRecovery::widen(Duration& window, Duration round_trip) const {
+  window = std::clamp((round_trip - latest_round_trip_) * 5 / 4, window, kMaxReorderWindow);
+}
+
 void LossRecovery::on_range(PacketNumber begin, PacketNumber end, Time now) {
   for (size_t index = lost_.partition_point([&](const Lost& lost) { return lost.number < begin; });
        index < lost_.size() && lost_[index].number < end; ++index) {
     if (std::exchange(lost_[index].was_spurious, true)) continue;
-    const Duration overdue = now - lost_[index].sent - latest_round_trip_;
-    reorder_window_ = std::clamp(overdue * 5 / 4, reorder_window_, kMaxReorderWindow);
+    widen(reorder_window_, now - lost_[index].sent);
     observer_.on_spurious_loss(lost_[index].sent);
   }
   for (size_t index = run_at(begin); index < runs_.size() && runs_[index].first < end; ++index) {
     Run& run = runs_[index];
     uint64_t newly_received =
         run.outstanding & bits_below(end - run.first) & ~bits_below(std::max(begin, run.first) - run.first);
+    if (newly_received != 0 && run.all.is_data() && !run.all.urgent && run.end() < overtaken_below_) {
+      widen(spread_, now - run.all.sent);
+    }
     while (newly_received != 0) {
       const uint32_t from = std::countr_zero(newly_received);
       const uint32_t to = from + std::countr_one(newly_received >> from);
@@ -174,9 +184,9 @@ Time LossRecovery::detect_losses(Time now) {
     const bool is_older = !run.is_in_lane && run.all.sent <= newest_received_sent_;
     const uint64_t overtaken =
         is_older ? run.outstanding & bits_below(std::max(received_below_, run.first) - run.first) : 0;
-    const Duration wait = overtaken != 0
-                              ? latest_round_trip_ * 9 / 8 + reorder_window_ + observer_.patience_for(run.all)
-                              : std::max(kLossTimeout, extended_timeout_);
+    const Duration wait = overtaken != 0 ? latest_round_trip_ * 9 / 8 + std::max(reorder_window_, spread_) +
+                                               observer_.patience_for(run.all)
+                                         : std::max(kLossTimeout, extended_timeout_);
     if (run.is_in_lane || now < run.all.sent + wait) {
       next_check = (run.is_in_lane ? now : run.all.sent) + wait;
       break;

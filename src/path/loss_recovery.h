@@ -43,6 +43,7 @@ struct SentBatch {
   PortIndex port = kListeningPort;
   bool is_path_probe = false;
   RailIndex rail = 0;
+  Duration since_last{};  ///< The time from the batch before, which LossRecovery fills in. Path probes do not count.
 };
 
 /// Keeps the packets that a session has sent until each is known to be received or lost. As in RFC 9002, a packet is
@@ -128,6 +129,8 @@ class LossRecovery {
   void count(const SentPacket& packets, Bytes change) noexcept;
   /// Ends the flight of a run's packets in [from, to), and returns them.
   SentPacket settle(Run& run, uint32_t from, uint32_t to) noexcept;
+  /// A packet has arrived after later ones, with this round trip.
+  void widen(Duration& window, Duration round_trip) const;
   void on_range(PacketNumber begin, PacketNumber end, Time now);
   void declare_lost(Run& run, uint64_t which);
 
@@ -144,6 +147,9 @@ class LossRecovery {
   Bytes on_detours_;
   Duration latest_round_trip_{};
   Duration reorder_window_{};
+  Duration spread_{};                 // By how much packets have lately been overtaken, without being declared lost.
+  PacketNumber overtaken_below_ = 0;  // What `received_below_` was before the latest Ack.
+  Time last_sent_;
   Duration extended_timeout_{};
 };
 

@@ -88,6 +88,7 @@ PathSet::State PathSet::state_of(PortIndex port) const {
 
 bool PathSet::is_usable(PortIndex port, Duration max_detour) const {
   const State state = state_of(port);
+  if (paths_[port].both_lengths.get() - estimate_.min_round_trip > max_detour) return false;
   return state == State::good || (state == State::longer && paths_[port].detour < max_detour);
 }
 
@@ -223,18 +224,24 @@ void PathSet::lower_shortest(Duration delay) {
 void PathSet::on_timing(const SentBatch& batch, Duration delay, Duration in_network, bool is_own_reply) {
   Path& path = path_at(batch.port);
   path.unanswered_since = path.last_sent > batch.sent ? path.last_sent : kNever;
+  shared_queue_.add(delay, params_.least_delay_timings);
+  path.length.add(delay, shared_queue_.get(), estimate_.base_lowered, estimate_.min_round_trip);
+  delay = std::max(delay - path.length.get(), Duration{});
   follow_detour(path, delay, batch.is_path_probe);
   const Duration queue = delay - path.detour;
   if (is_own_reply && batch.port == last_answered_) {
-    path.min_round_trip.add(in_network - batch.nic_wait - estimate_.min_round_trip, params_.least_delay_timings);
-    if (state_of(batch.port) == State::good) control_ = batch.port;
+    const Duration both_ways = in_network - batch.nic_wait - estimate_.min_round_trip;
+    path.both_lengths.add(both_ways, shared_queue_.get(), -estimate_.min_round_trip, estimate_.min_round_trip);
+    path.min_round_trip.add(both_ways - path.both_lengths.get(), params_.least_delay_timings);
+    if (is_usable(batch.port, {})) control_ = batch.port;
   } else if (path.timings_left > 0) {
     --path.timings_left;
   }
   const bool was_slow = is_slow(queue);
   if (!batch.is_path_probe) {
     path.failed_probes = std::max(path.failed_probes - 1 / kBatchesPerProbeForgiven, 0.0);
-    mean_queue_ += params_.mean_queue_gain * (to_seconds(queue) - mean_queue_);
+    // The queue of a long detour must not count as a reason to take it.
+    if (path.detour <= PortLength::kMax) mean_queue_ += params_.mean_queue_gain * (to_seconds(queue) - mean_queue_);
   }
   if (batch.port >= ports_in_use_ || (was_slow && (batch.is_path_probe || random_.chance(params_.drop_chance)))) return;
   if (recycled_.size() == kMaxRecycled) recycled_.pop_front();

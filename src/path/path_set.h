@@ -7,6 +7,7 @@
 #include "context/context.h"
 #include "path/loss_recovery.h"
 #include "path/loss_run.h"
+#include "path/port_length.h"
 #include "taketurns/statistics.h"
 
 namespace taketurns {
@@ -41,6 +42,8 @@ class PathSet {
 
   /// A port's detour is the extra one-way delay of its path over the shortest path, without any queue.
   Duration detour(PortIndex port) const { return paths_[port].detour; }
+  /// The same for a path whose cables are only a little longer. It is used like any other, except at a burst's end.
+  Duration length(PortIndex port) const { return paths_[port].length.get(); }
 
   void on_sent(PortIndex port, Time sent);
   void on_reply(PortIndex port);
@@ -88,6 +91,8 @@ class PathSet {
     int steady_probes = 0;     // Consecutive probes that met the same long delay.
     RecentMin min_one_way;     // Both delays are relative to the minimum over all paths.
     RecentMin min_round_trip;  // The port selects the reverse path too.
+    PortLength length;
+    PortLength both_lengths;
   };
 
   /// Returns a port's state, which is reset first if the port has been replaced.
@@ -115,6 +120,7 @@ class PathSet {
   Ring<PortIndex> recycled_;
   double mean_queue_ = 0;    // The mean queueing delay, in seconds.
   Duration max_shortest_{};  // No port with a detour has a higher `shortest`.
+  RecentMin shared_queue_;   // Over all ports.
   PortIndex last_answered_;
   Time last_answered_at_;
   PortIndex control_;

@@ -8,6 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kMaxProbeInterval = 50ms;
+constexpr Duration kUnforeseenQueue = 100us;
 constexpr Duration kFirstBaseRttInterval = 3ms;
 constexpr size_t kBaseRttProbesPerDoubling = 4;
 constexpr size_t kMaxBaseRttDoublings = 9;
@@ -48,8 +49,10 @@ Duration ProbeSchedule::backoff() const {
 }
 
 Time ProbeSchedule::tail_probe_due(bool has_more, bool ack_is_delayed) const {
-  const Duration timeout = reply_time_behind(has_more ? 2 * queue_budget_ : queue_budget_ / 4) +
-                           (ack_is_delayed ? kMaxAckDelay : Duration{});
+  // The default budget is far above a fast fabric's buffers, so the last packets go by the queue that the flow has met.
+  const Duration last_queue = std::min(queue_budget_ / 4, 2 * path_.estimate().both_ways + kUnforeseenQueue);
+  const Duration timeout =
+      reply_time_behind(has_more ? 2 * queue_budget_ : last_queue) + (ack_is_delayed ? kMaxAckDelay : Duration{});
   return last_sent_ + std::min(std::max(timeout, backoff()), kMaxProbeInterval) + clock_.patience();
 }
 

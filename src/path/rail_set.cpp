@@ -86,6 +86,11 @@ Duration RailSet::detour(PathId path) const {
   return carrier != nullptr ? balance_.length(path.rail) + carrier->ports.detour(path.port) : Duration{};
 }
 
+Duration RailSet::length(PathId path) const {
+  const Carrier* const carrier = members_[path.rail].carrier.get();
+  return carrier != nullptr ? carrier->ports.length(path.port) : Duration{};
+}
+
 void RailSet::set_addresses(const AddressList& addresses) {
   is_plural_ |= context_.nics.size() > 0 || !addresses.empty();
   if (addresses == addresses_) return;

@@ -72,6 +72,8 @@ class RailSet {
   Duration mean_queue(RailIndex rail, Duration own) const { return balance_.mean_queue(rail, own); }
   /// The part of a path's delay that is no queue.
   Duration detour(PathId path) const;
+  /// A further part, which is too short to treat as a detour. See PortLength.
+  Duration length(PathId path) const;
 
   /// Takes the peer's latest list.
   void set_addresses(const AddressList& addresses);

@@ -117,6 +117,10 @@ void OutboundSession::on_timing(const Ack& ack, const Ack::Timing& timing, Time 
   // A path probe may measure a path that carries no data, so congestion control ignores it unless it is the first
   // sample.
   const bool is_priced = !control_.path().has_samples() || (!timed.is_path_probe && rails_.is_priced(timed.rail));
+  // An overtaken sample from a detour tells of a queue that is long past, so it stands for no time.
+  const Duration detour = rails_.detour({timed.rail, timed.port});
+  const Duration stands_for =
+      detour > PortLength::kMax && timed.sent < control_.path().estimate().sent ? Duration{} : timed.since_last;
   const Duration queue = take_sample(timed.rail, {.sent = timed.sent,
                                                   .batch = timed.size,
                                                   .one_way = Tick(ack.arrival_of(timing) - to_ticks(timed.sent)),
@@ -124,8 +128,9 @@ void OutboundSession::on_timing(const Ack& ack, const Ack::Timing& timing, Time 
                                                   .in_network = in_network,
                                                   .round_trip = now - timed.sent,
                                                   .nic_wait = timed.nic_wait,
-                                                  .detour = rails_.detour({timed.rail, timed.port}),
-                                                  .is_priced = is_priced});
+                                                  .detour = detour + rails_.length({timed.rail, timed.port}),
+                                                  .is_priced = is_priced,
+                                                  .since_last_batch = stands_for});
   rails_.on_timing(timed, queue, in_network);
 }
 
@@ -162,6 +167,7 @@ void OutboundSession::on_lost(const SentPacket& packet) {
   // The time of sending may precede a freeze of this process, which must not count.
   const Duration age = std::clamp(context_.clock.now() - packet.sent, {}, StreamEnd::kStallAfter / 2);
   outbox->queue().on_lost(packet.fragment, {context_.clock.awake() - age, packet.datagram_size, passage_.paused_for()});
+  passage_.on_loss(packet.datagram_size);
   outboxes_.mark_ready(*outbox);
   MtuDiscovery& mtu = rails_.mtu(packet.rail);
   if (mtu.explains_loss_of(packet)) return;
@@ -331,8 +337,9 @@ void OutboundSession::on_can_send() {
     rails_.explore(true);
     const RailIndex rail = rails_.data_rail();
     probe_paths_if_due(rail, control_.backlog() >= rails_.largest_packet() * kMinPacketsToProbePaths);
-    send_batch({rail, rails_.ports(rail).for_data(control_.backlog() / control_.rate())}, *bulk,
-               rails_.batch_on(rail, control_.next_batch()));
+    // The rate may have fallen only for a moment.
+    const Duration time_left = control_.backlog() / std::max(control_.rate(), context_.bursts.best_rate());
+    send_batch({rail, rails_.ports(rail).for_data(time_left)}, *bulk, rails_.batch_on(rail, control_.next_batch()));
   }
   reschedule();
 }

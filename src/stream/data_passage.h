@@ -30,29 +30,42 @@ class DataPassage {
   }
 
   /// A datagram of this size has arrived, with data of any stream.
-  void on_arrival(uint32_t datagram) {
-    while (!arrivals_.empty() && arrivals_.back().datagram <= datagram) arrivals_.pop_back();
-    arrivals_.push_back({datagram, clock_.awake(), paused_for()});
-  }
+  void on_arrival(uint32_t datagram) { add(arrivals_, datagram); }
+  /// One has been lost.
+  void on_loss(uint32_t datagram) { add(losses_, datagram); }
 
-  /// A path cannot tell streams apart. So it has blocked these only since the last datagram that was as large.
+  /// A path cannot tell streams apart. So it has blocked these only since the last datagram that was as large. While
+  /// smaller ones arrive, it has done so only until it last lost one as large, since none may have been tried since.
   Duration blocked_for(const LostData& lost) const {
-    const auto smaller =
-        std::ranges::partition_point(arrivals_, [&](const Arrival& each) { return each.datagram >= lost.datagram; });
-    const Arrival last = smaller == arrivals_.begin() ? Arrival{.time = Time::min()} : smaller[-1];
-    const Duration excused = paused_for() - std::max(lost.paused_by_last, last.paused_for);
-    return clock_.awake() - std::max(lost.first_sent, last.time) - excused;
+    const Event arrival = last_of(arrivals_, lost.datagram).value_or(Event{.time = Time::min()});
+    const std::optional<Event> loss = last_of(losses_, lost.datagram);
+    const bool is_untried = loss && !arrivals_.empty() && arrivals_.back().time > loss->time;
+    const Duration excused = paused_for() - std::max(lost.paused_by_last, arrival.paused_for);
+    return (is_untried ? loss->time : clock_.awake()) - std::max(lost.first_sent, arrival.time) - excused;
   }
 
  private:
-  struct Arrival {
+  struct Event {
     uint32_t datagram = 0;
     Time time;
     Duration paused_for{};
   };
 
+  void add(std::vector<Event>& events, uint32_t datagram) const {
+    while (!events.empty() && events.back().datagram <= datagram) events.pop_back();
+    events.push_back({datagram, clock_.awake(), paused_for()});
+  }
+
+  /// The latest event of a datagram that was at least this large.
+  static std::optional<Event> last_of(const std::vector<Event>& events, uint32_t datagram) {
+    const auto smaller =
+        std::ranges::partition_point(events, [&](const Event& each) { return each.datagram >= datagram; });
+    return smaller == events.begin() ? std::nullopt : std::optional(smaller[-1]);
+  }
+
   const Clock& clock_;
-  std::vector<Arrival> arrivals_;  // Each is later and smaller than the one before.
+  std::vector<Event> arrivals_;  // In both, each is later and smaller than the one before.
+  std::vector<Event> losses_;
   std::optional<Time> paused_at_;
   Duration earlier_pauses_{};
 };

@@ -26,6 +26,16 @@ TEST_F(DataPassageTest, CountsFromTheLastArrivalThatWasAsLarge) {
   EXPECT_EQ(passage.blocked_for({clock.awake(), 1000}), 0s);
 }
 
+TEST_F(DataPassageTest, DoesNotCountWhileOnlySmallerDatagramsAreTried) {
+  wait(100ms);
+  passage.on_loss(1000);
+  wait(2s);
+  passage.on_arrival(999);
+  EXPECT_EQ(passage.blocked_for(lost), 100ms);
+  passage.on_loss(1000);
+  EXPECT_EQ(passage.blocked_for(lost), 2100ms);
+}
+
 TEST_F(DataPassageTest, AddsUpTheTimeBetweenPauses) {
   for (int grant = 1; grant <= 3; ++grant) {
     wait(1s);

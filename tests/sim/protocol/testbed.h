@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "base/nic_rate.h"
 #include "sim/host.h"
 
 namespace taketurns {
@@ -34,9 +35,10 @@ class Machine {
 
   /// With several lanes, each of their tasks is milliseconds late.
   Machine(sim::Fabric& fabric, Crypto& crypto, Duration timer_lateness = {}, int lanes = 1)
-      : host(fabric, crypto,
-             {.timer_lateness = timer_lateness, .interface_rate = kRate * 400, .lanes = lanes, .lane_lateness = 2ms},
-             Random(1)) {
+      : host(
+            fabric, crypto,
+            {.timer_lateness = timer_lateness, .interface_rate = kUnknownNicRate, .lanes = lanes, .lane_lateness = 2ms},
+            Random(1)) {
     restart();
   }
 

@@ -4,6 +4,7 @@
 #include <deque>
 #include <numeric>
 
+#include "base/nic_rate.h"
 #include "sim/host.h"
 #include "training/rank.h"
 
@@ -48,7 +49,7 @@ inline Waits play(const Cluster& cluster, bool shared) {
     for (size_t rank = 0; rank < size; ++rank) {
       places.emplace_back(static_cast<sim::PortId>(shared ? 0 : index), 2 * rank >= size);
       hosts.emplace_back(fabric, *crypto,
-                         sim::HostOptions{.timer_lateness = cluster.timer_lateness, .interface_rate = fast},
+                         sim::HostOptions{.timer_lateness = cluster.timer_lateness, .interface_rate = kUnknownNicRate},
                          random.branch("host", hosts.size()));
     }
     for (size_t rank = 0; rank < size; ++rank) {

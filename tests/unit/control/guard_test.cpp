@@ -72,7 +72,7 @@ class Guarded : public testing::Test {
   }
 
   const Params params_{};
-  Guard guard_{params_, kBuffer, 1, true};
+  Guard guard_{{.params = params_, .nic_rate_is_stated = true, .queue_budget = to_duration(kBuffer)}};
   Time now_;
   double measured_ = 1;
   Seconds slack_{};

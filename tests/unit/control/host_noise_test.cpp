@@ -23,7 +23,7 @@ Seconds allowance_after(const auto& delay) {
     noise.on_sample({.sent = Time(packet * kGap), .batch = kPacket, .queueing = delay(packet), .arrival_gap = gap},
                     kRate, kGap);
   }
-  return noise.allowance();
+  return params.noise_in_jitters * noise.mean_hold();
 }
 
 TEST(HostNoise, CoversTheWaitOfAHostThatTakesPacketsInBunches) {

@@ -16,12 +16,12 @@ const Params kParams;
 /// A flow at the start of a burst, which has just timed its first batch.
 struct Flow {
   Flow(Policy policy, std::optional<BurstProgress> burst, Duration queue, int routers = 2)
-      : law({.params = kParams,
-             .policy = policy,
-             .nic_rate = kNic,
-             .nic_rate_is_stated = true,
-             .queue_budget = 10ms,
-             .routers = routers}) {
+      : controller(make_controller({.params = kParams,
+                                    .policy = policy,
+                                    .nic_rate = kNic,
+                                    .nic_rate_is_stated = true,
+                                    .queue_budget = 10ms,
+                                    .routers = routers})) {
     sample.burst = burst;
     if (burst) sample.backlog = burst->size - burst->delivered;
     law.on_resume(sample, kForever);
@@ -30,7 +30,7 @@ struct Flow {
 
   /// One round trip passes.
   void meet(Duration queue) {
-    sample.path.sent = sample.now;
+    sample.path.since_last_batch = sample.now - std::exchange(sample.path.sent, sample.now);
     sample.path.queueing = queue;
     sample.path.round_trip = sample.path.smoothed_round_trip = queue + kEmptyTrip;
     sample.now += sample.path.round_trip;
@@ -43,7 +43,8 @@ struct Flow {
   }
   Allowance allowance() const { return law.allowance(sample.now); }
 
-  Law law;
+  const std::unique_ptr<Controller> controller;
+  Controller& law = *controller;
   FlowSample sample{.now = Time(1h),
                     .packet = Bytes(1500),
                     .backlog = Bytes(1'000'000),
@@ -133,37 +134,68 @@ TEST(Law, SettlesOnTheRateThatItsBidBuys) {
   EXPECT_NEAR(flow.allowance().rate / Flow(Policy::fair, std::nullopt, 200us).allowance().rate, 1, 0.05);
 }
 
-TEST(Law, CutsItsBidOnceForARoundTripOfOverflowAndUndoesAFalseCut) {
+TEST(Law, CutsItsBidForEachOverflowAndUndoesAFalseCut) {
   Flow flow(Policy::fair, std::nullopt, 1ms);
   flow.deliver(kNic / 2, 1ms);
+  const Rate before = flow.allowance().rate;
   const Time sent = flow.sample.path.sent;
   for (int loss = 0; loss < 2; ++loss) flow.law.on_lost(flow.sample.packet, sent, flow.sample.now);
-  EXPECT_DOUBLE_EQ(flow.law.weight(), std::exp(-kParams.loss_cut));
+  EXPECT_NEAR(flow.law.weight(), std::exp(-kParams.loss_cut * 2 / 20), 0.002);
   for (int loss = 0; loss < 2; ++loss) flow.law.on_spurious_loss(sent);
   EXPECT_DOUBLE_EQ(flow.law.weight(), 1);
+  EXPECT_NEAR(flow.allowance().rate / before, 1, 1e-9);
 }
 
-TEST(Law, CutsItsBidByThePartThatAHeavyOverflowTook) {
+// A window counts as at least 20 packets.
+TEST(Law, CutsItsRateByThePartThatAHeavyOverflowTook) {
   Flow flow(Policy::fair, std::nullopt, 1ms);
   flow.deliver(kNic / 2, 1ms);
-  const Time sent = flow.sample.path.sent;
-  for (int loss = 0; loss < 4; ++loss) flow.law.on_lost(flow.sample.packet, sent, flow.sample.now);
-  flow.law.on_received(flow.sample.packet * 6, sent, flow.sample.now);
-  for (int trip = 0; trip < 2; ++trip) flow.meet(1ms);
   const Rate before = flow.allowance().rate;
-  flow.law.on_lost(flow.sample.packet, flow.sample.path.sent, flow.sample.now);
+  for (int loss = 0; loss < 10; ++loss) flow.law.on_lost(flow.sample.packet, flow.sample.path.sent, flow.sample.now);
   EXPECT_NEAR(flow.allowance().rate / before, 0.6, 0.02);
 }
 
-TEST(Law, FollowsItsWeightAtOnceAndNoFurtherThanTheQueueAllows) {
-  const auto after_rise = [](Duration first_queue) {
-    Flow flow(Policy::taketurns, at(0), first_queue);
-    flow.sample.burst = at(0.5);
-    flow.meet(3ms);
-    return flow.allowance().rate / Flow(Policy::taketurns, at(0.5), 3ms).allowance().rate;
+TEST(Law, GivesAPartOfABidThatPartOfTheRate) {
+  for (const BurstProgress& burst : {at(0.5), overdue(0.1)}) {
+    Flow whole(Policy::taketurns, burst, 1ms);
+    Flow quarter(Policy::taketurns, burst, 1ms);
+    quarter.sample.bid_part = 0.25;
+    for (Flow* flow : {&whole, &quarter}) {
+      flow->law.on_resume(flow->sample, 1s);
+      flow->meet(1ms);
+    }
+    EXPECT_NEAR(quarter.allowance().rate / whole.allowance().rate, 0.25, 0.001);
+  }
+}
+
+TEST(Law, DoesNotLetOneSampleCollapseItsRateOnALongPath) {
+  Flow flow(Policy::taketurns, at(0), 0us);
+  flow.sample.path.min_round_trip = 50ms;
+  flow.law.on_resume(flow.sample, 1s);
+  flow.sample.path.queueing = 5ms;
+  flow.sample.path.round_trip = 55ms;
+  flow.law.on_sample(flow.sample);
+  EXPECT_GT(flow.allowance().rate, kNic / 2);
+}
+
+TEST(Law, FollowsItsWeightAtOnceOnALongPathAndNoFurtherThanTheQueueAllows) {
+  // The rate behind a queue of 1 ms halfway through a burst, of a flow that had settled behind another at `done`.
+  const auto rate_after = [](double done, Duration queue) {
+    Law law({.params = kParams, .nic_rate = kNic, .nic_rate_is_stated = true, .queue_budget = 10ms});
+    FlowSample sample{.packet = Bytes(1500), .path = {.has_samples = true, .min_round_trip = 3ms}, .burst = at(done)};
+    const auto meet = [&](Duration delay, Duration time) {
+      sample.path.sent = sample.now += sample.path.since_last_batch = time;
+      sample.path.queueing = delay;
+      sample.path.round_trip = delay + 3ms;
+      law.on_sample(sample);
+    };
+    law.on_resume(sample, kForever);
+    for (int trip = 0; trip < 200; ++trip) meet(queue, 4ms);
+    sample.burst = at(0.5);
+    meet(1ms, 1us);
+    return law.rate();
   };
-  EXPECT_NEAR(after_rise(3ms), 1, 0.1);
-  EXPECT_NEAR(after_rise(1500us), 1, 0.1);
+  for (const Duration queue : {1000us, 500us}) EXPECT_NEAR(rate_after(0, queue) / rate_after(0.5, 1ms), 1, 0.1);
 }
 
 TEST(Law, FollowsItsWeightOverAFewShortRoundTripsAndNoFurtherThanTheQueueAllows) {

@@ -47,7 +47,7 @@ TEST_F(Peak, IsNotFooledByAShapersBucketOnAShortPath) {
       peak.on_sample(now_ - kShortTrip, now_, kShortTrip, kJumbo * 4);
       peak.on_received(trip < 3 ? Bytes(43'000) : kGigabit * kShortTrip);
     }
-    EXPECT_NEAR(peak.best() / kGigabit, 1, 0.15);
+    EXPECT_NEAR(peak.alone() / kGigabit, 1, 0.15);
     EXPECT_LT(peak.recent() / kGigabit, 1.6);
   }
 }
@@ -55,20 +55,20 @@ TEST_F(Peak, IsNotFooledByAShapersBucketOnAShortPath) {
 TEST_F(Peak, FindsARateThatNobodyStatedWithinOneBurst) {
   PeakRate peak(params_, kGigabit * 400, false);
   carry(peak, kGigabit * 25, 50);
-  EXPECT_NEAR(peak.best() / kGigabit, 25, 0.1);
+  EXPECT_NEAR(peak.alone() / kGigabit, 25, 0.1);
 }
 
 TEST_F(Peak, FindsAPathThatIsSlowerThanTheStatedNic) {
   PeakRate peak(params_, kGigabit * 4, true);
   for (int burst = 0; burst < 20; ++burst) carry(peak, kGigabit, 20);
-  EXPECT_NEAR(peak.best() / kGigabit, 1, 0.01);
+  EXPECT_NEAR(peak.alone() / kGigabit, 1, 0.01);
   EXPECT_NEAR(peak.recent() / kGigabit, 1, 0.01);
 }
 
 TEST_F(Peak, DoesNotTakeACrowdForASlowerPath) {
   PeakRate peak(params_, kGigabit, true);
   for (int burst = 0; burst < 30; ++burst) carry(peak, kGigabit / 10, 20, Share::steady);
-  EXPECT_EQ(peak.best(), kGigabit);
+  EXPECT_EQ(peak.alone(), kGigabit);
   EXPECT_NEAR(peak.recent() / kGigabit, 0.1, 0.01);
 }
 
@@ -76,7 +76,7 @@ TEST_F(Peak, DoesNotTakeACrowdForASlowerPathWhileItsShareRises) {
   for (const int trips : {20, 60, 200}) {
     PeakRate peak(params_, kGigabit, true);
     for (int burst = 0; burst < 30; ++burst) carry(peak, kGigabit / 10, trips, Share::rising);
-    EXPECT_EQ(peak.best(), kGigabit) << trips;
+    EXPECT_EQ(peak.alone(), kGigabit) << trips;
   }
 }
 
@@ -111,14 +111,14 @@ TEST_F(Peak, IsKeptThroughShortBurstsWithNoPauseBetweenThem) {
 TEST_F(Peak, FindsASlowerPathThoughTheFlowNeverPauses) {
   PeakRate peak(params_, kGigabit * 20, true);
   carry(peak, kGigabit, 500);
-  EXPECT_NEAR(peak.best() / kGigabit, 1, 0.01);
+  EXPECT_NEAR(peak.alone() / kGigabit, 1, 0.01);
 }
 
 TEST_F(Peak, KeepsOnlyAFewTimesItsShareOnceItsGuessIsInDoubt) {
   PeakRate peak(params_, kGigabit * 100, true);
   carry(peak, kGigabit, 40, Share::rising);
   for (int drain = 0; drain < 10; ++drain) peak.doubt_guess(4);
-  EXPECT_EQ(peak.best(), peak.best_measured() * 4);
+  EXPECT_EQ(peak.alone(), peak.best() * 4);
 }
 
 }  // namespace

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "control/burst_weight.h"
+#include "control/flow_gauge.h"
+#include "control/opening.h"
+
+namespace taketurns {
+
+/// Turns a flow's place in its burst into its weight.
+class Bid {
+ public:
+  explicit Bid(const FlowSetup& setup);
+
+  void on_resume(bool has_computed);
+  void on_burst(Time now) {
+    burst_weight_.on_burst(now);
+    excused_ = {};
+  }
+  /// `unit` is the rate that a weight of 1 buys at present.
+  void on_sample(const FlowSample& flow, const FlowGauge& gauge, Rate unit);
+
+  /// Whether the weight changes along a burst.
+  bool moves(const FlowSample& flow) const { return !is_flat_ && flow.burst; }
+  double weight() const { return weight_; }
+  /// The part of the weight on which the bound rests.
+  double floor() const { return floor_; }
+
+ private:
+  void follow_burst(const FlowSample& flow, const FlowGauge& gauge, Rate unit);
+
+  const Params& params_;
+  const bool is_flat_;
+  BurstWeight burst_weight_;
+  Opening opening_;
+  Seconds excused_{};  // The part of the burst's age that does not raise its floor.
+  bool is_opening_ = false;
+  double weight_ = 1;
+  double floor_ = 0;
+};
+
+}  // namespace taketurns

@@ -1,0 +1,107 @@
+#include "control/flow_gauge.h"
+
+#include <algorithm>
+
+namespace taketurns {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Seconds kMinTime = 100ns;  // It keeps the logarithms finite.
+constexpr Seconds kUnknownRoundTrip = 1ms;
+constexpr int kTripsPerPause = 16;  // A shorter gap is only the job's barrier.
+// A long path's delay wanders by this part of its round trip. Loss behind no more queue than that is not an overflow.
+constexpr double kMaxPathJitter = 1.0 / 8;
+// It usually wanders by this part, which is no queue at all.
+constexpr double kUsualPathJitter = 1.0 / 32;
+// A fast sender's batches leave in clumps, so on an idle link they wait behind this much on average.
+constexpr Bytes kClump{64'000};
+// A flow allows for at most these parts of the buffer: for its clumps, and for its late timers.
+constexpr double kMaxClumpPart = 1.0 / 6;
+constexpr double kMaxGrainPart = 1.0 / 16;
+// Noise often reaches this many times its mean, and a delay of that many times more is surely a queue.
+constexpr double kMostNoise = 1.4;
+constexpr double kSureQueue = 2.5;
+// Acks reach even a host that polls in bunches.
+constexpr Seconds kGrainOfInterrupts = 35us;
+
+}  // namespace
+
+FlowGauge::FlowGauge(const FlowSetup& setup)
+    : params_(setup.params),
+      peak_(params_, setup.nic_rate, setup.nic_rate_is_stated),
+      noise_(params_),
+      buffer_(setup.queue_budget) {}
+
+void FlowGauge::on_resume(const FlowSample& flow, Duration pause) {
+  packet_ = flow.packet;
+  has_computed_ = pause != kForever && pause > kTripsPerPause * flow.path.smoothed_round_trip;
+  is_resuming_ = true;
+  queue_ = {};
+  const Seconds least =
+      flow.path.has_samples ? std::max<Seconds>(flow.path.min_round_trip, kMinTime) : kUnknownRoundTrip;
+  peak_.on_resume(packet_, least, flow.grain);
+  follow_noise(flow);
+  rest_ = std::max(least, least_rest());
+}
+
+void FlowGauge::on_sample(const FlowSample& flow, bool is_disturbed, bool is_bidding) {
+  const PathEstimate& path = flow.path;
+  const Seconds trip = std::max<Seconds>(path.round_trip, kMinTime);
+  elapsed_ = std::clamp<Seconds>(path.sent - last_sent_, {}, trip);
+  // Weighing samples by time makes fast and slow flows move alike.
+  trips_ = std::min<Seconds>(path.since_last_batch, trip) / trip;
+  last_sent_ = std::max(last_sent_, path.sent);
+  // One late sample is a host's doing.
+  const Seconds lasting_queue = std::min<Seconds>(std::exchange(queue_, path.queueing), path.queueing);
+  if (!flow.is_active) return;
+
+  packet_ = flow.packet;
+  most_busy_flows_ = std::max(most_busy_flows_, flow.busy_flows);
+  if (is_fast()) peak_.on_grain(std::max<Seconds>(flow.grain, kGrainOfInterrupts));
+  peak_.on_sample(last_sent_, flow.now, trip, packet_ * 4, is_bidding && queue_ > most_noise_);
+  // Bunched acks do not shorten this.
+  if (is_long_) peak_.on_train(last_sent_, last_sent_ + to_duration(queue_), packet_ * 4);
+  // Packets that were sent into a falling queue arrive together too.
+  if (!is_disturbed) noise_.on_sample(path, peak_.recent(), link_time(path, std::min(packet_, path.batch)));
+  follow_noise(flow);
+
+  // A fast path's buffer may be shorter than the noise that a flow allows for until it has learned that buffer.
+  const Seconds beyond_noise =
+      is_fast() ? std::clamp(kSureQueue * noise_.mean_hold(), kMostNoise * params_.least_noise, most_noise_)
+                : kSureQueue * most_noise_;
+  const Seconds sure_queue = std::max<Seconds>(beyond_noise, kMaxPathJitter * path.min_round_trip);
+  if (lasting_queue > std::max(sure_queue, most_noise_)) peak_.on_queue();
+  if (lasting_queue > sure_queue) queue_seen_ = flow.now;
+  const Seconds high_queue = params_.near_full * (is_fast() ? buffer() : buffer_.budget());
+  if (lasting_queue > std::max(sure_queue, high_queue)) high_queue_seen_ = flow.now;
+  buffer_.on_queue(lasting_queue, trips_);
+
+  const Seconds rest = trip - queue_;
+  rest_ = std::exchange(is_resuming_, false) ? std::max(rest_, rest)
+                                             : rest_ + trips_ * (std::clamp(rest, kMinTime, 2 * rest_) - rest_);
+  rest_ = std::max(rest_, least_rest());
+}
+
+void FlowGauge::follow_noise(const FlowSample& flow) {
+  const PathEstimate& path = flow.path;
+  is_long_ = path.min_round_trip > params_.long_trip;
+  grain_ = std::min<Seconds>(flow.grain, kMaxGrainPart * buffer());
+  jitter_ = std::min(std::max(noise_.mean_hold(), params_.jitter_in_grains * grain_), params_.max_jitter * buffer());
+  const Seconds wander = (is_long_ ? kUsualPathJitter : 0) * path.min_round_trip;
+  const Seconds clump = is_fast() ? std::min<Seconds>(kClump / host_rate(), kMaxClumpPart * buffer()) : Seconds{};
+  const Seconds of_hosts = std::max({params_.least_noise, params_.noise_in_jitters * jitter_, clump});
+  // On average, a packet waits for half of the batch that a link is sending. That is no queue either.
+  const Seconds batch_wait = link_time(path, std::max(packet_, path.batch)) / 2;
+  usual_noise_ = std::max(of_hosts, wander) + batch_wait;
+  most_noise_ = std::max(kMostNoise * of_hosts, wander) + batch_wait;
+}
+
+// In a crowd the peak rate understates the link's, but the minimum round trip holds that time thrice: for both NICs,
+// and for one link between them.
+Seconds FlowGauge::link_time(const PathEstimate& path, Bytes size) const {
+  return path.has_samples ? std::min<Seconds>(size / std::max(peak_.best(), peak_.recent()), path.min_round_trip / 3.0)
+                          : Seconds{};
+}
+
+}  // namespace taketurns
