@@ -77,6 +77,7 @@ To understand today's control law, read [why turns emerge](00-why-turns-emerge.m
 | Page | Decision | Status |
 | --- | --- | --- |
 | [collectives](collectives.md) | Describe each algorithm as a plan of steps, and name the rank that failed. | Stands, except for its lanes |
+| [plans](plans.md) | Reduce within each host, then in rows of hosts, and send through one rank for each NIC. | Stands |
 | [collectives-on-few-cores](collectives-on-few-cores.md) | Use one transport for all of a rank's lanes, served by the caller. | Stands |
 | [order-of-collectives](order-of-collectives.md) | Let collectives overlap unless they share memory or a size class. | Narrowed: they now end in the order of their calls |
 | [groups-at-the-edges](groups-at-the-edges.md) | Average without overflow, and let a rank exit once it has done its part. | Stands |
