@@ -80,6 +80,7 @@ void FlowControl::update(const Demand& demand) {
   if (const int parts = whole_.count(); parts > 1) {
     allowance_.window = Bytes((allowance_.window.count() + parts - 1) / parts);
     allowance_.rate = allowance_.rate / parts;
+    if (allowance_.probe_interval < kForever) allowance_.probe_interval *= parts;
   }
   if (allowance_.wants_polling) context_.polls_until = now + kPollingLease;
   context_.nic.set_buffer(allowance_.buffer);
@@ -111,7 +112,13 @@ Bytes FlowControl::next_batch() {
     context_.clock.advance(std::max(queue.measured, context_.clock.now()));
     context_.nic.ahead().on_measured(queue.size / nic_rate_, queue.capacity / nic_rate_);
   }
-  return sizer_.next_batch(limits());
+  // Smaller batches meet less delay, and would buy a share. So those of a part are sized as for the whole flow, as far
+  // as its own window bears that.
+  const int parts = std::min(whole_.count(), 3);
+  BatchSizer::Limits of_whole = limits();
+  of_whole.window = of_whole.window * parts;
+  if (is_paced_) of_whole.rate = of_whole.rate * whole_.count();
+  return sizer_.next_batch(of_whole);
 }
 
 // If the NIC's rate is not stated, it is learned from deliveries, and short messages would teach a low rate and then be

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "base/nic_rate.h"
 #include "context/shared_state.h"
 #include "dealing/dealer.h"
 #include "sim/host.h"
@@ -59,7 +60,7 @@ class Node final : public ShardSet {
  private:
   struct Shard {
     Shard(sim::Fabric& fabric, Crypto& crypto, Random random)
-        : host(fabric, crypto, {.timer_lateness = 10us, .interface_rate = Rate::bits_per_second(400e9)}, random) {}
+        : host(fabric, crypto, {.timer_lateness = 10us, .interface_rate = kUnknownNicRate}, random) {}
 
     sim::Host host;
     Transport* transport = nullptr;
