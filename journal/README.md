@@ -66,6 +66,9 @@ To understand today's control law, read [why turns emerge](00-why-turns-emerge.m
 | [digest-on-lanes](digest-on-lanes.md) | Let lanes digest parts of a durable stream, and check a cached file on several threads. | Stands |
 | [second-cipher](second-cipher.md) | Use only Libgcrypt's AES-OCB, since a second library gained under 20%. | Stands |
 | [small-messages](small-messages.md) | Put several packets in one datagram. | Stands |
+| [shards](shards.md) | Run several cores as one sender, and deal a pair's large messages among them. | Stands |
+| [polling](polling.md) | Poll for replies and for fast flows, and only on a spare core. | Stands |
+| [one-owner](one-owner.md) | Queue calls for the core's owner, and retry a blocked one when its stream changes. | Stands |
 | [wake-ups](wake-ups.md) | Let a blocked caller serve the socket. | Stands |
 | [hosts-and-sockets](hosts-and-sockets.md) | Hold back packets to hosts that ARP cannot find, and name the interface in each send. | Stands |
 | [exiting](exiting.md) | Drop OpenSSL, whose exit handler crashed a running endpoint. | Stands |
