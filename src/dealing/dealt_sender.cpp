@@ -118,7 +118,7 @@ void DealtSender::open_stripes(const std::vector<uint16_t>& ports) {
   }
 }
 
-void DealtSender::open_stripe(int shard, const Address& peer) {
+void DealtSender::open_stripe(int shard, const Peer& peer) {
   const std::string name = attempts_.name_of_stripe(stripes_.size());
   Stripe* const stripe = &stripes_.emplace_back(dealer_.shards_, shard);
   stripe->end.post([this, stripe, peer, name, options = options_](auto& there, Transport& transport) mutable {

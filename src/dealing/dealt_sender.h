@@ -53,7 +53,7 @@ class DealtSender final : public SendStream {
   void on_first_change();
   void follow_attempt();
   void open_stripes(const std::vector<uint16_t>& ports);
-  void open_stripe(int shard, const Address& peer);
+  void open_stripe(int shard, const Peer& peer);
   void on_report(Stripe& stripe, const Report& report);
   bool stripes_are_open() const;
   void give_up_attempt();

@@ -25,7 +25,7 @@ class ShardSet {
   /// Whether the endpoint has sent so fast that the home alone may be its limit.
   virtual bool is_fast() const = 0;
   /// Where a shard of a peer listens.
-  virtual Address address_of(const Address& peers_home, uint16_t port) const { return peers_home.with_port(port); }
+  virtual Peer address_of(const Address& peers_home, uint16_t port) const { return peers_home.with_port(port); }
 };
 
 }  // namespace taketurns

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "dealing/shard_set.h"
 #include "engine/shards.h"
 
@@ -26,6 +28,20 @@ class ThreadedShardSet final : public ShardSet {
     shards_.at(shard).change(Access::change, [&](Access&) { action(); });
   }
   bool is_fast() const override { return shards_.shared().bursts.best_rate() >= fast_; }
+  /// It lists the peer's other NICs too, since that of `peers_home` may be dead.
+  Peer address_of(const Address& peers_home, uint16_t port) const override {
+    const std::vector<NamedRail> rails = shards_.home().change(Access::change, [&](Access& access) {
+      Core& home = access.transport();
+      return home.has_several_nics(peers_home) ? home.rails_toward(peers_home) : std::vector<NamedRail>();
+    });
+    std::set<Address> listed{peers_home};
+    std::string list = to_string(peers_home.with_port(port));
+    for (const NamedRail& rail : rails) {
+      if (listed.size() < kMaxNics && listed.insert(rail.peer).second)
+        list += "," + to_string(rail.peer.with_port(port));
+    }
+    return listed.size() > 1 ? Peer(list) : peers_home.with_port(port);
+  }
 
  private:
   using Access = SharedReactor::Access;

@@ -265,9 +265,12 @@ bool OutboundFlow::on_handshake(const Rail& from, PortIndex port, const Handshak
     local_.reset();
     burst_part_.receiver = reply.responder;
     const Address& dialled = *destination_.address();
-    context_.peers.on_listed(dialled, decode_addresses(reply.addresses, dialled.port));
-    udp_.emplace(context_, dialled, hello_rail_.value_or(Rail(dialled, from.nic)), port, reply, *secret, outboxes_,
-                 burst_part_, totals_);
+    const Rail rail = hello_rail_.value_or(Rail(dialled, from.nic));
+    const AddressList listed = decode_addresses(reply.addresses, dialled.port);
+    // A Hello may have been replayed to another endpoint with this key, whose addresses would keep the session alive.
+    const auto is_greeted = [&](const NicAddress& each) { return each.address.host == rail.host; };
+    if (from.host == rail.host || std::ranges::any_of(listed, is_greeted)) context_.peers.on_listed(dialled, listed);
+    udp_.emplace(context_, dialled, rail, port, reply, *secret, outboxes_, burst_part_, totals_);
     begin(*udp_, FlowTransport::udp, theirs.token, reply.responder);
   }
   return true;

@@ -56,7 +56,7 @@ TEST_P(Failover, HardlyDelaysSmallMessages) {
 
 TEST_P(Failover, LosesNoReplyToNotes) {
   int replies = 0;
-  const std::vector<std::byte> note(8);
+  std::vector<std::byte> note(8);
   to.host.run([&] { to.core->set_note_handlers({[&](const Address&, ByteSpan) { return note; }, {}}); });
   from.host.run([&] {
     from.core->set_note_handlers(
@@ -229,6 +229,22 @@ TEST(AddressList, HoldsOnlyOtherHostsAtTheDialledPort) {
   EXPECT_THAT(decode_addresses(bytes, 7000), ElementsAre(first, NicAddress{3, Address::resolve("[fd00::1]:7000")}));
   bytes.pop_back();
   EXPECT_THAT(decode_addresses(bytes, 7000), ElementsAre(first));
+}
+
+TEST(Nics, KeepNoSessionWithAnEndpointThatHellosWereReplayedTo) {
+  NicRig rig;
+  NicRig::Node& from = rig.add_node(NicRig::Nics(2));
+  NicRig::Node& to = rig.add_node(NicRig::Nics(2));
+  const NicRig::Node& other = rig.add_node(NicRig::Nics(2));
+  const Time end = rig.now() + 20ms;
+  rig.filter = [&](const sim::Datagram& packet) {
+    if (packet.to != to.nics[0] || rig.now() > end) return true;
+    if (static_cast<uint8_t>(packet.bytes[0]) == kind::kHello) rig.redirect(packet, other.nics[0]);
+    return false;
+  };
+  const NicRig::Transfer& transfer = rig.transfer(from, to, {}, 10ms);
+  rig.run_for(2s);
+  EXPECT_GT(transfer.received, Bytes());
 }
 
 }  // namespace

@@ -46,7 +46,7 @@ class Node final : public ShardSet {
   std::optional<uint16_t> start(int shard) override {
     return can_start ? std::optional<uint16_t>(host(shard).id()) : std::nullopt;
   }
-  Address address_of(const Address& home, uint16_t port) const override { return sim::address_of(port, home.port); }
+  Peer address_of(const Address& home, uint16_t port) const override { return sim::address_of(port, home.port); }
   void call(int shard, const std::function<void()>& action) override {
     shard == kHome ? action() : host(shard).run(action);
   }

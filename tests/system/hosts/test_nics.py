@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 import pytest
-from conftest import PATIENCE
+from conftest import BUILD, PATIENCE
 
 # The address of NIC {0} of host {1}, whether the NICs share a switch, and the hosts' sysctls.
 LAYOUTS = {
@@ -18,6 +18,7 @@ LAYOUTS = {
     "one subnet with strict filters": ("10.0.0.{1}{0}/24", True, "rp_filter=1"),
     "one IPv6 subnet": ("fd00::{1}:{0}/64 nodad", True, "rp_filter=0"),
 }
+RANK = (sys.executable, Path(__file__).with_name("nics_rank.py"))
 DROP = "tc qdisc add dev {} root pfifo limit 0"
 PASS = "tc qdisc del dev {} root"
 # Whether it is the switch's fault or the host's, and the commands that cause and repair it.
@@ -52,8 +53,8 @@ class Pair:
         where, device = (self.switch, f"port{number}{nic}") if at_switch else (self.hosts[number], f"eth{nic}")
         where.run(commands[is_repair].format(device, self.form.format(nic, number + 1)))
 
-    def start_ranks(self):
-        command = ["env", "TAKETURNS_INTERFACE=eth0,eth1", sys.executable, Path(__file__).with_name("nics_rank.py")]
+    def start_ranks(self, program=RANK):
+        command = ["env", "TAKETURNS_INTERFACE=eth0,eth1", *program]
         return [host.start(*command, str(n), *map(self.addresses, (0, 1))) for n, host in enumerate(self.hosts)]
 
 
@@ -106,6 +107,14 @@ def test_a_kill_shows_although_the_first_nic_is_dead(world, layout, before_the_j
     assert "error" not in follow(rank, 0.2)[-1]
     victim.kill()
     assert "rank 1" in follow(rank, 5)[-1]["error"]
+
+
+@pytest.mark.parametrize("layout", ["rails", "one subnet with Linux's usual ARP", "IPv6 rails"])
+def test_shards_connect_although_the_first_nic_is_dead(world, layout):
+    pair = Pair(world, layout)
+    pair.change(1, 0, "cable")
+    for rank in pair.start_ranks([BUILD / "tests/system/hosts/sharded_rank"]):
+        assert rank.wait(PATIENCE) == 0, rank.stderr.read()
 
 
 def test_a_transfer_finds_its_restarted_receiver_by_the_other_nic(world):

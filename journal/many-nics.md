@@ -1,0 +1,48 @@
+# Several NICs in one session
+
+A training host has up to eight NICs. With one of them in use, a second added nothing, and the loss of the first failed the job.
+[The guide](../docs/nics.md) says what a user sees, and [the results](../docs/results.md#several-nics) hold the current figures.
+
+## One session, with rails beneath it
+
+A *rail* is a local NIC paired with an address of the peer, and each rail has [its own ports](many-paths.md). A session has one key, one sequence of
+packets, one window and one bid over all its rails. So data that is lost on one rail is simply sent again on another, and streams, groups and the failure
+detector know nothing of it.
+
+A session for each NIC was not built. Its streams would have to be moved between sessions after a failure, and eight sessions would bid eight times for a shared link.
+
+A peer's list of addresses is only a claim. A rail carries nothing but probes until one is echoed with its token, so a peer cannot aim our data at a third party.
+
+## Dividing the data
+
+`RailBalance` gives each rail a share of the bytes in flight, and moves the shares until all rails meet one queueing delay. It needs no rates, which
+virtual NICs do not state. These are the steps by which it got there. Figures are payload as a part of the NICs' sum in the simulator, where
+headers allow 0.96. They were taken along the way, some with [the price law](price-law.md) and some with the law before it.
+
+| What was wrong | Before | The change | After |
+| --- | --- | --- | --- |
+| A batch sized for the whole flow is a long queue on one of eight NICs. | 0.24–0.29 | Scale it by the NIC's part of the flow. | 0.95 |
+| A rail that is 1 ms longer fills the window, and its packets seem lost. | 0.19–0.5 | Leave its length out of the window, and judge loss for each rail. | 0.84–0.92 |
+| On one subnet, equal shares for all pairs make batches collide at the receiver. | 0.76–0.87 | Give each NIC as few partners as can take its rate. | Over 0.9 |
+| A bad NIC that carries little still sets the flow's price. | 0.53 | Do not price a rail with under a sixteenth of the largest share. | 0.89 |
+
+A rail's length was first the least of its first four delays. On a shared link that took a standing queue for length, and eight rails got 1.3 times one NIC's
+share. Lengths are now differences between the least delays over one common period, which gives 0.98.
+
+Real token buckets made the shares swing, since their queue is either nothing or milliseconds. A 40 MB all-reduce on two NICs of 400 Mbit/s took 0.50 to
+0.57 s, against 0.425 s on one of 800. Pricing the rails' mean queue did not help, and fixed shares gave 0.44 s. So the step is now scaled by the longest
+recent queue, and grows only while an error keeps its sign. That gives 0.43 to 0.45 s. Forgetting the peak four times as fast was worse.
+
+## One IPv4 subnet
+
+By default Linux answers ARP for any of its addresses on any NIC, so all packets may come in by one. A strict `rp_filter` drops those that come by the
+other. Link-local IPv6 addresses have neither fault, so they are preferred on such hosts.
+
+## What it costs, and what is left
+
+- A rail must pass both ways. One that works in one direction is left unused.
+- [Last words](../docs/collectives.md#exiting) go over one TCP connection, which a dead NIC would lose. With several NICs, small operations wait for acknowledgements, which is one more crossing.
+- PyTorch's store and NCCL's bootstrap do not fail over.
+- After the loss of a NIC that carried nearly everything, the flow meets the slow one at its old rate unless rates are stated, and pauses until the controller
+  has come down. Scaling the rate by the share that is left should cure that, and was not tried.
+- Nothing was measured on physical NICs.
