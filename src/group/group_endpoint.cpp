@@ -103,9 +103,10 @@ std::unique_ptr<collective::Environment> GroupEndpoint::State::make_environment(
     monitor_.emplace(access.transport(), random_peer_id(), [this](const Address& peer, Time since) {
       return was_refused(peer, since) && is_free_port_of_this_host(peer);
     });
-    return std::make_unique<collective::Environment>(access.transport(), *monitor_,
-                                                     std::bind_front(&State::was_refused, this),
-                                                     std::bind_front(&Resolver::look_up, &resolver_));
+    // NOLINTNEXTLINE(modernize-make-unique): Clang 14 cannot make an aggregate that way.
+    return std::unique_ptr<collective::Environment>(
+        new collective::Environment{access.transport(), *monitor_, std::bind_front(&State::was_refused, this),
+                                    std::bind_front(&Resolver::look_up, &resolver_)});
   });
 }
 
