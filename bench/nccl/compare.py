@@ -22,7 +22,7 @@ class Case(NamedTuple):
     ranks: int = 1
     mtu: int = 9000
     shape: str = "--slice 1048576 --in-flight 4"  # That of NCCL's rings.
-    size: int = 1_000_000_000
+    size: int = 500_000_000
 
 
 CASES = {
@@ -30,7 +30,7 @@ CASES = {
     "3-cores": Case(3),
     "6-cores": Case(6),
     "9-cores": Case(9),
-    "8-ranks": Case(16, ranks=8),
+    "8-ranks": Case(16, ranks=8, size=1_000_000_000),
     "mtu-4096": Case(6, mtu=4096),
     "mtu-1500": Case(6, mtu=1500),
     "128KB": Case(6, shape="--slice 131072 --in-flight 8"),
@@ -117,7 +117,7 @@ def compare_rates(build: Path, case: Case) -> str:
     with direct_link(case.mtu) as hosts:
         options = f"--cores {case.cores} {case.shape} --bytes {size}"
         rates = {
-            (plugin, ranks): size * 8e-6 / run(build, plugin, f"{options} --iterations 7 --ranks {ranks}", hosts)[0][1]
+            (plugin, ranks): size * 8e-6 / run(build, plugin, f"{options} --iterations 6 --ranks {ranks}", hosts)[0][1]
             for plugin, ranks in dict.fromkeys(contenders)
         }
     return ", ".join(f"{rates[each]:.1f}" for each in contenders)
