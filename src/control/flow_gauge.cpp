@@ -73,7 +73,7 @@ void FlowGauge::on_sample(const FlowSample& flow, bool is_disturbed, bool is_bid
   const Seconds sure_queue = std::max<Seconds>(beyond_noise, kMaxPathJitter * path.min_round_trip);
   if (lasting_queue > std::max(sure_queue, most_noise_)) peak_.on_queue();
   if (lasting_queue > sure_queue) queue_seen_ = flow.now;
-  const Seconds high_queue = params_.near_full * (is_fast() ? buffer() : buffer_.budget());
+  const Seconds high_queue = params_.near_full * buffer();
   if (lasting_queue > std::max(sure_queue, high_queue)) high_queue_seen_ = flow.now;
   buffer_.on_queue(lasting_queue, trips_);
 

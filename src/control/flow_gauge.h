@@ -20,6 +20,9 @@ class FlowGauge {
   /// Call this once for each round trip that loses packets behind a queue.
   void on_overflow() { buffer_.on_overflow(host_rate()); }
 
+  /// For how long a fast flow's thread sends at a stretch, or reads and so sends nothing. It is zero for other flows.
+  Seconds pass_time() const { return is_fast() ? kBytesPerPass / host_rate() : Seconds{}; }
+
   PeakRate& peak() { return peak_; }
   const PeakRate& peak() const { return peak_; }
   Bytes packet() const { return packet_; }
@@ -66,6 +69,8 @@ class FlowGauge {
   void adopt_route() { rest_ += std::exchange(queue_, {}); }
 
  private:
+  static constexpr Bytes kBytesPerPass{256'000};
+
   void follow_noise(const FlowSample& flow);
   Seconds link_time(const PathEstimate& path, Bytes size) const;
 

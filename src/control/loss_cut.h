@@ -21,16 +21,17 @@ class LossCut {
     flight_ = std::max(flight, flight_ * (1 - trips / 4));
   }
 
-  /// These return the part of a window that was counted, or is no longer counted.
-  double on_lost(Bytes size, Bytes packet) {
+  /// These return the part of a window that was counted, or is no longer counted. `blame` is the part of it that
+  /// lowers the weight, and is above zero.
+  double on_lost(Bytes size, Bytes packet, double blame) {
     const double part = part_of_flight(size, packet);
-    loss_ += part / params_.loss_trips;
+    loss_ += blame * part / params_.loss_trips;
     exact_loss_ += size / std::max(flight_, size) / params_.loss_trips;
     return part;
   }
-  double on_spurious_loss(Bytes packet) {
-    const double part = std::min(part_of_flight(packet, packet), loss_ * params_.loss_trips);
-    loss_ -= part / params_.loss_trips;
+  double on_spurious_loss(Bytes packet, double blame) {
+    const double part = std::min(part_of_flight(packet, packet), loss_ * params_.loss_trips / blame);
+    loss_ -= blame * part / params_.loss_trips;
     return part;
   }
 

@@ -11,7 +11,6 @@ class PathBuffer {
 
   /// The queue budget, until the path has overflowed.
   Seconds length() const { return buffer_; }
-  Seconds budget() const { return budget_; }
 
   /// `queue` has lasted for two samples, and stands for this many round trips.
   void on_queue(Seconds queue, double trips);

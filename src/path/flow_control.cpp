@@ -5,9 +5,6 @@
 namespace taketurns {
 namespace {
 
-// About what one thread can seal and send. A flow whose thread is slower leaves no queue, and so is uncontended.
-constexpr Rate kRateOfOneLane = Rate::bits_per_second(15e9);
-
 // A fast sender polls for this long after it last had data to send, so a silent peer does not keep it awake.
 constexpr Duration kPollingLease = std::chrono::milliseconds(1);
 
@@ -130,8 +127,8 @@ bool FlowControl::needs_no_pacing() const {
 }
 
 // A thread that waits for its lanes polls, so it misses none of its pacer's deadlines. On a shared link that would take
-// share from senders that sleep and wake late. So there, lanes are used only for rates that need them.
-bool FlowControl::may_use_lanes() const { return allowance_.is_uncontended || rate_of_all_flows() > kRateOfOneLane; }
+// share from senders that sleep and wake late. So there, only fast flows use lanes, since they all poll.
+bool FlowControl::may_use_lanes() const { return allowance_.is_uncontended || allowance_.wants_polling; }
 
 // A drain can shut the window on packets that asked for no Ack. The flow would then wait for a delayed one, and miss
 // the empty queue. So one more packet may go, and asks.
