@@ -112,6 +112,9 @@ To understand today's control law, read [why turns emerge](00-why-turns-emerge.m
 | [simulator](simulator.md) | Leave payloads out, use a timing wheel, and run shards in parallel. | Stands |
 | [software-switch](software-switch.md) | Compute exact packet times, and wake in coarse rounds. | Stands |
 | [kernel-fabric](kernel-fabric.md) | Compare with the kernel's TCPs on namespaces, veth and tbf, in equal batches. | Stands |
+| [polled-links](polled-links.md) | At true rates, time the kernel fabric's links from a poller, and check bursts while the job computes. | Stands |
+| [real-rings](real-rings.md) | Allow for a real thread's passes, where a buffer holds only a few batches. | Stands |
+| [switch-class](switch-class.md) | Mark the data, and run no guard where the operator gives it a class. | Stands |
 | [lab-fabrics](lab-fabrics.md) | Play ECMP, classes, policers and delay on all three fabrics. | Stands |
 | [lab-barrier](lab-barrier.md) | Use a mesh barrier for small jobs and a star for large ones. | Stands |
 | [lab-recovery](lab-recovery.md) | Have workers exchange state, and begin a new generation when history is lost. | Stands |
