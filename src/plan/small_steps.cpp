@@ -12,11 +12,17 @@ namespace {
 
 /// Small steps bypass congestion control, so in one round a host sends no more than this to other hosts.
 constexpr size_t kMaxRoundBytes = 2 * kMaxEagerBytes;
-/// Sending to more ranks at once costs more in messages than it saves in hops.
-constexpr int kMaxPeers = 7;
+/// Sending to more ranks at once costs more in messages than it saves in hops. A sum's order must not depend on the
+/// path, so only other calls send to more on a long one.
+constexpr int kMaxPeers = 3;
+constexpr int kMaxPeersOnLongPath = 7;
 
-int peers_at_once(size_t size) {
-  return static_cast<int>(std::clamp<size_t>(kMaxRoundBytes / std::max<size_t>(size, 1), 1, kMaxPeers));
+int peers_at_once(size_t size, int most) {
+  return static_cast<int>(std::clamp<size_t>(kMaxRoundBytes / std::max<size_t>(size, 1), 1, most));
+}
+
+int most_peers(const Plan& plan, const Topology& topology) {
+  return plan.kernel == nullptr && topology.measured_path().is_long() ? kMaxPeersOnLongPath : kMaxPeers;
 }
 
 void send(Steps& steps, int peer, Input data) { steps.push_back({Step::Kind::send, peer, data.size(), data.data()}); }
@@ -70,10 +76,11 @@ struct Exchange {
     std::vector<Term> terms;      // What it knows afterwards. A rank that is no leader has none.
   };
 
-  Exchange(const Topology& topology, size_t size) : own{topology.rank(), 1, topology.place()} {
+  Exchange(const Topology& topology, size_t size, int most_peers) : own{topology.rank(), 1, topology.place()} {
     const std::vector<int>& order = topology.order();
     const bool is_on_one_host = topology.host_count() == 1;
-    const bool all_lead = is_on_one_host || topology.size() - 1 <= peers_at_once(size * topology.most_on_a_host());
+    const bool all_lead =
+        is_on_one_host || topology.size() - 1 <= peers_at_once(size * topology.most_on_a_host(), most_peers);
     std::vector<int> leaders;  // Their places in the order, and then its end.
     for (int place = 0; place < topology.size(); ++place) {
       if (all_lead || order[place] == topology.hosts()[topology.host_of(order[place])][0]) leaders.push_back(place);
@@ -89,7 +96,7 @@ struct Exchange {
     for (int place = own.first + 1; place < leaders[leader + 1]; ++place)
       in_host.terms.push_back({tells.emplace_back(order[place]), 1, place});
     if (!tells.empty()) rounds.push_back(std::move(in_host));
-    add_rounds(order, leaders, leader, is_on_one_host ? 2 : peers_at_once(size) + 1);
+    add_rounds(order, leaders, leader, is_on_one_host ? 2 : peers_at_once(size, most_peers) + 1);
   }
 
   void add_rounds(const std::vector<int>& order, const std::vector<int>& leaders, int leader, int longest_row) {
@@ -124,7 +131,7 @@ struct Exchange {
 
 /// `scratch` has room for the data twice.
 void all_reduce(Steps& steps, const Topology& topology, Output data, std::byte* scratch) {
-  const Exchange exchange(topology, data.size());
+  const Exchange exchange(topology, data.size(), kMaxPeers);
   Input sum = data;
   for (const Exchange::Round& round : exchange.rounds) {
     for (const int recipient : round.recipients) send(steps, recipient, sum);
@@ -148,7 +155,8 @@ void all_gather(Plan& plan, const Topology& topology) {
   };
   copy(plan.eager, plan.inputs[0], plan.outputs[topology.rank()].data());
   // What a leader sends in one round is about the whole data at most, unless one block makes up most of that.
-  const Exchange exchange(topology, std::ranges::max(plan.outputs, {}, &Output::size).size());
+  const Exchange exchange(topology, std::ranges::max(plan.outputs, {}, &Output::size).size(),
+                          most_peers(plan, topology));
   Term known = exchange.own;
   for (const Exchange::Round& round : exchange.rounds) {
     for (const int recipient : round.recipients) move(send, recipient, known);
@@ -163,9 +171,10 @@ void all_gather(Plan& plan, const Topology& topology) {
   for (const int rank : exchange.tells) move(send, rank, all);
 }
 
+// In a small group, sending each block straight to its rank takes hardly more messages than an all-reduce does.
 void reduce_scatter(Plan& plan, const Topology& topology) {
   const Output output = plan.outputs[0];
-  if (topology.size() - 1 <= kMaxPeers &&
+  if (topology.size() - 1 <= kMaxPeersOnLongPath &&
       (topology.host_count() == 1 || plan.call.size * topology.most_on_a_host() <= kMaxRoundBytes)) {
     std::vector<Term> terms{{topology.rank(), 1}};
     for (int distance = 1; distance < topology.size(); ++distance) {
@@ -189,7 +198,8 @@ void reduce_scatter(Plan& plan, const Topology& topology) {
 }
 
 void follow_tree(Plan& plan, const Topology& topology) {
-  const TreeNode node(topology, plan.call.root, {.radix = peers_at_once(plan.call.size), .radix_in_host = 3});
+  const TreeNode node(topology, plan.call.root,
+                      {.radix = peers_at_once(plan.call.size, most_peers(plan, topology)), .radix_in_host = 3});
   Input data = plan.inputs.empty() ? plan.outputs[0] : plan.inputs[0];
   const bool is_root = node.parent == TreeNode::kNone;
   if (plan.call.kind == CallKind::broadcast) {

@@ -23,6 +23,8 @@ static_assert(std::has_unique_object_representations_v<Site>);
 struct PathModel {
   /// What a NIC sends in the time that a message takes to reach the next rank and be passed on.
   double bytes_per_hop() const;
+  /// Whether a hop takes longer than sending several small messages does.
+  bool is_long() const { return round_trip >= std::chrono::microseconds(500); }
 
   Duration round_trip;
   Rate rate;

@@ -64,6 +64,35 @@ TEST(Cluster, AnAllToAllDoesNotOverflowShallowBuffers) {
   EXPECT_LT(cluster.packets_dropped(), cluster.packets_sent() / 1000);
 }
 
+using EveryShape = testing::TestWithParam<JobShape>;
+INSTANTIATE_TEST_SUITE_P(
+    Cluster, EveryShape,
+    testing::Values(JobShape{.ranks_per_host = 3, .size = 2'500'000},
+                    JobShape{.hosts_per_rack = 2, .size = 100'000, .calls = 12},
+                    JobShape{.call = "all_gather", .hosts_per_rack = 2, .ranks_per_host = 2, .size = 3'300'000},
+                    JobShape{.call = "all_to_all", .hosts_per_rack = 2, .size = 2'500'000}));
+
+constexpr ClusterOptions kOneUplink{
+    .nic_rate = Rate::bits_per_second(1e9), .mtu = Bytes(4000), .uplink_rate = Rate::bits_per_second(1e9)};
+
+// With equal shares, their bursts would go on overlapping, and take almost twice as long as alone.
+TEST_P(EveryShape, TakesTurnsWithItsLike) {
+  Cluster cluster(kOneUplink);
+  std::array jobs{TrainingJob(cluster, GetParam()), TrainingJob(cluster, GetParam())};
+  jobs[0].start(40ms, 4);
+  jobs[0].await(4);
+  const Duration alone = std::exchange(jobs[0].bursts, {}).back();
+  cluster.pass(50ms);
+  for (TrainingJob& job : jobs) {
+    job.start(2 * alone, 24);
+    cluster.pass(alone / 20);
+  }
+  for (TrainingJob& job : jobs) {
+    job.await(24);
+    EXPECT_LT(to_seconds(job.mean_burst(16, 24)) / to_seconds(alone), 1.25);
+  }
+}
+
 // Rank 1 is sent its host's data far faster than the root takes the sums.
 TEST(Cluster, PartialResultsWaitInBoundedMemory) {
   const auto heap = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
