@@ -68,7 +68,8 @@ def main() -> None:
     alone = iteration_times(options, 1, "taketurns", compute)[0]
     print(f"alone: {1e3 * alone:.0f} ms", flush=True)
     for policy in ("fair", "taketurns"):
-        print(f"{policy}:", *(f"{each / alone:.2f}" for each in iteration_times(options, 2, policy, compute)), flush=True)
+        times = iteration_times(options, 2, policy, compute)
+        print(f"{policy}:", *(f"{each / alone:.2f}" for each in times), flush=True)
 
 
 if __name__ == "__main__":
