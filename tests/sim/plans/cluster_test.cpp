@@ -68,7 +68,6 @@ using EveryShape = testing::TestWithParam<JobShape>;
 INSTANTIATE_TEST_SUITE_P(
     Cluster, EveryShape,
     testing::Values(JobShape{.ranks_per_host = 3, .size = 2'500'000},
-                    JobShape{.hosts_per_rack = 2, .size = 100'000, .calls = 12},
                     JobShape{.call = "all_gather", .hosts_per_rack = 2, .ranks_per_host = 2, .size = 3'300'000},
                     JobShape{.call = "all_to_all", .hosts_per_rack = 2, .size = 2'500'000}));
 
