@@ -11,7 +11,6 @@ namespace {
 constexpr size_t kMaxRadix = 8;
 /// On a short path, sending more than three tokens at once takes longer than the crossings that it saves.
 constexpr size_t kRadixOnShortPaths = 4;
-constexpr Duration kShortRoundTrip = std::chrono::microseconds(500);
 
 size_t rounds_for(size_t ranks, size_t radix) {
   size_t rounds = 0;
@@ -49,7 +48,7 @@ BarrierPattern BarrierPattern::for_calls(const Topology& topology) {
     ++in_cell;
   }
   const std::vector<int> cell = pattern.sources;
-  const size_t most = topology.measured_path().round_trip < kShortRoundTrip ? kRadixOnShortPaths : kMaxRadix;
+  const size_t most = topology.measured_path().is_long() ? kMaxRadix : kRadixOnShortPaths;
   size_t radix = 2;
   while (rounds_for(speakers.size(), radix) > rounds_for(speakers.size(), most)) ++radix;
   disseminate(pattern, speakers, std::ranges::find(speakers, topology.rank()) - speakers.begin(), radix);

@@ -92,6 +92,20 @@ TEST_P(EveryShape, TakesTurnsWithItsLike) {
   }
 }
 
+// Its 16 flows carry as much as the ring's one, so with equal shares the two end together.
+TEST(Cluster, ManyFlowsFromAHostTakeTheShareOfOne) {
+  ClusterOptions options = kOneUplink;
+  options.policy = Policy::fair;
+  Cluster cluster(options);
+  TrainingJob ring(cluster, {.size = 16'000'000});
+  TrainingJob exchange(cluster, {.call = "all_to_all", .ranks_per_host = 4, .size = 8'000'000});
+  ring.start(0s, 3);
+  exchange.start(0s, 3);
+  ring.await(2);
+  exchange.await(2);
+  EXPECT_NEAR(to_seconds(exchange.mean_burst(0, 2)) / to_seconds(ring.mean_burst(0, 2)), 1, 0.3);
+}
+
 // Rank 1 is sent its host's data far faster than the root takes the sums.
 TEST(Cluster, PartialResultsWaitInBoundedMemory) {
   const auto heap = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
