@@ -106,6 +106,8 @@ def run_programs(backend, seeds):
     for seed in seeds:
         run_program(seed)
     dist.barrier()
+    if backend == "gloo":  # Its thread aborts the process if it frees a tensor while Python ends.
+        dist.destroy_process_group()
 
 
 @pytest.mark.parametrize(("backend", "size"), [("gloo", 2), ("taketurns", 2), ("taketurns", 3)])

@@ -414,6 +414,7 @@ def use_lazy_views():
         assert whole.tolist() == torch.cat(parts).tolist() == [-2, -2]
     with torch.inference_mode(), pytest.raises(RuntimeError, match="sparse tensor of complex numbers"):
         dist.all_reduce(torch.tensor([1j]).to_sparse())
+    dist.destroy_process_group(gloo)  # Its thread aborts the process if it frees a tensor while Python ends.
 
 
 def test_results_reach_lazily_conjugated_and_negated_tensors():
