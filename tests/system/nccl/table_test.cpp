@@ -238,7 +238,6 @@ TEST_F(Plugin, ThousandsOfConnectionsShareTheirSockets) {
 #else
   constexpr int kConnections = 4000;
 #endif
-  set("TAKETURNS_LANES", "4");  // More cores would bring more shards, each with its own sockets.
   const Net net(NCCL_PLUGIN);
   const long descriptors = entries_in("/proc/self/fd");
   std::vector<HandleBytes> handles(kConnections);
