@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <cassert>
 #include <utility>
 
@@ -10,19 +11,32 @@ namespace taketurns::collective {
 namespace {
 
 constexpr size_t kMaxNamed = 8;
+/// Any set of the first 256 ranks has no more runs than this.
+constexpr size_t kMaxRuns = 128;
+
+std::string as_runs(std::vector<int> numbers) {
+  std::ranges::sort(numbers);
+  std::vector<std::string> runs;
+  size_t next = 0;
+  while (next < numbers.size() && runs.size() < kMaxRuns) {
+    const int first = numbers[next++];
+    int last = first;
+    while (next < numbers.size() && numbers[next] == int64_t{last} + 1) last = numbers[next++];
+    runs.push_back(first == last ? fmt::to_string(first) : fmt::format("{}-{}", first, last));
+  }
+  if (next < numbers.size()) runs.push_back(fmt::format("and {} more", numbers.size() - next));
+  return fmt::to_string(fmt::join(runs, ", "));
+}
 
 }  // namespace
 
-std::string Attendance::name(int rank) const {
-  return fmt::format("rank {}", job_ranks_.empty() ? rank : job_ranks_[rank]);
-}
+std::string Attendance::name(int rank) const { return fmt::format("rank {}", number_of(rank)); }
 
 std::string Attendance::names(std::span<const int> ranks) const {
-  const size_t named = ranks.size() > kMaxNamed ? kMaxNamed - 1 : ranks.size();
-  std::vector<std::string> parts;
-  for (const int rank : ranks.first(named)) parts.push_back(name(rank));
-  if (named < ranks.size()) parts.push_back(fmt::format("{} more", ranks.size() - named));
-  return fmt::to_string(fmt::join(parts, ", "));
+  std::vector<int> numbers;
+  for (const int rank : ranks) numbers.push_back(number_of(rank));
+  if (numbers.size() > kMaxNamed) return "ranks " + as_runs(std::move(numbers));
+  return fmt::format("rank {}", fmt::join(numbers, ", rank "));
 }
 
 Error Attendance::all_deaths() const {

@@ -15,7 +15,7 @@ class Attendance {
 
   /// Such as "rank 3".
   std::string name(int rank) const;
-  /// Such as "rank 3, rank 5". A long list is cut short.
+  /// Such as "rank 3, rank 5", or "ranks 0-4, 6, 8-19" for a long list. It must not be empty.
   std::string names(std::span<const int> ranks) const;
 
   bool is_present(int rank) const { return states_[rank] == State::present; }
@@ -45,6 +45,8 @@ class Attendance {
 
  private:
   enum class State : uint8_t { present, left, dead };
+
+  int number_of(int rank) const { return job_ranks_.empty() ? rank : job_ranks_[rank]; }
 
   int rank_;
   std::vector<int> job_ranks_;

@@ -2,6 +2,8 @@
 // kind run, and GROUP_SEARCH_FIRST the first seed.
 #include <fmt/ranges.h>
 
+#include <regex>
+
 #include "collective/random_job.h"
 
 namespace taketurns::collective {
@@ -153,9 +155,16 @@ bool needs(const RandomJob& job, const Record& record, const std::set<int>& rank
 }
 
 bool names_any(const Error& error, const std::set<int>& ranks) {
-  return std::ranges::any_of(ranks, [&](int rank) {
-    return testing::Value(error.what(), testing::ContainsRegex(fmt::format("rank {}[ ,]| more ended", rank)));
-  });
+  static const std::regex kList("ranks? ([-0-9, ]+)");
+  static const std::regex kRun("([0-9]+)(-([0-9]+))?");
+  const std::string text = error.what();
+  for (std::sregex_iterator list(text.begin(), text.end(), kList), end; list != end; ++list) {
+    for (std::sregex_iterator run((*list)[1].first, (*list)[1].second, kRun); run != end; ++run) {
+      const auto rank = ranks.lower_bound(std::stoi(run->str(1)));
+      if (rank != ranks.end() && *rank <= std::stoi(run->str((*run)[3].matched ? 3 : 1))) return true;
+    }
+  }
+  return false;
 }
 
 /// A receive from any source cannot know that it needs a victim, so it waits for its whole timeout, and then names it.
