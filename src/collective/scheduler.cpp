@@ -51,7 +51,8 @@ Scheduler::Scheduler(Environment& environment, Membership& membership, std::func
       on_change_(std::move(on_change)),
       survey_(environment, membership.roster()),
       eager_(membership,
-             [this](int peer) {
+             [this, &environment](int peer) {
+               environment.local_events += expects_message_soon() ? 1 : 0;
                guarded([&] {
                  eager_.read(peer);
                  advance();
@@ -77,6 +78,11 @@ void Scheduler::submit(Plan plan, Completion completion) {
 void Scheduler::resume() {
   if (!membership_.has_joined()) eager_.channels().open_deferred();
   guarded([this] { advance(); });
+}
+
+bool Scheduler::expects_message_soon() const {
+  return layout_ && !layout_->topology().measured_path().is_long() && !active_.empty() &&
+         active_.front().bulk_left.none();
 }
 
 // This runs for every chunk, so it looks at the other collectives only when this one's steps are done.

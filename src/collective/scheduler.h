@@ -97,6 +97,7 @@ class Scheduler {
   void guarded(Action action);
   template <class Action>
   void for_each_channels(Action action);
+  bool expects_message_soon() const;
   void on_bulk_change(size_t size_class);
   void advance();
   bool admit();

@@ -30,7 +30,8 @@ struct Environment {
   Duration queue_budget = Settings().queue_budget;
   ChunkPool chunks;
   Dealer* dealer = nullptr;  ///< Null in a simulation.
-  /// Counts the events of large transfers within this host. The next one is never far off, so it is worth polling for.
+  /// Counts the events of large transfers within this host, and of small calls on a short path. The next one is never
+  /// far off, so it is worth polling for.
   uint64_t local_events = 0;
 };
 
