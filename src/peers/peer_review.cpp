@@ -185,8 +185,11 @@ PeerState PeerMonitor::state_of(Peer& peer, const Interest& interest) {
 bool PeerMonitor::is_unreachable(const Peer& peer, const Interest& interest) const {
   if (interest.watch == Watch::none || interest.state >= PeerState::ended || !misses_probes(peer)) return false;
   const bool is_lost = interest.state == PeerState::lost;
-  const Time since = silent_since(peer);
+  Time since = silent_since(peer);
   if (since == kNever) return is_lost;
+  // Others have probed a lost peer in the time that this endpoint did not.
+  const Time reached = links_.contact(peer.card.id).reached;
+  if (is_lost && reached >= peer.probed_since) since = reached;
   const Time due = std::max(since, interest.watched_since) + interest.owner->silence_;
   return core_.awake() >= due &&
          (is_lost || sight_of(peer.card) == Sight::connected || last_sign_of_life(peer) + kQuickProbes >= due);
