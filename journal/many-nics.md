@@ -13,6 +13,13 @@ A session for each NIC was not built. Its streams would have to be moved between
 
 A peer's list of addresses is only a claim. A rail carries nothing but probes until one is echoed with its token, so a peer cannot aim our data at a third party.
 
+Three cases of not knowing a peer's addresses came to light later:
+
+- Two ranks may first talk after a NIC has died. So the join passes round the start of each list, which adds 40 bytes for each rank to every join.
+- A receiver may restart without the dialled address, and must still be recognized at its other one.
+- The fault search replayed a Hello to a third endpoint with the same key, whose own addresses then kept the wrong session alive (seed 2655, of the first 5,500).
+  A list is now taken only from the greeted host.
+
 ## Dividing the data
 
 `RailBalance` gives each rail a share of the bytes in flight, and moves the shares until all rails meet one queueing delay. It needs no rates, which
@@ -45,4 +52,6 @@ other. Link-local IPv6 addresses have neither fault, so they are preferred on su
 - PyTorch's store and NCCL's bootstrap do not fail over.
 - After the loss of a NIC that carried nearly everything, the flow meets the slow one at its old rate unless rates are stated, and pauses until the controller
   has come down. Scaling the rate by the share that is left should cure that, and was not tried.
+- Beyond 16 pairs on one subnet, NICs are paired by their places. Five NICs with the one fast NIC first at one end and last at the other got 30% of their sum.
+  Pairing by rate needs the peer's rates in its list.
 - Nothing was measured on physical NICs.

@@ -8,12 +8,14 @@ namespace taketurns::collective {
 Survey::Survey(const Environment& environment, const Roster& roster)
     : roster_(roster),
       queue_budget_(environment.queue_budget),
-      own_{environment.host_id, environment.nic_id},
-      sites_(roster.size()) {}
+      own_{{environment.host_id, environment.nic_id}},
+      entries_(roster.size()) {
+  std::ranges::copy(roster.transport.address_list(own_.addresses.size()), own_.addresses.begin());
+}
 
 // The sites follow the seats, by when some round trips have been timed.
 void Survey::add_steps(Plan& join) {
-  const Output sites = std::as_writable_bytes(std::span(sites_));
+  const Output sites = std::as_writable_bytes(std::span(entries_));
   add_join_steps(join.eager, roster_.rank, roster_.size(), join.outputs[0]);
   join.copy_own_block(std::as_bytes(std::span(&own_, 1)), sites.first(sizeof own_));
   add_join_steps(join.eager, roster_.rank, roster_.size(), sites);
@@ -27,16 +29,22 @@ void Survey::measure() {
     if (!leaves_host || flow.round_trip <= Duration()) continue;
     const auto round_trip =
         static_cast<uint32_t>(std::chrono::ceil<std::chrono::microseconds>(flow.round_trip).count());
-    if (own_.round_trip_us != 0 && own_.round_trip_us <= round_trip) continue;
-    own_.round_trip_us = round_trip;
+    if (own_.site.round_trip_us != 0 && own_.site.round_trip_us <= round_trip) continue;
+    own_.site.round_trip_us = round_trip;
     if (flow.nic_rate != kUnknownNicRate)
-      own_.megabits_per_second = static_cast<uint32_t>(flow.nic_rate / Rate::bits_per_second(1e6));
+      own_.site.megabits_per_second = static_cast<uint32_t>(flow.nic_rate / Rate::bits_per_second(1e6));
   }
 }
 
 Layout Survey::result() const {
-  std::vector<Site> by_rank(sites_.size());
-  std::ranges::rotate_copy(sites_, sites_.end() - roster_.rank, by_rank.begin());
+  std::vector<Site> by_rank(entries_.size());
+  for (int step = 0; step < roster_.size(); ++step) {
+    const int rank = (roster_.rank + step) % roster_.size();
+    const auto& [site, addresses] = entries_[step];
+    by_rank[rank] = site;
+    if (addresses == Entry().addresses) continue;
+    if (const auto dialled = roster_.directory.dialled(rank)) roster_.transport.on_relayed_list(*dialled, addresses);
+  }
   return {Topology(roster_.rank, by_rank, roster_.members), queue_budget_};
 }
 

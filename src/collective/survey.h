@@ -15,14 +15,20 @@ class Survey {
   void add_steps(Plan& join);
   /// Call this before those steps run on. They take this rank's latest figures, once it has heard from every rank.
   void measure();
-  /// Once the steps have run.
+  /// Once the steps have run. It tells the transport of the ranks' other NICs, since two may first talk after one has
+  /// died.
   Layout result() const;
 
  private:
+  struct Entry {
+    Site site;
+    std::array<std::byte, 40> addresses{};  // These are of eight NICs, or two with IPv6.
+  };
+
   const Roster& roster_;
   Duration queue_budget_;
-  Site own_;
-  std::vector<Site> sites_;  // From this rank's on, and round by number.
+  Entry own_;
+  std::vector<Entry> entries_;  // From this rank's on, and round by number.
 };
 
 }  // namespace taketurns::collective

@@ -11,8 +11,9 @@ namespace taketurns {
 class AddressBook {
  public:
   struct Entry {
-    AddressList introduced;  ///< By the application. It includes the dialled address.
-    AddressList listed;      ///< By the peer, in its last session.
+    AddressList introduced;   ///< By the application. It includes the dialled address.
+    AddressList listed;       ///< By the peer, in its last session.
+    bool is_partial = false;  ///< There has been no session, and `listed` is the start of the peer's list.
   };
 
   const Entry& find(const Address& dialled) const {
@@ -28,7 +29,16 @@ class AddressBook {
   }
 
   void on_listed(const Address& dialled, const AddressList& list) {
-    if (!list.empty() || entries_.contains(dialled)) entry_for(dialled).listed = list;
+    if (list.empty() && !entries_.contains(dialled)) return;
+    Entry& entry = entry_for(dialled);
+    entry.listed = list;
+    entry.is_partial = false;
+  }
+
+  void on_relayed(const Address& dialled, const AddressList& list) {
+    if (list.empty() || (!find(dialled).listed.empty() && !find(dialled).is_partial)) return;
+    on_listed(dialled, list);
+    entry_for(dialled).is_partial = true;
   }
 
  private:

@@ -41,6 +41,7 @@ void NicTable::read() {
       const std::vector<Address>& own = nics_[index].status.addresses;
       if (rank < own.size()) addresses_.push_back({static_cast<NicIndex>(index), own[rank]});
     }
+    claims_ = addresses_;
     if (addresses_.size() == 1) return addresses_.clear();
   }
 }

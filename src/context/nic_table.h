@@ -19,6 +19,8 @@ class NicTable {
   uint32_t generation() const { return generation_; }
   /// What the endpoint tells its peers. It is empty unless several NICs have had an address.
   const AddressList& addresses() const { return addresses_; }
+  /// The same, but with a lone address too. By this, a peer recognizes an endpoint that has lost its others.
+  const AddressList& claims() const { return claims_; }
   /// Zero if the NIC states none.
   Rate rate(NicIndex nic) const { return nic < size() ? nics_[nic].status.rate : Rate(); }
 
@@ -55,6 +57,7 @@ class NicTable {
   SharedState& shared_;
   std::vector<Entry> nics_;
   AddressList addresses_;
+  AddressList claims_;
   std::set<Address> silent_hosts_;  // The peers' addresses that have been logged as silent, without ports.
   uint32_t generation_ = 0;
   Timer poll_;

@@ -14,6 +14,7 @@
 #include "session/outbound_flow.h"
 #include "stream/inbox.h"
 #include "stream/outbox.h"
+#include "wire/address_list.h"
 
 namespace taketurns {
 namespace {
@@ -175,8 +176,16 @@ class EndpointCore final : public Core {
     if (const HostAndPort parts(peer); parts.address) context_.peers.introduce(*parts.address, parts.others);
   }
 
+  std::vector<std::byte> address_list(size_t room) const override {
+    return encode_addresses(context_.nics.addresses(), room);
+  }
+
+  void on_relayed_list(const Address& peer, ByteSpan list) override {
+    context_.peers.on_relayed(peer, decode_addresses(list, peer.port));
+  }
+
   bool has_several_nics(const Address& peer) const override {
-    const auto& [introduced, listed] = context_.peers.find(peer);
+    const auto& [introduced, listed, is_partial] = context_.peers.find(peer);
     return !context_.nics.addresses().empty() || !introduced.empty() || !listed.empty();
   }
 
@@ -322,7 +331,7 @@ class EndpointCore final : public Core {
                old != sessions_.end() && old->second.welcome().header.token == hello.header.replaces) {
       return;
     } else if (!handshake.has_fresh_cookie(hello, now())) {
-      handshake.send(kListeningPort, from, handshake.challenge(hello, now(), context_.nics.addresses()));
+      handshake.send(kListeningPort, from, handshake.challenge(hello, now(), context_.nics.claims()));
     } else if (sessions_.size() < kMaxSessions) {
       const SessionId id = free_id(sessions_);
       HandshakePacket welcome{hello.header, hello.features & kFeatures, static_cast<uint32_t>(metadata.routers)};

@@ -71,6 +71,10 @@ class Core : public Transport {
   virtual void send_note(const Address& peer, const std::optional<Key>& peer_key, ByteSpan note) = 0;
   /// Takes note of all the addresses in a Peer's text, for the flows to the first of them.
   virtual void introduce(std::string_view peer) = 0;
+  /// The start of the list that this endpoint gives its peers, encoded. It is empty unless there are several NICs.
+  virtual std::vector<std::byte> address_list(size_t room) const = 0;
+  /// Takes note of a peer's address_list(), which has come by way of others. Zeros may follow it.
+  virtual void on_relayed_list(const Address& peer, ByteSpan list) = 0;
   /// Whether this endpoint or the peer is known to have several NICs.
   virtual bool has_several_nics(const Address& peer) const = 0;
   /// Rails that cover the NICs of both ends, to those of the peer's addresses that the application has given or a probe

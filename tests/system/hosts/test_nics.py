@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import subprocess
 import sys
 import time
 from pathlib import Path
@@ -117,7 +118,23 @@ def test_shards_connect_although_the_first_nic_is_dead(world, layout):
         assert rank.wait(PATIENCE) == 0, rank.stderr.read()
 
 
-def test_a_transfer_finds_its_restarted_receiver_by_the_other_nic(world):
+@pytest.mark.parametrize("layout", ["rails", "one subnet with Linux's usual ARP", "IPv6 rails"])
+@pytest.mark.parametrize("fault", ["cable", "address"])
+def test_ranks_listed_by_one_address_first_talk_after_its_loss(world, layout, fault):
+    pair = Pair(world, layout)
+    members = [pair.addresses(n % 2).split(",")[0].replace("9000", str(9000 + n)) for n in range(11)]
+    program = sys.executable, Path(__file__).with_name("waiting_rank.py")
+    ranks = [pair.hosts[n % 2].start(*program, str(n), *members, stdin=subprocess.PIPE) for n in range(len(members))]
+    assert all(rank.stdout.readline() for rank in ranks)
+    pair.change(1, 0, fault)
+    for rank in ranks:
+        rank.stdin.close()
+    for rank in ranks:
+        assert rank.wait(PATIENCE) == 0, rank.stderr.read()
+
+
+@pytest.mark.parametrize(("fault", "has_ipv6"), [("inbound", True), ("address", True), ("address", False)])
+def test_a_transfer_finds_its_restarted_receiver_by_the_other_nic(world, fault, has_ipv6):
     pair = Pair(world, "rails")
     a, b = pair.hosts
     both = ("--interface", "eth0, eth1")
@@ -126,7 +143,9 @@ def test_a_transfer_finds_its_restarted_receiver_by_the_other_nic(world):
     assert sender.stdout.readline().startswith("acked")
     first.kill()
     first.wait()
-    pair.change(1, 0, "inbound")
+    if not has_ipv6:
+        b.run("ip -6 address flush dev eth0")
+    pair.change(1, 0, fault)
     world.delivers(sender, b.recv("0.0.0.0:9000", *both))
 
 
