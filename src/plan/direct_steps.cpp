@@ -13,8 +13,8 @@ constexpr double kRoundTripsInFlight = 2;
 /// and of this part of the queue budget, so that it keeps its share behind the queue of other jobs.
 constexpr double kQueueInFlight = 0.25;
 
-/// The control law alone copes with so many flows through one NIC.
-constexpr size_t kMaxFlowsWithoutBudget = 16;
+/// The control law alone holds so many flows through one NIC to their share.
+constexpr size_t kMaxFlowsWithoutBudget = 8;
 
 struct Block {
   int peer;
