@@ -50,5 +50,6 @@ A rank's own background thread passed for a rival. Two ranks that wake on one co
 
 ## Not reached
 
-A rank at 1 Gbit/s never polls for its pacer, but neither did it get cheaper. Thirty sums of 12 MB took 1.1 s of CPU and 8,400 wake-ups, and the
+A rank at 1 Gbit/s never polls for its pacer, but neither did it get cheaper. A DDP rank of `bench/training/real_jobs.py like` took 7.7 s of CPU to Gloo's 2.9,
+in one run each before the price law, where the aim was 1.3 times. Thirty sums of 12 MB took 1.1 s of CPU and 8,400 wake-ups, and the
 profile is flat: 55% in the kernel, 24% in the library and 14% in the cipher. Fewer wake-ups need batches of a millisecond, which the control law would have to bear.

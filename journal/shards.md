@@ -20,7 +20,7 @@ A process runs several whole cores, each with its own thread, lanes and ports. N
 ## Speed
 
 Gbit/s each way in `shards_bench`, on a Zen 3 virtual machine with 32 cores. Of three runs only the last had the machine to itself, and it is given here.
-The second was within a quarter of it. In the first the hypervisor took half of the time, and all rates were about half. Three cases of those two runs timed out.
+The second was within a quarter of it. In the first the hypervisor took half of the time, and all rates were about half or less. Three cases of those two runs timed out.
 
 | Cores for a rank, and the MTU | TCP, a flow for each core | No shards | 2 | 3 | 4 | One for each core but one |
 | --- | --- | --- | --- | --- | --- | --- |
