@@ -98,7 +98,8 @@ To understand today's control law, read [why turns emerge](00-why-turns-emerge.m
 | [statistics-and-events](statistics-and-events.md) | Describe each statistic once, keep a ring of events, and export only the public interface. | Stands |
 | [pytorch-backend](pytorch-backend.md) | Separate copying a result back from running the caller's callbacks. | Stands |
 | [handlers-and-pairing](handlers-and-pairing.md) | Run signal handlers after a wait, and pair collectives by their calls, with labels. | Stands |
-| [nccl-plugin](nccl-plugin.md) | Use one endpoint for each process and interface, and agree keys through NCCL's handles. | Its keys are replaced by users-key |
+| [nccl-plugin](nccl-plugin.md) | Use one endpoint for each process and interface, and agree keys through NCCL's handles. | Its keys are replaced by users-key, and its staging by nccl-speed |
+| [nccl-speed](nccl-speed.md) | Receive in place, serve between NCCL's steps, and give each direction a shard. | Stands |
 | [users-key](users-key.md) | Derive every job's key from a file that is made at first use, and keep NCCL's forward secrecy. | Stands |
 | [doctor](doctor.md) | Measure a fabric with the doctor's own probes, apart from the transport. | Stands |
 | [transfer-proofs](transfer-proofs.md) | Have `send` remember its receivers, and read the file again before it reports success. | Stands |
