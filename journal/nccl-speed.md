@@ -93,5 +93,5 @@ The exact tie suggests that the GPU's time slices were the limit with two channe
 ## Left to do
 
 - On six cores, 4 of 15 runs with large slices made about half of the usual rate. The cause is not known. The first suspect is
-  `LanePlacement`, which keeps lanes off the cores of their own shard only.
+  `LanePlacement`, which keeps lanes off the cores of their own shard only. None of 12 runs on four cores of Zen 5 showed it.
 - A message's end cuts its batch short, so 128 KB take three system calls in place of two. Padding ahead of the next packet would avoid it.
