@@ -84,6 +84,8 @@ GroupEndpoint::State::State(const GroupEndpointOptions& options)
       }),
       owned_environment_(make_environment()),
       shard_set_(shards_, wanted_shards(options) > 0 ? Rate() : kRateWorthShards) {
+  if (options.settings.shared_memory.value_or(true)) environment_.host_id = collective::host_id();
+  environment_.queue_budget = options.settings.queue_budget;
   environment_.dealer = &dealer_;
   reactor_.use(Access::read, [&](Access&) {
     reactor_.on_refusal([this](const Address& peer) { record_refusal(peer); });
