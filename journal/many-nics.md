@@ -40,6 +40,9 @@ Real token buckets made the shares swing, since their queue is either nothing or
 0.57 s, against 0.425 s on one of 800. Pricing the rails' mean queue did not help, and fixed shares gave 0.44 s. So the step is now scaled by the longest
 recent queue, and grows only while an error keeps its sign. That gives 0.43 to 0.45 s. Forgetting the peak four times as fast was worse.
 
+On idle cores, four real NICs of 500 Mbit/s then carried 0.31 to 0.95 of their sum in six runs. Timers are punctual there, so batches are short, and a quarter of one is a packet or two.
+No batch is now shortened below 6 KB, which gave 0.95 in all six. With 9 KB, four simulated layouts miss 90%.
+
 ## One IPv4 subnet
 
 By default Linux answers ARP for any of its addresses on any NIC, so all packets may come in by one. A strict `rp_filter` drops those that come by the
@@ -54,4 +57,7 @@ other. Link-local IPv6 addresses have neither fault, so they are preferred on su
   has come down. Scaling the rate by the share that is left should cure that, and was not tried.
 - Beyond 16 pairs on one subnet, NICs are paired by their places. Five NICs with the one fast NIC first at one end and last at the other got 30% of their sum.
   Pairing by rate needs the peer's rates in its list.
+- With no stated rates, eight simulated NICs of 25 Gbit/s carried only 0.57 of their sum from 30 to 60 ms after the start. With stated rates they carried 0.95.
+- Over the first 300 ms on a shared link of 25 Gbit/s, eight NICs took 0.75 times one NIC's share with stated rates, and 1.28 times without. One NIC that is as fast as the eight took 0.25 and 1.34 times.
+- `bench/datapath` with one NIC took 1.01 times as long at f8e41e24 as before it. Its rows vary by over 10% between runs, so a smaller cost would not show.
 - Nothing was measured on physical NICs.

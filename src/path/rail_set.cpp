@@ -72,7 +72,10 @@ PathId RailSet::for_any_probe() {
 
 Bytes RailSet::batch_on(RailIndex rail, Bytes whole) const {
   if (in_use_.size() == 1) return whole;
-  return std::max(whole * balance_.part_at_nics(rail), members_[rail].carrier->mtu.current());
+  // Smaller batches use up the sender's core, and the flow then takes its own slowness for the path's rate.
+  constexpr Bytes kMinBatch{6000};
+  return std::max(
+      {whole * balance_.part_at_nics(rail), std::min(whole, kMinBatch), members_[rail].carrier->mtu.current()});
 }
 
 Duration RailSet::patience_for(const SentPacket& packet) const {
