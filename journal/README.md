@@ -49,6 +49,7 @@ To understand today's control law, read [why turns emerge](00-why-turns-emerge.m
 | [fencing](fencing.md) | Make a successor wait out a lease, and fail an end that was frozen unwatched for longer. | Stands |
 | [resuming](resuming.md) | Keep one kind of digest, remember only commits, and let a cursor name its issuer. | Stands |
 | [waits-that-cannot-end](waits-that-cannot-end.md) | Have each heartbeat say what its end is waiting for. | Stands |
+| [many-nics](many-nics.md) | Carry one session over all of a host's NICs, and divide its data by their delays. | Stands |
 | [many-paths](many-paths.md) | Spread each flow over 32 source ports, and measure each path's detour. | Stands |
 | [packet-size](packet-size.md) | Suspect the MTU on loss, and settle it with probes. | Stands |
 | [many-peers](many-peers.md) | In an incast, grant large windows to a few senders at a time. | Stands |
