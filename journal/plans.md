@@ -59,13 +59,34 @@ The two remedies above reached 1.21 at best. A gateway would cure it, and would 
 
 The part for the buffer keeps the budget from starving the job behind other jobs' queue. Spreading each host's ranks over the other hosts gained nothing on
 a plain shift (1.19 against 1.16 on 96 ranks). We kept it because it does not depend on the ranks keeping pace.
-With one chunk in flight, a rank's flows kept pausing, so there is no budget up to 16 flows.
+We first spared up to 16 flows the budget. Those then took 0.91 of an uplink beside a ring, whatever their bids, and take 0.52 with it. So the limit is 8.
+An all-to-all from two hosts in each rack takes 0.69, and one from four 0.76, since each host has a bid.
 
 ## Scratch memory
 
 A step's buffer lives until its last reader is done. A fast level could run ahead of a slow one without bound, and a plain cap could deadlock. So steps have rounds that
 all ranks count alike, and the cap of 64 MB spares a rank's earliest unfinished round. The tests run every plan with a cap of zero.
+Below the cap, a reduce-scatter can stage as much as its whole input. So 25 MB on 1,024 ranks needs over 30 GB, and we ran those 128 hosts with fewer ranks each.
 
 ## Small calls
 
 Rows of 8 saved a hop, but on real sockets with no delay a 4 KB all-reduce on 8 hosts took 0.52 to 0.71 ms, against 0.42 to 0.49 by doubling. Sums now use rows of 4.
+
+## Long paths
+
+What is left there is mostly the control law's. In the simulator, at 2 Gbit/s with no stated rate, a lone flow moves 25 MB over a round trip of 10 ms in 1.11 times the limit,
+a ring of four in 1.5 times, and a direct exchange in 1.6 to 2.0.
+
+- Each flow of a direct exchange learns the whole NIC's rate, and at 50 ms they lose 10 to 30% of their packets. Pacing them by the endpoint's peak (`alternatives/learned-nic-rate.patch`)
+  halved the loss at 25 MB, and gained little time there. A draft that paced from the start, and allowed for more noise, took the all-gather from 3.9 to 1.9, but slowed a 250 KB all-reduce from 3.8 to 4.5. That is the next thing to try.
+- Three such flows counted as a fast path, and opened at the mean rate of a "last burst" that was mostly idle time. A 4 MB all-gather then took 82 ms in place of 29.
+- Always using the ring is faster at 25 MB, and takes up to twice as long at 250 KB.
+
+## What did not yield
+
+`ranks-behind-one-nic-miss-the-bound` has 2 to 20 of 20 bursts late, from one round to the next. Acks share the reverse queue, so the large workers' windows grow with it and hold both queues full.
+The smallest opens with two packets, and needs five round trips of 20 ms. We tried, on 4 to 8 rounds each: a high guess of the rate, opening at the last burst's rate, no window for the
+reverse queue, a constant window while that grows, and a cut to the price's rate above 0.6 of the buffer. Only the last looked better, with 1 to 10 late, and its neighbouring settings did not.
+
+Two jobs on the same two hosts take turns on real sockets (`two_jobs.py`: 1.10, against 1.27 under `fair`). On the same three hosts they do not, even as plain rings with one rank each (1.28 against 1.34).
+Simulated plain rings of twelve 100 KB calls took turns only in part, with bursts of 1.27 times their time alone.
