@@ -73,7 +73,7 @@ Scenario DemoLink::scenario(LabPolicy policy, Duration duration, int jobs) const
 
 bool DemoLink::play(const Scenario& scenario, const std::filesystem::path& folder) const {
   if (!is_true_rate) {
-    const RunOutcome outcome = launch(scenario, {.out = folder});
+    const RunOutcome outcome = launch(scenario, {.out = folder, .may_idle_workers = false});
     if (outcome.interruption) throw Interrupted(*outcome.interruption);
     return !outcome.overload;
   }

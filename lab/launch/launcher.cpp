@@ -77,7 +77,7 @@ class Launcher {
                             {.run = run_,
                              .slow = options_.slow,
                              .durable = options_.durable,
-                             .low_priority = options_.fabric == "software" && is_crowded(),
+                             .low_priority = options_.may_idle_workers && options_.fabric == "software" && is_crowded(),
                              .run_folder = options_.out},
                             *fabric, disks, children_);
       play(supervisor, outcome);

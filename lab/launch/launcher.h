@@ -17,6 +17,9 @@ struct RunOptions {
   std::string fabric = "software";
   std::string links;  ///< On the kernel fabric, "tbf" or "polled". By default it depends on the rates.
   bool durable = true;
+  /// In a heavy run, workers take the idle scheduling class so that switches run first. Other programs then starve
+  /// them.
+  bool may_idle_workers = true;
   ClusterOptions cluster;
 };
 
