@@ -26,7 +26,7 @@ a poller for each direction, made that 10 µs, and took the lone ring from 1.14 
 | The same, if the workers share all cores | | 1.14, 1.13 |
 
 I had expected more. Polling alone gained nothing until each worker had cores of its own, because this kernel wakes a thread on a core where another is already polling.
-It also takes away tbf's bucket of 100 µs, which forgave short absences. So polled links are the stricter measure of a lone job. docs/results.md has both.
+It also takes away tbf's bucket of 100 µs, which forgave short absences. With the final law and workload, the two give the same times at 10 Gbit/s, and polling gains only at 25: 1.02 against 1.08 for a lone ring.
 
 CUBIC's 1.30 was mostly loss in its own NIC, where Linux would hold it back. Polled, it ran at 1.13, and at 1.04 with a NIC that never dropped. But that let its first burst take 620 ms,
 so TCP's NIC now holds 2 ms more. Ours holds only `buffer`, as before.
