@@ -72,7 +72,7 @@ Scenario DemoLink::scenario(LabPolicy policy, Duration duration, int jobs) const
 }
 
 bool DemoLink::play(const Scenario& scenario, const std::filesystem::path& folder) const {
-  if (!is_true_rate) {
+  if (!uses_kernel) {
     const RunOutcome outcome = launch(scenario, {.out = folder, .may_idle_workers = false});
     if (outcome.interruption) throw Interrupted(*outcome.interruption);
     return !outcome.overload;
@@ -105,9 +105,14 @@ DemoLink choose_demo_link(const std::filesystem::path& folder) {
       }
       best = link;
     }
+    if (best.is_true_rate) return best;
+    // The kernel's switches keep time on a busy machine, where switch processes wait for a core.
+    const DemoLink scaled{.rate = gigabits(0.1), .uses_kernel = true};
+    scaled.play(scaled.scenario(LabPolicy::fair, kTrialTime / 4, 1), folder);
+    return scaled;
   } catch (const Error& error) {
     if (error.code() != ErrorCode::system) throw;
-    fmt::print("It cannot: {}.\n", error.what());
+    fmt::print("The demo uses software switches, since {}.\n", error.what());
   }
   return best;
 }

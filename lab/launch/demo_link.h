@@ -10,6 +10,7 @@ namespace taketurns {
 struct DemoLink {
   Rate rate;
   bool is_true_rate = false;  ///< It has a real switch's buffer, and needs the kernel fabric.
+  bool uses_kernel = is_true_rate;
 
   Scenario scenario(LabPolicy policy, Duration duration, int jobs = 4) const;
   /// Plays one of its scenarios. Returns whether the machine kept time. Throws Error or Interrupted.
