@@ -78,3 +78,12 @@ The queue read 6.4 ms one way and 17.7 ms the other. The narrowest link there wa
 - It has not met a physical NIC or switch. The advice about `ethtool` features is tested only on made-up measurements.
 - A namespace has no `net.core.rmem_max` of its own, so the end-to-end test of buffers drops a capability and states a fast NIC.
 - The kernel here has no `netem`, so paths of different delay are also tested only on made-up measurements.
+
+## A stated class, and real NICs
+
+A class is tried beside the kernel's own TCP, since a switch may classify by protocol. Reno is used, as every user may choose it and it fills a buffer.
+Beside TCP the queue never empties, so a spell's least delay is no floor, and one is taken just before TCP starts. The tests tell an `htb` class from a shared `tbf`.
+
+A limit on packets shows when half-size packets carry half as much. It was tested with an nftables limit. Interrupt moderation, the hash of receive queues and a cloud's
+counters are read from the driver, and veth has none of them. So only the advice on those is tested, and no physical NIC has answered the queries. The kernel at hand had no RED,
+so early drops were tested only by their absence behind a tail-drop queue.

@@ -90,6 +90,9 @@ place. These times, in ms, predate the changes to the proxy and the shards, and 
 
 The exact tie suggests that the GPU's time slices were the limit with two channels. Even 4 KB took 4.8 ms on every transport.
 
+With the changes to the proxy and four shards, but before the price law, every check passed again, on 2 and on 32 channels. In three alternating runs on 32
+channels, 1 GB took 182 to 184 ms against 477 to 499, 100 MB took 21 to 25 against 47 to 49, and 1 MB took 5.3 to 5.4 against 5.2 to 5.3. The step of DDP stayed at 80.
+
 ## Left to do
 
 - On six cores, 4 of 15 runs with large slices made about half of the usual rate. The cause is not known. The first suspect is
