@@ -303,7 +303,15 @@ void PointToPoint::end_receives_from(int source) {
   for (const Ticket ticket : posted_.all_of(source)) take_receive(receives_.find(ticket)).finish(error, -1);
 }
 
-void PointToPoint::read_words() { std::erase_if(departing_, std::bind_front(&PointToPoint::end_sends_to, this)); }
+// A peer's last words may come long before its end is known.
+void PointToPoint::read_words() {
+  for (auto send = sends_.begin(); send != sends_.end();) {
+    const int peer = send->second.peer;
+    for (const uint64_t number : receipt_words_.read(peer)) on_receipt(peer, number);
+    send = sends_.lower_bound({peer + 1, 0});
+  }
+  std::erase_if(departing_, std::bind_front(&PointToPoint::end_sends_to, this));
+}
 
 bool PointToPoint::end_sends_to(int rank) {
   const bool awaits_words = receipt_words_.may_come(rank);

@@ -226,6 +226,7 @@ Operation GroupEndpoint::State::start(OperationState operation, std::function<vo
 
 void GroupEndpoint::State::finish(const OperationState& operation, const std::optional<Error>& error, int source) {
   environment_.post([this, operation, error, source] {
+    if (Witness* const witness = monitor_->witness()) witness->protect_words();
     if (unfinished_.erase(operation) > 0) operation->end(deliveries(), error, source);
   });
 }

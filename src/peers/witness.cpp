@@ -15,6 +15,7 @@
 #include "crypto/system_crypto.h"
 #include "os/background_thread.h"
 #include "os/descriptor.h"
+#include "sockets/refused_sends.h"
 #include "sockets/route.h"
 #include "sockets/socket_address.h"
 
@@ -35,6 +36,9 @@ constexpr Duration kMaxUnanswered = 40s;
 /// TCP_RTO_MAX_MS, which Linux has from 6.15 on, and its least value.
 constexpr int kMaxRetransmissionTimeOption = 44;
 constexpr Duration kMaxRetransmissionTime = 1s;
+/// The kernel drops what an ended process could not send at all, once its retries have backed off to their limit. With
+/// this limit it tries for 25 s.
+constexpr Duration kPatientRetransmissionTime = 13s;
 /// The connection of an earlier process, which ended during a cut, keeps its two ports until it next retransmits.
 constexpr Duration kTimeToFreePorts = kMaxRetransmissionTime + kConnectingTime;
 constexpr int kMaxSourcePortTries = 16;
@@ -63,8 +67,8 @@ void set_option(const Descriptor& socket, int level, int option, int value) {
 
 // Backing off, the kernel would send a dial or a process's end only long after a cut is mended. Until then the old
 // connection would also keep its two ports from the job's next launch.
-void limit_backoff(const Descriptor& socket) {
-  set_option(socket, IPPROTO_TCP, kMaxRetransmissionTimeOption, kMaxRetransmissionTime / 1ms);
+void limit_backoff(const Descriptor& socket, Duration limit = kMaxRetransmissionTime) {
+  set_option(socket, IPPROTO_TCP, kMaxRetransmissionTimeOption, static_cast<int>(limit / 1ms));
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kMaxUnanswered / 1ms);
 }
 
@@ -195,6 +199,17 @@ class TcpWitness : public Witness {
     if (!send_rest()) return false;
     if (word.is_urgent) set_option(*lines.outbound, IPPROTO_TCP, TCP_NODELAY, 1);  // This flushes a corked socket.
     return true;
+  }
+
+  void protect_words() override {
+    const bool is_refused = last_refused_send.load() > real_now() - kMaxRetransmissionTime;
+    if (is_refused == are_lines_patient_) return;
+    const std::lock_guard lock(mutex_);
+    are_lines_patient_ = is_refused;
+    const Duration limit = is_refused ? kPatientRetransmissionTime : kMaxRetransmissionTime;
+    for (const auto& [id, lines] : lines_) {
+      if (lines.outbound != nullptr) limit_backoff(*lines.outbound, limit);
+    }
   }
 
   std::optional<uint64_t> word_of(const Card& card, uint64_t topic) const override {
@@ -476,6 +491,7 @@ class TcpWitness : public Witness {
       connection.stage = Stage::established;
       keep_alive(connection.socket);
       set_option(connection.socket, IPPROTO_TCP, TCP_CORK, 1);
+      if (are_lines_patient_) limit_backoff(connection.socket, kPatientRetransmissionTime);
       lines.outbound = &connection.socket;
       return;
     }
@@ -519,6 +535,7 @@ class TcpWitness : public Witness {
   const Descriptor wake_;
   Card card_;
   std::atomic<bool> is_stopping_ = false;
+  std::atomic<bool> are_lines_patient_ = false;
   mutable std::mutex mutex_;  // It guards the next eight.
   std::list<Connection> connections_;
   std::map<uint64_t, Peer> peers_;

@@ -60,6 +60,8 @@ class Witness {
   virtual void open_line(const Card& peer, const Address& host, const std::optional<Key>& key) = 0;
   /// Returns whether the kernel has taken the word, and so delivers it even if this process is killed now.
   virtual bool leave_word(const Card& peer, const Word& word) = 0;
+  /// Call it once the packets that the words stand in for have been sent, and before the process may end.
+  virtual void protect_words() {}
   virtual std::optional<uint64_t> word_of(const Card& peer, uint64_t topic) const = 0;
   /// Whether a line from the peer is open. Once that of a process that has ended is not, all its words are here.
   virtual bool hears_words(const Card& peer) const = 0;
