@@ -88,6 +88,7 @@ To understand today's control law, read [why turns emerge](00-why-turns-emerge.m
 | [one-failure-detector](one-failure-detector.md) | Probe peers from one monitor for each endpoint, and address groups by seats. | Stands |
 | [large-idle-groups](large-idle-groups.md) | Let idle streams sleep, and probe only the next rank often. | Stands |
 | [ending-a-call](ending-a-call.md) | Leave last words in TCP, and wait for no acknowledgement. | Stands |
+| [polling-through-a-call](polling-through-a-call.md) | Poll for as long as a small call's messages keep coming. | Stands |
 | [deaths-that-cannot-show-sooner](deaths-that-cannot-show-sooner.md) | Wait for the limit wherever a healthy job would look the same as a death. | Stands |
 
 ## Interfaces

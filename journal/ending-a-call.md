@@ -53,7 +53,7 @@ exchanges cost what the saved crossings gain. These are microseconds for 4 KB in
 
 The bindings add little. Between four hosts, in one run, that all-reduce took 214 us from Python and 199 from PyTorch, where Gloo took 1,220. Gloo came nearest in a gather, at 245 against 152.
 
-The next things to try are a radix of two within a host, and fewer peers at once in the small all-reduce on a short path.
+Most of that loss had [another cause](polling-through-a-call.md), and has been won back.
 
 ## Wrong guesses
 
