@@ -48,6 +48,12 @@ or more. Small collectives became two to three times slower. These are ms for an
 
 A rank's own background thread passed for a rival. Two ranks that wake on one core probably did too, and only while both stay runnable does the scheduler part them.
 
+## Shares
+
+The fear was that polling would buy a share. In the simulator it lost one: at 25 Gbit/s under `fair`, a host that polled got 0.34 to 0.37 of the bytes of one that
+slept, or 0.53 to 0.58 with no stated rate. The sleeper's late timers raised its jitter, and so its bid. With the grain left out of a fast flow's jitter, one seed gave 0.93 and 1.01.
+[The test](alternatives/polling-share-test.patch) needs that change to the law. This was not measured on real sockets.
+
 ## Not reached
 
 A rank at 1 Gbit/s never polls for its pacer, but neither did it get cheaper. A DDP rank of `bench/training/real_jobs.py like` took 7.7 s of CPU to Gloo's 2.9,
