@@ -7,7 +7,6 @@
 
 #include "kernel/link_model.h"
 #include "kernel/link_shaper.h"
-#include "kernel/packet_hold.h"
 
 namespace taketurns::kernel {
 
@@ -20,11 +19,11 @@ bool polling_pays(const Scenario& scenario, double slow, double cores) {
 
 class PolledLinks::Poller {
  public:
-  Poller(const PolledLinks& links, const Part& part, TransportClock clock, Time origin, FabricCounters& counters)
+  Poller(PolledLinks& links, const Part& part, TransportClock clock, Time origin, FabricCounters& counters)
       : scenario_(links.scenario_), clock_(clock), origin_(origin), counters_(counters), model_(scenario_) {
     for (const auto& [pair, address] : links.addresses_) pairs_[address] = pair;
     for (const SwitchId id : part.switches) {
-      inputs_.push_back({holds_.emplace_back(links.switches_[id]).descriptor(), POLLIN});
+      inputs_.push_back({holds_.emplace_back(std::move(links.holds_.at(id))).descriptor(), POLLIN});
     }
     for (LinkId link = 0; link < scenario_.trunk_count(); ++link) {
       if (part.links[link]) meters_.try_emplace(link, link, Time());
@@ -111,7 +110,7 @@ class PolledLinks::Poller {
 
 PolledLinks::PolledLinks(const Scenario& scenario, std::span<const NetworkNamespace> switches,
                          const PairAddresses& addresses)
-    : scenario_(scenario), switches_(switches), addresses_(addresses) {
+    : scenario_(scenario), addresses_(addresses) {
   std::map<SwitchId, std::vector<bool>> crossed;
   for (const auto& [pair, address] : addresses) {
     std::vector<bool>& links = crossed[scenario.workers[pair.second].attached_to];
@@ -124,6 +123,7 @@ PolledLinks::PolledLinks(const Scenario& scenario, std::span<const NetworkNamesp
       if (worker.attached_to == id) interfaces.push_back(interface_of(worker.downlink));
     }
     hold_packets_for(switches[id], interfaces);
+    holds_.try_emplace(id, switches[id]);
     add_part({{id}, std::move(links)});
   }
 }
@@ -142,7 +142,7 @@ void PolledLinks::add_part(Part part) {
 }
 
 void PolledLinks::run(size_t poller, TransportClock clock, Time origin, std::span<LinkSample> samples,
-                      FabricCounters& counters) const {
+                      FabricCounters& counters) {
   bind_to(shares().of_poller(poller));
   Poller(*this, parts_[poller], clock, origin, counters).run(samples);
 }

@@ -8,6 +8,7 @@
 
 #include "kernel/core_shares.h"
 #include "kernel/network_namespace.h"
+#include "kernel/packet_hold.h"
 #include "os/transport_clock.h"
 #include "scenario/link_samples.h"
 #include "workload/fabric.h"
@@ -32,7 +33,7 @@ class PolledLinks {
   void bind_worker(WorkerId worker) const { bind_to(shares().of_worker(worker)); }
   /// The body of one poller's process. It fills in its links' `samples`, which are by interval and then by link.
   [[noreturn]] void run(size_t poller, TransportClock clock, Time origin, std::span<LinkSample> samples,
-                        FabricCounters& counters) const;
+                        FabricCounters& counters);
 
  private:
   /// Some switches, and the links that packets for their workers may cross.
@@ -46,10 +47,11 @@ class PolledLinks {
   CoreShares shares() const { return {scenario_, cores_, parts_.size()}; }
 
   const Scenario& scenario_;
-  std::span<const NetworkNamespace> switches_;
   const PairAddresses& addresses_;
   const std::vector<int> cores_ = cores_from_here();
   std::vector<Part> parts_;
+  // A worker can send before its poller runs, and a SYN that found no hold would be dropped and cost TCP a second.
+  std::map<SwitchId, PacketHold> holds_;
 };
 
 }  // namespace taketurns::kernel
