@@ -50,11 +50,13 @@ size_t least_segments(const Plan& plan, size_t blocks) {
 
 // A direct gather reads each block from memory only once.
 GridRoute route_within_host(const Plan& plan, int ranks) {
-  return {.shape = {.nesting = {{ranks, 1}}},
-          .is_ring = {plan.call.kind != CallKind::all_gather || ranks > kLongestDirectRowInHost},
-          .segments = least_segments(plan, ranks),
-          .window = kWindowInHost,
-          .batch = kWindowInHost};
+  // GCC 12 destroys a nested aggregate's members twice if a later initializer throws, so these are assignments.
+  GridRoute route{};
+  route.shape.nesting = {{ranks, 1}};
+  route.is_ring = {plan.call.kind != CallKind::all_gather || ranks > kLongestDirectRowInHost};
+  route.segments = least_segments(plan, ranks);
+  route.window = route.batch = kWindowInHost;
+  return route;
 }
 
 }  // namespace
