@@ -151,6 +151,11 @@ class SimulatedJob {
     data.resize(size);
     outcomes.resize(size);
   }
+  // A dying process still asks whether the others are running.
+  ~SimulatedJob() {
+    refuses = [](int) { return false; };  // A test's own may use what has been destroyed.
+    for (sim::Host& host : hosts) host.kill();
+  }
 
   void start(int rank) {
     options_.rank = rank;
