@@ -18,7 +18,7 @@ class Attempts {
   explicit Attempts(std::string_view stream);
 
   /// Takes all that the first stream has delivered, and returns whether another attempt begins. They come ever more
-  /// rarely.
+  /// rarely. Ask during an attempt too, so that both ends skip one that falls due meanwhile.
   bool is_due(uint64_t delivered);
   std::string name_of_offer() const;
   std::string name_of_stripe(size_t stripe) const;

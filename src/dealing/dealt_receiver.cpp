@@ -126,9 +126,10 @@ void DealtReceiver::commit(const Cursor& end) {
 
 void DealtReceiver::follow_attempt() {
   if (is_dealing()) return;
+  const bool is_due = attempts_.is_due(delivered_by_first_);
   if (offer_ && offer_->state() == StreamState::failed) give_up_attempt();
   if (offer_ && offer_->state() != StreamState::opening) return stripes_.empty() ? offer_stripes() : void();
-  if (!attempts_.is_due(delivered_by_first_)) return;
+  if (!is_due) return;
   give_up_attempt();
   const std::optional<Address> sender = sender_();
   if (!sender) return;

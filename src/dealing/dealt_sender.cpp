@@ -87,6 +87,7 @@ void DealtSender::on_first_change() {
 
 void DealtSender::follow_attempt() {
   if (is_dealing()) return;
+  const bool is_due = attempts_.is_due(first_->acknowledged().bytes);
   if (offer_ && offer_->state() == StreamState::failed) give_up_attempt();
   if (offer_ && offer_->state() != StreamState::opening) {
     const std::optional<Message> offer = stripes_.empty() ? offer_->receive() : std::nullopt;
@@ -94,7 +95,7 @@ void DealtSender::follow_attempt() {
     offer_->commit(offer->end);
     return open_stripes(read_offer(offer->payload.bytes));
   }
-  if (!attempts_.is_due(first_->acknowledged().bytes)) return;
+  if (!is_due) return;
   give_up_attempt();
   if (!dealer_.shards_.is_fast()) return;
   ReceiverOptions options{options_};

@@ -402,6 +402,7 @@ Binding OutboundFlow::add(Outbox& outbox) {
                 fmt::format("{} streams to {} are open, which is the limit", kMaxStreamsPerPeer, describe_peer()));
   }
   unused_.cancel();
+  if (outboxes_.empty()) connect_soon();  // As a new flow would.
   return rebind({outboxes_.add(outbox)});
 }
 

@@ -28,7 +28,10 @@ class Passage {
   }
 
   void queue(size_t messages) {
-    while (messages-- > 0) sizes_.push_back(1 + random_.next() % (random_.next() % 4 == 0 ? 100 : 400'000));
+    while (messages-- > 0) {
+      const size_t limit = random_.next() % 4 == 0 ? 100 : 400'000;
+      sizes_.push_back(1 + random_.next() % limit);
+    }
     from.host().run([this] { send(); });
     to.host().run([this] { receive(); });
   }
@@ -117,9 +120,10 @@ TEST(Dealing, GivesEveryShardItsPartAndTheHomeTheSmallMessages) {
 }
 
 TEST(Dealing, StaysAtHomeUntilItIsFastAndTheShardsCanStartAndBeReached) {
-  for (const int obstacle : {0, 1, 2, 3}) {
-    SCOPED_TRACE(obstacle);
-    Passage passage(3, 3);
+  for (const uint64_t seed : seeds(16)) {
+    SCOPED_TRACE(seed);
+    const uint64_t obstacle = seed % 4;
+    Passage passage(3, 3, 1 + seed / 4);
     passage.from.fast = obstacle != 0;
     passage.from.can_start = obstacle != 1;
     passage.to.can_start = obstacle != 2;
