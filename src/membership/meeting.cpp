@@ -110,8 +110,10 @@ void Meeting::check_missing(int rank) {
   if (waited >= roster_.silence) return callbacks_.on_missing(rank, false);
   timer_.fire_by(began_ + roster_.silence);
   const std::optional<Address> address = roster_.directory.certain(rank);
-  if (trusts_closed_ports_ && waited >= PeerMonitor::kSilentAfter && address && !heard_from(rank) &&
-      environment_.monitor.is_vacant(*address, waited)) {
+  // A rank that is still heard is elsewhere, behind a NAT with this host's address.
+  const Duration silence = roster_.transport.awake() - std::max(began_, guests_.at(rank).last_heard);
+  if (trusts_closed_ports_ && silence >= PeerMonitor::kSilentAfter && address &&
+      environment_.monitor.is_vacant(*address, silence)) {
     callbacks_.on_missing(rank, true);
   }
 }
@@ -146,6 +148,7 @@ Blob Meeting::on_greeting(const Greeting& greeting, const Address& from, bool is
     return reason ? encode(greeting.refusal(*reason)) : Blob();
   }
   guest.heard_from = from;
+  guest.last_heard = roster_.transport.awake();
   // A rank behind NAT greets from another address too, but it has the same list.
   if (is_reply || is_same(greeting.listed, roster_.members[rank])) return admit(greeting, guest);
   guest.stranger_since = std::min(guest.stranger_since, roster_.transport.awake());

@@ -50,6 +50,7 @@ class Meeting {
     bool is_awaited = true;
     bool is_behind = false;
     std::optional<Address> heard_from;
+    Time last_heard = Time::min();
     Time stranger_since = kNever;
   };
 

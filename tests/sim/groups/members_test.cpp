@@ -142,5 +142,18 @@ TEST(Notices, AreNotFloodedAgainForALateCopy) {
   EXPECT_EQ(recent.admit(key, 3, Time(5s)), 3);
 }
 
+TEST(Meeting, NamesALocalRankThatIsKilledAtAnyStepOfIt) {
+  for (Duration life = 0us; life < 600us; life += 10us) {
+    SCOPED_TRACE(life.count());
+    SimulatedJob job(2, 1, {.timeout = kTimeout, .all_listening = true});
+    job.all_reduce(0, 1);
+    job.pass(life);
+    job.kill_visibly(1);
+    job.process(0).vacant = job.hosts[1].address();
+    job.pass(2s);
+    job.expect_others_name(1, "at");
+  }
+}
+
 }  // namespace
 }  // namespace taketurns::collective

@@ -87,7 +87,8 @@ class SimulatedWitness : public Witness {
 /// As a GroupEndpoint, whose calls go to its latest group.
 struct Process {
   Process(Core& core, SimulatedTcp& tcp, const Witness::Card& card)
-      : monitor(core, card.id), environment{core, monitor} {
+      : monitor(core, card.id, [this](const Address& peer, Time) { return peer == vacant; }),
+        environment{core, monitor} {
     monitor.set_witness(std::make_unique<SimulatedWitness>(tcp, card));
   }
 
@@ -107,6 +108,7 @@ struct Process {
     });
   }
 
+  std::optional<Address> vacant;  // It counts as a free port of this host.
   PeerMonitor monitor;
   Environment environment;
   std::list<std::unique_ptr<Communicator>> earlier;
