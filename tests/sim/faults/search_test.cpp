@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "faults/search/trial.h"
+#include "support/known_fault.h"
 
 namespace taketurns::faults {
 namespace {
@@ -43,6 +44,12 @@ TEST(FaultSearchWithNics, BreaksNoPromise) {
   for (const char* situation :
        {"several rails in use", "NIC goes down", "NIC drops what it receives", "sender resumed"})
     EXPECT_GT(counts[situation], 0) << situation;
+}
+
+TEST(FaultSearchWithNics, FinishesAFlowThatFirstMeasuresItsRateAcrossAnOutage) {
+  const std::string violation = run_trial(5437, false, true).violation;
+  EXPECT_THAT(violation, testing::AnyOf("", testing::EndsWith("a stream finishes or fails")));
+  expect_known_fault(!violation.empty(), violation);
 }
 
 TEST(FaultSearchSeed, ReplaysExactly) {
