@@ -22,6 +22,8 @@ constexpr double kMaxGrainPart = 1.0 / 16;
 // Noise often reaches this many times its mean, and a delay of that many times more is surely a queue.
 constexpr double kMostNoise = 1.4;
 constexpr double kSureQueue = 2.5;
+// A flow that joins a busy link measures this much jitter even on ideal hosts, which must not raise its share.
+constexpr Seconds kFalseHold = 2us;
 // Acks reach even a host that polls in bunches.
 constexpr Seconds kGrainOfInterrupts = 35us;
 
@@ -87,10 +89,14 @@ void FlowGauge::follow_noise(const FlowSample& flow) {
   const PathEstimate& path = flow.path;
   is_long_ = path.min_round_trip > params_.long_trip;
   grain_ = std::min<Seconds>(flow.grain, kMaxGrainPart * buffer());
-  jitter_ = std::min(std::max(noise_.mean_hold(), params_.jitter_in_grains * grain_), params_.max_jitter * buffer());
+  // Some fast flows poll and others sleep. If their prices followed their timers, the sleepers would take the link.
+  const Seconds of_timers = is_fast() ? Seconds{} : params_.jitter_in_grains * grain_;
+  const Seconds most_jitter = params_.max_jitter * buffer();
+  jitter_ = std::clamp(noise_.mean_hold() - kFalseHold, Seconds{}, most_jitter);
   const Seconds wander = (is_long_ ? kUsualPathJitter : 0) * path.min_round_trip;
   const Seconds clump = is_fast() ? std::min<Seconds>(kClump / host_rate(), kMaxClumpPart * buffer()) : Seconds{};
-  const Seconds of_hosts = std::max({params_.least_noise, params_.noise_in_jitters * jitter_, clump});
+  const Seconds of_hosts =
+      std::max({params_.least_noise, params_.noise_in_jitters * std::clamp(of_timers, jitter_, most_jitter), clump});
   // On average, a packet waits for half of the batch that a link is sending. That is no queue either.
   const Seconds batch_wait = link_time(path, std::max(packet_, path.batch)) / 2;
   usual_noise_ = std::max(of_hosts, wander) + batch_wait;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <optional>
 
 #include "control/quantities.h"
 
@@ -27,15 +26,19 @@ class LastBurst {
     last_sent_ = std::max(last_sent_, sent);
   }
 
-  /// A burst of a few round trips has no time to speed up, so it opens faster than the last one went.
-  std::optional<Rate> opening_rate(Seconds round_trip) const {
-    if (rate_ == Rate()) return std::nullopt;
-    return rate_ * (kOpeningPart + std::min(1.0, kFewTrips * (rate_ * round_trip / size_)));
+  /// A burst of a few round trips has no time to speed up, so it opens faster than the last one went. One that would be
+  /// over before it could learn anything opens at `ceiling`, or it would repeat a slow one's rate for ever.
+  Rate opening_rate(Rate ceiling, Seconds round_trip, bool has_computed) const {
+    if (size_ < ceiling * (kBlindTrips * round_trip) + Bytes(1)) return ceiling;
+    // A short gap leaves other jobs no time to begin.
+    const double part = has_computed ? kOpeningPart : 1;
+    return std::min(ceiling, rate_ * (part + std::min(1.0, kFewTrips * (rate_ * round_trip / size_))));
   }
 
  private:
   static constexpr double kOpeningPart = 0.5;
   static constexpr double kFewTrips = 8;
+  static constexpr double kBlindTrips = 3;
 
   Bytes size_;
   Rate rate_;
