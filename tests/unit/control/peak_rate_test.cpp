@@ -65,6 +65,21 @@ TEST_F(Peak, FindsAPathThatIsSlowerThanTheStatedNic) {
   EXPECT_NEAR(peak.recent() / kGigabit, 1, 0.01);
 }
 
+TEST_F(Peak, DoesNotTakeAnOutageForASlowerPath) {
+  for (const Duration outage : {1s, 30s, 3600s}) {
+    for (const bool is_ack_held_up : {false, true}) {
+      PeakRate peak(params_, kGigabit, true);
+      carry(peak, kGigabit, 1);
+      const Time before = std::exchange(now_, now_ + outage);
+      if (is_ack_held_up) peak.on_sample(before - kTrip, now_ - kTrip, outage, kPacket);
+      peak.on_received(kPacket);
+      peak.on_queue();
+      peak.on_sample(now_ - kTrip, now_, kTrip, kPacket);
+      EXPECT_EQ(peak.ceiling(), kGigabit) << to_seconds(outage) << " s, " << is_ack_held_up;
+    }
+  }
+}
+
 TEST_F(Peak, DoesNotTakeACrowdForASlowerPath) {
   PeakRate peak(params_, kGigabit, true);
   for (int burst = 0; burst < 30; ++burst) carry(peak, kGigabit / 10, 20, Share::steady);
