@@ -24,6 +24,9 @@ constexpr double kMostNoise = 1.4;
 constexpr double kSureQueue = 2.5;
 // A flow that joins a busy link measures this much jitter even on ideal hosts, which must not raise its share.
 constexpr Seconds kFalseHold = 2us;
+// A fast flow allows for this jitter whatever its timers, but for no more than this part of its buffer.
+constexpr Seconds kFastJitter = 7us;
+constexpr double kMaxFastJitter = 0.028;
 // Acks reach even a host that polls in bunches.
 constexpr Seconds kGrainOfInterrupts = 35us;
 
@@ -88,10 +91,10 @@ void FlowGauge::on_sample(const FlowSample& flow, bool is_disturbed, bool is_bid
 void FlowGauge::follow_noise(const FlowSample& flow) {
   const PathEstimate& path = flow.path;
   is_long_ = path.min_round_trip > params_.long_trip;
-  grain_ = std::min<Seconds>(flow.grain, kMaxGrainPart * buffer());
+  grain_ = std::min<Seconds>(flow.grain, kMaxGrainPart * buffer() / (is_fast() ? 2.5 : 1));
   // Some fast flows poll and others sleep. If their prices followed their timers, the sleepers would take the link.
-  const Seconds of_timers = is_fast() ? Seconds{} : params_.jitter_in_grains * grain_;
-  const Seconds most_jitter = params_.max_jitter * buffer();
+  const Seconds of_timers = is_fast() ? kFastJitter : params_.jitter_in_grains * grain_;
+  const Seconds most_jitter = (is_fast() ? kMaxFastJitter : params_.max_jitter) * buffer();
   jitter_ = std::clamp(noise_.mean_hold() - kFalseHold, Seconds{}, most_jitter);
   const Seconds wander = (is_long_ ? kUsualPathJitter : 0) * path.min_round_trip;
   const Seconds clump = is_fast() ? std::min<Seconds>(kClump / host_rate(), kMaxClumpPart * buffer()) : Seconds{};
