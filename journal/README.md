@@ -4,8 +4,8 @@ Each page records one design decision: the problem, the options, what was measur
 the code of that time, and [the results](../docs/results.md) have the current ones. Older pages use
 [older words](vocabulary.md). [alternatives/](alternatives/README.md) keeps the designs that lost.
 
-To understand today's control law, read [why turns emerge](00-why-turns-emerge.md), [the small law](small-law.md) and
-[the guard](guard.md), in that order.
+To understand today's control law, read [why turns emerge](00-why-turns-emerge.md), [the small law](small-law.md),
+[the guard](guard.md) and [the price law](merged-price-law.md), in that order.
 
 ## The control law
 
@@ -13,6 +13,7 @@ To understand today's control law, read [why turns emerge](00-why-turns-emerge.m
 | --- | --- | --- |
 | [00-why-turns-emerge](00-why-turns-emerge.md) | Give a burst more weight as it progresses, so that any offset between jobs grows. | Stands |
 | [small-law](small-law.md) | Set the rate to a bid divided by a power of the queue, and give each job a budget of weight. | Stands |
+| [merged-price-law](merged-price-law.md) | Use one curve for all rates, learn the buffer, and wrap the law in its guard. | Stands |
 | [guard](guard.md) | Detect competing traffic by lifting the queue, falling silent, and seeing whether it drains. | Replaced by bound |
 | [bound](bound.md) | Apply the floor last, and detect competing traffic by drains that all flows make together. | Stands |
 | [delay-floor](delay-floor.md) | Correct the measured queue for packet size, the sender's own lead, clock drift and jitter. | Stands |
@@ -129,7 +130,7 @@ To understand today's control law, read [why turns emerge](00-why-turns-emerge.m
 | [measured-hosts](measured-hosts.md) | Simulate late wake-ups, interrupts, the cost of batches and a NIC that blocks, on request. | Stands |
 | [central-order](central-order.md) | Compare with a central scheduler in a fluid model. | Stands |
 | [true-rate-baseline](true-rate-baseline.md) | Record the law on the scorecard and on generated clusters at true rates. | A record |
-| [price-law](price-law.md) | A law for true rates, with what each change gains and the tests that it fails. | Not merged |
+| [price-law](price-law.md) | A patch for true rates, with what each change gains. | Replaced by merged-price-law |
 | [explaining-verdicts](explaining-verdicts.md) | Call only jobs in turns settled, name absent workers, and give each untested promise a reason. | Stands |
 | [judging-a-run](judging-a-run.md) | Judge from the logs, refuse unreadable lines, and report the jobs left out. | Stands |
 

@@ -1,8 +1,7 @@
 # The price law at true rates
 
-[price-law.patch](alternatives/price-law.patch) is a law for 25 to 800 Gbit/s with no settings. **It is not merged, since it fails 25 of the 830 tests that were run.**
-All figures are simulated. The patch has not run on real sockets, and its docs are not written. It was built and measured on 5202ea98.
-Since then it has been rebased and formatted, and has lost two unused constants, without another build.
+This page records a patch for 25 to 800 Gbit/s with no settings, which was built and simulated on 5202ea98. It failed 25 of the 830 tests that were run.
+[The law that was merged](merged-price-law.md) grew from it.
 
 ## The problem
 
@@ -109,7 +108,6 @@ which is 350 Gbit/s on a round trip of 90 µs.
 
 **A longer cable counts as a queue.** A detour is recognized only if three probes agree within 10%, which is less than the noise on a difference of 10 to 60 µs. A lone flow then fell to 18 of its 200 Gbit/s.
 A trial kept each port's least delay, one way and both ways, and subtracted it after four timings, both from the price and in the choice of ports.
-Its switches are in [price-law-trials.patch](alternatives/price-law-trials.patch), against 5202ea98.
 
 | Trial, on the variant with the fixed allowance | Six lone jobs from clusters 10, 17 and 21 | Among them, a ring at 800 Gbit/s | Eight whole clusters |
 | --- | --- | --- | --- |
@@ -119,36 +117,3 @@ Its switches are in [price-law-trials.patch](alternatives/price-law-trials.patch
 | Both | 1.043 | 1.016 | 1.116, 0.80% lost |
 
 So both are needed for a lone job, and the small window hides some of the law's loss. Letting the least delay creep up by 50 ns at each timing raised the loss to 1.24%.
-
-## The tests that fail
-
-The control, protocol, training and promises tests were run. The patch deletes `level_test.cpp` with its class. The causes are read from the code and the failures, and were not traced.
-
-| Tests | Result and likely cause |
-| --- | --- |
-| `VisibleFailure.WaitingForATurnAfterLossesIsNoStall` | One of 500 streams stops flowing after 26 s at 30% loss. The prototype did so too. |
-| `Styles.LoseLessThanUnderFairSharing`: `Fsdp`, `FsdpOnAnOverloadedLink` | They lose 1.05 and 1.04 times what `fair` does, against limits of 0.95 and 1. Both passed with the fixed allowance, which failed two cases of `SmallCollectives` instead. |
-| `BusyHost.ShortBurstsKeepTheirBoundBesideOneThatIsSentAhead` | One burst is over the bound, as with the prototype. |
-| `MissedBound.HoldsForEveryBurst/FourJobsBesideRenoOn4ms` | 0.21% to 0.24% are over, against 0.2%. |
-| `Overload.LateStartersWaitTheirTurn` | One burst is late by the replay. |
-| `ShippedScenario.KeepsAllFourPromises/mice_and_elephants`, `HostNoise.RandomJitterIsNotMistakenForAQueue` | 1.119 against 1.11, and 1.057 against 1.05. The prototype failed both. |
-| `ReceiverOverflow.HoldsNoWorkerOfAnIncastForAPolicer` | A worker has 62% of an equal share, and needs 67%. The prototype failed it. |
-| `Paths.ThatDifferBy5MillisecondsAt100GigabitsAreNearlyAsGoodAsTheBest/3` | Too much is sent again. |
-| `Pacing.FindsAnUnstatedRateWithinAFewRoundTrips`, `Peak.IsNotFooledByAShapersBucketOnAShortPath` | These are new. The faster first window is too bold on a link of 1 Gbit/s. |
-| `BurstWeight.OfAJobThatNeverPausesIsRestrainedOnALongPathToo` | A lost safeguard: `free_path_power` rose from 0.65 to 1.13. |
-| `Law.FindsABurstOverdueThoughAllItsBurstsHaveLost` | A lost safeguard: `max_due` lowers the floor of a flow that has always lost. |
-| `Law.FindsABurstOverdueThatIsFarSmallerThanWasExpected`, `Law.KeepsTheFloorOfAnOverdueFlowWhateverItsPeerReports`, `BurstWeight.OfAnOverdueBurstIsNearAFairFlowsWhateverItsSize` | The floor's weight fell from 0.65 to 0.394. |
-| `Law.DoesNotCutItsBidForABadCablesLossBehindAQueue`, both `Law.CutsItsBid` tests, `Law.FollowsItsWeightAtOnceAndNoFurtherThanTheQueueAllows` | They assume the old formulas. `weight()` no longer shows a cut. |
-| `Guarded`: `CompetesWithTrafficThatHoldsTheQueueThroughItsDrains`, `ShrinksItsClaimByWhatWasLost`, `DoesNotSizeAFirstClaimByANicThatIsFarFasterThanAnyRateMeasured`, `DoesNotCompeteForAQueueThatIsHeldButNotHigh` | A long drain delays the first claim, and `high_queue` is below one level. |
-
-## Next steps, in order
-
-1. Give measured hosts the 32 MiB that the product asks for, and take the baseline again. Any tuning before that fits a false limit.
-   Also check the other users of `kUnknownNicRate`, such as groups on loopback.
-2. Make a lone job run at 1.02 on trunks of unequal delay, with each port's least delay. Lone jobs from the clusters take about a second each, and show faults that whole clusters hide in noise.
-3. Fix the false stall and FSDP. Restore the floor and the two safeguards, which may also cure the late bursts of unlike and overloaded. Then replace the unit tests of the old formulas.
-4. Make the target queue fit buffers of under 45 µs, where loss is still 1% to 2.6%. Even a lone incast of two senders loses 5% on 24 µs, since weights of 30 to 90 ask for more queue than there is.
-5. Find a first window that serves tiny bursts without flooding a slow link. Tiny bursts are 102 of the 157 that are over the bound, and all-to-all jobs 52.
-6. Widen the reorder window to the spread of the paths' queues. On clusters 5, 10, 17 and 23, 40% to 80% of the declared losses were spurious.
-7. Add the DSCP, and win back true-tcp without it. On tuning seeds, leaving out the opening took it from 1.29 to 1.25.
-8. Remove what does not pay, beginning with the opening and `opening_part`, which it mostly overrides. Move the new constants to `params.h`, update the reasons there, and run on real sockets.

@@ -20,6 +20,7 @@ The other entries:
 | `send_paths.cpp` | d84d6aa | A benchmark | [Sending in place](../sending-in-place.md) |
 | `shared_memory_copies.cpp` | 8f1b45a | A benchmark | [Shared memory](../shared-memory.md) |
 | `planted_faults.py` | 9c0d8e2 | A script that edits the core | [The fault search](../fault-search.md) |
+| `fitted-level.patch` | 3b810364 | A listing | [The price law](../merged-price-law.md) |
 | `fluid/` | 438cbf8 | A program | [The fluid model](../urgency-in-the-fluid-model.md) |
 | `fitted-law/` | 20deb52 | Release 0.1's `src/control` | [The small law](../small-law.md) |
 | `guard_by_experience.cpp` | 83409e6 | A listing | [Beside CUBIC](../beside-cubic.md) |
