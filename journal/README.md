@@ -21,7 +21,7 @@ To understand today's control law, read [why turns emerge](00-why-turns-emerge.m
 | [job-progress](job-progress.md) | Report the progress of a job's slowest flow in its acks. | Stands |
 | [learning-bursts](learning-bursts.md) | Learn an undeclared burst from the byte distance between long pauses. | Narrowed by training-styles |
 | [training-styles](training-styles.md) | Treat an iteration as one burst only if it has a long pause. | Stands |
-| [long-bursts](long-bursts.md) | Limit the length that lowers a burst's weight, so that long bursts take turns too. | Stands |
+| [long-bursts](long-bursts.md) | Limit the length that lowers a burst's weight, so that long bursts take turns too. | Not yet enough |
 | [overlapped-buckets](overlapped-buckets.md) | Let buckets that are sent during computing give way. | Simplified by training-styles |
 | [bytes-that-are-not-progress](bytes-that-are-not-progress.md) | Count only acknowledged bytes as a burst's progress. | Stands |
 

@@ -28,6 +28,10 @@ Each was applied alone to the draft, and played on the scorecard's seeds 1 to 12
 The growing floor was scaled to lose the same time beside a neighbour of constant weight, so it was expected to keep the bound. It did not.
 The law therefore limits the length that counts, which `kLongest` in `burst_weight.cpp` sets.
 
+**The fault is still open.** The limit is 160 ms, where the row stays at 1.193 on seeds 1 to 10 under the merged law. At 100 ms it is 1.050, and `equal`, `unlike`, `greedy` and `overloaded` move by at most 0.002.
+But `Bound.HoldsForEveryBurst/LongBurstsBesideARestlessSmallJob` then fails, mice-and-elephants takes 1.122 against a limit of 1.11, and two jobs on a long round trip take 1.20 against 1.13.
+The last two fail at 120 ms as well. The next thing to try is a weight that climbs back to 1 only for bursts of several hundred milliseconds.
+
 ## What is left
 
 - **Four unlike jobs** took 51.1 s under 0.3 and 51.7 under the draft, against 41.8 alone, 53.6 on Gloo and 46.1 to 46.8 under a modelled central order. Played in the simulator,

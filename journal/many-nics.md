@@ -61,5 +61,5 @@ other. Link-local IPv6 addresses have neither fault, so they are preferred on su
 - Over the first 300 ms on a shared link of 25 Gbit/s, eight NICs took 0.75 times one NIC's share with stated rates, and 1.28 times without. One NIC that is as fast as the eight took 0.25 and 1.34 times.
 - `bench/datapath` with one NIC took 1.01 times as long at f8e41e24 as before it. Its rows vary by over 10% between runs, so a smaller cost would not show.
 - In seed 5437 of the fault search, `PeakRate` takes a flow's first measurement across a cut and a clock jump of 36 minutes, and finds 264 bit/s. That caps the flow at 11 kbit/s,
-  which is too slow to measure again in time. Restarting the measurement after a gap of half a second between samples cures that seed.
+  which is too slow to measure again in time. Restarting the measurement after a gap of half a second between samples cures that seed, and is now done.
 - Nothing was measured on physical NICs.

@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "faults/search/trial.h"
-#include "support/known_fault.h"
 
 namespace taketurns::faults {
 namespace {
@@ -47,9 +46,7 @@ TEST(FaultSearchWithNics, BreaksNoPromise) {
 }
 
 TEST(FaultSearchWithNics, FinishesAFlowThatFirstMeasuresItsRateAcrossAnOutage) {
-  const std::string violation = run_trial(5437, false, true).violation;
-  EXPECT_THAT(violation, testing::AnyOf("", testing::EndsWith("a stream finishes or fails")));
-  expect_known_fault(!violation.empty(), violation);
+  EXPECT_EQ(run_trial(5437, false, true).violation, "");
 }
 
 TEST(FaultSearchSeed, ReplaysExactly) {
