@@ -75,9 +75,8 @@ Most were fixed together, so few have a figure of their own.
 
 1. The simulated tests of the promises are chaotic and have thin margins, and each set of constants that was tried failed a few of them narrowly. The last constants were chosen mainly
    for those tests, which probably cost the rows in bold. Begin with the loss in overloaded, which was not traced, and with [the weight of long bursts](long-bursts.md).
-   Since the tables above, the floor stops growing after four solo times again.
-   Three tests that the law of 0.3 passed are now expected to fail: `Neighbour.AnOverloadOf*`, `Sharing.FairGivesEqualSharesOnALink*` and `EcmpMesh.*`. Make them strict again.
-   With `kLongest` at 100 ms, a `level_in_jitters` of 23 passes the first and the last, but 20 and 26 fail the first, so that is chance and was not taken. Neither `crowd_trust` nor `high_queue` cured the first.
+   Five tests that the law of 0.3 passed are now expected to fail: `Neighbour.AnOverloadOf*`, `Sharing.FairGivesEqualSharesOnALink*`, `Overload.LateStarters*`, `*/FsdpOnAnOverloadedLink` and `EcmpMesh.*`. Make them strict again.
+   With `kLongest` at 100 ms and a floor that stops growing after four solo times, a `level_in_jitters` of 23 passes the first and the last, but 20 and 26 fail the first, so that is chance and was not taken. Neither `crowd_trust` nor `high_queue` cured the first.
 2. Make a job's flows agree on the buffer and the noise. In rings-400g they learned 120 to 180 µs for a buffer of 100, and their allowances differed by as much as their weights asked for.
 3. Make the queue of a wide job fit a buffer of under 50 µs without weakening its turns.
 4. Remove the guard's and the policer's mechanisms in turn. That was not done.

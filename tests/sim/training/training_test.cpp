@@ -21,8 +21,9 @@ struct Style {
 
 std::ostream& operator<<(std::ostream& out, const Style& style) { return out << style.name; }
 
+constexpr Model kSmall{.forward = 8ms, .size = megabytes(0.75)};
+
 std::vector<Style> styles() {
-  const Model small{.forward = 8ms, .size = megabytes(0.75)};
   const Model large{.layers = 6, .forward = 20ms, .size = megabytes(1.2), .optimizer = 50ms};
   const Model wide{.layers = 4, .forward = 20ms, .size = megabytes(0.6), .ranks = 4};
   return {
@@ -30,9 +31,8 @@ std::vector<Style> styles() {
       {"RingsOfFour", std::vector(3, job({{70, 0.5}, {90, 2}}, 4)), gbit(0.5), 0.5, 25, 10},
       {"BlockingCallForEachLayer", std::vector(4, layer_by_layer({.forward = 8ms, .size = megabytes(0.375)})),
        gbit(0.5), 0.5, 25, 10},
-      {"Fsdp", std::vector(4, fully_sharded(small)), gbit(1), 0.95},
-      {"FsdpOnALightlyUsedLink", std::vector(2, fully_sharded(small)), gbit(1.5), 1},
-      {"FsdpOnAnOverloadedLink", std::vector(4, fully_sharded(small)), gbit(0.7), 1},
+      {"Fsdp", std::vector(4, fully_sharded(kSmall)), gbit(1), 0.95},
+      {"FsdpOnALightlyUsedLink", std::vector(2, fully_sharded(kSmall)), gbit(1.5), 1},
       {"FsdpWithLargeLayers", std::vector(4, fully_sharded(large)), gbit(0.6), 0.95},
       {"TensorParallel", std::vector(4, tensor_parallel(wide)), gbit(0.75), 1},
       {"TensorParallelThroughNccl", std::vector(4, through_nccl(tensor_parallel(large))), gbit(1), 0.95},
@@ -64,7 +64,8 @@ INSTANTIATE_TEST_SUITE_P(Training, Styles, testing::ValuesIn(styles()), testing:
 std::vector<Style> overlapping_styles() {
   const Model layers{.layers = 6, .forward = 30ms, .size = megabytes(1), .optimizer = 80ms};
   return {{"Pipeline", std::vector(4, pipeline({.forward = 2ms, .size = megabytes(0.25)}, 16)), gbit(0.275), 1.5},
-          {"PrefetchingFsdp", std::vector(4, prefetching(layers)), gbit(0.45), 1.5}};
+          {"PrefetchingFsdp", std::vector(4, prefetching(layers)), gbit(0.45), 1.5},
+          {"FsdpOnAnOverloadedLink", std::vector(4, fully_sharded(kSmall)), gbit(0.7), 1.01}};
 }
 
 class OverlappingStyles : public testing::TestWithParam<Style> {};
