@@ -54,8 +54,8 @@ def make_host(host: int, congestion: str, options: argparse.Namespace) -> tuple[
     fcntl.ioctl(cable, set_interface, struct.pack("16sH22x", b"eth0", tun_with_header))
     fcntl.ioctl(cable, set_offload, checksums_tso_and_uso)
     namespaces.shell(f"""ip link set lo up; ip link set eth0 up mtu {options.mtu} txqueuelen 10000
-        ip address add 10.77.0.{host + 1}/24 dev eth0
-        ip route replace 10.77.0.0/24 dev eth0 congctl {congestion}
+        ip address add 10.0.0.{host + 1}/24 dev eth0
+        ip route replace 10.0.0.0/24 dev eth0 congctl {congestion}
         tc qdisc add dev eth0 root tbf rate {options.gbits}gbit burst 80kb latency 20ms
         echo 4096 16384 33554432 > /proc/sys/net/ipv4/tcp_wmem
         echo 4096 131072 33554432 > /proc/sys/net/ipv4/tcp_rmem

@@ -21,7 +21,7 @@ struct Style {
 
 std::ostream& operator<<(std::ostream& out, const Style& style) { return out << style.name; }
 
-constexpr Model kSmall{.forward = 8ms, .size = megabytes(0.75)};
+constexpr Model kSmall{.forward = 8ms, .size = Bytes(750'000)};
 
 std::vector<Style> styles() {
   const Model large{.layers = 6, .forward = 20ms, .size = megabytes(1.2), .optimizer = 50ms};
