@@ -63,6 +63,7 @@ TEST(Neighbour, AnOverloadOfTaketurnsFlowsIsNotMistakenForOne) {
   int floods = 0;
   for (const uint64_t seed : seeds(30)) {
     const sim::Playback playback = sim::play(crowd(8, "10ms", seed));
+    EXPECT_LT(playback.ports[0].overflowed, playback.ports[0].packets / 10) << "seed " << seed;
     floods += playback.ports[0].overflowed < playback.ports[0].packets / 50 ? 0 : 1;
   }
   EXPECT_LE(floods, 1);
