@@ -13,5 +13,6 @@ void add_report_commands(CLI::App& program);
 void add_audit_commands(CLI::App& program);
 void add_transfer_commands(CLI::App& program);
 void add_doctor_command(CLI::App& program);
+void add_status_command(CLI::App& program);
 
 }  // namespace taketurns

@@ -34,6 +34,7 @@ int main(int argc, char** argv) {
   taketurns::add_audit_commands(program);
   taketurns::add_transfer_commands(program);
   taketurns::add_doctor_command(program);
+  taketurns::add_status_command(program);
   try {
     taketurns::warn_of_unknown_variables();
     const int code = run_command(program, argc, argv);

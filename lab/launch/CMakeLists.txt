@@ -1,3 +1,3 @@
 find_package(nlohmann_json REQUIRED)
-taketurns_module(launch taketurns_switch taketurns_kernel taketurns_audit taketurns_workload taketurns_endpoint nlohmann_json::nlohmann_json)
+taketurns_module(launch taketurns_switch taketurns_kernel taketurns_audit taketurns_workload taketurns_endpoint taketurns_status nlohmann_json::nlohmann_json)
 target_compile_definitions(taketurns_launch PRIVATE TAKETURNS_VERSION="${PROJECT_VERSION}")

@@ -1,24 +1,23 @@
 #pragma once
 
-#include <string>
-
+#include "status/timeline.h"
 #include "workload/record.h"
 
 namespace taketurns {
 
-struct TimelineStyle {
-  size_t columns = 80;
-  bool unicode = false;
-  bool colour = false;
-
-  /// What standard output can show.
-  static TimelineStyle of_terminal();
-  /// Explains the marks, in one line.
-  std::string legend() const;
-};
-
-/// The bursts from `from` to `to`, as a line for each job and an axis. Time that a burst shares with another is marked.
-std::string draw_timeline(const Scenario& scenario, const Record& bursts, Duration from, Duration to,
-                          const TimelineStyle& style);
+/// Draws the bursts from `from` to `to`, with a line for each job.
+inline std::string draw_timeline(const Scenario& scenario, const Record& bursts, Duration from, Duration to,
+                                 const TimelineStyle& style) {
+  std::vector<TimelineRow> rows;
+  for (JobId job = 0; job < scenario.jobs.size(); ++job) {
+    const auto is_sending = [&bursts, job](double seconds) {
+      return std::ranges::any_of(bursts, [job, time = from_seconds(seconds)](const Burst& burst) {
+        return burst.job == job && time >= burst.start && time < burst.end;
+      });
+    };
+    rows.push_back({scenario.jobs[job].name, is_sending});
+  }
+  return draw_timeline(rows, to_seconds(from), to_seconds(to), style);
+}
 
 }  // namespace taketurns

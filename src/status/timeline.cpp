@@ -1,4 +1,4 @@
-#include "launch/timeline.h"
+#include "status/timeline.h"
 
 #include <fmt/color.h>
 #include <langinfo.h>
@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <clocale>
 
 namespace taketurns {
@@ -50,33 +51,31 @@ std::string TimelineStyle::legend() const {
                      draw(Mark::alone, *this), draw(Mark::overlapping, *this));
 }
 
-std::string draw_timeline(const Scenario& scenario, const Record& bursts, Duration from, Duration to,
-                          const TimelineStyle& style) {
+std::string draw_timeline(const std::vector<TimelineRow>& rows, double from, double to, const TimelineStyle& style) {
   size_t margin = 0;
-  for (const Job& job : scenario.jobs) margin = std::max(margin, job.name.size() + 3);
+  for (const TimelineRow& row : rows) margin = std::max(margin, row.name.size() + 3);
   const size_t cells = std::max(style.columns, margin + 20) - margin;
-  std::vector<std::vector<bool>> is_sending(scenario.jobs.size(), std::vector<bool>(cells));
+  std::vector<std::vector<bool>> is_sending(rows.size(), std::vector<bool>(cells));
   std::vector<size_t> senders(cells);
   for (size_t cell = 0; cell < cells; ++cell) {
-    const Duration middle = from + (to - from) * (2 * cell + 1) / (2 * cells);
-    for (const Burst& burst : bursts) {
-      if (middle < burst.start || middle >= burst.end) continue;
-      is_sending[burst.job][cell] = true;
-      ++senders[cell];
+    const double middle = from + (to - from) * (static_cast<double>(cell) + 0.5) / static_cast<double>(cells);
+    for (size_t row = 0; row < rows.size(); ++row) {
+      is_sending[row][cell] = rows[row].is_sending(middle);
+      senders[cell] += is_sending[row][cell] ? 1 : 0;
     }
   }
   std::string text;
-  for (JobId job = 0; job < scenario.jobs.size(); ++job) {
-    text += fmt::format("  {:{}}", scenario.jobs[job].name, margin - 2);
+  for (size_t row = 0; row < rows.size(); ++row) {
+    text += fmt::format("  {:{}}", rows[row].name, margin - 2);
     for (size_t cell = 0; cell < cells; ++cell) {
       const Mark sending = senders[cell] > 1 ? Mark::overlapping : Mark::alone;
-      text += draw(is_sending[job][cell] ? sending : Mark::computing, style);
+      text += draw(is_sending[row][cell] ? sending : Mark::computing, style);
     }
     text += '\n';
   }
-  const std::string first = fmt::format("{:.1f} s", to_seconds(from));
-  return text + fmt::format("{:{}}{}{:>{}}\n", "", margin, first, fmt::format("{:.1f} s", to_seconds(to)),
-                            cells - first.size());
+  const std::string first = fmt::format("{:.1f} s", from);
+  return text + fmt::format("{:{}}{}{:>{}}\n", "", margin, first, fmt::format("{:.1f} s", to),
+                            cells - std::min(cells, first.size()));
 }
 
 }  // namespace taketurns

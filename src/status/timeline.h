@@ -1,0 +1,28 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+namespace taketurns {
+
+struct TimelineStyle {
+  size_t columns = 80;
+  bool unicode = false;
+  bool colour = false;
+
+  /// What standard output can show.
+  static TimelineStyle of_terminal();
+  /// Explains the marks, in one line.
+  std::string legend() const;
+};
+
+struct TimelineRow {
+  std::string name;
+  std::function<bool(double seconds)> is_sending;
+};
+
+/// Draws a line for each row and an axis, between two times in seconds. Time that a row shares with another is marked.
+std::string draw_timeline(const std::vector<TimelineRow>& rows, double from, double to, const TimelineStyle& style);
+
+}  // namespace taketurns
