@@ -8,7 +8,7 @@
 namespace taketurns::capi {
 namespace {
 
-static_assert(static_cast<int>(ErrorCode::message_too_large) == TAKETURNS_MESSAGE_TOO_LARGE);
+static_assert(static_cast<int>(ErrorCode::no_quorum) == TAKETURNS_NO_QUORUM);
 
 // The buffer has a fixed size, so that running out of memory can be reported too.
 thread_local std::array<char, 1024> last_error{};

@@ -19,6 +19,7 @@ namespace {
 static_assert(static_cast<int>(DataType::float64) == TAKETURNS_FLOAT64);
 static_assert(static_cast<int>(Reduction::bit_xor) == TAKETURNS_BIT_XOR);
 static_assert(Group::kAnySource == TAKETURNS_ANY_SOURCE);
+static_assert(GroupChange::kNewcomer == TAKETURNS_NEWCOMER);
 
 // C lets an enumeration hold any number, so these take an int.
 template <typename Enum>
@@ -58,29 +59,68 @@ taketurns_result run(taketurns_group* handle, taketurns_operation** operation, c
   });
 }
 
+GroupOptions from_c(const taketurns_group_options& given) {
+  GroupOptions chosen{
+      .rank = given.rank, .all_listening = given.all_listening, .trust_closed_ports = !given.ignore_closed_ports};
+  for (int rank = 0; rank < given.size; ++rank) {
+    chosen.member_names.emplace_back(required(required(given.members, "members")[rank], "a member"));
+  }
+  if (given.generation) chosen.generation = *given.generation;
+  if (given.timeout_after_death != 0)
+    chosen.timeout_after_death = seconds_argument(given.timeout_after_death, "timeout_after_death");
+  if (given.name) chosen.name = given.name;
+  if (given.timeout != 0) chosen.timeout = seconds_argument(given.timeout, "timeout");
+  if (given.silence != 0) chosen.silence = seconds_argument(given.silence, "silence");
+  return chosen;
+}
+
 }  // namespace
 
 taketurns_result taketurns_group_open_sized(size_t options_size, taketurns_group_endpoint* endpoint,
                                             const taketurns_group_options* options, taketurns_group** group) {
   return create(group, [&] {
-    const auto given = read_options(options, options_size);
-    GroupOptions chosen{
-        .rank = given.rank, .all_listening = given.all_listening, .trust_closed_ports = !given.ignore_closed_ports};
-    for (int rank = 0; rank < given.size; ++rank) {
-      chosen.member_names.emplace_back(required(required(given.members, "members")[rank], "a member"));
-    }
-    if (given.generation) chosen.generation = *given.generation;
-    if (given.timeout_after_death != 0)
-      chosen.timeout_after_death = seconds_argument(given.timeout_after_death, "timeout_after_death");
-    if (given.name) chosen.name = given.name;
-    if (given.timeout != 0) chosen.timeout = seconds_argument(given.timeout, "timeout");
-    if (given.silence != 0) chosen.silence = seconds_argument(given.silence, "silence");
+    GroupOptions chosen = from_c(read_options(options, options_size));
     return new taketurns_group{Group(required(endpoint, "endpoint")->endpoint, std::move(chosen))};
   });
 }
 
 taketurns_result taketurns_group_abort(taketurns_group* group, const char* reason) {
   return guarded([&] { required(group, "group")->group.abort(required(reason, "reason")); });
+}
+
+taketurns_result taketurns_group_shrink(taketurns_group* group, const int* excluded, size_t count,
+                                        taketurns_group** next) {
+  return create(next, [&] {
+    const std::span ranks(count > 0 ? required(excluded, "excluded") : nullptr, count);
+    return new taketurns_group{required(group, "group")->group.shrink({ranks.begin(), ranks.end()})};
+  });
+}
+
+taketurns_result taketurns_group_grow(taketurns_group* group, int newcomers, double patience, taketurns_group** next) {
+  return create(next, [&] {
+    return new taketurns_group{required(group, "group")->group.grow(newcomers, seconds_argument(patience, "patience"))};
+  });
+}
+
+taketurns_result taketurns_group_join_sized(size_t options_size, taketurns_group_endpoint* endpoint,
+                                            const taketurns_group_options* options, taketurns_group** group) {
+  return create(group, [&] {
+    GroupOptions chosen = from_c(read_options(options, options_size));
+    return new taketurns_group{Group::join(required(endpoint, "endpoint")->endpoint, std::move(chosen))};
+  });
+}
+
+taketurns_result taketurns_group_newcomers_waiting(const taketurns_group* group, int* count) {
+  return store(count, [&] { return required(group, "group")->group.newcomers_waiting(); });
+}
+
+taketurns_result taketurns_group_describe(const taketurns_group* group, taketurns_group_info* info) {
+  return store(info, [&] {
+    const Group& ranks = required(group, "group")->group;
+    const auto& [previous_ranks, collectives] = ranks.change();
+    return taketurns_group_info{ranks.rank(), ranks.size(), ranks.generation(),
+                                previous_ranks.empty() ? nullptr : previous_ranks.data(), collectives};
+  });
 }
 
 void taketurns_group_free(taketurns_group* group) { delete group; }
@@ -95,6 +135,10 @@ taketurns_result taketurns_operation_done(const taketurns_operation* operation, 
 
 taketurns_result taketurns_operation_source(const taketurns_operation* operation, int* rank) {
   return store(rank, [&] { return required(operation, "operation")->operation.source(); });
+}
+
+taketurns_result taketurns_operation_took_effect(const taketurns_operation* operation, bool* took_effect) {
+  return store(took_effect, [&] { return required(operation, "operation")->operation.took_effect(); });
 }
 
 void taketurns_operation_free(taketurns_operation* operation) { delete operation; }

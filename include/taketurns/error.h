@@ -25,6 +25,8 @@ enum class ErrorCode : uint8_t {
   storage = 11,          ///< The state folder cannot be read or written, or another process holds it.
   incompatible = 12,     ///< The two ends' options or versions are not compatible.
   message_too_large = 13,
+  excluded = 14,   ///< The group's next generation does not include this rank.
+  no_quorum = 15,  ///< This rank reaches too few others to make the group's next generation.
 };
 
 std::string_view to_string(ErrorCode code);

@@ -30,6 +30,8 @@ typedef enum taketurns_result {
   TAKETURNS_STORAGE = 11,
   TAKETURNS_INCOMPATIBLE = 12,
   TAKETURNS_MESSAGE_TOO_LARGE = 13,
+  TAKETURNS_EXCLUDED = 14,
+  TAKETURNS_NO_QUORUM = 15,
   /// A seekable stream's receiver is at another position, and the call did nothing. See
   /// taketurns_sender_seek_request().
   TAKETURNS_SEEK_REQUESTED = 256,
@@ -387,6 +389,28 @@ taketurns_result taketurns_group_open_sized(size_t options_size, taketurns_group
 taketurns_result taketurns_group_abort(taketurns_group* group, const char* reason);
 void taketurns_group_free(taketurns_group* group);
 
+/// These three block, and make the next generation, as Group::shrink(), grow() and join() do. Free the last one too.
+taketurns_result taketurns_group_shrink(taketurns_group* group, const int* excluded, size_t count,
+                                        taketurns_group** next);
+taketurns_result taketurns_group_grow(taketurns_group* group, int newcomers, double patience, taketurns_group** next);
+/// The options list any of the group's members, of which one is enough.
+taketurns_result taketurns_group_join_sized(size_t options_size, taketurns_group_endpoint* endpoint,
+                                            const taketurns_group_options* options, taketurns_group** group);
+taketurns_result taketurns_group_newcomers_waiting(const taketurns_group* group, int* count);
+
+#define TAKETURNS_NEWCOMER (-1)
+
+/// The last two are as in GroupChange.
+typedef struct taketurns_group_info {
+  int rank;
+  int size;
+  uint64_t generation;
+  const int* previous_ranks;  ///< By rank, or NULL for a first generation. It lives as long as the group.
+  uint64_t previous_collectives;
+} taketurns_group_info;
+
+taketurns_result taketurns_group_describe(const taketurns_group* group, taketurns_group_info* info);
+
 /// An operation under way. Its buffers belong to the group until it is done, even if this handle is freed.
 typedef struct taketurns_operation taketurns_operation;
 
@@ -397,6 +421,8 @@ taketurns_result taketurns_operation_wait(const taketurns_operation* operation, 
 taketurns_result taketurns_operation_done(const taketurns_operation* operation, bool* done);
 /// The rank whose message a successful receive took.
 taketurns_result taketurns_operation_source(const taketurns_operation* operation, int* rank);
+/// See Operation::took_effect().
+taketurns_result taketurns_operation_took_effect(const taketurns_operation* operation, bool* took_effect);
 void taketurns_operation_free(taketurns_operation* operation);
 
 /// A buffer that holds one block for each rank, in order.
@@ -440,6 +466,7 @@ taketurns_result taketurns_group_receive(taketurns_group* group, void* data, siz
 #define taketurns_receiver_open(...) taketurns_receiver_open_sized(sizeof(taketurns_stream_options), __VA_ARGS__)
 #define taketurns_group_endpoint_open(...) \
   taketurns_group_endpoint_open_sized(sizeof(taketurns_endpoint_options), __VA_ARGS__)
+#define taketurns_group_join(...) taketurns_group_join_sized(sizeof(taketurns_group_options), __VA_ARGS__)
 #define taketurns_group_open(...) taketurns_group_open_sized(sizeof(taketurns_group_options), __VA_ARGS__)
 
 // NOLINTEND(modernize-use-using)

@@ -11,9 +11,10 @@
 namespace taketurns {
 
 std::string_view to_string(ErrorCode code) {
-  static constexpr std::array kNames = {
-      "invalid_argument", "system",       "deadline", "cancelled", "peer_silent",  "peer_restarted",   "aborted",
-      "fenced",           "history_lost", "diverged", "storage",   "incompatible", "message_too_large"};
+  static constexpr std::array kNames = {"invalid_argument",  "system",         "deadline", "cancelled",
+                                        "peer_silent",       "peer_restarted", "aborted",  "fenced",
+                                        "history_lost",      "diverged",       "storage",  "incompatible",
+                                        "message_too_large", "excluded",       "no_quorum"};
   return kNames.at(static_cast<size_t>(code) - 1);
 }
 

@@ -14,11 +14,12 @@ constexpr Duration kDrainTime = std::chrono::seconds(1);
 
 }  // namespace
 
-Communicator::Communicator(Environment& environment, const GroupOptions& options, Callbacks callbacks)
+Communicator::Communicator(Environment& environment, const GroupOptions& options, Callbacks callbacks,
+                           const Charter* charter)
     : environment_(environment),
       rank_(options.rank),
       callbacks_(std::move(callbacks)),
-      membership_(environment, options,
+      membership_(environment, options, charter,
                   {.on_failure = [this](const Error& error) { stop(error); },
                    .on_departure = [this](int rank, uint64_t collectives) { on_departure(rank, collectives); },
                    .on_death = [this](int rank, const Error& error) { on_death(rank, error); },
@@ -30,22 +31,26 @@ Communicator::Communicator(Environment& environment, const GroupOptions& options
                    .on_change = [this] { membership_.has_joined() ? continue_closing() : scheduler_.resume(); },
                    .on_words = std::bind_front(&Communicator::on_witness_change, this)}),
       point_to_point_(membership_, options.timeout_after_death, [this] { continue_closing(); }),
-      scheduler_(environment, membership_,
-                 [this] {
-                   if (membership_.has_joined() && !stopped_) point_to_point_.on_joined();
-                   check_held_calls();
-                   continue_closing();
-                 }),
+      scheduler_(environment, membership_, [this] { on_scheduler_change(); }),
       order_(std::bind_front(&Scheduler::submit, &scheduler_)),
-      timer_(environment.transport, [this] {
-        check_held_calls();
-        continue_closing();
-      }) {
+      succession_(environment, membership_, options, charter,
+                  {.own_progress = [this] { return progress(); },
+                   .on_progress = std::bind_front(&Communicator::on_progress_elsewhere, this),
+                   .was_frozen = [this] { return was_frozen(); },
+                   .on_end = std::bind_front(&Communicator::on_outcome, this)}),
+      timer_(environment.transport,
+             [this] {
+               check_held_calls();
+               continue_closing();
+             }),
+      time_frozen_(environment.transport.now() - environment.transport.awake()) {
   submit(Planner(rank_, options.members).join(membership_.seats()),
          {options.timeout, [](const std::optional<Error>&, int) {}});
 }
 
 void Communicator::submit(Plan plan, Completion completion, CallOrder::Id place) {
+  was_frozen();
+  if (succession_.is_ready() && !stopped_) abort("it called a collective after asking for the next generation");
   order_.add(place, std::move(plan), std::move(completion));
   check_held_calls();
 }
@@ -80,6 +85,7 @@ void Communicator::on_departure(int rank, uint64_t collectives) {
   callbacks_.on_departure(rank);
   scheduler_.on_departure(rank, collectives);
   point_to_point_.on_departure(rank);
+  succession_.on_change();
 }
 
 void Communicator::on_death(int rank, const Error& error) {
@@ -92,6 +98,61 @@ void Communicator::on_death(int rank, const Error& error) {
 void Communicator::on_grace_period() {
   scheduler_.release_stalled_peers();
   point_to_point_.release_received_sends();
+}
+
+void Communicator::on_scheduler_change() {
+  if (membership_.has_joined() && !stopped_) point_to_point_.on_joined();
+  if (membership_.has_joined() && !std::exchange(has_joined_, true)) callbacks_.on_joined();
+  if (!stopped_ && !scheduler_.is_empty() && scheduler_.succeeded() >= elsewhere_.held) {
+    membership_.fail(
+        {ErrorCode::aborted, fmt::format("{} called collective {}, where another rank shrinks or grows the group",
+                                         membership_.name(rank_), scheduler_.succeeded())});
+  }
+  succession_.on_change();
+  check_held_calls();
+  continue_closing();
+}
+
+// A collective that is called after a freeze, and succeeds, shows that the others have not gone on meanwhile.
+bool Communicator::was_frozen() {
+  const Duration frozen = environment_.transport.now() - environment_.transport.awake();
+  if (frozen - std::exchange(time_frozen_, frozen) >= PeerMonitor::kSilentAfter)
+    first_call_since_freeze_ = scheduler_.submitted() + 1;
+  return scheduler_.succeeded() < first_call_since_freeze_;
+}
+
+std::optional<Progress> Communicator::progress() const {
+  if (stopped_) return Progress{held_at_stop_, scheduler_.succeeded(), stopped_->code() == ErrorCode::incompatible};
+  if (!scheduler_.is_empty() || order_.first_held() != nullptr) return std::nullopt;
+  return Progress{scheduler_.succeeded(), scheduler_.succeeded()};
+}
+
+void Communicator::on_progress_elsewhere(const Progress& progress) {
+  if (std::exchange(elsewhere_, progress) == progress) return;
+  scheduler_.on_finished_elsewhere(progress.passed);
+  scheduler_.resume();
+}
+
+void Communicator::change(const ChangeOptions& options, std::function<void(const Succession::Outcome&)> on_outcome) {
+  if (refusal_) return on_outcome(*refusal_);
+  on_outcome_ = std::move(on_outcome);
+  succession_.request(options);
+}
+
+void Communicator::on_outcome(const Succession::Outcome& outcome) {
+  if (const auto* next = std::get_if<Succession::Next>(&outcome)) {
+    membership_.fail_alone(
+        {ErrorCode::aborted, fmt::format("the group has gone on as generation {}", next->charter.generation)});
+    const uint64_t dropped = held_at_stop_ - std::min(held_at_stop_, next->charter.collectives + 1);
+    ids_in_doubt_.resize(ids_in_doubt_.size() - std::min<size_t>(dropped, ids_in_doubt_.size()));
+    callbacks_.on_settled(ids_in_doubt_);
+  } else if (const auto& error = std::get<Error>(refusal_.emplace(outcome)); succession_.is_bound()) {
+    membership_.fail_alone(error);
+  } else if (phase_ == Phase::open) {
+    leave(error);
+  }
+  if (succession_.is_bound()) finish_closing();
+  if (on_outcome_) std::exchange(on_outcome_, nullptr)(outcome);
 }
 
 // The scheduler has no deadline for calls that it has not been given.
@@ -115,16 +176,22 @@ void Communicator::check_held_calls() {
 void Communicator::stop(const Error& error) {
   if (stopped_) return;
   stopped_ = error;
+  held_at_stop_ = scheduler_.closing();
+  ids_in_doubt_ = scheduler_.closing_ids();
   callbacks_.on_failure(error);
   point_to_point_.stop(error);
   scheduler_.stop(error);
   order_.stop();
+  succession_.on_change();
 }
 
 void Communicator::close(std::function<void()> on_closed) {
-  phase_ = Phase::draining;
+  if (phase_ == Phase::closed) return environment_.post(std::move(on_closed));
   on_closed_ = std::move(on_closed);
+  if (phase_ != Phase::open) return;
+  phase_ = Phase::draining;
   closing_since_ = environment_.transport.awake();
+  succession_.withdraw(closed_error());
   continue_closing();
 }
 
@@ -144,18 +211,25 @@ void Communicator::continue_closing() {
     // routes, so it could overtake the receipt for a message.
     const bool is_needed = scheduler_.succeeded() == 0 || !point_to_point_.settled();
     if (!stopped_ && is_needed && waits_until(closing_since_ + kDrainTime)) return;
-    phase_ = Phase::leaving;
-    point_to_point_.end_words();
-    membership_.leave(scheduler_.succeeded());
-    stop(closed_error());
+    leave(closed_error());
   }
-  if (phase_ == Phase::leaving) {
-    if (!membership_.deliver_last_notices() && waits_until(closing_since_ + 2 * kDrainTime)) return;
-    phase_ = Phase::closed;
-    point_to_point_.close();
-    membership_.close();
-    environment_.post(std::move(on_closed_));
-  }
+  if (phase_ == Phase::leaving && (membership_.deliver_last_notices() || !waits_until(closing_since_ + 2 * kDrainTime)))
+    finish_closing();
+}
+
+void Communicator::leave(const Error& error) {
+  if (std::exchange(phase_, Phase::leaving) == Phase::open)
+    timer_.fire_by(closing_since_ = environment_.transport.awake());
+  point_to_point_.end_words();
+  membership_.leave(std::max(scheduler_.succeeded(), elsewhere_.passed));
+  stop(error);
+}
+
+void Communicator::finish_closing() {
+  phase_ = Phase::closed;
+  point_to_point_.close();
+  membership_.close();
+  if (on_closed_) environment_.post(std::move(on_closed_));
 }
 
 }  // namespace taketurns::collective

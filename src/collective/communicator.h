@@ -4,7 +4,7 @@
 #include "collective/call_order.h"
 #include "collective/point_to_point.h"
 #include "collective/scheduler.h"
-#include "membership/membership.h"
+#include "membership/succession.h"
 
 namespace taketurns::collective {
 
@@ -16,9 +16,15 @@ class Communicator {
     std::function<void(const Error&)> on_failure;
     std::function<void(int rank, const Error&)> on_death;  // Also for one that is lost for the silence.
     std::function<void(int rank)> on_departure = [](int) {};
+    std::function<void()> on_joined = [] {};
+    /// The next generation is agreed. Of the collectives that have failed here, those with these ids took effect.
+    std::function<void(const std::vector<uint64_t>& ids)> on_settled = [](const std::vector<uint64_t>&) {};
   };
 
-  Communicator(Environment& environment, const GroupOptions& options, Callbacks callbacks);
+  Communicator(Environment& environment, const GroupOptions& options, Callbacks callbacks,
+               const Charter* charter = nullptr);
+
+  Membership& membership() { return membership_; }
 
   /// What operations fail with once the group has been closed.
   static Error closed_error() { return {ErrorCode::cancelled, "the group was closed"}; }
@@ -37,6 +43,10 @@ class Communicator {
   /// Fails the group on every rank, for a cause that lies in this process.
   void fail_locally(const Error& error);
   void on_witness_change();
+  /// Once the collectives so far have ended, agrees on the next generation, which ends this one. Call it once at most.
+  void change(const ChangeOptions& options, std::function<void(const Succession::Outcome&)> on_outcome);
+  void give_up_change(const Error& error) { succession_.withdraw(error); }
+  size_t applicants() const { return succession_.applicants().size(); }
   /// `on_closed` is posted within two seconds, when every operation has been finished. The endpoint goes on telling
   /// ranks that are cut off or late.
   void close(std::function<void()> on_closed);
@@ -52,9 +62,16 @@ class Communicator {
   void on_departure(int rank, uint64_t collectives);
   void on_death(int rank, const Error& error);
   void on_grace_period();
+  void on_scheduler_change();
+  bool was_frozen();
+  std::optional<Progress> progress() const;
+  void on_progress_elsewhere(const Progress& progress);
+  void on_outcome(const Succession::Outcome& outcome);
   void check_held_calls();
   void stop(const Error& error);
   void continue_closing();
+  void leave(const Error& error);
+  void finish_closing();
 
   Environment& environment_;
   int rank_;
@@ -63,11 +80,20 @@ class Communicator {
   PointToPoint point_to_point_;
   Scheduler scheduler_;
   CallOrder order_;
+  Succession succession_;
   DeadlineTimer timer_;
 
   std::optional<Time> held_since_;  // Since then, no collective has run although some are held.
   WaitReporter held_reporter_;
   std::optional<Error> stopped_;
+  uint64_t held_at_stop_ = 0;             // Scheduler::closing() then.
+  std::vector<uint64_t> ids_in_doubt_;    // Those of the last of these collectives, which had not succeeded.
+  Progress elsewhere_;                    // That of the ranks that have asked for a change.
+  Duration time_frozen_;                  // The endpoint's, when that was last looked at.
+  uint64_t first_call_since_freeze_ = 0;  // It counts from 1.
+  bool has_joined_ = false;
+  std::optional<Succession::Outcome> refusal_;  // It is kept for change(), if it comes before that.
+  std::function<void(const Succession::Outcome&)> on_outcome_;
   Phase phase_ = Phase::open;
   std::function<void()> on_closed_;
   Time closing_since_{};

@@ -281,6 +281,15 @@ uint64_t Scheduler::closing() const {
   return open != active_.end() ? open->sequence : submitted_ - queued_.size();
 }
 
+std::vector<uint64_t> Scheduler::closing_ids() const {
+  std::vector<uint64_t> ids;
+  for (const Collective& collective : active_) {
+    if (collective.state != Collective::State::closing) break;
+    ids.push_back(collective.completion.id);
+  }
+  return ids;
+}
+
 void Scheduler::release_stalled_peers() {
   for_each_channels([](Channels& channels) { channels.close_stalled(); });
   resume();

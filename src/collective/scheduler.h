@@ -35,6 +35,8 @@ class Scheduler {
   uint64_t succeeded() const { return succeeded_; }
   /// How many collectives from the first on have entered their closing barriers.
   uint64_t closing() const;
+  /// The ids of those among them that have not succeeded.
+  std::vector<uint64_t> closing_ids() const;
   bool is_empty() const { return active_.empty() && queued_.empty(); }
 
   /// Call it when the membership may allow the join.
@@ -43,6 +45,8 @@ class Scheduler {
   /// Call it when the witness has news.
   void read_words();
 
+  /// Some rank has succeeded in so many collectives. Follow this with resume().
+  void on_finished_elsewhere(uint64_t collectives);
   /// The rank has left after doing its part in so many collectives.
   void on_departure(int rank, uint64_t collectives);
   /// Follow this with on_loss().
@@ -106,7 +110,6 @@ class Scheduler {
   void advance_bulk(Collective& collective, size_t size_class);
   void succeed_oldest();
   bool holds_result(const Collective& collective) const;
-  void on_finished_elsewhere(uint64_t collectives);
   bool may_close(const Collective& collective) const;
   void check_oldest();
   void check_deadline(const Collective& oldest);

@@ -40,6 +40,10 @@ class GroupEndpoint::State : public std::enable_shared_from_this<State> {
   /// Makes the group's Communicator.
   void open(std::shared_ptr<collective::GroupState> group, const GroupOptions& options,
             collective::Communicator::Callbacks callbacks);
+  /// The same for a generation that comes from a change, which `begin` starts. Returns the operation that waits for it.
+  Operation open_next(const std::shared_ptr<collective::GroupState>& group, bool wants_witness,
+                      collective::Communicator::Callbacks callbacks,
+                      std::function<void(collective::Regrouping&)> begin);
   /// Closes it, and returns once all the group's operations have ended.
   void close(const std::shared_ptr<collective::GroupState>& group) noexcept;
   /// Runs an action as a callback of the transport, in the order of these calls, unless the group has closed or the
@@ -70,17 +74,28 @@ class GroupEndpoint::State : public std::enable_shared_from_this<State> {
           rank(options.rank),
           size(options.members.size()),
           group(std::move(shared)),
-          communicator(environment, options, std::move(callbacks)) {
-      group->communicator = &communicator;
+          first(std::in_place, environment, options, std::move(callbacks)) {
+      group->communicator = &*first;
+      group->is_open = true;
     }
-    ~Member() { group->communicator = nullptr; }
+    explicit Member(std::shared_ptr<collective::GroupState> shared) : group(std::move(shared)) {
+      group->is_open = true;
+    }
+    ~Member() {
+      group->communicator = nullptr;
+      group->is_open = false;
+    }
+
+    collective::Communicator* communicator() { return first ? &*first : next ? next->communicator() : nullptr; }
 
     std::string name;
     std::optional<uint64_t> generation;
-    int rank;
-    size_t size;
+    int rank = 0;
+    size_t size = 0;
     std::shared_ptr<collective::GroupState> group;
-    collective::Communicator communicator;
+    // It has one of these two.
+    std::optional<collective::Communicator> first;
+    std::optional<collective::Regrouping> next;
   };
 
   std::unique_ptr<collective::Environment> make_environment();

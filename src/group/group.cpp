@@ -16,6 +16,7 @@ using collective::Communicator;
 using collective::Completion;
 using collective::GroupState;
 using collective::Plan;
+using collective::Regrouping;
 using Kind = Operation::State::Kind;
 using OperationState = GroupEndpoint::State::OperationState;
 
@@ -23,6 +24,11 @@ namespace {
 
 void require(bool condition, const std::string& cause) {
   if (!condition) throw Error(ErrorCode::invalid_argument, cause);
+}
+
+void require_may_block() {
+  require(!Deliveries::in_callback(),
+          "a callback cannot wait for the next generation; use begin_change() or begin_join()");
 }
 
 Duration checked_timeout(Duration timeout) {
@@ -63,6 +69,11 @@ Communicator::Callbacks recording_in(const std::shared_ptr<GroupState>& group) {
               [group](int peer) {
                 const std::lock_guard lock(group->mutex);
                 group->departed.insert(peer);
+              },
+          .on_settled =
+              [group](const std::vector<uint64_t>& ids) {
+                const std::lock_guard lock(group->mutex);
+                group->settled = ids;
               }};
 }
 
@@ -86,15 +97,54 @@ std::vector<Output> split_evenly(Output buffer, int blocks) { return split(buffe
 /// Hands calls from any thread to the Communicator.
 class Group::Implementation {
  public:
-  Implementation(const GroupEndpoint& endpoint, const GroupOptions& options)
+  Implementation(const GroupEndpoint& endpoint, const GroupOptions& options, std::shared_ptr<GroupState> group = {},
+                 GroupChange change = {})
       : endpoint(endpoint),
         rank(options.rank),
         size(static_cast<int>(options.members.size())),
+        generation(options.generation.value_or(0)),
+        change(std::move(change)),
         planner(rank, options.members),
         state_(*endpoint.state_),
-        group_(std::make_shared<GroupState>(endpoint.state_)),
-        timeout_(options.timeout) {
-    state_.open(group_, options, recording_in(group_));
+        group_(group ? std::move(group) : std::make_shared<GroupState>(endpoint.state_)),
+        trusts_closed_ports_(options.trust_closed_ports),
+        timeout_(options.timeout) {}
+
+  void open(const GroupOptions& options) { state_.open(group_, options, recording_in(group_)); }
+
+  /// Until the generation has joined, its Group serves only to close it.
+  static NextGroup begin(const GroupEndpoint& endpoint, bool wants_witness, std::function<void(Regrouping&)> action) {
+    Group next(std::make_unique<Implementation>(endpoint, GroupOptions{.members = {endpoint.address()}}));
+    const std::shared_ptr<GroupState>& group = next.implementation_->group_;
+    Operation operation = endpoint.state_->open_next(group, wants_witness, recording_in(group), std::move(action));
+    return {std::move(next), std::move(operation)};
+  }
+
+  std::unique_ptr<Implementation> as_joined() const {
+    const std::lock_guard lock(group_->mutex);
+    Regrouping::Joined joined = std::exchange(group_->joined, std::nullopt).value();
+    return std::make_unique<Implementation>(endpoint, joined.options, group_, std::move(joined.change));
+  }
+
+  NextGroup begin_change(const ChangeOptions& options) {
+    for (const int excluded : options.excluded) collective::check_rank(excluded, size, "excluded rank");
+    require(std::ssize(std::set(options.excluded.begin(), options.excluded.end())) < size,
+            "a group cannot exclude all of its ranks");
+    require(options.newcomers >= 0 && options.newcomers <= collective::kMaxNewcomers,
+            fmt::format("a group can take in 0 to {} newcomers at a time", collective::kMaxNewcomers));
+    require(size + options.newcomers <= collective::kMaxRanksToChange,
+            fmt::format("a group that shrinks or grows may have {} ranks at most", collective::kMaxRanksToChange));
+    require(options.patience >= Duration(0), "the patience must not be negative");
+    require(!has_changed_.exchange(true),
+            "this generation has been shrunk or grown already; use the one that followed");
+    return begin(endpoint, trusts_closed_ports_ && options.newcomers > 0,
+                 [last = group_, options](Regrouping& regrouping) { regrouping.change(last->communicator, options); });
+  }
+
+  int newcomers_waiting() const {
+    size_t count = 0;
+    state_.call([&](Transport&) { count = group_->communicator != nullptr ? group_->communicator->applicants() : 0; });
+    return static_cast<int>(count);
   }
 
   /// Callbacks may go on using the group until this returns. One that calls it cannot wait for those behind it.
@@ -179,19 +229,40 @@ class Group::Implementation {
   const GroupEndpoint endpoint;
   const int rank;
   const int size;
+  const uint64_t generation;
+  const GroupChange change;
   const collective::Planner planner;
 
  private:
   GroupEndpoint::State& state_;
   const std::shared_ptr<GroupState> group_;
+  const bool trusts_closed_ports_;
   std::atomic<Duration> timeout_;
+  std::atomic<bool> has_changed_ = false;
   collective::Label label_{};  // The group's mutex guards it.
 };
 
-Group::Group(const GroupEndpoint& endpoint, GroupOptions options)
-    : implementation_(std::make_unique<Implementation>(endpoint, checked(std::move(options), endpoint.address()))) {}
+Group::Group(const GroupEndpoint& endpoint, GroupOptions options) {
+  options = checked(std::move(options), endpoint.address());
+  implementation_ = std::make_unique<Implementation>(endpoint, options);
+  implementation_->open(options);
+}
 
-Group::~Group() {
+Group::Group(std::unique_ptr<Implementation> implementation) : implementation_(std::move(implementation)) {}
+Group::Group(Group&& other) noexcept = default;
+
+// The callbacks of the group that is replaced may use this object until it has closed.
+Group& Group::operator=(Group&& other) noexcept {
+  if (this == &other) return *this;
+  close();
+  implementation_ = std::move(other.implementation_);
+  return *this;
+}
+
+Group::~Group() { close(); }
+
+void Group::close() noexcept {
+  if (!implementation_) return;
   // A forked child has no network thread to wait for, and the group is still its parent's.
   if (endpoint().state_->is_inherited()) {
     std::ignore = implementation_.release();
@@ -203,6 +274,8 @@ Group::~Group() {
 int Group::rank() const { return implementation_->rank; }
 int Group::size() const { return implementation_->size; }
 const GroupEndpoint& Group::endpoint() const { return implementation_->endpoint; }
+uint64_t Group::generation() const { return implementation_->generation; }
+const GroupChange& Group::change() const { return implementation_->change; }
 
 Operation Group::barrier() { return implementation_->submit(implementation_->planner.barrier()); }
 
@@ -260,5 +333,43 @@ void Group::abort(std::string_view reason) { implementation_->abort(reason); }
 std::optional<Error> Group::error() const { return implementation_->error(); }
 std::optional<Error> Group::death_of(int rank) const { return implementation_->death_of(rank); }
 bool Group::has_left(int rank) const { return implementation_->has_left(rank); }
+int Group::newcomers_waiting() const { return implementation_->newcomers_waiting(); }
+NextGroup Group::begin_change(const ChangeOptions& options) { return implementation_->begin_change(options); }
+
+Group Group::shrink(std::vector<int> excluded) {
+  require_may_block();
+  return begin_change({.excluded = std::move(excluded)}).get();
+}
+
+Group Group::grow(int newcomers, Duration patience) {
+  require_may_block();
+  return begin_change({.newcomers = newcomers, .patience = patience}).get();
+}
+
+Group Group::join(const GroupEndpoint& endpoint, GroupOptions options) {
+  require_may_block();
+  return begin_join(endpoint, std::move(options)).get();
+}
+
+NextGroup Group::begin_join(const GroupEndpoint& endpoint, GroupOptions options) {
+  require(!options.members.empty() || !options.member_names.empty(), "joining needs the address of some member");
+  options.rank = 0;
+  options.job_ranks.clear();
+  options = checked(std::move(options), endpoint.address());
+  require(options.members.front().port != 0, "every member needs a port");
+  for (const std::string& member : options.member_names) endpoint.introduce(member);
+  options.members.insert(options.members.begin(), endpoint.address());
+  if (!options.member_names.empty())
+    options.member_names.insert(options.member_names.begin(), to_string(endpoint.address()));
+  return Implementation::begin(endpoint, options.trust_closed_ports,
+                               [options](Regrouping& regrouping) { regrouping.apply(options); });
+}
+
+Group NextGroup::get() {
+  require(group_.implementation_ != nullptr, "the next generation has been taken already");
+  operation_.wait();
+  group_.implementation_ = group_.implementation_->as_joined();
+  return std::move(group_);
+}
 
 }  // namespace taketurns

@@ -122,7 +122,9 @@ void GroupEndpoint::State::start_witness() {
     const auto on_change = [this] {
       call([this](Transport&) {
         monitor_->on_witness_change();
-        for (Member& member : groups_) member.communicator.on_witness_change();
+        for (Member& member : groups_) {
+          if (auto* communicator = member.communicator()) communicator->on_witness_change();
+        }
       });
     };
     monitor_->set_witness(make_witness(listen, ports_, on_change, key_));
@@ -170,19 +172,45 @@ void GroupEndpoint::State::open(std::shared_ptr<collective::GroupState> group, c
   });
 }
 
+Operation GroupEndpoint::State::open_next(const std::shared_ptr<collective::GroupState>& group, bool wants_witness,
+                                          collective::Communicator::Callbacks callbacks,
+                                          std::function<void(collective::Regrouping&)> begin) {
+  using collective::Regrouping;
+  const auto operation = std::make_shared<Operation::State>(group, Operation::State::Kind::collective);
+  const auto on_end = [this, group,
+                       weak = std::weak_ptr(operation)](const std::variant<Regrouping::Joined, Error>& result) {
+    const OperationState waiting = weak.lock();
+    if (!waiting) return;
+    if (const auto* error = std::get_if<Error>(&result)) return finish(waiting, *error);
+    const std::lock_guard lock(group->mutex);
+    group->communicator = group->joined.emplace(std::get<Regrouping::Joined>(result)).communicator;
+    finish(waiting);
+  };
+  Regrouping* regrouping = nullptr;
+  call([&](Transport&) {
+    if (monitor_->witness() == nullptr && wants_witness) start_witness();
+    regrouping = &groups_.emplace_back(group).next.emplace(environment_, std::move(callbacks), on_end);
+  });
+  return start(operation, [regrouping, begin = std::move(begin)](const OperationState&) { begin(*regrouping); });
+}
+
 // An exception stops the endpoint, which ends the operations too.
 void GroupEndpoint::State::close(const std::shared_ptr<collective::GroupState>& group) noexcept {
   despite_exceptions([&] {
     reactor_.change(Access::change, [&](Access&) {
       if (has_failed_) return;
       environment_.post([this, group] {
-        group->communicator->close(
-            [this, group] { groups_.remove_if([&](const Member& member) { return member.group == group; }); });
+        const auto member = std::ranges::find(groups_, group, &Member::group);
+        if (member == groups_.end()) return;
+        const auto remove = [this, group] {
+          groups_.remove_if([&](const Member& each) { return each.group == group; });
+        };
+        member->first ? member->first->close(remove) : member->next.value().close(remove);
       });
     });
     reactor_.wait_for_core({kForever}, [&group](Access& access) {
       access.allow_wait_in_callback();
-      return group->communicator == nullptr;
+      return !group->is_open;
     });
   });
 }
@@ -265,7 +293,9 @@ void GroupEndpoint::State::fail(const std::function<void()>& serve) noexcept {
   has_failed_ = true;
   // The other ranks are told if that is still possible, and otherwise find this one silent.
   despite_exceptions([&] {
-    for (Member& member : groups_) member.communicator.fail_locally(*failure_);
+    for (Member& member : groups_) {
+      if (auto* communicator = member.communicator()) communicator->fail_locally(*failure_);
+    }
     for (Duration served{}; served < kTimeToTell; served += 1ms) {
       serve();
       std::this_thread::sleep_for(1ms);

@@ -6,7 +6,7 @@
 #include <mutex>
 #include <set>
 
-#include "collective/communicator.h"
+#include "collective/regrouping.h"
 #include "os/home_process.h"
 
 namespace taketurns::collective {
@@ -22,13 +22,16 @@ struct GroupState {
   std::atomic<size_t> operations_not_done = 0;
 
   // These are used only with the endpoint locked.
-  Communicator* communicator = nullptr;  // Until the group has closed.
+  bool is_open = false;
+  Communicator* communicator = nullptr;  // A generation that comes from a change has none until it has joined.
   std::weak_ptr<Operation::State> last_ended_collective;
 
   std::mutex mutex;  // It guards the rest.
   std::optional<Error> error;
   std::map<int, Error> deaths;
   std::set<int> departed;
+  std::optional<std::vector<uint64_t>> settled;  // As in Communicator::Callbacks::on_settled.
+  std::optional<Regrouping::Joined> joined;      // For a generation that comes from a change.
 };
 
 }  // namespace taketurns::collective

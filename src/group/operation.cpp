@@ -163,6 +163,21 @@ void Operation::wait(Duration limit) const {
 
 std::optional<Error> Operation::error() const { return state_->has_ended() ? state_->error_ : std::nullopt; }
 
+bool Operation::took_effect() const {
+  if (state_->kind_ != State::Kind::collective)
+    throw Error(ErrorCode::invalid_argument,
+                "ranks agree only on which collectives took effect, not sends or receives");
+  if (!state_->has_ended()) throw Error(ErrorCode::invalid_argument, "the collective has not ended yet");
+  if (!state_->error_) return true;
+  collective::GroupState& group = *state_->group_;
+  const std::lock_guard lock(group.mutex);
+  if (!group.settled) {
+    throw Error(ErrorCode::invalid_argument,
+                "whether a failed collective took effect is known only once the group has shrunk or grown");
+  }
+  return std::ranges::count(*group.settled, state_->id_) > 0;
+}
+
 int Operation::source() const { return state_->has_ended() ? state_->source_ : -1; }
 
 bool Operation::withdraw() const {

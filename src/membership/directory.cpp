@@ -90,6 +90,12 @@ std::optional<Address> Directory::dialled(int rank) {
   return entry != diverted_.end() ? entry->second : listed(rank);
 }
 
+std::optional<PeerRoute> Directory::route_to(int rank) {
+  const std::optional<Address> address = dialled(rank);
+  if (!address) return std::nullopt;
+  return PeerRoute{*address, address == certain(rank)};
+}
+
 void Directory::review(int rank, bool is_silent) {
   const auto entry = names_.find(rank);
   if (entry == names_.end() || entry->second.is_settled) return;

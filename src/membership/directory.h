@@ -4,6 +4,7 @@
 #include <future>
 #include <map>
 
+#include "peers/peer_links.h"
 #include "taketurns/group.h"
 #include "taketurns/transport.h"
 
@@ -31,6 +32,8 @@ class Directory {
   std::optional<Address> certain(int rank) const;
   /// As listed(), unless the rank has been diverted.
   std::optional<Address> dialled(int rank);
+  /// The same, for the monitor.
+  std::optional<PeerRoute> route_to(int rank);
   /// As Transport::shares_memory_with(), which is asked only once for a rank that has an address.
   bool shares_memory_with(int rank);
   /// Another endpoint answers at the listed address, and the rank has been heard from this one.

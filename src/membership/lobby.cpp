@@ -68,6 +68,10 @@ Blob Lobby::on_greeting(PeerId sender, const Address& from, bool is_reply, ByteS
   std::optional<Greeting> greeting = take_record<Greeting>(bytes);
   if (!greeting) return {};
   greeting->seat.card.id = sender;
+  if (greeting->is_application) {
+    registry_.on_application(*greeting, from);
+    return {};
+  }
   const auto serial = serials_.find({std::string(greeting->name), greeting->generation, greeting->to});
   const auto open = serial != serials_.end() ? open_.find(serial->second) : open_.end();
   const bool is_for_it = open != open_.end() && (greeting->generation || open->second.ticket.list == greeting->list);
@@ -95,6 +99,7 @@ void Lobby::on_message(PeerId sender, ByteSpan bytes) {
   const std::optional<Envelope> envelope = take_record<Envelope>(bytes);
   if (!envelope) return;
   const Notice& notice = envelope->notice;
+  if (notice.kind >= Notice::Kind::knowledge) return registry_.on_message(sender, *envelope);
   if (const auto open = open_.find(envelope->to); open != open_.end())
     return open->second.callbacks.on_notice({{sender}, envelope->from}, static_cast<int>(envelope->sender), notice);
   const auto farewell = farewells_.find(envelope->to);

@@ -3,8 +3,7 @@
 #include <map>
 #include <tuple>
 
-#include "membership/messages.h"
-#include "peers/peer_monitor.h"
+#include "membership/registry.h"
 
 namespace taketurns::collective {
 
@@ -69,6 +68,7 @@ class Lobby {
   uint64_t enter(const Ticket& ticket, Callbacks callbacks);
   /// From now on, ranks that ask for the group get its farewell. A second call does nothing.
   void leave(uint64_t serial, const std::string& farewell);
+  Registry& registry() { return registry_; }
   size_t open_groups() const { return open_.size(); }
   Series& series_of(const Ticket& ticket) { return series_[{ticket.name, ticket.list, ticket.rank}]; }
   /// Greeting::earlier, as far as it concerns this process.
@@ -86,6 +86,7 @@ class Lobby {
   void on_message(PeerId sender, ByteSpan bytes);
 
   PeerMonitor& monitor_;
+  Registry registry_{monitor_};
   uint64_t last_serial_ = 0;
   std::map<uint64_t, Entry> open_;
   std::map<std::tuple<std::string, std::optional<uint64_t>, int>, uint64_t> serials_;

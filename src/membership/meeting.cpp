@@ -1,5 +1,7 @@
 #include "membership/meeting.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -30,12 +32,19 @@ uint64_t checksum_of(const std::vector<Address>& members) {
   return checksum;
 }
 
+// Only those that have been told a charter know its id, so no other process can take a place in that generation.
+Lobby::Ticket ticket_of(const GroupOptions& options, const Charter* charter) {
+  return {charter != nullptr ? fmt::format("\n{:x}", charter->id) : options.name, options.generation,
+          checksum_of(options.members), options.rank};
+}
+
 }  // namespace
 
-Meeting::Meeting(Environment& environment, const Roster& roster, const GroupOptions& options, Callbacks callbacks)
+Meeting::Meeting(Environment& environment, const Roster& roster, const GroupOptions& options, const Charter* charter,
+                 Callbacks callbacks)
     : environment_(environment),
       roster_(roster),
-      ticket_{options.name, options.generation, checksum_of(options.members), options.rank},
+      ticket_(ticket_of(options, charter)),
       all_listening_(options.all_listening),
       trusts_closed_ports_(options.trust_closed_ports),
       began_(roster.transport.awake()),

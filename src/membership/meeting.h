@@ -23,7 +23,8 @@ class Meeting {
     std::function<void(int rank, bool has_ended)> on_missing;
   };
 
-  Meeting(Environment& environment, const Roster& roster, const GroupOptions& options, Callbacks callbacks);
+  Meeting(Environment& environment, const Roster& roster, const GroupOptions& options, const Charter* charter,
+          Callbacks callbacks);
   Meeting(const Meeting&) = delete;
   ~Meeting();
 

@@ -34,10 +34,12 @@ Error error_in(const Notice& notice) {
 
 }  // namespace
 
-Membership::Membership(Environment& environment, const GroupOptions& options, Callbacks callbacks)
+Membership::Membership(Environment& environment, const GroupOptions& options, const Charter* charter,
+                       Callbacks callbacks)
     : Attendance(options),
       environment_(environment),
       silence_(options.silence),
+      has_charter_(charter != nullptr),
       callbacks_(std::move(callbacks)),
       directory_(environment.transport, options, environment.look_up),
       roster_{.transport = environment.transport,
@@ -46,20 +48,17 @@ Membership::Membership(Environment& environment, const GroupOptions& options, Ca
               .members = options.members,
               .directory = directory_,
               .seat_of = std::bind_front(&Membership::seat_of, this),
+              .describe = std::bind_front(&Membership::describe, this),
               .on_failed = std::bind_front(&Membership::on_stream_failed, this),
               .on_stuck = std::bind_front(&Membership::on_stream_stuck, this),
               .on_blocked = std::bind_front(&Membership::on_stream_blocked, this)},
       subscription_(environment.monitor, options.members.size(), options.silence, options.trust_closed_ports,
-                    {.route_to = [this](int rank) -> std::optional<PeerRoute> {
-                       const std::optional<Address> address = directory_.dialled(rank);
-                       if (!address) return std::nullopt;
-                       return PeerRoute{*address, address == directory_.certain(rank)};
-                     },
-                     .describe = std::bind_front(&Membership::describe, this),
+                    {.route_to = std::bind_front(&Directory::route_to, &directory_),
+                     .describe = roster_.describe,
                      .on_change = std::bind_front(&Membership::on_peer_change, this),
                      .on_unreachable = std::bind_front(&Membership::on_unreachable, this)}),
       words_(roster_, environment.monitor, subscription_, callbacks_.on_words),
-      meeting_(environment, roster_, options,
+      meeting_(environment, roster_, options, charter,
                {.on_met = std::bind_front(&Membership::on_met, this),
                 .on_notice = std::bind_front(&Membership::on_notice, this),
                 .on_refused = std::bind_front(&Membership::on_farewell, this),
@@ -76,12 +75,23 @@ Membership::Membership(Environment& environment, const GroupOptions& options, Ca
       seats_(options.members.size()) {
   seats_.front() = meeting_.own_seat();
   set_timeout(options.timeout);
-  if (!options.all_listening) return;
+  if (options.all_listening) watch_known_processes(charter);
+}
+
+void Membership::watch_known_processes(const Charter* charter) {
+  if (charter != nullptr) {
+    subscription_.believe_earlier_news();
+    for (int rank = 0; rank < roster_.size(); ++rank) {
+      if (rank != roster_.rank) subscription_.add(rank, charter->members[rank].card);
+    }
+    for (const int rank : meeting_.unmet()) subscription_.watch(rank, Watch::neighbour);
+    return;
+  }
   // A card whose witness has ended already may be that of a process before the present one.
   for (const int rank : meeting_.unmet()) {
-    const auto known = environment.known_cards.find(options.members[rank]);
-    if (known == environment.known_cards.end()) continue;
-    if (environment.monitor.sight_of(known->second) == Witness::Sight::connected)
+    const auto known = environment_.known_cards.find(roster_.members[rank]);
+    if (known == environment_.known_cards.end()) continue;
+    if (environment_.monitor.sight_of(known->second) == Witness::Sight::connected)
       subscription_.add(rank, known->second);
     watch(rank);
   }
@@ -126,6 +136,7 @@ void Membership::on_joined() {
 }
 
 void Membership::set_timeout(Duration timeout) {
+  timeout_ = timeout;
   roster_.silence = std::min(silence_, timeout - inquiry_lead(timeout) / 2);
   subscription_.set_silence(roster_.silence);
 }
@@ -134,14 +145,20 @@ void Membership::set_timeout(Duration timeout) {
 void Membership::fail(const Error& error) {
   if (failure_) return;
   neighbours_.flood(notice_of(Kind::failure, error), true);
+  // The others see a silence for themselves.
+  if (!has_left(roster_.rank) && error.code() != ErrorCode::peer_silent) neighbours_.spread_failure();
+  fail_alone(error);
+}
+
+void Membership::fail_alone(const Error& error) {
+  if (failure_) return;
   failure_ = explain(error);
+  if (!error.failed_ranks().empty()) blamed_ = error.failed_ranks().front();
   meeting_.on_ended();
   if (has_left(roster_.rank)) return;
-  // The others see a silence for themselves.
-  if (error.code() != ErrorCode::peer_silent) neighbours_.spread_failure();
   if (error.code() == ErrorCode::peer_restarted && !claims_.empty())
     refusing_until_ = roster_.transport.awake() + kTimeToRefuse;
-  roster_.farewell = to_reason(error);
+  roster_.farewell = to_reason(error.code() == ErrorCode::excluded ? Error(ErrorCode::aborted, error.what()) : error);
   callbacks_.on_failure(*failure_);
 }
 
@@ -186,7 +203,11 @@ std::optional<std::string> Membership::on_claimed(int rank) {
 void Membership::on_peer_change(int rank, PeerState state) {
   if (state == PeerState::ended || state == PeerState::replaced)
     return record_death(rank, state == PeerState::replaced || claims_.contains(rank) ? restart_of(rank) : end_of(rank));
-  if (state == PeerState::lost) record_loss(silence_of(rank));
+  if (state == PeerState::lost) {
+    was_cut_off_ |= neighbours_.are_all_silent();
+    record_loss(silence_of(rank));
+    if (has_charter_ && !has_joined()) time_out(silence_of(rank));
+  }
   if (state == PeerState::silent) inquiry_.on_silence();
   neighbours_.on_state_change();
 }
@@ -289,6 +310,7 @@ void Membership::check_deadlines() {
 void Membership::record_departure(int rank, uint64_t collectives) {
   if (rank == roster_.rank || has_left(rank)) return;
   mark_left(rank);
+  if (collectives > 0) said_goodbye_.push_back(rank);
   words_.on_gone(rank);
   subscription_.excuse(rank);
   meeting_.give_up_on(rank);

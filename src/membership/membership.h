@@ -30,11 +30,19 @@ class Membership : public Attendance {
     std::function<void()> on_words;
   };
 
-  Membership(Environment& environment, const GroupOptions& options, Callbacks callbacks);
+  /// `charter` is null for a first generation.
+  Membership(Environment& environment, const GroupOptions& options, const Charter* charter, Callbacks callbacks);
 
   const Roster& roster() const { return roster_; }
   Words& words() { return words_; }
   bool is_about_to_fail() const { return pending_failure_.has_value(); }
+  const std::optional<Error>& failure() const { return failure_; }
+  /// The rank that the failure is first of all blamed on.
+  std::optional<int> blamed() const { return blamed_; }
+  /// Whether this rank has heard none of several neighbours for the silence.
+  bool was_cut_off() const { return was_cut_off_; }
+  /// The ranks that have left after joining.
+  const std::vector<int>& said_goodbye() const { return said_goodbye_; }
   /// Adds the failed ranks to an error, and the first loss in the whole job unless it is about that already.
   Error explain(const Error& error) const;
 
@@ -42,13 +50,17 @@ class Membership : public Attendance {
   Output seats() { return std::as_writable_bytes(std::span(seats_)); }
   /// Call it once those are there. A rank that has joined may exit at once, so the join waits until that would be seen.
   bool may_join();
+  bool has_seats() const { return has_seats_; }
   bool has_joined() const { return roster_.has_joined; }
   void on_joined();
   /// This rank exchanges messages with the other, so it should see that one's death itself.
   void watch(int rank) { subscription_.witness(rank, true); }
+  Duration timeout() const { return timeout_; }
   void set_timeout(Duration timeout);
   /// Fails the group on every rank, unless it has failed already.
   void fail(const Error& error);
+  /// Fails it on this rank only, for a cause that the others learn by other means.
+  void fail_alone(const Error& error);
   /// Tells every rank that this one has done its part of so many collectives, and will do no more.
   void leave(uint64_t collectives);
   /// Call it again and again after leaving. Returns whether the ranks that still answer have been told.
@@ -77,6 +89,7 @@ class Membership : public Attendance {
   Error silence_of(int rank) const;
   Error end_of(int rank) const;
 
+  void watch_known_processes(const Charter* charter);
   void on_met(int rank);
   std::optional<std::string> on_claimed(int rank);
   void on_stranger(int rank);
@@ -97,6 +110,8 @@ class Membership : public Attendance {
 
   Environment& environment_;
   const Duration silence_;
+  const bool has_charter_;
+  Duration timeout_{};
   Callbacks callbacks_;
   Directory directory_;
   Roster roster_;
@@ -113,6 +128,9 @@ class Membership : public Attendance {
   Time refusing_until_ = Time::min();  // By then, such a process has been told.
   std::optional<std::pair<Time, Error>> pending_failure_;
   std::optional<Error> failure_;
+  std::optional<int> blamed_;
+  bool was_cut_off_ = false;
+  std::vector<int> said_goodbye_;
 };
 
 }  // namespace taketurns::collective

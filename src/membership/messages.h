@@ -33,6 +33,8 @@ struct Greeting {
   bool partner_is_new = false;
   /// Why it refuses, or else how its last such group ended; see to_reason().
   std::string_view farewell;
+  /// The sender is no member, and asks to become one. The serial is then its Newcomer::ticket.
+  bool is_application = false;
 
   bool is_refusal() const { return seat.serial == 0; }
   Greeting refusal(std::string_view reason) const {
@@ -43,7 +45,7 @@ struct Greeting {
     auto& witness = self.seat.card.witness;
     codec(self.name, self.generation, self.list, self.from, self.to, witness.id, witness.proof, witness.port,
           self.seat.serial, self.listed, self.earlier, self.partner, self.met, self.sender_is_new, self.partner_is_new,
-          self.farewell);
+          self.farewell, self.is_application);
     codec.require(self.name.size() <= kMaxGroupNameLength && self.from <= INT32_MAX && self.to <= INT32_MAX);
   }
 };
@@ -63,6 +65,9 @@ struct Notice {
     inquiry,    // Some rank is close to the deadline of collective `number`, and asks for the next two.
     silent,     // `rank` does not answer.
     late,       // `rank` has not called collective `number`.
+    // These are for the endpoint's Registry. With a `code`, nothing follows.
+    knowledge,  // It is for `rank` of the generation whose id is the envelope's `to`. The text is a Knowledge.
+    welcome,    // The newcomer whose ticket is `to` becomes `rank`. The text is a Charter from byte `number` on.
   };
 
   Kind kind = Kind::hello;
@@ -82,7 +87,7 @@ struct Envelope {
     auto rank = static_cast<uint32_t>(self.notice.rank);
     std::string_view text = self.notice.text;
     codec(self.to, self.from, self.sender, self.notice.kind, self.notice.code, rank, self.notice.number, text);
-    codec.require(self.notice.kind <= Notice::Kind::late && rank <= INT32_MAX && self.sender <= INT32_MAX);
+    codec.require(self.notice.kind <= Notice::Kind::welcome && rank <= INT32_MAX && self.sender <= INT32_MAX);
     if constexpr (requires { self.notice.rank = 0; }) {
       self.notice.rank = static_cast<int>(rank);
       self.notice.text = text;

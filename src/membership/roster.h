@@ -26,6 +26,8 @@ struct Roster {
 
   /// This rank's is always known, a neighbour's once the two have met, and every other once the group has joined.
   std::function<std::optional<Seat>(int rank)> seat_of;
+  /// Such as "rank 3 at 10.0.0.4:7000".
+  std::function<std::string(int rank)> describe;
   // These report on the streams.
   std::function<void(int peer, const Error&)> on_failed;
   std::function<void(int peer, bool has_opened)> on_stuck;             // It is called again and again.

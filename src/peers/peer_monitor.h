@@ -33,6 +33,7 @@ class PeerMonitor {
   PeerMonitor(Core& core, PeerId id, IsVacant is_vacant = nullptr);
 
   PeerCard card() const { return {id_, witness_ ? witness_->card() : Witness::Card()}; }
+  Time now() const { return core_.now(); }
   /// Without a witness, a death on another host shows only as a silence.
   void set_witness(std::unique_ptr<Witness> witness) { witness_ = std::move(witness); }
   Witness* witness() const { return witness_.get(); }

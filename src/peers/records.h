@@ -75,6 +75,16 @@ struct PeerNews {
   }
 };
 
+/// Encodes or decodes a vector of at most so many records.
+template <class List>
+void code_list(auto& codec, List& list, size_t most) {
+  size_t size = list.size();
+  codec(size);
+  codec.require(size <= most);
+  if constexpr (!std::is_const_v<List>) list.resize(codec.ok() ? size : 0);
+  for (auto& record : list) codec(record);
+}
+
 /// `text` is the size of the record's text and byte fields.
 template <class Record>
 void append_record(Blob& bytes, const Record& record, size_t text = 0) {

@@ -11,6 +11,10 @@ class PeerMonitor;
 struct PeerCard {
   PeerId id = 0;
   Witness::Card witness;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.id, self.witness.id, self.witness.proof, self.witness.port);
+  }
 };
 
 enum class PeerState : uint8_t {
@@ -56,6 +60,8 @@ class Subscription {
   ~Subscription();
 
   void set_silence(Duration silence);
+  /// Lets news from before this subscription count, for members that have not shown since that they live.
+  void believe_earlier_news() { created_ = Time::min(); }
   /// Says which process a member is. News of its end from before this subscription counts as disproved.
   void add(int member, const PeerCard& card);
   bool has(int member) const { return cards_[member].id != 0; }
@@ -96,7 +102,7 @@ class Subscription {
   void change(int member, Action action);
 
   PeerMonitor& monitor_;
-  const Time created_;
+  Time created_;
   Duration silence_;
   const bool trusts_closed_ports_;
   const Callbacks callbacks_;

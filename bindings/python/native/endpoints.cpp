@@ -47,7 +47,9 @@ Endpoint* open_endpoint(EndpointOptions options, const std::optional<std::filesy
   return new Endpoint(options);
 }
 
-GroupEndpoint* open_group_endpoint(EndpointOptions options) { return new GroupEndpoint({std::move(options)}); }
+GroupEndpoint* open_group_endpoint(EndpointOptions options, int shards) {
+  return new GroupEndpoint({std::move(options), shards});
+}
 
 /// Takes the arguments of `read_options`, and then any of `open`'s own.
 template <typename Self, typename... Own, typename... Values>
@@ -179,7 +181,7 @@ void bind_endpoints(py::module_& module) {
       "Closes its streams, and frees the port and the state folder.");
 
   endpoint_class<GroupEndpoint>(module, "GroupEndpoint", "A process's place on the network, which its groups share.",
-                                &open_group_endpoint, "listen"_a);
+                                &open_group_endpoint, "listen"_a, "shards"_a = 0);
 }
 
 }  // namespace taketurns::python

@@ -40,13 +40,23 @@ class Pending {
     if (kind_ == Kind::receive && is_overdue_) despite_exceptions([this] { without_gil([this] { give_up(); }); });
   }
 
+  /// Returns once the operation is done, even if it has failed.
   void wait(const Deadline& deadline) {
     is_overdue_ = true;
     const auto ends_within = [&](Duration limit) { return operation_.wait_for(limit); };
     deadline.poll("the operation was under way", ends_within, &raise_ctrl_c);
     is_overdue_ = false;
     loan_->give_back();
-    if (const auto error = operation_.error()) throw Error(*error);
+  }
+
+  /// The exception gets a handle of its own, which holds no buffer.
+  void raise_failure() const {
+    const std::optional<Error> error = operation_.error();
+    if (!error) return;
+    const py::object exception = to_python(*error);
+    exception.attr("operation") = Borrower<Pending>(new Pending(operation_, kind_, std::make_shared<Loan>(), group_));
+    set_exception(exception);
+    throw py::error_already_set();
   }
 
   /// The wait of a blocking call. Its caller cannot tell whether a call that raised took effect, so the group fails.
@@ -54,7 +64,7 @@ class Pending {
     const pid_t process = getpid();
     try {
       wait(Deadline());
-      run_signal_handlers();
+      if (!operation_.error()) run_signal_handlers();
     } catch (const py::error_already_set&) {
       if (getpid() != process) throw;  // A handler has forked, and the group is the parent's.
       without_gil([this] { abort_and_wait(group_, operation_, "interrupted"); });
@@ -62,6 +72,7 @@ class Pending {
       loan_->give_back();
       throw;
     }
+    raise_failure();
   }
 
   bool done() {
@@ -71,6 +82,7 @@ class Pending {
   }
 
   int source() const { return operation_.source(); }
+  bool took_effect() const { return operation_.took_effect(); }
 
  private:
   /// Nobody will look at this receive again, so it must take no message, or else the loss must show.
@@ -89,8 +101,7 @@ class Pending {
 /// A Group that can be closed before Python lets go of it.
 class ClosableGroup {
  public:
-  ClosableGroup(const GroupEndpoint& endpoint, GroupOptions options)
-      : group_(std::make_shared<Group>(endpoint, std::move(options))) {}
+  explicit ClosableGroup(Group group) : group_(std::make_shared<Group>(std::move(group))) {}
 
   /// Calls `action` without the GIL.
   template <typename Action>
@@ -277,23 +288,86 @@ py::object receive(const ClosableGroup& self, py::handle data, std::optional<int
       Pending::Kind::receive);
 }
 
+GroupOptions options_of(const std::vector<std::string>& members, const std::string& name, double timeout,
+                        double silence, bool trust_closed_ports, std::optional<double> timeout_after_death) {
+  GroupOptions options{.name = name,
+                       .timeout = seconds_argument(timeout, "timeout"),
+                       .silence = seconds_argument(silence, "silence"),
+                       .trust_closed_ports = trust_closed_ports,
+                       .member_names = members};
+  if (timeout_after_death) options.timeout_after_death = seconds_argument(*timeout_after_death, "timeout_after_death");
+  return options;
+}
+
 Holder<ClosableGroup> open_group(const GroupEndpoint& endpoint, int rank, const std::vector<std::string>& members,
                                  const std::string& name, double timeout, double silence, bool all_listening,
                                  bool trust_closed_ports, std::optional<uint64_t> generation,
                                  std::optional<double> timeout_after_death) {
-  return Holder<ClosableGroup>(without_gil([&] {
-    GroupOptions options{.rank = rank,
-                         .name = name,
-                         .timeout = seconds_argument(timeout, "timeout"),
-                         .silence = seconds_argument(silence, "silence")};
-    options.all_listening = all_listening;
-    options.trust_closed_ports = trust_closed_ports;
-    options.generation = generation;
-    if (timeout_after_death)
-      options.timeout_after_death = seconds_argument(*timeout_after_death, "timeout_after_death");
-    options.member_names = members;
-    return new ClosableGroup(endpoint, std::move(options));
-  }));
+  GroupOptions options = options_of(members, name, timeout, silence, trust_closed_ports, timeout_after_death);
+  options.rank = rank;
+  options.all_listening = all_listening;
+  options.generation = generation;
+  return Holder<ClosableGroup>(without_gil([&] { return new ClosableGroup(Group(endpoint, std::move(options))); }));
+}
+
+/// If a signal's handler raises, this rank gives the change up.
+Holder<ClosableGroup> await_generation(NextGroup begun) {
+  const Holder<NextGroup> next(new NextGroup(std::move(begun)));
+  Deadline().poll("the group was changing", [&](Duration limit) { return next->operation().wait_for(limit); });
+  return Holder<ClosableGroup>(without_gil([&] { return new ClosableGroup(next->get()); }));
+}
+
+Holder<ClosableGroup> change(const ClosableGroup& self, const ChangeOptions& options) {
+  return await_generation(self.use([&](Group& group) { return group.begin_change(options); }));
+}
+
+Holder<ClosableGroup> join_group(const GroupEndpoint& endpoint,
+                                 const std::variant<std::string, std::vector<std::string>>& members,
+                                 const std::string& name, double timeout, double silence, bool trust_closed_ports,
+                                 std::optional<double> timeout_after_death) {
+  const GroupOptions options =
+      options_of(members.index() == 0 ? std::vector{std::get<0>(members)} : std::get<1>(members), name, timeout,
+                 silence, trust_closed_ports, timeout_after_death);
+  return await_generation(without_gil([&] { return Group::begin_join(endpoint, options); }));
+}
+
+void bind_changes(py::class_<ClosableGroup, Holder<ClosableGroup>>& type) {
+  const GroupOptions usual;
+  const auto property = [&](const char* name, auto get, const char* help) {
+    type.def_property_readonly(
+        name, [get](const ClosableGroup& self) { return self.use(get); }, help);
+  };
+  property("generation", std::mem_fn(&Group::generation), "It grows by one with each change.");
+  property("newcomers_waiting", std::mem_fn(&Group::newcomers_waiting),
+           "How many processes are asking this rank to let them join.");
+  property(
+      "previous_collectives", [](const Group& group) { return group.change().collectives; },
+      "How many of the last generation's collectives took effect.");
+  property(
+      "previous_ranks",
+      [](const Group& group) {
+        std::vector<std::optional<int>> ranks;
+        for (const int rank : group.change().previous_ranks)
+          ranks.push_back(rank != GroupChange::kNewcomer ? std::optional(rank) : std::nullopt);
+        return ranks;
+      },
+      "For each rank, its rank in the last generation, or None for a newcomer.");
+  type.def(
+          "shrink",
+          [](const ClosableGroup& self, const std::vector<int>& excluded) { return change(self, {excluded}); },
+          "excluded"_a = py::tuple(),
+          "Returns the next generation, without the ranks that have failed or are excluded.")
+      .def(
+          "grow",
+          [](const ClosableGroup& self, int newcomers, std::optional<double> patience) {
+            return change(self, {{}, newcomers, patience ? seconds_argument(*patience, "patience") : kForever});
+          },
+          "newcomers"_a = 1, py::kw_only(), "patience"_a = py::none(),
+          "As shrink(), and takes in processes that wait in join(). After `patience` it goes ahead with fewer.")
+      .def_static("join", &join_group, "endpoint"_a, "members"_a, py::kw_only(), "name"_a = usual.name,
+                  "timeout"_a = to_seconds(usual.timeout), "silence"_a = to_seconds(usual.silence),
+                  "trust_closed_ports"_a = usual.trust_closed_ports, "timeout_after_death"_a = py::none(),
+                  "Waits until the group that has any of these members grows, and returns that generation.");
 }
 
 void bind_operation(py::module_& module) {
@@ -302,6 +376,7 @@ void bind_operation(py::module_& module) {
           "wait",
           [](Pending& self, std::optional<double> timeout, const Cancel* cancel) {
             self.wait(Deadline(timeout, cancel));
+            self.raise_failure();
           },
           py::kw_only(), "timeout"_a = py::none(), "cancel"_a = py::none(),
           "Returns once it has succeeded, and raises its error once it has failed. It outlives a wait that ends "
@@ -310,7 +385,10 @@ void bind_operation(py::module_& module) {
           "done", [](Pending& self) { return self.done(); }, "Whether it has succeeded or failed.")
       .def_property_readonly(
           "source", [](const Pending& self) { return self.source(); },
-          "The rank whose message a successful receive() took.");
+          "The rank whose message a successful receive() took.")
+      .def_property_readonly(
+          "took_effect", [](const Pending& self) { return self.took_effect(); },
+          "Whether a collective counts. For one that has failed, ask once the group has shrunk or grown.");
 }
 
 }  // namespace
@@ -352,6 +430,7 @@ void bind_groups(py::module_& module) {
       .def("all_to_all", &all_to_all, "inputs"_a, "outputs"_a, by_name, wait)
       .def("send", &send, "data"_a, "destination"_a, "tag"_a = 0, by_name, wait)
       .def("receive", &receive, "data"_a, "source"_a = py::none(), "tag"_a = 0, by_name, wait);
+  bind_changes(type);
   define_close(
       type, [](ClosableGroup& self) { self.close(); }, "Cancels what is not done, and takes leave of the other ranks.");
 }

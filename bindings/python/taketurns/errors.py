@@ -1,5 +1,10 @@
 """One exception for each way in which a call can fail."""
 
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    from ._native import Operation
+
 
 class Error(Exception):
     """The base of all the others."""
@@ -9,6 +14,13 @@ class Error(Exception):
 
     failed_ranks: tuple[int, ...] = ()
     """For an error of a group: its ranks that were known to have died, restarted, frozen or been cut off."""
+
+    operation: "Operation | None" = None
+    """For the error of a group's operation: that operation. See its `took_effect`."""
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """The operation belongs to this process, so a pickled error leaves it out."""
+        return type(self), self.args, {name: value for name, value in vars(self).items() if name != "operation"}
 
 
 class InvalidArgumentError(Error, ValueError):
@@ -87,6 +99,18 @@ class MessageTooLargeError(Error):
     """A message did not fit its buffer or the receiver's limit."""
 
     code = 13
+
+
+class ExcludedError(Error, ConnectionError):
+    """The group's next generation does not include this rank."""
+
+    code = 14
+
+
+class NoQuorumError(Error, ConnectionError):
+    """This rank reaches too few others to make the group's next generation."""
+
+    code = 15
 
 
 class SeekRequestedError(Error):

@@ -133,6 +133,39 @@ TEST_F(CCollectives, ACallThatIsRefusedInALogHandlerStartsNothing) {
   });
 }
 
+TEST_F(CCollectives, AGroupShrinksAndTakesTheExcludedRankInAgain) {
+  char address[TAKETURNS_ADDRESS_SIZE];
+  ASSERT_OK(taketurns_group_endpoint_address(endpoints_[1], address));
+  on_both_ranks([&](int32_t rank, taketurns_group* group) {
+    OwnedOperation barrier;
+    Owned<taketurns_group, taketurns_group_free> alone;
+    Owned<taketurns_group, taketurns_group_free> both;
+    ASSERT_OK(taketurns_barrier(group, &barrier));
+    const int excluded = 0;
+    if (rank == excluded) {
+      ASSERT_THAT(taketurns_group_shrink(group, &excluded, 1, &alone), FailsWith(TAKETURNS_EXCLUDED, "rank 0"));
+      const char* const member = address;
+      const taketurns_group_options options{.size = 1, .members = &member};
+      ASSERT_OK(taketurns_group_join(endpoints_[0], &options, &both));
+    } else {
+      ASSERT_THAT(taketurns_group_shrink(group, nullptr, 1, &alone), FailsWith(TAKETURNS_INVALID_ARGUMENT, "NULL"));
+      ASSERT_OK(taketurns_group_shrink(group, &excluded, 1, &alone));
+      ASSERT_OK(taketurns_group_grow(alone, 1, INFINITY, &both));
+    }
+    bool took_effect = false;
+    ASSERT_OK(taketurns_operation_took_effect(barrier, &took_effect));
+    EXPECT_TRUE(took_effect);
+    taketurns_group_info info;
+    ASSERT_OK(taketurns_group_describe(both, &info));
+    EXPECT_EQ(info.rank, 1 - rank);
+    EXPECT_EQ(info.generation, 2);
+    EXPECT_THAT(std::vector(info.previous_ranks, info.previous_ranks + info.size), ElementsAre(0, TAKETURNS_NEWCOMER));
+    int32_t value = 1 + rank;
+    ASSERT_OK(taketurns_all_reduce(both, &value, sizeof value, TAKETURNS_INT32, TAKETURNS_SUM, nullptr));
+    EXPECT_EQ(value, 3);
+  });
+}
+
 TEST_F(CCollectives, AnErrorGivesItsFailedRanks) {
   char addresses[2][TAKETURNS_ADDRESS_SIZE];
   for (const int rank : {0, 1}) ASSERT_OK(taketurns_group_endpoint_address(endpoints_[rank], addresses[rank]));

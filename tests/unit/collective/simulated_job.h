@@ -98,7 +98,9 @@ struct Process {
     communicator.reset();
     communicator = std::make_unique<Communicator>(
         environment, options,
-        Communicator::Callbacks{[](const Error&) {}, [this](int rank, const Error&) { deaths.insert(rank); }});
+        Communicator::Callbacks{.on_failure = [](const Error&) {},
+                                .on_death = [this](int rank, const Error&) { deaths.insert(rank); },
+                                .on_settled = [this](const std::vector<uint64_t>& ids) { settled = ids; }});
   }
 
   void close(std::function<void()> on_closed) {
@@ -114,7 +116,9 @@ struct Process {
   std::list<std::unique_ptr<Communicator>> earlier;
   bool is_closed = false;
   std::set<int> deaths;  // As Group::death_of().
+  std::vector<uint64_t> settled;
   std::unique_ptr<Communicator> communicator;
+  std::shared_ptr<void> program;  // Whatever else must end with the process.
 };
 
 class SimulatedJob {
@@ -176,7 +180,7 @@ class SimulatedJob {
            process->environment.was_refused = was_refused;
            process->environment.look_up = [this](const std::string& name) { return look_up(name); };
            process->environment.host_id = process->environment.nic_id = machines_ > 0 ? 1 + rank % machines_ : 0;
-           process->open(options_);
+           if (opens_at_start) process->open(options_);
            ranks_[rank] = process.get();
            this->transport = &transport;
            return process;
@@ -205,6 +209,7 @@ class SimulatedJob {
 
   /// Use it only within Host::run().
   Process& process(int rank) { return *ranks_[rank]; }
+  const GroupOptions& options() const { return options_; }
   Planner planner(int rank) const { return {rank, options_.members}; }
   void after(Duration time, std::function<void()> action) { queue_.after(time, std::move(action)); }
 
@@ -346,6 +351,7 @@ class SimulatedJob {
   /// Whether a host refuses packets. If its process has been killed, the witnesses see that too.
   std::function<bool(int rank)> refuses = [](int) { return false; };
   Time last_refusal = kNever;
+  bool opens_at_start = true;
   bool closes_when_done = false;
   bool destroys = false;
   bool lingers = false;  // A process lives on after it has closed the group.

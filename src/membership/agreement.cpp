@@ -1,0 +1,95 @@
+#include "membership/agreement.h"
+
+namespace taketurns::collective {
+namespace {
+
+uint32_t lowest_of(const RankSet& ranks) {
+  assert(ranks.any());
+  uint32_t rank = 0;
+  while (!ranks[rank]) ++rank;
+  return rank;
+}
+
+}  // namespace
+
+Agreement::Agreement(int rank, int size) : rank_(rank), all_(first_ranks(size)) {
+  assert(rank >= 0 && rank < size && size <= kMaxRanksToChange);
+  known_.size = size;
+}
+
+void Agreement::request(const Request& request) {
+  assert(!is_ready_ && request.progress.passed <= request.progress.held);
+  is_ready_ = true;
+  blamed_ = request.blamed;
+  known_.ready.set(rank_);
+  known_.excluded |= request.excluded;
+  known_.progress.merge(request.progress);
+  known_.wanted = std::min(known_.wanted, request.newcomers);
+}
+
+// Ranks that have all been absent cannot tell whether the dead went on without them, and finished the job.
+bool Agreement::is_quorum(const RankSet& ranks, const RankSet& left) const {
+  RankSet electorate = all_ & ~left;
+  if ((ranks & ~known_.absent).any()) electorate &= ~known_.dead;
+  assert((ranks & ~electorate).none());
+  const size_t twice = 2 * ranks.count();
+  return twice > electorate.count() || (twice > 0 && twice == electorate.count() && ranks[lowest_of(electorate)]);
+}
+
+RankSet Agreement::awaited() const {
+  const uint32_t leader = lowest_of(present());
+  return leader == rank_ ? present() & ~known_.votes : RankSet().set(leader);
+}
+
+void Agreement::advance() {
+  if (status_ != Status::open) return;
+  if (!known_.is_decided) {
+    if (!present()[rank_]) return end(Status::excluded);
+    if (!is_ready_) return;
+    // An excluded rank that still answers is about to leave.
+    if (!is_quorum(present(), known_.left | (known_.excluded & ~lost_ & ~known_.dead))) return end(Status::no_quorum);
+    lowest_of(present()) == rank_ ? lead() : vote();
+  }
+  if (known_.is_decided) end(known_.proposal.survivors[rank_] ? Status::decided : Status::excluded);
+}
+
+void Agreement::lead() {
+  const auto has_all_votes = [this] { return awaited().none() && is_quorum(present()); };
+  if (known_.ballot.round == 0 || known_.ballot.leader != rank_) {
+    known_.ballot = {known_.ballot.round + 1, rank_};
+    known_.votes.reset();
+  }
+  vote();
+  if (!known_.is_accepting() && has_all_votes()) {
+    // An earlier proposal may have been chosen.
+    const std::optional<Decision> proposal = known_.proposed.round > 0 ? known_.proposal : make_proposal();
+    if (!proposal) return;
+    known_.proposal = *proposal;
+    known_.proposed = known_.ballot;
+    known_.votes.reset();
+    vote();
+  }
+  known_.is_decided = known_.is_accepting() && has_all_votes();
+}
+
+std::optional<Decision> Agreement::make_proposal() const {
+  if (awaits_newcomers_ && known_.applicants.size() < known_.wanted) return std::nullopt;
+  Decision proposal{present(), known_.applicants, known_.progress.in_effect()};
+  proposal.newcomers.resize(std::min<size_t>(proposal.newcomers.size(), known_.wanted));
+  if (blamed_ && is_quorum(present().reset(*blamed_))) proposal.survivors.reset(*blamed_);
+  return proposal;
+}
+
+// The ballot is the highest that this rank has heard of, so no vote breaks a promise.
+void Agreement::vote() {
+  if (known_.ballot.round > 0) known_.votes.set(rank_);
+  has_accepted_ |= known_.is_accepting();
+}
+
+void Agreement::end(Status status) {
+  if (status_ != Status::open) return;
+  status_ = status;
+  if (status != Status::decided) known_.left.set(rank_);
+}
+
+}  // namespace taketurns::collective

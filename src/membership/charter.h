@@ -1,0 +1,42 @@
+#pragma once
+
+#include "membership/knowledge.h"
+#include "taketurns/group.h"
+
+namespace taketurns::collective {
+
+/// Names a generation of a group and the processes in it. Every member of one that comes from a change has this before
+/// the join, so the generation can be changed again even if its join fails.
+struct Charter {
+  struct Member {
+    PeerCard card;
+    Address address;                   // As in GroupOptions::members.
+    std::string name;                  // As in GroupOptions::member_names, or empty.
+    std::optional<uint32_t> previous;  // Its rank in the last generation.
+
+    static void fields(auto& self, auto& codec) {
+      std::string_view name = self.name;
+      codec(self.card, self.address, name, self.previous);
+      codec.require(self.previous.value_or(0) < kMaxRanksToChange);
+      if constexpr (requires { self.name = name; }) self.name = name;
+    }
+  };
+
+  uint64_t id = 0;  // No other generation of any group has it.
+  uint64_t generation = 0;
+  uint64_t collectives = 0;  // As GroupChange::collectives.
+  std::vector<Member> members;
+
+  Charter next(const Decision& decision) const;
+  /// Replaces the rank, the list and the generation in the options of the last generation, or of a newcomer.
+  GroupOptions options_for(int rank, GroupOptions options) const;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.id, self.generation, self.collectives);
+    code_list(codec, self.members, kMaxRanksToChange);
+  }
+};
+
+Blob encode(const Charter& charter);
+
+}  // namespace taketurns::collective

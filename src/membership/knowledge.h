@@ -1,0 +1,92 @@
+// What the ranks of a group tell each other while they agree on its next generation.
+#pragma once
+
+#include <bitset>
+
+#include "peers/subscription.h"
+
+namespace taketurns::collective {
+
+/// With these, any Knowledge fits in one of the monitor's messages.
+inline constexpr int kMaxRanksToChange = 4096;
+inline constexpr int kMaxNewcomers = 128;
+
+using RankSet = std::bitset<kMaxRanksToChange>;
+
+inline RankSet first_ranks(size_t count) { return ~RankSet() >> (kMaxRanksToChange - count); }
+std::vector<int> ranks_in(const RankSet& set);
+
+/// A process that asks to become a member.
+struct Newcomer {
+  PeerCard card;
+  Address address;
+  uint64_t ticket = 0;   // It tells this request from the process's others.
+  uint32_t sponsor = 0;  // The rank that it has asked.
+
+  bool operator==(const Newcomer& other) const { return card.id == other.card.id && ticket == other.ticket; }
+
+  static void fields(auto& self, auto& codec) { codec(self.card, self.address, self.ticket, self.sponsor); }
+};
+
+/// How far one rank has come, or several. The counts include the join.
+struct Progress {
+  uint64_t held = kMaxCount;  // Each holds the results of so many collectives, and one will hold no more.
+  uint64_t passed = 0;        // One has succeeded in so many.
+  bool calls_differ = false;
+
+  void merge(const Progress& other);
+  /// No rank can have succeeded in more. If calls differ, only a closing barrier shows that a result is right.
+  uint64_t in_effect() const { return calls_differ ? passed : held; }
+  bool operator==(const Progress&) const = default;
+
+  static void fields(auto& self, auto& codec) { codec(self.held, self.passed, self.calls_differ); }
+};
+
+struct Ballot {
+  uint64_t round = 0;
+  uint32_t leader = 0;
+
+  auto operator<=>(const Ballot&) const = default;
+
+  static void fields(auto& self, auto& codec) { codec(self.round, self.leader); }
+};
+
+/// The next generation: the survivors in their old order, and then the newcomers.
+struct Decision {
+  RankSet survivors;
+  std::vector<Newcomer> newcomers;
+  uint64_t collectives = 0;  // As Progress::in_effect().
+
+  bool operator==(const Decision&) const = default;
+};
+
+/// All that one rank knows of the agreement. It is the only kind of message, so whoever learns of a vote also learns
+/// all that the voter knew. Merging is idempotent, so messages may be lost, repeated, reordered and relayed.
+struct Knowledge {
+  uint32_t size = 0;
+  RankSet ready;     // These have asked for the change.
+  RankSet excluded;  // Some rank wants these left out.
+  RankSet left;      // These have said that they vote no more.
+  RankSet dead;      // These processes are proved to have ended.
+  RankSet absent;    // These have been frozen or cut off, so the others may have gone on without them.
+  Progress progress;
+  uint32_t wanted = kMaxNewcomers;   // The fewest newcomers that a ready rank asks for.
+  std::vector<Newcomer> applicants;  // In the order of their ids.
+
+  Ballot ballot;    // The highest that has begun.
+  Ballot proposed;  // The highest that has a proposal. Its round is zero if none has.
+  Decision proposal;
+  RankSet votes;  // For `ballot`: its promises until it has a proposal, and then those who have accepted that.
+  bool is_decided = false;
+
+  bool is_accepting() const { return ballot.round > 0 && proposed == ballot; }
+  void add_applicant(const Newcomer& applicant);
+  /// The sizes must be equal.
+  void merge(const Knowledge& other);
+  bool operator==(const Knowledge&) const = default;
+};
+
+Blob encode(const Knowledge& knowledge);
+std::optional<Knowledge> parse_knowledge(ByteSpan bytes);
+
+}  // namespace taketurns::collective

@@ -1,0 +1,94 @@
+#include "membership/registry.h"
+
+#include "base/wildcard.h"
+
+namespace taketurns::collective {
+namespace {
+
+constexpr size_t kMaxRemembered = 1024;
+constexpr size_t kWelcomePart = MessagePipe::kMaxMessageSize / 2;
+
+std::string text_of(ByteSpan bytes) { return {reinterpret_cast<const char*>(bytes.data()), bytes.size()}; }
+
+}  // namespace
+
+void Registry::on_message(PeerId sender, const Envelope& envelope) {
+  const Notice& notice = envelope.notice;
+  if (notice.kind == Notice::Kind::welcome) return on_welcome(sender, envelope);
+  const Voter voter(envelope.to, notice.rank);
+  const auto rank = static_cast<int>(envelope.sender);
+  if (const auto open = voters_.find(voter); open != voters_.end()) {
+    if (const auto knowledge = parse_knowledge(std::as_bytes(std::span(notice.text))))
+      open->second(sender, rank, *knowledge);
+  } else if (const auto last = last_knowledge_.find(voter); last != last_knowledge_.end() && notice.code == 0) {
+    tell(voter, sender, rank, last->second, true);
+  }
+}
+
+void Registry::leave(const Voter& voter, Blob last) {
+  if (voters_.erase(voter) == 0 || last.empty()) return;
+  last_knowledge_[voter] = std::move(last);
+  in_order_of_leaving_.push_back(voter);
+  if (in_order_of_leaving_.size() <= kMaxRemembered) return;
+  last_knowledge_.erase(in_order_of_leaving_.front());
+  in_order_of_leaving_.pop_front();
+}
+
+uint64_t Registry::tell(const Voter& from, PeerId process, int rank, ByteSpan knowledge, bool is_last) {
+  return monitor_.send(process,
+                       encode(Envelope{.to = from.first,
+                                       .sender = static_cast<uint32_t>(from.second),
+                                       .notice = {Notice::Kind::knowledge, is_last, rank, 0, text_of(knowledge)}}));
+}
+
+void Registry::on_application(const Greeting& greeting, const Address& from) {
+  forget_silent_applicants();
+  const Address address = is_wildcard(greeting.listed) ? from.with_port(greeting.listed.port) : greeting.listed;
+  applicants_[{std::string(greeting.name), address}] = {{greeting.seat.card, address, greeting.seat.serial},
+                                                        monitor_.now()};
+}
+
+void Registry::forget_silent_applicants() {
+  std::erase_if(applicants_,
+                [this](const auto& entry) { return entry.second.heard + PeerMonitor::kSilentAfter < monitor_.now(); });
+}
+
+std::vector<Newcomer> Registry::applicants(const std::string& name) {
+  forget_silent_applicants();
+  std::vector<Newcomer> found;
+  for (const auto& [key, applicant] : applicants_) {
+    if (key.first == name) found.push_back(applicant.newcomer);
+  }
+  return found;
+}
+
+void Registry::forget(const Newcomer& applicant) {
+  std::erase_if(applicants_, [&](const auto& entry) { return entry.second.newcomer == applicant; });
+}
+
+void Registry::welcome(const Newcomer& newcomer, int rank, ByteSpan charter) {
+  for (size_t start = 0; start < charter.size(); start += kWelcomePart) {
+    const ByteSpan part = charter.subspan(start, std::min(kWelcomePart, charter.size() - start));
+    const bool is_last = start + part.size() == charter.size();
+    monitor_.send(newcomer.card.id,
+                  encode(Envelope{.to = newcomer.ticket,
+                                  .notice = {Notice::Kind::welcome, is_last, rank, start, text_of(part)}}));
+  }
+}
+
+void Registry::on_welcome(PeerId sender, const Envelope& envelope) {
+  const auto awaited = awaited_.find(envelope.to);
+  if (awaited == awaited_.end()) return;
+  const Notice& notice = envelope.notice;
+  std::string& text = awaited->second.parts[sender];
+  if (notice.number != text.size()) return;
+  text += notice.text;
+  ByteSpan bytes = std::as_bytes(std::span(text));
+  const std::optional<Charter> charter = notice.code != 0 ? take_record<Charter>(bytes) : std::nullopt;
+  if (charter && notice.rank < std::ssize(charter->members) &&
+      charter->members[notice.rank].card.id == monitor_.card().id) {
+    awaited_.extract(awaited).mapped().on_welcome(*charter, notice.rank);
+  }
+}
+
+}  // namespace taketurns::collective

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <deque>
+
+#include "membership/charter.h"
+#include "membership/messages.h"
+#include "peers/peer_monitor.h"
+
+namespace taketurns::collective {
+
+/// Carries an endpoint's messages about changes of groups. It answers for the generations whose part is over, and
+/// remembers who has asked to become a member.
+class Registry {
+ public:
+  /// One rank of the generation with this Charter::id.
+  using Voter = std::pair<uint64_t, int>;
+  using OnKnowledge = std::function<void(PeerId process, int sender, const Knowledge&)>;
+  using OnWelcome = std::function<void(const Charter&, int rank)>;
+
+  explicit Registry(PeerMonitor& monitor) : monitor_(monitor) {}
+
+  /// Takes a notice of the kinds `knowledge` or `welcome`.
+  void on_message(PeerId sender, const Envelope& envelope);
+  void on_application(const Greeting& greeting, const Address& from);
+
+  void enter(const Voter& voter, OnKnowledge on_knowledge) { voters_[voter] = std::move(on_knowledge); }
+  /// Ranks that write to it from now on get `last` in reply, unless that is empty.
+  void leave(const Voter& voter, Blob last = {});
+  /// Returns as PeerMonitor::send(). A voter's last knowledge is never replied to.
+  uint64_t tell(const Voter& from, PeerId process, int rank, ByteSpan knowledge, bool is_last);
+
+  /// Those that are still asking for the group of this name.
+  std::vector<Newcomer> applicants(const std::string& name);
+  void forget(const Newcomer& applicant);
+  void welcome(const Newcomer& newcomer, int rank, ByteSpan charter);
+
+  /// A number that this endpoint has never used.
+  uint64_t take_ticket() { return ++last_ticket_; }
+  void await_welcome(uint64_t ticket, OnWelcome on_welcome) { awaited_[ticket] = {std::move(on_welcome)}; }
+  void give_up_welcome(uint64_t ticket) { awaited_.erase(ticket); }
+
+ private:
+  struct Applicant {
+    Newcomer newcomer;
+    Time heard;
+  };
+
+  struct Awaited {
+    OnWelcome on_welcome;
+    std::map<PeerId, std::string> parts;  // What each member has sent so far.
+  };
+
+  void on_welcome(PeerId sender, const Envelope& envelope);
+  void forget_silent_applicants();
+
+  PeerMonitor& monitor_;
+  std::map<Voter, OnKnowledge> voters_;
+  std::map<Voter, Blob> last_knowledge_;
+  std::deque<Voter> in_order_of_leaving_;
+  std::map<std::pair<std::string, Address>, Applicant> applicants_;
+  std::map<uint64_t, Awaited> awaited_;
+  uint64_t last_ticket_ = 0;
+};
+
+}  // namespace taketurns::collective

@@ -1,0 +1,1 @@
+taketurns_test(changes taketurns_group taketurns_sim)

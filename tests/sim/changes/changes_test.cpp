@@ -1,0 +1,343 @@
+// Shrinking and growing, in chosen cases.
+#include <numeric>
+
+#include "changes/elastic_job.h"
+
+namespace taketurns::collective {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+std::vector<int> all_but(int size, const std::set<int>& absent) {
+  std::vector<int> hosts(size);
+  std::iota(hosts.begin(), hosts.end(), 0);
+  std::erase_if(hosts, [&](int host) { return absent.contains(host); });
+  return hosts;
+}
+
+void expect_one_group(const ElasticJob& job, const std::vector<int>& hosts) {
+  EXPECT_EQ(check_record(job.careers), "");
+  EXPECT_EQ(job.working(), hosts);
+  for (const int host : hosts) {
+    const Career& career = job.career(host);
+    ASSERT_FALSE(career.error) << host << ": " << career.error->what();
+    ASSERT_FALSE(career.stays.empty()) << host;
+    ASSERT_EQ(career.stays.back().members.size(), hosts.size()) << host;
+  }
+}
+
+void expect_error(const ElasticJob& job, int host, ErrorCode code, const std::string& text) {
+  const std::optional<Error>& error = job.career(host).error;
+  ASSERT_TRUE(error) << host;
+  EXPECT_EQ(error->code(), code) << error->what();
+  EXPECT_THAT(error->what(), HasSubstr(text));
+}
+
+Duration time_to_go_on(const ElasticJob& job, Time since) {
+  Duration most{};
+  for (const int host : job.working())
+    most = std::max(most, job.career(host).stays.back().first_sum.value_or(kNever) - since);
+  return most;
+}
+
+void exclude_after_three_sums(ElasticJob& job, const std::vector<int>& ranks) {
+  job.wish = [=](int host, const Stay& stay) {
+    const bool asks = stay.generation == 0 && stay.succeeded == 3 && std::ranges::count(ranks, host) == 0;
+    return asks ? std::optional(ChangeOptions{ranks}) : std::nullopt;
+  };
+}
+
+void expect_to_go_on_within_two_seconds(int size, int victim) {
+  ElasticJob job(size, victim + 1, 60s);
+  job.pause = 500ms;
+  job.pass(1s);
+  const Time killed = job.now();
+  job.kill(victim);
+  job.pass(2s);
+  expect_one_group(job, all_but(size, {victim}));
+  EXPECT_LT(time_to_go_on(job, killed), 2s);
+  testing::Test::RecordProperty("time_to_go_on", to_string(time_to_go_on(job, killed)));
+}
+
+TEST(Shrink, SurvivorsGoOnWithinTwoSecondsOfAnyKill) {
+  for (const int size : {2, 3, 5, 8}) {
+    for (int victim = 0; victim < size; ++victim) expect_to_go_on_within_two_seconds(size, victim);
+  }
+}
+
+TEST(Shrink, ALargeGroupGoesOnWithinTwoSeconds) { expect_to_go_on_within_two_seconds(160, 0); }
+
+// It takes a minute.
+TEST(Shrink, DISABLED_AThousandRanksGoOnWithinTwoSecondsOfTheFirstOnesKill) {
+  expect_to_go_on_within_two_seconds(1024, 0);
+}
+
+TEST(Shrink, ASecondDeathAtAnyMomentOfTheChangeIsHandled) {
+  int changed_twice = 0;
+  for (int packets = 0; packets < 400; packets += 5) {
+    ElasticJob job(6, packets + 1, 60s);
+    job.pass(500ms);
+    job.kill(0);
+    const int second = packets % 2 == 0 ? 1 : 4;
+    std::optional<int> left;
+    job.delay = [&](int) {
+      left = left.value_or(packets);
+      return 0s;
+    };
+    job.passes = [&](const sim::Datagram&) {
+      if (left && (*left)-- == 0) job.after(0s, [&] { job.kill(second); });
+      return true;
+    };
+    job.pass(3s);
+    SCOPED_TRACE(packets);
+    expect_one_group(job, all_but(6, {0, second}));
+    changed_twice += job.career(2).stays.at(1).generation == 2 ? 1 : 0;
+    job.passes = [](const sim::Datagram&) { return true; };
+  }
+  EXPECT_GT(changed_twice, 0);
+}
+
+TEST(Shrink, OneSurvivorIsEnoughIfTheOthersAreProvedDead) {
+  ElasticJob job(8);
+  job.pass(1s);
+  for (const int host : all_but(8, {5})) job.kill(host);
+  job.pass(2s);
+  expect_one_group(job, {5});
+}
+
+TEST(Shrink, WithoutTcpADeathCountsAsASilence) {
+  ElasticJob job(3, 1, ElasticJob::kSilence, false);
+  job.pass(1s);
+  job.kill(0);
+  job.pass(4s);
+  expect_one_group(job, {1, 2});
+  job.kill(1);
+  job.pass(6s);
+  expect_error(job, 2, ErrorCode::no_quorum, "only 1 of the group's 2 ranks");
+}
+
+TEST(Shrink, AFrozenRankIsLeftOutAfterOneSilenceAndToldSo) {
+  for (const int victim : {0, 3}) {
+    ElasticJob job(12, 1, 10s);
+    job.pass(1s);
+    const Time frozen = job.now();
+    job.hosts[victim].pause();
+    job.pass(30s);
+    EXPECT_LT(time_to_go_on(job, frozen), 12s);
+    job.hosts[victim].resume();
+    job.pass(2s);
+    expect_one_group(job, all_but(12, {victim}));
+    expect_error(job, victim, ErrorCode::excluded, fmt::format("rank {} has been excluded from generation 1", victim));
+  }
+}
+
+TEST(Shrink, ARankThatReturnsAfterTheOthersHaveFinishedDoesNotGoOnAlone) {
+  for (const bool is_frozen : {true, false}) {
+    ElasticJob job(3);
+    job.pass(1s);
+    job.separate({0});
+    if (is_frozen) job.hosts[0].pause();
+    job.delay = [](int host) { return host == 0 ? 8s : 0s; };
+    job.pass(5s);
+    expect_one_group(job, {1, 2});
+    job.kill(1);
+    job.kill(2);
+    job.separate({});
+    if (is_frozen) job.hosts[0].resume();
+    job.pass(15s);
+    expect_error(job, 0, ErrorCode::no_quorum, "was frozen or cut off");
+  }
+}
+
+TEST(Shrink, OnlyASideWithAQuorumGoesOn) {
+  struct Case {
+    int size;
+    std::set<int> killed;
+    std::set<int> losers;
+  };
+  for (const auto& [size, killed, losers] :
+       {Case{5, {}, {0, 1}}, Case{4, {}, {1, 2}}, Case{2, {}, {1}}, Case{5, {0}, {2, 4}}, Case{7, {1, 2, 3, 4}, {0}}}) {
+    ElasticJob job(size);
+    job.delay = [](int) { return 2s; };
+    job.pass(1s);
+    for (const int host : killed) job.kill(host);
+    job.pass(1500ms);
+    job.separate(losers);
+    job.pass(10s);
+    std::set<int> absent = killed;
+    absent.insert(losers.begin(), losers.end());
+    expect_one_group(job, all_but(size, absent));
+    for (const int host : losers) expect_error(job, host, ErrorCode::no_quorum, "may have gone on without it");
+  }
+}
+
+TEST(Shrink, NoneOfThreeEqualSidesGoesOn) {
+  ElasticJob job(6);
+  job.pass(1s);
+  job.is_cut = [](int from, int to) { return from / 2 != to / 2; };
+  job.pass(8s);
+  EXPECT_THAT(job.working(), IsEmpty());
+  for (int host = 0; host < 6; ++host) expect_error(job, host, ErrorCode::no_quorum, "no quorum");
+}
+
+TEST(Shrink, ALargeGroupOutlivesTheLossOfAThird) {
+  ElasticJob job(96);
+  job.pause = 500ms;
+  job.pass(1s);
+  std::set<int> lost;
+  for (int host = 0; host < 32; ++host) lost.insert(host);
+  job.separate(lost);
+  job.pass(6s);
+  expect_one_group(job, all_but(96, lost));
+  for (const int host : lost) expect_error(job, host, ErrorCode::no_quorum, "no quorum");
+}
+
+TEST(Shrink, ARankThatIsDeafOrMuteTakesNoOtherWithIt) {
+  for (const int victim : {0, 2}) {
+    for (const bool is_deaf : {true, false}) {
+      ElasticJob job(5);
+      job.pass(1s);
+      job.is_cut = [=](int from, int to) { return (is_deaf ? to : from) == victim; };
+      job.pass(8s);
+      expect_one_group(job, all_but(5, {victim}));
+      EXPECT_TRUE(job.career(victim).error);
+    }
+  }
+}
+
+TEST(Shrink, OfTwoRanksThatCannotReachEachOtherOneIsLeftOut) {
+  ElasticJob job(5);
+  job.pass(1s);
+  job.cut(1, 2);
+  job.pass(12s);
+  expect_one_group(job, all_but(5, {job.career(1).error ? 1 : 2}));
+}
+
+TEST(Shrink, AHealthyGroupDropsTheRanksThatAreNamed) {
+  for (const std::vector<int>& ranks : {std::vector{0}, {1, 4}, {0, 1, 2, 3}, {}}) {
+    ElasticJob job(5);
+    exclude_after_three_sums(job, ranks);
+    job.pass(2s);
+    expect_one_group(job, all_but(5, {ranks.begin(), ranks.end()}));
+    for (const int host : job.working()) EXPECT_EQ(job.career(host).stays.at(1).change.collectives, 3);
+    for (const int host : ranks) expect_error(job, host, ErrorCode::excluded, "has been excluded");
+  }
+}
+
+TEST(Shrink, AnExcludedRankFinishesTheCollectivesThatTheOthersHave) {
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    ElasticJob job(4, seed);
+    job.loss = 0.1;
+    job.pause = 0s;
+    exclude_after_three_sums(job, {2});
+    for (int step = 0; step < 1000 && !job.career(2).error; ++step) job.pass(10ms);
+    job.pause = 100ms;
+    job.pass(3s);
+    expect_one_group(job, {0, 1, 3});
+    for (const Career& career : job.careers) EXPECT_EQ(career.stays.at(0).succeeded, 3) << seed;
+  }
+}
+
+TEST(Shrink, ARankThatHangsIsLeftOutAtTheTimeout) {
+  ElasticJob job(4);
+  job.delay = [](int host) { return host == 0 ? 12s : 0s; };
+  exclude_after_three_sums(job, {});
+  job.pass(14s);
+  expect_one_group(job, {1, 2, 3});
+  expect_error(job, 0, ErrorCode::excluded, "has been excluded");
+}
+
+TEST(Shrink, ARankThatAsksAloneTimesOutAndNamesTheOthers) {
+  ElasticJob job(3);
+  job.delay = [](int host) { return host == 0 ? 0s : 12s; };
+  exclude_after_three_sums(job, {});
+  job.pass(14s);
+  expect_error(job, 0, ErrorCode::deadline, "rank 1, rank 2 did not ask for it");
+  expect_one_group(job, {1, 2});
+}
+
+TEST(Shrink, ACollectiveThatFailedOnSomeSurvivorsMayStillTakeEffectOnAll) {
+  int redeemed = 0;
+  int dropped = 0;
+  for (int packets = 0; packets < 60; ++packets) {
+    ElasticJob job(5, packets + 1);
+    job.pass(550ms);
+    job.passes = [&job, left = packets](const sim::Datagram&) mutable {
+      if (left-- == 0) job.after(0s, [&] { job.separate({3}); });
+      return true;
+    };
+    job.pass(4s);
+    expect_one_group(job, {0, 1, 2, 4});
+    for (const int host : job.working()) {
+      const Stay& first = job.career(host).stays.front();
+      ++(first.applied > first.succeeded ? redeemed : dropped);
+    }
+  }
+  EXPECT_GT(redeemed, 0);
+  EXPECT_GT(dropped, 0);
+}
+
+TEST(Grow, AReplacementJoinsThroughAnyMember) {
+  for (const int through : {1, 2, 8}) {
+    ElasticJob job(12);
+    job.pass(1s);
+    job.kill(0);
+    job.join(0, through);
+    job.pass(3s);
+    expect_one_group(job, all_but(12, {}));
+    EXPECT_EQ(job.career(0).stays.at(0).rank, 11);
+    EXPECT_EQ(job.career(0).stays.at(0).change.previous_ranks.back(), GroupChange::kNewcomer);
+  }
+}
+
+TEST(Grow, AGroupOfOneGrowsBySeveral) {
+  ElasticJob job(4);
+  job.pass(1s);
+  for (const int host : {0, 1, 3}) job.kill(host);
+  job.pass(2s);
+  for (const int host : {0, 1, 3}) job.join(host, 2);
+  job.pass(2s);
+  expect_one_group(job, {0, 1, 2, 3});
+}
+
+TEST(Grow, AnExcludedProcessJoinsAgain) {
+  ElasticJob job(4);
+  job.pass(1s);
+  job.separate({1});
+  job.pass(8s);
+  ASSERT_TRUE(job.career(1).ended);
+  job.separate({});
+  job.join(1, 3);
+  job.pass(3s);
+  expect_one_group(job, {0, 1, 2, 3});
+  EXPECT_THAT(job.career(0).stays.back().change.previous_ranks, ElementsAre(0, 1, 2, GroupChange::kNewcomer));
+}
+
+TEST(Grow, ANewcomerThatDiesAsItIsTakenInIsLeftOutAgain) {
+  ElasticJob job(4);
+  job.pass(1s);
+  job.kill(3);
+  job.pass(2s);
+  job.join(3, 1);
+  job.delay = [&](int) {
+    job.after(0s, [&] { job.kill(3); });
+    return 0s;
+  };
+  job.pass(8s);
+  expect_one_group(job, {0, 1, 2});
+  EXPECT_EQ(job.career(0).stays.back().generation, 3);
+}
+
+TEST(Grow, ANewcomerThatNobodyAnswersSaysSo) {
+  ElasticJob job(3);
+  job.pass(1s);
+  job.kill(1);
+  job.kill(2);
+  job.join(2, 1);
+  job.pass(11s);
+  expect_error(job, 2, ErrorCode::deadline, "does not answer");
+}
+
+}  // namespace
+}  // namespace taketurns::collective
