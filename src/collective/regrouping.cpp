@@ -81,6 +81,7 @@ void Regrouping::open(const Succession::Next& next) {
     environment_.lobby.registry().welcome(newcomer, rank, charter);
     environment_.monitor.links().persist(newcomer.card.id, joined_.communicator->membership().roster().silence);
   }
+  if (!next.charter.absentees.empty()) joined_.communicator->abort("a member has given the change up");
 }
 
 void Regrouping::report(std::function<void()> call) {

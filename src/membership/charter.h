@@ -26,6 +26,8 @@ struct Charter {
   uint64_t generation = 0;
   uint64_t collectives = 0;  // As GroupChange::collectives.
   std::vector<Member> members;
+  /// Members that gave the change up after they had been proposed, as far as this rank knows. It does not travel.
+  std::vector<int> absentees;
 
   Charter next(const Decision& decision) const;
   /// Replaces the rank, the list and the generation in the options of the last generation, or of a newcomer.

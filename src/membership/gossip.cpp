@@ -78,11 +78,12 @@ void Gossip::tick() {
   next_tick_ = now + kTick + roster_.transport.patience();
   // A process that answers, but never for this generation, has not heard that it is a member or has given that up.
   for (auto& [rank, contact] : contacts_) {
-    if (contact.is_heard || !agreement_.present()[rank]) continue;
+    if (contact.is_heard || has_ended(rank)) continue;
     if (environment_.monitor.links().contact(process_of(rank)).reached + PeerMonitor::kSilentAfter < now)
       contact.unreached = now;
     if (now < std::max(contact.adopted, contact.unreached) + roster_.silence + PeerMonitor::kSilentAfter) continue;
     agreement_.exclude(RankSet().set(rank));
+    agreement_.set_lost(rank, true);
     timer_.fire_by(now);
   }
   // The news of a silence may have passed this rank by.

@@ -103,6 +103,7 @@ void Succession::review() {
 
 void Succession::tell_agreement() {
   Agreement& agreement = ballots_->agreement;
+  for (const int rank : charter_.absentees) agreement.on_left(rank);
   for (const int rank : membership_.said_goodbye()) agreement.on_left(rank);
   if (callbacks_.was_frozen() || membership_.was_cut_off()) agreement.on_absence();
   if (!request_) return;
@@ -146,9 +147,12 @@ std::optional<Error> Succession::check_deadlines() {
 // Three ranks welcome a newcomer, in case one of them dies.
 Succession::Next Succession::next() const {
   const Decision& decision = ballots_->agreement.knowledge().proposal;
-  const auto rank = static_cast<int>((decision.survivors & first_ranks(roster_.rank)).count());
+  const auto new_rank = [&](int old) { return static_cast<int>((decision.survivors & first_ranks(old)).count()); };
+  const int rank = new_rank(roster_.rank);
   const auto survivors = static_cast<int>(decision.survivors.count());
   Next next{charter_.next(decision)};
+  for (const int gone : ranks_in(decision.survivors & ballots_->agreement.knowledge().left))
+    next.charter.absentees.push_back(new_rank(gone));
   next.options = next.charter.options_for(rank, options_);
   next.options.timeout = membership_.timeout();
   for (int index = 0; index < std::ssize(decision.newcomers); ++index) {

@@ -91,7 +91,7 @@ class ElasticJob : public SimulatedJob {
   }
 
   /// With `one_way`, only what those hosts send is lost.
-  void separate(std::set<int> side, bool one_way = false) {
+  void separate(const std::set<int>& side, bool one_way = false) {
     is_cut = [=](int from, int to) {
       return side.contains(from) != side.contains(to) && (!one_way || side.contains(from));
     };
@@ -213,7 +213,7 @@ class ElasticJob : public SimulatedJob {
     std::list<Regrouping> generations_;
   };
 
-  void launch(int host, std::function<void(Program&)> action) {
+  void launch(int host, const std::function<void(Program&)>& action) {
     latest_[host] = &careers.emplace_back(Career{host});
     hosts[host].run([=, this, career = latest_[host]] {
       const auto program = std::make_shared<Program>(*this, *career);

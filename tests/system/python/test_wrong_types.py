@@ -95,7 +95,7 @@ def valid_calls(folder):
         ),
         taketurns.GroupEndpoint: (
             place,
-            {"__init__": {"key": key, "listen": "127.0.0.1:0", **SETTINGS}, **either},
+            {"__init__": {"key": key, "listen": "127.0.0.1:0", "shards": 1, **SETTINGS}, **either},
         ),
         taketurns.Group: (
             group,
@@ -110,6 +110,9 @@ def valid_calls(folder):
                     "all_listening": False,
                     "trust_closed_ports": True,
                 },
+                "shrink": {"excluded": []},
+                "grow": {"newcomers": 0, "patience": 0},
+                "join": {"endpoint": place, "members": [], "name": "other", "timeout": 0.01, "silence": 1},
                 "barrier": {"wait": False},
                 "broadcast": {**data, "root": 0},
                 "all_reduce": {**data, **reducing},
