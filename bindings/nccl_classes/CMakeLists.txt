@@ -1,0 +1,3 @@
+add_library(nccl_class_policy OBJECT burst_policy.cpp)
+target_include_directories(nccl_class_policy PUBLIC ${PROJECT_SOURCE_DIR}/bindings)
+target_link_libraries(nccl_class_policy PUBLIC taketurns_control)

@@ -1,0 +1,1 @@
+taketurns_test(traffic_classes nccl_class_policy)
