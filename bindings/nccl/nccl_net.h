@@ -15,6 +15,8 @@ inline constexpr size_t kHandleSize = 128;
 /// How many requests a connection must be able to hold.
 inline constexpr size_t kMaxRequests = 32;
 inline constexpr int kHostMemory = 1;
+/// What NCCL leaves in place of a receive's request if the GPU will not wait for that request.
+inline constexpr uintptr_t kOptionalCompletion = 1;
 /// The subsystems INIT and NET, as NCCL_DEBUG_SUBSYS selects them.
 inline constexpr unsigned long kInitAndNet = 1 | 16;
 inline constexpr unsigned long kAllSubsystems = ~0UL;
@@ -63,8 +65,10 @@ struct CommunicatorConfig {
   int traffic_class = kNoTrafficClass;  ///< An IP packet's whole type-of-service byte, as for RoCE.
 };
 
-/// A call that a plugin for host memory leaves null.
+/// A call that this project never makes or defines.
 using Unused = void (*)();
+using RegisterDmaBuffer = Result (*)(void* connection, void* data, size_t size, int kind, uint64_t offset,
+                                     int descriptor, void** region);
 
 struct NetV8 {
   const char* name;
@@ -75,7 +79,7 @@ struct NetV8 {
   Result (*connect)(int device, void* handle, void** sender, void** offload);
   Result (*accept)(void* listener, void** receiver, void** offload);
   Result (*register_memory)(void* connection, void* data, size_t size, int kind, void** region);
-  Unused register_dma_buffer;
+  RegisterDmaBuffer register_dma_buffer;
   Result (*deregister_memory)(void* connection, void* region);
   Result (*isend)(void* sender, void* data, int size, int tag, void* region, void** request);
   Result (*irecv)(void* receiver, int count, void** data, int* sizes, int* tags, void** regions, void** request);
@@ -98,7 +102,7 @@ struct NetV11 {
   Result (*connect)(void* context, int device, void* handle, void** sender, void** offload);
   Result (*accept)(void* listener, void** receiver, void** offload);
   Result (*register_memory)(void* connection, void* data, size_t size, int kind, void** region);
-  Unused register_dma_buffer;
+  RegisterDmaBuffer register_dma_buffer;
   Result (*deregister_memory)(void* connection, void* region);
   Result (*isend)(void* sender, void* data, size_t size, int tag, void* region, void* profile, void** request);
   Result (*irecv)(void* receiver, int count, void** data, size_t* sizes, int* tags, void** regions, void** profiles,
@@ -110,9 +114,9 @@ struct NetV11 {
   Result (*close_listener)(void* listener);
   Unused get_device_region;
   Unused irecv_consumed;
-  Unused make_virtual_device;
+  Result (*make_virtual_device)(int* device, void* physical_devices);
   Result (*finalize)(void* context);
-  Unused set_attributes;
+  Result (*set_attributes)(void* context, void* attributes);
 };
 
 static_assert(sizeof(PropertiesV8) == 64 && sizeof(PropertiesV11) == 112);

@@ -1,43 +1,11 @@
 // The two tables that NCCL looks up. No exception leaves them.
 #include <climits>
 
-#include "nccl/log.h"
+#include "nccl/guarded.h"
 #include "nccl/plugin.h"
 
 namespace taketurns::nccl {
 namespace {
-
-Result result_of(ErrorCode code) {
-  switch (code) {
-    case ErrorCode::invalid_argument:
-    case ErrorCode::incompatible:
-    case ErrorCode::message_too_large:
-      return Result::invalid_usage;
-    case ErrorCode::peer_silent:
-    case ErrorCode::peer_restarted:
-    case ErrorCode::aborted:
-      return Result::remote_error;
-    default:
-      return Result::system_error;
-  }
-}
-
-Result guarded(const auto& action) noexcept {
-  try {
-    action();
-    return Result::success;
-  } catch (const Error& error) {
-    log(LogLevel::warn, error.what());
-    return result_of(error.code());
-  } catch (const std::exception& error) {
-    log(LogLevel::warn, error.what());
-    return Result::system_error;
-  }
-}
-
-void require(bool condition, const char* cause) {
-  if (!condition) throw Error(ErrorCode::invalid_argument, cause);
-}
 
 Comm& comm_at(void* pointer) { return *static_cast<Comm*>(pointer); }
 

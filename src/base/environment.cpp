@@ -18,13 +18,6 @@ namespace {
 
 using Text = std::string_view;
 
-int parse_count(Text text) {
-  int value = 0;
-  const auto [stop, failure] = std::from_chars(text.begin(), text.end(), value);
-  if (failure == std::errc() && stop == text.end() && value >= 0) return value;
-  throw Error(ErrorCode::invalid_argument, fmt::format("{:?} is not a whole number", text));
-}
-
 bool parse_switch(Text text) {
   if (text == "1" || equal_ignoring_case(text, "true")) return true;
   if (text == "0" || equal_ignoring_case(text, "false")) return false;
@@ -59,6 +52,9 @@ constexpr Variable kVariables[] = {
     {"TAKETURNS_KEY"},
     {"TAKETURNS_KEY_FILE"},
     {"TAKETURNS_TRANSFER"},
+    {"TAKETURNS_INNER_PLUGIN"},
+    {"TAKETURNS_LOW_CLASS"},
+    {"TAKETURNS_HIGH_CLASS"},
 };
 
 // The build and the tests set these around the product.
@@ -126,6 +122,13 @@ std::optional<Text> nearest_real_name(Text name) {
 }
 
 }  // namespace
+
+int parse_count(std::string_view text) {
+  int value = 0;
+  const auto [stop, failure] = std::from_chars(text.begin(), text.end(), value);
+  if (failure == std::errc() && stop == text.end() && value >= 0) return value;
+  throw Error(ErrorCode::invalid_argument, fmt::format("{:?} is not a whole number", text));
+}
 
 std::string_view variable(const char* name) {
   const char* text = std::getenv(name);

@@ -11,6 +11,8 @@ namespace taketurns {
 
 /// The variable's value without the blanks around it. It is empty if the variable is unset.
 std::string_view variable(const char* name);
+/// Reads a whole number that is not negative, or throws Error(invalid_argument).
+int parse_count(std::string_view text);
 /// All the variables that taketurns/environment.h or a key's choice depends on, as NAME=VALUE.
 std::set<std::string> job_variables();
 

@@ -19,9 +19,6 @@
 
 namespace taketurns::nccl {
 
-/// What NCCL leaves in place of a receive's request if the GPU will not wait for that request.
-inline constexpr uintptr_t kOptionalCompletion = 1;
-
 using HandleBytes = std::array<std::byte, kHandleSize>;
 
 /// A call's result other than success, with the warning that it logged.
