@@ -11,18 +11,20 @@ function(taketurns_nccl_plugin name)
                                                     LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 endfunction()
 
+function(taketurns_install_nccl_plugin name)
+  # An RPATH, unlike a RUNPATH, leaves the program's own search path in force, and with it conda's newer libstdc++.
+  target_link_options(nccl_net_${name} PRIVATE LINKER:--disable-new-dtags)
+  taketurns_run_path(nccl_net_${name} $ORIGIN)
+  # AMD's RCCL looks for a plugin under its own prefix.
+  file(CREATE_LINK libnccl-net-${name}.so ${PROJECT_BINARY_DIR}/librccl-net-${name}.so SYMBOLIC)
+  install(TARGETS nccl_net_${name})
+  install(FILES ${PROJECT_BINARY_DIR}/librccl-net-${name}.so TYPE LIB)
+  install(TARGETS nccl_net_${name} LIBRARY DESTINATION taketurns/lib COMPONENT wheel EXCLUDE_FROM_ALL)
+endfunction()
+
 # It holds its own copy of the library, so that it is one file to put on the library path.
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 taketurns_nccl_plugin(taketurns ${sources})
 target_link_libraries(nccl_net_taketurns PRIVATE taketurns_endpoint)
-# An RPATH, unlike a RUNPATH, leaves the program's own search path in force, and with it conda's newer libstdc++.
-target_link_options(nccl_net_taketurns PRIVATE LINKER:--disable-new-dtags)
-taketurns_run_path(nccl_net_taketurns $ORIGIN)
-
-# AMD's RCCL looks for a plugin under its own prefix.
-file(CREATE_LINK libnccl-net-taketurns.so ${PROJECT_BINARY_DIR}/librccl-net-taketurns.so SYMBOLIC)
-
-install(TARGETS nccl_net_taketurns)
-install(FILES ${PROJECT_BINARY_DIR}/librccl-net-taketurns.so TYPE LIB)
-install(TARGETS nccl_net_taketurns LIBRARY DESTINATION taketurns/lib COMPONENT wheel EXCLUDE_FROM_ALL)
+taketurns_install_nccl_plugin(taketurns)
 install(FILES taketurns_nccl.py taketurns_nccl.pth DESTINATION . COMPONENT wheel EXCLUDE_FROM_ALL)

@@ -132,7 +132,6 @@ class Net {
   void close_receiver(void* comm) const { check(shared(&NetV8::close_receiver, &NetV11::close_receiver)(comm)); }
   void close_listener(void* comm) const { check(shared(&NetV8::close_listener, &NetV11::close_listener)(comm)); }
 
- private:
   static void write_log(LogLevel level, unsigned long /*subsystems*/, const char* /*file*/, int /*line*/,
                         const char* format, ...) {
     std::array<char, 1024> text;
@@ -147,6 +146,8 @@ class Net {
   static void check(Result result) {
     if (result != Result::success) throw NetError(result, last_warning_.data());
   }
+
+ private:
   template <class Attempt>
   static void* repeat(const Attempt& attempt) {
     for (;; std::this_thread::sleep_for(std::chrono::microseconds(100))) {
