@@ -4,11 +4,13 @@ usage: LD_LIBRARY_PATH=build python bench/nccl/on_gpu.py OUT_FOLDER [STEP...]
 
 It checks collectives and DDP's parameters, times both transports, kills a rank, and writes a trace to OUT_FOLDER.
 A failed step does not stop the others. Name steps after OUT_FOLDER to run only those.
+The step `classes` checks the two-class plugin over the TCP plugin.
 """
 
 import hashlib
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -35,6 +37,13 @@ TRANSPORTS = {
     "sockets": {"NCCL_NET_PLUGIN": "none", "NCCL_NET": "Socket"},
     "taketurns": {"NCCL_NET_PLUGIN": "taketurns", "NCCL_NET": "Taketurns"},
     "trace": {"NCCL_NET_PLUGIN": "trace", "NCCL_NET": "Taketurns"},
+    "classes": {
+        "NCCL_NET_PLUGIN": "taketurns-classes",
+        "NCCL_NET": "TaketurnsClasses",
+        "TAKETURNS_INNER_PLUGIN": "tcp",
+        "TAKETURNS_LOW_CLASS": "72",
+        "TAKETURNS_HIGH_CLASS": "104",
+    },
 }
 
 
@@ -99,6 +108,14 @@ def check(rank: int) -> dict[str, Any]:
     return {}
 
 
+def repeat(rank: int) -> dict[str, Any]:
+    """Checks the same collectives in every iteration, so that the two-class plugin can predict them."""
+    for _ in range(12):
+        check_collectives(rank, [1, 1000, 1_000_003])
+        time.sleep(0.3)
+    return {}
+
+
 def speed(_rank: int) -> dict[str, Any]:
     sizes = {4096: 101, 1 << 20: 41, 100_000_000: 9, 1_000_000_000: 3}
     return {"all_reduce_ms": {size: round(median_ms(size, repeats), 2) for size, repeats in sizes.items()}}
@@ -122,6 +139,7 @@ def lose_a_rank(rank: int) -> dict[str, Any]:
 
 JOBS: dict[str, Callable[[int], dict[str, Any]]] = {
     "check": check,
+    "repeat": repeat,
     "speed": speed,
     "ddp": lambda rank: train(rank, 20, 2048),
     "trace": trace,
@@ -181,12 +199,23 @@ def name_a_dead_rank(out: Path) -> None:
     assert "its port is closed" in launch("kill", "taketurns", out)[0], "the dead rank was not named"
 
 
+def use_two_classes(out: Path) -> None:
+    # Small buffers make many slices of little data. Under LL, NCCL marks its receives' completions as optional.
+    for protocol in ("Simple", "LL"):
+        outputs = launch("repeat", "classes", out, NCCL_PROTO=protocol, NCCL_BUFFSIZE="262144", NCCL_MAX_NCHANNELS="2")
+        assert all("RESULT" in output for output in outputs), f"{protocol} over two classes failed: see log.txt"
+        counts = re.findall(r"sent (\d+) slices, (\d+) in the low class", "".join(outputs))
+        print("   Each connection's slices, and those in the low class:", counts)
+        assert any(int(low) > 0 for _, low in counts), "no slice went in the low class"
+
+
 STEPS: dict[str, Callable[[Path], object]] = {
     "check": lambda out: [results("check", "taketurns", out, **channels) for channels in CHANNELS],
     "ddp": compare_ddp,
     "speed": compare_speed,
     "trace": lambda out: results("trace", "trace", out),
     "kill": name_a_dead_rank,
+    "classes": use_two_classes,
 }
 
 

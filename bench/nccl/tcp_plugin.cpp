@@ -61,7 +61,7 @@ struct Socket {
   bool awaits_acks = false;
   std::list<Request> requests;
   std::list<EarlyMessage> early;
-  Header header;               // These three describe the message that is crossing the socket.
+  Header header;  // These three describe the message that is crossing the socket.
   Message* message = nullptr;
   size_t moved = 0;
   uint64_t queued = 0;  // A sender's bytes so far, and those of them that the kernel has taken.
@@ -174,7 +174,8 @@ Result accept_from(void* listener, void** receiver, void** /*offload*/) {
 Result start(void* comm, int count, void** data, const size_t* sizes, const int* tags, void** request) {
   Socket& socket = socket_at(comm);
   Request& added = socket.requests.emplace_back(Request{&socket, count});
-  for (int i = 0; i < count; ++i) added.all[i] = {{static_cast<uint32_t>(sizes[i]), tags[i]}, static_cast<char*>(data[i])};
+  for (int i = 0; i < count; ++i)
+    added.all[i] = {{static_cast<uint32_t>(sizes[i]), tags[i]}, static_cast<char*>(data[i])};
   added.end = socket.queued += sizeof(Header) + *sizes;
   *request = &added;
   return Result::success;

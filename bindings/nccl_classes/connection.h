@@ -92,8 +92,8 @@ class Connection {
   std::vector<std::unique_ptr<Stream>> streams_;
   std::vector<std::unique_ptr<Request>> requests_;
   std::vector<Request*> free_requests_;
-  ByClass<size_t> posted_{};             // Inner sends or receives that have not finished.
-  Request* half_posted_ = nullptr;       // A receive in both classes, of which the inner plugin has refused the second.
+  ByClass<size_t> posted_{};        // Inner sends or receives that have not finished.
+  Request* half_posted_ = nullptr;  // A receive in both classes, of which the inner plugin has refused the second.
   std::deque<const void*> filled_in_low_;  // The latest buffers whose flush belongs to the low class.
   ByClass<uint64_t> slices_{};
   std::exception_ptr failure_;

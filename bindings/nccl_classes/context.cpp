@@ -10,7 +10,8 @@ namespace taketurns::nccl::classes {
 PropertiesV11 properties_of(const NetV11& inner, int device) {
   PropertiesV11 properties{};
   check(inner.get_properties(device, &properties));
-  require(properties.offload_type == 0, "the inner plugin runs code on the GPU, which cannot use two connections as one");
+  require(properties.offload_type == 0,
+          "the inner plugin runs code on the GPU, which cannot use two connections as one");
   properties.max_connections /= static_cast<int>(kClasses.size());
   properties.max_grouped_receives = std::clamp(properties.max_grouped_receives, 1, kMaxGroup);
   properties.max_requests_in_one = 1;
@@ -52,7 +53,8 @@ std::unique_ptr<Connection> Context::join(Connection::End end, int device, ByCla
     comms[each] = {comm, {end == Connection::End::sender ? inner_.close_sender : inner_.close_receiver}};
   }
   if (!comms[high] || !comms[low]) return nullptr;
-  return std::make_unique<Connection>(inner_, end, std::move(comms), properties_of(inner_, device).max_grouped_receives);
+  return std::make_unique<Connection>(inner_, end, std::move(comms),
+                                      properties_of(inner_, device).max_grouped_receives);
 }
 
 std::unique_ptr<Connection> Context::connect(int device, void* handle) {

@@ -23,7 +23,7 @@ Handle Handle::pack(const ByClass<InnerHandle>& inner) {
   for (std::span<const uint8_t> rest = plain; std::ranges::any_of(rest, std::identity());) {
     const size_t zeros = std::ranges::find_if(rest, std::identity()) - rest.begin();
     rest = rest.subspan(zeros);
-    const size_t length = std::ranges::search_n(rest, kRunHeader + 1, 0).begin() - rest.begin();
+    const size_t length = std::search_n(rest.begin(), rest.end(), kRunHeader + 1, 0) - rest.begin();
     if (kRunHeader + length > room.size())
       throw Error(ErrorCode::incompatible, "the inner plugin's handles are too large for two to fit into one");
     room[0] = static_cast<uint8_t>(zeros);

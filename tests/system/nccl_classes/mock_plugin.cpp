@@ -137,8 +137,8 @@ Result isend(void* sender, void* data, size_t size, int tag, void* region, void*
     const std::shared_ptr<Group> group = match(*comm.wire, tag);
     if (mock.is_rendezvous && !group) return;
     ++mock.slices[comm.wire->traffic_class.value()];
-    *request =
-        &comm.requests.emplace_back(Request{Request::Kind::send, &comm, group, {static_cast<uint8_t*>(data), size, tag}});
+    *request = &comm.requests.emplace_back(
+        Request{Request::Kind::send, &comm, group, {static_cast<uint8_t*>(data), size, tag}});
   });
 }
 

@@ -11,10 +11,10 @@ struct MockPlugin {
   /// As over verbs: a send is refused unless the oldest open receive wants its tag, and a group moves only as a whole.
   /// Otherwise a send completes with no receive, and tags overtake each other.
   bool is_rendezvous = false;
-  int max_group = 8;               ///< With 1, only a connection's oldest request may be tested.
-  size_t room = SIZE_MAX;          ///< It refuses more receives than this, or more sends of one tag.
-  size_t reluctance = 0;           ///< The percentage of calls that do nothing.
-  std::optional<int> calls_left;   ///< The call after these fails with a remote error.
+  int max_group = 8;              ///< With 1, only a connection's oldest request may be tested.
+  size_t room = SIZE_MAX;         ///< It refuses more receives than this, or more sends of one tag.
+  size_t reluctance = 0;          ///< The percentage of calls that do nothing.
+  std::optional<int> calls_left;  ///< The call after these fails with a remote error.
   bool damages_announcements = false;
   size_t handle_size = 40;
   int offload_type = 0;

@@ -82,7 +82,8 @@ TEST(ClassTable, RefusesWhatItCannotNumber) {
   std::array<int, 9> tags{};
   void *request = nullptr, *region = nullptr;
   const auto receive = [&](int count) {
-    Net::check(pair.net.irecv(pair.receiver, count, data.data(), sizes.data(), tags.data(), nullptr, nullptr, &request));
+    Net::check(
+        pair.net.irecv(pair.receiver, count, data.data(), sizes.data(), tags.data(), nullptr, nullptr, &request));
   };
   EXPECT_THAT([&] { receive(2); }, is_refused("different tags"));
   EXPECT_THAT([&] { receive(9); }, is_refused("1 to 8 buffers"));

@@ -31,7 +31,8 @@ class ClassesOverTcp : public testing::Test {
 };
 
 /// One rank's part. It calls `stop` once it has done the part `until` of its sends.
-void exchange(const Bootstrap& other, uint64_t seed, double until = 2, const std::function<void()>& stop = [] {}) {
+void exchange(
+    const Bootstrap& other, uint64_t seed, double until = 2, const std::function<void()>& stop = [] {}) {
   const Traffic traffic(seed, 400, 1 + static_cast<int>(seed % 8), 20'000);
   const Communicator communicator;
   HandleBytes handle;
