@@ -12,7 +12,7 @@ import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from statistics import mean
+from statistics import mean, median
 from typing import NamedTuple
 
 MEGABITS = 1000
@@ -100,9 +100,14 @@ def unlike(build: Path) -> None:
 
 def slice_cost(build: Path) -> None:
     for inner in ("idle", "tcp"):
-        job = Job(compute_ms=3, slices=200, iterations=300, slice=16)
-        bare, wrapped = (play(build, [job], each, "--slice-cost", inner=inner)[0][0][0] for each in (False, True))
-        print(f"Both ends of a slice over {inner}: {bare:.0f} ns bare, {wrapped:.0f} wrapped ({wrapped - bare:+.0f})")
+        jobs = [Job(compute_ms=3, slices=200, iterations=60, slice=16)]
+        # A slice over TCP varies by more from run to run than the wrapper adds, so many short runs alternate.
+        pairs = [
+            [play(build, jobs, wrapped, "--slice-cost", inner=inner)[0][0][0] for wrapped in (False, True)]
+            for _ in range(15)
+        ]
+        bare, added = median(one for one, _ in pairs), median(two - one for one, two in pairs)
+        print(f"Both ends of a slice over {inner}: {bare:.0f} ns, to which the wrapper adds {added:.0f}")
 
 
 CASES: dict[str, Callable[[Path], None]] = {"lone": lone, "four": four, "unlike": unlike, "slice": slice_cost}

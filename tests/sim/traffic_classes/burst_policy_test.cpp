@@ -1,0 +1,93 @@
+// Which slices the two-class policy puts in the low class, for one stream whose bursts are scripted.
+#include "nccl_classes/burst_policy.h"
+
+#include <gmock/gmock.h>
+
+namespace taketurns::nccl::classes {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Sizes = std::vector<int>;
+
+constexpr int kSlice = 1 << 20;
+
+class Heads : public testing::Test {
+ protected:
+  /// Returns the places of the burst's low slices.
+  std::vector<int> send(const Sizes& sizes, Duration pause = 200ms) {
+    now_ += pause;
+    std::vector<int> places;
+    for (int place = 0; place < std::ssize(sizes); ++place) {
+      if (schedule_.next_announces()) schedule_.add(policy_.choose(schedule_.known_blocks()));
+      if (schedule_.next_class() == low) places.push_back(place);
+      schedule_.advance();
+      policy_.on_slice(Bytes(sizes[place]), now_ += 40us);
+    }
+    policy_.on_drained(now_);
+    return places;
+  }
+  void repeat(int times, const Sizes& sizes) {
+    for (int i = 0; i < times; ++i) send(sizes);
+  }
+
+  const Sizes usual_ = Sizes(100, kSlice);
+
+ private:
+  BurstPolicy policy_;
+  Schedule schedule_;
+  Time now_;
+};
+
+TEST_F(Heads, BeginWithTheFifthBurst) {
+  for (int i = 0; i < 4; ++i) EXPECT_THAT(send(usual_), IsEmpty());
+  for (int i = 0; i < 100; ++i) EXPECT_THAT(send(usual_), ElementsAre(0, 1, 2, 3));
+}
+
+TEST_F(Heads, AreNeverLargerThanTheBoundAllows) {
+  for (int i = 0; i < 50; ++i) EXPECT_THAT(send(Sizes(23, kSlice)), IsEmpty());
+}
+
+TEST_F(Heads, AreMeasuredInBytes) {
+  Sizes sizes{4, 0, 4};
+  sizes.resize(53, kSlice);
+  repeat(10, sizes);
+  EXPECT_THAT(send(sizes), ElementsAre(0, 1, 2, 3, 4));
+}
+
+TEST_F(Heads, BelongToEachBurstThatTheJobWaitsFor) {
+  for (int i = 0; i < 30; ++i) {
+    const std::vector<int> first = send(Sizes(30, kSlice)), second = send(usual_, 10ms);
+    if (i < 15) continue;
+    EXPECT_THAT(first, ElementsAre(0));
+    EXPECT_THAT(second, ElementsAre(0, 1, 2, 3));
+  }
+}
+
+TEST_F(Heads, FindTheirPlaceAgainAfterSmallMessages) {
+  Sizes logged = usual_;
+  logged.resize(106, 4);
+  repeat(10, usual_);
+  for (int round = 0; round < 10; ++round) {
+    send(logged);
+    send(usual_);
+    EXPECT_THAT(send(usual_), ElementsAre(0, 1, 2, 3));
+  }
+}
+
+TEST_F(Heads, FallOnASmallBurstOfACycleOnlyOnce) {
+  for (int round = 0; round < 20; ++round) {
+    repeat(9, usual_);
+    EXPECT_EQ(send(Sizes(5, kSlice)).size(), round == 0 ? 4 : 0) << round;
+  }
+}
+
+TEST_F(Heads, FollowALastingChange) {
+  repeat(100, usual_);
+  repeat(25, Sizes(50, kSlice));
+  EXPECT_THAT(send(Sizes(50, kSlice)), ElementsAre(0, 1));
+}
+
+}  // namespace
+}  // namespace taketurns::nccl::classes
