@@ -104,6 +104,7 @@ To understand today's control law, read [why turns emerge](00-why-turns-emerge.m
 | [handlers-and-pairing](handlers-and-pairing.md) | Run signal handlers after a wait, and pair collectives by their calls, with labels. | Stands |
 | [nccl-plugin](nccl-plugin.md) | Use one endpoint for each process and interface, and agree keys through NCCL's handles. | Its keys are replaced by users-key, and its staging by nccl-speed |
 | [nccl-speed](nccl-speed.md) | Receive in place, serve between NCCL's steps, and give each direction a shard. | Stands |
+| [two-classes](two-classes.md) | Take turns over RDMA by sending a burst's first 24th in a low class, which is announced in band. | Stands |
 | [users-key](users-key.md) | Derive every job's key from a file that is made at first use, and keep NCCL's forward secrecy. | Stands |
 | [doctor](doctor.md) | Measure a fabric with the doctor's own probes, apart from the transport. | Stands |
 | [transfer-proofs](transfer-proofs.md) | Have `send` remember its receivers, and read the file again before it reports success. | Stands |

@@ -17,6 +17,7 @@ The other entries:
 | `cipher_libraries.cpp` | 9a0364b | A benchmark | [A second cipher](../second-cipher.md) |
 | `cipher_prefetch.cpp` | 876cab7 | A benchmark | [Sending in place](../sending-in-place.md) |
 | `prefetch_in_steps.cpp` | 8e6626e | A benchmark | [The cost of a byte](../cost-of-a-byte.md) |
+| `half_and_timer.py` | None | A model | [Two traffic classes](../two-classes.md) |
 | `send_paths.cpp` | d84d6aa | A benchmark | [Sending in place](../sending-in-place.md) |
 | `shared_memory_copies.cpp` | 8f1b45a | A benchmark | [Shared memory](../shared-memory.md) |
 | `planted_faults.py` | 9c0d8e2 | A script that edits the core | [The fault search](../fault-search.md) |

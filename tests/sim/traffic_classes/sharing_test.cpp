@@ -116,6 +116,7 @@ struct Cluster {
   const char* name;
   Jobs (*make)(Draws&);
   double most_left;  ///< The part of fair sharing's lost time that may remain.
+  int runs = 5;
 };
 
 const Cluster kClusters[] = {
@@ -145,7 +146,7 @@ const Cluster kClusters[] = {
        }
        return jobs;
      },
-     1},
+     1, 60},
     {"Mesh",
      [](Draws& draws) {
        Jobs jobs(16, job(0.2, 0.04));
@@ -161,7 +162,7 @@ const Cluster kClusters[] = {
 class TwoClassesOn : public testing::TestWithParam<Cluster> {};
 
 TEST_P(TwoClassesOn, BeatFairSharing) {
-  const Comparison all = compare(5, 80, GetParam().make);
+  const Comparison all = compare(GetParam().runs, 80, GetParam().make);
   EXPECT_LT(all.classes.slowdown - 1, GetParam().most_left * (all.fair_slowdown - 1));
 }
 
