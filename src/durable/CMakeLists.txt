@@ -1,2 +1,2 @@
-find_library(ISAL_LIBRARY isal REQUIRED)
-taketurns_module(durable taketurns_wire ${ISAL_LIBRARY})
+find_library(LZMA_LIBRARY lzma REQUIRED)
+taketurns_module(durable taketurns_wire ${LZMA_LIBRARY})

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <isa-l/crc64.h>
+#include <lzma.h>
 
 #include "platform/platform.h"
 #include "taketurns/stream.h"
@@ -12,7 +12,7 @@ inline constexpr uint64_t kFingerprintLimit = uint64_t{1} << 52;
 
 /// Continues a CRC-64/XZ, which starts at zero.
 inline uint64_t extend_crc(uint64_t crc, ByteSpan bytes) {
-  return crc64_ecma_refl(crc, reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size());
+  return lzma_crc64(reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size(), crc);
 }
 
 /// The function behind one stream's Cursor::digest.
