@@ -55,25 +55,20 @@ Finding judge_rate(const End& from, Rate measured) {
   return {"rate", Verdict::ok, both};
 }
 
-Finding judge_buffer(const End& from, const Load& load) {
+// Flows learn the buffer by themselves, so no size calls for a change.
+Finding judge_buffer(const Load& load) {
   const Bytes queued = load.delivery_rate * load.queue;
-  const Duration budget = from.settings.queue_budget;
   if (load.held_by_sender > queued * 0.5) {
     return {"queue", Verdict::unknown,
-            "The queue formed in the sending host, so the switches' buffers were not measured. Set queue_budget to a "
-            "port's buffer divided by its rate."};
+            "The queue formed in the sending host, so the switches' buffers were not measured."};
   }
   if (load.queue < kShortestBuffer) {
     return {"queue", Verdict::unknown,
             "The path dropped packets with no queue to speak of. It has a policer, or a buffer too small to measure."};
   }
-  const std::string text =
-      fmt::format("The narrowest link queues {}{}, or {}. The queue budget is {}.",
-                  load.overflowed() ? "" : "at least ", to_string(load.queue), to_string(queued), to_string(budget));
-  if (budget <= 2 * load.queue) return {"queue", Verdict::ok, text};
-  if (!load.overflowed()) return {"queue", Verdict::unknown, text + " The load was too short to fill the buffer."};
-  return {"queue", Verdict::change, text + " Senders overflow a buffer of less than half the budget.",
-          fmt::format("On every sender of this fabric, set {}.", setting("queue_budget", to_string(load.queue)))};
+  return {"queue", Verdict::ok,
+          fmt::format("The narrowest link queues {}{}, or {}.", load.overflowed() ? "" : "at least ",
+                      to_string(load.queue), to_string(queued))};
 }
 
 // Data is not ECN-capable, so a queue that would mark TCP's packets drops it instead.
@@ -102,11 +97,10 @@ std::optional<Finding> judge_packet_limit(const Direction& way, const Load& load
 std::vector<Finding> judge_load(const End& from) {
   if (const std::optional<std::string> reason = why_inconclusive(from.outbound)) {
     return {judge_lower_bound(from, *reason),
-            {"queue", Verdict::unknown,
-             "No buffer was filled. Set queue_budget to a switch port's buffer divided by its rate."}};
+            {"queue", Verdict::unknown, "No buffer was filled, so none was measured."}};
   }
   const Load& load = from.outbound.load.value();
-  std::vector findings{judge_rate(from, load.delivery_rate), judge_buffer(from, load)};
+  std::vector findings{judge_rate(from, load.delivery_rate), judge_buffer(load)};
   for (const std::optional<Finding>& finding : {judge_early_drops(load), judge_packet_limit(from.outbound, load)}) {
     if (finding) findings.push_back(*finding);
   }

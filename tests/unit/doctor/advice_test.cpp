@@ -359,11 +359,12 @@ TEST_F(Advice, TheDscpIsNotBlamedForLossThatTheProbesMetToo) {
   EXPECT_EQ(on("DSCP").verdict, Verdict::ok);
 }
 
-TEST_F(Advice, BudgetMayBeTwiceTheBuffer) {
+TEST_F(Advice, NoBufferCallsForASetting) {
   load.queue = 5ms;
   EXPECT_THAT(on("queue"), says(Verdict::ok, "queues 5ms, or 6.25MB"));
   load.queue = 1ms;
-  EXPECT_THAT(on("queue"), says(Verdict::change, "queues 1ms", "TAKETURNS_QUEUE_BUDGET=1ms"));
+  EXPECT_THAT(on("queue"), says(Verdict::ok, "queues 1ms"));
+  EXPECT_THAT(to_text(judge(both)), testing::Not(testing::ContainsRegex("budget|BUDGET")));
 }
 
 TEST_F(Advice, NoBufferIsGuessed) {
@@ -376,7 +377,7 @@ TEST_F(Advice, NoBufferIsGuessed) {
   load.arrived = load.sent;
   EXPECT_THAT(on("queue"), says(Verdict::ok, "at least 200ms"));
   settings.queue_budget = 1s;
-  EXPECT_THAT(on("queue"), says(Verdict::unknown, "too short"));
+  EXPECT_THAT(on("queue"), says(Verdict::ok, "at least 200ms"));
 }
 
 TEST_F(Advice, TextKeepsEachCommandOnOneLine) {
