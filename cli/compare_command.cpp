@@ -1,14 +1,18 @@
-// `taketurns compare`: the same scenario with nobody, some jobs and everybody adopting a policy.
+// `taketurns compare`: the same scenario with nobody, some jobs and everybody adopting a policy, and under TCP.
 #include <fmt/core.h>
 #include <fnmatch.h>
+#include <unistd.h>
 
+#include <atomic>
 #include <future>
 
 #include "audit/figures.h"
+#include "central/central_order.h"
 #include "cli/commands.h"
 #include "cli/report_commands.h"
 #include "cli/scenario_options.h"
 #include "launch/demand.h"
+#include "report/estimate.h"
 #include "scenario/adoption.h"
 #include "sim/player.h"
 #include "workload/files.h"
@@ -19,6 +23,8 @@ namespace {
 struct CompareOptions : ScenarioOptions {
   std::filesystem::path out;
   std::vector<std::string> adopters;
+  int connections = 4;
+  size_t seeds = 5;
 };
 
 /// The widest of the jobs that are free to adopt, as many as fit into half the workers of those. That is at least one
@@ -60,13 +66,72 @@ std::set<JobId> named_jobs(const Scenario& scenario, const std::vector<std::stri
   return chosen;
 }
 
-void simulate_into(const std::filesystem::path& folder, const Scenario& scenario) {
-  const auto threads = static_cast<size_t>(std::max(1.0, Machine::here().cores / 3));
+/// Returns the whole-run slowdown, or zero if there is none. It keeps the run only if it is given a folder.
+double simulate(const Scenario& scenario, size_t threads, const std::filesystem::path& folder = {}) {
   const sim::Playback playback = sim::play(scenario, {.threads = threads});
-  write_logs(folder, playback.run.logs);
-  write_link_samples(folder, scenario, playback.link_samples);
-  write_record(folder, playback.run);
-  write_figures(folder, playback.run, compute_figures(playback.run));
+  const Figures figures = compute_figures(playback.run);
+  if (!folder.empty()) {
+    write_logs(folder, playback.run.logs);
+    write_link_samples(folder, scenario, playback.link_samples);
+    write_record(folder, playback.run);
+    write_figures(folder, playback.run, figures);
+  }
+  return figures.whole_run.all.slowdown().value_or(0);
+}
+
+/// It is told how many threads it may use.
+using Task = std::function<void(size_t threads)>;
+
+void run_on_all_cores(const std::vector<Task>& tasks) {
+  const auto cores = static_cast<size_t>(std::max(1.0, Machine::here().cores));
+  std::atomic<size_t> next = 0;
+  std::vector<std::future<void>> runners(std::min(cores, tasks.size()));
+  for (std::future<void>& runner : runners) {
+    runner = std::async(std::launch::async, [&, threads = cores / runners.size()] {
+      for (size_t index = next++; index < tasks.size(); index = next++) {
+        if (isatty(STDERR_FILENO) != 0) print_diagnostic("run {} of {}\r", index + 1, tasks.size());
+        tasks[index](threads);
+      }
+    });
+  }
+  for (std::future<void>& runner : runners) runner.get();
+}
+
+struct Case {
+  std::string_view name;
+  Scenario scenario;
+  double Slowdowns::*figure = nullptr;  // A case without one is played with the first seed only.
+};
+
+Scenario with_later_seed(const Scenario& scenario, const std::filesystem::path& file, size_t later) {
+  Overrides overrides = scenario.overrides;
+  overrides.seed = scenario.seed + later;
+  return parse_scenario(scenario.text, file, overrides);
+}
+
+/// Each case's first seed goes into its folder.
+GainEstimate play_cases(const std::vector<Case>& cases, const CompareOptions& options) {
+  GainEstimate estimate{options.connections, std::vector<Slowdowns>(options.seeds)};
+  std::vector<Task> tasks;
+  for (size_t index = 0; index < options.seeds; ++index) {
+    for (const Case& each : cases) {
+      if (index > 0 && each.figure == nullptr) continue;
+      tasks.emplace_back([&, index](size_t threads) {
+        const double slowdown = index == 0 ? simulate(each.scenario, threads, options.out / each.name)
+                                           : simulate(with_later_seed(each.scenario, options.file, index), threads);
+        if (each.figure != nullptr) estimate.seeds[index].*each.figure = slowdown;
+      });
+    }
+    tasks.emplace_back([&, index](size_t /*threads*/) {
+      const central::Reference best = central::best_order(with_later_seed(cases.front().scenario, options.file, index));
+      estimate.seeds[index].central = best.whole_run.all.slowdown().value_or(0);
+    });
+  }
+  run_on_all_cores(tasks);
+  std::erase_if(estimate.seeds, [](const Slowdowns& seed) {
+    return std::min({seed.tcp, seed.fair, seed.adopted, seed.central}) == 0;
+  });
+  return estimate;
 }
 
 void run_compare(const CompareOptions& options) {
@@ -77,25 +142,28 @@ void run_compare(const CompareOptions& options) {
   sim::check_playable(everybody);
   Overrides fair = options.overrides;
   fair.policy = LabPolicy::fair;
+  Overrides tcp = options.overrides;
+  tcp.policy = LabPolicy::tcp_cubic;
+  tcp.paths = options.connections;
   const std::set<JobId> adopters =
       options.adopters.empty() ? widest_jobs(everybody) : named_jobs(everybody, options.adopters);
 
-  std::vector<std::pair<std::string_view, Scenario>> cases{{"everybody", everybody}};
-  if (!adopters.empty()) cases.emplace_back("some", with_adopters(everybody, adopters));
-  cases.emplace_back("nobody", parse_scenario(everybody.text, options.file, fair));
+  std::vector<Case> cases{{"everybody", everybody, &Slowdowns::adopted}};
+  if (!adopters.empty()) cases.push_back({"some", with_adopters(everybody, adopters)});
+  cases.push_back({"nobody", parse_scenario(everybody.text, options.file, fair), &Slowdowns::fair});
   ReportOptions report;
+  for (const Case& each : cases) report.folders.push_back(options.out / each.name);
+  cases.push_back({"today", parse_scenario(everybody.text, options.file, tcp), &Slowdowns::tcp});
   std::vector<Descriptor> locks;
-  for (const auto& [name, scenario] : cases) {
-    locks.push_back(lock_folder(report.folders.emplace_back(options.out / name)));
-    begin_run_folder(report.folders.back(), scenario, "sim");
+  for (const Case& each : cases) {
+    locks.push_back(lock_folder(options.out / each.name));
+    begin_run_folder(options.out / each.name, each.scenario, "sim");
   }
-  std::vector<std::future<void>> plays;
-  plays.reserve(cases.size());
-  for (const auto& [name, scenario] : cases) {
-    plays.push_back(std::async(std::launch::async, simulate_into, options.out / name, std::cref(scenario)));
-  }
-  for (std::future<void>& play : plays) play.get();
+  std::filesystem::remove(options.out / "estimate.json");
+  const GainEstimate estimate = play_cases(cases, options);
   run_report(report);
+  write_file(options.out / "estimate.json", estimate_json(estimate));
+  fmt::print("\n{}", describe(estimate, everybody));
 }
 
 }  // namespace
@@ -103,14 +171,20 @@ void run_compare(const CompareOptions& options) {
 void add_compare_command(CLI::App& program) {
   const auto options = std::make_shared<CompareOptions>();
   CLI::App& command =
-      *program.add_subcommand("compare", "Simulate nobody, some jobs and everybody adopting it, and report");
+      *program.add_subcommand("compare", "Estimate the gain over TCP and fair sharing, and show who pays");
   options->add_to(command);
-  command.add_option("--out", options->out, "The folder for the three runs' folders")->required()->type_name("DIR");
+  command.add_option("--out", options->out, "The folder for the runs' folders")->required()->type_name("DIR");
   command
       .add_option("--adopters", options->adopters,
                   "The jobs that adopt it first, by name or by a pattern such as 'gpt*'. By default the widest, up to "
                   "half the workers")
       ->type_name("JOB");
+  command.add_option("--connections", options->connections, "The TCP connections that each flow has today (default 4)")
+      ->transform(decimal())
+      ->check(CLI::Range(1, kMaxPaths));
+  command.add_option("--seeds", options->seeds, "How many seeds to play, counting up from the scenario's (default 5)")
+      ->transform(decimal())
+      ->check(CLI::Range(1, 1000));
   command.callback([options] { run_compare(*options); });
 }
 

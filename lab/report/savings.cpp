@@ -82,15 +82,13 @@ std::string describe(const Savings& savings, const Scenario& scenario) {
   const double daily = hours_saved_a_day(savings, scenario);  // Near zero, it may have the other sign.
   const auto gainers = static_cast<size_t>(std::ranges::count_if(savings.jobs, &JobSaving::gains));
   const auto losers = static_cast<size_t>(std::ranges::count_if(savings.jobs, &JobSaving::loses));
-  std::string text = fmt::format(
-      "{} {} worker-hours against fair sharing, or {:.1f}% of the workers' time. At that rate it is {} worker-hours a "
-      "day{}. Jobs that gain: {}. That lose: {}. Within {}%: {}.",
-      savings.saved_seconds >= 0 ? "Saves" : "Loses", amount(saved / 3600), 100 * saved / savings.fair_seconds,
-      amount(std::abs(daily)),
-      (daily < 0) == (savings.saved_seconds < 0) ? ""
-      : daily < 0                                ? ", lost"
-                                                 : ", saved",
-      gainers, losers, 100 * JobSaving::kSame, savings.jobs.size() - gainers - losers);
+  std::string text = fmt::format("{} {} worker-hours against fair sharing, or {:.1f}% of the workers' time.",
+                                 savings.saved_seconds >= 0 ? "Saves" : "Loses", amount(saved / 3600),
+                                 100 * saved / savings.fair_seconds);
+  if ((daily < 0) == (savings.saved_seconds < 0))
+    text += fmt::format(" At that rate it is {} worker-hours a day.", amount(std::abs(daily)));
+  text += fmt::format(" Jobs that gain: {}. That lose: {}. Within {}%: {}.", gainers, losers, 100 * JobSaving::kSame,
+                      savings.jobs.size() - gainers - losers);
   if (const size_t left_out = scenario.jobs.size() - savings.jobs.size(); left_out > 0) {
     text += fmt::format(" Too short to compare: {}.", left_out);
   }

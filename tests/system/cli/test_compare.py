@@ -1,0 +1,44 @@
+"""Each figure of `compare`'s estimate is the one that `sim` or `central` gives for that seed."""
+
+import json
+import os
+import subprocess
+
+import pytest
+
+SCENARIO = """
+seed = 7
+duration = "2s"
+[fabric]
+nic = "100Mbit"
+routing = "ecmp"
+leaf_spine = { racks = 2, spines = 2, uplink = "100Mbit" }
+[[job]]
+name = "job"
+count = 4
+workers = ["rack0", "rack1"]
+pattern = "pairs"
+compute = "70ms"
+burst = "300KB"
+jitter = "1ms"
+"""
+
+
+def taketurns(*arguments):
+    command = [os.environ["TAKETURNS_PROGRAM"], *arguments]
+    return subprocess.run(command, stdout=subprocess.PIPE, text=True, timeout=600, check=True).stdout
+
+
+def test_the_estimate_plays_each_case_with_each_seed(tmp_path):
+    file = tmp_path / "jobs.toml"
+    file.write_text(SCENARIO)
+    printed = taketurns("compare", file, "--out", tmp_path, "--seeds", "2", "--connections", "3")
+    assert "over 2 seeds" in printed and "3 connections" in printed
+    first, second = json.loads((tmp_path / "estimate.json").read_text())["seeds"]
+    assert first != second
+
+    figures = {"central": taketurns("central", file, "--seed", "8", "--json")}
+    for case, options in {"tcp": "tcp-cubic --paths 3", "fair": "fair", "adopted": "taketurns"}.items():
+        taketurns("sim", file, "--seed", "8", "--out", tmp_path / case, "--policy", *options.split())
+        figures[case] = (tmp_path / case / "figures.json").read_text()
+    assert second == pytest.approx({case: json.loads(text)["whole_run_slowdown"] for case, text in figures.items()}, abs=1e-4)

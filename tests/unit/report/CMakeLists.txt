@@ -1,0 +1,1 @@
+taketurns_test(report taketurns_report)
