@@ -5,7 +5,9 @@ JOBS ?= $(shell nproc)
 TEST_JOBS ?= $(if $(filter virtual,$(CLOCK)),$(JOBS),$(shell expr $(JOBS) / 2 + 1))
 # The interpreter that `make package` builds the wheel for.
 PYTHON ?= python3
-export BUILD JOBS PYTHON
+# The portable wheel's compiler is kept here.
+WHEEL_TOOLCHAIN ?= $(abspath $(BUILD))/wheel-toolchain
+export BUILD JOBS PYTHON WHEEL_TOOLCHAIN
 
 OLDEST_TORCH = $(shell sed -n 's/^OLDEST = "\(.*\)"/\1/p' bindings/torch/taketurns_torch/compiler.py)
 NEWEST_TORCH = $(shell sed -n 's/^NEWEST = "\(.*\)"/\1/p' bindings/torch/taketurns_torch/compiler.py)
@@ -19,7 +21,7 @@ CTEST = TORCH_PYTHON=$(abspath $(wildcard $(TORCH_PYTHON))) BESIDE='$(abspath $(
 CLOCK_virtual = -L virtual-time
 CLOCK_real = -LE virtual-time
 
-.PHONY: build demo everything package test test-asan test-tsan test-fuzz test-packages lint clean
+.PHONY: build demo everything package wheel test test-asan test-tsan test-fuzz test-packages lint clean
 .PHONY: build-asan build-tsan test-independent test-reproducers
 .PHONY: torch-environments test-torch test-torch-newest test-torch-oldest
 .NOTPARALLEL:
@@ -32,9 +34,11 @@ build:
 demo: build
 	$(BUILD)/taketurns demo
 
-package: build
-	@tools/install-packages package
+package: build wheel
 	umask 022 && cpack --config $(BUILD)/CPackConfig.cmake
+
+wheel:
+	@tools/install-packages build package
 	packaging/build-wheel $(BUILD)
 
 # The program, the libraries, the tests, the benchmarks and the examples.

@@ -3,8 +3,9 @@ set(folder ${CMAKE_INSTALL_PREFIX}/taketurns/lib)
 file(GLOB libraries ${folder}/*.so*)
 
 # A system may well lack these, so the wheel carries them, with Debian's copies of their licences.
-file(GET_RUNTIME_DEPENDENCIES LIBRARIES ${libraries} RESOLVED_DEPENDENCIES_VAR bundled
-     PRE_INCLUDE_REGEXES "^lib(fmt|isal|mbedcrypto)\\." PRE_EXCLUDE_REGEXES ".")
+# The portable wheel needs none of them.
+file(GET_RUNTIME_DEPENDENCIES LIBRARIES ${libraries} EXECUTABLES ${folder}/taketurns RESOLVED_DEPENDENCIES_VAR bundled
+     PRE_INCLUDE_REGEXES "^lib(fmt|mbedcrypto|tomlplusplus)\\." PRE_EXCLUDE_REGEXES ".")
 foreach(library IN LISTS bundled)
   file(REAL_PATH ${library} file)
   execute_process(COMMAND dpkg-query --search ${file} OUTPUT_VARIABLE owner RESULT_VARIABLE unowned ERROR_QUIET)

@@ -54,7 +54,7 @@ def build(folder: Path, log: Path) -> Path:
     except subprocess.CalledProcessError as error:
         log.write_bytes(error.stdout)
         raise RuntimeError(
-            f"taketurns: the backend did not compile for PyTorch {torch.__version__}. It needs a C++20 compiler, and "
+            f"taketurns: the backend did not compile for PyTorch {torch.__version__}. It needs GCC 11 or later, and "
             f"is tested with PyTorch {OLDEST} to {NEWEST}. The compiler's output is in {log}"
         ) from None
     return linked

@@ -1,16 +1,12 @@
 """Each package does its main job from a folder of its own. Run by `make test-packages`, after `make package`."""
 
-import os
 import re
 import shutil
-import subprocess
 from pathlib import Path
 
 import pytest
+from built import BUILD, LOAD_AS_NCCL, PYTHON, ROOT, newest, run
 
-ROOT = Path(__file__).parents[3]
-BUILD = ROOT / os.environ.get("BUILD", "build")
-PYTHON = os.environ.get("PYTHON", "python3")
 CONSUMER = """
 cmake_minimum_required(VERSION 3.20)
 project(consumer {language})
@@ -18,32 +14,8 @@ find_package(taketurns 0.1 REQUIRED)
 add_executable(app {source})
 target_link_libraries(app PRIVATE taketurns::taketurns)
 """
-# Loads the plugin by name as NCCL does, starts it, and prints its name and file.
-LOAD_AS_NCCL = """
-import ctypes, os
-file = f"libnccl-net-{os.environ['NCCL_NET_PLUGIN']}.so"
-table = (ctypes.c_void_p * 2).in_dll(ctypes.CDLL(file), "ncclNetPlugin_v8")
-assert ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p)(table[1])(None) == 0
-print(ctypes.string_at(table[0]).decode(), open("/proc/self/maps").read())
-"""
+CARRIED = r"/lib(fmt|gcrypt|gpg-error|mbedcrypto)\."
 EXAMPLES = {"C": ROOT / "examples/c/send_bursts.c", "CXX": ROOT / "examples/cpp/bursts.cpp"}
-
-
-@pytest.fixture(autouse=True)
-def away_from_the_checkout(tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
-    for name in ("PYTHONPATH", "LD_LIBRARY_PATH", "MAKEFLAGS"):
-        monkeypatch.delenv(name, raising=False)
-
-
-def run(*command, **environment):
-    result = subprocess.run(command, capture_output=True, text=True, timeout=1800, env=os.environ | environment)
-    assert result.returncode == 0, result.stdout + result.stderr
-    return result.stdout
-
-
-def newest(pattern):
-    return max(BUILD.glob(pattern), key=lambda file: file.stat().st_mtime)
 
 
 @pytest.fixture(scope="module", params=["deb", "cmake"])
@@ -118,8 +90,8 @@ def test_nccl_finds_the_plugin_in_the_wheel():
         run("venv/bin/python", "-c", set_by_script + LOAD_AS_NCCL),
     ):
         assert loaded.startswith("Taketurns ")
-        for library in ("libnccl-net-taketurns", "libfmt", "libisal"):
-            assert f"/site-packages/taketurns/lib/{library}.so" in loaded
+        assert "/site-packages/taketurns/lib/libnccl-net-taketurns.so" in loaded
+        assert not re.search(CARRIED, loaded)
 
 
 def git_url():
@@ -137,6 +109,7 @@ def test_pip_builds_from_the_source_against_the_newest_pybind11():
     packages = ["python", "pip", "pytest", "pybind11>=3.1", "scikit-build-core"]
     run("micromamba", "create", "-q", "-y", "-p", Path("conda").resolve(), "-c", "conda-forge", *packages)
     run("conda/bin/pip", "install", "--no-index", "--no-cache-dir", "--no-build-isolation", git_url())
+    assert re.fullmatch(r"[0-9a-f]{64}\n", run("conda/bin/taketurns", "keygen"))
     run(
         "conda/bin/python",
         "-B",
@@ -154,7 +127,7 @@ def test_pip_installs_a_working_typed_module():
     for example in ROOT.glob("examples/python/*.py"):
         run("venv/bin/python", shutil.copy(example, "."))
     loaded = run("venv/bin/python", "-c", "import taketurns; print(open('/proc/self/maps').read())")
-    for library in ("libtaketurns", "libfmt", "libisal"):
-        assert f"/site-packages/taketurns/lib/{library}.so" in loaded
+    assert "/site-packages/taketurns/lib/libtaketurns.so" in loaded
+    assert not re.search(CARRIED, loaded)
     (package,) = Path("venv/lib").glob("*/site-packages/taketurns")
     assert (package / "py.typed").exists() and (package / "_native.pyi").exists()
