@@ -29,7 +29,7 @@ CLOCK_real = -LE virtual-time
 build:
 	@tools/install-packages build
 	@test -f $(BUILD)/build.ninja || $(CONFIGURE) -B $(BUILD) -DTAKETURNS_TESTS=OFF
-	cmake --build $(BUILD) -j $(JOBS) --target taketurns_program taketurns_shared nccl_net_taketurns
+	cmake --build $(BUILD) -j $(JOBS) --target taketurns_program taketurns_shared nccl_net_taketurns nccl_net_taketurns-classes
 
 demo: build
 	$(BUILD)/taketurns demo
