@@ -41,4 +41,6 @@ def test_the_estimate_plays_each_case_with_each_seed(tmp_path):
     for case, options in {"tcp": "tcp-cubic --paths 3", "fair": "fair", "adopted": "taketurns"}.items():
         taketurns("sim", file, "--seed", "8", "--out", tmp_path / case, "--policy", *options.split())
         figures[case] = (tmp_path / case / "figures.json").read_text()
-    assert second == pytest.approx({case: json.loads(text)["whole_run_slowdown"] for case, text in figures.items()}, abs=1e-4)
+    assert second == pytest.approx(
+        {case: json.loads(text)["whole_run_slowdown"] for case, text in figures.items()}, abs=1e-4
+    )

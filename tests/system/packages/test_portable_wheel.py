@@ -86,11 +86,11 @@ def test_no_carried_library_can_clash_with_another_copy(binaries):
 
 def test_the_state_of_the_cxx_runtime_stays_in_the_system_s_library():
     """A second copy of it would miscount the exceptions in flight, or have other locales and error categories."""
-    state = r" [a-zA-TV-Z] (__cxa_get_globals|__cxa_throw|_Unwind_Resume|std::locale::_S_global|std::_V2::\w+_category\(\))$"
+    state = r"__cxa_get_globals|__cxa_throw|_Unwind_Resume|std::locale::_S_global|std::_V2::\w+_category\(\)"
     unstripped = [file for file in BUILD.glob("wheel-portable-*/**/*.so") if "torch" not in file.parent.name]
     assert unstripped
     for library in unstripped:
-        assert not re.findall(state, run("nm", "-C", library), re.M), library
+        assert not re.findall(f" [a-zA-TV-Z] ({state})$", run("nm", "-C", library), re.M), library
 
 
 def test_the_module_runs_the_examples(python):
