@@ -102,7 +102,7 @@ class Group::Implementation {
       : endpoint(endpoint),
         rank(options.rank),
         size(static_cast<int>(options.members.size())),
-        generation(options.generation.value_or(0)),
+        first_options(options),
         change(std::move(change)),
         planner(rank, options.members),
         state_(*endpoint.state_),
@@ -229,7 +229,7 @@ class Group::Implementation {
   const GroupEndpoint endpoint;
   const int rank;
   const int size;
-  const uint64_t generation;
+  const GroupOptions first_options;
   const GroupChange change;
   const collective::Planner planner;
 
@@ -274,7 +274,8 @@ void Group::close() noexcept {
 int Group::rank() const { return implementation_->rank; }
 int Group::size() const { return implementation_->size; }
 const GroupEndpoint& Group::endpoint() const { return implementation_->endpoint; }
-uint64_t Group::generation() const { return implementation_->generation; }
+const GroupOptions& Group::options() const { return implementation_->first_options; }
+uint64_t Group::generation() const { return options().generation.value_or(0); }
 const GroupChange& Group::change() const { return implementation_->change; }
 
 Operation Group::barrier() { return implementation_->submit(implementation_->planner.barrier()); }

@@ -6,6 +6,7 @@ import dataclasses
 import hashlib
 import socket
 import time
+import types
 import warnings
 import weakref
 from collections.abc import Callable
@@ -77,26 +78,76 @@ def _job_for(is_subgroup: bool, options: Options) -> _Job:
     return _job
 
 
-def join(request: Any, options: Options) -> Any:
-    """Returns the backend for PyTorch's `request`, once every rank has been reached."""
-    is_subgroup = bool(request.global_ranks_in_group)
-    job = _job_for(is_subgroup, options)
-    options = options.over(job.options)
+def _split(options: Options) -> tuple[str, str, dict[str, str], dict[str, str]]:
+    """Returns the key file, the interface, the endpoint's other settings and the group's."""
     settings = options.texts()
     del settings["key_file"]  # The library reads that variable.
     key_file, interface = str(options.key_file or "").strip(), settings.pop("interface")
     group_settings = {name: settings.pop(name) for name in _GROUP_SETTINGS}
+    return key_file, interface, settings, group_settings
 
+
+def _load() -> Any:
     native = extension.load()
     exiting.leave_with_this_worker(native)
     interrupts.watch()
     callbacks.install()
     shims.install()
+    return native
+
+
+def _lone_endpoint(key: str, offer: network.Offer, settings: dict[str, str]) -> Any:
+    """For a rank that must listen before it knows of any other."""
+    native, host = extension.load(), offer.hosts[0]
+    listen, interfaces = network.with_port(host, 0), network.interfaces_at(host, offer)
+    return native.share_endpoint(key, listen, interfaces, settings, native.launched_local_processes() or 1)
+
+
+def backend_in(carrier: Any) -> Any:
+    return _resolve_process_group(carrier.name)._get_backend(torch.device("cpu"))
+
+
+def launch_nonce() -> str | None:
+    return _job.keys.nonce
+
+
+def continue_job() -> None:
+    """The default group is the next generation of the last one."""
+    _job.world = weakref.ref(torch.distributed.group.WORLD)
+
+
+def join_running(member: str, name: str, nonce: str, timeout: float, options: Options) -> Any:
+    """Returns the carrier of a newcomer's backend, once the group that has this member has grown."""
+    job = _job_for(False, options)
+    key_file, interface, settings, group_settings = _split(options)
+    native = _load()
+    job.warn_once(job.keys.warning(key_file))
+    in_place_of_store = types.SimpleNamespace(host=member.rpartition(":")[0].strip("[]"))
+    offer = network.offer(interface, in_place_of_store, job.warn_once)
+    endpoint = _lone_endpoint(job.keys.derive(key_file, nonce), offer, settings)
+    return native.join_running(endpoint, member, name, timeout, group_settings)
+
+
+def join(request: Any, options: Options) -> Any:
+    """Returns the backend for PyTorch's `request`, once every rank has been reached."""
+    is_subgroup = bool(request.global_ranks_in_group)
+    job = _job_for(is_subgroup, options)
+    options = options.over(job.options)
+    key_file, interface, settings, group_settings = _split(options)
+
+    native = _load()
     rank, timeout = request.group_rank, request.timeout.total_seconds()
     job_ranks = list(request.global_ranks_in_group or range(request.group_size))
     key_offer = job.keys.offer(key_file, is_first=rank == 0)
     job.warn_once(job.keys.warning(key_file))
     offer = network.offer(interface, request.store, job.warn_once)
+    if getattr(request, "enable_reconfigure", False):
+        # Its peers may come from any launch, so its key cannot depend on one.
+        endpoint = _lone_endpoint(job.keys.derive(key_file, "reconfigurable"), offer, settings)
+        members = [network.with_port(offer.hosts[0], endpoint.port)]
+        backend = backend_in(native.join(request.group_id, endpoint, "alone", 0, members, [rank], timeout, group_settings))
+        native.group_named(request.group_id).abort("it takes no calls before reconfigure()")
+        return backend
     machine = socket.gethostname()
 
     world = native_group() if is_subgroup else None
@@ -136,9 +187,9 @@ def join(request: Any, options: Options) -> Any:
         ",".join([network.with_port(network.as_seen_from(host, peer), port), *more]) for peer, port, more in addresses
     ]
     carrier = native.join(
-        request.group_id, endpoint, rendezvous.name, rank, members, job_ranks, timeout, group_settings
+        request.group_id, endpoint, rendezvous.name, rank, members, job_ranks if is_subgroup else [], timeout, group_settings
     )
-    backend = _resolve_process_group(carrier.name)._get_backend(torch.device("cpu"))
+    backend = backend_in(carrier)
     group = native.group_named(request.group_id)
     # A new group cannot tell a dead rank from a firewall until it has joined, but the default group can.
     watched(backend.barrier().wait, check_alive, lambda error: group.abort(str(error) or "it was interrupted"))

@@ -15,18 +15,16 @@ class Keys:
     """What a job remembers, so that its later groups can share its endpoint, and outlive a change of the key file."""
 
     _user_keys: dict[str, Any] = dataclasses.field(default_factory=dict)  # By the file that was named, if any.
-    _nonce: str | None = None
+    nonce: str | None = None
 
     def offer(self, key_file: str, is_first: bool) -> dict[str, str]:
         """What a rank tells the others. All take the first rank's nonce, and repeat its advice if the keys differ."""
-        if key_file not in self._user_keys:
-            self._user_keys[key_file] = extension.load().find_user_key(key_file)
-        own, nonce = self._user_keys[key_file], self._nonce or secrets.token_hex(16)
+        own, nonce = self._user_key(key_file), self.nonce or secrets.token_hex(16)
         advice = {"advice": own.advice()} if is_first else {}
         return {"nonce": nonce, "proof": _proof(own, nonce), "file": own.file, **advice}
 
     def warning(self, key_file: str) -> str:
-        return str(self._user_keys[key_file].warning)
+        return str(self._user_key(key_file).warning)
 
     def agree(self, key_file: str, cards: dict[int, Any]) -> str:
         """Returns the group's key, given each rank's card with its offer."""
@@ -39,9 +37,16 @@ class Keys:
         for rank in cards:
             if is_ours[rank] != is_ours[first]:
                 raise ValueError(_describe_difference({first: cards[first], rank: cards[rank]}))
-        nonce = cards[first]["key"]["nonce"]
-        self._nonce = self._nonce or nonce
-        return str(own.derive(f"PyTorch launch {nonce}"))
+        return self.derive(key_file, cards[first]["key"]["nonce"])
+
+    def derive(self, key_file: str, nonce: str) -> str:
+        self.nonce = self.nonce or nonce
+        return str(self._user_key(key_file).derive(f"PyTorch launch {nonce}"))
+
+    def _user_key(self, key_file: str) -> Any:
+        if key_file not in self._user_keys:
+            self._user_keys[key_file] = extension.load().find_user_key(key_file)
+        return self._user_keys[key_file]
 
 
 def _proof(user_key: Any, nonce: str) -> str:

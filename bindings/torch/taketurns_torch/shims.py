@@ -117,6 +117,10 @@ def install() -> None:
     c10d.ProcessGroup._get_backend_name = _naming_a_cpu_backend(c10d.ProcessGroup._get_backend_name)
     c10d.supports_complex = _refusing_sparse_complex(c10d.supports_complex)
     c10d._coalescing_manager = _ending_a_failed_batch(c10d._coalescing_manager)
+    if hasattr(c10d, "shrink_group"):
+        from .elastic import serve_shrink_group
+
+        serve_shrink_group()
     if torch.__version__ < "2.9":
         torch.distributed.batch_isend_irecv = _joining_a_pipelines_batch(torch.distributed.batch_isend_irecv)
     if torch.__version__ < "2.13":

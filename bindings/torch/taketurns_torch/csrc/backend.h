@@ -17,7 +17,19 @@ class Backend final : public c10d::Backend {
 
   /// `id` is PyTorch's name for the process group.
   Backend(std::string id, std::shared_ptr<GroupEndpoint> endpoint, const GroupOptions& options);
+  explicit Backend(std::shared_ptr<SharedGroup> group);
   ~Backend() override;
+
+  /// These two return once the generation has joined.
+  static c10::intrusive_ptr<Backend> follow(SharedGroup& last, const ChangeOptions& options);
+  static c10::intrusive_ptr<Backend> await(NextGroup next, std::shared_ptr<GroupEndpoint> endpoint);
+  const std::string& id() const { return group_->id(); }
+#ifdef C10D_BACKEND_HAS_RECONFIGURE
+  bool supportsReconfigure() const override { return true; }
+  c10d::ReconfigureHandle get_reconfigure_handle() const override;
+  /// No other thread may use the backend meanwhile.
+  Result reconfigure(const c10d::ReconfigureOptions& request) override;
+#endif
 
   // NOLINTNEXTLINE(readability-const-return-type)
   const std::string getBackendName() const override { return "taketurns"; }

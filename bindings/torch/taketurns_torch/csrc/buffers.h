@@ -57,6 +57,7 @@ class Buffers {
   /// Gives up the memory that the tensors had at the call. Call it once at most, after the call has ended.
   std::vector<c10::Storage> take_storages() const;
   bool has_staging() const { return has_staging_; }
+  bool has_results_to_write() const { return has_staging_ || compute_result_; }
   const Tensors& results() const { return results_; }
 
  private:

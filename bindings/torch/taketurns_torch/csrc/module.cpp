@@ -47,6 +47,7 @@ class Carrier {
  public:
   Carrier(std::string name, const c10::intrusive_ptr<Backend>& backend)
       : name_(std::move(name)),
+        id_(backend->id()),
         group_(c10::make_intrusive<c10d::ProcessGroup>(backend->getRank(), backend->getSize())) {
     group_->setBackend(c10::DeviceType::CPU, c10d::ProcessGroup::CUSTOM, backend);
     c10d::register_process_group(name_, group_);
@@ -56,11 +57,21 @@ class Carrier {
   ~Carrier() { c10d::unregister_process_group(name_); }
 
   const std::string& name() const { return name_; }
+  const std::string& id() const { return id_; }
 
  private:
   std::string name_;
+  std::string id_;
   c10::intrusive_ptr<c10d::ProcessGroup> group_;
 };
+
+void apply_settings(const Texts& texts, GroupOptions& options) {
+  const JobSettings job = settings_from(texts);
+  options.silence = job.silence;
+  options.trust_closed_ports = job.trust_closed_ports;
+  options.all_listening = true;                   // They have just told each other their ports.
+  options.timeout_after_death = options.silence;  // A script that ends well closes its groups.
+}
 
 std::unique_ptr<Carrier> join(const std::string& id, std::shared_ptr<GroupEndpoint> endpoint, const std::string& name,
                               int rank, const std::vector<std::string>& members, std::vector<int> job_ranks,
@@ -71,13 +82,48 @@ std::unique_ptr<Carrier> join(const std::string& id, std::shared_ptr<GroupEndpoi
     options.members.push_back(Address::resolve(member.substr(0, comma)));
     if (comma != std::string::npos) endpoint->introduce(member);
   }
-  const JobSettings job = settings_from(texts);
-  options.silence = job.silence;
-  options.trust_closed_ports = job.trust_closed_ports;
-  options.all_listening = true;                   // They have just told each other their ports.
-  options.timeout_after_death = options.silence;  // A script that ends well closes its groups.
+  apply_settings(texts, options);
   return std::make_unique<Carrier>("taketurns " + name, c10::make_intrusive<Backend>(id, std::move(endpoint), options));
 }
+
+std::unique_ptr<Carrier> carry(const c10::intrusive_ptr<Backend>& backend) {
+  return std::make_unique<Carrier>("taketurns " + backend->id(), backend);
+}
+
+std::unique_ptr<Carrier> change(SharedGroup& last, std::vector<int> excluded, int newcomers,
+                                std::optional<double> patience) {
+  return carry(Backend::follow(last, {std::move(excluded), newcomers, patience ? from_seconds(*patience) : kForever}));
+}
+
+std::unique_ptr<Carrier> join_running(const std::shared_ptr<GroupEndpoint>& endpoint, const std::string& member,
+                                      const std::string& name, double timeout, const Texts& texts) {
+  GroupOptions options{.name = name, .timeout = from_seconds(timeout), .member_names = {member}};
+  apply_settings(texts, options);
+  return carry(Backend::await(Group::begin_join(*endpoint, options), endpoint));
+}
+
+template <class Read>
+auto read_group(SharedGroup& shared, Read read) {
+  std::invoke_result_t<Read, Group&> result{};
+  TORCH_CHECK_VALUE(shared.call({}, [&](Group& group) { result = read(group); }),
+                    "taketurns: the process group has been destroyed");
+  return result;
+}
+
+std::string address_of(SharedGroup& shared) {
+  return read_group(shared,
+                    [](Group& group) { return to_string(group.endpoint().address()) + '/' + group.options().name; });
+}
+
+std::tuple<uint64_t, std::vector<int>, bool> generation_of(SharedGroup& shared) {
+  return read_group(shared, [&](Group& group) {
+    return std::tuple(group.generation(), group.change().previous_ranks, shared.last_call_took_effect.load());
+  });
+}
+
+int newcomers_waiting(SharedGroup& shared) { return read_group(shared, std::mem_fn(&Group::newcomers_waiting)); }
+
+bool is_busy(const SharedGroup& shared) { return !std::ranges::all_of(shared.unfinished(), &Task::has_ended); }
 
 /// Makes plain dictionaries and lists, which can be saved as JSON.
 struct ToPython {
@@ -137,6 +183,10 @@ PYBIND11_MODULE(taketurns_torch_native, module) {
   py::class_<SharedGroup, std::shared_ptr<SharedGroup>>(module, "Group", py::module_local())
       .def("endpoint", &SharedGroup::endpoint, without_gil)
       .def("has_failed", &SharedGroup::has_failed, without_gil)
+      .def("address", address_of, without_gil)
+      .def("generation", generation_of, without_gil)
+      .def("newcomers_waiting", newcomers_waiting, without_gil)
+      .def("is_busy", is_busy, without_gil)
       .def("leave", leave, without_gil)
       .def("abort", &SharedGroup::abort, without_gil)
       .def("loss_among", &SharedGroup::loss_among, without_gil)
@@ -157,7 +207,9 @@ PYBIND11_MODULE(taketurns_torch_native, module) {
       .def("prometheus", [](const GroupEndpoint& endpoint, const Texts& labels) {
         return to_prometheus(endpoint.statistics(), labels);
       });
-  py::class_<Carrier>(module, "Carrier", py::module_local()).def_property_readonly("name", &Carrier::name);
+  py::class_<Carrier>(module, "Carrier", py::module_local())
+      .def_property_readonly("name", &Carrier::name)
+      .def_property_readonly("id", &Carrier::id);
   bind_environment(module);
   module.def("addresses_by_interface", addresses_by_interface);
   module.def("connections_to_port", connections_to_port);
@@ -167,6 +219,8 @@ PYBIND11_MODULE(taketurns_torch_native, module) {
   module.def("interrupt_may_be_pending", interrupt_may_be_pending);
   module.def("share_endpoint", share_endpoint);
   module.def("join", join, without_gil);
+  module.def("change", change, without_gil);
+  module.def("join_running", join_running, without_gil);
   module.def("exit_recorder", exit_recorder);
   module.def("become_helper", become_helper);
   module.def("leave_at_exit", leave_at_exit, without_gil);

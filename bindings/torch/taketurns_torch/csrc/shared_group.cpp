@@ -16,8 +16,13 @@ struct Registry {
 
 std::shared_ptr<SharedGroup> SharedGroup::open(std::string id, std::shared_ptr<GroupEndpoint> endpoint,
                                                const GroupOptions& options) {
+  Group opened(*endpoint, options);
+  return open(std::move(id), std::move(endpoint), std::move(opened));
+}
+
+std::shared_ptr<SharedGroup> SharedGroup::open(std::string id, std::shared_ptr<GroupEndpoint> endpoint, Group opened) {
   Completer::adopt_signal_mask();
-  auto group = std::make_shared<SharedGroup>(std::move(id), std::move(endpoint), options);
+  auto group = std::make_shared<SharedGroup>(std::move(id), std::move(endpoint), std::move(opened));
   auto& registry = per_process<Registry>();
   const std::lock_guard lock(registry.mutex);
   std::erase_if(registry.groups, [](const auto& entry) { return entry.expired(); });
@@ -25,8 +30,10 @@ std::shared_ptr<SharedGroup> SharedGroup::open(std::string id, std::shared_ptr<G
   return group;
 }
 
-SharedGroup::SharedGroup(std::string id, std::shared_ptr<GroupEndpoint> endpoint, const GroupOptions& options)
-    : id_(std::move(id)), options_(options), membership_(std::make_shared<Membership>(std::move(endpoint), options)) {}
+SharedGroup::SharedGroup(std::string id, std::shared_ptr<GroupEndpoint> endpoint, Group group)
+    : id_(std::move(id)),
+      options_(group.options()),
+      membership_(std::make_shared<Membership>(std::move(endpoint), std::move(group))) {}
 
 std::vector<std::shared_ptr<SharedGroup>> SharedGroup::all() {
   std::vector<std::shared_ptr<SharedGroup>> alive;
@@ -161,6 +168,26 @@ void SharedGroup::note_unfinished(Task& task) {
 void SharedGroup::note_finished(const Task& task) {
   const std::lock_guard lock(tasks_mutex_);
   unfinished_.erase(task.number());
+}
+
+void SharedGroup::note_doubt(const Operation& operation, const Buffers& buffers) {
+  std::list<std::pair<Operation, Buffers>> one{{operation, buffers}};  // Copying a tensor can need the GIL.
+  const std::lock_guard lock(tasks_mutex_);
+  in_doubt_.splice(in_doubt_.end(), one);
+}
+
+bool SharedGroup::settle_doubts() {
+  for (const auto& task : unfinished()) {
+    if (task->is_collective()) task->await_settled();
+  }
+  std::unique_lock tasks_lock(tasks_mutex_);
+  const auto in_doubt = std::exchange(in_doubt_, {});
+  tasks_lock.unlock();
+  for (const auto& [operation, buffers] : in_doubt) {
+    if (operation.took_effect()) buffers.write_back();
+  }
+  const std::lock_guard lock(mutex_);
+  return last_collective_ && last_collective_->took_effect();
 }
 
 void SharedGroup::note_replaced_data(Task& task) {

@@ -6,9 +6,11 @@
 
 #include <atomic>
 #include <functional>
+#include <list>
 #include <map>
 #include <mutex>
 
+#include "buffers.h"
 #include "callback.h"
 #include "interpreter.h"
 
@@ -26,7 +28,10 @@ class SharedGroup {
   /// `id` is PyTorch's name for the process group.
   static std::shared_ptr<SharedGroup> open(std::string id, std::shared_ptr<GroupEndpoint> endpoint,
                                            const GroupOptions& options);
-  SharedGroup(std::string id, std::shared_ptr<GroupEndpoint> endpoint, const GroupOptions& options);
+  static std::shared_ptr<SharedGroup> open(std::string id, std::shared_ptr<GroupEndpoint> endpoint, Group opened);
+  SharedGroup(std::string id, std::shared_ptr<GroupEndpoint> endpoint, Group group);
+
+  const std::string& id() const { return id_; }
 
   /// Those of this process, from the oldest to the newest.
   static std::vector<std::shared_ptr<SharedGroup>> all();
@@ -71,15 +76,26 @@ class SharedGroup {
   /// Task::free_replaced_data().
   void free_replaced_data();
 
+  /// Call it within call().
+  void note_collective(const Operation& operation) { last_collective_ = operation; }
+  /// A collective has failed, and its results are not in the caller's tensors. It may yet turn out to have taken
+  /// effect.
+  void note_doubt(const Operation& operation, const Buffers& buffers);
+  /// Once the group has changed, writes the results of those that did. Returns whether the last collective did.
+  bool settle_doubts();
+
   const std::shared_ptr<Attachments>& attachments() const { return attachments_; }
   /// Names a Completer's queue. The calls of callbacks have their own, so that a wait for one lets no callback pass.
   const void* queue_for(bool is_from_callback) const { return &queue_names_.at(is_from_callback ? 1 : 0); }
   bool is_inherited() const { return getpid() != process_; }
 
+  /// What settle_doubts() returned for the generation before this one.
+  std::atomic<bool> last_call_took_effect = false;
+
  private:
   struct Membership {
-    Membership(std::shared_ptr<GroupEndpoint> shared, const GroupOptions& options)
-        : endpoint(std::move(shared)), group(*endpoint, options) {}
+    Membership(std::shared_ptr<GroupEndpoint> shared, Group opened)
+        : endpoint(std::move(shared)), group(std::move(opened)) {}
 
     const std::shared_ptr<GroupEndpoint> endpoint;
     Group group;
@@ -94,10 +110,12 @@ class SharedGroup {
   mutable std::mutex mutex_;
   GroupOptions options_;
   std::shared_ptr<Membership> membership_;
+  std::optional<Operation> last_collective_;
 
   mutable std::mutex tasks_mutex_;
   std::map<uint64_t, std::weak_ptr<Task>> unfinished_;
   std::vector<std::weak_ptr<Task>> with_replaced_data_;
+  std::list<std::pair<Operation, Buffers>> in_doubt_;
 };
 
 }  // namespace taketurns::pytorch

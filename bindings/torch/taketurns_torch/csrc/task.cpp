@@ -122,6 +122,7 @@ void Task::check_success() const {
 void Task::write_back() {
   std::call_once(written_back_, [this] {
     try {
+      if (keeps_results_ && operation().error()) group_->note_doubt(operation(), buffers_);
       check_success();
       buffers_.write_back();
     } catch (const std::exception&) {

@@ -50,6 +50,8 @@ class Task : public std::enable_shared_from_this<Task> {
   /// Whether Python code is attached to its future, or to one that is derived from it.
   bool needs_python() const { return needs_python_; }
   void note_python_callback() { needs_python_ = true; }
+  /// See SharedGroup::note_doubt().
+  void keep_results_if_it_fails() { keeps_results_ = true; }
   /// Its owner is letting go, so it must stay alive, and finish, by itself.
   void release();
   /// The Completer's queue for its future.
@@ -81,6 +83,7 @@ class Task : public std::enable_shared_from_this<Task> {
   std::once_flag written_back_;
   std::atomic<bool> has_released_storages_ = false;
   std::atomic<bool> needs_python_ = false;
+  std::atomic<bool> keeps_results_ = false;
 
   mutable std::mutex mutex_;
   std::condition_variable finishing_;

@@ -1,0 +1,157 @@
+"""Goes on without ranks that have failed, and takes in new ones. None of it needs the store."""
+
+from __future__ import annotations
+
+import dataclasses
+import functools
+from collections.abc import Callable, Sequence
+from datetime import timedelta
+from typing import Any, NoReturn
+
+import torch
+from torch.distributed import distributed_c10d as c10d
+
+from . import NAME, extension
+from . import join as joining
+from .lookup import native_group
+from .options import Options
+
+__all__ = ["Generation", "address", "generation", "grow", "join", "newcomers_waiting", "shrink"]
+
+_CONFIG = f"cpu:{NAME}"
+
+
+@dataclasses.dataclass(frozen=True)
+class Generation:
+    """How a process group came from the one before it."""
+
+    number: int
+    previous_ranks: list[int | None]  # For each rank, its rank in that group, or None for a newcomer.
+    # Whether this rank's last collective in that group counts. If so, all survivors have its result, even if it raised.
+    last_call_took_effect: bool
+
+
+def shrink(excluded: Sequence[int] = (), group: Any = None) -> Any:
+    """Replaces the group by one without the ranks that have failed or are excluded, and returns that."""
+    return _change(group, excluded, 0, None)
+
+
+def grow(newcomers: int = 1, patience: timedelta | None = None) -> Any:
+    """Shrinks the default group, and takes in processes that wait in join(). After `patience` it takes fewer."""
+    return _change(None, (), newcomers, patience)
+
+
+def address() -> str:
+    """What a newcomer needs in order to join through this rank. It holds no secret."""
+    return f"{_ours(None).address()}/{joining.launch_nonce()}"
+
+
+def join(
+    address: str, timeout: timedelta = c10d.default_pg_timeout, options: Options | None = None, store: Any = None
+) -> Any:
+    """In place of init_process_group(): waits until the job grows. Only a later new_group() needs the job's store."""
+    if c10d.is_initialized():
+        raise ValueError("taketurns: destroy the default process group before joining another")
+    member, _, rest = address.strip().partition("/")
+    name, _, nonce = rest.rpartition("/")
+    if not (member and name and nonce):
+        raise ValueError(f"taketurns: {address!r} is not what elastic.address() returns on a member")
+    carrier = joining.join_running(member, name, nonce, timeout.total_seconds(), options or Options())
+    return _register(joining.backend_in(carrier), carrier.id, _no_store() if store is None else store, None)
+
+
+def newcomers_waiting() -> int:
+    """How many processes are asking this rank to let them join."""
+    return int(_ours(None).newcomers_waiting())
+
+
+def generation(group: Any = None) -> Generation:
+    number, previous, took_effect = _ours(group).generation()
+    return Generation(number, [rank if rank >= 0 else None for rank in previous], took_effect)
+
+
+def _ours(group: Any) -> Any:
+    group = c10d._get_default_group() if group is None else group
+    if (backends := c10d._world.pg_backend_config.get(group)) is None:
+        raise ValueError("taketurns: there is no such process group on this rank")
+    if backends != _CONFIG:
+        raise ValueError(f"taketurns: only a group with this backend alone can change, and this one uses {backends}")
+    return native_group(group)
+
+
+def _change(group: Any, excluded: Sequence[int], newcomers: int, patience: timedelta | None) -> Any:
+    group = c10d._get_default_group() if group is None else group
+    seconds = None if patience is None else patience.total_seconds()
+    carrier = extension.load().change(_ours(group), list(excluded), newcomers, seconds)
+    backend, store = joining.backend_in(carrier), c10d._get_process_group_store(group)
+    while hasattr(store, "underlying_store"):
+        store = store.underlying_store
+    job_ranks = None if group is c10d.GroupMember.WORLD else c10d.get_process_group_ranks(group)
+    if job_ranks is None:  # The ranks get new numbers, so no other group can stay.
+        for other in c10d._world.pg_map:
+            other.abort()
+    c10d.destroy_process_group(group)
+    return _register(backend, carrier.id, store, job_ranks)
+
+
+def _register(backend: Any, name: str, store: Any, last_job_ranks: list[int] | None) -> Any:
+    """As PyTorch's shrink_group() does, which would connect to the store again. None makes it the default group."""
+    world = c10d._world
+    store = c10d.PrefixStore(f"{name}/", store)
+    group = c10d.ProcessGroup(store, backend.rank(), backend.size())
+    group._set_default_backend(c10d.ProcessGroup.BackendType.CUSTOM)
+    group._register_backend(torch.device("cpu"), c10d.ProcessGroup.BackendType.CUSTOM, backend)
+    group._set_group_name(name)
+    c10d._register_process_group(name, group)
+    world.pg_map[group] = (c10d.Backend(NAME), store)
+    world.pg_names[group] = name
+    world.pg_backend_config[group] = _CONFIG
+    world.pg_to_tag[group] = f"ptd:{name}"
+    for tag in ("", world.pg_to_tag[group]):
+        world.tags_to_pg.setdefault(tag, []).append(group)
+    previous: Any = generation(group).previous_ranks
+    job_ranks = range(backend.size()) if last_job_ranks is None else [last_job_ranks[rank] for rank in previous]
+    world.pg_group_ranks[group] = {job_rank: rank for rank, job_rank in enumerate(job_ranks)}
+    if last_job_ranks is None:
+        c10d._update_default_pg(group)
+        joining.continue_job()
+    return group
+
+
+class _NoStore(c10d.Store):  # type: ignore[misc]
+    def refuse(self, *_: Any) -> NoReturn:
+        raise RuntimeError("taketurns: this rank has no store; give elastic.join() the job's")
+
+    set = get = add = check = wait = compare_set = delete_key = num_keys = refuse
+
+
+_no_store = functools.cache(_NoStore)  # PyTorch does not keep a store's Python half alive.
+
+
+@dataclasses.dataclass
+class _Shrinking:
+    """Stands in for the backend within PyTorch's shrink_group()."""
+
+    group: Any
+
+    def shrink(self, excluded: list[int], flags: int, options: Any) -> _Shrinking:
+        if isinstance(options, Options):
+            raise ValueError("taketurns: a group keeps its options when it shrinks")
+        if flags == c10d.SHRINK_ABORT and _ours(self.group).is_busy():
+            _ours(self.group).abort("it is shrinking")
+        return _Shrinking(shrink(excluded, self.group))
+
+
+def serve_shrink_group() -> None:
+    """Its steps are replaced, since a program may have imported the function itself already."""
+    find_backend: Callable[..., Any] = c10d._validate_shrink_backend_requirements
+    finish: Callable[..., Any] = c10d._finalize_shrunk_group
+
+    def find_ours(info: Any) -> Any:
+        group = info["process_group"]
+        return _Shrinking(group) if c10d._world.pg_backend_config.get(group) == _CONFIG else find_backend(info)
+
+    def finish_ours(info: Any, excluded: Any, backend: Any) -> Any:
+        return backend.group if isinstance(backend, _Shrinking) else finish(info, excluded, backend)
+
+    c10d._validate_shrink_backend_requirements, c10d._finalize_shrunk_group = find_ours, finish_ours

@@ -1,0 +1,112 @@
+"""Shrinking, growing and reconfiguring."""
+
+import os
+import signal
+import subprocess
+import sys
+from datetime import timedelta
+from pathlib import Path
+
+import pytest
+import ranks
+import torch
+import torch.distributed as dist
+from taketurns_torch import elastic
+
+
+def needs(name):
+    return pytest.mark.skipif(not hasattr(dist, name), reason=f"this PyTorch has no {name}")
+
+
+def first_ranks(group=None):
+    """What each member's rank was at the launch."""
+    found = [None] * dist.get_world_size(group)
+    dist.all_gather_object(found, int(os.environ["RANK"]), group=group)
+    return found
+
+
+def lose_the_first_two():
+    dist.init_process_group("taketurns")
+    dist.new_group()
+    if dist.get_rank() == 0:
+        os.kill(os.getpid(), signal.SIGKILL)
+    with pytest.raises(RuntimeError, match="rank 0"):
+        dist.all_reduce(torch.ones(4, 4).t())
+    if dist.get_rank() == 1:
+        os.kill(os.getpid(), signal.SIGKILL)
+    assert dist.shrink_group([0], shrink_flags=dist.distributed_c10d.SHRINK_ABORT) is dist.group.WORLD
+    assert elastic.generation() == elastic.Generation(1, [2, 3], False)
+    assert first_ranks() == [2, 3]
+    value = torch.tensor(dist.get_rank())
+    dist.broadcast(value, src=1)
+    assert value == 1
+
+
+@needs("shrink_group")
+def test_shrink_group_outlives_the_store_and_a_second_death():
+    ranks.run(lose_the_first_two, 4, ends_badly=(0, 1))
+
+
+def leave_and_return():
+    dist.init_process_group("taketurns")
+    rank, subgroup = dist.get_rank(), dist.new_group([0, 1, 2])
+    store = dist.TCPStore("127.0.0.1", int(os.environ["MASTER_PORT"]))
+    address = [elastic.address()]
+    dist.broadcast_object_list(address, src=2)
+    with pytest.raises(ValueError, match="excluded rank"):
+        elastic.shrink([3])
+    if rank == 1:
+        with pytest.raises(RuntimeError, match="rank 1 has been excluded"):
+            elastic.shrink()
+        dist.destroy_process_group()
+        with pytest.raises(ValueError, match="is not what"):
+            elastic.join("127.0.0.1:1")
+        elastic.join(address[0], store=store)
+    else:
+        subgroup = elastic.shrink([1], subgroup)
+        assert first_ranks(subgroup) == dist.get_process_group_ranks(subgroup) == [0, 2]
+        elastic.shrink([1])
+        assert elastic.generation().last_call_took_effect
+        elastic.grow()
+    assert elastic.generation().previous_ranks == [0, 1, None]
+    assert first_ranks() == first_ranks(dist.new_group()) == [0, 2, 1]
+    dist.destroy_process_group()
+
+
+def test_a_healthy_rank_is_excluded_and_joins_again():
+    ranks.run(leave_and_return, 3)
+
+
+def reconfigure():
+    dist.init_process_group("taketurns", enable_reconfigure=True)
+    rank, store = dist.get_rank(), dist.distributed_c10d._get_default_store()
+    with pytest.raises(RuntimeError, match="reconfigure"):
+        dist.barrier()
+    store.set(f"handle {rank}", dist._get_reconfigure_handle())
+    handles = [store.get(f"handle {each}").decode() for each in range(3)]
+    with pytest.raises(RuntimeError, match="own handle"):
+        dist._reconfigure(1, [handles[rank - 1]])
+    if rank < 2:
+        dist._reconfigure(7, set(handles[:2]), timeout=timedelta(seconds=60)).wait()
+        assert sorted(first_ranks()) == [0, 1]
+        if rank == 1:
+            os.kill(os.getpid(), signal.SIGKILL)
+        with pytest.raises(RuntimeError, match="is dead"):
+            dist.barrier()
+    dist._reconfigure(3, [handles[2], handles[0]]).wait()
+    assert first_ranks() == [2, 0]
+    dist.destroy_process_group()
+
+
+@needs("_reconfigure")
+def test_reconfiguring_replaces_a_dead_rank():
+    ranks.run(reconfigure, 3, ends_badly=(1,))
+
+
+def test_the_example_loses_a_rank_and_ends_with_equal_weights():
+    example = Path(__file__).parents[3] / "examples" / "ddp" / "elastic.py"
+    lines = subprocess.check_output([sys.executable, example], text=True, timeout=ranks.PATIENCE).splitlines()
+    assert sum(line.startswith("shrank to 2 ranks") for line in lines) == 2
+    assert sum(line.startswith("grew to 3 ranks") for line in lines) == 2
+    assert lines[-1].startswith("weights")
+    assert lines.count(lines[-1]) == 3
