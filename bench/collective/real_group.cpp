@@ -82,6 +82,7 @@ class Rank {
       const std::string kind = step.substr(0, colon);
       const double amount = colon == std::string::npos ? 0 : std::stod(step.substr(colon + 1));
       if (kind == "kill") return see_a_death();
+      if (kind == "shrink") return go_on_after_a_death();
       kind == "idle" ? idle(amount) : repeat(step, kind, static_cast<size_t>(amount));
     }
   }
@@ -193,8 +194,27 @@ class Rank {
     });
   }
 
+  /// Rank 0 dies, and the others take the numbers that they will have.
+  void go_on_after_a_death() {
+    mean(0);
+    if (rank_-- == 0) std::_Exit(0);
+    board_ = &survivors_;
+    const auto shrink = [&] {
+      *group_ = group_->shrink();
+      std::array sum{1};
+      group_->all_reduce(std::as_writable_bytes(std::span(sum)), DataType::int32).wait();
+      if (group_->rank() != rank_ || sum[0] != job_.ranks - 1)
+        throw std::runtime_error("shrinking gave a wrong answer");
+    };
+    time("kill, shrink and sum", 1, [&] {
+      group_->barrier().wait_for(kForever);
+      shrink();
+    });
+    time("shrink and sum", job_.calls, shrink);
+  }
+
   const Job& job_;
-  const int rank_;
+  int rank_;
   Board* board_;
   Board& survivors_;
   std::unique_ptr<Group> group_;
@@ -214,9 +234,9 @@ void enter_new_host(const kernel::NetworkNamespace& router, int host) {
 int run(int argc, char** argv) {
   Job job;
   CLI::App app("Times the steps of one group of real processes on this machine, and checks every answer.");
-  app.add_option(
-      "steps", job.steps,
-      "barrier, all_reduce:BYTES, all_to_all:BYTES, broadcast:BYTES, send:BYTES, idle:SECONDS, and lastly kill");
+  app.add_option("steps", job.steps,
+                 "barrier, all_reduce:BYTES, all_to_all:BYTES, broadcast:BYTES, send:BYTES, idle:SECONDS, and lastly "
+                 "kill or shrink");
   app.add_option("--ranks", job.ranks)->check(CLI::Range(2, 16'384));
   app.add_option("--per-host", job.per_host)->check(CLI::PositiveNumber);
   app.add_option("--calls", job.calls, "How often each call is repeated")->check(CLI::PositiveNumber);
